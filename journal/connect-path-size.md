@@ -3,22 +3,27 @@
 ## Problem
 
 The connect path is the non-test code of devices, routers, their transport and runtime, the SDK, and the controller's gateway, routing, decisions, presence and circuit records.
-It was to end the work on failover, missing knowledge and overload smaller than it began. **The aim is missed by 2,731 lines,** and so are those for mechanisms.
+It was to end the work on failover, missing knowledge and overload smaller than it began. **It ends with 0.4% fewer lines and 3% fewer statements, but with 6% more tokens.** The aims for mechanisms are missed.
 
-| | v0.3.0, regrouped (010fca9) | Before the second pass (8fe7385) | After it (83b2d21) | Aim |
-|---|---|---|---|---|
-| Lines | 31,719 | 35,491 | 34,450 | fewer |
-| Controller | 7,822 | 8,395 | 7,745 | |
-| Router | 7,544 | 10,218 | 10,177 | |
-| Endpoint and SDK | 11,559 | 12,325 | 11,656 | |
-| Transport, runtime and admission | 4,794 | 4,553 | 4,872 | |
-| Named durations | 176 | 202 | 203 | 130 |
-| Pacers | 14 | | 17 | 7 |
-| Failure detectors | 14 | | 15 | 5 |
-| Retry layers | 8 | | 10 | 3 |
+| | v0.3.0, regrouped (010fca9) | Before the second pass (8fe7385) | After it (83b2d21) | After the third (fd3fb01) | After the fourth (d3149d7) | Aim |
+|---|---|---|---|---|---|---|
+| Lines | 31,719 | 35,491 | 34,450 | 31,747 | 31,537 | fewer |
+| Controller | 7,822 | 8,395 | 7,745 | 7,176 | 7,064 | |
+| Router | 7,544 | 10,218 | 10,177 | 9,508 | 9,479 | |
+| Endpoint and SDK | 11,559 | 12,325 | 11,656 | 10,625 | 10,581 | |
+| Transport, runtime and admission | 4,794 | 4,553 | 4,872 | 4,438 | 4,413 | |
+| Statements | 13,097 | 14,593 | 14,043 | 12,717 | 12,639 | |
+| Tokens | 194,009 | 222,860 | 216,791 | 205,440 | 204,413 | |
+| Named durations | 176 | 202 | 203 | 203 | 203 | 130 |
+| Pacers | 14 | | 17 | not recounted | none removed | 7 |
+| Failure detectors | 14 | | 15 | not recounted | none removed | 5 |
+| Retry layers | 8 | | 10 | not recounted | none removed | 3 |
 
-Before the regrouping, v0.3.0 (bd0df5d) had 31,608 lines. Durations are the package-level constants of that type, counted by a script. In the last three rows v0.3.0's figures are from its review,
-and the new ones from the lists below. Those were made from constants and types, and by another reader, so a difference of two means nothing.
+Before the regrouping, v0.3.0 (bd0df5d) had 31,608 lines. Statements are the `ast.Stmt` nodes other than blocks. Tokens are those of `go/scanner`, without comments and implicit semicolons.
+Durations are the package-level constants of that type. All three were counted again for every column: an earlier script gave about 5% fewer tokens in each, and 204 durations for fd3fb01.
+In the last three rows v0.3.0's figures are from its review, and the new ones from the lists below. Those were made from constants and types, and by another reader, so a difference of two means nothing.
+The third pass merged state, and removed almost no mechanism.
+Later fixes bring 2ae6038 to 31,603 lines, 12,650 statements and 204,855 tokens, with the same durations. One of them adds an eighteenth pacer, for [a host's backlog](host-backlog.md).
 
 | | |
 |---|---|
@@ -137,3 +142,46 @@ Considered and kept:
 | Decoding large circuit reports on a worker | A takeover would wait in memory decoded, at several times the size |
 | The hedge, the backoff and the second opinion of a router's requests | They answer silence, failure and missing knowledge, and each has its own test |
 | Circuit records in chunks | The bound of 100 bytes for a circuit has no margin |
+
+## Third pass: one state for each thing
+
+Each part was rewritten around explicit states, with its behavioural tests kept. That removed 2,703 lines net of the fixes that came with it.
+
+| Part | Record |
+|---|---|
+| Device and SDK | [device-states.md](device-states.md) |
+| Streams and hosts | [endpoint-simplification.md](endpoint-simplification.md) |
+| Ingress, from 177 methods to 32 on `Ingress` and three tables | [ingress-structure.md](ingress-structure.md) |
+| Controller, and a router's pool of controllers | [control-plane-size.md](control-plane-size.md) |
+| Transport | [transport-size.md](transport-size.md) |
+
+**Lines are a weak measure, and chasing them did harm.** Some of the last savings only joined lines, and cb200e4 split 87 of those again. 40 lines of stack and helper code stand outside the counted packages.
+One small simplification (7622686) made a host panic on a failed path request, which 9e200d7 fixed. Trimming stopped there, 28 lines short.
+
+## Fourth pass: adapters and dead branches
+
+The aim was 600 lines, by deletion alone. **It removed 232 lines, 90 statements and 1,219 tokens, and no timer, pacer, detector or retry layer.** Fixes added 25 lines meanwhile.
+
+| Commit | Removed | What does its job | Lines | Price |
+|---|---|---|---|---|
+| 4887eeb | `decision.Explanation`, whose steps `diagnosis` took apart and built again | `diagnosis` asks `Check` itself | -64 | `diagnosis`, which is not counted, grew by 18 |
+| a09f5c8 | A second wait for an HTTPS lookup's index, a copy of the credentials, and the gateway's merge of duplicate routers into their statuses | The API's own wait, and the router's state | -26 | A duplicate is named for its whole minute, even if the original disconnects |
+| 42263c9 | The adapter between a router and its hosted services | Calls of the egress and the pool | -36 | |
+| befc136 | Errors of key generation, through four layers | `crypto/rand` cannot fail | -26 | |
+| 8ae0c5e | Aliases, accessors, a copy of `Welcome`, and repeated conversions of IDs and varints | | -32 | |
+| d3c96dc, d3149d7 | A client's offer of v0.2.0's protocols, made only to refuse such a server by name | A TLS alert. Servers still log both versions. | -29 | A client of a v0.2.0 server reports only `no application protocol` |
+| f6e7dfa, f81e9b0, e7b4b15 | The digest of a relayed directory, which no device of v0.3.0 or later sends; two wrappers; a check for a repeated token | | -19 | |
+
+| Search | Result |
+|---|---|
+| `deadcode` from `cmd/holdfast` | Only functions of the SDK's public API |
+| Fields and functions that the product never reads, by `go/types` | One dead alias. The rest are map keys, or what the simulator and tests observe. |
+| `dupl` at 35 tokens, and `unparam` | No duplicate over five lines, and one unused parameter |
+| Blocks that no test of the packages, the controller or the seeded simulation covers | Almost all are limits, checks of remote input and documented features |
+
+| Kept | Lines, estimated | Why |
+|---|---|---|
+| The methods of `sdk.Conn` that only forward | 55 | They are the public API's documentation, and keep internal types out of it |
+| The ingress's observer, the gateway's `Executor`, a socket's `TryWrite`, and the network of hosted targets | 90 | The simulator and its checkers need them to run the product's own code |
+| `ListenerSigner`, `circuit.Judge`, `StreamLimit` and `LinkKeyLifetime` | 20 | Tests of limits and of selection need them |
+| An ingress's acknowledgment of a listener's `Closed` | 4 | No listener asks for one, but the protocol specifies it |

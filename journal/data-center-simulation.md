@@ -135,3 +135,74 @@ The next ten used the 60 of 84 machines that had the least steal under 12 s of l
 
 Seed 114 had little steal, 5 cores in all against over 40, and so shows the product best. Its recovery took 1.06 s to the first write.
 Its cold tail is logins in the takeover's two seconds, with the controllers' machines 70 to 79% busy. Two of its access processes ran out of file descriptors.
+
+## After the third pass over the connect path
+
+### Scale 0.1
+
+8f8c6ee on one idle 32-core machine, and the region fire alternately with b970a67. All nine runs passed, none was void, and no connect failed. p99.9 in ms, warm / cold.
+
+| Scenario | Seeds | After the fire | From 3 s | One survivor | After the return | Cores |
+|---|---|---|---|---|---|---|
+| Data center | 801; 802; 803 | 232 / 293; 231 / 290; 234 / 287 | 120 / 156; 122 / 158; 121 / 156 | 119 / 243; 122 / 207; 120 / 244 | 121 / 205; 120 / 200; 123 / 203 | 7.5; 7.2; 8.0 |
+| Region | 811; 812; 813 | 95 / 141; 92 / 142; 92 / 144 | | 104 / 218; 104 / 210; 104 / 218 | 103 / 172; 103 / 165; 105 / 167 | 7.5; 7.6; 9.0 |
+| Region, b970a67 | The same | 100 / 150; 101 / 149; 102 / 149 | | 122 / 226; 128 / 219; 128 / 227 | 138 / 199; 137 / 208; 144 / 208 | 5.8; 5.9; 5.5 |
+
+T22 and T1 are met in every run, and every window is faster than the baseline's. **Two figures are worse.** The pause at a killed egress is 198 ms against 176, and T20 is 31% higher:
+access routers take 2.4 cores against 1.6, transit routers 1.7 against 0.9, and hosting routers 1.2 against 0.75. Part of that is the price of [not waiting to share writes](write-coalescing.md).
+Two earlier runs were for tuning: seed 600 at scale 0.1 missed the cold figure from 3 s with 266 ms, and seed 660 at 0.05 met T22.
+
+### Full scale
+
+9e200d7 on 120 machines with about 600 cores, of which the hypervisor took 25 to 31. **All four runs failed P5.**
+
+| Scenario, seed | After the fire | From 3 s | One survivor, or recovered | After the return | Failed | T3 | Echoes over 1 s |
+|---|---|---|---|---|---|---|---|
+| Data center, 701 | 458 / 602 | 228 / 374 | 150 / 389 | 1,063 / 2,188 | 20 | 5.1 s | 138, at 166 s |
+| Data center, 702 | 319 / 602 | 196 / 296 | 241 / 309 | 706 / 1,565 | 1 | 4.3 s | 30, at 167 s |
+| With a forced recovery, 703 | 290 / 496 | 180 / 296 | 258 / 350 | 191 / 394 | 1 | 15.0 s | 9, at 113 s |
+| Region, 711 | never | | never | never | 250,124 | 72 s | 13,689 |
+
+- **Six seconds after the return,** the access routers' CPU rises by 60 to 100% for 3 s, in every region. A machine of 100 routers with no steal shows nothing more. With a core of steal it falls behind,
+  and its devices' writes double. I guessed Go's periodic collection, which was wrong: those collections are at other times. [Its causes were found later](region-return.md), at a small scale.
+- **The stall at 113 s** was at a machine of busy hosts with 4 cores, as their process's memory grew. That suggests a collection.
+- **The one failure in each of 702 and 703** was a dial with early data, 1.3 s after the fire, that waited 10 s. In 702 it had gone from the west to a dead host in the east.
+  An ingress gave up a dead listener's opens only when that listener's own state changed, and only if another listener answered at that moment.
+  `TestDialLeavesDeadListenerWhenAnotherAnswersAgain` reproduces such a wait, and 5bd9799 fixes it. That has not run at full scale.
+- **The 15.0 s** is the close of the last of six circuits. All others had a new owner after 4 s. The auditor took acknowledgments in the order of delegation, which two takeovers in succession can break.
+  1c6eded reports them by circuit. That this explains the six is inferred.
+
+### The collapse of the hottest host
+
+In seed 711 the most popular service has one host, with 2,300 connects a second and 1.8 cores. Its 8-core machine had little steal. At 85 s it stalled for about 1 s, as its memory grew, and it never recovered.
+
+| | Before | 86 to 96 s | At 110 s |
+|---|---|---|---|
+| Connects served a second | 2,300 | 550 to 1,000 | about 200 |
+| Their latency: least; median | 4 ms; 17 ms | 50 ms; 0.6 to 3.4 s | 40 to 80 ms; 2 s |
+| Cores of the host; of each of its two hosting processes | 1.8; 0.45 | 1.45; 0.87 | |
+
+Three quarters of the failures waited 10 s for `OUTCOME_UNKNOWN`. **No logged refusal names the host or a router,** so neither seems to have had a level. The refusals came from the ingresses' throttle for full lines, which stopped a fifth of the dials.
+Each of 3,700 ingresses dials that service 0.6 times a second, which is too seldom for its score.
+
+My reading is that the backlog stood in the egresses' send queues toward the host. Those are fair, which fits the spread of the latencies, and the repeats of 20,000 waiting opens would keep them full.
+The host then sees no queue of opens, and an egress derives no level from its output. **If so, the missing mechanism is an egress's level for a host's connection.** There is no profile or counter to confirm that.
+
+It did not reproduce on one machine. `hot-service.yaml` was changed to 1,000 ingresses at 2,100 connects a second, and to 1,500 at 3,300 with the host on 2 cores, and the host was paused for 1.5 s.
+Both were normal within 9 s, after 7,000 and 18,600 refusals. The second run was void for the generator's lag. That is itself a miss: a pause of 1.5 s should cost no more than its own dials.
+Whether [the host's new admission](host-admission.md) causes the collapse is not known, because the region fire had not run at full scale since v0.3.0, which had none.
+
+[A slower host reproduced it later](host-backlog.md). The backlog was at the egresses, but a level was not the cure.
+
+## Scale 0.1 on 2ae6038
+
+The data center's fire on one 32-core machine with no other load. All runs passed, and no connect failed. p99.9 in ms, warm / cold.
+
+| Seed | After the fire | From 3 s | One survivor | After the return | Cores stolen after the return | T22 |
+|---|---|---|---|---|---|---|
+| 821 | 230 / 295 | 120 / 155 | 133 / 236 | **267 / 320** | 8.6 | Missed |
+| 822 | 241 / 268 | 122 / 162 | 119 / 205 | 119 / 201 | 1.0 | Met |
+| 823 | 233 / 286 | 120 / 155 | 120 / 242 | 122 / 198 | 1.9 | Met |
+
+Seed 821 was not repeated, so the hypervisor is only the likely cause. Seed 823 missed T5 with 338 ms over five restarts.
+`whole-region-fire.yaml` passed at that scale with seed 824, without pinning. None of 279,547 connects failed, and the window after the redials had 189 / 585 ms, which misses its goals.

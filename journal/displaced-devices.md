@@ -58,3 +58,28 @@ and the router takes its own links for dead for 4 s. No stream was lost. This is
 
 A new connection's resolves wait for one confirmation if the router holds their ticket. Letting the first dial confirm it would be simpler, but a dial for a dead host
 returns an error and no confirmation, so the others would have asked one after another.
+
+## The generator's ports
+
+12,000 devices on one address left the kernel searching for a free port, which took up to a quarter of the generator's cores, while the router was 30% busy for 3 to 4 s.
+The benchmark now widens the range, keeps no `TIME_WAIT`, and touches its heap first (8c286bd). **That gain is the benchmark's:** once each, the generator's lag fell from 184 to 51 ms,
+the last attachment from 18.5 to 14.8 s, and the failed connects from 3,214 to 1,740.
+
+In that run the router spent 31% on TLS handshakes, 21% on writes, 8% on other system calls and 10% on collections. The residents' p99 was 285 ms. Their slow connects came in the first 2 s,
+and then in bursts of about 0.3 s, as often as the collections, which take half to three quarters of the core while they last.
+
+## A herd that is too large
+
+4,500 devices on 0.27 of a core are 1.4 times the target's density. **2b90f69 lost 1,651 of their 31,500 streams.** The last ones moved after more than the 50 s for which a host keeps them.
+From 40 s on, the benchmark's own check of every stream competed with them.
+
+A round started three handshakes, which bring 21 resumptions, but only 8 resumptions. Those then waited for up to 27 s, were repeated, and left the fair queue one for each device, so each cost a write.
+
+| Least turn of resumptions, one run each | Longest wait in the trace | Last device attached | Streams lost | Residents' connects failed, of about 4,000 |
+|---|---|---|---|---|
+| 8 | 27 s | 35 s | 1,651 | 472 |
+| **32** (34e1c58) | 2 s | just over 40 s | 0 | 99 |
+
+The limit itself remains: a router that needs over 50 s for its herd loses streams.
+
+With a standby, 5,000 devices on 0.45 of a core had moved after 5.3 s, with two failed connects and no lost stream (2b90f69). The residents' p99 was 751 ms, from the first second's 35,000 resolves.

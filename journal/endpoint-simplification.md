@@ -65,3 +65,27 @@ The lines and prices are estimates, except where another entry has measured them
 
 The rest of these packages is mostly behaviour that a test or a measured fault requires. The choice of routers (800 lines) and `Attachment` were not redesigned.
 They are the largest candidates left, but their rules come from runs at scale, which a rewrite would have to repeat.
+
+## Second pass
+
+The endpoint without its device went from 5,943 lines to 5,458, and the driver gained 40 for [admission](host-admission.md). **The aim of 600 is missed.**
+
+| Removed | What does its job |
+|---|---|
+| The layer of `endpoint.Stream` around `stream.Machine`, which repeated each of the application's calls, and kept the timer and the outcome | The machine has them. An idle one points to a shared, constant activity, so predicates need no second object. |
+| Held opens with their own memory limits and steps, beside queued streams | One pending open, in the scheduler's queue |
+| Pooled condition variables, deadlines on the driver's clock, and `Accept`'s own wait | One `waitUntil`, on a channel and Go's timers |
+| Length prefixes in a caller's texts, a type for lists of ranges, the audit's buffer pool, and an association's own steps | A separator, one function, the heap, and `visitStreams` |
+
+### Without snapshots
+
+780d741 also removed the snapshots, the callers' joined texts and the prefix of stream numbers, and 4c1de3d restored all three, for 228 lines. `BenchmarkBusyHost` with 320,000 streams on 6 busy cores:
+
+| | With them (d27e80f) | Without (ffc806e) |
+|---|---|---|
+| Live heap, MB | 295 | 449 |
+| CPU of a collection, ms | 484 and 468 | 822, and 979 at 0c2be4f |
+| Bytes of an idle end | 419 | 835 |
+
+I had trusted the [earlier finding](busy-host.md) that a snapshot saves bytes and no time. With 80,000 streams on two cores a collection took 109 and 122 ms of CPU with all three, and 227 twice with none.
+Dropping just the callers' attributes and their ranges from the latter gave 144 and 165, so most of the time was for objects, and the rest for size. The hottest host's collections are in the tail of connects, so the lines lost.

@@ -58,3 +58,22 @@ when the server fills hundreds of socket buffers and the host's heap grows from 
 In the `bind` flood a third of all CPU was the flooding client's own, which looked at all its listeners after each event. 2459ef8 fixed that.
 
 [The final runs](v0.3-measurements.md#t17-on-an-idle-machine-at-4354351) come close to the target on loopback, and miss it clearly behind a site's line, which I measured too late to work on.
+
+## Unread downloads on four cores
+
+The others' p99 of 693 ms beside `unread-download` is no regression, and mostly not the overlay's. On 4 cores of a busy VM, 6cda8e4 gave a connect 723 ms and v0.3.0 908.
+The flood and the others share one server process. For 1.3 s it fills 1,000 socket buffers of 0.8 MB on 2.5 cores, mostly in the kernel's allocation of pages, while the routers are nearly idle.
+
+| Throwaway change of the benchmark, three runs | p99 in ms |
+|---|---|
+| The warm connects go straight to the server, past every Holdfast process | 979, 251, 196. Cold connects through the overlay in the same runs: 978, 356, 326. |
+| The server sets a send buffer of 16 KiB, alternately with no change | Connects: 439, 329, 172 against 1,438, 538, 778 |
+
+Binds, which do not use that server, still rose from about 14 ms to between 82 and 106, on the same four cores. The benchmark is unchanged.
+
+## A test that depended on other connections
+
+`TestUnreadLoopbackStreamHoldsLittleKernelMemory` failed once under load. 1,800 runs beside busy loops passed, so CPU was the wrong guess.
+Linux caches each destination's degree of reordering, and sizes a new send buffer by it. In a fresh namespace, plain transfers on loopback raised that of 127.0.0.1 from 3 to 36,
+and with `tcp_reordering` set to 40 the test fails with 1,097,116 bytes. That this caused the one failure is an inference. The test now has an address of its own, and the same bound.
+An application's socket on such a machine holds as much more, which the relay cannot prevent.

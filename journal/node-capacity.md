@@ -120,4 +120,4 @@ At 24,000 it held it 87% of the time, served 7,151, and its echoes had a p99 of 
 A connect through `proxy` took 7.1 (8.0) ms in `peers overlays`, against v0.3.0's 1.9 (4.5). Two later runs of the same executable with `--flows 200 --duration 2s` took 1.3 ms, as did one with four times the threshold for shared writes.
 With the first flags and a busy machine, three alternating runs took 7.5 (8.9) ms with `busySwitchCount` at 24, and 1.5 (5.1) ms with 96. So the wait for shared writes is the cause.
 Probably overlapping connects reach 1,500 changes of flow a second, and the waits then keep them overlapping. The constant stays at 24, because with 96 a hop with 1,500 to 6,000
-changes a second shares no writes. That cost was not measured, and every figure above, and those of overload, used 24.
+changes a second shares no writes. That cost was not measured, and every figure above, and those of overload, used 24. [The wait now depends on the process's CPU](write-coalescing.md).

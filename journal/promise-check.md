@@ -366,3 +366,115 @@ The directed runs used real processes in a network namespace. Their scripts were
 | `TestRollingUpgrade` from v0.3.0, in both orders | afbadbd, 37499ee | No operation failed, of 248,593 in the second run. |
 | The 49 reproductions of v0.3.0's faults | 37499ee | 48 pass. A second gateway still does not know a wildcard's names, which is [a limit](tunnel-fail-closed.md). |
 | The README's "Try it", on a fresh clone | 092f2f8 | As described |
+
+## Seventh check: the rewritten ingress, gateway and device
+
+A seventh model, which wrote no product code, read the changes to routers and controllers from 6cda8e4 to fd3fb01 against the code that they replaced, and ran the checks below.
+No run showed a lost write, a wrong byte, a false EOF or a repeated request.
+
+### Faults found
+
+| Fault | Found by | Fix |
+|---|---|---|
+| One frame from a transit router crashed an ingress. Its path began with router 0, which is also the second ID in the route key of a listener with one egress. It came with 15b698c. | Reading, then a test | 739d977, `TestForgedPathFromRouterZeroCrashesNoIngress` |
+| A route that a direct link had displaced kept its unanswered probe, and was never probed again. | Reading | 739d977 |
+| One TCP connect of over 10 ms to a site's second router left a device without a standby for an hour. With no controller, 8 of a site's 14 devices failed after their ingress's loss. The simulation reproduced that with one delay of 15 ms. | A run on starved cores | fd3fb01, `TestOneSlowConnectCostsNoStandby`. Such a device still has no standby for about a minute. |
+| The guarantees said that no failover waits for a controller. One does, if the region and a further transit router carried both routes. | A run with no controller | The text |
+
+### Failures that remain
+
+| Run | What happened | Cause |
+|---|---|---|
+| A stale controller alone, seed 11 on ee5652f and seed 31 on fd3fb01 | A device whose dial policy had been removed moved to its site's other router, and dialed again for up to 71 s after the removal. Deleted and blocked devices never did. | That router had not held its session, or had crashed before it saved the denial. Both are limits in the guarantees, the first since this check. |
+| Every edge router crashes 2 s after six revocations, on ee5652f | One removed policy was forgotten until an informed controller returned. | The limit of 30 s on saving denials |
+| A lost data center, seed 31 on fd3fb01 and seed 11 on ee5652f | 2 dials and 1 dial got `OUTCOME_UNKNOWN` after the region's return, with every node running. | Not traced. In the first, two other clusters on the same cores stalled 3 s later, at a load average of about 140. |
+| No fault in force, seed 11 on c2a5f51 | 2 dials got `OUTCOME_UNKNOWN`. | Three separate clusters stalled for about 1 s at that moment. fd3fb01 addresses a pause of transit routers. |
+| Up to six clusters on six shared cores, on ee5652f | Three more runs failed hundreds to thousands of dials, and streams stalled for up to 31 s. None was lost. | Starved cores, at a load average of 160 to 210. Two of these runs found the last two faults above. |
+| A data center is lost while a host or an ingress is overloaded | Some streams stalled for 2.6 to 3.1 s, and in the worst run for 4.9 s. | Probably the rule that a client postpones its repair by four times a reported queue delay. Not traced. |
+| Ten links cut at once, seed 22 on 9e200d7 | One ingress's streams stalled for 3.1 s. | Not traced |
+| A site cut off for 22 s, on 56ff8b6 | 12 streams to its host were reset. | The documented 15 to 19 s for an offline listener |
+
+The seeds 11 of three failed runs were repeated on c2a5f51, on other cores, to test the explanation of starved cores. Their passing fixes nothing.
+
+### Runs
+
+`TestPromises` had `-duration 2m`, and two seeds shared six cores. It excluded 5 to 17 s of each run.
+
+| Seeds | Code | Flags | Faults | Writes | Dials | Failed |
+|---|---|---|---|---|---|---|
+| 4001, 4002 | 9e200d7 | `-partitions` | 180 | 34,018 | 36,504 | none |
+| 4003, 4004 | 9e200d7 | `-uncached edge` | 275 | 22,841 | 35,151 | none |
+| 4011, 4012 | fd3fb01 | `-partitions` | 172 | 33,039 | 34,372 | none |
+| 4013, 4014 | fd3fb01 | `-uncached edge` | 310 | 23,944 | 37,356 | none |
+
+The directed runs used real processes in a network namespace, with no added latency: 5 controllers, 17 routers in three regions, 3 hosts, 42 devices, about 200 dials a second and 150 streams.
+Each request had a unique ID that its host recorded. As a control, a revocation that no edge router could learn of was reported as a violation. The scripts are not in the repository.
+
+| Run | Code | Result |
+|---|---|---|
+| Cuts from controllers and links with restarts; a lost data center; flapping regions; all controllers and transit routers lost after earlier faults; a stale controller; one blind end | 9e200d7, 8 runs; fd3fb01, 6 runs | No stream lost. Apart from the table above, dials failed only with `OUTCOME_UNKNOWN`, at a host's death or a cut. Revocations took at most 1 s. |
+| Owners killed, paused and cut off, and ingresses stopped with no controller | 9e200d7 | The access log had all 648 circuits of the sampled device. |
+| A host that shares a core with 15 busy loops, offered 4,000 dials a second, while a data center is lost | fd3fb01, 2 runs | 830 to 970 a second succeeded. Beside other tests on that core, only 13 to 510 did. No stream was lost, and no dial failed from 2 s after the load fell. |
+| Both routers of a site under that load, with no fire | fd3fb01 | 3,500 to 3,950 a second succeeded, and no stream paused for over 0.9 s. |
+| `TestSimulation`, 2,000 new seeds; `TestPartialKnowledge` and `TestEarlierFaultsLeaveNoDependence`, 800 each | fd3fb01 | None failed, nor did 11,000 seeds on earlier commits. |
+| `TestRollingUpgrade` from v0.3.0, in both orders | 30e3415, 9e200d7, fd3fb01 | No operation failed, of 255,096 in the last run. |
+| The 49 reproductions of v0.3.0's faults | 2cb5658, fd3fb01 | 48 pass, as before. |
+
+Of the changes after fd3fb01, 5bd9799 was only read, and 1c6eded was not checked.
+
+### Tests that changed
+
+The verdicts are model-labelled.
+
+| Change | Verdict |
+|---|---|
+| fa9428f: the takeover checker also samples the owner at each takeover | As strict: the same condition and bound, at one more instant. |
+| fd3fb01: a device with no standby may make 10 connection attempts, not 4 | It follows the fix. The bound with a standby and the count of handshakes are unchanged. |
+
+## Eighth check: shedding at a host's backlog, and the release's code
+
+An eighth model, which wrote no product code, read every change to the code from fd3fb01 to 2ae6038, and ran the checks below. The reading found no fault.
+No run showed a lost write, a wrong byte or a repeated request. The directed runs found two limits, which the guarantees now state.
+
+### Runs
+
+`TestPromises` had `-duration 2m`, and two seeds shared six cores with the simulations. It excluded at most 2.7 s of a run.
+
+| Seeds | Code | Flags | Faults | Writes | Dials | Failed |
+|---|---|---|---|---|---|---|
+| 4021, 4022 | 1c46234 | `-partitions` | 211 | 30,396 | 33,467 | none |
+| 4023, 4024 | 1c46234 | `-uncached edge` | 284 | 22,045 | 34,302 | none |
+| 4031, 4032 | 2ae6038 | `-partitions` | 193 | 31,110 | 32,667 | none |
+| 4033, 4034 | 2ae6038 | `-uncached edge` | 301 | 22,675 | 37,065 | none |
+
+The directed runs used real processes in a network namespace, with no added latency: 5 controllers, 10 routers in three regions and one host, which recorded each request's ID. Their scripts are not in the repository.
+
+| Run | Code | Result |
+|---|---|---|
+| 45 devices. Each router is cut off from two or three controllers, nodes restart, and the data center is lost. After its return the routers reach only its controllers. Three rounds, with 18 revocations. | 1c46234, 3 runs; 2ae6038, 1 run | None of 76,702 permitted dials failed, and no echo took over 43 ms. No revoked device had a success after 0.05 s. |
+| The same | 2b90f69 | 63 dials got `OVERLOADED` in the last seconds, as eight other clusters started on its cores. Those eight runs were discarded. |
+| `TestSimulation` and the consensus's `TestSeeds`, 2,000 new seeds each; `TestPartialKnowledge` and `TestEarlierFaultsLeaveNoDependence`, 800 each; `TestOverloadEndsWithItsCause`, 90 | 1c46234, from seed 8400000; 2ae6038, from 8500000 | None failed. |
+| `TestRollingUpgrade` from bd0df5d, in both orders | 2b90f69, 1c46234, 2ae6038 | No operation failed, of 355,111 in the last run. |
+| The 49 reproductions of v0.3.0's faults | 1c46234, 2ae6038 | 48 pass, as before. |
+
+### A host whose line is full
+
+The suspicion was that a lasting backlog sheds the repairs that a failover needs. 120 devices had 360 streams, which offered about 3 Mbit/s of 400-byte echoes, and made 40 dials a second.
+The host's line was limited to 2 Mbit/s for 82 s, and the fault came after 12 s. Each figure is the longest echo of one run, in seconds.
+
+| Fault | fd3fb01, without shedding | 2b90f69 |
+|---|---|---|
+| An egress is paused | 15, 38, 35 | 24, 9, 24 |
+| The host is cut off from an egress | 22 | 27 |
+| An ingress is paused | 36 | 5 |
+| The data center is paused | 54 | 11, and 14 on 1c46234 |
+
+No stream was lost. Most dials got `OVERLOADED` until the limit was removed. Wrong guess: the first pair of runs suggested that shedding lengthens the tail. The waits that remain were not traced.
+
+### A second region's loss just after a return
+
+The sequence of `TestIdleHostLearnsOfBetterRoutes` ran with the second loss at each second from 1 to 20 after the return, with three seeds. With controllers, a write always arrived within 2 s.
+With none, the host's write did not in 59 of 60 cases on 2b90f69. On 1c46234 it did not up to 3, 4 and 8 s after the return.
+The client's write fails in the same cases, so the ingress itself has no redundant route yet.
+
+Read but not reproduced: since 03dd4a5, a route that is only faster also starts the 5 s between two announcements to a host. That may delay the announcement of a failure.

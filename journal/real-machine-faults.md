@@ -113,3 +113,20 @@ A reader sees an event before it is synced, so a client cannot know which events
 An event therefore counted as synced if its controller still answered, on the same TLS connection, 2.5 s after the event was read.
 All 26,993 such events were unchanged at the end, and every controller had recorded its gaps as `dropped`.
 The final logs held 7,390 circuits, which is the number opened: the connects, the stream and one first probe.
+
+## Power loss, at 1c6eded
+
+Five controllers and a client's machine, for 130 s. Ten loops of `holdfast apply` created two services in each write, beside a loop of connects and one stream.
+The power failed at one controller twice, and at all five three times, the last with their disks capped at 200 IOPS. Writes paused for 3.0, 3.2 and 3.6 s.
+
+| Answer to the write | Count | Present at all five controllers |
+|---|---|---|
+| Acknowledged | 3,289 | 3,289 |
+| `NO_QUORUM` | 11 | 0 |
+| `UNAVAILABLE` | 158 | 0 |
+| `OUTCOME_UNKNOWN` | 14 | 9 |
+
+No write applied in part. All 1,406 connects succeeded, and the stream's 14 MB were intact. The router kept its power, and the access log was not checked.
+
+The same plan ran again on 1c46234. All 3,626 acknowledged writes were at all five controllers, as were 2 of 16 with an unknown outcome, and none of 165 that were refused.
+None applied in part. Writes paused for 2.7, 3.0 and 3.0 s, all 2,157 connects succeeded, and the stream's 23 MB were intact.

@@ -96,3 +96,10 @@ The 725 ms is a miss. A second run of that seed, to see where the time goes, had
 That suggests the CPU that 37 starting nodes take from the same 6 cores. Scale 5 was not run again.
 
 An open that is in flight at the instant of the loss, as two were with seed 21, still waits 1.3 s for the controllers. So does one from a device whose ingress is farther than 10 ms.
+
+## Early data at a dead ingress waited for its close
+
+In a run of `region-loss.yaml` on four busy cores, about 20 connects took 8.1 s, which is a device's close timeout. A dial that has sent its early data to a dead ingress moves to the next one.
+If that already knew the listener to be offline, the dial stayed on its old circuit until that connection closed, although another listener was on offer.
+It now gets `OUTCOME_UNKNOWN` at once, as it does without a circuit. `TestEarlyDataAtDeadIngressDoesNotWaitForItsClose` reproduces the wait. On idle cores that scenario had no such dial.
+`whole-region-fire.yaml` at scale 0.04 did: its slowest connect fell from 8,209 to 675 ms, in one run each of seed 903.

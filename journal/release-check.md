@@ -73,3 +73,17 @@ The router lost 29. Scheduling and congestion control, which v0.2.0 did not have
 The test of a lost `use_router` policy sent a byte from the client and required both ends to fail within 2 s. It failed in 3 of 7 runs.
 The host's end is not reset then: it waits 26 s, because the client might resume through another router. The test passed only when the
 client's write failed first, so that the host was never read. It now requires the client's reset within 2 s and the host's within 30 s, both without traffic.
+
+## 2ae6038
+
+| Check | Result |
+|---|---|
+| `make test` on 32 cores, beside benchmarks | Passed five times in a row, in 420 to 450 s. The first was part of `.ci/run`, which took 621 s. |
+| On 4 cores beside four busy loops; on 2 cores | Passed in 822 s; in 772 s |
+| The README's commands and `make demo` on a fresh clone | Work. `holdfast version` and the packages give 0.4.0. |
+| The promise check and the rolling upgrade | [Pass](promise-check.md) |
+| [All scenarios](small-scenarios.md) and [power loss](real-machine-faults.md) | Ran on 1c46234, which lacks one fix in the device |
+
+The first run of the suite, on an earlier commit, failed one test, and that was [a real fault](region-return.md#a-faster-route-must-be-announced-too).
+
+**This commit is not recorded as v0.4.0.** No full-scale run has passed P5, the fixes for that have not run at full scale, and [a transit router needs over 2 s to recover](router-overload.md#runs-of-2ae6038) from ten times its load.

@@ -35,3 +35,15 @@ The scenario starves the process that holds the devices, and the SDK no longer h
 The benchmark of one overloaded node does not show it, because its clients have processors of their own.
 
 [The main cause was found later](starved-links.md).
+
+## All scenarios on 1c46234
+
+Each ran once with seed 903: the small ones on virtual machines of 3 or 4 cores, `hot-service` on 10 cores, and the five of the reference network at scale 0.04 on those 10. 25 of 28 passed.
+
+| Scenario | Result |
+|---|---|
+| `region-loss` | Void on 4 cores, with no failed connect. It showed [a wait of 8 s](region-loss.md#early-data-at-a-dead-ingress-waited-for-its-close). It passed on 10. |
+| `site-outages` | Void on 4 cores, with no failed connect. 2ae6038 passed on 8. |
+| `overload` | Passed on 8 cores, with 98 refusals. **On 4 it is void, with a generator lag of 14 s, and fails P5.** |
+
+`hot-service` passed, but its gap at the reset transit router had a p99 of 536 ms. With seed 902, 1c6eded had failed P5 there twice on busy machines, and passed on an idle one.

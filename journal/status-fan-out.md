@@ -39,7 +39,7 @@ Not done: a status still lists up to 1,024 lost links for every router, although
 | Fault | Change |
 |---|---|
 | A router ignored the denials of an index that it had first heard without them, from a controller with no history or after an overflow | A denial that the router lacks always counts |
-| A restarted router forgot its denials | It saves the last 4,096 denied subjects. Refused accesses are still not saved. |
+| A restarted router forgot its denials | It saves the last 4,096 denied subjects. Refused accesses are [now saved too](control-plane-size.md#faults). |
 | A prefetch that a lagging controller answered without the service was never repeated | The cache's sweep asks again |
 | A controller's first ready statuses had no beacon, for up to 500 ms | It signs one at once |
 | `TestLargeRequestsDoNotCloseControlConnection` timed out in 13 of 18 runs with six copies on one processor | **The beacon was a wrong guess.** An overloaded router sends its load before its welcome, and the test's device read only the first message. 18 of 18 pass. |

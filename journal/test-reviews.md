@@ -128,3 +128,80 @@ The consensus tests keep their launcher, which runs no controller, and the data 
 
 5bb1ad3 makes the simulator start the connects of an overloaded window in turns, after `overload.yaml` had failed on four shared cores. That is weaker.
 The wait counts as latency and a shed connect as a failure, and real devices share no run queue. But the routers are now offered less than the scenario's rate, so its passing does not show that they bear that rate. It was reverted for that reason.
+
+## Changes since 6cda8e4
+
+The verdicts are model-labelled, by a model that wrote none of these changes. It read every modified, renamed and deleted test of all packages up to fd3fb01.
+Most only follow a renamed type or a new signature, and are not listed. No scenario changed, no skip was added, and no test was deleted without a successor.
+
+| Change | Verdict |
+|---|---|
+| `TestIdleStateIsSmall` allowed 632 bytes for a host's end instead of 288, and more for four other types (780d741) | Weaker. [The price](#the-price-of-a-larger-idle-stream) was too high, and 4c1de3d restored the compact form and every limit. `TestIdleStreamReleasesItsMachine` now also checks ciphers and buffers. |
+| `TestLateReplyLeavesNoOutdatedTicket` got a second announcement (c1d7cc4) | Weaker. The test was right: its old form failed, and a v0.3.0 controller repeats no announcement. 8f8c6ee restored the test and the mechanism. |
+| `FuzzMachine`'s host queued 20 KiB instead of 40 (780d741) | Weaker, and restored in 9ab7d47. Its host is now always accepted, because a write implies that. |
+| The simulation's checker of takeovers also samples the owner at each takeover (fa9428f) | Accepted. It had timed two owners' deaths as one. The bound is the same, and only an owner that runs and is not cut off restarts the clock. |
+| `TestUnreadLoopbackStreamHoldsLittleKernelMemory` listens on 127.70.0.1 (3d05b8f) | Accepted. The bound is the same, and without `LimitSegmentSize` it still fails, with 3.9 MB. But a real stream to 127.0.0.1 can exceed that bound on a machine that has cached much reordering. |
+| The test of coalescing needs a busy process as well as a busy hop (fc4d5b8, 4ca8038) | Accepted. It follows a change of the product, and has five cases for three. |
+| `TestOnlyRouterOnLANIsStandby` allows a device with no standby 10 TCP connects in 30 minutes instead of 4 (fd3fb01) | Accepted, though weaker. The product now measures each far router three times on purpose, the bound is exactly that, and the handshakes and the cases with a standby are as strict as before. |
+| `TestReplayWindow` became `TestDatagramIsAdmittedOnce` | As strict: the same eleven steps |
+| `TestHistoryForgetsNoRevocation` is stated in slots instead of generations | As strict: 10,240 revocations, of which 4,096 are held, as before |
+| The endpoint's leak check counts pending opens instead of held bytes (d27e80f) | As strict |
+| The test of a relayed block reads the list of blocks instead of a channel (5097170) | Accepted. The channel is gone, and `TestBlocksTravelThroughRouters` is unchanged. |
+| `TestDerivedPathsAreComparable` lost its check of `Path.Contains` | Accepted. The method is gone. |
+| `TestDenialFromSecondControllerIsRememberedAcrossRestart` no longer checks the error of the save | As strict. It loads the file, and checks the denial. |
+| The shared launcher in `test/promises` (4169bde) | Accepted. The faults, signals, seeds and each check's timeout are the same. `Kill` now gives up after 10 s where it used to repeat, but each injected kill still requires the exit. |
+| The promise check's proxies get reserved ports, and a process that has exited is logged (2e24fbe) | Accepted. No assertion changed. |
+
+### Faults that the reading found
+
+The same model read each commit of the endpoint, the device, the SDK, the transport and admission against the code that it replaced. No test had failed for either.
+
+| Fault | Proof | Fix |
+|---|---|---|
+| A host admitted an open that was queued when its caller was denied, and its application read the early data. With a known session that was new in d27e80f. With a handshake it was older. | `TestDenialEndsQueuedOpen` | 9ab7d47 |
+| A plain dial never left a listener whose circuits were lost as they opened, because each circuit restarted its timer (4ba3631). It failed after 30 s, where 6cda8e4 reached another host in 338 ms. | `TestPlainDialLeavesListenerWhoseCircuitsAreLost` | 84aae0a |
+
+A failed path request crashed a host from 7622686 to 8f8c6ee. 9e200d7 had fixed that before those commits were read.
+
+### The price of a larger idle stream
+
+`BenchmarkBusyHost -busy.rates 2400` with 320,000 streams, three runs of each commit in turn, on three cores that other work also used:
+
+| | 6cda8e4 | 30e3415, without the compact form |
+|---|---|---|
+| Live heap | 295 MB | 449 MB |
+| One collection | 181, 139 and 144 ms | 539, 353 and 264 ms |
+| Its CPU time | 292, 362 and 359 ms | 1,126, 950 and 724 ms |
+| p99 of a connect | 32, 26 and 111 ms | 428, 58 and 39 ms |
+
+Wrong guess: the first pair of runs suggested a p99 that was 13 times as long. The others show that noise explains most of that.
+
+### Is the connect path smaller?
+
+Counted with `go/scanner` and `go/ast`. Tokens exclude commas and semicolons. A join is each further value of an assignment such as `a, b = x, y`, and each `if` or `switch` that begins with a statement other than a declaration.
+
+| | v0.3.0, regrouped (010fca9) | 6cda8e4 | fd3fb01 |
+|---|---|---|---|
+| Lines | 31,719 | 34,453 | 31,747 |
+| Statements | 13,097 | 14,044 | 12,717 |
+| Tokens | 184,586 | 205,868 | 194,832 |
+| Words in comment lines | 44,534 | 51,149 | 51,406 |
+| Joins | 148 | 259 | 287 |
+| Lines of code above 160 bytes | 16 | 39 | 59 |
+
+The fall of 2,706 lines since 6cda8e4 is real, and the comments have as many words as before. About 30 of those lines are joins, after cb200e4 split the ingress's.
+About 25 moved out of the counted directories: the kernel timer's loop to `internal/clock`, a stack's growth to `internal/stack`, and the hooks of a dial to the tunnel's command.
+Against v0.3.0 the path has 3% fewer statements, but 5.6% more tokens, so its lines are denser.
+
+## Changes since fd3fb01
+
+A model that wrote none of them read every change to a test up to 2ae6038. The verdicts are model-labelled. No fault test's limit, timing, workload or seed changed.
+
+| Change | Verdict |
+|---|---|
+| d3c96dc: `TestOldServerIsRefusedByName` became `TestOldServerIsRefused` | Weaker, as the product is. A v0.2.0 server is still refused, but the client's error no longer names the versions. |
+| f6e7dfa: `TestDirectoryThroughARouter` no longer requires an empty reply for an unchanged directory | Weaker by the deleted feature. The devices of bd0df5d send no digest through a router either. |
+| 4887eeb: `TestExplainNamesTheMissingCondition` moved to `diagnosis` | It has more cases, and checks each cause. It is weaker in two ways: an allowed dial need not be free of failed steps, and the denied policy's case does not count routers. |
+| 1c6eded: the ownership auditor gets one acknowledgment for each circuit | Stricter: one from a former owner is now a violation. |
+| 8c286bd: the overload benchmark reserves its generator's heap, widens its port range and reports `first_normal_ms` | `recovery_ms` is unchanged. The new figure is more lenient, since it ignores a relapse. Earlier runs had another generator. |
+| The other changes to existing tests | They follow renamed functions and changed signatures, and are as strict. |

@@ -107,7 +107,7 @@ func TestRequestsUnderChurn(t *testing.T) {
 			stopped.Store(true)
 			workers.Wait()
 			c.WaitUntil("the device has no circuit", func() bool {
-				return c.Routers["edge-1"].Stats().IngressCircuits+c.Routers["edge-2"].Stats().IngressCircuits == 0
+				return c.Routers["edge-1"].Stats().CircuitCount+c.Routers["edge-2"].Stats().CircuitCount == 0
 			})
 			log.mutex.Lock()
 			defer log.mutex.Unlock()

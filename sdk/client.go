@@ -84,22 +84,23 @@ func newClient(credentials *pki.Credentials, identityFile string, options []Opti
 	}
 	c := &Client{driver: driver.New(driver.Config{}), options: clientOptions{network: transport.TCP{}}}
 	c.options.Config = device.Config{
-		IsSaved: identityFile != "", Clock: clock.System{}, Timers: c.driver.Timers(), Logger: slog.New(slog.DiscardHandler),
-		Random:   rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		Endpoint: endpoint.Config{Offload: c.driver.Offload, AfterInput: c.driver.AfterInput},
+		IsSaved: identityFile != "", Logger: slog.New(slog.DiscardHandler),
+		Config: endpoint.Config{
+			Clock: clock.System{}, Timers: c.driver.Timers(), Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+			Offload: c.driver.Offload, AfterInput: c.driver.AfterInput,
+		},
 	}
 	for _, option := range options {
 		option(&c.options)
 	}
 	config := c.options.Config
-	config.Credentials = credentials
 	config.NeedsIDToken = c.options.idTokenSource != nil
 	if config.IsSaved {
 		config.KnownIndex = apiclient.LoadIndex(identityFile, credentials.ClusterID)
 	}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.saver = pki.NewSaver(identityFile, credentials, config.Logger)
-	c.machine = device.NewMachine(config, output{c})
+	c.machine = device.NewMachine(credentials, config, output{c})
 	return c, nil
 }
 

@@ -97,7 +97,13 @@ func (c *Conn) PeerAttributes() []string { return c.conn.PeerAttributes() }
 // has the zero Route.
 func (c *Conn) Route() (route Route) {
 	if c.channel != nil {
-		c.driver.Run(func(clock.Instant) { route = Route(c.channel.Route()) })
+		c.driver.Run(func(clock.Instant) {
+			last := c.channel.Route()
+			route = Route{Path: last.Path.IDs(), HostID: last.HostID, Sequence: last.Sequence, Index: last.Index, RoundTrip: last.RoundTrip}
+			if last.Ingress != nil {
+				route.Ingress = last.Ingress.Name
+			}
+		})
 	}
 	return route
 }

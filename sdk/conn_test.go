@@ -40,7 +40,7 @@ func TestConnConformance(t *testing.T) {
 			})
 		})
 	}
-	c.WaitUntil("every circuit is closed", func() bool { return c.Routers["edge-1"].Stats().IngressCircuits == 0 })
+	c.WaitUntil("every circuit is closed", func() bool { return c.Routers["edge-1"].Stats().CircuitCount == 0 })
 }
 
 func TestConnEndings(t *testing.T) {

@@ -2,8 +2,8 @@ package sdk
 
 import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
-	"github.com/wirrin-logistics/holdfast/internal/endpoint"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/device"
+	"github.com/wirrin-logistics/holdfast/internal/endpoint/stream"
 )
 
 // Match these errors with errors.Is. They end a call at once.
@@ -22,7 +22,7 @@ var (
 	// ErrOutcomeUnknown means that a host may have received the early data of a failed DialEarly.
 	ErrOutcomeUnknown error = apierror.OutcomeUnknown
 	// ErrReset means that a connection ended before its data was complete.
-	ErrReset = endpoint.ErrReset
+	ErrReset = stream.ErrReset
 	// ErrClosed means that the Client is closed. It also matches net.ErrClosed.
 	ErrClosed = device.ErrClosed
 )

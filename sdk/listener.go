@@ -29,17 +29,13 @@ func (c *Client) Listen(ctx context.Context, service string, options ...ListenOp
 	settings := newListenOptions(service, options)
 	queue := endpoint.NewAcceptQueue(c.driver, settings.isManual)
 	settings.Accept, settings.OnFinish = queue.Offer, queue.CloseLocked
-	listener, err := c.listen(ctx, settings.ListenOptions)
-	if err == nil {
-		listener.queue = queue
-	}
-	return listener, err
+	return c.listen(ctx, settings.ListenOptions, queue)
 }
 
-func (c *Client) listen(ctx context.Context, request device.ListenOptions) (*Listener, error) {
+func (c *Client) listen(ctx context.Context, request device.ListenOptions, queue *endpoint.AcceptQueue) (*Listener, error) {
 	// A host pings its routers every second.
 	c.driver.UseKernelTimer()
-	listener := &Listener{service: request.Service, driver: c.driver, closeQueue: request.OnFinish}
+	listener := &Listener{service: request.Service, driver: c.driver, queue: queue, closeQueue: request.OnFinish}
 	err := c.await(ctx, func(now clock.Instant, done func(error)) device.Cancel {
 		return c.machine.Listen(now, request, func(started *device.Listener, err error) {
 			listener.listener = started
@@ -106,7 +102,7 @@ func (c *Client) ListenPacket(ctx context.Context, service string, options ...Li
 	queue := endpoint.NewPacketQueue(c.driver)
 	settings.Network = endpoint.NetworkUDP
 	settings.Accept, settings.OnFinish = queue.Offer, queue.CloseLocked
-	listener, err := c.listen(ctx, settings.ListenOptions)
+	listener, err := c.listen(ctx, settings.ListenOptions, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -86,7 +86,7 @@ func WithIngressCheck(interval time.Duration) Option {
 
 // WithMemoryLimit bounds the buffers of all connections together, in bytes. The default is 256 MiB.
 func WithMemoryLimit(limit int64) Option {
-	return func(o *clientOptions) { o.Endpoint.MemoryLimit = limit }
+	return func(o *clientOptions) { o.MemoryLimit = limit }
 }
 
 type listenOptions struct {

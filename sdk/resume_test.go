@@ -81,7 +81,7 @@ func TestStreamsSurviveFaults(t *testing.T) {
 				requireNoError(c, device.Roam(c.newContext(), router))
 				c.WaitUntil("the stream enters through "+router, func() bool { return conn.Route().Ingress == router })
 			}
-			c.WaitUntil("edge-1 has no circuit", func() bool { return c.Routers["edge-1"].Stats().IngressCircuits == 0 })
+			c.WaitUntil("edge-1 has no circuit", func() bool { return c.Routers["edge-1"].Stats().CircuitCount == 0 })
 		},
 		"ingress drained": func(c *cluster, _ *sdk.Client, conn *sdk.Conn) {
 			c.drainRouter("edge-1")

@@ -6,6 +6,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/device"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 // Service is a service that the identity may dial.
@@ -29,26 +30,26 @@ type View struct {
 // by digest. If every reachable controller is behind the cached view, Services
 // returns that view.
 func (c *Client) Services(ctx context.Context) (View, error) {
-	var encoded device.View
+	var reply *wirev1.LookupReply
 	err := c.await(ctx, func(now clock.Instant, done func(error)) device.Cancel {
-		return c.machine.Lookup(now, func(view device.View, err error) {
-			encoded = view
+		return c.machine.Lookup(now, func(view *wirev1.LookupReply, err error) {
+			reply = view
 			done(err)
 		})
 	})
 	if err != nil {
 		return View{}, fmt.Errorf("list services: %w", err)
 	}
-	return decodeView(encoded)
+	return decodeView(reply)
 }
 
-func decodeView(encoded device.View) (View, error) {
-	entries, err := encoded.Decode()
-	if err != nil {
-		return View{}, err
+func decodeView(reply *wirev1.LookupReply) (View, error) {
+	var decoded wirev1.ServiceView
+	if err := decoded.UnmarshalVT(reply.View); err != nil {
+		return View{}, fmt.Errorf("decode the service view at index=%d: %w", reply.Index, err)
 	}
-	view := View{Index: encoded.Index, Services: make([]Service, len(entries))}
-	for index, entry := range entries {
+	view := View{Index: reply.Index, Services: make([]Service, len(decoded.Services))}
+	for index, entry := range decoded.Services {
 		view.Services[index] = Service{Name: entry.Name, Attributes: entry.Attributes, Addresses: entry.Addresses, Ports: entry.Ports}
 	}
 	return view, nil
@@ -58,39 +59,29 @@ func decodeView(encoded device.View) (View, error) {
 // change. A slow receiver skips to the newest. The channel is closed when ctx
 // ends or the Client is closed.
 func (c *Client) WatchServices(ctx context.Context) <-chan View {
-	newest := make(chan device.View, 1)
-	var stop func()
-	c.driver.Run(func(now clock.Instant) {
-		stop = c.machine.Watch(now, func(view device.View) {
-			select {
-			case <-newest:
-			default:
-			}
-			newest <- view
-		})
-	})
-	views := make(chan View)
-	go func() {
-		defer close(views)
-		defer c.driver.Run(func(clock.Instant) { stop() })
-		var next View
-		// output is nil while next has been delivered.
-		var output chan View
-		for {
-			select {
-			case encoded := <-newest:
-				if decoded, err := decodeView(encoded); err == nil {
-					next = decoded
-					output = views
-				}
-			case output <- next:
-				output = nil
-			case <-ctx.Done():
-				return
-			case <-c.lifetime.Done():
-				return
-			}
+	views := make(chan View, 1)
+	discardUnread := func() {
+		select {
+		case <-views:
+		default:
 		}
+	}
+	c.driver.Lock()
+	defer c.driver.Unlock()
+	stop := c.machine.Watch(c.driver.Now(), func(reply *wirev1.LookupReply) {
+		if view, err := decodeView(reply); err == nil {
+			discardUnread()
+			views <- view
+		}
+	})
+	go func() {
+		select {
+		case <-ctx.Done():
+		case <-c.lifetime.Done():
+		}
+		c.driver.Run(func(clock.Instant) { stop() })
+		discardUnread()
+		close(views)
 	}()
 	return views
 }

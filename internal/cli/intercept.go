@@ -21,7 +21,15 @@ import (
 )
 
 // excludingNetwork keeps a tunnel from intercepting the connections that carry it.
-type excludingNetwork struct{ netdial.Dialer }
+type excludingNetwork struct {
+	// tunnel is set before the first call.
+	tunnel *intercept.Tunnel
+}
+
+// Dial excludes each host before it is resolved, an HTTP proxy too, and each IP address before a packet is sent to it.
+func (n *excludingNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	return netdial.Dial(n.traceRequests(ctx), address)
+}
 
 // Listen is never called by a client.
 func (*excludingNetwork) Listen(string) (net.Listener, error) { return nil, errors.ErrUnsupported }
@@ -29,10 +37,10 @@ func (*excludingNetwork) Listen(string) (net.Listener, error) { return nil, erro
 // traceRequests returns a context whose HTTP requests are excluded too.
 func (n *excludingNetwork) traceRequests(ctx context.Context) context.Context {
 	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		DNSStart: func(lookup httptrace.DNSStartInfo) { n.BeforeLookup(lookup.Host) },
+		DNSStart: func(lookup httptrace.DNSStartInfo) { n.tunnel.ExcludeHosts([]string{lookup.Host}) },
 		ConnectStart: func(_, resolved string) {
 			if remote, err := netip.ParseAddrPort(resolved); err == nil {
-				n.BeforeConnect(remote.Addr())
+				n.tunnel.ExcludeAddresses(remote.Addr())
 			}
 		},
 	})
@@ -89,8 +97,7 @@ func (a *application) newTunnelCommand() *cobra.Command {
 		if opened, err = intercept.Open(options); err != nil {
 			return err
 		}
-		network.BeforeLookup = func(host string) { opened.ExcludeHosts([]string{host}) }
-		network.BeforeConnect = func(ip netip.Addr) { opened.ExcludeAddresses(ip) }
+		network.tunnel = opened
 		err = errors.Join(runWithOverlay(command, arguments), opened.Close())
 		options.Logger.Info("covered addresses stay blocked until the next start", "to_unblock", "holdfast tunnel --remove --interface "+options.Interface)
 		return err

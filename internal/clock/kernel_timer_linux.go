@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"errors"
 	"os"
 	"syscall"
 	"time"
@@ -16,28 +17,38 @@ type KernelTimer struct {
 	raw  syscall.RawConn
 }
 
-// NewKernelTimer returns a timer that is not set.
-func NewKernelTimer() (*KernelTimer, error) {
+// NewKernelTimer returns a timer that is not set. It calls fire on a goroutine of its own at each expiry, until Stop.
+func NewKernelTimer(fire func()) (*KernelTimer, error) {
 	fileDescriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("timerfd_create", err)
 	}
 	file := os.NewFile(uintptr(fileDescriptor), "timerfd")
 	raw, err := file.SyscallConn()
-	return &KernelTimer{file, raw}, err
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	t := &KernelTimer{file, raw}
+	go func() {
+		for t.wait() == nil {
+			fire()
+		}
+	}()
+	return t, nil
 }
 
-// Reset makes the timer expire after delay. It does nothing after Close.
-func (t *KernelTimer) Reset(delay time.Duration) {
-	_ = t.raw.Control(func(fileDescriptor uintptr) {
+// Reset makes the timer expire after delay. It returns false after Stop, and then does nothing.
+func (t *KernelTimer) Reset(delay time.Duration) bool {
+	err := t.raw.Control(func(fileDescriptor uintptr) {
 		// A value of 0 would stop the timer.
 		setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(max(delay, 1)))}
 		_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, fileDescriptor, 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
 	})
+	return err == nil
 }
 
-// Wait returns nil once the timer has expired, or an error once it is closed.
-func (t *KernelTimer) Wait() error {
+// wait returns nil once the timer has expired, or an error once it is closed.
+func (t *KernelTimer) wait() error {
 	return t.raw.Read(func(fileDescriptor uintptr) (isDone bool) {
 		var expiryCount uint64
 		_, _, errno := unix.RawSyscall(unix.SYS_READ, fileDescriptor, uintptr(unsafe.Pointer(&expiryCount)), unsafe.Sizeof(expiryCount))
@@ -45,5 +56,5 @@ func (t *KernelTimer) Wait() error {
 	})
 }
 
-// Close releases the file descriptor.
-func (t *KernelTimer) Close() { _ = t.file.Close() }
+// Stop releases the file descriptor, so unlike that of a time.Timer it is final. It returns false if it was called before.
+func (t *KernelTimer) Stop() bool { return t.file.Close() == nil }

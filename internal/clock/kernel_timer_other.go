@@ -11,13 +11,10 @@ import (
 type KernelTimer struct{}
 
 // NewKernelTimer returns errors.ErrUnsupported.
-func NewKernelTimer() (*KernelTimer, error) { return nil, errors.ErrUnsupported }
+func NewKernelTimer(func()) (*KernelTimer, error) { return nil, errors.ErrUnsupported }
 
 // Reset does nothing.
-func (*KernelTimer) Reset(time.Duration) {}
+func (*KernelTimer) Reset(time.Duration) bool { return false }
 
-// Wait returns errors.ErrUnsupported.
-func (*KernelTimer) Wait() error { return errors.ErrUnsupported }
-
-// Close does nothing.
-func (*KernelTimer) Close() {}
+// Stop does nothing.
+func (*KernelTimer) Stop() bool { return false }

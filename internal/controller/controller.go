@@ -64,6 +64,8 @@ type Controller struct {
 	serverTLS   atomic.Pointer[tls.Config]
 	saver       *pki.Saver
 	listener    net.Listener
+	startup     *startup
+	httpConns   *handoffListener
 	apiServer   *http.Server
 	// metricsAddress is empty if there is no metrics listener.
 	metricsAddress string
@@ -76,7 +78,7 @@ type Controller struct {
 	closeOnce sync.Once
 }
 
-// Start returns once the controller listens. It may not be ready yet.
+// Start returns once the controller answers every protocol. It may not be ready yet.
 func Start(options Options) (*Controller, error) {
 	options.Network = cmp.Or[transport.Network](options.Network, transport.TCP{IsDirect: true})
 	options.Clock = cmp.Or[clock.Clock](options.Clock, clock.System{})
@@ -92,12 +94,12 @@ func Start(options Options) (*Controller, error) {
 		return nil, fmt.Errorf("credentials %q have role %q, expected %q", options.Credentials.Name, options.Credentials.Role, pki.RoleController)
 	}
 	options.Logger = cmp.Or(options.Logger, slog.Default()).With("controller", options.Credentials.Name)
-	c := &Controller{options: options, store: store.New()}
+	c := &Controller{options: options, store: store.New(), startup: newStartup()}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.credentials.Store(options.Credentials)
 	c.saver = pki.NewSaver(options.Config.CredentialsFile, options.Credentials, options.Logger)
 	c.closers = append(c.closers, c.saver.Close)
-	for _, step := range []func() error{c.startConsensus, c.startRecorder, c.startAuditFile, c.startServices, c.startListener, c.startLocalSocket} {
+	for _, step := range []func() error{c.startListener, c.startConsensus, c.startRecorder, c.startAuditFile, c.startServices, c.finishStartup, c.startLocalSocket} {
 		if err := step(); err != nil {
 			c.Close()
 			return nil, err

@@ -27,8 +27,7 @@ func (c *Controller) refreshCredentials() error {
 	if err != nil {
 		return err
 	}
-	if c.serverTLS.Load() != nil && equalDER(refreshed.Chain, current.Chain) && equalDER(refreshed.Roots, current.Roots) &&
-		equalDER(refreshed.RevokedIssuers, current.RevokedIssuers) {
+	if c.serverTLS.Load() != nil && hasSameCertificates(refreshed, current) {
 		return nil
 	}
 	c.credentials.Store(refreshed)
@@ -57,3 +56,7 @@ func (c *Controller) renewChain(credentials *pki.Credentials, issuerChain [][]by
 }
 
 func equalDER(a, b [][]byte) bool { return slices.EqualFunc(a, b, slices.Equal) }
+
+func hasSameCertificates(a, b *pki.Credentials) bool {
+	return equalDER(a.Chain, b.Chain) && equalDER(a.Roots, b.Roots) && equalDER(a.RevokedIssuers, b.RevokedIssuers)
+}

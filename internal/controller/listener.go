@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,7 +16,8 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/auth/oidc"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/controller/api"
-	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/controller/gateway"
+	"github.com/wirrin-logistics/holdfast/internal/controller/presence"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 )
@@ -41,15 +43,48 @@ func (c *Controller) serveHTTP(listener net.Listener, server *http.Server) {
 	c.workers.Go(func() { _ = server.Serve(listener) })
 }
 
-// startListener opens the controller's one address and splits it by ALPN.
-func (c *Controller) startListener() (err error) {
-	if err := c.refreshCredentials(); err != nil {
+// startListener opens the controller's one address. Until finishStartup it accepts only routers.
+func (c *Controller) startListener() error {
+	credentials, err := c.renewChain(c.credentials.Load(), nil, c.options.Clock.Wall())
+	if err != nil {
 		return err
 	}
+	c.credentials.Store(credentials)
 	if c.listener, err = c.options.Network.Listen(c.options.Config.ListenAddress); err != nil {
 		return fmt.Errorf("listen on %s: %w", c.options.Config.ListenAddress, err)
 	}
-	httpConns := &handoffListener{
+	c.closers = append(c.closers, func() { _ = c.listener.Close() })
+	startupTLS := credentials.ServerTLS(protocol.Control)
+	config := &tls.Config{
+		MinVersion: tls.VersionTLS13,
+		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			switch hasStarted := c.startup.hasEnded(); {
+			case !hasStarted && slices.Contains(hello.SupportedProtos, protocol.Control):
+				return startupTLS, nil
+			case !hasStarted:
+				// An alert would tell a client that it is refused, and not that it should try another controller.
+				_ = hello.Conn.Close()
+				return nil, net.ErrClosed
+			case c.api.Mismatches.Observe(hello.Conn.RemoteAddr(), hello.SupportedProtos):
+				return c.credentials.Load().ServerTLS(hello.SupportedProtos[0]), nil
+			}
+			return c.serverTLS.Load(), nil
+		},
+	}
+	c.workers.Go(func() { c.startup.countTicks(c.lifetime) })
+	c.workers.Go(func() {
+		transport.ServeTLS(c.listener, transport.LogVersionMismatches(config, c.options.Logger), c.serveConnection)
+	})
+	return nil
+}
+
+// finishStartup opens the listener to peers and API clients.
+func (c *Controller) finishStartup() error {
+	initial := c.credentials.Load()
+	if err := c.refreshCredentials(); err != nil {
+		return err
+	}
+	c.httpConns = &handoffListener{
 		address: c.listener.Addr(), conns: make(chan callerConn), closed: make(chan struct{}), anonymous: map[net.Conn]struct{}{},
 	}
 	c.apiServer = &http.Server{
@@ -58,43 +93,41 @@ func (c *Controller) startListener() (err error) {
 			MaxConcurrentStreams: maxStreamsPerConnection, SendPingTimeout: transferTimeout, WriteByteTimeout: transferTimeout,
 		},
 		ConnContext: func(ctx context.Context, _ net.Conn) context.Context {
-			return api.WithCaller(ctx, httpConns.lastCaller)
+			return api.WithCaller(ctx, c.httpConns.lastCaller)
 		},
-		ConnState: httpConns.observeState,
+		ConnState: c.httpConns.observeState,
 	}
-	c.serveHTTP(httpConns, c.apiServer)
+	c.serveHTTP(c.httpConns, c.apiServer)
+	// The listener closes before what serves its connections.
 	c.closers = append(c.closers, func() { _ = c.listener.Close() })
-	config := &tls.Config{
-		MinVersion: tls.VersionTLS13,
-		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-			if c.api.Mismatches.Observe(hello.Conn.RemoteAddr(), hello.SupportedProtos) {
-				return c.credentials.Load().ServerTLS(hello.SupportedProtos[0]), nil
-			}
-			return c.serverTLS.Load(), nil
-		},
-	}
-	c.workers.Go(func() {
-		transport.ServeTLS(c.listener, transport.LogVersionMismatches(config, c.options.Logger), func(conn *tls.Conn) {
-			switch negotiated := conn.ConnectionState().NegotiatedProtocol; {
-			case negotiated == protocol.Control:
-				if peer, err := pki.ReadPeer(conn.ConnectionState()); err == nil {
-					c.api.ObservePeer(peer)
-				}
-				c.gateway.Load().ServeConn(conn)
-			case api.IsOtherControlProtocol(negotiated):
-				if peer, err := pki.ReadPeer(conn.ConnectionState()); err == nil && peer.Role == pki.RoleRouter && c.api.ObservePeer(peer) {
-					c.recorder.devices.RecordMismatch(ids.Router(peer.ID), negotiated)
-				}
-				_ = conn.Close()
-			case negotiated == protocol.Peer:
-				c.node.HandleConn(conn)
-			default:
-				peer, err := c.credentials.Load().VerifyPeer(conn.ConnectionState())
-				httpConns.handOff(conn, api.Caller{Peer: peer, Err: err})
-			}
-		})
-	})
+	c.startup.finish(c.node, hasSameCertificates(initial, c.credentials.Load()))
 	return nil
+}
+
+// serveConnection splits the connections by ALPN.
+func (c *Controller) serveConnection(conn *tls.Conn) {
+	switch negotiated := conn.ConnectionState().NegotiatedProtocol; {
+	case negotiated == protocol.Control:
+		isEarly, greeting := !c.startup.hasEnded(), gateway.ReadGreeting(conn)
+		if isEarly && !c.startup.holdGreeting(c.lifetime, greeting) {
+			greeting.Close()
+			return
+		}
+		if greeting.Hello != nil {
+			c.api.ObservePeer(greeting.Peer)
+		}
+		c.gateway.Load().Serve(greeting)
+	case api.IsOtherControlProtocol(negotiated):
+		if peer, err := pki.ReadPeer(conn.ConnectionState()); err == nil && peer.Role == pki.RoleRouter && c.api.ObservePeer(peer) {
+			c.recorder.devices.RecordRefusal(presence.Holder{Role: peer.Role, ID: peer.ID}, negotiated)
+		}
+		_ = conn.Close()
+	case negotiated == protocol.Peer:
+		c.node.HandleConn(conn)
+	default:
+		peer, err := c.credentials.Load().VerifyPeer(conn.ConnectionState())
+		c.httpConns.handOff(conn, api.Caller{Peer: peer, Err: err})
+	}
 }
 
 // startMetricsListener uses the real network, like the local socket.

@@ -19,7 +19,7 @@ func TestRouterAddressMustBeUTF8(t *testing.T) {
 	defer conn.Close()
 	_ = conn.SendMessage(nil, protocol.Flow{}, 0, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Hello{Hello: &wirev1.Hello{Incarnation: 1, Address: "\xff:1"}}})
 	reply := new(wirev1.ControllerMessage)
-	if err := conn.ReadMessage(reply); err != nil {
+	if err := must(conn.ReadFrame()).DecodeMessage(reply); err != nil {
 		t.Fatal(err)
 	}
 	// The reply to an enrollment lists the routers' addresses, and protobuf refuses to encode invalid UTF-8.

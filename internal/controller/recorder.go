@@ -128,12 +128,16 @@ func (r *recorder) ObserveDisconnect(router ids.Router, silence time.Duration) {
 }
 
 func (r *recorder) recordEvent(event gateway.AuditEvent) {
-	if event.RefusedIdentity != 0 {
-		r.devices.RecordRefusal(event.RefusedIdentity, apierror.ToProto(event.Err).Message)
+	holder := presence.Holder{Role: pki.RoleIdentity, ID: uint32(event.IdentityID)}
+	if event.HasBadCredentials {
+		r.devices.RecordRefusal(holder, apierror.ToProto(event.Err).Message)
 	}
 	if event.Kind == gateway.AuditRenewal {
 		snapshot := r.store.Current()
-		r.devices.RecordIssuance(snapshot, r.readCredentials(), presence.FindHolder(snapshot, event.Identity, event.Router))
+		if event.IdentityID == 0 {
+			holder = presence.Holder{Role: pki.RoleRouter, ID: snapshot.RouterByName(event.Router).GetId()}
+		}
+		r.devices.RecordIssuance(snapshot, r.readCredentials(), holder)
 		return
 	}
 	if event.Service != "" && errors.Is(event.Err, apierror.PermissionDenied) {
@@ -143,8 +147,8 @@ func (r *recorder) recordEvent(event gateway.AuditEvent) {
 	if !r.audit.HasReceiver(event.Kind) || isFailedDial && !r.failedDials.admit(time.Now(), event.Identity, event.Service) {
 		return
 	}
-	if event.DeletedIdentity != 0 {
-		event.Identity = r.audit.FindName(r.store.Current(), apiv1.Kind_KIND_IDENTITY, uint32(event.DeletedIdentity))
+	if event.Identity == "" {
+		event.Identity = r.audit.FindName(r.store.Current(), apiv1.Kind_KIND_IDENTITY, uint32(event.IdentityID))
 	}
 	detail := event.Operation
 	if event.Identity != "" && event.Router != "" {

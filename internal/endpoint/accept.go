@@ -2,14 +2,12 @@ package endpoint
 
 import (
 	"net"
-	"sync"
-
-	"github.com/wirrin-logistics/holdfast/internal/wire/driver"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/fairqueue"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/wire/driver"
 )
 
 // maxAcceptBacklog bounds an AcceptQueue. One identity gets at most half, which includes the streams that it has closed.
@@ -19,47 +17,41 @@ var errListenerClosed = apierror.New(apierror.Rejected, "the listener is closed"
 
 // AcceptQueue hands a Listener's streams to blocking callers. Identities take turns, so one's backlog delays no other.
 type AcceptQueue struct {
-	driver *driver.Driver
+	monitor monitor
 	// isManual leaves Confirm or Reject to the caller of Accept.
 	isManual bool
-	changed  *sync.Cond
 	conns    fairqueue.Queue[ids.Identity, *Conn]
-	isClosed bool
 }
 
 // NewAcceptQueue returns an empty queue. Unless isManual is set, it confirms each stream as it arrives.
-func NewAcceptQueue(driver *driver.Driver, isManual bool) *AcceptQueue {
-	return &AcceptQueue{driver: driver, isManual: isManual, changed: sync.NewCond(driver), conns: fairqueue.Queue[ids.Identity, *Conn]{MaxSize: maxAcceptBacklog}}
+func NewAcceptQueue(owner *driver.Driver, isManual bool) *AcceptQueue {
+	return &AcceptQueue{monitor: monitor{driver: &driver.Group{Driver: owner}}, isManual: isManual, conns: fairqueue.Queue[ids.Identity, *Conn]{MaxSize: maxAcceptBacklog}}
 }
 
 // Offer implements ListenerConfig.Accept.
 func (q *AcceptQueue) Offer(now clock.Instant, incoming *Stream) {
 	caller := incoming.Caller()
 	switch {
-	case q.isClosed:
+	case q.monitor.isClosed:
 		incoming.Fail(now, errListenerClosed)
-	case !q.conns.Push(now, caller.Identity, NewConn(q.driver, incoming), 1):
+	case !q.conns.Push(now, caller.Identity, NewConn(q.monitor.driver.Driver, incoming), 1):
 		incoming.Fail(now, apierror.New(apierror.Overloaded, "the listener's backlog is full for identity=%q: count=%d total_count=%d limit=%d",
 			caller.Name(), q.conns.KeySize(caller.Identity), q.conns.Len(), maxAcceptBacklog))
 	default:
 		if !q.isManual {
-			incoming.confirm(now)
+			_ = incoming.Confirm(now) // Accept skips a stream that ended first.
 		}
-		q.changed.Signal()
+		q.monitor.wake(reading)
 	}
 }
 
 // Accept returns the next stream, or net.ErrClosed. The caller must not hold the lock.
 func (q *AcceptQueue) Accept() (*Conn, error) {
-	q.driver.Lock()
-	defer q.driver.Unlock()
-	for !q.isClosed {
-		conn, isFound := q.conns.Pop()
-		if !isFound {
-			q.changed.Wait()
-			continue
-		}
-		if isAbandoned := conn.stream.HasEnded() && !conn.stream.IsAccepted(); !isAbandoned {
+	q.monitor.driver.Lock()
+	defer q.monitor.driver.Unlock()
+	for q.monitor.waitUntil(reading, func() bool { return q.conns.Len() > 0 }) == nil {
+		// A client may have abandoned its dial meanwhile.
+		if conn, _ := q.conns.Pop(); conn.stream.IsAccepted() || !conn.stream.HasEnded() {
 			return conn, nil
 		}
 	}
@@ -68,9 +60,8 @@ func (q *AcceptQueue) Accept() (*Conn, error) {
 
 // CloseLocked makes Accept fail, and rejects or resets the queued streams. The caller holds the lock.
 func (q *AcceptQueue) CloseLocked() {
-	q.isClosed = true
+	q.monitor.close()
 	for conn, isFound := q.conns.Pop(); isFound; conn, isFound = q.conns.Pop() {
-		conn.stream.Abort(q.driver.Now())
+		conn.stream.Abort(q.monitor.driver.Now())
 	}
-	q.changed.Broadcast()
 }

@@ -107,15 +107,6 @@ func (a *association) learnPath(now clock.Instant, path protocol.Path) stream.Ro
 	return route
 }
 
-// learnRoute is learnPath for a route from the ingress. It reports whether the route is valid.
-func (a *association) learnRoute(now clock.Instant, route *wirev1.Route) (stream.Route, bool) {
-	path, err := protocol.NewPath(route.GetRouters()...)
-	if err != nil || path.Source() != a.ingress {
-		return 0, false
-	}
-	return a.learnPath(now, path.Reverse()), true
-}
-
 // applyRouters follows a change of the listener's routers.
 func (a *association) applyRouters(now clock.Instant) {
 	for index, path := range a.paths {
@@ -133,11 +124,7 @@ func (a *association) updateBusyStreams(now clock.Instant) {
 	a.isUpdateQueued = true
 	a.listener.endpoint.runLater(now, func(now clock.Instant) {
 		a.isUpdateQueued = false
-		a.visitStreams(now, func(now clock.Instant, host *hostEnd) {
-			if host.hasDeadline() {
-				host.update(now)
-			}
-		})
+		a.visitStreams(now, func(now clock.Instant, host *hostEnd) { host.ApplyRoutes(now) })
 	})
 }
 
@@ -184,19 +171,17 @@ func (a *association) requestPath(now clock.Instant) {
 	a.pathRequestCount++
 }
 
-// HandlePathReply applies the answer to ListenerOutput.RequestPath.
+// HandlePathReply applies the answer to ListenerOutput.RequestPath. reply is nil if the request failed.
 func (l *Listener) HandlePathReply(now clock.Instant, reply *wirev1.PathReply) {
-	routers := reply.GetRoute().GetRouters()
-	if len(routers) == 0 {
-		return
-	}
-	found := l.associations.Get(associationKey{ids.Router(routers[0]), ids.Incarnation(reply.Incarnation)})
+	// An invalid path is empty, and so names no ingress.
+	path, _ := protocol.NewPath(reply.GetRoute().GetRouters()...)
+	found := l.associations.Get(associationKey{path.Source(), ids.Incarnation(reply.GetIncarnation())})
 	if found == nil {
 		return
 	}
 	known := found.paths
-	route, isValid := found.learnRoute(now, reply.Route)
-	if !isValid || known == found.paths {
+	route := found.learnPath(now, path.Reverse())
+	if known == found.paths {
 		return
 	}
 	for other := range stream.Route(stream.MaxRouteCount) {
@@ -204,8 +189,7 @@ func (l *Listener) HandlePathReply(now clock.Instant, reply *wirev1.PathReply) {
 			found.routes.RecordFailure(now, other)
 		}
 	}
-	found.repeatAudit(now)
-	found.updateBusyStreams(now)
+	found.handleRouteChange(now)
 }
 
 // handleUnreachable applies a router's report that a return frame met a dead link.
@@ -226,6 +210,5 @@ func (l *Listener) handleUnreachable(now clock.Instant, header *protocol.Header,
 	if found.routes.HasFailed(now, found.routes.Rank()[0]) {
 		found.requestPath(now)
 	}
-	found.repeatAudit(now)
-	found.updateBusyStreams(now)
+	found.handleRouteChange(now)
 }

@@ -3,7 +3,6 @@ package endpoint
 import (
 	"cmp"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
@@ -43,23 +42,16 @@ func (a *association) scheduleTimer() {
 }
 
 func (a *association) handleTimer(now clock.Instant) {
-	l := a.listener
-	if now >= a.expiresAt {
+	if now >= a.expiresAt || a.streams.Len() == 0 {
+		a.listener.associations.Delete(a.associationKey)
 		cause := apierror.New(apierror.CircuitLost, "the client's ingress router_id=%d is gone, and the client did not resume", a.ingress)
-		// The timer is due again until no stream is left.
-		for range min(a.streams.Len(), stepSize) {
-			if hosts := a.streams.Values(); len(hosts) > 0 {
-				host := hosts[len(hosts)-1]
-				host.leaveCircuit()
-				host.Fail(now, cause)
-			}
-		}
-	}
-	if a.streams.Len() == 0 || l.isClosed {
-		l.associations.Delete(a.associationKey)
+		a.visitStreams(now, func(now clock.Instant, host *hostEnd) {
+			host.leaveCircuit(now)
+			host.Fail(now, cause)
+		})
 		return
 	}
-	if now >= a.audit.dueAt && now < a.expiresAt {
+	if now >= a.audit.dueAt {
 		a.sendAudit(now)
 	}
 	a.scheduleTimer()
@@ -72,7 +64,8 @@ func (a *association) sendAudit(now clock.Instant) {
 		a.scheduleAudit(now)
 		return
 	}
-	a.selectAuditRoute(now)
+	a.audit.route = a.selectAuditRoute(now)
+	a.audit.isTried[a.audit.route] = true
 	// A busy line may starve the background class, so a repetition travels as data.
 	var flags protocol.Flags
 	if a.audit.retryCount == 0 {
@@ -85,24 +78,14 @@ func (a *association) sendAudit(now clock.Instant) {
 	})
 }
 
-// auditBuffer is the memory of one message of an audit.
-type auditBuffer struct {
-	circuits [protocol.MaxAuditSize]wirev1.AuditedCircuit
-	listed   [protocol.MaxAuditSize]*wirev1.AuditedCircuit
-}
-
-var auditBufferPool = sync.Pool{New: func() any { return &auditBuffer{} }}
-
 func (a *association) sendAuditMessage(now clock.Instant, flags protocol.Flags, hosts []*hostEnd) {
-	buffer := auditBufferPool.Get().(*auditBuffer)
-	defer auditBufferPool.Put(buffer)
-	audit := &wirev1.Audit{Circuits: buffer.listed[:0]}
+	circuits, audit := make([]wirev1.AuditedCircuit, len(hosts)), &wirev1.Audit{}
 	for index, host := range hosts {
 		if host.usesCircuit() {
-			buffer.circuits[index] = wirev1.AuditedCircuit{
+			circuits[index] = wirev1.AuditedCircuit{
 				Sequence: host.sequence, IdentityId: uint32(host.caller.Identity), KeyPrefix: host.caller.KeyPrefix, Index: host.index,
 			}
-			audit.Circuits = append(audit.Circuits, &buffer.circuits[index])
+			audit.Circuits = append(audit.Circuits, &circuits[index])
 		}
 	}
 	a.listener.lastRequestID++
@@ -112,23 +95,20 @@ func (a *association) sendAuditMessage(now clock.Instant, flags protocol.Flags, 
 }
 
 // selectAuditRoute takes the best route that has not left an audit unanswered. If none is left, it asks for a path and starts over.
-func (a *association) selectAuditRoute(now clock.Instant) {
-	previous := a.audit.route
+func (a *association) selectAuditRoute(now clock.Instant) stream.Route {
 	for attempt := range stream.MaxRouteCount {
-		a.audit.route = a.routes.Select(previous, attempt)
-		if !a.audit.isTried[a.audit.route] {
-			a.audit.isTried[a.audit.route] = true
-			return
+		if route := a.routes.Select(a.audit.route, attempt); !a.audit.isTried[route] {
+			return route
 		}
 	}
 	a.requestPath(now)
 	clear(a.audit.isTried[:])
-	a.audit.route = a.routes.Select(previous, 0)
-	a.audit.isTried[a.audit.route] = true
+	return a.routes.Select(a.audit.route, 0)
 }
 
-// repeatAudit sends an unanswered audit again without waiting, after news of the routes.
-func (a *association) repeatAudit(now clock.Instant) {
+// handleRouteChange moves the busy streams, and sends an unanswered audit again without waiting.
+func (a *association) handleRouteChange(now clock.Instant) {
+	a.updateBusyStreams(now)
 	if len(a.audit.unanswered) > 0 {
 		a.audit.dueAt = min(a.audit.dueAt, now.Add(minPathRequestDelay<<min(a.audit.retryCount, 8)))
 		a.scheduleTimer()
@@ -142,7 +122,9 @@ func (a *association) handleAuditReply(now clock.Instant, requestID uint64, repl
 		a.recordContact(now)
 	}
 	for _, route := range reply.Routes[:min(len(reply.Routes), 2)] {
-		a.learnRoute(now, route)
+		if path, err := protocol.NewPath(route.GetRouters()...); err == nil && path.Source() == a.ingress {
+			a.learnPath(now, path.Reverse())
+		}
 	}
 	a.routes.RetireUnseen(now.Add(-auditRetryInterval))
 	if index := slices.Index(a.audit.unanswered, requestID); index >= 0 {
@@ -174,7 +156,10 @@ func (l *Listener) handleMessage(now clock.Instant, header *protocol.Header, bod
 		l.answerMessage(header, protocol.FlagUrgent, &wirev1.CircuitMessage{RequestId: message.RequestId, Body: acknowledgment})
 	}
 	for _, sequence := range message.GetClosed().GetSequences() {
-		delete(l.heldCircuits, ids.Circuit{Ingress: header.Ingress(), Incarnation: header.Incarnation, Sequence: sequence})
+		l.pendingOpens.Delete(ids.Circuit{Ingress: header.Ingress(), Incarnation: header.Incarnation, Sequence: sequence})
+	}
+	if denied := message.GetDenied(); denied.GetError() != nil {
+		l.handleDenied(now, getAssociationKey(header), denied)
 	}
 	found := l.associations.Get(getAssociationKey(header))
 	if found == nil {
@@ -187,21 +172,26 @@ func (l *Listener) handleMessage(now clock.Instant, header *protocol.Header, bod
 		closed := content.Closed
 		resumeWithin := min(cmp.Or(time.Duration(closed.ResumeWithinMs)*time.Millisecond, protocol.ResumeTimeout), protocol.ResumeTimeout)
 		found.closeCircuits(now, closed.Sequences, cmp.Or[error](apierror.FromProto(closed.Error), errUnknownCircuit), resumeWithin)
-	case *wirev1.CircuitMessage_Denied:
-		found.handleDenied(now, content.Denied)
 	}
 }
 
-func (a *association) handleDenied(now clock.Instant, denied *wirev1.Denied) {
-	if denied.Error == nil {
-		return
+// handleDenied drops a caller's pending opens from one ingress and resets its streams, unless a later index authorized them.
+func (l *Listener) handleDenied(now clock.Instant, source associationKey, denied *wirev1.Denied) {
+	isDenied := func(identity ids.Identity, keyPrefix, index uint64) bool {
+		return uint32(identity) == denied.IdentityId && keyPrefix == denied.KeyPrefix && index <= denied.Error.Index
 	}
-	a.visitStreams(now, func(now clock.Instant, host *hostEnd) {
-		isCaller := uint32(host.caller.Identity) == denied.IdentityId && host.caller.KeyPrefix == denied.KeyPrefix
-		if isCaller && host.index <= denied.Error.Index {
-			host.closeCircuit(now, apierror.FromProto(denied.Error), protocol.ResumeTimeout)
-		}
-	})
+	for _, open := range l.pendingOpens.Select(func(open *pendingOpen) bool {
+		return isDenied(open.header.Identity, open.header.KeyPrefix, open.header.Index) && getAssociationKey(&open.header) == source
+	}) {
+		l.pendingOpens.Delete(open.header.Circuit())
+	}
+	if found := l.associations.Get(source); found != nil {
+		found.visitStreams(now, func(now clock.Instant, host *hostEnd) {
+			if isDenied(host.caller.Identity, host.caller.KeyPrefix, host.index) {
+				host.closeCircuit(now, apierror.FromProto(denied.Error), protocol.ResumeTimeout)
+			}
+		})
+	}
 }
 
 // HandleLostRouters gives the streams through ingresses that have failed protocol.AuditTimeout to resume.

@@ -38,8 +38,9 @@ import (
 var (
 	busyStreamCount  = flag.Int("busy.streams", 320_000, "idle streams of BenchmarkBusyHost, each from another identity")
 	busyProfile      = flag.String("busy.profile", "", "file for a CPU profile of BenchmarkBusyHost, without its set-up")
-	busyRates        = flag.String("busy.rates", "2400 6000 10000 20000", "connects a second in each phase of BenchmarkBusyHost")
+	busyRates        = flag.String("busy.rates", "2400 6000 10000 20000", "connects a second in each phase of BenchmarkBusyHost, each RATE or RATE/PROCESSORS")
 	busyIngressCount = flag.Int("busy.ingresses", 3700, "ingresses of BenchmarkBusyHost")
+	busyPhaseLength  = flag.Duration("busy.length", 4*time.Second, "whole seconds of each phase of BenchmarkBusyHost")
 )
 
 const (
@@ -48,9 +49,10 @@ const (
 	busyRequestSize = 256
 	busyReplySize   = 1024
 	busyMessageSize = 64
-	busyPhaseLength = 4 * time.Second
 	// busyOpenSize bounds an open with its hello.
 	busyOpenSize = 1280
+	// busyReadLength is the most frames of one read from a socket.
+	busyReadLength = 200
 )
 
 // busyCaller is the client's end of one stream. It has no pointers, so that the collector works for the host alone.
@@ -96,13 +98,15 @@ type busyHost struct {
 // BenchmarkBusyHost fills one host with idle streams, and then offers it connects that each need a handshake, in an
 // open loop. Run it with -benchtime 1x -v. The callers' public-key work is done beforehand, and there are no sockets.
 func BenchmarkBusyHost(b *testing.B) {
-	var rates []int
-	for rate := range strings.FieldsSeq(*busyRates) {
+	var rates, processorCounts []int
+	for phase := range strings.FieldsSeq(*busyRates) {
+		rate, processors, _ := strings.Cut(phase, "/")
 		rates = append(rates, must(strconv.Atoi(rate)))
+		processorCounts = append(processorCounts, must(strconv.Atoi(cmp.Or(processors, strconv.Itoa(runtime.GOMAXPROCS(0))))))
 	}
 	callerCount := *busyStreamCount
 	for _, rate := range rates {
-		callerCount += rate * int(busyPhaseLength/time.Second)
+		callerCount += rate * int(*busyPhaseLength/time.Second)
 	}
 	h := newBusyHost(b, callerCount)
 	emptySize := measureLiveHeap()
@@ -120,8 +124,10 @@ func BenchmarkBusyHost(b *testing.B) {
 		defer pprof.StopCPUProfile()
 	}
 	next := *busyStreamCount
-	for _, rate := range rates {
+	for index, rate := range rates {
+		previous := runtime.GOMAXPROCS(processorCounts[index])
 		next = h.runPhase(next, rate, runtime.GC)
+		runtime.GOMAXPROCS(previous)
 	}
 	fmt.Println("after the load:", measureCollection())
 	h.runPhase(next, 0, func() {
@@ -181,7 +187,7 @@ func newBusyHost(b *testing.B, callerCount int) *busyHost {
 	host := h.newEndpoint(hostCredentials, Config{Timers: h.driver.Timers(), Offload: h.driver.Offload, AfterInput: h.driver.AfterInput})
 	h.logIn(host)
 	h.queue = NewAcceptQueue(h.driver, false)
-	h.listener = must(host.Listen(ListenerConfig{Service: testService, Output: h, Accept: h.queue.Offer}))
+	h.listener = host.Listen(ListenerConfig{Service: testService, Output: h, Accept: h.queue.Offer})
 	h.listener.SetServiceID(testServiceID)
 	h.listener.SetRouters(0, []ids.Router{20, 21})
 	var group sync.WaitGroup
@@ -243,7 +249,12 @@ func (h *busyHost) sendOpen(index int, intendedAt clock.Instant) {
 func (h *busyHost) readFrames(route int) {
 	keyPrefix := token.KeyPrefix(clientCredentials[0].PublicKey())
 	var encoded []byte
+	var receivedAt clock.Instant
+	unhandledCount := 0
 	for frame := range h.readers[route] {
+		if unhandledCount--; unhandledCount < 0 {
+			receivedAt, unhandledCount = clock.ReadProcessClock(), min(len(h.readers[route]), busyReadLength)
+		}
 		caller := &h.callers[frame.index]
 		ingress := cmp.Or(uint32(frame.ingress), uint32(100+frame.index%*busyIngressCount))
 		header := protocol.Header{
@@ -267,6 +278,7 @@ func (h *busyHost) readFrames(route int) {
 			workspacePool.Put(workspace)
 		}
 		h.driver.Lock()
+		h.driver.RecordInput(receivedAt)
 		_ = h.listener.endpoint.HandleRouted(h.driver.Now(), 0, encoded)
 		h.driver.Unlock()
 	}
@@ -367,9 +379,9 @@ func (h *busyHost) runPhase(first, rate int, disturb func()) int {
 	allocatedSize, allocationCount := readMetric("/gc/heap/allocs:bytes"), readMetric("/gc/heap/allocs:objects")
 	random := rand.New(rand.NewPCG(uint64(rate), 1))
 	startedAt := clock.ReadProcessClock()
-	next, end := first, first+rate*int(busyPhaseLength/time.Second)
+	next, end := first, first+rate*int(*busyPhaseLength/time.Second)
 	connectAt, echoAt := startedAt, startedAt
-	for echoIndex := 0; next < end || echoAt.Sub(startedAt) < busyPhaseLength; time.Sleep(100 * time.Microsecond) {
+	for echoIndex := 0; next < end || echoAt.Sub(startedAt) < *busyPhaseLength; time.Sleep(100 * time.Microsecond) {
 		now := clock.ReadProcessClock()
 		for ; next < end && connectAt <= now; next++ {
 			h.sendOpen(next, connectAt)

@@ -15,28 +15,14 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-const (
-	// MaxEarlyDataSize bounds DialOptions.EarlyData.
-	MaxEarlyDataSize = 256 << 10
-	// clientSilenceLimit is how long a client's probes may stay unanswered.
-	clientSilenceLimit = time.Minute
-)
+// MaxEarlyDataSize bounds DialOptions.EarlyData.
+const MaxEarlyDataSize = 256 << 10
 
-// Owner connects a dialed Stream to an ingress.
+// Owner connects a dialed Stream to an ingress. If the stream ends before it is accepted, IsRefused tells whether that is certain.
 type Owner interface {
+	stream.Events
 	// SendSegment sends a copy of segment on the current channel. It must not call the Stream.
 	SendSegment(route protocol.Route, isOpen bool, flags protocol.Flags, segment []byte)
-	// HandleAccept reports that the dial has succeeded.
-	HandleAccept(now clock.Instant)
-	// HandleWrite reports that the application has something to send. It must not call the Stream.
-	HandleWrite(now clock.Instant)
-	// HandleOverdue reports that an answer is overdue, so the ingress may have failed.
-	HandleOverdue(now clock.Instant)
-	// ComputeRepairDelay returns the silence that the queues on the way explain. Within it the stream repeats and probes nothing.
-	ComputeRepairDelay(now clock.Instant) time.Duration
-	// HandleEnd is called once. err is nil if the stream completed. Before
-	// HandleAccept it fails the dial, and IsRefused tells whether that is certain.
-	HandleEnd(now clock.Instant, err error)
 }
 
 // DialOptions describes a new stream, within MaxEarlyDataSize and stream.MaxDestinationSize.
@@ -54,10 +40,10 @@ type DialOptions struct {
 
 // target is what a client's streams to one listener share.
 type target struct {
-	endpoint *Endpoint
-	service  string
-	account  stream.Account
-	routes   stream.Routes
+	endpoint              *Endpoint
+	service, handshakeKey string
+	account               stream.Account
+	routes                stream.Routes
 	// session is for new streams, or nil. It was made with grant, and has opened streamCount of them.
 	session     *secure.ClientSession
 	grant       []byte
@@ -67,22 +53,15 @@ type target struct {
 // clientEnd is a dialed Stream.
 type clientEnd struct {
 	Stream
-	owner  Owner
+	Owner
 	target *target
-	// dial is nil once the host has accepted.
-	dial *dialState
-}
-
-type dialState struct {
+	// session is nil once the host has accepted.
 	session   *secure.ClientSession
 	isRefused bool
 }
 
 // SetToken makes later dials present token. Open streams are not affected.
 func (e *Endpoint) SetToken(token string) {
-	if token == e.token {
-		return
-	}
 	for _, each := range e.targets {
 		// An open stream keeps its target, and must not keep the secret of the others.
 		each.session = nil
@@ -94,9 +73,9 @@ func (e *Endpoint) SetToken(token string) {
 // Dial returns a stream that sends nothing before Attach. The error is
 // REJECTED for an expired statement, and UNKNOWN_KEY if Trust is not valid.
 func (e *Endpoint) Dial(options DialOptions, owner Owner) (*Stream, error) {
-	verifier, err := e.trust.NewVerifier()
-	if err != nil {
-		return nil, err
+	verifier := e.trust.NewVerifier()
+	if verifier.Err != nil {
+		return nil, verifier.Err
 	}
 	if overdue := verifier.Now.Sub(time.UnixMilli(options.Listener.GetExpiryMs())); overdue >= 0 {
 		return nil, apierror.New(apierror.Rejected, "the statement of a listener of service=%q expired %s ago",
@@ -107,10 +86,13 @@ func (e *Endpoint) Dial(options DialOptions, owner Owner) (*Stream, error) {
 		return nil, err
 	}
 	chosen.streamCount++
-	client := &clientEnd{owner: owner, target: chosen, dial: &dialState{session: chosen.session}}
-	client.initialize(client, false, options.Network == NetworkUDP, options.Destination)
+	create := stream.Segment{Destination: options.Destination, Payload: options.EarlyData}
+	if options.Network == NetworkUDP {
+		create.Flags = stream.FlagPacketFlow
+	}
+	client := &clientEnd{Owner: owner, target: chosen, session: chosen.session}
 	client.id = secure.StreamID{Session: chosen.session.ID, Number: chosen.streamCount}
-	client.activate().Preload(options.EarlyData)
+	client.Initialize(client, false, &create)
 	return &client.Stream, nil
 }
 
@@ -118,14 +100,14 @@ func (e *Endpoint) Dial(options DialOptions, owner Owner) (*Stream, error) {
 func (e *Endpoint) prepareTarget(listener *wirev1.ListenerStatement, grant []byte) (*target, error) {
 	binding := ids.Binding(listener.Binding)
 	chosen := e.targets[binding]
-	if chosen == nil || chosen.service != listener.ServiceName {
-		chosen = &target{endpoint: e, service: listener.ServiceName, account: stream.Account{Budget: &e.budget}}
+	if chosen == nil || chosen.service != listener.ServiceName || chosen.handshakeKey != string(listener.HandshakeKey) {
+		chosen = &target{endpoint: e, service: listener.ServiceName, handshakeKey: string(listener.HandshakeKey), account: stream.Account{Budget: &e.budget}}
 		if e.targets == nil {
 			e.targets = map[ids.Binding]*target{}
 		}
 		e.targets[binding] = chosen
 	}
-	if chosen.session != nil && chosen.session.IsFor(listener.HandshakeKey) && bytes.Equal(grant, chosen.grant) && chosen.streamCount < math.MaxUint32 {
+	if chosen.session != nil && bytes.Equal(grant, chosen.grant) && chosen.streamCount < math.MaxUint32 {
 		return chosen, nil
 	}
 	session, err := secure.NewClientSession(e.config.Credentials(), e.token, grant, listener.HandshakeKey)
@@ -138,59 +120,17 @@ func (e *Endpoint) prepareTarget(listener *wirev1.ListenerStatement, grant []byt
 	return chosen, nil
 }
 
-// Attach opens or resumes a dialed stream on a new channel. roundTrip estimates
-// the one to the listener, and is 0 if that is unknown.
-func (s *Stream) Attach(now clock.Instant, roundTrip time.Duration) {
-	if s.HasEnded() {
-		return
-	}
-	routes := s.side.getRoutes()
-	routes.Announce(now, stream.Route(protocol.RouteFirst))
-	routes.Announce(now, stream.Route(protocol.RouteSecond))
-	s.activate().Open(now, routes, roundTrip)
-	s.update(now)
-}
-
-// PingCount returns the probes and repeated opens since the peer was last heard.
-func (s *Stream) PingCount() int { return s.activate().PingCount() }
-
-// Detach says that a dialed stream has lost its channel. It then waits without limit for Attach or Fail.
-func (s *Stream) Detach(now clock.Instant) {
-	s.activate().Detach()
-	s.update(now)
-}
-
-// IsAnswered reports whether the listener was heard on the current channel.
-func (s *Stream) IsAnswered() bool { return s.getStatus().IsAnswered() }
-
 // IsRefused reports whether the listener has proven that it delivered none of the stream's data, and never will.
 func (s *Stream) IsRefused() bool {
-	client, isClient := s.side.(*clientEnd)
-	return isClient && client.dial != nil && client.dial.isRefused
-}
-
-// HandleRouteFailed moves a dialed stream, and the others to its listener, away from route.
-func (s *Stream) HandleRouteFailed(now clock.Instant, route protocol.Route) {
-	if route < protocol.RouteBoth {
-		s.side.getRoutes().RecordFailure(now, stream.Route(route))
-		s.activate().LeaveFailedRoute(now)
-		s.update(now)
-	}
-}
-
-// Retransmit follows the return of a dialed stream's listener, to which its segments were not sent.
-func (s *Stream) Retransmit(now clock.Instant) {
-	if s.hasDeadline() && !s.HasEnded() {
-		s.activate().Retransmit(now)
-		s.update(now)
-	}
+	client, isClient := s.Side.(*clientEnd)
+	return isClient && client.isRefused
 }
 
 // HandleSegment applies a segment from a dialed stream's current channel. It ignores one that is not authentic.
 func (s *Stream) HandleSegment(now clock.Instant, route protocol.Route, flags protocol.Flags, segment []byte) {
-	client := s.side.(*clientEnd)
+	client := s.Side.(*clientEnd)
 	var envelope secure.Envelope
-	if s.HasEnded() || !s.getStatus().IsAttached() || route >= protocol.RouteBoth || envelope.Parse(segment) != nil {
+	if s.HasEnded() || !s.IsAttached() || route >= protocol.RouteBoth || envelope.Parse(segment) != nil {
 		return
 	}
 	switch envelope.Form {
@@ -209,66 +149,57 @@ func (c *clientEnd) handleData(now clock.Instant, route stream.Route, flags prot
 	if c.prepareKey() {
 		isAuthentic = c.key.Open(workspace, secure.FromHost, envelope)
 	} else {
-		isAuthentic = envelope.Form == secure.FormReply && c.dial.session.OpenReply(workspace, c.id.Number, envelope) && c.prepareKey()
+		isAuthentic = envelope.Form == secure.FormReply && c.session.OpenReply(workspace, c.id.Number, envelope) && c.prepareKey()
 	}
 	var incoming stream.Segment
-	if !isAuthentic || incoming.Parse(envelope.Counter, workspace.Buffer) != nil {
-		return
+	if isAuthentic && incoming.Parse(envelope.Counter, workspace.Buffer) == nil {
+		c.Receive(now, route, flags, &incoming)
 	}
-	if c.dial != nil && incoming.Has(stream.FlagAccepted) {
-		c.activate().Accept(now)
-		c.dial = nil
-		c.owner.HandleAccept(now)
-	}
-	c.receive(now, route, flags, &incoming)
-	c.update(now)
-	c.notifyObserver()
 }
 
 // prepareKey reports whether the handshake is complete, and derives the stream's key if so.
 func (c *clientEnd) prepareKey() bool {
-	if c.dial == nil || c.key != (secure.StreamKey{}) {
+	if c.session == nil || c.key != (secure.StreamKey{}) {
 		return true
 	}
-	if c.dial.session.Hello() != nil {
+	if c.session.Hello() != nil {
 		return false
 	}
-	c.key = c.dial.session.DeriveKey(c.id.Number)
+	c.key = c.session.DeriveKey(c.id.Number)
 	return true
 }
 
 func (c *clientEnd) handleRefusal(now clock.Instant, envelope *secure.Envelope) {
-	if c.dial == nil {
+	if c.session == nil {
 		return
 	}
 	var cause error = errSessionNotice
 	if envelope.Form == secure.FormRefusal {
-		content, isAuthentic := c.dial.session.OpenRefusal(c.id.Number, envelope)
+		content, isAuthentic := c.session.OpenRefusal(c.id.Number, envelope)
 		if !isAuthentic {
 			return
 		}
-		cause = decodeCause(content)
-		c.dial.isRefused = true
+		cause = stream.DecodeCause(content)
+		c.isRefused = true
 	}
-	isSessionUsable := c.dial.isRefused && (errors.Is(cause, apierror.Rejected) || errors.Is(cause, apierror.Overloaded))
-	if !isSessionUsable && c.target.session == c.dial.session {
+	isSessionUsable := c.isRefused && (errors.Is(cause, apierror.Rejected) || errors.Is(cause, apierror.Overloaded))
+	if !isSessionUsable && c.target.session == c.session {
 		c.target.session = nil
 	}
-	c.activate().Stop()
-	c.end(now, cause)
-	c.update(now)
+	// The host does not have the stream, so it gets no reset.
+	c.Detach(now)
+	c.Fail(now, cause)
 }
 
-// ComputeOpenOverhead implements stream.Output.
+// ComputeOpenOverhead implements stream.Side.
 func (c *clientEnd) ComputeOpenOverhead() int {
-	overhead := secure.MaxEnvelopeOverhead + stream.MaxHeaderSize
-	if c.dial != nil {
-		overhead += len(c.dial.session.Hello()) + len(c.Destination())
+	if c.session == nil {
+		return secure.MaxEnvelopeOverhead
 	}
-	return overhead
+	return secure.MaxEnvelopeOverhead + len(c.session.Hello())
 }
 
-// Transmit implements stream.Output.
+// Transmit implements stream.Side.
 func (c *clientEnd) Transmit(now clock.Instant, route stream.Route, flags protocol.Flags, segment stream.Segment) {
 	key := &c.key
 	envelope := secure.Envelope{Form: secure.FormData}
@@ -277,55 +208,40 @@ func (c *clientEnd) Transmit(now clock.Instant, route stream.Route, flags protoc
 	if isOpen {
 		envelope = secure.Envelope{Form: secure.FormOpen, Stream: c.id}
 		channelRoute = protocol.RouteBoth
-		c.describeDial(&segment)
 	}
 	if !c.prepareKey() {
 		if !isOpen {
 			return
 		}
-		earlyKey := c.dial.session.DeriveEarlyKey(c.id.Number)
-		key = &earlyKey
+		key = new(c.session.DeriveEarlyKey(c.id.Number))
 		envelope.Form = secure.FormHello
-		envelope.Handshake = c.dial.session.Hello()
+		envelope.Handshake = c.session.Hello()
 	}
 	workspace := seal(key, secure.FromClient, envelope, &segment)
-	c.owner.SendSegment(channelRoute, isOpen, flags, workspace.Buffer)
+	c.SendSegment(channelRoute, isOpen, flags, workspace.Buffer)
 	workspacePool.Put(workspace)
 }
 
-// describeDial adds to an open what the listener needs to create the stream.
-func (c *clientEnd) describeDial(open *stream.Segment) {
-	if c.dial == nil {
-		return
-	}
-	open.Flags |= stream.FlagCreate
-	open.Destination = c.Destination()
-	if c.isPacketFlow() {
-		open.Flags |= stream.FlagPacketFlow
-	}
+// GetPeerState implements stream.Side.
+func (c *clientEnd) GetPeerState() (*stream.Account, *stream.Routes) {
+	return &c.target.account, &c.target.routes
 }
 
-func (c *clientEnd) getNames() (local, remote string) {
-	return c.target.endpoint.config.Credentials().Name, c.target.service
+// PeerName implements stream.Side.
+func (c *clientEnd) PeerName() string { return c.target.service }
+
+// LocalName implements stream.Side.
+func (c *clientEnd) LocalName() string { return c.target.endpoint.config.Credentials().Name }
+
+// HandleAccept implements stream.Side.
+func (c *clientEnd) HandleAccept(now clock.Instant) {
+	c.session = nil
+	c.Owner.HandleAccept(now)
 }
 
-func (c *clientEnd) getSilenceLimit() time.Duration { return clientSilenceLimit }
-
-func (c *clientEnd) getEndpoint() *Endpoint { return c.target.endpoint }
-
-func (c *clientEnd) getAccount() *stream.Account { return &c.target.account }
-
-func (c *clientEnd) getRoutes() *stream.Routes { return &c.target.routes }
-
-func (c *clientEnd) handleWrite(now clock.Instant) { c.owner.HandleWrite(now) }
-
-func (c *clientEnd) handleOverdue(now clock.Instant) { c.owner.HandleOverdue(now) }
-
-// abort sends the reset once, because the ingress then closes the circuit reliably.
-func (c *clientEnd) abort(now clock.Instant, _ error) { c.activate().Abort(now, abortCause) }
-
-func (c *clientEnd) handleEnd(now clock.Instant, cause error) {
-	c.activate().Detach()
+// HandleEnd implements stream.Side. A reset is sent once, because the ingress then closes the circuit reliably.
+func (c *clientEnd) HandleEnd(now clock.Instant, cause error) {
+	c.Detach(now)
 	c.key = secure.StreamKey{}
-	c.owner.HandleEnd(now, cause)
+	c.Owner.HandleEnd(now, cause)
 }

@@ -1,13 +1,13 @@
 package endpoint
 
 import (
+	"cmp"
 	"net"
 	"sync"
 
-	"github.com/wirrin-logistics/holdfast/internal/wire/driver"
-
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/wire/driver"
 )
 
 // Address is the name of an identity or of a service.
@@ -37,62 +37,50 @@ func NewConn(driver *driver.Driver, source *Stream) *Conn {
 	if caller := source.Caller(); caller != nil {
 		identity = caller.Identity
 	}
-	conn := &Conn{monitor: newMonitor(driver.GetOrCreateGroup(identity)), stream: source}
-	source.SetObserver(conn)
+	conn := &Conn{monitor: monitor{driver: driver.GetOrCreateGroup(identity)}, stream: source}
+	source.Observer = conn
 	return conn
 }
 
-// HandleChange implements Observer.
+// HandleChange implements stream.Observer.
 func (c *Conn) HandleChange() {
 	if c.stream.IsReadable() {
 		c.wake(reading)
 	}
-	status := c.stream.getStatus()
-	if c.stream.HasEnded() || status.IsWriteClosed() || status.IsWritable() {
+	if c.stream.IsWritable() {
 		c.wake(writing)
 	}
 	c.updateDone()
 }
 
 func (c *Conn) updateDone() {
-	if c.done == nil || c.isDoneClosed || c.stream.Err() == nil {
-		return
-	}
-	if status := c.stream.getStatus(); !status.IsInputComplete() || !status.HasUnreadData() {
+	if c.done != nil && !c.isDoneClosed && c.stream.Err() != nil && !c.stream.HasCompleteInput() {
 		c.isDoneClosed = true
 		close(c.done)
 	}
 }
 
-// waitReadable blocks until the stream is readable, and confirms it first.
-func (c *Conn) waitReadable() error {
-	for {
-		if err := c.checkUsable(reading); err != nil || c.stream.IsReadable() {
-			return err
-		}
-		if !c.stream.IsAccepted() {
-			_ = c.stream.Confirm(c.driver.Now()) // A stream that has ended is readable.
-		}
-		c.wait(reading)
+// isReadable confirms a stream that has nothing to read yet, since its client may wait for that.
+func (c *Conn) isReadable() bool {
+	if !c.stream.IsReadable() && !c.stream.IsAccepted() {
+		_ = c.stream.Confirm(c.driver.Now()) // Only a stream that has ended fails, and that is readable.
 	}
+	return c.stream.IsReadable()
 }
 
 // WaitReadable blocks until Read would not. It fails only for a closed Conn or a deadline.
 func (c *Conn) WaitReadable() error {
 	c.driver.Lock()
 	defer c.driver.Unlock()
-	return c.waitReadable()
+	return c.waitUntil(reading, c.isReadable)
 }
 
 // Read returns io.EOF only after every byte that the peer wrote. Any other end
-// is an error that wraps ErrReset. On a flow it returns one datagram, cut to fit.
+// is an error that wraps stream.ErrReset. On a flow it returns one datagram, cut to fit.
 func (c *Conn) Read(buffer []byte) (int, error) {
 	c.driver.Lock()
 	defer c.driver.Unlock()
-	if len(buffer) == 0 {
-		return 0, c.checkUsable(reading)
-	}
-	if err := c.waitReadable(); err != nil {
+	if err := c.waitUntil(reading, func() bool { return len(buffer) == 0 || c.isReadable() }); err != nil || len(buffer) == 0 {
 		return 0, err
 	}
 	defer c.updateDone()
@@ -100,29 +88,25 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 }
 
 // Write returns once data is queued. On a flow it sends one datagram and never blocks.
-func (c *Conn) Write(data []byte) (int, error) {
+func (c *Conn) Write(data []byte) (total int, err error) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	c.driver.Lock()
 	defer c.driver.Unlock()
-	total := 0
-	for {
-		if err := c.checkUsable(writing); err != nil {
-			return total, err
-		}
-		count, err := c.stream.Write(c.driver.Now(), data[total:])
-		if total += count; err != nil || total == len(data) {
-			return total, err
-		}
-		c.wait(writing)
-	}
+	waitError := c.waitUntil(writing, func() bool {
+		var count int
+		count, err = c.stream.Write(c.driver.Now(), data[total:])
+		total += count
+		return err != nil || total == len(data)
+	})
+	return total, cmp.Or(waitError, err)
 }
 
 // applyChange runs change under the lock unless the Conn is closed, and wakes the blocked calls.
 func (c *Conn) applyChange(change func(now clock.Instant) error) error {
 	c.driver.Lock()
 	defer c.driver.Unlock()
-	if c.isClosed() {
+	if c.isClosed {
 		return net.ErrClosed
 	}
 	defer c.HandleChange()
@@ -191,29 +175,24 @@ func (c *Conn) Network() string { return c.stream.Network() }
 func (c *Conn) Destination() string { return c.stream.Destination() }
 
 // PeerName returns the verified identity name at a host, and the service's name at a client.
-func (c *Conn) PeerName() string { return c.stream.PeerName() }
+func (c *Conn) PeerName() string { return c.stream.Side.PeerName() }
 
 // PeerAttributes returns the verified attributes of the client at a host, and nil at a client.
 // The stream is reset if the client loses one of them.
 func (c *Conn) PeerAttributes() []string {
 	c.driver.Lock()
 	defer c.driver.Unlock()
-	if c.stream.Caller() == nil {
+	host, isHost := c.stream.Side.(*hostEnd)
+	if !isHost {
 		return nil
 	}
-	kept, keptMask, _ := c.stream.side.getEndpoint().splitAttributes(c.stream.Caller())
+	kept, keptMask, _ := host.listener.endpoint.splitAttributes(host.caller)
 	c.presentedMask |= keptMask
 	return kept
 }
 
 // LocalAddr returns the client's identity name, or the host's service name.
-func (c *Conn) LocalAddr() net.Addr {
-	local, _ := c.stream.side.getNames()
-	return Address(local)
-}
+func (c *Conn) LocalAddr() net.Addr { return Address(c.stream.Side.LocalName()) }
 
 // RemoteAddr returns the LocalAddr of the other end.
-func (c *Conn) RemoteAddr() net.Addr {
-	_, remote := c.stream.side.getNames()
-	return Address(remote)
-}
+func (c *Conn) RemoteAddr() net.Addr { return Address(c.PeerName()) }

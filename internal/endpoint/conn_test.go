@@ -30,7 +30,7 @@ func newLiveNetwork(tb testing.TB, isManual bool) *liveNetwork {
 	n.queue = NewAcceptQueue(n.driver, isManual)
 	n.accept = n.queue.Offer
 	for _, each := range append(n.clients, n.host) {
-		each.config.Timers = n.driver.Timers()
+		each.config.Timers, each.budget.Timers = n.driver.Timers(), n.driver.Timers()
 		each.config.Random = rand.New(rand.NewPCG(1, 1))
 	}
 	n.host.config.Offload = n.driver.Offload
@@ -131,9 +131,9 @@ func TestFlowKeepsBoundaries(t *testing.T) {
 func TestAcceptEnds(t *testing.T) {
 	n := newLiveNetwork(t, true)
 	client := n.dialConn(DialOptions{})
-	n.queue.driver.Lock()
+	n.driver.Lock()
 	n.queue.CloseLocked()
-	n.queue.driver.Unlock()
+	n.driver.Unlock()
 	<-client.Done()
 	if _, err := n.queue.Accept(); !errors.Is(err, net.ErrClosed) || !client.stream.IsRefused() {
 		t.Errorf("error = %v, the client has %v", err, client.Err())
@@ -209,7 +209,7 @@ func BenchmarkIdleStream(b *testing.B) {
 		client, host := n.connectQuickly()
 		conns = append(conns, NewConn(driver, client.Stream), NewConn(driver, host))
 		// The model of the ingress is not part of an end.
-		client.side.(*clientEnd).owner = nil
+		client.Side.(*clientEnd).Owner = nil
 		client.Stream = nil
 		clear(n.circuits)
 	}

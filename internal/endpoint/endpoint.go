@@ -8,9 +8,7 @@ package endpoint
 
 import (
 	"cmp"
-	"errors"
 	"math/rand/v2"
-	"sync"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
@@ -64,25 +62,19 @@ type Endpoint struct {
 	targets map[ids.Binding]*target
 
 	listeners ordered.Map[ids.Binding, *Listener]
-	// accounts holds each identity that has a stream or a handshake at a listener.
+	// accounts holds each identity that has a stream or a session at a listener.
 	accounts ordered.Map[ids.Identity, *account]
 	// usage is the sum over accounts.
 	usage usage
 	// scheduler admits handshakes and new streams. It is nil until the first listener.
 	scheduler *overload.Scheduler
-	// firstBinding is that listener's. It names the process in a Load.
+	// firstBinding is the first listener's. It names the process in a Load.
 	firstBinding ids.Binding
 	// attributeLosses corrects the attributes of tokens. attributeTimer applies new entries to open streams.
 	attributeLosses map[ids.Identity]attributeLoss
 	attributeTimer  clock.Timer
 	// keyRefreshAt is the earliest time of the next Config.RefreshKeys.
 	keyRefreshAt clock.Instant
-
-	// lingeringCount counts the streams that are closed and have not ended.
-	lingeringCount int
-	// closeErrors grows only while isShuttingDown.
-	isShuttingDown bool
-	closeErrors    []error
 }
 
 // New returns an Endpoint whose Trust is not yet valid.
@@ -91,19 +83,15 @@ func New(config Config) *Endpoint {
 	return &Endpoint{
 		config: config,
 		trust:  secure.NewTrust(config.Credentials, config.Clock),
-		budget: stream.Budget{Limit: cmp.Or(config.MemoryLimit, DefaultMemoryLimit)},
+		budget: stream.Budget{Timers: config.Timers, Limit: cmp.Or(config.MemoryLimit, DefaultMemoryLimit)},
 	}
 }
 
 // Trust returns the endpoint's cluster time and signing keys, which its owner keeps current.
 func (e *Endpoint) Trust() *secure.Trust { return e.trust }
 
-// CheckShutdown counts the closed streams that have not ended. It returns the
-// failures, since its first call, of closed streams whose data was not acknowledged.
-func (e *Endpoint) CheckShutdown() (lingeringCount int, err error) {
-	e.isShuttingDown = true
-	return e.lingeringCount, errors.Join(e.closeErrors...)
-}
+// CheckShutdown is as in stream.Budget.
+func (e *Endpoint) CheckShutdown() (lingeringCount int, err error) { return e.budget.CheckShutdown() }
 
 func (e *Endpoint) requestKeyRefresh(now clock.Instant) {
 	if e.config.RefreshKeys != nil && now >= e.keyRefreshAt {
@@ -112,17 +100,10 @@ func (e *Endpoint) requestKeyRefresh(now clock.Instant) {
 	}
 }
 
-// workspacePool is shared by all endpoints, so that an idle one holds no buffer.
-var workspacePool = sync.Pool{New: func() any { return &secure.Workspace{} }}
-
-func acquireWorkspace() *secure.Workspace { return workspacePool.Get().(*secure.Workspace) }
-
 // usage counts what callers hold at listeners.
 type usage struct {
 	streamCount  int32
 	sessionCount int32
-	// heldSize is the bytes of the opens that wait for a handshake.
-	heldSize int32
 }
 
 // account is one calling identity's share of an Endpoint.
@@ -132,31 +113,26 @@ type account struct {
 	identity ids.Identity
 }
 
-// getOrCreateAccount returns the account of identity. The caller must call charge.
-func (e *Endpoint) getOrCreateAccount(identity ids.Identity) *account {
-	found := e.accounts.Get(identity)
-	if found == nil {
-		found = &account{Account: stream.Account{Budget: &e.budget}, identity: identity}
-		e.accounts.Set(identity, found)
+// charge adds change to the usage of identity and returns its account, which exists while it has some.
+func (e *Endpoint) charge(identity ids.Identity, change usage) *account {
+	payer := e.accounts.Get(identity)
+	if payer == nil {
+		payer = &account{Account: stream.Account{Budget: &e.budget}, identity: identity}
+		e.accounts.Set(identity, payer)
 	}
-	return found
-}
-
-// charge adds change to the usage of payer, and forgets an account that has none.
-func (e *Endpoint) charge(payer *account, change usage) {
 	for _, total := range [...]*usage{&payer.usage, &e.usage} {
 		total.streamCount += change.streamCount
 		total.sessionCount += change.sessionCount
-		total.heldSize += change.heldSize
 	}
 	if payer.usage == (usage{}) {
-		e.accounts.Delete(payer.identity)
+		e.accounts.Delete(identity)
 	}
+	return payer
 }
 
 // isWithinShare reports whether an identity that holds used of a resource may
 // take more. Its share shrinks as the total nears totalLimit, so that some
 // always remains for an identity that holds none.
-func isWithinShare[Count int | int32](used Count, limit int, totalUsed Count, totalLimit int) bool {
+func isWithinShare(used int32, limit int, totalUsed int32, totalLimit int) bool {
 	return int(used) < min(limit, totalLimit-int(totalUsed))
 }

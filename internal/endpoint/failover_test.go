@@ -10,6 +10,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/endpoint/stream"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -147,8 +148,8 @@ func TestHostAsksForPathWhenBothRoutesAreGone(t *testing.T) {
 	must(host.Write(n.now, []byte("push")))
 	elapsed := n.runUntil(time.Minute, client.IsReadable)
 	n.run(time.Second)
-	if t.Logf("elapsed=%s", elapsed); elapsed > time.Second || !host.getStatus().IsDelivered() {
-		t.Errorf("expected delivery within 1s, is_acknowledged=%t", host.getStatus().IsDelivered())
+	if t.Logf("elapsed=%s", elapsed); elapsed > time.Second || !host.IsDelivered() {
+		t.Errorf("expected delivery within 1s, is_acknowledged=%t", host.IsDelivered())
 	}
 }
 
@@ -182,7 +183,7 @@ func TestIdleStreamSendsNothing(t *testing.T) {
 			t.Fatalf("an idle stream sent %+v", frame.header)
 		}
 	}
-	if client.HasEnded() || host.HasEnded() || client.hasDeadline() || host.hasDeadline() {
+	if client.HasEnded() || host.HasEnded() || client.HasDeadline() || host.HasDeadline() {
 		t.Errorf("an end has a timer or has ended: %v, %v", client.Err(), host.Err())
 	}
 }
@@ -297,7 +298,7 @@ func TestVanishedClientIsReset(t *testing.T) {
 		}
 		client.vanish()
 		testCase.report(n, client.label.Sequence)
-		if elapsed := n.runUntil(time.Hour, host.HasEnded); elapsed > testCase.limit || elapsed < 20*time.Second || !errors.Is(host.Err(), ErrReset) {
+		if elapsed := n.runUntil(time.Hour, host.HasEnded); elapsed > testCase.limit || elapsed < 20*time.Second || !errors.Is(host.Err(), stream.ErrReset) {
 			t.Errorf("%s: elapsed=%s error = %v", name, elapsed, host.Err())
 		}
 	}
@@ -308,7 +309,7 @@ func TestAbortCrossesDeadRoute(t *testing.T) {
 	client, host := n.connect(DialOptions{})
 	n.setRouteDown(protocol.RouteFirst, true)
 	host.Abort(n.now)
-	if elapsed := n.runUntil(time.Minute, client.HasEnded); elapsed > 300*time.Millisecond || !errors.Is(client.Err(), ErrReset) {
+	if elapsed := n.runUntil(time.Minute, client.HasEnded); elapsed > 300*time.Millisecond || !errors.Is(client.Err(), stream.ErrReset) {
 		t.Errorf("elapsed=%s error = %v", elapsed, client.Err())
 	}
 }
@@ -382,7 +383,7 @@ func TestIdleStreamSurvivesLossOfBothRoutes(t *testing.T) {
 		_, host := n.connect(DialOptions{})
 		n.run(time.Duration(seed) * time.Second)
 		// The listener also remembers a path that was replaced, and is dead too.
-		shared := host.side.(*hostEnd).association
+		shared := host.Side.(*hostEnd).association
 		shared.learnPath(n.now, must(protocol.NewPath(21, uint32(19), testIngress)))
 		n.setRouteDown(protocol.RouteFirst, true)
 		n.setRouteDown(protocol.RouteSecond, true)
@@ -424,7 +425,7 @@ func TestReplyNeedsNoAcknowledgmentOfItsOwn(t *testing.T) {
 	}
 	n.run(10 * time.Second)
 	*frames = slices.DeleteFunc(*frames, func(frame testFrame) bool { return frame.header.Kind == protocol.KindMessage })
-	if last := (*frames)[len(*frames)-1]; len(*frames) != 21 || last.flags != protocol.FlagBackground || !host.getStatus().IsDelivered() {
+	if last := (*frames)[len(*frames)-1]; len(*frames) != 21 || last.flags != protocol.FlagBackground || !host.IsDelivered() {
 		t.Errorf("frame_count=%d flags=%d, expected one more acknowledgment in the background", len(*frames), last.flags)
 	}
 }
@@ -457,7 +458,7 @@ func TestLastAcknowledgmentFollowsCloseOfCircuit(t *testing.T) {
 	must(host.Write(n.now, []byte("reply")))
 	host.Close(n.now)
 	n.run(time.Second)
-	if !client.HasEnded() || host.HasEnded() || host.getStatus().IsAttached() {
+	if !client.HasEnded() || host.HasEnded() || host.IsAttached() {
 		t.Fatalf("client_ended=%t host_ended=%t, expected a host that has lost its circuit", client.HasEnded(), host.HasEnded())
 	}
 	for _, frame := range delayed {

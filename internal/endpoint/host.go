@@ -1,6 +1,7 @@
 package endpoint
 
 import (
+	"cmp"
 	"errors"
 	"net"
 	"time"
@@ -11,10 +12,6 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/stream"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
-
-// slowClientLimit is how long a client whose circuit still exists may leave probes unanswered.
-// It is only short of CPU: an ingress closes the circuits of a client that is gone, and audits find an ingress that is.
-const slowClientLimit = 5 * time.Minute
 
 // hostEnd is a Stream at its listener. A host may hold millions, so its size is tested.
 type hostEnd struct {
@@ -35,30 +32,10 @@ type hostEnd struct {
 
 // Caller returns the verified client at a host, and nil at a client.
 func (s *Stream) Caller() *secure.Caller {
-	if host, isHost := s.side.(*hostEnd); isHost {
+	if host, isHost := s.Side.(*hostEnd); isHost {
 		return host.caller
 	}
 	return nil
-}
-
-// Confirm completes the client's dial. It returns the cause if the stream was reset before.
-func (s *Stream) Confirm(now clock.Instant) error {
-	s.confirm(now)
-	s.update(now)
-	if !s.IsAccepted() {
-		return s.getFailure()
-	}
-	return nil
-}
-
-func (s *Stream) confirm(now clock.Instant) {
-	if s.IsAccepted() || s.HasEnded() {
-		return
-	}
-	if host, isHost := s.side.(*hostEnd); isHost {
-		host.session.confirmed.Add(s.id.Number)
-		s.activate().Accept(now)
-	}
 }
 
 // Reject refuses the client's dial with the code and message of cause, or with
@@ -67,31 +44,27 @@ func (s *Stream) Reject(now clock.Instant, cause error) error {
 	if s.IsAccepted() {
 		return apierror.New(apierror.Conflict, "the stream is already confirmed")
 	}
-	if cause == nil {
-		cause = net.ErrClosed
-	}
-	s.Fail(now, cause)
+	s.Fail(now, cmp.Or(cause, net.ErrClosed))
 	return nil
 }
 
-// attach makes the circuit of an open the stream's own.
-func (h *hostEnd) attach(now clock.Instant, owner *association, route stream.Route, header *protocol.Header, open *stream.Segment) {
-	h.leaveCircuit()
-	h.association = owner
-	h.sequence = header.Sequence
-	h.index = header.Index
-	h.active.expiresAt = clock.Never
-	owner.streams.Set(h.sequence, h)
-	h.activate().Attach(now, &owner.routes, route, max(header.RoundTrip, open.RoundTrip))
+// attach makes the circuit of an open the stream's own, and applies that open.
+func (h *hostEnd) attach(now clock.Instant, flags protocol.Flags, header *protocol.Header, open *stream.Segment) {
+	h.leaveCircuit(now)
+	h.association, h.sequence, h.index = h.listener.getOrCreateAssociation(now, header), header.Sequence, header.Index
+	h.association.streams.Set(h.sequence, h)
+	route := h.association.learnRoutes(now, header, true)
+	h.AttachHost(now, route, max(header.RoundTrip, open.RoundTrip))
+	h.Receive(now, route, flags, open)
 }
 
 // usesCircuit is false for a stream that has ended, or that a router has detached. An audit
 // that listed such a circuit would keep it open at the ingress for a stream that answers nothing.
-func (h *hostEnd) usesCircuit() bool { return !h.HasEnded() && h.getStatus().IsAttached() }
+func (h *hostEnd) usesCircuit() bool { return !h.HasEnded() && h.IsAttached() }
 
-func (h *hostEnd) leaveCircuit() {
-	h.activate().Detach()
+func (h *hostEnd) leaveCircuit(now clock.Instant) {
 	if h.association != nil {
+		h.Detach(now)
 		h.association.streams.Delete(h.sequence)
 		h.association = nil
 	}
@@ -99,25 +72,22 @@ func (h *hostEnd) leaveCircuit() {
 
 // closeCircuit applies a router's close: CIRCUIT_LOST leaves the client resumeWithin to resume, and any other cause resets.
 func (h *hostEnd) closeCircuit(now clock.Instant, cause error, resumeWithin time.Duration) {
-	canResume := !h.HasEnded() && errors.Is(cause, apierror.CircuitLost)
-	if canResume && h.getStatus().IsWriteClosed() {
-		// A client closes its circuit right after its last acknowledgment, which this close may have overtaken.
-		h.activate().Detach()
-	} else {
-		h.leaveCircuit()
+	if h.HasEnded() || !errors.Is(cause, apierror.CircuitLost) {
+		h.leaveCircuit(now)
+		h.Fail(now, cause)
+		return
 	}
-	if canResume {
-		h.active.expiresAt = min(h.active.expiresAt, now.Add(resumeWithin))
-	} else {
-		h.fail(now, cause)
+	// A client closes its circuit right after its last acknowledgment, which this close may have overtaken.
+	if !h.IsWriteClosed() {
+		h.leaveCircuit(now)
 	}
-	h.update(now)
+	h.DetachUntil(now, now.Add(resumeWithin))
 }
 
 // openSegment decrypts and parses a segment from the client, and reports whether it is authentic.
 func (h *hostEnd) openSegment(workspace *secure.Workspace, envelope *secure.Envelope, incoming *stream.Segment) bool {
 	if envelope.Form == secure.FormHello {
-		return h.session != nil && h.session.openEarlySegment(workspace, envelope, incoming)
+		return h.session != nil && openSegment(new(h.session.keys.DeriveEarlyKey(h.id.Number)), secure.FromClient, workspace, envelope, incoming)
 	}
 	if !openSegment(&h.key, secure.FromClient, workspace, envelope, incoming) {
 		return false
@@ -131,10 +101,10 @@ func (h *hostEnd) openSegment(workspace *secure.Workspace, envelope *secure.Enve
 	return true
 }
 
-// ComputeOpenOverhead implements stream.Output. A host sends no open.
+// ComputeOpenOverhead implements stream.Side. A host sends no open.
 func (h *hostEnd) ComputeOpenOverhead() int { return 0 }
 
-// Transmit implements stream.Output.
+// Transmit implements stream.Side.
 func (h *hostEnd) Transmit(now clock.Instant, route stream.Route, flags protocol.Flags, segment stream.Segment) {
 	envelope := secure.Envelope{Form: secure.FormData}
 	if h.session != nil && h.session.reply != nil {
@@ -149,43 +119,45 @@ func (h *hostEnd) sendSegment(now clock.Instant, route stream.Route, flags proto
 	h.association.send(now, route, flags, protocol.Header{Kind: protocol.KindSegment, Identity: h.caller.Identity, Sequence: h.sequence}, segment)
 }
 
-func (h *hostEnd) getNames() (local, remote string) {
-	return h.listener.config.Service, h.caller.Name()
+// GetPeerState implements stream.Side.
+func (h *hostEnd) GetPeerState() (*stream.Account, *stream.Routes) {
+	if h.association == nil {
+		return &h.account.Account, nil
+	}
+	return &h.account.Account, &h.association.routes
 }
 
-func (h *hostEnd) getSilenceLimit() time.Duration { return slowClientLimit }
+// PeerName implements stream.Side.
+func (h *hostEnd) PeerName() string { return h.caller.Name() }
 
-func (h *hostEnd) getEndpoint() *Endpoint { return h.listener.endpoint }
+// LocalName implements stream.Side.
+func (h *hostEnd) LocalName() string { return h.listener.config.Service }
 
-func (h *hostEnd) getAccount() *stream.Account { return &h.account.Account }
+// HandleAccept implements stream.Side.
+func (h *hostEnd) HandleAccept(clock.Instant) { h.session.confirmed.Add(h.id.Number) }
 
-func (h *hostEnd) getRoutes() *stream.Routes { return &h.association.routes }
+// HandleWrite implements stream.Side.
+func (h *hostEnd) HandleWrite(clock.Instant) {}
 
-func (h *hostEnd) handleWrite(clock.Instant) {}
+// ComputeRepairDelay implements stream.Side. Only a client hears of queues.
+func (h *hostEnd) ComputeRepairDelay(clock.Instant) time.Duration { return 0 }
 
-// handleOverdue asks for a new path once a probe on each known one has failed.
-func (h *hostEnd) handleOverdue(now clock.Instant) {
-	if h.association != nil && h.active != nil && h.activate().PingCount() > 1 && !h.association.routes.IsProvenSince(h.activate().SilentSince()) {
+// HandleOverdue implements stream.Side.
+func (h *hostEnd) HandleOverdue(now clock.Instant) {
+	if h.association != nil && h.IsUnreachable() {
 		h.association.requestPath(now)
 	}
 }
 
-func (h *hostEnd) abort(now clock.Instant, cause error) {
-	if h.IsAccepted() {
-		h.activate().Abort(now, abortCause)
-		return
+// HandleEnd implements stream.Side. The session of a stream that was not accepted refuses its opens from now on.
+func (h *hostEnd) HandleEnd(now clock.Instant, cause error) {
+	if !h.IsAccepted() {
+		if code, isCoded := errors.AsType[apierror.Code](cause); !isCoded || code == apierror.CircuitLost {
+			cause = apierror.New(apierror.Rejected, "%v", cause)
+		}
+		if refusal := h.session.sealRefusal(h.id.Number, cause); h.association != nil {
+			h.sendSegment(now, h.Route(), 0, refusal)
+		}
 	}
-	if code, isCoded := errors.AsType[apierror.Code](cause); !isCoded || code == apierror.CircuitLost {
-		cause = apierror.New(apierror.Rejected, "%v", cause)
-	}
-	h.activate().Stop()
-	refusal := h.session.sealRefusal(h.id.Number, cause)
-	if h.association != nil {
-		h.sendSegment(now, h.activate().Route(), 0, refusal)
-	}
-}
-
-func (h *hostEnd) handleEnd(now clock.Instant, _ error) {
-	h.active.expiresAt = clock.Never
 	h.listener.retireStream(now, h)
 }

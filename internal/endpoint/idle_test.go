@@ -42,8 +42,14 @@ func TestIdleStreamReleasesItsMachine(t *testing.T) {
 			if n.run(time.Second); n.readAll(ends[1]) != string(content) {
 				t.Fatalf("round=%d: the data differs", round)
 			}
-			if n.run(time.Second); client.active != nil || host.active != nil {
-				t.Fatalf("round=%d is_client_active=%t is_host_active=%t", round, client.active != nil, host.active != nil)
+			if n.run(time.Second); n.host.budget.Used()+n.clients[0].budget.Used() > 0 {
+				t.Fatalf("round=%d: the idle stream holds a buffer", round)
+			}
+			for _, end := range ends {
+				evicted := end.key
+				if evicted.Evict(); evicted != end.key || !end.IsIdle() {
+					t.Fatalf("round=%d: the idle stream holds a cipher or its activity", round)
+				}
 			}
 		}
 	}
@@ -95,7 +101,7 @@ func TestAuditListsEveryStreamDespiteChanges(t *testing.T) {
 	}
 	n.run(time.Second)
 	for _, accepted := range n.accepted {
-		hosts = append(hosts, accepted.side.(*hostEnd))
+		hosts = append(hosts, accepted.Side.(*hostEnd))
 	}
 	isListed := map[uint64]bool{}
 	n.intercept = func(frame *testFrame) bool {
@@ -141,17 +147,17 @@ func TestIdentitiesTakeTurnsAtAccept(t *testing.T) {
 func TestClosedStreamsLeaveBacklogForOthers(t *testing.T) {
 	n := newNetwork(t, 1, Config{})
 	queue := NewAcceptQueue(driver.New(driver.Config{}), false)
-	var first *Conn
+	var first *Stream
 	n.accept = func(now clock.Instant, incoming *Stream) {
 		queue.Offer(now, incoming)
-		first, _ = incoming.observer.(*Conn)
+		first = incoming
 	}
 	closed := n.dial(DialOptions{})
 	n.run(time.Second)
 	closed.Close(n.now)
 	n.run(time.Second)
 	for range maxAcceptBacklog {
-		queue.Offer(n.now, first.stream)
+		queue.Offer(n.now, first)
 	}
 	excess, other := n.dial(DialOptions{}), n.dialFrom(n.clients[1], DialOptions{})
 	n.run(time.Second)

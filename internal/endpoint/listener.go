@@ -56,10 +56,11 @@ type Listener struct {
 	// ranges is nil until AdoptRanges.
 	ranges *wirev1.ServiceStatement
 
-	handshakes map[secure.SessionID]*handshake
-	// heldCircuits holds the circuits of their opens that the ingress has not closed.
-	heldCircuits map[ids.Circuit]struct{}
-	sessions     ordered.Map[secure.SessionID, *session]
+	// pendingOpens holds the opens that wait for their turn or for a handshake, and that the ingress has not closed.
+	pendingOpens ordered.Map[ids.Circuit, *pendingOpen]
+	// handshakes holds the opens that wait for each running handshake. The first one's hello is verified.
+	handshakes map[secure.SessionID][]*pendingOpen
+	sessions   ordered.Map[secure.SessionID, *session]
 	// sessionQueue holds sessions, oldest first.
 	sessionQueue fifo.Queue[*session]
 	// forgottenBeforeMs is the latest token expiry of a session that was removed.
@@ -88,29 +89,26 @@ type endedStream struct {
 }
 
 // Listen returns a listener with a new handshake key. It accepts nothing before SetServiceID.
-func (e *Endpoint) Listen(config ListenerConfig) (*Listener, error) {
-	key, err := secure.GenerateListenerKey()
-	if err != nil {
-		return nil, err
-	}
+func (e *Endpoint) Listen(config ListenerConfig) *Listener {
+	key := secure.GenerateListenerKey()
 	listener := &Listener{
 		endpoint:          e,
 		forgottenBeforeMs: math.MinInt64,
 		config:            config,
 		key:               key,
 		binding:           protocol.DeriveBinding(e.config.Credentials().PublicKey(), key.PublicBytes()),
-		handshakes:        map[secure.SessionID]*handshake{},
-		heldCircuits:      map[ids.Circuit]struct{}{},
+		handshakes:        map[secure.SessionID][]*pendingOpen{},
 	}
 	listener.sweepTimer.Fire = listener.sweep
 	if e.scheduler == nil {
 		scheduler := overload.NewScheduler(overload.Config{
 			Node: fmt.Sprintf("host %q", e.config.Credentials().Name), MinTurnLength: overload.MinOpenTurnLength, AfterInput: e.config.AfterInput,
 		})
+		e.attributeLosses, e.attributeTimer.Fire = map[ids.Identity]attributeLoss{}, e.sweepAttributes
 		e.scheduler, e.firstBinding = &scheduler, listener.binding
 	}
 	e.listeners.Set(listener.binding, listener)
-	return listener, nil
+	return listener
 }
 
 // Binding returns the listener's name in frames and binds.
@@ -155,7 +153,13 @@ func (l *Listener) Drain(now clock.Instant) {
 		return
 	}
 	l.isDraining = true
-	if l.openCount == 0 {
+	for _, open := range l.pendingOpens.CloneValues() {
+		// Its refusal lets the client take its early data to another host, and must precede the unbind.
+		if l.sessions.Has(open.envelope.Stream.Session) {
+			l.finishOpen(now, open, nil)
+		}
+	}
+	if l.openCount == 0 && !l.isClosed {
 		l.config.Output.HandleDrained(now)
 	}
 }
@@ -166,10 +170,10 @@ func (l *Listener) Close(now clock.Instant, cause error) {
 		return
 	}
 	l.isClosed = true
-	l.isDraining = true
+	l.Drain(now)
 	for _, host := range l.streams.CloneValues() {
 		host.Fail(now, cause)
-		l.removeStream(host)
+		l.removeStream(now, host)
 	}
 	for _, each := range l.associations.Values() {
 		l.endpoint.config.Timers.Cancel(&each.timer)
@@ -177,51 +181,16 @@ func (l *Listener) Close(now clock.Instant, cause error) {
 	for !l.sessionQueue.IsEmpty() {
 		l.removeOldestSession()
 	}
+	l.pendingOpens = ordered.Map[ids.Circuit, *pendingOpen]{}
 	l.endedQueue = fifo.Queue[endedStream]{}
 	l.associations = ordered.Map[associationKey, *association]{}
 	l.endpoint.config.Timers.Cancel(&l.sweepTimer)
 	l.endpoint.listeners.Delete(l.binding)
 }
 
-// checkCapacity returns an error unless the listener can take another stream of payer.
-func (l *Listener) checkCapacity(payer *account, caller *secure.Caller) error {
-	e := l.endpoint
-	if l.isDraining {
-		return apierror.New(apierror.Rejected, "the listener of service=%q is closed", l.config.Service)
-	}
-	if l.refusal != nil {
-		return l.refusal
-	}
-	if !isWithinShare(payer.streamCount, e.config.StreamLimit, e.usage.streamCount, maxStreamCount) {
-		return apierror.New(apierror.Overloaded, "identity=%q has too many streams at this host: count=%d limit=%d",
-			caller.Name(), payer.streamCount, e.config.StreamLimit)
-	}
-	return nil
-}
-
-// offerStream passes a new stream to Accept. What the application does for it is most of its cost.
-func (l *Listener) offerStream(now clock.Instant, host *hostEnd) {
-	if !host.HasEnded() {
-		l.config.Accept(now, &host.Stream)
-		host.update(now)
-	}
-}
-
-// queueStream offers a new stream in its turn. The refusal of one that is shed proves that its early data was not delivered.
-func (l *Listener) queueStream(now clock.Instant, open protocol.Header, host *hostEnd, size int) {
-	l.endpoint.scheduler.Enqueue(now, overload.Task{Key: uint64(open.Identity), Size: size, Timeout: overload.RefusalTimeout, Run: func(now clock.Instant, refusal error) {
-		if refusal == nil {
-			l.offerStream(now, host)
-		} else if !host.HasEnded() {
-			l.sendLoad(now, &open)
-			host.Fail(now, refusal)
-		}
-	}})
-}
-
 // sendLoad tells the ingress of an open of the endpoint's level, if there is one.
 func (l *Listener) sendLoad(now clock.Instant, open *protocol.Header) {
-	if load := l.endpoint.scheduler.TakeNotice(now, open); load != nil {
+	if load := l.endpoint.scheduler.TakeNotice(now, open.Path, open.Binding); load != nil {
 		load = load.CloneVT()
 		load.Binding, load.Process = uint64(l.binding), uint64(l.endpoint.firstBinding)
 		l.answerMessage(open, protocol.FlagUrgent, &wirev1.CircuitMessage{Body: &wirev1.CircuitMessage_Load{Load: load}})
@@ -231,24 +200,23 @@ func (l *Listener) sendLoad(now clock.Instant, open *protocol.Header) {
 // retireStream keeps an accepted stream that has ended for endedRetention. Its session answers for any other.
 func (l *Listener) retireStream(now clock.Instant, host *hostEnd) {
 	l.openCount--
-	l.endpoint.charge(host.account, usage{streamCount: -1})
+	l.endpoint.charge(host.caller.Identity, usage{streamCount: -1})
 	if host.IsAccepted() {
 		l.endedQueue.Push(endedStream{host, now})
 		l.endpoint.config.Timers.ScheduleBy(&l.sweepTimer, now.Add(2*endedRetention))
 	} else {
-		l.removeStream(host)
+		l.removeStream(now, host)
 	}
 	if l.endedQueue.Len() > maxEndedCount {
-		l.removeStream(l.endedQueue.Pop().host)
+		l.removeStream(now, l.endedQueue.Pop().host)
 	}
 	if l.isDraining && !l.isClosed && l.openCount == 0 {
 		l.config.Output.HandleDrained(now)
 	}
 }
 
-func (l *Listener) removeStream(host *hostEnd) {
-	host.leaveCircuit()
-	l.endpoint.config.Timers.Cancel(&host.active.timer)
+func (l *Listener) removeStream(now clock.Instant, host *hostEnd) {
+	host.leaveCircuit(now)
 	host.key = secure.StreamKey{}
 	host.session = nil
 	l.streams.Delete(host.id)
@@ -256,25 +224,23 @@ func (l *Listener) removeStream(host *hostEnd) {
 
 // sweep removes up to stepSize ended streams and expired sessions.
 func (l *Listener) sweep(now clock.Instant) {
-	clusterTime := l.endpoint.trust.ClusterTime()
-	for removedCount := range stepSize + 1 {
-		if removedCount == stepSize {
-			l.endpoint.config.Timers.Schedule(&l.sweepTimer, now)
+	clusterTime, timers := l.endpoint.trust.ClusterTime(), l.endpoint.config.Timers
+	for range stepSize {
+		switch {
+		case !l.endedQueue.IsEmpty() && now.Sub(l.endedQueue.Peek().endedAt) >= endedRetention:
+			l.removeStream(now, l.endedQueue.Pop().host)
+		case !l.sessionQueue.IsEmpty() && clusterTime.Sub(time.UnixMilli(l.sessionQueue.Peek().tokenExpiryMs)) >= sessionRetention:
+			l.removeOldestSession()
+		default:
+			if !l.endedQueue.IsEmpty() {
+				timers.Schedule(&l.sweepTimer, now.Add(endedRetention))
+			} else if !l.sessionQueue.IsEmpty() {
+				timers.Schedule(&l.sweepTimer, now.Add(sessionRetention))
+			}
 			return
 		}
-		if !l.endedQueue.IsEmpty() && now.Sub(l.endedQueue.Peek().endedAt) >= endedRetention {
-			l.removeStream(l.endedQueue.Pop().host)
-		} else if !l.sessionQueue.IsEmpty() && clusterTime.Sub(time.UnixMilli(l.sessionQueue.Peek().tokenExpiryMs)) >= sessionRetention {
-			l.removeOldestSession()
-		} else {
-			break
-		}
 	}
-	if !l.endedQueue.IsEmpty() {
-		l.endpoint.config.Timers.Schedule(&l.sweepTimer, now.Add(endedRetention))
-	} else if !l.sessionQueue.IsEmpty() {
-		l.endpoint.config.Timers.Schedule(&l.sweepTimer, now.Add(sessionRetention))
-	}
+	timers.Schedule(&l.sweepTimer, now)
 }
 
 // send sends one frame to the first router of header.Path.

@@ -1,13 +1,10 @@
 package endpoint
 
 import (
-	"math"
 	"net"
 	"os"
-	"sync"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/wire/driver"
 )
 
@@ -19,108 +16,101 @@ const (
 	writing
 )
 
-// closedDeadline is both deadlines of a closed monitor.
-const closedDeadline = clock.Instant(math.MinInt64)
-
-// monitor blocks the reads and writes of a Conn or a PacketQueue, and holds their deadlines.
+// monitor blocks the calls of a Conn, an AcceptQueue or a PacketQueue. The Driver's lock guards it.
 type monitor struct {
 	driver *driver.Group
-	// deadlines is indexed by operation. An entry is clock.Never if there is none.
-	deadlines [2]clock.Instant
-	// blocked is nil unless a call waits.
-	blocked *blockedCalls
+	// conditions is indexed by operation. It is nil unless a call waits or a deadline is set.
+	conditions *[2]condition
+	isClosed   bool
 }
 
-type blockedCalls struct {
-	// changed is indexed by operation.
-	changed [2]sync.Cond
-	count   int
+// condition is what the calls of one direction wait for.
+type condition struct {
+	deadline time.Time
+	// changed is nil unless a call has begun to wait since the last wake.
+	changed chan struct{}
 }
 
-var blockedCallsPool = sync.Pool{New: func() any { return &blockedCalls{} }}
+// update changes the condition of direction.
+func (m *monitor) update(direction operation, change func(c *condition)) {
+	if m.conditions == nil {
+		m.conditions = new([2]condition)
+	}
+	if change(&m.conditions[direction]); *m.conditions == ([2]condition{}) {
+		m.conditions = nil
+	}
+}
 
-func newMonitor(driver *driver.Group) monitor {
-	return monitor{driver: driver, deadlines: [2]clock.Instant{clock.Never, clock.Never}}
+func (m *monitor) getCondition(direction operation) condition {
+	if m.conditions == nil {
+		return condition{}
+	}
+	return m.conditions[direction]
 }
 
 func (m *monitor) wake(direction operation) {
-	if m.blocked != nil {
-		m.blocked.changed[direction].Broadcast()
+	if changed := m.getCondition(direction).changed; changed != nil {
+		close(changed)
+		m.update(direction, func(c *condition) { c.changed = nil })
 	}
 }
 
-// wait releases the lock until wake or the deadline.
-func (m *monitor) wait(direction operation) {
-	if m.blocked == nil {
-		m.blocked = blockedCallsPool.Get().(*blockedCalls)
-		m.blocked.changed[reading].L = m.driver
-		m.blocked.changed[writing].L = m.driver
-	}
-	if deadline := m.deadlines[direction]; deadline != clock.Never {
-		timer := &clock.Timer{Fire: func(clock.Instant) { m.wake(direction) }}
-		m.driver.Timers().Schedule(timer, deadline)
-		defer m.driver.Timers().Cancel(timer)
-	}
-	m.blocked.count++
-	m.blocked.changed[direction].Wait()
-	if m.blocked.count--; m.blocked.count == 0 {
-		blockedCallsPool.Put(m.blocked)
-		m.blocked = nil
+// waitUntil releases the lock until isReady. It fails if the monitor is closed or the deadline has passed, even if isReady.
+func (m *monitor) waitUntil(direction operation, isReady func() bool) error {
+	for {
+		var timeout <-chan time.Time
+		switch c := m.getCondition(direction); {
+		case m.isClosed:
+			return net.ErrClosed
+		case !c.deadline.IsZero() && time.Until(c.deadline) <= 0:
+			return os.ErrDeadlineExceeded
+		case isReady():
+			return nil
+		case !c.deadline.IsZero():
+			timeout = time.After(time.Until(c.deadline))
+		}
+		changed := m.getCondition(direction).changed
+		if changed == nil {
+			changed = make(chan struct{})
+			m.update(direction, func(c *condition) { c.changed = changed })
+		}
+		m.driver.Unlock()
+		select {
+		case <-changed:
+		case <-timeout:
+		}
+		m.driver.Lock()
 	}
 }
 
-func (m *monitor) isClosed() bool { return m.deadlines[reading] == closedDeadline }
-
-func (m *monitor) close() { m.storeDeadline(closedDeadline, reading, writing) }
-
-func (m *monitor) checkUsable(direction operation) error {
-	if m.isClosed() {
-		return net.ErrClosed
-	}
-	if m.driver.Now() >= m.deadlines[direction] {
-		return os.ErrDeadlineExceeded
-	}
-	return nil
-}
-
-func (m *monitor) storeDeadline(deadline clock.Instant, directions ...operation) {
-	for _, direction := range directions {
-		m.deadlines[direction] = deadline
-		m.wake(direction)
-	}
+func (m *monitor) close() {
+	m.isClosed = true
+	m.wake(reading)
+	m.wake(writing)
 }
 
 // SetDeadline implements net.Conn and net.PacketConn.
 func (m *monitor) SetDeadline(deadline time.Time) error {
-	return m.lockAndSetDeadline(deadline, reading, writing)
+	return m.setDeadline(deadline, reading, writing)
 }
 
 // SetReadDeadline implements net.Conn and net.PacketConn.
-func (m *monitor) SetReadDeadline(deadline time.Time) error {
-	return m.lockAndSetDeadline(deadline, reading)
-}
+func (m *monitor) SetReadDeadline(deadline time.Time) error { return m.setDeadline(deadline, reading) }
 
 // SetWriteDeadline implements net.Conn and net.PacketConn.
 func (m *monitor) SetWriteDeadline(deadline time.Time) error {
-	return m.lockAndSetDeadline(deadline, writing)
+	return m.setDeadline(deadline, writing)
 }
 
-func (m *monitor) lockAndSetDeadline(deadline time.Time, directions ...operation) error {
+func (m *monitor) setDeadline(deadline time.Time, directions ...operation) error {
 	m.driver.Lock()
 	defer m.driver.Unlock()
-	if m.isClosed() {
+	if m.isClosed {
 		return net.ErrClosed
 	}
-	m.storeDeadline(convertDeadline(m.driver.Now(), deadline), directions...)
-	return nil
-}
-
-// convertDeadline returns a deadline of package net on the process clock.
-func convertDeadline(now clock.Instant, deadline time.Time) clock.Instant {
-	// time.Until saturates, and the sum must not overflow.
-	const maxTimeout = 100 * 365 * 24 * time.Hour
-	if deadline.IsZero() {
-		return clock.Never
+	for _, direction := range directions {
+		m.update(direction, func(c *condition) { c.deadline = deadline })
+		m.wake(direction)
 	}
-	return now.Add(min(max(time.Until(deadline), 0), maxTimeout))
+	return nil
 }

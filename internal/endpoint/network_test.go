@@ -107,7 +107,7 @@ func (n *network) startHost(config Config) {
 	n.host = n.newEndpoint(hostCredentials, config)
 	n.logIn(n.host)
 	accept := func(now clock.Instant, incoming *Stream) { n.accept(now, incoming) }
-	n.listener = must(n.host.Listen(ListenerConfig{Service: testService, Output: n, Accept: accept}))
+	n.listener = n.host.Listen(ListenerConfig{Service: testService, Output: n, Accept: accept})
 	n.listener.SetServiceID(testServiceID)
 	n.listener.SetRouters(n.now, []ids.Router{20, 21})
 }

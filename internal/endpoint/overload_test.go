@@ -2,13 +2,18 @@ package endpoint
 
 import (
 	"errors"
+	"net"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/endpoint/stream"
 	"github.com/wirrin-logistics/holdfast/internal/overload"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 // pausedHost is a network whose host has used up its turn, and gets no other before resume.
@@ -79,7 +84,7 @@ func TestShedHandshakeCostsNothingAndIsRepeated(t *testing.T) {
 	before := h.host.usage
 	client := h.dialWithHandshake()
 	h.run(overload.DropTimeout + testRoundTrip)
-	if h.resume(); h.handshakeCount != 0 || client.HasEnded() || h.host.usage != before || len(h.listener.heldCircuits) != 0 {
+	if h.resume(); h.handshakeCount != 0 || client.HasEnded() || h.host.usage != before || h.listener.pendingOpens.Len() != 0 {
 		t.Fatalf("handshake_count=%d error=%v usage=%+v, expected a waiting dial for which the host holds nothing", h.handshakeCount, client.endError, h.host.usage)
 	}
 	if h.run(3 * time.Second); len(h.accepted) != 1 || h.readAll(h.accepted[0]) != "request" {
@@ -119,7 +124,7 @@ func TestOwnLatenessCausesNoProbe(t *testing.T) {
 }
 
 func TestHostWaitsForASlowClientWhoseIngressIsInContact(t *testing.T) {
-	for _, stallDuration := range []time.Duration{slowClientLimit - time.Minute, slowClientLimit + time.Minute} {
+	for _, stallDuration := range []time.Duration{stream.SlowClientLimit - time.Minute, stream.SlowClientLimit + time.Minute} {
 		n := newNetwork(t, 1, Config{})
 		client, host := n.connect(DialOptions{})
 		n.run(time.Minute)
@@ -132,7 +137,7 @@ func TestHostWaitsForASlowClientWhoseIngressIsInContact(t *testing.T) {
 		n.intercept = nil
 		n.run(5 * time.Second)
 		isDelivered := !host.HasEnded() && n.readAll(client.Stream) == "push"
-		if expected := stallDuration < slowClientLimit; isDelivered != expected {
+		if expected := stallDuration < stream.SlowClientLimit; isDelivered != expected {
 			t.Errorf("stall_duration=%s: is_delivered=%t error=%v, expected %t", stallDuration, isDelivered, host.Err(), expected)
 		}
 	}
@@ -157,5 +162,59 @@ func TestOneStallDoesNotDelayLaterRepairsAsLong(t *testing.T) {
 	must(client.Write(n.now, []byte("request")))
 	if elapsed := n.runUntil(time.Minute, host.IsReadable); elapsed > 6*time.Second {
 		t.Errorf("the repair took %s, expected at most 6s", elapsed)
+	}
+}
+
+func TestQueuedOpenCreatesNoStream(t *testing.T) {
+	h := newPausedHost(t)
+	before, frames := h.listener.streams.Len(), h.capture()
+	client := h.dial(DialOptions{EarlyData: []byte("request")})
+	h.run(overload.RefusalTimeout / 2)
+	if isAnswered := slices.ContainsFunc(*frames, func(frame testFrame) bool { return frame.direction == toClient }); isAnswered || h.listener.streams.Len() != before {
+		t.Errorf("is_answered=%t stream_count=%d, expected no frame and %d streams before the turn", isAnswered, h.listener.streams.Len(), before)
+	}
+	h.resume()
+	if h.run(time.Second); !client.IsAccepted() || len(h.accepted) != 1 || h.readAll(h.accepted[0]) != "request" {
+		t.Errorf("accepted_count=%d, expected one stream with its early data", len(h.accepted))
+	}
+}
+
+func TestQueuedOpenIsRefusedWhenItsListenerEnds(t *testing.T) {
+	for name, end := range map[string]func(h *pausedHost){
+		"drain": func(h *pausedHost) { h.listener.Drain(h.now) },
+		"close": func(h *pausedHost) { h.listener.Close(h.now, net.ErrClosed) },
+	} {
+		h := newPausedHost(t)
+		client := h.dial(DialOptions{EarlyData: []byte("request")})
+		h.run(testRoundTrip)
+		end(h)
+		if h.run(testRoundTrip); !client.IsRefused() || len(h.accepted) != 0 {
+			t.Errorf("%s: is_refused=%t accepted_count=%d, expected a refusal without a turn", name, client.IsRefused(), len(h.accepted))
+		}
+	}
+}
+
+func TestDenialEndsQueuedOpen(t *testing.T) {
+	for name, start := range map[string]func(h *pausedHost){
+		"known session": func(h *pausedHost) { h.dial(DialOptions{EarlyData: []byte("request")}) },
+		"handshake":     func(h *pausedHost) { h.dialWithHandshake() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newPausedHost(t)
+			start(h)
+			h.run(testRoundTrip)
+			// The egress forwards no later frame of the denied caller.
+			h.intercept = func(frame *testFrame) bool { return frame.header.Kind == protocol.KindMessage }
+			credentials := clientCredentials[0]
+			h.sendMessage(protocol.RouteFirst, &wirev1.CircuitMessage{Body: &wirev1.CircuitMessage_Denied{Denied: &wirev1.Denied{
+				IdentityId: credentials.ID, KeyPrefix: token.KeyPrefix(credentials.PublicKey()),
+				Error: apierror.ToProto(apierror.New(apierror.PermissionDenied, "revoked").WithIndex(7)),
+			}}})
+			h.run(testRoundTrip)
+			h.resume()
+			if h.run(time.Second); len(h.accepted) != 0 {
+				t.Errorf("early_data=%q reached the application after the denial, has_ended=%t", h.readAll(h.accepted[0]), h.accepted[0].HasEnded())
+			}
+		})
 	}
 }

@@ -36,7 +36,7 @@ func (*FlowAddress) Network() string { return Address("").Network() }
 // String returns the client's verified identity name, a colon and the number of the flow.
 func (f *FlowAddress) String() string { return f.name }
 
-// HandleChange implements Observer.
+// HandleChange implements stream.Observer.
 func (f *FlowAddress) HandleChange() {
 	if !f.isQueued && f.stream.IsReadable() && f.queue.flows.Has(f) {
 		f.isQueued = true
@@ -47,21 +47,21 @@ func (f *FlowAddress) HandleChange() {
 
 // NewPacketQueue returns a queue with no flows.
 func NewPacketQueue(owner *driver.Driver) *PacketQueue {
-	return &PacketQueue{monitor: newMonitor(&driver.Group{Driver: owner})}
+	return &PacketQueue{monitor: monitor{driver: &driver.Group{Driver: owner}}}
 }
 
 // Offer accepts a flow. The caller holds the lock.
 func (q *PacketQueue) Offer(now clock.Instant, incoming *Stream) {
-	if q.isClosed() {
+	if q.isClosed {
 		incoming.Fail(now, errListenerClosed)
 	}
 	if incoming.Confirm(now) != nil {
 		return
 	}
 	q.lastNumber++
-	flow := &FlowAddress{queue: q, stream: incoming, name: fmt.Sprintf("%s:%d", incoming.PeerName(), q.lastNumber)}
+	flow := &FlowAddress{queue: q, stream: incoming, name: fmt.Sprintf("%s:%d", incoming.Side.PeerName(), q.lastNumber)}
 	q.flows.Set(flow, flow)
-	incoming.SetObserver(flow)
+	incoming.Observer = flow
 	flow.HandleChange()
 }
 
@@ -84,12 +84,8 @@ func (q *PacketQueue) ReadFrom(buffer []byte) (int, net.Addr, error) {
 	q.driver.Lock()
 	defer q.driver.Unlock()
 	for {
-		if err := q.checkUsable(reading); err != nil {
+		if err := q.waitUntil(reading, func() bool { return !q.readable.IsEmpty() }); err != nil {
 			return 0, nil, err
-		}
-		if q.readable.IsEmpty() {
-			q.wait(reading)
-			continue
 		}
 		flow := q.readable.Pop()
 		size, err := flow.stream.Read(q.driver.Now(), buffer)
@@ -112,7 +108,7 @@ func (q *PacketQueue) WriteTo(data []byte, address net.Addr) (int, error) {
 	}
 	q.driver.Lock()
 	defer q.driver.Unlock()
-	if err := q.checkUsable(writing); err != nil {
+	if err := q.waitUntil(writing, func() bool { return true }); err != nil {
 		return 0, err
 	}
 	if !q.flows.Has(flow) || flow.stream.HasEnded() {

@@ -11,6 +11,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/secure"
+	"github.com/wirrin-logistics/holdfast/internal/endpoint/stream"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -261,7 +262,7 @@ func TestRouterCannotForgeOutcome(t *testing.T) {
 		t.Fatal("another stream's acceptance, FIN or refusal took effect")
 	}
 	victim.HandleSegment(n.now, protocol.RouteFirst, 0, []byte{byte(secure.FormNotice)})
-	if _, err := victim.Read(n.now, make([]byte, 1)); victim.IsRefused() || !errors.Is(err, ErrReset) {
+	if _, err := victim.Read(n.now, make([]byte, 1)); victim.IsRefused() || !errors.Is(err, stream.ErrReset) {
 		t.Errorf("after a notice: is_refused=%t error = %v", victim.IsRefused(), err)
 	}
 }
@@ -280,7 +281,7 @@ func TestRoutersCloseIsReset(t *testing.T) {
 		n.run(time.Second)
 		n.sendMessage(protocol.RouteFirst, message)
 		n.run(30 * time.Second)
-		if _, err := host.Read(n.now, make([]byte, 1)); !errors.Is(err, ErrReset) || errors.Is(err, io.EOF) || n.accepted[1].HasEnded() {
+		if _, err := host.Read(n.now, make([]byte, 1)); !errors.Is(err, stream.ErrReset) || errors.Is(err, io.EOF) || n.accepted[1].HasEnded() {
 			t.Errorf("%s: error = %v, and the other identity's stream has %v", name, err, n.accepted[1].Err())
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
-	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/secure"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/stream"
 )
@@ -46,52 +45,45 @@ type refusal struct {
 	number uint32
 }
 
-// decryptedOpen is an authentic open of a session.
-type decryptedOpen struct {
-	// segment aliases workspace.
-	segment   stream.Segment
-	workspace *secure.Workspace
-	// key is that of the stream's later segments.
-	key secure.StreamKey
-	// hasHadTurn says that the scheduler admitted the open together with its handshake.
-	hasHadTurn bool
-}
-
-// decryptOpen fills result, and reports whether envelope is authentic. It reads only keys, so it needs no lock.
-func (s *session) decryptOpen(envelope *secure.Envelope, result *decryptedOpen) bool {
-	result.key = s.keys.DeriveKey(envelope.Stream.Number)
-	if envelope.Form == secure.FormHello {
-		return s.openEarlySegment(result.workspace, envelope, &result.segment)
+// decryptOpen reports whether open is authentic, and sets its content and key. It reads only keys, so it needs no lock.
+func (s *session) decryptOpen(open *pendingOpen) bool {
+	if open.content != nil {
+		return true
 	}
-	return openSegment(&result.key, secure.FromClient, result.workspace, envelope, &result.segment)
+	workspace, content := new(secure.Workspace), new(stream.Segment)
+	open.key = s.keys.DeriveKey(open.envelope.Stream.Number)
+	key := &open.key
+	if open.envelope.Form == secure.FormHello {
+		key = new(s.keys.DeriveEarlyKey(open.envelope.Stream.Number))
+	}
+	if openSegment(key, secure.FromClient, workspace, &open.envelope, content) {
+		open.content = content
+	}
+	return open.content != nil
 }
 
-// openEarlySegment is openSegment for a FormHello.
-func (s *session) openEarlySegment(workspace *secure.Workspace, envelope *secure.Envelope, incoming *stream.Segment) bool {
-	key := s.keys.DeriveEarlyKey(envelope.Stream.Number)
-	return openSegment(&key, secure.FromClient, workspace, envelope, incoming)
+// recordOpen adds number to seen. It returns the stream's refusal if it was there already.
+func (s *session) recordOpen(number uint32) error {
+	if !s.seen.Contains(number) {
+		s.seen.Add(number)
+		return nil
+	}
+	// Only the last cause is kept. An overload sheds many streams, whose repeated opens must all read as shed.
+	if s.refusal != nil && (number == s.refusal.number || errors.Is(s.refusal.cause, apierror.Overloaded)) {
+		return s.refusal.cause
+	}
+	return errRefusedBefore
 }
 
 // sealRefusal records cause for a stream that is in seen and not in confirmed, and returns its segment.
 func (s *session) sealRefusal(number uint32, cause error) []byte {
 	s.refusal = &refusal{cause: cause, number: number}
-	return s.keys.SealRefusal(number, encodeCause(cause))
+	return s.keys.SealRefusal(number, stream.EncodeCause(cause))
 }
 
 func (l *Listener) removeOldestSession() {
 	removed := l.sessionQueue.Pop()
 	l.sessions.Delete(removed.keys.ID)
 	l.forgottenBeforeMs = max(l.forgottenBeforeMs, removed.tokenExpiryMs)
-	l.endpoint.charge(removed.account, usage{sessionCount: -1})
-}
-
-func (l *Listener) addSession(now clock.Instant, added *session, payer *account) {
-	added.account = payer
-	l.sessions.Set(added.keys.ID, added)
-	l.sessionQueue.Push(added)
-	l.endpoint.charge(payer, usage{sessionCount: 1})
-	l.endpoint.config.Timers.ScheduleBy(&l.sweepTimer, now.Add(sessionRetention))
-	if added.refusal != nil && errors.Is(added.refusal.cause, apierror.UnknownKey) {
-		l.endpoint.requestKeyRefresh(now)
-	}
+	l.endpoint.charge(removed.account.identity, usage{sessionCount: -1})
 }

@@ -51,7 +51,7 @@ type application struct {
 func (a *application) start(n *network, source *Stream) *application {
 	a.network = n
 	a.stream = source
-	source.SetObserver(a)
+	source.Observer = a
 	a.HandleChange()
 	return a
 }
@@ -270,7 +270,7 @@ func (x *transfer) check() error {
 }
 
 func (n *network) checkReleased() {
-	if n.listener.streams.Len() > 0 || n.host.usage.streamCount != 0 || n.host.usage.heldSize != 0 {
+	if n.listener.streams.Len() > 0 || n.host.usage.streamCount != 0 || n.listener.pendingOpens.Len() != 0 {
 		n.Errorf("the listener still has %d streams, usage = %+v", n.listener.streams.Len(), n.host.usage)
 	}
 	for _, each := range append(n.clients, n.host) {

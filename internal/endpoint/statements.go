@@ -88,10 +88,6 @@ func (e *Endpoint) applyAttributeStatement(now clock.Instant, encoded []byte) er
 	if statement == nil {
 		return err
 	}
-	if e.attributeLosses == nil {
-		e.attributeLosses = map[ids.Identity]attributeLoss{}
-		e.attributeTimer.Fire = e.sweepAttributes
-	}
 	e.attributeLosses[ids.Identity(statement.IdentityId)] = attributeLoss{statement, now}
 	e.config.Timers.ScheduleBy(&e.attributeTimer, now.Add(attributeSweepDelay))
 	return nil
@@ -102,7 +98,7 @@ func (e *Endpoint) applyAttributeStatement(now clock.Instant, encoded []byte) er
 func (e *Endpoint) splitAttributes(caller *secure.Caller) (kept []string, keptMask, lostMask uint32) {
 	statement := e.attributeLosses[caller.Identity].statement
 	for index, attribute := range caller.Attributes() {
-		if statement.GetIndex() > caller.Index() && !slices.Contains(statement.Attributes, attribute) {
+		if statement.GetIndex() > caller.Index && !slices.Contains(statement.Attributes, attribute) {
 			lostMask |= 1 << (index % 32)
 		} else {
 			kept = append(kept, attribute)
@@ -116,7 +112,7 @@ func (e *Endpoint) splitAttributes(caller *secure.Caller) (kept []string, keptMa
 func (e *Endpoint) sweepAttributes(now clock.Instant) {
 	for _, listener := range e.listeners.CloneValues() {
 		for _, host := range listener.streams.CloneValues() {
-			conn, isConn := host.observer.(*Conn)
+			conn, isConn := host.Observer.(*Conn)
 			if !isConn || conn.presentedMask == 0 || e.attributeLosses[host.caller.Identity].statement == nil {
 				continue
 			}

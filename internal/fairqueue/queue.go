@@ -3,44 +3,44 @@
 package fairqueue
 
 import (
+	"container/list"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 )
 
-// Queue is bounded in size and in time. It is ready to use once MaxSize is set.
+// Queue is bounded in size and in time. It is ready to use once MaxSize is set, and must not be copied after its first Push.
 type Queue[Key comparable, Value any] struct {
 	// MaxSize bounds the sum of the values' sizes. A key gets no more than it leaves free, so one key gets at most half.
 	MaxSize int
 	// Timeout is the wait after which PopExpired returns a value. With 0 none expires.
 	Timeout time.Duration
 
-	// backlogs holds each key that has a value. They form a ring, in which next has the next turn.
-	backlogs map[Key]*backlog[Key, Value]
-	next     *backlog[Key, Value]
-	// oldest and newest are the ends of the list of all entries, in order of arrival.
-	oldest, newest *entry[Key, Value]
-	length, size   int
+	// backlogs holds each key that has a value, and turns the same in the order of their turns.
+	backlogs map[Key]*backlog[Key]
+	turns    list.List
+	// arrivals holds each *entry, oldest first.
+	arrivals list.List
+	size     int
 }
 
-type backlog[Key comparable, Value any] struct {
-	key            Key
-	previous, next *backlog[Key, Value]
-	first, last    *entry[Key, Value]
-	size           int
+type backlog[Key comparable] struct {
+	key  Key
+	turn *list.Element
+	// arrivals holds the key's elements of Queue.arrivals.
+	arrivals []*list.Element
+	size     int
 }
 
 type entry[Key comparable, Value any] struct {
 	value    Value
 	size     int
 	queuedAt clock.Instant
-	owner    *backlog[Key, Value]
-	// older and newer link all entries, and nextOfKey those of owner.
-	older, newer, nextOfKey *entry[Key, Value]
+	owner    *backlog[Key]
 }
 
 // Len returns the number of values.
-func (q *Queue[Key, Value]) Len() int { return q.length }
+func (q *Queue[Key, Value]) Len() int { return q.arrivals.Len() }
 
 // KeyCount returns the number of keys that have a value.
 func (q *Queue[Key, Value]) KeyCount() int { return len(q.backlogs) }
@@ -61,57 +61,35 @@ func (q *Queue[Key, Value]) Push(now clock.Instant, key Key, value Value, size i
 	if size > 0 && q.KeySize(key)+size > q.MaxSize-q.size {
 		return false
 	}
-	own := q.getOrCreateBacklog(key)
-	added := &entry[Key, Value]{value: value, size: size, queuedAt: now, owner: own, older: q.newest}
-	if own.first == nil {
-		own.first = added
-	} else {
-		own.last.nextOfKey = added
+	if q.Len() == 0 {
+		q.backlogs = map[Key]*backlog[Key]{}
 	}
-	if q.newest == nil {
-		q.oldest = added
-	} else {
-		q.newest.newer = added
+	own := q.backlogs[key]
+	if own == nil {
+		own = &backlog[Key]{key: key}
+		own.turn, q.backlogs[key] = q.turns.PushBack(own), own
 	}
-	own.last, q.newest = added, added
+	own.arrivals = append(own.arrivals, q.arrivals.PushBack(&entry[Key, Value]{value: value, size: size, queuedAt: now, owner: own}))
 	own.size += size
 	q.size += size
-	q.length++
 	return true
-}
-
-// getOrCreateBacklog gives a new key the last turn.
-func (q *Queue[Key, Value]) getOrCreateBacklog(key Key) *backlog[Key, Value] {
-	if own := q.backlogs[key]; own != nil {
-		return own
-	}
-	own := &backlog[Key, Value]{key: key}
-	if q.next == nil {
-		q.backlogs = map[Key]*backlog[Key, Value]{}
-		q.next, own.previous = own, own
-	}
-	own.previous, own.next = q.next.previous, q.next
-	own.previous.next, own.next.previous = own, own
-	q.backlogs[key] = own
-	return own
 }
 
 // Peek returns the value that Pop would remove.
 func (q *Queue[Key, Value]) Peek() (value Value, isFound bool) {
-	if q.next == nil {
+	if q.Len() == 0 {
 		return value, false
 	}
-	return q.next.first.value, true
+	return q.turns.Front().Value.(*backlog[Key]).arrivals[0].Value.(*entry[Key, Value]).value, true
 }
 
 // Pop removes the oldest value of the key whose turn it is. A caller that sheds calls PopExpired first.
 func (q *Queue[Key, Value]) Pop() (value Value, isFound bool) {
-	own := q.next
-	if own == nil {
+	if q.Len() == 0 {
 		return value, false
 	}
-	q.next = own.next
-	return q.removeFirst(own), true
+	q.turns.MoveToBack(q.turns.Front())
+	return q.removeFirst(q.turns.Back().Value.(*backlog[Key])), true
 }
 
 // PopExpired removes the oldest value if it has waited for Timeout. That takes no key's turn.
@@ -119,51 +97,41 @@ func (q *Queue[Key, Value]) PopExpired(now clock.Instant) (value Value, isFound 
 	if now < q.Deadline() {
 		return value, false
 	}
-	return q.removeFirst(q.oldest.owner), true
+	return q.removeFirst(q.getOldest().owner), true
 }
 
 // Deadline returns when the oldest value expires, or clock.Never.
 func (q *Queue[Key, Value]) Deadline() clock.Instant {
-	if q.oldest == nil || q.Timeout == 0 {
+	if q.Len() == 0 || q.Timeout == 0 {
 		return clock.Never
 	}
-	return q.oldest.queuedAt.Add(q.Timeout)
+	return q.getOldest().queuedAt.Add(q.Timeout)
 }
 
 // Delay returns for how long the oldest value has waited, or 0.
 func (q *Queue[Key, Value]) Delay(now clock.Instant) time.Duration {
-	if q.oldest == nil {
+	if q.Len() == 0 {
 		return 0
 	}
-	return now.Sub(q.oldest.queuedAt)
+	return now.Sub(q.getOldest().queuedAt)
 }
 
-func (q *Queue[Key, Value]) removeFirst(own *backlog[Key, Value]) Value {
-	removed := own.first
-	if removed.older == nil {
-		q.oldest = removed.newer
-	} else {
-		removed.older.newer = removed.newer
-	}
-	if removed.newer == nil {
-		q.newest = removed.older
-	} else {
-		removed.newer.older = removed.older
-	}
-	own.first = removed.nextOfKey
+func (q *Queue[Key, Value]) getOldest() *entry[Key, Value] {
+	return q.arrivals.Front().Value.(*entry[Key, Value])
+}
+
+func (q *Queue[Key, Value]) removeFirst(own *backlog[Key]) Value {
+	removed := q.arrivals.Remove(own.arrivals[0]).(*entry[Key, Value])
+	own.arrivals[0] = nil
 	own.size -= removed.size
 	q.size -= removed.size
-	q.length--
-	switch {
-	case q.length == 0:
-		// A map never shrinks, so an idle queue holds none.
-		q.backlogs, q.next = nil, nil
-	case own.first == nil:
+	if own.arrivals = own.arrivals[1:]; len(own.arrivals) == 0 {
+		q.turns.Remove(own.turn)
 		delete(q.backlogs, own.key)
-		own.previous.next, own.next.previous = own.next, own.previous
-		if q.next == own {
-			q.next = own.next
-		}
+	}
+	if q.Len() == 0 {
+		// A map never shrinks, so an idle queue holds none.
+		q.backlogs = nil
 	}
 	return removed.value
 }

@@ -41,7 +41,7 @@ type Level struct {
 
 	// interval is 0 while the server admits all. obeyedInterval follows it as fast as the sources do, which learn of it when they send.
 	interval, obeyedInterval time.Duration
-	// capacity is the rate at which tasks start while some wait, in tasks a second.
+	// capacity is the rate at which tasks start while some wait, in tasks a second. Without a level it is their recent rate.
 	capacity float64
 	// arrivalCount and startCount count the tasks since updatedAt.
 	arrivalCount, startCount int
@@ -87,23 +87,21 @@ func (l *Level) Update(now clock.Instant, backlog Backlog) {
 	if elapsed < updateInterval {
 		return
 	}
+	startRate := float64(max(l.startCount, 1)) / elapsed.Seconds()
+	// The first estimate gives each waiting source an equal share. A stall would make it too long, so it counts the rate before the stall, and fails no dial.
+	estimate := min(time.Duration(float64(backlog.KeyCount)*float64(time.Second)/max(l.capacity, startRate)), SourceTimeout/2)
 	switch idle := now.Sub(l.queuedAt); {
 	case idle >= idleDuration:
-		l.interval = 0
+		l.interval, l.capacity = 0, smooth(l.capacity, startRate, elapsed, idleDuration)
+	case isQueued && backlog.Delay > targetDelay && l.interval < estimate/8:
+		// A level that has nearly ended would take seconds to rise again.
+		l.capacity, l.interval, l.obeyedInterval = max(l.capacity, startRate), estimate, estimate
 	case l.interval > 0:
 		backlog.Length = min(backlog.Length, int(float64(backlog.KeyCount)*l.computeAllowance(feedbackDelay)))
 		backlog.Delay = min(backlog.Delay, max(targetDelay, time.Duration(float64(2*backlog.Length)*float64(time.Second)/l.capacity)))
-		l.adjustInterval(elapsed, idle, backlog)
-	case isQueued && backlog.Delay > targetDelay:
-		// The first estimate gives each waiting source an equal share. A stall makes it too long, so it is bounded by one that fails no dial.
-		l.capacity = float64(max(l.startCount, 1)) / elapsed.Seconds()
-		l.interval = min(time.Duration(float64(backlog.KeyCount)*float64(time.Second)/l.capacity), SourceTimeout/2)
-		l.obeyedInterval = l.interval
+		l.adjustInterval(elapsed, idle, startRate, backlog)
 	}
-	l.updatedAt, l.arrivalCount, l.startCount, l.sourceCounts = now, 0, 0, nil
-	if l.interval > 0 {
-		l.sourceCounts = map[uint64]int{}
-	}
+	l.updatedAt, l.arrivalCount, l.startCount, l.sourceCounts = now, 0, 0, map[uint64]int{}
 	if l.interval > 0 || l.load != nil && now.Sub(l.queuedAt) < idleDuration+Lifetime {
 		l.load = &wirev1.Load{DelayUs: uint32(min(backlog.Delay, MaxDelay).Microseconds()), IntervalUs: uint32(l.interval.Microseconds()), Node: l.Node}
 	} else {
@@ -111,12 +109,12 @@ func (l *Level) Update(now clock.Instant, backlog Backlog) {
 	}
 }
 
-func (l *Level) adjustInterval(elapsed, idle time.Duration, backlog Backlog) {
-	if startRate := float64(max(l.startCount, 1)) / elapsed.Seconds(); idle < elapsed || startRate > l.capacity {
+func (l *Level) adjustInterval(elapsed, idle time.Duration, startRate float64, backlog Backlog) {
+	if idle < elapsed || startRate > l.capacity {
 		l.capacity = smooth(l.capacity, startRate, elapsed, feedbackDelay)
 	}
 	excessLength := float64(backlog.Length) - l.capacity*targetDelay.Seconds()
-	targetRate := max(l.capacity-excessLength/drainDuration.Seconds(), l.capacity/2)
+	targetRate := max(l.capacity-excessLength/drainDuration.Seconds(), l.capacity*0.7)
 	ratio := min(max(float64(l.arrivalCount)/elapsed.Seconds()/targetRate, 0.5), 2)
 	// Without a queue the capacity may be higher than it was, or the load lower, so the level falls ever faster.
 	ratio /= 1 + math.Pow(2*idle.Seconds()/idleDuration.Seconds(), 4)

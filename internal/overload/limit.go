@@ -26,51 +26,72 @@ const (
 	maxNodeLength = 300
 )
 
-// Limit holds a peer's last Load, and spaces this node's new work for it. The zero value admits all.
-type Limit struct {
+// Report is the bounded content of a peer's Load. The zero value admits all, as does one that has expired.
+type Report struct {
+	// Process is shared by the listeners that share the level.
+	Process         uint64
 	node            string
 	interval, delay time.Duration
 	expiresAt       clock.Instant
+}
+
+// NewReport returns the Report of a Load that arrives now.
+func NewReport(now clock.Instant, load *wirev1.Load) Report {
+	return Report{
+		Process: load.GetProcess(), node: strings.ToValidUTF8(load.GetNode()[:min(len(load.GetNode()), maxNodeLength)], ""), expiresAt: now.Add(Lifetime),
+		interval: min(time.Duration(load.GetIntervalUs())*time.Microsecond, maxInterval), delay: min(time.Duration(load.GetDelayUs())*time.Microsecond, MaxDelay),
+	}
+}
+
+// Interval returns the level, or 0 if the peer admits all.
+func (r Report) Interval(now clock.Instant) time.Duration {
+	if now >= r.expiresAt {
+		return 0
+	}
+	return r.interval
+}
+
+// IsActive reports whether the peer admits less than all.
+func (r Report) IsActive(now clock.Instant) bool { return r.Interval(now) > 0 }
+
+// Delay returns how much longer than usual an answer to new work may take.
+func (r Report) Delay(now clock.Instant) time.Duration {
+	if now >= r.expiresAt {
+		return 0
+	}
+	return r.delay
+}
+
+// Scale returns the level for a source that sends only share of its work to the peer.
+func (r Report) Scale(share float64) Report {
+	r.interval = time.Duration(float64(r.interval) * share).Truncate(time.Microsecond)
+	return r
+}
+
+// Encode returns a Load that passes the Report on.
+func (r Report) Encode(now clock.Instant) *wirev1.Load {
+	return &wirev1.Load{DelayUs: uint32(r.Delay(now).Microseconds()), IntervalUs: uint32(r.Interval(now).Microseconds()), Node: r.node, Process: r.Process}
+}
+
+// NewRefusal returns the error of an operation that may not start.
+func (r Report) NewRefusal() error {
+	message := fmt.Sprintf("%s is overloaded, and admits one request of each source in interval=%s", r.node, r.interval)
+	return &apierror.Error{Code: apierror.Overloaded, Message: message, RetryAfter: min(r.interval, Lifetime)}
+}
+
+// Limit spaces this node's new work by a peer's last Load. The zero value admits all.
+type Limit struct {
+	Report
 	// usedAt is the time from which the next operation waits for interval.
 	usedAt clock.Instant
 }
 
 // Update replaces the Load. The first operation gets a random phase, so that the sources do not send together.
 func (l *Limit) Update(now clock.Instant, load *wirev1.Load, random *rand.Rand) {
-	interval := min(time.Duration(load.GetIntervalUs())*time.Microsecond, maxInterval)
-	if !l.IsActive(now) {
-		l.usedAt = now.Add(-BurstDuration - time.Duration(random.Float64()*float64(interval)))
+	wasActive := l.IsActive(now)
+	if l.Report = NewReport(now, load); !wasActive {
+		l.usedAt = now.Add(-BurstDuration - time.Duration(random.Float64()*float64(l.interval)))
 	}
-	l.node = strings.ToValidUTF8(load.GetNode()[:min(len(load.GetNode()), maxNodeLength)], "")
-	l.interval = interval
-	l.delay = min(time.Duration(load.GetDelayUs())*time.Microsecond, MaxDelay)
-	l.expiresAt = now.Add(Lifetime)
-}
-
-// Tighten is Update for one of several nodes in a row. It keeps the stricter Load of another node.
-func (l *Limit) Tighten(now clock.Instant, load *wirev1.Load, random *rand.Rand) {
-	if load.GetNode() == l.node || time.Duration(load.GetIntervalUs())*time.Microsecond >= l.Interval(now) {
-		l.Update(now, load, random)
-	}
-}
-
-// Interval returns the level, or 0 if the peer admits all.
-func (l *Limit) Interval(now clock.Instant) time.Duration {
-	if now >= l.expiresAt {
-		return 0
-	}
-	return l.interval
-}
-
-// IsActive reports whether the peer admits less than all.
-func (l *Limit) IsActive(now clock.Instant) bool { return l.Interval(now) > 0 }
-
-// Delay returns how much longer than usual an answer to new work may take.
-func (l *Limit) Delay(now clock.Instant) time.Duration {
-	if now >= l.expiresAt {
-		return 0
-	}
-	return l.delay
 }
 
 // NextAllowedAt returns the earliest time, from now on, at which an operation may start.
@@ -84,15 +105,4 @@ func (l *Limit) NextAllowedAt(now clock.Instant) clock.Instant {
 // Take records the start of an operation.
 func (l *Limit) Take(now clock.Instant) {
 	l.usedAt = min(max(l.usedAt.Add(l.interval), now.Add(-BurstDuration)), now)
-}
-
-// Load returns the bounded content of the last Load, to pass it on.
-func (l *Limit) Load(now clock.Instant) *wirev1.Load {
-	return &wirev1.Load{DelayUs: uint32(l.Delay(now).Microseconds()), IntervalUs: uint32(l.Interval(now).Microseconds()), Node: l.node}
-}
-
-// NewRefusal returns the error of an operation that may not start.
-func (l *Limit) NewRefusal() error {
-	message := fmt.Sprintf("%s is overloaded, and admits one request of each source in interval=%s", l.node, l.interval)
-	return &apierror.Error{Code: apierror.Overloaded, Message: message, RetryAfter: min(l.interval, Lifetime)}
 }

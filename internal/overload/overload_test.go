@@ -54,7 +54,7 @@ func (m *model) send(source int) {
 	key, own, timeout := uint64(source), limit, time.Duration(0)
 	if m.isRelayed {
 		key, own, timeout = m.random.Uint64(), new(Limit), SourceTimeout
-		own.Update(m.now, limit.Load(m.now), m.random)
+		own.Update(m.now, limit.Encode(m.now), m.random)
 	}
 	sentAt := own.NextAllowedAt(m.now)
 	if sentAt > m.now.Add(timeout) {
@@ -180,5 +180,56 @@ func TestLimitBoundsWhatAPeerClaims(t *testing.T) {
 	}
 	if expiredAt := now.Add(Lifetime); limit.IsActive(expiredAt) || limit.Delay(expiredAt) != 0 {
 		t.Errorf("the level holds beyond lifetime=%s", Lifetime)
+	}
+}
+
+// A pass costs a read and a write for each busy connection, so the shortest turns would serve a sixth as much in nearly as long rounds.
+func TestTurnsStayLongWhereThePassIsSlow(t *testing.T) {
+	const passCost, openCost, maxRound = 20 * time.Millisecond, 50 * time.Microsecond, 36 * time.Millisecond
+	var runTurn func(clock.Instant)
+	scheduler := NewScheduler(Config{MinTurnLength: MinOpenTurnLength, RoundDuration: maxRound / 3, MaxRoundDuration: maxRound, AfterInput: func(run func(clock.Instant)) { runTurn = run }})
+	now, startedCount := clock.Instant(time.Hour), 0
+	for range 50_000 {
+		scheduler.Submit(now, Task{Timeout: time.Hour, Run: func(clock.Instant, error) { startedCount++ }})
+	}
+	for range 200 {
+		now, startedCount = now.Add(passCost+time.Duration(startedCount)*openCost), 0
+		runTurn(now)
+	}
+	if round := passCost + time.Duration(startedCount)*openCost; startedCount < 6*MinOpenTurnLength || round > maxRound {
+		t.Errorf("turn_length=%d round=%s, expected at least %d within %s", startedCount, round, 6*MinOpenTurnLength, maxRound)
+	}
+}
+
+// Shorter turns would not shorten these rounds, and would leave fewer opens to share each write.
+func TestTurnsStayLongWhenThePassBecomesSlow(t *testing.T) {
+	const openCost, maxRound = 100 * time.Microsecond, 36 * time.Millisecond
+	var runTurn func(clock.Instant)
+	scheduler := NewScheduler(Config{MinTurnLength: MinOpenTurnLength, RoundDuration: maxRound / 3, MaxRoundDuration: maxRound, AfterInput: func(run func(clock.Instant)) { runTurn = run }})
+	now, startedCount := clock.Instant(time.Hour), 0
+	for range 50_000 {
+		scheduler.Submit(now, Task{Timeout: time.Hour, Run: func(clock.Instant, error) { startedCount++ }})
+	}
+	for _, passCost := range []time.Duration{3 * time.Millisecond, 40 * time.Millisecond} {
+		for end := now.Add(3 * time.Second); now < end; runTurn(now) {
+			now, startedCount = now.Add(passCost+time.Duration(startedCount)*openCost), 0
+		}
+	}
+	if turnCost := time.Duration(startedCount) * openCost; turnCost < maxRound/4 || turnCost > maxRound/2 {
+		t.Errorf("turn_length=%d turn_cost=%s, expected %s to %s", startedCount, turnCost, maxRound/4, maxRound/2)
+	}
+}
+
+// Each short stall keeps a level from ending. It falls to microseconds meanwhile, and would take seconds to rise from there.
+func TestOverloadIsLimitedAtOnceAfterShortStalls(t *testing.T) {
+	m := newModel(200)
+	for range 6 {
+		m.busyUntil = m.now.Add(200 * time.Millisecond)
+		m.offer(0.5, 700*time.Millisecond)
+	}
+	m.offer(10, 300*time.Millisecond)
+	// Each source's share is one task in 88 ms.
+	if interval := NewReport(m.now, m.scheduler.TakeLoad(m.now)).Interval(m.now); interval < 30*time.Millisecond {
+		t.Errorf("interval=%s after 300ms of overload, expected at least 30ms", interval)
 	}
 }

@@ -4,6 +4,7 @@
 package overload
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -16,8 +17,7 @@ import (
 )
 
 const (
-	// roundDuration is the time in which a turn and the following pass over the input should end. Established streams wait that long.
-	roundDuration = 5 * time.Millisecond
+	defaultRoundDuration = 5 * time.Millisecond
 	// MinOpenTurnLength keeps established streams from starving opens. maxTurnGrowth bounds a turn, as a multiple of the least.
 	MinOpenTurnLength = 8
 	maxTurnGrowth     = 32
@@ -25,6 +25,8 @@ const (
 	RefusalTimeout = 500 * time.Millisecond
 	// DropTimeout is that of an open that can only be dropped. Its client repeats it, so dropping it sooner would add load.
 	DropTimeout = 2 * time.Second
+	// LateOpenTimeout is that of an open in the background of a router, which has half of the turns for the excess of an overload's onset.
+	LateOpenTimeout = 5 * time.Second
 	// maxQueueSize bounds the memory of one Scheduler's tasks, in bytes. Each counts as its size plus taskOverhead.
 	maxQueueSize = 32 << 20
 	taskOverhead = 256
@@ -53,8 +55,10 @@ type Config struct {
 	Node string
 	// MinTurnLength is the least number of tasks that start between two passes over the input.
 	MinTurnLength int
-	// IsBackground makes the turns aim at half of roundDuration, so that they shrink before those of another Scheduler do.
-	IsBackground bool
+	// RoundDuration is the time in which a turn and the following pass over the input should end. Established streams wait that long.
+	// If even the shortest turns miss it, a pass costs more than they do. A round may then take a quarter longer than such a pass, up to MaxRoundDuration.
+	// A turn does not shrink below the tasks that recently took half of that, since fewer would share each write.
+	RoundDuration, MaxRoundDuration time.Duration
 	// AfterInput may be nil if input never waits. Every task then starts at once.
 	AfterInput AfterInput
 }
@@ -69,6 +73,10 @@ type Scheduler struct {
 	startedCount, turnLength int
 	turnEndedAt              clock.Instant
 	level                    Level
+	// passDuration is the last round with the shortest turn. Shorter rounds lower it.
+	passDuration time.Duration
+	// peakRate follows the level's capacity, and falls more slowly than it rises.
+	peakRate float64
 	// maxDelay is the longest wait since TakeMaxDelay.
 	maxDelay time.Duration
 	// notified holds the routes that were sent notifiedLoad.
@@ -126,11 +134,7 @@ func (s *Scheduler) Submit(now clock.Instant, task Task) {
 func (s *Scheduler) runTurn(now clock.Instant) {
 	s.maxDelay = max(s.maxDelay, s.queue.Delay(now))
 	s.updateLevel(now)
-	if round := now.Sub(s.turnEndedAt); round > roundDuration || s.config.IsBackground && round > roundDuration/2 {
-		s.turnLength = max(s.turnLength-s.turnLength/4, s.config.MinTurnLength)
-	} else if s.queue.Len() > 0 {
-		s.turnLength = min(s.turnLength+1+s.turnLength/8, maxTurnGrowth*s.config.MinTurnLength)
-	}
+	s.adjustTurnLength(now.Sub(s.turnEndedAt))
 	s.startedCount = s.turnLength
 	for count := 0; count < s.turnLength; {
 		task, isFound := s.queue.Pop()
@@ -149,6 +153,21 @@ func (s *Scheduler) runTurn(now clock.Instant) {
 	s.endTurn(now)
 }
 
+func (s *Scheduler) adjustTurnLength(round time.Duration) {
+	s.peakRate = max(smooth(s.peakRate, s.level.capacity, round, idleDuration), smooth(s.peakRate, s.level.capacity, round, 10*idleDuration))
+	provenLength := min(int(s.peakRate*s.config.MaxRoundDuration.Seconds()/2), s.turnLength)
+	if s.turnLength == s.config.MinTurnLength {
+		s.passDuration = min(round, s.config.MaxRoundDuration)
+	} else if round < s.passDuration {
+		s.passDuration += (round - s.passDuration) / 4
+	}
+	if round > max(cmp.Or(s.config.RoundDuration, defaultRoundDuration), min(s.passDuration*5/4, s.config.MaxRoundDuration)) {
+		s.turnLength = max(s.turnLength-s.turnLength/4, provenLength, s.config.MinTurnLength)
+	} else if s.queue.Len() > 0 {
+		s.turnLength = min(s.turnLength+1+s.turnLength/8, maxTurnGrowth*s.config.MinTurnLength)
+	}
+}
+
 func (s *Scheduler) newRefusal(format string, arguments ...any) error {
 	return &apierror.Error{Code: apierror.Overloaded, RetryAfter: targetDelay, Message: s.config.Node + " is overloaded: " + fmt.Sprintf(format, arguments...)}
 }
@@ -163,18 +182,15 @@ func (s *Scheduler) TakeLoad(now clock.Instant) *wirev1.Load {
 	return s.level.Load()
 }
 
-// TakeNotice is TakeLoad for the ingress of an open. It returns each Load once for each route and listener.
-func (s *Scheduler) TakeNotice(now clock.Instant, open *protocol.Header) *wirev1.Load {
+// TakeNotice is TakeLoad for the ingress of an open. It returns each Load once for each path and binding.
+func (s *Scheduler) TakeNotice(now clock.Instant, path protocol.Path, binding ids.Binding) *wirev1.Load {
 	load := s.TakeLoad(now)
 	if load != s.notifiedLoad {
-		s.notifiedLoad, s.notified = load, nil
+		s.notifiedLoad, s.notified = load, map[route]struct{}{}
 	}
-	key := route{open.Path, open.Binding}
+	key := route{path, binding}
 	if _, isNotified := s.notified[key]; isNotified || load == nil {
 		return nil
-	}
-	if s.notified == nil {
-		s.notified = map[route]struct{}{}
 	}
 	s.notified[key] = struct{}{}
 	return load

@@ -6,13 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"syscall"
-
-	"github.com/wirrin-logistics/holdfast/internal/wire/driver"
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/router/edge"
+	"github.com/wirrin-logistics/holdfast/internal/wire/driver"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -41,7 +41,7 @@ func (r *Router) runReaderStep(conn *driver.Conn, step func(now clock.Instant)) 
 func (r *Router) serveConnection(secured *tls.Conn) {
 	var err error
 	if secured.ConnectionState().NegotiatedProtocol == protocol.Link {
-		_, err = r.startLink(secured, 0)
+		_, _, err = r.startLink(secured, 0)
 	} else {
 		err = r.serveDevice(secured)
 	}
@@ -52,10 +52,11 @@ func (r *Router) serveConnection(secured *tls.Conn) {
 
 // serveDevice returns when the connection ends, with an error if it refuses the device.
 func (r *Router) serveDevice(secured *tls.Conn) error {
-	conn := r.driver.NewConn(secured, dataLimits)
-	device, err := r.addDevice(conn, secured)
-	if device == nil {
-		conn.Close()
+	device, conn, err := addPeer(r, secured, pki.RoleIdentity, dataLimits, func(now clock.Instant, peer pki.Peer, conn *driver.Conn) (*edge.Device, error) {
+		identity := &wirev1.Device{IdentityId: peer.ID, PublicKey: peer.PublicKey, CertificateExpiryMs: peer.NotAfter.UnixMilli()}
+		return r.node.Devices.Add(now, identity, secured.RemoteAddr().String(), conn)
+	})
+	if err != nil {
 		return err
 	}
 	err = serveUntilEnd(r.ctx, conn, func(frame transport.Frame) error {
@@ -67,22 +68,18 @@ func (r *Router) serveDevice(secured *tls.Conn) error {
 	return nil
 }
 
-func (r *Router) addDevice(conn *driver.Conn, secured *tls.Conn) (device *edge.Device, err error) {
-	peer, err := readPeer(secured, pki.RoleIdentity)
-	if err != nil {
-		return nil, err
-	}
-	identity := &wirev1.Device{IdentityId: peer.ID, PublicKey: peer.PublicKey, CertificateExpiryMs: peer.NotAfter.UnixMilli()}
-	r.runStep(func(now clock.Instant) {
-		device, err = r.node.Devices.Add(now, identity, secured.RemoteAddr().String(), conn)
-	})
-	return device, err
-}
-
-func readPeer(secured *tls.Conn, expected pki.Role) (pki.Peer, error) {
+// addPeer calls add as a step of the node, if the other end of secured has role. After an error the connection is closed.
+func addPeer[Added any](r *Router, secured *tls.Conn, role pki.Role, limits transport.Limits, add func(clock.Instant, pki.Peer, *driver.Conn) (Added, error)) (added Added, conn *driver.Conn, err error) {
+	conn = r.driver.NewConn(secured, limits)
 	peer, err := pki.ReadPeer(secured.ConnectionState())
-	if err == nil && peer.Role != expected {
-		err = fmt.Errorf("%q has role %q, expected %q", peer.Name, peer.Role, expected)
+	if err == nil && peer.Role != role {
+		err = fmt.Errorf("%q has role %q, expected %q", peer.Name, peer.Role, role)
+	} else if err == nil {
+		err = net.ErrClosed
+		r.runStep(func(now clock.Instant) { added, err = add(now, peer, conn) })
 	}
-	return peer, err
+	if err != nil {
+		conn.Close()
+	}
+	return added, conn, err
 }

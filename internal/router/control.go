@@ -10,6 +10,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
+	"github.com/wirrin-logistics/holdfast/internal/wire/driver"
 	"github.com/wirrin-logistics/holdfast/internal/wire/liveness"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
@@ -18,7 +19,7 @@ import (
 
 // updateControllerDialers runs a connection loop for each address in the configuration or the credentials. It requires the lock.
 func (r *Router) updateControllerDialers() {
-	addresses := slices.Clone(r.credentials.Credentials().Controllers)
+	addresses := slices.Clone(r.credentials.Load().Controllers)
 	for _, member := range r.node.Pool.Config().GetControllers() {
 		addresses = append(addresses, member.Address)
 	}
@@ -38,12 +39,11 @@ func (r *Router) updateControllerDialers() {
 }
 
 func (r *Router) maintainControl(ctx context.Context, address string) {
-	// A restarted member waits only 2 s for routers to witness its disk.
-	backoff := liveness.Backoff{Min: 200 * time.Millisecond, Max: time.Second}
-	// Each refusal costs a controller a TLS handshake, and thousands of unknown routers would starve its writes.
-	refusalBackoff := liveness.Backoff{Min: backoff.Min, Max: 8 * time.Second}
+	var backoff liveness.Backoff
 	var loggedCode apierror.Code
 	for ; ctx.Err() == nil; backoff.Wait(ctx) {
+		// A restarted member waits only 2 s for routers to witness its disk.
+		backoff.Min, backoff.Max = 200*time.Millisecond, time.Second
 		var isComplete bool
 		r.runStep(func(clock.Instant) { isComplete = r.node.Pool.IsComplete() })
 		if isComplete {
@@ -58,37 +58,30 @@ func (r *Router) maintainControl(ctx context.Context, address string) {
 			loggedCode = code
 			r.logger.Warn("no connection to controller", "address", address, "error", err)
 		}
-		if code == apierror.Unauthenticated {
-			refusalBackoff.Wait(ctx)
-		} else {
-			refusalBackoff.Reset()
-		}
-		if code == apierror.Conflict {
+		switch code {
+		case apierror.Unauthenticated:
+			// Each refusal costs a controller a TLS handshake, and thousands of unknown routers would starve its writes.
+			backoff.Max = 8 * time.Second
+		case apierror.Conflict:
 			r.suspendLinks()
-			(&liveness.Backoff{Min: protocol.CloseTimeout, Max: protocol.CloseTimeout}).Wait(ctx)
+			backoff.Min, backoff.Max = protocol.CloseTimeout, protocol.CloseTimeout
 		}
 	}
 }
 
 // serveControl returns when the connection ends, and whether the controller answered Hello.
 func (r *Router) serveControl(ctx context.Context, address string) (hasAnswered bool, err error) {
-	secured, err := transport.DialTLS(ctx, r.network, address, r.credentials.Credentials().ClientTLS(protocol.Control, pki.RoleController))
+	secured, err := transport.DialTLS(ctx, r.network, address, r.credentials.Load().ClientTLS(protocol.Control, pki.RoleController))
 	if err != nil {
 		return false, err
 	}
-	conn := r.driver.NewConn(secured, controlLimits)
-	defer conn.Close()
-	peer, err := readPeer(secured, pki.RoleController)
-	if err != nil {
-		return false, err
-	}
-	var session *controllers.Session
-	r.runStep(func(now clock.Instant) {
-		session, err = r.node.Pool.Add(now, ids.Controller(peer.ID), peer.IssuerKey, conn)
+	session, conn, err := addPeer(r, secured, pki.RoleController, controlLimits, func(now clock.Instant, peer pki.Peer, conn *driver.Conn) (*controllers.Session, error) {
+		return r.node.Pool.Add(now, ids.Controller(peer.ID), peer.IssuerKey, conn)
 	})
-	if session == nil {
+	if err != nil {
 		return false, err
 	}
+	defer conn.Close()
 	err = serveUntilEnd(ctx, conn, func(frame transport.Frame) error {
 		message := new(wirev1.ControllerMessage)
 		err := frame.DecodeMessage(message)

@@ -140,7 +140,11 @@ func (d *device) sendMessage(message *wirev1.DeviceMessage) {
 func (d *device) receiveMessage() *wirev1.EdgeMessage {
 	message := new(wirev1.EdgeMessage)
 	_ = d.secured.SetReadDeadline(time.Now().Add(testcluster.WaitTimeout))
-	if err := d.frames.ReadMessage(message); err != nil {
+	frame, err := d.frames.ReadFrame()
+	if err == nil {
+		err = frame.DecodeMessage(message)
+	}
+	if err != nil {
 		d.fixture.Fatal(err)
 	}
 	return message

@@ -65,6 +65,6 @@ func TestRouterHostedTerminator(t *testing.T) {
 	}
 	f.WaitUntil("the router holds no circuit", func() bool {
 		stats := f.router.Stats()
-		return stats.IngressCircuits+stats.Terminators == 0
+		return stats.CircuitCount+stats.Terminators == 0
 	})
 }

@@ -17,28 +17,23 @@ import (
 // handshakeWaitTimeout is well below a device's timeout, so that no public-key work is done for one that has given up.
 const handshakeWaitTimeout = transport.HandshakeTimeout / 2
 
-// admitDevices makes the public-key work of a device's TLS handshake wait for its turn. config has a GetConfigForClient, and is modified.
-func (r *Router) admitDevices(config *tls.Config) *tls.Config {
-	selectConfig, seed := config.GetConfigForClient, maphash.MakeSeed()
-	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		if !slices.Contains(hello.SupportedProtos, protocol.Edge) {
-			return selectConfig(hello)
-		}
-		source, refusals := maphash.Comparable(seed, transport.ParseSource(hello.Conn.RemoteAddr())), make(chan error, 1)
-		r.runStep(func(now clock.Instant) {
-			r.node.Handshakes.Submit(now, overload.Task{Key: source, Timeout: handshakeWaitTimeout, Run: func(_ clock.Instant, refusal error) { refusals <- refusal }})
-		})
-		select {
-		case refusal := <-refusals:
-			if refusal != nil {
-				return nil, refusal
-			}
-			return selectConfig(hello)
-		case <-hello.Context().Done():
-			return nil, hello.Context().Err()
-		}
+var sourceSeed = maphash.MakeSeed()
+
+// admitHandshake returns the server's configuration. It makes the public-key work of a device's TLS handshake wait for its turn.
+func (r *Router) admitHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	if !slices.Contains(hello.SupportedProtos, protocol.Edge) {
+		return r.serverTLS.Load(), nil
 	}
-	return config
+	source, refusals := maphash.Comparable(sourceSeed, transport.ParseSource(hello.Conn.RemoteAddr())), make(chan error, 1)
+	r.runStep(func(now clock.Instant) {
+		r.node.Handshakes.Submit(now, overload.Task{Key: source, Timeout: handshakeWaitTimeout, Run: func(_ clock.Instant, refusal error) { refusals <- refusal }})
+	})
+	select {
+	case refusal := <-refusals:
+		return r.serverTLS.Load(), refusal
+	case <-hello.Context().Done():
+		return nil, hello.Context().Err()
+	}
 }
 
 // sampleUsage keeps node.Usage current from now on. It requires the lock.

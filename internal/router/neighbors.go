@@ -73,8 +73,8 @@ func (r *Router) maintainLink(ctx context.Context, peer ids.Router, addresses []
 		})
 		if shouldDial {
 			startedAt := time.Now()
-			if established := r.dialLink(ctx, peer, addresses[attempt%len(addresses)]); established != nil {
-				if needsKeys = established.waitUntilKeysExpire(r.linkKeyLifetime); time.Since(startedAt) > protocol.CloseTimeout {
+			if conn, ended := r.dialLink(ctx, peer, addresses[attempt%len(addresses)]); conn != nil {
+				if needsKeys = waitUntilKeysExpire(conn, ended, r.linkKeyLifetime); time.Since(startedAt) > protocol.CloseTimeout {
 					backoff.Reset()
 				}
 			}
@@ -93,10 +93,10 @@ func (r *Router) dialDirectLink(peer ids.Router, address string) {
 }
 
 // dialLink returns nil if it fails. ctx bounds only the handshake.
-func (r *Router) dialLink(ctx context.Context, peer ids.Router, address string) (established *linkConnection) {
-	secured, err := transport.DialTLS(ctx, r.network, address, r.credentials.Credentials().ClientTLS(protocol.Link, pki.RoleRouter))
+func (r *Router) dialLink(ctx context.Context, peer ids.Router, address string) (conn *driver.Conn, ended <-chan struct{}) {
+	secured, err := transport.DialTLS(ctx, r.network, address, r.credentials.Load().ClientTLS(protocol.Link, pki.RoleRouter))
 	if err == nil {
-		established, err = r.startLink(secured, peer)
+		conn, ended, err = r.startLink(secured, peer)
 	}
 	if _, isProxied := errors.AsType[netdial.ProxyError](err); isProxied && ctx.Err() == nil {
 		// Unlike a dead neighbor, an HTTP proxy's refusal shows nowhere else.
@@ -104,23 +104,19 @@ func (r *Router) dialLink(ctx context.Context, peer ids.Router, address string) 
 	} else if err != nil {
 		r.logger.Debug("link is not established", "peer_id", peer, "error", err)
 	}
-	return established
+	return conn, ended
 }
 
-// startLink serves a neighbor in the background, or returns why it refuses it. expected is 0 for any neighbor.
-func (r *Router) startLink(secured *tls.Conn, expected ids.Router) (*linkConnection, error) {
-	conn := r.driver.NewConn(secured, dataLimits)
-	peer, err := readPeer(secured, pki.RoleRouter)
-	if err == nil && expected != 0 && ids.Router(peer.ID) != expected {
-		err = fmt.Errorf("the address belongs to router_id=%d, expected %d", peer.ID, expected)
-	}
-	var added *link.Link
-	if err == nil {
-		r.runStep(func(now clock.Instant) { added, err = r.node.Links.Add(now, ids.Router(peer.ID), peer.PublicKey, conn) })
-	}
-	if added == nil {
-		conn.Close()
-		return nil, err
+// startLink serves a neighbor in the background and closes the channel at its end, or returns why it refuses it. expected is 0 for any neighbor.
+func (r *Router) startLink(secured *tls.Conn, expected ids.Router) (*driver.Conn, <-chan struct{}, error) {
+	added, conn, err := addPeer(r, secured, pki.RoleRouter, dataLimits, func(now clock.Instant, peer pki.Peer, conn *driver.Conn) (*link.Link, error) {
+		if expected != 0 && ids.Router(peer.ID) != expected {
+			return nil, fmt.Errorf("the address belongs to router_id=%d, expected %d", peer.ID, expected)
+		}
+		return r.node.Links.Add(now, ids.Router(peer.ID), peer.PublicKey, conn)
+	})
+	if err != nil {
+		return nil, nil, err
 	}
 	ended := make(chan struct{})
 	go func() {
@@ -131,7 +127,7 @@ func (r *Router) startLink(secured *tls.Conn, expected ids.Router) (*linkConnect
 		})
 		r.runStep(func(now clock.Instant) { r.node.Links.Remove(now, added) })
 	}()
-	return &linkConnection{conn.Conn, ended}, nil
+	return conn, ended, nil
 }
 
 func (r *Router) handleLinkFrame(source *link.Link, conn *driver.Conn, frame transport.Frame) {

@@ -118,8 +118,8 @@ func TestForgedReplayedAndExpiredTokensAreRefused(t *testing.T) {
 	other.expectRefusal("replayed login", holder.buildLogin(), apierror.Unauthenticated)
 	time.Sleep(sessionTTL)
 	holder.expectRefusal("expired token", holder.buildDial(sessionToken), apierror.Unauthenticated)
-	if stats := f.router.Stats(); stats.IngressCircuits != 0 {
-		t.Errorf("ingress_circuits=%d, expected 0", stats.IngressCircuits)
+	if stats := f.router.Stats(); stats.CircuitCount != 0 {
+		t.Errorf("ingress_circuits=%d, expected 0", stats.CircuitCount)
 	}
 }
 

@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
+	"github.com/wirrin-logistics/holdfast/internal/wire/driver"
 )
 
 const (
@@ -15,19 +15,14 @@ const (
 	usageCheckCount = 24 * 60
 )
 
-// linkConnection is one TLS connection of a link. crypto/tls never starts a key update, so the dialer replaces the connection.
-type linkConnection struct {
-	conn  *transport.Conn
-	ended <-chan struct{}
-}
-
-// waitUntilKeysExpire returns false if the connection ends first. The age is random, so that links which start together spread out.
-func (c *linkConnection) waitUntilKeysExpire(lifetime time.Duration) (hasExpired bool) {
+// waitUntilKeysExpire returns false if ended closes first. crypto/tls never starts a key update, so the dialer
+// of a link replaces its connection. The age is random, so that links which start together spread out.
+func waitUntilKeysExpire(conn *driver.Conn, ended <-chan struct{}, lifetime time.Duration) (hasExpired bool) {
 	ticker := time.NewTicker(lifetime / usageCheckCount)
 	defer ticker.Stop()
-	for expiresAt := time.Now().Add(lifetime - rand.N(lifetime/2)); time.Now().Before(expiresAt) && c.conn.TransferredSize() < maxKeyUsage; {
+	for expiresAt := time.Now().Add(lifetime - rand.N(lifetime/2)); time.Now().Before(expiresAt) && conn.TransferredSize() < maxKeyUsage; {
 		select {
-		case <-c.ended:
+		case <-ended:
 			return false
 		case <-ticker.C:
 		}

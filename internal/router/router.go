@@ -4,11 +4,13 @@ package router
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
@@ -17,8 +19,10 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
 	"github.com/wirrin-logistics/holdfast/internal/router/hosting"
 	"github.com/wirrin-logistics/holdfast/internal/router/ingress"
+	"github.com/wirrin-logistics/holdfast/internal/router/machine"
 	"github.com/wirrin-logistics/holdfast/internal/router/node"
 	"github.com/wirrin-logistics/holdfast/internal/wire/driver"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -47,17 +51,14 @@ type Options struct {
 
 // Stats is a router's current state.
 type Stats struct {
-	IngressCircuits int
+	ingress.Stats
 	// EgressAccesses counts the recent (identity, listener, ingress) triples. An egress holds no circuits.
 	EgressAccesses   int
 	Terminators      int
-	Tickets          int
 	LinksUp          int
 	ControllersReady int
 	Devices          int
 	ForwardedFrames  uint64
-	// TicketHits and TicketMisses count opens by whether they waited for a controller.
-	TicketHits, TicketMisses uint64
 	node.Usage
 }
 
@@ -73,7 +74,10 @@ type Router struct {
 	stop    context.CancelFunc
 	workers sync.WaitGroup
 
-	credentials *credentialStore
+	// serverTLS follows credentials, which saver writes.
+	credentials atomic.Pointer[pki.Credentials]
+	serverTLS   atomic.Pointer[tls.Config]
+	saver       *pki.Saver
 	hosted      *hosting.Host
 
 	// driver guards node and the fields below.
@@ -105,24 +109,32 @@ func Start(options Options) (*Router, error) {
 	}
 	r.ctx, r.stop = context.WithCancel(context.Background())
 	r.address = cmp.Or(options.AdvertiseAddress, r.listener.Addr().String())
-	r.credentials = newCredentialStore(credentials, options.CredentialsFile, r.logger)
+	r.saver = pki.NewSaver(options.CredentialsFile, credentials, r.logger)
+	r.credentials.Store(credentials)
+	r.serverTLS.Store(credentials.ServerTLS(protocol.Edge, protocol.Link))
 	machineClock := cmp.Or[clock.Clock](options.Clock, clock.System{})
-	r.hosted = newHostedServices(r, machineClock, options.Network)
 	r.node = node.New(clock.ReadProcessClock(), node.Options{
-		Self: ids.Router(credentials.ID), Incarnation: ids.Incarnation(rand.Uint64() | 1), ClusterID: credentials.ClusterID, ExchangeKey: credentials.ExchangeKey(),
-		Name: credentials.Name, AfterInput: func(run func(clock.Instant)) { r.driver.AfterInput(run) },
-		Address: r.address, Clock: machineClock, State: state, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: r.logger,
-		DisableTicketCache: options.DisableTicketCache, Observer: options.Observer, HandleConfig: r.handleConfig, DialRouter: r.dialDirectLink,
+		Settings: machine.Settings{
+			Self: ids.Router(credentials.ID), Incarnation: ids.Incarnation(rand.Uint64() | 1), Name: credentials.Name, Address: r.address,
+			ClusterID: credentials.ClusterID, ExchangeKey: credentials.ExchangeKey(), Clock: machineClock, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+			Logger: r.logger, DisableTicketCache: options.DisableTicketCache, DialRouter: r.dialDirectLink,
+		},
+		AfterInput: func(run func(clock.Instant)) { r.driver.AfterInput(run) }, State: state, Observer: options.Observer, HandleConfig: r.handleConfig,
 	})
 	r.driver = driver.New(driver.Config{Timers: &r.node.Timers, Advance: r.node.Advance, BeforeUnlock: r.node.Links.DeliverLocalFrames})
 	r.driver.UseKernelTimer()
+	r.hosted = hosting.New(r.ctx, hosting.Options{
+		Credentials: r.credentials.Load, Clock: machineClock, Network: options.Network, Logger: r.logger,
+		RunStep: r.runStep, Egress: r.node.Egress, CallController: r.node.Pool.Call,
+	})
+	r.workers.Go(r.hosted.Run)
 	r.runStep(func(now clock.Instant) {
 		r.handleConfig(state.Config(), true)
 		r.sampleUsage(now)
-		r.node.RunPeriodically(now, renewalCheckInterval, func(now clock.Instant) { r.credentials.RenewIfDue(now, r.node.Pool) })
+		r.node.RunPeriodically(now, renewalCheckInterval, r.renewIfDue)
 	})
-	r.workers.Go(func() { state.SaveChanges(r.ctx, r.logger) })
-	serverTLS := r.admitDevices(transport.LogVersionMismatches(r.credentials.ServerTLS(), r.logger))
+	r.workers.Go(func() { state.SaveChanges(r.ctx, r.driver, r.logger) })
+	serverTLS := transport.LogVersionMismatches(&tls.Config{MinVersion: tls.VersionTLS13, GetConfigForClient: r.admitHandshake}, r.logger)
 	r.workers.Go(func() { transport.ServeTLS(r.listener, serverTLS, r.serveConnection) })
 	return r, nil
 }
@@ -139,7 +151,7 @@ func (r *Router) runStep(step func(now clock.Instant)) {
 // handleConfig requires the lock.
 func (r *Router) handleConfig(config *wirev1.RouterConfig, isCurrent bool) {
 	if isCurrent {
-		r.credentials.TrustRoots(config.GetRoots())
+		r.trustRoots(config.GetRoots())
 		r.updateControllerDialers()
 		r.hosted.Configure(config)
 	}
@@ -153,10 +165,8 @@ func (r *Router) Address() string { return r.address }
 func (r *Router) Stats() Stats {
 	r.driver.Lock()
 	defer r.driver.Unlock()
-	counts := r.node.Ingress.Stats()
 	return Stats{
-		IngressCircuits: counts.CircuitCount, Tickets: counts.TicketCount, TicketHits: counts.CacheHitCount, TicketMisses: counts.CacheMissCount,
-		EgressAccesses: r.node.Egress.AccessCount(), Terminators: r.node.Egress.TerminatorCount(),
+		Stats: r.node.Ingress.Stats(), EgressAccesses: r.node.Egress.AccessCount(), Terminators: r.node.Egress.TerminatorCount(),
 		LinksUp: len(r.node.Links.ListUp()), ForwardedFrames: r.node.Links.ForwardedCount(),
 		ControllersReady: r.node.Pool.CountResponsive(), Devices: r.node.Devices.Len(), Usage: r.node.Usage,
 	}
@@ -169,6 +179,6 @@ func (r *Router) Close() error {
 	// A step that started before stop may still add a worker.
 	r.driver.Close()
 	r.workers.Wait()
-	r.credentials.Close()
+	r.saver.Close()
 	return err
 }

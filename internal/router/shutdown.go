@@ -21,7 +21,7 @@ func (r *Router) Shutdown() error {
 	for deadline := time.Now().Add(reportTimeout); !isDone && time.Now().Before(deadline); time.Sleep(reportPollInterval) {
 		r.runStep(func(now clock.Instant) { isDone = r.node.Ingress.DisconnectAndReport(now) })
 	}
-	r.runStep(func(clock.Instant) { r.node.Ingress.SaveBacklog() })
+	r.runStep(func(clock.Instant) { r.node.Ingress.Circuits.SaveBacklog() })
 	_ = r.Close() // Only closing the listener can fail.
 	return err
 }

@@ -18,7 +18,6 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apicodec"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/wire/netdial"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 	"github.com/wirrin-logistics/holdfast/proto/holdfast/v1/apiv1connect"
 )
@@ -80,7 +79,7 @@ func newEndpoint(lifetime context.Context, options Options, address string, conf
 		IdleConnTimeout:    time.Minute,
 		HTTP2:              &http.HTTP2Config{SendPingTimeout: connectionTimeout, PingTimeout: connectionTimeout},
 		DialTLSContext: func(context.Context, string, string) (net.Conn, error) {
-			conn, roundTrip, err := netdial.DialTLS(lifetime, observedNetwork{options.Network, e}.Dial, address, config, connectionTimeout)
+			conn, roundTrip, err := transport.DialTimedTLS(lifetime, observedNetwork{options.Network, e}, address, config, connectionTimeout)
 			if err != nil {
 				return nil, dialError{err}
 			}

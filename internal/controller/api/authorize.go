@@ -207,7 +207,7 @@ func (s *Server) prepareRead(ctx context.Context, minIndex uint64, linearizable 
 	if err := s.checkRequestLease(ctx, lease.LocalRead); err != nil {
 		return err
 	}
-	_, err := s.Gateway.WaitForIndex(ctx, minIndex)
+	err := s.Gateway.WaitForIndex(ctx, minIndex)
 	return err
 }
 

@@ -29,7 +29,7 @@ func decideWithCatchUp[Response any](ctx context.Context, s *Server, minIndex ui
 	if !isBehind || !isDenial(err) {
 		return response, err
 	}
-	if _, err := s.Gateway.WaitForIndex(ctx, minIndex); err != nil {
+	if err := s.Gateway.WaitForIndex(ctx, minIndex); err != nil {
 		return nil, err
 	}
 	return decide(peer)
@@ -52,7 +52,7 @@ func (s *Server) ListServices(ctx context.Context, request *apiv1.ListServicesRe
 		return nil, err
 	}
 	peer, _ := readPeer(ctx)
-	reply, err := s.Gateway.Lookup(ctx, peer, request.MinIndex, nil)
+	reply, err := s.Gateway.Lookup(ctx, peer, request.MinIndex)
 	if err != nil {
 		return nil, err
 	}

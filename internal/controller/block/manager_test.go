@@ -130,12 +130,10 @@ func TestBlockFollowsAppliedUnblock(t *testing.T) {
 
 func TestRelayedBlockIsCommittedAndCannotBeReplayedAfterAnUnblock(t *testing.T) {
 	isolated, majority := newReplicas(t)
-	block, changed := isolated.block("admin", "scanner"), majority.Changed()
+	block := isolated.block("admin", "scanner")
 	majority.expectSettlement("first offer", block, Pending)
-	select {
-	case <-changed:
-	default:
-		t.Error("Changed did not report the relayed block")
+	if signed := majority.ListSigned(); len(signed) != 1 || !signed[0].EqualVT(block) {
+		t.Errorf("signed = %v, expected the relayed block", signed)
 	}
 	majority.regainQuorum()
 	majority.expectSettlement("after the commit", block, Committed)

@@ -16,10 +16,6 @@ func (m *Manager) ListSigned() []*apiv1.PendingBlock {
 	})
 }
 
-// Changed returns a channel that is closed by the next change to the pending
-// blocks. Call it before ListSigned, so that no change is missed.
-func (m *Manager) Changed() <-chan struct{} { return m.pending.watchChanges() }
-
 // AcceptRelayed takes a block from a router, which is not trusted. It waits for
 // neither the disk nor a peer. After Pending and a nil error this controller
 // enforces, saves, shares and commits the block. After Pending and an error the

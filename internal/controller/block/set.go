@@ -55,16 +55,15 @@ type set struct {
 	enforce func([]ids.Identity)
 	// blocks holds immutable messages.
 	blocks map[blockKey]*apiv1.PendingBlock
-	// version counts changes. changed is closed and replaced when version grows, and
-	// saved when savedVersion does.
+	// version counts changes. saved is closed and replaced when savedVersion grows.
 	version, savedVersion uint64
-	changed, saved        chan struct{}
+	saved                 chan struct{}
 }
 
 func loadSet(fileSystem vfs.FS, directory string) (*set, error) {
 	s := &set{
 		fs: fileSystem, directory: directory, enforce: func([]ids.Identity) {}, dirty: make(chan struct{}, 1),
-		blocks: map[blockKey]*apiv1.PendingBlock{}, changed: make(chan struct{}), saved: make(chan struct{}),
+		blocks: map[blockKey]*apiv1.PendingBlock{}, saved: make(chan struct{}),
 	}
 	path := fileSystem.PathJoin(directory, fileName)
 	file, err := fileSystem.Open(path)
@@ -135,12 +134,6 @@ func (s *set) containsIdentity(id ids.Identity) bool {
 	return slices.Contains(s.listIdentities(), id)
 }
 
-func (s *set) watchChanges() <-chan struct{} {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.changed
-}
-
 // addBlocks keeps the later decision for each identity and actor.
 func (s *set) addBlocks(blocks ...*apiv1.PendingBlock) (err error) {
 	s.mutex.Lock()
@@ -186,8 +179,6 @@ func (s *set) replaceBlock(block, replacement *apiv1.PendingBlock) {
 func (s *set) publishChange() {
 	s.enforce(s.listIdentities())
 	s.version++
-	close(s.changed)
-	s.changed = make(chan struct{})
 	s.requestSave()
 }
 

@@ -38,7 +38,7 @@ func (r *record) host() ids.Identity {
 	return ids.Identity(r.target)
 }
 
-func (r *record) setAccess(access *decision.Access) {
+func (r *record) setAccess(access decision.Access) {
 	r.index = access.Index
 	r.clientKeyPrefix = access.Client.KeyPrefix
 	r.hostKeyPrefix = access.Host.KeyPrefix

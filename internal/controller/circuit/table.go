@@ -4,7 +4,6 @@
 package circuit
 
 import (
-	"iter"
 	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
@@ -44,8 +43,8 @@ type Table struct {
 	digest uint64
 	// longPaths holds the hops that do not fit in a record, by sequence.
 	longPaths map[uint64][]ids.Router
-	// pendingCount is the number of records whose verdict is not decision.Allowed.
-	pendingCount int
+	// hasPending is false only if the verdict of every record is decision.Allowed.
+	hasPending bool
 	// access is the argument of each Recheck, which would otherwise be allocated.
 	access decision.Access
 }
@@ -87,12 +86,16 @@ type Denied struct{ Revoked, Detached []uint64 }
 // Len returns the number of circuits.
 func (d *Denied) Len() int { return len(d.Revoked) + len(d.Detached) }
 
-func (d *Denied) add(entry *record) {
+// judgeRecord renews the verdict of entry, and adds it to denied if it must close.
+func (t *Table) judgeRecord(entry *record, judge Judge, denied *Denied) {
+	t.access = entry.buildAccess(t.ingress, t.findEgress(entry))
+	entry.verdict = judge.Recheck(&t.access)
+	t.hasPending = t.hasPending || entry.verdict != decision.Allowed
 	switch entry.verdict {
 	case decision.Revoked:
-		d.Revoked = append(d.Revoked, entry.sequence)
+		denied.Revoked = append(denied.Revoked, entry.sequence)
 	case decision.Detached:
-		d.Detached = append(d.Detached, entry.sequence)
+		denied.Detached = append(denied.Detached, entry.sequence)
 	}
 }
 
@@ -107,7 +110,6 @@ func (t *Table) Apply(report *wirev1.CircuitReport, judge Judge) (Outcome, error
 	}
 	t.AdvanceEpoch(ids.Epoch(report.Epoch))
 	var outcome Outcome
-	var deniedSequences []uint64
 	for _, reported := range report.Circuits {
 		entry := t.records.find(reported.Sequence)
 		switch {
@@ -123,24 +125,20 @@ func (t *Table) Apply(report *wirev1.CircuitReport, judge Judge) (Outcome, error
 			t.digest += protocol.HashCircuit(reported.Sequence)
 		}
 		t.setPath(entry, reported.Path)
-		t.access = decision.DecodeAccess(reported.Access, t.ingress, t.findEgress(entry))
-		entry.setAccess(&t.access)
-		if t.setVerdict(entry, judge.Recheck(&t.access)); entry.verdict != decision.Allowed {
-			deniedSequences = append(deniedSequences, entry.sequence)
-		}
+		entry.setAccess(decision.DecodeAccess(reported.Access, 0, 0))
+		t.judgeRecord(entry, judge, &outcome.Denied)
 	}
 	for _, ended := range report.Ended {
-		if entry := t.records.find(ended.GetCircuit().GetSequence()); entry != nil {
-			t.remove(entry)
+		if sequence := ended.GetCircuit().GetSequence(); t.records.find(sequence) != nil {
+			t.records.remove(sequence)
+			delete(t.longPaths, sequence)
+			t.digest -= protocol.HashCircuit(sequence)
 		} else if ended.IsOpenUnreported {
 			outcome.OpenedCount++
 		}
 	}
-	for _, sequence := range deniedSequences {
-		if entry := t.records.find(sequence); entry != nil {
-			outcome.Denied.add(entry)
-		}
-	}
+	hasEnded := func(sequence uint64) bool { return t.records.find(sequence) == nil }
+	outcome.Denied = Denied{slices.DeleteFunc(outcome.Denied.Revoked, hasEnded), slices.DeleteFunc(outcome.Denied.Detached, hasEnded)}
 	outcome.IsDigestWrong = t.digest != report.Digest
 	return outcome, nil
 }
@@ -165,49 +163,42 @@ func (t *Table) checkReport(report *wirev1.CircuitReport) error {
 // Sweep has judge check the records in scope, and those that were not allowed before. It returns
 // every circuit that must close, and how many of them are new.
 func (t *Table) Sweep(scope *decision.Scope, judge Judge) (denied Denied, newCount int) {
-	if scope.IsEmpty() && t.pendingCount == 0 {
+	if scope.IsEmpty() && !t.hasPending {
 		return denied, 0
 	}
+	t.hasPending = false
 	for i := range t.records.count() {
 		entry := t.records.at(i)
-		egress := t.findEgress(entry)
-		if entry.verdict == decision.Allowed && !scope.MayContain(entry.client, entry.host(), entry.service, t.ingress, egress) {
+		if entry.verdict == decision.Allowed && !scope.MayContain(entry.client, entry.host(), entry.service, t.ingress, t.findEgress(entry)) {
 			continue
 		}
-		previous := entry.verdict
-		t.access = entry.buildAccess(t.ingress, egress)
-		t.setVerdict(entry, judge.Recheck(&t.access))
-		if entry.verdict.IsDenial() && !previous.IsDenial() {
+		wasDenied := entry.verdict.IsDenial()
+		if t.judgeRecord(entry, judge, &denied); entry.verdict.IsDenial() && !wasDenied {
 			newCount++
 		}
-		denied.add(entry)
 	}
 	return denied, newCount
 }
 
-// All yields a copy of each record. The table must not change meanwhile.
-func (t *Table) All() iter.Seq[Info] {
-	return func(yield func(Info) bool) {
-		for i := range t.records.count() {
-			entry := t.records.at(i)
-			if !yield(Info{
-				ID:       ids.Circuit{Ingress: t.ingress, Incarnation: t.incarnation, Sequence: entry.sequence},
-				Epoch:    t.epoch,
-				Identity: entry.client,
-				Service:  entry.service,
-				Host:     entry.host(),
-				Path:     slices.Concat([]ids.Router{t.ingress}, t.readHops(entry)),
-			}) {
-				return
-			}
+// List describes each record, in no particular order.
+func (t *Table) List() []Info {
+	circuits := make([]Info, t.records.count())
+	for i := range circuits {
+		entry := t.records.at(i)
+		circuits[i] = Info{
+			ID:       ids.Circuit{Ingress: t.ingress, Incarnation: t.incarnation, Sequence: entry.sequence},
+			Epoch:    t.epoch,
+			Identity: entry.client,
+			Service:  entry.service,
+			Host:     entry.host(),
+			Path:     slices.Concat([]ids.Router{t.ingress}, t.readHops(entry)),
 		}
 	}
+	return circuits
 }
 
 func (t *Table) setPath(entry *record, path []uint32) {
-	if entry.hopCount > inlineHopCount {
-		delete(t.longPaths, entry.sequence)
-	}
+	delete(t.longPaths, entry.sequence)
 	entry.hopCount = uint8(len(path) - 1)
 	if entry.hopCount > inlineHopCount {
 		t.longPaths[entry.sequence] = make([]ids.Router, entry.hopCount)
@@ -230,22 +221,4 @@ func (t *Table) findEgress(entry *record) ids.Router {
 		return hops[len(hops)-1]
 	}
 	return t.ingress
-}
-
-func (t *Table) setVerdict(entry *record, verdict decision.Verdict) {
-	if entry.verdict != decision.Allowed {
-		t.pendingCount--
-	}
-	if entry.verdict = verdict; verdict != decision.Allowed {
-		t.pendingCount++
-	}
-}
-
-func (t *Table) remove(entry *record) {
-	t.setVerdict(entry, decision.Allowed)
-	if entry.hopCount > inlineHopCount {
-		delete(t.longPaths, entry.sequence)
-	}
-	t.digest -= protocol.HashCircuit(entry.sequence)
-	t.records.remove(entry.sequence)
 }

@@ -69,7 +69,7 @@ func TestTableMatchesAModel(t *testing.T) {
 func compareWithModel(t *testing.T, table *Table, model map[uint64]Info) {
 	t.Helper()
 	actual := map[uint64]Info{}
-	for info := range table.All() {
+	for _, info := range table.List() {
 		actual[info.ID.Sequence] = info
 	}
 	if table.Len() != len(model) || !reflect.DeepEqual(actual, model) {

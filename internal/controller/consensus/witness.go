@@ -21,6 +21,11 @@ func (n *Node) ObserveRouter(router ids.Router, report *wirev1.WitnessReport) {
 	}
 }
 
+// SetListeningTime is as in core.Core, and follows the earlier calls of ObserveRouter.
+func (n *Node) SetListeningTime(duration time.Duration) {
+	n.enqueue(func() { n.core.SetListeningTime(duration) })
+}
+
 // verifyReport drops each part of report whose signature is wrong.
 func (n *Node) verifyReport(router ids.Router, report *wirev1.WitnessReport) core.RouterReport {
 	report = report.CloneVT()

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -111,30 +110,6 @@ func TestControllerThatIsBehindRevokesOnlyForAPendingBlock(t *testing.T) {
 	state.Blocks = NewBlocks([]ids.Identity{9})
 	if verdict := state.Recheck(&access); verdict != Revoked {
 		t.Errorf("with a block, verdict=%d, expected Revoked", verdict)
-	}
-}
-
-func TestExplainNamesTheMissingCondition(t *testing.T) {
-	state := newWarehouse(t)
-	for _, testCase := range []struct{ identity, service, expected string }{
-		{"client", "wms", ""},
-		{"nobody", "wms", `identity "nobody" does not exist`},
-		{"client", "nothing", `service "nothing" does not exist`},
-		{"client", "payroll", `(attributes [scanner], selected by [dial]) and service "payroll" (attributes [], selected by no policy)`},
-		{"unenrolled", "wms", "is not enrolled"},
-	} {
-		explanation, failures := state.Explain(testCase.identity, testCase.service), ""
-		for _, step := range []*Step{explanation.Missing, &explanation.Identity, &explanation.Policy} {
-			if step != nil && !step.Passed {
-				failures += step.Detail
-			}
-		}
-		if !strings.Contains(failures, testCase.expected) || (failures == "") != (testCase.expected == "") {
-			t.Errorf("%+v: failures=%q", testCase, failures)
-		}
-		if explanation.Missing == nil && len(explanation.Routers) != 1 {
-			t.Errorf("%+v: routers=%v, expected only the ingress", testCase, explanation.Routers)
-		}
 	}
 }
 

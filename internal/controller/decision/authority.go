@@ -32,8 +32,9 @@ type Authority struct {
 	blocks      atomic.Pointer[Blocks]
 	sessions    sessionCache
 	beacons     sync.Map
-	statements  statementCache
 	signer      atomic.Pointer[signer]
+	// serviceStatements maps a service's ID to its last *Statement, and attributeStatements an ids.Identity to an immutable *attributeStatement.
+	serviceStatements, attributeStatements sync.Map
 }
 
 // New returns the Authority of the controller that holds credentials.
@@ -57,18 +58,17 @@ func (a *Authority) ReadState() State {
 	return State{Status: status, Snapshot: a.store.Current(), Blocks: a.blocks.Load()}
 }
 
-// WaitForIndex returns a snapshot at minIndex or later, or STALE_REPLICA after a short wait.
-func (a *Authority) WaitForIndex(ctx context.Context, minIndex uint64) (*store.Snapshot, error) {
-	if snapshot := a.store.Current(); snapshot.Index() >= minIndex {
-		return snapshot, nil
+// WaitForIndex returns STALE_REPLICA unless the store reaches minIndex within IndexWaitTimeout.
+func (a *Authority) WaitForIndex(ctx context.Context, minIndex uint64) error {
+	if a.store.Current().Index() >= minIndex {
+		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, IndexWaitTimeout)
 	defer cancel()
 	for {
 		changed := a.store.Changed()
-		snapshot := a.store.Current()
-		if err := CheckIndex(snapshot, minIndex); err == nil || ctx.Err() != nil {
-			return snapshot, err
+		if err := CheckIndex(a.store.Current(), minIndex); err == nil || ctx.Err() != nil {
+			return err
 		}
 		select {
 		case <-changed:

@@ -6,7 +6,6 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
-	"github.com/wirrin-logistics/holdfast/internal/controller/policy"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -15,7 +14,8 @@ import (
 // maxConfirmedServices bounds Confirmation.ServiceIds. A dial of any other service asks a controller.
 const maxConfirmedServices = 4096
 
-func (a *Authority) newConfirmation(state *State, identity *store.Identity, view *policy.View, sessionExpiryMs int64) *wirev1.Confirmation {
+func (a *Authority) newConfirmation(state *State, identity *store.Identity, sessionExpiryMs int64) *wirev1.Confirmation {
+	view := state.Snapshot.View(identity.ID)
 	return &wirev1.Confirmation{
 		SessionExpiryMs:    sessionExpiryMs,
 		ExpiryMs:           state.ServeDeadlineMs(),
@@ -28,27 +28,22 @@ func (a *Authority) newConfirmation(state *State, identity *store.Identity, view
 
 // ConfirmSession decides whether ingress may open circuits for a device from its cache.
 func (a *Authority) ConfirmSession(state *State, ingress ids.Router, check *wirev1.SessionCheck) (*wirev1.Confirmation, error) {
-	identity, err := state.authenticateFor(lease.Dial, check.GetDevice())
+	identity, err := state.AuthorizeDevice(lease.Dial, check.GetDevice(), ingress)
 	if err != nil {
 		return nil, err
 	}
-	var sessionExpiryMs int64
+	var session cachedSession
 	if check.Token != "" {
-		session, err := a.verifySession(state, &identity, check.Token)
-		if err != nil {
+		if session, err = a.verifySession(state, &identity, check.Token); err != nil {
 			return nil, err
 		}
-		sessionExpiryMs = session.expiryMs()
 	}
-	if err := state.Authorize(&Access{Client: NewParty(&identity), Ingress: ingress}, ""); err != nil {
-		return nil, err
-	}
-	return a.newConfirmation(state, &identity, state.Snapshot.View(identity.ID), sessionExpiryMs), nil
+	return a.newConfirmation(state, &identity, session.expiryMs()), nil
 }
 
 // AuthorizeDial decides the client's end of a dial through ingress. The reply lacks its ticket and routes.
 func (a *Authority) AuthorizeDial(state *State, ingress ids.Router, request *wirev1.DialRequest) (*wirev1.DialReply, ids.Service, error) {
-	identity, err := state.authenticateFor(lease.Dial, request.Device)
+	identity, err := state.AuthorizeDevice(lease.Dial, request.Device, 0)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -63,9 +58,8 @@ func (a *Authority) AuthorizeDial(state *State, ingress ids.Router, request *wir
 	if err := state.Authorize(&access, request.Service); err != nil {
 		return nil, 0, err
 	}
-	view := state.Snapshot.View(identity.ID)
-	reply := &wirev1.DialReply{Index: state.Snapshot.Index(), Confirmation: a.newConfirmation(state, &identity, view, session.expiryMs())}
-	if !isListed(&session, request.Token, view, access.Service) {
+	reply := &wirev1.DialReply{Index: state.Snapshot.Index(), Confirmation: a.newConfirmation(state, &identity, session.expiryMs())}
+	if !isListed(&session, request.Token, reply.Confirmation.ServiceIds, access.Service) {
 		grants, err := a.signGrants(state, request.Device, []uint32{uint32(access.Service)}, session.expiryMs())
 		if err != nil {
 			return nil, 0, err
@@ -86,11 +80,11 @@ func (a *Authority) signGrants(state *State, device *wirev1.Device, serviceIDs [
 	return grants, err
 }
 
-// isListed reports whether a verified token lists service. It parses the token only if the
-// identity's view has changed since the login.
-func isListed(session *cachedSession, encoded string, view *policy.View, service ids.Service) bool {
-	if session.servicesHash == hashServices(view.ServiceIDs) {
-		position, found := slices.BinarySearch(view.ServiceIDs, uint32(service))
+// isListed reports whether a verified token lists service. Parsing would add a quarter to the cost of
+// a dial, so it parses the token only if the identity's serviceIDs have changed since the login.
+func isListed(session *cachedSession, encoded string, serviceIDs []uint32, service ids.Service) bool {
+	if session.servicesHash == hashServices(serviceIDs) {
+		position, found := slices.BinarySearch(serviceIDs, uint32(service))
 		return found && position < token.MaxListedServices
 	}
 	parsed, err := token.ParseSession(encoded)
@@ -98,28 +92,20 @@ func isListed(session *cachedSession, encoded string, view *policy.View, service
 }
 
 // Revalidate judges the accesses that egress holds, by this controller's state alone.
-func (s *State) Revalidate(egress ids.Router, request *wirev1.RevalidateRequest) (*wirev1.RevalidateReply, error) {
-	if err := s.CheckLease(lease.Maintain); err != nil {
-		return nil, err
-	}
-	reply := &wirev1.RevalidateReply{Index: s.Snapshot.Index(), AgeMs: s.AgeMs()}
-	for i, message := range request.Accesses {
+func (a *Authority) Revalidate(state *State, egress ids.Router, accesses []*wirev1.Access) *wirev1.RevalidateReply {
+	reply := &wirev1.RevalidateReply{Index: state.Snapshot.Index(), AgeMs: state.AgeMs(), AttributeStatements: map[uint32][]byte{}}
+	for i, message := range accesses {
 		access := DecodeAccess(message, ids.Router(message.IngressId), egress)
-		denial := s.Check(&access)
+		denial := state.Check(&access)
 		if denial != NotDenied {
 			reply.Denied = append(reply.Denied, uint32(i))
 		}
 		if denial.IsRouterDenial() {
 			reply.RouterForbidden = append(reply.RouterForbidden, uint32(i))
 		}
+		if statement := a.signAttributes(state, access.Client.ID); statement != nil {
+			reply.AttributeStatements[message.IdentityId] = statement
+		}
 	}
-	return reply, nil
-}
-
-// AgeMs returns the lease age, or -1 if it is unknown.
-func (s *State) AgeMs() int64 {
-	if !s.Status.AgeKnown {
-		return -1
-	}
-	return s.Status.Age.Milliseconds()
+	return reply
 }

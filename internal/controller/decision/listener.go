@@ -2,6 +2,7 @@ package decision
 
 import (
 	"bytes"
+	"sync"
 	"sync/atomic"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
@@ -9,16 +10,11 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
-	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-const (
-	// MaxHandshakeKeySize bounds a listener's public key, which a controller does not parse.
-	MaxHandshakeKeySize = 128
-	// statementReuseDivisor reuses a statement until a new one would add this fraction to its life.
-	statementReuseDivisor = 20
-)
+// MaxHandshakeKeySize bounds a listener's public key, which a controller does not parse.
+const MaxHandshakeKeySize = 128
 
 // ListenerClaim is what a router says about a listener, before any check. It is comparable.
 type ListenerClaim struct {
@@ -41,18 +37,10 @@ func (c *ListenerClaim) NewAccess(egress ids.Router) Access {
 // Listener is a claim and the results of its public-key work. It is safe for concurrent use.
 type Listener struct {
 	ListenerClaim
-	// isForged and isProven are both false until the proof has been checked.
-	isForged, isProven atomic.Bool
-	statement          atomic.Pointer[Statement]
-}
-
-// Statement is an encoded, signed wirev1.ListenerStatement or wirev1.ServiceStatement.
-type Statement struct {
-	Encoded  []byte
-	ExpiryMs int64
-	// service and signer are the inputs that a later snapshot may change.
-	service *apiv1.Service
-	signer  token.KeyID
+	// proofCheck sets isProven.
+	proofCheck sync.Once
+	isProven   bool
+	statement  atomic.Pointer[Statement]
 }
 
 // SignListener returns the statement for a listener that Check has allowed in state. The error is
@@ -62,29 +50,25 @@ func (a *Authority) SignListener(state *State, listener *Listener) (*Statement, 
 	if !a.verifyListener(state, listener, service.GetName()) {
 		return nil, state.NewError(apierror.InvalidArgument, "binding=%x of service %q does not match its keys or its proof", uint64(listener.Binding), service.GetName())
 	}
-	signer, err := a.readSigner(state.Snapshot)
-	if err != nil {
-		return nil, err
-	}
-	deadlineMs := state.ServeDeadlineMs()
-	if cached := listener.statement.Load(); cached.isReusable(state, service, signer.key.ID) {
-		return cached, nil
-	}
-	signed := token.SignListenerStatement(signer.key, a.clusterID, &wirev1.ListenerStatement{
-		ServiceId:        service.Id,
-		ServiceName:      service.Name,
-		HostId:           uint32(listener.Host),
-		RouterId:         uint32(listener.Router),
-		Binding:          uint64(listener.Binding),
-		HandshakeKey:     []byte(listener.HandshakeKey),
-		ExpiryMs:         deadlineMs,
-		CurrentAtMs:      max(0, deadlineMs-state.Limits().ServeLimit().Milliseconds()),
-		Index:            state.Snapshot.Index(),
-		DestinationsHash: token.HashDestinations(service.Addresses, service.Ports),
+	last := listener.statement.Load()
+	statement, err := a.renewStatement(state, last, service, func(key token.SigningKey, expiryMs int64) []byte {
+		return token.Encode(token.SignListenerStatement(key, a.clusterID, &wirev1.ListenerStatement{
+			ServiceId:        service.Id,
+			ServiceName:      service.Name,
+			HostId:           uint32(listener.Host),
+			RouterId:         uint32(listener.Router),
+			Binding:          uint64(listener.Binding),
+			HandshakeKey:     []byte(listener.HandshakeKey),
+			ExpiryMs:         expiryMs,
+			CurrentAtMs:      max(0, expiryMs-state.Limits().ServeLimit().Milliseconds()),
+			Index:            state.Snapshot.Index(),
+			DestinationsHash: token.HashDestinations(service.Addresses, service.Ports),
+		}))
 	})
-	statement := &Statement{Encoded: token.Encode(signed), ExpiryMs: deadlineMs, service: service, signer: signer.key.ID}
-	listener.statement.Store(statement)
-	return statement, nil
+	if statement != last {
+		listener.statement.Store(statement)
+	}
+	return statement, err
 }
 
 func (a *Authority) verifyListener(state *State, listener *Listener, serviceName string) bool {
@@ -94,22 +78,19 @@ func (a *Authority) verifyListener(state *State, listener *Listener, serviceName
 	} else if host, _ := state.Snapshot.Identity(listener.Host); !bytes.Equal(host.PublicKey[:], ownerKey) {
 		return false
 	}
-	if listener.isProven.Load() || listener.isForged.Load() {
-		return listener.isProven.Load()
-	}
-	handshakeKey := []byte(listener.HandshakeKey)
-	hasOwnBinding := len(handshakeKey) <= MaxHandshakeKeySize && protocol.DeriveBinding(ownerKey, handshakeKey) == listener.Binding
-	// A router's own listener needs no proof, because its control connection authenticates it.
-	isProven := hasOwnBinding &&
-		(listener.Host == 0 || token.VerifyListener(ownerKey, a.clusterID, serviceName, listener.Binding, handshakeKey, []byte(listener.Proof)))
-	listener.isProven.Store(isProven)
-	listener.isForged.Store(!isProven)
-	return isProven
+	listener.proofCheck.Do(func() {
+		handshakeKey := []byte(listener.HandshakeKey)
+		hasOwnBinding := len(handshakeKey) <= MaxHandshakeKeySize && protocol.DeriveBinding(ownerKey, handshakeKey) == listener.Binding
+		// A router's own listener needs no proof, because its control connection authenticates it.
+		listener.isProven = hasOwnBinding &&
+			(listener.Host == 0 || token.VerifyListener(ownerKey, a.clusterID, serviceName, listener.Binding, handshakeKey, []byte(listener.Proof)))
+	})
+	return listener.isProven
 }
 
 // AuthorizeBind decides a bind through egress. It needs no lease, and a session only for staff.
 func (a *Authority) AuthorizeBind(state *State, egress ids.Router, request *wirev1.BindRequest) (*wirev1.BindReply, error) {
-	identity, err := state.authenticateFor(lease.Bind, request.Device)
+	identity, err := state.AuthorizeDevice(lease.Bind, request.Device, 0)
 	if err != nil {
 		return nil, err
 	}

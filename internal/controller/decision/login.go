@@ -2,6 +2,7 @@ package decision
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -19,11 +21,8 @@ const maxLoginViewSize = 32 << 10
 
 // LoginThroughRouter issues a session for a signed login proof.
 func (a *Authority) LoginThroughRouter(state *State, routerID ids.Router, request *wirev1.LoginRequest) (*wirev1.LoginReply, error) {
-	identity, err := state.authenticateFor(lease.Login, request.Device)
+	identity, err := state.AuthorizeDevice(lease.Login, request.Device, routerID)
 	if err != nil {
-		return nil, err
-	}
-	if err := state.Authorize(&Access{Client: NewParty(&identity), Ingress: routerID}, ""); err != nil {
 		return nil, err
 	}
 	if err := a.verifyBeacon(state, request.Beacon); err != nil {
@@ -39,7 +38,7 @@ func (a *Authority) LoginThroughRouter(state *State, routerID ids.Router, reques
 	serviceIDs := reply.Confirmation.ServiceIds
 	reply.Grants, err = a.signGrants(state, request.Device, serviceIDs[min(len(serviceIDs), token.MaxListedServices):], reply.Confirmation.SessionExpiryMs)
 	if request.WithView {
-		if view := state.readView(&identity, nil); len(view.View) <= maxLoginViewSize {
+		if view := state.ReadView(identity.ID, nil); len(view.View) <= maxLoginViewSize {
 			reply.View = view
 		}
 	}
@@ -49,7 +48,7 @@ func (a *Authority) LoginThroughRouter(state *State, routerID ids.Router, reques
 // LoginWithCertificate issues a session to a device whose TLS handshake with
 // this controller proved its key.
 func (a *Authority) LoginWithCertificate(state *State, device *wirev1.Device, idToken string) (*wirev1.LoginReply, error) {
-	identity, err := state.authenticateFor(lease.Login, device)
+	identity, err := state.AuthorizeDevice(lease.Login, device, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -57,15 +56,9 @@ func (a *Authority) LoginWithCertificate(state *State, device *wirev1.Device, id
 }
 
 func (a *Authority) issueSession(state *State, identity *store.Identity, request *wirev1.LoginRequest) (*wirev1.LoginReply, error) {
-	if err := checkNonce(request.Nonce); err != nil {
-		return nil, err
-	}
 	now := state.Status.ClusterTime
-	if err := state.Snapshot.CheckStaffLogin(identity, request.IdToken, now); err != nil {
-		return nil, state.AddIndex(err)
-	}
 	signer, err := a.readSigner(state.Snapshot)
-	if err != nil {
+	if err := cmp.Or(checkNonce(request.Nonce), state.AddIndex(state.Snapshot.CheckStaffLogin(identity, request.IdToken, now)), err); err != nil {
 		return nil, err
 	}
 	limits := state.Limits()
@@ -78,21 +71,18 @@ func (a *Authority) issueSession(state *State, identity *store.Identity, request
 		Index:        state.Snapshot.Index(),
 		IssuedAt:     now,
 		ExpiresAt:    now.Add(limits.TokenLifetime()).Truncate(time.Second),
-		ServiceIDs:   make([]ids.Service, min(len(view.ServiceIDs), token.MaxListedServices)),
+		ServiceIDs:   protocol.ConvertIDs[ids.Service](view.ServiceIDs[:min(len(view.ServiceIDs), token.MaxListedServices)]),
 		Attributes:   identity.Attributes,
 		IsStaff:      identity.Staff != nil,
 		Nonce:        request.Nonce,
 		KeySetHash:   signer.hash,
 		KeyID:        signer.key.ID,
 	}
-	for i := range session.ServiceIDs {
-		session.ServiceIDs[i] = ids.Service(view.ServiceIDs[i])
-	}
 	encoded, err := token.IssueSession(signer.key, session)
 	if err != nil {
 		return nil, err
 	}
-	a.cacheSession(state, digestSession(identity, encoded), &session)
+	a.sessions.put(identity.ID, cachedSession{digestSession(state, identity, encoded), session.ExpiresAt.Unix(), hashServices(view.ServiceIDs)}, now.Unix())
 	renewBeforeMs := state.Snapshot.Settings().GetRenewBeforeMs()
 	return &wirev1.LoginReply{
 		Token:            encoded,
@@ -103,13 +93,21 @@ func (a *Authority) issueSession(state *State, identity *store.Identity, request
 		RenewBeforeMs:    renewBeforeMs,
 		RenewCertificate: pki.IsRenewalDue(time.UnixMilli(request.Device.CertificateExpiryMs), now, renewBeforeMs),
 		KeySet:           signer.selectUnlessHeld(request.KeySetHash),
-		Confirmation:     a.newConfirmation(state, identity, view, session.ExpiresAt.UnixMilli()),
+		Confirmation:     a.newConfirmation(state, identity, session.ExpiresAt.UnixMilli()),
 	}, nil
 }
 
-// RenewWithSession issues a new certificate for a device's enrolled key. Staff need a valid session token.
-func (a *Authority) RenewWithSession(state *State, request *wirev1.RenewRequest) (*wirev1.RenewReply, error) {
-	identity, err := state.authenticateFor(lease.Login, request.Device)
+// RenewThroughRouter issues a new certificate for the enrolled key of the request's device or, if it has none, of the router peer.
+// Staff need a valid session token.
+func (a *Authority) RenewThroughRouter(state *State, peer pki.Peer, request *wirev1.RenewRequest) (*wirev1.RenewReply, error) {
+	if request.Device == nil {
+		router, err := state.AuthenticateRouter(peer)
+		if err := cmp.Or(state.CheckLease(lease.Login), err); err != nil {
+			return nil, err
+		}
+		return a.issueCertificate(state, pki.Subject{Role: pki.RoleRouter, ID: router.Id, Name: router.Name, PublicKey: router.PublicKey})
+	}
+	identity, err := state.AuthorizeDevice(lease.Login, request.Device, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -120,9 +118,9 @@ func (a *Authority) RenewWithSession(state *State, request *wirev1.RenewRequest)
 	return a.issueCertificate(state, newSubject(&identity))
 }
 
-// RenewWithCertificate is RenewWithSession for a direct caller. Staff need what a login needs.
+// RenewWithCertificate is RenewThroughRouter for a direct caller. Staff need what a login needs.
 func (a *Authority) RenewWithCertificate(state *State, device *wirev1.Device, idToken string) (*wirev1.RenewReply, error) {
-	identity, err := state.authenticateFor(lease.Login, device)
+	identity, err := state.AuthorizeDevice(lease.Login, device, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -134,18 +132,6 @@ func (a *Authority) RenewWithCertificate(state *State, device *wirev1.Device, id
 
 func newSubject(identity *store.Identity) pki.Subject {
 	return pki.Subject{Role: pki.RoleIdentity, ID: uint32(identity.ID), Name: identity.Name, PublicKey: identity.PublicKey[:]}
-}
-
-// RenewRouter issues a new certificate for a router's enrolled key.
-func (a *Authority) RenewRouter(state *State, peer pki.Peer) (*wirev1.RenewReply, error) {
-	if err := state.CheckLease(lease.Login); err != nil {
-		return nil, err
-	}
-	router, err := state.AuthenticateRouter(peer)
-	if err != nil {
-		return nil, err
-	}
-	return a.issueCertificate(state, pki.Subject{Role: pki.RoleRouter, ID: router.Id, Name: router.Name, PublicKey: router.PublicKey})
 }
 
 func (a *Authority) issueCertificate(state *State, subject pki.Subject) (*wirev1.RenewReply, error) {

@@ -6,20 +6,20 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-// Lookup returns the service view of a device. It does not wait for request.MinIndex. needsSession is
-// false for a device whose TLS handshake with this controller proved its key.
-func (a *Authority) Lookup(state *State, request *wirev1.LookupRequest, needsSession bool) (*wirev1.LookupReply, error) {
+// LookUpWithSession returns the service view of a device behind a router. It does not wait for request.MinIndex.
+func (a *Authority) LookUpWithSession(state *State, request *wirev1.LookupRequest) (*wirev1.LookupReply, error) {
 	identity, err := state.AuthenticateForLookup(request)
-	if err == nil && needsSession {
+	if err == nil {
 		_, err = a.verifySession(state, &identity, request.Token)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return state.readView(&identity, request.Digest), nil
+	return state.ReadView(identity.ID, request.Digest), nil
 }
 
 // AuthenticateForLookup checks the lease, request.MinIndex and the device.
@@ -28,8 +28,9 @@ func (s *State) AuthenticateForLookup(request *wirev1.LookupRequest) (store.Iden
 	return identity, cmp.Or(s.CheckLease(lease.LocalRead), CheckIndex(s.Snapshot, request.MinIndex), err)
 }
 
-func (s *State) readView(identity *store.Identity, heldDigest []byte) *wirev1.LookupReply {
-	encoded, digest := s.Snapshot.View(identity.ID).Encode()
+// ReadView omits the view if heldDigest is its digest.
+func (s *State) ReadView(identity ids.Identity, heldDigest []byte) *wirev1.LookupReply {
+	encoded, digest := s.Snapshot.View(identity).Encode()
 	reply := &wirev1.LookupReply{Index: s.Snapshot.Index(), Digest: digest}
 	if !bytes.Equal(heldDigest, digest) {
 		reply.View = encoded

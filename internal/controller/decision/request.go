@@ -28,8 +28,7 @@ func (s *State) Authorize(access *Access, serviceName string) error {
 		return s.NewError(apierror.Unauthenticated, "identity %q has no valid session", identity.Name)
 	case IngressUnknown, IngressForbidden, EgressUnknown, EgressForbidden:
 		err := apierror.New(apierror.PermissionDenied, "no use_router policy allows identity %q to use router %q",
-			identity.Name, s.Snapshot.Router(routerID).GetName())
-		err.Index = s.Snapshot.Index()
+			identity.Name, s.Snapshot.Router(routerID).GetName()).WithIndex(s.Snapshot.Index())
 		err.Reason = apiv1.ErrorReason_ERROR_REASON_ROUTER_FORBIDDEN
 		return err
 	}

@@ -1,8 +1,6 @@
 package decision
 
 import (
-	"slices"
-
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 )
 
@@ -41,7 +39,7 @@ type Scope struct {
 func NewScope(previous, current *State) *Scope {
 	revoked := current.Snapshot.RevocationsSince(previous.Snapshot.Index())
 	if current.Blocks != previous.Blocks {
-		revoked.Identities = slices.AppendSeq(revoked.Identities, current.Blocks.All())
+		revoked.Identities = append(revoked.Identities, current.Blocks.sorted...)
 	}
 	return &Scope{revoked.All || revoked.Lost != nil, newFilter(revoked.Identities), newFilter(revoked.Services), newFilter(revoked.Routers)}
 }

@@ -10,13 +10,15 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
 // clockSkewAllowance is how far an issuer's cluster time may be ahead of this controller's.
 const clockSkewAllowance = 2 * time.Second
 
-func digestSession(identity *store.Identity, encoded string) sessionDigest {
-	input := binary.BigEndian.AppendUint32(make([]byte, 0, 1024), uint32(identity.ID))
+// digestSession includes the version of the signing keys, so that a token is verified again after any change to them.
+func digestSession(state *State, identity *store.Identity, encoded string) sessionDigest {
+	input := binary.BigEndian.AppendUint64(make([]byte, 0, 1024), state.Snapshot.Version(apiv1.Kind_KIND_CONTROLLER))
 	digest := sha256.Sum256(append(append(input, identity.PublicKey[:]...), encoded...))
 	return sessionDigest(digest[:])
 }
@@ -29,12 +31,11 @@ func hashServices[ID ~uint32](serviceIDs []ID) (hash uint64) {
 	return hash
 }
 
-// verifySession checks that a token is valid and bound to identity's current key. A cached token
-// stays valid only while its signing key is committed.
+// verifySession checks that a token is valid and bound to identity's current key.
 func (a *Authority) verifySession(state *State, identity *store.Identity, encoded string) (cachedSession, error) {
-	digest := digestSession(identity, encoded)
+	digest := digestSession(state, identity, encoded)
 	cached, found := a.sessions.get(identity.ID, digest)
-	if !found || token.KeyPrefix(state.resolveKey(cached.signer)) != cached.signerPrefix {
+	if !found {
 		session, err := token.VerifySession(encoded, a.clusterID, state.resolveKey)
 		if err != nil {
 			return cachedSession{}, state.AddIndex(err)
@@ -43,7 +44,8 @@ func (a *Authority) verifySession(state *State, identity *store.Identity, encode
 			return cachedSession{}, state.NewError(apierror.Unauthenticated, "the session token is not bound to the key of identity %q", identity.Name)
 		}
 		a.recordUnlistedLoss(state, identity, &session)
-		cached = a.cacheSession(state, digest, &session)
+		cached = cachedSession{digest, session.ExpiresAt.Unix(), hashServices(session.ServiceIDs)}
+		a.sessions.put(identity.ID, cached, state.Status.ClusterTime.Unix())
 	}
 	maxLifetime := min(state.Limits().SessionTTL+clockSkewAllowance, token.MaxSessionLifetime)
 	return cached, state.AddIndex(token.CheckExpiry(time.Unix(cached.expirySeconds, 0), state.Status.ClusterTime, maxLifetime))
@@ -53,30 +55,17 @@ func (a *Authority) verifySession(state *State, identity *store.Identity, encode
 // their session, or 0.
 func (a *Authority) describeParty(state *State, identity *store.Identity, encoded string) (party Party, expiryMs int64) {
 	party = NewParty(identity)
-	if identity.Staff == nil {
-		return party, 0
+	if identity.Staff != nil {
+		session, err := a.verifySession(state, identity, encoded)
+		if party.SessionExpired = err != nil; err == nil {
+			expiryMs = session.expiryMs()
+		}
 	}
-	session, err := a.verifySession(state, identity, encoded)
-	if party.SessionExpired = err != nil; party.SessionExpired {
-		return party, 0
-	}
-	return party, session.expiryMs()
+	return party, expiryMs
 }
 
 func (s *State) resolveKey(key token.KeyID) ed25519.PublicKey {
 	return s.Snapshot.SigningKey(key.Controller, key.Key)
-}
-
-func (a *Authority) cacheSession(state *State, digest sessionDigest, session *token.Session) cachedSession {
-	cached := cachedSession{
-		digest:        digest,
-		expirySeconds: session.ExpiresAt.Unix(),
-		signerPrefix:  token.KeyPrefix(state.resolveKey(session.KeyID)),
-		servicesHash:  hashServices(session.ServiceIDs),
-		signer:        session.KeyID,
-	}
-	a.sessions.put(session.IdentityID, cached, state.Status.ClusterTime.Unix())
-	return cached
 }
 
 func (s *cachedSession) expiryMs() int64 { return time.Unix(s.expirySeconds, 0).UnixMilli() }

@@ -10,7 +10,7 @@ import (
 
 const sessionShardCount = 256
 
-// sessionDigest covers a token and the identity and key that it was verified for.
+// sessionDigest covers a token and the keys that it was verified with.
 type sessionDigest [16]byte
 
 // cachedSession holds no pointer, so the garbage collector does not scan the cache.
@@ -18,10 +18,8 @@ type cachedSession struct {
 	digest sessionDigest
 	// expirySeconds is 0 in an unused entry.
 	expirySeconds int64
-	signerPrefix  uint64
 	// servicesHash is hashServices of the services that the token lists.
 	servicesHash uint64
-	signer       token.KeyID
 }
 
 // sessionCache holds the two latest verified tokens of each identity, because a refresh overlaps

@@ -4,13 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"iter"
-	"maps"
+	"slices"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
-	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -19,27 +17,18 @@ import (
 )
 
 // Blocks is an immutable set of identities that are denied without a commit.
-type Blocks struct {
-	identities map[ids.Identity]struct{}
-}
+type Blocks struct{ sorted []ids.Identity }
 
 // NewBlocks returns the set of identities.
 func NewBlocks(identities []ids.Identity) *Blocks {
-	blocks := &Blocks{identities: make(map[ids.Identity]struct{}, len(identities))}
-	for _, id := range identities {
-		blocks.identities[id] = struct{}{}
-	}
-	return blocks
+	return &Blocks{slices.Sorted(slices.Values(identities))}
 }
 
 // Contains reports whether id is blocked.
 func (b *Blocks) Contains(id ids.Identity) bool {
-	_, found := b.identities[id]
-	return found
+	_, isFound := slices.BinarySearch(b.sorted, id)
+	return isFound
 }
-
-// All yields the blocked identities in no particular order.
-func (b *Blocks) All() iter.Seq[ids.Identity] { return maps.Keys(b.identities) }
 
 // State is everything that one decision depends on.
 type State struct {
@@ -67,11 +56,17 @@ func (s *State) ServeDeadlineMs() int64 {
 	return s.Status.ClusterTime.Add(s.Limits().ServeLimit() - s.Status.Age).UnixMilli()
 }
 
+// AgeMs returns the lease age, or -1 if it is unknown.
+func (s *State) AgeMs() int64 {
+	if !s.Status.AgeKnown {
+		return -1
+	}
+	return s.Status.Age.Milliseconds()
+}
+
 // NewError returns an error that was decided at the snapshot's index.
 func (s *State) NewError(code apierror.Code, format string, arguments ...any) error {
-	err := apierror.New(code, format, arguments...)
-	err.Index = s.Snapshot.Index()
-	return err
+	return apierror.New(code, format, arguments...).WithIndex(s.Snapshot.Index())
 }
 
 // AddIndex returns err with the snapshot's index, if it has a code and no index.
@@ -92,24 +87,23 @@ func NewDevice(peer pki.Peer) (*wirev1.Device, error) {
 
 // AuthenticateDevice checks a presented key against committed state and blocks.
 func (s *State) AuthenticateDevice(device *wirev1.Device) (store.Identity, error) {
-	client := Party{ID: ids.Identity(device.GetIdentityId()), KeyPrefix: token.KeyPrefix(device.GetPublicKey())}
-	identity, found := s.Snapshot.Identity(client.ID)
-	if !found {
-		return store.Identity{}, s.NewError(apierror.Unauthenticated, "identity_id=%d does not exist", client.ID)
+	identity, found := s.Snapshot.Identity(ids.Identity(device.GetIdentityId()))
+	switch {
+	case !found:
+		return identity, s.NewError(apierror.Unauthenticated, "identity_id=%d does not exist", device.GetIdentityId())
+	case !identity.HasKey(device.PublicKey):
+		// An Access holds only a prefix of the key, which does not authenticate.
+		return identity, s.NewError(apierror.Unauthenticated, "the key is not the enrolled key of identity %q", identity.Name)
 	}
-	// An Access holds only a prefix of the key, which does not authenticate.
-	if !identity.HasKey(device.PublicKey) {
-		return store.Identity{}, s.NewError(apierror.Unauthenticated, "the key is not the enrolled key of identity %q", identity.Name)
-	}
-	if err := s.Authorize(&Access{Client: client}, ""); err != nil {
-		return store.Identity{}, err
-	}
-	return identity, s.checkCertificateExpiry(identity.Name, time.UnixMilli(device.CertificateExpiryMs))
+	return identity, cmp.Or(s.Authorize(&Access{Client: NewParty(&identity)}, ""), s.checkCertificateExpiry(identity.Name, time.UnixMilli(device.CertificateExpiryMs)))
 }
 
-// authenticateFor is AuthenticateDevice, if the lease allows operation.
-func (s *State) authenticateFor(operation lease.Operation, device *wirev1.Device) (store.Identity, error) {
+// AuthorizeDevice is AuthenticateDevice, if the lease allows operation. Unless router is 0, the device must also be allowed to use that.
+func (s *State) AuthorizeDevice(operation lease.Operation, device *wirev1.Device, router ids.Router) (store.Identity, error) {
 	identity, err := s.AuthenticateDevice(device)
+	if err == nil && router != 0 {
+		err = s.Authorize(&Access{Client: NewParty(&identity), Ingress: router}, "")
+	}
 	return identity, cmp.Or(s.CheckLease(operation), err)
 }
 

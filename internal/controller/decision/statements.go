@@ -2,7 +2,6 @@ package decision
 
 import (
 	"slices"
-	"sync"
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
@@ -12,10 +11,16 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-// statementCache holds the last statement of each subject. Its values are immutable.
-type statementCache struct {
-	// services maps an ids.Service to a *Statement, and attributes an ids.Identity to an *attributeStatement.
-	services, attributes sync.Map
+// statementReuseDivisor reuses a statement until a new one would add this fraction to its life.
+const statementReuseDivisor = 20
+
+// Statement is an encoded, signed wirev1.ListenerStatement or wirev1.ServiceStatement. It is immutable.
+type Statement struct {
+	Encoded  []byte
+	ExpiryMs int64
+	// service and signer are the inputs that a later snapshot may change.
+	service *apiv1.Service
+	signer  token.KeyID
 }
 
 type attributeStatement struct {
@@ -26,38 +31,39 @@ type attributeStatement struct {
 	encoded       []byte
 }
 
-// isReusable reports whether s, which may be nil, is nearly as good as a new statement.
-func (s *Statement) isReusable(state *State, service *apiv1.Service, signer token.KeyID) bool {
-	if s == nil || s.service != service || s.signer != signer {
-		return false
-	}
-	deadlineMs := state.ServeDeadlineMs()
-	gainMs := deadlineMs - s.ExpiryMs
-	return gainMs >= 0 && gainMs <= max(0, deadlineMs-state.Status.ClusterTime.UnixMilli())/statementReuseDivisor
-}
-
-// SignService returns the statement of the addresses and ports of service.
-func (a *Authority) SignService(state *State, service *apiv1.Service) (*Statement, error) {
+// renewStatement returns last if that is nearly as good as a new statement, and otherwise the result of sign. last may be nil.
+func (a *Authority) renewStatement(state *State, last *Statement, service *apiv1.Service, sign func(key token.SigningKey, expiryMs int64) []byte) (*Statement, error) {
 	signer, err := a.readSigner(state.Snapshot)
 	if err != nil {
 		return nil, err
 	}
-	cached, _ := a.statements.services.Load(ids.Service(service.Id))
-	if statement, _ := cached.(*Statement); statement.isReusable(state, service, signer.key.ID) {
-		return statement, nil
+	deadlineMs := state.ServeDeadlineMs()
+	maxGainMs := max(0, deadlineMs-state.Status.ClusterTime.UnixMilli()) / statementReuseDivisor
+	if last != nil && last.service == service && last.signer == signer.key.ID && last.ExpiryMs <= deadlineMs && deadlineMs-last.ExpiryMs <= maxGainMs {
+		return last, nil
 	}
-	statement := &Statement{ExpiryMs: state.ServeDeadlineMs(), service: service, signer: signer.key.ID}
-	statement.Encoded = token.Encode(token.SignServiceStatement(signer.key, a.clusterID, &wirev1.ServiceStatement{
-		ServiceId: service.Id, Index: state.Snapshot.Index(), ExpiryMs: statement.ExpiryMs, Addresses: service.Addresses, Ports: service.Ports,
-	}))
-	a.statements.services.Store(ids.Service(service.Id), statement)
-	return statement, nil
+	return &Statement{Encoded: sign(signer.key, deadlineMs), ExpiryMs: deadlineMs, service: service, signer: signer.key.ID}, nil
+}
+
+// SignService returns the statement of the addresses and ports of service.
+func (a *Authority) SignService(state *State, service *apiv1.Service) (*Statement, error) {
+	cached, _ := a.serviceStatements.Load(service.Id)
+	last, _ := cached.(*Statement)
+	statement, err := a.renewStatement(state, last, service, func(key token.SigningKey, expiryMs int64) []byte {
+		return token.Encode(token.SignServiceStatement(key, a.clusterID, &wirev1.ServiceStatement{
+			ServiceId: service.Id, Index: state.Snapshot.Index(), ExpiryMs: expiryMs, Addresses: service.Addresses, Ports: service.Ports,
+		}))
+	})
+	if statement != last {
+		a.serviceStatements.Store(service.Id, statement)
+	}
+	return statement, err
 }
 
 // signAttributes returns nil unless a valid token may hold an attribute that the identity has lost.
 func (a *Authority) signAttributes(state *State, id ids.Identity) []byte {
 	var next attributeStatement
-	if cached, isCached := a.statements.attributes.Load(id); isCached {
+	if cached, isCached := a.attributeStatements.Load(id); isCached {
 		next = *cached.(*attributeStatement)
 	}
 	lossIndex := max(state.Snapshot.AttributeLossIndex(id), next.lossIndex)
@@ -82,7 +88,7 @@ func (a *Authority) signAttributes(state *State, id ids.Identity) []byte {
 			IdentityId: uint32(id), Index: lossIndex, Attributes: identity.Attributes,
 		}))
 	}
-	a.statements.attributes.Store(id, &next)
+	a.attributeStatements.Store(id, &next)
 	return next.encoded
 }
 
@@ -91,19 +97,6 @@ func (a *Authority) recordUnlistedLoss(state *State, identity *store.Identity, s
 	isLost := func(attribute string) bool { return !slices.Contains(identity.Attributes, attribute) }
 	index := state.Snapshot.Index()
 	if session.Index < index && state.Snapshot.AttributeLossIndex(identity.ID) <= session.Index && slices.ContainsFunc(session.Attributes, isLost) {
-		a.statements.attributes.Store(identity.ID, &attributeStatement{lossIndex: index})
+		a.attributeStatements.Store(identity.ID, &attributeStatement{lossIndex: index})
 	}
-}
-
-// CollectAttributeStatements returns RevalidateReply.AttributeStatements.
-func (a *Authority) CollectAttributeStatements(state *State, accesses []*wirev1.Access) (statements map[uint32][]byte) {
-	for _, access := range accesses {
-		if statement := a.signAttributes(state, ids.Identity(access.IdentityId)); statement != nil {
-			if statements == nil {
-				statements = map[uint32][]byte{}
-			}
-			statements[access.IdentityId] = statement
-		}
-	}
-	return statements
 }

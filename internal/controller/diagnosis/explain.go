@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/controller/presence"
@@ -29,35 +30,41 @@ type explainer struct {
 	grantCount int
 }
 
+const unknownNameStep = "Check the spelling. The console's search finds a name by any part of it."
+
 const noPolicyStep = "An admin can give the identity an attribute that a dial policy of the service selects, or apply a new policy. That needs quorum."
 
 // Explain tells why the named identity can or cannot connect to target: a service's name, a destination, or "" for all of its services.
 func (v *View) Explain(identityName, target string) *apiv1.ExplainResponse {
 	serviceName := v.resolveService(identityName, target)
-	verdict := v.State.Explain(identityName, serviceName)
-	response := &apiv1.ExplainResponse{Index: v.Snapshot.Index(), Controller: v.controller, Policies: verdict.Policies, Connectable: true}
-	e := &explainer{View: v, response: response, service: verdict.Service}
+	response := &apiv1.ExplainResponse{Index: v.Snapshot.Index(), Controller: v.controller, Connectable: true}
+	e := &explainer{View: v, response: response, service: ids.Service(v.Snapshot.ServiceByName(serviceName).GetId())}
 	defer func() { response.Verdict = e.judgeExplanation() }()
 	response.Service = v.Snapshot.Service(e.service).GetName()
 	var exists bool
-	if e.identity, exists = v.Snapshot.IdentityByName(identityName); exists {
-		e.device = v.ReadDevice(&e.identity)
-		response.Device = v.describeDevice(identityName, &e.device)
-	}
-	if missing := verdict.Missing; missing != nil {
-		if missing.Name == "service" && strings.Contains(target, ":") {
-			missing.Detail = fmt.Sprintf("no service has the name or covers the destination %.256q", target)
-		}
-		e.fail(missing.Name, "unknown_"+missing.Name, missing.Detail, "Check the spelling. The console's search finds a name by any part of it.")
+	if e.identity, exists = v.Snapshot.IdentityByName(identityName); !exists {
+		e.fail("identity", "unknown_identity", fmt.Sprintf("identity %.256q does not exist", identityName), unknownNameStep)
 		return response
 	}
-	response.Allowed = !verdict.Blocked && verdict.Policy.Passed
-	e.checkConfiguration(&verdict)
-	if verdict.Blocked {
+	e.device = v.ReadDevice(&e.identity)
+	response.Device = v.describeDevice(identityName, &e.device)
+	if e.service == 0 && serviceName != "" {
+		detail := fmt.Sprintf("service %.256q does not exist", serviceName)
+		if strings.Contains(target, ":") {
+			detail = fmt.Sprintf("no service has the name or covers the destination %.256q", target)
+		}
+		e.fail("service", "unknown_service", detail, unknownNameStep)
+		return response
+	}
+	denial := v.State.Check(&decision.Access{Client: decision.NewParty(&e.identity)})
+	response.Policies = v.Snapshot.ListGrantingPolicies(apiv1.Action_ACTION_DIAL, e.identity.ID, e.service)
+	response.Allowed = denial != decision.ClientBlocked && (e.service == 0 || len(response.Policies) > 0)
+	e.checkConfiguration(denial)
+	if denial == decision.ClientBlocked {
 		e.checkPresence()
 		return response
 	}
-	e.checkRouters(verdict.Routers)
+	e.checkRouters()
 	e.checkPresence()
 	e.checkSession()
 	if e.service == 0 {
@@ -92,27 +99,39 @@ func formatEnrollStep(name string) string {
 	return fmt.Sprintf("Create a token with %s, which needs quorum, and enroll the device with it.", FormatCommand("enrollment create --for %s", name))
 }
 
-func (e *explainer) checkConfiguration(verdict *decision.Explanation) {
-	switch detail := verdict.Identity.Detail; {
-	case verdict.Blocked && e.identity.BlockedMs != 0:
-		e.fail("identity", "blocked", detail+" since "+e.formatPastTime(e.identity.BlockedMs), formatUnblockStep(e.identity.Name))
-	case verdict.Blocked:
+// checkConfiguration takes the result of Check for the identity alone.
+func (e *explainer) checkConfiguration(denial decision.Denial) {
+	switch subject := fmt.Sprintf("identity %q", e.identity.Name); {
+	case denial == decision.ClientBlocked:
+		detail := subject + " is blocked"
+		if !e.identity.Blocked {
+			detail += " by an emergency block that is not yet committed"
+		}
+		if e.identity.BlockedMs != 0 {
+			detail += " since " + e.formatPastTime(e.identity.BlockedMs)
+		}
 		e.fail("identity", "blocked", detail, formatUnblockStep(e.identity.Name))
-	case !verdict.Identity.Passed:
-		e.fail("identity", "not_enrolled", detail, formatEnrollStep(e.identity.Name))
+	case denial != decision.NotDenied:
+		e.fail("identity", "not_enrolled", subject+" is not enrolled", formatEnrollStep(e.identity.Name))
 	default:
-		e.pass("identity", detail)
+		e.pass("identity", subject+" is enrolled")
 	}
 	switch {
 	case e.service == 0:
-	case verdict.Policy.Passed:
-		e.pass("policy", verdict.Policy.Detail)
+	case len(e.response.Policies) > 0:
+		e.pass("policy", "granted by dial policy "+strings.Join(e.response.Policies, ", "))
 	default:
-		e.fail("policy", "no_policy", verdict.Policy.Detail, noPolicyStep)
+		e.fail("policy", "no_policy", e.Snapshot.DescribeMissingDialPolicy(e.identity.ID, e.service), noPolicyStep)
 	}
 }
 
-func (e *explainer) checkRouters(allowed []ids.Router) {
+func (e *explainer) checkRouters() {
+	var allowed []ids.Router
+	for router := range e.Snapshot.Routers() {
+		if e.Snapshot.CanUseRouter(e.identity.ID, ids.Router(router.Id)) {
+			allowed = append(allowed, ids.Router(router.Id))
+		}
+	}
 	e.routers = slices.DeleteFunc(slices.Clone(allowed), func(router ids.Router) bool { return !e.isAlive(router) })
 	detail := fmt.Sprintf("use_router policies allow %s; online: %d", formatCount(len(allowed), "router"), len(e.routers))
 	switch {
@@ -200,7 +219,7 @@ func (e *explainer) checkSession() {
 		return
 	}
 	lifetime := e.State.Limits().TokenLifetime()
-	refusal := e.devices.FindRefusal(e.identity.ID)
+	refusal := e.devices.FindRefusal(presence.Holder{Role: pki.RoleIdentity, ID: uint32(e.identity.ID)})
 	lastLoginMs := e.device.SessionExpiryMs - lifetime.Milliseconds()
 	isRefused := refusal.TimeMs > lastLoginMs && refusal.TimeMs != 0
 	refusalDetail := fmt.Sprintf("its login was refused %s: %s", e.formatPastTime(refusal.TimeMs), refusal.Message)

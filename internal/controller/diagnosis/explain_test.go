@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/controller/presence"
@@ -159,10 +160,10 @@ func TestExplainNamesTheCause(t *testing.T) {
 		{"host's links cut", func(w *world) { w.isCut[hostRouter] = true }, "no_path", "the host's site is cut off", partial, 1},
 		{"login refused", func(w *world) {
 			endSession(w)
-			w.devices.RecordRefusal(scannerID, "the certificate expired")
+			w.devices.RecordRefusal(presence.Holder{Role: pki.RoleIdentity, ID: scannerID}, "the certificate expired")
 		}, "login_refused", "the certificate expired", working, 0},
 		{"login after a refusal", func(w *world) {
-			w.devices.RecordRefusal(scannerID, "the certificate expired")
+			w.devices.RecordRefusal(presence.Holder{Role: pki.RoleIdentity, ID: scannerID}, "the certificate expired")
 			w.reportDevice(scannerID, siteRouter, true, 10*time.Minute)
 			w.nowMs += time.Hour.Milliseconds()
 		}, "", "logs in at its next connect", working, 0},
@@ -187,5 +188,31 @@ func TestExplainNamesTheCause(t *testing.T) {
 				t.Errorf("connectivity = %v, expected %s with %d affected devices", summary, testCase.state, testCase.affectedCount)
 			}
 		})
+	}
+}
+
+func TestExplainNamesTheMissingCondition(t *testing.T) {
+	w := newWorld(t)
+	w.put(&apiv1.Identity{Name: "unenrolled", Attributes: []string{"handheld"}}, &apiv1.Service{Name: "payroll"},
+		&apiv1.Identity{Name: "scanner", Attributes: []string{"handheld"}}, &apiv1.Identity{Name: "stolen", Blocked: new(true)},
+		&apiv1.Policy{Name: "dial", Action: apiv1.Action_ACTION_DIAL, Identities: &apiv1.Selector{AnyOf: []string{"handheld"}}, Services: &apiv1.Selector{Names: []string{"wms"}}},
+		&apiv1.Policy{Name: "use", Action: apiv1.Action_ACTION_USE_ROUTER, Identities: &apiv1.Selector{All: true}, Routers: &apiv1.Selector{Names: []string{"site", "center"}}})
+	for _, testCase := range []struct{ identity, service, cause, detail string }{
+		{"scanner", "wms", "", "granted by dial policy dial"},
+		{"scanner", "wms", "", "policies allow 2 routers"},
+		{"nobody", "wms", "unknown_identity", `identity "nobody" does not exist`},
+		{"scanner", "nothing", "unknown_service", `service "nothing" does not exist`},
+		{"scanner", "10.0.0.9:80", "unknown_service", `covers the destination "10.0.0.9:80"`},
+		{"scanner", "payroll", "no_policy", `(attributes [handheld], selected by [dial]) and service "payroll" (attributes [], selected by no policy)`},
+		{"stolen", "wms", "blocked", `identity "stolen" is blocked`},
+		{"unenrolled", "wms", "not_enrolled", "is not enrolled"},
+		{"unenrolled", "wms", "", "policies allow 2 routers"},
+	} {
+		actual := NewView("c1", w.state, w, w.devices, w.nowMs).Explain(testCase.identity, testCase.service)
+		if !slices.ContainsFunc(actual.Steps, func(step *apiv1.ExplainStep) bool {
+			return step.Cause == testCase.cause && strings.Contains(step.Detail, testCase.detail)
+		}) {
+			t.Errorf("steps = %v, expected %+v", actual.Steps, testCase)
+		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/controller/presence"
 	"github.com/wirrin-logistics/holdfast/internal/controller/routing"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -80,7 +81,7 @@ func (v *View) Topology() *Topology {
 		id := ids.Router(router.Id)
 		t.judgeRouter(router, v.isAlive(id), isDegraded[id])
 		summary := t.Routers[id]
-		if summary.State = healthStates[summary.Health]; summary.Health == apiv1.RouterHealth_ROUTER_HEALTH_OFFLINE && v.devices.FindMismatch(id) != "" {
+		if summary.State = healthStates[summary.Health]; summary.Health == apiv1.RouterHealth_ROUTER_HEALTH_OFFLINE && v.findRefusedProtocol(id) != "" {
 			summary.State = IncompatibleState
 		}
 	}
@@ -264,4 +265,9 @@ func (v *View) formatRoutersAre(routers []ids.Router) string {
 // formatSentence requires text to start with a word in lower case.
 func formatSentence(text string) string {
 	return capitalize(text) + "."
+}
+
+// findRefusedProtocol returns "" unless the router speaks another protocol version.
+func (v *View) findRefusedProtocol(id ids.Router) string {
+	return v.devices.FindRefusal(presence.Holder{Role: pki.RoleRouter, ID: uint32(id)}).Message
 }

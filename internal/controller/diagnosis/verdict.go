@@ -99,7 +99,7 @@ func (v *View) JudgeRouter(id ids.Router) *apiv1.Verdict {
 	case summary.Health == apiv1.RouterHealth_ROUTER_HEALTH_ISOLATED:
 		verdict.NextStep = "Check the site's uplink, and that the transit routers are running."
 	case summary.State == IncompatibleState:
-		verdict.Detail = "it speaks protocol " + v.devices.FindMismatch(id)
+		verdict.Detail = "it speaks protocol " + v.findRefusedProtocol(id)
 		verdict.NextStep = v.formatSiteStep([]ids.Router{id})
 	case summary.Health == apiv1.RouterHealth_ROUTER_HEALTH_OFFLINE:
 		verdict.NextStep = "Check the router's power, its uplink, and that its process runs."

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
+	"github.com/wirrin-logistics/holdfast/internal/controller/presence"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
@@ -89,7 +91,7 @@ func TestOneFaultMarksOneRouter(t *testing.T) {
 		"hosting degraded": func(f *fleet) { f.links[len(f.links)-2].Up = false },
 		"site incompatible version": func(f *fleet) {
 			f.killRouter("site")
-			f.devices.RecordMismatch(f.findRouter("site"), "holdfast-control/1")
+			f.devices.RecordRefusal(presence.Holder{Role: pki.RoleRouter, ID: uint32(f.findRouter("site"))}, "holdfast-control/1")
 		},
 	} {
 		f := newScannerFleet(t)

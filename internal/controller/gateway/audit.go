@@ -30,58 +30,43 @@ type AuditEvent struct {
 	// Operation is the request that was allowed or denied.
 	Operation string
 	Identity  string
-	// DeletedIdentity is set in place of Identity if that no longer exists.
-	DeletedIdentity ids.Identity
-	Router          string
+	// IdentityID is also set if the identity no longer exists.
+	IdentityID ids.Identity
+	Router     string
 	// Service is as the device wrote it, and may not exist.
 	Service string
 	// Count is the number of circuits of a takeover or a revocation.
 	Count int
 	Index uint64
 	Err   error
-	// RefusedIdentity is set for a denied login that the configuration permits, so that the device's credentials are at fault.
-	RefusedIdentity ids.Identity
-}
-
-func (g *Gateway) emitAudit(event AuditEvent) {
-	if g.options.Audit != nil {
-		g.options.Audit(event)
-	}
+	// HasBadCredentials is set for a denied login that the configuration permits.
+	HasBadCredentials bool
 }
 
 // auditDecision reports logins, renewals, denials, and dials that found no host.
-func (g *Gateway) auditDecision(state *decision.State, kind operation, device *wirev1.Device, routerName, service string, err error) {
-	if err == nil && kind != operationLogin && kind != operationRenew {
-		return
-	}
-	event := AuditEvent{Kind: AuditDenial, Operation: handlings[kind].name, Router: routerName, Index: state.Snapshot.Index(), Err: err}
+func (g *Gateway) auditDecision(state *decision.State, operation string, device *wirev1.Device, routerName, service string, err error) {
+	event := AuditEvent{Kind: AuditDenial, Operation: operation, Router: routerName, Index: state.Snapshot.Index(), Err: err}
 	switch code := apierror.CodeOf(err); {
-	case code == 0 && kind == operationLogin:
+	case code == 0 && operation == "login":
 		event.Kind = AuditLogin
-	case code == 0:
+	case code == 0 && operation == "renew":
 		event.Kind = AuditRenewal
-	case kind == operationDial && (code == apierror.NoTerminator || code == apierror.NoPath):
+	case operation == "dial" && (code == apierror.NoTerminator || code == apierror.NoPath):
 	case code != apierror.PermissionDenied && code != apierror.Unauthenticated:
 		return
 	}
-	identity, _ := state.Snapshot.Identity(ids.Identity(device.GetIdentityId()))
+	event.IdentityID = ids.Identity(device.GetIdentityId())
+	identity, _ := state.Snapshot.Identity(event.IdentityID)
 	event.Identity, event.Service = identity.Name, strings.Clone(service[:min(len(service), maxAuditedNameLength)])
-	if identity.Name == "" {
-		event.DeletedIdentity = ids.Identity(device.GetIdentityId())
-	}
-	if err != nil && kind == operationLogin && identity.HasKey(device.GetPublicKey()) {
-		ingress := ids.Router(state.Snapshot.RouterByName(routerName).GetId())
-		if state.Allows(&decision.Access{Client: decision.NewParty(&identity), Ingress: ingress}) {
-			event.RefusedIdentity = identity.ID
-		}
-	}
-	g.emitAudit(event)
+	event.HasBadCredentials = err != nil && operation == "login" && identity.HasKey(device.GetPublicKey()) &&
+		state.Allows(&decision.Access{Client: decision.NewParty(&identity), Ingress: ids.Router(state.Snapshot.RouterByName(routerName).GetId())})
+	g.options.Audit(event)
 }
 
 // auditLostCircuits precedes the loss of the records of router, whose mutex it requires.
 func (g *Gateway) auditLostCircuits(router *ingress) {
 	if router.table != nil && router.table.Len() > 0 {
-		g.emitAudit(AuditEvent{
+		g.options.Audit(AuditEvent{
 			Kind: AuditLostCircuits, Router: g.options.Store.Current().FormatRouterName(router.id),
 			// The router may only be cut off from this controller, so Count, which is of lost events, stays 0.
 			Operation: fmt.Sprintf("the router has left this controller with %d circuits open; if it has crashed, they have no end", router.table.Len()),

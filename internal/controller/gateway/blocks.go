@@ -10,59 +10,40 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-// maxRelayedBlockCount is a controller's own limit on pending blocks.
-const maxRelayedBlockCount = 10_000
-
 // BlockRelay exchanges signed pending blocks with routers. No method may wait for a disk or a peer.
 type BlockRelay interface {
-	// ListSigned returns the blocks that routers should enforce.
+	// ListSigned returns the blocks that routers should enforce, in a stable order. The messages are immutable.
 	ListSigned() []*apiv1.PendingBlock
-	// Changed returns a channel that the next change to ListSigned closes.
-	Changed() <-chan struct{}
 	// AcceptBlock takes a block from a router, and reports whether the router must keep it.
 	AcceptBlock(*apiv1.PendingBlock) (isPending bool)
 }
 
-// runBlockLoop pushes the pending blocks to every router after each change.
-func (g *Gateway) runBlockLoop() {
-	for {
-		changed := g.options.Blocks.Changed()
-		g.PushBlocks()
-		select {
-		case <-changed:
-		case <-g.ctx.Done():
-			return
+// PushBlocks sends the pending blocks to every router, if they have changed. Calls must not overlap.
+func (g *Gateway) PushBlocks() {
+	if pending := g.options.Blocks.ListSigned(); !slices.Equal(pending, g.pushedBlocks) {
+		g.pushedBlocks = pending
+		g.pushBlocks(g.listConnections()...)
+	}
+}
+
+// pushBlocks sends nothing while there is none. A router learns of a block's end from the answer to its own offer.
+func (g *Gateway) pushBlocks(connections ...*Connection) {
+	list := &wirev1.BlockList{Index: g.options.Store.Current().Index()}
+	for _, block := range g.options.Blocks.ListSigned() {
+		encoded, _ := block.MarshalVT() // The generated encoder has no failure case.
+		list.Blocks = append(list.Blocks, &wirev1.RelayedBlock{IdentityId: block.IdentityId, SignedBlock: encoded})
+	}
+	for _, conn := range connections {
+		if conn.ingress != nil && len(list.Blocks) > 0 {
+			conn.send(&wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Blocks{Blocks: list}})
 		}
 	}
 }
 
-// PushBlocks sends the pending blocks to every router.
-func (g *Gateway) PushBlocks() {
-	for _, conn := range g.listConnections() {
-		conn.pushBlocks()
-	}
-}
-
-// pushBlocks sends nothing to a router that has heard of no block while there is none.
-func (c *Connection) pushBlocks() {
-	c.pushMutex.Lock()
-	defer c.pushMutex.Unlock()
-	pending := c.gateway.options.Blocks.ListSigned()
-	if c.ingress == nil || len(pending) == 0 && !c.hasSentBlocks {
-		return
-	}
-	c.hasSentBlocks = len(pending) > 0
-	list := &wirev1.BlockList{Index: c.gateway.options.Store.Current().Index()}
-	for _, block := range pending {
-		encoded, _ := block.MarshalVT() // The generated encoder has no failure case.
-		list.Blocks = append(list.Blocks, &wirev1.RelayedBlock{IdentityId: block.IdentityId, SignedBlock: encoded})
-	}
-	c.send(&wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Blocks{Blocks: list}})
-}
-
 // acceptBlocks returns those of a router's blocks that are still pending. It works while the
 // controller is not ready, so that it learns of them before it serves.
-func (g *Gateway) acceptBlocks(offered *wirev1.BlockList) (*wirev1.BlockList, error) {
+func (c *Connection) acceptBlocks(_ *decision.State, message *wirev1.RouterMessage) (*wirev1.ControllerMessage, error) {
+	g, offered := c.gateway, message.GetBlocks()
 	if err := checkBatchLength("blocks", len(offered.Blocks), maxRelayedBlockCount); err != nil {
 		return nil, err
 	}
@@ -79,5 +60,5 @@ func (g *Gateway) acceptBlocks(offered *wirev1.BlockList) (*wirev1.BlockList, er
 	snapshot := g.options.Store.Current()
 	reply.Index = snapshot.Index()
 	reply.Denials = slices.DeleteFunc(decision.ListDenials(snapshot, settled), func(denial *wirev1.Denial) bool { return denial.ValidKeyPrefix != 0 })
-	return reply, nil
+	return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Blocks{Blocks: reply}}, nil
 }

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"fmt"
+	"maps"
 	"sync"
 	"time"
 
@@ -58,18 +60,21 @@ type budgets struct {
 
 // admit takes one request from the identity's budget of kind, or returns OVERLOADED.
 func (b *budgets) admit(identity uint32, kind budgetKind, now clock.Instant) error {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if !b.hasToken(budgetKey{identity, replyByteBudget}, now) {
-		kind = replyByteBudget
-	} else if key := (budgetKey{identity, kind}); b.hasToken(key, now) {
-		b.takeTokens(key, 1, now)
+	if kind == noBudget {
 		return nil
 	}
-	limit := budgetLimits[kind]
-	err := apierror.New(apierror.Overloaded, "identity_id=%d exceeds its budget of %d %s a second", identity, limit.perSecond, limit.unit)
-	err.RetryAfter = budgetRetryDelay
-	return err
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, checked := range [...]budgetKind{replyByteBudget, kind} {
+		if limit := budgetLimits[checked]; b.fullAt[budgetKey{identity, checked}].Sub(now) > checked.computeRefillTime(limit.burst-1) {
+			return &apierror.Error{
+				Code: apierror.Overloaded, RetryAfter: budgetRetryDelay,
+				Message: fmt.Sprintf("identity_id=%d exceeds its budget of %d %s a second", identity, limit.perSecond, limit.unit),
+			}
+		}
+	}
+	b.takeTokens(budgetKey{identity, kind}, 1, now)
+	return nil
 }
 
 // chargeReply may overdraw the identity's budget of bytes, which admit then waits for.
@@ -83,20 +88,12 @@ func (k budgetKind) computeRefillTime(tokenCount int) time.Duration {
 	return time.Duration(tokenCount) * time.Second / time.Duration(budgetLimits[k].perSecond)
 }
 
-func (b *budgets) hasToken(key budgetKey, now clock.Instant) bool {
-	return b.fullAt[key].Sub(now) <= key.kind.computeRefillTime(budgetLimits[key.kind].burst-1)
-}
-
 func (b *budgets) takeTokens(key budgetKey, count int, now clock.Instant) {
 	if len(b.fullAt) >= b.purgeCount {
-		kept := map[budgetKey]clock.Instant{}
-		for other, fullAt := range b.fullAt {
-			if fullAt > now {
-				kept[other] = fullAt
-			}
-		}
-		b.fullAt = kept
-		b.purgeCount = minPurgeCount + 2*len(kept)
+		// A map never shrinks, so the survivors move to a new one.
+		maps.DeleteFunc(b.fullAt, func(_ budgetKey, fullAt clock.Instant) bool { return fullAt <= now })
+		b.fullAt = maps.Collect(maps.All(b.fullAt))
+		b.purgeCount = minPurgeCount + 2*len(b.fullAt)
 	}
 	b.fullAt[key] = max(b.fullAt[key], now).Add(key.kind.computeRefillTime(count))
 }

@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"time"
-
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
@@ -11,8 +9,6 @@ import (
 )
 
 const (
-	// collectInterval is the least time between two collections of changes.
-	collectInterval = 25 * time.Millisecond
 	// maxPresenceChanges bounds Changes.presence. Beyond it, routers ask again for everything.
 	maxPresenceChanges = 8192
 	// maxEagerConnections is the number of routers up to which a revocation or a new listener is worth an early round of statuses.
@@ -30,23 +26,11 @@ func (g *Gateway) CollectChanges() (outdatesRoutes, outdatesTickets bool) {
 	return len(changes.GetAvoidedRouters()) > 0, outdatesTickets
 }
 
-// runChangeLoop collects changes, and starts an early round of the statuses that carry them.
-func (g *Gateway) runChangeLoop() {
-	for g.ctx.Err() == nil {
-		committed := g.options.Store.Changed()
-		if outdatesRoutes, outdatesTickets := g.CollectChanges(); outdatesRoutes || outdatesTickets && g.options.Store.Current().Count(apiv1.Kind_KIND_ROUTER) <= maxEagerConnections {
-			g.statusTrigger.signal()
-		}
-		time.Sleep(collectInterval)
-		if g.network.HasDeadlines() {
-			continue
-		}
-		select {
-		case <-committed:
-		case <-g.network.Reported():
-		case <-time.After(protocol.StatusInterval):
-		case <-g.ctx.Done():
-		}
+// announceChanges collects changes, and starts an early round of the statuses that carry them.
+func (g *Gateway) announceChanges() {
+	outdatesRoutes, outdatesTickets := g.CollectChanges()
+	if len(g.statusTrigger) == 0 && (outdatesRoutes || outdatesTickets && g.options.Store.Current().Count(apiv1.Kind_KIND_ROUTER) <= maxEagerConnections) {
+		g.statusTrigger <- struct{}{}
 	}
 }
 
@@ -63,9 +47,9 @@ func (c *Connection) buildChanges(snapshot *store.Snapshot) *wirev1.Changes {
 		changes.RevocationIndex = snapshot.RevocationIndex()
 		changes.Everything = revocations.All
 		changes.Lost = revocations.Lost
-		changes.Identities = convertIDs(revocations.Identities)
-		changes.Services = convertIDs(revocations.Services)
-		changes.Routers = convertIDs(revocations.Routers)
+		changes.Identities = protocol.ConvertIDs[uint32](revocations.Identities)
+		changes.Services = protocol.ConvertIDs[uint32](revocations.Services)
+		changes.Routers = protocol.ConvertIDs[uint32](revocations.Routers)
 		changes.Denials = decision.ListDenials(snapshot, revocations)
 	}
 	c.changesIndex = max(c.changesIndex, snapshot.Index())
@@ -73,12 +57,4 @@ func (c *Connection) buildChanges(snapshot *store.Snapshot) *wirev1.Changes {
 		return nil
 	}
 	return changes
-}
-
-func convertIDs[ID ~uint32](typed []ID) []uint32 {
-	converted := make([]uint32, len(typed))
-	for i, id := range typed {
-		converted[i] = uint32(id)
-	}
-	return converted
 }

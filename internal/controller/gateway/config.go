@@ -2,22 +2,12 @@ package gateway
 
 import (
 	"crypto/sha256"
-	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/controller/routing"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
-
-const maxConfigPause = 500 * time.Millisecond
-
-// configDigest identifies the content of a RouterConfig. It omits the index,
-// so that a change is sent only to the routers that it affects.
-type configDigest struct {
-	clusterEpoch uint64
-	content      [sha256.Size]byte
-}
 
 // readPlan returns a plan that is at least as recent as snapshot.
 func (g *Gateway) readPlan(snapshot *store.Snapshot) *routing.Plan {
@@ -34,7 +24,7 @@ func (g *Gateway) readPlan(snapshot *store.Snapshot) *routing.Plan {
 func (g *Gateway) PushConfigs() {
 	g.network.SetRouters(g.options.Store)
 	plan := g.readPlan(g.options.Store.Current())
-	if !g.configStale.Swap(false) && plan == g.pushedPlan {
+	if !g.isConfigStale.Swap(false) && plan == g.pushedPlan {
 		return
 	}
 	g.pushedPlan = plan
@@ -49,8 +39,8 @@ func (c *Connection) pushConfig() {
 	g := c.gateway
 	state := g.ReadState()
 	if state.CheckLease(lease.Maintain) != nil {
-		// The status loop starts another round once the controller is ready.
-		g.configStale.Store(true)
+		// PushConfigs tries again, until the controller is ready.
+		g.isConfigStale.Store(true)
 		return
 	}
 	plan := g.readPlan(state.Snapshot)
@@ -59,9 +49,10 @@ func (c *Connection) pushConfig() {
 		return
 	}
 	config.Roots, config.RenewBeforeMs = g.ListRoots(state.Snapshot), state.Snapshot.Settings().GetRenewBeforeMs()
-	// Marshaling fails only for required fields, and proto3 has none.
-	encoded, _ := config.MarshalVT()
-	if digest := (configDigest{plan.ClusterEpoch(), sha256.Sum256(encoded)}); digest != c.sentConfig {
+	// The digest has the cluster epoch in place of the index, so that a change is sent only to the routers that it affects.
+	config.Index = plan.ClusterEpoch()
+	encoded, _ := config.MarshalVT() // The generated encoder has no failure case.
+	if digest := sha256.Sum256(encoded); digest != c.sentConfig {
 		c.sentConfig, config.Index = digest, plan.Index()
 		c.send(&wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Config{Config: config}})
 	}

@@ -1,9 +1,12 @@
 package gateway
 
 import (
+	"crypto/sha256"
 	"sync"
 	"time"
 	"unicode/utf8"
+
+	"golang.org/x/time/rate"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
@@ -59,9 +62,7 @@ type Connection struct {
 	ingress  *ingress
 	reporter *routing.Reporter
 
-	// incarnation and address are those of the Hello.
-	incarnation ids.Incarnation
-	address     string
+	hello *wirev1.Hello
 	// released is closed by Release.
 	released chan struct{}
 
@@ -73,12 +74,11 @@ type Connection struct {
 	changesIndex uint64
 	cursor       changeCursor
 
-	// pushMutex guards what was last pushed. It precedes the locks of routing.Network.
-	pushMutex     sync.Mutex
-	sentConfig    configDigest
-	hasSentBlocks bool
-	// witnessAnswers holds the unanswered queries by nonce.
-	witnessAnswers map[uint64]chan *wirev1.WitnessReport
+	// pushMutex guards sentConfig, which is a digest. It precedes the locks of routing.Network.
+	pushMutex  sync.Mutex
+	sentConfig [sha256.Size]byte
+	// witnessAnswers maps the nonce of each unanswered query to a chan *wirev1.WitnessReport.
+	witnessAnswers sync.Map
 }
 
 // refuse sends reason to peer, and closes wire.
@@ -87,7 +87,7 @@ func (g *Gateway) refuse(wire Wire, peer pki.Peer, reason error) {
 	if apierror.CodeOf(reason) != apierror.Conflict {
 		g.options.Logger.Warn("refused a control connection", "router", peer.Name, "error", reason)
 	}
-	_ = wire.SendMessage(nil, protocol.Flow{}, protocol.FlagUrgent, newErrorMessage(0, reason))
+	_ = wire.SendMessage(nil, protocol.Flow{}, protocol.FlagUrgent, newErrorMessage(reason))
 	wire.CloseAfterFlush(flushTimeout)
 }
 
@@ -96,18 +96,16 @@ func (c *Connection) send(message *wirev1.ControllerMessage) {
 	_ = c.wire.SendMessage(nil, protocol.Flow{}, protocol.FlagUrgent, message)
 }
 
-func newErrorMessage(requestID uint64, err error) *wirev1.ControllerMessage {
-	return &wirev1.ControllerMessage{RequestId: requestID, Body: &wirev1.ControllerMessage_Error{Error: apierror.ToProto(err)}}
+func newErrorMessage(err error) *wirev1.ControllerMessage {
+	return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Error{Error: apierror.ToProto(err)}}
 }
 
 // Accept serves a router that has proved the key of peer and sent hello. After a nil error the caller
 // passes each further message to Receive, and then calls Release.
 func (g *Gateway) Accept(peer pki.Peer, hello *wirev1.Hello, wire Wire, executor Executor) (*Connection, error) {
-	if len(hello.Address) > maxAddressLength || !utf8.ValidString(hello.Address) {
-		return nil, apierror.New(apierror.InvalidArgument, "the address is too long or not UTF-8: length=%d limit=%d", len(hello.Address), maxAddressLength)
-	}
-	if len(hello.Version) > maxVersionLength || !utf8.ValidString(hello.Version) {
-		return nil, apierror.New(apierror.InvalidArgument, "the version is too long or not UTF-8: length=%d limit=%d", len(hello.Version), maxVersionLength)
+	if len(hello.Address) > maxAddressLength || len(hello.Version) > maxVersionLength || !utf8.ValidString(hello.Address) || !utf8.ValidString(hello.Version) {
+		return nil, apierror.New(apierror.InvalidArgument, "the address and the version must be UTF-8: address_length=%d limit=%d, version_length=%d limit=%d",
+			len(hello.Address), maxAddressLength, len(hello.Version), maxVersionLength)
 	}
 	state := g.ReadState()
 	_, err := state.AuthenticateRouter(peer)
@@ -117,23 +115,23 @@ func (g *Gateway) Accept(peer pki.Peer, hello *wirev1.Hello, wire Wire, executor
 	isVerified := err == nil
 	c := &Connection{
 		gateway: g, wire: wire, executor: executor, peer: peer, id: ids.Router(peer.ID),
-		incarnation: ids.Incarnation(hello.Incarnation), address: hello.Address, released: make(chan struct{}),
-		changesIndex: hello.ChangesIndex, cursor: g.changes.newCursor(), witnessAnswers: map[uint64]chan *wirev1.WitnessReport{},
+		hello: hello, released: make(chan struct{}),
+		changesIndex: hello.ChangesIndex, cursor: g.changes.newCursor(),
 	}
 	c.lanes.ID = uint64(peer.ID)
 	g.options.Witness.ObserveRouter(c.id, hello.Witness)
 	g.network.SetRouters(g.options.Store)
 	g.sendStatus([]*Connection{c})
-	if err := g.register(c, hello, isVerified); err != nil {
+	if err := g.register(c, isVerified); err != nil {
 		return nil, err
 	}
-	c.pushBlocks()
+	g.pushBlocks(c)
 	c.pushConfig()
 	return c, nil
 }
 
 // register replaces the router's earlier connection, which may have died silently.
-func (g *Gateway) register(conn *Connection, hello *wirev1.Hello, verified bool) error {
+func (g *Gateway) register(conn *Connection, verified bool) error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if err := g.ctx.Err(); err != nil {
@@ -144,27 +142,26 @@ func (g *Gateway) register(conn *Connection, hello *wirev1.Hello, verified bool)
 	if !verified {
 		return nil
 	}
-	reporter, addressChanged := g.network.Connect(conn.id, hello, conn.wire.LastReceived)
+	reporter, addressChanged := g.network.Connect(conn.id, conn.hello, conn.wire.LastReceived)
 	if reporter == nil {
 		return nil
 	}
 	if addressChanged {
-		g.configStale.Store(true)
-		g.configTrigger.signal()
+		g.isConfigStale.Store(true)
 	}
 	if !g.ingresses.Has(conn.id) {
-		g.ingresses.Set(conn.id, &ingress{id: conn.id})
+		g.ingresses.Set(conn.id, &ingress{id: conn.id, duplicateLog: rate.Sometimes{Interval: routing.DuplicateRetention}})
 	}
 	router := g.ingresses.Get(conn.id)
 	conn.ingress, conn.reporter = router, reporter
 	router.mutex.Lock()
 	defer router.mutex.Unlock()
-	if router.conn != nil {
-		router.conn.wire.Close()
+	if previous := router.conn.Swap(conn); previous != nil {
+		previous.wire.Close()
 	}
-	if router.conn = conn; router.table == nil || router.table.Incarnation() != conn.incarnation {
+	if incarnation := ids.Incarnation(conn.hello.Incarnation); router.table == nil || router.table.Incarnation() != incarnation {
 		g.auditLostCircuits(router)
-		router.table = circuit.NewTable(conn.id, conn.incarnation)
+		router.table = circuit.NewTable(conn.id, incarnation)
 	}
 	return nil
 }
@@ -181,12 +178,9 @@ func (c *Connection) Release() {
 		c.reporter.Disconnect()
 		router.mutex.Lock()
 		defer router.mutex.Unlock()
-		if router.conn == c {
-			router.conn = nil
+		if router.conn.CompareAndSwap(c, nil) {
 			router.disconnectedAt = g.options.ReadClock()
-			if g.options.Observer != nil {
-				g.options.Observer.ObserveDisconnect(c.id, router.disconnectedAt.Sub(c.wire.LastReceived()))
-			}
+			g.options.Observer.ObserveDisconnect(c.id, router.disconnectedAt.Sub(c.wire.LastReceived()))
 		}
 	}
 }
@@ -197,7 +191,7 @@ func (c *Connection) Receive(payload []byte, batch *transport.Batch) (err error)
 	if c.ingress == nil && len(payload) > maxUnverifiedSize {
 		return nil
 	}
-	received := &Request{conn: c, arrivedAt: c.wire.LastReceived(), batch: batch}
+	received := &Request{conn: c, arrivedAt: c.wire.LastReceived(), batch: batch, size: len(payload)}
 	if c.ingress != nil && len(payload) > maxEagerReportSize && isCircuitReport(payload) {
 		received.submitReport(payload)
 		return nil
@@ -221,15 +215,15 @@ func (c *Connection) Receive(payload []byte, batch *transport.Batch) (err error)
 		err = c.reporter.ReportLinks(body.Links)
 	case *wirev1.RouterMessage_Presence:
 		err = c.reporter.ReportPresence(body.Presence)
-		if c.gateway.options.Observer != nil {
-			c.gateway.options.Observer.ObserveTerminators(c.id, body.Presence)
-		}
+		c.gateway.options.Observer.ObserveTerminators(c.id, body.Presence)
 	case *wirev1.RouterMessage_Subscription:
 		c.gateway.changes.subscribe(&c.cursor, body.Subscription)
 	case *wirev1.RouterMessage_Witness:
-		c.endWitnessQuery(body.Witness.GetNonce(), body.Witness)
+		if answer, isAwaited := c.witnessAnswers.LoadAndDelete(body.Witness.GetNonce()); isAwaited {
+			answer.(chan *wirev1.WitnessReport) <- body.Witness
+		}
 	default:
-		received.submit(len(payload))
+		received.submit()
 	}
 	if err != nil {
 		c.gateway.options.Logger.Warn("ignored part of a report", "router", c.peer.Name, "error", err)
@@ -239,12 +233,9 @@ func (c *Connection) Receive(payload []byte, batch *transport.Batch) (err error)
 
 // observeDevices holds the ingress's mutex, so that a replaced connection reports nothing more.
 func (c *Connection) observeDevices(report *wirev1.DeviceReport) {
-	if c.gateway.options.Observer == nil {
-		return
-	}
 	c.ingress.mutex.Lock()
 	defer c.ingress.mutex.Unlock()
-	if c.ingress.conn == c {
+	if c.ingress.conn.Load() == c {
 		c.gateway.options.Observer.ObserveDevices(c.id, report)
 	}
 }

@@ -218,24 +218,20 @@ func TestBlocksTravelThroughRouters(t *testing.T) {
 func TestDirectoryThroughARouter(t *testing.T) {
 	f := newFixture(t)
 	ingress, _ := f.connectNetwork()
-	lookUp := func(identity uint32, digest []byte) (*wirev1.LookupReply, *apiv1.Directory) {
-		request := &wirev1.LookupRequest{Device: f.describeDevice(identity), Directory: true, Digest: digest}
+	lookUp := func(identity uint32) *apiv1.Directory {
+		request := &wirev1.LookupRequest{Device: f.describeDevice(identity), Directory: true}
 		reply, directory := must(ingress.call(&wirev1.RouterMessage{Body: &wirev1.RouterMessage_Lookup{Lookup: request}})).GetLookup(), &apiv1.Directory{}
 		if err := directory.UnmarshalVT(reply.View); err != nil {
 			t.Fatal(err)
 		}
-		return reply, directory
+		return directory
 	}
-	first, directory := lookUp(deviceID, nil)
-	if _, hosts := lookUp(hostID, nil); len(directory.Routers) != 1 || directory.Routers[0].Address != "ingress:1" || len(hosts.Routers) != 2 {
+	directory := lookUp(deviceID)
+	if hosts := lookUp(hostID); len(directory.Routers) != 1 || directory.Routers[0].Address != "ingress:1" || len(hosts.Routers) != 2 {
 		t.Errorf("the device has %v and the host %v, expected only the routers that each may use", directory.Routers, hosts.Routers)
 	}
-	f.apply(store.Put(&apiv1.Identity{Name: "unrelated"}))
-	if unchanged, _ := lookUp(deviceID, first.Digest); len(unchanged.View) != 0 {
-		t.Error("an unchanged directory was sent again")
-	}
 	f.apply(newDeletion(apiv1.Kind_KIND_POLICY, "use-ingress"))
-	if _, directory = lookUp(deviceID, first.Digest); len(directory.Routers) != 0 || len(directory.Controllers) != 1 {
+	if directory = lookUp(deviceID); len(directory.Routers) != 0 || len(directory.Controllers) != 1 {
 		t.Errorf("without a policy, directory = %v", directory)
 	}
 }

@@ -2,9 +2,11 @@ package gateway
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
+	"github.com/wirrin-logistics/holdfast/internal/controller/gateway/schedule"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -18,7 +20,50 @@ const (
 	maxSessionCount = 4096
 	maxAccessCount  = 4096
 	maxCircuitCount = 8192
+	// maxRelayedBlockCount is a controller's own limit on pending blocks.
+	maxRelayedBlockCount = 10_000
 )
+
+// operation is one kind of request.
+type operation struct {
+	// name is used in metrics and audit events.
+	name    string
+	matches func(request *wirev1.RouterMessage) bool
+	// decide returns the answer in state. The reply is meaningless if the error is not nil.
+	decide func(c *Connection, state *decision.State, request *wirev1.RouterMessage) (*wirev1.ControllerMessage, error)
+	class  schedule.Class
+	budget budgetKind
+	// isRequired marks a router's own batch. It never expires, because the router limits how many are unanswered.
+	isRequired bool
+	// isCheap marks an operation that costs less than its handoff to a worker.
+	isCheap bool
+}
+
+var operations = []operation{
+	{name: "login", matches: hasBody[*wirev1.RouterMessage_Login], decide: (*Connection).decideLogin, class: schedule.Login, budget: loginBudget},
+	{name: "lookup", matches: hasBody[*wirev1.RouterMessage_Lookup], decide: (*Connection).decideLookup, class: schedule.Lookup, budget: lookupBudget, isCheap: true},
+	{name: "dial", matches: hasBody[*wirev1.RouterMessage_Dial], decide: (*Connection).decideDial, class: schedule.Dial, budget: dialBudget, isCheap: true},
+	{name: "bind", matches: hasBody[*wirev1.RouterMessage_Bind], decide: (*Connection).decideBind, class: schedule.Login, budget: bindBudget},
+	{name: "renew", matches: hasBody[*wirev1.RouterMessage_Renew], decide: (*Connection).decideRenewal, class: schedule.Background, budget: loginBudget},
+	{name: "keys", matches: hasBody[*wirev1.RouterMessage_Keys], decide: (*Connection).signKeys, class: schedule.Login},
+	{name: "path", matches: hasBody[*wirev1.RouterMessage_Path], decide: (*Connection).findReturnPath, class: schedule.Dial, budget: dialBudget},
+	{name: "confirm", matches: hasBody[*wirev1.RouterMessage_Confirm], decide: (*Connection).confirmSessions, class: schedule.Login, isRequired: true},
+	{name: "routes", matches: hasBody[*wirev1.RouterMessage_Routes], decide: (*Connection).findRoutes, class: schedule.Reroute, isRequired: true},
+	{name: "tickets", matches: hasBody[*wirev1.RouterMessage_Tickets], decide: (*Connection).issueTickets, class: schedule.Background, isRequired: true},
+	{name: "report", matches: hasBody[*wirev1.RouterMessage_Circuits], decide: (*Connection).applyCircuitReport, class: schedule.Background, isRequired: true, isCheap: true},
+	{name: "revalidate", matches: hasBody[*wirev1.RouterMessage_Revalidate], decide: (*Connection).checkAccesses, class: schedule.Background, isRequired: true, isCheap: true},
+	{name: "blocks", matches: hasBody[*wirev1.RouterMessage_Blocks], decide: (*Connection).acceptBlocks, class: schedule.Reroute, isRequired: true},
+}
+
+func hasBody[Body any](request *wirev1.RouterMessage) bool {
+	_, isMatch := request.Body.(Body)
+	return isMatch
+}
+
+// findOperation returns a copy of the entry of operations that has name.
+func findOperation(name string) operation {
+	return operations[slices.IndexFunc(operations, func(kind operation) bool { return kind.name == name })]
+}
 
 func checkBatchLength(field string, length, limit int) error {
 	if length > limit {
@@ -27,81 +72,51 @@ func checkBatchLength(field string, length, limit int) error {
 	return nil
 }
 
-// decide returns the answer to r in state. The reply is meaningless if the error is not nil.
-func (r *Request) decide(state *decision.State) (*wirev1.ControllerMessage, error) {
-	c, g := r.conn, r.conn.gateway
-	switch body := r.message.Body.(type) {
-	case *wirev1.RouterMessage_Login:
-		reply, err := g.LoginThroughRouter(state, c.id, body.Login)
-		return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Login{Login: reply}}, err
-	case *wirev1.RouterMessage_Lookup:
-		reply, err := g.decideLookup(state, body.Lookup)
-		return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Lookup{Lookup: reply}}, err
-	case *wirev1.RouterMessage_Dial:
-		reply, err := c.decideDial(state, body.Dial)
-		return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Dial{Dial: reply}}, err
-	case *wirev1.RouterMessage_Bind:
-		reply, err := g.AuthorizeBind(state, c.id, body.Bind)
-		return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Bind{Bind: reply}}, err
-	case *wirev1.RouterMessage_Renew:
-		reply, err := c.decideRenewal(state, body.Renew)
-		return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Renew{Renew: reply}}, err
-	case *wirev1.RouterMessage_Keys:
-		reply, err := g.SignTime(state, body.Keys)
-		return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Keys{Keys: reply}}, err
-	case *wirev1.RouterMessage_Path:
-		reply, err := c.findReturnPath(state, body.Path)
-		return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Path{Path: reply}}, err
-	case *wirev1.RouterMessage_Confirm:
-		reply, err := c.confirmSessions(state, body.Confirm)
-		return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Confirm{Confirm: reply}}, err
-	case *wirev1.RouterMessage_Routes:
-		reply, err := c.findRoutes(state, body.Routes)
-		return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Routes{Routes: reply}}, err
-	case *wirev1.RouterMessage_Tickets:
-		reply, err := c.issueTickets(state, body.Tickets)
-		return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Tickets{Tickets: reply}}, err
-	case *wirev1.RouterMessage_Circuits:
-		reply, err := c.applyCircuitReport(body.Circuits)
-		return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Circuits{Circuits: reply}}, err
-	case *wirev1.RouterMessage_Revalidate:
-		if err := checkBatchLength("accesses", len(body.Revalidate.Accesses), maxAccessCount); err != nil {
-			return nil, err
-		}
-		reply, err := state.Revalidate(c.id, body.Revalidate)
-		if err == nil {
-			reply.AttributeStatements = g.CollectAttributeStatements(state, body.Revalidate.Accesses)
-		}
-		return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Revalidate{Revalidate: reply}}, err
-	case *wirev1.RouterMessage_Blocks:
-		reply, err := g.acceptBlocks(body.Blocks)
-		return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Blocks{Blocks: reply}}, err
-	}
-	return nil, apierror.New(apierror.Internal, "operation %q has no decision", handlings[r.operation].name)
+func (c *Connection) decideLogin(state *decision.State, message *wirev1.RouterMessage) (*wirev1.ControllerMessage, error) {
+	reply, err := c.gateway.LoginThroughRouter(state, c.id, message.GetLogin())
+	return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Login{Login: reply}}, err
 }
 
-func (g *Gateway) decideLookup(state *decision.State, lookup *wirev1.LookupRequest) (*wirev1.LookupReply, error) {
-	if lookup.Directory {
-		return g.lookUpDirectory(state, lookup)
+func (c *Connection) decideLookup(state *decision.State, message *wirev1.RouterMessage) (*wirev1.ControllerMessage, error) {
+	lookUp := c.gateway.LookUpWithSession
+	if message.GetLookup().Directory {
+		lookUp = c.gateway.lookUpDirectory
 	}
-	return g.Authority.Lookup(state, lookup, true)
+	reply, err := lookUp(state, message.GetLookup())
+	return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Lookup{Lookup: reply}}, err
 }
 
-func (c *Connection) decideRenewal(state *decision.State, renew *wirev1.RenewRequest) (*wirev1.RenewReply, error) {
-	if renew.Device == nil {
-		return c.gateway.RenewRouter(state, c.peer)
-	}
-	return c.gateway.RenewWithSession(state, renew)
+func (c *Connection) decideBind(state *decision.State, message *wirev1.RouterMessage) (*wirev1.ControllerMessage, error) {
+	reply, err := c.gateway.AuthorizeBind(state, c.id, message.GetBind())
+	return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Bind{Bind: reply}}, err
 }
 
-func (c *Connection) decideDial(state *decision.State, dial *wirev1.DialRequest) (*wirev1.DialReply, error) {
-	g := c.gateway
+func (c *Connection) decideRenewal(state *decision.State, message *wirev1.RouterMessage) (*wirev1.ControllerMessage, error) {
+	reply, err := c.gateway.RenewThroughRouter(state, c.peer, message.GetRenew())
+	return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Renew{Renew: reply}}, err
+}
+
+func (c *Connection) signKeys(state *decision.State, message *wirev1.RouterMessage) (*wirev1.ControllerMessage, error) {
+	reply, err := c.gateway.SignTime(state, message.GetKeys())
+	return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Keys{Keys: reply}}, err
+}
+
+func (c *Connection) checkAccesses(state *decision.State, message *wirev1.RouterMessage) (*wirev1.ControllerMessage, error) {
+	accesses := message.GetRevalidate().Accesses
+	if err := cmp.Or(checkBatchLength("accesses", len(accesses), maxAccessCount), state.CheckLease(lease.Maintain)); err != nil {
+		return nil, err
+	}
+	return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Revalidate{Revalidate: c.gateway.Revalidate(state, c.id, accesses)}}, nil
+}
+
+func (c *Connection) decideDial(state *decision.State, message *wirev1.RouterMessage) (*wirev1.ControllerMessage, error) {
+	g, dial := c.gateway, message.GetDial()
 	reply, service, err := g.AuthorizeDial(state, c.id, dial)
 	if err := cmp.Or(checkBatchLength("held", len(dial.Held), maxHeldCount), err); err != nil {
 		return nil, err
 	}
 	if dial.HasFailed {
-		g.auditDecision(state, operationDial, dial.Device, c.peer.Name, dial.Service, apierror.New(apierror.NoPath, "no host of the service answers"))
+		g.auditDecision(state, "dial", dial.Device, c.peer.Name, dial.Service, apierror.New(apierror.NoPath, "no host of the service answers"))
 	}
 	batch := g.network.NewTicketBatch(state, g.Authority, c.id)
 	offer, err := batch.BuildOffer(service, ids.Binding(dial.Binding))
@@ -117,16 +132,16 @@ func (c *Connection) decideDial(state *decision.State, dial *wirev1.DialRequest)
 	}
 	reply.Ticket = offer.Ticket
 	reply.Routes = batch.Routes
-	return reply, nil
+	return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Dial{Dial: reply}}, nil
 }
 
-func (c *Connection) issueTickets(state *decision.State, request *wirev1.TicketRequest) (*wirev1.TicketReply, error) {
+func (c *Connection) issueTickets(state *decision.State, message *wirev1.RouterMessage) (*wirev1.ControllerMessage, error) {
+	g, request := c.gateway, message.GetTickets()
 	if err := cmp.Or(
 		checkBatchLength("service_ids", len(request.ServiceIds), maxTicketCount), checkBatchLength("held", len(request.Held), maxHeldCount), state.CheckLease(lease.Dial),
 	); err != nil {
 		return nil, err
 	}
-	g := c.gateway
 	batch := g.network.NewTicketBatch(state, g.Authority, c.id)
 	reply := &wirev1.TicketReply{Index: state.Snapshot.Index(), Verdicts: batch.JudgeHeld(request.Held)}
 	for _, id := range request.ServiceIds {
@@ -140,41 +155,38 @@ func (c *Connection) issueTickets(state *decision.State, request *wirev1.TicketR
 		reply.Tickets = append(reply.Tickets, offer.Ticket)
 	}
 	reply.Routes = batch.Routes
-	return reply, nil
+	return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Tickets{Tickets: reply}}, nil
 }
 
-func (c *Connection) findRoutes(state *decision.State, request *wirev1.RouteRequest) (*wirev1.RouteReply, error) {
-	if err := cmp.Or(checkBatchLength("keys", len(request.Keys), maxRouteCount), state.CheckLease(lease.Maintain)); err != nil {
+func (c *Connection) findRoutes(state *decision.State, message *wirev1.RouterMessage) (*wirev1.ControllerMessage, error) {
+	if err := cmp.Or(checkBatchLength("keys", len(message.GetRoutes().Keys), maxRouteCount), state.CheckLease(lease.Maintain)); err != nil {
 		return nil, err
 	}
-	return &wirev1.RouteReply{Routes: c.gateway.network.FindRoutes(c.id, request)}, nil
+	reply := &wirev1.RouteReply{Routes: c.gateway.network.FindRoutes(c.id, message.GetRoutes())}
+	return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Routes{Routes: reply}}, nil
 }
 
-func (c *Connection) findReturnPath(state *decision.State, request *wirev1.PathRequest) (*wirev1.PathReply, error) {
-	if err := state.CheckLease(lease.Maintain); err != nil {
-		return nil, err
-	}
+func (c *Connection) findReturnPath(state *decision.State, message *wirev1.RouterMessage) (*wirev1.ControllerMessage, error) {
+	request := message.GetPath()
+	err := state.CheckLease(lease.Maintain)
 	if request.Device != nil {
-		host, err := state.AuthenticateDevice(request.Device)
-		if err != nil {
-			return nil, err
-		}
-		if err := state.Authorize(&decision.Access{Host: decision.NewParty(&host), Egress: c.id}, ""); err != nil {
-			return nil, err
-		}
+		_, err = state.AuthorizeDevice(lease.Maintain, request.Device, c.id)
+	}
+	if err != nil {
+		return nil, err
 	}
 	reply := c.gateway.network.FindReturnPath(ids.Router(request.IngressId), c.id, request.AvoidRouters)
 	if reply == nil {
 		return nil, state.NewError(apierror.NoPath, "router %q has no path to router_id=%d", c.peer.Name, request.IngressId)
 	}
-	return reply, nil
+	return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Path{Path: reply}}, nil
 }
 
-func (c *Connection) confirmSessions(state *decision.State, request *wirev1.ConfirmRequest) (*wirev1.ConfirmReply, error) {
+func (c *Connection) confirmSessions(state *decision.State, message *wirev1.RouterMessage) (*wirev1.ControllerMessage, error) {
+	g, request := c.gateway, message.GetConfirm()
 	if err := cmp.Or(checkBatchLength("sessions", len(request.Sessions), maxSessionCount), state.CheckLease(lease.Dial)); err != nil {
 		return nil, err
 	}
-	g := c.gateway
 	reply := &wirev1.ConfirmReply{Index: state.Snapshot.Index(), Sessions: make([]*wirev1.SessionVerdict, len(request.Sessions))}
 	// A confirmation that lists fewer services is still right: the ingress asks about the others.
 	remainingServiceCount := maxFrameSize / 8
@@ -182,7 +194,7 @@ func (c *Connection) confirmSessions(state *decision.State, request *wirev1.Conf
 		confirmation, err := c.confirmSession(state, check)
 		if err != nil {
 			reply.Sessions[i] = &wirev1.SessionVerdict{Error: apierror.ToProto(state.AddIndex(err))}
-			g.auditDecision(state, operationConfirm, check.Device, c.peer.Name, "", err)
+			g.auditDecision(state, "confirm", check.Device, c.peer.Name, "", err)
 			continue
 		}
 		confirmation.IsComplete = confirmation.IsComplete && len(confirmation.ServiceIds) <= remainingServiceCount
@@ -190,7 +202,7 @@ func (c *Connection) confirmSessions(state *decision.State, request *wirev1.Conf
 		remainingServiceCount -= len(confirmation.ServiceIds)
 		reply.Sessions[i] = &wirev1.SessionVerdict{Confirmation: confirmation}
 	}
-	return reply, nil
+	return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Confirm{Confirm: reply}}, nil
 }
 
 func (c *Connection) confirmSession(state *decision.State, check *wirev1.SessionCheck) (*wirev1.Confirmation, error) {

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
@@ -23,7 +22,6 @@ const (
 	maxUnknownRouters   = 64
 	// maxCachedDirectoryEntries bounds the memory of directoryCache, at about 32 MB.
 	maxCachedDirectoryEntries = 1 << 22
-	directoryDigestSize       = 16
 )
 
 // directoryEntry is an enrolled router. Its address is empty until it has reached this controller.
@@ -147,17 +145,8 @@ func (g *Gateway) lookUpDirectory(state *decision.State, lookup *wirev1.LookupRe
 	if err != nil {
 		return nil, err
 	}
-	directory := g.BuildDirectory(state, identity.ID, lookup.Routers)
-	// The digest omits the index, which changes with every write.
-	directory.Index = 0
-	encoded, _ := directory.MarshalVT() // The generated encoder has no failure case.
-	digest := sha256.Sum256(encoded)
-	reply := &wirev1.LookupReply{Index: state.Snapshot.Index(), Digest: digest[:directoryDigestSize]}
-	if !bytes.Equal(reply.Digest, lookup.Digest) {
-		directory.Index = reply.Index
-		reply.View, _ = directory.MarshalVT()
-	}
-	return reply, nil
+	encoded, _ := g.BuildDirectory(state, identity.ID, lookup.Routers).MarshalVT() // The generated encoder has no failure case.
+	return &wirev1.LookupReply{Index: state.Snapshot.Index(), View: encoded}, nil
 }
 
 // computeDirectoryDigest returns Status.directory_digest. It is 0 during the warm-up, because the

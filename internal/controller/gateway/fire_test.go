@@ -77,7 +77,7 @@ type fireNetwork struct {
 	routers, access, dataCenter []*fireRouter
 	// routeKeys holds the egresses of each listener, by service ID.
 	routeKeys map[uint32][]*wirev1.RouteKey
-	// events holds what happens in each coming collectInterval.
+	// events holds what happens in each coming minStepPause.
 	events     [][]func()
 	statusSize int
 	durations  map[string]time.Duration
@@ -137,7 +137,7 @@ func newFireNetwork(size fireSize) *fireNetwork {
 	}
 	f.gateway = New(Options{
 		Credentials: f.controller, Store: f.store, Lease: f, Witness: f, Blocks: f, Logger: slog.New(slog.DiscardHandler),
-		Incarnation: 1, ReadClock: func() clock.Instant { return n.now },
+		Incarnation: 1, ReadClock: func() clock.Instant { return n.now }, Observer: ignoringObserver{}, Audit: func(AuditEvent) {},
 	})
 	n.startRouters(n.routers)
 	n.runFor(20 * time.Second)
@@ -157,15 +157,15 @@ func (n *fireNetwork) send(name string, r *fireRouter, message *wirev1.RouterMes
 
 // schedule runs event at a random time between earliest and latest from now.
 func (n *fireNetwork) schedule(earliest, latest time.Duration, event func()) {
-	step := int((earliest + time.Duration(n.random.Int64N(int64(latest-earliest)))) / collectInterval)
+	step := int((earliest + time.Duration(n.random.Int64N(int64(latest-earliest)))) / minStepPause)
 	n.events = append(n.events, make([][]func(), max(0, step+1-len(n.events)))...)
 	n.events[step] = append(n.events[step], event)
 }
 
 func (n *fireNetwork) runFor(duration time.Duration) {
 	isUrgent := false
-	for elapsed := time.Duration(0); elapsed < duration; elapsed += collectInterval {
-		n.now = n.now.Add(collectInterval)
+	for elapsed := time.Duration(0); elapsed < duration; elapsed += minStepPause {
+		n.now = n.now.Add(minStepPause)
 		if len(n.events) > 0 {
 			for _, event := range n.events[0] {
 				event()

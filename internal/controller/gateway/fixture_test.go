@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"crypto/ed25519"
+	"crypto/tls"
 	"errors"
 	"log/slog"
 	"sync"
@@ -52,11 +53,10 @@ type fixture struct {
 	keys        map[uint32]ed25519.PrivateKey
 	routerKeys  map[uint32]*pki.Credentials
 
-	mutex         sync.Mutex
-	witnessed     []*wirev1.DiskCounter
-	events        []AuditEvent
-	blocks        []*apiv1.PendingBlock
-	blocksChanged chan struct{}
+	mutex     sync.Mutex
+	witnessed []*wirev1.DiskCounter
+	events    []AuditEvent
+	blocks    []*apiv1.PendingBlock
 }
 
 func (f *fixture) Status() lease.Status               { return *f.status.Load() }
@@ -77,12 +77,6 @@ func (f *fixture) ListSigned() []*apiv1.PendingBlock {
 	return f.blocks
 }
 
-func (f *fixture) Changed() <-chan struct{} {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return f.blocksChanged
-}
-
 // AcceptBlock treats any block with a signature as valid.
 func (f *fixture) AcceptBlock(block *apiv1.PendingBlock) bool {
 	if len(block.Signature) == 0 {
@@ -91,8 +85,6 @@ func (f *fixture) AcceptBlock(block *apiv1.PendingBlock) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.blocks = append(f.blocks, block)
-	close(f.blocksChanged)
-	f.blocksChanged = make(chan struct{})
 	return true
 }
 
@@ -120,7 +112,7 @@ func selectNames(names ...string) *apiv1.Selector { return &apiv1.Selector{Names
 
 func newFixture(t *testing.T) *fixture {
 	t.Parallel()
-	f := &fixture{t: t, store: store.New(), blocksChanged: make(chan struct{}), keys: map[uint32]ed25519.PrivateKey{}, routerKeys: map[uint32]*pki.Credentials{}}
+	f := &fixture{t: t, store: store.New(), keys: map[uint32]ed25519.PrivateKey{}, routerKeys: map[uint32]*pki.Credentials{}}
 	f.controller = must(must(pki.NewRoot(testTime)).IssueController(1, "c1", []string{"127.0.0.1"}, testTime))
 	f.setLease(0, 0)
 	all := &apiv1.Selector{All: true}
@@ -148,12 +140,12 @@ func newFixture(t *testing.T) *fixture {
 	f.apply(store.Put(objects...))
 	f.gateway = New(Options{
 		Credentials: f.controller, Store: f.store, Lease: f, Witness: f, Blocks: f, Audit: f.recordAudit, Logger: slog.New(slog.DiscardHandler),
-		Incarnation: 1, ReadClock: clock.ReadProcessClock,
+		Incarnation: 1, ReadClock: clock.ReadProcessClock, Observer: ignoringObserver{},
 	})
 	f.gateway.Start()
 	listener := must(transport.TCP{}.Listen("127.0.0.1:0"))
 	f.address = listener.Addr().String()
-	go transport.ServeTLS(listener, f.controller.ServerTLS(protocol.Control), f.gateway.ServeConn)
+	go transport.ServeTLS(listener, f.controller.ServerTLS(protocol.Control), func(conn *tls.Conn) { f.gateway.Serve(ReadGreeting(conn)) })
 	t.Cleanup(func() {
 		_ = listener.Close()
 		f.gateway.Close()
@@ -222,7 +214,7 @@ func (f *fixture) openConnection(credentials *pki.Credentials, incarnation uint6
 		defer close(router.messages)
 		for {
 			message := &wirev1.ControllerMessage{}
-			if router.conn.ReadMessage(message) != nil {
+			if frame, err := router.conn.ReadFrame(); err != nil || frame.DecodeMessage(message) != nil {
 				return
 			}
 			if message.GetStatus() != nil {
@@ -369,3 +361,11 @@ func (r *testRouter) sendDial(request *wirev1.DialRequest) (*wirev1.DialReply, e
 func (f *fixture) resolveKey(key token.KeyID) ed25519.PublicKey {
 	return f.store.Current().SigningKey(key.Controller, key.Key)
 }
+
+// ignoringObserver is an Observer that records nothing.
+type ignoringObserver struct{}
+
+func (ignoringObserver) ObserveDevices(ids.Router, *wirev1.DeviceReport)                    {}
+func (ignoringObserver) ObserveCircuits(ids.Router, ids.Incarnation, *wirev1.CircuitReport) {}
+func (ignoringObserver) ObserveTerminators(ids.Router, *wirev1.PresenceReport)              {}
+func (ignoringObserver) ObserveDisconnect(ids.Router, time.Duration)                        {}

@@ -23,11 +23,19 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/ordered"
+	"github.com/wirrin-logistics/holdfast/internal/overload"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-// maxWaitingRequests bounds the requests that wait for this controller to catch up.
-const maxWaitingRequests = 8192
+const (
+	// maxWaitingRequests bounds the requests that wait for this controller to catch up.
+	maxWaitingRequests = 8192
+	// The pause after a step is about 16 times its duration, within these bounds. That limits its share of the
+	// processors under a stream of writes, and leaves most of the 2 s revocation bound for the sweeps themselves.
+	minStepPause = 25 * time.Millisecond
+	maxStepPause = 500 * time.Millisecond
+)
 
 // Witness exchanges signed facts with consensus. No method may block.
 type Witness interface {
@@ -54,7 +62,7 @@ type Observer interface {
 	ObserveDisconnect(router ids.Router, silence time.Duration)
 }
 
-// Options configures a Gateway. Observer, Audit and Logger are optional.
+// Options configures a Gateway. Logger is optional.
 type Options struct {
 	Credentials *pki.Credentials
 	Store       *store.Store
@@ -72,7 +80,7 @@ type Options struct {
 
 // Gateway is safe for concurrent use. Accept, Connection.Receive and the steps (RunTick, SendStatuses,
 // CollectChanges, PushConfigs, PushBlocks, SweepCircuits) start no goroutine and never wait.
-// Start runs the steps, and ServeConn the connections, on goroutines.
+// Start runs the steps, and Serve the connections, on goroutines.
 type Gateway struct {
 	*decision.Authority
 	options         Options
@@ -85,20 +93,27 @@ type Gateway struct {
 	beacon          atomic.Pointer[wirev1.Beacon]
 	// digests is as of the last tick.
 	digests atomic.Pointer[routing.Digests]
-	metrics metrics
+
+	// statsMutex is a leaf. stats holds only the counters.
+	statsMutex sync.Mutex
+	stats      Stats
 
 	// planMutex is a leaf.
 	planMutex sync.Mutex
 	plan      *routing.Plan
 
-	// pushedPlan belongs to PushConfigs, collectedAccessVersion to CollectChanges, tickedAt to RunTick and sweep to SweepCircuits.
+	// pushedPlan belongs to PushConfigs, pushedBlocks to PushBlocks, collectedAccessVersion to CollectChanges, tickedAt to RunTick, and sweptState and sweptAt to SweepCircuits.
 	pushedPlan             *routing.Plan
+	pushedBlocks           []*apiv1.PendingBlock
 	collectedAccessVersion uint64
-	tickedAt               clock.Instant
-	sweep                  sweepProgress
-
-	configTrigger, sweepTrigger, statusTrigger trigger
-	configStale                                atomic.Bool
+	tickedAt, sweptAt      clock.Instant
+	sweptState             decision.State
+	// extraSweeperCount is the number of goroutines that help a sweep of every record. It is 0 before Start.
+	extraSweeperCount int
+	// isConfigStale makes PushConfigs run although the plan is the same.
+	isConfigStale atomic.Bool
+	// statusTrigger holds a request for an early round of statuses.
+	statusTrigger chan struct{}
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -108,41 +123,23 @@ type Gateway struct {
 	mutex       sync.Mutex
 	connections ordered.Map[*Connection, *Connection]
 	ingresses   ordered.Map[ids.Router, *ingress]
-	duplicates  map[ids.Router]duplicate
-}
-
-// trigger wakes a background loop. Signals that arrive during a round share the next.
-type trigger chan struct{}
-
-func (t trigger) signal() {
-	select {
-	case t <- struct{}{}:
-	default:
-	}
 }
 
 // New returns a Gateway with no connections.
 func New(options Options) *Gateway {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	g := &Gateway{
-		Authority: decision.New(options.Credentials, options.Store, options.Lease),
-		options:   options,
-		scheduler: schedule.New(fmt.Sprintf("controller %q", options.Credentials.Name), options.ReadClock),
-		network: routing.NewNetwork(routing.Options{
-			Controller:  ids.Controller(options.Credentials.ID),
-			ClusterID:   options.Credentials.ClusterID,
-			ExchangeKey: options.Credentials.ExchangeKey(),
-			ReadClock:   options.ReadClock,
-		}),
+		Authority:       decision.New(options.Credentials, options.Store, options.Lease),
+		options:         options,
+		scheduler:       schedule.New(fmt.Sprintf("controller %q", options.Credentials.Name), options.ReadClock),
+		network:         routing.NewNetwork(options.Credentials, options.ReadClock),
 		changes:         changeLog{presence: map[uint32]logged[*wirev1.ServiceChange]{}},
 		waitingRequests: semaphore.NewWeighted(maxWaitingRequests),
-		configTrigger:   make(trigger, 1),
-		sweepTrigger:    make(trigger, 1),
-		statusTrigger:   make(trigger, 1),
-		duplicates:      map[ids.Router]duplicate{},
+		statusTrigger:   make(chan struct{}, 1),
+		stats:           newStats(),
 	}
 	g.ctx, g.cancel = context.WithCancel(context.Background())
-	g.sweep.state = g.ReadState()
+	g.sweptState = g.ReadState()
 	g.digests.Store(&routing.Digests{})
 	g.network.SetRouters(g.options.Store)
 	return g
@@ -152,12 +149,15 @@ func New(options Options) *Gateway {
 func (g *Gateway) Start() {
 	// One processor stays free to poll the network and to run consensus.
 	g.tasks.Go(func() { g.scheduler.Run(g.ctx, max(2, runtime.GOMAXPROCS(0)-1)) })
-	g.sweep.maxSweeperCount = runtime.GOMAXPROCS(0) / 2
+	g.extraSweeperCount = max(0, runtime.GOMAXPROCS(0)/2-1)
 	g.tasks.Go(g.runStatusLoop)
-	g.tasks.Go(func() { g.runOnChange(g.configTrigger, maxConfigPause, g.PushConfigs) })
-	g.tasks.Go(g.runChangeLoop)
-	g.tasks.Go(g.runBlockLoop)
-	g.tasks.Go(func() { g.runOnChange(g.sweepTrigger, maxSweepPause, g.SweepCircuits) })
+	g.tasks.Go(func() { g.repeatStep(maxStepPause, g.PushBlocks) })
+	g.tasks.Go(func() { g.repeatStep(maxStepPause, g.PushConfigs) })
+	g.tasks.Go(func() { g.repeatStep(maxStepPause, g.SweepCircuits) })
+	g.tasks.Go(func() { g.repeatStep(minStepPause, g.announceChanges) })
+	g.tasks.Go(func() {
+		g.repeatStep(minStepPause, func() { g.scheduler.AdjustInlineBudget(overload.MeasureInputDelay()) })
+	})
 }
 
 // Close ends every connection and waits for the gateway's goroutines.
@@ -169,13 +169,6 @@ func (g *Gateway) Close() {
 		conn.wire.Close()
 	}
 	g.tasks.Wait()
-}
-
-// SetBlocks replaces the set of identities that are blocked without a commit.
-// New requests are denied when it returns, and live circuits close soon after.
-func (g *Gateway) SetBlocks(identities []ids.Identity) {
-	g.Authority.SetBlocks(identities)
-	g.sweepTrigger.signal()
 }
 
 func (g *Gateway) listConnections() []*Connection {
@@ -190,23 +183,13 @@ func (g *Gateway) listIngresses() []*ingress {
 	return g.ingresses.CloneValues()
 }
 
-// runOnChange calls round after each change of the store, each signal, and at
-// least once a second. A pause of 16 times the last round's duration, at
-// most maxPause, bounds its share of the processors under a stream of writes.
-func (g *Gateway) runOnChange(wake trigger, maxPause time.Duration, round func()) {
-	const minPause = 10 * time.Millisecond
+// repeatStep relies on step costing next to nothing unless something has changed.
+func (g *Gateway) repeatStep(maxPause time.Duration, step func()) {
 	for g.ctx.Err() == nil {
-		changed, startedAt := g.options.Store.Changed(), time.Now()
-		round()
-		select {
-		case <-time.After(min(minPause+16*time.Since(startedAt), maxPause)):
-		case <-g.ctx.Done():
-		}
-		select {
-		case <-changed:
-		case <-wake:
-		case <-time.After(time.Second):
-		case <-g.ctx.Done():
-		}
+		startedAt := time.Now()
+		step()
+		// Steps start at multiples of minStepPause, so that those of an idle controller share a wake-up.
+		dueAt := time.Duration(clock.ReadProcessClock()) + min(16*time.Since(startedAt)+minStepPause, maxPause)
+		g.waitUntil(clock.Instant(dueAt.Truncate(minStepPause)), nil)
 	}
 }

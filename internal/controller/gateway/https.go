@@ -27,63 +27,59 @@ func (g *Gateway) Authenticate(peer pki.Peer) (store.Identity, error) {
 
 // Login issues a session to the holder of a client certificate. idToken is for staff identities.
 func (g *Gateway) Login(ctx context.Context, peer pki.Peer, idToken string) (*wirev1.LoginReply, error) {
-	device, err := decision.NewDevice(peer)
-	if err != nil {
-		return nil, err
-	}
-	return runScheduled(ctx, g, operationLogin, device, func(state *decision.State) (*wirev1.LoginReply, error) {
+	return runScheduled(ctx, g, "login", peer, func(state *decision.State, device *wirev1.Device) (*wirev1.LoginReply, error) {
 		return g.LoginWithCertificate(state, device, idToken)
 	})
 }
 
-// Lookup returns the service view of the holder of a client certificate.
-func (g *Gateway) Lookup(ctx context.Context, peer pki.Peer, minIndex uint64, digest []byte) (*wirev1.LookupReply, error) {
-	device, err := decision.NewDevice(peer)
-	if err != nil {
-		return nil, err
-	}
-	// The lookup reports STALE_REPLICA itself, after it has checked the lease.
-	_, _ = g.WaitForIndex(ctx, minIndex)
-	return runScheduled(ctx, g, operationLookup, device, func(state *decision.State) (*wirev1.LookupReply, error) {
-		return g.Authority.Lookup(state, &wirev1.LookupRequest{Device: device, MinIndex: minIndex, Digest: digest}, false)
+// Lookup returns the service view of the holder of a client certificate. It does not wait for minIndex.
+func (g *Gateway) Lookup(ctx context.Context, peer pki.Peer, minIndex uint64) (*wirev1.LookupReply, error) {
+	return runScheduled(ctx, g, "lookup", peer, func(state *decision.State, device *wirev1.Device) (*wirev1.LookupReply, error) {
+		identity, err := state.AuthenticateForLookup(&wirev1.LookupRequest{Device: device, MinIndex: minIndex})
+		if err != nil {
+			return nil, err
+		}
+		return state.ReadView(identity.ID, nil), nil
 	})
 }
 
 // Renew issues a new certificate for the key of an identity or a router. idToken is for staff identities.
 func (g *Gateway) Renew(ctx context.Context, peer pki.Peer, idToken string) (*wirev1.RenewReply, error) {
-	// Any other role leaves device nil, and must then authenticate as a router.
-	device, _ := decision.NewDevice(peer)
-	return runScheduled(ctx, g, operationRenew, device, func(state *decision.State) (*wirev1.RenewReply, error) {
+	return runScheduled(ctx, g, "renew", peer, func(state *decision.State, device *wirev1.Device) (*wirev1.RenewReply, error) {
 		if device == nil {
-			return g.RenewRouter(state, peer)
+			return g.RenewThroughRouter(state, peer, &wirev1.RenewRequest{})
 		}
 		return g.RenewWithCertificate(state, device, idToken)
 	})
 }
 
-// runScheduled subjects an HTTPS request to the same overload control as a router's.
-func runScheduled[Reply any](ctx context.Context, g *Gateway, kind operation, device *wirev1.Device,
-	decide func(*decision.State) (*Reply, error)) (*Reply, error) {
+// runScheduled subjects an HTTPS request to the same overload control as a router's. Only a renewal may come from a peer that is no device.
+func runScheduled[Reply any](ctx context.Context, g *Gateway, name string, peer pki.Peer,
+	decide func(*decision.State, *wirev1.Device) (*Reply, error)) (*Reply, error) {
+	device, err := decision.NewDevice(peer)
+	if err != nil && name != "renew" {
+		return nil, err
+	}
 	var reply *Reply
 	result := make(chan error, 1)
 	run := func(_ *transport.Batch, err error) {
 		if err == nil {
 			state := g.ReadState()
-			reply, err = decide(&state)
-			g.auditDecision(&state, kind, device, "", "", err)
+			reply, err = decide(&state, device)
+			g.auditDecision(&state, name, device, "", "", err)
 		}
 		result <- err
 	}
 	arrivedAt, identity := g.options.ReadClock(), device.GetIdentityId()
-	source, rule := &g.httpsSources[identity%httpsLaneCount], handlings[kind]
-	if err := source.budgets.admit(identity, rule.budget, arrivedAt); err != nil {
+	source, kind := &g.httpsSources[identity%httpsLaneCount], findOperation(name)
+	if err := source.budgets.admit(identity, kind.budget, arrivedAt); err != nil {
 		result <- err
 	} else {
-		g.scheduler.Submit(&source.lanes, schedule.Task{Run: run, Class: rule.class, Identity: identity, ArrivedAt: arrivedAt})
+		g.scheduler.Submit(&source.lanes, schedule.Task{Run: run, Class: kind.class, Identity: identity, ArrivedAt: arrivedAt})
 	}
 	select {
 	case err := <-result:
-		g.metrics.observe(kind, err, g.options.ReadClock().Sub(arrivedAt))
+		g.countRequest(name, err, arrivedAt)
 		return reply, err
 	case <-ctx.Done():
 		return nil, apierror.New(apierror.Unavailable, "the request was canceled: %v", ctx.Err())

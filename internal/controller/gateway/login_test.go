@@ -61,7 +61,7 @@ func TestLoginRefusals(t *testing.T) {
 	f.waitUntil("the login and the router denial are audited", func() bool {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
-		return slices.Contains(f.events, AuditEvent{Kind: AuditLogin, Operation: "login", Identity: "device", Router: "ingress", Index: 1}) &&
+		return slices.Contains(f.events, AuditEvent{Kind: AuditLogin, Operation: "login", Identity: "device", IdentityID: deviceID, Router: "ingress", Index: 1}) &&
 			slices.ContainsFunc(f.events, func(event AuditEvent) bool { return event.Kind == AuditDenial && event.Router == "egress" })
 	})
 }
@@ -160,7 +160,7 @@ func TestHTTPSEntryPoints(t *testing.T) {
 	if session.IdentityName != "device" || session.ExpiresAt.After(testTime.Add(token.MaxSessionLifetime)) || !reply.RenewCertificate {
 		t.Errorf("session = %+v, reply = %v", session, reply)
 	}
-	if len(must(f.gateway.Lookup(t.Context(), peer, 1, nil)).View) == 0 {
+	if len(must(f.gateway.Lookup(t.Context(), peer, 1)).View) == 0 {
 		t.Error("the view is empty")
 	}
 	leaf := must(x509.ParseCertificate(must(f.gateway.Renew(t.Context(), peer, "")).Chain[0]))

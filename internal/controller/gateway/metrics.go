@@ -1,61 +1,19 @@
 package gateway
 
 import (
+	"maps"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
-)
-
-type operation uint8
-
-const (
-	operationLogin operation = iota
-	operationLookup
-	operationDial
-	operationBind
-	operationRenew
-	operationKeys
-	operationPath
-	operationConfirm
-	operationRoutes
-	operationTickets
-	operationReport
-	operationRevalidate
-	operationBlocks
-	operationCount
+	"github.com/wirrin-logistics/holdfast/internal/clock"
 )
 
 // LatencyBounds holds the inclusive upper bounds of OperationStats.Buckets.
-var LatencyBounds = latencyBounds[:]
-
-var latencyBounds = [...]time.Duration{
+var LatencyBounds = []time.Duration{
 	100 * time.Microsecond, 250 * time.Microsecond, 500 * time.Microsecond,
 	time.Millisecond, 2500 * time.Microsecond, 5 * time.Millisecond, 10 * time.Millisecond, 25 * time.Millisecond,
 	50 * time.Millisecond, 100 * time.Millisecond, 250 * time.Millisecond, 500 * time.Millisecond, time.Second,
-}
-
-// codeCount exceeds every apierror.Code.
-const codeCount = 32
-
-type metrics struct {
-	operations                                                           [operationCount]operationCounters
-	openedCircuits, delegatedCircuits, reroutedCircuits, revokedCircuits atomic.Uint64
-}
-
-type operationCounters struct {
-	buckets  [len(latencyBounds) + 1]atomic.Uint64
-	sum      atomic.Int64
-	outcomes [codeCount]atomic.Uint64
-}
-
-func (m *metrics) observe(kind operation, err error, latency time.Duration) {
-	counters := &m.operations[kind]
-	bucket, _ := slices.BinarySearch(LatencyBounds, latency)
-	counters.buckets[bucket].Add(1)
-	counters.sum.Add(int64(latency))
-	counters.outcomes[apierror.CodeOf(err)%codeCount].Add(1)
 }
 
 // Stats holds gauges, and counters since the gateway started.
@@ -77,40 +35,47 @@ type OperationStats struct {
 	Sum     time.Duration
 }
 
-// Stats takes time proportional to the number of routers.
-func (g *Gateway) Stats() Stats {
-	stats := Stats{
-		CachedTokens:      g.CachedTokenCount(),
-		QueuedRequests:    g.scheduler.QueuedCount(),
-		OpenedCircuits:    g.metrics.openedCircuits.Load(),
-		DelegatedCircuits: g.metrics.delegatedCircuits.Load(),
-		ReroutedCircuits:  g.metrics.reroutedCircuits.Load(),
-		RevokedCircuits:   g.metrics.revokedCircuits.Load(),
-	}
-	for _, router := range g.listIngresses() {
-		router.mutex.Lock()
-		stats.Circuits += router.table.Len()
-		if router.conn != nil {
-			stats.ConnectedRouters++
-		}
-		router.mutex.Unlock()
-	}
-	for kind := range operationCount {
-		stats.Operations = append(stats.Operations, g.metrics.readOperation(kind))
+func newStats() (stats Stats) {
+	for _, kind := range operations {
+		stats.Operations = append(stats.Operations, OperationStats{Name: kind.name, Outcomes: map[apierror.Code]uint64{0: 0}, Buckets: make([]uint64, len(LatencyBounds)+1)})
 	}
 	return stats
 }
 
-func (m *metrics) readOperation(kind operation) OperationStats {
-	counters := &m.operations[kind]
-	stats := OperationStats{Name: handlings[kind].name, Outcomes: map[apierror.Code]uint64{0: 0}, Sum: time.Duration(counters.sum.Load())}
-	for index := range counters.buckets {
-		stats.Buckets = append(stats.Buckets, counters.buckets[index].Load())
-	}
-	for code := range counters.outcomes {
-		if count := counters.outcomes[code].Load(); count > 0 {
-			stats.Outcomes[apierror.Code(code)] = count
+func (g *Gateway) updateStats(change func(stats *Stats)) {
+	g.statsMutex.Lock()
+	defer g.statsMutex.Unlock()
+	change(&g.stats)
+}
+
+func (g *Gateway) countRequest(operation string, err error, arrivedAt clock.Instant) {
+	latency, code := g.options.ReadClock().Sub(arrivedAt), apierror.CodeOf(err)
+	bucket, _ := slices.BinarySearch(LatencyBounds, latency)
+	g.updateStats(func(stats *Stats) {
+		counted := &stats.Operations[slices.IndexFunc(stats.Operations, func(other OperationStats) bool { return other.Name == operation })]
+		counted.Buckets[bucket]++
+		counted.Outcomes[code]++
+		counted.Sum += latency
+	})
+}
+
+// Stats takes time proportional to the number of routers.
+func (g *Gateway) Stats() (stats Stats) {
+	g.updateStats(func(current *Stats) {
+		stats = *current
+		stats.Operations = nil
+		for _, counted := range current.Operations {
+			stats.Operations = append(stats.Operations, OperationStats{counted.Name, maps.Clone(counted.Outcomes), slices.Clone(counted.Buckets), counted.Sum})
 		}
+	})
+	stats.CachedTokens, stats.QueuedRequests = g.CachedTokenCount(), g.scheduler.QueuedCount()
+	for _, router := range g.listIngresses() {
+		router.mutex.Lock()
+		stats.Circuits += router.table.Len()
+		if router.conn.Load() != nil {
+			stats.ConnectedRouters++
+		}
+		router.mutex.Unlock()
 	}
 	return stats
 }

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"slices"
+
 	"github.com/wirrin-logistics/holdfast/internal/controller/routing"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -16,75 +18,51 @@ type recordOwner struct {
 	host    ids.Identity
 }
 
-// recordSpace is what one recordOwner has in the configuration.
-type recordSpace struct {
-	count int
-	// withdrawn names the records that a connected router no longer announces.
-	withdrawn []string
-}
-
 // BuildRecordBatch returns a transaction that commits up to limit provisional terminators. At the
 // limit for one host, a record takes the slot of one that is withdrawn.
 func (g *Gateway) BuildRecordBatch(limit int) *apiv1.Transaction {
-	state := g.ReadState()
-	transaction := &apiv1.Transaction{}
-	terminators := g.network.ListTerminators(&state, 0)
-	spaces := map[recordOwner]*recordSpace{}
-	for _, status := range terminators {
-		if isRecordable(status) {
-			spaces[recordOwner{status.Service, status.Host}] = &recordSpace{}
-		}
-	}
-	if len(spaces) == 0 {
+	transaction, terminators := &apiv1.Transaction{}, g.ListTerminators()
+	recordable := slices.DeleteFunc(slices.Clone(terminators), func(status routing.TerminatorStatus) bool {
+		return !status.Provisional || !status.Allowed || !status.Online
+	})
+	if len(recordable) == 0 {
 		return transaction
 	}
-	g.measureRecordSpaces(state.Snapshot, terminators, spaces)
+	counts, withdrawn := g.countRecords(terminators)
 	isAdded := map[string]bool{}
-	for _, status := range terminators {
-		if !isRecordable(status) || len(transaction.Puts) >= limit {
-			continue
-		}
-		space := spaces[recordOwner{status.Service, status.Host}]
+	for _, status := range recordable {
+		owner := recordOwner{status.Service, status.Host}
 		record := store.NewObject(&apiv1.TerminatorRecord{
 			ServiceId: uint32(status.Service), HostId: uint32(status.Host), RouterId: uint32(status.Router), Instance: status.Instance,
 		})
-		name, isFull := store.ObjectName(record), space.count >= maxRecordsPerHost
+		name, isFull := store.ObjectName(record), counts[owner] >= maxRecordsPerHost
 		// One host's invalid instance must not fail the batch.
-		if isFull && len(space.withdrawn) == 0 || isAdded[name] || store.ValidateObject(record) != nil {
+		if len(transaction.Puts) >= limit || isFull && len(withdrawn[owner]) == 0 || isAdded[name] || store.ValidateObject(record) != nil {
 			continue
 		}
 		if isFull {
-			transaction.Deletes = append(transaction.Deletes, &apiv1.Reference{Kind: apiv1.Kind_KIND_TERMINATOR_RECORD, Name: space.withdrawn[0]})
-			space.withdrawn = space.withdrawn[1:]
+			transaction.Deletes = append(transaction.Deletes, &apiv1.Reference{Kind: apiv1.Kind_KIND_TERMINATOR_RECORD, Name: withdrawn[owner][0]})
+			withdrawn[owner] = withdrawn[owner][1:]
 		}
-		space.count++
+		counts[owner]++
 		isAdded[name] = true
 		transaction.Puts = append(transaction.Puts, record)
 	}
 	return transaction
 }
 
-func isRecordable(status routing.TerminatorStatus) bool {
-	return status.Provisional && status.Allowed && status.Online
-}
-
-func (g *Gateway) measureRecordSpaces(snapshot *store.Snapshot, terminators []routing.TerminatorStatus, spaces map[recordOwner]*recordSpace) {
-	isAnnounced, isConnected := map[string]bool{}, map[ids.Router]bool{}
-	for _, status := range terminators {
-		if !status.Provisional && spaces[recordOwner{status.Service, status.Host}] != nil {
-			isAnnounced[store.TerminatorRecordName(status.Service, status.Host, status.Router, status.Instance)] = true
+// countRecords also names the records that a connected router no longer announces.
+func (g *Gateway) countRecords(announced []routing.TerminatorStatus) (counts map[recordOwner]int, withdrawn map[recordOwner][]string) {
+	isAnnounced := map[string]bool{}
+	for _, status := range announced {
+		isAnnounced[store.TerminatorRecordName(status.Service, status.Host, status.Router, status.Instance)] = true
+	}
+	counts, withdrawn = map[recordOwner]int{}, map[recordOwner][]string{}
+	for record := range g.options.Store.Current().TerminatorRecords() {
+		owner := recordOwner{ids.Service(record.ServiceId), ids.Identity(record.HostId)}
+		if counts[owner]++; !isAnnounced[record.Name] && g.findConnection(ids.Router(record.RouterId)) != nil {
+			withdrawn[owner] = append(withdrawn[owner], record.Name)
 		}
 	}
-	for _, router := range g.network.ListRouters() {
-		isConnected[router.ID] = router.Connected
-	}
-	for record := range snapshot.TerminatorRecords() {
-		space := spaces[recordOwner{ids.Service(record.ServiceId), ids.Identity(record.HostId)}]
-		if space == nil {
-			continue
-		}
-		if space.count++; isConnected[ids.Router(record.RouterId)] && !isAnnounced[record.Name] {
-			space.withdrawn = append(space.withdrawn, record.Name)
-		}
-	}
+	return counts, withdrawn
 }

@@ -29,8 +29,8 @@ func isCircuitReport(encoded []byte) bool {
 
 // submitReport leaves all work on a large CircuitReport to the background class.
 func (r *Request) submitReport(encoded []byte) {
-	r.operation, r.handling, r.size, r.undecoded = operationReport, handlings[operationReport], len(encoded), bytes.Clone(encoded)
-	r.handling.isCheap = false
+	r.operation, r.undecoded = findOperation("report"), bytes.Clone(encoded)
+	r.operation.isCheap = false
 	r.conn.executor.Submit(r)
 }
 

@@ -1,6 +1,9 @@
 package gateway
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
@@ -33,15 +36,12 @@ type Executor interface {
 type Request struct {
 	conn      *Connection
 	arrivedAt clock.Instant
+	// operation is zero for a message that Receive handles itself.
 	operation operation
-	handling  handling
 	// size is that of the encoded message.
 	size int
-	// The next four fields are set if the message has them.
-	device   *wirev1.Device
-	service  string
-	token    string
-	minIndex uint64
+	// device is nil in a router's own request.
+	device *wirev1.Device
 	// batch belongs to the reader or worker that runs the request. It is nil on any other goroutine.
 	batch   *transport.Batch
 	message wirev1.RouterMessage
@@ -49,101 +49,33 @@ type Request struct {
 	undecoded []byte
 }
 
-// handling says how the scheduler treats an operation.
-type handling struct {
-	// name is used in metrics and audit events.
-	name  string
-	class schedule.Class
-	// isRequired marks a router's own batch. It never expires, because the router limits how many are unanswered.
-	isRequired bool
-	// isCheap marks an operation that costs less than its handoff to a worker.
-	isCheap bool
-	budget  budgetKind
-}
-
-var handlings = [operationCount]handling{
-	operationLogin:      {name: "login", class: schedule.Login, budget: loginBudget},
-	operationLookup:     {name: "lookup", class: schedule.Lookup, budget: lookupBudget, isCheap: true},
-	operationDial:       {name: "dial", class: schedule.Dial, budget: dialBudget, isCheap: true},
-	operationBind:       {name: "bind", class: schedule.Login, budget: bindBudget},
-	operationRenew:      {name: "renew", class: schedule.Background, budget: loginBudget},
-	operationKeys:       {name: "keys", class: schedule.Login},
-	operationPath:       {name: "path", class: schedule.Dial, budget: dialBudget},
-	operationConfirm:    {name: "confirm", class: schedule.Login, isRequired: true},
-	operationRoutes:     {name: "routes", class: schedule.Reroute, isRequired: true},
-	operationTickets:    {name: "tickets", class: schedule.Background, isRequired: true},
-	operationReport:     {name: "report", class: schedule.Background, isRequired: true, isCheap: true},
-	operationRevalidate: {name: "revalidate", class: schedule.Background, isRequired: true, isCheap: true},
-	operationBlocks:     {name: "blocks", class: schedule.Reroute, isRequired: true},
-}
-
-// describe sets the fields that depend on the message's type. It returns false for an unknown type.
-func (r *Request) describe() bool {
-	switch body := r.message.Body.(type) {
-	case *wirev1.RouterMessage_Login:
-		r.operation, r.device, r.minIndex = operationLogin, body.Login.Device, body.Login.MinIndex
-	case *wirev1.RouterMessage_Lookup:
-		r.operation, r.device, r.minIndex = operationLookup, body.Lookup.Device, body.Lookup.MinIndex
-		r.token = body.Lookup.Token
-	case *wirev1.RouterMessage_Dial:
-		r.operation, r.device, r.minIndex = operationDial, body.Dial.Device, body.Dial.MinIndex
-		r.service, r.token = body.Dial.Service, body.Dial.Token
-	case *wirev1.RouterMessage_Bind:
-		r.operation, r.device, r.minIndex = operationBind, body.Bind.Device, body.Bind.MinIndex
-		r.service, r.token = body.Bind.Service, body.Bind.Token
-	case *wirev1.RouterMessage_Renew:
-		r.operation, r.device, r.token = operationRenew, body.Renew.Device, body.Renew.Token
-	case *wirev1.RouterMessage_Path:
-		r.operation, r.device = operationPath, body.Path.Device
-	case *wirev1.RouterMessage_Keys:
-		r.operation = operationKeys
-	case *wirev1.RouterMessage_Confirm:
-		r.operation = operationConfirm
-	case *wirev1.RouterMessage_Routes:
-		r.operation = operationRoutes
-	case *wirev1.RouterMessage_Tickets:
-		r.operation = operationTickets
-	case *wirev1.RouterMessage_Circuits:
-		r.operation = operationReport
-	case *wirev1.RouterMessage_Revalidate:
-		r.operation = operationRevalidate
-	case *wirev1.RouterMessage_Blocks:
-		r.operation = operationBlocks
-	default:
-		return false
-	}
-	return true
-}
-
 // Class returns the class in which the request is scheduled.
-func (r *Request) Class() schedule.Class { return r.handling.class }
+func (r *Request) Class() schedule.Class { return r.operation.class }
 
 // submit refuses r, or passes it to the connection's Executor.
-func (r *Request) submit(size int) {
-	c := r.conn
-	if !r.describe() {
+func (r *Request) submit() {
+	m := &r.message
+	index := slices.IndexFunc(operations, func(kind operation) bool { return kind.matches(m) })
+	if index < 0 {
 		r.sendError(apierror.New(apierror.InvalidArgument, "the message type is unknown or out of order"))
 		return
 	}
-	rule := handlings[r.operation]
-	if len(r.message.GetConfirm().GetSessions()) > maxWaitingSessions {
-		rule.class = schedule.Background
-	}
-	if r.message.GetRevalidate().GetIsAwaited() {
-		rule.class = schedule.Dial
-	}
-	if r.message.GetLookup().GetDirectory() {
+	r.operation = operations[index]
+	r.device = cmp.Or(m.GetLogin().GetDevice(), m.GetLookup().GetDevice(), m.GetDial().GetDevice(), m.GetBind().GetDevice(), m.GetRenew().GetDevice(), m.GetPath().GetDevice())
+	switch {
+	case len(m.GetConfirm().GetSessions()) > maxWaitingSessions:
+		r.operation.class = schedule.Background
+	case m.GetRevalidate().GetIsAwaited():
+		r.operation.class = schedule.Dial
+	case m.GetLookup().GetDirectory():
 		// A directory may need a check of every router.
-		rule.isCheap = false
+		r.operation.isCheap = false
 	}
-	if rule.budget != noBudget {
-		if err := c.budgets.admit(r.device.GetIdentityId(), rule.budget, r.arrivedAt); err != nil {
-			r.finish(nil, nil, err)
-			return
-		}
+	if err := r.conn.budgets.admit(r.device.GetIdentityId(), r.operation.budget, r.arrivedAt); err != nil {
+		r.finish(nil, nil, err)
+	} else {
+		r.conn.executor.Submit(r)
 	}
-	r.handling, r.size = rule, size
-	c.executor.Submit(r)
 }
 
 // Run is as in schedule.Task. A controller that is behind may allow a request, but it repeats
@@ -156,10 +88,11 @@ func (r *Request) Run(batch *transport.Batch, refusal error) {
 	if r.undecoded != nil && !r.decodeReport() {
 		return
 	}
-	g := r.conn.gateway
+	g, m := r.conn.gateway, &r.message
 	state := g.ReadState()
-	reply, err := r.decide(&state)
-	floor := g.computeIndexFloor(err, r.minIndex, r.token)
+	reply, err := r.operation.decide(r.conn, &state, m)
+	minIndex := max(m.GetLogin().GetMinIndex(), m.GetLookup().GetMinIndex(), m.GetDial().GetMinIndex(), m.GetBind().GetMinIndex())
+	floor := g.computeIndexFloor(err, minIndex, cmp.Or(m.GetLookup().GetToken(), m.GetDial().GetToken(), m.GetBind().GetToken(), m.GetRenew().GetToken()))
 	if len(reply.GetRevalidate().GetDenied()) > 0 {
 		_, floor = g.options.Witness.ReadProgress()
 	}
@@ -176,8 +109,8 @@ func (r *Request) finishAtIndex(floor uint64) {
 	err := decision.CheckIndex(state.Snapshot, floor)
 	var reply *wirev1.ControllerMessage
 	// An egress judges a verdict by its index, and needs one even from a controller that stays behind.
-	if err == nil || r.operation == operationRevalidate {
-		reply, err = r.decide(&state)
+	if err == nil || r.message.GetRevalidate() != nil {
+		reply, err = r.operation.decide(r.conn, &state, &r.message)
 	}
 	r.finish(&state, reply, err)
 }
@@ -206,10 +139,11 @@ func (r *Request) finish(state *decision.State, reply *wirev1.ControllerMessage,
 	c := r.conn
 	if state != nil {
 		err = state.AddIndex(err)
+		service := cmp.Or(r.message.GetDial().GetService(), r.message.GetBind().GetService())
 		if id := ids.Service(r.message.GetDial().GetServiceId()); id != 0 && err != nil {
-			r.service = state.Snapshot.FormatServiceName(id)
+			service = state.Snapshot.FormatServiceName(id)
 		}
-		c.gateway.auditDecision(state, r.operation, r.device, c.peer.Name, r.service, err)
+		c.gateway.auditDecision(state, r.operation.name, r.device, c.peer.Name, service, err)
 	}
 	if err == nil {
 		err = r.sendReply(reply)
@@ -217,24 +151,27 @@ func (r *Request) finish(state *decision.State, reply *wirev1.ControllerMessage,
 	if err != nil {
 		r.sendError(err)
 	}
-	c.gateway.metrics.observe(r.operation, err, c.gateway.options.ReadClock().Sub(r.arrivedAt))
+	c.gateway.countRequest(r.operation.name, err, r.arrivedAt)
 }
 
 // sendReply refuses a large reply while the connection has a backlog, because a full queue would close it.
+// It sends nothing for a message that is not a request.
 func (r *Request) sendReply(reply *wirev1.ControllerMessage) error {
 	c, identity := r.conn, r.device.GetIdentityId()
 	if reply.RequestId = r.message.RequestId; reply.RequestId == 0 {
 		return nil
 	}
-	reply.Load = r.findLoad()
+	if r.message.GetLogin() != nil {
+		reply.Load = c.gateway.scheduler.Load()
+	}
 	size := reply.SizeVT()
 	switch {
-	case size <= maxUrgentReplySize:
+	case size <= maxUrgentReplySize || reply.GetError() != nil:
 		_ = c.wire.SendMessage(r.batch, protocol.Flow{}, protocol.FlagUrgent, reply)
 		return nil
 	case size > maxFrameSize:
 		return apierror.New(apierror.InvalidArgument, "the reply is too large: size=%d limit=%d", size, maxFrameSize)
-	case r.operation != operationReport && c.wire.QueueSize() > maxReplyBacklog:
+	case reply.GetCircuits() == nil && c.wire.QueueSize() > maxReplyBacklog:
 		return schedule.NewOverloadError("the send queue to router %q exceeds limit=%d bytes", c.peer.Name, maxReplyBacklog)
 	case identity != 0:
 		c.budgets.chargeReply(identity, size, c.gateway.options.ReadClock())
@@ -243,19 +180,4 @@ func (r *Request) sendReply(reply *wirev1.ControllerMessage) error {
 	return nil
 }
 
-// sendError drops the error of a message that is not a request.
-func (r *Request) sendError(err error) {
-	if r.message.RequestId != 0 {
-		message := newErrorMessage(r.message.RequestId, err)
-		message.Load = r.findLoad()
-		_ = r.conn.wire.SendMessage(r.batch, protocol.Flow{}, protocol.FlagUrgent, message)
-	}
-}
-
-// findLoad returns the level that applies to the request, or nil.
-func (r *Request) findLoad() *wirev1.Load {
-	if r.operation != operationLogin {
-		return nil
-	}
-	return r.conn.gateway.scheduler.Load()
-}
+func (r *Request) sendError(err error) { _ = r.sendReply(newErrorMessage(err)) }

@@ -13,34 +13,56 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-// ServeConn serves a connection that negotiated protocol.Control, until it ends. It requires Start.
-func (g *Gateway) ServeConn(secured *tls.Conn) {
-	wire := transport.NewConn(secured, transport.Limits{MaxFrameSize: maxFrameSize, MaxQueueSize: maxQueueSize})
-	defer wire.Close()
-	peer, err := pki.ReadPeer(secured.ConnectionState())
-	if err != nil || peer.Role != pki.RoleRouter {
-		err = apierror.New(apierror.Unauthenticated, "a control connection needs a router certificate")
-	} else {
-		err = g.serveRouter(wire, peer)
+// Greeting is a connection that negotiated protocol.Control, after its Hello.
+type Greeting struct {
+	Peer  pki.Peer
+	Hello *wirev1.Hello
+	wire  *transport.Conn
+	// err says why Hello is nil.
+	err error
+}
+
+// ReadGreeting needs no Gateway, so that a controller hears its witnesses while it replays its log.
+func ReadGreeting(secured *tls.Conn) Greeting {
+	greeting := Greeting{wire: transport.NewConn(secured, transport.Limits{MaxFrameSize: maxFrameSize, MaxQueueSize: maxQueueSize})}
+	if greeting.Peer, greeting.err = pki.ReadPeer(secured.ConnectionState()); greeting.Peer.Role != pki.RoleRouter {
+		greeting.err = apierror.New(apierror.Unauthenticated, "a control connection needs a router certificate")
+		return greeting
 	}
-	g.options.Logger.Debug("control connection ended", "router", peer.Name, "error", err)
+	defer time.AfterFunc(transport.HandshakeTimeout, greeting.wire.Close).Stop()
+	frame, err := greeting.wire.ReadFrame()
+	var message wirev1.RouterMessage
+	if err == nil && (len(frame.Payload) > maxUnverifiedSize || message.UnmarshalVT(frame.Payload) != nil || message.GetHello() == nil) {
+		err = apierror.New(apierror.InvalidArgument, "the first message must be a Hello of at most %d bytes", maxUnverifiedSize)
+	}
+	greeting.Hello, greeting.err = message.GetHello(), err
+	return greeting
+}
+
+// Close ends the connection.
+func (g Greeting) Close() { g.wire.Close() }
+
+// Serve returns when the connection ends. It requires Start.
+func (g *Gateway) Serve(greeting Greeting) {
+	defer greeting.Close()
+	err := greeting.err
+	if err == nil {
+		err = g.serveRouter(greeting.wire, greeting.Peer, greeting.Hello)
+	}
+	g.options.Logger.Debug("control connection ended", "router", greeting.Peer.Name, "error", err)
 	if errors.Is(err, transport.ErrFrameTooLarge) {
 		err = apierror.New(apierror.InvalidArgument, "%v", err)
 	}
 	if _, coded := errors.AsType[*apierror.Error](err); coded {
-		g.refuse(wire, peer, err)
+		g.refuse(greeting.wire, greeting.Peer, err)
 		// The flush needs the peer's acknowledgments.
 		for err = nil; err == nil; {
-			_, err = wire.ReadFrame()
+			_, err = greeting.wire.ReadFrame()
 		}
 	}
 }
 
-func (g *Gateway) serveRouter(wire *transport.Conn, peer pki.Peer) error {
-	hello, err := readHello(wire)
-	if err != nil {
-		return err
-	}
+func (g *Gateway) serveRouter(wire *transport.Conn, peer pki.Peer, hello *wirev1.Hello) error {
 	if err := g.checkDuplicate(peer, hello, wire.RemoteAddr()); err != nil {
 		return err
 	}
@@ -60,30 +82,17 @@ func (g *Gateway) serveRouter(wire *transport.Conn, peer pki.Peer) error {
 	}
 }
 
-func readHello(wire *transport.Conn) (*wirev1.Hello, error) {
-	timeout := time.AfterFunc(transport.HandshakeTimeout, wire.Close)
-	frame, err := wire.ReadFrame()
-	if timeout.Stop(); err != nil {
-		return nil, err
-	}
-	var message wirev1.RouterMessage
-	if len(frame.Payload) > maxUnverifiedSize || message.UnmarshalVT(frame.Payload) != nil || message.GetHello() == nil {
-		return nil, apierror.New(apierror.InvalidArgument, "the first message must be a Hello of at most %d bytes", maxUnverifiedSize)
-	}
-	return message.GetHello(), nil
-}
-
 // workerPool is the Executor of a started Gateway.
 type workerPool struct{ *Gateway }
 
 // Submit runs on the reader's goroutine.
 func (p workerPool) Submit(r *Request) {
-	if r.handling.isCheap && r.size <= maxInlineSize && p.scheduler.AdmitInline(&r.conn.lanes, r.handling.class, r.arrivedAt) {
+	if r.operation.isCheap && r.size <= maxInlineSize && p.scheduler.AdmitInline(&r.conn.lanes, r.operation.class, r.arrivedAt) {
 		r.Run(r.batch, nil)
 		return
 	}
 	p.scheduler.Submit(&r.conn.lanes, schedule.Task{
-		Run: r.Run, Class: r.handling.class, IsRequired: r.handling.isRequired, Identity: r.device.GetIdentityId(), Size: r.size, ArrivedAt: r.arrivedAt,
+		Run: r.Run, Class: r.operation.class, IsRequired: r.operation.isRequired, Identity: r.device.GetIdentityId(), Size: r.size, ArrivedAt: r.arrivedAt,
 	})
 }
 
@@ -96,7 +105,7 @@ func (p workerPool) RunAtIndex(index uint64, run func()) {
 	go func() {
 		defer p.waitingRequests.Release(1)
 		// run checks the index itself.
-		_, _ = p.WaitForIndex(p.ctx, index)
+		_ = p.WaitForIndex(p.ctx, index)
 		run()
 	}()
 }

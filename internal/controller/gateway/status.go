@@ -59,7 +59,7 @@ func (g *Gateway) runStatusLoop() {
 
 // waitUntil returns true if wake is signaled before dueAt. It does not yield after dueAt, because
 // under overload each wait queues behind thousands of readers.
-func (g *Gateway) waitUntil(dueAt clock.Instant, wake trigger) bool {
+func (g *Gateway) waitUntil(dueAt clock.Instant, wake <-chan struct{}) bool {
 	remaining := dueAt.Sub(clock.ReadProcessClock())
 	if remaining <= 0 {
 		return false
@@ -81,9 +81,6 @@ func (g *Gateway) RefreshBeacon() {
 
 // RunTick does what is due once in a protocol.StatusInterval, however early the statuses are. Calls must not overlap.
 func (g *Gateway) RunTick(now clock.Instant) {
-	if g.ReadState().Status.Ready && g.configStale.Load() {
-		g.configTrigger.signal()
-	}
 	g.digests.Store(g.network.ComputeDigests())
 	g.dropExpiredIngresses(now)
 	for _, conn := range g.listConnections() {
@@ -178,7 +175,7 @@ func (g *Gateway) dropExpiredIngresses(now clock.Instant) {
 		if !router.mutex.TryLock() {
 			continue
 		}
-		if router.conn == nil && now.Sub(router.disconnectedAt) > recordRetention {
+		if router.conn.Load() == nil && now.Sub(router.disconnectedAt) > recordRetention {
 			g.auditLostCircuits(router)
 			g.ingresses.Delete(router.id)
 		}

@@ -9,16 +9,11 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/circuit"
 	"github.com/wirrin-logistics/holdfast/internal/controller/routing"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
 
 // ListRouters returns the presence of each committed router, sorted by ID.
-func (g *Gateway) ListRouters() []routing.RouterStatus {
-	routers, duplicates := g.network.ListRouters(), g.listDuplicates()
-	for index := range routers {
-		routers[index].DuplicateAddress = duplicates[routers[index].ID]
-	}
-	return routers
-}
+func (g *Gateway) ListRouters() []routing.RouterStatus { return g.network.ListRouters() }
 
 // ListLinks returns the planned links and the reported ones.
 func (g *Gateway) ListLinks() []routing.LinkStatus {
@@ -28,7 +23,7 @@ func (g *Gateway) ListLinks() []routing.LinkStatus {
 // ListTerminators returns the announced terminators in no particular order.
 func (g *Gateway) ListTerminators() []routing.TerminatorStatus {
 	state := g.ReadState()
-	return g.network.ListTerminators(&state, 0)
+	return g.network.ListTerminators(&state)
 }
 
 // Circuits yields the circuits that this controller owns, by ingress and
@@ -39,7 +34,7 @@ func (g *Gateway) Circuits() iter.Seq[circuit.Info] {
 		slices.SortFunc(ingresses, func(a, b *ingress) int { return cmp.Compare(a.id, b.id) })
 		for _, router := range ingresses {
 			router.mutex.Lock()
-			circuits := slices.Collect(router.table.All())
+			circuits := router.table.List()
 			router.mutex.Unlock()
 			slices.SortFunc(circuits, func(a, b circuit.Info) int { return cmp.Compare(a.ID.Sequence, b.ID.Sequence) })
 			for _, info := range circuits {
@@ -62,8 +57,5 @@ func (g *Gateway) FindPath(ingress ids.Router, service ids.Service) (path []ids.
 	if err != nil {
 		return nil, err
 	}
-	for _, id := range offer.Route.GetRouters() {
-		path = append(path, ids.Router(id))
-	}
-	return path, batch.CheckOffer(&offer)
+	return protocol.ConvertIDs[ids.Router](offer.Route.GetRouters()), batch.CheckOffer(&offer)
 }

@@ -1,62 +1,80 @@
 package presence
 
 import (
-	"strings"
+	"bytes"
+	"cmp"
+	"slices"
+	"unique"
 
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 )
 
-const chunkLength = 256
+// maxAttachmentCount bounds the routers and keys that are remembered for one identity.
+const maxAttachmentCount = 16
 
-// address is text that is no object of its own. It has room for any IP address and port.
-type address struct {
-	length uint8
-	text   [47]byte
+// feed is the reports of one control connection, from its full report on.
+type feed struct {
+	router ids.Router
+	// endedAtMs is when the connection was last heard, or 0 while it lasts.
+	endedAtMs int64
+	// isReplaced means that a later full report has listed the router's devices again.
+	isReplaced bool
 }
 
-func newAddress(text string) (created address) {
-	created.length = uint8(copy(created.text[:], text))
-	return created
+// attachment is the last report of one key at one router.
+type attachment struct {
+	feed      *feed
+	keyPrefix uint64
+	// sourceAddress is padded with zeros, so that it is no object of its own. It has room for any IP address and port.
+	sourceAddress               [47]byte
+	isOnline                    bool
+	version                     unique.Handle[string]
+	sessionExpiryMs, lastSeenMs int64
+	reportedAtMs                int64
+	certificateExpiryMs         int64
 }
 
-func (a *address) String() string { return strings.ToValidUTF8(string(a.text[:a.length]), "\uFFFD") }
-
-// attachmentLists holds the attachments of each identity, in chunks. With a slice
-// for each, the garbage collector would mark millions of objects.
-type attachmentLists struct {
-	// indexes is a map, because each recovery skips millions of IDs. It only grows.
-	indexes map[ids.Identity]int32
-	chunks  []*[chunkLength]attachmentList
+func (a *attachment) formatAddress() string {
+	return sanitizeText(string(bytes.TrimRight(a.sourceAddress[:], "\x00")))
 }
 
-type attachmentList struct {
-	identity ids.Identity
-	// attachments aliases single while the identity has had only one at a time.
-	attachments []attachment
-	single      [1]attachment
-}
+// isHeld reports whether no report has contradicted that the device is connected.
+func (a *attachment) isHeld() bool { return a.isOnline && !a.feed.isReplaced }
 
-func (l *attachmentLists) at(index int) *attachmentList {
-	return &l.chunks[index/chunkLength][index%chunkLength]
-}
-
-// find returns the attachments of id, without a copy.
-func (l *attachmentLists) find(id ids.Identity) []attachment {
-	if index, isFound := l.indexes[id]; isFound {
-		return l.at(int(index)).attachments
+// readTimes returns when the device was last seen, and the time of that knowledge.
+func (a *attachment) readTimes(nowMs int64) (lastSeenMs, observedMs int64) {
+	if !a.isOnline {
+		return a.lastSeenMs, a.reportedAtMs
 	}
-	return nil
+	heardMs := max(cmp.Or(a.feed.endedAtMs, nowMs), a.lastSeenMs)
+	return heardMs, heardMs
 }
 
-func (l *attachmentLists) replace(id ids.Identity, attachments []attachment) {
-	if _, isFound := l.indexes[id]; !isFound {
-		if len(l.indexes)%chunkLength == 0 {
-			l.chunks = append(l.chunks, new([chunkLength]attachmentList))
-		}
-		added := l.at(len(l.indexes))
-		added.identity, added.attachments = id, added.single[:0]
-		l.indexes[id] = int32(len(l.indexes))
+// appendAttachments appends those of id, the most recently seen first as of the last report.
+func (t *Table) appendAttachments(buffer []attachment, id ids.Identity) []attachment {
+	if first, isFound := t.firstAttachments[id]; isFound {
+		return append(append(buffer, first), t.otherAttachments[id]...)
 	}
-	list := l.at(int(l.indexes[id]))
-	list.attachments = append(list.attachments[:0], attachments...)
+	return buffer
+}
+
+// putAttachment keeps, for each key, the attachments that are held and the newest other one.
+func (t *Table) putAttachment(id ids.Identity, nowMs int64, sourceAddress string, added attachment) {
+	copy(added.sourceAddress[:], sourceAddress)
+	attachments := append(slices.DeleteFunc(t.appendAttachments(make([]attachment, 0, usualAttachmentCount), id), func(other attachment) bool {
+		return other.keyPrefix == added.keyPrefix && other.feed.router == added.feed.router
+	}), added)
+	slices.SortStableFunc(attachments, func(a, b attachment) int {
+		firstMs, _ := a.readTimes(nowMs)
+		secondMs, _ := b.readTimes(nowMs)
+		return cmp.Compare(secondMs, firstMs)
+	})
+	hasEnded := func(other attachment) bool { return other.keyPrefix == added.keyPrefix && !other.isHeld() }
+	if keptCount := slices.IndexFunc(attachments, hasEnded) + 1; keptCount > 0 {
+		attachments = attachments[:keptCount+len(slices.DeleteFunc(attachments[keptCount:], hasEnded))]
+	}
+	t.firstAttachments[id] = attachments[0]
+	if others := append(t.otherAttachments[id][:0], attachments[1:min(len(attachments), maxAttachmentCount)]...); others != nil {
+		t.otherAttachments[id] = others
+	}
 }

@@ -2,8 +2,6 @@ package presence
 
 import (
 	"bytes"
-	"maps"
-	"sync"
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
@@ -15,25 +13,11 @@ type Holder struct {
 	ID   uint32
 }
 
-// certificateTable holds the end of the newest certificate that this controller has issued to a
-// Holder, or has accepted from it. Those that devices present to routers are in their attachments.
-type certificateTable struct {
-	// mutex is a leaf. Reports do not take it, so a save may hold it for a whole copy.
-	mutex      sync.RWMutex
-	expiriesMs map[Holder]int64
-}
-
-func (c *certificateTable) copyExpiries() map[Holder]int64 {
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
-	return maps.Clone(c.expiriesMs)
-}
-
 // ReadCertificateExpiryMs returns 0 if no certificate of holder is recorded.
 func (t *Table) ReadCertificateExpiryMs(holder Holder) int64 {
-	t.certificates.mutex.RLock()
-	defer t.certificates.mutex.RUnlock()
-	return t.certificates.expiriesMs[holder]
+	t.certificateMutex.RLock()
+	defer t.certificateMutex.RUnlock()
+	return t.certificateExpiriesMs[holder]
 }
 
 // RecordCertificate keeps the later of expiryMs and the recorded time.
@@ -41,9 +25,9 @@ func (t *Table) RecordCertificate(holder Holder, expiryMs int64) {
 	if expiryMs <= t.ReadCertificateExpiryMs(holder) {
 		return
 	}
-	t.certificates.mutex.Lock()
-	t.certificates.expiriesMs[holder] = max(t.certificates.expiriesMs[holder], expiryMs)
-	t.certificates.mutex.Unlock()
+	t.certificateMutex.Lock()
+	t.certificateExpiriesMs[holder] = max(t.certificateExpiriesMs[holder], expiryMs)
+	t.certificateMutex.Unlock()
 	t.isChanged.Store(true)
 }
 
@@ -55,12 +39,4 @@ func (t *Table) RecordIssuance(snapshot *store.Snapshot, credentials *pki.Creden
 		issuedAtMs = max(issuedAtMs, settings.RenewBeforeMs)
 	}
 	t.RecordCertificate(holder, issuedAtMs+pki.LeafLifetime.Milliseconds())
-}
-
-// FindHolder returns the named identity or, if there is none, the named router.
-func FindHolder(snapshot *store.Snapshot, identityName, routerName string) Holder {
-	if identity, exists := snapshot.IdentityByName(identityName); exists {
-		return Holder{pki.RoleIdentity, uint32(identity.ID)}
-	}
-	return Holder{pki.RoleRouter, snapshot.RouterByName(routerName).GetId()}
 }

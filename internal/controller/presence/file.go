@@ -27,7 +27,7 @@ const (
 	minSaveInterval = 10 * time.Second
 	maxSaveInterval = 5 * time.Minute
 	saveCostFactor  = 250
-	// pageLength is the number of identities that a save copies under one hold of the mutex.
+	// pageLength is the number of attachments that a save copies under one hold of the mutex.
 	pageLength = 1024
 	// pagePause is about three times the work of a page.
 	pagePause = 5 * time.Millisecond
@@ -39,8 +39,7 @@ type fileHeader struct {
 	ClusterID   string
 	StartedAtMs int64
 	// RouterSeenMs holds when each router was last heard.
-	RouterSeenMs map[ids.Router]int64
-	// CertificateExpiriesMs is certificateTable.expiriesMs.
+	RouterSeenMs          map[ids.Router]int64
 	CertificateExpiriesMs map[Holder]int64
 }
 
@@ -91,7 +90,7 @@ func (t *Table) decode(content []byte, clusterID string) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.startedAtMs = header.StartedAtMs
-	maps.Copy(t.certificates.expiriesMs, header.CertificateExpiriesMs)
+	maps.Copy(t.certificateExpiriesMs, header.CertificateExpiriesMs)
 	for router, seenMs := range header.RouterSeenMs {
 		t.feeds[router] = &feed{router: router, endedAtMs: seenMs}
 	}
@@ -106,10 +105,9 @@ func (t *Table) decode(content []byte, clusterID string) error {
 			if t.feeds[saved.Router] == nil {
 				t.feeds[saved.Router] = &feed{router: saved.Router, endedAtMs: saved.ObservedMs}
 			}
-			t.putAttachment(saved.Identity, saved.ObservedMs, attachment{
+			t.putAttachment(saved.Identity, saved.ObservedMs, saved.SourceAddress, attachment{
 				feed: t.feeds[saved.Router], keyPrefix: saved.KeyPrefix, isOnline: saved.IsHeld, reportedAtMs: saved.ObservedMs,
-				sourceAddress: newAddress(saved.SourceAddress), version: unique.Make(saved.Version), sessionExpiryMs: saved.SessionExpiryMs, lastSeenMs: saved.LastSeenMs,
-				certificateExpiryMs: saved.CertificateExpiryMs,
+				version: unique.Make(saved.Version), sessionExpiryMs: saved.SessionExpiryMs, lastSeenMs: saved.LastSeenMs, certificateExpiryMs: saved.CertificateExpiryMs,
 			})
 		}
 	}
@@ -143,44 +141,45 @@ func (t *Table) save(ctx context.Context, file File) error {
 	}
 	nowMs := t.readTimeMs()
 	header := fileHeader{Version: formatVersion, ClusterID: file.ClusterID, RouterSeenMs: map[ids.Router]int64{}}
-	t.mutex.Lock()
-	identityCount := len(t.devices.indexes)
+	t.certificateMutex.RLock()
+	header.CertificateExpiriesMs = maps.Clone(t.certificateExpiriesMs)
+	t.certificateMutex.RUnlock()
+	t.mutex.RLock()
 	header.StartedAtMs = t.startedAtMs
 	for router, current := range t.feeds {
 		header.RouterSeenMs[router] = cmp.Or(current.endedAtMs, nowMs)
 	}
-	t.mutex.Unlock()
-	header.CertificateExpiriesMs = t.certificates.copyExpiries()
+	t.mutex.RUnlock()
 	var content bytes.Buffer
 	compressor, _ := zstd.NewWriter(&content, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
 	encoder := gob.NewEncoder(compressor)
 	err := encoder.Encode(header)
 	var page []savedAttachment
-	for start := 0; start < identityCount && err == nil; start += pageLength {
-		if start > 0 && ctx.Err() == nil {
-			time.Sleep(pagePause)
+	// An iteration over a map may continue after the map has changed.
+	t.mutex.RLock()
+	for id := range t.firstAttachments {
+		if page = t.appendSaved(page, id, nowMs); len(page) >= pageLength {
+			t.mutex.RUnlock()
+			if page, err = page[:0], cmp.Or(err, encoder.Encode(page)); ctx.Err() == nil {
+				time.Sleep(pagePause)
+			}
+			t.mutex.RLock()
 		}
-		page = t.appendSaved(page[:0], start, min(start+pageLength, identityCount), nowMs)
-		err = encoder.Encode(page)
 	}
-	if err := errors.Join(err, compressor.Close()); err != nil {
+	t.mutex.RUnlock()
+	if err := errors.Join(err, encoder.Encode(page), compressor.Close()); err != nil {
 		return err
 	}
 	return atomicfile.Write(file.Path, content.Bytes(), atomicfile.Private)
 }
 
-func (t *Table) appendSaved(page []savedAttachment, start, end int, nowMs int64) []savedAttachment {
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
-	for index := start; index < end; index++ {
-		for _, found := range t.devices.at(index).attachments {
-			lastSeenMs, observedMs := found.readTimes(nowMs)
-			page = append(page, savedAttachment{
-				Identity: t.devices.at(index).identity, Router: found.feed.router, KeyPrefix: found.keyPrefix, IsHeld: found.isHeld(),
-				SourceAddress: found.sourceAddress.String(), Version: found.version.Value(),
-				SessionExpiryMs: found.sessionExpiryMs, LastSeenMs: lastSeenMs, ObservedMs: observedMs, CertificateExpiryMs: found.certificateExpiryMs,
-			})
-		}
+func (t *Table) appendSaved(page []savedAttachment, id ids.Identity, nowMs int64) []savedAttachment {
+	for _, found := range t.appendAttachments(make([]attachment, 0, usualAttachmentCount), id) {
+		lastSeenMs, observedMs := found.readTimes(nowMs)
+		page = append(page, savedAttachment{
+			Identity: id, Router: found.feed.router, KeyPrefix: found.keyPrefix, IsHeld: found.isHeld(), SourceAddress: found.formatAddress(), Version: found.version.Value(),
+			SessionExpiryMs: found.sessionExpiryMs, LastSeenMs: lastSeenMs, ObservedMs: observedMs, CertificateExpiryMs: found.certificateExpiryMs,
+		})
 	}
 	return page
 }

@@ -1,9 +1,9 @@
 package presence
 
 import (
-	"cmp"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
@@ -19,61 +19,45 @@ const (
 	maxDeniedServiceCount = 16
 )
 
-// Refusal is a login that failed although the configuration permits it: the cause is a certificate, a signature or an ID token.
+// Refusal says why a Holder was refused although the configuration permits it. For an identity the cause is a certificate,
+// a signature or an ID token. For a router, Message is the protocol that it speaks, and its next report ends the Refusal.
 type Refusal struct {
 	TimeMs  int64
 	Message string
 }
 
-// RecordRefusal replaces the identity's last Refusal.
-func (t *Table) RecordRefusal(identity ids.Identity, message string) {
-	refusal := Refusal{TimeMs: t.readTimeMs(), Message: message}
+// RecordRefusal replaces the last Refusal of holder.
+func (t *Table) RecordRefusal(holder Holder, message string) {
+	refusal := Refusal{t.readTimeMs(), strings.ToValidUTF8(message, "\uFFFD")}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.refusals[identity] = refusal
+	t.refusals[holder] = refusal
 }
 
 // FindRefusal returns the zero Refusal if there is none.
-func (t *Table) FindRefusal(identity ids.Identity) Refusal {
+func (t *Table) FindRefusal(holder Holder) Refusal {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	return t.refusals[identity]
-}
-
-// RecordMismatch records that router speaks protocol, which the controller does not.
-func (t *Table) RecordMismatch(router ids.Router, protocol string) {
-	refusal := Refusal{TimeMs: t.readTimeMs(), Message: sanitizeText(protocol)}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.mismatches[router] = refusal
-}
-
-// FindMismatch returns the protocol of RecordMismatch, or "".
-func (t *Table) FindMismatch(router ids.Router) string {
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
-	return t.mismatches[router].Message
+	return t.refusals[holder]
 }
 
 // RecordDenial remembers that the named identity was denied service. At the limit it forgets the oldest denial.
 func (t *Table) RecordDenial(identity, service string) {
-	nowMs := t.readTimeMs()
+	denial := Refusal{t.readTimeMs(), sanitizeText(service)}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.denials[identity] == nil {
-		t.denials[identity] = map[string]int64{}
-	}
-	timesMs := t.denials[identity]
-	if timesMs[sanitizeText(service)] = nowMs; len(timesMs) > maxDeniedServiceCount {
-		delete(timesMs, slices.MinFunc(slices.Collect(maps.Keys(timesMs)), func(a, b string) int { return cmp.Compare(timesMs[a], timesMs[b]) }))
-	}
+	others := slices.DeleteFunc(t.denials[identity], func(other Refusal) bool { return other.Message == denial.Message })
+	t.denials[identity] = append(others[max(0, len(others)+1-maxDeniedServiceCount):], denial)
 }
 
 // ListDeniedServices is sorted.
-func (t *Table) ListDeniedServices(identity string) []string {
+func (t *Table) ListDeniedServices(identity string) (services []string) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	return slices.Sorted(maps.Keys(t.denials[identity]))
+	for _, denial := range t.denials[identity] {
+		services = append(services, denial.Message)
+	}
+	return slices.Sorted(slices.Values(services))
 }
 
 // Host is a bind that had no committed record when a router announced it. Without
@@ -111,11 +95,10 @@ func (t *Table) deleteExpired() {
 	minTimeMs := t.readTimeMs() - retention.Milliseconds()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	maps.DeleteFunc(t.refusals, func(_ ids.Identity, refusal Refusal) bool { return refusal.TimeMs < minTimeMs })
-	maps.DeleteFunc(t.mismatches, func(_ ids.Router, refusal Refusal) bool { return refusal.TimeMs < minTimeMs })
-	maps.DeleteFunc(t.denials, func(_ string, timesMs map[string]int64) bool {
-		maps.DeleteFunc(timesMs, func(_ string, timeMs int64) bool { return timeMs < minTimeMs })
-		return len(timesMs) == 0
-	})
+	for identity, denials := range t.denials {
+		t.denials[identity] = slices.DeleteFunc(denials, func(denial Refusal) bool { return denial.TimeMs < minTimeMs })
+	}
+	maps.DeleteFunc(t.denials, func(_ string, denials []Refusal) bool { return len(denials) == 0 })
+	maps.DeleteFunc(t.refusals, func(_ Holder, refusal Refusal) bool { return refusal.TimeMs < minTimeMs })
 	maps.DeleteFunc(t.hosts, func(_ Host, timeMs int64) bool { return timeMs < minTimeMs })
 }

@@ -4,12 +4,12 @@ package presence
 
 import (
 	"cmp"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"unique"
 
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -19,74 +19,42 @@ import (
 const (
 	// identitySlack is how many identities a router may know that this controller has not applied yet.
 	identitySlack = 1 << 20
-	// maxAttachmentCount bounds the routers and keys that are remembered for one identity.
-	maxAttachmentCount = 16
 	// usualAttachmentCount sizes the buffers that stay on the stack.
 	usualAttachmentCount = 4
 	maxTextLength        = 128
 )
-
-// feed is the reports of one control connection, from its full report on.
-type feed struct {
-	router ids.Router
-	// endedAtMs is when the connection was last heard, or 0 while it lasts.
-	endedAtMs int64
-	// isReplaced means that a later full report has listed the router's devices again.
-	isReplaced bool
-}
-
-// attachment is the last report of one key at one router.
-type attachment struct {
-	feed                        *feed
-	keyPrefix                   uint64
-	sourceAddress               address
-	version                     unique.Handle[string]
-	sessionExpiryMs, lastSeenMs int64
-	reportedAtMs                int64
-	certificateExpiryMs         int64
-	isOnline                    bool
-}
-
-// isHeld reports whether no report has contradicted that the device is connected.
-func (a *attachment) isHeld() bool { return a.isOnline && !a.feed.isReplaced }
-
-// readTimes returns when the device was last seen, and the time of that knowledge.
-func (a *attachment) readTimes(nowMs int64) (lastSeenMs, observedMs int64) {
-	if !a.isOnline {
-		return a.lastSeenMs, a.reportedAtMs
-	}
-	heardMs := max(cmp.Or(a.feed.endedAtMs, nowMs), a.lastSeenMs)
-	return heardMs, heardMs
-}
 
 // Table is safe for concurrent use. Every time is cluster time.
 type Table struct {
 	readTimeMs func() int64
 
 	// mutex is a leaf. No holder scans all devices.
-	mutex   sync.RWMutex
-	devices attachmentLists
+	mutex sync.RWMutex
+	// The first attachment of an identity is stored in the map itself, or the garbage collector would mark millions of slices.
+	firstAttachments map[ids.Identity]attachment
+	otherAttachments map[ids.Identity][]attachment
 	// feeds holds each router's newest feed.
 	feeds    map[ids.Router]*feed
-	refusals map[ids.Identity]Refusal
+	refusals map[Holder]Refusal
 	hosts    map[Host]int64
-	// denials holds when an identity was last denied a service, by their names.
-	denials map[string]map[string]int64
-	// mismatches holds the routers that were refused for their protocol version, and have not reported since.
-	mismatches map[ids.Router]Refusal
+	// denials holds the names of the services that an identity was last denied, oldest first, by its name.
+	denials map[string][]Refusal
 	// startedAtMs is when the records begin, or 0 before the first report.
 	startedAtMs int64
 	isChanged   atomic.Bool
 
-	certificates certificateTable
+	// certificateMutex is a leaf. Reports do not take it, so a save may hold it for a whole copy.
+	certificateMutex sync.RWMutex
+	// certificateExpiriesMs holds the end of the newest certificate that this controller has issued to a
+	// Holder, or has accepted from it. Those that devices present to routers are in their attachments.
+	certificateExpiriesMs map[Holder]int64
 }
 
 // NewTable returns an empty Table.
 func NewTable(readTimeMs func() int64) *Table {
 	return &Table{
-		readTimeMs: readTimeMs, devices: attachmentLists{indexes: map[ids.Identity]int32{}},
-		feeds: map[ids.Router]*feed{}, refusals: map[ids.Identity]Refusal{}, hosts: map[Host]int64{},
-		mismatches: map[ids.Router]Refusal{}, denials: map[string]map[string]int64{}, certificates: certificateTable{expiriesMs: map[Holder]int64{}},
+		readTimeMs: readTimeMs, firstAttachments: map[ids.Identity]attachment{}, otherAttachments: map[ids.Identity][]attachment{}, feeds: map[ids.Router]*feed{},
+		refusals: map[Holder]Refusal{}, hosts: map[Host]int64{}, denials: map[string][]Refusal{}, certificateExpiriesMs: map[Holder]int64{},
 	}
 }
 
@@ -98,7 +66,7 @@ func (t *Table) ApplyReport(snapshot *store.Snapshot, router ids.Router, report 
 	defer t.mutex.Unlock()
 	t.startedAtMs = cmp.Or(t.startedAtMs, nowMs)
 	t.isChanged.Store(true)
-	delete(t.mismatches, router)
+	delete(t.refusals, Holder{pki.RoleRouter, uint32(router)})
 	current := t.feeds[router]
 	if current != nil && report.Full {
 		current.isReplaced = true
@@ -113,9 +81,8 @@ func (t *Table) ApplyReport(snapshot *store.Snapshot, router ids.Router, report 
 		if mayBeNew := state.IdentityId > lastID && state.IdentityId-lastID <= identitySlack; !exists && !mayBeNew {
 			continue
 		}
-		t.putAttachment(ids.Identity(state.IdentityId), nowMs, attachment{
-			feed: current, keyPrefix: state.KeyPrefix, isOnline: state.Online, reportedAtMs: nowMs,
-			sourceAddress: newAddress(state.SourceAddress), version: unique.Make(sanitizeText(state.Version)),
+		t.putAttachment(ids.Identity(state.IdentityId), nowMs, state.SourceAddress, attachment{
+			feed: current, keyPrefix: state.KeyPrefix, isOnline: state.Online, reportedAtMs: nowMs, version: unique.Make(sanitizeText(state.Version)),
 			certificateExpiryMs: state.CertificateExpiryMs, sessionExpiryMs: state.SessionExpiryMs, lastSeenMs: min(cmp.Or(max(state.LastSeenMs, 0), nowMs), nowMs),
 		})
 	}
@@ -123,29 +90,6 @@ func (t *Table) ApplyReport(snapshot *store.Snapshot, router ids.Router, report 
 
 func sanitizeText(text string) string {
 	return strings.ToValidUTF8(text[:min(len(text), maxTextLength)], "\uFFFD")
-}
-
-// putAttachment keeps, for each key, the attachments that are held and the newest other one.
-func (t *Table) putAttachment(id ids.Identity, nowMs int64, added attachment) {
-	attachments := slices.DeleteFunc(append(make([]attachment, 0, usualAttachmentCount), t.devices.find(id)...), func(other attachment) bool {
-		return other.keyPrefix == added.keyPrefix && other.feed.router == added.feed.router
-	})
-	attachments = append(attachments, added)
-	slices.SortStableFunc(attachments, func(a, b attachment) int {
-		firstMs, _ := a.readTimes(nowMs)
-		secondMs, _ := b.readTimes(nowMs)
-		return cmp.Compare(secondMs, firstMs)
-	})
-	hasEnded := false
-	attachments = slices.DeleteFunc(attachments, func(other attachment) bool {
-		if other.keyPrefix != added.keyPrefix || other.isHeld() {
-			return false
-		}
-		isSuperseded := hasEnded
-		hasEnded = true
-		return isSuperseded
-	})
-	t.devices.replace(id, attachments[:min(len(attachments), maxAttachmentCount)])
 }
 
 // EndFeed records that router's control connection has ended, and was last heard silenceMs ago.
@@ -193,7 +137,7 @@ func (t *Table) ReadDevice(device *Device, identity *store.Identity, nowMs int64
 	*device = Device{Routers: device.Routers[:0]}
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	attachments := t.devices.find(identity.ID)
+	attachments := t.appendAttachments(make([]attachment, 0, usualAttachmentCount), identity.ID)
 	var (
 		newest         *attachment
 		otherKeySeenMs int64
@@ -223,7 +167,7 @@ func (t *Table) ReadDevice(device *Device, identity *store.Identity, nowMs int64
 	if newest == nil {
 		return
 	}
-	device.SourceAddress = newest.sourceAddress.String()
+	device.SourceAddress = newest.formatAddress()
 	device.Version = newest.version.Value()
 	device.IsStale = newest.isHeld() && newest.feed.endedAtMs != 0
 	if !device.IsOnline {

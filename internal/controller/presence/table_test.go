@@ -116,8 +116,8 @@ func TestInvalidReportsAreBounded(t *testing.T) {
 	}
 	f.report(1, false, newState(true, "\xff"+string(make([]byte, 1000)), 1<<60))
 	device := f.readDevice(1)
-	if len(f.devices.indexes) != 1 || len(f.devices.find(1)) != maxAttachmentCount || len(device.SourceAddress) > 2*maxTextLength || device.LastSeenMs != f.nowMs {
-		t.Errorf("%d identities, %d attachments, device = %+v", len(f.devices.indexes), len(f.devices.find(1)), device)
+	if len(f.firstAttachments) != 1 || len(f.appendAttachments(nil, 1)) != maxAttachmentCount || len(device.SourceAddress) > 2*maxTextLength || device.LastSeenMs != f.nowMs {
+		t.Errorf("%d identities, %d attachments, device = %+v", len(f.firstAttachments), len(f.appendAttachments(nil, 1)), device)
 	}
 }
 
@@ -150,7 +150,7 @@ func TestRestartKeepsLastSeenAndClaimsNoDeviceOnline(t *testing.T) {
 		t.Fatal(err)
 	}
 	damaged.Load(file)
-	if len(foreign.devices.indexes)+len(damaged.devices.indexes) != 0 {
+	if len(foreign.firstAttachments)+len(damaged.firstAttachments) != 0 {
 		t.Error("the file of another cluster, or a damaged one, was loaded")
 	}
 }
@@ -199,7 +199,7 @@ func TestMemoryDoesNotGrowWithTheGreatestID(t *testing.T) {
 	f := newFixture()
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	f.putAttachment(1<<24, f.nowMs, attachment{feed: &feed{}})
+	f.putAttachment(1<<24, f.nowMs, "", attachment{feed: &feed{}})
 	runtime.ReadMemStats(&after)
 	if size := after.TotalAlloc - before.TotalAlloc; size > 1<<20 {
 		t.Errorf("one device took size=%d bytes, expected less than 1 MiB", size)

@@ -42,19 +42,6 @@ func (f *failure) clearSuspicion() {
 	f.isSuspect = false
 }
 
-// notices accumulates what the next CollectChanges returns.
-type notices struct {
-	services       map[ids.Service]struct{}
-	lostRouters    []*wirev1.RouterIncarnation
-	avoidedRouters []uint32
-	lostLinks      map[linkKey]struct{}
-	hasNewLinks    bool
-}
-
-func newNotices() notices {
-	return notices{services: map[ids.Service]struct{}{}, lostLinks: map[linkKey]struct{}{}}
-}
-
 // noteLinkChange records that the link from reporter to peerID has come up or gone down.
 func (n *Network) noteLinkChange(reporter *routerState, peerID ids.Router, isUp bool) {
 	switch peer := n.findRouter(peerID); {
@@ -62,9 +49,8 @@ func (n *Network) noteLinkChange(reporter *routerState, peerID ids.Router, isUp 
 	case isUp:
 		peer.failure.clearSuspicion()
 	default:
-		n.notices.lostLinks[newLinkKey(reporter.id, peerID)] = struct{}{}
-		peer.failure.linkLostAt = n.options.ReadClock()
-		n.watchedRouters[peerID] = peer
+		n.lostLinks[newLinkKey(reporter.id, peerID)] = struct{}{}
+		peer.failure.linkLostAt = n.readClock()
 	}
 }
 
@@ -79,9 +65,9 @@ func (n *Network) noteLoss(router *routerState) {
 		return
 	}
 	router.failure.isLossAnnounced = true
-	n.notices.lostRouters = append(n.notices.lostRouters, &wirev1.RouterIncarnation{RouterId: uint32(router.id), Incarnation: uint64(router.incarnation)})
+	n.notices.LostRouters = append(n.notices.LostRouters, &wirev1.RouterIncarnation{RouterId: uint32(router.id), Incarnation: uint64(router.incarnation)})
 	if router.isTransit {
-		n.notices.avoidedRouters = append(n.notices.avoidedRouters, uint32(router.id))
+		n.notices.AvoidedRouters = append(n.notices.AvoidedRouters, uint32(router.id))
 	}
 }
 
@@ -107,9 +93,8 @@ func (n *Network) setIncarnation(router *routerState, incarnation ids.Incarnatio
 }
 
 func (n *Network) retainTerminators(router *routerState) {
-	now := n.options.ReadClock()
+	now := n.readClock()
 	router.failure.retainedUntil = now.Add(protocol.EgressRetention)
-	n.watchedRouters[router.id] = router
 	for key := range router.terminators {
 		n.findService(key.service).lostAt = now
 	}
@@ -117,7 +102,6 @@ func (n *Network) retainTerminators(router *routerState) {
 
 // propagateLiveness follows a change of isAlive or isSuspect.
 func (n *Network) propagateLiveness(router *routerState, previous, next *routerView) {
-	n.presenceVersion.Add(1)
 	n.invalidateServices(router)
 	if next.isAlive && !previous.isAlive {
 		router.failure.isLossAnnounced = false
@@ -126,16 +110,16 @@ func (n *Network) propagateLiveness(router *routerState, previous, next *routerV
 		return
 	}
 	if next.isLive() {
-		n.notices.hasNewLinks = true
+		n.notices.HasNewLinks = true
 	} else if next.isSuspect && !previous.isSuspect {
-		n.notices.avoidedRouters = append(n.notices.avoidedRouters, uint32(router.id))
+		n.notices.AvoidedRouters = append(n.notices.AvoidedRouters, uint32(router.id))
 	}
 	for _, peer := range n.listEdgePeers(router) {
 		n.refreshRouter(peer)
 	}
 }
 
-// checkRouterTimeouts applies the passage of time to a watched router.
+// checkRouterTimeouts applies the passage of time to the evidence against router.
 func (n *Network) checkRouterTimeouts(router *routerState, now clock.Instant) {
 	evidence := &router.failure
 	lastHeardAt := evidence.lastHeardAt
@@ -166,19 +150,18 @@ func (n *Network) checkRouterTimeouts(router *routerState, now clock.Instant) {
 			n.noteLinkChange(router, peer.id, false)
 		}
 	}
-	if evidence.linkLostAt == 0 && evidence.retainedUntil == 0 {
-		delete(n.watchedRouters, router.id)
-	}
 }
 
 // CollectChanges applies the passage of time, and returns the changes of presence since the last
 // call, or nil. Routes and tickets already reflect them. Calls must not overlap.
 func (n *Network) CollectChanges(state *decision.State) *wirev1.Changes {
-	now := n.options.ReadClock()
+	now := n.readClock()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	for _, router := range listByID(n.watchedRouters) {
-		n.checkRouterTimeouts(router, now)
+	for _, router := range n.sortedRouters {
+		if router.failure.linkLostAt != 0 || router.failure.retainedUntil != 0 {
+			n.checkRouterTimeouts(router, now)
+		}
 	}
 	for id, service := range n.watchedServices {
 		hasExcluded, isEmpty := n.refreshSelection(state, service).hasExcluded, len(service.listeners) == 0
@@ -186,35 +169,29 @@ func (n *Network) CollectChanges(state *decision.State) *wirev1.Changes {
 			continue
 		}
 		if delete(n.watchedServices, id); isEmpty {
-			n.setService(id, nil)
+			n.services.Delete(id)
 		}
 	}
 	n.advanceWarmUp(state, now)
-	collected := n.notices
-	n.notices = newNotices()
-	if n.IsWarmingUp() {
-		// A digest of a partial view would make every router ask for a ticket that is worse than its own.
-		n.notices.services, collected.services = collected.services, nil
-		n.notices.hasNewLinks, collected.hasNewLinks = collected.hasNewLinks, false
-	}
-	changes := &wirev1.Changes{LostRouters: collected.lostRouters, AvoidedRouters: collected.avoidedRouters, HasNewLinks: collected.hasNewLinks}
-	for _, key := range slices.SortedFunc(maps.Keys(collected.lostLinks), compareLinkKeys) {
+	changes := n.notices
+	n.notices = &wirev1.Changes{}
+	for _, key := range slices.SortedFunc(maps.Keys(n.lostLinks), compareLinkKeys) {
 		if n.readRouter(key.first).isLive() && n.readRouter(key.second).isLive() {
 			changes.LostLinks = append(changes.LostLinks, &wirev1.Link{From: uint32(key.first), To: uint32(key.second)})
 		}
 	}
-	for _, id := range slices.Sorted(maps.Keys(collected.services)) {
-		changes.Presence = append(changes.Presence, n.refreshSelection(state, n.getOrCreateService(id)).change)
+	clear(n.lostLinks)
+	if n.IsWarmingUp() {
+		// A digest of a partial view would make every router ask for a ticket that is worse than its own.
+		n.notices.HasNewLinks, changes.HasNewLinks = changes.HasNewLinks, false
+	} else {
+		for _, id := range slices.Sorted(maps.Keys(n.changedServices)) {
+			changes.Presence = append(changes.Presence, n.refreshSelection(state, n.getOrCreateService(id)).change)
+		}
+		clear(n.changedServices)
 	}
 	if changes.SizeVT() == 0 {
 		return nil
 	}
 	return changes
-}
-
-// HasDeadlines reports whether the passage of time alone may soon change what CollectChanges returns.
-func (n *Network) HasDeadlines() bool {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	return len(n.watchedRouters) > 0 || n.IsWarmingUp()
 }

@@ -31,8 +31,8 @@ func (r *routerView) isLastResort() bool { return r.isDraining || r.isSuspect }
 type graph struct {
 	transits []*transit
 	byID     map[ids.Router]*transit
-	// readDistances returns the cost from a region to each one that it reaches, in multiples of jitterUs.
-	readDistances map[region]func() map[region]int64
+	// distances holds the cost from a region to each one that it reaches, in multiples of jitterUs.
+	distances map[[2]region]int64
 }
 
 type transit struct {
@@ -82,16 +82,23 @@ func (n *Network) readGraph() *graph {
 }
 
 func newGraph(routers []*routerState) *graph {
-	g := &graph{byID: map[ids.Router]*transit{}, readDistances: map[region]func() map[region]int64{}}
+	g := &graph{byID: map[ids.Router]*transit{}, distances: map[[2]region]int64{}}
+	byRegion := map[region][]attachment{}
 	for index, router := range routers {
 		added := &transit{routerView: router.view.Load(), index: index}
 		added.readTree = sync.OnceValue(func() tree { return g.search([]attachment{{transit: added}}, allowAll) })
-		g.readDistances[added.region] = sync.OnceValue(func() map[region]int64 { return g.computeDistances(added.region) })
+		byRegion[added.region] = append(byRegion[added.region], attachment{transit: added})
 		g.transits = append(g.transits, added)
 		g.byID[added.id] = added
 	}
 	for _, router := range g.transits {
 		router.links = g.listLinks(router.routerView)
+	}
+	// The distance of two regions is that of their closest pair of transit routers.
+	for from, sources := range byRegion {
+		for _, last := range slices.DeleteFunc(g.search(sources, allowAll), func(last step) bool { return last.router == nil }) {
+			g.distances[[2]region{from, last.router.region}] = min(g.findDistance(from, last.router.region), (last.cost-hopCostUs)/jitterUs*jitterUs)
+		}
 	}
 	return g
 }
@@ -148,29 +155,9 @@ func (a attachment) computeCost() int64 {
 	return int64(a.roundTripUs) + hopCostUs
 }
 
-// computeDistances takes the closest pair of transit routers of two regions as their distance.
-func (g *graph) computeDistances(from region) map[region]int64 {
-	var sources []attachment
-	for _, router := range g.transits {
-		if router.region == from {
-			sources = append(sources, attachment{transit: router})
-		}
-	}
-	distances := map[region]int64{}
-	for _, last := range g.search(sources, allowAll) {
-		if last.router != nil {
-			distances[last.router.region] = min(cmp.Or(distances[last.router.region], maxRoundTripUs), (last.cost-hopCostUs)/jitterUs*jitterUs)
-		}
-	}
-	return distances
-}
-
 func (g *graph) findDistance(from, to region) int64 {
 	if from == to {
 		return 0
 	}
-	if readDistances := g.readDistances[from]; readDistances != nil {
-		return cmp.Or(readDistances()[to], maxRoundTripUs)
-	}
-	return maxRoundTripUs
+	return cmp.Or(g.distances[[2]region{from, to}], maxRoundTripUs)
 }

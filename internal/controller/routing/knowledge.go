@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"cmp"
 	"hash/fnv"
 	"slices"
 
@@ -30,7 +31,7 @@ type Digests struct {
 
 // ComputeDigests takes time proportional to the number of routers.
 func (n *Network) ComputeDigests() *Digests {
-	now, digests := n.options.ReadClock(), &Digests{Heard: 1}
+	now, digests := n.readClock(), &Digests{Heard: 1}
 	for id, router := range *n.routers.Load() {
 		view := router.view.Load()
 		if view.isHeard(now) {
@@ -49,25 +50,18 @@ func (n *Network) ComputeDigests() *Digests {
 func (b *TicketBatch) JudgeHeld(held []*wirev1.HeldTerminator) []wirev1.Verdict {
 	verdicts := make([]wirev1.Verdict, len(held))
 	for index, terminator := range held {
-		verdicts[index] = b.state.JudgeTerminator(terminator)
-		if verdicts[index] == wirev1.Verdict_VERDICT_UNSPECIFIED {
-			verdicts[index] = b.judgeEgress(ids.Router(terminator.EgressId))
-		}
+		verdicts[index] = cmp.Or(b.state.JudgeTerminator(terminator), b.judgeEgress(b.network.findRouter(ids.Router(terminator.EgressId))))
 	}
 	return verdicts
 }
 
-func (b *TicketBatch) judgeEgress(id ids.Router) wirev1.Verdict {
-	router := b.network.findRouter(id)
-	if router == nil {
-		return wirev1.Verdict_VERDICT_UNKNOWN
-	}
-	if router.view.Load().isHeard(b.now) {
+func (b *TicketBatch) judgeEgress(router *routerState) wirev1.Verdict {
+	if router != nil && router.view.Load().isHeard(b.now) {
 		return wirev1.Verdict_VERDICT_UNSPECIFIED
 	}
 	b.network.mutex.Lock()
 	defer b.network.mutex.Unlock()
-	if router.isLost() {
+	if router != nil && router.isLost() {
 		return wirev1.Verdict_VERDICT_LOST
 	}
 	return wirev1.Verdict_VERDICT_UNKNOWN
@@ -76,7 +70,7 @@ func (b *TicketBatch) judgeEgress(id ids.Router) wirev1.Verdict {
 // LeavesHeldListener reports whether the ingress may reach a listener of held, although offer has no route.
 func (o *Offer) LeavesHeldListener(held []*wirev1.HeldTerminator, verdicts []wirev1.Verdict) bool {
 	isListed := func(terminator *wirev1.HeldTerminator) bool {
-		return listsBinding(o.Ticket, ids.Binding(terminator.Binding))
+		return slices.ContainsFunc(o.Ticket.Listeners, func(listed *wirev1.TicketListener) bool { return listed.Binding == terminator.Binding })
 	}
 	return slices.Contains(verdicts, wirev1.Verdict_VERDICT_UNKNOWN) || o.hasListener && slices.ContainsFunc(held, isListed)
 }

@@ -140,7 +140,7 @@ func (n *Network) refreshRouter(router *routerState) {
 	}
 	hasOtherUplinks := previous.usesLastUplinks || !slices.Equal(previous.uplinks, next.uplinks)
 	if hasOtherUplinks && slices.ContainsFunc(next.uplinks, previous.lacksUplink) {
-		n.notices.hasNewLinks = true
+		n.notices.HasNewLinks = true
 	}
 	if len(next.uplinks) > 0 {
 		router.lastUplinks = next.uplinks

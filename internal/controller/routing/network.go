@@ -6,17 +6,16 @@ package routing
 
 import (
 	"cmp"
-	"crypto/ecdh"
 	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"unique"
 
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
-	"github.com/wirrin-logistics/holdfast/internal/controller/store/persistent"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -72,26 +71,19 @@ type routerState struct {
 	isReporting bool
 	// links outlasts the control connection of a transit router. While neighbors vouch for that, it vouches
 	// for these edge routers, so a split of the control plane hides no host.
-	links       map[ids.Router]linkReport
-	lastUplinks []uplink
-	terminators map[terminatorKey]*terminator
-	failure     failure
-}
-
-// Options configures a Network.
-type Options struct {
-	Controller ids.Controller
-	ClusterID  string
-	// ExchangeKey derives the keys of passes.
-	ExchangeKey *ecdh.PrivateKey
-	ReadClock   func() clock.Instant
+	links            map[ids.Router]linkReport
+	lastUplinks      []uplink
+	terminators      map[terminatorKey]*terminator
+	failure          failure
+	duplicateAddress string
+	duplicateUntil   clock.Instant
 }
 
 // Network is a controller's view of presence. It is safe for concurrent use.
 type Network struct {
-	options Options
-	// reported holds a signal after each report.
-	reported chan struct{}
+	// credentials derive the keys of passes.
+	credentials *pki.Credentials
+	readClock   func() clock.Instant
 
 	// mutex is a leaf. The atomic fields are read without it.
 	mutex sync.Mutex
@@ -101,16 +93,19 @@ type Network struct {
 	// routerVersion is the store version of routers.
 	routerVersion uint64
 	// graph is nil from a change of the core until the next readGraph.
-	graph    atomic.Pointer[graph]
-	services atomic.Pointer[persistent.Vector[*serviceState]]
+	graph atomic.Pointer[graph]
+	// services maps an ids.Service to its *serviceState.
+	services sync.Map
 	// presenceVersion counts the changes to any router's address or liveness.
 	presenceVersion atomic.Uint64
-	// watchedRouters holds the routers whose failure field has a deadline ahead.
-	watchedRouters map[ids.Router]*routerState
 	// watchedServices holds the services that have changed, have no listener, or have one that a later state may allow.
 	watchedServices map[ids.Service]*serviceState
-	notices         notices
-	warmUp          warmUp
+	// notices accumulates what the next CollectChanges returns. That adds lostLinks and changedServices.
+	notices         *wirev1.Changes
+	lostLinks       map[linkKey]struct{}
+	changedServices map[ids.Service]struct{}
+	// readyAt is when the controller was first ready, or 0. arrivedAt is the last first report of a router.
+	readyAt, arrivedAt clock.Instant
 	// isWarm is set once.
 	isWarm atomic.Bool
 	// isQuiet is true while a report is applied that announces nothing.
@@ -118,24 +113,17 @@ type Network struct {
 }
 
 // NewNetwork returns a Network with no routers.
-func NewNetwork(options Options) *Network {
+func NewNetwork(credentials *pki.Credentials, readClock func() clock.Instant) *Network {
 	network := &Network{
-		options:         options,
-		watchedRouters:  map[ids.Router]*routerState{},
-		watchedServices: map[ids.Service]*serviceState{},
-		notices:         newNotices(),
-		reported:        make(chan struct{}, 1),
+		credentials: credentials, readClock: readClock, watchedServices: map[ids.Service]*serviceState{},
+		notices: &wirev1.Changes{}, lostLinks: map[linkKey]struct{}{}, changedServices: map[ids.Service]struct{}{},
 	}
 	network.routers.Store(&map[ids.Router]*routerState{})
-	network.services.Store(&persistent.Vector[*serviceState]{})
 	return network
 }
 
 // PresenceVersion changes with the address or the liveness of any router.
 func (n *Network) PresenceVersion() uint64 { return n.presenceVersion.Load() }
-
-// Reported receives a signal when CollectChanges may have something new.
-func (n *Network) Reported() <-chan struct{} { return n.reported }
 
 // findRouter returns nil for an unknown router, as does readRouter.
 func (n *Network) findRouter(id ids.Router) *routerState { return (*n.routers.Load())[id] }
@@ -163,7 +151,6 @@ func (n *Network) SetRouters(configuration *store.Store) {
 			n.removeTerminators(router, func(*terminator) bool { return true })
 			n.noteLoss(router)
 			router.reporter = nil
-			delete(n.watchedRouters, router.id)
 		}
 	}
 	routers := map[ids.Router]*routerState{}
@@ -171,18 +158,14 @@ func (n *Network) SetRouters(configuration *store.Store) {
 		routers[ids.Router(committed.Id)] = n.configureRouter(committed)
 	}
 	n.routers.Store(&routers)
-	n.sortedRouters = listByID(routers)
+	// Updates depend on each other, so a fixed order makes the same reports cause the same notices.
+	n.sortedRouters = slices.SortedFunc(maps.Values(routers), func(a, b *routerState) int { return cmp.Compare(a.id, b.id) })
 	n.transitRouters = slices.DeleteFunc(slices.Clone(n.sortedRouters), func(router *routerState) bool { return !router.isTransit })
 	for _, router := range n.sortedRouters {
 		n.refreshRouter(router)
 	}
 	n.presenceVersion.Add(1)
 	n.graph.Store(nil)
-}
-
-// listByID orders updates that depend on each other, so that the same reports cause the same notices.
-func listByID(routers map[ids.Router]*routerState) []*routerState {
-	return slices.SortedFunc(maps.Values(routers), func(a, b *routerState) int { return cmp.Compare(a.id, b.id) })
 }
 
 func (n *Network) configureRouter(committed *apiv1.Router) *routerState {
@@ -192,7 +175,7 @@ func (n *Network) configureRouter(committed *apiv1.Router) *routerState {
 		return router
 	}
 	config.readPassKey = sync.OnceValues(func() (*token.PassKey, error) {
-		return token.DerivePassKey(n.options.ExchangeKey, committed.ExchangeKey, n.options.ClusterID)
+		return token.DerivePassKey(n.credentials.ExchangeKey(), committed.ExchangeKey, n.credentials.ClusterID)
 	})
 	if router == nil {
 		router = &routerState{routerConfig: config, terminators: map[terminatorKey]*terminator{}}
@@ -200,9 +183,9 @@ func (n *Network) configureRouter(committed *apiv1.Router) *routerState {
 	}
 	wasUsable, isUsable := router.isTransit && !router.isDraining, config.isTransit && !config.isDraining
 	if wasUsable && !isUsable {
-		n.notices.avoidedRouters = append(n.notices.avoidedRouters, committed.Id)
+		n.notices.AvoidedRouters = append(n.notices.AvoidedRouters, committed.Id)
 	}
-	n.notices.hasNewLinks = n.notices.hasNewLinks || isUsable && !wasUsable
+	n.notices.HasNewLinks = n.notices.HasNewLinks || isUsable && !wasUsable
 	n.invalidateServices(router)
 	router.routerConfig, router.committed = config, committed
 	return router
@@ -221,7 +204,7 @@ type Reporter struct {
 // the router. addressChanged reports a new address of a transit router.
 func (n *Network) Connect(id ids.Router, hello *wirev1.Hello, readLastHeard func() clock.Instant) (reporter *Reporter, addressChanged bool) {
 	n.mutex.Lock()
-	defer n.finishReport()
+	defer n.mutex.Unlock()
 	router := n.findRouter(id)
 	if router == nil {
 		return nil, false
@@ -253,7 +236,7 @@ func (r *Reporter) Disconnect() {
 // update runs change under the mutex, if r is still the router's reporter.
 func (r *Reporter) update(change func()) {
 	r.network.mutex.Lock()
-	defer r.network.finishReport()
+	defer r.network.mutex.Unlock()
 	if r.router.reporter == r {
 		change()
 	}
@@ -264,11 +247,10 @@ func (r *Reporter) ReportLoad(heartbeat *wirev1.Heartbeat) {
 	r.router.load.Store(heartbeat)
 }
 
-// finishReport releases the mutex, and signals Reported.
-func (n *Network) finishReport() {
-	n.mutex.Unlock()
-	select {
-	case n.reported <- struct{}{}:
-	default:
-	}
+// ReportDuplicate records the refusal of a second process with the router's key, such as a cloned disk image.
+func (r *Reporter) ReportDuplicate(address string) {
+	r.update(func() {
+		r.router.duplicateAddress = address
+		r.router.duplicateUntil = r.network.readClock().Add(DuplicateRetention)
+	})
 }

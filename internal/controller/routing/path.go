@@ -20,6 +20,13 @@ func (p *path) egress() *routerView { return p.routers[len(p.routers)-1] }
 // listInner returns the routers between the ends.
 func (p *path) listInner() []*routerView { return p.routers[1:max(1, len(p.routers)-1)] }
 
+// sharesRegion reports whether both paths cross transit routers of one region.
+func (p *path) sharesRegion(other *path) bool {
+	return slices.ContainsFunc(p.listInner(), func(first *routerView) bool {
+		return slices.ContainsFunc(other.listInner(), func(second *routerView) bool { return first.region == second.region })
+	})
+}
+
 // isUnconfirmed reports whether the egress is suspect, or is only retained.
 func (p *path) isUnconfirmed() bool {
 	return !p.egress().isLive() || p.egress().usesLastUplinks && len(p.routers) > 1
@@ -38,8 +45,6 @@ type pathSearch struct {
 	// last is the last transit router of best, or nil.
 	last *step
 	best path
-	// hasExcluded says that a path was better than best, but had a hop that allows refuses.
-	hasExcluded bool
 }
 
 // findPath compares the shortest core path of each pair of attachments. It searches the core only if
@@ -53,14 +58,11 @@ func (f *routeFinder) findPath(egress *routerView, allows hopFilter) *path {
 	}
 	search := pathSearch{ingress: f.ingress, egress: egress, allows: allows, best: path{cost: infiniteCost}}
 	search.exits = slices.DeleteFunc(f.graph.attach(egress), func(exit attachment) bool { return exit.id != egress.id && !allows(exit.routerView, egress) })
-	entries := make([]attachment, 0, maxUplinkCount)
-	for _, entry := range f.entries {
-		if entry.id == f.ingress.id || allows(f.ingress, entry.routerView) {
-			entries = append(entries, entry)
-			search.compareExits(entry.readTree(), entry.roundTripUs)
-		}
+	entries := slices.DeleteFunc(slices.Clone(f.entries), func(entry attachment) bool { return entry.id != f.ingress.id && !allows(f.ingress, entry.routerView) })
+	for _, entry := range entries {
+		search.compareExits(entry.readTree(), entry.roundTripUs)
 	}
-	if search.last == nil && search.hasExcluded {
+	if search.last == nil && len(entries) > 0 && len(search.exits) > 0 {
 		search.compareExits(f.graph.search(entries, allows), 0)
 	}
 	if search.last == nil {
@@ -93,12 +95,8 @@ func (s *pathSearch) compareExits(paths tree, entryUs uint32) {
 		if cost += s.computeJitter(last); last.first.region != exit.region {
 			cost += crossingCostUs
 		}
-		switch {
-		case cost >= s.best.cost:
-		case s.allowsCorePath(last):
+		if cost < s.best.cost && s.allowsCorePath(last) {
 			s.last, s.best = last, path{cost: cost, roundTripUs: entryUs + last.roundTripUs + exit.roundTripUs}
-		default:
-			s.hasExcluded = true
 		}
 	}
 }

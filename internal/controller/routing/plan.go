@@ -6,6 +6,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/ordered"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -23,20 +24,9 @@ const (
 // Plan is the configuration of every router. It is immutable and depends only
 // on committed state, so all controllers at one index agree on it.
 type Plan struct {
-	index       uint64
-	routers     map[ids.Router]*routerPlan
-	controllers []*wirev1.ControllerInfo
-}
-
-type routerPlan struct {
-	config *apiv1.Router
-	peers  []plannedPeer
-	hosted []*wirev1.HostedTerminator
-}
-
-type plannedPeer struct {
-	config *apiv1.Router
-	dial   bool
+	index uint64
+	// configs lacks the index, the roots and the addresses of peers.
+	configs map[ids.Router]*wirev1.RouterConfig
 }
 
 // ComputePlanIndex returns the index of the last change that a Plan depends on.
@@ -53,45 +43,35 @@ func ComputePlanIndex(snapshot *store.Snapshot) uint64 {
 
 // NewPlan links each edge router to its uplinks, and the transit routers to each other.
 func NewPlan(snapshot *store.Snapshot) *Plan {
-	plan := &Plan{index: ComputePlanIndex(snapshot), routers: map[ids.Router]*routerPlan{}}
-	var enrolled, transits []*apiv1.Router
-	for _, config := range slices.SortedFunc(snapshot.Routers(), func(a, b *apiv1.Router) int { return cmp.Compare(a.Id, b.Id) }) {
-		if len(config.PublicKey) == 0 {
-			continue
-		}
-		plan.routers[ids.Router(config.Id)] = &routerPlan{config: config}
-		if enrolled = append(enrolled, config); config.Transit {
-			transits = append(transits, config)
+	plan, controllers := &Plan{index: ComputePlanIndex(snapshot), configs: map[ids.Router]*wirev1.RouterConfig{}}, snapshot.ControllerInfos()
+	enrolled := slices.SortedFunc(snapshot.Routers(), func(a, b *apiv1.Router) int { return cmp.Compare(a.Id, b.Id) })
+	enrolled = slices.DeleteFunc(enrolled, func(router *apiv1.Router) bool { return len(router.PublicKey) == 0 })
+	transits := slices.DeleteFunc(slices.Clone(enrolled), func(router *apiv1.Router) bool { return !router.Transit })
+	for _, router := range enrolled {
+		plan.configs[ids.Router(router.Id)] = &wirev1.RouterConfig{
+			Name: router.Name, Region: router.Region, Transit: router.Transit, Draining: router.GetDraining(), Controllers: controllers,
 		}
 	}
-	for _, config := range enrolled {
-		for _, peer := range selectDialedPeers(config, transits) {
-			dialer, acceptor := plan.routers[ids.Router(config.Id)], plan.routers[ids.Router(peer.Id)]
-			dialer.peers = append(dialer.peers, plannedPeer{config: peer, dial: true})
-			acceptor.peers = append(acceptor.peers, plannedPeer{config: config})
+	for _, router := range enrolled {
+		for _, peer := range selectDialedPeers(router, transits) {
+			plan.addPeer(router, peer, true)
+			plan.addPeer(peer, router, false)
 		}
 	}
 	for _, hosted := range slices.SortedFunc(snapshot.Terminators(), func(a, b *apiv1.Terminator) int { return cmp.Compare(a.Id, b.Id) }) {
-		if router := plan.routers[ids.Router(hosted.RouterId)]; router != nil {
-			router.hosted = append(router.hosted, newHostedTerminator(hosted, snapshot.Service(ids.Service(hosted.ServiceId))))
+		if config, service := plan.configs[ids.Router(hosted.RouterId)], snapshot.Service(ids.Service(hosted.ServiceId)); config != nil {
+			config.Hosted = append(config.Hosted, &wirev1.HostedTerminator{
+				Id: hosted.Id, Name: hosted.Name, Target: hosted.Target, Forward: hosted.Forward, ProxyProtocol: hosted.ProxyProtocol,
+				ServiceId: service.Id, ServiceName: service.Name, Addresses: service.Addresses, Ports: service.Ports,
+			})
 		}
 	}
-	plan.controllers = snapshot.ControllerInfos()
 	return plan
 }
 
-func newHostedTerminator(hosted *apiv1.Terminator, service *apiv1.Service) *wirev1.HostedTerminator {
-	return &wirev1.HostedTerminator{
-		Id:            hosted.Id,
-		Name:          hosted.Name,
-		Target:        hosted.Target,
-		Forward:       hosted.Forward,
-		ProxyProtocol: hosted.ProxyProtocol,
-		ServiceId:     service.Id,
-		ServiceName:   service.Name,
-		Addresses:     service.Addresses,
-		Ports:         service.Ports,
-	}
+func (p *Plan) addPeer(router, peer *apiv1.Router, isDialed bool) {
+	config := p.configs[ids.Router(router.Id)]
+	config.Peers = append(config.Peers, &wirev1.LinkPeer{Id: peer.Id, Name: peer.Name, PublicKey: peer.PublicKey, Transit: peer.Transit, Dial: isDialed})
 }
 
 // selectDialedPeers returns the transit routers that config opens links to.
@@ -117,27 +97,21 @@ func selectDialedPeers(config *apiv1.Router, transits []*apiv1.Router) []*apiv1.
 // selectUplinks spreads the links of edge over regions, its own first. It uses rendezvous
 // hashing, so that adding or removing a transit router moves few links of other routers.
 func selectUplinks(edge *apiv1.Router, transits []*apiv1.Router) []*apiv1.Router {
-	type candidate struct {
-		score   uint64
-		transit *apiv1.Router
+	computeScore := func(transit *apiv1.Router) uint64 {
+		return protocol.HashCircuit(uint64(edge.Id)<<32|uint64(transit.Id)) >> 1
 	}
-	candidates := make([]candidate, len(transits))
-	for index, transit := range transits {
-		candidates[index] = candidate{protocol.HashCircuit(uint64(edge.Id)<<32|uint64(transit.Id)) >> 1, transit}
-		if transit.Region != edge.Region {
-			candidates[index].score |= 1 << 63
-		}
-	}
-	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.score, b.score) })
+	candidates := slices.SortedFunc(slices.Values(transits), func(a, b *apiv1.Router) int {
+		return cmp.Or(ordered.CompareBools(a.Region != edge.Region, b.Region != edge.Region), cmp.Compare(computeScore(a), computeScore(b)))
+	})
 	var uplinks, spares []*apiv1.Router
 	regionalCounts := map[string]int{}
 	for _, each := range candidates {
-		count, isChosen := regionalCounts[each.transit.Region]
+		count, isChosen := regionalCounts[each.Region]
 		if count < regionalUplinkCount && (isChosen || len(regionalCounts) < uplinkRegionCount) {
-			regionalCounts[each.transit.Region]++
-			uplinks = append(uplinks, each.transit)
+			regionalCounts[each.Region]++
+			uplinks = append(uplinks, each)
 		} else if len(spares) < minUplinkCount {
-			spares = append(spares, each.transit)
+			spares = append(spares, each)
 		}
 	}
 	return append(uplinks, spares[:min(len(spares), max(0, minUplinkCount-len(uplinks)))]...)
@@ -152,20 +126,11 @@ func (p *Plan) ClusterEpoch() uint64 { return p.index >> clusterEpochShift }
 // BuildRouterConfig returns the configuration of id without index and roots,
 // or nil if the plan lacks that router.
 func (n *Network) BuildRouterConfig(plan *Plan, id ids.Router) *wirev1.RouterConfig {
-	router := plan.routers[id]
-	if router == nil {
-		return nil
-	}
-	config := &wirev1.RouterConfig{
-		Name: router.config.Name, Region: router.config.Region, Transit: router.config.Transit, Draining: router.config.GetDraining(),
-		Controllers: plan.controllers, Hosted: router.hosted,
-	}
-	for _, peer := range router.peers {
-		link := &wirev1.LinkPeer{Id: peer.config.Id, Name: peer.config.Name, PublicKey: peer.config.PublicKey, Transit: peer.config.Transit, Dial: peer.dial}
-		if view := n.readRouter(ids.Router(link.Id)); peer.dial && view != nil {
-			link.Address = view.address
+	config := plan.configs[id].CloneVT()
+	for _, peer := range config.GetPeers() {
+		if view := n.readRouter(ids.Router(peer.Id)); peer.Dial && view != nil {
+			peer.Address = view.address
 		}
-		config.Peers = append(config.Peers, link)
 	}
 	return config
 }

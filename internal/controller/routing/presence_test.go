@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -49,7 +50,7 @@ func TestLinkAndRouterPresence(t *testing.T) {
 		t.Error("a router that only lost its control connection was announced as lost")
 	}
 	n.reportLink(1, &wirev1.LinkState{PeerId: 3})
-	if n.expectDial("nobody reaches the egress", 2, apierror.NoTerminator); len(n.collectAfter(0).LostRouters) != 1 || len(n.ListTerminators(n.readState(), 0)) != 1 {
+	if n.expectDial("nobody reaches the egress", 2, apierror.NoTerminator); len(n.collectAfter(0).LostRouters) != 1 || len(n.ListTerminators(n.readState())) != 1 {
 		t.Error("expected a lost router, and its offline terminator")
 	}
 	n.reportLink(1, up)
@@ -257,4 +258,8 @@ func TestHostsOfASilentRegionAreOfflineBeforeItsConnectionsClose(t *testing.T) {
 	if offer, _ := n.buildOffer(ingress, 0); len(offer.Ticket.Listeners) != 1 || !offer.Ticket.Listeners[0].IsRetained {
 		t.Errorf("ticket = %v, expected one listener with no live egress", offer.Ticket)
 	}
+}
+
+func listsBinding(ticket *wirev1.Ticket, binding ids.Binding) bool {
+	return slices.ContainsFunc(ticket.Listeners, func(listed *wirev1.TicketListener) bool { return listed.Binding == uint64(binding) })
 }

@@ -83,6 +83,7 @@ func (f *routeFinder) findEntry(key routeKey, avoidRouters []uint32) *wirev1.Rou
 	for index, found := range paths {
 		entry.Routes[index] = f.newRoute(found)
 	}
+	entry.IsRedundant = len(paths) > 0 && !paths[0].sharesRegion(paths[len(paths)-1])
 	// A direct route serves a site whose line is cut, and which has a controller.
 	isCutOff := func(router *routerView) bool {
 		return router.isLive() && (len(router.uplinks) == 0 || router.usesLastUplinks)
@@ -129,9 +130,8 @@ func (n *Network) FindRoutes(ingress ids.Router, request *wirev1.RouteRequest) [
 // FindReturnPath returns the best route from ingress to egress, or nil if there is none.
 func (n *Network) FindReturnPath(ingress, egress ids.Router, avoidRouters []uint32) *wirev1.PathReply {
 	finder := n.newRouteFinder(ingress)
-	entry := finder.findEntry(routeKey{egress}, avoidRouters)
-	if len(entry.Routes) == 0 {
-		return nil
+	if routes := finder.findEntry(routeKey{egress}, avoidRouters).Routes; len(routes) > 0 {
+		return &wirev1.PathReply{Route: routes[0], Incarnation: uint64(finder.ingress.incarnation)}
 	}
-	return &wirev1.PathReply{Route: entry.Routes[0], Incarnation: uint64(finder.ingress.incarnation)}
+	return nil
 }

@@ -3,7 +3,6 @@ package routing
 import (
 	"bytes"
 	"cmp"
-	"crypto/ecdh"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
@@ -41,12 +41,8 @@ func newRouter(id uint32, region string, transit bool) *apiv1.Router {
 }
 
 func newTestNetwork(t *testing.T, transitCount uint32, regions ...string) *testNetwork {
-	exchangeKey, err := ecdh.X25519().NewPrivateKey(newKey(1))
-	if err != nil {
-		t.Fatal(err)
-	}
 	n := &testNetwork{t: t, now: 1, lastHeard: map[uint32]clock.Instant{}, store: store.New(), reporters: map[uint32]*Reporter{}}
-	n.Network = NewNetwork(Options{Controller: 1, ExchangeKey: exchangeKey, ReadClock: func() clock.Instant { return n.now }})
+	n.Network = NewNetwork(&pki.Credentials{ID: 1, Key: pki.GenerateKey()}, func() clock.Instant { return n.now })
 	all := &apiv1.Selector{All: true}
 	objects := []proto.Message{
 		&apiv1.Service{Id: testService, Name: "wms"},

@@ -48,14 +48,10 @@ type egress struct {
 
 func (e egress) isLive() bool { return e.rank&offlineRank == 0 }
 
-// priority orders listeners. The least comes first.
+// priority orders listeners by rank, and then by cost. The least comes first.
 type priority struct {
 	rank int
 	cost int64
-}
-
-func comparePriorities(a, b priority) int {
-	return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.cost, b.cost))
 }
 
 // candidate is a listener that policy allows. Its priority excludes the distance.
@@ -99,7 +95,7 @@ func (n *Network) readSelection(state *decision.State, id ids.Service) *selectio
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if n.IsWarmingUp() {
-		n.notices.services[id] = struct{}{}
+		n.changedServices[id] = struct{}{}
 	}
 	return n.refreshSelection(state, n.getOrCreateService(id))
 }
@@ -109,7 +105,7 @@ func (n *Network) refreshSelection(state *decision.State, service *serviceState)
 	if !service.selection.Load().isCurrent(state) {
 		built := buildSelection(state, service)
 		if !built.change.EqualVT(service.change) && !n.IsWarmingUp() {
-			n.notices.services[service.id] = struct{}{}
+			n.changedServices[service.id] = struct{}{}
 		}
 		if built.hasExcluded {
 			n.watchedServices[service.id] = service

@@ -9,7 +9,6 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
-	"github.com/wirrin-logistics/holdfast/internal/controller/store/persistent"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -61,26 +60,23 @@ type serviceState struct {
 	change    *wirev1.ServiceChange
 }
 
+// findService returns nil if the service has no state.
 func (n *Network) findService(id ids.Service) *serviceState {
-	return n.services.Load().Get(uint32(id))
-}
-
-func (n *Network) setService(id ids.Service, service *serviceState) {
-	services := *n.services.Load()
-	services.Set(persistent.NewOwner(), uint32(id), service)
-	n.services.Store(&services)
+	found, _ := n.services.Load(id)
+	service, _ := found.(*serviceState)
+	return service
 }
 
 func (n *Network) getOrCreateService(id ids.Service) *serviceState {
 	if n.findService(id) == nil {
 		n.watchedServices[id] = &serviceState{id: id, change: &wirev1.ServiceChange{ServiceId: uint32(id)}, listeners: map[decision.ListenerClaim]*listener{}}
-		n.setService(id, n.watchedServices[id])
+		n.services.Store(id, n.watchedServices[id])
 	}
 	return n.findService(id)
 }
 
 func (n *Network) invalidateService(service *serviceState) {
-	now := n.options.ReadClock()
+	now := n.readClock()
 	if now.Sub(service.changedAt) > hostReturnTimeout {
 		service.withdrawn = nil
 	}
@@ -88,7 +84,7 @@ func (n *Network) invalidateService(service *serviceState) {
 	service.selection.Store(nil)
 	n.watchedServices[service.id] = service
 	if n.IsWarmingUp() && !n.isQuiet {
-		n.notices.services[service.id] = struct{}{}
+		n.changedServices[service.id] = struct{}{}
 	}
 }
 
@@ -104,7 +100,7 @@ func (r *Reporter) ReportPresence(report *wirev1.PresenceReport) (err error) {
 	r.update(func() {
 		network, router := r.network, r.router
 		if network.isQuiet = report.Full && router.presenceReporter.Load() == nil; network.isQuiet {
-			network.warmUp.arrivedAt = network.options.ReadClock()
+			network.arrivedAt = network.readClock()
 		}
 		defer func() { network.isQuiet = false }()
 		listed := make(map[terminatorKey]bool, len(report.Terminators))
@@ -140,19 +136,14 @@ func checkPresence(presence *wirev1.Presence, terminatorCount int) error {
 	return nil
 }
 
-func newClaim(router ids.Router, key terminatorKey, presence *wirev1.Presence) decision.ListenerClaim {
+func (n *Network) putTerminator(router *routerState, key terminatorKey, presence *wirev1.Presence) {
+	service := n.getOrCreateService(key.service)
 	claim := decision.ListenerClaim{Service: key.service, Binding: key.binding, Host: key.host, HostKey: string(presence.HostKey), HandshakeKey: string(presence.HandshakeKey)}
 	if key.host == 0 {
-		claim.Router = router
-		claim.Terminator = presence.TerminatorId
+		claim.Router, claim.Terminator = router.id, presence.TerminatorId
 	} else {
 		claim.Proof = string(presence.Proof)
 	}
-	return claim
-}
-
-func (n *Network) putTerminator(router *routerState, key terminatorKey, presence *wirev1.Presence) {
-	claim, service := newClaim(router.id, key, presence), n.getOrCreateService(key.service)
 	added := &terminator{
 		key: key, listener: service.listeners[claim], router: router, instance: presence.Instance, isDraining: presence.IsDraining, isUnhealthy: presence.IsUnhealthy,
 	}
@@ -163,7 +154,7 @@ func (n *Network) putTerminator(router *routerState, key terminatorKey, presence
 	case existing.listener != added.listener:
 		n.removeTerminator(router, key)
 	case added.isDraining && !existing.isDraining || added.isUnhealthy && !existing.isUnhealthy:
-		service.lostAt = n.options.ReadClock()
+		service.lostAt = n.readClock()
 	}
 	if added.listener == nil {
 		added.listener = &listener{Listener: decision.Listener{ListenerClaim: claim}, terminators: map[ids.Router]*terminator{}}

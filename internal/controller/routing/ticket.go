@@ -42,7 +42,7 @@ type TicketBatch struct {
 
 // NewTicketBatch returns an empty batch for ingress.
 func (n *Network) NewTicketBatch(state *decision.State, signer ListenerSigner, ingress ids.Router) *TicketBatch {
-	return &TicketBatch{routeFinder: n.newRouteFinder(ingress), state: state, signer: signer, now: n.options.ReadClock(), byKey: map[routeKey]*wirev1.RouteEntry{}}
+	return &TicketBatch{routeFinder: n.newRouteFinder(ingress), state: state, signer: signer, now: n.readClock(), byKey: map[routeKey]*wirev1.RouteEntry{}}
 }
 
 // Offer is a ticket, and what it can open.
@@ -114,13 +114,9 @@ func (b *TicketBatch) sortCandidates(candidates []*candidate) []rankedCandidate 
 		ranked[index] = rankedCandidate{member, priority{member.priority.rank, member.priority.cost + distance}, order}
 	}
 	slices.SortFunc(ranked, func(a, b rankedCandidate) int {
-		return cmp.Or(comparePriorities(a.priority, b.priority), cmp.Compare(a.order, b.order))
+		return cmp.Or(cmp.Compare(a.priority.rank, b.priority.rank), cmp.Compare(a.priority.cost, b.priority.cost), cmp.Compare(a.order, b.order))
 	})
 	return ranked
-}
-
-func listsBinding(ticket *wirev1.Ticket, binding ids.Binding) bool {
-	return slices.ContainsFunc(ticket.Listeners, func(listed *wirev1.TicketListener) bool { return listed.Binding == uint64(binding) })
 }
 
 // addListener skips a forged listener. To a full ticket it adds only the named one, or a usable one.
@@ -181,7 +177,7 @@ func (b *TicketBatch) describeListener(member *candidate, egresses []egress, sta
 		listed.Weight = 1
 	}
 	pass := token.Pass{
-		Controller: b.network.options.Controller,
+		Controller: ids.Controller(b.network.credentials.ID),
 		Ingress:    b.ingress.id,
 		Service:    claim.Service,
 		Binding:    claim.Binding,

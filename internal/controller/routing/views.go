@@ -10,6 +10,9 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 )
 
+// DuplicateRetention is how long a RouterStatus names a refused duplicate.
+const DuplicateRetention = time.Minute
+
 // RouterStatus is the presence of one committed router.
 type RouterStatus struct {
 	ID ids.Router
@@ -69,6 +72,9 @@ func (n *Network) ListRouters() []RouterStatus {
 		if status.Connected {
 			status.CPUPercent, status.QueueDelayMs = load.GetCpuPercent(), load.GetQueueDelayMs()
 		}
+		if n.readClock() < router.duplicateUntil {
+			status.DuplicateAddress = router.duplicateAddress
+		}
 		statuses = append(statuses, status)
 	}
 	return statuses
@@ -77,9 +83,9 @@ func (n *Network) ListRouters() []RouterStatus {
 // ListLinks is sorted by From, then To.
 func (n *Network) ListLinks(plan *Plan) []LinkStatus {
 	links := map[linkKey]LinkStatus{}
-	for id, router := range plan.routers {
-		for _, peer := range router.peers {
-			if peerID := ids.Router(peer.config.Id); peer.dial {
+	for id, config := range plan.configs {
+		for _, peer := range config.Peers {
+			if peerID := ids.Router(peer.Id); peer.Dial {
 				links[newLinkKey(id, peerID)] = LinkStatus{From: id, To: peerID}
 			}
 		}
@@ -99,43 +105,26 @@ func (n *Network) ListLinks(plan *Plan) []LinkStatus {
 	return slices.SortedFunc(maps.Values(links), func(a, b LinkStatus) int { return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To)) })
 }
 
-// ListTerminators describes the terminators of service, or of every service if it is 0, in no particular order.
-// It omits those of a closed listener.
-func (n *Network) ListTerminators(state *decision.State, service ids.Service) []TerminatorStatus {
-	var announced []terminator
-	// The mutex is held for one service at a time, so that tickets do not wait for the whole list.
-	addListeners := func(found *serviceState) {
+// ListTerminators describes the terminators in no particular order. It omits those of a closed listener.
+func (n *Network) ListTerminators(state *decision.State) (statuses []TerminatorStatus) {
+	for id, router := range *n.routers.Load() {
+		// The mutex is held for one router at a time, so that tickets do not wait for the whole list.
 		n.mutex.Lock()
-		defer n.mutex.Unlock()
-		for _, shared := range found.listeners {
-			for _, member := range shared.terminators {
-				if !member.isDraining {
-					announced = append(announced, *member)
-				}
+		for _, announced := range router.terminators {
+			claim := &announced.listener.ListenerClaim
+			if access := claim.NewAccess(id); !announced.isDraining {
+				statuses = append(statuses, TerminatorStatus{
+					Service:     claim.Service,
+					Host:        claim.Host,
+					Router:      id,
+					Instance:    announced.instance,
+					Online:      router.view.Load().isAlive && !announced.isOrphaned && !announced.isUnhealthy,
+					Allowed:     state.Allows(&access),
+					Provisional: claim.Host != 0 && !state.Snapshot.HasTerminatorRecord(claim.Service, claim.Host, id, announced.instance),
+				})
 			}
 		}
-	}
-	if service == 0 {
-		for found := range n.services.Load().All() {
-			addListeners(found)
-		}
-	} else if found := n.findService(service); found != nil {
-		addListeners(found)
-	}
-
-	statuses := make([]TerminatorStatus, len(announced))
-	for i, member := range announced {
-		claim, router := &member.listener.ListenerClaim, member.router.id
-		access := claim.NewAccess(router)
-		statuses[i] = TerminatorStatus{
-			Service:     claim.Service,
-			Host:        claim.Host,
-			Router:      router,
-			Instance:    member.instance,
-			Online:      member.router.view.Load().isAlive && !member.isOrphaned && !member.isUnhealthy,
-			Allowed:     state.Allows(&access),
-			Provisional: claim.Host != 0 && !state.Snapshot.HasTerminatorRecord(claim.Service, claim.Host, router, member.instance),
-		}
+		n.mutex.Unlock()
 	}
 	return statuses
 }

@@ -19,38 +19,11 @@ import (
 )
 
 const (
-	// hostKeepalive replaces protocol.DeviceKeepalive on a connection that carries a binding.
-	hostKeepalive = 2 * time.Second
-	// probeMargin is the least time beyond the round trip that the answer to a ping may take.
-	// It can be short, because a device moves only if another router answers first.
-	probeMargin = 100 * time.Millisecond
-	// closeTimeout is how long a silent router keeps its connection. Others are tried long before.
-	closeTimeout = 8 * time.Second
-	// overdueMargin is the least silence of a router that causes a ping.
-	overdueMargin = 60 * time.Millisecond
-	// replyMargin is the least time after which the reply to a request or an open is late.
-	replyMargin = 250 * time.Millisecond
-	// A router that passes nothing on gets checkBurst such pings, and then one in each checkInterval.
-	checkInterval = 2 * time.Second
-	checkBurst    = 3
-	// requestTimeout exceeds the time in which a router tries every controller. It doubles after each expiry.
-	requestTimeout      = 15 * time.Second
-	maxRequestDoublings = 4
+	// requestTimeout exceeds the time in which a router tries every controller. It doubles after each expiry, at most maxDoublings times.
+	requestTimeout = 15 * time.Second
+	maxDoublings   = 4
 	// maxRequestCount is the window of unanswered binds and resumptions on one connection.
 	maxRequestCount = 32
-)
-
-// attachmentState is the stage of a connection. A ready one has its roles from routerSelector, and its health from isHealthy.
-//
-//	stateConnecting --TCP--> stateHandshaking --TLS, Welcome--> stateReady
-//	any --disconnect--> stateClosed
-type attachmentState uint8
-
-const (
-	stateConnecting attachmentState = iota
-	stateHandshaking
-	stateReady
-	stateClosed
 )
 
 // Attachment is one connection to a router, from its first packet to its end.
@@ -59,31 +32,13 @@ type Attachment struct {
 	machine *Machine
 	router  *router
 	state   attachmentState
-	// isPolled says that a host wants this router back at once.
-	isPolled bool
+	// expectedBy is when an unfinished attempt stops delaying attempts at other routers. usedAt is when the connection was last needed, or 0.
+	expectedBy, usedAt clock.Instant
 	// conn, routerID and certificateExpiry, which the router saw, are set by HandleConnected.
 	conn              protocol.Conn
 	routerID          ids.Router
 	certificateExpiry time.Time
-	// expectedBy is when an unfinished attempt stops delaying attempts at other routers.
-	expectedBy clock.Instant
-	// healthyAt is when the attachment last became ready or recovered, and usedAt when it was last needed, or 0.
-	healthyAt, usedAt clock.Instant
-
-	timer          clock.Timer
-	detector       liveness.Detector
-	detectorConfig liveness.Config
-	// isSuspect follows the detector, since suspectAt. isAwaited says that
-	// something that the router should have sent is overdue.
-	isSuspect, isAwaited bool
-	suspectAt            clock.Instant
-	// pingID is the newest ping, sent at pingedAt, or 0 once it is answered.
-	pingID   uint64
-	pingedAt clock.Instant
-	// checksRepaidAt is when the router may again get checkBurst pings.
-	checksRepaidAt clock.Instant
-	// announced holds the settings of the last ping.
-	announced pingSettings
+	keepalive
 
 	// welcome is the last one, or nil. beacon is the last that any had, and arrived at beaconAt on Config.Clock.
 	welcome  *wirev1.Welcome
@@ -91,8 +46,10 @@ type Attachment struct {
 	beaconAt clock.Instant
 	// needsController says that a request that cannot wait has failed for want of one.
 	needsController bool
-	// forwardedAt is when the router last passed on a segment, or another router's notice. Until avoidedUntil the device prefers any other.
-	forwardedAt, avoidedUntil clock.Instant
+	// forwardedAt is when the router last passed on a segment, or another router's notice. pathlessAt is when it first lacked a path after that.
+	forwardedAt, pathlessAt clock.Instant
+	// Until avoidedUntil the device prefers any other router.
+	avoidedUntil clock.Instant
 	// healthCheck spaces the resolves that test a router before it becomes the ingress, and hasOffered is their outcome.
 	healthCheck retry
 	hasOffered  bool
@@ -101,7 +58,7 @@ type Attachment struct {
 
 	// load is the router's level, and listenerLoads holds those of the listeners behind it.
 	load          overload.Limit
-	listenerLoads map[ids.Binding]*listenerLoad
+	listenerLoads map[uint64]*listenerLoad
 	// saturatedAt is when load first deferred a dial, or 0 if one has since met no level. A deferral from spillAt on makes the device leave.
 	saturatedAt, spillAt clock.Instant
 
@@ -109,26 +66,19 @@ type Attachment struct {
 	requests                   ordered.Map[uint64, *request]
 	timeoutDoublings           int
 	channels                   ordered.Map[uint64, *Channel]
-	// bindingCount counts the bindings that keep the connection open.
+	// bindingCount counts the bindings that keep the connection open. queuedBinds wait for the window of requests.
 	bindingCount int
-	// blockedBindings holds the bindings whose bind waits for the window of requests.
-	blockedBindings fifo.Queue[*binding]
-}
-
-type pingSettings struct {
-	keepalive  time.Duration
-	isWatching bool
+	queuedBinds  fifo.Queue[*binding]
 }
 
 // replyHandler receives a reply, or the error that replaces it.
 type replyHandler func(now clock.Instant, reply *wirev1.EdgeMessage, err error)
 
 type request struct {
-	id       uint64
-	deadline clock.Instant
 	// followsIngress says that any router could answer the request.
 	followsIngress bool
-	handle         replyHandler
+	timeout        clock.Timer
+	finish         replyHandler
 }
 
 // Router returns the name and the address of the router. It is safe for concurrent use.
@@ -142,18 +92,17 @@ func (m *Machine) HandleConnected(now clock.Instant, a *Attachment, routerID ids
 	}
 	a.conn = conn
 	a.routerID = routerID
-	a.certificateExpiry = m.readCertificateExpiry()
+	a.certificateExpiry = m.renewal.expiry
 	a.detectorConfig = liveness.Config{IdleInterval: protocol.DeviceKeepalive, MinMargin: probeMargin, CloseTimeout: closeTimeout}
 	a.detector = liveness.NewDetector(&a.detectorConfig, now)
 	a.detector.Latency.Observe(a.router.roundTrip)
 	a.timer.Fire = a.handleTimer
 	a.sendPing(now)
-	a.scheduleTimer()
 }
 
 // HandleDisconnect reports that a connection, or the attempt to open it, has failed.
 func (m *Machine) HandleDisconnect(now clock.Instant, a *Attachment, cause error) {
-	m.disconnect(now, a, cause)
+	a.disconnect(now, cause)
 	m.finishInput(now)
 }
 
@@ -166,7 +115,11 @@ func (m *Machine) HandleFrame(now clock.Instant, a *Attachment, frameType protoc
 	var err error
 	switch frameType {
 	case protocol.FrameChannel:
-		err = a.handleChannelFrame(now, flags, payload)
+		var header protocol.ChannelHeader
+		payload, err = header.Parse(payload)
+		if channel := a.channels.Get(header.Channel); err == nil && channel != nil {
+			channel.handleSegment(now, header.Route, flags, payload)
+		}
 	case protocol.FrameRouted:
 		a.checksRepaidAt = 0
 		// The router passes on what others sent, so an invalid frame is not its fault.
@@ -175,18 +128,9 @@ func (m *Machine) HandleFrame(now clock.Instant, a *Attachment, frameType protoc
 		err = a.handleMessage(now, payload)
 	}
 	if err != nil {
-		m.disconnect(now, a, err)
+		a.disconnect(now, err)
 	}
 	m.finishInput(now)
-}
-
-func (a *Attachment) handleChannelFrame(now clock.Instant, flags protocol.Flags, payload []byte) error {
-	var header protocol.ChannelHeader
-	segment, err := header.Parse(payload)
-	if channel := a.channels.Get(header.Channel); err == nil && channel != nil {
-		channel.handleSegment(now, header.Route, flags, segment)
-	}
-	return err
 }
 
 func (a *Attachment) handleMessage(now clock.Instant, payload []byte) error {
@@ -208,28 +152,20 @@ func (a *Attachment) handleMessage(now clock.Instant, payload []byte) error {
 			a.tokenSerial = 0
 			m.invalidate(now)
 		}
-	case *wirev1.EdgeMessage_Routed:
-		if channel := a.channels.Get(body.Routed.GetChannel()); channel != nil {
-			channel.handleRouted(body.Routed)
+	case *wirev1.EdgeMessage_Routed, *wirev1.EdgeMessage_RouteFailed, *wirev1.EdgeMessage_Close:
+		if channel := a.channels.Get(cmp.Or(message.GetRouted().GetChannel(), message.GetRouteFailed().GetChannel(), message.GetClose().GetChannel())); channel != nil {
+			channel.handleNotice(now, message)
 		}
-	case *wirev1.EdgeMessage_RouteFailed:
-		if channel := a.channels.Get(body.RouteFailed.GetChannel()); channel != nil {
-			channel.handleRouteFailed(now, protocol.Route(min(body.RouteFailed.Route, uint32(protocol.RouteBoth))))
+	case *wirev1.EdgeMessage_Unbound, *wirev1.EdgeMessage_Rebind:
+		if l := m.listeners.Get(ids.Binding(cmp.Or(message.GetUnbound().GetBinding(), message.GetRebind().GetBinding()))); l != nil && l.bindings.Has(a) {
+			l.bindings.Get(a).handleNotice(now, message)
 		}
 	case *wirev1.EdgeMessage_Reachability:
-		m.handleReachability(now, a, body.Reachability)
-	case *wirev1.EdgeMessage_Close:
-		if channel := a.channels.Get(body.Close.GetChannel()); channel != nil {
-			channel.handleClose(now, body.Close)
-		}
-	case *wirev1.EdgeMessage_Unbound:
-		if bound := m.findBinding(a, ids.Binding(body.Unbound.GetBinding())); bound != nil {
-			bound.handleUnbound(now, body.Unbound.Error)
-		}
-	case *wirev1.EdgeMessage_Rebind:
-		if bound := m.findBinding(a, ids.Binding(body.Rebind.GetBinding())); bound != nil {
-			bound.refreshAt = now
-			bound.listener.invalidate(now)
+		for _, t := range m.targets.Select(func(t *target) bool {
+			return a == m.selection.ingress && uint32(t.serviceID) == body.Reachability.GetServiceId()
+		}) {
+			t.setReachability(now, body.Reachability, true)
+			m.invalidate(now)
 		}
 	case *wirev1.EdgeMessage_Load:
 		a.handleLoad(now, body.Load)
@@ -237,14 +173,14 @@ func (a *Attachment) handleMessage(now clock.Instant, payload []byte) error {
 		m.endpoint.HandleLostRouters(now, body.LostRouters)
 	}
 	if pending := a.requests.Get(message.RequestId); pending != nil {
-		a.finishRequest(now, pending, message, m.convertError(now, a, message.GetError()))
+		pending.finish(now, message, a.convertError(now, message.GetError()))
 	}
 	return nil
 }
 
 func (a *Attachment) handleWelcome(now clock.Instant, requestID uint64, welcome *wirev1.Welcome) {
 	m := a.machine
-	if requestID != 0 && requestID == a.pingID {
+	if answersNewestPing := requestID != 0 && requestID == a.pingID; answersNewestPing {
 		a.pingID = 0
 		// The bound keeps one pause of the router from slowing detection for minutes.
 		sample := min(now.Sub(a.pingedAt), 2*a.detector.Timeout(now))
@@ -252,24 +188,25 @@ func (a *Attachment) handleWelcome(now clock.Instant, requestID uint64, welcome 
 		m.selection.recordRoundTrip(now, a.router, min(sample, a.router.roundTrip))
 	}
 	if a.state == stateHandshaking {
-		a.state = stateReady
-		a.healthyAt = now
+		// The next reconcile raises the state.
+		a.state = stateSilent
+		a.recoveredAt = now
+		a.router.retry.err = nil
+		a.router.handshakeCount = 0
 		if !welcome.GetDraining() {
 			a.usedAt = now
 		}
-		a.router.retry.err = nil
-		a.router.handshakeCount = 0
 	}
 	a.welcome = welcome
 	a.needsController = a.needsController && !a.hasController()
 	if welcome.GetBeacon() != nil {
 		a.beacon = welcome.Beacon
 		a.beaconAt = m.config.Clock.Now()
-		m.checkCertificate(now, a)
+		m.renewal.checkCertificate(now, a)
 	}
 	m.view.announcedIndex = max(m.view.announcedIndex, welcome.GetViewIndex())
 	if a == m.selection.ingress || m.selection.ingress == nil {
-		m.observeDirectoryDigest(now, welcome.GetDirectoryDigest())
+		m.directory.observeDigest(m, now, welcome.GetDirectoryDigest())
 	}
 	m.invalidate(now)
 }
@@ -278,32 +215,42 @@ func (a *Attachment) sendMessage(message *wirev1.DeviceMessage) {
 	a.conn.SendMessage(protocol.Flow{}, protocol.FlagUrgent, message)
 }
 
-// sendRequest calls handle once. A request that follows the ingress ends with errMoved when that changes.
-func (a *Attachment) sendRequest(now clock.Instant, message *wirev1.DeviceMessage, followsIngress bool, handle replyHandler) {
+// sendRequest calls handle once, and keeps budget pending until then.
+func (a *Attachment) sendRequest(now clock.Instant, budget *retry, message *wirev1.DeviceMessage, handle replyHandler) {
+	m := a.machine
 	a.lastRequestID++
-	message.RequestId = a.lastRequestID
-	deadline := now.Add(requestTimeout << a.timeoutDoublings)
-	a.requests.Set(message.RequestId, &request{id: message.RequestId, deadline: deadline, followsIngress: followsIngress, handle: handle})
+	id := a.lastRequestID
+	doublings := a.timeoutDoublings
+	pending := &request{followsIngress: message.GetBind() == nil && message.GetPath() == nil}
+	pending.finish = func(now clock.Instant, reply *wirev1.EdgeMessage, err error) {
+		a.requests.Delete(id)
+		m.config.Timers.Cancel(&pending.timeout)
+		budget.isPending = false
+		handle(now, reply, err)
+		m.invalidate(now)
+	}
+	pending.timeout.Fire = func(now clock.Instant) {
+		a.timeoutDoublings = min(doublings+1, maxDoublings)
+		pending.finish(now, nil, apierror.New(apierror.Unavailable, "router %q did not reply within %s", a.router.Name, requestTimeout<<doublings))
+	}
+	m.config.Timers.Schedule(&pending.timeout, now.Add(requestTimeout<<doublings))
+	a.requests.Set(id, pending)
+	message.RequestId = id
+	budget.isPending = true
 	a.sendMessage(message)
 	delay := replyMargin
 	if message.GetResolve() != nil {
 		// The router's cache usually answers.
 		delay = a.detector.Latency.Timeout(overdueMargin / 3)
 	}
-	a.expectBy(now, now.Add(delay))
-}
-
-func (a *Attachment) finishRequest(now clock.Instant, pending *request, reply *wirev1.EdgeMessage, err error) {
-	a.requests.Delete(pending.id)
-	pending.handle(now, reply, err)
-	a.machine.invalidate(now)
+	a.expectBy(now, now.Add(max(delay, a.findAdmissionTimeout(now))))
 }
 
 // requireController reacts to the failure of a request that cannot wait. The
 // device then leaves the router if its Welcome says that it has no controller.
 func (a *Attachment) requireController(now clock.Instant, err error) {
 	isUnanswered := errors.Is(err, apierror.Unavailable) || errors.Is(err, apierror.NotReady)
-	if isUnanswered && !errors.Is(err, errMoved) && a.state == stateReady {
+	if isUnanswered && !errors.Is(err, errMoved) && a.isReady() {
 		a.needsController = true
 		a.requestWelcome(now)
 	}
@@ -311,15 +258,15 @@ func (a *Attachment) requireController(now clock.Instant, err error) {
 
 // presentToken gives the router the session, unless it has it.
 func (a *Attachment) presentToken() {
-	current := &a.machine.session
-	if a.tokenSerial != current.serial && a.machine.hasToken() {
-		a.tokenSerial = current.serial
-		a.sendMessage(&wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Present{Present: &wirev1.Present{Token: current.token}}})
+	if s := &a.machine.session; a.tokenSerial != s.serial && a.machine.hasToken() {
+		a.tokenSerial = s.serial
+		a.sendMessage(&wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Present{Present: &wirev1.Present{Token: s.token}}})
 	}
 }
 
 // disconnect ends a. A nil cause means that nothing needs it, and is not a failure of its router.
-func (m *Machine) disconnect(now clock.Instant, a *Attachment, cause error) {
+func (a *Attachment) disconnect(now clock.Instant, cause error) {
+	m := a.machine
 	if a.state == stateClosed {
 		return
 	}
@@ -330,13 +277,15 @@ func (m *Machine) disconnect(now clock.Instant, a *Attachment, cause error) {
 		a.conn.Close()
 	}
 	for _, pending := range a.requests.CloneValues() {
-		a.finishRequest(now, pending, nil, errMoved)
+		pending.finish(now, nil, errMoved)
 	}
 	for _, channel := range a.channels.CloneValues() {
-		channel.handleLoss(now, cmp.Or[error](a.router.retry.err, errMoved))
+		channel.handleLoss(now)
 	}
-	for _, listener := range m.listeners.Values() {
-		listener.removeBinding(now, a)
+	for _, l := range m.listeners.Values() {
+		l.bindings.Delete(a)
+		l.updateRouters(now)
 	}
+	m.listeners.isStale = true
 	m.invalidate(now)
 }

@@ -11,10 +11,6 @@ import (
 )
 
 const (
-	// connectStagger is how long a router may take, beyond its round trips, before others are tried beside it.
-	connectStagger = 250 * time.Millisecond
-	// firstStagger replaces it for a TCP connection while the device has no router that may only be paused.
-	firstStagger = 100 * time.Millisecond
 	// Each router that cannot be reached lets staggerGrowth more be tried at once.
 	staggerGrowth = 3
 	// connectTimeout applies to a router whose round trip is unknown or may have grown.
@@ -27,97 +23,104 @@ const (
 	attemptJitter = time.Second
 )
 
-// countNeeded returns how many healthy attachments the device should have, apart from a standby.
-func (s *routerSelector) countNeeded() int {
-	count := 1
-	for routerCount := range s.machine.listeners.routerCounts {
-		count = max(count, routerCount)
-	}
-	return count
-}
-
 // connectRouters tries, in order, the routers that rank ahead of the last
 // needed one. An attempt that is late or has failed before delays no other.
 func (s *routerSelector) connectRouters(now clock.Instant) {
 	m := s.machine
-	neededCount := s.countNeeded()
-	isUrgent := m.hasWaitingCall() || m.listeners.Len() > 0
+	neededCount := m.listeners.routerCount
+	isUrgent := m.hasWaitingCall() || m.isHost()
 	if s.ingress == nil && !isUrgent && !m.pollDeadline(now, s.attemptAt) {
 		return
 	}
 	// While an attempt is likely to succeed, quick retries of a failed router would only compete with it.
-	hasExpectedAttempt := slices.ContainsFunc(s.attachments, func(a *Attachment) bool { return a.isExpected(now) })
-	isForeground := isUrgent && !hasExpectedAttempt && s.findHealthy(now) == nil
-	width := neededCount + s.countExtraAttempts(now, neededCount)
-	healthyCount := 0
-	s.expectedCount = 0
-	for rank, r := range s.routers {
-		if healthyCount >= neededCount || healthyCount+s.expectedCount >= width {
+	isForeground := isUrgent && !slices.ContainsFunc(s.attachments, func(a *Attachment) bool { return a.isExpected(now) || a.isHealthy() })
+	// The search widens once more routers than the needed ones have proved unreachable.
+	width := neededCount
+	unreachableCount := countFunc(s.routers, func(r *router) bool {
+		return r.attemptCount > 0 && (r.attachment == nil || !r.attachment.isExpected(now))
+	})
+	if unreachableCount > neededCount && countFunc(s.attachments, func(a *Attachment) bool { return a.state > stateConnecting }) < neededCount {
+		width += staggerGrowth * unreachableCount
+	}
+	healthyCount, expectedCount := 0, 0
+	for _, r := range s.routers {
+		if healthyCount >= neededCount || healthyCount+expectedCount >= width {
 			break
 		}
-		isPreferred := rank < neededCount
-		isPolled := isPreferred && m.listeners.Len() > 0 && !errors.Is(r.retry.err, errUnsuitable)
-		if r.attachment == nil && m.pollDeadline(now, r.forbidden.backgroundAt) && r.retry.isDue(m, now, isPolled || isForeground) {
+		isPolled := r.rank < neededCount && m.isHost() && !errors.Is(r.retry.err, errUnsuitable)
+		if r.attachment == nil && !r.isForbidden() && r.retry.isDue(m, now, isPolled || isForeground) {
 			s.connect(now, r, isPolled)
 		}
 		switch a := r.attachment; {
 		case a == nil:
-		case a.isHealthy(now):
+		case a.isHealthy():
 			healthyCount++
 			a.usedAt = now
 		case a.isExpected(now):
-			s.expectedCount++
+			expectedCount++
 			m.wakeBy(a.expectedBy)
-		case isPreferred && a.state == stateReady && !a.isDismissed(now):
+		case r.rank < neededCount && a.isReady() && !a.isDismissed():
 			a.usedAt = now
 		}
 	}
+	m.listeners.isStale = m.listeners.isStale || expectedCount != s.expectedCount
+	s.expectedCount = expectedCount
 	if healthyCount >= neededCount {
 		s.saveOrder(neededCount)
-		s.surveyRouters(now)
+		s.surveyRouters(now, neededCount)
 	}
+}
+
+func countFunc[Element any](elements []Element, matches func(Element) bool) (count int) {
+	for _, element := range elements {
+		if matches(element) {
+			count++
+		}
+	}
+	return count
+}
+
+// findFunc returns the first element that matches, or nil.
+func findFunc[Element any](elements []*Element, matches func(*Element) bool) *Element {
+	if index := slices.IndexFunc(elements, matches); index >= 0 {
+		return elements[index]
+	}
+	return nil
 }
 
 // isExpected reports whether a is an attempt that is likely to succeed soon.
 func (a *Attachment) isExpected(now clock.Instant) bool {
-	return a.state != stateReady && now < a.expectedBy && a.router.retry.err == nil
-}
-
-// countExtraAttempts widens the search once more routers than the needed ones have proved unreachable.
-func (s *routerSelector) countExtraAttempts(now clock.Instant, neededCount int) int {
-	respondingCount, unreachableCount := 0, 0
-	for _, r := range s.routers {
-		switch a := r.attachment; {
-		case a != nil && a.state != stateConnecting:
-			respondingCount++
-		case r.attemptCount > 0 && (a == nil || !a.isExpected(now)):
-			unreachableCount++
-		}
-	}
-	if respondingCount >= neededCount || unreachableCount <= neededCount {
-		return 0
-	}
-	return staggerGrowth * unreachableCount
+	return !a.isReady() && now < a.expectedBy && a.router.retry.err == nil
 }
 
 // surveyRouters tries one more router for as long as the device has no standby. Only one on the LAN gets a handshake.
-func (s *routerSelector) surveyRouters(now clock.Instant) {
+func (s *routerSelector) surveyRouters(now clock.Instant, neededCount int) {
 	m := s.machine
-	if s.standby != nil && s.standby.isHealthy(now) && s.routers[s.countNeeded()-1].isOnLAN() {
+	if s.standby != nil && s.standby.isHealthy() && s.routers[neededCount-1].isOnLAN() {
 		return
 	}
-	for _, r := range s.routers {
-		isMeasured := r.attemptedAt != 0 && now.Sub(r.attemptedAt) < roundTripTTL
-		if r.attachment != nil || r.isForbidden(now) || (isMeasured && (!s.needsStandby(r) || !r.retry.isDue(m, now, false))) {
-			continue
-		}
-		if m.pollDeadline(now, s.attemptAt) {
-			s.postponeAttempts(now)
-			s.connect(now, r, false)
-			m.wakeBy(s.attemptAt)
-		}
-		return
+	next := findFunc(s.routers, func(r *router) bool {
+		isMeasured := r.attemptedAt != 0 && now.Sub(r.attemptedAt) < s.selectRoundTripTTL(r)
+		return r.attachment == nil && !r.isForbidden() && (!isMeasured || s.needsStandby(r) && r.retry.isDue(m, now, false))
+	})
+	if next != nil && m.pollDeadline(now, s.attemptAt) {
+		s.postponeAttempts(now)
+		s.connect(now, next, false)
+		m.wakeBy(s.attemptAt)
 	}
+}
+
+// selectRoundTripTTL is short at first for a device on a LAN with no standby. One pause of the device or its radio makes a near router seem far.
+func (s *routerSelector) selectRoundTripTTL(r *router) time.Duration {
+	if r.sampleCount == 0 || r.sampleCount > 2 || s.standby != nil || s.ingress == nil || !s.ingress.router.isOnLAN() {
+		return roundTripTTL
+	}
+	return roundTripTTL >> (9 - 3*r.sampleCount)
+}
+
+// needsStandby reports whether a connection to r would give the device the standby that it lacks.
+func (s *routerSelector) needsStandby(r *router) bool {
+	return s.standby == nil && s.ingress != nil && r.isOnLAN() && s.machine.hasToken()
 }
 
 func (s *routerSelector) postponeAttempts(now clock.Instant) {
@@ -126,27 +129,27 @@ func (s *routerSelector) postponeAttempts(now clock.Instant) {
 
 func (s *routerSelector) connect(now clock.Instant, r *router, isPolled bool) {
 	m := s.machine
-	window := firstStagger + r.roundTrip
-	if slices.ContainsFunc(s.attachments, func(a *Attachment) bool { return a.isSuspect }) {
-		window = stretchWindow(connectStagger+r.roundTrip, s.countLate(now, stateConnecting)-1)
+	window := probeMargin + r.roundTrip
+	// A router that is silent may only be paused.
+	if slices.ContainsFunc(s.attachments, (*Attachment).isSuspect) {
+		window = stretchWindow(replyMargin+r.roundTrip, s.countLate(now, stateConnecting)-1)
 	}
-	r.attachment = &Attachment{machine: m, router: r, isPolled: isPolled, expectedBy: now.Add(window)}
-	r.attemptCount++
+	r.attachment = &Attachment{machine: m, router: r, state: stateConnecting, expectedBy: now.Add(window), listenerLoads: map[uint64]*listenerLoad{}}
+	r.isPolled = isPolled
 	r.attemptedAt = max(now, 1)
+	r.attemptCount++
 	s.attachments = append(s.attachments, r.attachment)
+	s.sortAttachments()
 	m.stats.ConnectionAttempts++
-	isOptional := m.listeners.Len() == 0 && len(s.roams) == 0 && s.findHealthy(now) != nil
+	isOptional := !m.isHost() && len(s.roams) == 0 && s.hasHealthy()
 	m.output.Connect(r.attachment, r.selectConnectTimeout(isPolled || isOptional))
 }
 
 // countLate counts the routers that are silent, or late with a first attempt that has reached minState.
-func (s *routerSelector) countLate(now clock.Instant, minState attachmentState) (count int) {
-	for _, a := range s.attachments {
-		if a.isSuspect || (a.state >= minState && a.state != stateReady && a.router.retry.err == nil && now >= a.expectedBy) {
-			count++
-		}
-	}
-	return count
+func (s *routerSelector) countLate(now clock.Instant, minState attachmentState) int {
+	return countFunc(s.attachments, func(a *Attachment) bool {
+		return a.isSuspect() || a.state >= minState && !a.isReady() && a.router.retry.err == nil && now >= a.expectedBy
+	})
 }
 
 // stretchWindow gives an attempt four times as long for each router that is late.
@@ -164,7 +167,7 @@ func (r *router) selectConnectTimeout(isProbe bool) time.Duration {
 	case !isProbe:
 		return connectTimeout << ((r.attemptCount - 1) % 3)
 	case r.roundTrip != 0 && r.attemptCount%longAttemptPeriod != 0:
-		return connectStagger + 2*r.roundTrip
+		return replyMargin + 2*r.roundTrip
 	}
 	return connectTimeout
 }
@@ -175,42 +178,32 @@ func (m *Machine) HandleReachable(now clock.Instant, a *Attachment, roundTrip ti
 	if a.state != stateConnecting {
 		return 0
 	}
+	defer m.reconcile(now)
 	s, r := &m.selection, a.router
 	r.attemptCount = 0
+	r.sampleCount++
 	s.recordRoundTrip(now, r, roundTrip)
-	if s.needsHandshake(now, r) {
-		handshakeTimeout = maxHandshakeTimeout
-		if a.isPolled {
-			// A router that restarts during a handshake sends no reset.
-			handshakeTimeout = stretchWindow(connectStagger+4*roundTrip, r.handshakeCount)
-		}
-		r.handshakeCount++
-		a.expectedBy = now.Add(stretchWindow(connectStagger+3*roundTrip, s.countLate(now, stateHandshaking)))
-		a.state = stateHandshaking
-	} else {
-		m.disconnect(now, a, nil)
-		r.retry = retry{foregroundAt: now.Add(connectStagger), backgroundAt: now.Add(connectStagger)}
+	if !s.needsHandshake(now, r) {
+		a.disconnect(now, nil)
+		r.retry = retry{foregroundAt: now.Add(replyMargin), backgroundAt: now.Add(replyMargin)}
+		return 0
 	}
-	m.invalidate(now)
-	m.finishInput(now)
-	return handshakeTimeout
+	a.expectedBy = now.Add(stretchWindow(replyMargin+3*roundTrip, s.countLate(now, stateHandshaking)))
+	a.state = stateHandshaking
+	r.handshakeCount++
+	if r.isPolled {
+		// A router that restarts during a handshake sends no reset.
+		return stretchWindow(replyMargin+4*roundTrip, r.handshakeCount-1)
+	}
+	return maxHandshakeTimeout
 }
 
 // needsHandshake reports whether r could serve the device, beside the routers that are healthy or soon will be.
 func (s *routerSelector) needsHandshake(now clock.Instant, r *router) bool {
-	betterCount, handshakeCount := 0, 0
-	rank := slices.Index(s.routers, r)
-	for index, other := range s.routers {
-		rival := other.attachment
-		isHandshaking := rival != nil && rival.state == stateHandshaking && now < rival.expectedBy
-		if isHandshaking {
-			handshakeCount++
-		}
-		if index < rank && (isHandshaking || (rival != nil && rival.isHealthy(now))) {
-			betterCount++
-		}
-	}
-	neededCount := s.countNeeded()
+	isHandshaking := func(a *Attachment) bool { return a.state == stateHandshaking && now < a.expectedBy }
+	betterCount := countFunc(s.attachments, func(a *Attachment) bool { return a.router.rank < r.rank && (isHandshaking(a) || a.isHealthy()) })
+	handshakeCount := countFunc(s.attachments, isHandshaking)
+	neededCount := s.machine.listeners.routerCount
 	return (betterCount < neededCount && handshakeCount <= neededCount) || (handshakeCount == 0 && s.needsStandby(r))
 }
 
@@ -226,7 +219,7 @@ func (s *routerSelector) removeAttachment(now clock.Instant, a *Attachment, caus
 	if s.ingress == a {
 		s.leaveIngress(now)
 	}
-	if a.state == stateReady && now.Sub(a.healthyAt) >= lingerTime && a.hasController() && !a.isDismissed(now) {
+	if a.isReady() && now.Sub(a.recoveredAt) >= lingerTime && a.hasController() && !a.isDismissed() {
 		r.retry.reset()
 	}
 	if cause == nil || errors.Is(cause, ErrClosed) {
@@ -235,13 +228,13 @@ func (s *routerSelector) removeAttachment(now clock.Instant, a *Attachment, caus
 	s.err = apierror.New(apierror.Unavailable, "router %q at %s: %v", r.Name, r.Address, cause)
 	if errors.Is(cause, errUnsuitable) {
 		s.err = fmt.Errorf("%w: router %q at %s: %w", apierror.Unavailable, r.Name, r.Address, cause)
-	} else if a.state == stateReady {
+	} else if a.isReady() {
 		m.config.Logger.Warn("router connection lost", "router", r.Name, "error", cause)
 	} else if s.ingress == nil && r.retry.err == nil {
 		m.config.Logger.Warn("cannot connect to router", "router", r.Name, "error", cause)
 	}
-	r.retry.postpone(m, now, s.err)
-	if a.state == stateConnecting && a.isPolled {
+	r.retry.record(m, now, s.err)
+	if a.state == stateConnecting && r.isPolled {
 		r.retry.foregroundAt = min(r.retry.foregroundAt, now.Add(m.drawDuration(rebindInterval, 0.5, 1)))
 	}
 	s.sortRouters()

@@ -23,8 +23,6 @@ type binding struct {
 	// offers no terminator, and only carries the streams that it has.
 	isBound, isWithdrawn bool
 	retry                retry
-	// isBlocked says that the binding is in attachment.blockedBindings.
-	isBlocked bool
 	// isBindOvertaken says that an Unbind has followed the unanswered bind, whose reply then proves nothing.
 	isBindOvertaken bool
 	// refreshAt is when a binding that works is repeated. tokenSerial numbers the token that it carried.
@@ -32,60 +30,62 @@ type binding struct {
 	tokenSerial uint32
 }
 
-// maintainBinding sends a bind through a if one is due. b is nil if there has been none.
-func (l *Listener) maintainBinding(now clock.Instant, a *Attachment, b *binding) *binding {
-	m := l.machine
+// isOffered is false for nil.
+func (b *binding) isOffered() bool { return b != nil && b.isBound && !b.isWithdrawn }
+
+// maintainBinding returns the binding at a, and queues a bind if one is due.
+func (l *Listener) maintainBinding(now clock.Instant, a *Attachment) *binding {
+	b := l.bindings.Get(a)
 	if b == nil {
-		b = &binding{listener: l, attachment: a, id: l.id, isWithdrawn: true}
-		l.bindings = append(l.bindings, b)
+		b = &binding{listener: l, attachment: a, id: l.endpoint.Binding(), isWithdrawn: true}
+		l.bindings.Set(a, b)
 	}
 	if b.isWithdrawn {
 		b.isWithdrawn = false
 		b.isBound = false
 		a.bindingCount++
 	}
-	hasNewToken := m.selectStaffToken() != "" && b.tokenSerial != m.session.serial
-	isDue := !b.isBound || hasNewToken || l.pollDeadline(now, b.refreshAt)
+	hasNewToken := l.machine.selectStaffToken() != "" && b.tokenSerial != l.machine.session.serial
 	retryAt := b.retry.backgroundAt
-	if isForeground := !b.isBound && (l.started != nil || !isDenial(b.retry.err)); isForeground {
+	if isForeground := !b.isBound && (l.state == listenerStarting || !isDenial(b.retry.err)); isForeground {
 		retryAt = b.retry.foregroundAt
 	}
-	switch {
-	case !isDue || b.retry.isPending || !l.pollDeadline(now, retryAt):
-	case a.requests.Len() < maxRequestCount:
-		b.sendBind(now)
-	case !b.isBlocked:
-		b.isBlocked = true
-		a.blockedBindings.Push(b)
+	if (!b.isBound || hasNewToken || l.pollDeadline(now, b.refreshAt)) && !b.retry.isPending && l.pollDeadline(now, retryAt) {
+		b.retry.isPending = true
+		a.queuedBinds.Push(b)
+		a.sendQueuedBinds(now)
 	}
 	return b
+}
+
+// sendQueuedBinds fills the window of requests.
+func (a *Attachment) sendQueuedBinds(now clock.Instant) {
+	for !a.queuedBinds.IsEmpty() && a.requests.Len() < maxRequestCount {
+		if b := a.queuedBinds.Pop(); b.isWithdrawn {
+			b.retry.isPending = false
+		} else {
+			b.sendBind(now)
+		}
+	}
 }
 
 func (b *binding) sendBind(now clock.Instant) {
 	l := b.listener
 	m := l.machine
-	a := b.attachment
-	bind := &wirev1.BindRequest{
-		Service: l.options.Service, Instance: l.options.Instance, Binding: uint64(l.id),
-		HandshakeKey: l.endpoint.HandshakeKey(), Proof: l.proof, Token: m.selectStaffToken(), MinIndex: m.knownIndex,
-		IsUnhealthy: l.options.IsUnhealthy,
-	}
 	serial := m.session.serial
-	b.retry.isPending = true
+	bind := &wirev1.BindRequest{
+		Service: l.options.Service, Instance: l.options.Instance, Binding: uint64(b.id), IsUnhealthy: l.options.IsUnhealthy,
+		HandshakeKey: l.endpoint.HandshakeKey(), Proof: l.proof, Token: m.selectStaffToken(), MinIndex: m.knownIndex,
+	}
 	b.isBindOvertaken = false
 	b.refreshAt = now.Add(m.drawDuration(protocol.KeySetRefreshInterval, 0.5, 1))
-	a.sendRequest(now, &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Bind{Bind: bind}}, false, func(now clock.Instant, reply *wirev1.EdgeMessage, err error) {
+	b.attachment.sendRequest(now, &b.retry, &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Bind{Bind: bind}}, func(now clock.Instant, reply *wirev1.EdgeMessage, err error) {
 		l.invalidate(now)
-		isCurrent := l.findBinding(a) == b
-		isNeeded := isCurrent && !b.isWithdrawn
-		if isNeeded && !b.isBindOvertaken {
+		if !b.isBindOvertaken && !errors.Is(err, errMoved) {
 			b.handleReply(now, reply.GetBind(), serial, err)
-			return
-		}
-		b.retry.isPending = false
-		if err == nil && !isNeeded {
+		} else if err == nil && b.isWithdrawn {
 			// An Unbind that precedes the reply has no effect.
-			b.sendUnbind(&wirev1.Unbind{IsFinished: !isCurrent})
+			b.sendUnbind(&wirev1.Unbind{IsFinished: l.bindings.Get(b.attachment) != b})
 		}
 	})
 }
@@ -101,55 +101,47 @@ func (b *binding) handleReply(now clock.Instant, reply *wirev1.BindReply, serial
 		b.sendUnbind(&wirev1.Unbind{})
 	}
 	previous := b.retry.err
-	b.retry.finish(m, now, err)
-	if err == nil {
+	b.retry.record(m, now, err)
+	if err != nil {
+		if apierror.CodeOf(err) != apierror.CodeOf(previous) {
+			m.config.Logger.Warn("cannot bind service", "service", l.options.Service, "router", a.router.Name, "error", err)
+		}
+		l.err = err
+		b.refreshAt = now
 		if !b.isBound {
-			m.config.Logger.Info("bound service", "service", l.options.Service, "router", a.router.Name)
+			a.requireController(now, err)
 		}
-		if l.isDraining {
-			b.sendUnbind(&wirev1.Unbind{IsDraining: true})
+		if l.firstBoundAt == 0 {
+			l.failStart(now, err)
 		}
-		b.isBound = true
-		b.tokenSerial = serial
-		if lifetime, _ := l.endpoint.MeasureRangesLifetime(); lifetime > 2*protocol.HeartbeatInterval {
-			b.refreshAt = min(b.refreshAt, now.Add(lifetime/2))
-		}
-		a.needsController = false
-		a.router.forbidden = retry{}
-		l.firstBoundAt = cmp.Or(l.firstBoundAt, max(now, 1))
 		return
 	}
-	if errors.Is(err, errMoved) {
-		return
-	}
-	if apierror.CodeOf(err) != apierror.CodeOf(previous) {
-		m.config.Logger.Warn("cannot bind service", "service", l.options.Service, "router", a.router.Name, "error", err)
-	}
-	l.err = err
-	b.refreshAt = now
 	if !b.isBound {
-		a.requireController(now, err)
+		m.config.Logger.Info("bound service", "service", l.options.Service, "router", a.router.Name)
 	}
-	if l.firstBoundAt == 0 {
-		l.failStart(now, err)
+	if l.state == listenerDraining {
+		b.sendUnbind(&wirev1.Unbind{IsDraining: true})
 	}
+	if lifetime, _ := l.endpoint.MeasureRangesLifetime(); lifetime > 2*protocol.HeartbeatInterval {
+		b.refreshAt = min(b.refreshAt, now.Add(lifetime/2))
+	}
+	b.isBound = true
+	b.tokenSerial = serial
+	a.needsController = false
+	a.router.forbiddenAt = 0
+	l.firstBoundAt = cmp.Or(l.firstBoundAt, max(now, 1))
 }
 
 // acceptStatement verifies what a router says that a controller has decided.
 func (l *Listener) acceptStatement(now clock.Instant, reply *wirev1.BindReply) error {
 	m := l.machine
-	statement, err := m.endpoint.Trust().VerifyListener(l.options.Service, reply.GetStatement())
-	if errors.Is(err, apierror.UnknownKey) {
-		m.requestKeys(now)
-	}
-	if err != nil {
+	statement, err := m.verifyListener(now, l.options.Service, l.endpoint.Binding(), reply.GetStatement())
+	switch {
+	case err != nil:
 		return apierror.New(apierror.Unavailable, "verify the listener's statement: %v", err)
-	}
-	isOwn := ids.Binding(statement.Binding) == l.id && bytes.Equal(statement.HandshakeKey, l.endpoint.HandshakeKey())
-	if !isOwn || !bytes.Equal(statement.DestinationsHash, token.HashDestinations(reply.Addresses, reply.Ports)) {
+	case !bytes.Equal(statement.HandshakeKey, l.endpoint.HandshakeKey()) || !bytes.Equal(statement.DestinationsHash, token.HashDestinations(reply.Addresses, reply.Ports)):
 		return apierror.New(apierror.Unavailable, "the statement for binding=%x does not match the listener or the reply's addresses and ports", statement.Binding)
-	}
-	if l.revocation.overrides(statement, m.endpoint.Trust().ClusterTime()) {
+	case l.revocation.overrides(statement, m.endpoint.Trust().ClusterTime()):
 		return l.revocation.cause
 	}
 	l.revocation = revocation{}
@@ -163,27 +155,29 @@ func (l *Listener) acceptStatement(now clock.Instant, reply *wirev1.BindReply) e
 	return nil
 }
 
-// handleUnbound keeps trying, so that the service returns with its policy.
-func (b *binding) handleUnbound(now clock.Instant, message *apiv1.Error) {
+// handleNotice takes a Rebind or an Unbound. The listener keeps trying, so that the service returns with its policy.
+func (b *binding) handleNotice(now clock.Instant, message *wirev1.EdgeMessage) {
 	l := b.listener
 	m := l.machine
-	err := cmp.Or[error](m.convertError(now, b.attachment, message), apierror.New(apierror.Unavailable, "the router withdrew the terminator"))
+	l.invalidate(now)
+	b.refreshAt = now
+	if message.GetUnbound() == nil {
+		return
+	}
+	err := cmp.Or[error](b.attachment.convertError(now, message.GetUnbound().Error), apierror.New(apierror.Unavailable, "the router withdrew the terminator"))
 	m.config.Logger.Warn("service unbound", "service", l.options.Service, "router", b.attachment.router.Name, "error", err)
 	l.err = err
-	l.recordRevocation(err)
 	b.isBound = false
-	b.retry.postpone(m, now, err)
-	l.invalidate(now)
+	l.recordRevocation(err)
+	b.retry.record(m, now, err)
 	if !isDenial(err) || apierror.HasReason(err, apiv1.ErrorReason_ERROR_REASON_ROUTER_FORBIDDEN) {
 		return
 	}
-	if l.isDraining {
+	if l.state == listenerDraining {
 		l.finish(now, err)
-		return
-	}
-	l.closeEndpoint(now, err)
-	if err := l.createEndpoint(); err != nil {
-		l.finish(now, err)
+	} else {
+		l.closeEndpoint(now, err)
+		l.createEndpoint()
 	}
 }
 
@@ -195,7 +189,7 @@ func (b *binding) sendUnbind(unbind *wirev1.Unbind) {
 		// The streams' last segments go first.
 		flags = protocol.FlagBackground
 	}
-	if a := b.attachment; a.state == stateReady {
+	if a := b.attachment; a.isReady() {
 		a.conn.SendMessage(protocol.Flow{}, flags, &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Unbind{Unbind: unbind}})
 	}
 }

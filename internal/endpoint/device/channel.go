@@ -1,12 +1,15 @@
 package device
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -20,76 +23,54 @@ type Channel struct {
 	remote *remote
 	// dial is nil once a host has accepted the stream.
 	dial *dial
-	// attachment is nil while the stream has no circuit. number names the circuit there.
-	attachment *Attachment
-	number     uint64
-	attachedAt clock.Instant
+	circuit
 	// writtenAt is when the application last sent something.
 	writtenAt clock.Instant
 	// lostAt is when the stream lost a circuit on which it was answered, or 0.
 	lostAt clock.Instant
+	route  Route
 
-	// overdueAt is when an answer became overdue on this circuit, with nothing received since, or 0.
-	overdueAt clock.Instant
-	// These describe the last circuit that was answered.
-	ingress         *router
-	path            protocol.Path
-	sequence, index uint64
-	roundTrip       time.Duration
-
-	// timer runs while a segment is expected. period is the last pause between two of them,
-	// and burstLength counts those since then, the last of them at receivedAt.
+	// timer runs while the answer to a dial, on any circuit, or a segment is expected. period is the last pause between
+	// two segments, and burstLength counts those since then, the last of them at receivedAt.
 	timer       clock.Timer
 	receivedAt  clock.Instant
 	period      time.Duration
 	burstLength uint8
 
-	// tokenSerial numbers the token of the open.
-	tokenSerial uint32
-	// hasSentOpen and isAnswered describe this circuit.
-	hasSentOpen, isAnswered bool
-	// isQueued says that the unanswered open may wait for spare capacity at the ingress, and wasShed that the previous one was refused for want of it.
-	isQueued, wasShed bool
+	// wasShed says that the previous open was refused for want of capacity at the ingress.
+	wasShed bool
 	// mayHaveReachedHost is false only if the ingress refused every earlier circuit as unsent.
 	mayHaveReachedHost bool
 }
 
-// Route describes the circuit that a dialed connection uses.
+// circuit is the part of a Channel that each new circuit replaces.
+type circuit struct {
+	// attachment is nil while the stream has no circuit. number names the circuit there.
+	attachment *Attachment
+	number     uint64
+	// overdueAt is when an answer became overdue, with nothing received since, or 0.
+	attachedAt, overdueAt clock.Instant
+	// isQueued says that the unanswered open may wait for spare capacity at the ingress.
+	hasSentOpen, isAnswered, isQueued bool
+}
+
+// Route is sdk.Route in the form that a Channel stores, which needs no allocation.
 type Route struct {
-	// Ingress is the name of the first router.
-	Ingress string
-	// Path holds the router IDs of the route that the host last answered on, ingress first and egress last.
-	Path []uint32
-	// HostID is the host's identity, or 0 for a service that a router hosts.
-	HostID uint32
-	// Sequence numbers the circuit at its ingress.
-	Sequence uint64
-	// Index is the log index at which the circuit was authorized.
-	Index uint64
-	// RoundTrip is how long the host took to answer the opening of the circuit, as seen from the ingress.
-	RoundTrip time.Duration
+	// Ingress is nil until it has reported Path.
+	Ingress         *pki.RouterAddress
+	Path            protocol.Path
+	HostID          uint32
+	Sequence, Index uint64
+	RoundTrip       time.Duration
 }
 
 // Stream returns the stream.
 func (c *Channel) Stream() *endpoint.Stream { return c.stream }
 
 // Route describes the last circuit on which the host answered.
-func (c *Channel) Route() Route {
-	route := Route{Path: c.path.IDs(), HostID: c.remote.hostID, Sequence: c.sequence, Index: c.index, RoundTrip: c.roundTrip}
-	if c.ingress != nil {
-		route.Ingress = c.ingress.Name
-	}
-	return route
-}
+func (c *Channel) Route() Route { return c.route }
 
 func (c *Channel) machine() *Machine { return c.remote.target.machine }
-
-func (c *Channel) isDetached() bool { return c.attachment == nil }
-
-// isSuspended reports whether the stream sends nothing, because the ingress does not reach its listener.
-func (c *Channel) isSuspended() bool {
-	return c.attachment == c.machine().selection.ingress && c.remote.target.isUnreachable(c.remote.binding)
-}
 
 // attach opens a circuit through a, and returns the expected round trip to the listener.
 func (c *Channel) attach(now clock.Instant, a *Attachment) time.Duration {
@@ -97,13 +78,8 @@ func (c *Channel) attach(now clock.Instant, a *Attachment) time.Duration {
 	a.lastChannel++
 	a.machine.stats.DialAttempts++
 	a.channels.Set(a.lastChannel, c)
-	c.attachment = a
-	c.number = a.lastChannel
-	c.attachedAt = now
-	c.overdueAt = 0
-	c.isAnswered = false
-	c.isQueued = c.canWait()
-	if a.isSuspect {
+	c.circuit = circuit{attachment: a, number: a.lastChannel, attachedAt: now, isQueued: c.canWait()}
+	if a.isSuspect() {
 		a.expect(now)
 	}
 	roundTrip := a.detector.Latency.Smoothed() + c.remote.roundTrip
@@ -130,24 +106,23 @@ func (c *Channel) closeCircuit(cause error) {
 
 func (c *Channel) forgetCircuit() {
 	c.mayHaveReachedHost = c.mayHaveReachedHost || c.hasSentOpen
-	c.hasSentOpen, c.isQueued = false, false
 	c.attachment.channels.Delete(c.number)
-	c.attachment = nil
-	c.machine().config.Timers.Cancel(&c.timer)
+	c.circuit = circuit{attachedAt: c.attachedAt}
 }
 
 // SendSegment implements endpoint.Owner.
 func (c *Channel) SendSegment(route protocol.Route, isOpen bool, flags protocol.Flags, segment []byte) {
 	a := c.attachment
-	if a == nil || c.isSuspended() {
+	// The stream sends nothing while the ingress does not reach its listener.
+	if a == nil || a == a.machine.selection.ingress && c.remote.target.isUnreachable(c.remote.Binding) {
 		return
 	}
 	header := protocol.ChannelHeader{Channel: c.number, Route: route}
 	if isOpen {
 		header.IsOpen = true
 		header.IsRepeat = c.hasSentOpen
-		header.Service = c.remote.serviceID
-		header.Binding = c.remote.binding
+		header.Service = ids.Service(c.remote.ServiceId)
+		header.Binding = ids.Binding(c.remote.Binding)
 		if c.isQueued && !c.hasSentOpen {
 			flags |= protocol.FlagBackground
 		}
@@ -163,7 +138,6 @@ func (c *Channel) SendSegment(route protocol.Route, isOpen bool, flags protocol.
 func (c *Channel) HandleAccept(now clock.Instant) {
 	d := c.dial
 	c.dial = nil
-	d.channel = nil
 	d.target.retry.reset()
 	d.target.deferred.acceptedAt = now
 	if !c.attachment.load.IsActive(now) {
@@ -177,8 +151,7 @@ func (c *Channel) HandleAccept(now clock.Instant) {
 func (c *Channel) HandleWrite(now clock.Instant) {
 	c.writtenAt = now
 	if c.isQueued && !c.wasShed {
-		c.requestCircuit()
-		c.machine().wakeBy(now)
+		c.requestCircuit(now)
 	}
 }
 
@@ -192,50 +165,79 @@ func (c *Channel) canWait() bool {
 
 // needsCircuit reports whether the stream has none through the ingress, or has data while its open waits for spare capacity.
 func (c *Channel) needsCircuit() bool {
-	return c.attachment != c.machine().selection.ingress || (c.isQueued && !c.canWait())
+	return c.attachment == nil || c.attachment != c.machine().selection.ingress || (c.isQueued && !c.canWait())
 }
 
 // HandleOverdue implements endpoint.Owner.
 func (c *Channel) HandleOverdue(now clock.Instant) {
-	if c.attachment != nil && !c.isQueued && !c.remote.target.isGone(c.remote.binding) {
+	if t := c.remote.target; t.isGone(c.remote.Binding) {
+		t.checkPath(now)
+	} else if c.attachment != nil && !c.isQueued && (c.isAnswered || now >= c.attachedAt.Add(c.attachment.findAdmissionTimeout(now))) {
+		c.overdueAt = cmp.Or(c.overdueAt, now)
 		c.attachment.expect(now)
-		c.checkForwarding(now)
+		// An offer can show that the listener, and not the ingress, has failed.
+		listener := t.findOffered(c.remote.Binding)
+		c.attachment.checkForwarding(now, c.overdueAt, c.remote.absentAt == 0 && (listener == nil || !listener.IsRetained))
 	}
 }
 
 // HandleEnd implements endpoint.Owner.
 func (c *Channel) HandleEnd(now clock.Instant, err error) {
-	m := c.machine()
-	if a := c.attachment; a != nil {
-		c.closeCircuit(err)
-		if a != m.selection.ingress && a.channels.Len() == 0 {
-			m.invalidate(now)
-		}
+	a := c.attachment
+	r := c.remote
+	c.closeCircuit(err)
+	c.machine().config.Timers.Cancel(&c.timer)
+	if a != nil && !a.isInUse() {
+		a.machine.invalidate(now)
 	}
-	c.remote.removeStream(c)
+	r.moving.Delete(c)
+	r.streamCount--
+	if r.streamCount == 0 {
+		r.target.remotes.Delete(r.Binding)
+	}
 	if d := c.dial; d != nil {
 		c.dial = nil
 		d.handleFailure(now, err)
 	}
 }
 
-func (c *Channel) handleRouted(routed *wirev1.Routed) {
-	path, err := protocol.NewPath(routed.Path...)
-	if err != nil {
-		return
+// handleNotice takes a message from the ingress about the circuit.
+func (c *Channel) handleNotice(now clock.Instant, message *wirev1.EdgeMessage) {
+	switch body := message.Body.(type) {
+	case *wirev1.EdgeMessage_Routed:
+		if path, err := protocol.NewPath(body.Routed.Path...); err == nil {
+			c.route.Ingress = &c.attachment.router.RouterAddress
+			c.route.Path = path
+			c.route.Sequence = body.Routed.Sequence
+			c.route.Index = body.Routed.Index
+		}
+	case *wirev1.EdgeMessage_RouteFailed:
+		// protocol.RouteBoth is the ingress's verdict that the listener is gone.
+		route := protocol.Route(min(body.RouteFailed.Route, uint32(protocol.RouteBoth)))
+		c.recordForwarding(now)
+		c.stream.HandleRouteFailed(now, route)
+		if c.dial != nil && route == protocol.RouteBoth {
+			c.dial.leaveListener(now)
+		}
+	case *wirev1.EdgeMessage_Close:
+		c.handleClose(now, body.Close)
 	}
-	c.ingress = c.attachment.router
-	c.path = path
-	c.sequence = routed.Sequence
-	c.index = routed.Index
+}
+
+// recordForwarding records that something has arrived for the channel from beyond its ingress.
+func (c *Channel) recordForwarding(now clock.Instant) {
+	c.overdueAt = 0
+	c.attachment.forwardedAt = now
+	c.attachment.checksRepaidAt = 0
 }
 
 func (c *Channel) handleSegment(now clock.Instant, route protocol.Route, flags protocol.Flags, segment []byte) {
 	if !c.isAnswered {
 		c.isAnswered, c.isQueued, c.wasShed = true, false, false
 		c.lostAt = 0
-		c.roundTrip = max(now.Sub(c.attachedAt)-c.attachment.detector.Latency.Minimum(), time.Microsecond)
-		c.remote.recordAnswer()
+		c.route.RoundTrip = max(now.Sub(c.attachedAt)-c.attachment.detector.Latency.Minimum(), time.Microsecond)
+		c.remote.retry.reset()
+		c.remote.absentAt = 0
 	} else if pause := now.Sub(c.receivedAt); pause >= overdueMargin && flags&protocol.FlagUrgent == 0 {
 		c.period = pause
 		c.burstLength = 0
@@ -253,91 +255,70 @@ func (c *Channel) handleSegment(now clock.Instant, route protocol.Route, flags p
 // scheduleCheck predicts the next segment: within a burst, or after one or two more
 // periods. Nothing else shows a device that only receives that its ingress has died.
 func (c *Channel) scheduleCheck(now clock.Instant) {
-	if deadline := c.computeCheckDeadline(now); deadline != clock.Never && c.attachment != nil {
-		if c.timer.Fire == nil {
-			c.timer.Fire = c.handleTimer
-		}
-		c.machine().config.Timers.ScheduleBy(&c.timer, deadline)
+	if c.dial != nil || c.attachment == nil {
+		return
 	}
-}
-
-func (c *Channel) computeCheckDeadline(after clock.Instant) clock.Instant {
-	deadline := c.receivedAt.Add(overdueMargin)
-	if c.burstLength >= minBurstLength && deadline > after {
-		return deadline
-	}
-	if c.period == 0 || c.period >= protocol.DeviceKeepalive {
-		return clock.Never
-	}
-	for range 2 {
-		if deadline = deadline.Add(c.period); deadline > after {
-			return deadline
+	deadline := clock.Never
+	for periodCount := range time.Duration(3) {
+		isExpected := periodCount == 0 && c.burstLength >= minBurstLength || periodCount > 0 && c.period > 0 && c.period < protocol.DeviceKeepalive
+		if expectedBy := c.receivedAt.Add(overdueMargin + periodCount*c.period); isExpected && expectedBy > now {
+			deadline = min(deadline, expectedBy)
 		}
 	}
-	return clock.Never
+	c.machine().config.Timers.Schedule(&c.timer, deadline)
 }
 
 func (c *Channel) handleTimer(now clock.Instant) {
-	if deadline := c.computeCheckDeadline(c.receivedAt); deadline <= now {
+	switch d := c.dial; {
+	case d == nil && c.attachment == nil:
+	case d == nil:
 		c.attachment.expect(now)
-	}
-	c.scheduleCheck(now)
-}
-
-// handleRouteFailed takes protocol.RouteBoth as the ingress's verdict that the listener is gone.
-func (c *Channel) handleRouteFailed(now clock.Instant, route protocol.Route) {
-	c.recordForwarding(now)
-	c.stream.HandleRouteFailed(now, route)
-	if c.dial != nil && route == protocol.RouteBoth {
-		c.dial.leaveListener(now)
+		c.scheduleCheck(now)
+	case len(d.EarlyData) == 0:
+		// This covers a host that answers probes and no opens. Early data waits, since the host may have it.
+		d.leaveListener(now)
+	case !c.stream.IsAnswered():
+		d.err = c.remote.newSilenceError()
 	}
 }
 
 func (c *Channel) handleClose(now clock.Instant, closed *wirev1.CloseChannel) {
 	a := c.attachment
-	err := a.machine.convertError(now, a, closed.Error)
+	err := a.convertError(now, closed.Error)
 	if err == nil {
 		err = apierror.New(apierror.CircuitLost, "router %q closed the circuit", a.router.Name)
 	}
 	a.conn.DropFlow(protocol.Flow{Circuit: c.number})
 	isUnsent := closed.IsUnsent && !c.isAnswered
-	if isUnsent {
-		c.hasSentOpen = false
-	}
+	c.hasSentOpen = c.hasSentOpen && !isUnsent
 	// convertError turns a stale denial into UNAVAILABLE.
 	canResume := isUnsent || errors.Is(err, apierror.CircuitLost) || errors.Is(err, apierror.Unavailable)
-	isRefusedDial := isUnsent && c.dial != nil && !c.mayHaveReachedHost
-	if canResume && !isRefusedDial {
-		if !c.isAnswered {
-			c.remote.recordFailure(now, err)
-			c.wasShed = errors.Is(err, apierror.Overloaded)
-		}
-		c.handleLoss(now, err)
+	if isRefusedDial := isUnsent && c.dial != nil && !c.mayHaveReachedHost; isRefusedDial || !canResume {
+		c.forgetCircuit()
+		c.stream.Detach(now)
+		c.stream.Fail(now, err)
 		return
 	}
-	c.forgetCircuit()
-	c.stream.Detach(now)
-	c.stream.Fail(now, err)
+	c.wasShed = !c.isAnswered && errors.Is(err, apierror.Overloaded)
+	// The next batch is delayed once, however many circuits of the last one fail.
+	if !c.isAnswered && c.remote.moving.Len() == 0 {
+		c.remote.retry.record(a.machine, now, err)
+	}
+	c.handleLoss(now)
 }
 
 // handleLoss runs when the circuit is gone and the stream may resume.
-func (c *Channel) handleLoss(now clock.Instant, cause error) {
+func (c *Channel) handleLoss(now clock.Instant) {
 	c.forgetCircuit()
 	c.stream.Detach(now)
-	if c.stream.HasEnded() {
-		return
+	if !c.stream.HasEnded() {
+		c.lostAt = cmp.Or(c.lostAt, now)
+		c.requestCircuit(now)
 	}
-	if c.lostAt == 0 {
-		c.lostAt = now
-	}
-	c.remote.lossCause = cause
-	c.requestCircuit()
-	// Circuits end in bursts, which the timer turns into one reconcile.
-	c.machine().wakeBy(now)
 }
 
-// requestCircuit adds the stream to the next batch that moves to the ingress.
-func (c *Channel) requestCircuit() {
+// requestCircuit adds the stream to the next batch that moves to the ingress. Circuits end in bursts, which the timer turns into one reconcile.
+func (c *Channel) requestCircuit(now clock.Instant) {
 	c.remote.moving.Set(c, c)
-	c.machine().movingRemotes.Set(c.remote, c.remote)
+	c.machine().wakeBy(now)
 }

@@ -1,6 +1,7 @@
 package device
 
 import (
+	"cmp"
 	"reflect"
 	"slices"
 	"time"
@@ -15,8 +16,6 @@ import (
 )
 
 const (
-	// directoryJitter spreads the devices that learn of a changed address together.
-	directoryJitter = 30 * time.Second
 	// A controller is asked directly every 1 to 24 hours, because a router cannot vouch for roots.
 	maxDirectoryAge = 24 * time.Hour
 	// maxControllerCount bounds the addresses that routers can add.
@@ -29,12 +28,11 @@ const (
 // directory keeps the addresses in the credentials current. It asks through the
 // ingress when that announces a change, and a controller when no router helps.
 type directory struct {
-	// digest is the last one announced. lookupAt is when to ask for it, or 0.
-	digest   uint64
-	lookupAt clock.Instant
-	lookup   retry
+	// digest is the last one announced, and lookedUpDigest the last that the credentials reflect.
+	digest, lookedUpDigest uint64
+	lookup                 retry
 
-	// fetchAt is the next periodic fetch on Config.Clock, or 0 before the first connection.
+	// fetchAt is the next periodic fetch on Config.Clock.
 	fetchAt clock.Instant
 	fetch   retry
 	// fetchedNames holds the names that the last fetch asked for.
@@ -46,81 +44,58 @@ func (m *Machine) replaceCredentials(updated *pki.Credentials) {
 	m.output.SaveCredentials(updated)
 }
 
-func (m *Machine) observeDirectoryDigest(now clock.Instant, digest uint64) {
-	d := &m.directory
-	if digest == 0 || digest == d.digest {
-		return
+func (d *directory) observeDigest(m *Machine, now clock.Instant, digest uint64) {
+	if d.digest == 0 && !m.config.IsSaved {
+		d.lookedUpDigest = digest
+	} else if d.digest == d.lookedUpDigest && digest != d.digest {
+		d.postponeLookup(m, now)
 	}
-	if d.lookupAt == 0 && (d.digest != 0 || m.config.IsSaved) {
-		d.lookupAt = now.Add(m.drawDuration(directoryJitter, 0.1, 1))
-	}
-	d.digest = digest
+	d.digest = cmp.Or(digest, d.digest)
 }
 
-func (m *Machine) reconcileDirectory(now clock.Instant) {
-	d := &m.directory
-	if ingress := m.selection.ingress; ingress != nil && d.lookupAt != 0 && m.pollDeadline(now, d.lookupAt) && d.lookup.isDue(m, now, false) {
-		m.lookUpDirectory(now, ingress)
+// postponeLookup spreads the devices that learn of a changed address together, as a backoff would.
+func (d *directory) postponeLookup(m *Machine, now clock.Instant) {
+	d.lookup.backgroundAt = now.Add(m.drawDuration(maxRetryDelay, 0.1, 1))
+}
+
+func (d *directory) postponeFetch(m *Machine) {
+	d.fetchAt = m.config.Clock.Now().Add(m.drawDuration(maxDirectoryAge, 1.0/24, 1))
+}
+
+func (d *directory) reconcile(m *Machine, now clock.Instant) {
+	s := &m.selection
+	names := s.listNames()
+	if digest := d.digest; s.ingress != nil && digest != d.lookedUpDigest && d.lookup.isDue(m, now, false) {
+		message := &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Lookup{Lookup: &wirev1.LookupRequest{Directory: true, Routers: names}}}
+		s.ingress.sendRequest(now, &d.lookup, message, func(now clock.Instant, reply *wirev1.EdgeMessage, err error) {
+			relayed := new(apiv1.Directory)
+			if err == nil {
+				err = proto.Unmarshal(reply.GetLookup().GetView(), relayed)
+			}
+			d.lookup.record(m, now, err)
+			if err == nil {
+				d.lookedUpDigest = digest
+				d.postponeLookup(m, now)
+				d.applyRelayed(m, relayed)
+			}
+		})
 	}
-	if d.fetchAt == 0 {
-		m.schedulePeriodicFetch()
-	}
-	names := m.selection.listNames()
-	isDue := m.config.Clock.Now() >= d.fetchAt || m.lacksRouters(now, names)
-	isNewRequest := !slices.Equal(names, d.fetchedNames)
-	if isDue && d.fetch.isDue(m, now, isNewRequest) {
-		m.schedulePeriodicFetch()
+	lacksAddress := slices.ContainsFunc(names, func(name string) bool { return s.findRouter(name) == nil })
+	hasUsefulRouter := slices.ContainsFunc(s.routers, func(r *router) bool {
+		return r.isCandidate() && (r.attachment == nil || r.attachment.state != stateConnecting || r.attachment.isExpected(now))
+	})
+	if (m.config.Clock.Now() >= d.fetchAt || lacksAddress || !hasUsefulRouter) && d.fetch.isDue(m, now, !slices.Equal(names, d.fetchedNames)) {
+		d.postponeFetch(m)
 		d.fetch.isPending = true
 		d.fetchedNames = names
 		m.output.FetchDirectory(names)
 	}
 }
 
-func (m *Machine) schedulePeriodicFetch() {
-	m.directory.fetchAt = m.config.Clock.Now().Add(m.drawDuration(maxDirectoryAge, 1.0/24, 1))
-}
-
-// lacksRouters reports whether a named router has no address, or no known router is of use.
-func (m *Machine) lacksRouters(now clock.Instant, names []string) bool {
-	s := &m.selection
-	for _, name := range names {
-		if !slices.ContainsFunc(s.routers, func(r *router) bool { return r.Name == name }) {
-			return true
-		}
-	}
-	return !slices.ContainsFunc(s.routers, func(r *router) bool {
-		a := r.attachment
-		isFailing := r.retry.err != nil || (a != nil && a.state == stateConnecting && !a.isExpected(now))
-		return !isFailing && !r.isForbidden(now)
-	})
-}
-
-func (m *Machine) lookUpDirectory(now clock.Instant, ingress *Attachment) {
-	d := &m.directory
-	digest := d.digest
-	d.lookup.isPending = true
-	message := &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Lookup{Lookup: &wirev1.LookupRequest{Directory: true, Routers: m.selection.listNames()}}}
-	ingress.sendRequest(now, message, true, func(now clock.Instant, reply *wirev1.EdgeMessage, err error) {
-		relayed := new(apiv1.Directory)
-		if err == nil {
-			err = proto.Unmarshal(reply.GetLookup().GetView(), relayed)
-		}
-		d.lookup.finish(m, now, err)
-		if err != nil {
-			return
-		}
-		d.lookupAt = 0
-		if digest != d.digest {
-			d.lookupAt = now.Add(m.drawDuration(directoryJitter, 0.1, 1))
-		}
-		m.applyRelayedDirectory(relayed)
-	})
-}
-
-// applyRelayedDirectory takes only addresses from a router, and drops no controller's,
+// applyRelayed takes only addresses from a router, and drops no controller's,
 // so that a compromised router can neither add a root nor strand the device.
 // A controller is then asked directly for whatever else differs.
-func (m *Machine) applyRelayedDirectory(relayed *apiv1.Directory) {
+func (d *directory) applyRelayed(m *Machine, relayed *apiv1.Directory) {
 	held := m.Credentials()
 	updated := *held
 	for _, address := range relayed.Controllers {
@@ -137,9 +112,9 @@ func (m *Machine) applyRelayedDirectory(relayed *apiv1.Directory) {
 	hasNewRevocations := len(pki.MergeDER(held.RevokedIssuers, relayed.RevokedIssuers)) > len(held.RevokedIssuers)
 	hasRemovedControllers := len(updated.Controllers) > len(relayed.Controllers)
 	if hasNewRoots || hasNewRevocations || hasRemovedControllers {
-		m.directory.fetchAt = m.config.Clock.Now()
+		d.fetchAt = 0
 	}
-	m.applyRouters(&updated, routers)
+	d.applyRouters(m, &updated, routers)
 }
 
 // HandleDirectory answers Output.FetchDirectory with the credentials as a controller has updated them.
@@ -153,40 +128,30 @@ func (m *Machine) HandleDirectory(now clock.Instant, fetched *pki.Credentials, e
 		updated.Controllers = fetched.Controllers
 		updated.Roots = pki.MergeDER(updated.Roots, fetched.Roots)
 		updated.RevokedIssuers = pki.MergeDER(updated.RevokedIssuers, fetched.RevokedIssuers)
-		if m.applyRouters(&updated, fetched.Routers) {
+		if d.applyRouters(m, &updated, fetched.Routers) {
 			d.fetch.reset()
 		}
 	}
 	// An answer is spaced like a failure, because it may have changed nothing.
-	d.fetch.finish(m, now, apierror.Unavailable)
-	m.reportMissingRouters(now, err)
-	m.invalidate(now)
-	m.finishInput(now)
+	d.fetch.isPending = false
+	d.fetch.record(m, now, apierror.Unavailable)
+	d.reportMissingRouters(m, now, err)
+	m.reconcile(now)
 }
 
 // applyRouters completes updated with listed, and adopts it if it differs from the credentials.
 // Known routers keep their order. A directory is a bounded selection, so routers in use stay too.
-func (m *Machine) applyRouters(updated *pki.Credentials, listed []pki.RouterAddress) (isChanged bool) {
+func (d *directory) applyRouters(m *Machine, updated *pki.Credentials, listed []pki.RouterAddress) (isChanged bool) {
 	held := m.Credentials()
-	if len(listed) > 0 {
-		names := m.selection.listNames()
-		updated.Routers = nil
-		for _, known := range held.Routers {
-			isAttached := slices.ContainsFunc(m.selection.attachments, func(a *Attachment) bool {
-				return a.state == stateReady && a.router.Name == known.Name
-			})
-			if current := selectAddresses(listed, []string{known.Name}); current != nil {
-				updated.Routers = append(updated.Routers, current...)
-			} else if isAttached || slices.Contains(names, known.Name) {
-				updated.Routers = append(updated.Routers, known)
-			}
-		}
-		for _, address := range listed {
-			if !slices.Contains(updated.Routers, address) {
-				updated.Routers = append(updated.Routers, address)
-			}
+	var names []string
+	for _, known := range slices.Concat(held.Routers, listed) {
+		isListed := len(listed) == 0 || slices.ContainsFunc(listed, func(address pki.RouterAddress) bool { return address.Name == known.Name })
+		isAttached := m.selection.findAttachment(func(a *Attachment) bool { return a.router.Name == known.Name }) != nil
+		if isListed || isAttached || slices.Contains(m.selection.listNames(), known.Name) {
+			names = append(names, known.Name)
 		}
 	}
+	updated.Routers = selectAddresses(slices.Concat(listed, held.Routers), names)
 	if reflect.DeepEqual(updated, held) {
 		return false
 	}
@@ -196,95 +161,70 @@ func (m *Machine) applyRouters(updated *pki.Credentials, listed []pki.RouterAddr
 }
 
 // reportMissingRouters fails the calls that have no router to try after a fetch that ended with err.
-func (m *Machine) reportMissingRouters(now clock.Instant, err error) {
+func (d *directory) reportMissingRouters(m *Machine, now clock.Instant, err error) {
 	s := &m.selection
 	name := m.Credentials().Name
-	explainMissing := func(names []string) error {
-		switch {
-		case err != nil:
-			return err
-		case len(names) > 0:
-			return apierror.New(apierror.NotFound, "none of the routers %q is online and permitted for identity %q", names, name)
+	explainMissing := func(names ...string) error {
+		if len(names) == 0 {
+			return cmp.Or[error](err, apierror.New(apierror.Unavailable, "identity %q knows the address of no permitted router", name))
 		}
-		return apierror.New(apierror.Unavailable, "identity %q knows the address of no permitted router", name)
+		return cmp.Or[error](err, apierror.New(apierror.NotFound, "none of the routers %q is online and permitted for identity %q", names, name))
 	}
-	isPinnedMissing := s.pinned != "" && (len(s.routers) == 0 || s.routers[0].Name != s.pinned)
-	if isPinnedMissing && slices.Contains(m.directory.fetchedNames, s.pinned) {
-		s.roams.fail(now, explainMissing([]string{s.pinned}))
+	if s.findRouter(s.pinned) == nil && slices.Contains(d.fetchedNames, s.pinned) {
+		s.roams.fail(now, explainMissing(s.pinned))
 	}
-	if len(s.routers) > 0 {
-		return
-	}
-	s.err = explainMissing(m.config.Routers)
-	m.failCalls(now, s.err)
-	for _, listener := range m.listeners.CloneValues() {
-		listener.failStart(now, s.err)
+	if len(s.routers) == 0 {
+		s.err = explainMissing(m.config.Routers...)
+		m.failCalls(now, s.err)
+		for _, listener := range m.listeners.CloneValues() {
+			listener.failStart(now, s.err)
+		}
 	}
 }
 
 // renewal keeps the certificate valid.
 type renewal struct {
-	// expiry is that of the present certificate, or zero until it is needed.
+	// expiry is that of the present certificate.
 	expiry time.Time
 	isDue  bool
 	retry  retry
 }
 
-func (m *Machine) readCertificateExpiry() time.Time {
-	if m.renewal.expiry.IsZero() {
-		// An unreadable certificate counts as expired.
-		_, m.renewal.expiry, _ = m.Credentials().ReadValidity()
-	}
-	return m.renewal.expiry
-}
-
-// requestRenewal renews the present certificate if it is due. That can be newer than a connection's.
-func (m *Machine) requestRenewal(clusterTime time.Time, renewBeforeMs int64) {
-	m.renewal.isDue = m.renewal.isDue || pki.IsRenewalDue(m.readCertificateExpiry(), clusterTime, renewBeforeMs)
+// request renews the present certificate if it is due. That can be newer than a connection's.
+func (r *renewal) request(clusterTime time.Time, renewBeforeMs int64) {
+	r.isDue = r.isDue || pki.IsRenewalDue(r.expiry, clusterTime, renewBeforeMs)
 }
 
 // checkCertificate renews by the time of a's beacon, because a host may be unable to log in.
-func (m *Machine) checkCertificate(now clock.Instant, a *Attachment) {
+func (r *renewal) checkCertificate(now clock.Instant, a *Attachment) {
 	clusterTime := time.UnixMilli(a.beacon.TimeMs)
-	m.requestRenewal(clusterTime, 0)
-	remaining := a.certificateExpiry.Sub(clusterTime)
-	isSuperseded := m.renewal.expiry.After(a.certificateExpiry)
-	if isSuperseded && remaining < reconnectWindow && remaining < m.drawDuration(reconnectWindow, 0.5, 1) {
-		m.disconnect(now, a, nil)
+	r.request(clusterTime, 0)
+	if r.expiry.After(a.certificateExpiry) && a.certificateExpiry.Sub(clusterTime) < a.machine.drawDuration(reconnectWindow, 0.5, 1) {
+		a.disconnect(now, nil)
 	}
 }
 
-func (m *Machine) reconcileRenewal(now clock.Instant) {
-	r := &m.renewal
+func (r *renewal) reconcile(m *Machine, now clock.Instant) {
 	ingress := m.selection.ingress
 	if !r.isDue || ingress == nil || (m.config.NeedsIDToken && !m.hasToken()) || !r.retry.isDue(m, now, false) {
 		return
 	}
-	r.retry.isPending = true
 	message := &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Renew{Renew: &wirev1.RenewRequest{Token: m.selectStaffToken()}}}
-	ingress.sendRequest(now, message, true, func(now clock.Instant, reply *wirev1.EdgeMessage, err error) {
+	ingress.sendRequest(now, &r.retry, message, func(now clock.Instant, reply *wirev1.EdgeMessage, err error) {
 		var renewed *pki.Credentials
 		if err == nil {
 			renewed, err = m.Credentials().WithRelayedChain(reply.GetRenew().GetChain(), reply.GetRenew().GetRoots())
 		}
-		if err != nil {
-			r.retry.finish(m, now, err)
-			if !m.isClosed {
-				m.config.Logger.Warn("certificate renewal failed", "error", err)
-			}
-			return
+		r.retry.record(m, now, err)
+		if err == nil {
+			// The delay holds even if the new certificate is due as well.
+			r.isDue = false
+			r.retry.backgroundAt = now.Add(lingerTime)
+			m.replaceCredentials(renewed)
+			_, r.expiry, _ = renewed.ReadValidity()
+			m.config.Logger.Info("renewed the certificate")
+		} else if !m.isClosed {
+			m.config.Logger.Warn("certificate renewal failed", "error", err)
 		}
-		// The delay holds even if the new certificate is due as well.
-		*r = renewal{retry: retry{backgroundAt: now.Add(lingerTime)}}
-		m.replaceCredentials(renewed)
-		m.config.Logger.Info("renewed the certificate")
 	})
-}
-
-// selectStaffToken returns the token that binds and renewals carry, or "".
-func (m *Machine) selectStaffToken() string {
-	if m.session.isStaff && m.hasToken() {
-		return m.session.token
-	}
-	return ""
 }

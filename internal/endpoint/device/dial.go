@@ -10,7 +10,6 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/stream"
-	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -40,12 +39,12 @@ type dial struct {
 	// done is nil once the dial has ended.
 	done    func(*Channel, error)
 	channel *Channel
+	// tokenSerial numbers the token of channel's open.
+	tokenSerial uint32
 	// isLeaving says that channel should end as soon as an offer has another listener.
 	isLeaving bool
-	// timer runs while channel is unanswered.
-	timer clock.Timer
 	// excluded holds the listeners that have failed this dial. awaitsOffer says that they all have, or that the ingress must answer first.
-	excluded    []ids.Binding
+	excluded    []uint64
 	awaitsOffer bool
 	// denialCount counts the denials that a new token or offer might cure, and timeoutCount the unanswered opens.
 	denialCount, timeoutCount int
@@ -54,11 +53,14 @@ type dial struct {
 	isRefused bool
 	// deferredAt is when a level first made the dial wait, or 0.
 	deferredAt clock.Instant
-	// cancelCause is set by Cancel.
-	cancelCause error
+	isCanceled bool
 }
 
-func validateServiceName(service string) error {
+// validateCall returns why the Machine can neither dial nor host service, or nil.
+func (m *Machine) validateCall(service string) error {
+	if m.isClosed {
+		return ErrClosed
+	}
 	if service == "" || len(service) > maxServiceNameSize {
 		return apierror.New(apierror.InvalidArgument, "service name size=%d is not in 1..%d", len(service), maxServiceNameSize)
 	}
@@ -66,37 +68,29 @@ func validateServiceName(service string) error {
 }
 
 func (r *DialRequest) validate() error {
-	if r.Network != endpoint.NetworkTCP && r.Network != endpoint.NetworkUDP {
+	switch {
+	case r.Network != endpoint.NetworkTCP && r.Network != endpoint.NetworkUDP:
 		return apierror.New(apierror.InvalidArgument, `network is %q, expected "tcp" or "udp"`, r.Network)
-	}
-	if len(r.EarlyData) > endpoint.MaxEarlyDataSize {
+	case len(r.EarlyData) > endpoint.MaxEarlyDataSize:
 		return apierror.New(apierror.InvalidArgument, "early data size=%d exceeds limit=%d", len(r.EarlyData), endpoint.MaxEarlyDataSize)
-	}
-	if len(r.Destination) > stream.MaxDestinationSize {
+	case len(r.Destination) > stream.MaxDestinationSize:
 		return apierror.New(apierror.InvalidArgument, "destination is too long: size=%d limit=%d", len(r.Destination), stream.MaxDestinationSize)
 	}
-	return validateServiceName(r.Service)
+	return nil
 }
 
 // Dial calls done once a host has accepted the stream. At most one host receives the early
 // data. If the error matches OUTCOME_UNKNOWN a host may have, and after any other error none has.
 func (m *Machine) Dial(now clock.Instant, request DialRequest, done func(*Channel, error)) Cancel {
-	err := request.validate()
-	if m.isClosed {
-		err = ErrClosed
-	}
-	if err != nil {
+	if err := cmp.Or(m.validateCall(request.Service), request.validate()); err != nil {
 		done(nil, err)
 		return func(clock.Instant, error) {}
 	}
-	m.start(now)
 	m.selection.healthCheckService = cmp.Or(m.selection.healthCheckService, request.Service)
 	d := &dial{DialRequest: request, target: m.getOrCreateTarget(request.Service), startedAt: now, done: done}
-	d.timer.Fire = d.handleTimeout
 	d.awaitsOffer = m.canOpen() && d.shouldResolveFirst(now)
-	if !m.canOpen() || !d.target.isAuthorized() || !d.tryOpen(now) {
-		d.target.addWaiting(d)
-		m.invalidate(now)
+	if !d.tryOpen(now) {
+		d.wait(now)
 	}
 	m.finishInput(now)
 	return d.cancel
@@ -114,50 +108,44 @@ func (d *dial) shouldResolveFirst(now clock.Instant) bool {
 	return len(d.EarlyData) > 0 && hasAlternatives && isIngressNear && isIngressUnproven && t.retry.err == nil
 }
 
+func (d *dial) hasEnded() bool { return d.done == nil }
+
+// wait leaves the dial to its target's next reconcile.
+func (d *dial) wait(now clock.Instant) {
+	d.target.waiting = append(d.target.waiting, d)
+	d.target.machine.invalidate(now)
+}
+
 func (d *dial) cancel(now clock.Instant, cause error) {
-	if d.done == nil {
-		return
-	}
 	t := d.target
-	last := d.err
-	if d.channel == nil && t.retry.err != nil {
-		last = t.retry.err
-	}
-	d.cancelCause = t.machine.joinLastError(cause, last)
+	m := t.machine
 	if d.channel != nil {
-		d.channel.stream.Fail(now, d.cancelCause)
-		return
+		d.isCanceled = true
+		d.channel.stream.Fail(now, m.joinLastError(cause, d.err))
+	} else if !d.hasEnded() {
+		d.finish(nil, m.joinLastError(cause, cmp.Or(t.retry.err, d.err)))
+		t.waiting = slices.DeleteFunc(t.waiting, (*dial).hasEnded)
+		// A resolve past the ingress's cache makes a controller log that no listener was reachable.
+		if now >= t.nextReportAt && m.canOpen() && t.hasOnlyUnreachable() {
+			t.nextReportAt = now.Add(failureReportInterval)
+			m.selection.ingress.sendResolve(now, new(retry), &wirev1.Resolve{Service: t.name, SkipCache: true, HasFailed: true}, nil)
+		}
 	}
-	t.removeWaiting(func(other *dial) bool { return other == d })
-	t.reportUnreachable(now)
-	d.finish(nil, d.cancelCause)
 }
 
+// finish does nothing if the dial has ended.
 func (d *dial) finish(channel *Channel, err error) {
-	done := d.done
-	d.done = nil
-	d.target.machine.config.Timers.Cancel(&d.timer)
-	done(channel, err)
-}
-
-// handleOffer lets the dial try the listeners again if none of them is new.
-func (d *dial) handleOffer() {
-	if !d.awaitsOffer {
-		return
-	}
-	d.awaitsOffer = false
-	hasNewListener := slices.ContainsFunc(d.target.offered, func(listener offeredListener) bool {
-		return listener.weight > 0 && !slices.Contains(d.excluded, listener.binding)
-	})
-	if !hasNewListener {
-		d.excluded = nil
+	if done := d.done; done != nil {
+		d.done = nil
+		d.channel = nil
+		done(channel, err)
 	}
 }
 
 // tryOpen reports whether the dial has stopped waiting, because it has a channel, is deferred or has ended.
 func (d *dial) tryOpen(now clock.Instant) bool {
 	t := d.target
-	for !d.awaitsOffer {
+	for !d.awaitsOffer && t.machine.canOpen() && t.isAuthorized() {
 		listener := t.selectListener(d.excluded)
 		if listener == nil {
 			return d.handleExhaustion(now)
@@ -165,20 +153,17 @@ func (d *dial) tryOpen(now clock.Instant) bool {
 		if listener = d.admit(now, listener); listener == nil {
 			return true
 		}
-		err := d.open(now, listener)
-		if err == nil {
+		switch err := d.open(now, listener); {
+		case err == nil:
 			return true
-		}
-		if errors.Is(err, apierror.InvalidArgument) && listener.statement != nil {
+		case errors.Is(err, apierror.InvalidArgument) && listener.statement != nil:
 			d.finish(nil, err)
 			return true
+		default:
+			d.excluded = append(d.excluded, listener.Binding)
+			d.err = apierror.New(apierror.Unavailable, "listener binding=%x of service %q cannot be used: %v", listener.Binding, t.name, err)
+			d.isRefused = false
 		}
-		if errors.Is(err, apierror.UnknownKey) {
-			t.machine.requestKeys(now)
-		}
-		d.excluded = append(d.excluded, listener.binding)
-		d.err = apierror.New(apierror.Unavailable, "listener binding=%x of service %q cannot be used: %v", listener.binding, t.name, err)
-		d.isRefused = false
 	}
 	return false
 }
@@ -209,40 +194,35 @@ func (d *dial) handleExhaustion(now clock.Instant) bool {
 func (d *dial) open(now clock.Instant, listener *offeredListener) error {
 	t := d.target
 	m := t.machine
-	if err := t.verifyListener(listener); err != nil {
+	ingress := m.selection.ingress
+	err := t.verifyListener(now, listener)
+	if err != nil {
 		return err
 	}
 	options := endpoint.DialOptions{Listener: listener.statement, Network: d.Network, Destination: d.Destination, EarlyData: d.EarlyData}
 	if !m.session.listsService(t.serviceID) {
 		options.Grant = t.grant
 	}
-	channel := &Channel{dial: d, tokenSerial: m.session.serial}
-	stream, err := m.endpoint.Dial(options, channel)
-	if err != nil {
+	channel := &Channel{dial: d, route: Route{HostID: listener.statement.HostId}}
+	if channel.stream, err = m.endpoint.Dial(options, channel); err != nil {
 		return err
 	}
-	channel.stream = stream
 	channel.remote = t.addStream(listener)
-	d.channel, d.isLeaving = channel, false
-	ingress := m.selection.ingress
+	channel.timer.Fire = channel.handleTimer
+	d.channel = channel
+	d.isLeaving = false
+	d.tokenSerial = m.session.serial
 	ingress.presentToken()
-	if t.isOutranked(listener) {
-		// This keeps the ingress from refusing the listener for its rank.
-		m.sendResolve(now, ingress, &wirev1.Resolve{Service: t.name, Binding: uint64(listener.binding)}, func(clock.Instant, *wirev1.Offer, error) {})
+	// This keeps the ingress from refusing the listener for its rank.
+	if slices.ContainsFunc(t.offered, func(other *offeredListener) bool { return other.Rank < listener.Rank && t.isUsable(other) }) {
+		ingress.sendResolve(now, new(retry), &wirev1.Resolve{Service: t.name, Binding: listener.Binding}, nil)
 	}
-	roundTrip := channel.attach(now, ingress)
-	m.config.Timers.Schedule(&d.timer, now.Add((replyMargin+3*roundTrip)<<min(d.timeoutCount, maxRequestDoublings)))
-	t.recordUse(now)
+	m.config.Timers.Schedule(&channel.timer, now.Add((replyMargin+3*channel.attach(now, ingress))<<min(d.timeoutCount, maxDoublings)))
+	t.useCount = max(t.useCount, 0) + 1
+	if t.useCount > maxOfferUseCount && now.Sub(t.resolvedAt) >= minOfferAge {
+		t.resolve(now, false)
+	}
 	return nil
-}
-
-// handleTimeout covers a host that answers probes and no opens. Early data waits, since the host may have it.
-func (d *dial) handleTimeout(now clock.Instant) {
-	if len(d.EarlyData) == 0 {
-		d.leaveListener(now)
-	} else if !d.channel.stream.IsAnswered() {
-		d.err = d.channel.remote.newSilenceError()
-	}
 }
 
 // leaveListener ends an unanswered open if the service has another listener, now or in a later offer.
@@ -256,7 +236,7 @@ func (d *dial) leaveListener(now clock.Instant) {
 	d.err, d.isLeaving = c.remote.newSilenceError(), true
 	if c.remote.hasAlternative(d.excluded) {
 		c.stream.Fail(now, d.err)
-	} else if needsOffer && !t.retry.isPending && t.machine.canOpen() {
+	} else if needsOffer && t.machine.canOpen() {
 		t.resolve(now, false)
 	}
 }
@@ -264,34 +244,25 @@ func (d *dial) leaveListener(now clock.Instant) {
 // handleFailure runs when the stream of d.channel ends before a host has accepted it.
 func (d *dial) handleFailure(now clock.Instant, err error) {
 	t := d.target
-	m := t.machine
 	channel := d.channel
 	d.channel = nil
 	d.err = err
 	d.isRefused = channel.stream.IsRefused()
-	m.config.Timers.Cancel(&d.timer)
+	isUnanswered := channel.mayHaveReachedHost && !d.isRefused
 	switch {
-	case len(d.EarlyData) > 0 && channel.mayHaveReachedHost && !d.isRefused:
+	case isUnanswered && len(d.EarlyData) > 0:
 		d.finish(nil, fmt.Errorf("%w: a host may have received the early data: %w", apierror.OutcomeUnknown, err))
-		return
-	case d.cancelCause != nil || m.isClosed:
+	case d.isCanceled || t.machine.isClosed || isFinalRefusal(err) || d.recordDenial(err):
 		d.finish(nil, err)
-		return
-	case isFinalRefusal(err):
-		d.finish(nil, err)
-		return
-	case d.isShed(now, channel.remote.binding, err):
+	case d.isShed(now, channel.remote.Binding, err):
 		d.postpone(now, now)
 		return
-	case d.isDenied(now, channel, err):
-		d.finish(nil, err)
-		return
-	case !d.isRefused && t.isUnreachable(channel.remote.binding):
-	case d.isRefused && !isProofRefusal(err), channel.mayHaveReachedHost && !d.isRefused:
-		d.excluded = append(d.excluded, channel.remote.binding)
-		if !d.isRefused {
-			d.timeoutCount++
-		}
+	case !d.isRefused && t.isUnreachable(channel.remote.Binding):
+	case isUnanswered:
+		d.timeoutCount++
+		fallthrough
+	case d.isRefused && !isProofRefusal(err):
+		d.excluded = append(d.excluded, channel.remote.Binding)
 	default:
 		// The offer, the grant or the token is out of date.
 		t.skipsCache = t.skipsCache || !errors.Is(err, apierror.Rejected)
@@ -300,30 +271,24 @@ func (d *dial) handleFailure(now clock.Instant, err error) {
 			t.requestOffer(now, err)
 		}
 	}
-	t.addWaiting(d)
-	m.invalidate(now)
+	if !d.hasEnded() {
+		d.wait(now)
+	}
 }
 
-// isDenied reports whether err is final. The first denial that rests on a cached
+// recordDenial reports whether err is a final denial. The first one that rests on a cached
 // offer, grant or token is not: the dial is repeated with new ones.
-func (d *dial) isDenied(now clock.Instant, channel *Channel, err error) bool {
-	if !isDenial(err) && !isProofRefusal(err) {
-		return false
-	}
-	if d.isRefused && !isProofRefusal(err) {
-		return true
+func (d *dial) recordDenial(err error) (isFinal bool) {
+	if !isProofRefusal(err) && (d.isRefused || !isDenial(err)) {
+		return isDenial(err)
 	}
 	d.denialCount++
 	d.target.grant = nil
-	if errors.Is(err, apierror.UnknownKey) {
-		// The host asks for the keys by itself, unless the token's key has been removed.
-		if d.denialCount%4 == 0 {
-			d.target.renewToken(now, channel.tokenSerial)
-		}
-		return false
+	// A host that lacks a key asks for the keys by itself, unless the token's key has been removed.
+	lacksKey := errors.Is(err, apierror.UnknownKey)
+	needsLogin := lacksKey && d.denialCount%4 == 0 || !lacksKey && d.isRefused && d.denialCount == 1
+	if s := &d.target.machine.session; needsLogin && s.serial == d.tokenSerial && !slices.Contains(s.refusers, d.target) {
+		s.refusers = append(s.refusers, d.target)
 	}
-	if d.isRefused && d.denialCount == 1 {
-		d.target.renewToken(now, channel.tokenSerial)
-	}
-	return d.denialCount > 1
+	return !lacksKey && d.denialCount > 1
 }

@@ -190,6 +190,16 @@ func testSilentHost(t *testing.T, offlineState routerState) {
 	}
 }
 
+func TestPlainDialLeavesListenerWhoseCircuitsAreLost(t *testing.T) {
+	n := newTestNetwork(t, lan, lan)
+	n.startHost("edge-2")
+	n.lostBinding = n.terminators[0].binding
+	n.startHost("edge-1")
+	if _, elapsed, err := n.newDevice(nil, "edge-1").tryDial(""); err != nil || elapsed > time.Second {
+		t.Errorf("error=%v after %s, expected the other host within 1s", err, elapsed)
+	}
+}
+
 func TestLostStreamsResumeInOneBatch(t *testing.T) {
 	const streamCount = 200
 	n := newTestNetwork(t, lan, lan, lan)
@@ -219,7 +229,7 @@ func TestLostStreamsResumeInOneBatch(t *testing.T) {
 	if after := device.Stats(); after.Resolves > before.Resolves+7 || after.DialAttempts != before.DialAttempts {
 		t.Errorf("stats went from %+v to %+v, expected at most 7 resolves and no circuit", before, after)
 	}
-	if device.movingRemotes.Len() != 0 || device.getOrCreateTarget(testService).remotes.Len() != 0 {
+	if device.needsSessionNow() || device.getOrCreateTarget(testService).remotes.Len() != 0 {
 		t.Error("the device still holds the listener")
 	}
 }

@@ -1,9 +1,11 @@
 package device
 
 import (
-	"cmp"
+	"errors"
+	"slices"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 )
 
@@ -15,62 +17,78 @@ const (
 	maxSpillDelay = 12 * time.Second
 )
 
-// isHealthy reports whether a counts toward the routers that the device needs.
-// A router that is in use may lose its controllers, because its cache still serves.
-func (a *Attachment) isHealthy(now clock.Instant) bool {
-	isSilent := a.isSuspect && (a.isAwaited || (a.channels.Len()+a.bindingCount > 0 && now >= a.suspectAt.Add(holdDownInterval)))
-	return a.state == stateReady && !isSilent && !a.isDismissed(now) && a.isForwarding(now) && (a.hasController() || (a.isInUse() && !a.needsController))
-}
+// attachmentState is the stage of a connection, and then its health. A greater state serves the device better.
+//
+//	stateConnecting --TCP--> stateHandshaking --TLS, Welcome--> a ready state <--updateState--> any other
+//	any --disconnect--> stateClosed
+type attachmentState uint8
 
-// computeHealthDeadline returns the next time at which isHealthy may change with no input, or clock.Never.
-func (a *Attachment) computeHealthDeadline(now clock.Instant) clock.Instant {
-	deadline := clock.Never
-	for _, each := range [...]clock.Instant{a.suspectAt.Add(holdDownInterval), a.computePongDeadline(), a.avoidedUntil, a.router.forbidden.backgroundAt} {
-		if each > now {
-			deadline = min(deadline, each)
-		}
-	}
-	return deadline
-}
+const (
+	stateClosed attachmentState = iota
+	stateConnecting
+	stateHandshaking
+	// stateSilent is the first ready state. The router does not answer, and something depends on it.
+	stateSilent
+	// stateUnusable is that of a router that policy forbids, or that does not hold the session and has no controller to confirm it.
+	stateUnusable
+	// stateIsolated is that of a router that has no link, or does not hear the device.
+	stateIsolated
+	// stateDegraded is that of a router that is dismissed, or has failed a request for want of a controller.
+	stateDegraded
+	// stateAvoided is that of a router that seems stalled or saturated.
+	stateAvoided
+	// stateHealthy counts toward the routers that the device needs. One in use may lose its controllers, because its cache still serves.
+	stateHealthy
+)
 
+func (a *Attachment) isReady() bool       { return a.state >= stateSilent }
+func (a *Attachment) isHealthy() bool     { return a.state == stateHealthy }
 func (a *Attachment) hasController() bool { return a.welcome.GetHasController() }
 
-// isDismissed reports whether an operator has told the device to leave the router.
-func (a *Attachment) isDismissed(now clock.Instant) bool {
-	return a.welcome.GetDraining() || a.router.isForbidden(now)
-}
-
-// computePongDeadline returns when an unanswered ping shows that a router which is heard does not hear the device, or clock.Never.
-func (a *Attachment) computePongDeadline() clock.Instant {
-	if a.pingID == 0 || a.isSuspect {
-		return clock.Never
-	}
-	return max(a.pingedAt, a.healthyAt).Add(4 * a.detector.Latency.Timeout(replyMargin))
-}
-
-// isForwarding is false for a router that has no link, does not hear the device, or is avoided.
-func (a *Attachment) isForwarding(now clock.Instant) bool {
-	return !a.welcome.GetIsIsolated() && now < a.computePongDeadline() && now >= a.avoidedUntil
+// isDismissed reports whether an operator or the application has told the device to leave the router.
+func (a *Attachment) isDismissed() bool {
+	return a.welcome.GetDraining() || a.router.isForbidden() || a.router.rank == unlistedRank
 }
 
 func (a *Attachment) isInUse() bool {
-	s := &a.machine.selection
-	return a == s.ingress || a == s.standby || a.channels.Len() > 0 || a.bindingCount > 0
+	return a == a.machine.selection.ingress || a == a.machine.selection.standby || a.channels.Len()+a.bindingCount > 0
 }
 
-// avoid makes the device prefer any other router for duration.
+// updateState brings a ready attachment's state and ping settings up to date, and runs reconcile when the state may change with no input.
+func (a *Attachment) updateState(now clock.Instant) {
+	m := a.machine
+	previous := a.state
+	a.recordReceipt(now, a.conn.LastReceived())
+	if keepaliveMs, isWatching := m.selectPingSettings(); keepaliveMs != a.ping.KeepaliveMs || isWatching != a.ping.Watch {
+		a.sendPing(now)
+	}
+	switch {
+	case a.isSuspect() && (a.isAwaited || a.channels.Len()+a.bindingCount > 0 && m.pollDeadline(now, a.suspectAt.Add(holdDownInterval))):
+		a.state = stateSilent
+	case a.router.isForbidden() || !a.hasController() && !a.isInUse():
+		a.state = stateUnusable
+	case a.welcome.GetIsIsolated() || a.pingID != 0 && !a.isSuspect() && m.pollDeadline(now, a.computePongDeadline()):
+		a.state = stateIsolated
+	case a.isDismissed() || a.needsController && !a.hasController():
+		a.state = stateDegraded
+	case !m.pollDeadline(now, a.avoidedUntil):
+		a.state = stateAvoided
+	default:
+		a.state = stateHealthy
+	}
+	m.listeners.isStale = m.listeners.isStale || a.state != previous
+}
+
+// computePongDeadline returns when an unanswered ping shows that a router which is heard does not hear the device.
+func (a *Attachment) computePongDeadline() clock.Instant {
+	return max(a.pingedAt, a.recoveredAt).Add(4 * a.detector.Latency.Timeout(replyMargin))
+}
+
+// avoid makes the device prefer any healthy router for duration.
 func (a *Attachment) avoid(now clock.Instant, duration time.Duration) {
 	a.avoidedUntil = now.Add(duration)
+	a.hasOffered = false
 	a.machine.invalidate(now)
-}
-
-// applyLoad keeps a client from leaving a working ingress for a saturated router.
-func (a *Attachment) applyLoad(now clock.Instant) {
-	m := a.machine
-	if s := &m.selection; a != s.ingress && a.load.IsActive(now) && m.listeners.Len() == 0 && s.hasWorkingIngress(now) {
-		a.avoid(now, m.drawDuration(maxRetryDelay, 0.5, 1))
-		a.healthyAt, a.hasOffered = a.avoidedUntil, false
-	}
 }
 
 // recordDeferral runs when the router's level holds back a dial. If every router is saturated, the device looks ever more rarely.
@@ -84,34 +102,39 @@ func (a *Attachment) recordDeferral(now clock.Instant) {
 	}
 }
 
-// recordForwarding records that something has arrived for the channel from beyond its ingress.
-func (c *Channel) recordForwarding(now clock.Instant) {
-	c.overdueAt = 0
-	c.attachment.forwardedAt, c.attachment.checksRepaidAt = now, 0
-}
-
-// checkForwarding finds a router that is heard and yet carries nothing, or does not hear the device.
-// It runs whenever an answer is overdue. Only a device that has another router gains from it.
-func (c *Channel) checkForwarding(now clock.Instant) {
-	a := c.attachment
-	m := a.machine
-	if len(m.selection.routers) < 2 {
+// checkForwarding finds a router that is heard and yet carries nothing, or does not hear the device. It runs whenever
+// an answer has been overdue since overdueAt. Only a device that has another router gains from it.
+func (a *Attachment) checkForwarding(now, overdueAt clock.Instant, isListenerOnline bool) {
+	s := &a.machine.selection
+	if len(s.routers) < 2 {
 		return
 	}
 	if a.pingID == 0 && now >= max(a.pingedAt.Add(replyMargin), a.computeNextCheckTime()) {
 		a.sendPing(now)
-		m.wakeBy(a.computePongDeadline())
+		a.machine.wakeBy(a.computePongDeadline())
 	}
-	c.overdueAt = cmp.Or(c.overdueAt, now)
 	// Silence is left to the detector.
-	hasTimedOut := !a.isSuspect && now.Sub(max(c.overdueAt, a.healthyAt)) >= stallTimeout
-	if hasTimedOut && a.forwardedAt < c.overdueAt && now >= m.selection.nextStallAt && c.remote.isOnline() {
+	hasTimedOut := !a.isSuspect() && now.Sub(max(overdueAt, a.recoveredAt)) >= stallTimeout
+	if hasTimedOut && a.forwardedAt < overdueAt && now >= s.nextStallAt && isListenerOnline {
 		a.avoid(now, lingerTime)
 	}
 }
 
-// isOnline is false once an offer has shown that the listener, and not the ingress, has failed.
-func (r *remote) isOnline() bool {
-	listener := r.target.findOffered(r.binding)
-	return r.absentAt == 0 && (listener == nil || !listener.isRetained)
+// checkPath finds an ingress whose links lead nowhere: it carries nothing, and reaches no listener of t although controllers
+// call one online. They need seconds to find that a listener's routers have died, so the device waits for three stallTimeouts.
+func (t *target) checkPath(now clock.Instant) {
+	m := t.machine
+	a := m.selection.ingress
+	isOnline := slices.ContainsFunc(t.offered, func(listener *offeredListener) bool { return !listener.IsRetained && t.isGone(listener.Binding) })
+	// An offer omits the listeners to which the ingress has no route.
+	hasNoRoute := errors.Is(t.retry.err, apierror.NoPath) || t.offered != nil && len(t.offered) == 0 && t.reachability == nil
+	if lacksPath := hasNoRoute || isOnline && t.hasOnlyUnreachable(); !lacksPath || a == nil || !a.hasController() {
+		return
+	}
+	if a.pathlessAt <= a.forwardedAt {
+		a.pathlessAt = now
+	}
+	if m.pollDeadline(now, max(a.pathlessAt.Add(3*stallTimeout), a.avoidedUntil, m.selection.nextStallAt)) {
+		a.avoid(now, lingerTime)
+	}
 }

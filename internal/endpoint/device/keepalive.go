@@ -1,6 +1,8 @@
 package device
 
 import (
+	"time"
+
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/version"
@@ -9,14 +11,64 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-// reconcile brings a ready attachment's health and ping settings up to date.
-func (a *Attachment) reconcile(now clock.Instant) {
-	a.recordReceipt(now, a.conn.LastReceived())
-	if a.announced != a.selectPingSettings() {
-		a.sendPing(now)
-		a.scheduleTimer()
+const (
+	// hostKeepalive replaces protocol.DeviceKeepalive on a connection that carries a binding.
+	hostKeepalive = 2 * time.Second
+	// probeMargin is the least time beyond the round trip that the answer to a ping or a SYN may take.
+	// It can be short, because a device moves only if another router answers first.
+	probeMargin = 100 * time.Millisecond
+	// replyMargin is the least time after which the reply to a handshake, a request or an open is late.
+	replyMargin = 250 * time.Millisecond
+	// closeTimeout is how long a silent router keeps its connection. Others are tried long before.
+	closeTimeout = 8 * time.Second
+	// overdueMargin is the least silence of a router that causes a ping.
+	overdueMargin = 60 * time.Millisecond
+	// A router that passes nothing on gets checkBurst such pings, and then one in each checkInterval.
+	checkInterval = 2 * time.Second
+	checkBurst    = 3
+)
+
+// keepalive is the part of an Attachment that finds out whether its router answers.
+type keepalive struct {
+	timer          clock.Timer
+	detector       liveness.Detector
+	detectorConfig liveness.Config
+	// isAwaited says that something that the router should have sent is overdue.
+	isAwaited bool
+	// suspectAt is when the detector last began to suspect the router, and recoveredAt when that ended or the first Welcome arrived.
+	suspectAt, recoveredAt clock.Instant
+	// ping is the newest, sent at pingedAt. pingID is its request ID, or 0 once it is answered.
+	ping     *wirev1.Ping
+	pingID   uint64
+	pingedAt clock.Instant
+	// checksRepaidAt is when the router may again get checkBurst pings.
+	checksRepaidAt clock.Instant
+}
+
+func (k *keepalive) isSuspect() bool { return k.detector.State() != liveness.Alive }
+
+// selectPingSettings returns the keepalive interval and the subscription to views that each router must know of.
+func (m *Machine) selectPingSettings() (keepaliveMs uint32, isWatching bool) {
+	interval := protocol.DeviceKeepalive
+	if m.isHost() {
+		interval = hostKeepalive
 	}
-	a.machine.wakeBy(a.computeHealthDeadline(now))
+	return uint32(interval.Milliseconds()), len(m.view.watchers) > 0
+}
+
+func (a *Attachment) sendPing(now clock.Instant) {
+	a.ping = new(wirev1.Ping)
+	a.ping.KeepaliveMs, a.ping.Watch = a.machine.selectPingSettings()
+	if a.lastRequestID == 0 {
+		a.ping.Version = version.Number
+	}
+	a.detectorConfig.IdleInterval = a.machine.drawDuration(time.Duration(a.ping.KeepaliveMs)*time.Millisecond, 0.9, 1)
+	a.lastRequestID++
+	a.pingID = a.lastRequestID
+	a.pingedAt = now
+	a.checksRepaidAt = max(now, a.checksRepaidAt).Add(checkInterval)
+	a.sendMessage(&wirev1.DeviceMessage{RequestId: a.pingID, Body: &wirev1.DeviceMessage_Ping{Ping: a.ping}})
+	a.scheduleTimer()
 }
 
 func (a *Attachment) requestWelcome(now clock.Instant) {
@@ -24,29 +76,6 @@ func (a *Attachment) requestWelcome(now clock.Instant) {
 		a.sendPing(now)
 	}
 	a.expect(now)
-}
-
-func (a *Attachment) selectPingSettings() pingSettings {
-	m := a.machine
-	settings := pingSettings{keepalive: protocol.DeviceKeepalive, isWatching: len(m.view.watchers) > 0}
-	if m.listeners.Len() > 0 {
-		settings.keepalive = hostKeepalive
-	}
-	return settings
-}
-
-func (a *Attachment) sendPing(now clock.Instant) {
-	a.announced = a.selectPingSettings()
-	a.detectorConfig.IdleInterval = a.machine.drawDuration(a.announced.keepalive, 0.9, 1)
-	ping := &wirev1.Ping{KeepaliveMs: uint32(a.announced.keepalive.Milliseconds()), Watch: a.announced.isWatching}
-	if a.lastRequestID == 0 {
-		ping.Version = version.Number
-	}
-	a.lastRequestID++
-	a.pingID = a.lastRequestID
-	a.pingedAt = now
-	a.checksRepaidAt = max(now, a.checksRepaidAt).Add(checkInterval)
-	a.sendMessage(&wirev1.DeviceMessage{RequestId: a.pingID, Body: &wirev1.DeviceMessage_Ping{Ping: ping}})
 }
 
 // computeNextCheckTime returns the earliest time of a ping for something overdue. Without a limit,
@@ -66,7 +95,7 @@ func (a *Attachment) expect(now clock.Instant) {
 
 // expectBy has the router checked unless it is heard by deadline.
 func (a *Attachment) expectBy(now, deadline clock.Instant) {
-	if a.isSuspect && !a.isAwaited {
+	if a.isSuspect() && !a.isAwaited {
 		a.machine.invalidate(now)
 	}
 	a.isAwaited = true
@@ -79,86 +108,54 @@ func (a *Attachment) recordReceipt(now, receivedAt clock.Instant) {
 	if receivedAt <= a.detector.ReceivedAt() {
 		return
 	}
+	if a.isSuspect() {
+		a.recoveredAt = now
+		a.machine.invalidateListeners(now)
+	}
 	a.detector.Receive(receivedAt)
 	a.isAwaited = false
-	if a.requests.Len() == 0 {
-		// An answered ping's timeout would otherwise wake an idle device.
-		a.machine.config.Timers.Schedule(&a.timer, a.computeDeadline())
-	} else {
-		a.machine.config.Timers.ScheduleBy(&a.timer, a.computeCheckDeadline())
-	}
-	if a.isSuspect {
-		a.isSuspect = false
-		a.healthyAt = now
-		a.machine.invalidate(now)
-		a.scheduleTimer()
-	}
+	a.scheduleTimer()
 }
 
 // computePingDeadline returns when a ping is due although the router is heard.
 // Only a ping keeps the beacon fresh and learns of new addresses.
 func (a *Attachment) computePingDeadline() clock.Instant {
-	return a.pingedAt.Add(a.announced.keepalive + protocol.KeepaliveGrace/3)
+	return a.pingedAt.Add(time.Duration(a.ping.KeepaliveMs)*time.Millisecond + protocol.KeepaliveGrace/3)
 }
 
-// computeCheckDeadline returns when the router's silence exceeds Config.IngressCheckInterval, or clock.Never.
+// computeCheckDeadline returns when the router's silence is too long for a pending request or for Config.IngressCheckInterval, or clock.Never.
 func (a *Attachment) computeCheckDeadline() clock.Instant {
-	m := a.machine
-	if m.config.IngressCheckInterval <= 0 || a.isAwaited || a.channels.Len() == 0 || len(m.selection.routers) < 2 {
-		return clock.Never
+	deadline := clock.Never
+	heardAt := a.detector.ReceivedAt()
+	if interval := a.machine.config.IngressCheckInterval; !a.isAwaited && interval > 0 && a.channels.Len() > 0 && len(a.machine.selection.routers) > 1 {
+		deadline = heardAt.Add(min(max(interval, probeMargin), protocol.DeviceKeepalive))
 	}
-	return a.detector.ReceivedAt().Add(min(max(m.config.IngressCheckInterval, probeMargin), protocol.DeviceKeepalive))
-}
-
-func (a *Attachment) computeDeadline() clock.Instant {
-	return min(a.detector.Deadline(), a.computePingDeadline(), a.computeCheckDeadline())
+	if !a.isAwaited && a.requests.Len() > 0 {
+		deadline = min(deadline, heardAt.Add(replyMargin))
+	}
+	return deadline
 }
 
 func (a *Attachment) scheduleTimer() {
-	a.machine.config.Timers.ScheduleBy(&a.timer, a.computeDeadline())
+	a.machine.config.Timers.Schedule(&a.timer, min(a.detector.Deadline(), a.computePingDeadline(), a.computeCheckDeadline()))
 }
 
 func (a *Attachment) handleTimer(now clock.Instant) {
-	m := a.machine
 	a.recordReceipt(now, a.conn.LastReceived())
 	if now >= a.computeCheckDeadline() {
 		a.expect(now)
 	}
-	if a.requests.Len() > 0 {
-		a.isAwaited = true
-		a.detector.Expect(max(now, a.detector.ReceivedAt().Add(replyMargin), a.computeNextCheckTime()))
-	}
-	a.detector.Grace = m.config.Timers.Lateness.Grace(now)
+	wasSuspect := a.isSuspect()
+	a.detector.Grace = a.machine.config.Timers.Lateness.Grace(now)
 	if a.detector.Check(now) || now >= a.computePingDeadline() {
 		a.sendPing(now)
 	}
-	state := a.detector.State()
-	if state == liveness.Dead {
-		m.disconnect(now, a, a.newSilenceError())
-		return
-	}
-	if state == liveness.Suspect && !a.isSuspect {
-		a.isSuspect = true
+	a.scheduleTimer()
+	if a.detector.State() == liveness.Dead {
+		a.disconnect(now, a.newSilenceError())
+	} else if a.isSuspect() && !wasSuspect {
 		a.suspectAt = now
-		m.invalidate(now)
-	}
-	a.expireRequests(now)
-	deadline := a.computeDeadline()
-	if a.requests.Len() > 0 {
-		deadline = min(deadline, now.Add(replyMargin))
-	}
-	m.config.Timers.Schedule(&a.timer, deadline)
-}
-
-func (a *Attachment) expireRequests(now clock.Instant) {
-	expired := a.requests.Select(func(pending *request) bool { return now >= pending.deadline })
-	if len(expired) == 0 {
-		return
-	}
-	err := apierror.New(apierror.Unavailable, "router %q did not reply within %s", a.router.Name, requestTimeout<<a.timeoutDoublings)
-	a.timeoutDoublings = min(a.timeoutDoublings+1, maxRequestDoublings)
-	for _, pending := range expired {
-		a.finishRequest(now, pending, nil, err)
+		a.machine.invalidateListeners(now)
 	}
 }
 

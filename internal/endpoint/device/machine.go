@@ -8,16 +8,16 @@ package device
 import (
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint"
-	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/ordered"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 // ErrClosed ends every operation and stream of a closed Machine.
@@ -25,25 +25,21 @@ var ErrClosed = fmt.Errorf("holdfast client: %w", net.ErrClosed)
 
 // Config is what a Machine needs to start.
 type Config struct {
-	Credentials *pki.Credentials
+	// The Machine sets Credentials and RefreshKeys. Clock counts suspend.
+	// Timers, and every parameter named now, use the process clock.
+	endpoint.Config
 	// KnownIndex is a log index at which the identity had its key, or 0.
 	KnownIndex uint64
 	// Routers, if set, names the only routers to use, in order of preference.
 	Routers []string
 	// NeedsIDToken makes each login start with Output.FetchIDToken.
 	NeedsIDToken bool
-	// IsSaved says that Credentials came from a file, whose addresses may be old.
+	// IsSaved says that the credentials came from a file, whose addresses may be old.
 	IsSaved bool
 
 	// IngressCheckInterval, if positive, is the longest silence of a router with streams that causes no ping.
 	IngressCheckInterval time.Duration
-	// Clock counts suspend. Timers, and every parameter named now, use the process clock.
-	Clock  clock.Clock
-	Timers *clock.Queue
-	Random *rand.Rand
-	Logger *slog.Logger
-	// Endpoint supplies MemoryLimit and Offload. The Machine sets its other fields.
-	Endpoint endpoint.Config
+	Logger               *slog.Logger
 }
 
 // Output performs a Machine's I/O. No method may block or call the Machine.
@@ -58,7 +54,8 @@ type Output interface {
 	// routers, and is answered by HandleDirectory.
 	FetchDirectory(routers []string)
 	SaveCredentials(credentials *pki.Credentials)
-	ReportLogin(login Login)
+	// ReportLogin follows each attempt, which took elapsed. reply is valid only if err is nil.
+	ReportLogin(elapsed time.Duration, reply *wirev1.LoginReply, err error)
 }
 
 // Stats counts what a Machine has attempted.
@@ -88,10 +85,8 @@ type Machine struct {
 	knownIndex uint64
 
 	// timer runs reconcile. isDirty says that an input has made it due.
-	timer   clock.Timer
-	isDirty bool
-	// isStarted is set by the first operation, and isClosed by Close.
-	isStarted, isClosed bool
+	timer             clock.Timer
+	isDirty, isClosed bool
 
 	selection routerSelector
 	session   session
@@ -99,30 +94,28 @@ type Machine struct {
 	view      view
 	directory directory
 	renewal   renewal
-
-	targets ordered.Map[string, *target]
-	// activeTargets holds the targets with waiting dials, and movingRemotes the
-	// remotes with streams that need a circuit through the ingress.
-	activeTargets ordered.Map[string, *target]
-	movingRemotes ordered.Map[*remote, *remote]
-	listeners     listenerSet
+	listeners listenerSet
+	targets   ordered.Map[string, *target]
+	// activeTargets holds those that were waiting when the last reconcile began.
+	activeTargets []*target
 	// headerBuffer is scratch space for one protocol.ChannelHeader.
 	headerBuffer [24]byte
 }
 
 // NewMachine returns a Machine that does nothing until its first operation.
-func NewMachine(config Config, output Output) *Machine {
+func NewMachine(credentials *pki.Credentials, config Config, output Output) *Machine {
 	m := &Machine{config: config, output: output, knownIndex: config.KnownIndex}
-	m.credentials.Store(config.Credentials)
-	m.config.Credentials = nil
 	m.selection.machine = m
+	m.listeners.routerCount = 1
 	m.timer.Fire = m.reconcile
-	config.Endpoint.Credentials = m.credentials.Load
-	config.Endpoint.Clock = config.Clock
-	config.Endpoint.Timers = config.Timers
-	config.Endpoint.Random = config.Random
-	config.Endpoint.RefreshKeys = m.requestKeys
-	m.endpoint = endpoint.New(config.Endpoint)
+	m.credentials.Store(credentials)
+	// An unreadable certificate counts as expired.
+	_, m.renewal.expiry, _ = credentials.ReadValidity()
+	m.directory.postponeFetch(m)
+	m.selection.listRouters()
+	config.Credentials = m.credentials.Load
+	config.RefreshKeys = m.requestKeys
+	m.endpoint = endpoint.New(config.Config)
 	return m
 }
 
@@ -131,15 +124,6 @@ func (m *Machine) Credentials() *pki.Credentials { return m.credentials.Load() }
 
 // Stats returns the counters.
 func (m *Machine) Stats() Stats { return m.stats }
-
-// start precedes every operation.
-func (m *Machine) start(now clock.Instant) {
-	if !m.isStarted {
-		m.isStarted = true
-		m.selection.listRouters()
-		m.invalidate(now)
-	}
-}
 
 // invalidate makes reconcile run at the end of the present input, or else from the timer.
 func (m *Machine) invalidate(now clock.Instant) {
@@ -163,30 +147,37 @@ func (m *Machine) pollDeadline(now, deadline clock.Instant) bool {
 
 // finishInput ends each exported method that may have called invalidate.
 func (m *Machine) finishInput(now clock.Instant) {
-	for m.isDirty {
+	if m.isDirty {
 		m.reconcile(now)
 	}
 }
 
 func (m *Machine) reconcile(now clock.Instant) {
-	m.isDirty = false
-	m.config.Timers.Cancel(&m.timer)
-	if m.isClosed {
-		return
+	for m.isDirty = true; m.isDirty && !m.isClosed; {
+		m.isDirty = false
+		m.config.Timers.Cancel(&m.timer)
+		m.activeTargets = m.targets.Select((*target).isWaiting)
+		m.selection.reconcile(now)
+		m.session.reconcile(m, now)
+		m.keys.reconcile(m, now)
+		for _, active := range m.activeTargets {
+			active.reconcile(now)
+		}
+		m.listeners.reconcile(now)
+		for _, a := range m.selection.attachments {
+			a.sendQueuedBinds(now)
+		}
+		m.view.reconcile(m, now)
+		m.directory.reconcile(m, now)
+		m.renewal.reconcile(m, now)
 	}
-	m.selection.reconcile(now)
-	m.reconcileSession(now)
-	m.reconcileKeys(now)
-	for _, moving := range m.movingRemotes.CloneValues() {
-		m.reconcileRemote(now, moving)
-	}
-	for _, active := range m.activeTargets.CloneValues() {
-		m.reconcileTarget(now, active)
-	}
-	m.reconcileListeners(now)
-	m.reconcileView(now)
-	m.reconcileDirectory(now)
-	m.reconcileRenewal(now)
+}
+
+func (m *Machine) isHost() bool { return m.listeners.Len() > 0 }
+
+// needsSessionNow reports whether an application waits for something that needs a session.
+func (m *Machine) needsSessionNow() bool {
+	return len(m.session.waiting) > 0 || m.view.isAwaited() || slices.ContainsFunc(m.activeTargets, (*target).isWaiting)
 }
 
 // hasWaitingCall reports whether an application waits for something that needs a router.
@@ -194,12 +185,15 @@ func (m *Machine) hasWaitingCall() bool {
 	return m.needsSessionNow() || len(m.selection.roams) > 0 || m.listeners.startingCount > 0
 }
 
-// failCalls ends the operations for which err is final.
+// failCalls ends the operations for which err is final, and the streams without a circuit if waiting cannot cure it.
 func (m *Machine) failCalls(now clock.Instant, err error) {
 	m.session.waiting.fail(now, err)
 	m.view.waiting.fail(now, err)
-	for _, active := range m.activeTargets.CloneValues() {
-		active.failDials(now, err)
+	for _, each := range m.targets.Values() {
+		each.failDials(now, err)
+		for _, r := range each.remotes.CloneValues() {
+			r.failDetached(now, err)
+		}
 	}
 }
 
@@ -208,54 +202,35 @@ func (m *Machine) drawDuration(duration time.Duration, low, high float64) time.D
 	return time.Duration(float64(duration) * (low + (high-low)*m.config.Random.Float64()))
 }
 
-func (m *Machine) findAttachment(id ids.Router) *Attachment {
-	for _, attachment := range m.selection.attachments {
-		if attachment.routerID == id && attachment.state == stateReady {
-			return attachment
-		}
-	}
-	return nil
-}
-
 // CheckShutdown is endpoint.Endpoint.CheckShutdown, and makes the closed streams end as soon as they can.
 func (m *Machine) CheckShutdown(now clock.Instant) (lingeringCount int, err error) {
-	for _, channel := range m.listChannels() {
-		channel.stream.RequestImmediateAck(now)
+	for _, a := range m.selection.attachments {
+		for _, channel := range a.channels.CloneValues() {
+			channel.stream.RequestImmediateAck(now)
+		}
 	}
 	return m.endpoint.CheckShutdown()
 }
 
-// listChannels returns the dialed streams that have not ended.
-func (m *Machine) listChannels() []*Channel {
-	var channels []*Channel
-	for _, attachment := range m.selection.attachments {
-		channels = append(channels, attachment.channels.Values()...)
-	}
-	for _, moving := range m.movingRemotes.Values() {
-		channels = append(channels, moving.moving.Select((*Channel).isDetached)...)
-	}
-	return channels
-}
-
 // Close resets every stream, ends every operation and disconnects.
 func (m *Machine) Close(now clock.Instant) {
-	if m.isClosed {
-		return
-	}
 	m.isClosed = true
 	m.config.Timers.Cancel(&m.timer)
 	m.failCalls(now, ErrClosed)
 	m.selection.roams.fail(now, ErrClosed)
 	for _, each := range m.targets.Values() {
-		each.failDeferredDials(ErrClosed)
-	}
-	for _, channel := range m.listChannels() {
-		channel.stream.Fail(now, ErrClosed)
+		m.config.Timers.Cancel(&each.deferred.timer)
+		for _, deferred := range each.deferred.dials {
+			deferred.finish(nil, ErrClosed)
+		}
 	}
 	for _, listener := range m.listeners.CloneValues() {
 		listener.finish(now, ErrClosed)
 	}
-	for len(m.selection.attachments) > 0 {
-		m.disconnect(now, m.selection.attachments[0], ErrClosed)
+	for _, a := range slices.Clone(m.selection.attachments) {
+		for _, channel := range a.channels.CloneValues() {
+			channel.stream.Fail(now, ErrClosed)
+		}
+		a.disconnect(now, ErrClosed)
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/endpoint"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 // testNetwork runs Machines in simulated time against scripted routers. It is also their clock.
@@ -123,7 +124,7 @@ type testDevice struct {
 	*Machine
 	network *testNetwork
 	saved   *pki.Credentials
-	logins  []Login
+	logins  []*wirev1.LoginReply
 	// frameCount counts the frames sent, and fetchCount the calls of FetchDirectory.
 	frameCount, handshakeCount, fetchCount int
 	// accepted holds the streams of the device's listeners.
@@ -131,20 +132,28 @@ type testDevice struct {
 }
 
 func (n *testNetwork) newDevice(configure func(*Config), routers ...string) *testDevice {
+	return n.startDevice(n.issueCredentials(), configure, routers...)
+}
+
+func (n *testNetwork) issueCredentials() *pki.Credentials {
 	n.deviceCount++
 	credentials := must(testIssuer.IssueCredentials(pki.RoleIdentity, uint32(n.deviceCount), fmt.Sprint("device-", n.deviceCount), pki.GenerateKey(), testEpoch))
 	for _, r := range n.routers {
 		credentials.Routers = append(credentials.Routers, r.RouterAddress)
 	}
+	return credentials
+}
+
+func (n *testNetwork) startDevice(credentials *pki.Credentials, configure func(*Config), routers ...string) *testDevice {
 	config := Config{
-		Credentials: credentials, Routers: routers, Clock: n, Timers: &n.timers,
-		Random: rand.New(rand.NewPCG(1, uint64(n.deviceCount))), Logger: slog.New(slog.DiscardHandler),
+		Routers: routers, Logger: slog.New(slog.DiscardHandler),
+		Config: endpoint.Config{Clock: n, Timers: &n.timers, Random: rand.New(rand.NewPCG(1, uint64(n.deviceCount)))},
 	}
 	if configure != nil {
 		configure(&config)
 	}
 	d := &testDevice{network: n}
-	d.Machine = NewMachine(config, d)
+	d.Machine = NewMachine(credentials, config, d)
 	return d
 }
 
@@ -196,7 +205,9 @@ func (d *testDevice) FetchDirectory([]string) {
 
 func (d *testDevice) SaveCredentials(credentials *pki.Credentials) { d.saved = credentials }
 
-func (d *testDevice) ReportLogin(login Login) { d.logins = append(d.logins, login) }
+func (d *testDevice) ReportLogin(_ time.Duration, reply *wirev1.LoginReply, _ error) {
+	d.logins = append(d.logins, reply)
+}
 
 // testConn implements protocol.Conn. Each direction keeps its order.
 type testConn struct {

@@ -1,6 +1,7 @@
 package device
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -8,7 +9,6 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/overload"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -17,13 +17,15 @@ import (
 const idleRepeatDelay = 5 * time.Second
 
 // deferredDials holds the dials of a target that wait for the level of the ingress, or of every listener.
-// The newest goes first, so that under a lasting overload the admitted dials are fast.
+// The oldest goes first, so that a short overload fails none. While dials expire the newest does, so that the admitted ones are fast.
 type deferredDials struct {
 	// dials is in order of deferral, and may hold some that have ended.
 	dials []*dial
 	timer clock.Timer
 	// firstAt and lastAt are when the first and the last dial were deferred since the target last had none. acceptedAt is when one last succeeded.
 	firstAt, lastAt, acceptedAt clock.Instant
+	// newestFirstUntil follows the last expiry of a dial.
+	newestFirstUntil clock.Instant
 	// interval is the level that last deferred a dial, at limitedAt. releasedAt is when a dial last left.
 	interval              time.Duration
 	limitedAt, releasedAt clock.Instant
@@ -38,21 +40,17 @@ type listenerLoad struct {
 
 // getOrCreateListenerLoad returns the level that load updates.
 func (a *Attachment) getOrCreateListenerLoad(now clock.Instant, load *wirev1.Load) *listenerLoad {
-	binding := ids.Binding(load.Binding)
-	if known := a.listenerLoads[binding]; known != nil && known.process == load.Process {
+	if known := a.listenerLoads[load.Binding]; known != nil && known.process == load.Process {
 		return known
 	}
-	maps.DeleteFunc(a.listenerLoads, func(_ ids.Binding, other *listenerLoad) bool { return !other.IsActive(now) })
+	maps.DeleteFunc(a.listenerLoads, func(_ uint64, other *listenerLoad) bool { return !other.IsActive(now) })
 	selected := &listenerLoad{hostID: load.HostId, process: load.Process}
 	for _, other := range a.listenerLoads {
 		if load.Process != 0 && other.hostID == load.HostId && other.process == load.Process {
 			selected = other
 		}
 	}
-	if a.listenerLoads == nil {
-		a.listenerLoads = map[ids.Binding]*listenerLoad{}
-	}
-	a.listenerLoads[binding] = selected
+	a.listenerLoads[load.Binding] = selected
 	return selected
 }
 
@@ -63,20 +61,32 @@ func (a *Attachment) handleLoad(now clock.Instant, load *wirev1.Load) {
 		limit = &a.getOrCreateListenerLoad(now, load).Limit
 	}
 	limit.Update(now, load, a.machine.config.Random)
-	a.applyLoad(now)
+	// A client does not leave a working ingress for a saturated router.
+	if m := a.machine; a != m.selection.ingress && a.load.IsActive(now) && !m.isHost() {
+		a.avoid(now, m.drawDuration(maxRetryDelay, 0.5, 1))
+	}
 }
 
 // findListenerLoad returns a Limit that admits all for a listener that has none.
-func (a *Attachment) findListenerLoad(binding ids.Binding) *overload.Limit {
+func (a *Attachment) findListenerLoad(binding uint64) *overload.Limit {
 	if known := a.listenerLoads[binding]; known != nil {
 		return &known.Limit
 	}
 	return new(overload.Limit)
 }
 
+// findAdmissionTimeout returns the time within which an overloaded router answers or refuses new work, or 0 if it has no level.
+// A ping costs it half as much as a connect, so pings for the work in its queue would keep that queue from draining.
+func (a *Attachment) findAdmissionTimeout(now clock.Instant) time.Duration {
+	if a.load.IsActive(now) {
+		return overload.RefusalTimeout
+	}
+	return 0
+}
+
 // findQueueDelay returns the delay that the nodes on the way have reported. The channel has a circuit.
 func (c *Channel) findQueueDelay(now clock.Instant) time.Duration {
-	return c.attachment.load.Delay(now) + c.attachment.findListenerLoad(c.remote.binding).Delay(now)
+	return c.attachment.load.Delay(now) + c.attachment.findListenerLoad(c.remote.Binding).Delay(now)
 }
 
 // ComputeRepairDelay implements endpoint.Owner.
@@ -85,7 +95,10 @@ func (c *Channel) ComputeRepairDelay(now clock.Instant) time.Duration {
 	case c.attachment == nil:
 		return 0
 	case c.isQueued:
-		return idleRepeatDelay << min(c.stream.PingCount(), maxRequestDoublings)
+		return idleRepeatDelay << min(c.stream.PingCount(), maxDoublings)
+	case c.isAnswered:
+		// Only new work waits in those queues.
+		return min(4*c.findQueueDelay(now), overload.RefusalTimeout)
 	}
 	return min(4*c.findQueueDelay(now), overload.MaxDelay)
 }
@@ -96,10 +109,10 @@ func (d *dial) admit(now clock.Instant, preferred *offeredListener) *offeredList
 	ingress := d.target.machine.selection.ingress
 	blocker := &ingress.load
 	if blocker.NextAllowedAt(now) == now {
-		blocker = ingress.findListenerLoad(preferred.binding)
+		blocker = ingress.findListenerLoad(preferred.Binding)
 		excluded := slices.Clip(d.excluded)
 		for listener := preferred; listener != nil; listener = d.target.selectListener(excluded) {
-			limit := ingress.findListenerLoad(listener.binding)
+			limit := ingress.findListenerLoad(listener.Binding)
 			if limit.NextAllowedAt(now) == now {
 				limit.Take(now)
 				ingress.load.Take(now)
@@ -108,7 +121,7 @@ func (d *dial) admit(now clock.Instant, preferred *offeredListener) *offeredList
 			if limit.NextAllowedAt(now) < blocker.NextAllowedAt(now) {
 				blocker = limit
 			}
-			excluded = append(excluded, listener.binding)
+			excluded = append(excluded, listener.Binding)
 		}
 	} else {
 		ingress.recordDeferral(now)
@@ -126,44 +139,47 @@ func isFinalRefusal(err error) bool {
 }
 
 // isShed reports whether err, with which the open to binding failed, follows from a level.
-func (d *dial) isShed(now clock.Instant, binding ids.Binding, err error) bool {
+func (d *dial) isShed(now clock.Instant, binding uint64, err error) bool {
 	ingress := d.target.machine.selection.ingress
 	return errors.Is(err, apierror.Overloaded) && ingress != nil && (ingress.load.IsActive(now) || ingress.findListenerLoad(binding).IsActive(now))
 }
 
 // postpone makes the dial try again by allowedAt, or fail with err.
 func (d *dial) postpone(now, allowedAt clock.Instant) {
-	t := d.target
-	deferred := &t.deferred
+	deferred := &d.target.deferred
 	if d.deferredAt == 0 {
 		if len(deferred.dials) == 0 {
 			deferred.firstAt = now
 		}
 		d.deferredAt, deferred.lastAt = now, now
 	}
-	if deferred.timer.Fire == nil {
-		deferred.timer.Fire = t.releaseDials
-	}
-	if deadline := deferred.findDeadline(d); now < deadline {
-		deferred.dials = append(deferred.dials, d)
-		t.machine.config.Timers.ScheduleBy(&deferred.timer, min(allowedAt, deadline))
-	} else {
-		d.finish(nil, d.err)
+	if d.awaitAdmission(now, allowedAt) {
+		index, _ := slices.BinarySearchFunc(deferred.dials, d.deferredAt+1, func(other *dial, at clock.Instant) int { return cmp.Compare(other.deferredAt, at) })
+		deferred.dials = slices.Insert(deferred.dials, index, d)
 	}
 }
 
-// findDeadline lets the dials of one burst wait for as long as the burst is being served. It adds no load meanwhile.
-func (q *deferredDials) findDeadline(d *dial) clock.Instant {
-	if isBurst := q.lastAt.Sub(q.firstAt) < overload.SourceTimeout; isBurst {
-		return max(d.deferredAt, q.acceptedAt).Add(overload.SourceTimeout)
+// awaitAdmission runs releaseDials by allowedAt, or fails a dial that has waited too long. It reports whether the dial still waits.
+func (d *dial) awaitAdmission(now, allowedAt clock.Instant) bool {
+	deferred := &d.target.deferred
+	waitsSince := d.deferredAt
+	// The dials of one burst wait for as long as the burst is being served. It adds no load meanwhile.
+	if isBurst := deferred.lastAt.Sub(deferred.firstAt) < overload.SourceTimeout; isBurst {
+		waitsSince = max(waitsSince, deferred.acceptedAt)
 	}
-	return d.deferredAt.Add(overload.SourceTimeout)
+	if deadline := waitsSince.Add(overload.SourceTimeout); now < deadline {
+		d.target.machine.config.Timers.ScheduleBy(&deferred.timer, min(allowedAt, deadline))
+		return true
+	}
+	deferred.newestFirstUntil = now.Add(overload.Lifetime)
+	d.finish(nil, d.err)
+	return false
 }
 
 // releaseDials opens the dials that are admitted now, and then fails those that have waited too long.
 func (t *target) releaseDials(now clock.Instant) {
 	m, deferred := t.machine, &t.deferred
-	for lastIndex := len(deferred.dials) - 1; lastIndex >= 0 && !deferred.timer.IsScheduled(); lastIndex = len(deferred.dials) - 1 {
+	for len(deferred.dials) > 0 && !deferred.timer.IsScheduled() {
 		// The backlog of all sources would overload the node again if it left at once when the level falls.
 		spacing := min(deferred.interval, overload.SourceTimeout) >> (1 + now.Sub(deferred.limitedAt)/overload.BurstDuration)
 		if releaseAt := deferred.releasedAt.Add(spacing); now < releaseAt {
@@ -171,32 +187,21 @@ func (t *target) releaseDials(now clock.Instant) {
 			break
 		}
 		deferred.releasedAt = max(deferred.releasedAt.Add(spacing), now.Add(-time.Millisecond))
-		d := deferred.dials[lastIndex]
-		deferred.dials = slices.Delete(deferred.dials, lastIndex, lastIndex+1)
-		if d.done != nil && (!m.canOpen() || !t.isAuthorized() || !d.tryOpen(now)) {
-			t.addWaiting(d)
-			m.invalidate(now)
+		d := deferred.dials[0]
+		if lastIndex := len(deferred.dials) - 1; now < deferred.newestFirstUntil {
+			d = deferred.dials[lastIndex]
+			deferred.dials = slices.Delete(deferred.dials, lastIndex, lastIndex+1)
+		} else {
+			deferred.dials = deferred.dials[1:]
+		}
+		if !d.hasEnded() && !d.tryOpen(now) {
+			d.wait(now)
 		}
 	}
 	for ; len(deferred.dials) > 0; deferred.dials = deferred.dials[1:] {
-		if d := deferred.dials[0]; d.done != nil {
-			if deadline := deferred.findDeadline(d); now < deadline {
-				m.config.Timers.ScheduleBy(&deferred.timer, deadline)
-				return
-			}
-			d.finish(nil, d.err)
+		if d := deferred.dials[0]; !d.hasEnded() && d.awaitAdmission(now, clock.Never) {
+			return
 		}
 	}
 	deferred.dials = nil
-}
-
-// failDeferredDials ends every deferred dial with err.
-func (t *target) failDeferredDials(err error) {
-	for _, d := range t.deferred.dials {
-		if d.done != nil {
-			d.finish(nil, err)
-		}
-	}
-	t.deferred.dials = nil
-	t.machine.config.Timers.Cancel(&t.deferred.timer)
 }

@@ -37,7 +37,7 @@ func (l *Listener) recordRevocation(err error) {
 		l.revocation = revocation{index: denial.Index, reportedAt: l.machine.endpoint.Trust().ClusterTime(), cause: err}
 		l.updateRefusal()
 		// Each other router's answer either follows the revocation or ends its binding.
-		for _, b := range l.bindings {
+		for _, b := range l.bindings.Values() {
 			b.refreshAt = 0
 		}
 	}
@@ -46,12 +46,12 @@ func (l *Listener) recordRevocation(err error) {
 // SetHealthy says whether the listener's target works. An unhealthy listener stays bound and refuses
 // new streams, so its return needs no controller.
 func (l *Listener) SetHealthy(now clock.Instant, isHealthy bool) {
-	if l.options.IsUnhealthy != isHealthy || !l.machine.listeners.Has(l) {
+	if l.options.IsUnhealthy != isHealthy || l.state == listenerFinished {
 		return
 	}
 	l.options.IsUnhealthy = !isHealthy
 	l.updateRefusal()
-	for _, b := range l.bindings {
+	for _, b := range l.bindings.Values() {
 		b.refreshAt = now
 	}
 	l.invalidate(now)

@@ -1,7 +1,6 @@
 package device
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/ordered"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -24,10 +22,9 @@ const (
 // remote is a listener to which the device has streams. Those that need a new
 // circuit wait for one Resolve, and then resume in one batch.
 type remote struct {
-	target    *target
-	serviceID ids.Service
-	binding   ids.Binding
-	hostID    uint32
+	target *target
+	// The statement names the service, the binding and the host.
+	*wirev1.ListenerStatement
 	// roundTrip is from the ingress to the egress.
 	roundTrip   time.Duration
 	streamCount int
@@ -36,160 +33,121 @@ type remote struct {
 	moving ordered.Map[*Channel, *Channel]
 	// retry spaces the resolves. Only an answer from the listener resets it.
 	retry retry
-	// lossCause is why the last circuit ended.
-	lossCause error
 	// absentAt is when a resolve first found the listener offline, or 0. absenceCause is that answer.
 	absentAt     clock.Instant
 	absenceCause error
-	tokenRetry   tokenRetry
 }
 
 // addStream counts a new stream to listener, whose statement is verified.
 func (t *target) addStream(listener *offeredListener) *remote {
-	r := t.remotes.Get(listener.binding)
+	r := t.remotes.Get(listener.Binding)
 	if r == nil {
-		r = &remote{target: t, serviceID: t.serviceID, binding: listener.binding, hostID: listener.statement.HostId}
-		t.remotes.Set(r.binding, r)
+		r = &remote{target: t, ListenerStatement: listener.statement}
+		t.remotes.Set(r.Binding, r)
 	}
-	r.roundTrip = listener.roundTrip
+	r.roundTrip = time.Duration(listener.RoundTripUs) * time.Microsecond
 	r.absentAt = 0
 	r.streamCount++
 	return r
 }
 
-func (r *remote) removeStream(c *Channel) {
-	r.removeMoving(c)
-	r.streamCount--
-	if r.streamCount == 0 {
-		r.target.remotes.Delete(r.binding)
+func (r *remote) isMoving() bool { return r.moving.Len() > 0 }
+
+// failDetached resets the streams that have no circuit, unless waiting may cure err.
+func (r *remote) failDetached(now clock.Instant, err error) {
+	for _, channel := range r.moving.Select(func(c *Channel) bool { return c.attachment == nil && (isDenial(err) || errors.Is(err, ErrClosed)) }) {
+		channel.stream.Fail(now, err)
 	}
 }
 
-func (r *remote) removeMoving(c *Channel) {
-	r.moving.Delete(c)
-	if r.moving.Len() == 0 {
-		r.target.machine.movingRemotes.Delete(r)
-	}
-}
-
-func (r *remote) recordAnswer() {
-	r.retry.reset()
-	r.absentAt = 0
-	r.lossCause = nil
-}
-
-// recordFailure delays the next batch once, however many circuits of the last one fail.
-func (r *remote) recordFailure(now clock.Instant, err error) {
-	if r.moving.Len() == 0 {
-		r.retry.postpone(r.target.machine, now, err)
-	}
-}
-
-// failDetached resets the streams that have no circuit.
-func (r *remote) failDetached(now clock.Instant, cause error) {
-	for _, channel := range r.moving.Select((*Channel).isDetached) {
-		channel.stream.Fail(now, cause)
-	}
-}
-
-func (m *Machine) reconcileRemote(now clock.Instant, r *remote) {
-	ingress := m.selection.ingress
+func (r *remote) reconcile(now clock.Instant) {
+	m := r.target.machine
 	isForeground := false
 	for _, channel := range r.moving.CloneValues() {
-		isWaiting := channel.isDetached()
-		switch {
-		case !isWaiting && !channel.needsCircuit():
-			r.removeMoving(channel)
-		case !isWaiting:
-			isForeground = isForeground || channel.isQueued || !channel.attachment.isHealthy(now)
-		case r.absentAt != 0 && m.pollDeadline(now, r.absentAt.Add(channel.selectAbsenceTimeout())):
+		switch a := channel.attachment; {
+		case !channel.needsCircuit():
+			r.moving.Delete(channel)
+		case r.absentAt != 0 && !channel.mayStillBeAnswered() && m.pollDeadline(now, r.absentAt.Add(channel.selectAbsenceTimeout())):
 			channel.stream.Fail(now, fmt.Errorf("the host has been offline for %s: %w", now.Sub(r.absentAt).Round(time.Second), r.absenceCause))
-		case channel.isDetached() && m.pollDeadline(now, channel.lostAt.Add(maxDetachedTime)):
-			cause := apierror.New(apierror.CircuitLost, "no circuit to service %q for %s", r.target.name, maxDetachedTime)
-			channel.stream.Fail(now, m.joinLastError(cause, cmp.Or(r.retry.err, r.lossCause)))
+		case a != nil:
+			isForeground = isForeground || channel.isQueued || !a.isHealthy()
+		case m.pollDeadline(now, channel.lostAt.Add(maxDetachedTime)):
+			channel.stream.Fail(now, m.joinLastError(apierror.New(apierror.CircuitLost, "no circuit to service %q for %s", r.target.name, maxDetachedTime), r.retry.err))
 		default:
 			// An offline host has every device's streams waiting for it, so they ask rarely.
 			isForeground = isForeground || r.absentAt == 0
 		}
 	}
-	canResolve := ingress != nil && ingress.requests.Len() < maxRequestCount && m.hasToken()
-	if r.moving.Len() == 0 || !canResolve || !r.retry.isDue(m, now, isForeground) {
+	ingress := m.selection.ingress
+	serial := m.session.serial
+	if !r.isMoving() || ingress == nil || ingress.requests.Len() >= maxRequestCount || !m.hasToken() || !r.retry.isDue(m, now, isForeground) {
 		return
 	}
-	serial := m.session.serial
-	r.retry.isPending = true
-	resolve := &wirev1.Resolve{Service: r.target.name, Binding: uint64(r.binding)}
-	m.sendResolve(now, ingress, resolve, func(now clock.Instant, offer *wirev1.Offer, err error) {
-		r.retry.isPending = false
-		if errors.Is(err, apierror.NoTerminator) {
-			r.target.offered = nil
-		}
+	ingress.sendResolve(now, &r.retry, &wirev1.Resolve{Service: r.target.name, Binding: r.Binding}, func(now clock.Instant, offer *wirev1.Offer, err error) {
+		r.target.applyOffer(now, offer, err)
 		if err == nil {
-			r.target.acceptOffer(now, offer, serial, false)
 			err = r.resume(now, ingress)
 		}
-		if err != nil && !errors.Is(err, errMoved) {
-			ingress.requireController(now, err)
-			r.handleResolveError(now, serial, err, offer.GetReachability() != nil)
+		if err == nil || errors.Is(err, errMoved) {
+			return
+		}
+		ingress.requireController(now, err)
+		r.recordFailure(now, err, offer.GetReachability() != nil)
+		if !r.retry.renewToken(m, now, serial, err) {
+			r.failDetached(now, err)
 		}
 	})
 }
 
 func (r *remote) resume(now clock.Instant, ingress *Attachment) error {
-	listener := r.target.findOffered(r.binding)
-	if isUnreachable := r.target.isUnreachable(r.binding); listener == nil || isUnreachable && listener.isRetained {
-		return apierror.New(apierror.NoTerminator, "host_id=%d of service %q is offline", r.hostID, r.target.name)
+	listener := r.target.findOffered(r.Binding)
+	if isUnreachable := r.target.isUnreachable(r.Binding); listener == nil || isUnreachable && listener.IsRetained {
+		return apierror.New(apierror.NoTerminator, "host_id=%d of service %q is offline", r.HostId, r.target.name)
 	} else if isUnreachable {
 		return r.newSilenceError()
 	}
-	r.roundTrip = listener.roundTrip
+	r.roundTrip = time.Duration(listener.RoundTripUs) * time.Microsecond
 	r.absentAt = 0
-	r.tokenRetry = false
-	for _, channel := range r.moving.CloneValues() {
-		r.removeMoving(channel)
-		if channel.needsCircuit() {
-			channel.attach(now, ingress)
-		}
+	r.retry.hasCausedLogin = false
+	for _, channel := range r.moving.Select((*Channel).needsCircuit) {
+		r.moving.Delete(channel)
+		channel.attach(now, ingress)
 	}
 	return nil
 }
 
-func (r *remote) handleResolveError(now clock.Instant, serial uint32, err error, isWatched bool) {
-	m := r.target.machine
-	r.recordAbsence(now, err, isWatched)
-	r.retry.postpone(m, now, err)
-	// The listener is looked for again just before its streams are reset. Until then an ingress that has sent a Reachability announces its return.
-	if lastCheckAt := r.absentAt.Add(absenceTimeout - time.Second); r.absentAt != 0 && now < lastCheckAt {
-		if isWatched || lastCheckAt < r.retry.backgroundAt {
-			r.retry.backgroundAt = lastCheckAt
-		}
-		if isWatched {
-			r.retry.foregroundAt = lastCheckAt
-		}
-	}
-	if !r.tokenRetry.start(m, now, serial, err) && isDenial(err) {
-		r.failDetached(now, err)
-	}
-}
-
-// recordAbsence starts the listener's absence with a new backoff, and ends it if no controller can confirm it.
-func (r *remote) recordAbsence(now clock.Instant, err error, isWatched bool) {
-	switch {
-	case errors.Is(err, apierror.NoTerminator) || isWatched:
+// recordFailure delays the next resolve. The listener's absence starts with a new backoff, and ends if no controller can confirm it.
+// isWatched says that the ingress has sent a Reachability, and so will announce the listener's return.
+func (r *remote) recordFailure(now clock.Instant, err error, isWatched bool) {
+	if errors.Is(err, apierror.NoTerminator) || isWatched {
+		r.absenceCause = err
 		if r.absentAt == 0 {
 			r.absentAt = now
 			r.retry.reset()
 		}
-		r.absenceCause = err
-	case errors.Is(err, apierror.Unavailable):
+	} else if errors.Is(err, apierror.Unavailable) {
 		r.absentAt = 0
+	}
+	r.retry.record(r.target.machine, now, err)
+	// The listener is looked for again just before its streams are reset.
+	if lastCheckAt := r.absentAt.Add(absenceTimeout - time.Second); r.absentAt != 0 && now < lastCheckAt {
+		r.retry.backgroundAt = min(r.retry.backgroundAt, lastCheckAt)
+		if isWatched {
+			r.retry.foregroundAt = lastCheckAt
+			r.retry.backgroundAt = lastCheckAt
+		}
 	}
 }
 
 // hasAlternative reports whether another listener could serve a dial that gives up on this one.
-func (r *remote) hasAlternative(excluded []ids.Binding) bool {
-	other := r.target.selectListener(append(slices.Clip(excluded), r.binding))
-	return other != nil && !other.isRetained
+func (r *remote) hasAlternative(excluded []uint64) bool {
+	other := r.target.selectListener(append(slices.Clip(excluded), r.Binding))
+	return other != nil && !other.IsRetained
+}
+
+// mayStillBeAnswered is false for a stream without a circuit, and for a dial to an offline listener through a silent router.
+func (c *Channel) mayStillBeAnswered() bool {
+	return c.attachment != nil && (c.dial == nil || c.attachment.isHealthy() || !errors.Is(c.remote.absenceCause, apierror.NoTerminator))
 }
 
 // selectAbsenceTimeout returns how long the stream waits for a listener that is offline, or that only this ingress does not reach.
@@ -204,5 +162,5 @@ func (c *Channel) selectAbsenceTimeout() time.Duration {
 }
 
 func (r *remote) newSilenceError() error {
-	return apierror.New(apierror.Unavailable, "host_id=%d of service %q does not answer", r.hostID, r.target.name)
+	return apierror.New(apierror.Unavailable, "host_id=%d of service %q does not answer", r.HostId, r.target.name)
 }

@@ -35,8 +35,8 @@ type retry struct {
 	err error
 	// foregroundAt and backgroundAt are when the next attempt may start, with and without a waiting caller.
 	foregroundAt, backgroundAt clock.Instant
-	// isPending says that an attempt is in progress.
-	isPending bool
+	// isPending says that an attempt is in progress, and hasCausedLogin that the last failure has discarded the token.
+	isPending, hasCausedLogin bool
 }
 
 // isDue reports whether an attempt may start now, and otherwise runs reconcile when it may.
@@ -47,21 +47,14 @@ func (r *retry) isDue(m *Machine, now clock.Instant, isForeground bool) bool {
 	return !r.isPending && m.pollDeadline(now, r.backgroundAt)
 }
 
-// finish records the outcome of the pending attempt.
-func (r *retry) finish(m *Machine, now clock.Instant, err error) {
-	r.isPending = false
-	if err == nil {
-		r.reset()
-	} else {
-		r.postpone(m, now, err)
-	}
-}
-
 func (r *retry) reset() { *r = retry{isPending: r.isPending} }
 
-// postpone records a failure. A waiting caller repeats the first one at once, unless the server names a delay.
-func (r *retry) postpone(m *Machine, now clock.Instant, err error) {
-	if errors.Is(err, errMoved) {
+// record takes the outcome of an attempt. A waiting caller repeats the first failure at once, unless the server names a delay.
+func (r *retry) record(m *Machine, now clock.Instant, err error) {
+	if err == nil {
+		r.reset()
+	}
+	if err == nil || errors.Is(err, errMoved) {
 		return
 	}
 	isFirst := r.backoff.Max == 0
@@ -83,6 +76,15 @@ func (r *retry) postpone(m *Machine, now clock.Instant, err error) {
 	r.backgroundAt = now.Add(max(background, least))
 }
 
+// renewToken discards the token that serial numbers if err refuses it, but not twice in a row. It reports whether it did.
+func (r *retry) renewToken(m *Machine, now clock.Instant, serial uint32, err error) bool {
+	r.hasCausedLogin = !r.hasCausedLogin && isProofRefusal(err)
+	if r.hasCausedLogin {
+		m.session.discardToken(m, now, serial)
+	}
+	return r.hasCausedLogin
+}
+
 // isDenial reports whether repeating the request cannot change err.
 func isDenial(err error) bool {
 	switch apierror.CodeOf(err) {
@@ -94,12 +96,9 @@ func isDenial(err error) bool {
 
 // isConclusive reports whether err lasts until an operator acts.
 func isConclusive(err error) bool {
-	coded, ok := errors.AsType[*apierror.Error](err)
-	if !ok {
-		return false
-	}
-	hasNoRecentHost := coded.Code == apierror.NoTerminator && coded.RetryAfter == 0 && coded.Reason == 0
-	return hasNoRecentHost || coded.Code == apierror.LeaseExpired
+	coded, isCoded := errors.AsType[*apierror.Error](err)
+	hasNoRecentHost := isCoded && coded.Code == apierror.NoTerminator && coded.RetryAfter == 0 && coded.Reason == 0
+	return hasNoRecentHost || isCoded && coded.Code == apierror.LeaseExpired
 }
 
 // isProofRefusal reports whether a token or a beacon could not be verified.
@@ -112,9 +111,10 @@ func isFinal(err error, elapsed time.Duration) bool {
 	return isDenial(err) || errors.Is(err, ErrClosed) || (isConclusive(err) && elapsed >= conclusiveDelay)
 }
 
-// convertError decodes an error from the router of attachment. A denial that
+// convertError decodes an error from the router. A denial that
 // another controller or another router may not repeat becomes UNAVAILABLE.
-func (m *Machine) convertError(now clock.Instant, attachment *Attachment, message *apiv1.Error) error {
+func (a *Attachment) convertError(now clock.Instant, message *apiv1.Error) error {
+	m := a.machine
 	err := apierror.FromProto(message)
 	if !isDenial(err) {
 		return err
@@ -122,8 +122,8 @@ func (m *Machine) convertError(now clock.Instant, attachment *Attachment, messag
 	if message.Index != 0 && message.Index < m.knownIndex {
 		return apierror.New(apierror.Unavailable, "a controller at index=%d, behind known_index=%d, answered %v", message.Index, m.knownIndex, err)
 	}
-	if message.Reason == apiv1.ErrorReason_ERROR_REASON_ROUTER_FORBIDDEN && m.selection.forbidRouter(now, attachment.router) {
-		return apierror.New(apierror.Unavailable, "router %q answered %v", attachment.router.Name, err)
+	if message.Reason == apiv1.ErrorReason_ERROR_REASON_ROUTER_FORBIDDEN && m.selection.forbidRouter(now, a.router) {
+		return apierror.New(apierror.Unavailable, "router %q answered %v", a.router.Name, err)
 	}
 	return err
 }
@@ -137,7 +137,7 @@ func (m *Machine) joinLastError(cause, ownError error) error {
 	switch {
 	case m.selection.ingress == nil && m.selection.err != nil:
 		last = m.selection.err
-	case m.selection.ingress != nil && m.selection.ingress.isSuspect:
+	case m.selection.ingress != nil && m.selection.ingress.isSuspect():
 		last = m.selection.ingress.newSilenceError()
 	case m.session.retry.err != nil && !m.hasToken() && m.needsSessionNow():
 		last = m.session.retry.err
@@ -156,8 +156,6 @@ func (m *Machine) joinLastError(cause, ownError error) error {
 type operation struct {
 	startedAt clock.Instant
 	done      func(error)
-	// isCovered says that a request was sent after the operation started.
-	isCovered bool
 }
 
 type waitList []*operation
@@ -169,9 +167,7 @@ func (m *Machine) addOperation(now clock.Instant, list *waitList, budget *retry,
 	if m.isClosed {
 		list.fail(now, ErrClosed)
 	}
-	m.start(now)
 	m.reconcile(now)
-	m.finishInput(now)
 	return func(_ clock.Instant, cause error) {
 		list.finish(m.joinLastError(cause, budget.err), func(other *operation) bool { return other == added })
 	}

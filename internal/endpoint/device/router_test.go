@@ -45,6 +45,8 @@ type testController struct {
 	terminators []*testTerminator
 	// circuits is indexed by sequence - 1.
 	circuits []*testCircuit
+	// lostBinding, unless 0, is a listener whose circuits are lost as soon as they open.
+	lostBinding ids.Binding
 }
 
 type testTerminator struct {
@@ -116,6 +118,10 @@ func (n *testNetwork) handleFrame(c *testConn, frameType protocol.FrameType, fla
 func (n *testNetwork) forwardSegment(c *testConn, flags protocol.Flags, payload []byte) {
 	var channel protocol.ChannelHeader
 	segment := must(channel.Parse(payload))
+	if channel.IsOpen && channel.Binding == n.lostBinding {
+		c.closeChannel(channel.Channel, apierror.CircuitLost, false)
+		return
+	}
 	index := slices.IndexFunc(n.circuits, func(each *testCircuit) bool { return each.conn == c && each.channel == channel.Channel })
 	if index < 0 && channel.IsOpen && !channel.IsRepeat {
 		if !slices.ContainsFunc(n.terminators, func(bound *testTerminator) bool { return bound.binding == channel.Binding }) {

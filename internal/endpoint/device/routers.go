@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 )
@@ -21,27 +20,34 @@ const (
 	maxFallbackDetour = 100 * time.Millisecond
 	// roundTripTTL is how long a router's round trip stays valid without a new connection.
 	roundTripTTL = time.Hour
+	// unlistedRank is the rank of a router that is no longer a candidate.
+	unlistedRank = math.MaxInt
 )
 
 // router is a candidate, and what this device has learned about it.
 type router struct {
 	pki.RouterAddress
-	// index is the position in the credentials. fallbackOrder is random, so that displaced clients spread, and -1 for the ingress.
-	index, fallbackOrder int
-	// attachment is nil while there is neither a connection nor an attempt.
+	// rank is the index in routerSelector.routers, and index that in the credentials. fallbackOrder is random, so that displaced clients spread, and -1 for the ingress.
+	rank, index, fallbackOrder int
+	// attachment is nil while there is neither a connection nor an attempt. isPolled says that a host wanted the router back at once when it started the last one.
 	attachment *Attachment
+	isPolled   bool
 	retry      retry
 	// attemptCount counts the attempts since the last TCP connection, and handshakeCount the handshakes since the last Welcome.
 	attemptCount, handshakeCount int
 	// attemptedAt is when the last attempt started, and reachedAt when the router was last known to be reachable.
 	attemptedAt, reachedAt clock.Instant
-	// roundTrip is 0 until the router has been reached.
-	roundTrip time.Duration
-	// forbidden spaces the uses of a router that policy has refused.
-	forbidden retry
+	// roundTrip is 0 until the router has been reached. sampleCount counts the TCP connections that have measured it.
+	roundTrip   time.Duration
+	sampleCount int
+	// forbiddenAt is when policy refused the router, or 0 once it may be used again. A client avoids it until forbiddenUntil.
+	forbiddenAt, forbiddenUntil clock.Instant
 }
 
-func (r *router) isForbidden(now clock.Instant) bool { return now < r.forbidden.backgroundAt }
+func (r *router) isForbidden() bool { return r.forbiddenAt != 0 }
+
+// isCandidate reports whether r is neither forbidden nor failing.
+func (r *router) isCandidate() bool { return !r.isForbidden() && r.retry.err == nil }
 
 // isOnLAN reports whether r is near enough to stay reachable when the site's line fails.
 func (r *router) isOnLAN() bool { return r.roundTrip != 0 && r.roundTrip <= 2*nearRoundTrip }
@@ -53,17 +59,27 @@ func (s *routerSelector) listRouters() {
 	if len(m.config.Routers) > 0 {
 		addresses = selectAddresses(addresses, s.listNames())
 	}
-	previous := s.routers
+	previous := map[pki.RouterAddress]*router{}
+	for _, r := range s.routers {
+		previous[r.RouterAddress] = r
+		r.rank = unlistedRank
+	}
 	s.routers = make([]*router, len(addresses))
 	for index, address := range addresses {
-		if known := slices.IndexFunc(previous, func(r *router) bool { return r.RouterAddress == address }); known >= 0 {
-			s.routers[index] = previous[known]
-		} else {
-			s.routers[index] = &router{RouterAddress: address, fallbackOrder: m.config.Random.Int()}
-		}
+		s.routers[index] = cmp.Or(previous[address], &router{RouterAddress: address, fallbackOrder: m.config.Random.Int()})
 		s.routers[index].index = index
 	}
 	s.sortRouters()
+}
+
+func (s *routerSelector) pinRouter(name string) {
+	s.pinned = name
+	s.listRouters()
+}
+
+// findRouter returns the named candidate, or nil.
+func (s *routerSelector) findRouter(name string) *router {
+	return findFunc(s.routers, func(r *router) bool { return r.Name == name })
 }
 
 // listNames returns the routers that the application has named, best first.
@@ -93,9 +109,6 @@ func computeTier(roundTrip time.Duration) int {
 // sortRouters orders routers that were not named: the nearest tier, a client's fallbacks
 // in random order, the others by round trip, then untried ones, then unreachable ones.
 func (s *routerSelector) sortRouters() {
-	if len(s.machine.config.Routers) > 0 {
-		return
-	}
 	var nearest time.Duration
 	for _, r := range s.routers {
 		if r.roundTrip != 0 && r.attemptedAt.Sub(r.reachedAt) < roundTripTTL {
@@ -103,12 +116,12 @@ func (s *routerSelector) sortRouters() {
 		}
 	}
 	nearestTier := computeTier(nearest)
-	hasFallbacks := nearest != 0 && s.machine.listeners.Len() == 0
+	hasFallbacks := nearest != 0 && !s.machine.isHost()
 	computeRank := func(r *router) []int {
 		tier := computeTier(r.roundTrip)
 		switch {
-		case r.Name == s.pinned:
-			return []int{-1}
+		case r.Name == s.pinned || len(s.machine.config.Routers) > 0:
+			return []int{-1, r.index}
 		case r.roundTrip == 0 && r.retry.err != nil:
 			return []int{math.MaxInt, r.index}
 		case hasFallbacks && (r.roundTrip == 0 || tier > nearestTier) && r.roundTrip <= nearest+maxFallbackDetour:
@@ -119,6 +132,15 @@ func (s *routerSelector) sortRouters() {
 		return []int{tier, r.index}
 	}
 	slices.SortFunc(s.routers, func(a, b *router) int { return slices.Compare(computeRank(a), computeRank(b)) })
+	for rank, r := range s.routers {
+		s.machine.listeners.isStale = s.machine.listeners.isStale || r.rank != rank
+		r.rank = rank
+	}
+	s.sortAttachments()
+}
+
+func (s *routerSelector) sortAttachments() {
+	slices.SortStableFunc(s.attachments, func(a, b *Attachment) int { return cmp.Compare(a.router.rank, b.router.rank) })
 }
 
 func (s *routerSelector) recordRoundTrip(now clock.Instant, r *router, roundTrip time.Duration) {
@@ -130,32 +152,28 @@ func (s *routerSelector) recordRoundTrip(now clock.Instant, r *router, roundTrip
 }
 
 // forbidRouter avoids r for a while, and reports whether another router may be allowed.
-// A host's bind tests the router harmlessly, but a client would have to move there.
 func (s *routerSelector) forbidRouter(now clock.Instant, r *router) (hasAlternative bool) {
-	m := s.machine
-	if !r.isForbidden(now) {
-		delay := forbiddenTime
-		if m.listeners.Len() > 0 {
-			delay = lingerTime
-		}
-		r.forbidden.postpone(m, now, &apierror.Error{Code: apierror.PermissionDenied, RetryAfter: delay})
-		s.forbiddenAt = now
-		m.invalidate(now)
+	if !r.isForbidden() {
+		r.forbiddenAt = now
+		r.forbiddenUntil = now.Add(s.machine.drawDuration(forbiddenTime, 1, 1.5))
+		s.machine.invalidateListeners(now)
 	}
-	return s.hasCandidate(now)
+	return slices.ContainsFunc(s.routers, (*router).isCandidate)
 }
 
-// hasCandidate reports whether some router is neither forbidden nor failing.
-func (s *routerSelector) hasCandidate(now clock.Instant) bool {
-	return slices.ContainsFunc(s.routers, func(r *router) bool { return !r.isForbidden(now) && r.retry.err == nil })
-}
-
-// retryForbiddenRouters lets a waiting call try them again once nothing else is left.
-func (s *routerSelector) retryForbiddenRouters(now clock.Instant) {
-	if s.forbiddenAt != 0 && now.Sub(s.forbiddenAt) >= holdDownInterval && !s.hasCandidate(now) && s.machine.hasWaitingCall() {
-		s.forbiddenAt = 0
-		for _, r := range s.routers {
-			r.forbidden = retry{}
+// expireProhibitions lets the device try forbidden routers again: soon if a call waits and nothing else is left.
+// A host's bind tests the router harmlessly, but a client would have to move there.
+func (s *routerSelector) expireProhibitions(now clock.Instant) {
+	m := s.machine
+	limit := 2 * forbiddenTime
+	if !slices.ContainsFunc(s.routers, (*router).isCandidate) && m.hasWaitingCall() {
+		limit = holdDownInterval
+	} else if m.isHost() {
+		limit = 2 * lingerTime
+	}
+	for _, r := range s.routers {
+		if r.isForbidden() && m.pollDeadline(now, min(r.forbiddenAt.Add(limit), r.forbiddenUntil)) {
+			r.forbiddenAt = 0
 		}
 	}
 }

@@ -127,7 +127,8 @@ func TestFindsRouterAmongUnreachableOnes(t *testing.T) {
 	if count := device.Stats().ConnectionAttempts; count != attemptCount {
 		t.Errorf("attempt_count=%d while the device was connected, expected %d", count, attemptCount)
 	}
-	restarted := n.newDevice(func(config *Config) { config.Credentials = device.saved })
+	n.deviceCount++
+	restarted := n.startDevice(device.saved, nil)
 	if restarted.logIn(); restarted.Stats().ConnectionAttempts != 1 {
 		t.Errorf("after a restart stats=%+v, expected one attempt", restarted.Stats())
 	}
@@ -258,7 +259,9 @@ func TestHostOutlastsRestartDuringHandshake(t *testing.T) {
 func TestLearnsAddressesThroughRouter(t *testing.T) {
 	n := newTestNetwork(t, lan, lan)
 	n.directoryDigest = 1
-	device := n.newDevice(func(config *Config) { config.Credentials.Controllers = []string{"old:1"} })
+	credentials := n.issueCredentials()
+	credentials.Controllers = []string{"old:1"}
+	device := n.startDevice(credentials, nil)
 	device.logIn()
 	held := device.Credentials()
 	n.routers[1].Address = "moved:1"

@@ -27,7 +27,7 @@ type routerSelector struct {
 	machine *Machine
 	// routers holds the candidates, best first.
 	routers []*router
-	// attachments also holds connections to routers that are no longer candidates.
+	// attachments is in the same order, and ends with the connections to routers that are no longer candidates.
 	attachments []*Attachment
 	// ingress carries logins, lookups and new circuits. standby is another router on the LAN, which
 	// holds the session and its tickets, and so can take over with no controller. Each is ready, or nil.
@@ -40,8 +40,6 @@ type routerSelector struct {
 	err error
 	// attemptAt is the earliest time at which an idle client replaces a lost ingress, or surveys the next router.
 	attemptAt clock.Instant
-	// forbiddenAt is when policy last refused a router, or 0.
-	forbiddenAt clock.Instant
 	// returnAt follows a move from an avoided ingress, and is the earliest return to a better router.
 	// nextStallAt follows a move from a stalled one, by stallBackoff, and is the earliest further such move.
 	returnAt, nextStallAt clock.Instant
@@ -67,149 +65,109 @@ func (m *Machine) Roam(now clock.Instant, name string, done func(error)) Cancel 
 	previous := s.pinned
 	if name != previous {
 		s.roams.fail(now, apierror.New(apierror.InvalidArgument, "a later Roam chose router %q", name))
-		s.pinned = name
-		s.listRouters()
+		s.pinRouter(name)
 	}
 	budget := new(retry)
-	if len(s.routers) > 0 && s.routers[0].Name == name {
-		budget = &s.routers[0].retry
+	if target := s.findRouter(name); target != nil {
+		budget = &target.retry
 	}
 	return m.addOperation(now, &s.roams, budget, func(err error) {
 		if err != nil && name != previous {
-			s.pinned = previous
-			s.listRouters()
+			s.pinRouter(previous)
 		}
 		done(err)
 	})
 }
 
-// findAttachment returns the best ready attachment that matches, or nil.
+// findAttachment returns the ready attachment of the best rank that matches, or nil.
 func (s *routerSelector) findAttachment(matches func(*Attachment) bool) *Attachment {
-	for _, r := range s.routers {
-		if a := r.attachment; a != nil && a.state == stateReady && matches(a) {
-			return a
-		}
-	}
-	return nil
+	return findFunc(s.attachments, func(a *Attachment) bool { return a.isReady() && matches(a) })
 }
 
-func (s *routerSelector) findHealthy(now clock.Instant) *Attachment {
-	return s.findAttachment(func(a *Attachment) bool { return a.isHealthy(now) })
-}
-
-// hasWorkingIngress reports whether the device can afford to pass over a saturated router.
-func (s *routerSelector) hasWorkingIngress(now clock.Instant) bool {
-	return s.ingress != nil && (s.ingress.isHealthy(now) || (now < s.ingress.avoidedUntil && !s.ingress.isSuspect))
-}
+func (s *routerSelector) hasHealthy() bool { return s.findAttachment((*Attachment).isHealthy) != nil }
 
 func (s *routerSelector) reconcile(now clock.Instant) {
+	s.expireProhibitions(now)
+	var best *Attachment
 	for _, a := range s.attachments {
-		if a.state == stateReady {
-			a.reconcile(now)
-		}
-		if a != s.ingress && !s.hasWorkingIngress(now) {
-			a.avoidedUntil, a.healthyAt = 0, min(a.healthyAt, now)
+		if a.isReady() {
+			a.updateState(now)
+			if best == nil || a.state > best.state {
+				best = a
+			}
 		}
 	}
-	s.retryForbiddenRouters(now)
-	if next := s.selectIngress(now); next != nil && next != s.ingress {
-		s.adoptIngress(now, next)
-	}
-	if s.ingress != nil && s.ingress.router.Name == s.pinned {
+	if target := s.findAttachment(func(a *Attachment) bool { return len(s.roams) > 0 && a.router.Name == s.pinned }); target != nil {
+		s.adoptIngress(now, target)
 		s.roams.succeed()
+	} else if best != nil && s.shouldAdopt(now, best) {
+		s.adoptIngress(now, best)
 	}
-	if s.standby = s.selectStandby(now); s.standby != nil {
-		s.standby.presentToken()
-	}
+	// A router that holds the session stays the standby through an outage, in which no other could get it.
+	isEligible := func(a *Attachment) bool { return a != s.ingress && a.router.isOnLAN() && !a.isDismissed() }
+	s.standby = cmp.Or(
+		s.findAttachment(func(a *Attachment) bool { return isEligible(a) && a.isHealthy() }),
+		s.findAttachment(func(a *Attachment) bool { return isEligible(a) && a.tokenSerial != 0 }))
 	s.connectRouters(now)
 	for _, a := range slices.Backward(s.attachments) {
 		s.closeIfUnused(now, a)
 	}
 }
 
-// selectIngress returns the attachment that should be the ingress now, or nil for no change.
-func (s *routerSelector) selectIngress(now clock.Instant) *Attachment {
-	if len(s.roams) > 0 {
-		if target := s.findAttachment(func(a *Attachment) bool { return a.router.Name == s.pinned }); target != nil {
-			return target
-		}
-	}
-	current, best := s.ingress, s.findHealthy(now)
-	if best == nil && (current == nil || current.isSuspect) {
-		// At a site that is cut off no router is healthy.
-		best = s.standby
+// shouldAdopt reports whether best, which has the greatest state and the best rank in that state, should become the ingress now.
+func (s *routerSelector) shouldAdopt(now clock.Instant, best *Attachment) bool {
+	m := s.machine
+	current := s.ingress
+	healthyAt := best.recoveredAt
+	if best.isHealthy() {
+		healthyAt = max(healthyAt, best.avoidedUntil)
 	}
 	switch {
 	case current == nil:
-		return s.selectFirstIngress(now, best)
-	case best == nil || best == current:
-		return nil
-	case current.isHealthy(now):
+		// The device waits for a better router that is about to be ready.
+		isGood := best.isHealthy() || best == s.standby
+		return !slices.ContainsFunc(s.attachments, func(a *Attachment) bool { return a.isExpected(now) && (!isGood || a.router.rank < best.router.rank) })
+	case best == current || best.state < stateIsolated:
+		return false
+	case current.isHealthy():
 		// The router confirms the session and fetches its tickets meanwhile.
 		best.presentToken()
-		isSettled := best.hasController() && !best.isSuspect && s.machine.pollDeadline(now, max(best.healthyAt.Add(holdDownInterval), s.returnAt))
-		if !isSettled || !s.verifyRouter(now, best, maxRetryDelay) {
-			return nil
-		}
-	case current.isSuspect || current.needsController:
+		isSettled := best.hasController() && !best.isSuspect() && m.pollDeadline(now, max(healthyAt.Add(holdDownInterval), s.returnAt))
+		return isSettled && s.verifyRouter(now, best, healthyAt.Add(maxRetryDelay))
+	case best.state == current.state:
+		return false
+	case current.isSuspect() || current.needsController:
 		// A busy line delays both routers, and both may lack controllers. So the other must answer a later question than this one got.
 		if best.router.attemptedAt < current.pingedAt && (best.pingID != 0 || best.pingedAt < current.pingedAt) {
 			best.requestWelcome(now)
-			return nil
+			return false
 		}
 		// After a silence of both, the first to answer is no better.
-		if best.suspectAt > current.detector.ReceivedAt() && !s.machine.pollDeadline(now, best.healthyAt.Add(probeMargin)) {
-			return nil
-		}
-	case !current.isForwarding(now) && !s.verifyRouter(now, best, holdDownInterval):
-		return nil
+		return best.suspectAt <= current.detector.ReceivedAt() || m.pollDeadline(now, best.recoveredAt.Add(probeMargin))
 	}
-	return best
+	return current.isDismissed() || s.verifyRouter(now, best, healthyAt.Add(holdDownInterval))
 }
 
-// verifyRouter reports whether a has offered a listener of the last service that the device has reached, or has had timeout to.
+// verifyRouter reports whether a has offered a reachable listener of the last service that the device has reached, or deadline has passed.
 // A router that has just started may lack links, and one at a site that is cut off may not yet know that it can confirm no session.
-func (s *routerSelector) verifyRouter(now clock.Instant, a *Attachment, timeout time.Duration) (isVerified bool) {
+func (s *routerSelector) verifyRouter(now clock.Instant, a *Attachment, deadline clock.Instant) (isVerified bool) {
 	m := s.machine
 	hasService := s.healthCheckService != ""
-	if a.hasOffered || !hasService && s.ingress.isHealthy(now) || !m.hasToken() || m.pollDeadline(now, a.healthyAt.Add(timeout)) {
+	// No deadline brings the device back from a working ingress to a router that had no path.
+	needsOffer := s.ingress.isHealthy() && a.pathlessAt > a.forwardedAt
+	if a.hasOffered || !hasService && s.ingress.isHealthy() || !m.hasToken() || !needsOffer && m.pollDeadline(now, deadline) {
 		return true
 	}
 	if hasService && a.healthCheck.isDue(m, now, false) {
-		a.healthCheck.isPending = true
 		a.presentToken()
-		m.sendResolve(now, a, &wirev1.Resolve{Service: s.healthCheckService}, func(now clock.Instant, offer *wirev1.Offer, err error) {
-			a.hasOffered = slices.ContainsFunc(offer.GetListeners(), func(listener *wirev1.OfferedListener) bool { return listener.Weight > 0 })
-			a.healthCheck.finish(m, now, cmp.Or[error](err, apierror.NoPath))
+		a.sendResolve(now, &a.healthCheck, &wirev1.Resolve{Service: s.healthCheckService}, func(now clock.Instant, offer *wirev1.Offer, err error) {
+			a.hasOffered = slices.ContainsFunc(offer.GetListeners(), func(listener *wirev1.OfferedListener) bool {
+				return listener.Weight > 0 && !slices.Contains(offer.Reachability.GetGone(), listener.Binding)
+			})
+			a.healthCheck.record(m, now, cmp.Or[error](err, apierror.NoPath))
 		})
 	}
 	return false
-}
-
-// selectFirstIngress waits for a router ahead of best that is about to be ready. If best is nil it accepts any other last.
-func (s *routerSelector) selectFirstIngress(now clock.Instant, best *Attachment) *Attachment {
-	for _, r := range s.routers {
-		if a := r.attachment; a != nil && (a == best || a.isExpected(now)) {
-			if a != best {
-				return nil
-			}
-			return best
-		}
-	}
-	return s.findAttachment(func(*Attachment) bool { return true })
-}
-
-// needsStandby reports whether a connection to r would give the device the standby that it lacks.
-func (s *routerSelector) needsStandby(r *router) bool {
-	return s.standby == nil && s.ingress != nil && r.isOnLAN() && s.machine.hasToken()
-}
-
-// selectStandby keeps a router that holds the session through an outage, in which no other could get it.
-func (s *routerSelector) selectStandby(now clock.Instant) *Attachment {
-	isEligible := func(a *Attachment) bool { return a != s.ingress && a.router.isOnLAN() && !a.isDismissed(now) }
-	return cmp.Or(
-		s.findAttachment(func(a *Attachment) bool { return isEligible(a) && a.isHealthy(now) }),
-		s.findAttachment(func(a *Attachment) bool { return isEligible(a) && a.tokenSerial != 0 }))
 }
 
 // leaveIngress runs when the ingress is lost or replaced. Only using an avoided router shows whether it has recovered.
@@ -236,51 +194,49 @@ func (s *routerSelector) leaveIngress(now clock.Instant) {
 // adoptIngress repeats the open requests through next, and has every stream move there.
 func (s *routerSelector) adoptIngress(now clock.Instant, next *Attachment) {
 	m, previous := s.machine, s.ingress
-	if previous != nil {
+	if next == previous {
+		return
+	} else if previous != nil {
 		s.leaveIngress(now)
+		for _, pending := range previous.requests.Select(func(pending *request) bool { return pending.followsIngress }) {
+			pending.finish(now, nil, errMoved)
+		}
+		for _, channel := range previous.channels.Values() {
+			channel.requestCircuit(now)
+		}
 	}
 	s.ingress = next
 	s.postponeAttempts(now)
 	next.hasOffered = false
+	next.avoidedUntil = 0
 	next.router.fallbackOrder = -1
+	next.updateState(now)
 	s.sortRouters()
 	if s.leftAt != 0 {
 		m.stats.IngressChanges++
 	}
 	m.config.Logger.Info("connected to router", "router", next.router.Name)
-	if previous != nil {
-		for _, pending := range previous.requests.Select(func(pending *request) bool { return pending.followsIngress }) {
-			previous.finishRequest(now, pending, nil, errMoved)
-		}
-		for _, channel := range previous.channels.Values() {
-			channel.requestCircuit()
-		}
-	}
 	m.session.retry.foregroundAt = now
-	for _, moving := range m.movingRemotes.Values() {
-		if moving.retry.foregroundAt = now; moving.absentAt != 0 {
-			// Only the previous ingress would have announced the listener's return.
-			moving.retry.backgroundAt = now
-		}
-	}
 	for _, each := range m.targets.Values() {
-		// Each ingress ranks the listeners by its own distance.
-		each.offered = nil
+		// Each ingress ranks the listeners by its own distance, and only the previous one would have announced their return.
 		each.reachability = nil
-		each.retry.foregroundAt = now
+		each.discardOffer(now)
+		for _, r := range each.remotes.Values() {
+			r.retry.foregroundAt = now
+		}
 	}
 }
 
 func (s *routerSelector) closeIfUnused(now clock.Instant, a *Attachment) {
-	switch m := s.machine; {
-	case a.state != stateReady:
+	switch {
+	case !a.isReady():
 	// Such a router announces its return, which costs less than connecting again.
-	case a.isInUse() || a.usedAt == now || (a.welcome.GetIsIsolated() || a.welcome.GetDraining()) && s.findHealthy(now) == nil:
+	case a.isInUse() || a.usedAt == now || (a.welcome.GetIsIsolated() || a.welcome.GetDraining()) && !s.hasHealthy():
 		a.usedAt = now
-	case a.usedAt != 0 && !m.pollDeadline(now, a.usedAt.Add(lingerTime)):
-	case a.isHealthy(now) || !slices.Contains(s.routers, a.router):
-		m.disconnect(now, a, nil)
+	case a.usedAt != 0 && !s.machine.pollDeadline(now, a.usedAt.Add(lingerTime)):
+	case a.isHealthy() || a.router.rank == unlistedRank:
+		a.disconnect(now, nil)
 	default:
-		m.disconnect(now, a, errUnsuitable)
+		a.disconnect(now, errUnsuitable)
 	}
 }

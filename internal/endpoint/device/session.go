@@ -26,19 +26,6 @@ const (
 	minRefreshDelay = 250 * time.Millisecond
 )
 
-// Login is the outcome of one login or refresh attempt.
-type Login struct {
-	// Elapsed is the time since the attempt started.
-	Elapsed time.Duration
-	// Err is nil on success. The fields below are set only then.
-	Err error
-	// Token is the session's JWT. Do not log it.
-	Token    string
-	Lifetime time.Duration
-	// Index is the log index at which the controller decided.
-	Index uint64
-}
-
 type loginStep uint8
 
 const (
@@ -59,8 +46,9 @@ type session struct {
 	// refreshAt is when the next login is due although nobody waits for it.
 	refreshAt clock.Instant
 
-	// isRefused says that a host has refused token, and that no login has ended since.
-	isRefused bool
+	// refusers holds the targets whose host has refused token since the last login ended. A host is no
+	// authority for the token, which stays valid for other services, and for these if the login fails.
+	refusers []*target
 	// successor is nil, or a later token from a controller that was behind index.
 	successor *issuedToken
 
@@ -90,7 +78,7 @@ func (m *Machine) Connect(now clock.Instant, done func(error)) Cancel {
 
 // Reauthenticate is Connect with a new session.
 func (m *Machine) Reauthenticate(now clock.Instant, done func(error)) Cancel {
-	m.discardToken(now, m.session.serial)
+	m.session.discardToken(m, now, m.session.serial)
 	return m.Connect(now, done)
 }
 
@@ -98,40 +86,22 @@ func (m *Machine) hasToken() bool {
 	return m.session.token != "" && m.config.Clock.Now() < m.session.expiresAt
 }
 
-// renewToken follows a host's refusal of the token that serial numbers. A host is no authority
-// for the token, which stays valid for other services, and for this one if the login fails.
-func (t *target) renewToken(now clock.Instant, serial uint32) {
-	if s := &t.machine.session; s.serial == serial {
-		s.isRefused = true
-		t.refusedSerial = serial
+// selectStaffToken returns the token that binds and renewals carry, or "".
+func (m *Machine) selectStaffToken() string {
+	if m.session.isStaff && m.hasToken() {
+		return m.session.token
 	}
-	t.machine.invalidate(now)
-}
-
-func (t *target) awaitsLogin() bool {
-	s := &t.machine.session
-	return s.isRefused && t.refusedSerial == s.serial
+	return ""
 }
 
 // discardToken forgets the token that serial numbers, unless a later one has replaced it. It follows a controller's refusal.
-func (m *Machine) discardToken(now clock.Instant, serial uint32) {
-	if s := &m.session; s.serial == serial {
+func (s *session) discardToken(m *Machine, now clock.Instant, serial uint32) {
+	if s.serial == serial {
 		s.token = ""
 		s.successor = nil
 		s.refreshAt = 0
 	}
 	m.invalidate(now)
-}
-
-// tokenRetry says that the last failure of one kind of request has caused a login.
-type tokenRetry bool
-
-// start discards the token that serial numbers if err refuses it, but not twice in a row. It reports whether it did.
-func (r *tokenRetry) start(m *Machine, now clock.Instant, serial uint32, err error) bool {
-	if *r = !*r && tokenRetry(isProofRefusal(err)); *r {
-		m.discardToken(now, serial)
-	}
-	return bool(*r)
 }
 
 // findGrant returns the login's grant for service, or nil. It stands in for a grant that no controller is there to give.
@@ -149,94 +119,75 @@ func (s *session) listsService(service ids.Service) bool {
 	return isListed
 }
 
-// needsSessionNow reports whether an application waits for something that needs a session.
-func (m *Machine) needsSessionNow() bool {
-	return len(m.session.waiting) > 0 || m.activeTargets.Len() > 0 || m.movingRemotes.Len() > 0 || m.needsFirstView()
-}
-
-func (m *Machine) reconcileSession(now clock.Instant) {
-	s := &m.session
-	ingress := m.selection.ingress
-	if ingress == nil {
+func (s *session) reconcile(m *Machine, now clock.Instant) {
+	selection := &m.selection
+	if selection.ingress == nil {
 		return
 	}
 	if s.successor != nil && !m.hasToken() {
-		m.adoptToken(s.successor)
+		s.adoptToken(m, s.successor)
 	}
-	hasToken := m.hasToken()
-	if hasToken {
+	if m.hasToken() {
 		s.waiting.succeed()
-		for _, a := range m.selection.attachments {
-			if a == ingress || a.channels.Len() > 0 {
-				a.presentToken()
-			}
+	}
+	for _, a := range selection.attachments {
+		if a == selection.ingress || a == selection.standby || a.channels.Len() > 0 {
+			a.presentToken()
 		}
 	}
-	if s.step == loginIdle && m.isLoginDue(now, hasToken) {
-		s.startedAt = m.config.Clock.Now()
+	if s.step == loginIdle && s.isLoginDue(m, now) {
 		s.step = loginNeedsBeacon
+		s.startedAt = m.config.Clock.Now()
 		if m.config.NeedsIDToken {
 			s.step = loginAwaitsIDToken
 			m.output.FetchIDToken()
 		}
 	}
-	if s.step == loginNeedsBeacon || s.step == loginAwaitsBeacon {
-		m.sendLogin(now, ingress)
+	switch ingress := selection.ingress; {
+	case s.step != loginNeedsBeacon && s.step != loginAwaitsBeacon:
+	case ingress.beacon != nil && m.config.Clock.Now().Sub(ingress.beaconAt) < maxBeaconAge:
+		s.sendLogin(m, now, ingress)
+	case s.step == loginNeedsBeacon:
+		s.step = loginAwaitsBeacon
+		ingress.requestWelcome(now)
+	case ingress.pingID == 0:
+		ingress.needsController = true
+		s.finishLogin(m, now, nil, apierror.New(apierror.Unavailable, "router %q has not reached a controller", ingress.router.Name))
 	}
 }
 
-func (m *Machine) isLoginDue(now clock.Instant, hasToken bool) bool {
-	s := &m.session
+func (s *session) isLoginDue(m *Machine, now clock.Instant) bool {
 	isStaffHostStarting := m.config.NeedsIDToken && m.listeners.startingCount > 0
-	if s.isRefused || !hasToken && (m.needsSessionNow() || isStaffHostStarting) {
+	if len(s.refusers) > 0 || !m.hasToken() && (m.needsSessionNow() || isStaffHostStarting) {
 		return s.retry.isDue(m, now, true)
 	}
 	// A host needs no session, but only a login tells it to renew its certificate for a new CA.
-	isInUse := m.listeners.Len() > 0 || len(m.view.watchers) > 0 || m.selection.ingress.channels.Len() > 0
-	if !hasToken && !isInUse {
-		return false
-	}
-	return m.pollDeadline(now, now.Add(s.refreshAt.Sub(m.config.Clock.Now()))) && s.retry.isDue(m, now, false)
+	isInUse := m.hasToken() || m.isHost() || len(m.view.watchers) > 0 || m.selection.ingress.channels.Len() > 0
+	return isInUse && m.pollDeadline(now, now.Add(s.refreshAt.Sub(m.config.Clock.Now()))) && s.retry.isDue(m, now, false)
 }
 
 // HandleIDToken answers Output.FetchIDToken.
 func (m *Machine) HandleIDToken(now clock.Instant, idToken string, err error) {
-	if m.isClosed {
-		return
+	m.session.step = loginNeedsBeacon
+	m.session.idToken = idToken
+	if err != nil && !m.isClosed {
+		m.session.finishLogin(m, now, nil, apierror.New(apierror.Unauthenticated, "get an ID token: %v", err))
 	}
-	if err != nil {
-		m.finishLogin(now, nil, apierror.New(apierror.Unauthenticated, "get an ID token: %v", err))
-	} else {
-		m.session.idToken = idToken
-		m.session.step = loginNeedsBeacon
-	}
-	m.invalidate(now)
-	m.finishInput(now)
+	m.reconcile(now)
 }
 
-func (m *Machine) sendLogin(now clock.Instant, ingress *Attachment) {
-	s := &m.session
+func (s *session) sendLogin(m *Machine, now clock.Instant, ingress *Attachment) {
 	beacon := ingress.beacon
-	if beacon == nil || m.config.Clock.Now().Sub(ingress.beaconAt) >= maxBeaconAge {
-		if s.step == loginNeedsBeacon {
-			s.step = loginAwaitsBeacon
-			ingress.requestWelcome(now)
-		} else if ingress.pingID == 0 {
-			ingress.needsController = true
-			m.finishLogin(now, nil, apierror.New(apierror.Unavailable, "router %q has not reached a controller", ingress.router.Name))
-		}
-		return
-	}
 	credentials := m.Credentials()
 	challenge := m.endpoint.Trust().NewChallenge()
 	login := &wirev1.LoginRequest{
 		Beacon: beacon, Signature: token.SignLogin(credentials.Key, credentials.ClusterID, ingress.routerID, beacon),
-		IdToken: s.idToken, WithView: m.coverFirstView(), Nonce: challenge.Nonce, KeySetHash: challenge.KeySetHash, MinIndex: m.knownIndex,
+		IdToken: s.idToken, WithView: m.view.held == nil && m.view.isAwaited(), Nonce: challenge.Nonce, KeySetHash: challenge.KeySetHash, MinIndex: m.knownIndex,
 	}
 	usesCachedBeacon := ingress.beaconAt < s.startedAt.Add(-time.Second)
+	lookups := slices.Clone(m.view.waiting)
 	s.step = loginAwaitsReply
-	message := &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Login{Login: login}}
-	ingress.sendRequest(now, message, true, func(now clock.Instant, reply *wirev1.EdgeMessage, err error) {
+	ingress.sendRequest(now, &s.retry, &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Login{Login: login}}, func(now clock.Instant, message *wirev1.EdgeMessage, err error) {
 		if isProofRefusal(err) {
 			ingress.beacon = nil
 		}
@@ -244,31 +195,35 @@ func (m *Machine) sendLogin(now clock.Instant, ingress *Attachment) {
 			s.step = loginNeedsBeacon
 			return
 		}
+		reply := message.GetLogin()
 		if err == nil {
-			err = m.acceptLogin(ingress, challenge, reply.GetLogin())
+			err = s.acceptLogin(m, ingress, challenge, reply)
 		}
-		if reply.GetLogin().GetRenewCertificate() {
-			m.requestRenewal(time.UnixMilli(beacon.TimeMs), reply.GetLogin().RenewBeforeMs)
+		if reply.GetRenewCertificate() {
+			m.renewal.request(time.UnixMilli(beacon.TimeMs), reply.RenewBeforeMs)
 		}
 		if err != nil && !m.hasToken() {
 			ingress.requireController(now, err)
 		}
-		m.finishLogin(now, reply.GetLogin(), err)
+		s.finishLogin(m, now, reply, err)
+		// A missing or invalid view is left to a lookup.
+		if err == nil && m.view.store(m, reply.View, nil) == nil {
+			m.view.finishLookups(lookups)
+		}
 	})
 	// The router holds these until the login has confirmed the session.
-	for _, active := range m.activeTargets.Values() {
-		if len(active.offered) == 0 && !active.retry.isPending && !m.hasToken() {
+	for _, active := range m.activeTargets {
+		if len(active.waiting) > 0 && len(active.offered) == 0 && !m.hasToken() {
 			active.resolve(now, false)
 		}
 	}
 }
 
-func (m *Machine) acceptLogin(ingress *Attachment, challenge secure.Challenge, reply *wirev1.LoginReply) error {
+func (s *session) acceptLogin(m *Machine, ingress *Attachment, challenge secure.Challenge, reply *wirev1.LoginReply) error {
 	verified, err := m.endpoint.Trust().AcceptLogin(challenge, reply.GetToken(), reply.GetKeySet())
 	if err != nil {
 		return apierror.New(apierror.Unavailable, "router %q answered a login with an invalid token: %v", ingress.router.Name, err)
 	}
-	s := &m.session
 	lifetime := time.Duration(reply.LifetimeMs) * time.Millisecond
 	receivedAt := m.config.Clock.Now()
 	issued := &issuedToken{
@@ -276,53 +231,45 @@ func (m *Machine) acceptLogin(ingress *Attachment, challenge secure.Challenge, r
 		isStaff: verified.IsStaff, expiresAt: receivedAt.Add(lifetime - lifetime/100),
 	}
 	s.refreshAt = receivedAt.Add(m.computeRefreshDelay(reply))
-	ingress.router.forbidden = retry{}
+	ingress.router.forbiddenAt = 0
 	// A controller that is behind lacks the latest grants, so its token waits for the end of the one that has them.
-	if m.hasToken() && !s.isRefused && reply.Index < s.index && !slices.Equal(verified.ServiceIDs, s.serviceIDs) {
+	if m.hasToken() && len(s.refusers) == 0 && reply.Index < s.index && !slices.Equal(verified.ServiceIDs, s.serviceIDs) {
 		s.successor = issued
 		return nil
 	}
-	m.adoptToken(issued)
+	s.adoptToken(m, issued)
 	ingress.tokenSerial = s.serial
 	return nil
 }
 
-func (m *Machine) adoptToken(issued *issuedToken) {
-	s := &m.session
+func (s *session) adoptToken(m *Machine, issued *issuedToken) {
 	s.issuedToken, s.successor = *issued, nil
 	s.serial++
 	m.knownIndex = max(m.knownIndex, issued.index)
 	m.endpoint.SetToken(issued.token)
-	m.removeExpiredTargets()
+	m.listeners.isStale = true
+	// The device forgets the services that it has not dialed since the previous login.
+	for _, each := range m.targets.CloneValues() {
+		if each.useCount < 0 {
+			each.removeIfUnused()
+		}
+		each.useCount = -1
+		each.grant = nil
+	}
 }
 
-func (m *Machine) finishLogin(now clock.Instant, reply *wirev1.LoginReply, err error) {
-	s := &m.session
+func (s *session) finishLogin(m *Machine, now clock.Instant, reply *wirev1.LoginReply, err error) {
 	s.step = loginIdle
 	s.idToken = ""
-	s.isRefused = false
-	s.retry.finish(m, now, err)
+	s.refusers = nil
+	s.retry.record(m, now, err)
 	if err != nil && m.config.NeedsIDToken && !isDenial(err) {
 		s.retry.backgroundAt = max(s.retry.foregroundAt, min(s.retry.backgroundAt, now.Add(m.drawDuration(maxStaffRetryDelay, 0.5, 1))))
 	}
-	m.invalidate(now)
-	outcome := Login{Elapsed: m.config.Clock.Now().Sub(s.startedAt), Err: err}
-	if err == nil {
-		outcome.Token = reply.Token
-		outcome.Lifetime = time.Duration(reply.LifetimeMs) * time.Millisecond
-		outcome.Index = reply.Index
-	}
-	m.output.ReportLogin(outcome)
-	switch {
-	case err == nil:
-		m.acceptLoginView(reply.View)
-	case !m.hasToken():
+	m.invalidateListeners(now)
+	m.output.ReportLogin(m.config.Clock.Now().Sub(s.startedAt), reply, err)
+	if err != nil && !m.hasToken() {
 		m.failCalls(now, err)
-		if isDenial(err) {
-			for _, moving := range m.movingRemotes.CloneValues() {
-				moving.failDetached(now, err)
-			}
-		}
 	}
 }
 
@@ -352,34 +299,43 @@ func (m *Machine) requestKeys(now clock.Instant) {
 	m.invalidate(now)
 }
 
-func (m *Machine) reconcileKeys(now clock.Instant) {
-	k := &m.keys
-	ingress := m.selection.ingress
-	isHosting := m.listeners.Len() > 0
-	if ingress == nil || (!isHosting && !m.hasToken()) {
-		return
+// verifyListener returns the statement of binding, or nil. It asks for the keys if it lacks the signer's.
+func (m *Machine) verifyListener(now clock.Instant, service string, binding ids.Binding, encoded []byte) (*wirev1.ListenerStatement, error) {
+	statement, err := m.endpoint.Trust().VerifyListener(service, encoded)
+	if errors.Is(err, apierror.UnknownKey) {
+		m.requestKeys(now)
 	}
+	if err != nil {
+		return nil, err
+	} else if ids.Binding(statement.Binding) != binding {
+		return nil, apierror.New(apierror.Unauthenticated, "the statement names binding=%x, expected %x", statement.Binding, binding)
+	}
+	return statement, nil
+}
+
+func (k *keyRefresh) reconcile(m *Machine, now clock.Instant) {
+	ingress := m.selection.ingress
 	trust := m.endpoint.Trust()
 	maxAge := protocol.KeySetLifetime / 2
-	if isHosting {
+	if m.isHost() {
 		maxAge = protocol.KeySetRefreshInterval - protocol.DeviceKeepalive
 	}
-	age := trust.Age()
-	isForeground := k.isRequested || age >= protocol.KeySetLifetime
-	if (age < maxAge && !isForeground) || !k.retry.isDue(m, now, isForeground) {
+	isForeground := k.isRequested || trust.Age() >= protocol.KeySetLifetime
+	isNeeded := (m.isHost() || m.hasToken()) && (isForeground || trust.Age() >= maxAge)
+	if ingress == nil || !isNeeded || !k.retry.isDue(m, now, isForeground) {
 		return
 	}
 	challenge := trust.NewChallenge()
 	k.isRequested = false
-	k.retry.isPending = true
 	message := &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Keys{Keys: &wirev1.KeysRequest{Nonce: challenge.Nonce, KeySetHash: challenge.KeySetHash}}}
-	ingress.sendRequest(now, message, true, func(now clock.Instant, reply *wirev1.EdgeMessage, err error) {
+	ingress.sendRequest(now, &k.retry, message, func(now clock.Instant, reply *wirev1.EdgeMessage, err error) {
 		if err == nil {
 			err = trust.AcceptKeys(challenge, reply.GetKeys())
+			m.listeners.isStale = true
 		}
-		if err != nil && trust.Age() >= protocol.KeySetLifetime/2 {
+		if trust.Age() >= protocol.KeySetLifetime/2 {
 			ingress.requireController(now, err)
 		}
-		k.retry.finish(m, now, err)
+		k.retry.record(m, now, err)
 	})
 }

@@ -1,6 +1,7 @@
 package device
 
 import (
+	"bytes"
 	"errors"
 	"reflect"
 	"testing"
@@ -60,14 +61,14 @@ func TestViewIndexNeverFalls(t *testing.T) {
 			request = message.GetLookup()
 			return reply
 		}
-		var view View
+		var view *wirev1.LookupReply
 		_, err := device.await(time.Minute, func(done func(error)) Cancel {
-			return device.Lookup(n.now, func(received View, err error) {
+			return device.Lookup(n.now, func(received *wirev1.LookupReply, err error) {
 				view = received
 				done(err)
 			})
 		})
-		if err != nil || view.Index != 20 || must(view.Decode())[0].Name != "new" {
+		if err != nil || view.Index != 20 || !bytes.Equal(view.View, newViewMessage(20, "new").GetLookup().View) {
 			t.Fatalf("after reply %v: view=%+v error=%v, expected the view at index 20", reply, view, err)
 		}
 		if index > 0 && (request.MinIndex != 20 || string(request.Digest) != "new") {

@@ -22,15 +22,16 @@ func TestOnlyRouterOnLANIsStandby(t *testing.T) {
 			device := n.newDevice(nil, "edge-1", "edge-2", "edge-3", "edge-4")
 			device.logIn()
 			n.runFor(30 * time.Minute)
-			actual, connectionCount := "", 1
+			// Without a standby, each of the three far routers is measured three times.
+			actual, connectionCount, maxAttemptCount := "", 1, 10
 			if standby := device.selection.standby; standby != nil {
-				actual, connectionCount = standby.router.Name, 2
+				actual, connectionCount, maxAttemptCount = standby.router.Name, 2, 4
 				if standby.tokenSerial != device.session.serial {
 					t.Errorf("the standby has token_serial=%d, expected %d", standby.tokenSerial, device.session.serial)
 				}
 			}
-			if stats := device.Stats(); actual != testCase.expected || device.handshakeCount != connectionCount || stats.ConnectionAttempts > 4 {
-				t.Errorf("standby=%q handshake_count=%d stats=%+v, expected %q and at most one attempt at each router", actual, device.handshakeCount, stats, testCase.expected)
+			if stats := device.Stats(); actual != testCase.expected || device.handshakeCount != connectionCount || int(stats.ConnectionAttempts) > maxAttemptCount {
+				t.Errorf("standby=%q handshake_count=%d stats=%+v, expected %q and at most %d attempts", actual, device.handshakeCount, stats, testCase.expected, maxAttemptCount)
 			}
 		})
 	}

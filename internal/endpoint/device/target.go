@@ -1,10 +1,10 @@
 package device
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"time"
-	"unique"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
@@ -28,7 +28,7 @@ type target struct {
 	name    string
 	// serviceID and offered are from the last offer, which arrived at offeredAt.
 	serviceID ids.Service
-	offered   []offeredListener
+	offered   []*offeredListener
 	offeredAt clock.Instant
 	// reachability is the last that the present ingress has sent, or nil.
 	reachability *wirev1.Reachability
@@ -36,13 +36,12 @@ type target struct {
 	useCount int
 	// resolvedAt is when the last resolve was sent.
 	resolvedAt clock.Instant
-	// nextReportAt is the earliest time of the next reportUnreachable.
+	// nextReportAt is the earliest time of the next resolve that reports a failed dial.
 	nextReportAt clock.Instant
-	// grant is valid with the token that grantSerial numbers.
-	grant       []byte
-	grantSerial uint32
+	// grant lasts until the next token.
+	grant []byte
 	// remotes holds the listeners that have streams.
-	remotes ordered.Map[ids.Binding, *remote]
+	remotes ordered.Map[uint64, *remote]
 
 	// waiting holds the dials that have no channel, oldest first.
 	waiting  []*dial
@@ -51,40 +50,22 @@ type target struct {
 	retry retry
 	// skipsCache says that the next resolve should reach a controller.
 	skipsCache bool
-	tokenRetry tokenRetry
-	// refusedSerial numbers the last token that a host of the service has refused.
-	refusedSerial uint32
 }
 
 type offeredListener struct {
-	binding      ids.Binding
-	rank, weight uint32
-	// roundTrip is from the ingress to the egress.
-	roundTrip time.Duration
-	// encoded is the signed statement, and statement is nil until it has been verified.
-	encoded   unique.Handle[string]
+	*wirev1.OfferedListener
+	// statement is nil until the signed one has been verified.
 	statement *wirev1.ListenerStatement
-	// isRetained says that the listener has no live egress.
-	isRetained bool
 }
 
 func (m *Machine) getOrCreateTarget(name string) *target {
 	found := m.targets.Get(name)
 	if found == nil {
 		found = &target{machine: m, name: name}
+		found.deferred.timer.Fire = found.releaseDials
 		m.targets.Set(name, found)
 	}
 	return found
-}
-
-// removeExpiredTargets forgets the services that have not been dialed since the previous login.
-func (m *Machine) removeExpiredTargets() {
-	for _, each := range m.targets.CloneValues() {
-		if each.useCount < 0 {
-			each.removeIfUnused()
-		}
-		each.useCount = -1
-	}
 }
 
 func (t *target) removeIfUnused() {
@@ -93,38 +74,23 @@ func (t *target) removeIfUnused() {
 	}
 }
 
-func (t *target) findOffered(binding ids.Binding) *offeredListener {
-	for index := range t.offered {
-		if t.offered[index].binding == binding {
-			return &t.offered[index]
-		}
-	}
-	return nil
+func (t *target) findOffered(binding uint64) *offeredListener {
+	return findFunc(t.offered, func(listener *offeredListener) bool { return listener.Binding == binding })
 }
 
-func (t *target) addWaiting(d *dial) {
-	t.waiting = append(t.waiting, d)
-	t.machine.activeTargets.Set(t.name, t)
-}
-
-// removeWaiting removes the dials for which isRemoved is true.
-func (t *target) removeWaiting(isRemoved func(*dial) bool) {
-	t.waiting = slices.DeleteFunc(t.waiting, isRemoved)
-	if len(t.waiting) == 0 {
-		t.waiting = nil
-		t.machine.activeTargets.Delete(t.name)
-	}
+// isWaiting reports whether a dial or a stream waits for a circuit.
+func (t *target) isWaiting() bool {
+	return len(t.waiting) > 0 || slices.ContainsFunc(t.remotes.Values(), (*remote).isMoving)
 }
 
 // failDials ends the waiting dials for which err is final.
 func (t *target) failDials(now clock.Instant, err error) {
-	t.removeWaiting(func(d *dial) bool {
-		if !isFinal(err, now.Sub(d.startedAt)) {
-			return false
+	for _, d := range t.waiting {
+		if isFinal(err, now.Sub(d.startedAt)) {
+			d.finish(nil, err)
 		}
-		d.finish(nil, err)
-		return true
-	})
+	}
+	t.waiting = slices.DeleteFunc(t.waiting, (*dial).hasEnded)
 }
 
 // canOpen reports whether the device has what every open needs.
@@ -134,179 +100,153 @@ func (m *Machine) canOpen() bool {
 
 // isAuthorized reports whether a host can verify that the device may dial t.
 func (t *target) isAuthorized() bool {
-	current := &t.machine.session
-	return current.listsService(t.serviceID) || (t.grant != nil && t.grantSerial == current.serial)
+	return t.grant != nil || t.machine.session.listsService(t.serviceID)
 }
 
-func (m *Machine) reconcileTarget(now clock.Instant, t *target) {
-	if !m.canOpen() || t.awaitsLogin() {
-		return
+func (t *target) reconcile(now clock.Instant) {
+	m := t.machine
+	for _, r := range t.remotes.Select((*remote).isMoving) {
+		r.reconcile(now)
 	}
-	if t.isAuthorized() {
-		t.removeWaiting(func(d *dial) bool { return d.tryOpen(now) })
+	if m.canOpen() && !slices.Contains(m.session.refusers, t) {
+		t.waiting = slices.DeleteFunc(t.waiting, func(d *dial) bool { return d.tryOpen(now) })
+		if len(t.waiting) > 0 && !t.awaitsReturn() && t.retry.isDue(m, now, true) {
+			t.resolve(now, t.skipsCache || (t.serviceID != 0 && !t.isAuthorized()))
+		}
 	}
-	if len(t.waiting) > 0 && !t.awaitsReturn() && t.retry.isDue(m, now, true) {
-		t.resolve(now, t.skipsCache || (t.serviceID != 0 && !t.isAuthorized()))
-	}
-}
-
-// recordUse refreshes an offer that many dials have used.
-func (t *target) recordUse(now clock.Instant) {
-	t.useCount = max(t.useCount, 0) + 1
-	if t.useCount > maxOfferUseCount && now.Sub(t.resolvedAt) >= minOfferAge && !t.retry.isPending {
-		t.resolve(now, false)
-	}
+	t.checkPath(now)
 }
 
 // requestOffer makes the dials that can use none of the offered listeners wait for the next offer.
 func (t *target) requestOffer(now clock.Instant, cause error) {
 	if !t.retry.isPending && now >= t.retry.foregroundAt && t.retry.foregroundAt <= t.offeredAt {
-		t.retry.postpone(t.machine, now, cause)
+		t.retry.record(t.machine, now, cause)
 	}
 }
 
-func (m *Machine) sendResolve(now clock.Instant, a *Attachment, resolve *wirev1.Resolve, handle func(now clock.Instant, offer *wirev1.Offer, err error)) {
+// discardOffer lets the waiting dials, and the streams whose listener may have returned, ask again at once.
+func (t *target) discardOffer(now clock.Instant) {
+	t.offered = nil
+	t.retry.foregroundAt = now
+	for _, r := range t.remotes.Values() {
+		if r.absentAt != 0 && !t.isUnreachable(r.Binding) {
+			r.retry.reset()
+		}
+	}
+}
+
+// sendResolve is sendRequest for a Resolve. handle may be nil.
+func (a *Attachment) sendResolve(now clock.Instant, budget *retry, resolve *wirev1.Resolve, handle func(now clock.Instant, offer *wirev1.Offer, err error)) {
+	m := a.machine
 	m.stats.Resolves++
 	resolve.MinIndex = m.knownIndex
-	message := &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Resolve{Resolve: resolve}}
-	a.sendRequest(now, message, true, func(now clock.Instant, reply *wirev1.EdgeMessage, err error) {
+	a.sendRequest(now, budget, &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Resolve{Resolve: resolve}}, func(now clock.Instant, reply *wirev1.EdgeMessage, err error) {
 		m.knownIndex = max(m.knownIndex, reply.GetOffer().GetIndex())
-		handle(now, reply.GetOffer(), err)
+		if handle != nil {
+			handle(now, reply.GetOffer(), err)
+		}
 	})
 }
 
-// reportUnreachable runs when a dial fails without having sent anything. If no listener
-// was reachable it resolves past the ingress's cache, so that a controller logs the failure.
-func (t *target) reportUnreachable(now clock.Instant) {
-	m := t.machine
-	if m.isClosed || now < t.nextReportAt || !m.canOpen() || !t.hasOnlyUnreachable() {
+// resolve asks the ingress for an offer, unless the target already waits for one.
+func (t *target) resolve(now clock.Instant, skipsCache bool) {
+	if t.retry.isPending {
 		return
 	}
-	t.nextReportAt = now.Add(failureReportInterval)
-	m.sendResolve(now, m.selection.ingress, &wirev1.Resolve{Service: t.name, SkipCache: true, HasFailed: true}, func(clock.Instant, *wirev1.Offer, error) {})
-}
-
-func (t *target) resolve(now clock.Instant, skipsCache bool) {
 	m := t.machine
 	ingress := m.selection.ingress
-	// A resolve that follows a login uses the token that the login will return.
 	followsLogin := !m.hasToken()
 	serial := m.session.serial
-	if followsLogin {
-		serial++
-	}
-	t.retry.isPending = true
 	t.resolvedAt = now
 	t.skipsCache = false
-	m.sendResolve(now, ingress, &wirev1.Resolve{Service: t.name, SkipCache: skipsCache}, func(now clock.Instant, offer *wirev1.Offer, err error) {
-		t.retry.isPending = false
-		if errors.Is(err, apierror.NoTerminator) {
-			t.offered = nil
+	ingress.sendResolve(now, &t.retry, &wirev1.Resolve{Service: t.name, SkipCache: skipsCache}, func(now clock.Instant, offer *wirev1.Offer, err error) {
+		t.applyOffer(now, offer, err)
+		if err == nil && skipsCache && !t.isAuthorized() {
+			// No controller has answered.
+			t.grant = m.session.findGrant(t.serviceID)
 		}
-		switch {
-		case err == nil:
-			t.acceptOffer(now, offer, serial, skipsCache)
-		case errors.Is(err, errMoved) || (followsLogin && (!m.hasToken() || isProofRefusal(err))):
-		case len(t.waiting) == 0:
-			// The refresh of an offer failed, and the ingress judges the next open itself.
-		default:
-			ingress.requireController(now, err)
-			t.handleResolveError(now, serial, err)
+		if err == nil && (skipsCache || t.serviceID == 0) && !t.isAuthorized() {
+			err = apierror.New(apierror.Unavailable, "the offer for service %q has no grant", t.name)
+		}
+		// If only the refresh of an offer fails, the ingress judges the next open itself.
+		if err == nil || len(t.waiting) == 0 || errors.Is(err, errMoved) || followsLogin && (!m.hasToken() || isProofRefusal(err)) {
+			return
+		}
+		ingress.requireController(now, err)
+		t.retry.record(m, now, err)
+		if !t.retry.renewToken(m, now, serial, err) {
+			t.failDials(now, err)
+		}
+		if t.serviceID == 0 {
+			t.removeIfUnused()
 		}
 	})
 }
 
-func (t *target) handleResolveError(now clock.Instant, serial uint32, err error) {
-	t.retry.postpone(t.machine, now, err)
-	if t.tokenRetry.start(t.machine, now, serial, err) {
+// applyOffer takes the outcome of a resolve. It keeps what is known about the listeners that offer repeats.
+func (t *target) applyOffer(now clock.Instant, offer *wirev1.Offer, err error) {
+	if errors.Is(err, apierror.NoTerminator) {
+		t.offered = nil
+	}
+	if err != nil {
 		return
 	}
-	t.failDials(now, err)
-	if t.serviceID == 0 {
-		t.removeIfUnused()
-	}
-}
-
-// acceptOffer keeps what is known about the listeners that offer repeats.
-func (t *target) acceptOffer(now clock.Instant, offer *wirev1.Offer, serial uint32, skippedCache bool) {
-	offered := make([]offeredListener, len(offer.GetListeners()))
+	offered := make([]*offeredListener, len(offer.GetListeners()))
 	for index, entry := range offer.GetListeners() {
-		listener := offeredListener{
-			binding: ids.Binding(entry.Binding), rank: entry.Rank, weight: entry.Weight, isRetained: entry.IsRetained,
-			roundTrip: time.Duration(entry.RoundTripUs) * time.Microsecond, encoded: unique.Make(string(entry.Statement)),
+		offered[index] = &offeredListener{OfferedListener: entry}
+		if known := t.findOffered(entry.Binding); known != nil && bytes.Equal(known.Statement, entry.Statement) {
+			offered[index].statement = known.statement
 		}
-		if known := t.findOffered(listener.binding); known != nil && known.encoded == listener.encoded {
-			listener.statement = known.statement
-		}
-		offered[index] = listener
 	}
 	if serviceID := ids.Service(offer.GetServiceId()); serviceID != t.serviceID || len(offer.GetGrant()) > 0 {
 		t.serviceID = serviceID
 		t.grant = offer.GetGrant()
-		t.grantSerial = serial
 	}
 	t.offered = offered
 	t.offeredAt = now
 	t.useCount = 0
-	t.tokenRetry = false
-	t.setReachability(now, t.machine.selection.ingress, offer.GetReachability())
+	t.retry.hasCausedLogin = false
+	t.setReachability(now, offer.GetReachability(), false)
 	for _, d := range t.waiting {
-		d.handleOffer()
-	}
-	if skippedCache && !t.isAuthorized() {
-		// No controller has answered.
-		t.grant, t.grantSerial = t.machine.session.findGrant(t.serviceID), t.machine.session.serial
-	}
-	if (skippedCache || t.serviceID == 0) && !t.isAuthorized() {
-		err := apierror.New(apierror.Unavailable, "the offer for service %q has no grant", t.name)
-		t.retry.postpone(t.machine, now, err)
-		if ingress := t.machine.selection.ingress; ingress != nil {
-			ingress.requireController(now, err)
+		// A dial tries the same listeners again only if none is new.
+		if d.awaitsOffer && !slices.ContainsFunc(offered, func(l *offeredListener) bool { return l.Weight > 0 && !slices.Contains(d.excluded, l.Binding) }) {
+			d.excluded = nil
 		}
+		d.awaitsOffer = false
 	}
 }
 
 // selectListener draws by weight among the best listeners that excluded does not hold, or returns nil.
-func (t *target) selectListener(excluded []ids.Binding) (selected *offeredListener) {
+func (t *target) selectListener(excluded []uint64) (selected *offeredListener) {
 	var totalWeight uint64
-	for index := range t.offered {
-		candidate := &t.offered[index]
-		if candidate.weight == 0 || t.isUnreachable(candidate.binding) || slices.Contains(excluded, candidate.binding) {
+	for _, candidate := range t.offered {
+		if !t.isUsable(candidate) || slices.Contains(excluded, candidate.Binding) {
 			continue
 		}
-		if selected == nil || candidate.rank < selected.rank {
+		if selected == nil || candidate.Rank < selected.Rank {
 			totalWeight = 0
-		} else if candidate.rank > selected.rank {
+		} else if candidate.Rank > selected.Rank {
 			continue
 		}
-		totalWeight += uint64(candidate.weight)
-		if t.machine.config.Random.Uint64N(totalWeight) < uint64(candidate.weight) {
+		totalWeight += uint64(candidate.Weight)
+		if t.machine.config.Random.Uint64N(totalWeight) < uint64(candidate.Weight) {
 			selected = candidate
 		}
 	}
 	return selected
 }
 
-// isOutranked reports whether the ingress would refuse listener as not the best.
-func (t *target) isOutranked(listener *offeredListener) bool {
-	return slices.ContainsFunc(t.offered, func(other offeredListener) bool {
-		return other.weight > 0 && other.rank < listener.rank && !t.isUnreachable(other.binding)
-	})
+func (t *target) isUsable(listener *offeredListener) bool {
+	return listener.Weight > 0 && !t.isUnreachable(listener.Binding)
 }
 
 // verifyListener sets listener.statement.
-func (t *target) verifyListener(listener *offeredListener) error {
-	if listener.statement != nil {
-		return nil
+func (t *target) verifyListener(now clock.Instant, listener *offeredListener) (err error) {
+	if listener.statement == nil {
+		listener.statement, err = t.machine.verifyListener(now, t.name, ids.Binding(listener.Binding), listener.Statement)
 	}
-	statement, err := t.machine.endpoint.Trust().VerifyListener(t.name, []byte(listener.encoded.Value()))
-	if err != nil {
-		return err
+	if err == nil && ids.Service(listener.statement.ServiceId) != t.serviceID {
+		return apierror.New(apierror.Unauthenticated, "the statement names service_id=%d, expected %d", listener.statement.ServiceId, t.serviceID)
 	}
-	if ids.Binding(statement.Binding) != listener.binding || ids.Service(statement.ServiceId) != t.serviceID {
-		return apierror.New(apierror.Unauthenticated, "the statement names service_id=%d binding=%x, expected %d and %x",
-			statement.ServiceId, statement.Binding, t.serviceID, listener.binding)
-	}
-	listener.statement = statement
-	return nil
+	return err
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 
 	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
 
 // ErrInvalidSegment means that a segment is malformed or not authentic.
@@ -94,9 +96,7 @@ func (e *Envelope) Parse(segment []byte) error {
 		isValid = input.ReadUint16LengthPrefixed((*cryptobyte.String)(&e.Handshake))
 	}
 	if isValid && e.hasCounter() {
-		var size int
-		e.Counter, size = binary.Uvarint(input)
-		isValid = size > 0 && e.Counter > 0 && input.Skip(size)
+		isValid = protocol.ReadUvarint(&input, &e.Counter) && e.Counter > 0
 	}
 	if !isValid {
 		return ErrInvalidSegment

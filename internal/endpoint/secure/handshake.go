@@ -1,7 +1,6 @@
 package secure
 
 import (
-	"bytes"
 	"crypto/ecdh"
 	"crypto/ed25519"
 	"crypto/hkdf"
@@ -60,7 +59,6 @@ func (s *SessionKeys) deriveForward(reply exporter) {
 // ClientSession is a device's end of its handshake with one listener, under one token.
 type ClientSession struct {
 	SessionKeys
-	listenerKey [publicKeySize]byte
 	// hello and replyKey are nil once the handshake is complete.
 	hello    []byte
 	replyKey hpke.PrivateKey
@@ -80,24 +78,13 @@ func NewClientSession(device *pki.Credentials, sessionToken string, grant, liste
 	if err != nil {
 		return nil, fmt.Errorf("start handshake: %w", err)
 	}
-	replyKey, err := handshakeKEM.GenerateKey()
-	if err != nil {
-		return nil, fmt.Errorf("generate reply key: %w", err)
-	}
+	replyKey := mustSucceed(handshakeKEM.GenerateKey())
 	content := binary.BigEndian.AppendUint16(replyKey.PublicKey().Bytes(), uint16(len(grant)))
 	content = append(append(content, grant...), sessionToken...)
 	proof := token.SignHandshake(device.Key, device.ClusterID, buildTranscript(sender, content))
-	sealed, err := sender.Seal(nil, append(proof, content...))
-	if err != nil {
-		return nil, fmt.Errorf("seal hello: %w", err)
-	}
+	sealed := mustSucceed(sender.Seal(nil, append(proof, content...)))
 	keys := SessionKeys{ID: computeSessionID(encapsulated), early: exportSecret(sender, "early")}
-	return &ClientSession{SessionKeys: keys, listenerKey: [publicKeySize]byte(listenerKey), hello: slices.Concat(encapsulated, sealed), replyKey: replyKey}, nil
-}
-
-// IsFor reports whether the session is with the listener that holds listenerKey.
-func (s *ClientSession) IsFor(listenerKey []byte) bool {
-	return bytes.Equal(s.listenerKey[:], listenerKey)
+	return &ClientSession{SessionKeys: keys, hello: slices.Concat(encapsulated, sealed), replyKey: replyKey}, nil
 }
 
 // Hello returns the first handshake message, or nil once the handshake is complete.
@@ -115,7 +102,7 @@ func (s *ClientSession) OpenReply(w *Workspace, number uint32, envelope *Envelop
 	if key := candidate.DeriveKey(number); !key.Open(w, FromHost, envelope) {
 		return false
 	}
-	*s = ClientSession{SessionKeys: candidate, listenerKey: s.listenerKey}
+	*s = ClientSession{SessionKeys: candidate}
 	return true
 }
 
@@ -124,13 +111,7 @@ func (s *ClientSession) OpenReply(w *Workspace, number uint32, envelope *Envelop
 type ListenerKey struct{ private hpke.PrivateKey }
 
 // GenerateListenerKey returns a random key.
-func GenerateListenerKey() (ListenerKey, error) {
-	private, err := handshakeKEM.GenerateKey()
-	if err != nil {
-		return ListenerKey{}, fmt.Errorf("generate handshake key: %w", err)
-	}
-	return ListenerKey{private}, nil
-}
+func GenerateListenerKey() ListenerKey { return ListenerKey{mustSucceed(handshakeKEM.GenerateKey())} }
 
 // PublicBytes returns the key that a listener's statement holds.
 func (k ListenerKey) PublicBytes() []byte { return k.private.PublicKey().Bytes() }
@@ -140,6 +121,8 @@ type Hello struct {
 	// Keys is enough for SealRefusal, and complete after Complete.
 	Keys  SessionKeys
 	Token string
+	// TokenExpiryMs is set by VerifyCaller.
+	TokenExpiryMs int64
 
 	grant      []byte
 	replyKey   []byte

@@ -41,15 +41,11 @@ func (s *secret) expand(label byte, number uint64, size int) []byte {
 	return mustSucceed(hkdf.Expand(sha256.New, s[:], string(info), size))
 }
 
-func (s *secret) derive(label byte, number uint64) secret {
-	return secret(s.expand(label, number, secretSize))
+func newCipher(key []byte) cipher.AEAD {
+	return mustSucceed(cipher.NewGCM(mustSucceed(aes.NewCipher(key))))
 }
 
-func (s secret) newCipher() cipher.AEAD {
-	return mustSucceed(cipher.NewGCM(mustSucceed(aes.NewCipher(s[:]))))
-}
-
-// mustSucceed is for library calls that fail only for sizes that are constants here.
+// mustSucceed is for library calls that fail only for sizes or algorithms that are constants here.
 func mustSucceed[T any](value T, err error) T {
 	if err != nil {
 		panic(err)
@@ -81,9 +77,9 @@ func (k *StreamKey) getOrCreateCipher(direction Direction, counter uint64) ciphe
 	case other.aead != nil && other.epoch == epoch:
 		*own = other
 	case epoch == 0:
-		*own = expandedKey{epoch, k.first.newCipher()}
+		*own = expandedKey{epoch, newCipher(k.first[:])}
 	default:
-		*own = expandedKey{epoch, k.secret.derive(labelEpoch, epoch).newCipher()}
+		*own = expandedKey{epoch, newCipher(k.secret.expand(labelEpoch, epoch, secretSize))}
 	}
 	return own.aead
 }
@@ -134,18 +130,16 @@ type SessionKeys struct {
 	forward secret
 }
 
-func (s *SessionKeys) newStreamKey(source *secret, number uint32) StreamKey {
-	expanded := source.expand(labelStream, uint64(number), 2*secretSize)
+func (s *secret) deriveStreamKey(number uint32) StreamKey {
+	expanded := s.expand(labelStream, uint64(number), 2*secretSize)
 	return StreamKey{first: secret(expanded), secret: secret(expanded[secretSize:])}
 }
 
 // DeriveEarlyKey returns the key of a stream's FormHello segments.
-func (s *SessionKeys) DeriveEarlyKey(number uint32) StreamKey {
-	return s.newStreamKey(&s.early, number)
-}
+func (s *SessionKeys) DeriveEarlyKey(number uint32) StreamKey { return s.early.deriveStreamKey(number) }
 
 // DeriveKey returns the key of a stream's other segments. The handshake must be complete.
-func (s *SessionKeys) DeriveKey(number uint32) StreamKey { return s.newStreamKey(&s.forward, number) }
+func (s *SessionKeys) DeriveKey(number uint32) StreamKey { return s.forward.deriveStreamKey(number) }
 
 // SealRefusal returns a FormRefusal segment. Its nonce is random, because a
 // listener keeps no counter for a stream that it has refused.
@@ -153,7 +147,7 @@ func (s *SessionKeys) SealRefusal(number uint32, content []byte) []byte {
 	segment := make([]byte, 1+nonceSize, 1+nonceSize+len(content)+tagSize)
 	segment[0] = byte(FormRefusal)
 	rand.Read(segment[1:])
-	return s.early.derive(labelRefusal, uint64(number)).newCipher().Seal(segment, segment[1:], content, nil)
+	return newCipher(s.early.expand(labelRefusal, uint64(number), secretSize)).Seal(segment, segment[1:], content, nil)
 }
 
 // OpenRefusal returns the content of a parsed FormRefusal, and whether it is authentic.
@@ -161,7 +155,7 @@ func (s *SessionKeys) OpenRefusal(number uint32, envelope *Envelope) ([]byte, bo
 	if len(envelope.Body) < nonceSize {
 		return nil, false
 	}
-	aead := s.early.derive(labelRefusal, uint64(number)).newCipher()
+	aead := newCipher(s.early.expand(labelRefusal, uint64(number), secretSize))
 	content, err := aead.Open(nil, envelope.Body[:nonceSize], envelope.Body[nonceSize:], nil)
 	return content, err == nil
 }

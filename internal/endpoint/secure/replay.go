@@ -13,13 +13,14 @@ const maxRangeCount = 256
 type NumberSet struct {
 	// prefix says that the numbers from 1 to it are in the set, so that streams that arrive in order need no range.
 	prefix uint32
-	// others is nil until a number arrives out of order.
-	others *rangeList
+	// others is nil until a number arrives out of order. It is ascending, and no two entries touch.
+	others *[]numberRange
 }
 
 // Contains reports whether number is in the set.
 func (s *NumberSet) Contains(number uint32) bool {
-	return (number > 0 && number <= s.prefix) || (s.others != nil && s.others.contains(number))
+	includesNumber := func(each numberRange) bool { return each.first <= number && number <= each.last }
+	return includesNumber(numberRange{1, s.prefix}) || (s.others != nil && slices.ContainsFunc(*s.others, includesNumber))
 }
 
 // Add adds number.
@@ -27,65 +28,25 @@ func (s *NumberSet) Add(number uint32) {
 	switch {
 	case s.Contains(number):
 	case s.others != nil:
-		s.others.add(number)
+		*s.others = addToRanges(*s.others, number)
 	case number > 0 && number-1 == s.prefix:
 		s.prefix = number
 	default:
-		s.others = &rangeList{{number, number}}
+		s.others = &[]numberRange{{number, number}}
 	}
 }
-
-// rangeList is ascending, and no two entries touch.
-type rangeList []numberRange
 
 // numberRange includes both ends.
 type numberRange struct{ first, last uint32 }
 
-// findRange returns the index of the first range that ends at or after number.
-func (l *rangeList) findRange(number uint32) int {
-	return sort.Search(len(*l), func(index int) bool { return (*l)[index].last >= number })
-}
-
-func (l *rangeList) contains(number uint32) bool {
-	index := l.findRange(number)
-	return index < len(*l) && (*l)[index].first <= number
-}
-
-// add adds a number that is not in the list.
-func (l *rangeList) add(number uint32) {
-	index := l.findRange(number)
-	*l = slices.Insert(*l, index, numberRange{number, number})
-	if index+1 < len(*l) && (*l)[index+1].first == number+1 {
-		l.mergeWithNext(index)
+// addToRanges adds a number that no range includes.
+func addToRanges(ranges []numberRange, number uint32) []numberRange {
+	ranges = slices.Insert(ranges, sort.Search(len(ranges), func(index int) bool { return ranges[index].first > number }), numberRange{number, number})
+	for index := len(ranges) - 1; index > 0; index-- {
+		if ranges[index-1].last+1 == ranges[index].first || (index == 1 && len(ranges) > maxRangeCount) {
+			ranges[index-1].last = ranges[index].last
+			ranges = slices.Delete(ranges, index, index+1)
+		}
 	}
-	if index > 0 && (*l)[index-1].last+1 == number {
-		l.mergeWithNext(index - 1)
-	}
-	if len(*l) > maxRangeCount {
-		l.mergeWithNext(0)
-	}
-}
-
-func (l *rangeList) mergeWithNext(index int) {
-	(*l)[index].last = (*l)[index+1].last
-	*l = slices.Delete(*l, index+1, index+2)
-}
-
-// ReplayWindow admits each datagram's counter at most once.
-type ReplayWindow struct {
-	highest uint64
-	// seen has bit n set if highest-n was admitted.
-	seen uint64
-}
-
-// Admit records counter, and reports whether it is new and within 64 of the highest.
-func (w *ReplayWindow) Admit(counter uint64) bool {
-	if counter > w.highest {
-		w.seen <<= counter - w.highest
-		w.highest = counter
-	}
-	bit := uint64(1) << (w.highest - counter)
-	isNew := bit != 0 && w.seen&bit == 0
-	w.seen |= bit
-	return isNew
+	return ranges
 }

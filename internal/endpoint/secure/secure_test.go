@@ -69,7 +69,7 @@ func TestTrustIgnoresOldAnswers(t *testing.T) {
 	if err := trust.AcceptKeys(early, delayed); err != nil || trust.IsValid() || trust.ClusterTime().Before(testTime.Add(protocol.KeySetLifetime)) {
 		t.Errorf("after a delayed answer: is_valid=%t time=%s error = %v", trust.IsValid(), trust.ClusterTime(), err)
 	}
-	if err := errors.Join(trust.AcceptKeys(late, current), trust.AcceptKeys(early, delayed)); err != nil || mustSucceed(trust.NewVerifier()).HasKey(getSigningKey(1).ID) {
+	if err := errors.Join(trust.AcceptKeys(late, current), trust.AcceptKeys(early, delayed)); err != nil || trust.NewVerifier().HasKey(getSigningKey(1).ID) {
 		t.Errorf("an earlier answer restored a removed key: error = %v", err)
 	}
 }
@@ -82,7 +82,7 @@ func TestStaleControllerChangesNoKey(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if verifier := mustSucceed(trust.NewVerifier()); !verifier.HasKey(getSigningKey(2).ID) || verifier.HasKey(getSigningKey(1).ID) {
+	if verifier := trust.NewVerifier(); !verifier.HasKey(getSigningKey(2).ID) || verifier.HasKey(getSigningKey(1).ID) {
 		t.Error("a key set from a lesser index has replaced the newer one")
 	}
 }
@@ -111,7 +111,7 @@ func sealSegment(key StreamKey, direction Direction, envelope Envelope) *Envelop
 }
 
 func TestListenerKeyDoesNotOpenLaterData(t *testing.T) {
-	listener := mustSucceed(GenerateListenerKey())
+	listener := GenerateListenerKey()
 	client := mustSucceed(NewClientSession(testDevice, "token", nil, listener.PublicBytes()))
 	recorded := client.Hello()
 	host := mustSucceed(listener.OpenHello(client.ID, recorded))
@@ -130,13 +130,13 @@ func TestListenerKeyDoesNotOpenLaterData(t *testing.T) {
 }
 
 func TestProofIsForOneListener(t *testing.T) {
-	verifier := mustSucceed(newValidTrust(t, &testClock{}).NewVerifier())
+	verifier := newValidTrust(t, &testClock{}).NewVerifier()
 	encoded := mustSucceed(token.IssueSession(getSigningKey(1), token.Session{
 		ClusterID: testDevice.ClusterID, PublicKey: testDevice.PublicKey(), IssuedAt: testTime, ExpiresAt: testTime.Add(time.Minute),
 	}))
 	var hellos [2]*Hello
 	for index := range hellos {
-		listener := mustSucceed(GenerateListenerKey())
+		listener := GenerateListenerKey()
 		client := mustSucceed(NewClientSession(testDevice, encoded, nil, listener.PublicBytes()))
 		hellos[index] = mustSucceed(listener.OpenHello(client.ID, client.Hello()))
 	}
@@ -180,20 +180,8 @@ func TestNumberSetNeverForgets(t *testing.T) {
 	}
 }
 
-func TestReplayWindow(t *testing.T) {
-	var window ReplayWindow
-	for _, step := range []struct {
-		counter  uint64
-		expected bool
-	}{{2, true}, {1, true}, {2, false}, {1, false}, {65, true}, {2, false}, {3, true}, {1, false}, {1000, true}, {937, true}, {936, false}} {
-		if window.Admit(step.counter) != step.expected {
-			t.Errorf("counter=%d: expected %t", step.counter, step.expected)
-		}
-	}
-}
-
 func FuzzEnvelope(f *testing.F) {
-	listener := mustSucceed(GenerateListenerKey())
+	listener := GenerateListenerKey()
 	client := mustSucceed(NewClientSession(testDevice, "token", nil, listener.PublicBytes()))
 	f.Add((&Envelope{Form: FormHello, Stream: StreamID{client.ID, 1}, Handshake: client.Hello(), Counter: 1}).AppendHeader(nil))
 	f.Add([]byte{byte(FormRefusal), 1})

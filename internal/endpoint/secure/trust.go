@@ -7,6 +7,7 @@ package secure
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/rand"
 	"time"
 
@@ -150,21 +151,22 @@ func (t *Trust) ClusterTime() time.Time { return t.answeredAt.Add(t.Age()) }
 type Verifier struct {
 	ClusterID string
 	// Now is an upper bound of cluster time.
-	Now  time.Time
+	Now time.Time
+	// Err is UNKNOWN_KEY if the Trust was not valid. Every check then fails with it.
+	Err  error
 	keys *keySet
 }
 
-// NewVerifier returns the present state, or UNKNOWN_KEY if t is not valid.
-func (t *Trust) NewVerifier() (Verifier, error) {
-	age := t.Age()
-	if age >= protocol.KeySetLifetime {
-		return Verifier{}, apierror.New(apierror.UnknownKey, "no controller has confirmed the signing keys within %s", protocol.KeySetLifetime)
+// NewVerifier returns the present state.
+func (t *Trust) NewVerifier() Verifier {
+	if !t.IsValid() {
+		return Verifier{Now: t.ClusterTime(), Err: apierror.New(apierror.UnknownKey, "no controller has confirmed the signing keys within %s", protocol.KeySetLifetime)}
 	}
-	return Verifier{ClusterID: t.credentials().ClusterID, Now: t.answeredAt.Add(age), keys: t.keys}, nil
+	return Verifier{ClusterID: t.credentials().ClusterID, Now: t.ClusterTime(), keys: t.keys}
 }
 
 // HasKey reports whether id is a committed signing key.
-func (v Verifier) HasKey(id token.KeyID) bool { return v.keys.resolve(id) != nil }
+func (v Verifier) HasKey(id token.KeyID) bool { return v.Err == nil && v.keys.resolve(id) != nil }
 
 // VerifyListener returns the content of an encoded, signed statement about a
 // listener of service. It does not check the expiry.
@@ -178,12 +180,9 @@ func (t *Trust) VerifyListener(service string, encoded []byte) (*wirev1.Listener
 
 // VerifyStatement returns the content of an encoded, signed statement. verify is the function of package token for its kind.
 func VerifyStatement[Content any](t *Trust, encoded []byte, verify func(*wirev1.Signed, string, token.KeyResolver) (*Content, error)) (*Content, error) {
-	verifier, err := t.NewVerifier()
-	if err != nil {
-		return nil, err
-	}
+	verifier := t.NewVerifier()
 	signed, err := token.ParseSigned(encoded)
-	if err != nil {
+	if err = cmp.Or(verifier.Err, err); err != nil {
 		return nil, err
 	}
 	return verify(signed, verifier.ClusterID, verifier.keys.resolve)

@@ -1,140 +1,156 @@
 package stream
 
 import (
+	"cmp"
+	"fmt"
+	"io"
+	"net"
+
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
 
-// Preload queues early data, whatever the limits are.
-func (m *Machine) Preload(data []byte) { m.sender.push(m.account, data) }
+var errWriteClosed = fmt.Errorf("write after CloseWrite: %w", io.ErrClosedPipe)
 
-// Write queues as much of data as fits, and returns the count. It must not follow CloseWrite.
-func (m *Machine) Write(data []byte) int {
-	count := min(len(data), m.sender.countFreeBytes(m.account))
-	m.sender.push(m.account, data[:count])
-	return count
+// Observer learns that a Read or a Write may have another result than before.
+type Observer interface{ HandleChange() }
+
+func (m *Machine) notifyObserver() {
+	if m.Observer != nil {
+		m.Observer.HandleChange()
+	}
 }
 
-// IsWritable reports whether Write would accept a useful amount.
-func (m *Machine) IsWritable() bool {
-	return m.sender.countFreeBytes(m.account) >= min(max(m.sender.buffer.size()/4, 1), maxSegmentSize)
+// IsPacketFlow reports whether the stream carries datagrams. It needs no lock.
+func (m *Machine) IsPacketFlow() bool { return m.options != nil && m.options.isPacketFlow }
+
+// Destination returns what the client dialed within the service, or "". It needs no lock.
+func (m *Machine) Destination() string { return cmp.Or(m.options, &options{}).destination }
+
+// Confirm completes the client's dial. It returns the cause if the stream was reset before.
+func (m *Machine) Confirm(now clock.Instant) error {
+	m.confirm(now)
+	if m.update(now); !m.isAccepted {
+		return m.failure
+	}
+	return nil
 }
 
-// WriteDatagram sends payload once, or drops it if the flow has no circuit.
-func (m *Machine) WriteDatagram(now clock.Instant, payload []byte) {
-	if m.link != linkAttached {
+// confirm activates m. It tells the client at once, except that the first answer to early data waits for a reply to travel with.
+func (m *Machine) confirm(now clock.Instant) {
+	if m.activate(); !m.isHost || m.isAccepted || m.HasEnded() {
 		return
 	}
+	m.isAccepted = true
+	m.Side.HandleAccept(now)
+	if m.counter > 0 || m.receiver.buffer.size() == 0 {
+		m.receiver.requestAck(now)
+	}
+}
+
+// IsAccepted reports whether the host has confirmed the stream.
+func (m *Machine) IsAccepted() bool { return m.isAccepted }
+
+// IsReadable reports whether Read has data, EOF or an error to return.
+func (m *Machine) IsReadable() bool {
+	return m.receiver.buffer.size() > 0 || m.receiver.endFlags != 0 || m.HasEnded()
+}
+
+// HasCompleteInput reports whether every byte of the peer has arrived, and some are unread.
+func (m *Machine) HasCompleteInput() bool {
+	return m.receiver.endFlags != 0 && m.receiver.buffer.size() > 0
+}
+
+// Read moves received data, or one datagram cut to fit, to buffer. It returns 0 and no error
+// unless IsReadable. It returns io.EOF only after every byte that the peer wrote.
+// Any other end is an error that wraps ErrReset. At a host it implies Confirm.
+func (m *Machine) Read(now clock.Instant, buffer []byte) (int, error) {
+	m.confirm(now)
+	defer m.update(now)
+	switch r := &m.receiver; {
+	case r.buffer.size() > 0 && m.IsPacketFlow():
+		return r.readDatagram(m.account, buffer), nil
+	case r.buffer.size() > 0:
+		return r.read(now, m.account, buffer), nil
+	case r.isDiscarding && !m.HasEnded():
+		return 0, net.ErrClosed
+	case r.endFlags != 0 && !r.isDiscarding:
+		return 0, io.EOF
+	}
+	return 0, m.failure
+}
+
+// IsWritable reports whether Write would accept a useful amount, or fail.
+func (m *Machine) IsWritable() bool {
+	return m.HasEnded() || m.IsWriteClosed() || m.sender.countFreeBytes(m.account) >= min(max(m.sender.buffer.size()/4, 1), maxSegmentSize)
+}
+
+// Write queues as much of data as fits. On a flow it sends one datagram, or drops it. At a host it implies Confirm.
+func (m *Machine) Write(now clock.Instant, data []byte) (int, error) {
+	switch {
+	case m.HasEnded():
+		return 0, m.failure
+	case m.IsWriteClosed():
+		return 0, errWriteClosed
+	case m.IsPacketFlow() && len(data) > MaxDatagramSize:
+		return 0, apierror.New(apierror.InvalidArgument, "datagram is too large: size=%d limit=%d", len(data), MaxDatagramSize)
+	}
+	m.confirm(now)
+	m.Side.HandleWrite(now)
+	if !m.IsPacketFlow() {
+		data = data[:min(len(data), m.sender.countFreeBytes(m.account))]
+		m.sender.push(m.account, data)
+	} else if m.link == linkAttached {
+		m.sendDatagram(now, data)
+	}
+	m.update(now)
+	return len(data), nil
+}
+
+func (m *Machine) sendDatagram(now clock.Instant, payload []byte) {
 	m.leaveFailedRoute(now)
 	m.account.recordTransmission()
-	outgoing := Segment{Flags: FlagDatagram, Payload: payload}
 	if m.recovery.request != 0 {
-		m.transmit(now, m.route, protocol.FlagDatagram, outgoing)
-		return
+		m.transmit(now, m.route, protocol.FlagDatagram, Segment{Flags: FlagDatagram, Payload: payload})
+	} else {
+		// One datagram in each round trip is acknowledged, so that a failed route is noticed.
+		m.transmitRequest(now, protocol.FlagDatagram, Segment{Flags: FlagDatagram | FlagAckSoon, Payload: payload})
 	}
-	// One datagram in each round trip is acknowledged, so that a failed route is noticed.
-	outgoing.Flags |= FlagAckSoon
-	m.transmitRequest(now, protocol.FlagDatagram, outgoing)
 }
 
-// HasUnreadData reports whether Read or ReadDatagram has something to return.
-func (m *Machine) HasUnreadData() bool { return m.receiver.buffer.size() > 0 }
-
-// Read moves received data to destination, and returns the count.
-func (m *Machine) Read(now clock.Instant, destination []byte) int {
-	return m.receiver.read(now, m.account, destination)
+// CloseWrite makes the peer read io.EOF after the queued data. At a host it implies Confirm.
+func (m *Machine) CloseWrite(now clock.Instant) {
+	if m.confirm(now); !m.HasEnded() {
+		m.Side.HandleWrite(now)
+		m.sender.endFlags |= FlagFin
+	}
+	m.update(now)
 }
 
-// ReadDatagram moves the oldest datagram to destination, and drops what does not fit. HasUnreadData must be true.
-func (m *Machine) ReadDatagram(destination []byte) int {
-	return m.receiver.readDatagram(m.account, destination)
-}
-
-// CloseWrite ends the output after the queued data.
-func (m *Machine) CloseWrite() { m.sender.endFlags |= FlagFin }
-
-// Close is CloseWrite that also discards all input, and makes the peer stop sending.
+// Close is CloseWrite that also discards incoming data and makes the peer's
+// writes fail. Queued data is still delivered. Before the stream is accepted, it is Fail.
 func (m *Machine) Close(now clock.Instant) {
-	m.sender.endFlags |= FlagFin | FlagStop
-	m.DiscardInput()
-	m.receiver.updateWindow(now, m.account)
+	m.activate()
+	m.receiver.discardInput(m.account)
+	if !m.isAccepted {
+		m.Fail(now, net.ErrClosed)
+	} else if !m.HasEnded() && !m.isClosed() {
+		m.Side.HandleWrite(now)
+		m.sender.endFlags |= FlagFin | FlagStop
+		m.receiver.updateWindow(now, m.account)
+		m.account.Budget.lingeringCount++
+	}
+	m.update(now)
 }
 
-// DiscardInput drops the unread data and all that follows.
-func (m *Machine) DiscardInput() {
-	m.receiver.isDiscarding = true
-	m.receiver.buffer.discard(m.account, m.receiver.buffer.size())
-}
-
-// HasDiscardedInput reports whether DiscardInput or Close was called.
-func (m *Machine) HasDiscardedInput() bool { return m.receiver.isDiscarding }
-
-// IsWriteClosed reports whether CloseWrite or Close was called.
+// IsWriteClosed reports whether CloseWrite or Close was called before the end.
 func (m *Machine) IsWriteClosed() bool { return m.sender.endFlags != 0 }
 
-// IsClosed reports whether Close was called.
-func (m *Machine) IsClosed() bool { return m.sender.endFlags&FlagStop != 0 }
+func (m *Machine) isClosed() bool { return m.sender.endFlags&FlagStop != 0 }
 
-// IsInputComplete reports whether every byte of the peer has arrived.
-func (m *Machine) IsInputComplete() bool { return m.receiver.endFlags != 0 }
-
-// IsPeerClosed reports whether the peer has called Close, and all its data has arrived.
-func (m *Machine) IsPeerClosed() bool { return m.receiver.endFlags&FlagStop != 0 }
+// isPeerClosed reports whether the peer has called Close, and all its data has arrived.
+func (m *Machine) isPeerClosed() bool { return m.receiver.endFlags&FlagStop != 0 }
 
 // IsDelivered reports whether the peer has acknowledged every byte written.
 func (m *Machine) IsDelivered() bool { return m.sender.acked >= m.sender.written }
-
-// IsComplete reports whether neither end needs any more data.
-func (m *Machine) IsComplete() bool {
-	isFinAcked := m.sender.acked > m.sender.written
-	isStopAcked := m.sender.acked > m.sender.written+1
-	return m.IsPeerClosed() || isStopAcked || (isFinAcked && m.IsInputComplete())
-}
-
-// Finish ends a complete stream with the acknowledgment that the peer still needs.
-func (m *Machine) Finish(now clock.Instant) {
-	// A FlagStop that crossed the peer's ends the stream there too.
-	isStopSent := m.sender.highest > m.sender.written+1
-	isAckNeeded := m.receiver.ackAt != clock.Never && (!isStopSent || m.receiver.hasUnackedData)
-	if isAckNeeded && m.link == linkAttached {
-		m.transmit(now, m.route, m.receiver.selectAckClass(), Segment{})
-		// A client closes its circuit next, and so cannot answer a ping for this acknowledgment as a host does.
-		if alternate := m.routes.Select(m.route, 0); !m.isHost && alternate != m.route {
-			m.transmit(now, alternate, protocol.FlagBackground, Segment{})
-		}
-	}
-	m.Stop()
-}
-
-// Stop ends the stream and frees its output. Unread data stays readable.
-func (m *Machine) Stop() {
-	m.isStopped = true
-	m.sender.buffer.discard(m.account, m.sender.buffer.size())
-	m.recovery.reset()
-}
-
-// Abort is Stop that tells the peer, until it answers. cause must not be empty.
-func (m *Machine) Abort(now clock.Instant, cause string) {
-	m.Stop()
-	m.resetCause = cause
-	if m.link != linkDetached {
-		m.leaveFailedRoute(now)
-		m.transmitRequest(now, protocol.FlagUrgent, Segment{})
-	}
-}
-
-// AcknowledgeReset is Stop after the peer's FlagReset.
-func (m *Machine) AcknowledgeReset(now clock.Instant, route Route) {
-	m.transmit(now, route, protocol.FlagUrgent, Segment{})
-	m.Stop()
-}
-
-// answerAfterEnd repeats the last acknowledgment or the reset for a peer that still waits.
-func (m *Machine) answerAfterEnd(now clock.Instant, route Route, incoming *Segment) {
-	if incoming.Has(FlagReset) || (m.recovery.request != 0 && incoming.Echo >= m.recovery.request) {
-		m.recovery.reset()
-	}
-	if incoming.Has(FlagPing|FlagAckNow) && !incoming.Has(FlagReset) {
-		m.transmit(now, route, protocol.FlagUrgent, Segment{})
-	}
-}

@@ -1,6 +1,8 @@
 package stream
 
 import (
+	"errors"
+
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/fifo"
 	"github.com/wirrin-logistics/holdfast/internal/wire/liveness"
@@ -23,12 +25,24 @@ const (
 	endpointRefillFactor = 16
 )
 
-// Budget is the memory and the probes of all streams of one endpoint.
+// Budget is what all streams of one endpoint share.
 type Budget struct {
-	// Limit is in bytes.
+	Timers *clock.Queue
+	// Limit bounds the buffers, in bytes.
 	Limit  int64
 	used   int64
 	probes liveness.Credit
+	// lingeringCount counts the streams that are closed and have not ended. closeErrors grows only while isShuttingDown.
+	lingeringCount int
+	isShuttingDown bool
+	closeErrors    []error
+}
+
+// CheckShutdown counts the closed streams that have not ended. It returns the
+// failures, since its first call, of closed streams whose data was not acknowledged.
+func (b *Budget) CheckShutdown() (lingeringCount int, err error) {
+	b.isShuttingDown = true
+	return b.lingeringCount, errors.Join(b.closeErrors...)
 }
 
 // Used returns the bytes that buffers occupy.

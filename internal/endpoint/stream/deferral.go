@@ -28,7 +28,7 @@ func (m *Machine) shouldDeferAck(outgoing *Segment, wasIdle bool) bool {
 	if !wasIdle || m.sender.next != m.sender.endOffset() || outgoing.Has(FlagAckNow) {
 		return false
 	}
-	if m.IsClosed() {
+	if m.isClosed() {
 		return !m.isHost && m.IsDelivered() && !m.recovery.needsImmediateAck
 	}
 	return m.receiver.isPeerWaiting && !outgoing.Has(FlagFin) && outgoing.sourceSize <= maxDeferredSize
@@ -39,7 +39,7 @@ func (m *Machine) computeDeferral() time.Duration {
 	switch {
 	case !m.recovery.isDeferred:
 		return 0
-	case m.IsClosed():
+	case m.isClosed():
 		return backgroundAllowance
 	}
 	return replyAckDelay + backgroundAllowance
@@ -62,10 +62,13 @@ func (m *Machine) repeatDeferred(now clock.Instant, route Route) {
 	}
 }
 
-// RequestImmediateAck asks at once for the acknowledgment of a close, because the caller waits for it.
+// RequestImmediateAck makes the stream end as soon as it can, if it is closed.
 func (m *Machine) RequestImmediateAck(now clock.Instant) {
-	m.recovery.needsImmediateAck = true
-	if m.recovery.isDeferred && m.IsClosed() {
+	if !m.isClosed() {
+		return
+	}
+	if m.recovery.needsImmediateAck = true; m.recovery.isDeferred {
 		m.sendLossProbe(now)
+		m.update(now)
 	}
 }

@@ -22,21 +22,21 @@ type flightState struct {
 	chargedSize int32
 	// isWaiting says that the Machine is in Account.waiters.
 	isWaiting bool
-	// hasTurn is true from TakeWaiter until the next Flush.
+	// hasTurn is true during the flush that follows the wait.
 	hasTurn bool
 }
 
 // chargeFlight brings the account up to date. Data to a peer that answers no ping delays no other stream.
 func (m *Machine) chargeFlight(now clock.Instant) {
 	size := m.sender.flightSize()
-	if m.link == linkDetached || m.isStopped || m.recovery.isDeferred || m.MeasureSilence(now) > maxChargedSilence {
+	if m.link == linkDetached || m.HasEnded() || m.recovery.isDeferred || m.measureSilence(now) > maxChargedSilence {
 		size = 0
 	}
 	m.account.flightSize += size - int(m.flight.chargedSize)
 	m.flight.chargedSize = int32(size)
 }
 
-// acquireTurn reports whether the account lets m send a segment. Otherwise m waits for TakeWaiter.
+// acquireTurn reports whether the account lets m send a segment. Otherwise m joins its waiters.
 func (m *Machine) acquireTurn(now clock.Instant) bool {
 	m.chargeFlight(now)
 	account := m.account
@@ -49,16 +49,4 @@ func (m *Machine) acquireTurn(now clock.Instant) bool {
 		account.waiters.Push(m)
 	}
 	return false
-}
-
-// TakeWaiter returns the Output of a Machine that may now send, or nil.
-// The caller must Flush that Machine, and call TakeWaiter again.
-func (a *Account) TakeWaiter() Output {
-	if a.waiters.IsEmpty() || a.flightSize >= maxAccountFlight {
-		return nil
-	}
-	next := a.waiters.Pop()
-	next.flight.isWaiting = false
-	next.flight.hasTurn = true
-	return next.output
 }

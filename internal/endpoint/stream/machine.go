@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -9,21 +10,49 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
 
-// maxOpenDataSize bounds the data of a first open.
-const maxOpenDataSize = 32512
+const (
+	// maxOpenDataSize bounds the data of a first open.
+	maxOpenDataSize = 32512
+	// maxLazyTimerDistance is the time to a deadline within which a timer is not postponed, but fires early.
+	// A transfer then moves its timer once in a round trip, and a request with its reply causes no wake-up.
+	maxLazyTimerDistance = time.Second
+)
 
-// Output carries a Machine's segments. Its methods must not call the Machine.
-type Output interface {
+// Side is the client's or the host's part of a stream. Only HandleAccept, HandleOverdue and HandleEnd may call the Machine.
+type Side interface {
 	// Transmit sends segment, which is valid during the call only. An open goes on both routes.
 	Transmit(now clock.Instant, route Route, flags protocol.Flags, segment Segment)
-	// ComputeOpenOverhead returns the most that Transmit adds to the data of an open.
+	// ComputeOpenOverhead returns the most that Transmit adds to an open.
 	ComputeOpenOverhead() int
+	// PeerName returns the verified identity name at a host, and the service's name at a client.
+	PeerName() string
+	// LocalName returns the PeerName of the other end.
+	LocalName() string
+	// GetPeerState returns what the stream shares with others. routes is nil before a host's first circuit.
+	GetPeerState() (account *Account, routes *Routes)
+	// HandleIdle reports that the stream awaits nothing and has no unread data.
+	HandleIdle()
+	Events
+}
+
+// Events follows the life of a stream.
+type Events interface {
+	// HandleAccept reports that the dial has succeeded.
+	HandleAccept(now clock.Instant)
+	// HandleWrite reports that the application has something to send.
+	HandleWrite(now clock.Instant)
+	// HandleOverdue reports that an answer is overdue, so a router may have failed.
+	HandleOverdue(now clock.Instant)
+	// ComputeRepairDelay returns the silence that the queues on the way explain. Within it the stream repeats and probes nothing.
+	ComputeRepairDelay(now clock.Instant) time.Duration
+	// HandleEnd is called once. err is nil if the stream completed. Before HandleAccept it fails the dial.
+	HandleEnd(now clock.Instant, err error)
 }
 
 // link is a Machine's relation to its circuit.
 //
-//	linkDetached --Open--> linkOpening --the host accepts--> linkAttached
-//	linkDetached --Attach (at a host)----------------------> linkAttached
+//	linkDetached --Attach--> linkOpening --the host accepts--> linkAttached
+//	linkDetached --AttachHost--------------------------------> linkAttached
 //	any --Detach--> linkDetached
 type link uint8
 
@@ -33,13 +62,35 @@ const (
 	linkAttached
 )
 
-// Machine is one end of a stream. After any call the caller must call Flush,
-// then Account.TakeWaiter, and Advance at Deadline.
+// Machine is one end of a byte stream or of a flow of datagrams. While idle it has no timer and no buffer.
 type Machine struct {
-	output  Output
+	// Side never changes.
+	Side Side
+	// Observer may be nil.
+	Observer Observer
+	// activity is idleActivity while the stream is idle. Then idle holds its state.
+	*activity
+	idle snapshot
+	// options never changes. It is nil for a byte stream without a destination.
+	options *options
+}
+
+type options struct {
+	destination  string
+	isPacketFlow bool
+	// datagrams has bit n set if the datagram with the counter highestDatagram-n has arrived.
+	datagrams, highestDatagram uint64
+}
+
+// activity is the part of a Machine that an idle one does not have. A stream that has ended keeps it.
+type activity struct {
+	owner   *Machine
 	account *Account
-	// routes is nil before the first circuit.
+	// routes is nil before a host's first circuit.
 	routes *Routes
+	timer  clock.Timer
+	// failure is set once the stream has ended, and is errPeerClosed if it completed.
+	failure error
 
 	sender   sender
 	receiver receiver
@@ -50,67 +101,72 @@ type Machine struct {
 	estimate time.Duration
 	// measuredAt is when latency got its last sample, or the estimate.
 	measuredAt clock.Instant
+	// expiresAt is when a host's stream without a circuit ends, and is clock.Never otherwise.
+	expiresAt clock.Instant
 	// counter is that of the last segment sent.
 	counter uint64
-	// resetCause is the payload of FlagReset, and is empty unless this end has aborted.
-	resetCause string
 
 	link link
 	// route carries everything but probes and their answers.
 	route      Route
 	generation uint8
-	isAccepted bool
 	isHost     bool
+	isAccepted bool
 	isMeasured bool
-	// isStopped means that the stream has ended, and only repeats its last acknowledgment or its reset.
-	isStopped bool
+	// isAborted says that each segment is a reset.
+	isAborted bool
 }
 
-// Initialize prepares m. It must not be copied afterwards.
-func (m *Machine) Initialize(output Output, account *Account, isHost bool) {
-	*m = Machine{output: output, account: account, isHost: isHost}
-	m.sender.limit = initialWindow
-	m.sender.congestion.restart()
-	m.receiver = receiver{limit: initialWindow, window: initialWindow, ackAt: clock.Never}
-	m.recovery.reset()
+// Initialize prepares m, which must not be copied afterwards, for the stream that the open create describes. Its payload is a client's early data.
+func (m *Machine) Initialize(side Side, isHost bool, create *Segment) {
+	*m = Machine{Side: side, idle: snapshot{
+		isHost: isHost, sendRoom: initialWindow, advertisedRoom: initialWindow, receiveWindow: initialWindow, congestionWindow: initialCongestionWindow,
+	}}
+	if create.Has(FlagPacketFlow) || create.Destination != "" {
+		m.options = &options{destination: create.Destination, isPacketFlow: create.Has(FlagPacketFlow)}
+	}
+	if m.restore(linkDetached, false); !isHost {
+		m.sender.push(m.account, create.Payload)
+	}
 }
 
-// Open sends a client's open on a new circuit, and repeats it until the host accepts.
-func (m *Machine) Open(now clock.Instant, routes *Routes, roundTrip time.Duration) {
-	sizeLimit := m.computeRepeatedOpenSize()
+// Attach opens or resumes a client's stream on a new circuit, and repeats the open until the host accepts.
+// roundTrip estimates the one to the listener, and is 0 if that is unknown.
+func (m *Machine) Attach(now clock.Instant, roundTrip time.Duration) {
+	const defaultRoundTrip = 100 * time.Millisecond
+	if m.HasEnded() {
+		return
+	}
+	m.activate()
+	m.routes.Announce(now, Route(protocol.RouteFirst))
+	m.routes.Announce(now, Route(protocol.RouteSecond))
+	outgoing, sizeLimit := Segment{Flags: FlagOpen | FlagPing}, m.computeRepeatedOpenSize()
 	if m.counter == 0 {
-		sizeLimit = min(maxOpenDataSize, protocol.MaxOpenSize-m.output.ComputeOpenOverhead())
+		outgoing, sizeLimit = Segment{Flags: FlagOpen}, min(maxOpenDataSize, protocol.MaxOpenSize-m.computeOpenOverhead())
 	}
-	outgoing := Segment{Flags: FlagOpen}
-	if m.counter > 0 {
-		outgoing.Flags |= FlagPing
-	}
-	m.attach(now, routes, roundTrip, linkOpening)
+	m.attach(now, cmp.Or(max(roundTrip, 0), defaultRoundTrip), linkOpening)
 	m.generation++
 	m.sender.takeSegment(now, &outgoing, sizeLimit)
 	outgoing.Flags &^= FlagAckNow
 	m.account.recordTransmission()
 	m.transmitRequest(now, 0, outgoing)
 	m.recovery.isResumption = m.isAccepted
+	m.update(now)
 }
 
-// Attach moves a host's end to the circuit of an open that arrived on route.
-func (m *Machine) Attach(now clock.Instant, routes *Routes, route Route, roundTrip time.Duration) {
-	m.attach(now, routes, roundTrip, linkAttached)
-	m.route = route
+// AttachHost moves a host's detached end to the circuit of an open that arrived on route. The caller must Receive that open next.
+func (m *Machine) AttachHost(now clock.Instant, route Route, roundTrip time.Duration) {
+	m.attach(now, roundTrip, linkAttached)
+	_, m.routes = m.Side.GetPeerState()
+	m.route, m.expiresAt = route, clock.Never
 	// The client goes on only when it is answered.
 	if m.counter > 0 {
-		m.receiver.ackAt = 0
+		m.receiver.requestAck(0)
 	}
 }
 
 // attach assumes that everything in flight was lost.
-func (m *Machine) attach(now clock.Instant, routes *Routes, roundTrip time.Duration, state link) {
-	const defaultRoundTrip = 100 * time.Millisecond
-	if roundTrip <= 0 && !m.isHost {
-		roundTrip = defaultRoundTrip
-	}
-	m.routes = routes
+func (m *Machine) attach(now clock.Instant, roundTrip time.Duration, state link) {
 	m.link = state
 	m.latency = liveness.Estimator{}
 	m.latency.Observe(roundTrip)
@@ -122,23 +178,16 @@ func (m *Machine) attach(now clock.Instant, routes *Routes, roundTrip time.Durat
 	m.recovery.reset()
 }
 
-// Detach stops all output and timers until the next circuit.
-func (m *Machine) Detach() {
-	m.link = linkDetached
+// Detach stops all output until the next circuit.
+func (m *Machine) Detach(now clock.Instant) { m.DetachUntil(now, clock.Never) }
+
+// DetachUntil is Detach that also fails the stream unless it has a circuit again by deadline.
+func (m *Machine) DetachUntil(now, deadline clock.Instant) {
+	m.activate()
+	m.link, m.expiresAt = linkDetached, min(m.expiresAt, deadline)
 	m.recovery.reset()
+	m.update(now)
 }
-
-// Accept records that the host has accepted. A host tells the client at once,
-// except that its first answer to early data waits for a reply to travel with.
-func (m *Machine) Accept(now clock.Instant) {
-	m.isAccepted = true
-	if m.isHost && (m.counter > 0 || m.receiver.buffer.size() == 0) {
-		m.receiver.requestAck(now)
-	}
-}
-
-// IsAccepted reports whether the host has accepted the stream.
-func (m *Machine) IsAccepted() bool { return m.isAccepted }
 
 // Route returns the current route.
 func (m *Machine) Route() Route { return m.route }
@@ -152,13 +201,35 @@ func (m *Machine) IsAnswered() bool {
 }
 
 // IsNewest reports whether counter is above that of every segment received.
-func (m *Machine) IsNewest(counter uint64) bool { return counter > m.receiver.highestCounter }
+func (m *Machine) IsNewest(counter uint64) bool {
+	return counter > max(m.receiver.highestCounter, m.idle.highestCounter)
+}
 
-// Receive applies an authentic segment, which may be a replay. The caller handles FlagReset
-// afterwards, and removes a replayed datagram before. After an error it must abort the stream.
-func (m *Machine) Receive(now clock.Instant, route Route, flags protocol.Flags, incoming *Segment) error {
+// Receive applies an authentic segment, which may be a replay.
+func (m *Machine) Receive(now clock.Instant, route Route, flags protocol.Flags, incoming *Segment) {
+	if !m.isHost && !m.isAccepted && incoming.Has(FlagAccepted) {
+		m.isAccepted = true
+		m.Side.HandleAccept(now)
+	}
+	m.activate()
+	if err := m.applySegment(now, route, flags, incoming); err != nil {
+		m.Fail(now, err)
+	} else if incoming.Has(FlagReset) && !m.HasEnded() {
+		if m.isAccepted && m.link != linkDetached {
+			m.transmit(now, route, protocol.FlagUrgent, Segment{})
+		}
+		m.end(now, DecodeCause(incoming.Payload))
+	}
+	m.update(now)
+	m.notifyObserver()
+}
+
+func (m *Machine) applySegment(now clock.Instant, route Route, flags protocol.Flags, incoming *Segment) error {
+	if incoming.Has(FlagDatagram) && (!m.IsPacketFlow() || !m.options.admitDatagram(incoming.Counter)) {
+		return nil
+	}
 	if m.link == linkDetached {
-		if m.isStopped {
+		if m.HasEnded() {
 			return nil
 		}
 		// An acknowledgment that was in flight may still complete the stream.
@@ -169,7 +240,7 @@ func (m *Machine) Receive(now clock.Instant, route Route, flags protocol.Flags, 
 		m.receiver.highestCounter = incoming.Counter
 		m.routes.recordArrival(now, route)
 	}
-	if m.isStopped {
+	if m.HasEnded() {
 		m.answerAfterEnd(now, route, incoming)
 		return nil
 	}
@@ -189,12 +260,17 @@ func (m *Machine) Receive(now clock.Instant, route Route, flags protocol.Flags, 
 	}
 	if flags&protocol.FlagMarked != 0 && len(incoming.Payload) > 0 && !incoming.Has(FlagDatagram) {
 		m.receiver.markCount++
-		m.receiver.requestAck(now)
+		// The mark of a short request travels with its reply, since a separate acknowledgment would add to the queue.
+		if len(incoming.Payload) >= minSegmentSize {
+			m.receiver.requestAck(now)
+		}
 	}
 	switch {
 	case incoming.Has(FlagReset):
 	case incoming.Has(FlagDatagram):
 		m.receiver.storeDatagram(m.account, incoming.Payload)
+	case m.IsPacketFlow() && len(incoming.Payload) > 0:
+		return fmt.Errorf("%w: a flow of datagrams got stream data of size=%d", ErrProtocol, len(incoming.Payload))
 	case isNewest || !incoming.Has(FlagOpen) || incoming.Offset+uint64(len(incoming.Payload)) > m.receiver.received:
 		// The second copy of an open needs no acknowledgment of its own.
 		if err := m.receiver.receiveData(now, m.account, incoming); err != nil {
@@ -279,24 +355,59 @@ func (m *Machine) transmit(now clock.Instant, route Route, flags protocol.Flags,
 	if m.isHost && m.isAccepted {
 		outgoing.Flags |= FlagAccepted
 	}
-	if m.resetCause != "" {
-		outgoing = Segment{Counter: m.counter, Flags: outgoing.Flags&(FlagAccepted|FlagOpen) | FlagReset, Payload: []byte(m.resetCause)}
+	if outgoing.Has(FlagOpen) && !m.isAccepted {
+		outgoing.Flags |= FlagCreate
+		outgoing.Destination = m.Destination()
+		if m.IsPacketFlow() {
+			outgoing.Flags |= FlagPacketFlow
+		}
+	}
+	if m.isAborted {
+		outgoing = Segment{Counter: m.counter, Flags: outgoing.Flags&FlagAccepted | FlagReset, Payload: abortCause}
 	}
 	m.receiver.fillAck(m.account, &outgoing)
-	m.output.Transmit(now, route, flags, outgoing)
+	m.Side.Transmit(now, route, flags, outgoing)
 }
 
-// Flush sends what is due.
-func (m *Machine) Flush(now clock.Instant) {
-	if m.link == linkAttached && !m.isStopped {
+// update ends each change. It sends what is due, also on the streams that waited for this one.
+func (m *Machine) update(now clock.Instant) {
+	account := m.account
+	m.flush(now)
+	for !account.waiters.IsEmpty() && account.flightSize < maxAccountFlight {
+		waiter := account.waiters.Pop()
+		waiter.flight.isWaiting, waiter.flight.hasTurn = false, true
+		waiter.flush(now)
+	}
+}
+
+// flush sends what is due, and sets the timer.
+func (m *Machine) flush(now clock.Instant) {
+	if m.IsIdle() {
+		return
+	}
+	m.finishIfComplete(now)
+	deadline := m.expiresAt
+	if m.link == linkAttached && !m.HasEnded() {
 		m.sendPending(now)
+		if deadline = m.receiver.ackAt; m.canSend() && !m.flight.isWaiting {
+			deadline = min(deadline, m.sender.congestion.sendAt)
+		}
 	}
 	m.flight.hasTurn = false
 	m.chargeFlight(now)
 	m.updateTimeout(now)
+	if deadline = min(deadline, m.recovery.overdueAt, m.recovery.moveAt); deadline.Sub(now) > maxLazyTimerDistance {
+		m.account.Budget.Timers.Schedule(&m.timer, deadline)
+	} else {
+		m.account.Budget.Timers.ScheduleBy(&m.timer, deadline)
+	}
+	if deadline == clock.Never && m.receiver.buffer.size() == 0 {
+		m.Side.HandleIdle()
+		m.deactivateIfIdle()
+	}
 }
 
-func (m *Machine) canSend() bool { return m.sender.canSend() && !m.IsPeerClosed() }
+func (m *Machine) canSend() bool { return m.sender.canSend() && !m.isPeerClosed() }
 
 func (m *Machine) sendPending(now clock.Instant) {
 	sender := &m.sender
@@ -323,18 +434,6 @@ func (m *Machine) sendPending(now clock.Instant) {
 		m.recovery.isDeferred = isDeferred
 	}
 	if now >= m.receiver.ackAt {
-		m.transmit(now, m.route, m.receiver.selectAckClass(), Segment{})
+		m.transmit(now, m.route, m.receiver.ackClass, Segment{})
 	}
-}
-
-// Deadline returns when Advance is due, or clock.Never for an idle stream.
-func (m *Machine) Deadline() clock.Instant {
-	deadline := min(m.recovery.overdueAt, m.recovery.moveAt)
-	if m.link != linkAttached || m.isStopped {
-		return deadline
-	}
-	if m.canSend() && !m.flight.isWaiting {
-		deadline = min(deadline, m.sender.congestion.sendAt)
-	}
-	return min(deadline, m.receiver.ackAt)
 }

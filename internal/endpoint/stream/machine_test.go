@@ -3,6 +3,7 @@ package stream
 import (
 	"bytes"
 	"math/rand/v2"
+	"reflect"
 	"testing"
 	"time"
 
@@ -40,9 +41,23 @@ func TestQueueMatchesSlice(t *testing.T) {
 }
 
 // checkedOutput fails the test if a segment does not parse.
-type checkedOutput struct{ *testing.T }
+type checkedOutput struct {
+	*testing.T
+	account *Account
+	routes  *Routes
+}
 
-func (o checkedOutput) ComputeOpenOverhead() int { return 0 }
+func (o checkedOutput) GetPeerState() (*Account, *Routes) { return o.account, o.routes }
+
+func (checkedOutput) ComputeOpenOverhead() int                       { return 0 }
+func (checkedOutput) ComputeRepairDelay(clock.Instant) time.Duration { return 0 }
+func (checkedOutput) PeerName() string                               { return "peer" }
+func (checkedOutput) LocalName() string                              { return "local" }
+func (checkedOutput) HandleIdle()                                    {}
+func (checkedOutput) HandleAccept(clock.Instant)                     {}
+func (checkedOutput) HandleWrite(clock.Instant)                      {}
+func (checkedOutput) HandleOverdue(clock.Instant)                    {}
+func (checkedOutput) HandleEnd(clock.Instant, error)                 {}
 
 func (o checkedOutput) Transmit(_ clock.Instant, _ Route, _ protocol.Flags, segment Segment) {
 	encoded := segment.Append(nil)
@@ -58,33 +73,38 @@ func FuzzMachine(f *testing.F) {
 	f.Add(false, append([]byte{byte(len(valid)), 0xff}, valid...))
 	f.Fuzz(func(t *testing.T, isHost bool, script []byte) {
 		const limit = 1 << 20
-		account := &Account{Budget: &Budget{Limit: limit}}
+		account := &Account{Budget: &Budget{Limit: limit, Timers: new(clock.Queue)}}
 		now := clock.Instant(time.Hour)
 		var machine Machine
-		machine.Initialize(checkedOutput{t}, account, isHost)
-		machine.Write(make([]byte, 40<<10))
 		if isHost {
-			machine.Attach(now, &Routes{}, 0, time.Millisecond)
+			machine.Initialize(checkedOutput{t, account, &Routes{}}, true, &Segment{})
+			machine.AttachHost(now, 0, time.Millisecond)
+			_, _ = machine.Write(now, make([]byte, 40<<10))
 		} else {
-			machine.Open(now, &Routes{}, time.Millisecond)
+			machine.Initialize(checkedOutput{t, account, &Routes{}}, false, &Segment{Payload: make([]byte, 40<<10)})
+			machine.Attach(now, time.Millisecond)
 		}
 		for len(script) > 2 {
 			size, action := min(int(script[0]), len(script)-2), script[1]
 			var incoming Segment
 			err := incoming.Parse(uint64(action), script[2:2+size])
 			script = script[2+size:]
-			if err == nil && machine.Receive(now, Route(action%MaxRouteCount), protocol.Flags(action), &incoming) != nil {
-				machine.Abort(now, "violation")
+			if err == nil {
+				machine.Receive(now, Route(action%MaxRouteCount), protocol.Flags(action), &incoming)
 			}
 			if action%16 == 15 {
 				machine.Close(now)
 			}
 			now = now.Add(time.Duration(action) * time.Millisecond)
-			machine.Advance(now, 0)
-			machine.Flush(now)
+			if account.Budget.Timers.Deadline() <= now {
+				account.Budget.Timers.FireNext(now)
+			}
+			if !reflect.DeepEqual(idleActivity, &activity{account: &Account{Budget: new(Budget)}, link: linkAttached, isAccepted: true}) {
+				t.Fatalf("idleActivity was modified: %+v", idleActivity)
+			}
 			s := &machine.sender
-			if s.acked > s.next || s.next > s.highest || s.highest > s.endOffset() || account.used > limit || machine.Deadline() <= now {
-				t.Fatalf("sender = %+v, used=%d deadline=%s", s, account.used, machine.Deadline().Sub(now))
+			if s.acked > s.next || s.next > s.highest || s.highest > s.endOffset() || account.used > limit || account.Budget.Timers.Deadline() <= now {
+				t.Fatalf("sender = %+v, used=%d deadline=%s", s, account.used, account.Budget.Timers.Deadline().Sub(now))
 			}
 		}
 	})
@@ -103,5 +123,17 @@ func TestProbesOfAllAccountsAreBounded(t *testing.T) {
 	}
 	if expected := accountCount / liveness.SegmentsPerProbe; probeCount < expected || probeCount > expected+probeBurst*endpointRefillFactor {
 		t.Errorf("probe_count=%d, expected %d and one burst", probeCount, expected)
+	}
+}
+
+func TestDatagramIsAdmittedOnce(t *testing.T) {
+	var r options
+	for _, step := range []struct {
+		counter  uint64
+		expected bool
+	}{{2, true}, {1, true}, {2, false}, {1, false}, {65, true}, {2, false}, {3, true}, {1, false}, {1000, true}, {937, true}, {936, false}} {
+		if r.admitDatagram(step.counter) != step.expected {
+			t.Errorf("counter=%d: expected %t", step.counter, step.expected)
+		}
 	}
 }

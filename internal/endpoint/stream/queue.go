@@ -1,30 +1,23 @@
 package stream
 
-import "sync"
-
-// chunkSizes holds the capacities of chunks, and chunkPools the free ones of each.
-var (
-	chunkSizes = [...]int{512, 1 << 10, 2 << 10, 4 << 10, 8 << 10, 16 << 10, 32 << 10}
-	chunkPools [len(chunkSizes)]sync.Pool
+import (
+	"math/bits"
+	"sync"
 )
 
+// minChunkSize is the least capacity of a chunk.
+const minChunkSize = 512
+
+// chunkPools holds the free chunks. Each pool's capacity is twice that of the last, up to 32 KiB.
+var chunkPools [7]sync.Pool
+
 type chunk struct {
-	data      []byte
-	next      *chunk
-	poolIndex int
+	data []byte
+	next *chunk
 }
 
-// allocateChunk returns the largest empty chunk that size bytes would fill, or the smallest one.
-func allocateChunk(size int) *chunk {
-	poolIndex := 0
-	for poolIndex < len(chunkSizes)-1 && chunkSizes[poolIndex+1] <= size {
-		poolIndex++
-	}
-	if reused, ok := chunkPools[poolIndex].Get().(*chunk); ok {
-		return reused
-	}
-	return &chunk{data: make([]byte, 0, chunkSizes[poolIndex]), poolIndex: poolIndex}
-}
+// selectPool returns the index of the largest chunks that size bytes would fill, or of the smallest ones.
+func selectPool(size int) int { return min(bits.Len(uint(size/(2*minChunkSize))), len(chunkPools)-1) }
 
 // queue is a FIFO of bytes. It holds no memory while it is empty, and charges what it holds to an Account.
 type queue struct {
@@ -39,7 +32,11 @@ func (q *queue) size() int { return int(q.length) }
 func (q *queue) push(account *Account, data []byte) {
 	for len(data) > 0 {
 		if q.tail == nil || len(q.tail.data) == cap(q.tail.data) {
-			added := allocateChunk(max(len(data), q.size()/8))
+			poolIndex := selectPool(max(len(data), q.size()/8))
+			added, isReused := chunkPools[poolIndex].Get().(*chunk)
+			if !isReused {
+				added = &chunk{data: make([]byte, 0, minChunkSize<<poolIndex)}
+			}
 			account.charge(cap(added.data))
 			if q.tail == nil {
 				q.head = added
@@ -89,9 +86,8 @@ func (q *queue) discard(account *Account, count int) {
 		q.start -= int32(len(released.data))
 		q.head = released.next
 		account.charge(-cap(released.data))
-		released.data = released.data[:0]
-		released.next = nil
-		chunkPools[released.poolIndex].Put(released)
+		*released = chunk{data: released.data[:0]}
+		chunkPools[selectPool(cap(released.data))].Put(released)
 	}
 	if q.head == nil {
 		q.tail = nil

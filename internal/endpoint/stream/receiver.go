@@ -44,45 +44,21 @@ type receiver struct {
 	hasUnackedData bool
 	// isPeerWaiting is true while the peer's usual timeout runs for something that has arrived and is not yet acknowledged.
 	isPeerWaiting bool
-	// isAckLate says that only segments with FlagAckLater await ackAt.
-	isAckLate bool
+	// ackClass is that of an acknowledgment that travels alone. It is the background if only segments with FlagAckLater await ackAt.
+	ackClass protocol.Flags
 	// hasDeferredData says that data with FlagAckLater has arrived since the last acknowledgment.
 	hasDeferredData bool
 	isDiscarding    bool
 }
 
-func (r *receiver) nextOffset() uint64 {
-	switch {
-	case r.endFlags&FlagStop != 0:
-		return r.received + 2
-	case r.endFlags != 0:
-		return r.received + 1
-	}
-	return r.received
-}
+func (r *receiver) nextOffset() uint64 { return r.received + r.endFlags.countOffsets() }
 
 func (r *receiver) computeRoom(account *Account) int {
 	return max(0, min(int(r.window), account.computeBufferLimit())-r.buffer.size())
 }
 
 func (r *receiver) requestAck(at clock.Instant) {
-	r.ackAt = min(r.ackAt, at)
-	r.isAckLate = false
-}
-
-func (r *receiver) requestLateAck(at clock.Instant) {
-	if r.ackAt == clock.Never {
-		r.ackAt = at
-		r.isAckLate = true
-	}
-}
-
-// selectAckClass returns the class of an acknowledgment that travels alone.
-func (r *receiver) selectAckClass() protocol.Flags {
-	if r.isAckLate {
-		return protocol.FlagBackground
-	}
-	return protocol.FlagUrgent
+	r.ackAt, r.ackClass = min(r.ackAt, at), protocol.FlagUrgent
 }
 
 func (r *receiver) recordGap(now clock.Instant, round uint8) {
@@ -104,7 +80,9 @@ func (r *receiver) receiveData(now clock.Instant, account *Account, incoming *Se
 		return nil
 	}
 	if incoming.Has(FlagAckLater) {
-		r.requestLateAck(now.Add(replyAckDelay))
+		if r.ackAt == clock.Never {
+			r.ackAt, r.ackClass = now.Add(replyAckDelay), protocol.FlagBackground
+		}
 		r.hasDeferredData = len(incoming.Payload) > 0
 	} else {
 		r.requestAck(now.Add(ackDelay))
@@ -144,6 +122,24 @@ func (r *receiver) store(account *Account, data []byte) {
 		r.hasGap = false
 		r.hasUnackedData = true
 	}
+}
+
+// discardInput drops the unread data and all that follows.
+func (r *receiver) discardInput(account *Account) {
+	r.isDiscarding = true
+	r.buffer.discard(account, r.buffer.size())
+}
+
+// admitDatagram records counter, and reports whether it is new and within 64 of the highest.
+func (o *options) admitDatagram(counter uint64) bool {
+	if counter > o.highestDatagram {
+		o.datagrams <<= counter - o.highestDatagram
+		o.highestDatagram = counter
+	}
+	bit := uint64(1) << (o.highestDatagram - counter)
+	isNew := bit != 0 && o.datagrams&bit == 0
+	o.datagrams |= bit
+	return isNew
 }
 
 // storeDatagram queues payload, or drops it if it does not fit.
@@ -199,5 +195,4 @@ func (r *receiver) fillAck(account *Account, outgoing *Segment) {
 	r.hasUnackedData = false
 	r.isPeerWaiting = false
 	r.hasDeferredData = false
-	r.isAckLate = false
 }

@@ -1,8 +1,10 @@
 package stream
 
 import (
+	"slices"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
@@ -33,6 +35,11 @@ const (
 	maxSharedProofs = 2
 	// maxUnprobedSilence is the silence after which a stream pings without credit.
 	maxUnprobedSilence = 15 * time.Second
+	// silentHostLimit is how long a client's probes may stay unanswered.
+	silentHostLimit = time.Minute
+	// SlowClientLimit is how long a client whose circuit still exists may leave probes unanswered.
+	// It is only short of CPU: an ingress closes the circuits of a client that is gone, and audits find an ingress that is.
+	SlowClientLimit = 5 * time.Minute
 )
 
 // recovery finds out why an acknowledgment is overdue.
@@ -95,7 +102,7 @@ func increment(count *uint8) {
 
 // isAwaitingAnswer reports whether a segment is unanswered.
 func (m *Machine) isAwaitingAnswer() bool {
-	if m.isStopped {
+	if m.HasEnded() {
 		return m.recovery.request != 0
 	}
 	return m.link == linkOpening || m.sender.flightSize() > 0 || m.recovery.request != 0
@@ -105,7 +112,7 @@ func (m *Machine) isAwaitingAnswer() bool {
 func (m *Machine) updateTimeout(now clock.Instant) {
 	r := &m.recovery
 	isAwaitingAnswer := m.isAwaitingAnswer()
-	isAwaitingWindow := m.sender.isBlocked() && !m.isStopped
+	isAwaitingWindow := m.sender.isBlocked() && !m.HasEnded()
 	if m.link == linkDetached || (!isAwaitingAnswer && !isAwaitingWindow) {
 		r.recordProgress()
 		r.silentSince = 0
@@ -144,31 +151,44 @@ func (m *Machine) computeTimeout(now clock.Instant, wasIdle bool) time.Duration 
 	return m.latency.Timeout(margin)
 }
 
-// MeasureSilence returns for how long the peer has left repeated probes unanswered, or 0.
-func (m *Machine) MeasureSilence(now clock.Instant) time.Duration {
+// measureSilence returns for how long the peer has left repeated probes unanswered, or 0.
+func (m *Machine) measureSilence(now clock.Instant) time.Duration {
 	if m.recovery.pingCount < minUnansweredPings || m.recovery.silentSince == 0 {
 		return 0
 	}
 	return now.Sub(m.recovery.silentSince)
 }
 
-// SilentSince returns the later of the last segment's arrival and the start of the wait for one.
-func (m *Machine) SilentSince() clock.Instant { return m.recovery.silentSince }
-
 // PingCount returns the pings that were sent since the peer was last heard.
 func (m *Machine) PingCount() int { return int(m.recovery.pingCount) }
 
-// ExtendDeadline precedes Advance. No answer is overdue within grace, because a late process must not add probes to its load.
-func (m *Machine) ExtendDeadline(now clock.Instant, grace time.Duration) {
-	if r := &m.recovery; now >= r.overdueAt {
-		r.overdueAt = max(r.overdueAt, r.armedAt.Add(grace))
+// IsUnreachable reports whether a probe on each known route has failed.
+func (m *Machine) IsUnreachable() bool {
+	return m.recovery.pingCount > 1 && !slices.ContainsFunc(m.routes[:], func(health routeHealth) bool { return health.provenAt >= m.recovery.silentSince })
+}
+
+func (m *Machine) handleTimer(now clock.Instant) {
+	silence := m.measureSilence(now)
+	switch {
+	case now >= m.expiresAt:
+		m.Fail(now, apierror.New(apierror.CircuitLost, "the client lost its circuit and did not resume"))
+	case !m.HasEnded() && (silence >= SlowClientLimit || (silence >= silentHostLimit && !m.isHost)):
+		m.Fail(now, apierror.New(apierror.CircuitLost, "the peer answered nothing for %s", silence.Round(time.Second)))
+	default:
+		isOverdue := m.advance(now)
+		if m.update(now); isOverdue && !m.HasEnded() {
+			m.Side.HandleOverdue(now)
+		}
 	}
 }
 
-// Advance acts on the deadlines up to now, and reports whether an answer has become overdue.
-// It sends no probe before the peer has been silent for repairDelay.
-func (m *Machine) Advance(now clock.Instant, repairDelay time.Duration) (isOverdue bool) {
+// advance acts on the deadlines up to now, and reports whether an answer has become overdue.
+func (m *Machine) advance(now clock.Instant) (isOverdue bool) {
 	r := &m.recovery
+	if now >= r.overdueAt {
+		// A late process must not add probes to its load.
+		r.overdueAt = max(r.overdueAt, r.armedAt.Add(m.account.Budget.Timers.Lateness.Grace(now)))
+	}
 	if now >= r.moveAt {
 		m.routes.RecordFailure(now, m.route)
 		m.move(r.candidate, m.generation+1)
@@ -194,7 +214,7 @@ func (m *Machine) Advance(now clock.Instant, repairDelay time.Duration) (isOverd
 	switch {
 	case isOnBothRoutes && r.timeoutCount == 1:
 		// Two copies are more likely late than lost, so at first only the ingress is checked.
-	case now.Sub(r.silentSince) < repairDelay:
+	case now.Sub(r.silentSince) < m.Side.ComputeRepairDelay(now):
 	case !m.account.takeProbe(now) && now.Sub(r.silentSince) < maxUnprobedSilence:
 	case m.link == linkOpening:
 		m.repeatOpen(now)
@@ -215,7 +235,14 @@ func (m *Machine) repeatOpen(now clock.Instant) {
 
 // computeRepeatedOpenSize returns the data that an open can carry and still take both routes.
 func (m *Machine) computeRepeatedOpenSize() int {
-	return min(max(0, protocol.MaxDuplicatedOpenSize-m.output.ComputeOpenOverhead()), maxRepairSize)
+	return min(max(0, protocol.MaxDuplicatedOpenSize-m.computeOpenOverhead()), maxRepairSize)
+}
+
+func (m *Machine) computeOpenOverhead() int {
+	if m.isAccepted {
+		return m.Side.ComputeOpenOverhead() + MaxHeaderSize
+	}
+	return m.Side.ComputeOpenOverhead() + MaxHeaderSize + len(m.Destination())
 }
 
 // transmitRequest sends outgoing on the current route, and awaits its echo.
@@ -240,13 +267,13 @@ func (m *Machine) probeRoutes(now clock.Instant) {
 	if alternate := m.routes.Select(m.route, int(r.timeoutCount-1)); alternate != m.route {
 		// Data is repeated until the current route first answers. From then on it is known to be queued.
 		isQueued := r.timeoutCount != r.unansweredCount || m.routes[m.route].provenAt > r.armedAt
-		if m.sender.isRepairable() && !m.isStopped && !isQueued {
+		if m.sender.isRepairable() && !m.HasEnded() && !isQueued {
 			m.sendRepair(now, alternate, FlagPing)
 		} else {
 			m.transmit(now, alternate, protocol.FlagRepair|protocol.FlagUrgent, Segment{Flags: FlagPing})
 		}
 	}
-	m.transmit(now, m.route, protocol.FlagUrgent, Segment{Flags: FlagPing})
+	m.transmit(now, m.route, protocol.FlagUrgent|protocol.FlagPing, Segment{Flags: FlagPing})
 }
 
 // sendRepair repeats the oldest unacknowledged bytes on route.
@@ -364,4 +391,40 @@ func (m *Machine) move(route Route, generation uint8) {
 	m.sender.rewind()
 	m.recovery.cancelProbe()
 	m.recovery.recordProgress()
+}
+
+// HandleRouteFailed moves a client's stream, even one that only receives, and the others to its listener away from route.
+func (m *Machine) HandleRouteFailed(now clock.Instant, route protocol.Route) {
+	if route >= protocol.RouteBoth {
+		return
+	}
+	m.activate()
+	if m.routes.RecordFailure(now, Route(route)); m.leaveFailedRoute(now) {
+		m.receiver.requestAck(now)
+	}
+	m.update(now)
+}
+
+// HasDeadline reports whether the stream awaits an answer, or has something to send later.
+func (m *Machine) HasDeadline() bool { return m.timer.IsScheduled() }
+
+// ApplyRoutes lets a stream that awaits an answer react to a change of its Routes.
+func (m *Machine) ApplyRoutes(now clock.Instant) {
+	if m.HasDeadline() {
+		m.update(now)
+	}
+}
+
+// Retransmit assumes that everything was lost which the peer has not answered, and sends it without backoff.
+func (m *Machine) Retransmit(now clock.Instant) {
+	switch {
+	case !m.HasDeadline() || m.HasEnded():
+	case m.link == linkOpening:
+		m.recovery.recordProgress()
+		m.repeatOpen(now)
+	case m.link == linkAttached:
+		m.move(m.route, m.generation)
+		m.receiver.requestAck(now)
+	}
+	m.ApplyRoutes(now)
 }

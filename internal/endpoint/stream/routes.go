@@ -63,11 +63,6 @@ func (r *Routes) HasFailed(now clock.Instant, route Route) bool {
 	return !health.isUsable || (health.failedAt != 0 && now.Sub(health.failedAt) < routeFailureTTL)
 }
 
-// IsProvenSince reports whether some route has carried a segment that was sent at or after since.
-func (r *Routes) IsProvenSince(since clock.Instant) bool {
-	return slices.ContainsFunc(r[:], func(health routeHealth) bool { return health.provenAt >= since })
-}
-
 // IsHeardSince reports whether route has delivered a segment, or was announced, at or after since.
 func (r *Routes) IsHeardSince(route Route, since clock.Instant) bool { return r[route].seenAt >= since }
 

@@ -9,9 +9,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/bits"
 	"time"
 
 	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
 
 // ErrProtocol means that the peer sent an authentic segment that breaks the protocol.
@@ -66,6 +69,9 @@ const (
 	// The time until that acknowledgment tells the other end nothing.
 	FlagRoundTrip
 )
+
+// countOffsets returns the offsets that FlagFin and FlagStop occupy. f has no other flag.
+func (f Flags) countOffsets() uint64 { return uint64(bits.OnesCount16(uint16(f))) }
 
 // Segment is the plaintext of one frame.
 type Segment struct {
@@ -144,7 +150,5 @@ func (s *Segment) Parse(counter uint64, plaintext []byte) error {
 }
 
 func readOffset(input *cryptobyte.String, value *uint64) bool {
-	var size int
-	*value, size = binary.Uvarint(*input)
-	return size > 0 && *value <= maxOffset && input.Skip(size)
+	return protocol.ReadUvarint(input, value) && *value <= maxOffset
 }

@@ -34,15 +34,7 @@ type sender struct {
 	round    uint8
 }
 
-func (s *sender) endOffset() uint64 {
-	switch {
-	case s.endFlags&FlagStop != 0:
-		return s.written + 2
-	case s.endFlags != 0:
-		return s.written + 1
-	}
-	return s.written
-}
+func (s *sender) endOffset() uint64 { return s.written + s.endFlags.countOffsets() }
 
 func (s *sender) flightSize() int { return int(s.next - s.acked) }
 

@@ -64,8 +64,7 @@ type Batcher[Item comparable] struct {
 func NewBatcher[Item comparable](pool *Pool, options BatchOptions[Item]) *Batcher[Item] {
 	b := &Batcher[Item]{BatchOptions: options, pool: pool, nextPassAt: -clock.Instant(passBurst * options.Interval), backoff: liveness.Backoff{Min: 100 * time.Millisecond, Max: time.Second}}
 	b.timer.Fire = b.sendBatches
-	pool.RunAtHeartbeat(b.queueDeferred)
-	pool.RunAtHeartbeat(b.queueOptional)
+	pool.RunAtHeartbeat(b.queueWaitingItems)
 	return b
 }
 
@@ -82,7 +81,13 @@ func (b *Batcher[Item]) Defer(item Item) { b.deferred.Set(item, item) }
 // a single change takes effect at once, and traffic moves gradually to a region that has returned.
 func (b *Batcher[Item]) AddOptional(item Item) { b.optional.Set(item, item) }
 
-func (b *Batcher[Item]) queueOptional(now clock.Instant) {
+func (b *Batcher[Item]) queueWaitingItems(now clock.Instant) {
+	if b.pool.HasIndex(b.pool.revocationIndex) {
+		for _, item := range b.deferred.Values() {
+			b.Add(item, now)
+		}
+		b.deferred = ordered.Map[Item, Item]{}
+	}
 	for count := minOptionalCount + b.optional.Len()/optionalDivisor; count > 0 && b.optional.Len() > 0 && b.pendingCount == 0; count-- {
 		item := b.optional.Values()[b.pool.Random.IntN(b.optional.Len())]
 		b.optional.Delete(item)
@@ -97,16 +102,6 @@ func (b *Batcher[Item]) Remove(item Item) {
 	b.optional.Delete(item)
 }
 
-func (b *Batcher[Item]) queueDeferred(now clock.Instant) {
-	if b.deferred.Len() == 0 || !b.pool.HasIndex(b.pool.revocationIndex) {
-		return
-	}
-	for _, item := range b.deferred.Values() {
-		b.Add(item, now)
-	}
-	b.deferred = ordered.Map[Item, Item]{}
-}
-
 // sendBatches takes the newest items first, since a device is most likely to wait for those.
 func (b *Batcher[Item]) sendBatches(now clock.Instant) {
 	if !b.isBlocked && b.queued.Len() > 0 {
@@ -116,7 +111,6 @@ func (b *Batcher[Item]) sendBatches(now clock.Instant) {
 		}
 		b.nextPassAt = max(b.nextPassAt, now.Add(-(passBurst-1)*b.Interval)).Add(b.Interval)
 	}
-	defer func() { b.isBlocked = b.queued.Len() > 0 }()
 	for b.queued.Len() > 0 && b.pendingCount < maxPendingBatches {
 		var items []Item
 		for b.queued.Len() > 0 && len(items) < b.MaxSize {
@@ -126,16 +120,16 @@ func (b *Batcher[Item]) sendBatches(now clock.Instant) {
 				items = append(items, item)
 			}
 		}
-		if len(items) == 0 {
-			return
+		if len(items) > 0 {
+			b.sendBatch(now, items, new(Opinions))
 		}
-		b.sendBatch(now, items, new(Opinions))
 	}
+	b.isBlocked = b.queued.Len() > 0
 }
 
 func (b *Batcher[Item]) sendBatch(requestedAt clock.Instant, items []Item, asked *Opinions) {
 	b.pendingCount++
-	request, isFirst := b.NewRequest(items), len(asked.sources) == 0
+	request, isFirst := b.NewRequest(items), len(*asked) == 0
 	b.pool.Call(requestedAt, Call{
 		Need: b.Need, MinIndex: b.pool.revocationIndex, Request: request, IsAwaited: b.IsAwaited, Opinions: asked,
 		Finish: func(now clock.Instant, reply *wirev1.ControllerMessage) {

@@ -2,7 +2,6 @@ package controllers
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
@@ -16,9 +15,6 @@ import (
 )
 
 const (
-	// connectWait is how long after its start, or after its last controller went
-	// silent, a router holds calls for a controller to answer.
-	connectWait = 2 * time.Second
 	// requestTimeout is long, because a request on a live connection is late and
 	// not lost, and repeating it would lengthen the queue.
 	requestTimeout = 30 * time.Second
@@ -93,21 +89,15 @@ func (p *Pool) Call(now clock.Instant, request Call) {
 	p.pendingSizes[keyPrefix] += started.size
 	p.retryBudget = min(p.retryBudget+retryRatio, maxRetryBudget)
 	if size := p.pendingSizes[keyPrefix]; request.Device != nil && size > maxKeySize {
-		started.refuse(now, &apierror.Error{
-			Code: apierror.Overloaded, RetryAfter: 100 * time.Millisecond,
-			Message: fmt.Sprintf("the identity has too many unanswered requests at this router: size=%d limit=%d", size, maxKeySize),
-		})
-	} else if target := started.selectTarget(now); target != nil {
-		started.start(now, target)
+		started.refuse(now, "the identity has too many unanswered requests at this router: size=%d limit=%d", size, maxKeySize)
 	} else {
-		p.Timers.Schedule(&started.timer, now)
+		started.start(now)
 	}
 }
 
-// advance asks the next controller, waits or fails.
+// advance asks the next controller, waits for a reply or fails.
 func (c *call) advance(now clock.Instant, mayAsk bool) {
 	target := c.selectTarget(now)
-	connectDeadline := c.pool.availableAt.Add(connectWait)
 	switch {
 	case now.Sub(c.startedAt) >= requestTimeout:
 		c.fail(now)
@@ -115,21 +105,9 @@ func (c *call) advance(now clock.Instant, mayAsk bool) {
 		c.askController(now, target)
 	case slices.ContainsFunc(c.attempts, c.shouldAwaitReply):
 		c.pool.Timers.Schedule(&c.timer, now.Add(max(minHedgeMargin, now.Sub(c.startedAt)/2)))
-	case len(c.attempts) == 0 && now < connectDeadline && !c.pool.IsAvailable():
-		c.pool.waitingCalls = append(c.pool.waitingCalls, c)
-		c.pool.Timers.Schedule(&c.timer, connectDeadline)
 	default:
 		c.fail(now)
 	}
-}
-
-func (p *Pool) resumeWaitingCalls(now clock.Instant) {
-	for _, waiting := range p.waitingCalls {
-		if !waiting.isFinished && len(waiting.attempts) == 0 {
-			p.Timers.Schedule(&waiting.timer, now)
-		}
-	}
-	p.waitingCalls = nil
 }
 
 // shouldAwaitReply reports whether the attempt may still improve the call's result.
@@ -295,11 +273,10 @@ func rankFailure(failure *apiv1.Error) int {
 }
 
 func (c *call) fail(now clock.Instant) {
-	failure := c.failure
-	if failure == nil {
-		failure = apierror.ToProto(apierror.New(apierror.Unavailable, "no controller answers the router in time: asked_count=%d", len(c.attempts)))
+	if c.failure == nil {
+		c.failure = apierror.ToProto(apierror.New(apierror.Unavailable, "no controller answers the router in time: asked_count=%d", len(c.attempts)))
 	}
-	c.finish(now, NewErrorReply(failure))
+	c.finish(now, NewErrorReply(c.failure))
 }
 
 // NewErrorReply returns failure in the form of a controller's answer.

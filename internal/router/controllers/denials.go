@@ -20,6 +20,8 @@ const (
 	denialSweepInterval = time.Minute
 	// maxDenialCount bounds a DenialTable. Past it, the identity with the most entries loses one.
 	maxDenialCount = 1 << 17
+	// maxSavedRefusalCount bounds the refused accesses of one identity in the state file.
+	maxSavedRefusalCount = 1024
 	// maxServiceNameSize is more than any valid name has.
 	maxServiceNameSize = 256
 )
@@ -88,47 +90,69 @@ type denialEntry struct {
 
 // DenialTable remembers definite denials, so that a controller which is behind them cannot allow again.
 type DenialTable struct {
-	// entries has the source 0 for a subject that a controller has announced, and otherwise the refused identity.
+	// entries has the source of Access.getSource.
 	entries *fairtable.Table[ids.Identity, Access, denialEntry]
 	// latestIndex is the greatest index of any entry.
 	latestIndex uint64
 	nextSweepAt clock.Instant
 }
 
-func newDenialTable() DenialTable {
-	return DenialTable{entries: fairtable.New[ids.Identity, Access, denialEntry](maxDenialCount)}
+// getSource returns the identity that a refused access is charged to, or 0 for a subject that a controller has announced.
+func (a *Access) getSource() ids.Identity {
+	if a.KeyPrefix == 0 {
+		return 0
+	}
+	return a.Identity
+}
+
+func newDenialTable(now clock.Instant, saved []*wirev1.SavedDenial) *DenialTable {
+	t := &DenialTable{entries: fairtable.New[ids.Identity, Access, denialEntry](maxDenialCount)}
+	for _, denial := range saved {
+		t.restore(now, denial)
+	}
+	return t
+}
+
+func (t *DenialTable) restore(now clock.Instant, saved *wirev1.SavedDenial) (isNew bool) {
+	subject := saved.Denial
+	return t.put(Access{
+		Party: Party{ids.Identity(subject.IdentityId), saved.KeyPrefix}, IsHost: saved.IsHost, Service: ids.Service(subject.ServiceId),
+		ServiceName: saved.ServiceName, Router: ids.Router(subject.RouterId), Binding: ids.Binding(saved.Binding),
+	}, denialEntry{Denial{saved.Index, saved.IsRouterDenial || subject.RouterId != 0}, subject.ValidKeyPrefix, now.Add(denialRetention)})
+}
+
+// listSaved returns what the next start restores.
+func (t *DenialTable) listSaved() (saved []*wirev1.SavedDenial) {
+	counts := map[ids.Identity]int{}
+	for key, entry := range t.entries.All() {
+		if counts[key.getSource()]++; key.getSource() == 0 || counts[key.Identity] <= maxSavedRefusalCount {
+			saved = append(saved, &wirev1.SavedDenial{
+				Denial: &wirev1.Denial{IdentityId: uint32(key.Identity), ServiceId: uint32(key.Service), RouterId: uint32(key.Router), ValidKeyPrefix: entry.validKeyPrefix},
+				Index:  entry.Index, IsRouterDenial: entry.IsRouterDenial, KeyPrefix: key.KeyPrefix, IsHost: key.IsHost, ServiceName: key.ServiceName, Binding: uint64(key.Binding),
+			})
+		}
+	}
+	return saved
 }
 
 // Record remembers a refusal. refused must have a Party and one of Service, ServiceName, Router and Binding.
 func (t *DenialTable) Record(now clock.Instant, refused Access, denial Denial) {
-	if len(refused.ServiceName) <= maxServiceNameSize {
-		t.put(refused.Identity, refused, denialEntry{Denial: denial, expiresAt: now.Add(denialRetention)})
-	}
+	t.put(refused, denialEntry{Denial: denial, expiresAt: now.Add(denialRetention)})
 }
 
-// recordDenials remembers the subjects that have no access at index, also for the next start.
-func (p *Pool) recordDenials(now clock.Instant, index uint64, denials []*wirev1.Denial) (hasNew bool) {
-	for _, denial := range denials {
-		if saved := (&wirev1.SavedDenial{Index: index, Denial: denial}); p.Denials.recordSubject(now, saved) {
-			p.saveDenial(saved)
-			hasNew = true
-		}
+// recordSubjects remembers the subjects that have no access at index.
+func (t *DenialTable) recordSubjects(now clock.Instant, index uint64, subjects []*wirev1.Denial) (hasNew bool) {
+	for _, subject := range subjects {
+		hasNew = t.restore(now, &wirev1.SavedDenial{Index: index, Denial: subject}) || hasNew
 	}
 	return hasNew
 }
 
-func (t *DenialTable) recordSubject(now clock.Instant, saved *wirev1.SavedDenial) (isNew bool) {
-	denial := saved.Denial
-	subject := Access{Party: Party{Identity: ids.Identity(denial.IdentityId)}, Service: ids.Service(denial.ServiceId), Router: ids.Router(denial.RouterId)}
-	return t.put(0, subject, denialEntry{Denial{saved.Index, denial.RouterId != 0}, denial.ValidKeyPrefix, now.Add(denialRetention)})
-}
-
-func (t *DenialTable) put(source ids.Identity, key Access, entry denialEntry) (isNew bool) {
-	if known, _ := t.entries.Get(key); entry.Index <= known.Index || key == (Access{}) {
+func (t *DenialTable) put(key Access, entry denialEntry) (isNew bool) {
+	if known, _ := t.entries.Get(key); entry.Index <= known.Index || key == (Access{}) || len(key.ServiceName) > maxServiceNameSize {
 		return false
 	}
-	t.entries.Remove(key)
-	t.entries.Add(source, key, entry)
+	t.entries.Add(key.getSource(), key, entry)
 	t.latestIndex = max(t.latestIndex, entry.Index)
 	return true
 }
@@ -174,17 +198,13 @@ func (t *DenialTable) removeExpired(now clock.Instant) {
 		return
 	}
 	t.nextSweepAt = now.Add(denialSweepInterval)
-	var expired []Access
 	t.latestIndex = 0
 	for key, entry := range t.entries.All() {
 		if now >= entry.expiresAt {
-			expired = append(expired, key)
+			t.entries.Remove(key)
 		} else {
 			t.latestIndex = max(t.latestIndex, entry.Index)
 		}
-	}
-	for _, key := range expired {
-		t.entries.Remove(key)
 	}
 }
 

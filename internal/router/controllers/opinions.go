@@ -4,9 +4,7 @@ import "slices"
 
 // Opinions holds the controllers that have answered one question about listeners. The zero value has none.
 // An answer depends on which routers a controller hears, so only one that hears others can add to it.
-type Opinions struct {
-	sources []opinionSource
-}
+type Opinions []opinionSource
 
 type opinionSource struct {
 	session     *Session
@@ -14,12 +12,12 @@ type opinionSource struct {
 }
 
 func (o *Opinions) add(session *Session) {
-	o.sources = append(o.sources, opinionSource{session, session.status.GetHeardDigest()})
+	*o = append(*o, opinionSource{session, session.status.GetHeardDigest()})
 }
 
 // covers reports whether candidate would only repeat an answer.
 func (o *Opinions) covers(candidate *Session) bool {
-	return slices.ContainsFunc(o.sources, func(source opinionSource) bool {
+	return slices.ContainsFunc(*o, func(source opinionSource) bool {
 		return source.session == candidate || source.heardDigest == candidate.status.GetHeardDigest()
 	})
 }

@@ -11,9 +11,11 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/fairqueue"
 	"github.com/wirrin-logistics/holdfast/internal/fairtable"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/ordered"
+	"github.com/wirrin-logistics/holdfast/internal/overload"
 	"github.com/wirrin-logistics/holdfast/internal/router/machine"
 	"github.com/wirrin-logistics/holdfast/internal/version"
 	"github.com/wirrin-logistics/holdfast/internal/wire/liveness"
@@ -27,7 +29,7 @@ const maxIndexLag = 2 * time.Second
 
 // Handler is the rest of the router.
 type Handler interface {
-	// ReportPresence sends the full reports to a controller that has just connected.
+	// ReportPresence sends the full reports to a controller that has just answered Hello.
 	ReportPresence(now clock.Instant, session *Session)
 	// HandleConfig receives each configuration, and whether it is now the current one.
 	HandleConfig(now clock.Instant, config *wirev1.RouterConfig, isCurrent bool)
@@ -46,24 +48,12 @@ type Handler interface {
 	NewHeartbeat() *wirev1.Heartbeat
 }
 
-// Options configures a Pool.
-type Options struct {
-	// Address is where links and devices reach the router.
-	Address string
-	// Clock counts suspend, and is used only for cluster time and lease ages.
-	Clock   clock.Clock
-	State   *StateStore
-	Handler Handler
-}
-
 // Pool holds the control connections.
 type Pool struct {
 	*machine.Environment
 	*StateStore
-	Denials DenialTable
+	Denials *DenialTable
 	handler Handler
-	address string
-	clock   clock.Clock
 	witness Witness
 
 	sessions      []*Session
@@ -72,15 +62,15 @@ type Pool struct {
 	retryBudget float64
 	// pendingSizes holds the size of the unfinished calls of each key, by token.KeyPrefix.
 	pendingSizes map[uint64]int
-	// waitingCalls have found no controller to ask.
-	waitingCalls   []*call
-	deferredLogins deferredLogins
-	subscription   subscription
+	// waitingCalls wait for a controller to answer, or logins for its level. Identities take turns. waitTimer runs releaseCalls.
+	waitingCalls fairqueue.Queue[uint32, *call]
+	waitTimer    clock.Timer
+	subscription subscription
 	// heartbeatHooks run at each heartbeat.
 	heartbeatHooks []func(now clock.Instant)
 
-	// hasCurrent says that a responsive controller has renewed its lease within currentAge.
-	hasCurrent bool
+	// hasCurrent says that a responsive controller has renewed its lease within currentAge. hadCurrent is its value one heartbeat earlier.
+	hasCurrent, hadCurrent bool
 	// settledIndex is the greatest index of a responsive controller at the last heartbeat.
 	settledIndex uint64
 	// changesIndex is the index up to which every change has been heard, and
@@ -101,16 +91,16 @@ type Pool struct {
 }
 
 // NewPool returns a Pool with no connections.
-func NewPool(now clock.Instant, environment *machine.Environment, options Options) *Pool {
+func NewPool(now clock.Instant, environment *machine.Environment, state *StateStore, handler Handler) *Pool {
 	p := &Pool{
-		Environment: environment, StateStore: options.State, handler: options.Handler, address: options.Address, clock: options.Clock,
+		Environment: environment, StateStore: state, handler: handler,
 		retryBudget: maxRetryBudget, availableAt: now, canLoginSince: clock.Never, blockCounts: map[ids.Identity]int{}, pendingSizes: map[uint64]int{},
 	}
+	p.waitingCalls.MaxSize, p.waitingCalls.Timeout = maxSessionSize, overload.RefusalTimeout
+	p.waitTimer.Fire = p.releaseCalls
 	p.subscription.timer.Fire = p.sendSubscription
-	p.Denials = newDenialTable()
-	for _, saved := range p.state.Denials {
-		p.Denials.recordSubject(now, saved)
-	}
+	p.Denials = newDenialTable(now, p.listDenials())
+	p.listDenials = p.Denials.listSaved
 	p.endedBlocks = fairtable.New[ids.Identity, endedBlock, struct{}](maxEndedBlockCount)
 	p.RunPeriodically(now, protocol.HeartbeatInterval, p.sendHeartbeats)
 	return p
@@ -131,11 +121,10 @@ func (p *Pool) Add(now clock.Instant, id ids.Controller, issuerKey []byte, conn 
 	p.Timers.Schedule(&added.timer, added.detector.Deadline())
 	p.sessions = append(p.sessions, added)
 	added.Send(protocol.FlagUrgent, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Hello{Hello: &wirev1.Hello{
-		Incarnation: uint64(p.Incarnation), Address: p.address, Version: version.Number,
+		Incarnation: uint64(p.Incarnation), Address: p.Address, Version: version.Number,
 		Witness: p.buildWitnessReport(id), ChangesIndex: p.changesIndex,
 	}}})
 	added.Send(protocol.FlagUrgent, p.subscription.newMessage(0))
-	p.handler.ReportPresence(now, added)
 	return added, nil
 }
 
@@ -149,7 +138,7 @@ func (p *Pool) Remove(now clock.Instant, session *Session) {
 	p.Timers.Cancel(&session.timer)
 	p.sessions = slices.DeleteFunc(slices.Clone(p.sessions), func(other *Session) bool { return other == session })
 	// The controller may have stopped, and its last counter is the one that detects an old disk.
-	p.FlushChanges()
+	p.requestSave()
 	p.handler.HandleAvailability(now)
 	requests := session.requests
 	session.requests = ordered.Map[uint64, pendingRequest]{}
@@ -158,10 +147,13 @@ func (p *Pool) Remove(now clock.Instant, session *Session) {
 	}
 }
 
-// Broadcast sends message to every connected controller.
+// Broadcast sends a change of what ReportPresence reports. A controller that is starting
+// gets none, because it would read them seconds later and announce each as news.
 func (p *Pool) Broadcast(flags protocol.Flags, message *wirev1.RouterMessage) {
 	for _, session := range p.sessions {
-		session.Send(flags, message)
+		if session.HasAnswered() {
+			session.Send(flags, message)
+		}
 	}
 }
 
@@ -195,13 +187,11 @@ func (p *Pool) RunAtHeartbeat(run func(now clock.Instant)) {
 // rankKnowledge finds the controllers that are behind or outdated.
 func (p *Pool) rankKnowledge(now clock.Instant) {
 	var highestIndex uint64
-	p.hasCurrent = false
-	for _, session := range p.sessions {
-		if session.IsResponsive() {
-			highestIndex = max(highestIndex, session.status.Index)
-			p.hasCurrent = p.hasCurrent || session.isYoungerThan(currentAge)
-			p.availableAt = now
-		}
+	p.hadCurrent = p.hasCurrent
+	p.hasCurrent = p.hasResponsive(func(session *Session) bool { return session.isYoungerThan(currentAge) })
+	for _, session := range p.listResponsive() {
+		highestIndex = max(highestIndex, session.status.Index)
+		p.availableAt = now
 	}
 	for _, session := range p.sessions {
 		if session.status.GetIndex() >= min(p.settledIndex, highestIndex) {
@@ -216,6 +206,10 @@ func (p *Pool) rankKnowledge(now clock.Instant) {
 	} else {
 		p.canLoginSince = min(p.canLoginSince, now)
 	}
+}
+
+func (p *Pool) listResponsive() []*Session {
+	return slices.DeleteFunc(slices.Clone(p.sessions), func(session *Session) bool { return !session.IsResponsive() })
 }
 
 func (p *Pool) hasResponsive(isMatch func(*Session) bool) bool {
@@ -234,15 +228,7 @@ func (p *Pool) HasCurrent() bool { return p.hasCurrent }
 func (p *Pool) IsAvailable() bool { return p.HasIndex(0) }
 
 // CountResponsive returns the number of responsive controllers.
-func (p *Pool) CountResponsive() int {
-	count := 0
-	for _, session := range p.sessions {
-		if session.IsResponsive() {
-			count++
-		}
-	}
-	return count
-}
+func (p *Pool) CountResponsive() int { return len(p.listResponsive()) }
 
 // IsComplete reports whether every member of the cluster is connected.
 func (p *Pool) IsComplete() bool {
@@ -253,18 +239,17 @@ func (p *Pool) IsComplete() bool {
 // SelectOwner returns the controller that should own the circuits that current owns, or nil
 // if none is responsive. isNearer says that current is fit to stay, although another is nearer.
 func (p *Pool) SelectOwner(now clock.Instant, current *Session) (best *Session, isNearer bool) {
-	for _, candidate := range p.sessions {
-		if candidate.IsResponsive() && (best == nil || cmp.Or(
-			compareKnowledge(candidate, best), preferTrue(!candidate.isOverdue(), !best.isOverdue()), compareDistance(candidate, best),
-		) < 0) {
-			best = candidate
-		}
+	if candidates := p.listResponsive(); len(candidates) > 0 {
+		best = slices.MinFunc(candidates, func(a, b *Session) int {
+			return cmp.Or(compareKnowledge(a, b), preferTrue(!a.isOverdue(), !b.isOverdue()), compareDistance(a, b))
+		})
 	}
 	if best == nil || current == nil || !current.IsResponsive() {
 		return best, false
 	}
 	isLagging := current.behindSince != 0 && now.Sub(current.behindSince) >= maxIndexLag
-	if (isLagging || current.isOutdated()) && compareKnowledge(best, current) < 0 {
+	// When quorum returns, the owner's status may be the last to say so.
+	if (isLagging || p.hadCurrent && current.isOutdated()) && compareKnowledge(best, current) < 0 {
 		return best, false
 	}
 	if best.measureDistance(best.detector.Latency.Minimum()) < current.measureDistance(current.detector.Latency.Minimum()) {
@@ -286,35 +271,22 @@ func (p *Pool) IsSessionRequired(now clock.Instant) bool {
 func (p *Pool) IsRemoved() bool { return p.removalIndex != 0 }
 
 // ClusterTimeMs returns cluster time, or 0 if no controller has told it.
-func (p *Pool) ClusterTimeMs() int64 { return p.witness.ReadTimeMs(p.clock.Now()) }
+func (p *Pool) ClusterTimeMs() int64 { return p.witness.ReadTimeMs(p.Clock.Now()) }
 
-// Summary is the best of the responsive controllers' statuses.
-type Summary struct {
-	// Beacon is the latest signed cluster time, or nil.
-	Beacon          *wirev1.Beacon
-	IsAvailable     bool
-	ViewIndex       uint64
-	DirectoryDigest uint64
-	TicketExpiryMs  int64
-}
-
-// Summarize returns the current Summary.
-func (p *Pool) Summarize() Summary {
-	summary := Summary{Beacon: p.beacon}
+// Summarize returns the best of the responsive controllers' statuses: what devices are told, and the expiry of a new ticket.
+func (p *Pool) Summarize() (summary *wirev1.Welcome, ticketExpiryMs int64) {
+	summary = &wirev1.Welcome{Beacon: p.beacon}
 	var best *Session
-	for _, session := range p.sessions {
-		if !session.IsResponsive() {
-			continue
-		}
+	for _, session := range p.listResponsive() {
 		summary.ViewIndex = max(summary.ViewIndex, session.status.ViewIndex)
-		summary.TicketExpiryMs = max(summary.TicketExpiryMs, session.status.TicketExpiryMs)
+		ticketExpiryMs = max(ticketExpiryMs, session.status.TicketExpiryMs)
 		if best == nil || cmp.Or(compareKnowledge(session, best), cmp.Compare(session.preference, best.preference)) < 0 {
 			best = session
 		}
 	}
 	if best != nil {
-		summary.IsAvailable = true
+		summary.HasController = true
 		summary.DirectoryDigest = best.status.DirectoryDigest
 	}
-	return summary
+	return summary, ticketExpiryMs
 }

@@ -100,13 +100,13 @@ func (w *world) HandleChanges(_ clock.Instant, changes *wirev1.Changes) {
 }
 
 func newWorld(t *testing.T) *world {
-	w := &world{Environment: machine.Environment{Random: rand.New(rand.NewPCG(1, 2)), Logger: slog.New(slog.DiscardHandler)}, now: 1}
+	w := &world{Environment: machine.Environment{Settings: machine.Settings{Random: rand.New(rand.NewPCG(1, 2)), Logger: slog.New(slog.DiscardHandler), Clock: clock.System{}}}, now: 1}
 	state, err := LoadStateStore("", &pki.Credentials{})
 	if err != nil {
 		t.Fatal(err)
 	}
 	state.AcceptConfig(&wirev1.RouterConfig{Region: testRegion, Controllers: []*wirev1.ControllerInfo{{Id: 1}, {Id: 2}, {Id: 3}}})
-	w.pool = NewPool(w.now, &w.Environment, Options{Clock: clock.System{}, State: state, Handler: w})
+	w.pool = NewPool(w.now, &w.Environment, state, w)
 	for index, region := range []string{testRegion, testRegion, "west"} {
 		added := &fakeController{world: w, delay: 3 * time.Millisecond, status: &wirev1.Status{Ready: true, Index: 10, CanDial: true, CanLogin: true, Region: region}}
 		if region != testRegion {
@@ -321,18 +321,42 @@ func TestDenialFromSecondControllerIsRememberedAcrossRestart(t *testing.T) {
 		w.controllers[index].status.Index, w.controllers[index].status.Changes = 11, changes
 		w.runFor(time.Second)
 	}
-	if err := w.pool.save(); err != nil || w.changeCount != 1 {
-		t.Fatalf("error=%v change_count=%d, expected the identity to be handled once", err, w.changeCount)
+	if saveState(w.pool.StateStore); w.changeCount != 1 {
+		t.Fatalf("change_count=%d, expected the identity to be handled once", w.changeCount)
 	}
 	state, err := LoadStateStore(directory, &pki.Credentials{})
 	if err != nil {
 		t.Fatal(err)
 	}
-	restarted := NewPool(w.now, &w.Environment, Options{Clock: clock.System{}, State: state, Handler: w})
+	restarted := NewPool(w.now, &w.Environment, state, w)
 	for name, pool := range map[string]*Pool{"running": w.pool, "restarted": restarted} {
 		for allowedIndex, expected := range map[uint64]bool{10: true, 11: false} {
 			if _, isDenied := pool.Denials.Find(Access{Party: Party{Identity: 7}}, allowedIndex); isDenied != expected {
 				t.Errorf("%s: an allow at index=%d: denied=%t, expected %t", name, allowedIndex, isDenied, expected)
+			}
+		}
+	}
+}
+
+// The controllers' statuses have different phases, so the owner may be the last to announce its renewed lease.
+func TestReturnOfQuorumMovesNoCircuits(t *testing.T) {
+	for delay, expectedIndex := range map[time.Duration]int{protocol.StatusInterval: 0, time.Minute: 1} {
+		for phase := time.Duration(0); phase < protocol.HeartbeatInterval; phase += 100 * time.Millisecond {
+			w := newWorld(t)
+			for _, controller := range w.controllers {
+				controller.status.AgeMs = 60_000
+			}
+			w.runFor(5*time.Second + phase)
+			w.controllers[1].status.AgeMs = 0
+			w.controllers[1].sendStatus()
+			w.runAfter(delay, func() { w.controllers[0].status.AgeMs = 0 })
+			owner := w.controllers[0].session
+			for end := w.now.Add(maxIndexLag); w.now < end; {
+				w.runFor(50 * time.Millisecond)
+				owner, _ = w.pool.SelectOwner(w.now, owner)
+			}
+			if owner != w.controllers[expectedIndex].session {
+				t.Errorf("delay=%s phase=%s: owner=%d, expected %d", delay, phase, owner.ID(), expectedIndex+1)
 			}
 		}
 	}

@@ -1,6 +1,10 @@
 package controllers
 
 import (
+	"cmp"
+	"math"
+	"slices"
+
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -27,21 +31,26 @@ func (p *Pool) Receive(now clock.Instant, session *Session, message *wirev1.Cont
 	}
 	if wasResponsive != session.IsResponsive() {
 		p.handler.HandleAvailability(now)
-		p.resumeWaitingCalls(now)
+		p.Timers.Schedule(&p.waitTimer, now)
 	}
 	return nil
 }
 
-func (p *Pool) handleNotice(now clock.Instant, session *Session, message *wirev1.ControllerMessage) error {
+func (p *Pool) handleNotice(now clock.Instant, session *Session, message *wirev1.ControllerMessage) (err error) {
+	if !session.isTrusted && (message.GetConfig() != nil || message.GetBlocks() != nil) {
+		session.held = append(session.held, message)
+		return nil
+	}
 	switch body := message.Body.(type) {
 	case *wirev1.ControllerMessage_Status:
-		if err := p.handleStatus(now, session, body.Status); err != nil {
-			return err
+		err = p.handleStatus(now, session, body.Status)
+		for ; err == nil && session.isTrusted && len(session.held) > 0; session.held = session.held[1:] {
+			err = p.handleNotice(now, session, session.held[0])
 		}
 	case *wirev1.ControllerMessage_Config:
-		session.heldConfig = body.Config
+		p.handleConfig(now, body.Config)
 	case *wirev1.ControllerMessage_Blocks:
-		session.heldBlocks = body.Blocks
+		p.learnBlocks(now, session, body.Blocks)
 	case *wirev1.ControllerMessage_Witness:
 		report := p.buildWitnessReport(session.id)
 		report.Nonce = body.Witness.GetNonce()
@@ -52,27 +61,13 @@ func (p *Pool) handleNotice(now clock.Instant, session *Session, message *wirev1
 		}
 	case *wirev1.ControllerMessage_Error:
 		p.handleRefusal(now, body.Error)
-		return apierror.FromProto(body.Error)
+		err = apierror.FromProto(body.Error)
 	}
-	if session.isTrusted {
-		p.applyHeldMessages(now, session)
-	}
-	return nil
-}
-
-func (p *Pool) applyHeldMessages(now clock.Instant, session *Session) {
-	if config := session.heldConfig; config != nil {
-		session.heldConfig = nil
-		p.handleConfig(now, config)
-	}
-	if blocks := session.heldBlocks; blocks != nil {
-		session.heldBlocks = nil
-		p.learnBlocks(now, session, blocks)
-	}
+	return err
 }
 
 func (p *Pool) buildWitnessReport(receiver ids.Controller) *wirev1.WitnessReport {
-	return p.witness.BuildReport(receiver, p.ClusterEpoch(), p.FindDiskCounter(receiver), p.clock.Now())
+	return p.witness.BuildReport(receiver, p.ClusterEpoch(), p.FindDiskCounter(receiver), p.Clock.Now())
 }
 
 func (p *Pool) handleStatus(now clock.Instant, session *Session, status *wirev1.Status) error {
@@ -83,13 +78,14 @@ func (p *Pool) handleStatus(now clock.Instant, session *Session, status *wirev1.
 			return err
 		}
 	}
-	p.RecordDiskCounter(session.id, status.DiskCounter)
-	p.witness.ObserveStatus(session.id, status, p.clock.Now())
+	p.recordDiskCounter(session.id, status.DiskCounter)
+	p.witness.ObserveStatus(session.id, status, p.Clock.Now())
 	if session.status == nil {
 		session.detector.Latency.Observe(now.Sub(session.sampledAt))
 		// Hello is answered slowly after a controller's start, so the next heartbeat measures again.
 		session.sampledAt = now.Add(-sampleInterval)
 		p.Logger.Info("connected to controller", "controller_id", session.id, "log_index", status.Index)
+		p.handler.ReportPresence(now, session)
 	}
 	session.status = status
 	if status.Index >= p.settledIndex {
@@ -107,7 +103,7 @@ func (p *Pool) handleStatus(now clock.Instant, session *Session, status *wirev1.
 }
 
 func (p *Pool) adoptClusterEpoch(now clock.Instant, source *Session, epoch *wirev1.ClusterEpoch) error {
-	hasAdvanced, err := p.AcceptClusterEpoch(epoch)
+	hasAdvanced, err := p.acceptClusterEpoch(epoch)
 	for _, other := range p.sessions {
 		// The next Hello tells a controller of an older epoch to stop. A survivor follows by itself, and would lose its view of the network.
 		if hasAdvanced && other != source && !protocol.IsSurvivor(epoch, other.id) {
@@ -126,7 +122,7 @@ func (p *Pool) applyChanges(now clock.Instant, status *wirev1.Status) {
 		return
 	}
 	// The first controller to reach an index may have lacked the history to list its denials.
-	hasNewDenial := p.recordDenials(now, changes.RevocationIndex, changes.Denials)
+	hasNewDenial := p.Denials.recordSubjects(now, changes.RevocationIndex, changes.Denials)
 	if changes.RevocationIndex != 0 && changes.RevocationIndex <= heardIndex && !hasNewDenial {
 		changes.Denials = nil
 		changes.Everything = false
@@ -137,6 +133,17 @@ func (p *Pool) applyChanges(now clock.Instant, status *wirev1.Status) {
 	}
 	p.revocationIndex = max(p.revocationIndex, changes.RevocationIndex)
 	p.handler.HandleChanges(now, changes)
+}
+
+// MayRevoke reports whether changes outdates an answer from index. isNamed says that changes lists a subject of the answer.
+func MayRevoke(changes *wirev1.Changes, isNamed bool, index uint64) bool {
+	return (isNamed || changes.Everything || protocol.ContainsIndex(changes.Lost, index)) && index < cmp.Or(changes.RevocationIndex, math.MaxUint64)
+}
+
+// ContainsID reports whether a controller's list has id.
+func ContainsID[ID ~uint32](ascending []uint32, id ID) bool {
+	_, isFound := slices.BinarySearch(ascending, uint32(id))
+	return isFound
 }
 
 func (p *Pool) handleConfig(now clock.Instant, config *wirev1.RouterConfig) {

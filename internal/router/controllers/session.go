@@ -61,9 +61,8 @@ type Session struct {
 	status *wirev1.Status
 	// isTrusted says that the last status was of the router's cluster epoch.
 	isTrusted bool
-	// heldConfig and heldBlocks wait for isTrusted.
-	heldConfig *wirev1.RouterConfig
-	heldBlocks *wirev1.BlockList
+	// held has the configurations and blocks that wait for isTrusted.
+	held []*wirev1.ControllerMessage
 	// sampledAt is when the latency was last measured, or Hello was sent.
 	sampledAt clock.Instant
 	// suspectAt is when the controller was last found silent, or 0. A request from before then measures the outage.

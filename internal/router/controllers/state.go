@@ -14,7 +14,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/atomicfile"
@@ -26,48 +25,38 @@ import (
 const (
 	stateFormatVersion = 1
 	stateFileName      = "router-state"
-	// counterSaveInterval bounds the writes that disk counters and denials cause.
-	counterSaveInterval = 30 * time.Second
-	maxSavedDenialCount = 4096
+	// saveInterval bounds the writes that disk counters and denials cause.
+	saveInterval = 30 * time.Second
 )
 
-// StateStore holds what a router remembers about its cluster: the epoch, its
-// configuration and the members' disk counters. A router can start without it,
-// and a stalled disk delays no caller. It is safe for concurrent use.
+// StateStore holds what a router remembers about its cluster. A router can start without it, and
+// a stalled disk delays no caller. The lock that is given to SaveChanges guards every other method.
 type StateStore struct {
 	// path is empty if nothing is saved.
-	path   string
-	config atomic.Pointer[wirev1.RouterConfig]
+	path string
 	// saveNow asks for a write without delay.
 	saveNow chan struct{}
-
-	// mutex is a leaf in the lock order. The messages inside state are immutable.
-	mutex sync.Mutex
-	state *wirev1.RouterState
-	dirty bool
+	// The messages inside state are immutable. Its Denials are those of the last listDenials.
+	state       *wirev1.RouterState
+	listDenials func() []*wirev1.SavedDenial
 }
 
 // LoadStateStore reads the state in directory, which may be empty or absent. If
 // directory is "", nothing is read or saved.
 func LoadStateStore(directory string, credentials *pki.Credentials) (*StateStore, error) {
-	store := &StateStore{
-		saveNow: make(chan struct{}, 1),
-		state:   &wirev1.RouterState{FormatVersion: stateFormatVersion, ClusterId: credentials.ClusterID, RouterId: credentials.ID},
-	}
+	saved := &wirev1.RouterState{FormatVersion: stateFormatVersion, ClusterId: credentials.ClusterID, RouterId: credentials.ID}
+	store := &StateStore{saveNow: make(chan struct{}, 1), state: saved, listDenials: saved.GetDenials}
 	if directory == "" {
 		return store, nil
 	}
 	store.path = filepath.Join(directory, stateFileName)
 	content, err := os.ReadFile(store.path)
-	if errors.Is(err, fs.ErrNotExist) {
+	switch size := len(content) - crc32.Size; {
+	case errors.Is(err, fs.ErrNotExist):
 		return store, os.MkdirAll(directory, 0o700)
-	}
-	if err != nil {
+	case err != nil:
 		return nil, err
-	}
-	saved, size := new(wirev1.RouterState), len(content)-crc32.Size
-	switch {
-	case size < 0 || crc32.ChecksumIEEE(content[:size]) != binary.BigEndian.Uint32(content[size:]) || saved.UnmarshalVT(content[:size]) != nil:
+	case size <= 0 || crc32.ChecksumIEEE(content[:size]) != binary.BigEndian.Uint32(content[size:]) || saved.UnmarshalVT(content[:size]) != nil:
 		return nil, fmt.Errorf("%s is corrupt; delete it, and the router fetches its state from the controllers", store.path)
 	case saved.FormatVersion != stateFormatVersion:
 		return nil, fmt.Errorf("%s has format version %d, and this release reads version %d", store.path, saved.FormatVersion, stateFormatVersion)
@@ -75,55 +64,29 @@ func LoadStateStore(directory string, credentials *pki.Credentials) (*StateStore
 		return nil, fmt.Errorf("%s belongs to router %d of cluster %s, and the credentials to router %d of cluster %s",
 			store.path, saved.RouterId, saved.ClusterId, credentials.ID, credentials.ClusterID)
 	}
-	store.state = saved
-	store.config.Store(saved.Config)
 	return store, nil
 }
 
-// SaveChanges writes the state in the background until ctx ends.
-func (s *StateStore) SaveChanges(ctx context.Context, logger *slog.Logger) {
-	if s.path == "" {
-		return
-	}
-	ticker := time.NewTicker(counterSaveInterval)
-	defer ticker.Stop()
-	for hasEnded := false; !hasEnded; {
+// SaveChanges writes the state in the background until ctx ends, and then once more. It holds lock only to encode it.
+func (s *StateStore) SaveChanges(ctx context.Context, lock sync.Locker, logger *slog.Logger) {
+	for hasEnded := s.path == ""; !hasEnded; {
 		select {
 		case <-s.saveNow:
-		case <-ticker.C:
+		case <-time.After(saveInterval):
 		case <-ctx.Done():
 			hasEnded = true
 		}
-		if err := s.save(); err != nil {
+		lock.Lock()
+		s.state.Denials = s.listDenials()
+		content, _ := s.state.MarshalVT() // The generated encoder has no failure case.
+		lock.Unlock()
+		if err := atomicfile.Write(s.path, binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(content)), atomicfile.Private); err != nil {
 			logger.Warn("router state is not saved", "error", err)
 		}
 	}
 }
 
-func (s *StateStore) save() error {
-	s.mutex.Lock()
-	dirty := s.dirty
-	s.dirty = false
-	content, err := s.state.MarshalVT()
-	s.mutex.Unlock()
-	if dirty && err == nil {
-		err = atomicfile.Write(s.path, binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(content)), atomicfile.Private)
-	}
-	if err != nil {
-		s.mutex.Lock()
-		s.dirty = true
-		s.mutex.Unlock()
-	}
-	return err
-}
-
 func (s *StateStore) requestSave() {
-	s.dirty = true
-	s.FlushChanges()
-}
-
-// FlushChanges starts saving any unsaved change, and does not wait.
-func (s *StateStore) FlushChanges() {
 	select {
 	case s.saveNow <- struct{}{}:
 	default:
@@ -131,7 +94,19 @@ func (s *StateStore) FlushChanges() {
 }
 
 // Config returns the current configuration, or nil. It must not be modified.
-func (s *StateStore) Config() *wirev1.RouterConfig { return s.config.Load() }
+func (s *StateStore) Config() *wirev1.RouterConfig { return s.state.Config }
+
+// ClusterEpoch returns the greatest epoch seen, or nil.
+func (s *StateStore) ClusterEpoch() *wirev1.ClusterEpoch { return s.state.ClusterEpoch }
+
+// Backlog returns the last argument of SetBacklog, also from an earlier start, or nil. It must not be modified.
+func (s *StateStore) Backlog() *wirev1.CircuitReport { return s.state.Backlog }
+
+// SetBacklog saves what the next start must report for the access log, and takes ownership of it.
+func (s *StateStore) SetBacklog(backlog *wirev1.CircuitReport) {
+	s.state.Backlog = backlog
+	s.requestSave()
+}
 
 // FindController returns a member of the current configuration, or nil.
 func (s *StateStore) FindController(id ids.Controller) *wirev1.ControllerInfo {
@@ -144,31 +119,17 @@ func (s *StateStore) FindController(id ids.Controller) *wirev1.ControllerInfo {
 }
 
 // AcceptConfig makes config the current one unless its index is lower.
-func (s *StateStore) AcceptConfig(config *wirev1.RouterConfig) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if config.Index < s.state.Config.GetIndex() {
-		return false
-	}
-	if !config.EqualVT(s.state.Config) {
+func (s *StateStore) AcceptConfig(config *wirev1.RouterConfig) (isCurrent bool) {
+	isCurrent = config.Index >= s.state.Config.GetIndex()
+	if isCurrent && !config.EqualVT(s.state.Config) {
+		s.state.Config = config
 		s.requestSave()
 	}
-	s.state.Config = config
-	s.config.Store(config)
-	return true
+	return isCurrent
 }
 
-// ClusterEpoch returns the greatest epoch seen, or nil.
-func (s *StateStore) ClusterEpoch() *wirev1.ClusterEpoch {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.state.ClusterEpoch
-}
-
-// AcceptClusterEpoch refuses an older or rival epoch, and adopts a newer one.
-func (s *StateStore) AcceptClusterEpoch(offered *wirev1.ClusterEpoch) (advanced bool, err error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+// acceptClusterEpoch refuses an older or rival epoch, and adopts a newer one.
+func (s *StateStore) acceptClusterEpoch(offered *wirev1.ClusterEpoch) (hasAdvanced bool, err error) {
 	known := s.state.ClusterEpoch
 	if offered.GetNumber() > known.GetNumber() {
 		s.state.ClusterEpoch = offered
@@ -182,42 +143,23 @@ func (s *StateStore) AcceptClusterEpoch(offered *wirev1.ClusterEpoch) (advanced 
 	return false, nil
 }
 
-// saveDenial forgets the oldest denial at the limit.
-func (s *StateStore) saveDenial(denial *wirev1.SavedDenial) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.state.Denials = append(s.state.Denials[max(0, len(s.state.Denials)+1-maxSavedDenialCount):], denial)
-	s.dirty = true
-}
-
 // FindDiskCounter returns the greatest counter heard from a controller, or nil.
 func (s *StateStore) FindDiskCounter(id ids.Controller) *wirev1.DiskCounter {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if index := s.indexDiskCounter(id); index >= 0 {
-		return s.state.DiskCounters[index]
+	for _, counter := range s.state.DiskCounters {
+		if ids.Controller(counter.ControllerId) == id {
+			return counter
+		}
 	}
 	return nil
 }
 
-func (s *StateStore) indexDiskCounter(id ids.Controller) int {
-	return slices.IndexFunc(s.state.DiskCounters, func(counter *wirev1.DiskCounter) bool { return ids.Controller(counter.ControllerId) == id })
-}
-
-// RecordDiskCounter keeps the counter that a controller sent, if it is its greatest.
-func (s *StateStore) RecordDiskCounter(sender ids.Controller, counter *wirev1.DiskCounter) {
-	if counter == nil || ids.Controller(counter.ControllerId) != sender {
-		return
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	index := s.indexDiskCounter(sender)
-	if index < 0 {
-		s.state.DiskCounters, s.dirty = append(s.state.DiskCounters, counter), true
-		return
-	}
-	known := s.state.DiskCounters[index]
-	if cmp.Or(cmp.Compare(counter.ClusterEpoch, known.ClusterEpoch), cmp.Compare(counter.RaftId, known.RaftId), cmp.Compare(counter.Counter, known.Counter)) > 0 {
-		s.state.DiskCounters[index], s.dirty = counter, true
+// recordDiskCounter keeps the counter that a controller sent, if it is its greatest.
+func (s *StateStore) recordDiskCounter(sender ids.Controller, counter *wirev1.DiskCounter) {
+	switch known := s.FindDiskCounter(sender); {
+	case counter == nil || ids.Controller(counter.ControllerId) != sender:
+	case known == nil:
+		s.state.DiskCounters = append(s.state.DiskCounters, counter)
+	case cmp.Or(cmp.Compare(counter.ClusterEpoch, known.ClusterEpoch), cmp.Compare(counter.RaftId, known.RaftId), cmp.Compare(counter.Counter, known.Counter)) > 0:
+		s.state.DiskCounters[slices.Index(s.state.DiskCounters, known)] = counter
 	}
 }

@@ -1,12 +1,18 @@
 package controllers
 
 import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/router/machine"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -18,17 +24,63 @@ func saveTestState(t *testing.T) (directory string) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if _, err := state.AcceptClusterEpoch(&wirev1.ClusterEpoch{Number: 2, Id: []byte("a")}); err != nil {
+	if _, err := state.acceptClusterEpoch(&wirev1.ClusterEpoch{Number: 2, Id: []byte("a")}); err != nil {
 		t.Fatal(err)
 	}
 	state.AcceptConfig(&wirev1.RouterConfig{Index: 10})
-	state.RecordDiskCounter(1, &wirev1.DiskCounter{ControllerId: 1, Counter: 9})
-	state.RecordDiskCounter(1, &wirev1.DiskCounter{ControllerId: 1, Counter: 8})
-	state.RecordDiskCounter(2, &wirev1.DiskCounter{ControllerId: 1, Counter: 99})
-	if err := state.save(); err != nil {
-		t.Fatal(err)
-	}
+	state.recordDiskCounter(1, &wirev1.DiskCounter{ControllerId: 1, Counter: 9})
+	state.recordDiskCounter(1, &wirev1.DiskCounter{ControllerId: 1, Counter: 8})
+	state.recordDiskCounter(2, &wirev1.DiskCounter{ControllerId: 1, Counter: 99})
+	saveState(state)
 	return directory
+}
+
+func saveState(state *StateStore) {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	state.SaveChanges(ctx, new(sync.Mutex), slog.Default())
+}
+
+func TestDenialsAndRefusalsSurviveARestart(t *testing.T) {
+	directory := t.TempDir()
+	startPool := func() *Pool {
+		state, err := LoadStateStore(directory, testCredentials)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return NewPool(0, &machine.Environment{Settings: machine.Settings{Random: rand.New(rand.NewPCG(1, 1))}}, state, nil)
+	}
+	pool, party, flooder := startPool(), Party{1, 11}, Party{3, 33}
+	refusals := map[Access]Denial{
+		{Party: party, Service: 5}:                        {Index: 10},
+		{Party: party, IsHost: true, ServiceName: "echo"}: {Index: 11},
+		{Party: party, Router: 9}:                         {Index: 12, IsRouterDenial: true},
+		{Party: party, Binding: 77}:                       {Index: 13, IsRouterDenial: true},
+	}
+	for access, denial := range refusals {
+		pool.Denials.Record(0, access, denial)
+	}
+	for service := range ids.Service(2 * maxSavedRefusalCount) {
+		pool.Denials.Record(0, Access{Party: flooder, Service: 1 + service}, Denial{Index: 14})
+	}
+	forgotten := Access{Party: party, Binding: 78}
+	pool.Denials.Record(0, forgotten, Denial{Index: 15})
+	pool.Denials.Forget(forgotten)
+	pool.Denials.recordSubjects(0, 16, []*wirev1.Denial{{IdentityId: 2, ValidKeyPrefix: 23}})
+	saveState(pool.StateStore)
+
+	restored := startPool().Denials
+	for access, expected := range refusals {
+		if denial, _ := restored.Find(access, 9); denial != expected {
+			t.Errorf("access=%+v: denial=%+v, expected %+v", access, denial, expected)
+		}
+	}
+	expectDenied(t, restored, forgotten, 9, false)
+	expectDenied(t, restored, Access{Party: Party{2, 22}}, 9, true)
+	expectDenied(t, restored, Access{Party: Party{2, 23}}, 9, false)
+	if count, expected := restored.entries.Len(), len(refusals)+maxSavedRefusalCount+1; count != expected {
+		t.Errorf("entry_count=%d, expected %d", count, expected)
+	}
 }
 
 func TestStateSurvivesARestart(t *testing.T) {
@@ -47,7 +99,7 @@ func TestStateSurvivesARestart(t *testing.T) {
 		id       string
 		accepted bool
 	}{{1, "a", false}, {2, "rival", false}, {2, "a", true}, {3, "b", true}} {
-		if _, err := state.AcceptClusterEpoch(&wirev1.ClusterEpoch{Number: testCase.number, Id: []byte(testCase.id)}); (err == nil) != testCase.accepted {
+		if _, err := state.acceptClusterEpoch(&wirev1.ClusterEpoch{Number: testCase.number, Id: []byte(testCase.id)}); (err == nil) != testCase.accepted {
 			t.Errorf("%+v: error = %v", testCase, err)
 		}
 	}

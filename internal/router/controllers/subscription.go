@@ -29,7 +29,9 @@ func (p *Pool) Unsubscribe(service ids.Service) {
 }
 
 func (p *Pool) sendSubscription(clock.Instant) {
-	p.Broadcast(protocol.FlagUrgent, p.subscription.newMessage(p.subscription.sentCount))
+	for _, session := range p.sessions {
+		session.Send(protocol.FlagUrgent, p.subscription.newMessage(p.subscription.sentCount))
+	}
 	p.subscription.sentCount = p.subscription.services.Len()
 }
 

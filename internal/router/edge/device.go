@@ -83,10 +83,8 @@ func (d *Device) handleFrame(now clock.Instant, frameType protocol.FrameType, fl
 		if message.UnmarshalVT(payload) != nil {
 			return false
 		}
-		if err := checkSize(message, len(payload)); err != nil {
-			d.replyError(message.RequestId, apierror.ToProto(err))
-		} else {
-			d.handleMessage(now, message)
+		if err := d.handleMessage(now, message, len(payload)); err != nil {
+			d.reply(message.RequestId, nil, apierror.ToProto(err))
 		}
 		return true
 	}
@@ -101,28 +99,26 @@ func (d *Device) acquireHost() *egress.Host {
 	return d.host
 }
 
-func checkSize(message *wirev1.DeviceMessage, size int) error {
+// handleMessage returns the error of a request that is invalid. size is that of its encoding.
+func (d *Device) handleMessage(now clock.Instant, message *wirev1.DeviceMessage, size int) error {
 	tokenSize := len(message.GetLogin().GetIdToken()) + len(message.GetPresent().GetToken()) + len(message.GetLookup().GetToken()) +
 		len(message.GetBind().GetToken()) + len(message.GetRenew().GetToken())
 	if limit := min(maxRequestSize+tokenSize, maxMessageSize); size > limit && message.GetClose() == nil {
 		return apierror.New(apierror.InvalidArgument, "the request is too large: size=%d limit=%d", size, limit)
 	}
-	return nil
-}
-
-func (d *Device) handleMessage(now clock.Instant, message *wirev1.DeviceMessage) {
 	requestID := message.RequestId
 	switch body := message.Body.(type) {
 	case *wirev1.DeviceMessage_Ping:
+		d.sendLoad(now)
 		d.handlePing(requestID, body.Ping)
 	case *wirev1.DeviceMessage_Present:
-		d.server.ingress.Present(now, d.client, body.Present.GetToken())
+		d.client.Present(now, body.Present.GetToken())
 	case *wirev1.DeviceMessage_Resolve:
 		d.sendLoad(now)
-		d.handleResolve(now, message)
+		d.handleResolve(now, message, nil)
 	case *wirev1.DeviceMessage_Close:
 		delete(d.queuedOpens, body.Close.GetChannel())
-		d.server.ingress.CloseChannel(now, d.client, body.Close)
+		d.client.CloseChannel(now, body.Close)
 	case *wirev1.DeviceMessage_Unbind:
 		d.handleUnbind(now, body.Unbind)
 	case *wirev1.DeviceMessage_Login:
@@ -130,48 +126,34 @@ func (d *Device) handleMessage(now clock.Instant, message *wirev1.DeviceMessage)
 	case *wirev1.DeviceMessage_Lookup:
 		body.Lookup.Device = d.identity
 		request := &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Lookup{Lookup: body.Lookup}}
-		d.relay(now, requestID, controllers.Call{Need: controllers.NeedDial, MinIndex: body.Lookup.MinIndex, Request: request}, nil)
+		d.relay(now, requestID, controllers.Call{Need: controllers.NeedDial, MinIndex: body.Lookup.MinIndex, Request: request})
 	case *wirev1.DeviceMessage_Renew:
 		body.Renew.Device = d.identity
-		d.relay(now, requestID, controllers.Call{Need: controllers.NeedLogin, Request: &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Renew{Renew: body.Renew}}}, nil)
+		d.relay(now, requestID, controllers.Call{Need: controllers.NeedLogin, Request: &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Renew{Renew: body.Renew}}})
 	case *wirev1.DeviceMessage_Bind:
-		d.relayBind(now, requestID, body.Bind)
+		return d.relayBind(now, requestID, body.Bind)
 	case *wirev1.DeviceMessage_Keys:
-		d.relay(now, requestID, controllers.Call{Request: &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Keys{Keys: body.Keys}}}, nil)
+		d.relay(now, requestID, controllers.Call{Request: &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Keys{Keys: body.Keys}}})
 	case *wirev1.DeviceMessage_Path:
 		body.Path.Device = d.identity
-		d.relay(now, requestID, controllers.Call{Request: &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Path{Path: body.Path}}}, nil)
+		d.relay(now, requestID, controllers.Call{Request: &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Path{Path: body.Path}}})
 	default:
-		d.replyError(requestID, apierror.ToProto(apierror.New(apierror.InvalidArgument, "this router does not know the request's type")))
+		return apierror.New(apierror.InvalidArgument, "this router does not know the request's type")
 	}
+	return nil
 }
 
-// handleResolve holds a Resolve that follows the login which will give the connection its session.
-func (d *Device) handleResolve(now clock.Instant, message *wirev1.DeviceMessage) {
-	if d.loginCount > 0 && len(d.heldResolves) < maxHeldResolveCount && d.client.SessionExpiryMs() <= d.server.pool.ClusterTimeMs() {
+// handleResolve holds a Resolve that follows the login which will give the connection its session. loginFailure is that login's error.
+func (d *Device) handleResolve(now clock.Instant, message *wirev1.DeviceMessage, loginFailure *apiv1.Error) {
+	switch {
+	case loginFailure != nil:
+		d.reply(message.RequestId, nil, loginFailure)
+	case d.loginCount > 0 && len(d.heldResolves) < maxHeldResolveCount && d.client.SessionExpiryMs() <= d.server.pool.ClusterTimeMs():
 		d.heldResolves = append(d.heldResolves, message)
-		return
-	}
-	d.server.ingress.Resolve(now, d.client, message.GetResolve(), func(offer *wirev1.Offer, failure *apiv1.Error) {
-		if failure != nil {
-			d.replyError(message.RequestId, failure)
-		} else {
-			d.reply(message.RequestId, &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Offer{Offer: offer}})
-		}
-	})
-}
-
-// finishLogin answers the held resolves, with the login's error if it has one.
-func (d *Device) finishLogin(now clock.Instant, failure *apiv1.Error) {
-	held := d.heldResolves
-	d.heldResolves = nil
-	d.loginCount--
-	for _, message := range held {
-		if failure != nil {
-			d.replyError(message.RequestId, failure)
-		} else {
-			d.handleResolve(now, message)
-		}
+	default:
+		d.client.Resolve(now, message.GetResolve(), func(offer *wirev1.Offer, failure *apiv1.Error) {
+			d.reply(message.RequestId, &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Offer{Offer: offer}}, failure)
+		})
 	}
 }
 
@@ -185,7 +167,7 @@ func (d *Device) handlePing(requestID uint64, ping *wirev1.Ping) {
 	}
 	d.isWatching = d.isWatching || ping.Watch
 	if requestID != 0 {
-		d.reply(requestID, newWelcomeMessage(d.server.newWelcome()))
+		d.reply(requestID, newWelcomeMessage(d.server.newWelcome()), nil)
 	}
 }
 
@@ -199,18 +181,17 @@ func (d *Device) handleUnbind(now clock.Instant, request *wirev1.Unbind) {
 	}
 }
 
-// reply sends a view in the data class, since it may be large, and anything else as signaling.
-func (d *Device) reply(requestID uint64, message *wirev1.EdgeMessage) {
+// reply sends failure, if there is one and the request has an ID, or else message: a view in the data class, since it may be large, and anything else as signaling.
+func (d *Device) reply(requestID uint64, message *wirev1.EdgeMessage, failure *apiv1.Error) {
 	flags := protocol.FlagUrgent
-	if message.GetLookup() != nil || message.GetLogin().GetView() != nil {
+	switch {
+	case failure != nil && requestID == 0:
+		return
+	case failure != nil:
+		message = &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Error{Error: failure}}
+	case message.GetLookup() != nil || message.GetLogin().GetView() != nil:
 		flags = 0
 	}
 	message.RequestId = requestID
 	d.conn.SendMessage(protocol.Flow{}, flags, message)
-}
-
-func (d *Device) replyError(requestID uint64, failure *apiv1.Error) {
-	if requestID != 0 {
-		d.reply(requestID, &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Error{Error: failure}})
-	}
 }

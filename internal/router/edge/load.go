@@ -2,7 +2,6 @@ package edge
 
 import (
 	"bytes"
-	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
@@ -17,40 +16,38 @@ func (d *Device) handleSegment(now clock.Instant, flags protocol.Flags, header *
 		return
 	}
 	if !header.IsOpen || header.IsRepeat {
-		d.server.ingress.HandleSegment(now, d.client, flags, header, segment)
+		d.client.HandleSegment(now, flags, header, segment)
 		return
 	}
 	scheduler, timeout := &d.server.Scheduler, overload.RefusalTimeout
 	if flags&protocol.FlagBackground != 0 {
-		scheduler, timeout, flags = &d.server.idleResumptions, protocol.IdleMoveTimeout, flags&^protocol.FlagBackground
+		scheduler, timeout, flags = &d.server.IdleResumptions, protocol.IdleMoveTimeout, flags&^protocol.FlagBackground
 	}
 	if d.sendLoad(now); scheduler.TryStart(now, uint64(d.identity.IdentityId)) {
-		d.server.ingress.HandleSegment(now, d.client, flags, header, segment)
-	} else {
-		d.queueOpen(now, scheduler, timeout, flags, *header, bytes.Clone(segment))
+		d.client.HandleSegment(now, flags, header, segment)
+		return
 	}
-}
-
-func (d *Device) queueOpen(now clock.Instant, scheduler *overload.Scheduler, timeout time.Duration, flags protocol.Flags, header protocol.ChannelHeader, segment []byte) {
 	if d.queuedOpens == nil {
 		d.queuedOpens = map[uint64]struct{}{}
 	}
 	d.queuedOpens[header.Channel] = struct{}{}
-	scheduler.Enqueue(now, overload.Task{Key: uint64(d.identity.IdentityId), Size: len(segment), Timeout: timeout, Run: func(now clock.Instant, refusal error) {
-		_, isOpen := d.queuedOpens[header.Channel]
-		if delete(d.queuedOpens, header.Channel); len(d.queuedOpens) == 0 {
+	// These copies keep an open that does not wait free of allocations.
+	saved, queued, queuedFlags, isBackground := *header, bytes.Clone(segment), flags, scheduler == &d.server.IdleResumptions
+	scheduler.Enqueue(now, overload.Task{Key: uint64(d.identity.IdentityId), Size: len(queued), Timeout: timeout, Run: func(now clock.Instant, refusal error) {
+		_, isOpen := d.queuedOpens[saved.Channel]
+		if delete(d.queuedOpens, saved.Channel); len(d.queuedOpens) == 0 {
 			d.queuedOpens = nil
 		}
 		switch {
 		case !isOpen || d.isRemoved:
-		case refusal != nil && scheduler == &d.server.idleResumptions:
+		case refusal != nil && isBackground:
 			// The host will not keep the stream much longer, so it now takes turns with new opens.
-			d.handleSegment(now, flags, &header, segment)
+			d.handleSegment(now, queuedFlags, &saved, queued)
 		case refusal != nil:
 			d.sendLoad(now)
-			d.client.SendClose(header.Channel, apierror.ToProto(refusal), true)
+			d.client.SendClose(saved.Channel, apierror.ToProto(refusal), true)
 		default:
-			d.server.ingress.HandleSegment(now, d.client, flags, &header, segment)
+			d.client.HandleSegment(now, queuedFlags, &saved, queued)
 		}
 	}})
 }
@@ -58,12 +55,12 @@ func (d *Device) queueOpen(now clock.Instant, scheduler *overload.Scheduler, tim
 // sendLoad tells a device that starts new work of the router's level, if there is one.
 func (d *Device) sendLoad(now clock.Instant) {
 	load := d.server.Scheduler.TakeLoad(now)
-	if load == nil || load == d.sentLoad {
+	if load == nil || load == d.sentLoad || load.IntervalUs == 0 && d.sentLoad.GetIntervalUs() == 0 {
 		return
 	}
 	// A device that obeys a level can learn of its change from the next answer, which saves a write.
 	flags := protocol.FlagBackground
-	if d.sentLoad.GetIntervalUs() == 0 && load.IntervalUs != 0 || now.Sub(d.loadSentAt) >= overload.Lifetime {
+	if d.sentLoad.GetIntervalUs() == 0 || now.Sub(d.loadSentAt) >= overload.Lifetime {
 		flags = protocol.FlagUrgent
 	}
 	d.sentLoad, d.loadSentAt = load, now

@@ -11,7 +11,6 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ordered"
-	"github.com/wirrin-logistics/holdfast/internal/overload"
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
 	"github.com/wirrin-logistics/holdfast/internal/router/egress"
 	"github.com/wirrin-logistics/holdfast/internal/router/ingress"
@@ -30,16 +29,6 @@ const (
 	// presenceDelay is how long a connect or a disconnect waits for others, and for the device's version and login, to share a report.
 	presenceDelay = 100 * time.Millisecond
 )
-
-// Options configures a Server.
-type Options struct {
-	Pool    *controllers.Pool
-	Links   *link.Table
-	Ingress *ingress.Ingress
-	Egress  *egress.Egress
-	// AfterInput is as in overload.Config.
-	AfterInput overload.AfterInput
-}
 
 // account is what the connections of one key share.
 type account struct {
@@ -66,17 +55,11 @@ type Server struct {
 	reportTimer clock.Timer
 	// announced is what every device that must know it has been told.
 	announced *wirev1.Welcome
-	// idleResumptions admits the opens of idle streams that move here. They must all be served, so refusing one would only add load, and they raise no level.
-	idleResumptions overload.Scheduler
 }
 
 // NewServer returns a Server with no connections.
-func NewServer(environment *machine.Environment, options Options) *Server {
-	s := &Server{
-		Environment: environment, pool: options.Pool, links: options.Links, ingress: options.Ingress, egress: options.Egress,
-		accounts: map[uint64]*account{}, announced: &wirev1.Welcome{},
-	}
-	s.idleResumptions = overload.NewScheduler(overload.Config{Node: "the ingress", MinTurnLength: overload.MinOpenTurnLength, IsBackground: true, AfterInput: options.AfterInput})
+func NewServer(environment *machine.Environment, pool *controllers.Pool, links *link.Table, dialers *ingress.Ingress, hosts *egress.Egress) *Server {
+	s := &Server{Environment: environment, pool: pool, links: links, ingress: dialers, egress: hosts, accounts: map[uint64]*account{}, announced: &wirev1.Welcome{}}
 	s.reportTimer.Fire = s.reportChanges
 	s.pool.RunAtHeartbeat(s.sweepDevices)
 	return s
@@ -110,7 +93,7 @@ func (s *Server) Add(now clock.Instant, identity *wirev1.Device, sourceAddress s
 	s.unreported.Set(keyPrefix, added)
 	s.Timers.ScheduleBy(&s.reportTimer, now.Add(presenceDelay))
 	added.sendLoad(now)
-	added.reply(0, newWelcomeMessage(s.newWelcome()))
+	added.reply(0, newWelcomeMessage(s.newWelcome()), nil)
 	return added, nil
 }
 
@@ -126,7 +109,7 @@ func (s *Server) Remove(now clock.Instant, device *Device, wasClosedByPeer bool)
 		// A middlebox may have reset it, and the device may then wait for a saturated router.
 		resumeTimeout = protocol.ResumeTimeout
 	}
-	s.ingress.Detach(now, device.client, resumeTimeout)
+	device.client.Detach(now, resumeTimeout)
 	if device.host != nil {
 		s.egress.Detach(now, device.host)
 	}
@@ -150,11 +133,10 @@ func (s *Server) RemoveAll(now clock.Instant) {
 }
 
 func (s *Server) newWelcome() *wirev1.Welcome {
-	summary := s.pool.Summarize()
-	return &wirev1.Welcome{
-		Beacon: summary.Beacon, Draining: s.pool.Config().GetDraining(), HasController: summary.IsAvailable,
-		ViewIndex: summary.ViewIndex, DirectoryDigest: summary.DirectoryDigest, IsIsolated: s.links.IsIsolated(),
-	}
+	welcome, _ := s.pool.Summarize()
+	welcome.Draining = s.pool.Config().GetDraining()
+	welcome.IsIsolated = s.links.IsIsolated()
+	return welcome
 }
 
 func newWelcomeMessage(welcome *wirev1.Welcome) *wirev1.EdgeMessage {
@@ -176,7 +158,7 @@ func (s *Server) Announce() {
 	message := newWelcomeMessage(welcome)
 	for _, device := range s.devices.Values() {
 		if concernsAll || device.isWatching {
-			device.reply(0, message)
+			device.reply(0, message, nil)
 		}
 	}
 }
@@ -196,35 +178,30 @@ func (s *Server) sweepDevices(now clock.Instant) {
 
 func (s *Server) reportChanges(now clock.Instant) {
 	s.Timers.Cancel(&s.reportTimer)
-	changed := s.unreported.Values()
-	for _, device := range changed {
+	for _, device := range s.unreported.Values() {
 		device.reportedExpiryMs = device.client.SessionExpiryMs()
 	}
-	for batch := range slices.Chunk(changed, maxDeviceBatchSize) {
-		s.pool.Broadcast(0, s.newDeviceReport(now, false, batch))
-	}
+	s.sendReports(now, s.unreported.Values(), false, s.pool.Broadcast)
 	s.unreported = ordered.Map[uint64, *Device]{}
 }
 
 // ReportDevices sends every connected device to a controller that has just connected.
 func (s *Server) ReportDevices(now clock.Instant, session *controllers.Session) {
-	devices := s.devices.Values()
-	size := min(len(devices), maxDeviceBatchSize)
-	session.Send(0, s.newDeviceReport(now, true, devices[:size]))
-	for batch := range slices.Chunk(devices[size:], maxDeviceBatchSize) {
-		session.Send(0, s.newDeviceReport(now, false, batch))
-	}
+	s.sendReports(now, s.devices.Values(), true, session.Send)
 }
 
-func (s *Server) newDeviceReport(now clock.Instant, isFull bool, devices []*Device) *wirev1.RouterMessage {
-	nowMs := s.pool.ClusterTimeMs()
-	report := &wirev1.DeviceReport{Full: isFull}
-	for _, device := range devices {
-		report.Devices = append(report.Devices, &wirev1.DeviceState{
-			IdentityId: device.identity.IdentityId, KeyPrefix: device.keyPrefix, Online: !device.isRemoved,
-			SourceAddress: device.sourceAddress, Version: device.version, SessionExpiryMs: device.client.SessionExpiryMs(),
-			LastSeenMs: max(0, nowMs-now.Sub(device.conn.LastReceived()).Milliseconds()), CertificateExpiryMs: device.identity.CertificateExpiryMs,
-		})
+// sendReports sends devices in batches. With isFull the first, which may be empty, replaces what the controller knows.
+func (s *Server) sendReports(now clock.Instant, devices []*Device, isFull bool, send func(protocol.Flags, *wirev1.RouterMessage)) {
+	for nowMs := s.pool.ClusterTimeMs(); isFull || len(devices) > 0; isFull = false {
+		report := &wirev1.DeviceReport{Full: isFull}
+		for _, device := range devices[:min(len(devices), maxDeviceBatchSize)] {
+			report.Devices = append(report.Devices, &wirev1.DeviceState{
+				IdentityId: device.identity.IdentityId, KeyPrefix: device.keyPrefix, Online: !device.isRemoved,
+				SourceAddress: device.sourceAddress, Version: device.version, SessionExpiryMs: device.client.SessionExpiryMs(),
+				LastSeenMs: max(0, nowMs-now.Sub(device.conn.LastReceived()).Milliseconds()), CertificateExpiryMs: device.identity.CertificateExpiryMs,
+			})
+		}
+		devices = devices[len(report.Devices):]
+		send(0, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Devices{Devices: report}})
 	}
-	return &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Devices{Devices: report}}
 }

@@ -1,6 +1,7 @@
 package egress
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
@@ -70,6 +71,12 @@ type access struct {
 	held   []heldFrame
 }
 
+// recordUse follows a frame or an audit that claims index.
+func (a *access) recordUse(now clock.Instant, path protocol.Path, incarnation ids.Incarnation, index uint64) {
+	a.path, a.incarnation, a.usedAt = path, incarnation, now
+	a.raiseFloor(now, index)
+}
+
 func (a *access) raiseFloor(now clock.Instant, index uint64) {
 	if index > a.floor && !a.hasStaleDenial {
 		a.floorAt = now
@@ -78,22 +85,21 @@ func (a *access) raiseFloor(now clock.Instant, index uint64) {
 	a.claimedIndex = max(a.claimedIndex, index)
 }
 
-// findAccess returns the entry for key, or nil. It may date from an earlier bind of the same listener.
-func (e *Egress) findAccess(bound *terminator, key accessKey) *access {
-	entry := e.accesses.Get(key)
-	if entry != nil && entry.terminator != bound {
-		// No change was tracked while the listener was away.
+// findAccess returns the entry for key, or nil. isRebound says that it dates from an earlier bind of the same listener, and so has missed changes.
+func (e *Egress) findAccess(bound *terminator, key accessKey) (entry *access, isRebound bool) {
+	entry = e.accesses.Get(key)
+	if isRebound = entry != nil && entry.terminator != bound; isRebound {
 		entry.terminator = bound
 		entry.checkedIndex = 0
 		e.queueCheck(entry, entry.usedAt)
 	}
-	return entry
+	return entry, isRebound
 }
 
 // addAccess returns a new entry that a controller will check, or nil if the table is full.
 func (e *Egress) addAccess(now clock.Instant, bound *terminator, key accessKey) *access {
 	// An ingress's share shrinks as the table fills, so that one cannot crowd out the others.
-	if int(e.ingressCounts[key.ingress]) >= maxAccessCount-e.accesses.Len() || key.identity == 0 {
+	if e.ingressCounts[key.ingress] >= maxAccessCount-e.accesses.Len() || key.identity == 0 {
 		return nil
 	}
 	entry := &access{accessKey: key, terminator: bound, floor: bound.own.floor, floorAt: now}
@@ -104,16 +110,9 @@ func (e *Egress) addAccess(now clock.Instant, bound *terminator, key accessKey) 
 	return entry
 }
 
-// sweepAccesses starts a sweep, unless the last one is still in progress.
+// sweepAccesses runs one step. It goes from the last index to the first, so a deletion moves only an access that it has seen or that is new.
 func (e *Egress) sweepAccesses(now clock.Instant) {
-	if !e.sweepTimer.IsScheduled() {
-		e.unsweptCount = e.accesses.Len()
-		e.continueSweep(now)
-	}
-}
-
-// continueSweep goes from the last index to the first, so a deletion moves only an access that it has seen or that is new.
-func (e *Egress) continueSweep(now clock.Instant) {
+	e.unsweptCount = cmp.Or(e.unsweptCount, e.accesses.Len())
 	for end := max(0, e.unsweptCount-sweepStepSize); e.unsweptCount > end; {
 		e.unsweptCount--
 		unused := e.accesses.Values()[e.unsweptCount]
@@ -124,15 +123,13 @@ func (e *Egress) continueSweep(now clock.Instant) {
 		e.accesses.Delete(unused.accessKey)
 		e.checks.Remove(unused)
 		e.heldChecks.Remove(unused)
-		if e.accessCounts[unused.identity]--; e.accessCounts[unused.identity] == 0 {
-			delete(e.accessCounts, unused.identity)
-		}
-		if e.ingressCounts[unused.ingress]--; e.ingressCounts[unused.ingress] == 0 {
-			delete(e.ingressCounts, unused.ingress)
-		}
+		decrementCount(e.accessCounts, unused.identity)
+		decrementCount(e.ingressCounts, unused.ingress)
 	}
 	if e.unsweptCount > 0 {
 		e.Timers.Schedule(&e.sweepTimer, now.Add(sweepStepInterval))
+	} else {
+		e.Timers.Schedule(&e.sweepTimer, now.Add(protocol.AuditInterval/2))
 	}
 }
 
@@ -143,13 +140,6 @@ func (e *Egress) isLive(entry *access) bool {
 	return entry.identity == 0 || e.accesses.Get(entry.accessKey) == entry
 }
 
-func (e *Egress) recheckAccess(now clock.Instant, entry *access, revocationIndex uint64) {
-	isHosted := entry.identity == 0 && entry.terminator.presence.HostId == 0
-	if !isHosted && entry.denial == nil && (entry.checkedIndex < revocationIndex || revocationIndex == 0) {
-		e.queueCheck(entry, now)
-	}
-}
-
 // queueCheck asks a controller about entry by deadline.
 func (e *Egress) queueCheck(entry *access, deadline clock.Instant) {
 	if entry.isHeld {
@@ -158,6 +148,13 @@ func (e *Egress) queueCheck(entry *access, deadline clock.Instant) {
 	} else {
 		e.checks.Add(entry, deadline)
 	}
+}
+
+func (e *Egress) newChecks(maxSize int, isAwaited bool) *controllers.Batcher[*access] {
+	return controllers.NewBatcher(e.pool, controllers.BatchOptions[*access]{
+		MaxSize: maxSize, IsAwaited: isAwaited, IsLive: e.isLive, HandleReply: e.handleVerdicts,
+		NewRequest: func(entries []*access) *wirev1.RouterMessage { return newRevalidateRequest(entries, isAwaited) },
+	})
 }
 
 func newRevalidateRequest(entries []*access, isAwaited bool) *wirev1.RouterMessage {
@@ -175,7 +172,6 @@ func newRevalidateRequest(entries []*access, isAwaited bool) *wirev1.RouterMessa
 
 func (e *Egress) handleVerdicts(now clock.Instant, entries []*access, _ *wirev1.RouterMessage, message *wirev1.ControllerMessage) uint64 {
 	reply := message.GetRevalidate()
-	isDenied, isRouterForbidden := newSet(reply.GetDenied()), newSet(reply.GetRouterForbidden())
 	for _, entry := range entries {
 		if statement := reply.GetAttributeStatements()[uint32(entry.identity)]; statement != nil && e.isLive(entry) && entry.path.Len() > 0 {
 			e.sendToHost(entry, &wirev1.CircuitMessage{AttributeStatement: statement})
@@ -185,7 +181,7 @@ func (e *Egress) handleVerdicts(now clock.Instant, entries []*access, _ *wirev1.
 	for _, isOwn := range []bool{true, false} {
 		for index, entry := range entries {
 			if isOwn == (entry.identity == 0) {
-				e.applyVerdict(now, entry, reply, isDenied[uint32(index)], isRouterForbidden[uint32(index)])
+				e.applyVerdict(now, entry, reply, controllers.ContainsID(reply.GetDenied(), uint32(index)), controllers.ContainsID(reply.GetRouterForbidden(), uint32(index)))
 			}
 		}
 	}

@@ -3,7 +3,6 @@
 package egress
 
 import (
-	"crypto/ecdh"
 	"math"
 	"slices"
 
@@ -26,27 +25,14 @@ const (
 	maxHeldBatchSize = 256
 )
 
-// Options configures an Egress.
-type Options struct {
-	Pool  *controllers.Pool
-	Links *link.Table
-	// ClusterID and ExchangeKey derive the key that verifies each controller's passes.
-	ClusterID   string
-	ExchangeKey *ecdh.PrivateKey
-}
-
 // Egress is the egress side of one start of a router.
 type Egress struct {
 	*machine.Environment
-	pool        *controllers.Pool
-	links       *link.Table
-	clusterID   string
-	exchangeKey *ecdh.PrivateKey
+	pool  *controllers.Pool
+	links *link.Table
 	// passKeys caches the keys of the current configuration's controllers.
 	passKeys map[ids.Controller]*token.PassKey
 
-	// hosts holds the connections that have a terminator.
-	hosts       ordered.Map[*Host, *Host]
 	terminators ordered.Map[ids.Binding, *terminator]
 	// bindCounts holds the number of terminators of each host key.
 	bindCounts map[uint64]int
@@ -55,42 +41,34 @@ type Egress struct {
 	presenceTimer clock.Timer
 
 	accesses ordered.Map[accessKey, *access]
-	// sweepTimer is scheduled while a sweep has yet to see the first unsweptCount accesses.
+	// The current sweep has yet to see the first unsweptCount accesses.
 	sweepTimer   clock.Timer
 	unsweptCount int
 	// accessCounts holds the number of accesses of each dialing identity, and ingressCounts of each ingress.
-	accessCounts  map[ids.Identity]int32
-	ingressCounts map[ids.Router]int32
+	accessCounts  map[ids.Identity]int
+	ingressCounts map[ids.Router]int
 	// heldSize is the bytes of all frames that wait for a check.
 	heldSize int
 	// heldChecks has the accesses whose frames wait, so that they never queue behind checks.
 	checks, heldChecks *controllers.Batcher[*access]
 	history            revocationHistory
 
-	// header and scratch are reused so that a frame costs no allocation.
-	header  protocol.Header
+	// scratch is reused so that a frame costs no allocation.
 	scratch [protocol.MaxHeaderSize]byte
 }
 
 // New returns an Egress with no terminators.
-func New(now clock.Instant, environment *machine.Environment, options Options) *Egress {
+func New(now clock.Instant, environment *machine.Environment, pool *controllers.Pool, links *link.Table) *Egress {
 	e := &Egress{
-		Environment: environment, pool: options.Pool, links: options.Links, clusterID: options.ClusterID, exchangeKey: options.ExchangeKey,
+		Environment: environment, pool: pool, links: links,
 		passKeys: map[ids.Controller]*token.PassKey{}, bindCounts: map[uint64]int{},
-		accessCounts: map[ids.Identity]int32{}, ingressCounts: map[ids.Router]int32{},
+		accessCounts: map[ids.Identity]int{}, ingressCounts: map[ids.Router]int{},
 	}
 	e.presenceTimer.Fire = e.reportChanges
-	e.sweepTimer.Fire = e.continueSweep
-	e.checks = controllers.NewBatcher(e.pool, controllers.BatchOptions[*access]{
-		MaxSize: maxCheckBatchSize, IsLive: e.isLive, HandleReply: e.handleVerdicts,
-		NewRequest: func(entries []*access) *wirev1.RouterMessage { return newRevalidateRequest(entries, false) },
-	})
-	e.heldChecks = controllers.NewBatcher(e.pool, controllers.BatchOptions[*access]{
-		MaxSize: maxHeldBatchSize, IsAwaited: true, IsLive: e.isLive, HandleReply: e.handleVerdicts,
-		NewRequest: func(entries []*access) *wirev1.RouterMessage { return newRevalidateRequest(entries, true) },
-	})
+	e.sweepTimer.Fire = e.sweepAccesses
+	e.checks, e.heldChecks = e.newChecks(maxCheckBatchSize, false), e.newChecks(maxHeldBatchSize, true)
 	e.pool.RunAtHeartbeat(e.enforceSessions)
-	e.RunPeriodically(now, protocol.AuditInterval/2, e.sweepAccesses)
+	e.Timers.Schedule(&e.sweepTimer, now.Add(e.DrawDuration(0, protocol.AuditInterval/2)))
 	return e
 }
 
@@ -108,47 +86,49 @@ func (e *Egress) HandleChanges(now clock.Instant, changes *wirev1.Changes) {
 	e.history.record(changes)
 	if len(changes.LostRouters) > 0 {
 		message := &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_LostRouters{LostRouters: &wirev1.LostRouters{Routers: changes.LostRouters}}}
-		for _, host := range e.hosts.Values() {
-			host.conn.SendMessage(protocol.Flow{}, protocol.FlagBackground, message)
+		for _, bound := range e.terminators.Select(func(bound *terminator) bool { return bound == bound.host.terminators.Values()[0] }) {
+			bound.host.conn.SendMessage(protocol.Flow{}, protocol.FlagBackground, message)
 		}
 	}
 	if e.terminators.Len() == 0 || !changes.Everything && changes.Lost == nil && len(changes.Identities)+len(changes.Services)+len(changes.Routers) == 0 {
 		return
 	}
-	identities, services, routers := newSet(changes.Identities), newSet(changes.Services), newSet(changes.Routers)
-	affectsAll := changes.Everything || routers[uint32(e.Self)]
 	isAffected := func(bound *terminator) bool {
-		return affectsAll || services[bound.presence.ServiceId] || identities[bound.presence.HostId]
+		return changes.Everything || controllers.ContainsID(changes.Routers, e.Self) ||
+			controllers.ContainsID(changes.Services, bound.presence.ServiceId) || controllers.ContainsID(changes.Identities, bound.presence.HostId)
 	}
 	isLost := func(entry *access) bool { return protocol.ContainsIndex(changes.Lost, entry.checkedIndex) }
 	affected := e.terminators.Select(func(bound *terminator) bool { return isAffected(bound) || isLost(&bound.own) })
 	for _, bound := range affected {
-		e.recheckAccess(now, &bound.own, changes.RevocationIndex)
-		if changes.Everything || services[bound.presence.ServiceId] || isLost(&bound.own) {
+		if bound.presence.HostId != 0 && controllers.MayRevoke(changes, true, bound.own.checkedIndex) {
+			e.queueCheck(&bound.own, now)
+		}
+		if changes.Everything || controllers.ContainsID(changes.Services, bound.presence.ServiceId) || isLost(&bound.own) {
 			bound.requestRebind()
 		}
 		e.enforceHostDenial(now, bound)
 	}
 	hasNamedIdentity := slices.ContainsFunc(changes.Identities, func(id uint32) bool { return e.accessCounts[ids.Identity(id)] > 0 })
-	if len(affected) == 0 && len(routers) == 0 && !hasNamedIdentity && changes.Lost == nil {
+	if len(affected) == 0 && len(changes.Routers) == 0 && !hasNamedIdentity && changes.Lost == nil {
 		return
 	}
 	for _, entry := range e.accesses.Values() {
-		if isAffected(entry.terminator) || isLost(entry) || identities[uint32(entry.identity)] || routers[uint32(entry.ingress)] {
-			if e.isLive(entry) && e.applyKnownDenial(entry) {
-				e.denyAccess(now, entry, entry.denial)
-			}
-			e.recheckAccess(now, entry, changes.RevocationIndex)
+		isNamed := isAffected(entry.terminator) || controllers.ContainsID(changes.Identities, entry.identity) || controllers.ContainsID(changes.Routers, entry.ingress)
+		switch {
+		case entry.denial != nil || !controllers.MayRevoke(changes, isNamed, entry.checkedIndex) || !e.isLive(entry):
+		case e.applyKnownDenial(entry):
+			e.denyAccess(now, entry, entry.denial)
+		default:
+			e.queueCheck(entry, now)
 		}
 	}
 }
 
-func newSet(members []uint32) map[uint32]bool {
-	set := make(map[uint32]bool, len(members))
-	for _, member := range members {
-		set[member] = true
+// decrementCount deletes a count that reaches 0.
+func decrementCount[Key comparable](counts map[Key]int, key Key) {
+	if counts[key]--; counts[key] == 0 {
+		delete(counts, key)
 	}
-	return set
 }
 
 // HandleBlock withdraws the terminators of identity, and resets the circuits that it has dialed.

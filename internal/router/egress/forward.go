@@ -10,6 +10,7 @@ import (
 
 // HandleFrame passes a frame from an ingress to its listener.
 func (e *Egress) HandleFrame(now clock.Instant, flags protocol.Flags, header *protocol.Header, body []byte) {
+	flags = computeHostFlags(flags, header.Kind)
 	bound := e.terminators.Get(header.Binding)
 	if bound != nil && header.Kind == protocol.KindOpen {
 		e.enforceHostDenial(now, bound)
@@ -23,14 +24,22 @@ func (e *Egress) HandleFrame(now clock.Instant, flags protocol.Flags, header *pr
 	}
 }
 
+// computeHostFlags makes the frames sheddable that a host's lateness causes: copies, pings and an ingress's probes.
+// Their senders each stay within a credit, but thousands of them together would keep the host late.
+func computeHostFlags(flags protocol.Flags, kind protocol.Kind) protocol.Flags {
+	if flags&(protocol.FlagRepair|protocol.FlagPing|protocol.FlagSheddable) != 0 || kind == protocol.KindMessage && flags&protocol.FlagUrgent != 0 {
+		return flags&^protocol.FlagMarked | protocol.FlagSheddable
+	}
+	return flags
+}
+
 func (e *Egress) replyNoListener(now clock.Instant, request *protocol.Header) {
 	if request.Kind == protocol.KindUnreachable {
 		return
 	}
-	e.header = request.NewReply(protocol.KindMessage)
-	e.header.Identity = request.Identity
-	e.header.Sequence = request.Sequence
-	e.links.SendMessage(now, 0, &e.header, &wirev1.CircuitMessage{Body: &wirev1.CircuitMessage_NoListener{NoListener: &wirev1.NoListener{}}})
+	reply := request.NewReply(protocol.KindMessage)
+	reply.Identity, reply.Sequence = request.Identity, request.Sequence
+	e.links.SendMessage(now, 0, &reply, &wirev1.CircuitMessage{Body: &wirev1.CircuitMessage_NoListener{NoListener: &wirev1.NoListener{}}})
 }
 
 // hasValidPass reports whether a current member of the cluster issued the frame's pass, and it has not expired.
@@ -42,7 +51,7 @@ func (e *Egress) hasValidPass(bound *terminator, header *protocol.Header) bool {
 	key := e.passKeys[issuer]
 	if key == nil {
 		var err error
-		if key, err = token.DerivePassKey(e.exchangeKey, e.pool.FindController(issuer).GetExchangeKey(), e.clusterID); err != nil {
+		if key, err = token.DerivePassKey(e.ExchangeKey, e.pool.FindController(issuer).GetExchangeKey(), e.ClusterID); err != nil {
 			return false
 		}
 		e.passKeys[issuer] = key
@@ -53,8 +62,8 @@ func (e *Egress) hasValidPass(bound *terminator, header *protocol.Header) bool {
 // admitSegment reports whether a segment may pass now. Otherwise it is held or refused.
 func (e *Egress) admitSegment(now clock.Instant, bound *terminator, flags protocol.Flags, header *protocol.Header, body []byte) bool {
 	key := accessKey{binding: header.Binding, keyPrefix: header.KeyPrefix, identity: header.Identity, ingress: header.Ingress()}
-	entry := e.findAccess(bound, key)
-	needsCheck := false
+	entry, isRebound := e.findAccess(bound, key)
+	needsCheck := isRebound && e.history.isOutdated(entry, header.Index)
 	if entry == nil {
 		if entry = e.addAccess(now, bound, key); entry == nil {
 			return false
@@ -62,12 +71,10 @@ func (e *Egress) admitSegment(now clock.Instant, bound *terminator, flags protoc
 		lacksPass := header.Kind != protocol.KindOpen && !e.hasValidPass(bound, header)
 		needsCheck = lacksPass || e.history.isOutdated(entry, header.Index)
 	}
-	entry.path = header.Path
-	entry.incarnation = header.Incarnation
-	entry.usedAt = now
-	entry.raiseFloor(now, header.Index)
+	entry.recordUse(now, header.Path, header.Incarnation, header.Index)
 	if header.Kind == protocol.KindOpen {
-		entry.openedAt = now
+		// An access that an audit added, or that predates the listener's bind, has had no verdict either.
+		entry.openedAt, needsCheck = now, entry.checkedIndex == 0 && e.history.isOutdated(entry, header.Index)
 		e.applyKnownDenial(entry)
 	}
 	switch {
@@ -108,7 +115,7 @@ func (e *Egress) admitMessage(now clock.Instant, bound *terminator, header *prot
 	}
 	for _, audited := range message.GetAudit().GetCircuits() {
 		key := accessKey{binding: header.Binding, keyPrefix: audited.KeyPrefix, identity: ids.Identity(audited.IdentityId), ingress: header.Ingress()}
-		entry := e.findAccess(bound, key)
+		entry, _ := e.findAccess(bound, key)
 		// A host may fill only half of the table, so that it cannot crowd out opens.
 		if entry == nil && e.accesses.Len() < maxAccessCount/2 {
 			entry = e.addAccess(now, bound, key)
@@ -116,10 +123,7 @@ func (e *Egress) admitMessage(now clock.Instant, bound *terminator, header *prot
 		if entry == nil {
 			continue
 		}
-		entry.path = header.Path.Reverse()
-		entry.incarnation = header.Incarnation
-		entry.usedAt = now
-		entry.raiseFloor(now, audited.Index)
+		entry.recordUse(now, header.Path.Reverse(), header.Incarnation, audited.Index)
 		if entry.denial != nil && audited.Index <= max(entry.checkedIndex, entry.denial.Index) {
 			e.denyAccess(now, entry, entry.denial)
 		}

@@ -11,7 +11,7 @@ func TestHistoryForgetsNoRevocation(t *testing.T) {
 	newAccess := func(identity uint32) *access {
 		return &access{accessKey: accessKey{identity: ids.Identity(identity)}, terminator: &terminator{presence: &wirev1.Presence{}}}
 	}
-	const count = 5 * maxGenerationSize
+	const count = 5 * historySlotCount / 2
 	var history revocationHistory
 	for id := uint32(1); id <= count; id++ {
 		history.record(&wirev1.Changes{RevocationIndex: uint64(id), Identities: []uint32{id}})
@@ -21,10 +21,10 @@ func TestHistoryForgetsNoRevocation(t *testing.T) {
 			t.Fatalf("identity_id=%d is not outdated at index=%d", id, id-1)
 		}
 	}
-	if history.isOutdated(newAccess(count), count) || history.isOutdated(newAccess(count+1), count-maxGenerationSize) {
+	if history.isOutdated(newAccess(count), count) || history.isOutdated(newAccess(count+1), count-historySlotCount/2) {
 		t.Error("an access that no later revocation names is outdated")
 	}
-	if size := len(history.current) + len(history.previous); size > 2*maxGenerationSize {
-		t.Errorf("size=%d exceeds limit=%d", size, 2*maxGenerationSize)
+	if size := len(history.slots[0]); size > historySlotCount {
+		t.Errorf("size=%d exceeds limit=%d", size, historySlotCount)
 	}
 }

@@ -53,12 +53,12 @@ func TestOpenWithInvalidPassReachesNoHostAndLeavesNoState(t *testing.T) {
 		"of other service": seal(controllerKey, func(pass *token.Pass) { pass.Service++ }),
 		"of other binding": seal(controllerKey, func(pass *token.Pass) { pass.Binding++ }),
 	} {
-		environment := &machine.Environment{Self: 2, Random: rand.New(rand.NewPCG(1, 2)), Logger: slog.New(slog.DiscardHandler)}
+		environment := &machine.Environment{Settings: machine.Settings{Self: 2, Random: rand.New(rand.NewPCG(1, 2)), Logger: slog.New(slog.DiscardHandler), Clock: clock.System{}, ClusterID: "cluster", ExchangeKey: routerKey}}
 		state := must(controllers.LoadStateStore("", &pki.Credentials{}))
 		state.AcceptConfig(&wirev1.RouterConfig{Controllers: []*wirev1.ControllerInfo{{Id: 1, ExchangeKey: controllerKey.PublicKey().Bytes()}}})
 		e := &judgedEgress{now: 1}
-		pool := controllers.NewPool(e.now, environment, controllers.Options{Clock: clock.System{}, State: state, Handler: e})
-		e.Egress = New(e.now, environment, Options{Pool: pool, Links: link.NewTable(environment, nil), ClusterID: "cluster", ExchangeKey: routerKey})
+		pool := controllers.NewPool(e.now, environment, state, e)
+		e.Egress = New(e.now, environment, pool, link.NewTable(environment, nil))
 		controller := &judgingController{network: e, status: &wirev1.Status{Ready: true, Beacon: &wirev1.Beacon{TimeMs: clusterTime.UnixMilli()}}}
 		controller.session = must(pool.Add(e.now, 1, nil, controller))
 		e.runFor(time.Millisecond)

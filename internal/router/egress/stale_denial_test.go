@@ -84,13 +84,13 @@ func TestRisingIndexDoesNotPostponeDenial(t *testing.T) {
 }
 
 func startEgress(t *testing.T, judges ...*judgingController) *judgedEgress {
-	environment := &machine.Environment{Random: rand.New(rand.NewPCG(1, 2)), Logger: slog.New(slog.DiscardHandler)}
+	environment := &machine.Environment{Settings: machine.Settings{Random: rand.New(rand.NewPCG(1, 2)), Logger: slog.New(slog.DiscardHandler), Clock: clock.System{}}}
 	state, err := controllers.LoadStateStore("", &pki.Credentials{})
 	if err != nil {
 		t.Fatal(err)
 	}
 	e := &judgedEgress{now: 1}
-	e.Egress = New(e.now, environment, Options{Pool: controllers.NewPool(e.now, environment, controllers.Options{Clock: clock.System{}, State: state, Handler: e})})
+	e.Egress = New(e.now, environment, controllers.NewPool(e.now, environment, state, e), nil)
 	for index, controller := range judges {
 		controller.network = e
 		if controller.session, err = e.pool.Add(e.now, ids.Controller(index+1), nil, controller); err != nil {
@@ -149,5 +149,24 @@ func TestHostRepeatsBindThatALaggingControllerAnswered(t *testing.T) {
 		if conn.rebindCount != expectedCount {
 			t.Errorf("bind_index=%d: rebind_count=%d, expected %d", bindIndex, conn.rebindCount, expectedCount)
 		}
+	}
+}
+
+// Identity 5 loses a permission at index 2, while its access belongs to an earlier bind of the listener.
+func TestAccessOfAnEarlierBindIsCheckedAfterARevocation(t *testing.T) {
+	e := startEgress(t, &judgingController{status: &wirev1.Status{Ready: true, Index: 1}, delay: time.Millisecond})
+	open := &protocol.Header{Kind: protocol.KindOpen, Binding: 7, Identity: 5, Index: 1}
+	bindListener := func() *terminator {
+		e.terminators.Set(7, &terminator{presence: &wirev1.Presence{Binding: 7}})
+		return e.terminators.Get(7)
+	}
+	if !e.admitSegment(e.now, bindListener(), 0, open, nil) {
+		t.Fatal("the open before the revocation was held")
+	}
+	e.runFor(time.Second)
+	bound := bindListener()
+	e.HandleChanges(e.now, &wirev1.Changes{RevocationIndex: 2, Identities: []uint32{5}})
+	if e.admitSegment(e.now, bound, 0, open, nil) {
+		t.Error("an open from before the revocation passed without a check")
 	}
 }

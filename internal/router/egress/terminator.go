@@ -3,7 +3,6 @@ package egress
 import (
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
@@ -69,7 +68,7 @@ func (e *Egress) Bind(now clock.Instant, host *Host, presence *wirev1.Presence, 
 		e.terminators.Set(binding, bound)
 		e.bindCounts[keyPrefix]++
 	default:
-		e.detachTerminator(bound)
+		bound.host.terminators.Delete(binding)
 		presence.IsDraining = bound.presence.IsDraining
 	}
 	if !presence.EqualVT(bound.presence) {
@@ -78,7 +77,6 @@ func (e *Egress) Bind(now clock.Instant, host *Host, presence *wirev1.Presence, 
 	bound.presence = presence
 	bound.host = host
 	host.terminators.Set(binding, bound)
-	e.hosts.Set(host, host)
 	bound.own.raiseFloor(now, grant.GetIndex())
 	bound.own.checkedIndex = grant.GetIndex()
 	bound.sessionExpiryMs = 0
@@ -131,23 +129,13 @@ func (e *Egress) takeOffline(now clock.Instant, bound *terminator) {
 	}
 }
 
-func (e *Egress) detachTerminator(bound *terminator) {
-	bound.host.terminators.Delete(bound.own.binding)
-	if bound.host.terminators.Len() == 0 {
-		e.hosts.Delete(bound.host)
-	}
-}
-
 // removeTerminator leaves the accesses to the sweep, so that its cost does not grow with them.
 func (e *Egress) removeTerminator(now clock.Instant, bound *terminator) {
 	e.takeOffline(now, bound)
-	e.detachTerminator(bound)
+	bound.host.terminators.Delete(bound.own.binding)
 	e.terminators.Delete(bound.own.binding)
 	e.checks.Remove(&bound.own)
-	keyPrefix := token.KeyPrefix(bound.presence.HostKey)
-	if e.bindCounts[keyPrefix]--; e.bindCounts[keyPrefix] == 0 {
-		delete(e.bindCounts, keyPrefix)
-	}
+	decrementCount(e.bindCounts, token.KeyPrefix(bound.presence.HostKey))
 }
 
 // withdrawTerminator removes a terminator that is no longer allowed. Its streams
@@ -182,27 +170,24 @@ func (e *Egress) queuePresence(now clock.Instant, presence *wirev1.Presence) {
 }
 
 func (e *Egress) reportChanges(clock.Instant) {
-	for batch := range slices.Chunk(e.unreported, maxPresenceBatchSize) {
-		e.pool.Broadcast(protocol.FlagUrgent, newPresenceMessage(false, batch))
-	}
+	sendPresence(e.pool.Broadcast, false, e.unreported)
 	e.unreported = nil
 }
 
 // ReportPresence sends every online terminator to a controller that has just connected.
 func (e *Egress) ReportPresence(session *controllers.Session) {
 	var online []*wirev1.Presence
-	for _, bound := range e.terminators.Values() {
-		if bound.presence.Online {
-			online = append(online, bound.presence)
-		}
+	for _, bound := range e.terminators.Select(func(bound *terminator) bool { return bound.presence.Online }) {
+		online = append(online, bound.presence)
 	}
-	size := min(len(online), maxPresenceBatchSize)
-	session.Send(protocol.FlagUrgent, newPresenceMessage(true, online[:size]))
-	for batch := range slices.Chunk(online[size:], maxPresenceBatchSize) {
-		session.Send(protocol.FlagUrgent, newPresenceMessage(false, batch))
-	}
+	sendPresence(session.Send, true, online)
 }
 
-func newPresenceMessage(isFull bool, terminators []*wirev1.Presence) *wirev1.RouterMessage {
-	return &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Presence{Presence: &wirev1.PresenceReport{Full: isFull, Terminators: terminators}}}
+// sendPresence marks only the first batch as full, and sends that even if it is empty.
+func sendPresence(send func(protocol.Flags, *wirev1.RouterMessage), isFull bool, terminators []*wirev1.Presence) {
+	for ; isFull || len(terminators) > 0; isFull = false {
+		report := &wirev1.PresenceReport{Full: isFull, Terminators: terminators[:min(len(terminators), maxPresenceBatchSize)]}
+		terminators = terminators[len(report.Terminators):]
+		send(protocol.FlagUrgent, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Presence{Presence: report}})
+	}
 }

@@ -9,11 +9,14 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint"
+	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
+	"github.com/wirrin-logistics/holdfast/internal/router/egress"
 	"github.com/wirrin-logistics/holdfast/internal/wire/driver"
 	"github.com/wirrin-logistics/holdfast/internal/wire/liveness"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
@@ -21,35 +24,38 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-// maxQueueSize bounds the frames that wait for a Host. Their streams' windows keep the queue far shorter.
-const maxQueueSize = 64 << 20
+const (
+	// maxQueueSize bounds the frames that wait for a Host. Their streams' windows keep the queue far shorter.
+	maxQueueSize = 64 << 20
+	// minKeysRetryDelay is the first delay after a failed KeysRequest. The greatest is protocol.CloseTimeout.
+	minKeysRetryDelay = 200 * time.Millisecond
+)
 
-// Router is the Host's connection to the router that it runs in. Its methods
-// are called with the Host's lock held, and must copy what they keep.
-type Router interface {
-	// SendFrame sends header and body as one FrameRouted.
-	SendFrame(flags protocol.Flags, header, body []byte)
-	// Call asks a controller. It calls finish once, with the reply or an error. finish does not block.
-	Call(request *wirev1.RouterMessage, finish func(reply *wirev1.ControllerMessage))
-	Unbind(request *wirev1.Unbind)
-	// Announce binds a terminator, or changes whether it is online.
-	Announce(presence *wirev1.Presence)
+// Egress serves a Host as it does one on a connection. *egress.Egress is one.
+type Egress interface {
+	Bind(now clock.Instant, host *egress.Host, presence *wirev1.Presence, grant *wirev1.BindReply) error
+	Unbind(now clock.Instant, host *egress.Host, request *wirev1.Unbind)
+	HandleHostFrame(now clock.Instant, host *egress.Host, flags protocol.Flags, frame []byte) bool
 }
 
 // Options holds a Host's dependencies.
 type Options struct {
 	Credentials func() *pki.Credentials
 	Clock       clock.Clock
-	// Network reaches the targets.
+	// Network reaches the targets. If it is nil, the operating system's sockets do.
 	Network transport.Network
 	Logger  *slog.Logger
-	Router  Router
+	// RunStep takes the router's lock, which Egress and CallController require.
+	RunStep        func(step func(now clock.Instant))
+	Egress         Egress
+	CallController func(now clock.Instant, call controllers.Call)
 }
 
 // Host is an in-process device. It is safe for concurrent use, and its methods only queue events for Run.
 type Host struct {
 	ctx     context.Context
 	options Options
+	uplink  *egress.Host
 
 	// queueMutex guards events, and queueSize, which is the bytes of their frames.
 	queueMutex sync.Mutex
@@ -60,7 +66,11 @@ type Host struct {
 	// driver guards the fields below. Lock order: driver, the router's locks, queueMutex.
 	driver   *driver.Driver
 	endpoint *endpoint.Endpoint
-	keys     keyRefresher
+	random   *rand.Rand
+	// keysTimer runs requestKeys.
+	keysTimer            clock.Timer
+	keysBackoff          liveness.Backoff
+	isKeysRequestPending bool
 	// configured is the last configuration. terminators also holds removed ones that still have streams.
 	configured  *wirev1.RouterConfig
 	terminators []*terminator
@@ -71,18 +81,19 @@ type Host struct {
 // New returns a Host with no terminators. ctx ends Run.
 func New(ctx context.Context, options Options) *Host {
 	h := &Host{ctx: ctx, options: options, wake: make(chan struct{}, 1), driver: driver.New(driver.Config{})}
-	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+	h.uplink = egress.NewHost(h)
+	h.random = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	h.endpoint = endpoint.New(endpoint.Config{
 		Credentials: options.Credentials,
 		Clock:       options.Clock,
 		Timers:      h.driver.Timers(),
-		Random:      random,
+		Random:      h.random,
 		Offload:     h.driver.Offload,
 		AfterInput:  h.driver.AfterInput,
-		RefreshKeys: h.keys.sendRequest,
+		RefreshKeys: h.requestKeys,
 	})
-	h.keys = keyRefresher{host: h, random: random, backoff: liveness.Backoff{Min: minKeysRetryDelay, Max: protocol.CloseTimeout}}
-	h.keys.timer.Fire = h.keys.sendRequest
+	h.keysBackoff = liveness.Backoff{Min: minKeysRetryDelay, Max: protocol.CloseTimeout}
+	h.keysTimer.Fire = h.requestKeys
 	h.restoreTimer.Fire = h.applyConfiguration
 	return h
 }
@@ -134,7 +145,7 @@ func (h *Host) Configure(config *wirev1.RouterConfig) {
 func (h *Host) applyConfiguration(now clock.Instant) {
 	added := slices.Clone(h.configured.GetHosted())
 	for _, existing := range slices.Clone(h.terminators) {
-		if existing.isRemoved {
+		if existing.ctx.Err() != nil {
 			continue
 		}
 		if index := slices.IndexFunc(added, existing.hasSameTarget); index >= 0 {
@@ -149,16 +160,19 @@ func (h *Host) applyConfiguration(now clock.Instant) {
 			h.options.Logger.Error("terminator is not hosted", "terminator", hosted.Name, "error", err)
 		}
 	}
-	if !h.keys.timer.IsScheduled() {
-		h.keys.sendRequest(now)
+	if !h.keysTimer.IsScheduled() {
+		h.requestKeys(now)
 	}
 }
 
 // Send implements protocol.Sender, for a FrameRouted.
 func (h *Host) Send(_ protocol.Flow, _ protocol.FrameType, flags protocol.Flags, header, body []byte) {
-	frame := slices.Concat(header, body)
+	frame, receivedAt := slices.Concat(header, body), clock.ReadProcessClock()
 	// The egress has encoded the header, so it is valid.
-	h.queueEvent(len(frame), func(now clock.Instant) { _ = h.endpoint.HandleRouted(now, flags, frame) })
+	h.queueEvent(len(frame), func(now clock.Instant) {
+		h.driver.RecordInput(receivedAt)
+		_ = h.endpoint.HandleRouted(now, flags, frame)
+	})
 }
 
 // SendMessage implements protocol.Sender, for an EdgeMessage.
@@ -182,7 +196,34 @@ func (h *Host) handleUnbound(now clock.Instant, unbound *wirev1.Unbind) {
 
 // callController runs handle with the lock held.
 func (h *Host) callController(request *wirev1.RouterMessage, handle func(now clock.Instant, reply *wirev1.ControllerMessage)) {
-	h.options.Router.Call(request, func(reply *wirev1.ControllerMessage) {
+	call := controllers.Call{Request: request, Finish: func(_ clock.Instant, reply *wirev1.ControllerMessage) {
 		h.queueEvent(0, func(now clock.Instant) { handle(now, reply) })
+	}}
+	h.options.RunStep(func(now clock.Instant) { h.options.CallController(now, call) })
+}
+
+// requestKeys keeps the endpoint's cluster time and signing keys current while the router hosts anything. Each answer schedules the next.
+func (h *Host) requestKeys(clock.Instant) {
+	if h.isKeysRequestPending || len(h.terminators) == 0 {
+		return
+	}
+	h.isKeysRequestPending = true
+	challenge := h.endpoint.Trust().NewChallenge()
+	request := &wirev1.KeysRequest{Nonce: challenge.Nonce, KeySetHash: challenge.KeySetHash}
+	h.callController(&wirev1.RouterMessage{Body: &wirev1.RouterMessage_Keys{Keys: request}}, func(now clock.Instant, reply *wirev1.ControllerMessage) {
+		h.isKeysRequestPending = false
+		h.driver.Timers().Schedule(&h.keysTimer, now.Add(h.keysBackoff.Next(h.random)))
+		if reply.GetKeys() == nil {
+			return
+		}
+		if err := h.endpoint.Trust().AcceptKeys(challenge, reply.GetKeys()); err != nil {
+			h.options.Logger.Warn("signing keys were not accepted", "error", err)
+			return
+		}
+		h.keysBackoff.Reset()
+		h.driver.Timers().Schedule(&h.keysTimer, now.Add(protocol.KeySetRefreshInterval))
+		for _, each := range h.terminators {
+			each.enableListener()
+		}
 	})
 }

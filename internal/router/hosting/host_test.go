@@ -1,7 +1,6 @@
 package hosting
 
 import (
-	"bytes"
 	"errors"
 	"io"
 	"log/slog"
@@ -16,7 +15,10 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint"
+	"github.com/wirrin-logistics/holdfast/internal/endpoint/stream"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
+	"github.com/wirrin-logistics/holdfast/internal/router/egress"
 	"github.com/wirrin-logistics/holdfast/internal/wire/driver"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
@@ -67,7 +69,8 @@ func newFixture(t *testing.T) *fixture {
 	router := must(f.controller.IssueCredentials(pki.RoleRouter, testRouterID, "edge", pki.GenerateKey(), now))
 	f.host = New(t.Context(), Options{
 		Credentials: func() *pki.Credentials { return router }, Clock: clock.System{}, Network: transport.TCP{},
-		Logger: slog.New(slog.DiscardHandler), Router: f,
+		Logger: slog.New(slog.DiscardHandler), Egress: f, CallController: f.callController,
+		RunStep: func(step func(clock.Instant)) { step(0) },
 	})
 	go f.host.Run()
 	f.client = endpoint.New(endpoint.Config{
@@ -94,39 +97,46 @@ func newFixture(t *testing.T) *fixture {
 	return f
 }
 
-func (f *fixture) Announce(presence *wirev1.Presence) { f.presences <- presence }
+func (f *fixture) Bind(_ clock.Instant, _ *egress.Host, presence *wirev1.Presence, _ *wirev1.BindReply) error {
+	f.presences <- presence
+	return nil
+}
 
-func (f *fixture) Unbind(request *wirev1.Unbind) { f.unbinds <- request }
+func (f *fixture) Unbind(_ clock.Instant, _ *egress.Host, request *wirev1.Unbind) {
+	f.unbinds <- request
+}
 
-// Call fails the first request for keys.
-func (f *fixture) Call(message *wirev1.RouterMessage, finish func(*wirev1.ControllerMessage)) {
+// callController fails the first request for keys.
+func (f *fixture) callController(now clock.Instant, call controllers.Call) {
+	message := call.Request
 	if message.GetKeys() == nil {
 		return
 	}
 	if f.keysRequestCount++; f.keysRequestCount == 1 {
 		f.tasks <- func() {
-			finish(&wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Error{Error: apierror.ToProto(apierror.Unavailable)}})
+			call.Finish(now, &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Error{Error: apierror.ToProto(apierror.Unavailable)}})
 		}
 		return
 	}
 	statement := &wirev1.TimeStatement{Nonce: message.GetKeys().Nonce, TimeMs: time.Now().UnixMilli(), KeySetHash: token.HashKeySet(f.keySet)}
 	reply := &wirev1.KeysReply{Time: token.SignTimeStatement(f.key, f.device.ClusterID, statement), KeySet: must(token.CertifyKeySet(f.controller, f.keySet))}
 	f.tasks <- func() {
-		finish(&wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Keys{Keys: reply}})
+		call.Finish(now, &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Keys{Keys: reply}})
 	}
 }
 
-func (f *fixture) SendFrame(flags protocol.Flags, encoded, body []byte) {
+func (f *fixture) HandleHostFrame(_ clock.Instant, _ *egress.Host, flags protocol.Flags, frame []byte) bool {
 	var header protocol.Header
-	if must(header.Parse(encoded)); header.Kind != protocol.KindSegment {
-		return
+	body := must(header.Parse(frame))
+	if header.Kind != protocol.KindSegment {
+		return true
 	}
-	body = bytes.Clone(body)
 	f.tasks <- func() {
 		f.driver.Lock()
 		defer f.driver.Unlock()
 		f.streams[header.Sequence].HandleSegment(f.driver.Now(), protocol.RouteFirst, flags, body)
 	}
+	return true
 }
 
 // circuit is the endpoint.Owner of one dial.
@@ -248,7 +258,7 @@ func TestWithdrawnTerminatorResetsStreamsAndReturns(t *testing.T) {
 	conn := f.dial(presence, "early")
 	expectEcho(t, conn, "early")
 	f.host.SendMessage(protocol.Flow{}, 0, &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Unbound{Unbound: &wirev1.Unbind{Binding: presence.Binding}}})
-	if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, endpoint.ErrReset) {
+	if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, stream.ErrReset) {
 		t.Errorf("error = %v", err)
 	}
 	expectEcho(t, f.dial(<-f.presences, "again"), "again")

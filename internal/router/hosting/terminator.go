@@ -24,9 +24,9 @@ type terminator struct {
 	config   *wirev1.HostedTerminator
 	listener *endpoint.Listener
 	backend  *relay.Backend
-	// stopHealthChecks is called when isRemoved is set.
-	stopHealthChecks context.CancelFunc
-	isRemoved        bool
+	// ctx ends when the terminator is removed, and with it the health checks.
+	ctx    context.Context
+	cancel context.CancelFunc
 }
 
 func (h *Host) startTerminator(now clock.Instant, config *wirev1.HostedTerminator) error {
@@ -45,17 +45,13 @@ func (h *Host) startTerminator(now clock.Instant, config *wirev1.HostedTerminato
 	if err != nil {
 		return err
 	}
-	t.listener, err = h.endpoint.Listen(endpoint.ListenerConfig{Service: config.ServiceName, Output: t, Accept: t.serveStream})
-	if err != nil {
-		return err
-	}
+	t.listener = h.endpoint.Listen(endpoint.ListenerConfig{Service: config.ServiceName, Output: t, Accept: t.serveStream})
 	t.listener.SetRouters(now, []ids.Router{ids.Router(h.options.Credentials().ID)})
 	t.adoptRanges(config)
 	t.enableListener()
 	h.terminators = append(h.terminators, t)
-	var ctx context.Context
-	ctx, t.stopHealthChecks = context.WithCancel(h.ctx)
-	go t.backend.WatchHealth(ctx, t.announceHealth)
+	t.ctx, t.cancel = context.WithCancel(h.ctx)
+	go t.backend.WatchHealth(t.ctx, t.announceHealth)
 	return nil
 }
 
@@ -86,11 +82,10 @@ func (t *terminator) adoptRanges(config *wirev1.HostedTerminator) {
 
 // hasSameTarget reports whether other differs at most in its service's addresses and ports.
 func (t *terminator) hasSameTarget(other *wirev1.HostedTerminator) bool {
-	config := t.config
-	if config.Id != other.Id {
+	if t.config.Id != other.Id {
 		return false
 	}
-	config = config.CloneVT()
+	config := t.config.CloneVT()
 	config.Addresses = other.Addresses
 	config.Ports = other.Ports
 	return config.EqualVT(other)
@@ -110,11 +105,11 @@ func (t *terminator) announceHealth(err error) {
 	}
 	t.host.driver.Lock()
 	defer t.host.driver.Unlock()
-	if t.isRemoved {
+	if t.ctx.Err() != nil {
 		return
 	}
 	t.listener.SetRefusal(endpoint.NewHealthRefusal(config.ServiceName, err == nil))
-	t.host.options.Router.Announce(&wirev1.Presence{
+	presence := &wirev1.Presence{
 		ServiceId:    config.ServiceId,
 		Instance:     config.Name,
 		Binding:      uint64(t.listener.Binding()),
@@ -123,6 +118,11 @@ func (t *terminator) announceHealth(err error) {
 		HandshakeKey: t.listener.HandshakeKey(),
 		TerminatorId: config.Id,
 		HostKey:      token.HashTarget(config.Target),
+	}
+	t.host.options.RunStep(func(now clock.Instant) {
+		if err := t.host.options.Egress.Bind(now, t.host.uplink, presence, nil); err != nil {
+			t.host.options.Logger.Error("a hosted terminator is not announced", "terminator", config.Name, "error", err)
+		}
 	})
 }
 
@@ -138,28 +138,28 @@ func (t *terminator) serveStream(_ clock.Instant, incoming *endpoint.Stream) {
 
 // remove withdraws the terminator, and closes it after its last stream.
 func (t *terminator) remove(now clock.Instant) {
-	t.isRemoved = true
-	t.stopHealthChecks()
+	t.cancel()
 	t.sendUnbind(false)
 	t.listener.Drain(now)
 }
 
 // close resets the terminator's streams with cause, and forgets it.
 func (t *terminator) close(now clock.Instant, cause error) {
-	t.isRemoved = true
-	t.stopHealthChecks()
+	t.cancel()
 	t.host.terminators = slices.DeleteFunc(t.host.terminators, func(other *terminator) bool { return other == t })
 	t.listener.Close(now, cause)
 	t.sendUnbind(true)
 }
 
 func (t *terminator) sendUnbind(isFinished bool) {
-	t.host.options.Router.Unbind(&wirev1.Unbind{Binding: uint64(t.listener.Binding()), IsFinished: isFinished})
+	request := &wirev1.Unbind{Binding: uint64(t.listener.Binding()), IsFinished: isFinished}
+	t.host.options.RunStep(func(now clock.Instant) { t.host.options.Egress.Unbind(now, t.host.uplink, request) })
 }
 
 // SendRouted implements endpoint.ListenerOutput.
 func (t *terminator) SendRouted(_ ids.Router, _ protocol.Flow, flags protocol.Flags, header, body []byte) {
-	t.host.options.Router.SendFrame(flags, header, body)
+	frame := slices.Concat(header, body)
+	t.host.options.RunStep(func(now clock.Instant) { t.host.options.Egress.HandleHostFrame(now, t.host.uplink, flags, frame) })
 }
 
 // RequestPath implements endpoint.ListenerOutput.

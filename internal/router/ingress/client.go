@@ -1,6 +1,7 @@
 package ingress
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/ordered"
+	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -20,17 +22,19 @@ const MaxCircuitCount = 1 << 16
 // identityState is what the connections of one identity share.
 type identityState struct {
 	clients []*Client
-	// channelCounts holds the circuits and waiting opens of each key. A key that the
-	// identity no longer has must not use up the budget of its successor.
-	channelCounts map[uint64]int
 	// attributeStatement is from a confirmation at attributeIndex. It precedes each open until attributeExpiresAt.
 	attributeStatement []byte
 	attributeIndex     uint64
 	attributeExpiresAt clock.Instant
 }
 
+// listClients accepts nil, for an identity with no connection.
+func (s *identityState) listClients() []*Client { return cmp.Or(s, new(identityState)).clients }
+
 // Client is the dialing side of one device's connection.
 type Client struct {
+	*environment
+	ingress       *Ingress
 	conn          protocol.Conn
 	device        *wirev1.Device
 	identity      ids.Identity
@@ -43,74 +47,62 @@ type Client struct {
 
 	session  session
 	circuits ordered.Map[uint64, *circuit]
-	// waitingOpens holds, by channel, the opens that wait for one of dials.
-	waitingOpens map[uint64]*waitingOpen
-	// waitingSize is the bytes of their segments.
+	// waitingOpens holds, by channel, the opens that wait for a controller or a probe, and waiters what waits for each request.
+	waitingOpens ordered.Map[uint64, *open]
+	waiters      ordered.Map[dialKey, []controllers.ReplyHandler]
+	// waitingSize is the bytes of both.
 	waitingSize int
-	dials       map[dialKey]*dial
-	// waiterSize sums dialKey.computeWaiterSize over the waiters of dials.
-	waiterSize int
 	// resumedBindings holds when the device last named each listener in a Resolve.
-	resumedBindings map[ids.Binding]clock.Instant
+	resumedBindings bindingTimes
 }
 
 // Attach adds a device's connection. checkRequest is called before each request to a controller that the device causes.
 func (t *Ingress) Attach(conn protocol.Conn, device *wirev1.Device, sourceAddress string, checkRequest func(clock.Instant) *apiv1.Error) *Client {
 	identity := ids.Identity(device.IdentityId)
-	shared := t.clientsByIdentity[identity]
-	if shared == nil {
-		shared = &identityState{channelCounts: map[uint64]int{}}
-		t.clientsByIdentity[identity] = shared
-	}
 	client := &Client{
-		conn: conn, device: device, identity: identity, keyPrefix: token.KeyPrefix(device.PublicKey),
-		sourceAddress: sourceAddress, shared: shared, checkRequest: checkRequest,
+		environment: t.environment, ingress: t, conn: conn, device: device, identity: identity, keyPrefix: token.KeyPrefix(device.PublicKey),
+		sourceAddress: sourceAddress, shared: cmp.Or(t.identities[identity], new(identityState)), checkRequest: checkRequest,
 	}
-	client.session.timer.Fire = func(now clock.Instant) { t.enforceSessionExpiry(now, client) }
-	shared.clients = append(shared.clients, client)
+	client.shared.clients = append(client.shared.clients, client)
+	t.identities[identity] = client.shared
 	t.clients.Set(client, client)
 	return client
 }
 
 // Detach closes the circuits of a connection that has ended. Their streams may resume for resumeTimeout.
-func (t *Ingress) Detach(now clock.Instant, client *Client, resumeTimeout time.Duration) {
-	client.isDetached = true
+func (c *Client) Detach(now clock.Instant, resumeTimeout time.Duration) {
+	c.isDetached = true
 	reason := newError(apierror.CircuitLost, "the client's connection to its router ended")
-	for _, lost := range client.circuits.CloneValues() {
-		t.notifyListener(now, lost, reason, resumeTimeout)
-		t.removeCircuit(now, lost, reason)
+	for _, lost := range c.circuits.CloneValues() {
+		lost.notifyListener(now, reason, resumeTimeout)
+		lost.remove(now, reason)
 	}
-	client.shared.channelCounts[client.keyPrefix] -= len(client.waitingOpens)
-	client.waitingOpens = nil
-	client.shared.clients = slices.DeleteFunc(client.shared.clients, func(other *Client) bool { return other == client })
-	if len(client.shared.clients) == 0 {
-		delete(t.clientsByIdentity, client.identity)
+	c.shared.clients = slices.DeleteFunc(c.shared.clients, func(other *Client) bool { return other == c })
+	if len(c.shared.clients) == 0 {
+		delete(c.ingress.identities, c.identity)
 	}
-	t.clients.Delete(client)
-	t.sessionChecks.Remove(client)
-	t.Timers.Cancel(&client.session.timer)
+	c.ingress.clients.Delete(c)
+	c.ingress.sessionChecks.Remove(c)
 }
 
-// HandleSegment handles a FrameChannel from client.
-func (t *Ingress) HandleSegment(now clock.Instant, client *Client, flags protocol.Flags, header *protocol.ChannelHeader, segment []byte) {
+// HandleSegment handles a FrameChannel from the device.
+func (c *Client) HandleSegment(now clock.Instant, flags protocol.Flags, header *protocol.ChannelHeader, segment []byte) {
 	flags = protocol.LimitFlags(flags, len(segment))
-	if existing := client.circuits.Get(header.Channel); existing != nil {
-		t.sendForward(now, existing, flags, header, segment)
-		return
-	}
-	switch {
-	case client.waitingOpens[header.Channel] != nil:
+	switch existing := c.circuits.Get(header.Channel); {
+	case existing != nil:
+		existing.sendForward(now, flags, header, segment)
+	case c.waitingOpens.Has(header.Channel):
 	case header.IsOpen && !header.IsRepeat:
-		t.handleOpen(now, client, flags, header, segment)
+		c.handleOpen(now, &open{flags, *header, segment})
 	default:
-		client.SendClose(header.Channel, newError(apierror.CircuitLost, "the router has no circuit for channel=%d", header.Channel), false)
+		c.SendClose(header.Channel, newError(apierror.CircuitLost, "the router has no circuit for channel=%d", header.Channel), false)
 	}
 }
 
 // CloseChannel handles a device's CloseChannel.
-func (t *Ingress) CloseChannel(now clock.Instant, client *Client, request *wirev1.CloseChannel) {
-	client.takeWaitingOpen(request.Channel)
-	closed := client.circuits.Get(request.Channel)
+func (c *Client) CloseChannel(now clock.Instant, request *wirev1.CloseChannel) {
+	c.takeWaitingOpen(request.Channel)
+	closed := c.circuits.Get(request.Channel)
 	if closed == nil {
 		return
 	}
@@ -120,9 +112,9 @@ func (t *Ingress) CloseChannel(now clock.Instant, client *Client, request *wirev
 		if _, isKnown := apiv1.ErrorCode_name[int32(request.Error.Code)]; isKnown {
 			reason.Code = request.Error.Code
 		}
-		t.notifyListener(now, closed, reason, protocol.ResumeTimeout)
+		closed.notifyListener(now, reason, protocol.ResumeTimeout)
 	}
-	t.removeCircuit(now, closed, reason)
+	closed.remove(now, reason)
 }
 
 // SendClose ends a channel. isUnsent says that none of its frames has left this router.

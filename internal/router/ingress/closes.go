@@ -22,56 +22,56 @@ type closeQueue struct {
 }
 
 // notifyListener adds a closed circuit to its listener's queue.
-func (t *Ingress) notifyListener(now clock.Instant, closed *circuit, reason *apiv1.Error, resumeTimeout time.Duration) {
-	target := closed.listener
+func (c *circuit) notifyListener(now clock.Instant, reason *apiv1.Error, resumeTimeout time.Duration) {
+	target := c.listener
 	if target.closes == nil {
-		target.closes = &closeQueue{progressAt: now}
-		target.closes.timer.Fire = func(now clock.Instant) { t.sendCloses(now, target) }
-		t.resumeCloses(now, target)
+		target.closes = &closeQueue{progressAt: now, timer: clock.Timer{Fire: target.sendCloses}}
+		target.resumeCloses(now)
 	}
-	queue := target.closes
 	// Groups are sent one at a time, so few values must be distinct.
+	queue := target.closes
 	resumeWithinMs := uint32(resumeTimeout.Round(time.Second).Milliseconds())
 	for index, group := range slices.Backward(queue.groups) {
 		isAlike := group.Error.GetCode() == reason.GetCode() && group.ResumeWithinMs == resumeWithinMs
 		if isAlike && (index > 0 || queue.requestID == 0) && len(group.Sequences) < protocol.MaxAuditSize {
-			group.Sequences = append(group.Sequences, closed.sequence)
+			group.Sequences = append(group.Sequences, c.sequence)
 			return
 		}
 	}
-	queue.groups = append(queue.groups, &wirev1.Closed{Sequences: []uint64{closed.sequence}, Error: reason, ResumeWithinMs: resumeWithinMs})
+	queue.groups = append(queue.groups, &wirev1.Closed{Sequences: []uint64{c.sequence}, Error: reason, ResumeWithinMs: resumeWithinMs})
 }
 
-func (t *Ingress) resumeCloses(now clock.Instant, target *listener) {
-	if target.closes != nil {
-		t.Timers.Schedule(&target.closes.timer, now)
+func (l *listener) resumeCloses(now clock.Instant) {
+	if l.closes != nil {
+		l.Timers.Schedule(&l.closes.timer, now)
 	}
 }
 
 // sendCloses is the queue's timer. After protocol.AuditTimeout the listener has dropped the circuits by itself.
-func (t *Ingress) sendCloses(now clock.Instant, target *listener) {
-	queue := target.closes
-	deadline := queue.progressAt.Add(protocol.AuditTimeout)
+func (l *listener) sendCloses(now clock.Instant) {
+	queue := l.closes
+	deadline := l.closes.progressAt.Add(protocol.AuditTimeout)
 	if len(queue.groups) == 0 || now >= deadline {
-		target.closes = nil
-		t.deleteListenerIfUnused(now, target)
+		l.closes = nil
+		l.deleteIfUnused(now)
 		return
 	}
-	if target.monitor.state == listenerReachable {
-		t.lastRequestID++
-		queue.requestID = cmp.Or(queue.requestID, t.lastRequestID)
-		for _, path := range target.listPaths() {
-			t.sendToListener(now, 0, path, target.binding, &wirev1.CircuitMessage{RequestId: queue.requestID, Body: &wirev1.CircuitMessage_Closed{Closed: queue.groups[0]}})
+	if !l.isUnreachable() {
+		queue.requestID = cmp.Or(queue.requestID, l.newRequestID())
+		for _, path := range l.listPaths() {
+			l.sendMessage(now, 0, protocol.Header{Path: path, Binding: l.binding}, &wirev1.CircuitMessage{RequestId: queue.requestID, Body: &wirev1.CircuitMessage_Closed{Closed: queue.groups[0]}})
 		}
-		t.awaitListener(now, target)
-		deadline = now.Add(max(4*target.computeProbeTimeout(now), min(now.Sub(queue.progressAt), maxProbeInterval)))
+		l.awaitAnswer(now)
+		deadline = now.Add(max(4*l.computeTimeout(now, l.routes.findLongestRoundTrip()), min(now.Sub(queue.progressAt), maxProbeInterval)))
 	}
-	t.Timers.Schedule(&queue.timer, deadline)
+	l.Timers.Schedule(&queue.timer, deadline)
 }
 
-func (t *Ingress) acknowledgeCloses(now clock.Instant, source *listener, requestID uint64) {
-	if queue := source.closes; queue != nil && queue.requestID != 0 && queue.requestID == requestID {
-		queue.groups, queue.requestID, queue.progressAt = queue.groups[1:], 0, now
-		t.resumeCloses(now, source)
+func (l *listener) acknowledgeCloses(now clock.Instant, requestID uint64) {
+	if queue := l.closes; queue != nil && queue.requestID != 0 && queue.requestID == requestID {
+		queue.groups = queue.groups[1:]
+		queue.requestID = 0
+		queue.progressAt = now
+		l.resumeCloses(now)
 	}
 }

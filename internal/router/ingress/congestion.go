@@ -128,7 +128,7 @@ func (t *Ingress) checkLateOpens(now clock.Instant) {
 			t.Timers.Schedule(&c.timer, lateAt)
 			return
 		}
-		if target.monitor.state == listenerReachable && !target.isOffline() && !target.hasLevel(now) && t.Timers.Lateness.Grace(now) < lateOpenMargin {
+		if target.monitor.state == listenerReachable && !target.isOffline() && !t.hasLevel(now, target) && t.Timers.Lateness.Grace(now) < lateOpenMargin {
 			target.congestion.recordLateOpen(now, oldest.client.identity)
 			if target.host == 0 || rotateIn(c.lateHosts[:], target.host) {
 				c.recordLateOpen(now, oldest.client.identity)

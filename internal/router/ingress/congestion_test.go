@@ -18,7 +18,7 @@ func TestLateOpensOfSeveralIdentitiesAndHostsThrottleAllListeners(t *testing.T) 
 		"three identities": {3, 100, false},
 		"two hosts":        {100, 2, false},
 	} {
-		ingress := &Ingress{Environment: new(machine.Environment)}
+		ingress := &Ingress{environment: &environment{Environment: new(machine.Environment)}}
 		now := clock.Instant(time.Hour)
 		for index := range 50 {
 			target := &listener{host: ids.Identity(1 + index%testCase.hostCount), isListed: true, routes: new(routeEntry)}

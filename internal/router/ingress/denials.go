@@ -2,7 +2,6 @@ package ingress
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
@@ -20,8 +19,8 @@ func (c *Client) getParty() controllers.Party {
 	return controllers.Party{Identity: c.identity, KeyPrefix: c.keyPrefix}
 }
 
-func (t *Ingress) describeClient(client *Client, cached *service) controllers.Access {
-	return controllers.Access{Party: client.getParty(), Service: cached.id, ServiceName: cached.name, Router: t.Self}
+func (c *Client) describeAccess(cached *service) controllers.Access {
+	return controllers.Access{Party: c.getParty(), Service: cached.id, ServiceName: cached.name, Router: c.Self}
 }
 
 func (l *listener) describeHost(egress ids.Router) controllers.Access {
@@ -29,29 +28,25 @@ func (l *listener) describeHost(egress ids.Router) controllers.Access {
 	return controllers.Access{Party: party, IsHost: true, Service: l.service.id, Router: egress, Binding: l.binding}
 }
 
-// describeDenial returns what a verdict denies: the use of egress or, if that is 0, the service. A host may bind again, with a new binding.
-func (l *listener) describeDenial(egress ids.Router) controllers.Access {
-	party := l.describeHost(egress).Party
-	switch {
-	case l.host == 0:
-		return controllers.Access{Party: party, IsHost: true, Binding: l.binding}
-	case egress != 0:
-		return controllers.Access{Party: party, Router: egress}
+// recordDenial completes refused with the host, which may bind again with a new binding. A router's own listener has only its binding.
+func (l *listener) recordDenial(now clock.Instant, refused controllers.Access, denial controllers.Denial) {
+	if l.host == 0 {
+		refused = controllers.Access{IsHost: true, Binding: l.binding}
 	}
-	return controllers.Access{Party: party, IsHost: true, Service: l.service.id}
+	refused.Party = l.describeHost(0).Party
+	l.pool.Denials.Record(now, refused, denial)
 }
 
 // applyDenials removes each pass that a newer denial overrides, and reports whether none is left.
-func (t *Ingress) applyDenials(held *listener) (isDenied bool) {
-	isDenied = true
-	for index, egress := range held.listEgresses() {
-		if _, isOverridden := t.pool.Denials.Find(held.describeHost(egress), held.index); isOverridden {
-			held.passes[index] = nil
-		} else {
-			isDenied = false
+func (l *listener) applyDenials() bool {
+	deniedCount := 0
+	for index, held := range l.terminators {
+		if _, isOverridden := l.pool.Denials.Find(l.describeHost(held.egress), l.index); isOverridden {
+			l.terminators[index].pass = nil
+			deniedCount++
 		}
 	}
-	return isDenied
+	return deniedCount == len(l.terminators)
 }
 
 // enforceDenials ends what the named subjects have, whether or not another controller knows of their denial.
@@ -60,55 +55,68 @@ func (t *Ingress) enforceDenials(now clock.Instant, denials []*wirev1.Denial) {
 		return
 	}
 	for _, cached := range t.tickets.byID.Values() {
-		t.removeListeners(now, cached, t.applyDenials)
+		cached.removeListeners(now, (*listener).applyDenials)
 	}
 	isNamed := make(map[ids.Identity]bool, len(denials))
 	for _, denial := range denials {
 		isNamed[ids.Identity(denial.IdentityId)] = true
 	}
-	// A denial of a service or a router has no identity, and may concern any circuit.
-	mayBeDenied := func(c *circuit) bool { return isNamed[0] || isNamed[c.client.identity] || isNamed[c.listener.host] }
-	t.Timers.Schedule(&clock.Timer{Fire: func(now clock.Instant) {
-		for _, open := range t.circuits.Select(mayBeDenied) {
-			denial, isDenied := t.pool.Denials.Find(t.describeClient(open.client, open.listener.service), open.index)
+	t.runAt(now.Add(ownerGrace), func(now clock.Instant) {
+		// A denial of a service or a router has no identity, and may concern any circuit.
+		for _, each := range t.Circuits.bySequence.Select(func(c *circuit) bool { return isNamed[0] || isNamed[c.client.identity] || isNamed[c.listener.host] }) {
+			denial, isDenied := t.pool.Denials.Find(each.client.describeAccess(each.listener.service), each.index)
 			if !isDenied {
-				denial, isDenied = t.pool.Denials.Find(open.listener.describeHost(open.path.Destination()), open.index)
+				denial, isDenied = t.pool.Denials.Find(each.listener.describeHost(each.path.Destination()), each.index)
 			}
 			if isDenied {
-				t.abortCircuit(now, open, denial.NewCloseReason())
+				each.abort(now, denial.NewCloseReason())
 			}
 		}
-	}}, now.Add(ownerGrace))
+	})
 }
 
 // recordDroppedServices remembers the services of the session that confirmation, which is from index, no longer lists.
-func (t *Ingress) recordDroppedServices(now clock.Instant, client *Client, index uint64, confirmation *wirev1.Confirmation) {
-	held := client.session.services
-	if held == nil || !confirmation.IsComplete || index <= client.session.index || slices.Equal(held.serviceIDs, confirmation.ServiceIds) {
-		return
-	}
-	for _, id := range held.serviceIDs {
-		if _, isListed := slices.BinarySearch(confirmation.ServiceIds, id); !isListed {
-			t.pool.Denials.Record(now, controllers.Access{Party: client.getParty(), Service: ids.Service(id)}, controllers.Denial{Index: index})
+func (c *Client) recordDroppedServices(now clock.Instant, index uint64, confirmation *wirev1.Confirmation) {
+	for _, id := range c.session.confirmation.GetServiceIds() {
+		if confirmation.IsComplete && index > c.session.index && !controllers.ContainsID(confirmation.ServiceIds, id) {
+			c.pool.Denials.Record(now, controllers.Access{Party: c.getParty(), Service: ids.Service(id)}, controllers.Denial{Index: index})
 		}
 	}
 }
 
-// recordRefusal remembers that an egress has ended refused. It stops an ingress whose controller is
-// behind from opening circuits through the listener's other egress.
-func (t *Ingress) recordRefusal(now clock.Instant, refused *circuit, reason *apiv1.Error) {
-	denial := controllers.Denial{Index: max(reason.Index, refused.index+1), IsRouterDenial: apierror.Code(reason.Code) == apierror.CircuitLost}
-	if reason.Index == math.MaxUint64 {
-		// A pending block has no index, so any later answer follows it.
-		denial.Index = refused.index + 1
+// handleDenied closes what an egress refuses. The egress has told the listener. The refusal is remembered,
+// so that an ingress whose controller is behind opens no circuit through the listener's other egress.
+func (c *Client) handleDenied(now clock.Instant, source *listener, denied *wirev1.Denied) {
+	reason := denied.Error
+	for _, refused := range c.circuits.Select(func(each *circuit) bool {
+		return c.keyPrefix == denied.KeyPrefix && each.listener == source && each.index <= reason.Index
+	}) {
+		refused.abort(now, reason)
+		denial := controllers.Denial{Index: max(reason.Index, refused.index+1), IsRouterDenial: apierror.Code(reason.Code) == apierror.CircuitLost}
+		if reason.Index == math.MaxUint64 {
+			// A pending block has no index, so any later answer follows it.
+			denial.Index = refused.index + 1
+		}
+		c.pool.Denials.Record(now, controllers.Access{Party: c.getParty(), Binding: source.binding}, denial)
 	}
-	t.pool.Denials.Record(now, controllers.Access{Party: refused.client.getParty(), Binding: refused.listener.binding}, denial)
 }
 
-// findRefusal returns the error of a recordRefusal that overrides an allow at index, or nil.
-func (t *Ingress) findRefusal(client *Client, binding ids.Binding, index uint64) *apiv1.Error {
-	if denial, isDenied := t.pool.Denials.Find(controllers.Access{Party: client.getParty(), Binding: binding}, index); isDenied {
-		return denial.NewCloseReason()
+// HandleBlock closes the circuits that identity has dialed or hosts.
+func (t *Ingress) HandleBlock(now clock.Instant, identity ids.Identity) {
+	for _, blocked := range t.Circuits.bySequence.Select(func(c *circuit) bool { return c.client.identity == identity || c.listener.host == identity }) {
+		blocked.abort(now, newBlockedError(identity))
 	}
-	return nil
+}
+
+func newBlockedError(identity ids.Identity) *apiv1.Error {
+	return newError(apierror.PermissionDenied, "identity_id=%d is blocked", identity)
+}
+
+// HandleBlockEnd stops using the cached answers about identity, which only its pending block overrode.
+func (t *Ingress) HandleBlockEnd(now clock.Instant, identity ids.Identity) {
+	for _, client := range t.identities[identity].listClients() {
+		client.invalidateSession(now)
+	}
+	isHosted := func(listed *listener) bool { return listed.host == identity }
+	t.tickets.refresh(now, now, t.tickets.byID.Select(func(cached *service) bool { return cached.removeListeners(now, isHosted) }))
 }

@@ -1,22 +1,26 @@
 package ingress
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 const (
-	// maxWaiterSize bounds the waiters of one connection's dials. Each counts as its service's name plus waiterOverhead.
-	maxWaiterSize  = 2 * MaxCircuitCount * waiterOverhead
+	// maxWaitingSize bounds Client.waitingSize. A waiter counts as its service's name plus waiterOverhead, and an open as its segment.
+	maxWaitingSize = 2 * MaxCircuitCount * waiterOverhead
 	waiterOverhead = 128
 )
 
-// dialKey names a service by name or else by ID, and a listener that its ticket must list, or 0.
+// dialKey is one miss of the cache. It names a service by name or else by ID, and a listener that its ticket must list, or 0.
 type dialKey struct {
 	name    string
 	service ids.Service
@@ -25,121 +29,126 @@ type dialKey struct {
 	hasFailed bool
 	// isFirstCheck asks only for the confirmation of the session.
 	isFirstCheck bool
+	// token is set by askController.
+	token string
 }
 
-func (k dialKey) computeWaiterSize() int { return waiterOverhead + len(k.name) }
-
-// dial is one miss of the cache. Each waiter gets its answer, which may be an error.
-type dial struct {
-	key     dialKey
-	token   string
-	waiters []controllers.ReplyHandler
-	asked   controllers.Opinions
-	// granted is nil until a controller has allowed the dial.
-	granted *wirev1.ControllerMessage
-}
-
-// dialController asks for a ticket, and caches the answer before it calls finish.
-// The misses of one connection for one key and token share a request.
-func (t *Ingress) dialController(now clock.Instant, client *Client, key dialKey, finish controllers.ReplyHandler) {
-	if client.waiterSize+key.computeWaiterSize() > maxWaiterSize {
-		finish(now, controllers.NewErrorReply(newError(apierror.Overloaded,
-			"too many requests of the connection wait for a controller: waiter_size=%d limit=%d", client.waiterSize, maxWaiterSize)))
-		return
+// askController caches the answer, which may be an error, before it calls finish. The misses of one connection for one key share a request.
+func (c *Client) askController(now clock.Instant, key dialKey, finish controllers.ReplyHandler) {
+	key.token = c.session.token
+	waitingSize := c.waitingSize + waiterOverhead + len(key.name)
+	isFirst := !c.waiters.Has(key)
+	refusal := checkBudget("waiting_size", waitingSize, maxWaitingSize)
+	if refusal == nil && isFirst {
+		refusal = c.checkRequest(now)
 	}
-	if pending := client.dials[key]; pending != nil && pending.token == client.session.token {
-		client.waiterSize += key.computeWaiterSize()
-		pending.waiters = append(pending.waiters, finish)
-		return
-	}
-	if refusal := client.checkRequest(now); refusal != nil {
+	if refusal != nil {
 		finish(now, controllers.NewErrorReply(refusal))
 		return
 	}
-	if client.dials == nil {
-		client.dials = map[dialKey]*dial{}
-	}
-	client.waiterSize += key.computeWaiterSize()
-	client.dials[key] = &dial{key: key, token: client.session.token, waiters: []controllers.ReplyHandler{finish}}
-	if key.isFirstCheck {
-		t.sendFirstCheck(now, client, client.dials[key])
-	} else {
-		t.sendDial(now, client, client.dials[key])
+	c.waiters.Set(key, append(c.waiters.Get(key), finish))
+	c.waitingSize = waitingSize
+	if isFirst && key.isFirstCheck {
+		c.sendFirstCheck(now, key)
+	} else if isFirst {
+		c.sendDial(now, key, new(controllers.Opinions), nil)
 	}
 }
 
-func (t *Ingress) sendDial(requestedAt clock.Instant, client *Client, started *dial) {
-	key, cached := started.key, t.tickets.byID.Get(started.key.service)
-	if key.name != "" {
-		cached = t.tickets.byName[key.name]
+// checkBudget returns nil unless value exceeds limit.
+func checkBudget(name string, value, limit int) *apiv1.Error {
+	if value <= limit {
+		return nil
 	}
-	request := &wirev1.DialRequest{
-		Device: client.device, Token: started.token, Service: key.name, ServiceId: uint32(key.service), Binding: uint64(key.binding),
-		MinIndex: max(client.session.minIndex, client.session.index), Held: appendHeld(nil, cached), HasFailed: key.hasFailed,
+	message := fmt.Sprintf("the identity is over its budget at this router: %s=%d limit=%d", name, value, limit)
+	return apierror.ToProto(&apierror.Error{Code: apierror.Overloaded, RetryAfter: time.Second, Message: message})
+}
+
+func (c *Client) finishWaiters(now clock.Instant, key dialKey, answer *wirev1.ControllerMessage) {
+	waiters := c.waiters.Get(key)
+	c.waiters.Delete(key)
+	c.waitingSize -= len(waiters) * (waiterOverhead + len(key.name))
+	for _, finish := range waiters {
+		if !c.isDetached {
+			finish(now, answer)
+		}
 	}
-	t.pool.Call(requestedAt, controllers.Call{
-		Need: controllers.NeedDial, MinIndex: request.MinIndex, Device: client.device, Opinions: &started.asked,
-		Request: &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Dial{Dial: request}},
-		Finish: func(now clock.Instant, answer *wirev1.ControllerMessage) {
-			if client.isDetached {
-				return
+}
+
+// sendFirstCheck confirms a connection once, for all the resolves that a device sends after a change of ingress.
+func (c *Client) sendFirstCheck(now clock.Instant, key dialKey) {
+	c.ingress.sessionChecks.Remove(c)
+	c.pool.Call(now, controllers.Call{
+		Need: controllers.NeedDial, MinIndex: c.session.minIndex, Device: c.device, Request: newConfirmRequest([]*Client{c}),
+		Finish: func(now clock.Instant, reply *wirev1.ControllerMessage) {
+			if handleConfirmReply(now, []*Client{c}, nil, reply) == 0 {
+				c.ingress.sessionChecks.Add(c, now)
 			}
-			if reply := answer.GetDial(); reply.GetTicket() != nil {
-				stored := t.storeDialReply(now, requestedAt, client, request, reply)
-				if answer = t.screenDialAnswer(client, stored, answer); answer.GetDial() != nil {
-					started.granted = answer
-				}
-				if started.granted != nil && t.needsSecondOpinion(stored, reply.Ticket) && t.pool.HasOtherOpinion(&started.asked) {
-					t.sendDial(now, client, started)
-					return
-				}
-			} else if started.granted != nil && !controllers.IsDenial(answer.GetError()) {
-				answer = started.granted
-			}
-			t.finishDial(now, client, started, answer)
+			c.finishWaiters(now, key, reply)
 		},
 	})
 }
 
-func (t *Ingress) finishDial(now clock.Instant, client *Client, finished *dial, answer *wirev1.ControllerMessage) {
-	if client.dials[finished.key] == finished {
-		delete(client.dials, finished.key)
+// sendDial asks a controller that asked does not cover. granted is nil until one has allowed the dial.
+func (c *Client) sendDial(requestedAt clock.Instant, key dialKey, asked *controllers.Opinions, granted *wirev1.ControllerMessage) {
+	request := &wirev1.DialRequest{
+		Device: c.device, Token: key.token, Service: key.name, ServiceId: uint32(key.service), Binding: uint64(key.binding),
+		MinIndex: max(c.session.minIndex, c.session.index), HasFailed: key.hasFailed,
 	}
-	if len(client.dials) == 0 {
-		client.dials = nil
+	if cached := cmp.Or(c.ingress.tickets.byID.Get(key.service), c.ingress.tickets.byName[key.name]); cached != nil {
+		request.Held = cached.appendHeld(nil)
 	}
-	client.waiterSize -= len(finished.waiters) * finished.key.computeWaiterSize()
-	for _, waiter := range finished.waiters {
-		waiter(now, answer)
-	}
+	c.pool.Call(requestedAt, controllers.Call{
+		Need: controllers.NeedDial, MinIndex: request.MinIndex, Device: c.device, Opinions: asked,
+		Request: &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Dial{Dial: request}},
+		Finish: func(now clock.Instant, answer *wirev1.ControllerMessage) {
+			if reply := answer.GetDial(); reply.GetTicket() != nil {
+				stored := c.storeDialReply(now, requestedAt, request, reply)
+				if c.session.confirmation == nil || c.session.allowsService(stored.id) {
+					granted = answer
+				} else {
+					// A newer confirmation omits the service.
+					answer = controllers.NewErrorReply(controllers.Denial{Index: c.session.index}.NewError())
+				}
+				if granted != nil && !c.isDetached && stored.mayFailDial(reply.Ticket) && c.pool.HasOtherOpinion(asked) {
+					c.sendDial(now, key, asked, granted)
+					return
+				}
+			} else if granted != nil && !controllers.IsDenial(answer.GetError()) {
+				answer = granted
+			}
+			c.finishWaiters(now, key, answer)
+		},
+	})
 }
 
-func (t *Ingress) storeDialReply(now, requestedAt clock.Instant, client *Client, request *wirev1.DialRequest, reply *wirev1.DialReply) *service {
-	stored := t.tickets.getOrCreate(now, ids.Service(reply.Ticket.ServiceId))
-	t.tickets.store(now, stored, &ticketAnswer{Ticket: reply.Ticket, index: reply.Index, verdicts: indexVerdicts(request.Held, reply.Verdicts)})
-	t.storeRoutes(now, reply.Routes, false)
+func (c *Client) storeDialReply(now, requestedAt clock.Instant, request *wirev1.DialRequest, reply *wirev1.DialReply) *service {
+	stored := c.ingress.tickets.getOrCreate(now, ids.Service(reply.Ticket.ServiceId))
+	stored.store(now, &ticketAnswer{Ticket: reply.Ticket, index: reply.Index, verdicts: indexVerdicts(request.Held, reply.Verdicts)})
+	c.ingress.routes.store(now, reply.Routes, false)
 	if stored.isOvertaken(requestedAt) {
-		t.tickets.refreshes.Add(stored, now)
+		stored.cache.refreshes.Add(stored, now)
 	}
-	t.storeConfirmation(now, client, reply.Index, reply.Confirmation)
-	if session := &client.session; reply.Index >= session.index || !session.isComplete {
-		session.allowService(stored.id)
+	c.storeConfirmation(now, reply.Index, reply.Confirmation)
+	if held := c.session.confirmation; held != nil && (reply.Index >= c.session.index || !held.IsComplete) {
+		if index, isListed := slices.BinarySearch(held.ServiceIds, uint32(stored.id)); !isListed {
+			held.ServiceIds = slices.Insert(held.ServiceIds, index, uint32(stored.id))
+		}
 	}
 	return stored
 }
 
-// screenDialAnswer returns answer, or the denial of a newer confirmation that omits the service.
-func (t *Ingress) screenDialAnswer(client *Client, granted *service, answer *wirev1.ControllerMessage) *wirev1.ControllerMessage {
-	if session := &client.session; session.services != nil && !session.allowsService(granted.id) {
-		return controllers.NewErrorReply(controllers.Denial{Index: session.index}.NewError())
-	}
-	return answer
+// mayFailDial reports whether, after answer, a device would get no reachable listener, or one that may be gone.
+func (s *service) mayFailDial(answer *wirev1.Ticket) bool {
+	return s.findBestRank() >= retainedRank || slices.ContainsFunc(answer.Listeners, func(listed *wirev1.TicketListener) bool {
+		return !listed.IsRetained && isUnheard(listed) && s.findListener(ids.Binding(listed.Binding)) != nil
+	})
 }
 
-// needsSecondOpinion reports whether a device would otherwise get no reachable listener, or one that may be gone.
-func (t *Ingress) needsSecondOpinion(cached *service, ticket *wirev1.Ticket) bool {
-	mayBeGone := func(listed *wirev1.TicketListener) bool {
-		return !listed.IsRetained && isUnheard(listed) && t.findListener(cached, ids.Binding(listed.Binding)) != nil
+// readDialAnswer returns the stored ticket of an answer to askController, or else its error.
+func (c *Client) readDialAnswer(answer *wirev1.ControllerMessage) (*service, *apiv1.Error) {
+	if granted := c.ingress.tickets.byID.Get(ids.Service(answer.GetDial().GetTicket().GetServiceId())); granted != nil {
+		return granted, nil
 	}
-	return t.findBestRank(cached) >= retainedRank || slices.ContainsFunc(ticket.Listeners, mayBeGone)
+	return nil, cmp.Or(answer.GetError(), newError(apierror.Internal, "the controller's answer to a dial has no ticket"))
 }

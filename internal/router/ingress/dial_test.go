@@ -14,7 +14,7 @@ func TestResolvesThatShareASlowRequestAreBounded(t *testing.T) {
 	for range 2 {
 		offerCount, refusalCount := 0, 0
 		for range resolveCount {
-			s.ingress.Resolve(s.now, s.client, &wirev1.Resolve{Service: "alpha", SkipCache: true}, func(offer *wirev1.Offer, failure *apiv1.Error) {
+			s.client.Resolve(s.now, &wirev1.Resolve{Service: "alpha", SkipCache: true}, func(offer *wirev1.Offer, failure *apiv1.Error) {
 				if offer != nil {
 					offerCount++
 				} else if apierror.Code(failure.Code) == apierror.Overloaded {

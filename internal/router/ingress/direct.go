@@ -10,106 +10,84 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-// directLinks lets an ingress that is cut off reach the egresses of its own site, without a transit router.
-type directLinks struct {
-	dial func(peer ids.Router, address string)
-	// addresses holds the egresses that may share the site. Only an attempt shows which of them do.
-	addresses map[ids.Router]string
-	// attempts is empty unless the router is cut off.
-	attempts map[ids.Router]*directAttempt
-}
-
-// directAttempt spaces the attempts at a link to one egress.
-type directAttempt struct {
+// directPeer is an egress that an ingress which is cut off may reach without a transit router.
+type directPeer struct {
+	address string
+	// The egress refuses a link until it has found that it is cut off too. Any link that comes up resets the backoff.
 	backoff liveness.Backoff
 	retryAt clock.Instant
 }
 
-func (d *directLinks) storeAddresses(routes []*wirev1.Route) {
+func (t *routeTable) storeDirectPeers(routes []*wirev1.Route) {
 	for _, received := range routes {
-		if received.EgressAddress != "" && len(received.Routers) > 0 {
-			d.addresses[ids.Router(received.Routers[len(received.Routers)-1])] = received.EgressAddress
+		if received.EgressAddress == "" || len(received.Routers) == 0 {
+			continue
+		}
+		egress := ids.Router(received.Routers[len(received.Routers)-1])
+		if known := t.directPeers[egress]; known == nil || known.address != received.EgressAddress {
+			t.directPeers[egress] = &directPeer{address: received.EgressAddress, backoff: liveness.Backoff{Min: protocol.ReportInterval / 2, Max: protocol.CloseTimeout}}
 		}
 	}
 }
 
-// storeDirectRoutes fills the empty routes of entry, which has had none since before the line was cut.
-func (t *Ingress) storeDirectRoutes(now clock.Instant, entry *routeEntry, routes []*wirev1.Route) {
-	t.direct.storeAddresses(routes)
+// storeDirectRoutes fills the empty routes of an entry that has had none since before the line was cut.
+func (e *routeEntry) storeDirectRoutes(now clock.Instant, routes []*wirev1.Route) {
 	for _, received := range routes {
 		path, err := protocol.NewPath(received.Routers...)
-		index := entry.findPath(protocol.Path{})
-		if err == nil && path.Source() == t.Self && index >= 0 && entry.findPath(path) < 0 && t.links.IsCutOff() {
-			entry.routes[index] = route{path: path, displaced: &route{}}
-			t.useDirectLinks(now, entry)
+		if index := e.findPath(protocol.Path{}); err == nil && path.Source() == e.table.Self && index >= 0 && e.findPath(path) < 0 && e.table.links.IsCutOff() {
+			e.routes[index] = route{path: path, displaced: &route{}}
+			e.useDirectLinks(now)
 		}
 	}
 }
 
 // superviseDirectRoutes serves the idle circuits, whose hosts may speak first.
-func (t *Ingress) superviseDirectRoutes(now clock.Instant) {
-	if !t.links.IsCutOff() {
-		clear(t.direct.attempts)
-		return
-	}
-	for _, entry := range t.routeEntries.Values() {
-		if entry.isInUse() {
-			t.useDirectLinks(now, entry)
+func (t *routeTable) superviseDirectRoutes(now clock.Instant) {
+	if t.links.IsCutOff() {
+		for _, entry := range t.entries.Select((*routeEntry).isInUse) {
+			entry.useDirectLinks(now)
 		}
 	}
 }
 
-// useDirectLinks moves each route of entry to a direct link, or dials its egress. The router must be cut off.
-func (t *Ingress) useDirectLinks(now clock.Instant, entry *routeEntry) {
-	if slices.Contains(entry.key[:], t.Self) {
+// useDirectLinks moves each route to a direct link, or dials its egress, if the router is cut off.
+func (e *routeEntry) useDirectLinks(now clock.Instant) {
+	t := e.table
+	if !t.links.IsCutOff() || slices.Contains(e.key[:], t.Self) {
 		return
 	}
-	for index, current := range entry.routes {
+	for index, current := range e.routes {
 		// A shorter path is missing, or ends at a transit router.
 		if current.path.Len() < 3 && current.displaced == nil {
 			continue
 		}
 		egress := current.path.Destination()
 		roundTrip, isUp := t.links.FindRoundTrip(egress)
-		path, err := protocol.NewPath(t.Self, egress)
-		if !isUp {
-			t.dialEgress(now, egress)
-		} else if err == nil && entry.findPath(path) < 0 {
-			delete(t.direct.attempts, egress)
-			entry.routes[index] = route{path: path, roundTrip: roundTrip, displaced: &current}
-			t.handleRouteChange(now, entry, true)
-			// The request is repeated until a controller answers, and so ends the use of the link.
-			t.routeRefreshes.Add(entry, now)
+		if path, err := protocol.NewPath(t.Self, egress); isUp && err == nil && e.findPath(path) < 0 {
+			e.setDirectRoute(now, index, route{path: path, roundTrip: roundTrip, displaced: &current})
+		} else if peer := t.directPeers[egress]; peer != nil && !t.links.HasLink(egress) && now >= peer.retryAt {
+			peer.retryAt = now.Add(peer.backoff.Next(t.Random))
+			t.DialRouter(egress, peer.address)
 		}
-	}
-}
-
-func (t *Ingress) dialEgress(now clock.Instant, egress ids.Router) {
-	address := t.direct.addresses[egress]
-	if address == "" || t.links.HasLink(egress) {
-		return
-	}
-	attempt := t.direct.attempts[egress]
-	if attempt == nil {
-		// The egress refuses the link until it has found that it is cut off too.
-		attempt = &directAttempt{backoff: liveness.Backoff{Min: protocol.ReportInterval / 2, Max: protocol.CloseTimeout}}
-		t.direct.attempts[egress] = attempt
-	}
-	if now >= attempt.retryAt {
-		attempt.retryAt = now.Add(attempt.backoff.Next(t.Random))
-		t.direct.dial(egress, address)
 	}
 }
 
 // restoreDisplacedRoutes follows the loss of the link to peer.
-func (t *Ingress) restoreDisplacedRoutes(now clock.Instant, peer ids.Router) {
-	for _, entry := range t.routeEntries.Values() {
+func (t *routeTable) restoreDisplacedRoutes(now clock.Instant, peer ids.Router) {
+	for _, entry := range t.entries.Values() {
 		for index, current := range entry.routes {
 			if current.displaced != nil && current.path.Destination() == peer {
-				entry.routes[index] = *current.displaced
-				t.handleRouteChange(now, entry, true)
-				t.routeRefreshes.Add(entry, now)
+				entry.setDirectRoute(now, index, *current.displaced)
 			}
 		}
 	}
+}
+
+// setDirectRoute starts or ends the use of a direct link. Its request is repeated until a controller answers.
+func (e *routeEntry) setDirectRoute(now clock.Instant, index int, replacement route) {
+	// The deadline of a probe passes unnoticed while its route is displaced.
+	replacement.probe = routeProbe{}
+	e.routes[index] = replacement
+	e.handleChange(now)
+	e.table.refreshes.Add(e, now)
 }

@@ -8,13 +8,14 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/ordered"
+	"github.com/wirrin-logistics/holdfast/internal/overload"
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
 	"github.com/wirrin-logistics/holdfast/internal/router/link"
 	"github.com/wirrin-logistics/holdfast/internal/router/machine"
-	"github.com/wirrin-logistics/holdfast/internal/wire/liveness"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -23,160 +24,140 @@ import (
 // sweepInterval is the time between two scans for expired circuits and cache entries.
 const sweepInterval = 5 * time.Second
 
-// Options configures an Ingress.
-type Options struct {
-	Pool  *controllers.Pool
-	Links *link.Table
-	// DisableCache makes every open ask a controller.
-	DisableCache bool
-	// Observer may be nil.
-	Observer Observer
-	// DialRouter starts one attempt at a link to peer, and must not block.
-	DialRouter func(peer ids.Router, address string)
-}
-
 // Stats counts what an Ingress holds and has done.
 type Stats struct {
 	CircuitCount, TicketCount int
 	// CacheHitCount and CacheMissCount count opens by whether they waited for a controller.
 	CacheHitCount, CacheMissCount uint64
+	// Epoch is the current ownership epoch.
+	Epoch ids.Epoch
 }
 
-// Ingress is the ingress side of one start of a router.
+// Ingress is the ingress side of one start of a router. It passes the router's events to its parts.
 type Ingress struct {
-	*machine.Environment
-	congestion    congestion
-	pool          *controllers.Pool
-	links         *link.Table
-	isCacheOff    bool
-	observer      Observer
-	hitCount      uint64
-	missCount     uint64
-	lastSequence  uint64
-	lastRequestID uint64
+	*environment
+	Circuits *CircuitTable
+	tickets  *ticketCache
+	routes   *routeTable
 
-	clients           ordered.Map[*Client, *Client]
-	clientsByIdentity map[ids.Identity]*identityState
-	circuits          ordered.Map[uint64, *circuit]
-	ownership         ownership
+	clients       ordered.Map[*Client, *Client]
+	identities    map[ids.Identity]*identityState
+	sessionChecks *controllers.Batcher[*Client]
 
-	serviceSets  ordered.Map[string, *serviceSet]
-	tickets      *ticketCache
-	listeners    map[ids.Binding]*listener
-	routeEntries ordered.Map[routeKey, *routeEntry]
-	watches      ordered.Map[ids.Service, *serviceWatch]
-	probeCredit  liveness.Credit
-	// avoidedRouters holds the hints for the next RouteRequest.
-	avoidedRouters ordered.Map[ids.Router, uint32]
-	// newLinksAt is when a controller last announced a new link, and linkUpAt when one of this router's came up or changed its length.
-	newLinksAt, linkUpAt clock.Instant
-	direct               directLinks
-
-	sessionChecks  *controllers.Batcher[*Client]
-	routeRefreshes *controllers.Batcher[*routeEntry]
+	congestion congestion
+	// routerLoads holds the levels of other routers, by the path to each.
+	routerLoads         map[protocol.Path]overload.Report
+	hitCount, missCount uint64
+	// members is from the last HandleConfig.
+	members []*wirev1.ControllerInfo
 	// wasAvailable is the pool's IsAvailable at the last HandleAvailability.
 	wasAvailable bool
-	// header and scratch are reused so that a frame costs no allocation.
-	header  protocol.Header
-	scratch [protocol.MaxHeaderSize]byte
 }
 
-// New returns an Ingress with no clients.
-func New(now clock.Instant, environment *machine.Environment, options Options) *Ingress {
+// New returns an Ingress with no clients. observer may be nil.
+func New(now clock.Instant, router *machine.Environment, pool *controllers.Pool, links *link.Table, observer Observer) *Ingress {
+	shared := &environment{Environment: router, pool: pool, links: links}
 	t := &Ingress{
-		Environment: environment, pool: options.Pool, links: options.Links, isCacheOff: options.DisableCache, observer: options.Observer,
-		clientsByIdentity: map[ids.Identity]*identityState{}, listeners: map[ids.Binding]*listener{},
+		environment: shared, Circuits: newCircuitTable(shared, observer), routes: newRouteTable(shared),
+		identities: map[ids.Identity]*identityState{}, routerLoads: map[protocol.Path]overload.Report{},
 	}
-	if t.observer == nil {
-		t.observer = func(Event) {}
-	}
-	t.direct = directLinks{dial: options.DialRouter, addresses: map[ids.Router]string{}, attempts: map[ids.Router]*directAttempt{}}
-	t.ownership.timer.Fire = t.sendReports
-	t.ownership.backoff = liveness.Backoff{Min: protocol.ReportInterval, Max: protocol.CloseTimeout}
-	t.sessionChecks = t.newSessionBatcher()
-	t.tickets = newTicketCache(t.pool, t)
-	t.routeRefreshes = t.newRouteBatcher()
+	t.tickets = newTicketCache(t.routes)
+	t.sessionChecks = controllers.NewBatcher(t.pool, controllers.BatchOptions[*Client]{
+		Need: controllers.NeedDial, MaxSize: maxSessionBatchSize, IsLive: (*Client).needsConfirmation, NewRequest: newConfirmRequest, HandleReply: handleConfirmReply,
+	})
+	t.pool.RunAtHeartbeat(t.scheduleSessionExpiries)
 	t.RunPeriodically(now, sweepInterval, t.sweep)
 	return t
 }
 
 // Stats returns the current counts.
 func (t *Ingress) Stats() Stats {
-	return Stats{CircuitCount: t.circuits.Len(), TicketCount: t.tickets.byID.Len(), CacheHitCount: t.hitCount, CacheMissCount: t.missCount}
+	return Stats{CircuitCount: t.Circuits.bySequence.Len(), TicketCount: t.tickets.byID.Len(), CacheHitCount: t.hitCount, CacheMissCount: t.missCount, Epoch: t.Circuits.epoch}
 }
 
 func (t *Ingress) sweep(now clock.Instant) {
-	for _, expired := range t.circuits.Select(func(c *circuit) bool { return now.Sub(c.confirmedAt) >= protocol.AuditTimeout }) {
-		t.abortCircuit(now, expired, newError(apierror.CircuitLost, "the listener has not confirmed the circuit for %s", protocol.AuditTimeout))
+	for _, expired := range t.Circuits.bySequence.Select(func(c *circuit) bool { return now.Sub(c.confirmedAt) >= protocol.AuditTimeout }) {
+		expired.abort(now, newError(apierror.CircuitLost, "the listener has not confirmed the circuit for %s", protocol.AuditTimeout))
 	}
-	t.sweepServiceSets(now)
 	t.tickets.sweep(now)
-	t.sweepWatches(now)
-	for _, known := range t.listeners {
-		known.removeExpiredLoad(now)
-	}
-	for _, entry := range t.routeEntries.Values() {
-		t.announceEntry(now, entry)
-		if now.Sub(max(t.newLinksAt, t.linkUpAt)) < protocol.AuditInterval && t.areLinksStable(now) && (!entry.isComplete() || entry.hasDetour()) && entry.isNeeded() {
-			t.routeRefreshes.AddOptional(entry)
-		}
-	}
+	t.removeExpiredLoads(now)
+	t.routes.sweep(now)
 }
 
 // HandleAvailability moves the circuits to a fit owner. After a time with no
 // controller it also refreshes every ticket, since news of hosts was missed.
 func (t *Ingress) HandleAvailability(now clock.Instant) {
-	t.superviseOwner(now)
-	t.superviseDirectRoutes(now)
-	isAvailable := t.pool.IsAvailable()
-	if isAvailable && !t.wasAvailable {
-		t.tickets.refreshAll(now, now.Add(t.DrawDuration(0, protocol.HeartbeatInterval)), t.tickets.byID.CloneValues())
+	t.Circuits.superviseOwner(now)
+	t.routes.superviseDirectRoutes(now)
+	if t.pool.IsAvailable() && !t.wasAvailable {
+		t.tickets.refresh(now, now.Add(t.DrawDuration(0, protocol.HeartbeatInterval)), t.tickets.byID.CloneValues())
 	}
-	t.wasAvailable = isAvailable
+	t.wasAvailable = t.pool.IsAvailable()
 }
 
 // HandleChanges asks again for every cached answer that changes names.
 func (t *Ingress) HandleChanges(now clock.Instant, changes *wirev1.Changes) {
-	t.recheckSessions(now, changes)
 	t.enforceDenials(now, changes.Denials)
 	t.tickets.applyPresence(now, changes.Presence)
-	t.tickets.recheck(now, changes)
-	t.recheckRoutes(now, changes)
-}
-
-// HandleBlock closes the circuits that identity has dialed or hosts.
-func (t *Ingress) HandleBlock(now clock.Instant, identity ids.Identity) {
-	for _, blocked := range t.circuits.Select(func(c *circuit) bool { return c.client.identity == identity || c.listener.host == identity }) {
-		t.abortCircuit(now, blocked, newBlockedError(identity))
+	// Most writes name only identities, of which an ingress knows few.
+	hasKnownIdentity := slices.ContainsFunc(changes.Identities, func(id uint32) bool {
+		return t.identities[ids.Identity(id)] != nil || t.tickets.listenerCounts[ids.Identity(id)] > 0
+	})
+	if hasKnownIdentity || changes.Everything || changes.Lost != nil || len(changes.Services)+len(changes.Routers) > 0 {
+		for _, client := range t.clients.Select(func(client *Client) bool { return client.mayBeRevoked(changes) }) {
+			t.sessionChecks.Add(client, now)
+		}
+		t.tickets.recheck(now, changes)
 	}
+	t.routes.recheck(now, changes)
 }
 
-// HandleBlockEnd stops using the cached answers about identity, which only its pending block overrode.
-func (t *Ingress) HandleBlockEnd(now clock.Instant, identity ids.Identity) {
-	if shared := t.clientsByIdentity[identity]; shared != nil {
-		for _, client := range shared.clients {
-			t.invalidateSession(now, client)
+// HandleConfig voids the passes of controllers that are no longer members.
+func (t *Ingress) HandleConfig(now clock.Instant) {
+	previous := t.members
+	t.members = t.pool.Config().GetControllers()
+	if slices.EqualFunc(previous, t.members, (*wirev1.ControllerInfo).EqualVT) {
+		return
+	}
+	hasUnknownIssuer := func(held terminator) bool {
+		issuer, _, isWellFormed := token.ParsePass(held.pass)
+		return isWellFormed && t.pool.FindController(issuer) == nil
+	}
+	for _, cached := range t.tickets.byID.Values() {
+		for _, listed := range cached.listeners {
+			if slices.ContainsFunc(listed.terminators, hasUnknownIssuer) {
+				listed.expiryMs, cached.expiryMs = 0, 0
+				t.tickets.refreshes.Add(cached, now.Add(protocol.ReportInterval))
+			}
 		}
 	}
-	isHosted := func(listed *listener) bool { return listed.host == identity }
-	hosted := t.tickets.byID.Select(func(cached *service) bool { return slices.ContainsFunc(cached.listeners, isHosted) })
-	for _, cached := range hosted {
-		t.removeListeners(now, cached, isHosted)
-	}
-	t.tickets.refreshAll(now, now, hosted)
 }
 
-// HandleRemoval voids every ticket, after the cluster has removed this router.
-func (t *Ingress) HandleRemoval() {
-	for _, cached := range t.tickets.byID.Values() {
-		cached.expiryMs = 0
+// HandleLinkState handles a change of one of this router's own links.
+func (t *Ingress) HandleLinkState(now clock.Instant, state *wirev1.LinkState) {
+	if peer := ids.Router(state.PeerId); state.Up {
+		t.routes.handleLinkUp(now)
+	} else {
+		t.links.ProbeLinks(now)
+		t.links.MarkSilentLinks(now)
+		t.routes.suspectEgresses(now, 0)
+		t.routes.restoreDisplacedRoutes(now, peer)
+		t.routes.failRoutes(now, map[protocol.Hop]bool{{From: t.Self, To: peer}: true}, nil)
 	}
+	t.routes.superviseDirectRoutes(now)
+}
+
+// DisconnectAndReport closes every device's connection, which ends its circuits, and reports the ended ones at once.
+// A stopping router repeats it until isDone: nothing is left, or no controller can take it.
+func (t *Ingress) DisconnectAndReport(now clock.Instant) (isDone bool) {
+	for _, client := range t.clients.CloneValues() {
+		client.conn.Close()
+	}
+	t.Circuits.superviseOwner(now)
+	ends := &t.Circuits.ends
+	return t.clients.Len() == 0 && (ends.acknowledgedCount == len(ends.entries) && !ends.hasGap() || !t.pool.IsAvailable())
 }
 
 func newError(code apierror.Code, format string, arguments ...any) *apiv1.Error {
 	return apierror.ToProto(apierror.New(code, format, arguments...))
-}
-
-func newBlockedError(identity ids.Identity) *apiv1.Error {
-	return newError(apierror.PermissionDenied, "identity_id=%d is blocked", identity)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 const (
@@ -18,14 +19,31 @@ const (
 	unusableRank = math.MaxUint32
 )
 
+// terminator is what controllers have said about one egress of a listener.
+type terminator struct {
+	egress ids.Router
+	// pass is nil if the host may not use the egress.
+	pass []byte
+	// tag is as in TicketEgress.
+	tag uint64
+	// isLost says that the egress has failed, or has withdrawn the listener.
+	isLost bool
+}
+
 // listener is one host's listener, as seen from this ingress.
 type listener struct {
+	*environment
 	binding       ids.Binding
 	service       *service
 	host          ids.Identity
 	hostKeyPrefix uint64
 	terminatorID  uint32
-	permission
+	// index and expiryMs are those of the answer that issued statement.
+	index     uint64
+	expiryMs  int64
+	statement []byte
+	// terminators is in the order of routes.key.
+	terminators []terminator
 	// rank, weight and routes are from the last answer that listed the listener.
 	rank, weight uint32
 	routes       *routeEntry
@@ -34,10 +52,10 @@ type listener struct {
 	// isListed says that the service's current ticket lists the listener.
 	isListed bool
 	// isRetained says that a controller has found every egress lost, and that no frame has arrived since.
-	isRetained   bool
-	circuitCount int
+	isRetained bool
 	// offlineAt is when isOffline last became true.
 	offlineAt clock.Instant
+	circuits  []*circuit
 	monitor   listenerMonitor
 	// learnedPath is protocol.RouteLearned. It is offered to devices until learnedUntil.
 	learnedPath  protocol.Path
@@ -51,59 +69,73 @@ type listener struct {
 	closes *closeQueue
 }
 
-func (t *Ingress) deleteListenerIfUnused(now clock.Instant, target *listener) {
-	if !target.isListed && target.circuitCount == 0 && target.closes == nil && t.listeners[target.binding] == target {
-		delete(t.listeners, target.binding)
-		t.releaseRoutes(target.routes, target)
-		t.forgetReachability(now, target)
-	}
+func (l *listener) hasCircuits() bool   { return len(l.circuits) > 0 }
+func (l *listener) isUnreachable() bool { return l.monitor.state != listenerReachable }
+
+// isOffline reports whether no controller knows the listener to be online.
+func (l *listener) isOffline() bool { return !l.isListed || l.isRetained }
+
+// isOffered reports whether the ticket lists the listener, it has not expired, it has a route, and its host is not blocked.
+func (l *listener) isOffered() bool {
+	hasRoute := l.routes.routes[0].path.Len()+l.routes.routes[1].path.Len() > 0
+	return l.isListed && hasRoute && l.service.cache.nowMs < l.expiryMs && !l.pool.IsBlocked(l.host)
 }
 
-// findListener returns the listener with binding if the ticket lists it, it has not expired, it has a route, and its host is not blocked.
-func (t *Ingress) findListener(cached *service, binding ids.Binding) *listener {
-	found := t.listeners[binding]
-	if found == nil || found.service != cached || !t.isOffered(found) {
-		return nil
+// computeRank changes a listener's rank by what the ingress observes, and never its permission.
+func (l *listener) computeRank() uint32 {
+	switch {
+	case l.weight == 0 || !l.isOffered() || l.isUnreachable() && l.isRetained:
+		return unusableRank
+	case l.isUnreachable():
+		return l.rank + unreachableRank
+	case l.isRetained:
+		return l.rank + retainedRank
 	}
-	return found
-}
-
-func (t *Ingress) isOffered(target *listener) bool {
-	hasRoute := target.routes.routes[0].path.Len()+target.routes.routes[1].path.Len() > 0
-	return target.isListed && hasRoute && t.tickets.nowMs < target.expiryMs && !t.pool.IsBlocked(target.host)
+	return l.rank
 }
 
 // hasEgress reports whether a ticket has named the last router of path. Any edge
 // router can send a frame in the listener's name, so only these may end its circuits.
-func (l *listener) hasEgress(path protocol.Path) bool {
-	return slices.Contains(l.routes.key[:], path.Destination())
+func (l *listener) hasEgress(path protocol.Path) bool { return l.findTerminator(path) >= 0 }
+
+// findTerminator returns the index of the terminator at the last router of path, or -1.
+func (l *listener) findTerminator(path protocol.Path) int {
+	return slices.IndexFunc(l.terminators, func(each terminator) bool { return each.egress == path.Destination() })
 }
 
-func (l *listener) findPass(egress ids.Router) []byte {
-	if index := slices.Index(l.routes.key[:], egress); index >= 0 {
-		return l.passes[index]
-	}
-	return nil
+// listPaths returns both routes, and the path that the listener last chose for itself. Any of them may be empty.
+func (l *listener) listPaths() [3]protocol.Path {
+	return [...]protocol.Path{l.routes.routes[0].path, l.routes.routes[1].path, l.learnedPath}
 }
 
-// rankListener changes a listener's rank by what the ingress observes, and never its permission.
-func (t *Ingress) rankListener(target *listener) uint32 {
-	isUnreachable := target.monitor.state != listenerReachable
-	switch {
-	case target.weight == 0 || !t.isOffered(target) || isUnreachable && target.isRetained:
-		return unusableRank
-	case isUnreachable:
-		return target.rank + unreachableRank
-	case target.isRetained:
-		return target.rank + retainedRank
-	}
-	return target.rank
+func (l *listener) newAccess(index uint64) *wirev1.Access {
+	return &wirev1.Access{ServiceId: uint32(l.service.id), HostId: uint32(l.host), HostKeyPrefix: l.hostKeyPrefix, TerminatorId: l.terminatorID, Index: index}
 }
 
-func (t *Ingress) findBestRank(cached *service) uint32 {
-	best := uint32(unusableRank)
-	for _, candidate := range cached.listeners {
-		best = min(best, t.rankListener(candidate))
+// announceRoutes tells a listener with circuits of new routes. Otherwise a host whose
+// streams are idle would learn them only from a controller, or from an audit on an old route.
+func (l *listener) announceRoutes(now clock.Instant) {
+	message := &wirev1.CircuitMessage{Body: &wirev1.CircuitMessage_AuditReply{AuditReply: &wirev1.AuditReply{Routes: l.routes.encodeRoutes()}}}
+	for _, current := range l.routes.routes {
+		l.sendMessage(now, protocol.FlagBackground, protocol.Header{Path: current.path, Binding: l.binding}, message)
 	}
-	return best
 }
+
+func (l *listener) deleteIfUnused(now clock.Instant) {
+	if !l.isListed && !l.hasCircuits() && l.closes == nil && !l.isDeleted() {
+		cache := l.service.cache
+		delete(cache.listeners, l.binding)
+		if cache.listenerCounts[l.host]--; cache.listenerCounts[l.host] == 0 {
+			delete(cache.listenerCounts, l.host)
+		}
+		l.routes.release(l)
+		l.Timers.Cancel(&l.monitor.timer)
+		if l.isUnreachable() {
+			l.service.setUnreachable(l, false, true)
+		}
+		// The ticket that removes the listener may still be being stored.
+		l.runAt(now, l.releaseOpens)
+	}
+}
+
+func (l *listener) isDeleted() bool { return l.service.cache.listeners[l.binding] != l }

@@ -2,121 +2,145 @@ package ingress
 
 import (
 	"maps"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/overload"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-// listenerLoad is what a listener's host, and the routers on the way to it, admit. The ingress passes it on to the devices, which obey it.
+// listenerLoad holds the level of a listener's host, and what each device was told of the listener.
 type listenerLoad struct {
-	// host is the listener's own level, and routes holds that of the strictest router on each route.
-	host   overload.Limit
-	routes [2]overload.Limit
-	// process is from the host's Load.
-	process uint64
-	// updatedAt is when the last Load arrived, and sentAt when each connection was last told.
-	updatedAt clock.Instant
-	sentAt    map[*Client]clock.Instant
+	host overload.Report
+	sent map[*Client]overload.Report
 }
 
-// handleLoad records a Load from the last router of path, or from the host behind it. A router's Load limits only the routes through it.
+// handleLoad records a Load from the last router of path, or from the host behind it. A router's Load is kept under
+// path, so it limits the opens to every listener on the routes that begin so, and on no others.
 func (t *Ingress) handleLoad(now clock.Instant, target *listener, path protocol.Path, load *wirev1.Load) {
-	if target.load == nil {
-		target.load = &listenerLoad{sentAt: map[*Client]clock.Instant{}}
-	}
-	target.load.updatedAt = now
 	if load.GetBinding() != 0 && target.hasEgress(path) {
-		target.load.host.Update(now, load, t.Random)
-		target.load.process = load.Process
+		target.getOrCreateLoad().host = overload.NewReport(now, load)
 		return
 	}
-	for index := range target.load.routes {
-		if route := target.routes.routes[index].path; route.Len() >= path.Len() && route.Prefix(path.Len()) == path {
-			target.load.routes[index].Tighten(now, load, t.Random)
+	for _, current := range target.routes.routes {
+		if current.path.Len() >= path.Len() && current.path.Prefix(path.Len()) == path {
+			t.routerLoads[path] = overload.NewReport(now, load)
 		}
 	}
 }
 
-// drawLoadedRoute returns the one route for an open while a router on either is overloaded, or else -1. It shares
-// the opens in proportion to what the routes admit. A second copy would cost such a router as much as another connect.
-func (t *Ingress) drawLoadedRoute(now clock.Instant, target *listener) int {
-	if target.load == nil || !target.hasTwoUsableRoutes(now) {
+func (l *listener) getOrCreateLoad() *listenerLoad {
+	if l.load == nil {
+		l.load = &listenerLoad{sent: map[*Client]overload.Report{}}
+	}
+	return l.load
+}
+
+// findRouteLoad returns the strictest level of the routers on a route, and its router. Both are zero if there is none.
+func (t *Ingress) findRouteLoad(now clock.Instant, path protocol.Path) (strictest overload.Report, router ids.Router) {
+	for length := 2; length <= path.Len() && len(t.routerLoads) > 0; length++ {
+		if report := t.routerLoads[path.Prefix(length)]; report.Interval(now) > strictest.Interval(now) {
+			strictest, router = report, path.At(length-1)
+		}
+	}
+	return strictest, router
+}
+
+// combineRouteLoads returns what the usable routes admit together, and the share of the opens for the first. The share is
+// negative unless there are two, and one has a level. A second copy would cost its router as much as another connect.
+func (t *Ingress) combineRouteLoads(now clock.Instant, entry *routeEntry) (combined overload.Report, firstShare float64) {
+	first, firstRouter := t.findRouteLoad(now, entry.routes[entry.selectRoute(now, 0)].path)
+	second, secondRouter := t.findRouteLoad(now, entry.routes[entry.selectRoute(now, 1)].path)
+	firstShare = -1
+	if sum := first.Interval(now) + second.Interval(now); sum > 0 && entry.routes[0].isUsable(now) && entry.routes[1].isUsable(now) {
+		firstShare = float64(second.Interval(now)) / float64(sum)
+	}
+	if combined = first; firstRouter != secondRouter {
+		combined = first.Scale(max(firstShare, 0))
+	}
+	// The listeners behind the same routers share a level at a device, as do those of one host's process.
+	combined.Process = uint64(min(firstRouter, secondRouter))<<32 | uint64(max(firstRouter, secondRouter))
+	return combined, firstShare
+}
+
+// drawOpenRoute returns the index of the route for a new open. Overloaded routes get the shares that they admit.
+func (t *Ingress) drawOpenRoute(now clock.Instant, entry *routeEntry) int {
+	if _, firstShare := t.combineRouteLoads(now, entry); firstShare >= 0 && t.Random.Float64() >= firstShare {
+		return 1
+	}
+	return entry.selectRoute(now, 0)
+}
+
+// findLoadedRoute returns the one route for the open of source while a router on either is overloaded, or else -1.
+func (t *Ingress) findLoadedRoute(now clock.Instant, source *circuit) int {
+	if _, firstShare := t.combineRouteLoads(now, source.listener.routes); firstShare < 0 {
 		return -1
 	}
-	first, second := target.load.routes[0].Interval(now), target.load.routes[1].Interval(now)
-	switch {
-	case first+second == 0:
-		return -1
-	case t.DrawDuration(0, first+second) < second:
-		return 0
+	return source.listener.routes.findPath(source.path)
+}
+
+// mayBeQueued reports whether the open of source may still wait at an overloaded router, to whose load a copy would only add.
+func (t *Ingress) mayBeQueued(now clock.Instant, source *circuit) bool {
+	level, _ := t.findRouteLoad(now, source.path)
+	if source.isRouted || !level.IsActive(now) || now.Sub(source.openedAt) >= overload.LateOpenTimeout {
+		return false
 	}
-	return 1
+	index := source.listener.routes.findPath(source.path)
+	return index >= 0 && source.listener.routes.routes[index].isUsable(now)
 }
 
 // hasLevel reports whether the host, or a router on the way, says itself what it admits.
-func (l *listener) hasLevel(now clock.Instant) bool {
-	return l.load != nil && (l.load.host.IsActive(now) || l.load.routes[0].IsActive(now) || l.load.routes[1].IsActive(now))
+func (t *Ingress) hasLevel(now clock.Instant, target *listener) bool {
+	combined, _ := t.combineRouteLoads(now, target.routes)
+	return combined.Process != 0 || target.load != nil && target.load.host.IsActive(now)
 }
 
-func (l *listener) hasTwoUsableRoutes(now clock.Instant) bool {
-	return l.routes.routes[0].isUsable(now) && l.routes.routes[1].isUsable(now)
-}
-
-// computeLoad returns the stricter of the host's level and that of the routes together. It requires load.
-func (l *listener) computeLoad(now clock.Instant) *wirev1.Load {
-	index := l.routes.selectRoute(now, 0)
-	combined := l.load.routes[index].Load(now)
-	if other := l.load.routes[1-index].Load(now); l.hasTwoUsableRoutes(now) && combined.IntervalUs > 0 {
-		combined.IntervalUs = uint32(uint64(combined.IntervalUs) * uint64(other.IntervalUs) / uint64(combined.IntervalUs+other.IntervalUs))
-		combined.DelayUs = min(combined.DelayUs, other.DelayUs)
+// sendLoad tells client of a change in the stricter of the host's level and that of the routes. A frame with flow and
+// flags follows, so it costs no write. It returns the level, and the interval that client obeyed before.
+func (t *Ingress) sendLoad(now clock.Instant, client *Client, target *listener, flow protocol.Flow, flags protocol.Flags) (level overload.Report, previous time.Duration) {
+	if target.load == nil && len(t.routerLoads) == 0 {
+		return level, 0
 	}
-	if host := l.load.host.Load(now); host.IntervalUs >= combined.IntervalUs {
-		host.DelayUs += combined.DelayUs
-		combined = host
-		if l.host != 0 {
-			combined.HostId, combined.Process = uint32(l.host), l.load.process
+	level, _ = t.combineRouteLoads(now, target.routes)
+	var hostID ids.Identity
+	if target.load != nil {
+		if previous = target.load.sent[client].Interval(now); target.load.host.Interval(now) > level.Interval(now) {
+			if level, hostID = target.load.host, target.host; hostID == 0 {
+				level.Process = 0
+			}
 		}
 	}
-	combined.Binding = uint64(l.binding)
-	return combined
-}
-
-// sendLoad tells client of a change in the listener's level. A frame with flow and flags follows, so it costs no write.
-func (t *Ingress) sendLoad(now clock.Instant, client *Client, target *listener, flow protocol.Flow, flags protocol.Flags) {
-	if target.load == nil || now.Sub(target.load.updatedAt) >= overload.Lifetime || target.load.sentAt[client] > target.load.updatedAt {
-		return
+	if level.Interval(now) != previous {
+		load := level.Encode(now)
+		load.Binding, load.HostId = uint64(target.binding), uint32(hostID)
+		target.getOrCreateLoad().sent[client] = overload.NewReport(now, load)
+		client.conn.SendMessage(flow, flags&(protocol.FlagUrgent|protocol.FlagBackground), &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Load{Load: load}})
 	}
-	target.load.sentAt[client] = now + 1
-	load := target.computeLoad(now)
-	client.conn.SendMessage(flow, flags&(protocol.FlagUrgent|protocol.FlagBackground), &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Load{Load: load}})
+	return level, previous
 }
 
-// refuseUninformedOpen tells a device of a level that it does not know, and returns the refusal of its open, or nil.
-// A device that seldom dials would otherwise never wait, and such devices can be all of a host's load.
+// refuseUninformedOpen returns the refusal of an open whose device obeyed under half of the level, or nil. Devices
+// that seldom dial can be all of a node's load, and the others would learn of a rise only from answers that wait in its queue.
 func (t *Ingress) refuseUninformedOpen(now clock.Instant, client *Client, target *listener, channel uint64) *apiv1.Error {
-	if target.load == nil {
-		return nil
+	if level, previous := t.sendLoad(now, client, target, protocol.Flow{Circuit: channel}, 0); level.Interval(now) > max(2*previous, overload.BurstDuration) {
+		return apierror.ToProto(level.NewRefusal())
 	}
-	if sentAt := target.load.sentAt[client]; sentAt != 0 && now.Sub(sentAt) < overload.Lifetime {
-		return nil
-	}
-	var limit overload.Limit
-	if limit.Update(now, target.computeLoad(now), t.Random); limit.Interval(now) <= overload.BurstDuration {
-		return nil
-	}
-	delete(target.load.sentAt, client)
-	t.sendLoad(now, client, target, protocol.Flow{Circuit: channel}, 0)
-	return apierror.ToProto(limit.NewRefusal())
+	return nil
 }
 
-func (l *listener) removeExpiredLoad(now clock.Instant) {
-	if l.load != nil && now.Sub(l.load.updatedAt) >= overload.Lifetime {
-		l.load = nil
-	} else if l.load != nil {
-		maps.DeleteFunc(l.load.sentAt, func(_ *Client, sentAt clock.Instant) bool { return now.Sub(sentAt) >= overload.Lifetime })
+// removeExpiredLoads frees the memory of the levels that have ended.
+func (t *Ingress) removeExpiredLoads(now clock.Instant) {
+	maps.DeleteFunc(t.routerLoads, func(_ protocol.Path, report overload.Report) bool { return !report.IsActive(now) })
+	for _, known := range t.tickets.listeners {
+		if known.load != nil {
+			maps.DeleteFunc(known.load.sent, func(_ *Client, report overload.Report) bool { return !report.IsActive(now) })
+			if len(known.load.sent) == 0 && !known.load.host.IsActive(now) {
+				known.load = nil
+			}
+		}
 	}
 }

@@ -19,7 +19,7 @@ const (
 	EventCommandRejected
 	// EventTakeoverStarted: Count circuits move from Previous to Controller. Circuit is unset.
 	EventTakeoverStarted
-	// EventTakeoverAcknowledged: Controller confirmed Count more circuits of a takeover. Circuit is unset.
+	// EventTakeoverAcknowledged: Controller has confirmed the delegated circuit at Epoch.
 	EventTakeoverAcknowledged
 	// EventPathSwitched: the circuit now uses Path.
 	EventPathSwitched

@@ -2,8 +2,7 @@ package ingress
 
 import (
 	"bytes"
-	"fmt"
-	"time"
+	"cmp"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
@@ -14,254 +13,239 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-const (
-	// maxWaitingSize bounds the segments of one connection's opens that wait for a controller.
-	maxWaitingSize = 8 << 20
-	// maxBindingCount bounds Client.resumedBindings.
-	maxBindingCount = 1 << 14
-)
+const maxBindingCount = 1 << 14
 
-// waitingOpen is an open that missed the cache.
-type waitingOpen struct {
+// bindingTimes holds a time for each of the last listeners, and is emptied at maxBindingCount of them.
+type bindingTimes map[ids.Binding]clock.Instant
+
+func (t *bindingTimes) record(now clock.Instant, binding ids.Binding) {
+	if *t == nil || len(*t) >= maxBindingCount {
+		*t = bindingTimes{}
+	}
+	(*t)[binding] = now
+}
+
+// isRecent reports whether binding was recorded in the last sweepInterval.
+func (t bindingTimes) isRecent(now clock.Instant, binding ids.Binding) bool {
+	return t[binding] != 0 && now.Sub(t[binding]) < sweepInterval
+}
+
+// open is the first segment of a channel.
+type open struct {
 	flags   protocol.Flags
 	header  protocol.ChannelHeader
 	segment []byte
 }
 
-// findUsableTicket returns cached if client may open circuits with it without asking a controller, or nil.
-func (t *Ingress) findUsableTicket(client *Client, cached *service) *service {
-	if cached == nil || !client.session.allowsService(cached.id) || t.pool.IsBlocked(client.identity) {
+// findUsableTicket returns cached if the client may open circuits with it without asking a controller, or nil.
+func (c *Client) findUsableTicket(cached *service) *service {
+	if cached == nil || !c.session.allowsService(cached.id) || c.pool.IsBlocked(c.identity) || c.pool.IsRemoved() {
 		return nil
 	}
-	nowMs := t.tickets.readTimeMs()
-	if nowMs == 0 || nowMs >= min(cached.expiryMs, client.session.confirmedUntilMs, client.session.expiryMs) {
-		return nil
-	}
-	if _, isDenied := t.pool.Denials.Find(t.describeClient(client, cached), client.session.index); isDenied {
+	_, isDenied := c.pool.Denials.Find(c.describeAccess(cached), c.session.index)
+	if nowMs := cached.cache.readTimeMs(); isDenied || nowMs == 0 || nowMs >= min(cached.expiryMs, c.session.confirmation.ExpiryMs, c.session.expiryMs) {
 		return nil
 	}
 	return cached
 }
 
 // Resolve answers a device's Resolve through reply.
-func (t *Ingress) Resolve(now clock.Instant, client *Client, request *wirev1.Resolve, reply func(*wirev1.Offer, *apiv1.Error)) {
-	if binding := ids.Binding(request.Binding); binding != 0 {
-		if client.resumedBindings == nil || len(client.resumedBindings) >= maxBindingCount {
-			client.resumedBindings = map[ids.Binding]clock.Instant{}
-		}
-		client.resumedBindings[binding] = now
+func (c *Client) Resolve(now clock.Instant, request *wirev1.Resolve, reply func(*wirev1.Offer, *apiv1.Error)) {
+	if request.Binding != 0 {
+		c.resumedBindings.record(now, ids.Binding(request.Binding))
 	}
-	client.session.minIndex = max(client.session.minIndex, request.MinIndex)
-	isUnconfirmed := client.session.hasNewToken && client.session.services == nil
-	if isUnconfirmed && t.tickets.byName[request.Service] != nil && !request.SkipCache && !t.isCacheOff {
-		t.dialController(now, client, dialKey{isFirstCheck: true}, func(now clock.Instant, _ *wirev1.ControllerMessage) {
-			t.answerResolve(now, client, request, reply)
-		})
+	c.session.minIndex = max(c.session.minIndex, request.MinIndex)
+	isUnconfirmed := c.session.hasNewToken && c.session.confirmation == nil
+	if isUnconfirmed && c.ingress.tickets.byName[request.Service] != nil && !request.SkipCache && !c.ingress.DisableTicketCache {
+		c.askController(now, dialKey{isFirstCheck: true}, func(now clock.Instant, _ *wirev1.ControllerMessage) { c.answerResolve(now, request, reply) })
 	} else {
-		t.answerResolve(now, client, request, reply)
+		c.answerResolve(now, request, reply)
 	}
 }
 
 // answerResolve asks a controller unless the cache can answer.
-func (t *Ingress) answerResolve(now clock.Instant, client *Client, request *wirev1.Resolve, reply func(*wirev1.Offer, *apiv1.Error)) {
+func (c *Client) answerResolve(now clock.Instant, request *wirev1.Resolve, reply func(*wirev1.Offer, *apiv1.Error)) {
+	t := c.ingress
 	binding := ids.Binding(request.Binding)
-	cached := t.findUsableTicket(client, t.tickets.byName[request.Service])
-	if cached != nil && t.findBestRank(cached) >= unreachableRank {
-		t.probeRetainedListeners(now, cached)
-	}
-	if cached != nil && !request.SkipCache && !t.isCacheOff {
-		if t.canOffer(cached, binding) {
+	if cached := c.findUsableTicket(t.tickets.byName[request.Service]); cached != nil {
+		cached.probeRetainedListeners(now)
+		if canOffer := cached.canOffer(binding); !request.SkipCache && !t.DisableTicketCache && (canOffer || cached.missingAt.isRecent(now, binding)) {
 			// The controller that answered last may not have noticed by then that it lacks some routers' reports.
-			if t.findBestRank(cached) >= unreachableRank {
-				t.tickets.requestAlternatives(now, cached)
+			if canOffer && cached.findBestRank() >= unreachableRank {
+				cached.requestAlternatives(now)
 			}
-			reply(t.newOffer(now, client, cached), nil)
-			return
-		}
-		if missingAt := t.findMissingAt(now, cached.id, binding); missingAt != 0 {
-			reply(t.newOfferWithout(now, client, cached, binding, missingAt), nil)
+			reply(c.newOffer(now, cached, binding), nil)
 			return
 		}
 	}
-	t.dialController(now, client, dialKey{name: request.Service, binding: binding, hasFailed: request.HasFailed}, func(now clock.Instant, answer *wirev1.ControllerMessage) {
-		granted := t.tickets.byID.Get(ids.Service(answer.GetDial().GetTicket().GetServiceId()))
-		known := t.findUsableTicket(client, t.tickets.byName[request.Service])
-		isAnswered := granted != nil || apierror.Code(answer.GetError().GetCode()) == apierror.NoTerminator
-		if binding != 0 && known != nil && isAnswered && t.findListener(known, binding) == nil {
-			reply(t.newOfferWithout(now, client, known, binding, now), nil)
-			return
+	c.askController(now, dialKey{name: request.Service, binding: binding, hasFailed: request.HasFailed}, func(now clock.Instant, answer *wirev1.ControllerMessage) {
+		granted, failure := c.readDialAnswer(answer)
+		known := c.findUsableTicket(t.tickets.byName[request.Service])
+		switch isAnswered := granted != nil || apierror.Code(failure.Code) == apierror.NoTerminator; {
+		case known != nil && isAnswered && binding != 0 && !known.canOffer(binding):
+			known.missingAt.record(now, binding)
+			reply(c.newOffer(now, known, binding), nil)
+		case known != nil && !isAnswered && !controllers.IsDenial(failure) && !t.DisableTicketCache && known.canOffer(binding):
+			reply(c.newOffer(now, known, binding), nil)
+		case granted == nil:
+			reply(nil, failure)
+		default:
+			c.session.resolvedService = granted.id
+			c.session.resolvedAt = now
+			granted.probeRetainedListeners(now)
+			offer := c.newOffer(now, granted, 0)
+			offer.Grant = answer.GetDial().Grant
+			reply(offer, nil)
 		}
-		if isUnanswered := !isAnswered && !controllers.IsDenial(answer.GetError()); isUnanswered && known != nil && !t.isCacheOff && t.canOffer(known, binding) {
-			reply(t.newOffer(now, client, known), nil)
-			return
-		}
-		if granted == nil {
-			reply(nil, readDialError(answer))
-			return
-		}
-		client.session.resolvedService = granted.id
-		client.session.resolvedAt = now
-		offer := t.newOffer(now, client, granted)
-		offer.Grant = answer.GetDial().Grant
-		reply(offer, nil)
 	})
 }
 
-// probeRetainedListeners finds a return that no controller is there to announce. It probes each listener at most once a heartbeat.
-func (t *Ingress) probeRetainedListeners(now clock.Instant, cached *service) {
-	for _, held := range cached.listeners {
-		if held.isRetained && t.isOffered(held) && now.Sub(held.monitor.lastProbeAt) >= protocol.HeartbeatInterval {
-			t.probeListener(now, held)
+// probeRetainedListeners finds a return that no controller is there to announce. It probes
+// each listener once, and while no listener answers, at most once a heartbeat.
+func (s *service) probeRetainedListeners(now clock.Instant) {
+	for _, held := range s.listeners {
+		if held.isRetained && held.isOffered() && (held.monitor.firstProbeAt == 0 || now.Sub(held.monitor.lastProbeAt) >= protocol.HeartbeatInterval && s.findBestRank() >= unreachableRank) {
+			held.probe(now)
 		}
 	}
 }
 
 // canOffer reports whether the ticket has the listener with binding, or else one that answers. A cache never denies.
-func (t *Ingress) canOffer(cached *service, binding ids.Binding) bool {
-	if binding != 0 {
-		return t.findListener(cached, binding) != nil
-	}
-	return t.findBestRank(cached) < unusableRank
+func (s *service) canOffer(binding ids.Binding) bool {
+	return s.findListener(binding) != nil || binding == 0 && s.findBestRank() < unusableRank
 }
 
-func (t *Ingress) newOffer(now clock.Instant, client *Client, cached *service) *wirev1.Offer {
-	t.tickets.recordDial(now, cached)
-	offer := &wirev1.Offer{ServiceId: uint32(cached.id), Index: max(cached.index, client.session.index), Reachability: t.watchOffer(client, cached)}
-	for _, offered := range cached.listeners {
-		if !t.isOffered(offered) {
-			continue
+// newOffer makes the client a watcher if a listener is unreachable, or the ticket lacks binding, which may be 0.
+func (c *Client) newOffer(now clock.Instant, cached *service, binding ids.Binding) *wirev1.Offer {
+	cached.recordDial(now)
+	offer := &wirev1.Offer{ServiceId: uint32(cached.id), Index: max(cached.index, c.session.index)}
+	if len(cached.unreachable) > 0 || binding != 0 && !cached.canOffer(binding) {
+		cached.watchers.Set(c, c)
+		offer.Reachability = cached.describeReachability()
+	}
+	for _, listed := range cached.listeners {
+		if listed.isOffered() {
+			offer.Listeners = append(offer.Listeners, &wirev1.OfferedListener{
+				Binding: uint64(listed.binding), Statement: listed.statement, Rank: listed.computeRank(), Weight: listed.weight,
+				RoundTripUs: uint32(listed.routes.findLongestRoundTrip().Microseconds()), IsRetained: listed.isRetained,
+			})
 		}
-		if offered.isRetained && offered.monitor.firstProbeAt == 0 {
-			t.probeListener(now, offered)
-		}
-		entry := &wirev1.OfferedListener{
-			Binding: uint64(offered.binding), Statement: offered.statement, Rank: t.rankListener(offered), Weight: offered.weight,
-			RoundTripUs: uint32(offered.routes.findLongestRoundTrip().Microseconds()), IsRetained: offered.isRetained,
-		}
-		offer.Listeners = append(offer.Listeners, entry)
 	}
 	return offer
 }
 
-// newOfferWithout answers a Resolve for a listener that a controller found offline at missingAt. The client is told of its return.
-func (t *Ingress) newOfferWithout(now clock.Instant, client *Client, cached *service, binding ids.Binding, missingAt clock.Instant) *wirev1.Offer {
-	offer := t.newOffer(now, client, cached)
-	offer.Reachability = t.watchMissing(client, cached.id, binding, missingAt)
-	return offer
-}
-
-func readDialError(answer *wirev1.ControllerMessage) *apiv1.Error {
-	if failure := answer.GetError(); failure != nil {
-		return failure
-	}
-	return newError(apierror.Internal, "the controller's answer to a dial has no ticket")
-}
-
-func (t *Ingress) handleOpen(now clock.Instant, client *Client, flags protocol.Flags, header *protocol.ChannelHeader, segment []byte) {
-	if refusal := client.checkOpenLimits(len(segment)); refusal != nil {
-		client.SendClose(header.Channel, refusal, true)
+func (c *Client) handleOpen(now clock.Instant, request *open) {
+	t := c.ingress
+	channel := request.header.Channel
+	binding := request.header.Binding
+	if refusal := c.checkOpenLimits(len(request.segment)); refusal != nil {
+		c.SendClose(channel, refusal, true)
 		return
 	}
-	key := dialKey{service: header.Service}
-	if _, isResumed := client.resumedBindings[header.Binding]; isResumed {
-		key.binding = header.Binding
+	key := dialKey{service: request.header.Service}
+	if _, isResumed := c.resumedBindings[binding]; isResumed {
+		key.binding = binding
 	}
-	cached := t.findUsableTicket(client, t.tickets.byID.Get(header.Service))
-	isListed := cached != nil && (key.binding == 0 || t.findListener(cached, key.binding) != nil)
-	isDenied := t.findRefusal(client, header.Binding, client.session.index) != nil
-	if isListed && !isDenied && (!t.isCacheOff || client.session.takeResolved(now, header.Service)) {
+	// An egress's refusal is remembered under this access. See handleDenied.
+	access := controllers.Access{Party: c.getParty(), Binding: binding}
+	_, isDenied := c.pool.Denials.Find(access, c.session.index)
+	cached := c.findUsableTicket(t.tickets.byID.Get(key.service))
+	if cached != nil && !isDenied && (key.binding == 0 || cached.canOffer(binding)) && (!t.DisableTicketCache || c.session.takeResolved(now, key.service)) {
 		t.hitCount++
-		t.openCircuit(now, client, cached, flags, header, segment)
+		c.openCircuit(now, cached, request)
 		return
 	}
 	t.missCount++
-	channel, binding := header.Channel, header.Binding
-	client.addWaitingOpen(&waitingOpen{flags: flags, header: *header, segment: bytes.Clone(segment)})
-	t.dialController(now, client, key, func(now clock.Instant, answer *wirev1.ControllerMessage) {
-		open := client.takeWaitingOpen(channel)
-		granted := t.tickets.byID.Get(ids.Service(answer.GetDial().GetTicket().GetServiceId()))
-		switch denial := t.findRefusal(client, binding, answer.GetDial().GetIndex()); {
-		case open == nil:
+	c.addWaitingOpen(*request)
+	c.askController(now, key, func(now clock.Instant, answer *wirev1.ControllerMessage) {
+		granted, failure := c.readDialAnswer(answer)
+		denial, isDenied := c.pool.Denials.Find(access, answer.GetDial().GetIndex())
+		switch waiting := c.takeWaitingOpen(channel); {
+		case waiting == nil:
 		case granted == nil:
-			client.SendClose(channel, readDialError(answer), true)
-		case denial != nil && !t.pool.HasCurrent():
-			client.SendClose(channel, denial, true)
+			c.SendClose(channel, failure, true)
+		case isDenied && !c.pool.HasCurrent():
+			c.SendClose(channel, denial.NewCloseReason(), true)
 		default:
-			t.pool.Denials.Forget(controllers.Access{Party: client.getParty(), Binding: binding})
-			t.openCircuit(now, client, granted, open.flags, &open.header, open.segment)
+			c.pool.Denials.Forget(access)
+			c.openCircuit(now, granted, waiting)
 		}
 	})
 }
 
+// checkOpenLimits counts the channels of each key, because one that the identity no longer has must not use up the budget of its successor.
 func (c *Client) checkOpenLimits(size int) *apiv1.Error {
-	switch count := c.shared.channelCounts[c.keyPrefix]; {
-	case size > protocol.MaxOpenSize:
+	if size > protocol.MaxOpenSize {
 		return newError(apierror.InvalidArgument, "the open is too large: size=%d limit=%d", size, protocol.MaxOpenSize)
-	case count >= MaxCircuitCount || c.waitingSize+size > maxWaitingSize:
-		return apierror.ToProto(&apierror.Error{Code: apierror.Overloaded, RetryAfter: time.Second, Message: fmt.Sprintf(
-			"the identity is over its budget at this router: circuit_count=%d limit=%d, waiting_size=%d limit=%d",
-			count, MaxCircuitCount, c.waitingSize, maxWaitingSize)})
 	}
-	return nil
+	count := 1
+	for _, other := range c.shared.clients {
+		if other.keyPrefix == c.keyPrefix {
+			count += other.circuits.Len() + other.waitingOpens.Len()
+		}
+	}
+	return cmp.Or(checkBudget("circuit_count", count, MaxCircuitCount), checkBudget("waiting_size", c.waitingSize+size, maxWaitingSize))
 }
 
-func (c *Client) addWaitingOpen(open *waitingOpen) {
-	if c.waitingOpens == nil {
-		c.waitingOpens = map[uint64]*waitingOpen{}
-	}
-	c.waitingOpens[open.header.Channel] = open
-	c.waitingSize += len(open.segment)
-	c.shared.channelCounts[c.keyPrefix]++
+func (c *Client) addWaitingOpen(request open) {
+	request.segment = bytes.Clone(request.segment)
+	c.waitingOpens.Set(request.header.Channel, &request)
+	c.waitingSize += len(request.segment)
 }
 
-// takeWaitingOpen removes and returns the open of channel, or nil.
-func (c *Client) takeWaitingOpen(channel uint64) *waitingOpen {
-	open := c.waitingOpens[channel]
-	if open != nil {
-		delete(c.waitingOpens, channel)
-		c.waitingSize -= len(open.segment)
-		c.shared.channelCounts[c.keyPrefix]--
+// takeWaitingOpen removes and returns the open of channel. It returns nil if the channel or the connection has closed.
+func (c *Client) takeWaitingOpen(channel uint64) *open {
+	waiting := c.waitingOpens.Get(channel)
+	if waiting == nil || c.isDetached {
+		return nil
 	}
-	if len(c.waitingOpens) == 0 {
-		c.waitingOpens = nil
-	}
-	return open
+	c.waitingOpens.Delete(channel)
+	c.waitingSize -= len(waiting.segment)
+	return waiting
 }
 
 // openCircuit opens a circuit that policy allows, unless the device should choose another listener.
-func (t *Ingress) openCircuit(now clock.Instant, client *Client, granted *service, flags protocol.Flags, header *protocol.ChannelHeader, segment []byte) {
-	t.tickets.recordDial(now, granted)
-	target := t.findListener(granted, header.Binding)
-	resolvedAt, isResumed := client.resumedBindings[header.Binding]
-	isResumption := isResumed && now.Sub(resolvedAt) < sweepInterval
+func (c *Client) openCircuit(now clock.Instant, granted *service, request *open) {
+	granted.recordDial(now)
+	t := c.ingress
+	channel := request.header.Channel
+	binding := request.header.Binding
+	target := granted.findListener(binding)
 	// A new dial looks like a resumption. If the listener may be dead, only a recent Resolve excuses the open.
-	mayBeDead := target != nil && (target.isRetained || target.monitor.state != listenerReachable || target.routes.isSuspect)
-	isResumed = isResumed && (!mayBeDead || isResumption)
+	mayBeDead := target != nil && (target.isRetained || target.isUnreachable() || target.routes.isSuspect)
+	isResumption := c.resumedBindings.isRecent(now, binding)
+	isResumed := isResumption || !mayBeDead && c.resumedBindings[binding] != 0
 	var refusal *apiv1.Error
 	switch {
-	case t.pool.IsBlocked(client.identity):
-		refusal = newBlockedError(client.identity)
+	case c.pool.IsBlocked(c.identity):
+		refusal = newBlockedError(c.identity)
 	case target == nil || target.isRetained && target.monitor.state == listenerExited:
-		refusal = newError(apierror.Rejected, "binding=%x of service %q is not online", header.Binding, granted.name)
-	case !isResumed && target.monitor.state != listenerReachable:
-		t.warnClient(client, target)
-		refusal = newError(apierror.Rejected, "binding=%x of service %q does not answer", header.Binding, granted.name)
-	case !isResumed && t.shouldHoldOpen(target):
-		t.holdOpen(now, client, target, &waitingOpen{flags: flags, header: *header, segment: bytes.Clone(segment)})
+		refusal = newError(apierror.Rejected, "binding=%x of service %q is not online", binding, granted.name)
+	case !isResumed && target.isUnreachable():
+		granted.warnClient(c)
+		refusal = newError(apierror.Rejected, "binding=%x of service %q does not answer", binding, granted.name)
+	case !isResumed && target.shouldHoldOpens():
+		c.addWaitingOpen(*request)
+		target.monitor.heldOpens = append(target.monitor.heldOpens, func(now clock.Instant) {
+			if held := c.takeWaitingOpen(channel); held != nil {
+				c.handleOpen(now, held)
+			}
+		})
+		target.probe(now)
 		return
-	case !isResumed && (target.weight == 0 || t.rankListener(target) > t.findBestRank(granted)):
-		refusal = newError(apierror.Rejected, "service %q has a better listener than binding=%x", granted.name, header.Binding)
+	case !isResumed && (target.weight == 0 || target.computeRank() > granted.findBestRank()):
+		refusal = newError(apierror.Rejected, "service %q has a better listener than binding=%x", granted.name, binding)
 	case !isResumption && t.drawThrottled(now, target):
 		refusal = t.newCongestionRefusal(target)
 	default:
-		refusal = t.refuseUninformedOpen(now, client, target, header.Channel)
+		refusal = t.refuseUninformedOpen(now, c, target, channel)
 	}
 	if refusal != nil {
-		client.SendClose(header.Channel, refusal, true)
+		c.SendClose(channel, refusal, true)
 		return
 	}
-	opened := t.addCircuit(now, client, target, header.Channel)
+	opened := c.addCircuit(now, target, channel)
 	opened.isResumption = isResumption
 	t.watchOpen(opened)
-	t.sendForward(now, opened, flags, header, segment)
+	opened.sendForward(now, request.flags, &request.header, request.segment)
 }

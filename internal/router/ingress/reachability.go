@@ -47,7 +47,7 @@ const (
 type listenerMonitor struct {
 	state     reachability
 	changedAt clock.Instant
-	// timer runs checkListener. It is scheduled while an answer is awaited, and while the listener is unreachable.
+	// timer runs checkReachability. It is scheduled while an answer is awaited, and while the listener is unreachable.
 	timer clock.Timer
 	// firstProbeAt and lastProbeAt are when the probes left that no frame has followed, or 0.
 	firstProbeAt, lastProbeAt clock.Instant
@@ -56,121 +56,114 @@ type listenerMonitor struct {
 	marginShift uint8
 	penalizedAt clock.Instant
 	// heldOpens wait for the result of a probe.
-	heldOpens []heldOpen
+	heldOpens []func(now clock.Instant)
 }
 
-// heldOpen names an entry of Client.waitingOpens.
-type heldOpen struct {
-	client  *Client
-	channel uint64
-}
-
-func (m *listenerMonitor) computeTimeout(now clock.Instant, roundTrip time.Duration) time.Duration {
+func (m *listenerMonitor) findMarginShift(now clock.Instant) uint8 {
 	if now.Sub(m.penalizedAt) >= marginPenaltyTTL {
-		return roundTrip*9/8 + answerMargin
+		return 0
 	}
-	return roundTrip*9/8 + answerMargin<<m.marginShift
+	return m.marginShift
 }
 
-func (l *listener) computeProbeTimeout(now clock.Instant) time.Duration {
-	return l.monitor.computeTimeout(now, l.routes.findLongestRoundTrip())
+func (l *listener) computeTimeout(now clock.Instant, roundTrip time.Duration) time.Duration {
+	return roundTrip*9/8 + answerMargin<<l.monitor.findMarginShift(now)
 }
 
-// isOffline reports whether no controller knows the listener to be online.
-func (l *listener) isOffline() bool { return !l.isListed || l.isRetained }
-
-// awaitListener records that a frame left which the listener must answer.
-func (t *Ingress) awaitListener(now clock.Instant, target *listener) {
-	if monitor := &target.monitor; !monitor.timer.IsScheduled() {
-		t.Timers.Schedule(&monitor.timer, now.Add(monitor.computeTimeout(now, target.routes.findBestRoundTrip(now))))
+// awaitAnswer records that a frame left which the listener must answer.
+func (l *listener) awaitAnswer(now clock.Instant) {
+	if !l.monitor.timer.IsScheduled() {
+		l.Timers.Schedule(&l.monitor.timer, now.Add(l.computeTimeout(now, l.routes.findBestRoundTrip(now))))
 	}
 }
 
-// probeListener tests the listener, its egresses and this router's links at once, unless a probe is not yet overdue.
+// probe tests the listener, its egresses and this router's links at once, unless a probe is not yet overdue.
 // Without credit it leaves that to the timer, or to the probes of the routes, which all listeners of lost egresses share.
-func (t *Ingress) probeListener(now clock.Instant, target *listener) {
-	monitor, timeout := &target.monitor, target.computeProbeTimeout(now)
+func (l *listener) probe(now clock.Instant) {
+	monitor := &l.monitor
+	entry := l.routes
+	timeout := l.computeTimeout(now, l.routes.findLongestRoundTrip())
 	if monitor.lastProbeAt != 0 && now.Sub(monitor.lastProbeAt) < timeout {
 		return
 	}
-	t.Timers.Schedule(&monitor.timer, now.Add(timeout))
-	hasLostEgresses := target.isRetained && max(target.routes.routes[0].receivedAt, target.routes.routes[1].receivedAt) < target.offlineAt
-	isAwaited := !hasLostEgresses && (monitor.state == listenerReachable || target.isOffline() || t.hasWatchers(target.service))
-	if !t.allowsProbe(now, isAwaited) {
-		if hasLostEgresses {
-			t.probeRoute(now, target.routes, 0)
-			t.probeRoute(now, target.routes, 1)
-			monitor.firstProbeAt, monitor.lastProbeAt = cmp.Or(monitor.firstProbeAt, now), now
-		}
+	l.Timers.Schedule(&monitor.timer, now.Add(timeout))
+	hasLostEgresses := l.isRetained && max(entry.routes[0].receivedAt, entry.routes[1].receivedAt) < l.offlineAt
+	hasCredit := l.allowsProbe(now, !hasLostEgresses && (!l.isUnreachable() || l.isOffline() || l.service.watchers.Len() > 0))
+	if !hasCredit && !hasLostEgresses {
 		return
 	}
-	monitor.lastProbeAt = now
-	if monitor.firstProbeAt == 0 {
-		monitor.firstProbeAt = now
-		t.links.ProbeLinks(now)
+	if monitor.firstProbeAt == 0 && hasCredit {
+		l.links.ProbeLinks(now)
 	}
-	if t.links.IsCutOff() {
-		t.useDirectLinks(now, target.routes)
+	monitor.firstProbeAt, monitor.lastProbeAt = cmp.Or(monitor.firstProbeAt, now), now
+	if hasCredit {
+		entry.useDirectLinks(now)
+		for _, path := range l.listPaths() {
+			l.sendProbe(now, protocol.Header{Path: path, Binding: l.binding})
+		}
 	}
-	for _, path := range target.listPaths() {
-		t.sendProbe(now, protocol.Header{Path: path, Binding: target.binding})
-	}
-	if monitor.state < listenerCutOff && !target.isRetained {
-		for index, current := range target.routes.routes {
-			t.probeRoute(now, target.routes, index)
-			if current.path.Len() > 2 && current.firstHopAnsweredAt < monitor.firstProbeAt {
-				t.sendRouteProbe(now, target.routes, current.path.Prefix(2))
+	isUnexplained := monitor.state < listenerCutOff && !l.isRetained
+	for index, current := range entry.routes {
+		if isUnexplained || !hasCredit {
+			entry.probeRoute(now, index)
+		}
+		if isUnexplained && current.path.Len() > 2 && current.probe.firstHopAnsweredAt < monitor.firstProbeAt {
+			entry.sendProbe(now, current.path.Prefix(2))
+			if now.Sub(current.probe.firstHopSentAt) > routeProbeTimeout {
+				entry.routes[index].probe.firstHopSentAt = now
 			}
 		}
 	}
 }
 
-// reprobeListener follows news that may end the listener's silence, such as a new route.
-func (t *Ingress) reprobeListener(now clock.Instant, target *listener) {
-	if target.monitor.firstProbeAt != 0 && target.monitor.lastProbeAt != now {
-		target.monitor.lastProbeAt = 0
-		t.probeListener(now, target)
+// reprobe follows news that may end the silence of a listener that is online, such as a new route.
+func (l *listener) reprobe(now clock.Instant) {
+	if !l.isOffline() && l.monitor.firstProbeAt != 0 && l.monitor.lastProbeAt != now {
+		l.monitor.lastProbeAt = 0
+		l.probe(now)
 	}
 }
 
-// checkListener is the monitor's timer.
-func (t *Ingress) checkListener(now clock.Instant, target *listener) {
-	monitor := &target.monitor
+// checkReachability is the monitor's timer.
+func (l *listener) checkReachability(now clock.Instant) {
+	monitor := &l.monitor
 	if monitor.firstProbeAt == 0 {
-		t.probeListener(now, target)
+		l.probe(now)
 		return
 	}
 	// The answer may wait in this router's own input.
-	if graceEnd := monitor.firstProbeAt.Add(t.Timers.Lateness.Grace(now)); now < graceEnd {
-		t.Timers.Schedule(&monitor.timer, min(graceEnd, now.Add(maxProbeInterval/8)))
+	if graceEnd := monitor.firstProbeAt.Add(l.Timers.Lateness.Grace(now)); now < graceEnd {
+		l.Timers.Schedule(&monitor.timer, min(graceEnd, now.Add(maxProbeInterval/8)))
 		return
 	}
-	if monitor.state == listenerReachable && t.links.MarkSilentLinks(now) {
-		t.suspectEgresses(now, monitor.firstProbeAt)
+	if !l.isUnreachable() && l.links.MarkSilentLinks(now) {
+		l.routes.table.suspectEgresses(now, monitor.firstProbeAt)
 	}
-	t.setReachability(now, target, max(monitor.state, t.classifySilence(now, target)))
-	closeAt, reason := target.findCloseDeadline()
+	l.setReachability(now, max(monitor.state, l.classifySilence(now)))
+	closeAt, reason := l.findCloseDeadline()
 	if now >= closeAt {
-		t.abandonListener(now, target, reason)
+		for _, lost := range slices.Clone(l.circuits) {
+			lost.closeTowardClient(now, reason)
+		}
 		closeAt = clock.Never
 	}
-	if t.listeners[target.binding] != target {
+	if l.isDeleted() {
 		return
 	}
 	// A controller announces the return of an offline listener, so only waiting devices and the end of its circuits need a probe.
 	silence := now.Sub(monitor.firstProbeAt)
-	isAwaited := (target.circuitCount > 0 && t.hasWatchers(target.service) || target.closes != nil) && now.Sub(monitor.lastProbeAt) >= silence/2
-	if !target.isOffline() || isAwaited || now.Add(maxProbeInterval) >= closeAt && now.Sub(monitor.lastProbeAt) >= time.Second {
-		t.probeListener(now, target)
+	isAwaited := (l.hasCircuits() && l.service.watchers.Len() > 0 || l.closes != nil) && now.Sub(monitor.lastProbeAt) >= silence/2
+	if !l.isOffline() || isAwaited || now.Add(maxProbeInterval) >= closeAt && now.Sub(monitor.lastProbeAt) >= time.Second {
+		l.probe(now)
 	}
-	interval := max(target.computeProbeTimeout(now), min(silence/2, maxProbeInterval))
-	t.Timers.Schedule(&monitor.timer, min(now.Add(interval), closeAt))
+	interval := max(l.computeTimeout(now, l.routes.findLongestRoundTrip()), min(silence/2, maxProbeInterval))
+	l.Timers.Schedule(&monitor.timer, min(now.Add(interval), closeAt))
 }
 
 // findCloseDeadline returns when the circuits of an unreachable listener close, or clock.Never.
 func (l *listener) findCloseDeadline() (clock.Instant, *apiv1.Error) {
 	switch {
-	case !l.isOffline() || l.circuitCount == 0:
+	case !l.isOffline() || !l.hasCircuits():
 		return clock.Never, nil
 	case l.monitor.state == listenerExited:
 		reason := newError(apierror.NoTerminator, "the listener left its routers %s ago", exitedTimeout)
@@ -182,110 +175,145 @@ func (l *listener) findCloseDeadline() (clock.Instant, *apiv1.Error) {
 	return max(l.monitor.firstProbeAt, l.offlineAt).Add(timeout), newError(apierror.NoTerminator, "the listener has been offline for over %s", offlineTimeout)
 }
 
-// classifySilence explains an overdue probe. A silent egress counts only if the first transit router of some route answers.
-func (t *Ingress) classifySilence(now clock.Instant, target *listener) reachability {
-	state, hasWorkingLink, unexplained := listenerExited, false, listenerSilent
-	if target.isRetained {
-		// A controller has found every egress lost.
-		unexplained = listenerCutOff
-	}
-	for index := range target.routes.routes {
-		current := &target.routes.routes[index]
-		switch {
+// classifySilence explains an overdue probe. A silent egress counts only if the first
+// transit router of some route answers, or a controller has found every egress lost.
+func (l *listener) classifySilence(now clock.Instant) reachability {
+	state, hasWorkingLink, isExplained := listenerExited, false, true
+	for index := range l.routes.routes {
+		switch current := &l.routes.routes[index]; {
 		case current.path.Len() == 0:
-		case target.monitor.absentAt[index] >= target.monitor.firstProbeAt:
+		case l.monitor.absentAt[index] >= l.monitor.firstProbeAt:
 			hasWorkingLink = true
-		case current.isSilent(now, target.monitor.computeTimeout(now, current.roundTrip)):
+		case current.isSilent(now, l.computeTimeout(now, current.roundTrip)):
 			state = listenerCutOff
-			hasWorkingLink = hasWorkingLink || current.firstHopAnsweredAt >= target.monitor.firstProbeAt
+			hasWorkingLink = hasWorkingLink || current.probe.firstHopAnsweredAt >= l.monitor.firstProbeAt
 		default:
-			return unexplained
+			isExplained = false
 		}
 	}
-	if !hasWorkingLink {
-		return unexplained
+	switch {
+	case isExplained && hasWorkingLink:
+		return state
+	case l.isRetained:
+		return listenerCutOff
 	}
-	return state
+	return listenerSilent
 }
 
 // recordAbsence handles a NoListener from the egress of the route with index.
-func (t *Ingress) recordAbsence(now clock.Instant, target *listener, index int) {
-	monitor := &target.monitor
-	monitor.absentAt[index] = now
-	if monitor.firstProbeAt == 0 {
+func (l *listener) recordAbsence(now clock.Instant, index int) {
+	l.monitor.absentAt[index] = now
+	l.routes.routes[index].receivedAt = now
+	if l.monitor.firstProbeAt == 0 {
 		// An earlier answer proves nothing, since a listener replies on one route only.
-		if monitor.absentAt[1-index] != 0 || target.routes.routes[1-index].path.Len() == 0 {
-			t.probeListener(now, target)
+		if l.monitor.absentAt[1-index] != 0 || l.routes.routes[1-index].path.Len() == 0 {
+			l.probe(now)
 		}
-	} else if t.classifySilence(now, target) == listenerExited {
-		t.setReachability(now, target, listenerExited)
+	} else if l.classifySilence(now) == listenerExited {
+		l.setReachability(now, listenerExited)
 	}
 }
 
 // recordArrival records a frame from the listener, and returns the index of the route with path, or -1.
-func (t *Ingress) recordArrival(now clock.Instant, source *listener, path protocol.Path) int {
-	monitor := &source.monitor
-	index := source.routes.findPath(path)
+func (l *listener) recordArrival(now clock.Instant, path protocol.Path) int {
+	monitor := &l.monitor
+	index := l.routes.findPath(path)
 	if index >= 0 {
 		monitor.absentAt[index] = 0
-		source.routes.routes[index].receivedAt = now
-		source.routes.routes[index].downUntil = 0
+		l.routes.routes[index].receivedAt = now
+		l.routes.routes[index].downUntil = 0
 	}
-	if monitor.firstProbeAt != 0 && len(monitor.heldOpens) == 0 && !source.isRetained && monitor.state <= listenerSilent {
-		if now.Sub(monitor.penalizedAt) >= marginPenaltyTTL {
-			monitor.marginShift = 0
-		}
-		monitor.marginShift = min(monitor.marginShift+1, maxMarginShift)
+	if isFalseAlarm := monitor.firstProbeAt != 0 && len(monitor.heldOpens) == 0 && !l.isRetained && monitor.state <= listenerSilent; isFalseAlarm {
+		monitor.marginShift = min(monitor.findMarginShift(now)+1, maxMarginShift)
 		monitor.penalizedAt = now
 	}
-	source.isRetained = false
-	t.clearSuspicion(now, source.routes)
-	monitor.firstProbeAt, monitor.lastProbeAt = 0, 0
-	t.Timers.Cancel(&monitor.timer)
-	t.setReachability(now, source, listenerReachable)
+	l.isRetained = false
+	monitor.firstProbeAt = 0
+	monitor.lastProbeAt = 0
+	l.routes.clearSuspicion(now)
+	l.Timers.Cancel(&monitor.timer)
+	l.setReachability(now, listenerReachable)
 	return index
 }
 
 // setReachability tells the devices that wait for the listener, and releases its held opens.
-func (t *Ingress) setReachability(now clock.Instant, target *listener, state reachability) {
-	monitor := &target.monitor
-	if previous := monitor.state; state != previous {
-		monitor.state, monitor.changedAt = state, now
-		t.announceReachability(target, previous)
+func (l *listener) setReachability(now clock.Instant, state reachability) {
+	if previous := l.monitor.state; state != previous {
+		l.monitor.state, l.monitor.changedAt = state, now
+		// Devices do not distinguish listenerCutOff from listenerExited.
+		if min(previous, state) < listenerCutOff {
+			l.service.setUnreachable(l, l.isUnreachable(), false)
+		}
+		l.service.giveUpOpens()
 		if state == listenerReachable {
-			t.resumeCloses(now, target)
-		} else if previous == listenerReachable && t.findBestRank(target.service) >= unreachableRank {
-			t.tickets.requestAlternatives(now, target.service)
+			l.resumeCloses(now)
+		} else if previous == listenerReachable && l.service.findBestRank() >= unreachableRank {
+			l.service.requestAlternatives(now)
 		}
 	}
-	t.releaseOpens(now, target)
+	l.releaseOpens(now)
 }
 
-// shouldHoldOpen reports whether early data must wait for a probe, so that it can still go to another listener.
-func (t *Ingress) shouldHoldOpen(target *listener) bool {
-	return target.routes.isSuspect && !target.isRetained && slices.ContainsFunc(target.service.listeners, func(other *listener) bool {
-		return other != target && t.rankListener(other) < unreachableRank
+// setListing applies what a ticket or an announcement says about the listener.
+func (l *listener) setListing(now clock.Instant, isListed, isRetained bool) {
+	if l.isListed == isListed && l.isRetained == isRetained {
+		return
+	}
+	l.isListed, l.isRetained = isListed, isRetained
+	if !l.isOffline() {
+		if l.routes.routes[0].hasFailed() || l.routes.routes[1].hasFailed() {
+			l.routes.requestRoutes(now)
+		}
+		l.reprobe(now)
+	} else if l.offlineAt = now; l.hasCircuits() && l.monitor.firstProbeAt == 0 {
+		// It may be draining, or gone.
+		l.probe(now)
+	} else if isRetained && l.monitor.firstProbeAt != 0 && l.monitor.state < listenerCutOff {
+		// The margin of earlier false alarms no longer applies.
+		l.Timers.ScheduleBy(&l.monitor.timer, max(now, l.monitor.firstProbeAt.Add(l.routes.findLongestRoundTrip()+answerMargin)))
+	}
+	delete(l.service.missingAt, l.binding)
+	l.service.giveUpOpens()
+	if l.service.watchers.Len() > 0 && (!l.isOffline() || l.service.findBestRank() >= unreachableRank) {
+		l.service.notifyClients(true, l.service.watchers.Values()...)
+	}
+}
+
+// shouldHoldOpens reports whether early data must wait for a probe, so that it can still go to another listener.
+func (l *listener) shouldHoldOpens() bool {
+	return l.routes.isSuspect && !l.isRetained && slices.ContainsFunc(l.service.listeners, func(other *listener) bool {
+		return other != l && other.computeRank() < unreachableRank
 	})
 }
 
-func (t *Ingress) holdOpen(now clock.Instant, client *Client, target *listener, open *waitingOpen) {
-	client.addWaitingOpen(open)
-	target.monitor.heldOpens = append(target.monitor.heldOpens, heldOpen{client, open.header.Channel})
-	t.probeListener(now, target)
-}
-
-func (t *Ingress) releaseOpens(now clock.Instant, target *listener) {
-	held := target.monitor.heldOpens
-	target.monitor.heldOpens = nil
-	for _, each := range held {
-		if open := each.client.takeWaitingOpen(each.channel); open != nil {
-			t.handleOpen(now, each.client, open.flags, &open.header, open.segment)
-		}
+func (l *listener) releaseOpens(now clock.Instant) {
+	held := l.monitor.heldOpens
+	l.monitor.heldOpens = nil
+	for _, release := range held {
+		release(now)
 	}
 }
 
-func (t *Ingress) abandonListener(now clock.Instant, gone *listener, reason *apiv1.Error) {
-	for _, lost := range t.circuits.Select(func(c *circuit) bool { return c.listener == gone }) {
-		t.closeTowardClient(now, lost, reason)
+// shouldGiveUpOpens reports whether a dial gains from OUTCOME_UNKNOWN. An egress that answers may have restarted, and
+// the host is about to bind again. A listener behind the same silent egresses is no alternative.
+func (l *listener) shouldGiveUpOpens() bool {
+	hasAnsweringEgress := max(l.monitor.absentAt[0], l.monitor.absentAt[1]) >= l.monitor.firstProbeAt
+	return l.monitor.state >= listenerCutOff && (!hasAnsweringEgress || l.isOffline()) && slices.ContainsFunc(l.service.listeners, func(other *listener) bool {
+		return other.computeRank() < retainedRank && (other.routes != l.routes || l.monitor.state == listenerExited)
+	})
+}
+
+// giveUpOpens tells each device whose open is unanswered that both routes have failed, if shouldGiveUpOpens.
+// It covers every unreachable listener, since a change of one may give the others an alternative.
+func (s *service) giveUpOpens() {
+	for _, lost := range s.unreachable {
+		if lost.shouldGiveUpOpens() {
+			for _, each := range lost.circuits {
+				if each.isAwaited && !each.isRouted {
+					each.isAwaited = false
+					each.reportRouteFailure(int(protocol.RouteBoth))
+				}
+			}
+		}
 	}
 }

@@ -17,16 +17,16 @@ func TestLostListenerNeedsNoProbeCredit(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
-			lost := f.ingress.storeListener(f.now, &service{id: 1}, &wirev1.TicketListener{Binding: 1, Egresses: []*wirev1.TicketEgress{{RouterId: 2}}}, &ticketAnswer{Ticket: new(wirev1.Ticket)}, 0)
+			lost := f.ingress.tickets.getOrCreate(f.now, 1).storeListener(f.now, &wirev1.TicketListener{Binding: 1, Egresses: []*wirev1.TicketEgress{{RouterId: 2}}}, &ticketAnswer{Ticket: new(wirev1.Ticket)}, 0)
 			f.runFor(time.Second)
-			lost.circuitCount = 1
+			f.client.addCircuit(f.now, lost, 1)
 			for range 2 * probeBurst {
 				f.ingress.probeCredit.RecordProbe(f.now, probeRate)
 			}
 			if testCase.isEgressHeard {
 				lost.routes.routes[0].receivedAt = f.now
 			}
-			f.ingress.setRetained(f.now, lost, true)
+			lost.setListing(f.now, true, true)
 			f.runFor(200 * time.Millisecond)
 			if isCutOff := lost.monitor.state >= listenerCutOff; isCutOff != (testCase.expected == listenerCutOff) {
 				t.Errorf("state=%d, expected %d", lost.monitor.state, testCase.expected)
@@ -39,10 +39,10 @@ func TestLostListenerNeedsNoProbeCredit(t *testing.T) {
 func TestProbesWithoutLinkCostNoCredit(t *testing.T) {
 	f := newFixture(t)
 	for binding := range uint64(100) {
-		silent := f.ingress.storeListener(f.now, &service{id: 1}, &wirev1.TicketListener{Binding: binding + 1, Egresses: []*wirev1.TicketEgress{{RouterId: 2}}}, &ticketAnswer{Ticket: new(wirev1.Ticket)}, 0)
+		silent := f.ingress.tickets.getOrCreate(f.now, 1).storeListener(f.now, &wirev1.TicketListener{Binding: binding + 1, Egresses: []*wirev1.TicketEgress{{RouterId: 2}}}, &ticketAnswer{Ticket: new(wirev1.Ticket)}, 0)
 		silent.isListed = true
-		f.ingress.replaceRoutes(f.now, silent.routes, []*wirev1.Route{{Routers: []uint32{1, 3, 2}}})
-		f.ingress.probeListener(f.now, silent)
+		silent.routes.replaceRoutes(f.now, []*wirev1.Route{{Routers: []uint32{1, 3, 2}}})
+		silent.probe(f.now)
 	}
 	f.runFor(time.Minute)
 	if debt := f.ingress.probeCredit.ComputeDebt(f.now, probeRate); debt != 0 {

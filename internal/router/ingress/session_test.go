@@ -40,9 +40,9 @@ func newFixture(t *testing.T) *fixture {
 		t.Fatal(err)
 	}
 	f := &fixture{now: 1}
-	environment := &machine.Environment{Self: 1, Random: rand.New(rand.NewPCG(1, 2)), Logger: slog.New(slog.DiscardHandler)}
-	pool := controllers.NewPool(f.now, environment, controllers.Options{Clock: f, State: state, Handler: f})
-	f.ingress = New(f.now, environment, Options{Pool: pool, Links: link.NewTable(environment, nil)})
+	environment := &machine.Environment{Settings: machine.Settings{Self: 1, Random: rand.New(rand.NewPCG(1, 2)), Logger: slog.New(slog.DiscardHandler), Clock: f}}
+	pool := controllers.NewPool(f.now, environment, state, f)
+	f.ingress = New(f.now, environment, pool, link.NewTable(environment, nil), nil)
 	f.client = f.ingress.Attach(f, &wirev1.Device{IdentityId: 1}, "", func(clock.Instant) *apiv1.Error { return nil })
 	return f
 }
@@ -70,9 +70,9 @@ func (f *fixture) announceTime(t *testing.T, timeMs int64) {
 func (f *fixture) openFlaggedCircuit(sessionExpiryMs int64) {
 	listed := &wirev1.TicketListener{Binding: 1, Weight: 1, Egresses: []*wirev1.TicketEgress{{RouterId: 2}}}
 	ticket := &wirev1.Ticket{ServiceId: 1, CloseOnSessionExpiry: true, Listeners: []*wirev1.TicketListener{listed}}
-	f.ingress.tickets.store(f.now, f.ingress.tickets.getOrCreate(f.now, 1), &ticketAnswer{Ticket: ticket, index: 1})
-	f.ingress.storeConfirmation(f.now, f.client, 1, &wirev1.Confirmation{SessionExpiryMs: sessionExpiryMs})
-	f.ingress.addCircuit(f.now, f.client, f.ingress.listeners[1], 1)
+	f.ingress.tickets.getOrCreate(f.now, 1).store(f.now, &ticketAnswer{Ticket: ticket, index: 1})
+	f.client.storeConfirmation(f.now, 1, &wirev1.Confirmation{SessionExpiryMs: sessionExpiryMs})
+	f.client.addCircuit(f.now, f.ingress.tickets.listeners[1], 1)
 }
 
 func TestSessionExpiryClosesEveryFlaggedCircuit(t *testing.T) {
@@ -80,7 +80,7 @@ func TestSessionExpiryClosesEveryFlaggedCircuit(t *testing.T) {
 	for name, arrange := range map[string]func(*testing.T, *fixture){
 		"the dial is answered after the expiry": func(t *testing.T, f *fixture) {
 			f.announceTime(t, startMs)
-			f.ingress.storeConfirmation(f.now, f.client, 1, &wirev1.Confirmation{SessionExpiryMs: expiryMs})
+			f.client.storeConfirmation(f.now, 1, &wirev1.Confirmation{SessionExpiryMs: expiryMs})
 			f.runFor(1100 * time.Millisecond)
 			f.openFlaggedCircuit(expiryMs)
 		},
@@ -97,5 +97,19 @@ func TestSessionExpiryClosesEveryFlaggedCircuit(t *testing.T) {
 				t.Errorf("circuit_count=%d after the session expired, expected 0", count)
 			}
 		})
+	}
+}
+
+func TestSessionExpiresBetweenHeartbeats(t *testing.T) {
+	const startMs = 1_800_000_000_000
+	for _, lifetime := range []time.Duration{1100 * time.Millisecond, 1500 * time.Millisecond, 1900 * time.Millisecond} {
+		f := newFixture(t)
+		f.announceTime(t, startMs)
+		f.openFlaggedCircuit(f.ingress.pool.ClusterTimeMs() + lifetime.Milliseconds())
+		f.runFor(lifetime - 20*time.Millisecond)
+		countBefore := f.ingress.Stats().CircuitCount
+		if f.runFor(40 * time.Millisecond); countBefore != 1 || f.ingress.Stats().CircuitCount != 0 {
+			t.Errorf("lifetime=%s: circuit_count=%d before the expiry and %d after it, expected 1 and 0", lifetime, countBefore, f.ingress.Stats().CircuitCount)
+		}
 	}
 }

@@ -25,11 +25,11 @@ type serviceStatement struct {
 	requestID uint64
 }
 
-// storeServiceStatement must follow the update of cached.listeners.
-func (t *Ingress) storeServiceStatement(now clock.Instant, cached *service, index uint64, encoded []byte) {
+// storeStatement must follow the update of the listeners.
+func (s *service) storeStatement(now clock.Instant, index uint64, encoded []byte) {
 	// The host learns of a statement that fits no frame from its own bind.
 	fitsFrame := len(encoded) > 0 && len(encoded) <= protocol.MaxSegmentSize-maxProbeOverhead
-	if !fitsFrame || index < cached.statement.index || bytes.Equal(encoded, cached.statement.encoded) {
+	if !fitsFrame || index < s.statement.index || bytes.Equal(encoded, s.statement.encoded) {
 		return
 	}
 	signed, err := token.ParseSigned(encoded)
@@ -37,63 +37,58 @@ func (t *Ingress) storeServiceStatement(now clock.Instant, cached *service, inde
 	if err != nil || content.UnmarshalVT(signed.Content) != nil {
 		return
 	}
-	held, destinations := &cached.statement, token.HashDestinations(content.Addresses, content.Ports)
+	held, destinations := &s.statement, token.HashDestinations(content.Addresses, content.Ports)
 	isChanged := held.requestID == 0 || !bytes.Equal(destinations, held.destinations)
 	held.encoded, held.index, held.destinations = encoded, index, destinations
 	// Every answer may bring a new signature. One that only extends the same ranges travels with the next open or audit.
 	if isChanged || len(content.Addresses)+len(content.Ports) > 0 {
-		t.lastRequestID++
-		held.requestID = t.lastRequestID
+		held.requestID = s.cache.newRequestID()
 	}
 	if isChanged {
-		for _, target := range cached.listeners {
-			t.announceStatements(now, target, nil)
+		for _, target := range s.listeners {
+			target.announceStatements(now, nil)
 		}
 	}
 }
 
-// storeAttributeStatement tells the listeners that client has circuits to. Absence removes nothing.
-func (t *Ingress) storeAttributeStatement(now clock.Instant, client *Client, index uint64, encoded []byte) {
-	shared := client.shared
+// storeAttributeStatement tells the listeners that the identity has circuits to. Absence removes nothing.
+func (c *Client) storeAttributeStatement(now clock.Instant, index uint64, encoded []byte) {
+	shared := c.shared
 	if len(encoded) == 0 || index < shared.attributeIndex {
 		return
 	}
 	isNew := !bytes.Equal(encoded, shared.attributeStatement)
+	isTold := map[*listener]bool{}
 	shared.attributeStatement = encoded
 	shared.attributeIndex = index
 	shared.attributeExpiresAt = now.Add(protocol.KeySetLifetime)
-	if !isNew {
-		return
-	}
-	isTold := map[*listener]bool{}
-	for _, each := range shared.clients {
-		for _, open := range each.circuits.Values() {
-			if !isTold[open.listener] {
-				isTold[open.listener] = true
-				t.announceStatements(now, open.listener, shared)
+	for _, client := range shared.clients {
+		for _, each := range client.circuits.Values() {
+			if isNew && !isTold[each.listener] {
+				isTold[each.listener] = true
+				each.listener.announceStatements(now, shared)
 			}
 		}
 	}
 }
 
-// announceStatements is sendStatements on each route to a listener that has circuits.
-func (t *Ingress) announceStatements(now clock.Instant, target *listener, caller *identityState) {
-	for _, current := range target.routes.routes {
-		if target.circuitCount > 0 && current.path.Len() > 0 {
-			t.sendStatements(now, 0, protocol.Header{Path: current.path, Incarnation: t.Incarnation, Binding: target.binding}, target, caller)
+// announceStatements is sendStatements on each route, if the listener has circuits.
+func (l *listener) announceStatements(now clock.Instant, caller *identityState) {
+	for _, current := range l.routes.routes {
+		if l.hasCircuits() {
+			l.sendStatements(now, 0, protocol.Header{Path: current.path, Binding: l.binding}, caller)
 		}
 	}
 }
 
-// sendStatements sends what target may lack, on the path and in the flow of header, so that it precedes
+// sendStatements sends what the listener may lack, on the path and in the flow of header, so that it precedes
 // an open with that header. caller may be nil.
-func (t *Ingress) sendStatements(now clock.Instant, flags protocol.Flags, header protocol.Header, target *listener, caller *identityState) {
-	header.Kind = protocol.KindMessage
-	if held := &target.service.statement; held.requestID != target.acknowledgedStatement && held.requestID != 0 {
+func (l *listener) sendStatements(now clock.Instant, flags protocol.Flags, header protocol.Header, caller *identityState) {
+	if held := &l.service.statement; held.requestID != l.acknowledgedStatement && held.requestID != 0 {
 		probe := &wirev1.CircuitMessage_Probe{Probe: &wirev1.Probe{}}
-		t.links.SendMessage(now, flags, new(header), &wirev1.CircuitMessage{RequestId: held.requestID, Body: probe, ServiceStatement: held.encoded})
+		l.sendMessage(now, flags, header, &wirev1.CircuitMessage{RequestId: held.requestID, Body: probe, ServiceStatement: held.encoded})
 	}
 	if caller != nil && now < caller.attributeExpiresAt {
-		t.links.SendMessage(now, flags, new(header), &wirev1.CircuitMessage{AttributeStatement: caller.attributeStatement})
+		l.sendMessage(now, flags, header, &wirev1.CircuitMessage{AttributeStatement: caller.attributeStatement})
 	}
 }

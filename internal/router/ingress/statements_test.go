@@ -8,7 +8,8 @@ import (
 )
 
 func TestNewSignatureAloneIsNotSentToListeners(t *testing.T) {
-	f, cached := newFixture(t), new(service)
+	f := newFixture(t)
+	cached := f.ingress.tickets.getOrCreate(f.now, 1)
 	for index, testCase := range []struct {
 		name           string
 		ports          []string
@@ -22,7 +23,7 @@ func TestNewSignatureAloneIsNotSentToListeners(t *testing.T) {
 	} {
 		previous := cached.statement.requestID
 		content := token.Encode(&wirev1.ServiceStatement{Index: uint64(index), Ports: testCase.ports})
-		f.ingress.storeServiceStatement(f.now, cached, uint64(index), token.Encode(&wirev1.Signed{Content: content, Signature: make([]byte, 64)}))
+		cached.storeStatement(f.now, uint64(index), token.Encode(&wirev1.Signed{Content: content, Signature: make([]byte, 64)}))
 		if isSent := cached.statement.requestID != previous; isSent != testCase.isSentExpected {
 			t.Errorf("%s: is_sent=%t, expected %t", testCase.name, isSent, testCase.isSentExpected)
 		}

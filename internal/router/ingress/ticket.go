@@ -14,20 +14,6 @@ import (
 // maxListenerCount bounds the listeners of a ticket, of which one answer lists at most 18, and service.withdrawn.
 const maxListenerCount = 32
 
-// permission is what controllers have said about one listener. Its arrays are in the order of the listener's routes.key.
-type permission struct {
-	// index and expiryMs are those of the answer that issued statement.
-	index     uint64
-	expiryMs  int64
-	statement []byte
-	// passes has nil for an egress that the host may not use.
-	passes [2][]byte
-	// tags is as in TicketEgress.
-	tags [2]uint64
-	// isLost says that the egress has failed, or has withdrawn the listener.
-	isLost [2]bool
-}
-
 // ticketAnswer is one controller's answer about one service.
 type ticketAnswer struct {
 	*wirev1.Ticket
@@ -36,39 +22,24 @@ type ticketAnswer struct {
 	verdicts map[uint64]wirev1.Verdict
 }
 
-// appendHeld appends the terminators of cached, which may be nil.
-func appendHeld(held []*wirev1.HeldTerminator, cached *service) []*wirev1.HeldTerminator {
-	if cached == nil {
-		return held
-	}
-	for _, listed := range cached.listeners {
-		access := &wirev1.Access{
-			ServiceId: uint32(cached.id), HostId: uint32(listed.host), HostKeyPrefix: listed.hostKeyPrefix, TerminatorId: listed.terminatorID, Index: listed.index,
-		}
-		for _, egress := range listed.listEgresses() {
-			held = append(held, &wirev1.HeldTerminator{Access: access, Binding: uint64(listed.binding), EgressId: uint32(egress)})
+func (s *service) appendHeld(held []*wirev1.HeldTerminator) []*wirev1.HeldTerminator {
+	for _, listed := range s.listeners {
+		access := listed.newAccess(listed.index)
+		for _, each := range listed.terminators {
+			held = append(held, &wirev1.HeldTerminator{Access: access, Binding: uint64(listed.binding), EgressId: uint32(each.egress)})
 		}
 	}
 	return held
 }
 
+// indexVerdicts gives the zero Verdict to the terminators on which a v0.3.0 controller has none.
 func indexVerdicts(held []*wirev1.HeldTerminator, verdicts []wirev1.Verdict) map[uint64]wirev1.Verdict {
 	byTerminator := make(map[uint64]wirev1.Verdict, len(held))
-	for index, terminator := range held {
-		var verdict wirev1.Verdict
-		if index < len(verdicts) {
-			verdict = verdicts[index]
-		}
-		byTerminator[protocol.HashTerminator(ids.Binding(terminator.Binding), ids.Router(terminator.EgressId))] = verdict
+	padded := slices.Concat(verdicts, make([]wirev1.Verdict, len(held)))
+	for index, each := range held {
+		byTerminator[protocol.HashTerminator(ids.Binding(each.Binding), ids.Router(each.EgressId))] = padded[index]
 	}
 	return byTerminator
-}
-
-func (a *ticketAnswer) findListed(binding ids.Binding) *wirev1.TicketListener {
-	if index := slices.IndexFunc(a.Listeners, func(listed *wirev1.TicketListener) bool { return ids.Binding(listed.Binding) == binding }); index >= 0 {
-		return a.Listeners[index]
-	}
-	return nil
 }
 
 // findVerdict returns VERDICT_UNKNOWN for a terminator that the ingress learned of after the request.
@@ -79,32 +50,22 @@ func (a *ticketAnswer) findVerdict(binding ids.Binding, egress ids.Router) wirev
 	return wirev1.Verdict_VERDICT_UNKNOWN
 }
 
-func findEgress(listed *wirev1.TicketListener, id ids.Router) *wirev1.TicketEgress {
-	if index := slices.IndexFunc(listed.GetEgresses(), func(egress *wirev1.TicketEgress) bool { return ids.Router(egress.RouterId) == id }); index >= 0 {
-		return listed.Egresses[index]
-	}
-	return nil
-}
-
 // isUnheard reports whether the controller hears no egress of listed.
 func isUnheard(listed *wirev1.TicketListener) bool {
 	return !slices.ContainsFunc(listed.Egresses, func(egress *wirev1.TicketEgress) bool { return !egress.IsUnheard })
 }
 
-func (l *listener) listEgresses() []ids.Router {
-	if l.routes.key[1] == 0 {
-		return l.routes.key[:1]
-	}
-	return l.routes.key[:]
-}
-
 // mergeListeners removes a held listener only for a definite answer, or after its expiry.
-func (t *Ingress) mergeListeners(now clock.Instant, cached *service, answer *ticketAnswer) {
-	cached.isIncomplete = false
+func (s *service) mergeListeners(now clock.Instant, answer *ticketAnswer) {
+	s.isIncomplete = false
+	byBinding := make(map[ids.Binding]*wirev1.TicketListener, len(answer.Listeners))
+	for _, listed := range answer.Listeners {
+		byBinding[ids.Binding(listed.Binding)] = listed
+	}
 	isKept, rankOffset := map[*listener]bool{}, uint32(retainedRank)
-	for _, held := range cached.listeners {
-		listed := answer.findListed(held.binding)
-		if t.applyVerdicts(now, held, listed, answer) && listed == nil && len(isKept)+len(answer.Listeners) < maxListenerCount {
+	for _, held := range s.listeners {
+		listed := byBinding[held.binding]
+		if held.applyVerdicts(now, listed, answer) && listed == nil && len(isKept)+len(answer.Listeners) < maxListenerCount {
 			isKept[held] = true
 		} else if listed != nil {
 			rankOffset = min(rankOffset, held.rank-min(held.rank, listed.Rank))
@@ -115,185 +76,161 @@ func (t *Ingress) mergeListeners(now clock.Instant, cached *service, answer *tic
 		rankOffset = 0
 	}
 	for _, listed := range answer.Listeners {
-		if stored := t.storeListener(now, cached, listed, answer, rankOffset); stored != nil {
-			isKept[stored] = true
-		}
+		isKept[s.storeListener(now, listed, answer, rankOffset)] = true
 	}
-	t.removeListeners(now, cached, func(held *listener) bool { return !isKept[held] || t.applyDenials(held) })
-	t.storeServiceStatement(now, cached, answer.index, answer.ServiceStatement)
+	s.removeListeners(now, func(held *listener) bool { return !isKept[held] || held.applyDenials() })
 }
 
-// applyVerdicts reports whether held has an unexpired terminator about which answer knows nothing definite. listed may be nil.
-func (t *Ingress) applyVerdicts(now clock.Instant, held *listener, listed *wirev1.TicketListener, answer *ticketAnswer) (isUnknown bool) {
-	cached := held.service
-	for index, egress := range held.listEgresses() {
-		if findEgress(listed, egress) != nil {
+// applyVerdicts reports whether the listener has an unexpired terminator about which answer knows nothing definite. listed may be nil.
+func (l *listener) applyVerdicts(now clock.Instant, listed *wirev1.TicketListener, answer *ticketAnswer) (isUnknown bool) {
+	cached := l.service
+	for index, held := range l.terminators {
+		if slices.ContainsFunc(listed.GetEgresses(), func(egress *wirev1.TicketEgress) bool { return ids.Router(egress.RouterId) == held.egress }) {
 			continue
 		}
-		switch answer.findVerdict(held.binding, egress) {
+		switch answer.findVerdict(l.binding, held.egress) {
 		case wirev1.Verdict_VERDICT_UNKNOWN:
 			isUnknown = true
 			cached.isIncomplete = true
 		case wirev1.Verdict_VERDICT_LOST:
 			isUnknown = true
-			t.setLost(now, held, index, true)
+			l.setLost(now, index, true)
 		case wirev1.Verdict_VERDICT_DENIED:
-			t.pool.Denials.Record(now, held.describeDenial(0), controllers.Denial{Index: answer.index})
+			l.recordDenial(now, controllers.Access{IsHost: true, Service: cached.id}, controllers.Denial{Index: answer.index})
 		case wirev1.Verdict_VERDICT_ROUTER_DENIED:
-			t.pool.Denials.Record(now, held.describeDenial(egress), controllers.Denial{Index: answer.index, IsRouterDenial: true})
+			l.recordDenial(now, controllers.Access{Router: held.egress}, controllers.Denial{Index: answer.index, IsRouterDenial: true})
 		default:
-			held.isLost[index] = true
-			cached.recordWithdrawal(protocol.HashTerminator(held.binding, egress))
+			l.terminators[index].isLost = true
+			if hash := protocol.HashTerminator(l.binding, held.egress); !slices.Contains(cached.withdrawn, hash) {
+				cached.withdrawn = append(cached.withdrawn[max(0, len(cached.withdrawn)+1-maxListenerCount):], hash)
+			}
 		}
 	}
-	return isUnknown && t.tickets.nowMs < held.expiryMs
-}
-
-func (s *service) recordWithdrawal(terminator uint64) {
-	if !slices.Contains(s.withdrawn, terminator) {
-		s.withdrawn = append(s.withdrawn[max(0, len(s.withdrawn)+1-maxListenerCount):], terminator)
-	}
+	return isUnknown && cached.cache.nowMs < l.expiryMs
 }
 
 // setLost retains a listener that has no other egress, and restores it with the first that returns.
-func (t *Ingress) setLost(now clock.Instant, target *listener, index int, isLost bool) {
-	if target.isLost[index] != isLost {
-		target.isLost[index] = isLost
-		t.setRetained(now, target, !slices.Contains(target.isLost[:len(target.listEgresses())], false))
-	}
-}
-
-func (t *Ingress) setRetained(now clock.Instant, target *listener, isRetained bool) {
-	if !target.isListed || target.isRetained != isRetained {
-		target.isListed, target.isRetained = true, isRetained
-		t.handleListingChange(now, target)
+func (l *listener) setLost(now clock.Instant, index int, isLost bool) {
+	if l.terminators[index].isLost != isLost {
+		l.terminators[index].isLost = isLost
+		l.setListing(now, true, !slices.ContainsFunc(l.terminators, func(each terminator) bool { return !each.isLost }))
 	}
 }
 
 // storeListener returns nil for an entry that is invalid, or that only a controller which missed its end still lists.
-func (t *Ingress) storeListener(now clock.Instant, owner *service, listed *wirev1.TicketListener, answer *ticketAnswer, rankOffset uint32) *listener {
+func (s *service) storeListener(now clock.Instant, listed *wirev1.TicketListener, answer *ticketAnswer, rankOffset uint32) *listener {
 	binding := ids.Binding(listed.Binding)
-	stored := t.listeners[binding]
 	isUnheard := isUnheard(listed)
+	stored := s.cache.listeners[binding]
 	isWithdrawn := isUnheard && !slices.ContainsFunc(listed.Egresses, func(egress *wirev1.TicketEgress) bool {
-		return !slices.Contains(owner.withdrawn, protocol.HashTerminator(binding, ids.Router(egress.RouterId)))
+		return !slices.Contains(s.withdrawn, protocol.HashTerminator(binding, ids.Router(egress.RouterId)))
 	})
 	isHeld := stored != nil && stored.isListed
-	if len(listed.Egresses) == 0 || stored != nil && stored.service.id != owner.id || isWithdrawn && !isHeld {
+	if len(listed.Egresses) == 0 || stored != nil && stored.service != s || isWithdrawn && !isHeld {
 		return nil
 	}
-	owner.isIncomplete = owner.isIncomplete || isUnheard && !listed.IsRetained
+	s.isIncomplete = s.isIncomplete || isUnheard && !listed.IsRetained
 	if stored == nil {
-		stored = &listener{binding: binding, host: ids.Identity(listed.HostId), hostKeyPrefix: listed.HostKeyPrefix, terminatorID: listed.TerminatorId}
-		stored.monitor.timer.Fire = func(now clock.Instant) { t.checkListener(now, stored) }
-		t.listeners[binding] = stored
+		stored = &listener{
+			environment: s.cache.environment, binding: binding, service: s,
+			host: ids.Identity(listed.HostId), hostKeyPrefix: listed.HostKeyPrefix, terminatorID: listed.TerminatorId,
+		}
+		stored.monitor.timer.Fire = stored.checkReachability
+		s.cache.listeners[binding] = stored
+		s.cache.listenerCounts[stored.host]++
 	}
-	stored.service = owner
-	t.storePermission(now, stored, listed, answer)
+	stored.storePermission(now, listed, answer)
 	if answer.index >= stored.index {
 		stored.rank, stored.weight = min(listed.Rank+rankOffset, retainedRank-1), listed.Weight
 	}
 	if !isHeld {
-		owner.listeners = append(owner.listeners, stored)
+		s.listeners = append(s.listeners, stored)
 	}
 	// A controller that does not hear the listener cannot tell that it has returned.
-	t.setRetained(now, stored, listed.IsRetained || isHeld && isUnheard && stored.isRetained)
+	stored.setListing(now, true, listed.IsRetained || isHeld && isUnheard && stored.isRetained)
 	for _, egress := range listed.Egresses {
-		t.pool.Denials.Lift(stored.describeHost(ids.Router(egress.RouterId)), answer.index)
+		s.cache.pool.Denials.Lift(stored.describeHost(ids.Router(egress.RouterId)), answer.index)
 	}
 	return stored
 }
 
 // storePermission keeps an egress that answer does not know, and a statement and passes that it would only shorten.
-func (t *Ingress) storePermission(now clock.Instant, stored *listener, listed *wirev1.TicketListener, answer *ticketAnswer) {
+func (l *listener) storePermission(now clock.Instant, listed *wirev1.TicketListener, answer *ticketAnswer) {
 	var key routeKey
-	for index, egress := range listed.Egresses[:min(len(listed.Egresses), len(key))] {
+	egresses := listed.Egresses[:min(len(listed.Egresses), len(key))]
+	nowMs := l.service.cache.nowMs
+	for index, egress := range egresses {
 		key[index] = ids.Router(egress.RouterId)
 	}
-	nowMs := t.tickets.nowMs
-	isValid := stored.isListed && nowMs < stored.expiryMs
-	if isValid && key[1] == 0 {
-		if other := slices.Index(stored.routes.key[:], key[0]); other >= 0 && stored.routes.key[1] != 0 {
-			_, expiresAt, _ := token.ParsePass(stored.passes[1-other])
-			if answer.findVerdict(stored.binding, stored.routes.key[1-other]) == wirev1.Verdict_VERDICT_UNKNOWN && nowMs < expiresAt.UnixMilli() {
-				key = stored.routes.key
-			}
-		}
+	isValid := l.isListed && nowMs < l.expiryMs
+	if isValid && key[1] == 0 && slices.Contains(l.routes.key[:], key[0]) && slices.ContainsFunc(l.terminators, func(other terminator) bool {
+		_, expiresAt, _ := token.ParsePass(other.pass)
+		return other.egress != key[0] && answer.findVerdict(l.binding, other.egress) == wirev1.Verdict_VERDICT_UNKNOWN && nowMs < expiresAt.UnixMilli()
+	}) {
+		key = l.routes.key
 	}
-	isShorter := isValid && key == stored.routes.key && (answer.index < stored.index || answer.index == stored.index && answer.ExpiryMs < stored.expiryMs)
-	if previous := stored.routes; previous == nil || previous.key != key {
-		stored.routes = t.acquireRoutes(key, stored)
-		stored.permission = permission{}
-		stored.monitor.absentAt = [2]clock.Instant{}
+	isShorter := isValid && key == l.routes.key && (answer.index < l.index || answer.index == l.index && answer.ExpiryMs < l.expiryMs)
+	if previous := l.routes; previous == nil || previous.key != key {
+		l.routes = l.service.cache.routes.acquire(key, l)
+		l.terminators = make([]terminator, len(egresses))
+		l.monitor.absentAt = [2]clock.Instant{}
 		if previous != nil {
-			t.releaseRoutes(previous, stored)
-			t.announceRoutes(now, stored)
+			previous.release(l)
+		}
+		if l.hasCircuits() {
+			l.announceRoutes(now)
 		}
 	}
 	if !isShorter {
-		stored.index, stored.expiryMs, stored.statement = answer.index, answer.ExpiryMs, listed.Statement
+		l.index, l.expiryMs, l.statement = answer.index, answer.ExpiryMs, listed.Statement
 	}
-	for index, id := range stored.listEgresses() {
-		egress := findEgress(listed, id)
-		if egress == nil {
-			continue
-		}
+	for _, egress := range egresses {
+		held := &l.terminators[slices.Index(key[:], ids.Router(egress.RouterId))]
+		held.egress = ids.Router(egress.RouterId)
+		held.tag = egress.Tag
+		held.isLost = listed.IsRetained || egress.IsUnheard && held.isLost
 		if !isShorter {
-			stored.passes[index] = egress.Pass
+			held.pass = egress.Pass
 		}
-		stored.tags[index], stored.isLost[index] = egress.Tag, listed.IsRetained || egress.IsUnheard && stored.isLost[index]
 		if listed.IsRetained {
 			// The listener is ranked last for now, so its return is news.
-			stored.tags[index] = 0
+			held.tag = 0
 		}
 	}
 }
 
-func (t *Ingress) applyAnnouncement(now clock.Instant, cached *service, change *wirev1.ServiceChange) (isUsable, hasNews bool) {
-	knownCount := 0
-	for _, held := range cached.listeners {
-		for index, egress := range held.listEgresses() {
-			if slices.Contains(change.LiveTags, held.tags[index]) {
+// applyAnnouncement reports whether the ticket can still be offered as it is, and whether change has a terminator that it lacks.
+func (s *service) applyAnnouncement(now clock.Instant, change *wirev1.ServiceChange) (isUsable, hasNews bool) {
+	knownCount, hasOmitted := 0, false
+	for _, listed := range s.listeners {
+		for index, held := range listed.terminators {
+			switch {
+			case slices.Contains(change.LiveTags, held.tag):
 				knownCount++
-				isUsable = isUsable || held.weight > 0 && t.isOffered(held)
-				t.setLost(now, held, index, false)
-			} else if slices.Contains(change.LostTerminators, protocol.HashTerminator(held.binding, egress)) {
-				t.setLost(now, held, index, true)
+				isUsable = isUsable || listed.weight > 0 && listed.isOffered()
+				listed.setLost(now, index, false)
+			case slices.Contains(change.LostTerminators, protocol.HashTerminator(listed.binding, held.egress)):
+				listed.setLost(now, index, true)
+			default:
+				hasOmitted = hasOmitted || !held.isLost
 			}
 		}
 	}
-	return isUsable, knownCount < len(change.LiveTags)
+	// A terminator that drains, turns unhealthy or changes its rank gets a new tag. The ticket would still offer it as it was.
+	hasNews = knownCount < len(change.LiveTags)
+	return isUsable && (!hasNews || !hasOmitted), hasNews
 }
 
 // removeListeners leaves a removed listener its circuits.
-func (t *Ingress) removeListeners(now clock.Instant, cached *service, isRemoved func(*listener) bool) {
-	var removed []*listener
-	cached.listeners = slices.DeleteFunc(cached.listeners, func(held *listener) bool {
-		if !isRemoved(held) {
-			return false
-		}
-		removed = append(removed, held)
-		return true
-	})
-	for _, held := range removed {
-		held.isListed, held.statement = false, nil
-		t.handleListingChange(now, held)
-		t.deleteListenerIfUnused(now, held)
-	}
-}
-
-// HandleConfig voids the passes of controllers that are no longer members.
-func (t *Ingress) HandleConfig(now clock.Instant) {
-	hasUnknownIssuer := func(pass []byte) bool {
-		issuer, _, isWellFormed := token.ParsePass(pass)
-		return isWellFormed && t.pool.FindController(issuer) == nil
-	}
-	for _, cached := range t.tickets.byID.Values() {
-		for _, held := range cached.listeners {
-			if slices.ContainsFunc(held.passes[:], hasUnknownIssuer) {
-				held.expiryMs, cached.expiryMs = 0, 0
-				t.tickets.refreshes.Add(cached, now.Add(protocol.ReportInterval))
-			}
+func (s *service) removeListeners(now clock.Instant, isRemoved func(*listener) bool) (hasRemoved bool) {
+	previous := s.listeners
+	s.listeners = slices.DeleteFunc(slices.Clone(previous), isRemoved)
+	for _, held := range previous {
+		if !slices.Contains(s.listeners, held) {
+			held.statement = nil
+			held.setListing(now, false, held.isRetained)
+			held.deleteIfUnused(now)
 		}
 	}
+	return len(s.listeners) < len(previous)
 }

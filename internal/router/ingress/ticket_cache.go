@@ -1,11 +1,11 @@
 package ingress
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/ordered"
@@ -19,30 +19,28 @@ const (
 	// prefetching. A ticket has at most maxListenerCount listeners of about 300 bytes.
 	maxPrefetchCount   = 8192
 	maxTicketBatchSize = 256
-	// ticketRetention is how long a ticket outlives its last session and circuit.
-	ticketRetention = 5 * time.Minute
+	// ticketRetention is how long a ticket outlives the last confirmation that lists it, and its last circuit. So it outlives every session that may use it.
+	ticketRetention = token.MaxSessionLifetime
 	// inUseDuration is how long after its last dial a ticket counts as in use.
 	inUseDuration = time.Minute
-	// announcementTimeout is how long a controller may answer as if it heard a router that it has lost.
-	announcementTimeout = protocol.CloseTimeout + 2*protocol.HeartbeatInterval
 )
 
 // service is the cached ticket of one service. Times in ms are cluster time.
 type service struct {
-	id   ids.Service
-	name string
+	cache *ticketCache
+	id    ids.Service
+	name  string
 	// index is the greatest log index of any answer, and 0 until the first arrives.
 	index uint64
 	// expiryMs is the latest of any answer, or 0 for a ticket that must not be used. Each listener has its own.
 	expiryMs int64
 	// The ticket is refreshed after refreshMs, once a new one would expire after minNextExpiryMs.
 	refreshMs, minNextExpiryMs int64
-	presenceDigest             uint64
 	closesOnSessionExpiry      bool
 	statement                  serviceStatement
-	// announcedDigest is the last presence digest that a controller announced, at announcedAt.
-	announcedDigest uint64
-	announcedAt     clock.Instant
+	// presenceDigest is from the last answer. announcedDigest is the last that a controller announced, at announcedAt.
+	presenceDigest, announcedDigest uint64
+	announcedAt                     clock.Instant
 	// isOutdated says that a listener was announced which the ticket lacks. It is refreshed while it is in use.
 	isOutdated bool
 	// isIncomplete says that the last answer's controller does not hear an egress of some listener.
@@ -50,11 +48,28 @@ type service struct {
 	listeners    []*listener
 	// withdrawn holds the protocol.HashTerminator of the latest terminators that their routers have withdrawn.
 	withdrawn []uint64
+	serviceWatch
 	// circuitCount includes the circuits to listeners that the ticket no longer lists.
 	circuitCount int
-	// usedAt is when the service was last found in a session, dialedAt when a device last asked for it, and
-	// requestedAt when an observation of the ingress last caused a refresh.
+	// usedAt is when ticketRetention last began, dialedAt when a device last asked for the service,
+	// and requestedAt when an observation of the ingress last caused a refresh.
 	usedAt, dialedAt, requestedAt clock.Instant
+}
+
+// findListener returns the listener with binding if the ticket offers it.
+func (s *service) findListener(binding ids.Binding) *listener {
+	if found := s.cache.listeners[binding]; found != nil && found.service == s && found.isOffered() {
+		return found
+	}
+	return nil
+}
+
+func (s *service) findBestRank() uint32 {
+	best := uint32(unusableRank)
+	for _, candidate := range s.listeners {
+		best = min(best, candidate.computeRank())
+	}
+	return best
 }
 
 // isOvertaken reports whether the ticket, which was requested at requestedAt, may be older than the last
@@ -63,41 +78,92 @@ func (s *service) isOvertaken(requestedAt clock.Instant) bool {
 	return s.announcedAt > requestedAt && s.announcedDigest != s.presenceDigest
 }
 
+// isImprovable reports whether the ticket's controller knew too little, or a listener has left one of its two egresses for good.
+func (s *service) isImprovable() bool {
+	return s.isIncomplete || s.announcedDigest != s.presenceDigest && slices.ContainsFunc(s.listeners, func(listed *listener) bool {
+		return len(listed.terminators) == 2 && listed.terminators[0].isLost != listed.terminators[1].isLost
+	})
+}
+
+// needsOtherOpinion reports whether a controller that hears other routers may know more.
+func (s *service) needsOtherOpinion() bool {
+	lacksAnnounced := s.announcedDigest != 0 && s.announcedDigest != s.presenceDigest
+	return s.expiryMs != 0 && (s.isIncomplete || lacksAnnounced || s.findBestRank() >= retainedRank)
+}
+
 func (s *service) isInUse(now clock.Instant) bool {
 	return s.circuitCount > 0 || s.dialedAt != 0 && now.Sub(s.dialedAt) < inUseDuration
 }
 
-// listenerTable is the part of an Ingress that holds the listeners of the tickets.
-type listenerTable interface {
-	// mergeListeners applies one controller's answer to cached.listeners.
-	mergeListeners(now clock.Instant, cached *service, answer *ticketAnswer)
-	// applyAnnouncement reports whether a listener stays usable, and whether change has a terminator that cached lacks.
-	applyAnnouncement(now clock.Instant, cached *service, change *wirev1.ServiceChange) (isUsable, hasNews bool)
-	removeListeners(now clock.Instant, cached *service, isRemoved func(*listener) bool)
-	storeRoutes(now clock.Instant, entries []*wirev1.RouteEntry, wasRequested bool)
-	findBestRank(cached *service) uint32
+// recordDial follows each use of the ticket by a device.
+func (s *service) recordDial(now clock.Instant) {
+	s.dialedAt = now
+	s.usedAt = now
+	s.setOutdated(now, s.isOutdated)
 }
 
-// ticketCache decides when to ask the controllers about which service. Every such request is background work.
+func (s *service) setOutdated(now clock.Instant, isOutdated bool) {
+	if s.isOutdated = isOutdated; isOutdated && s.isInUse(now) {
+		s.cache.refreshes.AddOptional(s)
+	}
+}
+
+// requestAlternatives asks for a ticket whose listeners are unreachable or seem to have moved, at most once a heartbeat.
+// While none is reachable, each controller that hears other routers is asked.
+func (s *service) requestAlternatives(now clock.Instant) {
+	if now.Sub(s.requestedAt) >= protocol.HeartbeatInterval {
+		s.requestedAt = now
+		s.cache.refreshes.Add(s, now)
+	}
+}
+
+// store merges answer into the ticket. An answer from a lesser index only adds listeners and withdraws them.
+func (s *service) store(now clock.Instant, answer *ticketAnswer) {
+	c := s.cache
+	nowMs := s.cache.readTimeMs()
+	if answer.index >= s.index || nowMs >= s.expiryMs {
+		s.name = answer.ServiceName
+		s.closesOnSessionExpiry = answer.CloseOnSessionExpiry
+		c.byName[s.name] = s
+	}
+	lifetimeMs := max(1, answer.ExpiryMs-nowMs)
+	s.index = max(s.index, answer.index)
+	s.expiryMs = max(s.expiryMs, answer.ExpiryMs)
+	s.presenceDigest = answer.PresenceDigest
+	s.refreshMs = nowMs + lifetimeMs/4 + c.Random.Int64N(1+lifetimeMs/5)
+	s.minNextExpiryMs = answer.ExpiryMs + lifetimeMs/10
+	// The controller may have answered before it noticed what another has announced.
+	s.setOutdated(now, s.isOutdated && s.presenceDigest != s.announcedDigest && now.Sub(s.announcedAt) < lossNoticeTimeout)
+	s.mergeListeners(now, answer)
+	s.storeStatement(now, answer.index, answer.ServiceStatement)
+	if c.pool.IsOutdatedAnswer(answer.index) {
+		c.refreshes.Defer(s)
+	}
+}
+
+// ticketCache holds the tickets and their listeners, and decides when to ask the controllers about which service.
+// Every such request is background work.
 type ticketCache struct {
-	pool      *controllers.Pool
-	listeners listenerTable
-	byID      ordered.Map[ids.Service, *service]
-	byName    map[string]*service
-	refreshes *controllers.Batcher[*service]
+	*environment
+	routes *routeTable
+	byID   ordered.Map[ids.Service, *service]
+	byName map[string]*service
+	// listeners includes those that no ticket lists any more, until their circuits have closed.
+	listeners map[ids.Binding]*listener
+	// listenerCounts counts them by host.
+	listenerCounts map[ids.Identity]int
+	refreshes      *controllers.Batcher[*service]
 	// uncachedChangeAt is when a controller last announced the listeners of a service that byID lacked.
 	uncachedChangeAt clock.Instant
 	// nowMs is the last readTimeMs, which precedes each use of a ticket. It spares each listener a reading of the clock.
 	nowMs int64
 }
 
-func newTicketCache(pool *controllers.Pool, listeners listenerTable) *ticketCache {
-	c := &ticketCache{pool: pool, listeners: listeners, byName: map[string]*service{}}
-	c.refreshes = controllers.NewBatcher(pool, controllers.BatchOptions[*service]{
+func newTicketCache(routes *routeTable) *ticketCache {
+	c := &ticketCache{environment: routes.environment, routes: routes, byName: map[string]*service{}, listeners: map[ids.Binding]*listener{}, listenerCounts: map[ids.Identity]int{}}
+	c.refreshes = controllers.NewBatcher(c.pool, controllers.BatchOptions[*service]{
 		Need: controllers.NeedDial, MaxSize: maxTicketBatchSize, NewRequest: newTicketRequest, HandleReply: c.handleReply,
-		IsLive:       func(cached *service) bool { return c.byID.Get(cached.id) == cached },
-		IsOvertaken:  (*service).isOvertaken,
-		IsIncomplete: c.isIncomplete,
+		IsLive: func(cached *service) bool { return c.byID.Has(cached.id) }, IsOvertaken: (*service).isOvertaken, IsIncomplete: (*service).needsOtherOpinion,
 	})
 	return c
 }
@@ -107,20 +173,12 @@ func (c *ticketCache) readTimeMs() int64 {
 	return c.nowMs
 }
 
-// isIncomplete reports whether a controller that hears other routers may know more about cached.
-func (c *ticketCache) isIncomplete(cached *service) bool {
-	lacksAnnounced := cached.announcedDigest != 0 && cached.announcedDigest != cached.presenceDigest
-	return cached.expiryMs != 0 && (cached.isIncomplete || lacksAnnounced || c.listeners.findBestRank(cached) >= retainedRank)
-}
-
 func (c *ticketCache) getOrCreate(now clock.Instant, id ids.Service) *service {
-	cached := c.byID.Get(id)
-	if cached == nil {
-		cached = &service{id: id, usedAt: now, announcedAt: c.uncachedChangeAt, requestedAt: -clock.Instant(protocol.HeartbeatInterval)}
-		c.byID.Set(id, cached)
+	if !c.byID.Has(id) {
+		c.byID.Set(id, &service{cache: c, id: id, usedAt: now, announcedAt: c.uncachedChangeAt, requestedAt: -clock.Instant(protocol.HeartbeatInterval)})
 		c.pool.Subscribe(now, id)
 	}
-	return cached
+	return c.byID.Get(id)
 }
 
 // retain marks the services as used. If shouldPrefetch, it asks for those without a ticket.
@@ -134,33 +192,8 @@ func (c *ticketCache) retain(now clock.Instant, serviceIDs []uint32, shouldPrefe
 	}
 }
 
-// recordDial follows each use of cached by a device.
-func (c *ticketCache) recordDial(now clock.Instant, cached *service) {
-	cached.dialedAt = now
-	c.setOutdated(now, cached, cached.isOutdated)
-}
-
-func (c *ticketCache) setOutdated(now clock.Instant, cached *service, isOutdated bool) {
-	if cached.isOutdated = isOutdated; isOutdated && cached.isInUse(now) {
-		c.refreshes.AddOptional(cached)
-	}
-}
-
-// requestAlternatives asks for a ticket whose listeners are unreachable or seem to have moved, at most once a heartbeat.
-// While none is reachable, each controller that hears other routers is asked.
-func (c *ticketCache) requestAlternatives(now clock.Instant, cached *service) {
-	if now.Sub(cached.requestedAt) >= protocol.HeartbeatInterval {
-		cached.requestedAt = now
-		c.refreshes.Add(cached, now)
-	}
-}
-
-// refreshWhere asks for the selected tickets by deadline, and for those in use first.
-func (c *ticketCache) refreshWhere(now, deadline clock.Instant, isSelected func(*service) bool) {
-	c.refreshAll(now, deadline, c.byID.Select(isSelected))
-}
-
-func (c *ticketCache) refreshAll(now, deadline clock.Instant, services []*service) {
+// refresh asks for services by deadline, and for those in use first.
+func (c *ticketCache) refresh(now, deadline clock.Instant, services []*service) {
 	// A Batcher takes the newest items first.
 	slices.SortStableFunc(services, func(a, b *service) int { return ordered.CompareBools(a.isInUse(now), b.isInUse(now)) })
 	for _, cached := range services {
@@ -172,7 +205,7 @@ func newTicketRequest(services []*service) *wirev1.RouterMessage {
 	request := new(wirev1.TicketRequest)
 	for _, cached := range services {
 		request.ServiceIds = append(request.ServiceIds, uint32(cached.id))
-		request.Held = appendHeld(request.Held, cached)
+		request.Held = cached.appendHeld(request.Held)
 	}
 	return &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Tickets{Tickets: request}}
 }
@@ -187,7 +220,7 @@ func (c *ticketCache) handleReply(now clock.Instant, services []*service, reques
 	for _, ticket := range reply.Tickets {
 		if cached := c.byID.Get(ids.Service(ticket.ServiceId)); cached != nil {
 			exists[cached.id] = true
-			c.store(now, cached, &ticketAnswer{Ticket: ticket, index: reply.Index, verdicts: verdicts})
+			cached.store(now, &ticketAnswer{Ticket: ticket, index: reply.Index, verdicts: verdicts})
 		}
 	}
 	for _, cached := range services {
@@ -196,33 +229,11 @@ func (c *ticketCache) handleReply(now clock.Instant, services []*service, reques
 			cached.expiryMs, cached.refreshMs = 0, math.MaxInt64
 		}
 	}
-	c.listeners.storeRoutes(now, reply.Routes, false)
+	c.routes.store(now, reply.Routes, false)
 	return reply.Index
 }
 
-// store merges answer into cached. An answer from a lesser index only adds listeners and withdraws them.
-func (c *ticketCache) store(now clock.Instant, cached *service, answer *ticketAnswer) {
-	nowMs := c.readTimeMs()
-	if answer.index >= cached.index || nowMs >= cached.expiryMs {
-		cached.name = answer.ServiceName
-		cached.closesOnSessionExpiry = answer.CloseOnSessionExpiry
-		c.byName[cached.name] = cached
-	}
-	lifetimeMs := max(1, answer.ExpiryMs-nowMs)
-	cached.index = max(cached.index, answer.index)
-	cached.expiryMs = max(cached.expiryMs, answer.ExpiryMs)
-	cached.refreshMs = nowMs + lifetimeMs/4 + c.pool.Random.Int64N(1+lifetimeMs/5)
-	cached.minNextExpiryMs = answer.ExpiryMs + lifetimeMs/10
-	cached.presenceDigest = answer.PresenceDigest
-	// The controller may have answered before it noticed what another has announced.
-	c.setOutdated(now, cached, cached.isOutdated && answer.PresenceDigest != cached.announcedDigest && now.Sub(cached.announcedAt) < announcementTimeout)
-	c.listeners.mergeListeners(now, cached, answer)
-	if c.pool.IsOutdatedAnswer(answer.index) {
-		c.refreshes.Defer(cached)
-	}
-}
-
-// applyPresence asks for no ticket that keeps a usable listener, unless it is in use and lacks a new one.
+// applyPresence asks at once only for a ticket that cannot be offered as it is.
 func (c *ticketCache) applyPresence(now clock.Instant, changes []*wirev1.ServiceChange) {
 	var unusable []*service
 	for _, change := range changes {
@@ -232,45 +243,43 @@ func (c *ticketCache) applyPresence(now clock.Instant, changes []*wirev1.Service
 			continue
 		}
 		cached.announcedDigest, cached.announcedAt = change.PresenceDigest, now
-		isUsable, hasNews := c.listeners.applyAnnouncement(now, cached, change)
-		c.setOutdated(now, cached, hasNews)
+		isUsable, hasNews := cached.applyAnnouncement(now, change)
+		cached.setOutdated(now, cached.isOutdated || hasNews)
 		if !isUsable && (hasNews || cached.presenceDigest != change.PresenceDigest) {
 			unusable = append(unusable, cached)
 		}
 	}
-	c.refreshAll(now, now, unusable)
+	c.refresh(now, now, unusable)
 }
 
-// recheck asks again for the tickets that changes may have revoked. Its lists are ascending.
+// recheck asks again for the tickets that changes may have revoked.
 func (c *ticketCache) recheck(now clock.Instant, changes *wirev1.Changes) {
-	if !changes.Everything && changes.Lost == nil && len(changes.Identities)+len(changes.Services)+len(changes.Routers) == 0 {
-		return
-	}
-	revocationIndex := cmp.Or(changes.RevocationIndex, math.MaxUint64)
-	c.refreshWhere(now, now, func(cached *service) bool {
-		_, isServiceNamed := slices.BinarySearch(changes.Services, uint32(cached.id))
-		isNamed := changes.Everything || isServiceNamed
-		return (isNamed || protocol.ContainsIndex(changes.Lost, cached.index)) && cached.index < revocationIndex || slices.ContainsFunc(cached.listeners, func(listed *listener) bool {
-			_, isHostNamed := slices.BinarySearch(changes.Identities, uint32(listed.host))
-			isEgressNamed := slices.ContainsFunc(changes.Routers, func(id uint32) bool { return slices.Contains(listed.routes.key[:], ids.Router(id)) })
-			return (isNamed || isHostNamed || isEgressNamed || protocol.ContainsIndex(changes.Lost, listed.index)) && listed.index < revocationIndex
+	c.refresh(now, now, c.byID.Select(func(cached *service) bool {
+		isNamed := controllers.ContainsID(changes.Services, cached.id)
+		return controllers.MayRevoke(changes, isNamed, cached.index) || slices.ContainsFunc(cached.listeners, func(listed *listener) bool {
+			isEgressNamed := controllers.ContainsID(changes.Routers, listed.routes.key[0]) || controllers.ContainsID(changes.Routers, listed.routes.key[1])
+			return controllers.MayRevoke(changes, isNamed || isEgressNamed || controllers.ContainsID(changes.Identities, listed.host), listed.index)
 		})
-	})
+	}))
 }
 
-// sweep refreshes the tickets that are due, and deletes those that nothing uses.
+// sweep refreshes the tickets that are due or that recent news may improve, and deletes those that nothing uses.
 func (c *ticketCache) sweep(now clock.Instant) {
-	for _, unused := range c.byID.Select(func(cached *service) bool {
-		return cached.circuitCount == 0 && now.Sub(cached.usedAt) >= ticketRetention
-	}) {
-		c.listeners.removeListeners(now, unused, func(*listener) bool { return true })
-		if c.byName[unused.name] == unused {
-			delete(c.byName, unused.name)
+	for _, cached := range c.byID.CloneValues() {
+		cached.sweepWatch(now)
+		if cached.circuitCount == 0 && now.Sub(cached.usedAt) >= ticketRetention {
+			cached.removeListeners(now, func(*listener) bool { return true })
+			if c.byName[cached.name] == cached {
+				delete(c.byName, cached.name)
+			}
+			c.byID.Delete(cached.id)
+			c.pool.Unsubscribe(cached.id)
+			c.refreshes.Remove(cached)
+		} else if cached.announcedAt != 0 && now.Sub(cached.announcedAt) < protocol.AuditInterval && cached.isImprovable() {
+			c.refreshes.AddOptional(cached)
 		}
-		c.byID.Delete(unused.id)
-		c.pool.Unsubscribe(unused.id)
-		c.refreshes.Remove(unused)
 	}
-	nowMs, nextExpiryMs := c.readTimeMs(), c.pool.Summarize().TicketExpiryMs
-	c.refreshWhere(now, now, func(cached *service) bool { return nowMs >= cached.refreshMs && nextExpiryMs >= cached.minNextExpiryMs })
+	nowMs := c.readTimeMs()
+	_, nextExpiryMs := c.pool.Summarize()
+	c.refresh(now, now, c.byID.Select(func(cached *service) bool { return nowMs >= cached.refreshMs && nextExpiryMs >= cached.minNextExpiryMs }))
 }

@@ -49,7 +49,7 @@ func (s *ticketSource) announceDigest(digest uint64) {
 }
 
 func (s *ticketSource) resolveService() {
-	s.ingress.Resolve(s.now, s.client, &wirev1.Resolve{Service: "alpha", SkipCache: true}, func(*wirev1.Offer, *apiv1.Error) {})
+	s.client.Resolve(s.now, &wirev1.Resolve{Service: "alpha", SkipCache: true}, func(*wirev1.Offer, *apiv1.Error) {})
 	s.runFor(time.Millisecond)
 }
 
@@ -75,7 +75,7 @@ func TestLateReplyLeavesNoOutdatedTicket(t *testing.T) {
 			s.answerRequest(0, oldDigest)
 		},
 		"an announcement and the refresh pass the prefetch's reply": func(s *ticketSource) {
-			s.ingress.storeConfirmation(s.now, s.client, 1, &wirev1.Confirmation{ServiceIds: []uint32{1}})
+			s.client.storeConfirmation(s.now, 1, &wirev1.Confirmation{ServiceIds: []uint32{1}})
 			s.runFor(time.Millisecond)
 			s.announceDigest(newDigest)
 			s.answerRequest(1, newDigest)
@@ -105,11 +105,50 @@ func TestLateReplyLeavesNoOutdatedTicket(t *testing.T) {
 
 func TestPrefetchIsRepeatedAfterControllerLackedTheService(t *testing.T) {
 	s := newTicketSource(t)
-	s.ingress.storeConfirmation(s.now, s.client, 2, &wirev1.Confirmation{ServiceIds: []uint32{1}})
+	s.client.storeConfirmation(s.now, 2, &wirev1.Confirmation{ServiceIds: []uint32{1}})
 	s.runFor(time.Millisecond)
 	s.deliver(&wirev1.ControllerMessage{RequestId: s.requests[0].RequestId, Body: &wirev1.ControllerMessage_Tickets{Tickets: &wirev1.TicketReply{Index: 1}}})
 	s.ingress.tickets.sweep(s.now)
 	if s.runFor(time.Millisecond); len(s.requests) != 2 {
 		t.Errorf("request_count=%d, expected 2", len(s.requests))
+	}
+}
+
+func TestTicketLastsAsLongAsItsConfirmations(t *testing.T) {
+	f := newFixture(t)
+	for range 3 {
+		f.client.storeConfirmation(f.now, 1, &wirev1.Confirmation{ServiceIds: []uint32{1}})
+		if f.runFor(ticketRetention - time.Second); f.ingress.Stats().TicketCount != 1 {
+			t.Fatalf("ticket_count=%d within ticketRetention of a confirmation, expected 1", f.ingress.Stats().TicketCount)
+		}
+	}
+	if f.runFor(time.Second + sweepInterval); f.ingress.Stats().TicketCount != 0 {
+		t.Errorf("ticket_count=%d after ticketRetention, expected 0", f.ingress.Stats().TicketCount)
+	}
+}
+
+// A scan of the tickets would panic at the nil entry.
+func TestUnrelatedNewsScansNoTicket(t *testing.T) {
+	f := newFixture(t)
+	for index := range uint64(2) {
+		f.ingress.pool.AcceptConfig(&wirev1.RouterConfig{Index: index, Controllers: []*wirev1.ControllerInfo{{Id: 1}}})
+		f.ingress.HandleConfig(f.now)
+		f.ingress.tickets.byID.Set(1, nil)
+	}
+	f.ingress.HandleChanges(f.now, &wirev1.Changes{RevocationIndex: 2, Identities: []uint32{7}})
+}
+
+func TestChangeOfHostRechecksItsTicket(t *testing.T) {
+	s := newTicketSource(t)
+	ticket := &wirev1.Ticket{ServiceId: 1}
+	for binding := range uint64(2) {
+		ticket.Listeners = append(ticket.Listeners, &wirev1.TicketListener{HostId: 7, Binding: binding + 1, Egresses: []*wirev1.TicketEgress{{RouterId: 2}}})
+	}
+	cached := s.ingress.tickets.getOrCreate(s.now, 1)
+	cached.store(s.now, &ticketAnswer{Ticket: ticket, index: 1})
+	cached.removeListeners(s.now, func(held *listener) bool { return held.binding == 1 })
+	s.ingress.HandleChanges(s.now, &wirev1.Changes{RevocationIndex: 2, Identities: []uint32{7}})
+	if s.runFor(time.Millisecond); len(s.requests) != 1 {
+		t.Errorf("request_count=%d, expected 1", len(s.requests))
 	}
 }

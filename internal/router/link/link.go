@@ -74,7 +74,7 @@ func (l *Link) moveTo(now clock.Instant, conn protocol.Conn) *Link {
 	l.timer.Fire = func(clock.Instant) { l.conn.Close() }
 	timers.Schedule(&l.timer, now.Add(protocol.CloseTimeout))
 	l.table.links.Set(l.peer, next)
-	l.table.publishHops()
+	next.publishHop()
 	next.sendProbe(now)
 	next.updateState(now)
 	return next
@@ -183,7 +183,7 @@ func (l *Link) announce(now clock.Instant, isUp bool) {
 		l.table.Logger.Info("link state changed", "peer_id", l.peer, "up", isUp)
 	}
 	l.isUp = isUp
-	l.table.publishHops()
+	l.publishHop()
 	l.table.handler.HandleLinkState(now, l.describe())
 }
 

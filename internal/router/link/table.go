@@ -6,6 +6,8 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -40,8 +42,8 @@ type Table struct {
 	isTransit bool
 	peers     map[ids.Router]*wirev1.LinkPeer
 	links     ordered.Map[ids.Router, *Link]
-	// hops is never nil, and its map is never modified.
-	hops atomic.Pointer[map[ids.Router]transitHop]
+	// hops maps an ids.Router to its hop. It is empty unless isTransit.
+	hops sync.Map
 	// hasController is from the last SetControllerAvailability. cutOffAt is when IsCutOff was last found true.
 	hasController bool
 	cutOffAt      clock.Instant
@@ -57,9 +59,7 @@ type Table struct {
 
 // NewTable returns a Table with no peers.
 func NewTable(environment *machine.Environment, handler Handler) *Table {
-	t := &Table{Environment: environment, handler: handler}
-	t.publishHops()
-	return t
+	return &Table{Environment: environment, handler: handler}
 }
 
 // Configure replaces the set of peers, and closes the links that it no longer allows.
@@ -74,8 +74,8 @@ func (t *Table) Configure(now clock.Instant, config *wirev1.RouterConfig) {
 		if config == nil || !bytes.Equal(t.peers[link.peer].GetPublicKey(), previous[link.peer].GetPublicKey()) {
 			t.Remove(now, link)
 		}
+		link.publishHop()
 	}
-	t.publishHops()
 }
 
 // Add starts a link over conn, whose other end has proved publicKey. It replaces an earlier link to peer.
@@ -163,63 +163,6 @@ func (t *Table) Receive(now clock.Instant, link *Link, frameType protocol.FrameT
 	}
 }
 
-// receiveRouted delivers or forwards a frame, and reports whether it was valid.
-// The check of the previous hop means that a router can put a frame only on
-// paths that contain itself, and an edge router only on those that start with it.
-func (t *Table) receiveRouted(now clock.Instant, source *Link, flags protocol.Flags, frame []byte) bool {
-	header := &t.received
-	body, err := header.Parse(frame)
-	index := header.Path.Index(t.Self)
-	if err != nil || index < 1 || header.Path.At(index-1) != source.peer {
-		return false
-	}
-	if index > 1 && !t.peers[source.peer].GetTransit() {
-		// Configurations change at different times, so this does not close the link.
-		return true
-	}
-	if header.Kind == protocol.KindOpen {
-		t.admitOpen(now, flags, header, frame, body)
-	} else {
-		t.routeFrame(now, flags, header, frame, body)
-	}
-	return true
-}
-
-// routeFrame delivers or forwards a valid frame, which consists of header and body. It also uses a link that is not up, since that may only be slow.
-func (t *Table) routeFrame(now clock.Instant, flags protocol.Flags, header *protocol.Header, frame, body []byte) {
-	index := header.Path.Index(t.Self)
-	if index == header.Path.Len()-1 {
-		t.handler.HandleFrame(now, flags, header, body)
-		return
-	}
-	var next *Link
-	if t.isTransit {
-		next = t.links.Get(header.Path.At(index + 1))
-	}
-	if next != nil {
-		next.conn.Send(header.Flow(), protocol.FrameRouted, flags, frame, nil)
-		t.forwardedCount.Add(1)
-		if header.IsReturn && flags&protocol.FlagRepair != 0 {
-			// An ingress whose clients are idle learns only from a controller that its links have failed.
-			next.probeIfSilent(now)
-		}
-	}
-	if next == nil || !next.isUp {
-		t.ReportUnreachable(now, header)
-	}
-}
-
-// ReportUnreachable tells the source of a frame that its next link from this router is down.
-func (t *Table) ReportUnreachable(now clock.Instant, failed *protocol.Header) {
-	if failed.Kind == protocol.KindUnreachable {
-		return
-	}
-	notice := t.newNotice(failed, protocol.KindUnreachable)
-	notice.Identity = failed.Identity
-	notice.Sequence = failed.Sequence
-	t.Send(now, protocol.FlagUrgent, &notice, failed.Path.Append(nil))
-}
-
 // Send sends a frame whose path starts at this router. It returns false if the
 // first link is not up, in which case the frame may be lost.
 func (t *Table) Send(now clock.Instant, flags protocol.Flags, header *protocol.Header, body []byte) bool {
@@ -250,12 +193,8 @@ func (t *Table) DropFlow(path protocol.Path, flow protocol.Flow) {
 }
 
 func (t *Table) queueLocalFrame(flags protocol.Flags, header *protocol.Header, body []byte) {
-	count := len(t.localFrames)
-	if count == cap(t.localFrames) {
-		t.localFrames = append(t.localFrames, localFrame{})
-	}
-	t.localFrames = t.localFrames[:count+1]
-	frame := &t.localFrames[count]
+	t.localFrames = slices.Grow(t.localFrames, 1)[:len(t.localFrames)+1]
+	frame := &t.localFrames[len(t.localFrames)-1]
 	frame.flags = flags
 	frame.encoded = append(header.Append(frame.encoded[:0]), body...)
 }

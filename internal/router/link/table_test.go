@@ -64,7 +64,7 @@ func (f *fixture) HandleLinkState(_ clock.Instant, state *wirev1.LinkState) {
 
 func newFixture(t *testing.T, isTransit bool) *fixture {
 	f := &fixture{now: 1, neighbors: map[uint32]*neighbor{}}
-	f.Table = NewTable(&machine.Environment{Self: 2, Logger: slog.New(slog.DiscardHandler)}, f)
+	f.Table = NewTable(&machine.Environment{Settings: machine.Settings{Self: 2, Logger: slog.New(slog.DiscardHandler)}}, f)
 	config := &wirev1.RouterConfig{Transit: isTransit, Peers: []*wirev1.LinkPeer{{Id: 1}, {Id: 3}, {Id: 4, Transit: true}}}
 	f.Configure(f.now, config)
 	for _, peer := range config.Peers {

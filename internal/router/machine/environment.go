@@ -2,6 +2,7 @@
 package machine
 
 import (
+	"crypto/ecdh"
 	"log/slog"
 	"math/rand/v2"
 	"time"
@@ -11,17 +12,36 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/overload"
 )
 
+// Settings holds the constants of one start of one router.
+type Settings struct {
+	Self        ids.Router
+	Incarnation ids.Incarnation
+	// Name identifies the router in refusals. Links and devices reach it at Address.
+	Name, Address string
+	// ClusterID and ExchangeKey derive the key that verifies each controller's passes.
+	ClusterID   string
+	ExchangeKey *ecdh.PrivateKey
+	// Clock counts suspend, and is used only for cluster time and lease ages.
+	Clock  clock.Clock
+	Random *rand.Rand
+	Logger *slog.Logger
+	// DisableTicketCache makes every open ask a controller.
+	DisableTicketCache bool
+	// DialRouter starts one attempt at a link to peer, and must not block.
+	DialRouter func(peer ids.Router, address string)
+}
+
 // Environment belongs to one start of one router. The parts that share it are
 // not safe for concurrent use.
 type Environment struct {
-	Self        ids.Router
-	Incarnation ids.Incarnation
+	Settings
 	// Timers runs on the process clock, as does every parameter named now.
 	Timers clock.Queue
-	Random *rand.Rand
-	Logger *slog.Logger
 	// Scheduler admits opens, and requests to controllers.
 	Scheduler overload.Scheduler
+	// LateOpens and IdleResumptions admit opens that must all be served, so that refusing one would only add load: those from other routers
+	// that Scheduler has shed, and those of idle streams that move to this ingress. The turns of all three alternate, and only Scheduler tells its level.
+	LateOpens, IdleResumptions overload.Scheduler
 }
 
 // DrawDuration returns a uniform duration from low up to high.

@@ -52,13 +52,13 @@ func (r *Registry) collect(output chan<- prometheus.Metric, stats router.Stats) 
 	emit := func(name, help string, valueType prometheus.ValueType, value float64, labels prometheus.Labels) {
 		output <- prometheus.MustNewConstMetric(prometheus.NewDesc("holdfast_router_"+name, help, nil, labels), valueType, value)
 	}
-	emit("ingress_circuits", "Circuits that start at this router.", prometheus.GaugeValue, float64(stats.IngressCircuits), nil)
+	emit("ingress_circuits", "Circuits that start at this router.", prometheus.GaugeValue, float64(stats.CircuitCount), nil)
 	emit("egress_accesses", "Identities that recently reached a listener through this router, by listener and ingress.", prometheus.GaugeValue, float64(stats.EgressAccesses), nil)
 	emit("terminators", "Listeners that are bound at this router.", prometheus.GaugeValue, float64(stats.Terminators), nil)
-	emit("tickets", "Services with a cached ticket.", prometheus.GaugeValue, float64(stats.Tickets), nil)
+	emit("tickets", "Services with a cached ticket.", prometheus.GaugeValue, float64(stats.TicketCount), nil)
 	const opensHelp = "Opens, by whether the cache answered them or they waited for a controller."
-	emit("opens_total", opensHelp, prometheus.CounterValue, float64(stats.TicketHits), prometheus.Labels{"cache": "hit"})
-	emit("opens_total", opensHelp, prometheus.CounterValue, float64(stats.TicketMisses), prometheus.Labels{"cache": "miss"})
+	emit("opens_total", opensHelp, prometheus.CounterValue, float64(stats.CacheHitCount), prometheus.Labels{"cache": "hit"})
+	emit("opens_total", opensHelp, prometheus.CounterValue, float64(stats.CacheMissCount), prometheus.Labels{"cache": "miss"})
 	emit("links_up", "Links to other routers that are up.", prometheus.GaugeValue, float64(stats.LinksUp), nil)
 	emit("controllers_ready", "Connected controllers that are ready.", prometheus.GaugeValue, float64(stats.ControllersReady), nil)
 	emit("devices", "Connected devices.", prometheus.GaugeValue, float64(stats.Devices), nil)

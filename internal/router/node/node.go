@@ -3,10 +3,7 @@
 package node
 
 import (
-	"crypto/ecdh"
 	"fmt"
-	"log/slog"
-	"math/rand/v2"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
@@ -22,34 +19,27 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-// minHandshakeTurnLength is small, because a handshake and the resumptions that follow it cost as much as many opens.
-const minHandshakeTurnLength = 2
+const (
+	// minHandshakeTurnLength is small, because a handshake and the resumptions that follow it cost as much as many opens.
+	minHandshakeTurnLength = 2
+	// minResumptionTurnLength keeps up with those handshakes. A device's resumptions share a write only if they do not queue, and those that wait are repeated.
+	minResumptionTurnLength = 32
+	// A pass costs a read and a write for each busy connection, however few opens share them, so shorter rounds would only lower the capacity.
+	roundDuration = 12 * time.Millisecond
+	// backgroundRoundDuration makes the turns of other work shrink before those of new opens do.
+	backgroundRoundDuration = 2500 * time.Microsecond
+)
 
 // Options configures a Node.
 type Options struct {
-	Self        ids.Router
-	Incarnation ids.Incarnation
-	ClusterID   string
-	ExchangeKey *ecdh.PrivateKey
-	// Name identifies the router in refusals.
-	Name string
-	// AfterInput is as in overload.Config.
+	machine.Settings
 	AfterInput overload.AfterInput
-	// Address is where links and devices reach the router.
-	Address string
-	// Clock counts suspend.
-	Clock  clock.Clock
-	State  *controllers.StateStore
-	Random *rand.Rand
-	Logger *slog.Logger
-	// DisableTicketCache and Observer are as in ingress.Options.
-	DisableTicketCache bool
-	Observer           ingress.Observer
+	State      *controllers.StateStore
+	// Observer may be nil.
+	Observer ingress.Observer
 	// HandleConfig receives each configuration after the Node has applied it, and
 	// whether it is the current one. config is nil when the cluster removes the router.
 	HandleConfig func(config *wirev1.RouterConfig, isCurrent bool)
-	// DialRouter is as in ingress.Options.
-	DialRouter func(peer ids.Router, address string)
 }
 
 // Usage describes the load of a router between two heartbeats.
@@ -80,21 +70,20 @@ type Node struct {
 
 // New returns a Node with no connections, configured from options.State.
 func New(now clock.Instant, options Options) *Node {
-	n := &Node{
-		Environment:  machine.Environment{Self: options.Self, Incarnation: options.Incarnation, Random: options.Random, Logger: options.Logger},
-		handleConfig: options.HandleConfig,
+	n := &Node{Environment: machine.Environment{Settings: options.Settings}, handleConfig: options.HandleConfig}
+	newScheduler := func(minTurnLength int, round time.Duration) overload.Scheduler {
+		return overload.NewScheduler(overload.Config{Node: fmt.Sprintf("router %q", options.Name), MinTurnLength: minTurnLength, RoundDuration: round, MaxRoundDuration: 3 * round, AfterInput: options.AfterInput})
 	}
-	name := fmt.Sprintf("router %q", options.Name)
-	n.Scheduler = overload.NewScheduler(overload.Config{Node: name, MinTurnLength: overload.MinOpenTurnLength, AfterInput: options.AfterInput})
-	n.Handshakes = overload.NewScheduler(overload.Config{Node: name, MinTurnLength: minHandshakeTurnLength, IsBackground: true, AfterInput: options.AfterInput})
+	n.Scheduler = newScheduler(overload.MinOpenTurnLength, roundDuration)
+	n.LateOpens = newScheduler(overload.MinOpenTurnLength, roundDuration)
+	n.IdleResumptions = newScheduler(minResumptionTurnLength, backgroundRoundDuration)
+	n.Handshakes = newScheduler(minHandshakeTurnLength, backgroundRoundDuration)
 	environment := &n.Environment
-	n.Pool = controllers.NewPool(now, environment, controllers.Options{Address: options.Address, Clock: options.Clock, State: options.State, Handler: handler{n}})
+	n.Pool = controllers.NewPool(now, environment, options.State, handler{n})
 	n.Links = link.NewTable(environment, handler{n})
-	n.Ingress = ingress.New(now, environment, ingress.Options{
-		Pool: n.Pool, Links: n.Links, DisableCache: options.DisableTicketCache, Observer: options.Observer, DialRouter: options.DialRouter,
-	})
-	n.Egress = egress.New(now, environment, egress.Options{Pool: n.Pool, Links: n.Links, ClusterID: options.ClusterID, ExchangeKey: options.ExchangeKey})
-	n.Devices = edge.NewServer(environment, edge.Options{Pool: n.Pool, Links: n.Links, Ingress: n.Ingress, Egress: n.Egress, AfterInput: options.AfterInput})
+	n.Ingress = ingress.New(now, environment, n.Pool, n.Links, options.Observer)
+	n.Egress = egress.New(now, environment, n.Pool, n.Links)
+	n.Devices = edge.NewServer(environment, n.Pool, n.Links, n.Ingress, n.Egress)
 	n.Links.Configure(now, options.State.Config())
 	return n
 }
@@ -162,7 +151,7 @@ func (h handler) HandleAvailability(now clock.Instant) {
 }
 
 func (h handler) HandleRevoke(now clock.Instant, sender ids.Controller, command *wirev1.Revoke) {
-	h.Ingress.HandleRevoke(now, sender, command)
+	h.Ingress.Circuits.HandleRevoke(now, sender, command)
 }
 
 func (h handler) HandleBlock(now clock.Instant, identity ids.Identity) {
@@ -177,7 +166,6 @@ func (h handler) HandleBlockEnd(now clock.Instant, identity ids.Identity, index 
 
 func (h handler) HandleRemoval(now clock.Instant) {
 	h.Egress.HandleRemoval(now)
-	h.Ingress.HandleRemoval()
 	h.Devices.RemoveAll(now)
 	h.Links.Configure(now, nil)
 	h.handleConfig(nil, true)
@@ -190,7 +178,7 @@ func (h handler) NewHeartbeat() *wirev1.Heartbeat {
 		circuitCount += h.Egress.AccessCount()
 	}
 	return &wirev1.Heartbeat{
-		CircuitCount: uint32(circuitCount), DeviceCount: uint32(h.Devices.Len()), Epoch: uint64(h.Ingress.Epoch()),
+		CircuitCount: uint32(circuitCount), DeviceCount: uint32(h.Devices.Len()), Epoch: uint64(h.Ingress.Stats().Epoch),
 		CpuPercent: h.Usage.CPUPercent, QueueDelayMs: uint32(h.Usage.QueueDelay.Milliseconds()),
 	}
 }

@@ -15,14 +15,18 @@ const (
 	maxGarbageSize      = 32 << 30
 )
 
-// prepareHeap lets the generator run phases without a collection or a page
-// fault, within a third of the available memory. Either delays the
-// senders by up to hundreds of milliseconds, which would count as the server's latency.
 func prepareHeap(phases ...phase) {
 	var garbageSize uint64
 	for _, next := range phases {
 		garbageSize += uint64(next.rate*next.duration.Seconds()) * garbagePerOperation
 	}
+	ReserveHeap(garbageSize)
+}
+
+// ReserveHeap lets the generator allocate garbageSize bytes without a collection or a page
+// fault, within a third of the available memory. Either delays the
+// senders by up to hundreds of milliseconds, which would count as the server's latency.
+func ReserveHeap(garbageSize uint64) {
 	garbageSize = min(garbageSize, readAvailableMemory()/3, maxGarbageSize)
 	runtime.GC()
 	var stats runtime.MemStats

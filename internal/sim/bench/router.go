@@ -140,7 +140,11 @@ func (r *router) readMessages() {
 	var statusAt clock.Instant
 	for {
 		message := &wirev1.ControllerMessage{}
-		if err := r.conn.ReadMessage(message); err != nil {
+		frame, err := r.conn.ReadFrame()
+		if err == nil {
+			err = frame.DecodeMessage(message)
+		}
+		if err != nil {
 			r.failPending(err)
 			return
 		}

@@ -17,10 +17,6 @@ type OwnershipAuditor struct {
 	highestEpoch ids.Epoch
 	// highestOwner owns every circuit of highestEpoch.
 	highestOwner ids.Controller
-	// takeoverEpoch is the epoch of the last takeover.
-	takeoverEpoch ids.Epoch
-	// unconfirmed lists, in order of delegation, the circuits that each successor has yet to acknowledge.
-	unconfirmed map[ids.Controller][]delegation
 }
 
 type auditedCircuit struct {
@@ -30,16 +26,11 @@ type auditedCircuit struct {
 	confirmedOwner ids.Controller
 }
 
-type delegation struct {
-	sequence uint64
-	epoch    ids.Epoch
-}
-
 // Audit returns an error if event contradicts the earlier ones. It calls
 // addLive whenever a controller's count of confirmed circuits changes.
 func (a *OwnershipAuditor) Audit(event ingress.Event, addLive func(ids.Controller, int32)) error {
 	if a.circuits == nil {
-		a.circuits, a.unconfirmed = map[uint64]auditedCircuit{}, map[ids.Controller][]delegation{}
+		a.circuits = map[uint64]auditedCircuit{}
 	}
 	sequence := event.Circuit.Sequence
 	circuit, live := a.circuits[sequence]
@@ -60,19 +51,20 @@ func (a *OwnershipAuditor) Audit(event ingress.Event, addLive func(ids.Controlle
 		if event.Epoch <= a.highestEpoch || !a.observeEpoch(event) {
 			problem = "reused an epoch for a takeover by"
 		}
-		a.takeoverEpoch = event.Epoch
-		delete(a.unconfirmed, event.Previous)
 	case ingress.EventOwnerChanged:
 		if !live || event.Epoch <= circuit.epoch || !a.observeEpoch(event) {
 			problem = "was delegated without a greater epoch to"
 			break
 		}
 		a.circuits[sequence] = auditedCircuit{event.Epoch, event.Controller, circuit.confirmedOwner}
-		if event.Epoch == a.takeoverEpoch {
-			a.unconfirmed[event.Controller] = append(a.unconfirmed[event.Controller], delegation{sequence, event.Epoch})
-		}
 	case ingress.EventTakeoverAcknowledged:
-		a.confirmCircuits(event.Controller, event.Count, addLive)
+		if !isOwner {
+			problem = "was acknowledged by"
+			break
+		}
+		addLive(circuit.confirmedOwner, -1)
+		addLive(event.Controller, 1)
+		a.circuits[sequence] = auditedCircuit{event.Epoch, event.Controller, event.Controller}
 	case ingress.EventCommandObeyed:
 		if !isOwner {
 			problem = "obeyed"
@@ -115,20 +107,4 @@ func (a *OwnershipAuditor) markRouted(sequence uint64) bool {
 	marked := a.routed[word]&bit != 0
 	a.routed[word] |= bit
 	return marked
-}
-
-func (a *OwnershipAuditor) confirmCircuits(successor ids.Controller, count int, addLive func(ids.Controller, int32)) {
-	queue := a.unconfirmed[successor]
-	for ; count > 0 && len(queue) > 0; queue = queue[1:] {
-		circuit, live := a.circuits[queue[0].sequence]
-		if !live || circuit.epoch != queue[0].epoch {
-			continue
-		}
-		addLive(circuit.confirmedOwner, -1)
-		addLive(successor, 1)
-		circuit.confirmedOwner = successor
-		a.circuits[queue[0].sequence] = circuit
-		count--
-	}
-	a.unconfirmed[successor] = queue
 }

@@ -27,7 +27,7 @@ var takeoverEvents = []ingress.Event{
 	newEvent(ingress.EventCommandRejected, 1, 1, 1),
 	newEvent(ingress.EventCommandObeyed, 1, 2, 4),
 	newEvent(ingress.EventClosed, 1, 2, 4),
-	{Kind: ingress.EventTakeoverAcknowledged, Controller: 2, Count: 1},
+	newEvent(ingress.EventTakeoverAcknowledged, 2, 2, 4),
 }
 
 func monitorEvents(t *testing.T, stop bool, events ...ingress.Event) (live map[ids.Controller]int32, violationCount int) {
@@ -68,10 +68,23 @@ func TestMonitorCountsAcknowledgedOwners(t *testing.T) {
 	}
 }
 
+func TestMonitorCountsAcknowledgmentsInAnyOrder(t *testing.T) {
+	live, violationCount := monitorEvents(t, false,
+		ingress.Event{Kind: ingress.EventTakeoverStarted, Previous: 2, Controller: 3, Epoch: 5, Count: 2},
+		newEvent(ingress.EventOwnerChanged, 2, 3, 5),
+		newEvent(ingress.EventOwnerChanged, 3, 3, 5),
+		newEvent(ingress.EventTakeoverAcknowledged, 3, 3, 5),
+		newEvent(ingress.EventClosed, 2, 3, 5))
+	if expected := (map[ids.Controller]int32{1: 0, 2: 0, 3: 1}); violationCount != 0 || !maps.Equal(live, expected) {
+		t.Errorf("live = %v with %d violations, expected %v with none", live, violationCount, expected)
+	}
+}
+
 func TestMonitorRecordsViolations(t *testing.T) {
 	for name, event := range map[string]ingress.Event{
 		"obeys the old owner":        newEvent(ingress.EventCommandObeyed, 2, 1, 2),
 		"obeys an old epoch":         newEvent(ingress.EventCommandObeyed, 2, 2, 3),
+		"old owner acknowledges":     newEvent(ingress.EventTakeoverAcknowledged, 3, 1, 3),
 		"obeys after close":          newEvent(ingress.EventCommandObeyed, 1, 2, 4),
 		"rejects the owner":          newEvent(ingress.EventCommandRejected, 2, 2, 4),
 		"opens a circuit twice":      newEvent(ingress.EventDialAccepted, 2, 3, 5),

@@ -100,7 +100,7 @@ func (o *RouterObserver) Observe(event ingress.Event) {
 	case ingress.EventTakeoverStarted:
 		m.getSummary(event.Previous).Orphaned += uint32(event.Count)
 	case ingress.EventTakeoverAcknowledged:
-		m.getSummary(event.Controller).Adopted += uint32(event.Count)
+		m.getSummary(event.Controller).Adopted++
 	case ingress.EventCommandObeyed:
 		m.getSummary(event.Controller).Obeyed++
 	case ingress.EventCommandRejected:

@@ -36,7 +36,7 @@ type capturedFrame struct {
 // compromiseRouter makes r replay, forge and withhold until undo.
 func (w *world) compromiseRouter(r *router, tamperRate float64) (undo func()) {
 	w.trace("%s is compromised: tamper_rate=%g", r.name, tamperRate)
-	c := &compromise{router: r, tamperRate: tamperRate, key: must(secure.GenerateListenerKey())}
+	c := &compromise{router: r, tamperRate: tamperRate, key: secure.GenerateListenerKey()}
 	w.compromised = r
 	r.filter = c.filterFrame
 	// What the router has lied about stays wrong in its own tables, so it restarts.

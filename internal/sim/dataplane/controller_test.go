@@ -154,9 +154,6 @@ func (c *controller) ListSigned() (signed []*apiv1.PendingBlock) {
 	return signed
 }
 
-// Changed is unused, because applyState pushes each change.
-func (c *controller) Changed() <-chan struct{} { return nil }
-
 func (c *controller) AcceptBlock(relayed *apiv1.PendingBlock) (isPending bool) {
 	return c.acceptBlock(c.blocks[relayed.DecidedMs])
 }

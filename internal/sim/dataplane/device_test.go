@@ -1,7 +1,6 @@
 package dataplane
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -13,13 +12,16 @@ import (
 	dialmachine "github.com/wirrin-logistics/holdfast/internal/endpoint/device"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 // device runs a device.Machine as sdk.Client does, and implements its Output.
 type device struct {
 	*process
-	id          ids.Identity
-	credentials *pki.Credentials
+	// nextConnectDelays is added once to the measured round trip of a router, as a pause of the device would.
+	nextConnectDelays map[*router]time.Duration
+	id                ids.Identity
+	credentials       *pki.Credentials
 	// routerNames is in order of preference.
 	routerNames []string
 	// ingressCheckInterval is as in device.Config.
@@ -69,9 +71,9 @@ func (w *world) addDevice(service string, routerIDs ...int) *device {
 }
 
 func (d *device) startMachine(now clock.Instant) {
-	d.machine = dialmachine.NewMachine(dialmachine.Config{
-		Credentials: d.credentials, Routers: d.routerNames, Clock: d, Timers: d.timers, Random: d.newRandom(), Logger: d.newLogger(),
-		IngressCheckInterval: d.ingressCheckInterval, Endpoint: endpoint.Config{AfterInput: d.runAfterInput},
+	d.machine = dialmachine.NewMachine(d.credentials, dialmachine.Config{
+		Config:  endpoint.Config{Clock: d, Timers: d.timers, Random: d.newRandom(), AfterInput: d.runAfterInput},
+		Routers: d.routerNames, Logger: d.newLogger(), IngressCheckInterval: d.ingressCheckInterval,
 	}, d)
 	d.listener = nil
 	d.listenerCount = 0
@@ -100,6 +102,8 @@ func (d *device) Connect(attachment *dialmachine.Attachment, timeout time.Durati
 	dialer{
 		from: d.process, to: target.process, timeout: timeout, handleFailure: disconnect,
 		handleReachable: func(now clock.Instant, roundTrip time.Duration) time.Duration {
+			roundTrip += d.nextConnectDelays[target]
+			delete(d.nextConnectDelays, target)
 			return machine.HandleReachable(now, attachment, roundTrip)
 		},
 		handleConnected: func(now clock.Instant, conn *connection) {
@@ -121,7 +125,9 @@ func (d *device) FetchDirectory([]string) {
 func (d *device) FetchIDToken()                    { panic("no simulated device is staff") }
 func (d *device) SaveCredentials(*pki.Credentials) {}
 
-func (d *device) ReportLogin(login dialmachine.Login) {
-	d.trace("%s logs in: index=%d error=%v", d.name, login.Index, login.Err)
-	d.token = cmp.Or(login.Token, d.token)
+func (d *device) ReportLogin(_ time.Duration, reply *wirev1.LoginReply, err error) {
+	d.trace("%s logs in: index=%d error=%v", d.name, reply.GetIndex(), err)
+	if err == nil {
+		d.token = reply.Token
+	}
 }

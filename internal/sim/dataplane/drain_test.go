@@ -24,7 +24,7 @@ func TestNewCircuitsAvoidDrainingTransitRouter(t *testing.T) {
 				s.findCondition(s.findRouter(1).process, slower).queueDelay = 5 * time.Millisecond
 			}
 			usesDrained := func() bool {
-				return slices.Contains(s.openStream(idlePattern).channel.Route().Path, uint32(drained.id))
+				return slices.Contains(s.openStream(idlePattern).channel.Route().Path.IDs(), uint32(drained.id))
 			}
 
 			if transitCount > 2 {

@@ -319,7 +319,7 @@ func TestRouteThatIsSlowButAliveIsReplaced(t *testing.T) {
 		f.runFor(time.Second)
 	}
 	f.expectRequest(30 * time.Millisecond)
-	if path := f.openStream(idlePattern).channel.Route().Path; slices.Contains(path, uint32(slow.id)) {
+	if path := f.openStream(idlePattern).channel.Route().Path.IDs(); slices.Contains(path, uint32(slow.id)) {
 		t.Errorf("path = %v, expected one without %s", path, slow.name)
 	}
 }
@@ -409,6 +409,33 @@ func TestDialLeavesDeadListenerForOneThatItsOfferLacks(t *testing.T) {
 	f.waitUntil("the dial ends", 300*time.Millisecond, func() bool { return errors.Is(started.dialError, apierror.OutcomeUnknown) })
 }
 
+func TestDialLeavesDeadListenerWhenAnotherAnswersAgain(t *testing.T) {
+	var nearHost, farHost *device
+	f := newFireScript(t, func(s *script) {
+		s.client = s.addDevice("", 1)
+		nearHost, farHost = s.addDevice("beta", 9, 10), s.addDevice("beta", 3, 4)
+	})
+	nearHost.crash(stateExited)
+	f.runFor(10 * time.Second)
+	f.client.dial("beta", pattern{isKeptOpen: true, clientPeriod: 50 * time.Millisecond})
+	f.runFor(time.Second)
+	nearHost.restart()
+	f.runFor(10 * time.Second)
+	f.client.dial("beta", requestPattern)
+	f.runFor(time.Second)
+
+	farHost.pause()
+	f.runFor(500 * time.Millisecond)
+	f.burnDataCenter()
+	started := f.client.dial("beta", requestPattern)
+	f.runFor(2 * time.Second)
+	if started.dialError != nil {
+		t.Fatalf("error=%v while no other listener answers, expected the dial to wait", started.dialError)
+	}
+	farHost.resume()
+	f.waitUntil("the dial ends", 300*time.Millisecond, func() bool { return errors.Is(started.dialError, apierror.OutcomeUnknown) })
+}
+
 // An ingress cannot tell a new dial from a resumption, which may go to a listener of any rank.
 func TestDialAfterEarlierResumptionAvoidsDeadListener(t *testing.T) {
 	var other *device
@@ -483,5 +510,27 @@ func TestSlowHostCausesFewProbes(t *testing.T) {
 	}
 	if t.Logf("%+v", *counts); counts.circuitMessages > requestCount {
 		t.Errorf("counts = %+v, expected fewer probes than the %d requests", *counts, requestCount)
+	}
+}
+
+// After a pause a transit router answers its own probe first, while those for the egresses are still on their way.
+func TestPauseOfTransitRoutersFailsNoDial(t *testing.T) {
+	for _, absent := range [][]int{nil, {6, 7}} {
+		for pause := 100 * time.Millisecond; pause < 400*time.Millisecond; pause += 10 * time.Millisecond {
+			s := newScript(t, func(s *script) { s.addDevice("alpha", 4) })
+			for _, transit := range s.listRouters(absent...) {
+				transit.crash(stateExited)
+			}
+			s.runFor(10 * time.Second)
+			s.expectRequest(time.Second)
+			s.runFor(2 * time.Second)
+			for _, transit := range s.listRouters(5, 6, 7)[:3-len(absent)] {
+				transit.pause()
+				s.schedule(pause, transit.resume)
+			}
+			if dialed := s.dialAndWait(s.client, requestPattern); dialed.dialError != nil {
+				t.Errorf("absent=%v pause=%s: %v", absent, pause, dialed.dialError)
+			}
+		}
 	}
 }

@@ -32,7 +32,7 @@ func (c *controller) startGateway(now clock.Instant) {
 	c.gateway = gateway.New(gateway.Options{
 		Credentials: c.credentials, Store: c.store, Lease: c.lease, Witness: c, Blocks: c, Logger: c.newLogger(),
 		Incarnation: ids.Incarnation(c.random.Uint64() | 1), ReadClock: c.readProcessClock,
-		Audit: c.recordFailedDial,
+		Audit: c.recordFailedDial, Observer: ignoringObserver{},
 	})
 	c.accepted = nil
 	c.accept = c.acceptRouter
@@ -145,3 +145,11 @@ func (w *controlWire) RunAtIndex(index uint64, run func()) {
 	}
 	poll(c.readProcessClock())
 }
+
+// ignoringObserver is an Observer that records nothing.
+type ignoringObserver struct{}
+
+func (ignoringObserver) ObserveDevices(ids.Router, *wirev1.DeviceReport)                    {}
+func (ignoringObserver) ObserveCircuits(ids.Router, ids.Incarnation, *wirev1.CircuitReport) {}
+func (ignoringObserver) ObserveTerminators(ids.Router, *wirev1.PresenceReport)              {}
+func (ignoringObserver) ObserveDisconnect(ids.Router, time.Duration)                        {}

@@ -240,3 +240,20 @@ func TestServiceBeyondTokenNeedsNoController(t *testing.T) {
 	s.runFor(4 * time.Second)
 	s.expectRequests(3, 200*time.Millisecond)
 }
+
+// The ticket is prefetched, and keeps a usable listener. Its first dial must not go to the one that has changed.
+func TestUnusedTicketFollowsChangeOfItsListener(t *testing.T) {
+	s := newScript(t, func(s *script) {
+		s.addDevice("alpha", 1, 2)
+		s.addDevice("beta", 3, 4)
+	})
+	s.client.dial("beta", requestPattern)
+	s.runFor(5 * time.Second)
+	s.hosts[1].setHealthy(false)
+	s.runFor(2 * time.Second)
+	before := s.countWork()
+	opened := s.openStream(requestPattern)
+	if count := s.countWork().circuits - before.circuits; opened.hosts[0].owner != s.host || count != 1 {
+		t.Errorf("%s accepted the stream after %d opens, expected %s after 1", opened.hosts[0].owner.name, count, s.host.name)
+	}
+}

@@ -1,11 +1,13 @@
 package dataplane
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -147,6 +149,24 @@ func TestEarlyDataAvoidsHostThatDiedWithIngress(t *testing.T) {
 		lost.crash(stateSilent)
 	}
 	s.expectRequest(400 * time.Millisecond)
+}
+
+// The client has just heard its ingress, and so sends the early data at once. Its next ingress already knows of the host's death.
+func TestEarlyDataAtDeadIngressDoesNotWaitForItsClose(t *testing.T) {
+	s := newScript(t, func(s *script) {
+		s.client = s.addDevice("", 1, 3)
+		s.host = s.addDevice("alpha", 1, 2)
+	})
+	s.expectRequest(time.Second)
+	s.host.crash(stateExited)
+	s.runFor(5 * time.Millisecond)
+	s.findRouter(1).crash(stateSilent)
+	sent := s.client.dial("alpha", requestPattern)
+	s.waitUntil("the dial ends", time.Second, func() bool { return sent.dialError != nil })
+	if !errors.Is(sent.dialError, apierror.OutcomeUnknown) {
+		t.Errorf("error = %v, expected %v", sent.dialError, apierror.OutcomeUnknown)
+	}
+	s.expectRequest(100 * time.Millisecond)
 }
 
 func TestIngressCheckBoundsHostsFirstMessage(t *testing.T) {

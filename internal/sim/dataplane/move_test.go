@@ -58,7 +58,7 @@ func announceLevel(r *router, interval time.Duration, isSaturated func() bool) {
 
 func countStreamsAt(ingress *router, streams []*transfer) (count int) {
 	for _, each := range streams {
-		if each.client.err == nil && each.channel.Route().Ingress == ingress.name {
+		if each.client.err == nil && each.hasIngress(ingress.name) {
 			count++
 		}
 	}
@@ -100,7 +100,7 @@ func TestIdleStreamsYieldAtSaturatedRouter(t *testing.T) {
 	before, frameCount := s.countWork(), fallback.cpu.frameCount
 	s.findRouter(1).crash(stateExited)
 	s.runFor(2 * time.Second)
-	waiting := slices.DeleteFunc(slices.Clone(streams), func(each *transfer) bool { return each.channel.Route().Ingress == fallback.name })
+	waiting := slices.DeleteFunc(slices.Clone(streams), func(each *transfer) bool { return each.hasIngress(fallback.name) })
 	if len(waiting) < len(streams)/2 {
 		t.Fatalf("%d of %d streams wait, expected a saturated router", len(waiting), len(streams))
 	}
@@ -120,6 +120,36 @@ func TestIdleStreamsYieldAtSaturatedRouter(t *testing.T) {
 	work, frameCount := s.countWork(), fallback.cpu.frameCount-frameCount
 	if work.circuits-before.circuits != len(streams)+2 || work.deviceRequests-before.deviceRequests > 3*len(s.clients) || frameCount > 11*len(streams) {
 		t.Errorf("frame_count=%d, and the work went from %+v to %+v, expected one circuit and 11 frames for each stream, and 3 requests for each client", frameCount, before, work)
+	}
+}
+
+// The fallback needs longer than protocol.IdleMoveTimeout for the idle streams. Only the queue of new opens raises a level.
+func TestIdleStreamsJoinNewOpensAfterTimeout(t *testing.T) {
+	s := newScript(t, addClients(19))
+	streams := s.openIdleStreams(60)
+	s.runFor(3 * protocol.DeviceKeepalive)
+	fallback := s.findRouter(2)
+	fallback.cpu.frameCost = 1300 * time.Microsecond
+	levelCount, refusalCount := 0, 0
+	fallback.filter = func(conn *connection, sent frame) {
+		if message := new(wirev1.EdgeMessage); isDevice(conn.peer.owner) && sent.kind == protocol.FrameMessage && message.UnmarshalVT(sent.payload) == nil {
+			if message.GetLoad().GetIntervalUs() != 0 {
+				levelCount++
+			} else if message.GetClose() != nil {
+				refusalCount++
+			}
+		}
+		conn.queue(sent)
+	}
+	s.findRouter(1).crash(stateExited)
+	s.runFor(protocol.IdleMoveTimeout)
+	waitingCount := len(streams) - countStreamsAt(fallback, streams)
+	if waitingCount < len(streams)/10 || levelCount+refusalCount > 0 {
+		t.Fatalf("waiting_count=%d level_count=%d refusal_count=%d before the timeout, expected a backlog with no level and no refusal", waitingCount, levelCount, refusalCount)
+	}
+	s.waitUntil("every stream has moved", protocol.ResumeTimeout-protocol.IdleMoveTimeout, func() bool { return countStreamsAt(fallback, streams) == len(streams) })
+	if levelCount == 0 {
+		t.Errorf("waiting_count=%d resumptions raised no level, expected that they join the queue of new opens", waitingCount)
 	}
 }
 
@@ -249,4 +279,10 @@ func TestStandbyTakesOverAtCutOffSite(t *testing.T) {
 			s.expectDelivery(idle.client, time.Second)
 		})
 	}
+}
+
+// hasIngress reports whether the stream's last answered circuit entered at the named router.
+func (t *transfer) hasIngress(name string) bool {
+	ingress := t.channel.Route().Ingress
+	return ingress != nil && ingress.Name == name
 }

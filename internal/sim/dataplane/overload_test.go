@@ -296,3 +296,73 @@ func TestEgressThatShedsOneCopyFailsNoDial(t *testing.T) {
 	}
 	s.expectAllDials("through the other egress", offered, 2*time.Second)
 }
+
+// A router's level must limit the opens to all listeners behind it together, and before any answer has passed its queue.
+func TestRouterOverloadWithManyListenersEndsWithItsCause(t *testing.T) {
+	const capacity, hostCount = 400, 12
+	for role, routerIDs := range map[string][]int{"transit": {5, 6, 7}, "egress": {3, 4}} {
+		t.Run(role, func(t *testing.T) {
+			s := newLoadScript(t, func(s *script) {
+				for range hostCount - 1 {
+					s.addDevice("alpha", 3, 4)
+				}
+			})
+			limited := s.listRouters(routerIDs...)
+			s.limitCapacity(capacity, limited...)
+			s.runOverload(capacity, 10, limited...)
+		})
+	}
+}
+
+// Each ping would take processor time from the queue that its open waits in.
+func TestOpensThatWaitAtAnOverloadedIngressCauseNoPings(t *testing.T) {
+	s := newScript(t)
+	ingress := s.findHop(s.openStream(requestPattern), 0)
+	s.runFor(time.Second)
+	pongCount := 0
+	ingress.filter = func(conn *connection, sent frame) {
+		message := new(wirev1.EdgeMessage)
+		if conn.peer.owner == s.client.process && sent.kind == protocol.FrameMessage && message.UnmarshalVT(sent.payload) == nil && message.GetWelcome() != nil {
+			pongCount++
+		}
+		conn.queue(sent)
+	}
+	for _, conn := range ingress.connections {
+		if conn.peer.owner == s.client.process {
+			conn.SendMessage(protocol.Flow{}, protocol.FlagUrgent, &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Load{Load: &wirev1.Load{IntervalUs: 1000}}})
+		}
+	}
+	s.runFor(10 * time.Millisecond)
+	ingress.cpu.frameCost, ingress.cpu.busyUntil = time.Microsecond, s.now.Add(300*time.Millisecond)
+	s.expectRequest(time.Second)
+	if s.runFor(time.Second); pongCount > 0 {
+		t.Errorf("pong_count=%d, expected 0", pongCount)
+	}
+}
+
+// The stall causes a level, and the dials that it holds take a second to drain.
+func TestStallNearTheCapacityFailsNoDial(t *testing.T) {
+	const capacity = 1000
+	s := newLoadScript(t)
+	ingress := s.findRouter(1).process
+	s.limitCapacity(capacity, ingress)
+	s.offerLoad(s.clients, 0.75*capacity, time.Second)
+	ingress.cpu.busyUntil = s.now.Add(200 * time.Millisecond)
+	s.expectAllDials("after the stall", s.offerLoad(s.clients, 0.75*capacity, 4*time.Second), 2*time.Second)
+}
+
+// Only new work waits in a node's queue, so its delay explains little of an established stream's silence.
+func TestLargeDelayDoesNotHideATransitRoutersDeath(t *testing.T) {
+	s := newScript(t)
+	opened := s.openStream(idlePattern)
+	for _, conn := range s.findHop(opened, 0).connections {
+		for index := 0; index < 10 && conn.peer.owner == s.client.process; index++ {
+			s.schedule(time.Duration(index)*time.Second, func() {
+				conn.SendMessage(protocol.Flow{}, protocol.FlagUrgent, &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Load{Load: &wirev1.Load{DelayUs: 1_000_000}}})
+			})
+		}
+	}
+	s.runFor(10 * time.Millisecond)
+	s.findHop(opened, 1).crash(stateSilent)
+	s.expectDelivery(opened.client, time.Second)
+}

@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 // While the egress is down, the ingress collects hints against its links. The egress has only one,
@@ -33,7 +35,7 @@ func TestRestartedEgressCarriesOpensAgain(t *testing.T) {
 				opened := s.openStream(requestPattern)
 				s.waitUntil("the reply arrives", time.Second, func() bool { return opened.client.hasReadEOF })
 				if s.findHop(opened, -1) != s.findRouter(id) {
-					t.Errorf("path = %v, expected the restarted egress", opened.channel.Route().Path)
+					t.Errorf("path = %v, expected the restarted egress", opened.channel.Route().Path.IDs())
 				}
 			})
 		}
@@ -64,6 +66,80 @@ func TestRestartedEgressNeedsNoNewRoute(t *testing.T) {
 				s.client.dial("alpha", pattern{earlySize: 256, replySize: 1000, onlyRoute: &route})
 			}
 			s.runFor(25 * time.Millisecond)
+		}
+	}
+}
+
+// Routes that were chosen while transit routers were down work, and are fast, but depend on one router or one region.
+func TestRoutesRegainRedundancyAfterReturn(t *testing.T) {
+	for name, testCase := range map[string]struct{ absent, lost []int }{
+		"one router": {absent: []int{6, 7, 8}, lost: []int{5}},
+		"one region": {absent: []int{7, 8}, lost: []int{5, 6}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFireScript(t)
+			f.crash(f.host.process)
+			f.crash(f.listRouters(testCase.absent...)...)
+			f.runFor(30 * time.Second)
+			opened := f.openStream(idlePattern)
+			for _, absent := range f.listRouters(testCase.absent...) {
+				absent.restart()
+			}
+			f.runFor(15 * time.Second)
+			f.crashControllers()
+			f.crash(f.listRouters(testCase.lost...)...)
+			f.expectRequest(300 * time.Millisecond)
+			f.expectDelivery(opened.client, 600*time.Millisecond)
+		})
+	}
+}
+
+// The routes that the host has learned from the open still work when the ingress replaces them, and its next audit is not yet due.
+func TestIdleHostLearnsOfBetterRoutes(t *testing.T) {
+	f := newFireScript(t)
+	f.crash(append(f.listRouters(7, 8), f.host.process)...)
+	f.runFor(time.Minute)
+	opened := f.openStream(idlePattern)
+	for _, absent := range f.listRouters(7, 8) {
+		absent.restart()
+	}
+	f.runFor(14 * time.Second)
+	f.crashControllers()
+	f.crash(f.listRouters(5, 6)...)
+	f.expectDelivery(opened.hosts[0], time.Second)
+}
+
+// A controller holds its routers' connections while it replays its log.
+func TestStartingControllerAnnouncesNoEarlierChange(t *testing.T) {
+	for seed := range 5 {
+		t.Setenv("HOLDFAST_SEED", fmt.Sprint(seed))
+		f := newFireScript(t, func(s *script) { s.isLargeCluster = true })
+		returned := f.controllers[0]
+		f.crash(returned.process, f.nearHost.process)
+		f.runFor(40 * time.Second)
+		returned.restart()
+		var held []func(now clock.Instant)
+		returned.accept = func(_ clock.Instant, conn *connection) {
+			held = append(held, func(now clock.Instant) { returned.acceptRouter(now, conn) })
+			conn.handleFrame = func(_ clock.Instant, received frame) {
+				held = append(held, func(now clock.Instant) { conn.handleFrame(now, received) })
+			}
+		}
+		changeCount := 0
+		returned.filter = func(conn *connection, sent frame) {
+			message := new(wirev1.ControllerMessage)
+			check(message.UnmarshalVT(sent.payload))
+			changeCount += len(message.GetStatus().GetChanges().GetPresence())
+			conn.queue(sent)
+		}
+		f.waitUntil("every router connects", 4*time.Second, func() bool { return len(returned.connections) == len(f.routers) })
+		f.nearHost.restart()
+		f.runFor(500 * time.Millisecond)
+		for _, step := range held {
+			returned.runStep(step)
+		}
+		if f.runFor(5 * time.Second); changeCount != 0 {
+			t.Errorf("seed=%d: change_count=%d, expected 0", seed, changeCount)
 		}
 	}
 }

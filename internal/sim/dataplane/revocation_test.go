@@ -1,6 +1,7 @@
 package dataplane
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -243,6 +244,22 @@ func TestEgressRefusesFirstOpenOfRevokedAccess(t *testing.T) {
 			s.expectRefusal(nil)
 		})
 	}
+}
+
+// The egresses have checked the access under the host's previous bind, and so not at the revocation.
+func TestEgressRefusesRevokedAccessAfterHostBindsAgain(t *testing.T) {
+	s := newScript(t)
+	s.expectRequest(time.Second)
+	s.runFor(time.Second)
+	for _, conn := range slices.Clone(s.host.connections) {
+		conn.peer.transmit(frame{kind: frameClose})
+		conn.transmit(frame{kind: frameClose})
+	}
+	s.runFor(3 * time.Second)
+	s.cut(s.listRouters(1, 2), s.listProcesses(isController), false)
+	s.revoke(s.getDialPermission())
+	s.runFor(revocationBound)
+	s.expectRefusal(nil)
 }
 
 // A router may hear that a block has committed before it has checked the session and the tickets that it cached earlier.

@@ -11,6 +11,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
+	"github.com/wirrin-logistics/holdfast/internal/router/machine"
 	"github.com/wirrin-logistics/holdfast/internal/router/node"
 	"github.com/wirrin-logistics/holdfast/internal/wire/liveness"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
@@ -53,9 +54,11 @@ func (r *router) startNode(now clock.Instant) {
 	r.records = newRouterRecords()
 	r.dialedPeers = map[uint32]bool{}
 	r.node = node.New(now, node.Options{
-		Self: r.id, Incarnation: ids.Incarnation(r.random.Uint64() | 1), ClusterID: r.credentials.ClusterID, ExchangeKey: r.exchangeKey,
-		Name: r.name, AfterInput: r.runAfterInput, Address: r.name, Clock: r, State: r.disk, Random: r.newRandom(), Logger: r.newLogger(),
-		DisableTicketCache: r.isCacheOff, Observer: r.observeEvent, HandleConfig: r.handleConfig, DialRouter: r.dialDirectLink,
+		Settings: machine.Settings{
+			Self: r.id, Incarnation: ids.Incarnation(r.random.Uint64() | 1), Name: r.name, Address: r.name, ClusterID: r.credentials.ClusterID, ExchangeKey: r.exchangeKey,
+			Clock: r, Random: r.newRandom(), Logger: r.newLogger(), DisableTicketCache: r.isCacheOff, DialRouter: r.dialDirectLink,
+		},
+		AfterInput: r.runAfterInput, State: r.disk, Observer: r.observeEvent, HandleConfig: r.handleConfig,
 	})
 	r.timers = &r.node.Timers
 	r.advance = r.node.Advance

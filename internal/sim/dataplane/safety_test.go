@@ -214,10 +214,19 @@ func (r *router) checkRevocations(circuit *circuitRecord, action string) {
 	}
 }
 
+// isOwnerReachable is true for a slow or removed owner too, which may stay.
+func (r *router) isOwnerReachable() bool {
+	if r.records.owner == 0 {
+		return false
+	}
+	owner := r.controllers[r.records.owner-1]
+	return owner.state == stateRunning && r.findCondition(owner.process, r.process).cutCount == 0
+}
+
 // checkPeriodically runs the checks that no event triggers.
 func (r *router) checkPeriodically() {
 	records := &r.records
-	isOwnerReachable, hasSettledController := false, false
+	hasSettledController := false
 	for _, c := range r.controllers {
 		if c.isRemoved || !r.isConnected(c.process) {
 			if records.reachableSince[c] != 0 {
@@ -231,12 +240,7 @@ func (r *router) checkPeriodically() {
 		}
 		hasSettledController = hasSettledController || r.now.Sub(records.reachableSince[c]) > protocol.HeartbeatInterval
 	}
-	if records.owner != 0 {
-		// A slow or removed owner may stay.
-		owner := r.controllers[records.owner-1]
-		isOwnerReachable = owner.state == stateRunning && r.findCondition(owner.process, r.process).cutCount == 0
-	}
-	if isOwnerReachable || !hasSettledController || len(records.circuits) == 0 {
+	if r.isOwnerReachable() || !hasSettledController || len(records.circuits) == 0 {
 		records.ownerReachableAt = r.now
 	} else if elapsed := r.now.Sub(records.ownerReachableAt); elapsed > r.computeTakeoverBound() {
 		r.fail(invariantTakeover, "%s has left its circuits with the unreachable controller_id=%d for %s", r.name, records.owner, elapsed)
@@ -281,7 +285,10 @@ func (r *router) observeEvent(event ingress.Event) {
 		r.issuers = append(r.issuers, event.Issuer)
 		r.checkOwner(event.Controller, event.Epoch)
 	case ingress.EventOwnerChanged:
-		r.checkOwner(event.Controller, event.Epoch)
+		// The new owner may fail before checkPeriodically has seen it.
+		if r.checkOwner(event.Controller, event.Epoch); r.isOwnerReachable() {
+			records.ownerReachableAt = r.now
+		}
 	case ingress.EventCommandObeyed:
 		if event.Controller != records.owner || event.Epoch != records.epoch {
 			r.fail(invariantOwnership, "%s obeys controller_id=%d epoch=%d, expected %d and %d", r.name, event.Controller, event.Epoch, records.owner, records.epoch)
@@ -302,12 +309,12 @@ var eventNames = map[ingress.EventKind]string{
 func (d *device) checkAcceptance(stream *endpoint.Stream) *transfer {
 	number, err := strconv.Atoi(stream.Destination())
 	if err != nil || number >= len(d.transfers) {
-		d.fail(invariantSecrecy, "%s accepts a stream of %s that no client dialed", d.name, stream.PeerName())
+		d.fail(invariantSecrecy, "%s accepts a stream of %s that no client dialed", d.name, stream.Side.PeerName())
 		return nil
 	}
 	t := d.transfers[number]
-	if client := t.client.owner; stream.PeerName() != client.name || t.service != d.service {
-		d.fail(invariantSecrecy, "%s of %s accepts a stream of %s, but %s dialed %s", d.name, d.service, stream.PeerName(), client.name, t.service)
+	if client := t.client.owner; stream.Side.PeerName() != client.name || t.service != d.service {
+		d.fail(invariantSecrecy, "%s of %s accepts a stream of %s, but %s dialed %s", d.name, d.service, stream.Side.PeerName(), client.name, t.service)
 	}
 	d.checkExpiry([]permission{{apiv1.Action_ACTION_DIAL, t.client.owner, d.service}}, d.name+" accepts a stream")
 	return t

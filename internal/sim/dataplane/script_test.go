@@ -135,6 +135,6 @@ func (s *script) crashControllers() {
 
 // findHop returns the router at index of the path that the host last answered on. -1 is the egress.
 func (s *script) findHop(opened *transfer, index int) *router {
-	path := opened.channel.Route().Path
+	path := opened.channel.Route().Path.IDs()
 	return s.findRouter(int(path[(index+len(path))%len(path)]))
 }

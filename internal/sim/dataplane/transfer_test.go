@@ -156,7 +156,7 @@ func (d *device) acceptStream(now clock.Instant, stream *endpoint.Stream) {
 func (e *streamEnd) start(stream *endpoint.Stream, size int, period time.Duration) {
 	e.stream = stream
 	e.isFinishing = !e.isKeptOpen
-	stream.SetObserver(e)
+	stream.Observer = e
 	e.write(size)
 	var repeat func(clock.Instant)
 	repeat = func(clock.Instant) {

@@ -19,7 +19,7 @@ import (
 
 // NewCommands returns the subcommands of "bench".
 func NewCommands() []*cobra.Command {
-	return []*cobra.Command{newLinkCommand(), newIsolationCommand(), newOverloadCommand(), newForwardCommand(), newFloodCommand(), newTargetCommand(), newResidentsCommand()}
+	return []*cobra.Command{newLinkCommand(), newIsolationCommand(), newOverloadCommand(), newForwardCommand(), newFloodCommand(), newTargetCommand(), newResidentsCommand(), newThrottleCommand()}
 }
 
 // commonOptions are the flags of every benchmark in this package.

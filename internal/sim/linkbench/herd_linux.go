@@ -154,7 +154,7 @@ func (o *overloadOptions) startHerd(ctx context.Context, bed *testbed.Testbed) (
 		}
 		b.streams = append(b.streams, opened)
 	}
-	return b, n.startCompetitors(o.competitorCount)
+	return b, n.startThrottles(o.cpuShare)
 }
 
 // startStreamHost serves the established streams in this process, where they need no file descriptors. It returns their services.
@@ -205,6 +205,7 @@ func (o *overloadOptions) measureHerd(ctx context.Context, bed *testbed.Testbed,
 		return result, err
 	}
 	tested, devices := b.network.nodes[roleIngress][0], b.displaced.clients
+	reserveHeap()
 	var polling sync.WaitGroup
 	var residents residentResult
 	var residentErr error

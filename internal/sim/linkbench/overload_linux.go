@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"time"
@@ -36,6 +37,8 @@ const (
 	handshakeServiceCount = 50
 	// generatorGCPercent keeps the load generator's collections out of most measurements.
 	generatorGCPercent = 800
+	// generatorHeapSize is the memory that the generator touches before an overload, in bytes. Each held dial has a goroutine.
+	generatorHeapSize = 8 << 30
 )
 
 // quietLoad tells whether the network is normal.
@@ -45,7 +48,8 @@ var quietLoad = loadPhase{rate: 100, duration: time.Second}
 type overloadOptions struct {
 	commonOptions
 	node                                string
-	cpuCount, competitorCount           int
+	cpuCount                            int
+	cpuShare                            float64
 	peerCount, clientCount, streamCount int
 	needsHandshakes                     bool
 	capacity                            float64
@@ -86,8 +90,9 @@ type overloadResult struct {
 	Echoes          workload.Latencies `json:"echoes"`
 	LostStreamCount int                `json:"lost_streams"`
 	// RecoveryMs is infinite if the last window of the normal load still missed the limit.
-	RecoveryMs workload.Milliseconds `json:"recovery_ms"`
-	PeakRSSMiB uint64                `json:"peak_rss_mib"`
+	RecoveryMs    workload.Milliseconds `json:"recovery_ms"`
+	FirstNormalMs workload.Milliseconds `json:"first_normal_ms"`
+	PeakRSSMiB    uint64                `json:"peak_rss_mib"`
 }
 
 type nodeResult struct {
@@ -125,7 +130,7 @@ func newOverloadCommand() *cobra.Command {
 	_ = flags.MarkHidden("parallel")
 	flags.StringVar(&options.node, "node", "", "the `ROLE` of the node under test")
 	flags.IntVar(&options.cpuCount, "cpus", 1, "processors of the node under test")
-	flags.IntVar(&options.competitorCount, "competitors", 0, "busy loops on the node's processors, which slow it so that a small machine can overload it")
+	flags.Float64Var(&options.cpuShare, "cpu-share", 1, "part of the time in which the node has its processors, so that a small machine can overload it")
 	flags.IntVar(&options.peerCount, "peers", 4, "nodes of each other role")
 	flags.IntVar(&options.clientCount, "identities", 200, "clients, each with an identity of its own")
 	flags.IntVar(&options.streamCount, "streams", 200, "streams that are established before each overload")
@@ -141,7 +146,7 @@ func newOverloadCommand() *cobra.Command {
 func (o *overloadOptions) validate() error {
 	return errors.Join(o.commonOptions.validate(), o.herd.validate(),
 		checkChoices("node", []string{o.node}, string(roleIngress), string(roleTransit), string(roleEgress), string(roleHost), herdNode),
-		checkRange("cpus", []int{o.cpuCount}, 1, 1024), checkRange("competitors", []int{o.competitorCount}, 0, 100),
+		checkRange("cpus", []int{o.cpuCount}, 1, 1024), checkRange("cpu-share", []float64{o.cpuShare}, 0.05, 1),
 		checkRange("peers", []int{o.peerCount}, 1, 200), checkRange("identities", []int{o.clientCount}, 1, 15_000),
 		checkRange("streams", []int{o.streamCount}, 1, 1_000_000), checkRange("rate", []float64{o.capacity}, 0, 1e6),
 		checkRange("factor", o.factors, 0, 100), checkRange("recovery", []time.Duration{o.recoveryDuration}, time.Second, time.Hour))
@@ -186,7 +191,7 @@ func (o *overloadOptions) startBench(ctx context.Context, bed *testbed.Testbed, 
 		return nil, err
 	}
 	b.load = newConnectLoad(b.clients, b.network.services, rand.NewPCG(o.seed, 0))
-	return b, b.network.startCompetitors(o.competitorCount)
+	return b, b.network.startThrottles(o.cpuShare)
 }
 
 func (o *overloadOptions) measureNode(ctx context.Context, bed *testbed.Testbed, tested role) (nodeResult, error) {
@@ -244,7 +249,7 @@ func (b *nodeBench) findCapacity(ctx context.Context) (steadyResult, error) {
 	if b.capacity > 0 {
 		return b.measureSteady(ctx, loadPhase{b.capacity, b.duration})
 	}
-	rate, err := bench.SearchRate(initialSearchRate/float64(1+b.competitorCount), func(rate float64) (bool, error) {
+	rate, err := bench.SearchRate(initialSearchRate*math.Sqrt(b.cpuShare), func(rate float64) (bool, error) {
 		result, err := b.measureSteady(ctx, loadPhase{rate, min(searchStep, b.duration/2)})
 		return result.isWithinLimit(), err
 	})
@@ -262,6 +267,7 @@ func (b *nodeBench) measureOverload(ctx context.Context, capacity, factor float6
 	if err := b.waitUntilNormal(ctx); err != nil {
 		return result, err
 	}
+	reserveHeap()
 	established, err := openStreams(ctx, b.network.bed, b.clients, b.network.services[0], b.streamCount, maxProbedCount)
 	if err != nil {
 		return result, err
@@ -277,14 +283,35 @@ func (b *nodeBench) measureOverload(ctx context.Context, capacity, factor float6
 	result.GeneratorLagP99Ms = findLagP99(outcomes[0])
 	result.Refusals = summarizeRefusals(outcomes[0])
 	result.RecoveryMs = findRecoveryTime(outcomes[1], b.recoveryDuration)
+	result.FirstNormalMs = findFirstNormalTime(outcomes[1], b.recoveryDuration)
 	var connectErr, idleErr, echoErr error
 	result.Connects, connectErr = summarize(outcomes[0])
 	_, normalErr := summarize(outcomes[1])
 	result.IdleEchoes, idleErr = summarize(selectDue(established.echoes, idleAt, idleDuration))
 	result.Echoes, echoErr = summarize(selectDue(established.echoes, outcomes[0][0].dueAt, b.duration))
 	b.logger.Info("overloaded", "factor", factor, "goodput_share", result.GoodputShare, "echo_p99_ms", result.Echoes.P99.String(), "lost_streams", result.LostStreamCount,
-		"recovery_ms", result.RecoveryMs.String(), "peak_rss_mib", result.PeakRSSMiB, "lag_p99_ms", result.GeneratorLagP99Ms.String())
+		"recovery_ms", result.RecoveryMs.String(), "first_normal_ms", result.FirstNormalMs.String(), "peak_rss_mib", result.PeakRSSMiB, "lag_p99_ms", result.GeneratorLagP99Ms.String())
 	return result, errors.Join(ctx.Err(), usageErr, connectErr, normalErr, idleErr, echoErr)
+}
+
+// reserveHeap keeps page faults out of the next measurement, and makes the generator reuse that memory.
+func reserveHeap() {
+	debug.SetMemoryLimit(math.MaxInt64)
+	bench.ReserveHeap(generatorHeapSize)
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	debug.SetMemoryLimit(int64(stats.Sys - stats.HeapReleased))
+}
+
+// findFirstNormalTime returns the start of the first second in which no window missed capacityLatency.
+// A stall of the machine after that second raises only the result of findRecoveryTime.
+func findFirstNormalTime(outcomes []outcome, duration time.Duration) workload.Milliseconds {
+	for start := time.Duration(0); start+time.Second <= duration; start += recoveryWindow {
+		if startMs := workload.Milliseconds(start.Milliseconds()); findRecoveryTime(outcomes, start+time.Second) <= startMs {
+			return startMs
+		}
+	}
+	return workload.Milliseconds(math.Inf(1))
 }
 
 // findRecoveryTime returns the end of the last window in which p99 missed capacityLatency, from the first of outcomes.

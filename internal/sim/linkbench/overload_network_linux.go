@@ -2,6 +2,7 @@ package linkbench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"runtime"
@@ -58,6 +59,10 @@ type roleNetwork struct {
 func startRoleNetwork(ctx context.Context, bed *testbed.Testbed, executable string, planned layout) (n *roleNetwork, err error) {
 	n = &roleNetwork{layout: planned, bed: bed, nodes: map[role][]*testbed.Process{}, addresses: map[string]string{}}
 	if n.namespace, _, _, err = new(isolationOptions).addNamespaces(bed); err != nil {
+		return nil, err
+	}
+	// All devices share one address. With the defaults, the kernel's search for a free port takes a quarter of a herd's processors.
+	if err = errors.Join(n.namespace.SetSysctl("net.ipv4.ip_local_port_range", "10000 65535"), n.namespace.SetSysctl("net.ipv4.tcp_max_tw_buckets", "0")); err != nil {
 		return nil, err
 	}
 	simulator, err := os.Executable()
@@ -197,15 +202,4 @@ func (n *roleNetwork) readCPUSeconds() (map[role]float64, error) {
 		}
 	}
 	return seconds, nil
-}
-
-// startCompetitors runs count busy loops on the pinned processors.
-func (n *roleNetwork) startCompetitors(count int) (err error) {
-	for index := 0; index < count && err == nil; index++ {
-		err = bench.StartPinned(n.pinnedCPUs, func() error {
-			_, err := n.namespace.Start(fmt.Sprint("competitor-", index), "sh", "-c", "while :; do :; done")
-			return err
-		})
-	}
-	return err
 }

@@ -89,7 +89,7 @@ func (r *Routers) AddTotals(totals *process.Sample) {
 	totals.Counts[history.RouterConnections] += r.connectionAttemptCount.Load()
 	for _, machine := range r.machines {
 		stats := machine.readStats()
-		totals.HeldCircuits[history.HeldByIngress] += stats.IngressCircuits
+		totals.HeldCircuits[history.HeldByIngress] += stats.CircuitCount
 	}
 }
 
@@ -116,7 +116,7 @@ func (r *Routers) Measure(ctx context.Context) timeline.Scores {
 	scores := timeline.Scores{}
 	for index, machine := range r.machines {
 		stats := machine.readStats()
-		scores[machine.node.ID] = uint64(stats.IngressCircuits + stats.EgressAccesses)
+		scores[machine.node.ID] = uint64(stats.CircuitCount + stats.EgressAccesses)
 		if machine.node.Role == scenario.Transit {
 			scores[machine.node.ID] = stats.ForwardedFrames - min(stats.ForwardedFrames, before[index])
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/config/address"
 	"github.com/wirrin-logistics/holdfast/internal/resources"
+	"github.com/wirrin-logistics/holdfast/internal/stack"
 	"github.com/wirrin-logistics/holdfast/internal/wire/netdial"
 )
 
@@ -100,6 +101,7 @@ func NewBackend(options Options) (*Backend, error) {
 // Otherwise it rejects client, having delivered nothing. The end of ctx aborts both.
 // The result is for logging: both ends have already been told.
 func (b *Backend) Serve(ctx context.Context, client Conn) error {
+	stack.GrowTo8KiB()
 	target, err := b.selectTarget(client)
 	if err == nil {
 		err = b.admission.admit(client.PeerName(), target.Address)
@@ -185,26 +187,24 @@ func (b *Backend) connect(ctx context.Context, client Conn, target address.Targe
 	if isTracked && b.forwarding.reachability.expectsTimeout(target.Address) {
 		handoff = time.After(handoffDelay)
 	}
-	handoffResult := make(chan error, 1)
-	go func() {
-		defer close(handoffResult)
+	var handoffError error
+	stopWatching := watchLater(func(stopped <-chan struct{}) {
 		select {
 		case <-client.Done():
 			cancel()
 		case <-handoff:
-			cause := &apierror.Error{Code: apierror.Rejected, RetryAfter: handoffDelay, Message: fmt.Sprintf(
+			handoffError = &apierror.Error{Code: apierror.Rejected, RetryAfter: handoffDelay, Message: fmt.Sprintf(
 				"the host cannot reach its target: %s has not answered within %s, after earlier timeouts", target.Address, handoffDelay)}
-			_ = client.Reject(cause)
-			handoffResult <- cause
-		case <-ctx.Done():
+			_ = client.Reject(handoffError)
+		case <-stopped:
 		}
-	}()
+	})
 	startedAt := time.Now()
 	server, err := b.dial(ctx, target, connectTimeout)
 	for errors.Is(err, syscall.EMFILE) && b.flows.evict() {
 		server, err = b.dial(ctx, target, connectTimeout)
 	}
-	cancel()
+	stopWatching()
 	if isTracked {
 		b.forwarding.reachability.recordConnect(target.Address, time.Since(startedAt), err)
 	}
@@ -215,9 +215,9 @@ func (b *Backend) connect(ctx context.Context, client Conn, target address.Targe
 		}
 		return nil, apierror.New(apierror.Rejected, "the host cannot reach its target: %v", err)
 	}
-	if err := <-handoffResult; err != nil {
+	if handoffError != nil {
 		Abort(server)
-		return nil, err
+		return nil, handoffError
 	}
 	SetResetOnClose(server, true)
 	return server, nil

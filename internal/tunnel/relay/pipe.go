@@ -11,11 +11,16 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/stack"
 )
 
 // drainTimeout bounds each write of the data that a connection sent before it stopped
 // accepting data. Without it, a receiver that is itself blocked in a write never gets a reset.
 const drainTimeout = 2 * time.Second
+
+// watchDelay is how long a connect or a pipe runs before a goroutine watches for its client's reset. Most end sooner.
+const watchDelay = 100 * time.Millisecond
 
 // KeepAlive detects a vanished TCP peer after 25 s.
 var KeepAlive = net.KeepAliveConfig{Enable: true, Idle: 10 * time.Second, Interval: 5 * time.Second, Count: 3}
@@ -39,28 +44,48 @@ func runPipe(a, b net.Conn, touch func()) (aEndedFirst bool, err error) {
 	SetResetOnClose(a, true)
 	SetResetOnClose(b, true)
 	first, second := &endpoint{conn: a, touch: touch}, &endpoint{conn: b, touch: touch}
-	results := make(chan error, 2)
-	go func() { results <- copyUntilEOF(first, second) }()
-	go func() { results <- copyUntilEOF(second, first) }()
-
 	// A direction that is blocked in a write cannot see that its source was reset.
-	firstReset, secondReset := getResetChannel(a), getResetChannel(b)
-	for remaining := 2; remaining > 0; {
-		select {
-		case result := <-results:
-			err = errors.Join(err, result)
-			remaining--
-		case <-firstReset:
-			firstReset = nil
-			second.handlePeerReset()
-		case <-secondReset:
-			secondReset = nil
-			first.handlePeerReset()
+	stopWatching := watchLater(func(stopped <-chan struct{}) {
+		for firstReset, secondReset := getResetChannel(a), getResetChannel(b); firstReset != nil || secondReset != nil; {
+			select {
+			case <-stopped:
+				return
+			case <-firstReset:
+				firstReset = nil
+				second.handlePeerReset()
+			case <-secondReset:
+				secondReset = nil
+				first.handlePeerReset()
+			}
 		}
-	}
+	})
+	result := make(chan error, 1)
+	go func() {
+		stack.GrowTo8KiB()
+		result <- copyUntilEOF(first, second)
+	}()
+	err = errors.Join(copyUntilEOF(second, first), <-result)
+	stopWatching()
 	first.close()
 	second.close()
 	return second.closesFirst, err
+}
+
+// watchLater calls watch on a goroutine after watchDelay. stop closes the channel of a watch that has begun, and waits for its return.
+func watchLater(watch func(stopped <-chan struct{})) (stop func()) {
+	stopped := make(chan struct{})
+	var watcher sync.WaitGroup
+	watcher.Add(1)
+	timer := time.AfterFunc(watchDelay, func() {
+		defer watcher.Done()
+		watch(stopped)
+	})
+	return func() {
+		if !timer.Stop() {
+			close(stopped)
+			watcher.Wait()
+		}
+	}
 }
 
 // getResetChannel returns nil if conn has none.

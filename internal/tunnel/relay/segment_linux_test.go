@@ -10,7 +10,9 @@ import (
 
 func TestUnreadLoopbackStreamHoldsLittleKernelMemory(t *testing.T) {
 	const maxSize = 1 << 20
-	listener, err := (&net.ListenConfig{Control: LimitSegmentSize}).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	// Linux caches each destination's degree of reordering, and sizes new send buffers by it.
+	// Other transfers on a busy machine raise that of 127.0.0.1, so this test has an address of its own.
+	listener, err := (&net.ListenConfig{Control: LimitSegmentSize}).Listen(t.Context(), "tcp", "127.70.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -22,11 +22,13 @@ const (
 // input that is ready, so that no timeout overtakes its answer. Its methods but fire require the Driver's lock.
 type alarm struct {
 	// run must call acknowledge.
-	run   func()
-	timer *time.Timer
-	// kernelTimer replaces timer unless it is nil.
-	kernelTimer *clock.KernelTimer
-	yielder     overload.Yielder
+	run func()
+	// timer is a *time.Timer or a *clock.KernelTimer.
+	timer interface {
+		Reset(delay time.Duration) bool
+		Stop() bool
+	}
+	yielder overload.Yielder
 	// deadline is the clock.Instant at which the alarm fires.
 	deadline atomic.Int64
 }
@@ -41,18 +43,13 @@ func newAlarm(run func()) *alarm {
 
 // useKernelTimer keeps Go's timer where the system has no other. The caller must set the alarm again.
 func (a *alarm) useKernelTimer() {
-	if a.kernelTimer != nil {
+	if _, isGoTimer := a.timer.(*time.Timer); !isGoTimer {
 		return
 	}
-	if created, err := clock.NewKernelTimer(); err == nil {
+	if created, err := clock.NewKernelTimer(a.fire); err == nil {
 		a.timer.Stop()
+		a.timer = created
 		a.deadline.Store(int64(clock.Never))
-		a.kernelTimer = created
-		go func() {
-			for created.Wait() == nil {
-				a.fire()
-			}
-		}()
 	}
 }
 
@@ -73,22 +70,10 @@ func (a *alarm) set(now, deadline clock.Instant) {
 		return
 	}
 	a.deadline.Store(int64(deadline))
-	if delay := min(deadline.Sub(now), maxAlarmDelay); a.kernelTimer != nil {
-		a.kernelTimer.Reset(delay)
-	} else {
-		a.timer.Reset(delay)
-	}
+	a.timer.Reset(min(deadline.Sub(now), maxAlarmDelay))
 }
 
 // acknowledge returns how late the alarm is. The caller must set it again.
 func (a *alarm) acknowledge(now clock.Instant) (lateness time.Duration) {
 	return max(0, now.Sub(clock.Instant(a.deadline.Swap(int64(clock.Never)))))
-}
-
-// close may be followed by a call of run that was already due.
-func (a *alarm) close() {
-	a.timer.Stop()
-	if a.kernelTimer != nil {
-		a.kernelTimer.Close()
-	}
 }

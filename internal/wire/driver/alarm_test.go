@@ -25,7 +25,7 @@ func checkLastDeadline(t *testing.T, configure func(*alarm)) {
 		firedAt <- clock.ReadProcessClock()
 	})
 	configure(alarm)
-	defer alarm.close()
+	defer alarm.timer.Stop()
 	for range 3 {
 		mutex.Lock()
 		now := clock.ReadProcessClock()

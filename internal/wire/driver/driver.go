@@ -3,17 +3,25 @@ package driver
 
 import (
 	"cmp"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/overload"
+	"github.com/wirrin-logistics/holdfast/internal/stack"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 )
 
-// maxTimerHold is the time after which due timers leave the lock to others, for as long again.
-const maxTimerHold = 200 * time.Microsecond
+const (
+	// maxTimerHold is the time after which due timers leave the lock to others, for as long again.
+	maxTimerHold = 200 * time.Microsecond
+	// A frame that waits for maxInputDelay after its read shows that its reader is behind.
+	maxInputDelay = time.Millisecond
+	// maxTurnDelay is how long such a reader postpones new work. It exceeds a scheduler's round, so it also shortens the turns.
+	maxTurnDelay = 6 * time.Millisecond
+)
 
 var batchPool = sync.Pool{New: func() any { return &transport.Batch{} }}
 
@@ -46,6 +54,10 @@ type Driver struct {
 	groups []*Group
 	// turnCount counts the calls of AfterInput.
 	turnCount uint
+	// lateUntil is maxInputDelay after the last frame that had waited for as long.
+	lateUntil clock.Instant
+	// workerSlots holds one element for each running work of Offload. It is nil before the first.
+	workerSlots chan struct{}
 }
 
 // New returns an unlocked Driver.
@@ -94,25 +106,52 @@ func (d *Driver) Run(function func(now clock.Instant)) {
 	function(d.now)
 }
 
-// Offload calls work on another goroutine, and then done with the lock held. The caller bounds the goroutines.
+// Offload calls work on another goroutine, and then done with the lock held. The caller holds the lock.
 func (d *Driver) Offload(work func(), done func(now clock.Instant)) {
+	if d.workerSlots == nil {
+		// The other processors serve the lock, whose waiters would otherwise wake behind such work.
+		d.workerSlots = make(chan struct{}, runtime.GOMAXPROCS(0)-runtime.GOMAXPROCS(0)/4)
+	}
 	go func() {
+		d.workerSlots <- struct{}{}
+		stack.GrowTo16KiB()
 		work()
+		<-d.workerSlots
 		d.Run(done)
 	}()
 }
 
-// AfterInput implements overload.AfterInput. Goroutines that wait for the lock are a backlog that the run queue
-// does not show, so it also queues behind one Group, and behind another each time.
+// RecordInput says that the lock's holder handles a frame that was read at receivedAt.
+func (d *Driver) RecordInput(receivedAt clock.Instant) {
+	// On one processor a reader runs until its input is empty, and a pause would leave that processor idle.
+	if d.now.Sub(receivedAt) > maxInputDelay && runtime.GOMAXPROCS(0) > 1 {
+		d.lateUntil = d.now.Add(maxInputDelay)
+	}
+}
+
+// AfterInput implements overload.AfterInput. The run queue does not show three backlogs, so it also waits for those:
+// the work of Offload, the goroutines of one Group, another each time, and a reader that is behind. Such a reader gets
+// the lock no more often than each goroutine of a new stream, so it catches up only while none starts.
 func (d *Driver) AfterInput(run func(now clock.Instant)) {
 	var lock sync.Locker = d
 	if d.turnCount++; len(d.groups) > 0 {
 		lock = d.groups[d.turnCount%uint(len(d.groups))]
 	}
+	deadline, slots := d.now.Add(maxTurnDelay), d.workerSlots
 	go func() {
 		overload.AwaitInput()
+		if slots != nil {
+			slots <- struct{}{}
+			<-slots
+		}
 		lock.Lock()
 		defer lock.Unlock()
+		for d.now < min(d.lateUntil, deadline) {
+			pause := d.lateUntil.Sub(d.now)
+			lock.Unlock()
+			time.Sleep(pause)
+			lock.Lock()
+		}
 		run(d.now)
 	}()
 }
@@ -158,6 +197,6 @@ func (d *Driver) UseKernelTimer() {
 func (d *Driver) Close() {
 	d.Run(func(clock.Instant) {
 		d.isClosed = true
-		d.alarm.close()
+		d.alarm.timer.Stop()
 	})
 }

@@ -27,10 +27,8 @@ func (b *Backoff) advance(fraction float64) time.Duration {
 
 // Wait sleeps for the next delay, or until ctx ends.
 func (b *Backoff) Wait(ctx context.Context) {
-	timer := time.NewTimer(b.advance(rand.Float64()))
-	defer timer.Stop()
 	select {
-	case <-timer.C:
+	case <-time.After(b.advance(rand.Float64())):
 	case <-ctx.Done():
 	}
 }

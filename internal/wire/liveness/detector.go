@@ -9,6 +9,8 @@ import (
 const (
 	// pauseThreshold is the lateness of a Check that shows that this process was not running.
 	pauseThreshold = 50 * time.Millisecond
+	// graceCheckInterval is how often a long Grace is read again. That of a single pause falls quickly.
+	graceCheckInterval = 500 * time.Millisecond
 	// maxTimeoutShift bounds how often false alarms double the timeout.
 	maxTimeoutShift = 4
 	// penaltyHalfLife is the time without a false alarm that halves the timeout again.
@@ -54,7 +56,8 @@ type Detector struct {
 	// probeAt is when continued silence causes a probe.
 	probeAt clock.Instant
 	// probedAt is when the probe was sent that nothing has followed, or clock.Never.
-	probedAt clock.Instant
+	probedAt  clock.Instant
+	checkedAt clock.Instant
 	// timeoutShift is the number of doublings of the timeout, as of penalizedAt.
 	timeoutShift int
 	penalizedAt  clock.Instant
@@ -103,6 +106,13 @@ func (d *Detector) computeShift(now clock.Instant) int {
 
 // Deadline returns when Check is due.
 func (d *Detector) Deadline() clock.Instant {
+	if d.IsProbing() && d.state == Alive && d.Grace > graceCheckInterval {
+		return min(d.computeVerdictAt(), d.checkedAt.Add(graceCheckInterval))
+	}
+	return d.computeVerdictAt()
+}
+
+func (d *Detector) computeVerdictAt() clock.Instant {
 	switch {
 	case d.state == Dead:
 		return clock.Never
@@ -117,7 +127,8 @@ func (d *Detector) Deadline() clock.Instant {
 
 // Check updates the verdict, and reports whether the caller must send a probe now.
 func (d *Detector) Check(now clock.Instant) (shouldProbe bool) {
-	lateness := now.Sub(d.Deadline())
+	d.checkedAt = now
+	lateness := now.Sub(d.computeVerdictAt())
 	switch {
 	case lateness < 0:
 	case d.probedAt == clock.Never:

@@ -78,3 +78,21 @@ func TestBackoffDoublesUpToMaximum(t *testing.T) {
 		}
 	}
 }
+
+func TestGraceOfOnePauseEndsEarly(t *testing.T) {
+	config := &Config{IdleInterval: time.Second, MinMargin: 500 * time.Millisecond, CloseTimeout: 5 * time.Second}
+	detector := NewDetector(config, 0)
+	detector.Latency.Observe(time.Millisecond)
+	resumedAt := clock.Instant(10 * time.Second)
+	var lateness clock.Lateness
+	lateness.Record(resumedAt, 9*time.Second)
+	now := resumedAt
+	for detector.State() == Alive {
+		now = max(now, detector.Deadline())
+		detector.Grace = lateness.Grace(now)
+		detector.Check(now)
+	}
+	if elapsed := now.Sub(resumedAt); elapsed < time.Second || elapsed > 2500*time.Millisecond {
+		t.Errorf("a silent peer became suspect %s after the pause, expected 1 to 2.5 s", elapsed)
+	}
+}

@@ -12,11 +12,9 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/netip"
 	"net/url"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"golang.org/x/net/http/httpproxy"
@@ -37,75 +35,53 @@ type ProxyError struct{ error }
 
 func (e ProxyError) Unwrap() error { return e.error }
 
-// Dialer opens connections without TCP keepalive, because every protocol has its own heartbeat.
-// The zero value uses the proxy that HTTPS_PROXY and NO_PROXY select.
-type Dialer struct {
-	// FindProxy, if set, replaces the environment. It returns nil for a direct connection.
-	FindProxy func(address string) (*url.URL, error)
-	// BeforeLookup, if set, is called with each host before it is resolved, the proxy included.
-	BeforeLookup func(host string)
-	// BeforeConnect, if set, is called with each IP address before a packet is sent to it.
-	BeforeConnect func(ip netip.Addr)
+// DialDirect connects to a HOST:PORT without TCP keepalive, because every protocol has its own heartbeat.
+func DialDirect(ctx context.Context, address string) (net.Conn, error) {
+	return (&net.Dialer{KeepAlive: -1, Resolver: Resolver}).DialContext(ctx, "tcp", address)
 }
 
-// Dial connects to address with the zero Dialer.
-func Dial(ctx context.Context, address string) (net.Conn, error) { return Dialer{}.Dial(ctx, address) }
-
-// Dial connects to a HOST:PORT. With a proxy, it also tries a direct connection once the
-// proxy has failed or is slow, because a proxy rarely reaches a router on the site's own LAN.
-// The address must then be that of a router or a controller.
-func (d Dialer) Dial(ctx context.Context, address string) (net.Conn, error) {
-	findProxy := d.FindProxy
-	if findProxy == nil {
-		findProxy = findEnvironmentProxy
-	}
-	proxy, err := findProxy(address)
-	if err != nil {
+// Dial connects to a router or a controller, through the proxy that HTTPS_PROXY and NO_PROXY select.
+func Dial(ctx context.Context, address string) (net.Conn, error) {
+	proxy, err := findEnvironmentProxy(address)
+	switch {
+	case err != nil:
 		return nil, err
+	case proxy == nil:
+		return DialDirect(ctx, address)
 	}
-	if proxy == nil {
-		return d.dialDirect(ctx, address)
-	}
+	return dialWithFallback(ctx, proxy, address)
+}
 
-	type result struct {
-		conn net.Conn
-		err  error
-	}
+// dialWithFallback also tries a direct connection once the proxy has failed or
+// is slow, because a proxy rarely reaches a router on the site's own LAN.
+func dialWithFallback(ctx context.Context, proxy *url.URL, address string) (net.Conn, error) {
+	// The first attempt that succeeds cancels the other.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	results := make(chan result, 2)
-	proxyFailed := make(chan struct{})
-	go func() {
-		conn, err := d.dialThroughProxy(ctx, proxy, address)
-		if err != nil {
-			err = ProxyError{fmt.Errorf("proxy=%s: %w", proxy.Host, err)}
-			defer close(proxyFailed)
+	var direct net.Conn
+	directResult := make(chan error, 1)
+	fallback := time.AfterFunc(directFallbackDelay, func() {
+		var err error
+		if direct, err = dialProbed(ctx, address); err == nil {
+			cancel()
 		}
-		results <- result{conn, err}
-	}()
-	go func() {
-		select {
-		case <-proxyFailed:
-		case <-time.After(directFallbackDelay):
-		case <-ctx.Done():
+		directResult <- err
+	})
+	proxied, err := dialThroughProxy(ctx, proxy, address)
+	hasStarted := !fallback.Stop()
+	if err == nil {
+		if cancel(); hasStarted && <-directResult == nil {
+			direct.Close()
 		}
-		conn, err := d.dialProbed(ctx, address)
-		results <- result{conn, err}
-	}()
-	first := <-results
-	if first.err == nil {
-		go func() {
-			if second := <-results; second.err == nil {
-				second.conn.Close()
-			}
-		}()
-		return first.conn, nil
+		return proxied, nil
 	}
-	second := <-results
-	if second.err != nil {
-		return nil, fmt.Errorf("%w; %w", first.err, second.err)
+	if !hasStarted {
+		fallback.Reset(0)
 	}
-	return second.conn, nil
+	if directError := <-directResult; directError != nil {
+		return nil, fmt.Errorf("%w; %w", ProxyError{fmt.Errorf("proxy=%s: %w", proxy.Host, err)}, directError)
+	}
+	return direct, nil
 }
 
 // findEnvironmentProxy refuses a setting that httpproxy would ignore. Its error omits the value, which may hold a password.
@@ -131,8 +107,8 @@ func findEnvironmentProxy(address string) (*url.URL, error) {
 
 // dialProbed connects directly once a first connection has shown a node's certificate. A firewall may
 // accept TCP for any address, and then close, stay silent or answer itself. The caller verifies the node.
-func (d Dialer) dialProbed(ctx context.Context, address string) (net.Conn, error) {
-	probe, err := d.dialDirect(ctx, address)
+func dialProbed(ctx context.Context, address string) (net.Conn, error) {
+	probe, err := DialDirect(ctx, address)
 	if err != nil {
 		return nil, err
 	}
@@ -149,27 +125,11 @@ func (d Dialer) dialProbed(ctx context.Context, address string) (net.Conn, error
 	if !isNode {
 		return nil, fmt.Errorf("direct connection to %s: %w", address, err)
 	}
-	return d.dialDirect(ctx, address)
+	return DialDirect(ctx, address)
 }
 
-func (d Dialer) dialDirect(ctx context.Context, address string) (net.Conn, error) {
-	if host, _, err := net.SplitHostPort(address); err == nil && d.BeforeLookup != nil {
-		d.BeforeLookup(host)
-	}
-	dialer := net.Dialer{KeepAlive: -1, Resolver: Resolver}
-	if d.BeforeConnect != nil {
-		dialer.Control = func(_, resolved string, _ syscall.RawConn) error {
-			if remote, err := netip.ParseAddrPort(resolved); err == nil {
-				d.BeforeConnect(remote.Addr().Unmap())
-			}
-			return nil
-		}
-	}
-	return dialer.DialContext(ctx, "tcp", address)
-}
-
-func (d Dialer) dialThroughProxy(ctx context.Context, proxy *url.URL, address string) (net.Conn, error) {
-	socket, err := d.dialDirect(ctx, net.JoinHostPort(proxy.Hostname(), cmp.Or(proxy.Port(), proxyPorts[proxy.Scheme])))
+func dialThroughProxy(ctx context.Context, proxy *url.URL, address string) (net.Conn, error) {
+	socket, err := DialDirect(ctx, net.JoinHostPort(proxy.Hostname(), cmp.Or(proxy.Port(), proxyPorts[proxy.Scheme])))
 	if err != nil {
 		return nil, err
 	}

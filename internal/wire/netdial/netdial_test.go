@@ -1,6 +1,7 @@
 package netdial
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
@@ -15,8 +16,8 @@ import (
 	"time"
 )
 
-// startProxy returns a Dialer whose proxy echoes, after delay, the tunnels of the user site:p@ss.
-func startProxy(t *testing.T, user *url.Userinfo, delay time.Duration) Dialer {
+// startProxy returns a DialFunc whose proxy echoes, after delay, the tunnels of the user site:p@ss.
+func startProxy(t *testing.T, user *url.Userinfo, delay time.Duration) DialFunc {
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		time.Sleep(delay)
 		switch {
@@ -32,9 +33,13 @@ func startProxy(t *testing.T, user *url.Userinfo, delay time.Duration) Dialer {
 		}
 	}))
 	t.Cleanup(server.Close)
-	return Dialer{FindProxy: func(string) (*url.URL, error) {
-		return &url.URL{Scheme: "http", User: user, Host: server.Listener.Addr().String()}, nil
-	}}
+	return newProxiedDial(&url.URL{Scheme: "http", User: user, Host: server.Listener.Addr().String()})
+}
+
+func newProxiedDial(proxy *url.URL) DialFunc {
+	return func(ctx context.Context, address string) (net.Conn, error) {
+		return dialWithFallback(ctx, proxy, address)
+	}
 }
 
 // startServer returns the address of a server that passes each connection to handle, and then closes it.
@@ -82,7 +87,7 @@ func TestSlowProxyBeatsAFirewall(t *testing.T) {
 	for name, address := range listFirewalls(t) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			conn, err := startProxy(t, url.UserPassword("site", "p@ss"), 2*directFallbackDelay).Dial(t.Context(), address)
+			conn, err := startProxy(t, url.UserPassword("site", "p@ss"), 2*directFallbackDelay)(t.Context(), address)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -102,8 +107,8 @@ func TestSlowProxyBeatsAFirewall(t *testing.T) {
 func TestDialConnectsDirectlyWhenProxyRefusesOrIsSilent(t *testing.T) {
 	address := startTLSServer(t, "holdfast")
 	silent := &url.URL{Scheme: "http", Host: listFirewalls(t)["is silent"]}
-	for _, dialer := range []Dialer{startProxy(t, nil, 0), {FindProxy: func(string) (*url.URL, error) { return silent, nil }}} {
-		conn, err := dialer.Dial(t.Context(), address)
+	for _, dial := range []DialFunc{startProxy(t, nil, 0), newProxiedDial(silent)} {
+		conn, err := dial(t.Context(), address)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -117,7 +122,7 @@ func TestDialReportsProxyStatusWithoutPassword(t *testing.T) {
 	for name, address := range listFirewalls(t) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			_, _, err := DialTimed(t.Context(), startProxy(t, url.UserPassword("site", "secret"), 0).Dial, address, 2*time.Second)
+			_, _, err := DialTimed(t.Context(), startProxy(t, url.UserPassword("site", "secret"), 0), address, 2*time.Second)
 			if err == nil || !strings.Contains(err.Error(), `"407 `) || strings.Contains(err.Error(), "secret") {
 				t.Errorf("error = %v, expected status 407 and no password", err)
 			}

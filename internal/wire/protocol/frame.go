@@ -141,11 +141,14 @@ func (h *Header) Parse(frame []byte) (body []byte, err error) {
 		input.ReadUint64((*uint64)(&h.Incarnation)) &&
 		input.ReadUint64((*uint64)(&h.Binding)) &&
 		input.ReadUint32((*uint32)(&h.Identity)) &&
-		readUvarint(&input, &h.Sequence)
+		ReadUvarint(&input, &h.Sequence)
 	h.Kind = Kind(kind &^ returnBit)
 	h.IsReturn = kind&returnBit != 0
 	if isValid && h.HasAuthorization() {
-		isValid = h.parseAuthorization(&input)
+		isValid = input.ReadUint64(&h.KeyPrefix) &&
+			ReadUvarint(&input, &h.Index) &&
+			input.ReadUint8LengthPrefixed((*cryptobyte.String)(&h.Pass)) &&
+			len(h.Pass) <= MaxPassSize
 	}
 	if isValid && h.Kind == KindOpen {
 		isValid = !h.IsReturn && h.parseRoutes(&input)
@@ -154,13 +157,6 @@ func (h *Header) Parse(frame []byte) (body []byte, err error) {
 		return nil, fmt.Errorf("%w: kind=%#x size=%d", ErrInvalidHeader, kind, len(frame))
 	}
 	return input, nil
-}
-
-func (h *Header) parseAuthorization(input *cryptobyte.String) bool {
-	return input.ReadUint64(&h.KeyPrefix) &&
-		readUvarint(input, &h.Index) &&
-		input.ReadUint8LengthPrefixed((*cryptobyte.String)(&h.Pass)) &&
-		len(h.Pass) <= MaxPassSize
 }
 
 func (h *Header) parseRoutes(input *cryptobyte.String) bool {
@@ -179,7 +175,8 @@ func (h *Header) parseRoutes(input *cryptobyte.String) bool {
 	return isValid
 }
 
-func readUvarint(input *cryptobyte.String, value *uint64) bool {
+// ReadUvarint advances input past a varint, and reports whether it was valid.
+func ReadUvarint(input *cryptobyte.String, value *uint64) bool {
 	var size int
 	*value, size = binary.Uvarint(*input)
 	return size > 0 && input.Skip(size)
@@ -240,7 +237,7 @@ func (h *ChannelHeader) Parse(frame []byte) (segment []byte, err error) {
 	*h = ChannelHeader{}
 	input := cryptobyte.String(frame)
 	var route uint8
-	isValid := readUvarint(&input, &h.Channel) && input.ReadUint8(&route)
+	isValid := ReadUvarint(&input, &h.Channel) && input.ReadUint8(&route)
 	h.Route = Route(route &^ (openBit | repeatBit))
 	h.IsOpen = route&openBit != 0
 	h.IsRepeat = h.IsOpen && route&repeatBit != 0

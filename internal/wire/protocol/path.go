@@ -91,19 +91,16 @@ func (p Path) Reverse() Path {
 	return p
 }
 
-// Contains reports whether the path crosses hop in its direction.
-func (p Path) Contains(hop Hop) bool {
-	index := p.Index(hop.From)
-	return index >= 0 && index+1 < p.Len() && p.routers[index+1] == hop.To
-}
-
 // IDs returns the routers in protobuf form.
-func (p Path) IDs() []uint32 {
-	result := make([]uint32, p.length)
-	for index := range result {
-		result[index] = uint32(p.routers[index])
+func (p Path) IDs() []uint32 { return ConvertIDs[uint32](p.routers[:p.length]) }
+
+// ConvertIDs returns a copy of source, to or from protobuf form.
+func ConvertIDs[To, From ~uint32](source []From) []To {
+	converted := make([]To, len(source))
+	for index, id := range source {
+		converted[index] = To(id)
 	}
-	return result
+	return converted
 }
 
 func (p Path) String() string { return fmt.Sprint(p.IDs()) }

@@ -20,9 +20,6 @@ func TestDerivedPathsAreComparable(t *testing.T) {
 	if actual := path.Prefix(3).Reverse(); actual != expected {
 		t.Errorf("path = %v, expected %v", actual, expected)
 	}
-	if !path.Contains(Hop{2, 3}) || path.Contains(Hop{3, 2}) || path.Contains(Hop{4, 0}) {
-		t.Error("Contains must match only the path's links, in its direction")
-	}
 }
 
 func FuzzParsePath(f *testing.F) {

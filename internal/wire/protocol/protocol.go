@@ -51,13 +51,17 @@ const (
 	// FlagBackground selects the last class. At each hop the frame may wait
 	// MaxBackgroundDelay to share a packet.
 	FlagBackground
-	// FlagMarked says that the frame was in the longest flow of a standing queue.
+	// FlagMarked says that the frame was in the longest flow of a standing queue, or see FlagSheddable.
 	FlagMarked
 	// FlagDatagram lets a scheduler drop the frame once it is stale.
 	FlagDatagram
 	// FlagRepair marks a copy of what has been sent before, or on the other route. A scheduler
 	// drops it once it is stale. Outside an open, it says that the other route left an acknowledgment overdue.
 	FlagRepair
+	// FlagPing marks a segment that only asks why an acknowledgment is overdue.
+	FlagPing
+	// FlagSheddable lets a backlogged hop drop the frame. It marks the few that it sends. An egress sets it toward a host.
+	FlagSheddable
 )
 
 // Flow is the key of a scheduler's queues. It is the same in both directions

@@ -3,6 +3,7 @@ package transport
 import (
 	"fmt"
 	"net"
+	"net/netip"
 	"testing"
 )
 
@@ -21,7 +22,7 @@ func TestOneSourceCannotExcludeOthers(t *testing.T) {
 		"one IPv6 network": func(index int) string { return fmt.Sprintf("2001:db8::%x", index) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			var limiter handshakeLimiter
+			limiter := handshakeLimiter{sourceCounts: map[netip.Prefix]int{}}
 			if count, expected := fillLimiter(&limiter, formatAddress), maxPendingHandshakes-reservedHandshakes; count != expected {
 				t.Errorf("one source started %d handshakes, expected %d", count, expected)
 			}

@@ -5,63 +5,49 @@ import (
 	"sync"
 )
 
-// The capacity of size class k is 17/16 of 1<<k, so that a payload of 1<<k
-// bytes and its headers share a class.
-const (
-	minSizeClass = 8
-	maxSizeClass = 21
-)
+// bufferPools holds empty slices by size class. The capacity of class k is 17/16 of 1<<k,
+// so that a payload of 1<<k bytes and its headers share a class.
+var bufferPools [bits.UintSize]sync.Pool
 
-var bufferPools [maxSizeClass + 1]sync.Pool
-
-// buffer is a pooled byte slice. A nil *buffer is empty, so an idle connection holds none.
-type buffer struct{ bytes []byte }
-
-func computeSizeClass(capacity int) int {
-	return max(minSizeClass, bits.Len64(uint64(max(int64(capacity)*16-1, 0)/17)))
+// buffer is a byte queue in pooled storage. The zero value is empty and has no storage, so an idle connection holds none.
+type buffer struct {
+	bytes   []byte
+	storage *[]byte
 }
 
-// newBuffer returns an empty buffer with at least the given capacity.
-func newBuffer(capacity int) *buffer {
-	class := computeSizeClass(capacity)
-	if class <= maxSizeClass {
-		if pooled, ok := bufferPools[class].Get().(*buffer); ok {
-			return pooled
-		}
+// reserve makes room for size more bytes.
+func (b *buffer) reserve(size int) {
+	if len(b.bytes)+size <= cap(b.bytes) {
+		return
 	}
-	return &buffer{bytes: make([]byte, 0, 17<<(class-4))}
+	capacity := max(len(b.bytes)+size, 2*len(b.bytes), 256)
+	class := bits.Len64((uint64(capacity)*16 - 1) / 17)
+	storage, isPooled := bufferPools[class].Get().(*[]byte)
+	if !isPooled {
+		storage = new(make([]byte, 0, 17<<(class-4)))
+	}
+	moved := append(*storage, b.bytes...)
+	b.release()
+	*b = buffer{moved, storage}
 }
 
-func (b *buffer) size() int {
-	if b == nil {
-		return 0
+// extend appends size bytes of any value, and returns them.
+func (b *buffer) extend(size int) []byte {
+	b.reserve(size)
+	b.bytes = b.bytes[:len(b.bytes)+size]
+	return b.bytes[len(b.bytes)-size:]
+}
+
+// consume removes the first size bytes, and releases the storage if none remains.
+func (b *buffer) consume(size int) {
+	if b.bytes = b.bytes[size:]; len(b.bytes) == 0 {
+		b.release()
 	}
-	return len(b.bytes)
 }
 
 func (b *buffer) release() {
-	if b == nil {
-		return
+	if b.storage != nil {
+		bufferPools[bits.Len(uint(cap(*b.storage)))-1].Put(b.storage)
 	}
-	if class := computeSizeClass(cap(b.bytes)); class <= maxSizeClass {
-		b.bytes = b.bytes[:0]
-		bufferPools[class].Put(b)
-	}
-}
-
-// extendBuffer lengthens *target by size bytes, which it returns. It replaces
-// *target if that is nil or too small.
-func extendBuffer(target **buffer, size int) []byte {
-	current := *target
-	offset := current.size()
-	if current == nil || cap(current.bytes) < offset+size {
-		*target = newBuffer(max(offset+size, 2*offset))
-		if current != nil {
-			(*target).bytes = append((*target).bytes, current.bytes...)
-			current.release()
-		}
-		current = *target
-	}
-	current.bytes = current.bytes[:offset+size]
-	return current.bytes[offset:]
+	*b = buffer{}
 }

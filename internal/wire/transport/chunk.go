@@ -47,15 +47,6 @@ type chunkHeader struct {
 	size   int
 }
 
-func (h chunkHeader) encode(output []byte) {
-	word := uint32(h.frameType)<<25 | uint32(h.lane)<<20 | uint32(h.size)
-	if h.isLast {
-		word |= 1 << 24
-	}
-	binary.BigEndian.PutUint32(output, word)
-	output[4] = byte(h.flags)
-}
-
 func parseChunkHeader(input []byte) chunkHeader {
 	word := binary.BigEndian.Uint32(input)
 	return chunkHeader{
@@ -67,9 +58,14 @@ func parseChunkHeader(input []byte) chunkHeader {
 	}
 }
 
-// appendChunk appends header to *output, and returns the space for its payload.
-func appendChunk(output **buffer, header chunkHeader) []byte {
-	chunk := extendBuffer(output, headerSize+header.size)
-	header.encode(chunk)
+// appendChunk appends header to output, and returns the space for its payload.
+func appendChunk(output *buffer, header chunkHeader) []byte {
+	word := uint32(header.frameType)<<25 | uint32(header.lane)<<20 | uint32(header.size)
+	if header.isLast {
+		word |= 1 << 24
+	}
+	chunk := output.extend(headerSize + header.size)
+	binary.BigEndian.PutUint32(chunk, word)
+	chunk[4] = byte(header.flags)
 	return chunk[headerSize:]
 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"runtime"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
@@ -8,30 +9,44 @@ import (
 )
 
 const (
-	// coalescingDelay is the longest wait of a frame on a busy hop for others to share its write.
+	// coalescingDelay is the longest wait of a frame for others to share its write.
 	coalescingDelay = time.Millisecond
 	// A hop is busy if its frames change from one flow to another busySwitchCount times in one activityWindow.
 	busySwitchCount = 24
 	activityWindow  = 16 * time.Millisecond
 )
 
-// activityMeter tells whether independent frames follow each other so closely that a short wait saves writes.
-// It counts changes of flow, so a single stream never waits, however fast its exchanges are. The zero value is an idle hop.
+// activityMeter tells whether a short wait saves writes, and whether the process needs that saving.
+// It counts changes of flow, so a single stream never waits. The zero value is an idle hop.
 type activityMeter struct {
 	lastFlow    protocol.Flow
 	windowStart clock.Instant
 	switchCount int
-	isBusy      bool
+	// usedTime is the process's CPU time at sampledAt, the end of the last busy window.
+	usedTime                 time.Duration
+	sampledAt                clock.Instant
+	isHopBusy, isProcessBusy bool
 }
 
-func (m *activityMeter) recordFrame(now clock.Instant, flow protocol.Flow) {
+// recordFrame takes clock.ReadCPUTime, which only a busy hop calls. See journal/write-coalescing.md.
+func (m *activityMeter) recordFrame(now clock.Instant, flow protocol.Flow, readCPUTime func() (time.Duration, bool)) {
 	if elapsed := now.Sub(m.windowStart); elapsed >= activityWindow {
-		m.isBusy = time.Duration(m.switchCount)*activityWindow >= busySwitchCount*elapsed
-		m.switchCount = 0
-		m.windowStart = now
+		m.isHopBusy = time.Duration(m.switchCount)*activityWindow >= busySwitchCount*elapsed
+		if m.isHopBusy {
+			usedTime, isExact := readCPUTime()
+			// A process has spare CPU below one core, which its lock can use, or below half of its only one.
+			m.isProcessBusy = isExact && usedTime-m.usedTime >= now.Sub(m.sampledAt)*time.Duration(min(runtime.GOMAXPROCS(0), 2))/2
+			m.usedTime, m.sampledAt = usedTime, now
+		}
+		m.switchCount, m.windowStart = 0, now
 	}
 	if flow != m.lastFlow {
 		m.lastFlow = flow
 		m.switchCount++
 	}
+}
+
+// shouldCoalesce also holds for a process that others leave little CPU, whose input already waits for longer than a write would.
+func (m *activityMeter) shouldCoalesce(sampleInputDelay func() time.Duration) bool {
+	return m.isHopBusy && (m.isProcessBusy || sampleInputDelay() >= coalescingDelay)
 }

@@ -8,29 +8,36 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
 
-func TestOnlyFrequentFramesOfSeveralFlowsMakeAHopBusy(t *testing.T) {
+func TestOnlyABusyHopOfABusyProcessCoalesces(t *testing.T) {
 	for _, testCase := range []struct {
 		name      string
 		flowCount uint64
 		spacing   time.Duration
-		expected  bool
+		// cpuPercent is the process's use of one core.
+		cpuPercent time.Duration
+		inputDelay time.Duration
+		expected   bool
 	}{
-		{"one fast flow", 1, 10 * time.Microsecond, false},
-		{"many slow flows", 100, coalescingDelay, false},
-		{"many fast flows", 100, coalescingDelay / 4, true},
+		{"one fast flow", 1, 10 * time.Microsecond, 100, time.Second, false},
+		{"many slow flows", 100, coalescingDelay, 100, time.Second, false},
+		{"many fast flows", 100, coalescingDelay / 4, 100, 0, true},
+		{"many fast flows with spare CPU", 100, coalescingDelay / 100, 49, coalescingDelay - 1, false},
+		{"many fast flows that wait for CPU", 100, coalescingDelay / 4, 10, coalescingDelay, true},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			var meter activityMeter
 			now := clock.Instant(time.Hour)
+			readCPUTime := func() (time.Duration, bool) { return time.Duration(now) * testCase.cpuPercent / 100, true }
+			sampleInputDelay := func() time.Duration { return testCase.inputDelay }
 			for index := range uint64(10_000) {
 				now = now.Add(testCase.spacing)
-				meter.recordFrame(now, protocol.Flow{Circuit: index % testCase.flowCount})
+				meter.recordFrame(now, protocol.Flow{Circuit: index % testCase.flowCount}, readCPUTime)
 			}
-			if meter.isBusy != testCase.expected {
-				t.Errorf("is_busy=%t, expected %t", meter.isBusy, testCase.expected)
+			if actual := meter.shouldCoalesce(sampleInputDelay); actual != testCase.expected {
+				t.Errorf("should_coalesce=%t, expected %t", actual, testCase.expected)
 			}
-			if meter.recordFrame(now.Add(time.Minute), protocol.Flow{}); meter.isBusy {
-				t.Error("the first frame after an idle minute finds the hop busy")
+			if meter.recordFrame(now.Add(time.Minute), protocol.Flow{}, readCPUTime); meter.shouldCoalesce(sampleInputDelay) {
+				t.Error("the first frame after an idle minute waits")
 			}
 		})
 	}

@@ -61,18 +61,18 @@ type Conn struct {
 	mutex sync.Mutex
 	state connState
 	// output holds the chunks of the next write, which window has counted.
-	output *buffer
-	// queue is nil unless frames wait for the window.
+	output buffer
+	// queue holds the frames that wait for the window. It is nil once a write has found it empty.
 	queue  *scheduler
 	window window
 	// isWriting says that some goroutine is in write, and will see new frames.
 	isWriting bool
 	// batch is the last Batch that got this connection and has not been flushed.
 	batch *Batch
-	// owed is what the next write must acknowledge.
-	owed       owedAcknowledgment
-	inputDelay inputDelayMeter
-	activity   activityMeter
+	// acknowledgment is the payload of the one that the next write must carry, if any. reportedCount is the count in the last one.
+	acknowledgment []byte
+	reportedCount  uint32
+	activity       activityMeter
 	// delayTimer writes background, coalesced or paced frames. It is nil until the first, and runs unless delayedUntil is 0.
 	delayTimer   *time.Timer
 	delayedUntil clock.Instant
@@ -89,7 +89,7 @@ func NewConn(conn net.Conn, limits Limits) *Conn {
 		created.socket = &socket{Conn: conn}
 		created.stream = created.socket
 	}
-	created.window.limit = newInFlightLimit(created.socket.handshake.roundTrip)
+	created.window.limit = newInFlightLimit(created.socket.roundTrip)
 	created.socket.attach(created)
 	return created
 }
@@ -105,7 +105,7 @@ func (c *Conn) TransferredSize() int64 { return c.socket.transferredSize.Load() 
 
 // Send queues one frame whose payload is a copy of parts, concatenated. The frames
 // of one flow and class keep their order. The frame is written when batch is flushed, or
-// by another goroutine if batch is nil. ErrQueueFull means that flow is over its quota.
+// by another goroutine if batch is nil. ErrQueueFull means that flow is over its quota, or that the frame was shed.
 func (c *Conn) Send(batch *Batch, flow protocol.Flow, frameType protocol.FrameType, flags protocol.Flags, parts ...[]byte) error {
 	if frameType == frameHop || frameType > maxFrameType {
 		return fmt.Errorf("frame type is %d, expected 1 to %d", frameType, maxFrameType)
@@ -140,26 +140,29 @@ func (c *Conn) SendMessage(batch *Batch, flow protocol.Flow, flags protocol.Flag
 // send calls fill with the space for a payload of size bytes.
 func (c *Conn) send(batch *Batch, flow protocol.Flow, frame queuedFrame, size int, fill func(payload []byte) error) error {
 	now := clock.ReadProcessClock()
-	circuit := newCircuitKey(flow, frame.flags)
+	circuit := newCircuitPath(flow, frame.flags)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.state != stateOpen {
 		return net.ErrClosed
 	}
-	c.window.limit.sharing.RecordUse(now, flow.Identity)
-	c.activity.recordFrame(now, flow)
+	c.window.limit.recordIdentity(now, flow.Identity)
+	c.activity.recordFrame(now, flow, clock.ReadCPUTime)
 	var err error
 	canDelay := false
-	isBulk := circuit.class == classData && size > maxSparseSize
+	isBulk := circuit[levelClass] == classData && size > maxSparseSize
 	// The order of frames matters only if some of them must wait.
-	if c.queue == nil && c.output.size()+size <= maxWriteSize && c.window.hasRoom(size, isBulk, now) {
+	if c.queue == nil && len(c.output.bytes)+size <= maxWriteSize && c.window.hasRoom(size, isBulk, now) {
 		err = fill(appendChunk(&c.output, chunkHeader{frameType: frame.frameType, flags: frame.flags, size: size}))
-		hasProbe := c.recordChunk(headerSize+size, now)
-		canDelay = !hasProbe && c.output.size() < maxDelayedSize
+		if c.window.recordSent(headerSize+size, now) {
+			c.appendProbe(now)
+		} else {
+			canDelay = len(c.output.bytes) < maxDelayedSize
+		}
 	} else {
 		if c.queue == nil {
-			c.queue = schedulers.Get().(*scheduler)
-		} else if !c.admit(circuit, frame, size) {
+			c.queue = new(scheduler)
+		} else if !c.queue.hasQuota(circuit, frame.isReliable, size, c.limits.MaxQueueSize) || !c.queue.backlog.admitFrame(now, &frame) {
 			return ErrQueueFull
 		}
 		frame.queuedAt = now
@@ -168,9 +171,9 @@ func (c *Conn) send(batch *Batch, flow protocol.Flow, frame queuedFrame, size in
 	switch {
 	case err != nil:
 		c.discardFrames()
-	case canDelay && circuit.class == classBackground:
+	case canDelay && circuit[levelClass] == classBackground:
 		c.delayWrite(now, protocol.MaxBackgroundDelay)
-	case canDelay && c.activity.isBusy:
+	case canDelay && c.activity.shouldCoalesce(c.sampleInputDelay):
 		c.delayWrite(now, coalescingDelay)
 	default:
 		c.requestWrite(batch)
@@ -178,30 +181,12 @@ func (c *Conn) send(batch *Batch, flow protocol.Flow, frame queuedFrame, size in
 	return err
 }
 
-func (c *Conn) admit(circuit nodeKey, frame queuedFrame, size int) bool {
-	if frame.isReliable {
-		return c.queue.getCost(nodeKey{class: circuit.class, level: levelClass}) < 2*c.limits.MaxQueueSize
-	}
-	return c.queue.hasQuota(circuit, size, c.limits.MaxQueueSize)
-}
-
 // DropFlow discards the frames from Send that wait in the data class of flow.
 func (c *Conn) DropFlow(flow protocol.Flow) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.queue != nil {
-		c.queue.dropCircuit(newCircuitKey(flow, 0))
-		c.releaseEmptyQueue()
-	}
-}
-
-// releaseEmptyQueue requires mutex and a queue.
-func (c *Conn) releaseEmptyQueue() {
-	if c.queue.isEmpty() {
-		c.queue.root = node{}
-		c.queue.express = nil
-		schedulers.Put(c.queue)
-		c.queue = nil
+		c.queue.dropCircuit(newCircuitPath(flow, 0))
 	}
 }
 
@@ -210,9 +195,9 @@ func (c *Conn) QueueSize() int {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.queue == nil {
-		return c.output.size()
+		return len(c.output.bytes)
 	}
-	return c.output.size() + c.queue.root.cost
+	return len(c.output.bytes) + c.queue.root.cost
 }
 
 // CloseAfterFlush closes the connection once the queued frames are delivered,
@@ -239,7 +224,7 @@ func (c *Conn) Close() {
 // discardFrames ends the sending side. It requires mutex.
 func (c *Conn) discardFrames() {
 	c.state = stateClosed
-	c.output = nil
+	c.output.release()
 	c.queue = nil
 	c.cancelDelay()
 }

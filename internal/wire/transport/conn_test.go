@@ -219,7 +219,7 @@ func TestQuietConnectionWritesOncePerFrame(t *testing.T) {
 		}
 		near.mutex.Lock()
 		defer near.mutex.Unlock()
-		if near.output != nil || near.queue != nil || near.isWriting || near.window.probes != nil || near.socket.unflushed != nil {
+		if near.output.storage != nil || near.queue != nil || near.isWriting || near.window.probes != nil || near.socket.unflushed.storage != nil {
 			t.Error("an idle connection holds a buffer, a queue, a writer or a probe")
 		}
 	})
@@ -264,7 +264,7 @@ func (replayConn) Write(data []byte) (int, error)    { return len(data), nil }
 func (replayConn) Close() error                      { return nil }
 
 func encodeChunks(headers ...chunkHeader) []byte {
-	var output *buffer
+	var output buffer
 	for _, header := range headers {
 		clear(appendChunk(&output, header))
 	}

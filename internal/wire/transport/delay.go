@@ -22,8 +22,8 @@ const (
 type delaySample struct {
 	probe
 	answeredAt clock.Instant
-	// wall is answeredAt on the wall clock.
-	wall time.Time
+	// wall is answeredAt on the wall clock, since 1970.
+	wall time.Duration
 	// arrivalUs is the probe's arrival on the peer's clock, in microseconds modulo 2^32.
 	arrivalUs uint32
 	// lateness is the time in which the probe and its answer waited for their readers' CPU. That is
@@ -35,18 +35,17 @@ func (s *delaySample) roundTrip() time.Duration {
 	return max(s.answeredAt.Sub(s.sentAt), time.Microsecond)
 }
 
+// scaleSize returns size * numerator / denominator.
+func scaleSize(size int, numerator, denominator time.Duration) int {
+	return int(float64(size) * float64(numerator) / float64(denominator))
+}
+
 func toMicroseconds(instant clock.Instant) uint32 {
 	return uint32(time.Duration(instant).Microseconds())
 }
 
 // queueDelays holds the time that a probe and its answer spent in queues.
 type queueDelays struct{ forward, reverse time.Duration }
-
-// lowerTo lowers each direction's delay to that of other.
-func (d *queueDelays) lowerTo(other queueDelays) {
-	d.forward = min(d.forward, other.forward)
-	d.reverse = min(d.reverse, other.reverse)
-}
 
 // kernelState is the kernel's view of a TCP connection's sending side.
 type kernelState struct {
@@ -87,8 +86,6 @@ func (m *delayMeter) measure(sample *delaySample) queueDelays {
 	return queueDelays{forward: max(0, forward-sample.lateness.forward), reverse: max(0, total-forward-sample.lateness.reverse)}
 }
 
-func (m *delayMeter) isLossy(now clock.Instant) bool { return m.lossyUntil != 0 && now < m.lossyUntil }
-
 // excludeRecovery returns delays without the wait for TCP's retransmissions, which is no queue.
 func (m *delayMeter) excludeRecovery(delays queueDelays, sample *delaySample, kernel kernelState, limit int) queueDelays {
 	now := sample.answeredAt
@@ -104,14 +101,13 @@ func (m *delayMeter) excludeRecovery(delays queueDelays, sample *delaySample, ke
 	m.kernelReadAt = now
 	// Behind so long a queue, the losses are the queue's and end with it.
 	hasOverflowed := kernel.queueDelay > maxStallDuration
-	if kernel.retransmissionCount == 0 || now >= m.recoveringUntil || hasOverflowed {
+	if now >= m.recoveringUntil || hasOverflowed {
 		return delays
 	}
 	unsentDelay := time.Duration(float64(roundTrip) * float64(kernel.unsentSize) / float64(limit))
 	forward := kernel.queueDelay + unsentDelay
-	if m.isLossy(now) {
+	if now < m.lossyUntil {
 		forward = unsentDelay / lossyTargetFactor
 	}
-	delays.lowerTo(queueDelays{forward: forward})
-	return delays
+	return queueDelays{forward: min(delays.forward, forward)}
 }

@@ -8,8 +8,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func readKernelState(raw syscall.RawConn) (state kernelState, isAvailable bool) {
-	err := raw.Control(func(fileDescriptor uintptr) {
+var readOrdinarily = syscall.Read
+
+func (s *socket) readKernelState() (state kernelState, isAvailable bool) {
+	if s.raw == nil {
+		return state, false
+	}
+	err := s.raw.Control(func(fileDescriptor uintptr) {
 		info, err := unix.GetsockoptTCPInfo(int(fileDescriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
 		if isAvailable = err == nil && info.Min_rtt != 0; isAvailable {
 			state = kernelState{

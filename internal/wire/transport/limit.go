@@ -1,9 +1,11 @@
 package transport
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
 )
 
 const (
@@ -16,6 +18,7 @@ const (
 	// A hop of several identities has at most its base round trip at 5 Gbit/s in flight, plus sharedQueueSize.
 	sharedBytesPerMicrosecond = 625
 	sharedQueueSize           = 16 << 10
+	sharedDuration            = time.Minute
 	// lateBytesPerMicrosecond is the rate that such a hop keeps, however long its ends wait for their CPU.
 	lateBytesPerMicrosecond = 2
 
@@ -50,22 +53,23 @@ type inFlightLimit struct {
 	// causes it, so a lower limit would only cede the line to that traffic.
 	foreign queueDelays
 
-	// sharing says whether the hop carries the frames of several identities.
-	sharing sharing
+	// lastIdentity sent the last frame. sharedUntil is sharedDuration after two identities have sent in turn.
+	lastIdentity ids.Identity
+	sharedUntil  clock.Instant
 
 	reduction limitReduction
-	round     limitRound
+	// isRoundClear says that a sample since roundStart found no queue of this hop's own.
+	roundStart   clock.Instant
+	isRoundClear bool
 	// clearRounds counts the consecutive rounds without a queue of this hop's own, up to doublingRounds.
 	clearRounds int
 	// saturatedRounds counts down from saturationRounds.
 	saturatedRounds int
-	drain           limitDrain
-}
 
-type limitRound struct {
-	startedAt clock.Instant
-	// isClear says that a sample found no queue of this hop's own.
-	isClear bool
+	drain limitDrain
+	// periodStart is the wall clock at the last sample, in whole minDrainPeriods. peakSize is the greatest limit since a drain was last due.
+	periodStart time.Duration
+	peakSize    int
 }
 
 // limitReduction holds consecutive samples that found a longer queue than allowed.
@@ -83,20 +87,25 @@ func newInFlightLimit(roundTrip time.Duration) inFlightLimit {
 	return inFlightLimit{delayMeter: delayMeter{baseRoundTrip: roundTrip}, size: initialLimit, clearRounds: doublingRounds}
 }
 
-func (l *inFlightLimit) get(now clock.Instant) int {
-	if l.drain.isActive && now < l.drain.endsAt {
-		return l.drain.size
+// get returns the limit. isBulk selects the one for the data class, except its sparse frames.
+func (l *inFlightLimit) get(isBulk bool, now clock.Instant) int {
+	size := l.size
+	if now < l.drain.endsAt {
+		size = l.drain.size
 	}
-	return l.size
+	if isBulk {
+		return min(size, max(initialBulkLimit, 3*l.provenSize))
+	}
+	return size
 }
 
-// getBulk returns the limit for the data class, except its sparse frames.
-func (l *inFlightLimit) getBulk(now clock.Instant) int {
-	return min(l.get(now), max(initialBulkLimit, 3*l.provenSize))
+// recordIdentity ignores identity 0, which is a node's own traffic.
+func (l *inFlightLimit) recordIdentity(now clock.Instant, identity ids.Identity) {
+	if identity != 0 && l.lastIdentity != 0 && identity != l.lastIdentity {
+		l.sharedUntil = now.Add(sharedDuration)
+	}
+	l.lastIdentity = cmp.Or(identity, l.lastIdentity)
 }
-
-// recordBlocked records that the hop delayed a frame.
-func (l *inFlightLimit) recordBlocked() { l.saturatedRounds = saturationRounds }
 
 func (l *inFlightLimit) isSaturated() bool { return l.saturatedRounds > 0 }
 
@@ -112,7 +121,7 @@ func (l *inFlightLimit) computeAllowedRoundTrip() time.Duration {
 // computeCeiling bounds the limit. On a fast hop the queue is the peer's backlog of work, and the target
 // delay is many round trips. Other identities would wait behind it at every hop, so a shared hop keeps next to none.
 func (l *inFlightLimit) computeCeiling(sample *delaySample) int {
-	if !l.sharing.IsShared(sample.answeredAt) {
+	if sample.answeredAt >= l.sharedUntil {
 		return maxLimit
 	}
 	lateSize := (sample.lateness.forward + sample.lateness.reverse).Microseconds() * lateBytesPerMicrosecond
@@ -136,18 +145,20 @@ func (l *inFlightLimit) observe(sample *delaySample, readKernel func() (kernelSt
 	peerDelay := max(0, delays.reverse-2*l.foreign.reverse)
 	isClear := ownDelay < allowedDelay/4 && peerDelay < target*5/2
 
-	bytesPerNanosecond := float64(sample.inFlight) / float64(sample.roundTrip())
 	excessDelay := ownDelay + peerDelay/6 - allowedDelay
-	size := int(bytesPerNanosecond * float64(sample.roundTrip()-excessDelay))
-	size = min(size, 2*sample.inFlight) + additiveSize
+	size := min(scaleSize(sample.inFlight, sample.roundTrip()-excessDelay, sample.roundTrip()), 2*sample.inFlight) + additiveSize
 	if isClear {
 		size = max(size, sample.inFlight+sample.inFlight>>(doublingRounds-l.clearRounds))
 	}
 	l.size = min(max(l.size, size), l.computeCeiling(sample))
 
-	if l.advanceDrain(sample, delays) {
-		l.round = limitRound{startedAt: sample.answeredAt}
-	} else {
+	switch {
+	case l.drain.size > 0:
+		l.advanceDrain(sample, delays)
+		l.roundStart, l.isRoundClear = sample.answeredAt, false
+	case l.checkDrainSchedule(sample):
+		l.startDrain(sample)
+	default:
 		l.advanceRound(sample, isClear)
 		l.advanceReduction(sample, excessDelay, size)
 	}
@@ -155,12 +166,11 @@ func (l *inFlightLimit) observe(sample *delaySample, readKernel func() (kernelSt
 
 // advanceRound counts the rounds without a queue, which set the pace of growth.
 func (l *inFlightLimit) advanceRound(sample *delaySample, isClear bool) {
-	round := &l.round
-	round.isClear = round.isClear || isClear
-	if sample.sentAt < round.startedAt || sample.answeredAt.Sub(round.startedAt) < minRoundDuration {
+	l.isRoundClear = l.isRoundClear || isClear
+	if sample.sentAt < l.roundStart || sample.answeredAt.Sub(l.roundStart) < minRoundDuration {
 		return
 	}
-	if round.isClear {
+	if l.isRoundClear {
 		l.clearRounds = min(l.clearRounds+1, doublingRounds)
 		if !l.isSaturated() {
 			l.size = max(l.size, min(l.size+l.size/4, initialLimit))
@@ -169,7 +179,7 @@ func (l *inFlightLimit) advanceRound(sample *delaySample, isClear bool) {
 		l.clearRounds = 0
 	}
 	l.saturatedRounds = max(0, l.saturatedRounds-1)
-	*round = limitRound{startedAt: sample.answeredAt}
+	l.roundStart, l.isRoundClear = sample.answeredAt, false
 }
 
 // advanceReduction lowers the limit once every sample for a while has asked for that.

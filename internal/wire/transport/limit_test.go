@@ -274,8 +274,8 @@ func TestWaitForTheReadersCPUIsNotAQueue(t *testing.T) {
 	computeSize := func(lateness queueDelays) int {
 		limit := newInFlightLimit(time.Millisecond)
 		for now := clock.Instant(time.Second); now < clock.Instant(20*time.Second); now = now.Add(wait / 4) {
-			limit.sharing.RecordUse(now, 1)
-			limit.sharing.RecordUse(now, 2)
+			limit.recordIdentity(now, 1)
+			limit.recordIdentity(now, 2)
 			sample := &delaySample{probe: probe{inFlight: limit.size, sentAt: now.Add(-wait)}, answeredAt: now, arrivalUs: toMicroseconds(now), lateness: lateness}
 			limit.observe(sample, func() (kernelState, bool) { return kernelState{}, false })
 		}

@@ -27,7 +27,7 @@ type TCP struct {
 // Dial connects to address.
 func (t TCP) Dial(ctx context.Context, address string) (net.Conn, error) {
 	if t.IsDirect {
-		return (&net.Dialer{KeepAlive: -1, Resolver: netdial.Resolver}).DialContext(ctx, "tcp", address)
+		return netdial.DialDirect(ctx, address)
 	}
 	return netdial.Dial(ctx, address)
 }

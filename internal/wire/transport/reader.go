@@ -5,17 +5,23 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/overload"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
 
-// progressInterval is how long a chunk may arrive in pieces before the peer is
-// told that bytes still arrive. Its liveness probes wait behind that chunk.
-const progressInterval = 100 * time.Millisecond
+const (
+	// progressInterval is how long a chunk may arrive in pieces before the peer is
+	// told that bytes still arrive. Its liveness probes wait behind that chunk.
+	progressInterval = 100 * time.Millisecond
+	// minReportedDelay is the least wait for the CPU that the answer to a probe reports.
+	minReportedDelay = time.Millisecond
+	// inputDelayInterval is the least time between two measurements of that wait.
+	inputDelayInterval = 50 * time.Millisecond
+)
 
 // Frame is a received frame.
 type Frame struct {
@@ -24,10 +30,8 @@ type Frame struct {
 	Payload []byte
 }
 
-type decodable interface{ UnmarshalVT(encoded []byte) error }
-
 // DecodeMessage decodes the frame, which must be a FrameMessage, into message.
-func (f Frame) DecodeMessage(message decodable) error {
+func (f Frame) DecodeMessage(message interface{ UnmarshalVT(encoded []byte) error }) error {
 	if f.Type != protocol.FrameMessage {
 		return fmt.Errorf("frame type is %d, expected %d", f.Type, protocol.FrameMessage)
 	}
@@ -39,19 +43,16 @@ type reader struct {
 	batch Batch
 	// receivedCount is what an acknowledgment reports. The writer reads it.
 	receivedCount atomic.Uint32
-	// chunkReadCount counts the socket's reads for the current chunk.
-	chunkReadCount int
-	// isInPayload says that header is that of the current chunk.
-	isInPayload bool
-	header      chunkHeader
+	// isInChunk says that the socket has been read for the current chunk, or that its header is complete.
+	isInChunk bool
 	// partialSince is the start of a run of reads that all ended inside a chunk, or 0.
 	partialSince clock.Instant
-	scratch      [lateAcknowledgmentSize]byte
-	// payload belongs to the current chunk, or else to the frame that ReadFrame returned last.
-	payload *buffer
-	// lanes holds the incomplete frames, whose sizes add up to laneSize. It is nil until the first fragment.
-	lanes    *[laneCount]*buffer
-	laneSize int
+	// inputDelay is how long the socket's input waits for this process's CPU. nextMeasurementAt is clock.Never during a measurement.
+	inputDelay, nextMeasurementAt atomic.Int64
+	scratch                       [lateAcknowledgmentSize]byte
+	// lanes holds the frames that are arriving, and at returnedLane the one that ReadFrame returned last. Their sizes add up to heldSize.
+	returnedLane, heldSize int
+	lanes                  [1 + laneCount]buffer
 }
 
 // ReaderBatch returns the Batch of the goroutine that calls ReadFrame, which flushes it before it blocks or fails.
@@ -60,26 +61,19 @@ func (c *Conn) ReaderBatch() *Batch { return &c.reader.batch }
 // ReadFrame returns the next frame. Its payload is valid until the next call.
 func (c *Conn) ReadFrame() (Frame, error) {
 	r := &c.reader
-	r.payload.release()
-	r.payload = nil
+	r.heldSize -= len(r.lanes[r.returnedLane].bytes)
+	r.lanes[r.returnedLane].release()
 	for {
-		if err := c.readChunk(); err != nil {
+		header, err := c.readChunk()
+		if err != nil {
 			r.batch.Flush()
 			return Frame{}, err
 		}
-		if r.payload != nil {
-			return Frame{Type: r.header.frameType, Flags: r.header.flags, Payload: r.payload.bytes}, nil
+		if header.frameType != frameHop && (header.lane == 0 || header.isLast) {
+			r.returnedLane = header.lane
+			return Frame{Type: header.frameType, Flags: header.flags, Payload: r.lanes[header.lane].bytes}, nil
 		}
 	}
-}
-
-// ReadMessage decodes the next frame, which must be a FrameMessage, into message.
-func (c *Conn) ReadMessage(message decodable) error {
-	frame, err := c.ReadFrame()
-	if err != nil {
-		return err
-	}
-	return frame.DecodeMessage(message)
 }
 
 // ReadFrames calls handleFrame for each frame, until it or the connection fails. It then closes the connection
@@ -100,100 +94,76 @@ func (c *Conn) ReadFrames(handleFrame func(Frame) error) (err error) {
 	return err
 }
 
-// readChunk sets reader.payload if the chunk completes a frame.
-func (c *Conn) readChunk() error {
+// readChunk handles one of the hop's own chunks, or appends another to its lane.
+func (c *Conn) readChunk() (chunkHeader, error) {
 	r := &c.reader
-	r.chunkReadCount = 0
+	r.isInChunk = false
 	if _, err := io.ReadFull(c.stream, r.scratch[:headerSize]); err != nil {
-		return err
+		return chunkHeader{}, err
 	}
-	r.header = parseChunkHeader(r.scratch[:])
-	payload, err := c.reservePayload(r.header)
-	if err != nil {
-		return err
+	r.isInChunk = true
+	header := parseChunkHeader(r.scratch[:])
+	if err := r.checkHeader(header, c.limits.MaxFrameSize); err != nil {
+		return header, err
 	}
-	r.isInPayload = true
-	if _, err := io.ReadFull(c.stream, payload); err != nil {
-		return err
+	if header.frameType == frameHop {
+		return header, c.readHopChunk(r.scratch[:header.size])
 	}
-	r.isInPayload = false
-	if r.header.frameType == frameHop {
-		return c.handleHopChunk(r.scratch[:r.header.size])
+	r.heldSize += header.size
+	_, err := io.ReadFull(c.stream, r.lanes[header.lane].extend(header.size))
+	if err == nil {
+		r.receivedCount.Add(uint32(headerSize + header.size))
 	}
-	r.receivedCount.Add(uint32(headerSize + r.header.size))
-	if r.header.lane != 0 && r.header.isLast {
-		r.payload = r.lanes[r.header.lane-1]
-		r.lanes[r.header.lane-1] = nil
-		r.laneSize -= r.payload.size()
+	return header, err
+}
+
+func (r *reader) checkHeader(header chunkHeader, maxFrameSize int) error {
+	maxHeldSize := maxFrameSize + (laneCount-1)*protocol.MaxDataFrameSize
+	switch {
+	case header.frameType == frameHop:
+		if header.size%acknowledgmentSize != 0 || header.size > lateAcknowledgmentSize {
+			return fmt.Errorf("%w: type=%d size=%d", ErrInvalidChunk, header.frameType, header.size)
+		}
+	case header.lane > laneCount:
+		return fmt.Errorf("%w: lane=%d limit=%d", ErrInvalidChunk, header.lane, laneCount)
+	case len(r.lanes[header.lane].bytes)+header.size > maxFrameSize:
+		return fmt.Errorf("%w: size=%d limit=%d", ErrFrameTooLarge, len(r.lanes[header.lane].bytes)+header.size, maxFrameSize)
+	case header.lane != 0 && r.heldSize+header.size > maxHeldSize:
+		return fmt.Errorf("%w: incomplete_size=%d limit=%d", ErrInvalidChunk, r.heldSize+header.size, maxHeldSize)
 	}
 	return nil
 }
 
-// reservePayload checks header, and returns the space for its payload.
-func (c *Conn) reservePayload(header chunkHeader) ([]byte, error) {
-	if header.frameType != frameHop {
-		target, err := c.selectBuffer(header)
-		if err != nil {
-			return nil, err
-		}
-		return extendBuffer(target, header.size), nil
+func (c *Conn) readHopChunk(payload []byte) error {
+	if _, err := io.ReadFull(c.stream, payload); err != nil {
+		return err
 	}
-	if !slices.Contains([]int{probeSize, acknowledgmentSize, timedAcknowledgmentSize, lateAcknowledgmentSize}, header.size) {
-		return nil, fmt.Errorf("%w: type=%d size=%d", ErrInvalidChunk, header.frameType, header.size)
-	}
-	return c.reader.scratch[:header.size], nil
-}
-
-// selectBuffer checks the limits, and returns the buffer that the chunk's payload extends.
-func (c *Conn) selectBuffer(header chunkHeader) (**buffer, error) {
-	r := &c.reader
-	target := &r.payload
-	if header.lane > laneCount {
-		return nil, fmt.Errorf("%w: lane=%d limit=%d", ErrInvalidChunk, header.lane, laneCount)
-	}
-	if header.lane != 0 {
-		if r.lanes == nil {
-			r.lanes = new([laneCount]*buffer)
-		}
-		target = &r.lanes[header.lane-1]
-		r.laneSize += header.size
-	}
-	maxSize := c.limits.MaxFrameSize
-	if size := (*target).size() + header.size; size > maxSize {
-		return nil, fmt.Errorf("%w: size=%d limit=%d", ErrFrameTooLarge, size, maxSize)
-	}
-	if limit := maxSize + (laneCount-1)*protocol.MaxDataFrameSize; r.laneSize > limit {
-		return nil, fmt.Errorf("%w: incomplete_size=%d limit=%d", ErrInvalidChunk, r.laneSize, limit)
-	}
-	return target, nil
-}
-
-func (c *Conn) handleHopChunk(payload []byte) error {
 	r := &c.reader
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if len(payload) == probeSize {
-		c.owed.hasProbe = true
-		c.owed.probeOffset = r.receivedCount.Load()
-		c.owed.probeArrivalUs = toMicroseconds(c.LastReceived())
-		c.owed.probeDelayUs = uint32(c.sampleInputDelay().Microseconds())
+		c.acknowledgment = binary.BigEndian.AppendUint32(c.acknowledgment[:0], r.receivedCount.Load())
+		c.acknowledgment = binary.BigEndian.AppendUint32(c.acknowledgment, toMicroseconds(c.LastReceived()))
+		if delay := c.sampleInputDelay(); delay >= minReportedDelay {
+			c.acknowledgment = binary.BigEndian.AppendUint32(c.acknowledgment, uint32(delay.Microseconds()))
+		}
 		c.requestWrite(&r.batch)
 		return nil
 	}
 
 	offset := binary.BigEndian.Uint32(payload)
-	if len(payload) >= timedAcknowledgmentSize {
-		if answered, isAnswer := c.window.takeProbe(offset); isAnswer {
-			sample := &delaySample{probe: answered, answeredAt: c.LastReceived(), wall: time.Now(), arrivalUs: binary.BigEndian.Uint32(payload[4:])}
-			sample.lateness.reverse = c.sampleInputDelay()
-			if len(payload) == lateAcknowledgmentSize {
-				sample.lateness.forward = time.Duration(binary.BigEndian.Uint32(payload[timedAcknowledgmentSize:])) * time.Microsecond
-			}
-			c.window.limit.observe(sample, c.socket.readKernelState)
-		}
-	}
 	if !c.window.acknowledge(offset) {
 		return fmt.Errorf("%w: acknowledged=%d, expected %d to %d", ErrInvalidChunk, offset, c.window.acknowledged, c.window.sent)
+	}
+	if len(payload) >= timedAcknowledgmentSize {
+		if answered, isAnswer := c.window.takeProbe(offset); isAnswer {
+			// The bytes that a shorter answer lacks count as 0.
+			clear(r.scratch[len(payload):])
+			c.window.limit.observe(&delaySample{
+				probe: answered, answeredAt: c.LastReceived(), wall: time.Duration(time.Now().UnixNano()), arrivalUs: binary.BigEndian.Uint32(r.scratch[4:]),
+				lateness: queueDelays{forward: time.Duration(binary.BigEndian.Uint32(r.scratch[8:])) * time.Microsecond, reverse: c.sampleInputDelay()},
+			}, c.socket.readKernelState)
+		}
 	}
 	if c.queue != nil || c.state == stateClosing {
 		c.requestWrite(&r.batch)
@@ -201,20 +171,32 @@ func (c *Conn) handleHopChunk(payload []byte) error {
 	return nil
 }
 
+// sampleInputDelay returns the last measurement, and starts another if one is due. It requires mutex.
+func (c *Conn) sampleInputDelay() time.Duration {
+	r := &c.reader
+	if (c.socket.raw != nil || c.socket.tryWriter != nil) && int64(c.LastReceived()) >= r.nextMeasurementAt.Load() {
+		r.nextMeasurementAt.Store(int64(clock.Never))
+		go func() {
+			r.inputDelay.Store(int64(overload.MeasureInputDelay()))
+			r.nextMeasurementAt.Store(int64(clock.ReadProcessClock().Add(inputDelayInterval)))
+		}()
+	}
+	return time.Duration(r.inputDelay.Load())
+}
+
 // prepareRead is called by the socket before each read that may block.
 func (c *Conn) prepareRead() {
 	r := &c.reader
-	isPartial := r.isInPayload || r.chunkReadCount > 0
-	r.chunkReadCount++
 	switch receivedAt := c.LastReceived(); {
-	case !isPartial:
+	case !r.isInChunk:
+		r.isInChunk = true
 		r.partialSince = 0
 	case r.partialSince == 0:
 		r.partialSince = receivedAt
 	case receivedAt.Sub(r.partialSince) >= progressInterval:
 		r.partialSince = receivedAt
 		c.mutex.Lock()
-		c.owed.isDue = true
+		c.acknowledgeInput()
 		c.requestWrite(&r.batch)
 		c.mutex.Unlock()
 	}

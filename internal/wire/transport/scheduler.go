@@ -1,7 +1,7 @@
 package transport
 
 import (
-	"sync"
+	"slices"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
@@ -22,289 +22,252 @@ const (
 	staleFactor = 4
 	// maxRemainderSize is the most that a fragment grows to complete its frame.
 	maxRemainderSize = 64
+	// maxSparseSize has room for an open that takes both routes.
+	maxSparseSize = protocol.MaxDuplicatedOpenSize + protocol.MaxHeaderSize
+	// maxExpressSize bounds what an identity sends out of turn. An ingress may send 16 times as much.
+	maxExpressSize = 8 << 10
 )
 
-var (
-	schedulers   = sync.Pool{New: func() any { return &scheduler{nodes: map[nodeKey]*node{}} }}
-	nodes        = sync.Pool{New: func() any { return new(node) }}
-	queuedFrames = sync.Pool{New: func() any { return new(queuedFrame) }}
-)
+// circuitPath holds the key at each level of the tree.
+type circuitPath [levelCount]uint64
+
+func newCircuitPath(flow protocol.Flow, flags protocol.Flags) circuitPath {
+	path := circuitPath{classData, uint64(flow.Ingress), uint64(flow.Identity), flow.Circuit}
+	switch {
+	case flags&protocol.FlagUrgent != 0:
+		path[levelClass] = classSignaling
+	case flags&protocol.FlagBackground != 0:
+		path[levelClass] = classBackground
+	}
+	return path
+}
 
 type queuedFrame struct {
-	next      *queuedFrame
-	payload   *buffer
+	payload   buffer
 	frameType protocol.FrameType
 	flags     protocol.Flags
 	// isReliable says that the frame is never dropped or marked.
 	isReliable bool
-	queuedAt   clock.Instant
-	// lane is 0 until a fragment has been sent, and sentSize is the sum of the fragments.
-	lane, sentSize int
+	// isFirst says that the frame counts in scheduler.backlog.
+	isFirst  bool
+	queuedAt clock.Instant
 }
 
-func (f *queuedFrame) unsentSize() int { return f.payload.size() - f.sentSize }
+// circuitQueue holds the frames of one circuit and class.
+type circuitQueue struct {
+	frames []queuedFrame
+	// lane is 0 unless the first frame is being fragmented, and sentSize is the sum of its fragments.
+	lane, sentSize int
+	// markFrom is standingDuration after the first of a run of frames that all waited too long, or 0.
+	markFrom clock.Instant
+	// isOverQuota says that a frame was dropped.
+	isOverQuota bool
+}
 
-func (f *queuedFrame) isOversized() bool { return f.payload.size() > protocol.MaxDataFrameSize }
+func (q *circuitQueue) unsentSize() int { return len(q.frames[0].payload.bytes) - q.sentSize }
+
+func (q *circuitQueue) isOversized() bool {
+	return len(q.frames[0].payload.bytes) > protocol.MaxDataFrameSize
+}
+
+// recordWait reports whether the queue is a standing one, given the wait of its next frame.
+func (q *circuitQueue) recordWait(wait, markDelay time.Duration, now clock.Instant) (isStanding bool) {
+	if wait <= markDelay {
+		q.markFrom = 0
+		return false
+	}
+	if q.markFrom == 0 {
+		q.markFrom = now.Add(max(standingDuration, markDelay))
+	}
+	return now >= q.markFrom || wait > markDelay+maxStallDuration
+}
 
 // scheduler holds the frames that a connection cannot write yet, in a tree of
 // class, ingress, identity and circuit. It does no I/O and is not safe for concurrent use.
 type scheduler struct {
-	root  node
-	nodes map[nodeKey]*node
+	root node
 	// lanes[i] is the circuit whose first frame is being fragmented on lane i+1.
 	lanes [laneCount]*node
 	// express lists the sparse circuits of the data class that go ahead of their turn. Some may be gone.
-	express []nodeKey
+	express []circuitPath
+	backlog backlog
 }
 
-// sendBudget is what the hop accepts next.
-type sendBudget struct {
-	// quantum is the size of a turn, and fragmentSize bounds the next chunk's payload.
-	quantum, fragmentSize int
-	// isExpeditedOnly admits only signaling and sparse circuits.
-	isExpeditedOnly bool
-	// markDelay is the wait after which a frame gets FlagMarked.
-	markDelay time.Duration
-}
-
-func newCircuitKey(flow protocol.Flow, flags protocol.Flags) nodeKey {
-	key := nodeKey{flow: flow, class: classData, level: levelCircuit}
-	switch {
-	case flags&protocol.FlagUrgent != 0:
-		key.class = classSignaling
-	case flags&protocol.FlagBackground != 0:
-		key.class = classBackground
+// findCircuit returns nil unless the circuit has a frame, and in either case the cost at each level of its path.
+func (s *scheduler) findCircuit(path circuitPath) (circuit *node, costs [levelCount]int) {
+	circuit = &s.root
+	for level, key := range path {
+		if circuit = circuit.children[key]; circuit == nil {
+			break
+		}
+		costs[level] = circuit.cost
 	}
-	return key
-}
-
-func (s *scheduler) isEmpty() bool { return s.root.cost == 0 }
-
-func (s *scheduler) getCost(key nodeKey) int {
-	if found := s.nodes[key]; found != nil {
-		return found.cost
-	}
-	return 0
+	return circuit, costs
 }
 
 // hasQuota reports whether a frame of size bytes may join the circuit's queue.
 // An identity may hold as much as remains free of its class's limit, and a circuit
 // as much as remains of its identity's quota. So the longest queues are refused
 // first, and space remains for a newcomer.
-func (s *scheduler) hasQuota(circuit nodeKey, size, limit int) bool {
-	classCost := s.getCost(nodeKey{class: circuit.class, level: levelClass})
-	freeSize := limit - classCost
-	identityCost := s.getCost(circuit.parent())
-	leaf := s.nodes[circuit]
-	if leaf == nil && size <= maxSparseSize {
-		return identityCost < 2*freeSize
-	}
-	if leaf == nil {
-		return classCost == 0 || size <= freeSize-identityCost
-	}
-	if size <= protocol.MaxUrgentSegmentSize {
-		// This may be the sender's probe for what was dropped.
-		return identityCost+leaf.cost < 2*freeSize
+func (s *scheduler) hasQuota(path circuitPath, isReliable bool, size, limit int) bool {
+	circuit, costs := s.findCircuit(path)
+	freeSize := limit - costs[levelClass]
+	switch {
+	case isReliable:
+		return costs[levelClass] < 2*limit
+	case size <= protocol.MaxUrgentSegmentSize || circuit == nil && size <= maxSparseSize:
+		// This is a sparse circuit, or may be the sender's probe for what was dropped.
+		return costs[levelIdentity]+costs[levelCircuit] < 2*freeSize
+	case circuit == nil:
+		return costs[levelClass] == 0 || size <= freeSize-costs[levelIdentity]
 	}
 	// A receiver has no use for what follows a gap, so the drops continue until the queue is empty.
-	leaf.isOverQuota = leaf.isOverQuota || leaf.cost+size > freeSize-identityCost
-	return !leaf.isOverQuota
+	circuit.isOverQuota = circuit.isOverQuota || circuit.cost+size > freeSize-costs[levelIdentity]
+	return !circuit.isOverQuota
 }
 
 // enqueue appends frame to the circuit's queue, and returns the space for its payload.
-func (s *scheduler) enqueue(circuit nodeKey, frame queuedFrame, size, quantum int) []byte {
-	queued := queuedFrames.Get().(*queuedFrame)
-	*queued = frame
-	leaf := s.ensureNode(circuit, size, quantum)
-	if leaf.head == nil {
-		leaf.head = queued
-		if circuit.class == classData && leaf.tier == tierSparse && leaf.acquireExpress(headerSize+size) {
-			s.express = append(s.express, circuit)
+func (s *scheduler) enqueue(path circuitPath, frame queuedFrame, size, quantum int) []byte {
+	tier, deficit := tierNew, quantum
+	if size <= maxSparseSize {
+		tier, deficit = tierSparse, maxSparseSize
+	}
+	circuit := &s.root
+	for level, key := range path {
+		switch child := circuit.children[key]; {
+		case child != nil:
+			circuit = child
+		case level == levelClass:
+			circuit = circuit.addChild(key, int(key), 0)
+		default:
+			circuit = circuit.addChild(key, tier, deficit)
 		}
-	} else {
-		leaf.tail.next = queued
 	}
-	leaf.tail = queued
-	for ancestor := leaf; ancestor != nil; ancestor = ancestor.parent {
-		ancestor.cost += size + frameOverhead
+	// A new sparse circuit passes the turns of its identity and its ingress, if it would have to wait for them.
+	identity, ingress := circuit.parent, circuit.parent.parent
+	if circuit.cost == 0 && tier == tierSparse && path[levelClass] == classData && max(identity.tier, ingress.tier) > tierSparse &&
+		identity.expressSize < maxExpressSize && ingress.expressSize < 16*maxExpressSize {
+		identity.expressSize += headerSize + size
+		ingress.expressSize += headerSize + size
+		s.express = append(s.express, path)
 	}
-	return extendBuffer(&queued.payload, size)
+	if frame.isFirst = identity.cost == 0 && tier == tierSparse && path[levelClass] == classData; frame.isFirst {
+		s.backlog.addFrame(frame.queuedAt)
+	}
+	payload := frame.payload.extend(size)
+	circuit.frames = append(circuit.frames, frame)
+	circuit.addCost(size + frameOverhead)
+	return payload
 }
 
-// ensureNode returns the node with key, which it creates for a frame of size bytes if it is missing.
-func (s *scheduler) ensureNode(key nodeKey, size, quantum int) *node {
-	if key.level == levelRoot {
-		return &s.root
+// release frees the payload, and returns the frame's cost.
+func (s *scheduler) release(frame *queuedFrame) (cost int) {
+	if frame.isFirst {
+		s.backlog.removeFrame()
 	}
-	if found := s.nodes[key]; found != nil {
-		return found
-	}
-	created := nodes.Get().(*node)
-	created.key = key
-	created.parent = s.ensureNode(key.parent(), size, quantum)
-	s.nodes[key] = created
-	switch {
-	case key.level == levelClass:
-		created.link(int(key.class))
-	case size <= maxSparseSize:
-		created.deficit = maxSparseSize
-		created.link(tierSparse)
-	default:
-		created.deficit = quantum
-		created.link(tierNew)
-	}
-	return created
-}
-
-// releaseFrame frees a frame that has left the queue of leaf, and the nodes that it leaves empty.
-func (s *scheduler) releaseFrame(leaf *node, frame *queuedFrame) {
-	cost := frame.payload.size() + frameOverhead
+	cost = len(frame.payload.bytes) + frameOverhead
 	frame.payload.release()
-	*frame = queuedFrame{}
-	queuedFrames.Put(frame)
-	for current := leaf; current != nil; {
-		parent := current.parent
-		current.cost -= cost
-		if current.cost == 0 && parent != nil {
-			current.unlink()
-			delete(s.nodes, current.key)
-			*current = node{}
-			nodes.Put(current)
-		}
-		current = parent
-	}
+	return cost
 }
 
-func (s *scheduler) removeHead(leaf *node) {
-	frame := leaf.head
-	leaf.head = frame.next
-	if frame.lane != 0 {
-		s.lanes[frame.lane-1] = nil
+func (s *scheduler) removeFirst(circuit *node) {
+	if circuit.lane != 0 {
+		s.lanes[circuit.lane-1] = nil
 	}
-	s.releaseFrame(leaf, frame)
+	cost := s.release(&circuit.frames[0])
+	circuit.frames, circuit.lane, circuit.sentSize = circuit.frames[1:], 0, 0
+	circuit.addCost(-cost)
 }
 
 // dropCircuit discards the circuit's frames, except the reliable ones and one that is partly sent.
-func (s *scheduler) dropCircuit(circuit nodeKey) {
-	leaf := s.nodes[circuit]
-	if leaf == nil {
+func (s *scheduler) dropCircuit(path circuitPath) {
+	circuit, _ := s.findCircuit(path)
+	if circuit == nil {
 		return
 	}
-	link := &leaf.head
-	for frame := leaf.head; frame != nil; {
-		next := frame.next
-		if frame.isReliable || frame.lane != 0 {
-			leaf.tail = frame
-			link = &frame.next
-		} else {
-			*link = next
-			s.releaseFrame(leaf, frame)
+	partialCount, cost := min(circuit.lane, 1), 0
+	kept := slices.DeleteFunc(circuit.frames[partialCount:], func(frame queuedFrame) bool {
+		if !frame.isReliable {
+			cost += s.release(&frame)
 		}
-		frame = next
-	}
+		return !frame.isReliable
+	})
+	circuit.frames = circuit.frames[:partialCount+len(kept)]
+	circuit.addCost(-cost)
 }
 
-// dequeue appends the next chunk to *output, and returns its size with the header.
+// dequeue appends the next chunk to output, and returns its size with the header.
 // It returns 0 if no frame is queued, or if budget does not admit the next one.
-func (s *scheduler) dequeue(output **buffer, budget sendBudget, now clock.Instant) int {
-	for !s.isEmpty() {
-		leaf := s.selectCircuit(budget.quantum)
-		frame := leaf.head
-		isSparse := leaf.isSparse()
-		isExpedited := leaf.key.class == classSignaling || leaf.key.class == classData && isSparse
-		if budget.isExpeditedOnly && !isExpedited {
-			return 0
+func (s *scheduler) dequeue(output *buffer, budget sendBudget, now clock.Instant) int {
+	for s.root.cost > 0 && budget.admission != admitNone {
+		class := s.root.selectFirst(budget.quantum)
+		circuit := s.selectCircuit(class, budget.quantum)
+		isExpedited := class.key == classSignaling || class.key == classData && circuit.isSparse()
+		if budget.admission == admitExpedited && !isExpedited {
+			break
 		}
-		if frame.lane != 0 {
-			return s.appendFragment(output, leaf, budget.fragmentSize)
+		if circuit.lane != 0 {
+			return s.appendFragment(output, circuit, budget.fragmentSize)
 		}
 
+		frame := &circuit.frames[0]
 		wait := now.Sub(frame.queuedAt)
 		if !frame.isReliable && frame.flags&(protocol.FlagDatagram|protocol.FlagRepair) != 0 && wait > staleFactor*budget.markDelay {
-			s.removeHead(leaf)
+			s.removeFirst(circuit)
 			continue
 		}
-		isStanding := leaf.recordWait(wait, budget.markDelay, now)
-		if isStanding && !frame.isReliable && leaf.key.class == classData {
+		if circuit.recordWait(wait, budget.markDelay, now) && !frame.isReliable && class.key == classData {
 			frame.flags |= protocol.FlagMarked
 		}
-		if isSparse {
-			return s.appendFragment(output, leaf, maxSparseSize)
+		if circuit.isSparse() {
+			return s.appendFragment(output, circuit, maxSparseSize)
 		}
-		if frame.unsentSize() > budget.fragmentSize+maxRemainderSize {
-			leaf = s.acquireLane(leaf)
+		if circuit.unsentSize() > budget.fragmentSize+maxRemainderSize {
+			circuit = s.acquireLane(circuit)
 		}
-		return s.appendFragment(output, leaf, budget.fragmentSize)
+		return s.appendFragment(output, circuit, budget.fragmentSize)
 	}
 	return 0
 }
 
-// selectCircuit returns the circuit that sends next. The scheduler is not empty.
-func (s *scheduler) selectCircuit(quantum int) *node {
-	selected := s.root.selectChild(quantum)
-	for selected.key.class == classData && len(s.express) > 0 {
-		leaf := s.nodes[s.express[0]]
+func (s *scheduler) selectCircuit(class *node, quantum int) *node {
+	for class.key == classData && len(s.express) > 0 {
+		circuit, _ := s.findCircuit(s.express[0])
 		s.express = s.express[1:]
-		if leaf != nil && leaf.isSparse() {
-			return leaf
+		if circuit != nil && circuit.isSparse() {
+			return circuit
 		}
 	}
-	for selected.key.level != levelCircuit {
-		selected = selected.selectChild(quantum)
-	}
-	return selected
+	return class.selectCircuit(quantum)
 }
 
-func (n *node) isSparse() bool { return n.tier == tierSparse && n.head.payload.size() <= maxSparseSize }
-
-// recordWait reports whether the queue of the circuit n is a standing one, given the wait of its next frame.
-func (n *node) recordWait(wait, markDelay time.Duration, now clock.Instant) (isStanding bool) {
-	if wait <= markDelay {
-		n.isAboveMarkDelay = false
-		return false
-	}
-	if !n.isAboveMarkDelay {
-		n.isAboveMarkDelay = true
-		n.aboveSince = now
-	}
-	return now.Sub(n.aboveSince) >= max(standingDuration, markDelay) || wait > markDelay+maxStallDuration
-}
-
-// acquireLane gives the first frame of leaf a lane and returns leaf, or else
+// acquireLane gives the first frame of circuit a lane and returns circuit, or else
 // returns the circuit whose frame must be completed first.
-func (s *scheduler) acquireLane(leaf *node) *node {
-	var shortest *node
-	freeLane := 0
-	for index, holder := range s.lanes {
-		switch {
-		case holder == nil:
-			freeLane = index + 1
-		case holder.head.isOversized() && leaf.head.isOversized():
+func (s *scheduler) acquireLane(circuit *node) *node {
+	for _, holder := range s.lanes {
+		if holder != nil && holder.isOversized() && circuit.isOversized() {
 			return holder
-		case shortest == nil || holder.head.unsentSize() < shortest.head.unsentSize():
-			shortest = holder
 		}
 	}
-	if freeLane == 0 {
-		return shortest
+	index := slices.Index(s.lanes[:], nil)
+	if index < 0 {
+		return slices.MinFunc(s.lanes[:], func(first, second *node) int { return first.unsentSize() - second.unsentSize() })
 	}
-	leaf.head.lane = freeLane
-	s.lanes[freeLane-1] = leaf
-	return leaf
+	s.lanes[index], circuit.lane = circuit, index+1
+	return circuit
 }
 
-func (s *scheduler) appendFragment(output **buffer, leaf *node, fragmentSize int) int {
-	frame := leaf.head
-	size := frame.unsentSize()
+func (s *scheduler) appendFragment(output *buffer, circuit *node, fragmentSize int) int {
+	frame, size := &circuit.frames[0], circuit.unsentSize()
 	isLast := size <= fragmentSize+maxRemainderSize
 	if !isLast {
 		size = fragmentSize
 	}
-	header := chunkHeader{frameType: frame.frameType, flags: frame.flags, lane: frame.lane, isLast: isLast && frame.lane != 0, size: size}
-	frame.sentSize += copy(appendChunk(output, header), frame.payload.bytes[frame.sentSize:])
-	leaf.charge(headerSize + size)
+	header := chunkHeader{frameType: frame.frameType, flags: frame.flags, lane: circuit.lane, isLast: isLast && circuit.lane != 0, size: size}
+	circuit.sentSize += copy(appendChunk(output, header), frame.payload.bytes[circuit.sentSize:])
+	circuit.charge(headerSize + size)
 	if isLast {
-		s.removeHead(leaf)
+		s.removeFirst(circuit)
 	}
 	return headerSize + size
 }

@@ -30,7 +30,7 @@ type completedFrame struct {
 }
 
 func newTestScheduler() *testScheduler {
-	return &testScheduler{scheduler: &scheduler{nodes: map[nodeKey]*node{}}, sentSizes: map[protocol.Flow]int{}}
+	return &testScheduler{scheduler: &scheduler{}, sentSizes: map[protocol.Flow]int{}}
 }
 
 // add queues count frames, whose bytes name the flow.
@@ -39,14 +39,14 @@ func (s *testScheduler) add(flow protocol.Flow, flags protocol.Flags, size, coun
 		s.flows = append(s.flows, flow)
 	}
 	for range count {
-		payload := s.enqueue(newCircuitKey(flow, flags), queuedFrame{frameType: protocol.FrameRouted, flags: flags, queuedAt: s.now}, size, testQuantum)
+		payload := s.enqueue(newCircuitPath(flow, flags), queuedFrame{frameType: protocol.FrameRouted, flags: flags, queuedAt: s.now}, size, testQuantum)
 		copy(payload, bytes.Repeat([]byte{byte(slices.Index(s.flows, flow))}, size))
 	}
 }
 
 // fill queues frames until the quota refuses one, and returns their count.
 func (s *testScheduler) fill(flow protocol.Flow, size, limit int) (count int) {
-	for ; s.hasQuota(newCircuitKey(flow, 0), size, limit); count++ {
+	for ; s.hasQuota(newCircuitPath(flow, 0), false, size, limit); count++ {
 		s.add(flow, 0, size, 1)
 	}
 	return count
@@ -56,7 +56,7 @@ func (s *testScheduler) fill(flow protocol.Flow, size, limit int) (count int) {
 func (s *testScheduler) run(size int) {
 	budget := sendBudget{quantum: testQuantum, fragmentSize: testQuantum, markDelay: minMarkDelay}
 	for size > 0 {
-		var output *buffer
+		var output buffer
 		chunkSize := s.dequeue(&output, budget, s.now)
 		if chunkSize == 0 {
 			return
@@ -158,7 +158,7 @@ func TestSparseFramesCountAgainstTheirIdentity(t *testing.T) {
 		s.add(protocol.Flow{Identity: ids.Identity(1 + identity)}, 0, 4<<10, 400)
 	}
 	for range 2000 {
-		if s.getCost(newCircuitKey(flooding, 0)) == 0 {
+		if circuit, _ := s.findCircuit(newCircuitPath(flooding, 0)); circuit == nil {
 			s.add(flooding, 0, 1000, 1)
 		}
 		s.run(1)
@@ -182,8 +182,8 @@ func TestFewFramesAreIncompleteAtOnce(t *testing.T) {
 		t.Errorf("%d frames are complete, expected at least %d", len(s.completed), 100-laneCount)
 	}
 	s.run(200 * frameSize)
-	if len(s.completed) != 200 || len(s.nodes) != 0 || s.lanes != [laneCount]*node{} {
-		t.Errorf("frame_count=%d node_count=%d lanes=%v, expected 200 frames and an empty scheduler", len(s.completed), len(s.nodes), s.lanes)
+	if len(s.completed) != 200 || len(s.root.children) != 0 || s.lanes != [laneCount]*node{} {
+		t.Errorf("frame_count=%d node_count=%d lanes=%v, expected 200 frames and an empty scheduler", len(s.completed), len(s.root.children), s.lanes)
 	}
 }
 
@@ -234,14 +234,14 @@ func TestQuotaLeavesRoomForOthers(t *testing.T) {
 	first := protocol.Flow{Identity: 1}
 	checkShare(t, "one circuit", s.fill(first, frameSize, limit)*(frameSize+frameOverhead), limit, 1.0/3)
 	s.run(10 * frameSize)
-	if s.fill(first, frameSize, limit) != 0 || !s.hasQuota(newCircuitKey(first, 0), 50, limit) {
+	if s.fill(first, frameSize, limit) != 0 || !s.hasQuota(newCircuitPath(first, 0), false, 50, limit) {
 		t.Error("after a drop, expected a circuit to queue only probes")
 	}
 	for circuit := range 200 {
 		s.fill(protocol.Flow{Identity: 1, Circuit: uint64(circuit)}, frameSize, limit)
 	}
 	checkShare(t, "one identity", s.root.cost, limit, 0.5)
-	if !s.hasQuota(newCircuitKey(protocol.Flow{Identity: 1, Circuit: 999}, 0), 100, limit) {
+	if !s.hasQuota(newCircuitPath(protocol.Flow{Identity: 1, Circuit: 999}, 0), false, 100, limit) {
 		t.Error("a sparse circuit of the busy identity was refused")
 	}
 	s.fill(protocol.Flow{Identity: 1, Circuit: 999}, 1, limit)
@@ -255,19 +255,20 @@ func TestQuotaLeavesRoomForOthers(t *testing.T) {
 func TestDropCircuitKeepsMessagesAndTheIncompleteFrame(t *testing.T) {
 	s := newTestScheduler()
 	flow := protocol.Flow{Circuit: 1}
-	key := newCircuitKey(flow, 0)
+	key := newCircuitPath(flow, 0)
 	s.add(flow, 0, 5000, 3)
 	s.add(flow, protocol.FlagRepair, 10, 1)
-	s.nodes[key].tail.isReliable = true
+	circuit, _ := s.findCircuit(key)
+	circuit.frames[3].isReliable = true
 	s.add(flow, 0, 5000, 1)
 	s.add(protocol.Flow{Circuit: 2}, 0, 5000, 2)
 	s.run(1)
 	s.dropCircuit(key)
-	s.dropCircuit(newCircuitKey(protocol.Flow{Circuit: 2}, 0))
+	s.dropCircuit(newCircuitPath(protocol.Flow{Circuit: 2}, 0))
 	s.add(flow, protocol.FlagMarked, 10, 1)
 	s.run(1 << 20)
 	expected := []completedFrame{{flow, 0}, {flow, protocol.FlagRepair}, {flow, protocol.FlagMarked}}
-	if !slices.Equal(s.completed, expected) || len(s.nodes) != 0 {
-		t.Errorf("sent %+v and kept %d nodes, expected %+v and none", s.completed, len(s.nodes), expected)
+	if !slices.Equal(s.completed, expected) || len(s.root.children) != 0 {
+		t.Errorf("sent %+v and kept %d nodes, expected %+v and none", s.completed, len(s.root.children), expected)
 	}
 }

@@ -29,7 +29,7 @@ func TestReadFramesContinuesAChunkAtAnyByte(t *testing.T) {
 			accepted, err := listener.Accept()
 			mustSucceed(t, err)
 
-			var encoded *buffer
+			var encoded buffer
 			copy(appendChunk(&encoded, chunkHeader{frameType: 1, lane: 1, size: 3}), "fra")
 			appendChunk(&encoded, chunkHeader{frameType: 1})
 			clear(appendChunk(&encoded, chunkHeader{frameType: frameHop, size: acknowledgmentSize}))

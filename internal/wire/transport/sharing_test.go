@@ -8,16 +8,17 @@ import (
 )
 
 func TestSharingNeedsTwoIdentitiesAndEnds(t *testing.T) {
-	var hop sharing
+	var limit inFlightLimit
+	isShared := func(now clock.Instant) bool { return limit.computeCeiling(&delaySample{answeredAt: now}) < maxLimit }
 	for _, identity := range []ids.Identity{1, 0, 1} {
-		if hop.RecordUse(1, identity); hop.IsShared(1) {
+		if limit.recordIdentity(1, identity); isShared(1) {
 			t.Fatalf("shared after identity=%d, with one user", identity)
 		}
 	}
-	hop.RecordUse(2, 2)
-	hop.RecordUse(3, 2)
+	limit.recordIdentity(2, 2)
+	limit.recordIdentity(3, 2)
 	end := clock.Instant(2).Add(sharedDuration)
-	if !hop.IsShared(end-1) || hop.IsShared(end) {
-		t.Errorf("sharing=%+v, expected it to end at %d", hop, end)
+	if !isShared(end-1) || isShared(end) {
+		t.Errorf("shared_until=%d, expected %d", limit.sharedUntil, end)
 	}
 }

@@ -1,11 +1,18 @@
 package transport
 
 import (
+	"cmp"
 	"crypto/tls"
+	"errors"
 	"fmt"
+	"io"
 	"net"
+	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
+	"syscall"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 )
@@ -27,137 +34,156 @@ type tryWriter interface {
 // block, and only there can a write stop halfway, or hold several records.
 type socket struct {
 	net.Conn
-	handshake handshakeProgress
+	// isInHandshake makes each read extend the deadline. roundTrip is the time from writtenAt, the first write, to the next read.
+	isInHandshake bool
+	writtenAt     clock.Instant
+	roundTrip     time.Duration
+
 	// owner is nil until NewConn. Until then every call goes straight to Conn.
 	owner *Conn
-	// descriptor is nil unless Conn is a socket in Go's poller that supports non-blocking calls.
-	descriptor *descriptor
-	// writer is nil if every write may block.
-	writer tryWriter
+	// raw is nil unless Conn is a TCP socket that supports non-blocking calls. tryWriter may then take its place.
+	raw       syscall.RawConn
+	tryWriter tryWriter
 	// receivedAt is the clock.Instant of the last read.
 	receivedAt atomic.Int64
 	// transferredSize counts the bytes of both directions.
 	transferredSize atomic.Int64
 
-	// input holds unread, which the last read returned and TLS has not taken.
-	input  *buffer
-	unread []byte
-	// readSize is the capacity for the next read.
-	readSize int
-	// hasMoreInput says that the last read without descriptor filled the small buffer of TLS.
+	// input is what the last raw read returned and TLS has not taken. It had readSize bytes, or failed with readError.
+	input     buffer
+	readSize  int
+	readError error
+	// hasMoreInput says that the last read without raw filled the small buffer of TLS.
 	hasMoreInput bool
 
-	// mutex guards unflushed, because TLS also writes from its Read. It is a leaf in every lock order.
+	// mutex guards unflushed, because TLS also writes from its Read, which then waits for a blocked flush. It is a leaf in every lock order.
 	mutex     sync.Mutex
-	unflushed *buffer
-	// flushing is what flush has taken from unflushed, of which it has written flushedSize bytes.
-	flushing    *buffer
-	flushedSize int
+	unflushed buffer
 }
 
 func (s *socket) attach(owner *Conn) {
 	s.owner = owner
-	s.readSize = minReadSize
 	s.receivedAt.Store(int64(clock.ReadProcessClock()))
-	if s.descriptor = newDescriptor(s.Conn); s.descriptor != nil {
-		s.writer = s.descriptor
-		selectCongestionControl(s.descriptor.raw)
-	} else {
-		s.writer, _ = s.Conn.(tryWriter)
+	s.tryWriter, _ = s.Conn.(tryWriter)
+	if tcp, isTCP := s.Conn.(*net.TCPConn); isTCP && runtime.GOOS != "windows" {
+		// The only error is that of a nil connection.
+		s.raw, _ = tcp.SyscallConn()
+		selectCongestionControl(s.raw)
 	}
 }
 
-func (s *socket) Read(output []byte) (int, error) {
+func (s *socket) Read(output []byte) (size int, err error) {
 	if s.owner == nil {
-		size, err := s.Conn.Read(output)
-		s.handshake.recordRead(s.Conn, size)
+		if size, err = s.Conn.Read(output); s.isInHandshake && size > 0 {
+			if s.writtenAt != 0 && s.roundTrip == 0 {
+				s.roundTrip = clock.ReadProcessClock().Sub(s.writtenAt)
+			}
+			// A failure also fails the next read.
+			_ = s.SetDeadline(time.Now().Add(HandshakeTimeout))
+		}
 		return size, err
 	}
-	if len(s.unread) == 0 {
+	if len(s.input.bytes) == 0 {
 		s.owner.prepareRead()
-		if s.descriptor == nil {
-			size, err := s.Conn.Read(output)
-			if s.hasMoreInput = size == len(output); size > 0 {
-				s.recordReceipt(size)
-			}
+		if s.raw == nil {
+			size, err = s.Conn.Read(output)
+			s.hasMoreInput = size == len(output)
+			s.recordReceipt(size)
 			return size, err
 		}
-		input, err := s.descriptor.read(s.readSize)
-		if err != nil {
-			return 0, err
+		if err := s.raw.Read(s.readInput); err != nil || s.readError != nil {
+			return 0, cmp.Or(err, s.readError)
 		}
-		s.storeInput(input)
 	}
-	size := copy(output, s.unread)
-	if s.unread = s.unread[size:]; len(s.unread) == 0 {
-		s.input.release()
-		s.input = nil
-		s.unread = nil
-	}
+	size = copy(output, s.input.bytes)
+	s.input.consume(size)
 	return size, nil
 }
 
-func (s *socket) storeInput(input *buffer) {
-	s.input = input
-	s.unread = input.bytes
-	s.readSize = min(max(4*input.size(), minReadSize), maxReadSize)
-	s.recordReceipt(input.size())
+// readInput takes what the socket holds, where crypto/tls would take one record. It keeps no buffer for a wait.
+func (s *socket) readInput(fileDescriptor uintptr) (isDone bool) {
+	s.input.reserve(min(max(4*s.readSize, minReadSize), maxReadSize))
+	read := ReadSocket
+	if s.readSize > minReadSize {
+		// This reader may never block. An ordinary call wakes the runtime's monitor thread, which then polls the other sockets.
+		read = readOrdinarily
+	}
+	size, err := read(int(fileDescriptor), s.input.bytes[:cap(s.input.bytes)])
+	if size > 0 {
+		s.input.extend(size)
+		s.readSize = size
+		s.recordReceipt(size)
+		return true
+	}
+	s.input.release()
+	switch {
+	case errors.Is(err, syscall.EAGAIN):
+		return false
+	case errors.Is(err, syscall.EINTR):
+		return s.readInput(fileDescriptor)
+	}
+	s.readError = cmp.Or(os.NewSyscallError("read", err), io.EOF)
+	return true
 }
 
 func (s *socket) recordReceipt(size int) {
-	s.transferredSize.Add(int64(size))
-	s.receivedAt.Store(int64(clock.ReadProcessClock()))
+	if size > 0 {
+		s.transferredSize.Add(int64(size))
+		s.receivedAt.Store(int64(clock.ReadProcessClock()))
+	}
 }
 
 // Write only collects data for flush, once the socket has an owner.
 func (s *socket) Write(data []byte) (int, error) {
 	if s.owner == nil {
-		s.handshake.recordWrite()
+		if s.isInHandshake && s.writtenAt == 0 {
+			s.writtenAt = clock.ReadProcessClock()
+		}
 		return s.Conn.Write(data)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if size := s.unflushed.size(); size > maxUnflushedSize {
+	if size := len(s.unflushed.bytes); size > maxUnflushedSize {
 		return 0, fmt.Errorf("%w: unflushed_size=%d limit=%d", ErrQueueFull, size, maxUnflushedSize)
 	}
-	return copy(extendBuffer(&s.unflushed, len(data)), data), nil
+	return copy(s.unflushed.extend(len(data)), data), nil
 }
 
 // reserve makes room for the records of size bytes, so that they are copied once.
 func (s *socket) reserve(size int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.unflushed == nil {
-		s.unflushed = newBuffer(size + size/64 + 64)
-	}
+	s.unflushed.reserve(size + size/64 + 64)
 }
 
-// flush continues an incomplete flush, or else writes what Write has collected.
-// One goroutine at a time calls it.
+// flush writes what Write has collected. Unless canBlock, it may leave a remainder, and any error, to the next flush.
 func (s *socket) flush(canBlock bool) (isComplete bool, err error) {
-	if s.flushing == nil {
-		s.mutex.Lock()
-		s.flushing = s.unflushed
-		s.unflushed = nil
-		s.mutex.Unlock()
-		if s.flushing == nil {
-			return true, nil
-		}
-	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	size := 0
-	if remainder := s.flushing.bytes[s.flushedSize:]; canBlock {
-		size, err = s.Conn.Write(remainder)
-	} else if s.writer != nil {
-		size, err = s.writer.TryWrite(remainder)
+	switch {
+	case len(s.unflushed.bytes) == 0:
+	case canBlock:
+		size, err = s.Conn.Write(s.unflushed.bytes)
+	case s.raw != nil:
+		_ = s.raw.Write(s.writeUnflushed)
+	case s.tryWriter != nil:
+		size, err = s.tryWriter.TryWrite(s.unflushed.bytes)
 	}
-	if s.flushedSize += size; err == nil && s.flushedSize < s.flushing.size() {
-		return false, nil
+	s.recordWrite(size)
+	return len(s.unflushed.bytes) == 0, err
+}
+
+func (s *socket) writeUnflushed(fileDescriptor uintptr) (isDone bool) {
+	if size, err := WriteSocket(int(fileDescriptor), s.unflushed.bytes); err == nil {
+		s.recordWrite(size)
 	}
-	s.transferredSize.Add(int64(s.flushedSize))
-	s.flushing.release()
-	s.flushing = nil
-	s.flushedSize = 0
-	return true, err
+	return true
+}
+
+func (s *socket) recordWrite(size int) {
+	s.transferredSize.Add(int64(size))
+	s.unflushed.consume(size)
 }
 
 // Close sends no alert if Conn is itself a TLS connection.
@@ -166,11 +192,4 @@ func (s *socket) Close() error {
 		return secured.NetConn().Close()
 	}
 	return s.Conn.Close()
-}
-
-func (s *socket) readKernelState() (kernelState, bool) {
-	if s.descriptor == nil {
-		return kernelState{}, false
-	}
-	return readKernelState(s.descriptor.raw)
 }

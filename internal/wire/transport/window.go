@@ -36,6 +36,25 @@ type probe struct {
 	sentAt   clock.Instant
 }
 
+// admission says which frames a hop accepts.
+type admission uint8
+
+const (
+	admitAll admission = iota
+	// admitExpedited is for signaling and sparse circuits.
+	admitExpedited
+	admitNone
+)
+
+// sendBudget is what the hop accepts next.
+type sendBudget struct {
+	admission admission
+	// quantum is the size of a turn, and fragmentSize bounds the next chunk's payload.
+	quantum, fragmentSize int
+	// markDelay is the wait after which a frame gets FlagMarked.
+	markDelay time.Duration
+}
+
 // window counts a hop's bytes in flight, and decides when to probe. The bytes
 // are divided into intervals. An interval starts only below the limit, and ends with
 // a probe unless the hop is quiet. window does no I/O and is not safe for concurrent use.
@@ -58,36 +77,30 @@ func (w *window) computeInterval() int {
 		interval = min(interval, max(firstProbeInterval, w.limit.provenSize))
 	}
 	if roundTrip := w.limit.latency.Smoothed(); w.limit.isSaturated() && roundTrip > 0 {
-		interval = min(interval, int(int64(w.limit.size)*int64(probePeriod)/int64(roundTrip)))
+		interval = min(interval, scaleSize(w.limit.size, probePeriod, roundTrip))
 	}
 	return min(max(interval-interval%minProbeInterval, minProbeInterval), maxProbeInterval)
 }
 
 // hasRoom reports whether size more bytes are within the limit.
 func (w *window) hasRoom(size int, isBulk bool, now clock.Instant) bool {
-	return w.inFlight()+size <= w.selectLimit(isBulk, now) && !w.isPaced(now)
+	return w.inFlight()+size <= w.limit.get(isBulk, now) && now >= w.pacedUntil
 }
 
-func (w *window) selectLimit(isBulk bool, now clock.Instant) int {
-	if isBulk {
-		return w.limit.getBulk(now)
-	}
-	return w.limit.get(now)
-}
-
-func (w *window) isPaced(now clock.Instant) bool { return w.pacedUntil != 0 && now < w.pacedUntil }
-
-// computeBudget returns what the scheduler may send next, if anything.
-func (w *window) computeBudget(hasData bool, now clock.Instant) (budget sendBudget, canSend bool) {
+func (w *window) computeBudget(hasData bool, now clock.Instant) sendBudget {
 	interval := w.computeInterval()
-	limit := w.limit.get(now)
-	budget = sendBudget{
-		quantum:         interval,
-		fragmentSize:    max(interval-int(w.sent-w.intervalStart)-headerSize, minFragmentSize),
-		isExpeditedOnly: int(int32(w.intervalStart-w.acknowledged)) >= w.selectLimit(hasData, now) || w.isPaced(now),
-		markDelay:       max(minMarkDelay, w.limit.latency.Smoothed()),
+	budget := sendBudget{
+		quantum:      interval,
+		fragmentSize: max(interval-int(w.sent-w.intervalStart)-headerSize, minFragmentSize),
+		markDelay:    max(minMarkDelay, w.limit.latency.Smoothed()),
 	}
-	return budget, w.inFlight() < limit+interval+max(minExpeditedSize, limit/4)
+	switch limit := w.limit.get(false, now); {
+	case w.inFlight() >= limit+interval+max(minExpeditedSize, limit/4):
+		budget.admission = admitNone
+	case int(int32(w.intervalStart-w.acknowledged)) >= w.limit.get(hasData, now) || now < w.pacedUntil:
+		budget.admission = admitExpedited
+	}
+	return budget
 }
 
 // recordSent counts a chunk of size bytes, and reports whether a probe must follow it.
@@ -99,7 +112,7 @@ func (w *window) recordSent(size int, now clock.Instant) (shouldProbe bool) {
 	}
 	if w.limit.isSaturated() {
 		gain := pacingGain + 1/float64(int(1)<<(doublingRounds-w.limit.clearRounds))
-		share := float64(w.sent-w.intervalStart) / (gain * float64(w.limit.get(now)))
+		share := float64(w.sent-w.intervalStart) / (gain * float64(w.limit.get(false, now)))
 		// After a reduction, the mean round trip still includes the old queue.
 		roundTrip := min(w.limit.latency.Smoothed(), w.limit.computeAllowedRoundTrip())
 		w.pacedUntil = max(w.pacedUntil, now.Add(-maxPacingCredit)).Add(time.Duration(share * float64(roundTrip)))
@@ -107,10 +120,6 @@ func (w *window) recordSent(size int, now clock.Instant) (shouldProbe bool) {
 	w.intervalStart = w.sent
 	isQuiet := !w.limit.isSaturated() && w.inFlight() < interval
 	return !isQuiet && len(w.probes) < maxPendingProbes
-}
-
-func (w *window) recordProbe(now clock.Instant) {
-	w.probes = append(w.probes, probe{offset: w.sent, inFlight: w.inFlight(), sentAt: now})
 }
 
 // acknowledge records that the peer has received offset bytes. It reports

@@ -2,10 +2,10 @@ package transport
 
 import (
 	"encoding/binary"
-	"runtime"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/stack"
 )
 
 const (
@@ -15,8 +15,6 @@ const (
 	maxInlineWrites = 4
 	// minAcknowledgedSize is the least count of new bytes that a write acknowledges unasked.
 	minAcknowledgedSize = 2 << 10
-	// minReportedDelayUs is the least wait for the CPU that the answer to a probe reports.
-	minReportedDelayUs = 1000
 	// writeFailureGrace is how long ReadFrame may return what arrived before a write failed.
 	writeFailureGrace = time.Second
 )
@@ -35,25 +33,9 @@ func (b *Batch) Flush() {
 		b.conns[index] = nil
 		conn.mutex.Lock()
 		conn.batch = nil
-		if conn.isWriting {
-			conn.mutex.Unlock()
-			continue
-		}
-		conn.isWriting = true
-		conn.write(false)
+		conn.writeInline()
 	}
 	b.conns = b.conns[:0]
-}
-
-// owedAcknowledgment is what the reader has asked the writer to tell the peer.
-type owedAcknowledgment struct {
-	// reported is the offset of the last acknowledgment.
-	reported uint32
-	// isDue asks for an acknowledgment even if no byte is new.
-	isDue bool
-	// hasProbe says that a probe arrived at probeOffset and probeArrivalUs, after it had waited probeDelayUs to be read.
-	hasProbe                                  bool
-	probeOffset, probeArrivalUs, probeDelayUs uint32
 }
 
 // requestWrite requires mutex, as does every method below that does not lock it.
@@ -81,14 +63,9 @@ func (c *Conn) delayWrite(now clock.Instant, delay time.Duration) {
 	}
 	c.delayTimer = time.AfterFunc(delay, func() {
 		c.yielder.Yield()
-		growStack()
+		stack.GrowTo8KiB()
 		c.mutex.Lock()
-		if c.isWriting {
-			c.mutex.Unlock()
-			return
-		}
-		c.isWriting = true
-		c.write(false)
+		c.writeInline()
 	})
 }
 
@@ -99,36 +76,32 @@ func (c *Conn) cancelDelay() {
 	}
 }
 
-// growStack makes a new goroutine's stack grow once while it is shallow.
-// Otherwise it is copied several times inside each TLS write.
-//
-//go:noinline
-func growStack() {
-	var padding [5 << 10]byte
-	runtime.KeepAlive(&padding)
+// writeInline writes without blocking, unless another goroutine is writing. It unlocks mutex.
+func (c *Conn) writeInline() {
+	if c.isWriting {
+		c.mutex.Unlock()
+		return
+	}
+	c.isWriting = true
+	c.write(false)
 }
 
 // runWriter continues a write on a goroutine of its own, for the caller that set isWriting.
 func (c *Conn) runWriter() {
-	growStack()
+	stack.GrowTo8KiB()
 	_, err := c.socket.flush(true)
-	c.mutex.Lock()
-	if err != nil {
-		c.failWrite()
-	}
+	c.finishWrite(err)
 	c.write(true)
 }
 
-// write writes until nothing more may be sent. The caller has set isWriting and locked mutex, which write unlocks.
+// write writes until nothing more may be sent. The caller has set isWriting. It unlocks mutex.
 func (c *Conn) write(canBlock bool) {
-	for writeCount := 1; ; writeCount++ {
-		output := c.takeOutput()
-		if output == nil {
-			break
-		}
+	for writeCount := 1; c.prepareOutput(); writeCount++ {
+		output := c.output
+		c.output = buffer{}
 		c.mutex.Unlock()
 		isComplete := false
-		c.socket.reserve(output.size())
+		c.socket.reserve(len(output.bytes))
 		_, err := c.stream.Write(output.bytes)
 		output.release()
 		if err == nil {
@@ -138,10 +111,7 @@ func (c *Conn) write(canBlock bool) {
 			go c.runWriter()
 			return
 		}
-		c.mutex.Lock()
-		if err != nil {
-			c.failWrite()
-		}
+		c.finishWrite(err)
 	}
 	c.isWriting = false
 	// A close before the last probe is answered would reset the connection, and lose what is in flight.
@@ -152,46 +122,61 @@ func (c *Conn) write(canBlock bool) {
 	}
 }
 
-func (c *Conn) failWrite() {
-	if c.state != stateClosed {
+// finishWrite locks mutex, and ends the sending side if err is not nil.
+func (c *Conn) finishWrite(err error) {
+	c.mutex.Lock()
+	if err != nil && c.state != stateClosed {
 		c.discardFrames()
 		time.AfterFunc(writeFailureGrace, c.Close)
 	}
 }
 
-// takeOutput returns the chunks that may be written now, or nil.
-func (c *Conn) takeOutput() *buffer {
+// prepareOutput adds to output the chunks that may be written now, and reports whether it has any.
+func (c *Conn) prepareOutput() bool {
 	if c.state == stateClosed {
-		return nil
+		return false
 	}
 	c.cancelDelay()
 	if c.queue != nil {
 		c.dequeueChunks(clock.ReadProcessClock())
 	}
-	c.appendAcknowledgment()
-	output := c.output
-	c.output = nil
-	return output
+	// The hop acknowledges unasked only in a write that happens anyway.
+	if len(c.output.bytes) > 0 && c.reader.receivedCount.Load()-c.reportedCount >= minAcknowledgedSize {
+		c.acknowledgeInput()
+	}
+	if len(c.acknowledgment) > 0 {
+		copy(appendChunk(&c.output, chunkHeader{frameType: frameHop, size: len(c.acknowledgment)}), c.acknowledgment)
+		c.reportedCount = binary.BigEndian.Uint32(c.acknowledgment)
+		c.acknowledgment = c.acknowledgment[:0]
+	}
+	return len(c.output.bytes) > 0
+}
+
+// acknowledgeInput makes the next write acknowledge what has arrived, unless it answers a probe.
+func (c *Conn) acknowledgeInput() {
+	if len(c.acknowledgment) == 0 {
+		c.acknowledgment = binary.BigEndian.AppendUint32(c.acknowledgment, c.reader.receivedCount.Load())
+	}
 }
 
 func (c *Conn) dequeueChunks(now clock.Instant) {
-	for c.queue != nil && c.output.size() < maxWriteSize {
-		budget, canSend := c.window.computeBudget(c.queue.root.tiers[classData] != nil, now)
+	for len(c.output.bytes) < maxWriteSize {
+		budget := c.window.computeBudget(c.queue.root.tiers[classData] != nil, now)
 		if c.state == stateClosing {
 			// The reader may have stopped, and then no acknowledgment opens the window.
-			canSend = true
-			budget.isExpeditedOnly = false
+			budget.admission = admitAll
 		}
-		size := 0
-		if canSend {
-			size = c.queue.dequeue(&c.output, budget, now)
+		size := c.queue.dequeue(&c.output, budget, now)
+		if size > 0 && c.window.recordSent(size, now) {
+			c.appendProbe(now)
 		}
-		c.releaseEmptyQueue()
-		if size > 0 {
-			c.recordChunk(size, now)
-		} else if c.queue != nil {
-			c.window.limit.recordBlocked()
-			if c.window.isPaced(now) {
+		if c.queue.root.cost == 0 {
+			c.queue = nil
+			return
+		}
+		if size == 0 {
+			c.window.limit.saturatedRounds = saturationRounds
+			if now < c.window.pacedUntil {
 				c.delayWrite(now, c.window.pacedUntil.Sub(now))
 			} else if len(c.window.probes) == 0 {
 				c.appendProbe(now)
@@ -201,38 +186,7 @@ func (c *Conn) dequeueChunks(now clock.Instant) {
 	}
 }
 
-// recordChunk counts the last chunk of output, and reports whether it appended a probe.
-func (c *Conn) recordChunk(size int, now clock.Instant) (hasProbe bool) {
-	if hasProbe = c.window.recordSent(size, now); hasProbe {
-		c.appendProbe(now)
-	}
-	return hasProbe
-}
-
 func (c *Conn) appendProbe(now clock.Instant) {
 	appendChunk(&c.output, chunkHeader{frameType: frameHop, size: probeSize})
-	c.window.recordProbe(now)
-}
-
-// appendAcknowledgment answers a probe. Otherwise it acknowledges only in a write that happens anyway.
-func (c *Conn) appendAcknowledgment() {
-	owed := &c.owed
-	received := c.reader.receivedCount.Load()
-	switch {
-	case owed.hasProbe:
-		size := timedAcknowledgmentSize
-		if owed.probeDelayUs >= minReportedDelayUs {
-			size = lateAcknowledgmentSize
-		}
-		payload := appendChunk(&c.output, chunkHeader{frameType: frameHop, size: size})
-		binary.BigEndian.PutUint32(payload, owed.probeOffset)
-		binary.BigEndian.PutUint32(payload[4:], owed.probeArrivalUs)
-		if size == lateAcknowledgmentSize {
-			binary.BigEndian.PutUint32(payload[timedAcknowledgmentSize:], owed.probeDelayUs)
-		}
-		*owed = owedAcknowledgment{reported: owed.probeOffset}
-	case owed.isDue || c.output != nil && received-owed.reported >= minAcknowledgedSize:
-		binary.BigEndian.PutUint32(appendChunk(&c.output, chunkHeader{frameType: frameHop, size: acknowledgmentSize}), received)
-		*owed = owedAcknowledgment{reported: received}
-	}
+	c.window.probes = append(c.window.probes, probe{offset: c.window.sent, inFlight: c.window.inFlight(), sentAt: now})
 }

@@ -37,6 +37,8 @@ type witnessState struct {
 	// bareMajorityAt is the uptime at which enough peers for a quorum had been heard, if hasBareMajority.
 	bareMajorityAt  time.Duration
 	hasBareMajority bool
+	// listeningSince is the uptime from which routers could connect. It is negative if they could during the replay.
+	listeningSince time.Duration
 	// recentCounters are the durable voting counters that HardState.VouchCounter has not reached, oldest first.
 	recentCounters []timedCounter
 }
@@ -247,6 +249,11 @@ func (c *Core) getSuspension() peerv1.Suspension {
 	}
 }
 
+// SetListeningTime says for how long routers have been able to connect. ObserveRouter must have had all their reports.
+func (c *Core) SetListeningTime(duration time.Duration) {
+	c.witness.listeningSince = c.uptime - duration
+}
+
 // isReady reports whether the member serves. After a start, either a renewal
 // proves that its state covers all that it served before, or routers have had
 // time to object. Peers alone may not have heard the last counter.
@@ -258,7 +265,7 @@ func (c *Core) isReady() bool {
 	case !renewal.renewed:
 		return c.uptime >= unknownAgeWait
 	case renewal.resumed:
-		return c.uptime >= witnessWait
+		return c.uptime-c.witness.listeningSince >= witnessWait
 	default:
 		return true
 	}

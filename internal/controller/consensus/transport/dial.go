@@ -9,8 +9,8 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/wire/netdial"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
 )
 
@@ -19,7 +19,7 @@ const snapshotIdleTimeout = 5 * time.Second
 
 func (t *Transport) dialTLS(ctx context.Context, address string) (*tls.Conn, error) {
 	config := t.credentials.Load().ClientTLS(protocol.Peer, pki.RoleController)
-	secured, _, err := netdial.DialTLS(ctx, t.options.Network.Dial, address, config, dialTimeout)
+	secured, _, err := transport.DialTimedTLS(ctx, t.options.Network, address, config, dialTimeout)
 	return secured, err
 }
 

@@ -1,11 +1,9 @@
 package schedule
 
 import (
-	"context"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/overload"
 )
 
 // A cheap task costs less than reading it, so handing it to a worker only adds
@@ -15,10 +13,7 @@ import (
 const (
 	inlinePeriod    = 50 * time.Millisecond
 	maxInlineBudget = 1024
-	probeInterval   = 20 * time.Millisecond
-	// idleProbeInterval replaces probeInterval while sockets hardly wait.
-	idleProbeInterval = 10 * probeInterval
-	maxPollDelay      = 50 * time.Millisecond
+	maxPollDelay    = 50 * time.Millisecond
 )
 
 // AdmitInline reports whether the submitter may run a cheap task itself, because its lane
@@ -35,27 +30,13 @@ func (s *Scheduler) AdmitInline(source *Source, class Class, arrivedAt clock.Ins
 	return own.inlineCount <= s.inlineBudget.Load()
 }
 
-// adjustInlineBudget ignores a single long delay, which a collection or a sweep causes too.
-func (s *Scheduler) adjustInlineBudget(latestDelay time.Duration) {
+// AdjustInlineBudget takes each overload.MeasureInputDelay. It ignores a single long delay,
+// which a collection or a sweep causes too. Calls must not overlap.
+func (s *Scheduler) AdjustInlineBudget(latestDelay time.Duration) {
 	budget, pollDelay := s.inlineBudget.Load(), min(latestDelay, s.previousPollDelay)
 	if s.previousPollDelay = latestDelay; pollDelay > maxPollDelay {
 		s.inlineBudget.Store(int32(time.Duration(budget) * maxPollDelay / pollDelay * 3 / 4))
 	} else {
 		s.inlineBudget.Store(min(budget+1+budget/8, maxInlineBudget))
-	}
-}
-
-// probeInput adjusts the inline budget until ctx ends.
-func (s *Scheduler) probeInput(ctx context.Context) {
-	for interval := probeInterval; ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(interval):
-		}
-		s.adjustInlineBudget(overload.MeasureInputDelay())
-		if interval = probeInterval; s.inlineBudget.Load() == maxInlineBudget && s.previousPollDelay < maxPollDelay/10 {
-			interval = idleProbeInterval
-		}
 	}
 }

@@ -54,6 +54,9 @@ func (c Class) isBulk() bool { return c == Reroute || c == Background }
 const (
 	maxTurnLength = 32
 
+	// burstDelay is long enough for the readers to queue what has waited in the kernel during a stall.
+	burstDelay = 40 * time.Millisecond
+
 	minRetryDelay = 50 * time.Millisecond
 	maxRetryDelay = 250 * time.Millisecond
 
@@ -83,9 +86,9 @@ type Source struct {
 	lanes [classCount]lane
 }
 
-// lane is one source's queue in one class. Its tasks run one at a time, and those of one identity in order.
+// lane is one source's queue in one class. Outside the class Login its tasks run one at a time, and those of one identity in order.
 type lane struct {
-	// isScheduled means that the lane is in its class's queue or on a worker. It is written under Scheduler.mutex, which guards tasks.
+	// isScheduled means that the lane is in its class's queue or keeps its turn on a worker. It is written under Scheduler.mutex, which guards tasks.
 	isScheduled atomic.Bool
 	tasks       fairqueue.Queue[uint32, Task]
 	// inlineCount counts the tasks of AdmitInline in the inlinePeriod until periodEnd.
@@ -107,7 +110,7 @@ type Scheduler struct {
 	readClock    func() clock.Instant
 	inlineBudget atomic.Int32
 	_            [64]byte // Keeps inlineBudget out of the cache line of mutex.
-	// previousPollDelay belongs to probeInput.
+	// previousPollDelay belongs to AdjustInlineBudget.
 	previousPollDelay time.Duration
 
 	// mutex is a leaf: no task runs under it.
@@ -121,6 +124,8 @@ type Scheduler struct {
 	// level spaces the logins of each router, which are most of the public-key work. load is its last value.
 	level overload.Level
 	load  atomic.Pointer[wirev1.Load]
+	// burstLength is the number of queued logins when one last waited for less than burstDelay.
+	burstLength int
 }
 
 // New returns a Scheduler with no workers. node names the controller in refusals.
@@ -143,7 +148,7 @@ func (s *Scheduler) Run(ctx context.Context, workerCount int) {
 			}
 		})
 	}
-	s.probeInput(ctx)
+	<-ctx.Done()
 	s.mutex.Lock()
 	s.isClosed = true
 	s.mutex.Unlock()
@@ -173,9 +178,16 @@ func (s *Scheduler) Load() *wirev1.Load {
 	return s.level.Load()
 }
 
+// updateLevel starts a level only for a backlog that keeps growing, or nears the timeout. One from a stall or a takeover drains
+// by itself, and a level would make routers hold logins back for a second after it.
 func (s *Scheduler) updateLevel(now clock.Instant) {
+	logins := &s.classes[Login]
+	if logins.queuedCount == 0 || logins.delay < burstDelay {
+		s.burstLength = logins.queuedCount
+	}
 	var backlog overload.Backlog
-	if logins := &s.classes[Login]; logins.queuedCount > 0 {
+	isPersistent := logins.queuedCount > 2*s.burstLength || logins.delay > overload.RefusalTimeout/2
+	if logins.queuedCount > 0 && (isPersistent || s.level.Load() != nil) {
 		backlog = overload.Backlog{Delay: logins.delay, Length: logins.queuedCount, KeyCount: max(logins.lanes.Len(), 1)}
 	}
 	s.level.Update(now, backlog)
@@ -256,6 +268,10 @@ func (s *Scheduler) startTurn(next *turn) bool {
 		s.idleBulkCount--
 	} else if next.class == Login {
 		s.level.RecordStarts(len(next.accepted))
+		// A login costs too much for one router's to share one worker, and none depends on an earlier one.
+		if s.scheduleLane(next.lane, class); next.lane.tasks.Len() > 0 {
+			s.laneScheduled.Signal()
+		}
 		s.updateLevel(next.startedAt)
 	}
 	return true
@@ -278,7 +294,9 @@ func (s *Scheduler) runTurn(current *turn) {
 	if current.class.isBulk() {
 		s.idleBulkCount++
 	}
-	s.scheduleLane(current.lane, class)
+	if current.class != Login {
+		s.scheduleLane(current.lane, class)
+	}
 }
 
 // selectClass returns the backlogged class that is furthest below its share, or classCount.

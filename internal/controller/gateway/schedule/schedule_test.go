@@ -198,17 +198,17 @@ func TestInlineBudgetFollowsPollDelay(t *testing.T) {
 		return count
 	}
 	for range 100 {
-		sim.scheduler.adjustInlineBudget(maxPollDelay)
+		sim.scheduler.AdjustInlineBudget(maxPollDelay)
 	}
 	if count := countInline(); count != maxInlineBudget {
 		t.Errorf("inline count = %d, expected %d", count, maxInlineBudget)
 	}
-	sim.scheduler.adjustInlineBudget(time.Second)
+	sim.scheduler.AdjustInlineBudget(time.Second)
 	if count := countInline(); count != maxInlineBudget {
 		t.Errorf("after one long poll delay, inline count = %d, expected %d", count, maxInlineBudget)
 	}
 	for range 10 {
-		sim.scheduler.adjustInlineBudget(2 * maxPollDelay)
+		sim.scheduler.AdjustInlineBudget(2 * maxPollDelay)
 	}
 	if count := countInline(); count != 0 {
 		t.Errorf("after a long poll delay, inline count = %d, expected 0", count)
@@ -228,4 +228,39 @@ func TestBulkWorkLeavesWorkersFree(t *testing.T) {
 	if len(started) != 0 {
 		t.Error("both workers ran bulk tasks")
 	}
+}
+
+func TestLoginsOfOneRouterUseEveryWorker(t *testing.T) {
+	const workerCount = 4
+	sim, router := newSimulation(), &source{lane: &Source{}, class: Login}
+	sim.submit(router, workerCount*classes[Login].turnLength)
+	for worker := range workerCount {
+		if sim.scheduler.selectClass() != Login {
+			t.Fatalf("worker=%d has no turn, with queued_count=%d", worker, sim.scheduler.QueuedCount())
+		}
+		sim.scheduler.startTurn(new(turn))
+	}
+}
+
+// The logins of 150 ms arrive at once, at a controller that is two thirds busy.
+func TestBurstThatDrainsSetsNoLevel(t *testing.T) {
+	const routerCount, cost = 600, 167 * time.Microsecond
+	sim := newSimulation()
+	var routers []*source
+	for router := range uint64(routerCount) {
+		routers = append(routers, &source{lane: &Source{ID: router}, class: Login, cost: cost})
+	}
+	next := 0
+	offerLogins := func(count int) {
+		for ; count > 0; count-- {
+			sim.submit(routers[next%routerCount], 1)
+			next++
+		}
+	}
+	offerLogins(4 * 150)
+	sim.runFor(time.Second, func() {
+		if offerLogins(4); sim.scheduler.Load() != nil {
+			t.Fatalf("load=%v at time=%s, expected none", sim.scheduler.Load(), time.Duration(sim.now))
+		}
+	})
 }

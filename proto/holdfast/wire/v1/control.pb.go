@@ -13,12 +13,14 @@
 package wirev1
 
 import (
-	v1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+
+	v1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
 const (
@@ -826,8 +828,8 @@ func (*ControllerMessage_Path) isControllerMessage_Body() {}
 func (*ControllerMessage_Blocks) isControllerMessage_Body() {}
 
 // Hello is a router's first message. A full LinkReport, PresenceReport and
-// DeviceReport follow. A controller accepts it even while it is not ready, because it may
-// need the router as a witness.
+// DeviceReport follow its answer. A controller accepts it even while it is not ready,
+// because it may need the router as a witness.
 type Hello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random for each start of the router process.
@@ -3425,7 +3427,7 @@ type LookupReply struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Index  uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Digest []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
-	// An encoded ServiceView, or the API's directory message. Empty if digest equals the request's.
+	// An encoded ServiceView, which is empty if digest equals the request's, or the API's directory message, which has no digest.
 	View          []byte `protobuf:"bytes,3,opt,name=view,proto3" json:"view,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

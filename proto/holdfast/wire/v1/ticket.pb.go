@@ -1021,7 +1021,9 @@ type RouteEntry struct {
 	Key    *RouteKey              `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Routes []*Route               `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"`
 	// If there is no route: one over a direct link to each egress that, like the ingress, has no link to a transit router.
-	DirectRoutes  []*Route `protobuf:"bytes,60,rep,name=direct_routes,json=directRoutes,proto3" json:"direct_routes,omitempty"`
+	DirectRoutes []*Route `protobuf:"bytes,60,rep,name=direct_routes,json=directRoutes,proto3" json:"direct_routes,omitempty"`
+	// Some route outlasts the loss of any one region's transit routers.
+	IsRedundant   bool `protobuf:"varint,61,opt,name=is_redundant,json=isRedundant,proto3" json:"is_redundant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1075,6 +1077,13 @@ func (x *RouteEntry) GetDirectRoutes() []*Route {
 		return x.DirectRoutes
 	}
 	return nil
+}
+
+func (x *RouteEntry) GetIsRedundant() bool {
+	if x != nil {
+		return x.IsRedundant
+	}
+	return false
 }
 
 // Route lists router IDs, ingress first. It has one router if the ingress is the egress.
@@ -1240,12 +1249,13 @@ const file_holdfast_wire_v1_ticket_proto_rawDesc = "" +
 	"is_unheard\x18= \x01(\bR\tisUnheard\"8\n" +
 	"\bRouteKey\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x16\n" +
-	"\x06second\x18\x02 \x01(\rR\x06second\"\xa9\x01\n" +
+	"\x06second\x18\x02 \x01(\rR\x06second\"\xcc\x01\n" +
 	"\n" +
 	"RouteEntry\x12,\n" +
 	"\x03key\x18\x01 \x01(\v2\x1a.holdfast.wire.v1.RouteKeyR\x03key\x12/\n" +
 	"\x06routes\x18\x02 \x03(\v2\x17.holdfast.wire.v1.RouteR\x06routes\x12<\n" +
-	"\rdirect_routes\x18< \x03(\v2\x17.holdfast.wire.v1.RouteR\fdirectRoutes\"\x8d\x01\n" +
+	"\rdirect_routes\x18< \x03(\v2\x17.holdfast.wire.v1.RouteR\fdirectRoutes\x12!\n" +
+	"\fis_redundant\x18= \x01(\bR\visRedundant\"\x8d\x01\n" +
 	"\x05Route\x12\x18\n" +
 	"\arouters\x18\x01 \x03(\rR\arouters\x12\"\n" +
 	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUs\x12%\n" +

@@ -389,6 +389,7 @@ func (m *RouteEntry) CloneVT() *RouteEntry {
 	}
 	r := new(RouteEntry)
 	r.Key = m.Key.CloneVT()
+	r.IsRedundant = m.IsRedundant
 	if rhs := m.Routes; rhs != nil {
 		tmpContainer := make([]*Route, len(rhs))
 		for k, v := range rhs {
@@ -943,6 +944,9 @@ func (this *RouteEntry) EqualVT(that *RouteEntry) bool {
 				return false
 			}
 		}
+	}
+	if this.IsRedundant != that.IsRedundant {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1871,6 +1875,18 @@ func (m *RouteEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRedundant {
+		i--
+		if m.IsRedundant {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
 	if len(m.DirectRoutes) > 0 {
 		for iNdEx := len(m.DirectRoutes) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.DirectRoutes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2359,6 +2375,9 @@ func (m *RouteEntry) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsRedundant {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4792,6 +4811,26 @@ func (m *RouteEntry) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRedundant", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRedundant = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,9 +1,13 @@
 package transport
 
 import (
+	"context"
+	"crypto/tls"
+	"errors"
 	"net"
 	"net/netip"
 	"sync"
+	"time"
 )
 
 const (
@@ -41,9 +45,6 @@ func (l *handshakeLimiter) tryAcquire(source netip.Prefix) bool {
 	if l.totalCount >= limit {
 		return false
 	}
-	if l.sourceCounts == nil {
-		l.sourceCounts = map[netip.Prefix]int{}
-	}
 	l.totalCount++
 	l.sourceCounts[source]++
 	return true
@@ -55,5 +56,36 @@ func (l *handshakeLimiter) release(source netip.Prefix) {
 	l.totalCount--
 	if l.sourceCounts[source]--; l.sourceCounts[source] == 0 {
 		delete(l.sourceCounts, source)
+	}
+}
+
+// ServeTLS accepts connections until listener is closed, and calls handle in a
+// new goroutine for each completed handshake. handle owns the connection.
+func ServeTLS(listener net.Listener, config *tls.Config, handle func(*tls.Conn)) {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	pending := handshakeLimiter{sourceCounts: map[netip.Prefix]int{}}
+	for {
+		conn, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			// Typically EMFILE, which ends when other connections close.
+			time.Sleep(50 * time.Millisecond)
+			continue
+		}
+		source := ParseSource(conn.RemoteAddr())
+		if !pending.tryAcquire(source) {
+			_ = conn.Close()
+			continue
+		}
+		go func() {
+			defer pending.release(source)
+			if secured, err := runHandshake(ctx, conn, config, tls.Server); err == nil {
+				// A new goroutine does not inherit the handshake's large stack.
+				go handle(secured)
+			}
+		}()
 	}
 }

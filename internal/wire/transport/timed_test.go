@@ -1,4 +1,4 @@
-package netdial
+package transport
 
 import (
 	"context"
@@ -10,6 +10,12 @@ import (
 	"testing"
 	"time"
 )
+
+type dialerFunc func(ctx context.Context, address string) (net.Conn, error)
+
+func (f dialerFunc) Dial(ctx context.Context, address string) (net.Conn, error) {
+	return f(ctx, address)
+}
 
 func TestSlowLookupDoesNotUseTheStepTimeout(t *testing.T) {
 	t.Parallel()
@@ -28,7 +34,7 @@ func TestSlowLookupDoesNotUseTheStepTimeout(t *testing.T) {
 	}
 	config := server.Client().Transport.(*http.Transport).TLSClientConfig.Clone()
 	config.ServerName = "example.com"
-	conn, _, err := DialTLS(t.Context(), dial, "controller.invalid.:443", config, stepTimeout)
+	conn, _, err := DialTimedTLS(t.Context(), dialerFunc(dial), "controller.invalid.:443", config, stepTimeout)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -40,7 +46,7 @@ func TestSilentServerEndsTheHandshake(t *testing.T) {
 	server := httptest.NewUnstartedServer(nil)
 	defer server.Close()
 	clientConfig := &tls.Config{ServerName: "example.com"}
-	if _, _, err := DialTLS(t.Context(), Dial, server.Listener.Addr().String(), clientConfig, 100*time.Millisecond); !errors.Is(err, context.DeadlineExceeded) {
+	if _, _, err := DialTimedTLS(t.Context(), TCP{}, server.Listener.Addr().String(), clientConfig, 100*time.Millisecond); !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("error = %v, expected %v", err, context.DeadlineExceeded)
 	}
 }

@@ -2,7 +2,6 @@ package netdial
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -11,12 +10,8 @@ import (
 	"time"
 )
 
-const (
-	// lookupTimeout lets the resolver outwait silent name servers, at 5 s each by default.
-	lookupTimeout = 30 * time.Second
-	// handshakeRoundTrips is how many times as long as the TCP connect a TLS handshake may take.
-	handshakeRoundTrips = 4
-)
+// lookupTimeout lets the resolver outwait silent name servers, at 5 s each by default.
+const lookupTimeout = 30 * time.Second
 
 // DialFunc opens a TCP connection to a HOST:PORT.
 type DialFunc func(ctx context.Context, address string) (net.Conn, error)
@@ -44,26 +39,4 @@ func DialTimed(ctx context.Context, dial DialFunc, address string, timeout time.
 		return nil, 0, fmt.Errorf("connect to %s: %w", address, context.Cause(ctx))
 	}
 	return socket, time.Since(*connectStart.Load()), err
-}
-
-// DialTLS connects to address and returns the duration of the TLS handshake, which is about
-// one round trip. The TCP connect and the handshake each get stepTimeout, and the handshake
-// more on a slow path. Name resolution has a separate timeout.
-func DialTLS(ctx context.Context, dial DialFunc, address string, config *tls.Config, stepTimeout time.Duration) (*tls.Conn, time.Duration, error) {
-	socket, connectTime, err := DialTimed(ctx, dial, address, stepTimeout)
-	if err != nil {
-		return nil, 0, err
-	}
-	handshakeStart := time.Now()
-	ctx, cancel := context.WithTimeout(ctx, max(stepTimeout, handshakeRoundTrips*connectTime))
-	defer cancel()
-	conn := tls.Client(socket, config)
-	if err := conn.HandshakeContext(ctx); err != nil {
-		_ = socket.Close()
-		if ctx.Err() != nil {
-			err = context.Cause(ctx)
-		}
-		return nil, 0, fmt.Errorf("TLS handshake with %s: %w", address, err)
-	}
-	return conn, time.Since(handshakeStart), nil
 }

@@ -1,0 +1,168 @@
+package endpoint
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/endpoint/secure"
+	"github.com/wirrin-logistics/holdfast/internal/endpoint/stream"
+	"github.com/wirrin-logistics/holdfast/internal/overload"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+)
+
+// pendingOpen is an open of a stream that does not exist. Until its turn it costs a copy, and nothing else.
+//
+//	queued --its turn, with no session--> waits for the handshake --> admitted
+//	queued --its turn, or shed, with a session----------------------> admitted or refused
+//	queued --closed, denied, or shed with no session----------------> dropped, and the client repeats it
+type pendingOpen struct {
+	flags   protocol.Flags
+	header  protocol.Header
+	segment []byte
+	// envelope aliases segment.
+	envelope secure.Envelope
+	// alternate is nil, or the latest copy that differs. A router may have altered this one, and not that.
+	alternate *pendingOpen
+
+	// content is nil until the open is known to be authentic. key is that of the stream's later segments.
+	content *stream.Segment
+	key     secure.StreamKey
+}
+
+// handleOpen applies a KindOpen.
+func (l *Listener) handleOpen(now clock.Instant, flags protocol.Flags, header *protocol.Header, segment []byte) {
+	var envelope secure.Envelope
+	if envelope.Parse(segment) != nil || !envelope.IsOpen() || len(segment) > protocol.MaxOpenSize || l.service == 0 {
+		return
+	}
+	if host := l.streams.Get(envelope.Stream); host != nil {
+		// The second copy of the first open brings nothing new, so it is not decrypted.
+		if isSecondCopy := envelope.Counter == 1 && host.IsNewest(2); !isSecondCopy {
+			l.deliverSegment(now, flags, header, host, &envelope)
+		}
+		return
+	}
+	first := l.pendingOpens.Get(header.Circuit())
+	if first != nil && (bytes.Equal(first.segment, segment) || len(segment) > protocol.MaxDuplicatedOpenSize) {
+		return
+	}
+	open := &pendingOpen{flags: flags, header: *header, segment: bytes.Clone(segment)}
+	open.header.Pass = nil
+	_ = open.envelope.Parse(open.segment) // The original was well formed.
+	source, timeout := l.sessions.Get(envelope.Stream.Session), overload.RefusalTimeout
+	switch {
+	case first != nil:
+		first.alternate = open
+		return
+	case source == nil && envelope.Form != secure.FormHello:
+		l.closeCircuit(header, errUnknownStream)
+		return
+	case source == nil:
+		timeout = overload.DropTimeout
+	case source.caller == nil || source.seen.Contains(envelope.Stream.Number):
+		// Repeating an answer needs no turn.
+		l.admitOpen(now, open, source, nil)
+		return
+	}
+	l.pendingOpens.Set(header.Circuit(), open)
+	l.endpoint.scheduler.Submit(now, overload.Task{
+		Key: uint64(header.Identity), Size: len(segment) + protocol.MaxDuplicatedOpenSize, Timeout: timeout,
+		Run: func(now clock.Instant, refusal error) { l.startOpen(now, open, refusal) },
+	})
+}
+
+// startOpen gives open its turn, or sheds it. Without a handshake no refusal can be authenticated.
+func (l *Listener) startOpen(now clock.Instant, open *pendingOpen, refusal error) {
+	isPending := l.pendingOpens.Get(open.header.Circuit()) == open
+	if isPending && refusal == nil && !l.sessions.Has(open.envelope.Stream.Session) {
+		l.awaitHandshake(now, open)
+	} else {
+		l.finishOpen(now, open, refusal)
+	}
+}
+
+// finishOpen admits or refuses open, unless its circuit was closed or it has no session.
+func (l *Listener) finishOpen(now clock.Instant, open *pendingOpen, refusal error) {
+	if l.pendingOpens.Get(open.header.Circuit()) != open {
+		return
+	}
+	l.pendingOpens.Delete(open.header.Circuit())
+	source := l.sessions.Get(open.envelope.Stream.Session)
+	if refusal != nil {
+		l.sendLoad(now, &open.header)
+	}
+	if l.streams.Has(open.envelope.Stream) {
+		// The stream has moved to this circuit while both opens waited.
+		l.handleOpen(now, open.flags, &open.header, open.segment)
+	} else if source != nil {
+		l.admitOpen(now, open, source, refusal)
+	}
+	if other := open.alternate; other != nil && open.content == nil && refusal == nil {
+		l.handleOpen(now, other.flags, &other.header, other.segment)
+	}
+}
+
+// admitOpen creates or refuses a stream, at most once for each number. refusal is nil unless the open was shed.
+func (l *Listener) admitOpen(now clock.Instant, open *pendingOpen, source *session, refusal error) {
+	header, number := &open.header, open.envelope.Stream.Number
+	if source.caller == nil {
+		l.answerOpen(header, source.sealRefusal(number, source.refusal.cause))
+		return
+	}
+	if !isLabeledWith(header, source.caller) || l.findStream(header) != nil || !source.decryptOpen(open) {
+		return
+	}
+	if open.envelope.Form == secure.FormOpen {
+		source.reply = nil
+	}
+	incoming := open.content
+	if source.confirmed.Contains(number) || !incoming.Has(stream.FlagCreate) {
+		l.closeCircuit(header, errUnknownStream)
+		return
+	}
+	if err := cmp.Or(source.recordOpen(number), refusal, l.checkOpen(now, source, getNetwork(incoming.Has(stream.FlagPacketFlow)))); err != nil {
+		l.answerOpen(header, source.sealRefusal(number, err))
+		return
+	}
+	host := &hostEnd{listener: l, caller: source.caller, account: source.account, session: source}
+	host.id, host.key = open.envelope.Stream, open.key
+	host.Initialize(host, true, incoming)
+	l.streams.Set(host.id, host)
+	l.openCount++
+	l.endpoint.charge(header.Identity, usage{streamCount: 1})
+	if host.attach(now, open.flags, header, incoming); !host.HasEnded() {
+		l.config.Accept(now, &host.Stream)
+	}
+}
+
+// checkOpen returns an error unless source may have another stream.
+func (l *Listener) checkOpen(now clock.Instant, source *session, network string) error {
+	e := l.endpoint
+	err := cmp.Or(e.trust.NewVerifier().CheckCaller(source.caller), l.checkRanges())
+	if errors.Is(err, apierror.UnknownKey) {
+		e.requestKeyRefresh(now)
+	}
+	switch expected := cmp.Or(l.config.Network, network); {
+	case err != nil:
+		return err
+	case network != expected:
+		return apierror.New(apierror.Rejected, "the host accepts network=%s, not %s", expected, network)
+	case l.isDraining:
+		return apierror.New(apierror.Rejected, "the listener of service=%q is closed", l.config.Service)
+	case !isWithinShare(source.account.streamCount, e.config.StreamLimit, e.usage.streamCount, maxStreamCount):
+		return cmp.Or[error](l.refusal, apierror.New(apierror.Overloaded, "identity=%q has too many streams at this host: count=%d limit=%d",
+			source.caller.Name(), source.account.streamCount, e.config.StreamLimit))
+	}
+	return l.refusal
+}
+
+// answerOpen sends segment on the reverse path of an open that has created no stream.
+func (l *Listener) answerOpen(open *protocol.Header, segment []byte) {
+	header := open.NewReply(protocol.KindSegment)
+	header.Identity = open.Identity
+	header.Sequence = open.Sequence
+	l.send(0, &header, segment)
+}

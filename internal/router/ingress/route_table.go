@@ -1,0 +1,216 @@
+package ingress
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/ordered"
+	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+const (
+	maxRouteBatchSize = 256
+	// lossNoticeTimeout is the time after the loss of a router by which even a busy controller has noticed and announced it.
+	lossNoticeTimeout = 8 * time.Second
+)
+
+// routeTable holds the route entries, and decides when to ask the controllers for which.
+type routeTable struct {
+	*environment
+	entries   ordered.Map[routeKey, *routeEntry]
+	refreshes *controllers.Batcher[*routeEntry]
+	// avoidedRouters holds the hints for the next RouteRequest, oldest first.
+	avoidedRouters []uint32
+	// newLinksAt is when a controller last announced a new link, and linkUpAt when one of this router's came up or changed its length.
+	newLinksAt, linkUpAt clock.Instant
+	// directPeers holds the egresses that may share the site. Only an attempt at a link shows which of them do.
+	directPeers map[ids.Router]*directPeer
+}
+
+func newRouteTable(shared *environment) *routeTable {
+	t := &routeTable{environment: shared, directPeers: map[ids.Router]*directPeer{}}
+	t.refreshes = controllers.NewBatcher(t.pool, controllers.BatchOptions[*routeEntry]{
+		MaxSize: maxRouteBatchSize, Interval: protocol.HeartbeatInterval, IsLive: (*routeEntry).isNeeded,
+		IsIncomplete: func(entry *routeEntry) bool { return entry.isUnknown },
+		NewRequest: func(entries []*routeEntry) *wirev1.RouterMessage {
+			request := &wirev1.RouteRequest{AvoidRouters: t.avoidedRouters}
+			for _, entry := range entries {
+				request.Keys = append(request.Keys, &wirev1.RouteKey{First: uint32(entry.key[0]), Second: uint32(entry.key[1])})
+			}
+			return &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Routes{Routes: request}}
+		},
+		HandleReply: func(now clock.Instant, _ []*routeEntry, _ *wirev1.RouterMessage, message *wirev1.ControllerMessage) uint64 {
+			if message.GetRoutes() == nil {
+				return 0
+			}
+			t.store(now, message.GetRoutes().Routes, true)
+			// A route grants nothing, so no revocation outdates it.
+			return math.MaxUint64
+		},
+	})
+	return t
+}
+
+func (t *routeTable) acquire(key routeKey, user *listener) *routeEntry {
+	entry := t.entries.Get(key)
+	if entry == nil {
+		entry = &routeEntry{table: t, key: key, requestedAt: -clock.Instant(downTime)}
+		entry.announcement.Fire = entry.announce
+		t.entries.Set(key, entry)
+	}
+	entry.users.Set(user, user)
+	return entry
+}
+
+func (e *routeEntry) release(user *listener) {
+	if e.users.Delete(user); e.users.Len() == 0 {
+		e.table.entries.Delete(e.key)
+		e.table.refreshes.Remove(e)
+	}
+}
+
+// store applies a controller's entries. One that hears fewer routers does not take the
+// redundancy of routes that work, and routes that come with a ticket must be better.
+func (t *routeTable) store(now clock.Instant, entries []*wirev1.RouteEntry, wasRequested bool) {
+	for _, received := range entries {
+		t.storeDirectPeers(slices.Concat(received.Routes, received.DirectRoutes))
+		entry := t.entries.Get(routeKey{ids.Router(received.Key.GetFirst()), ids.Router(received.Key.GetSecond())})
+		if entry == nil {
+			continue
+		}
+		entry.isUnknown = len(received.Routes) == 0
+		isAccepted := !entry.isComplete() || now < max(entry.routes[0].downUntil, entry.routes[1].downUntil) || t.areLinksStable(now) && entry.isImprovedBy(received)
+		if wasRequested {
+			entry.answeredAt = now
+			isAccepted = received.IsRedundant || !entry.isRedundant || entry.needsReplacement() || len(t.avoidedRouters) > 0
+		}
+		if isAccepted && !entry.isUnknown {
+			entry.replaceRoutes(now, received.Routes)
+			entry.isRedundant = received.IsRedundant
+			entry.answeredAt = now
+			if sum := entry.routes[0].roundTrip + entry.routes[1].roundTrip; entry.isRedundant && entry.isComplete() && t.areLinksStable(now) {
+				entry.leastRoundTrips = min(cmp.Or(entry.leastRoundTrips, sum), sum)
+			}
+		}
+		// A hint may name a healthy router, and so leave the controller no disjoint pair until it expires.
+		if wasRequested && len(t.avoidedRouters) > 0 && !entry.isRedundant {
+			t.refreshes.Add(entry, now.Add(protocol.HeartbeatInterval))
+		}
+		// The news of a link may have overtaken this answer, or come from another controller.
+		if !entry.isComplete() && now.Sub(t.newLinksAt) < protocol.HeartbeatInterval {
+			t.refreshes.Add(entry, now.Add(protocol.ReportInterval/2))
+		}
+		entry.storeDirectRoutes(now, received.DirectRoutes)
+	}
+}
+
+// sweep asks for each entry that may improve, until an answer is downTime younger than the last new link.
+func (t *routeTable) sweep(now clock.Instant) {
+	for _, entry := range t.entries.Values() {
+		if entry.answeredAt.Sub(max(t.newLinksAt, t.linkUpAt)) < downTime && t.areLinksStable(now) && entry.isImprovable() && entry.isNeeded() {
+			t.refreshes.AddOptional(entry)
+		}
+	}
+}
+
+// areLinksStable reports whether routes that work may be replaced. A router that has just started is busy with its neighbors' handshakes.
+func (t *routeTable) areLinksStable(now clock.Instant) bool { return now.Sub(t.linkUpAt) >= downTime }
+
+// failRoutes fails every route over one of lostLinks, in either direction, or through one of the transit routers lostRouters.
+// Both ends of a link report its failure to the controllers themselves.
+func (t *routeTable) failRoutes(now clock.Instant, lostLinks map[protocol.Hop]bool, lostRouters []uint32) {
+	// Entries in use come last, and so are asked for first.
+	unused := t.entries.Select(func(entry *routeEntry) bool { return !entry.isInUse() })
+	for _, entry := range append(unused, t.entries.Select((*routeEntry).isInUse)...) {
+		for index := range entry.routes {
+			current := &entry.routes[index]
+			for hop := 1; hop < current.path.Len(); hop++ {
+				from, to := current.path.At(hop-1), current.path.At(hop)
+				if hop > 1 && slices.Contains(lostRouters, uint32(from)) {
+					current.avoidedUntil = now.Add(downTime)
+				} else if !lostLinks[protocol.Hop{From: from, To: to}] && !lostLinks[protocol.Hop{From: to, To: from}] {
+					continue
+				}
+				entry.failRoute(now, index)
+			}
+		}
+	}
+}
+
+// handleLinkUp follows a link of this router that has come up, or changed its length.
+func (t *routeTable) handleLinkUp(now clock.Instant) {
+	t.linkUpAt = now
+	for _, known := range t.directPeers {
+		known.backoff.Reset()
+		known.retryAt = 0
+	}
+	for _, entry := range t.entries.Values() {
+		entry.leastRoundTrips = 0
+		for _, user := range entry.users.Select((*listener).isUnreachable) {
+			user.reprobe(now)
+		}
+	}
+}
+
+func (t *routeTable) recheck(now clock.Instant, changes *wirev1.Changes) {
+	lostLinks := map[protocol.Hop]bool{}
+	for _, lost := range changes.LostLinks {
+		if ids.Router(lost.From) == t.Self || ids.Router(lost.To) == t.Self {
+			t.links.ProbeLinks(now)
+		}
+		lostLinks[protocol.Hop{From: ids.Router(lost.From), To: ids.Router(lost.To)}] = true
+	}
+	if len(lostLinks)+len(changes.AvoidedRouters) > 0 {
+		t.failRoutes(now, lostLinks, changes.AvoidedRouters)
+	}
+	if changes.HasNewLinks {
+		t.newLinksAt = now
+		for _, entry := range t.entries.Select((*routeEntry).needsReplacement) {
+			t.refreshes.Add(entry, now)
+		}
+	}
+}
+
+// suspectEgresses follows the silence of a link. Egresses that were nearer than any link that still works and was heard from heardSince on,
+// and have no other route of a similar length, may have failed with all the transit routers of their region.
+func (t *routeTable) suspectEgresses(now, heardSince clock.Instant) {
+	nearest := t.links.FindLeastUplinkRoundTrip(heardSince)
+	dueAt := now.Add(lossNoticeTimeout)
+	for _, entry := range t.entries.Values() {
+		for index := range entry.routes {
+			first, other := &entry.routes[index], &entry.routes[1-index]
+			hasSimilarRoute := other.isUsable(now) && !isMuchSlower(other.roundTrip, first.roundTrip)
+			if first.path.Len() > 1 && first.roundTrip < nearest && !hasSimilarRoute {
+				entry.isSuspect = true
+				entry.noticeDueAt = dueAt
+				if entry.isNeeded() {
+					// An egress that answers spares the next open its wait.
+					entry.probeRoute(now, 1-index)
+				}
+			}
+		}
+	}
+	t.runAt(dueAt, func(now clock.Instant) {
+		for _, entry := range t.entries.Select(func(entry *routeEntry) bool { return entry.noticeDueAt == dueAt }) {
+			entry.clearSuspicion(now)
+			// No controller could have announced the loss.
+			entry.isSuspect = !t.pool.IsAvailable()
+		}
+	})
+}
+
+// avoidRouters makes the transit routers of path hints for downTime.
+func (t *routeTable) avoidRouters(now clock.Instant, path protocol.Path) {
+	for hop := 1; hop < path.Len()-1; hop++ {
+		if router := uint32(path.At(hop)); !slices.Contains(t.avoidedRouters, router) {
+			t.avoidedRouters = append(t.avoidedRouters, router)
+			t.runAt(now.Add(downTime), func(clock.Instant) { t.avoidedRouters = t.avoidedRouters[1:] })
+		}
+	}
+}
