@@ -157,9 +157,11 @@ type EnrollRequest struct {
 	// id_token, an optional name for this one of the person's devices.
 	Name string `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
 	// An OIDC ID token, for a staff identity, in place of secret.
-	IdToken       string `protobuf:"bytes,5,opt,name=id_token,json=idToken,proto3" json:"id_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IdToken string `protobuf:"bytes,5,opt,name=id_token,json=idToken,proto3" json:"id_token,omitempty"`
+	// With id_token: CONFLICT if the identity has another key.
+	KeepEnrolledKey bool `protobuf:"varint,6,opt,name=keep_enrolled_key,json=keepEnrolledKey,proto3" json:"keep_enrolled_key,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *EnrollRequest) Reset() {
@@ -225,6 +227,13 @@ func (x *EnrollRequest) GetIdToken() string {
 		return x.IdToken
 	}
 	return ""
+}
+
+func (x *EnrollRequest) GetKeepEnrolledKey() bool {
+	if x != nil {
+		return x.KeepEnrolledKey
+	}
+	return false
 }
 
 type EnrollResponse struct {
@@ -919,14 +928,15 @@ const file_holdfast_v1_api_device_proto_rawDesc = "" +
 	"\tclient_id\x18\x02 \x01(\tR\bclientId\x12#\n" +
 	"\rclient_secret\x18\x03 \x01(\tR\fclientSecret\x12\x16\n" +
 	"\x06scopes\x18\x04 \x03(\tR\x06scopes\x12\x16\n" +
-	"\x06claims\x18\x05 \x03(\tR\x06claims\"\x98\x01\n" +
+	"\x06claims\x18\x05 \x03(\tR\x06claims\"\xc4\x01\n" +
 	"\rEnrollRequest\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\fR\x06secret\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x12!\n" +
 	"\fexchange_key\x18\x03 \x01(\fR\vexchangeKey\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12\x19\n" +
-	"\bid_token\x18\x05 \x01(\tR\aidToken\"r\n" +
+	"\bid_token\x18\x05 \x01(\tR\aidToken\x12*\n" +
+	"\x11keep_enrolled_key\x18\x06 \x01(\bR\x0fkeepEnrolledKey\"r\n" +
 	"\x0eEnrollResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05chain\x18\x02 \x03(\fR\x05chain\x124\n" +

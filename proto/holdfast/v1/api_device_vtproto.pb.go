@@ -72,6 +72,7 @@ func (m *EnrollRequest) CloneVT() *EnrollRequest {
 	r := new(EnrollRequest)
 	r.Name = m.Name
 	r.IdToken = m.IdToken
+	r.KeepEnrolledKey = m.KeepEnrolledKey
 	if rhs := m.Secret; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -466,6 +467,9 @@ func (this *EnrollRequest) EqualVT(that *EnrollRequest) bool {
 		return false
 	}
 	if this.IdToken != that.IdToken {
+		return false
+	}
+	if this.KeepEnrolledKey != that.KeepEnrolledKey {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -995,6 +999,16 @@ func (m *EnrollRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeepEnrolledKey {
+		i--
+		if m.KeepEnrolledKey {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.IdToken) > 0 {
 		i -= len(m.IdToken)
@@ -1749,6 +1763,9 @@ func (m *EnrollRequest) SizeVT() (n int) {
 	l = len(m.IdToken)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.KeepEnrolledKey {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2516,6 +2533,26 @@ func (m *EnrollRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.IdToken = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepEnrolledKey", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepEnrolledKey = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

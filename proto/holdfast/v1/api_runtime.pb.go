@@ -693,10 +693,14 @@ type ListUnrenewedResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	// In name order. A blocked identity is omitted.
-	Identities    []string `protobuf:"bytes,2,rep,name=identities,proto3" json:"identities,omitempty"`
-	Routers       []string `protobuf:"bytes,3,rep,name=routers,proto3" json:"routers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Identities []string `protobuf:"bytes,2,rep,name=identities,proto3" json:"identities,omitempty"`
+	Routers    []string `protobuf:"bytes,3,rep,name=routers,proto3" json:"routers,omitempty"`
+	// The members, except the one that answers if it has saved a chain under the newest root.
+	Controllers []string `protobuf:"bytes,4,rep,name=controllers,proto3" json:"controllers,omitempty"`
+	// Those of identities that are connected under a superseded root, whatever another of their processes has presented.
+	ConnectedIdentities []string `protobuf:"bytes,5,rep,name=connected_identities,json=connectedIdentities,proto3" json:"connected_identities,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ListUnrenewedResponse) Reset() {
@@ -746,6 +750,20 @@ func (x *ListUnrenewedResponse) GetIdentities() []string {
 func (x *ListUnrenewedResponse) GetRouters() []string {
 	if x != nil {
 		return x.Routers
+	}
+	return nil
+}
+
+func (x *ListUnrenewedResponse) GetControllers() []string {
+	if x != nil {
+		return x.Controllers
+	}
+	return nil
+}
+
+func (x *ListUnrenewedResponse) GetConnectedIdentities() []string {
+	if x != nil {
+		return x.ConnectedIdentities
 	}
 	return nil
 }
@@ -1559,13 +1577,15 @@ const file_holdfast_v1_api_runtime_proto_rawDesc = "" +
 	"\x11saturated_routers\x18\x06 \x03(\tR\x10saturatedRouters\x122\n" +
 	"\x15stranded_device_count\x18\a \x01(\rR\x13strandedDeviceCount\"3\n" +
 	"\x14ListUnrenewedRequest\x12\x1b\n" +
-	"\tmin_index\x18\x01 \x01(\x04R\bminIndex\"g\n" +
+	"\tmin_index\x18\x01 \x01(\x04R\bminIndex\"\xbc\x01\n" +
 	"\x15ListUnrenewedResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1e\n" +
 	"\n" +
 	"identities\x18\x02 \x03(\tR\n" +
 	"identities\x12\x18\n" +
-	"\arouters\x18\x03 \x03(\tR\arouters\"\xad\x01\n" +
+	"\arouters\x18\x03 \x03(\tR\arouters\x12 \n" +
+	"\vcontrollers\x18\x04 \x03(\tR\vcontrollers\x121\n" +
+	"\x14connected_identities\x18\x05 \x03(\tR\x13connectedIdentities\"\xad\x01\n" +
 	"\x12ListDevicesRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\x12\"\n" +

@@ -13,14 +13,12 @@
 package wirev1
 
 import (
+	v1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-
-	v1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
 const (
@@ -840,7 +838,9 @@ type Hello struct {
 	// The router's release.
 	Version string `protobuf:"bytes,30,opt,name=version,proto3" json:"version,omitempty"`
 	// The index up to which the router has heard Changes. The first ready Status covers the rest.
-	ChangesIndex  uint64 `protobuf:"varint,31,opt,name=changes_index,json=changesIndex,proto3" json:"changes_index,omitempty"`
+	ChangesIndex uint64 `protobuf:"varint,31,opt,name=changes_index,json=changesIndex,proto3" json:"changes_index,omitempty"`
+	// The pki.RootID of the certificate in the router's credentials file, or 0 for that of the handshake.
+	SavedRootId   uint64 `protobuf:"fixed64,70,opt,name=saved_root_id,json=savedRootId,proto3" json:"saved_root_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -906,6 +906,13 @@ func (x *Hello) GetVersion() string {
 func (x *Hello) GetChangesIndex() uint64 {
 	if x != nil {
 		return x.ChangesIndex
+	}
+	return 0
+}
+
+func (x *Hello) GetSavedRootId() uint64 {
+	if x != nil {
+		return x.SavedRootId
 	}
 	return 0
 }
@@ -2536,8 +2543,10 @@ type DeviceState struct {
 	LastSeenMs int64 `protobuf:"varint,7,opt,name=last_seen_ms,json=lastSeenMs,proto3" json:"last_seen_ms,omitempty"`
 	// The end of the certificate that the device presented, or 0.
 	CertificateExpiryMs int64 `protobuf:"varint,8,opt,name=certificate_expiry_ms,json=certificateExpiryMs,proto3" json:"certificate_expiry_ms,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The pki.RootID of the certificate with which the device would restart, or 0.
+	RootId        uint64 `protobuf:"fixed64,70,opt,name=root_id,json=rootId,proto3" json:"root_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeviceState) Reset() {
@@ -2622,6 +2631,13 @@ func (x *DeviceState) GetLastSeenMs() int64 {
 func (x *DeviceState) GetCertificateExpiryMs() int64 {
 	if x != nil {
 		return x.CertificateExpiryMs
+	}
+	return 0
+}
+
+func (x *DeviceState) GetRootId() uint64 {
+	if x != nil {
+		return x.RootId
 	}
 	return 0
 }
@@ -5267,13 +5283,14 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x04path\x18# \x01(\v2\x1b.holdfast.wire.v1.PathReplyH\x00R\x04path\x125\n" +
 	"\x06blocks\x18% \x01(\v2\x1b.holdfast.wire.v1.BlockListH\x00R\x06blocksB\x06\n" +
 	"\x04bodyJ\x04\b\n" +
-	"\x10\x0e\"\xc9\x01\n" +
+	"\x10\x0e\"\xed\x01\n" +
 	"\x05Hello\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x129\n" +
 	"\awitness\x18\x05 \x01(\v2\x1f.holdfast.wire.v1.WitnessReportR\awitness\x12\x18\n" +
 	"\aversion\x18\x1e \x01(\tR\aversion\x12#\n" +
-	"\rchanges_index\x18\x1f \x01(\x04R\fchangesIndexJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xb0\x01\n" +
+	"\rchanges_index\x18\x1f \x01(\x04R\fchangesIndex\x12\"\n" +
+	"\rsaved_root_id\x18F \x01(\x06R\vsavedRootIdJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xb0\x01\n" +
 	"\tHeartbeat\x12#\n" +
 	"\rcircuit_count\x18\x01 \x01(\rR\fcircuitCount\x12!\n" +
 	"\fdevice_count\x18\x02 \x01(\rR\vdeviceCount\x12\x1f\n" +
@@ -5422,7 +5439,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\fis_unhealthy\x18< \x01(\bR\visUnhealthy\"[\n" +
 	"\fDeviceReport\x12\x12\n" +
 	"\x04full\x18\x01 \x01(\bR\x04full\x127\n" +
-	"\adevices\x18\x02 \x03(\v2\x1d.holdfast.wire.v1.DeviceStateR\adevices\"\xa8\x02\n" +
+	"\adevices\x18\x02 \x03(\v2\x1d.holdfast.wire.v1.DeviceStateR\adevices\"\xc1\x02\n" +
 	"\vDeviceState\x12\x1f\n" +
 	"\videntity_id\x18\x01 \x01(\rR\n" +
 	"identityId\x12\x1d\n" +
@@ -5434,7 +5451,8 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x11session_expiry_ms\x18\x06 \x01(\x03R\x0fsessionExpiryMs\x12 \n" +
 	"\flast_seen_ms\x18\a \x01(\x03R\n" +
 	"lastSeenMs\x122\n" +
-	"\x15certificate_expiry_ms\x18\b \x01(\x03R\x13certificateExpiryMs\"|\n" +
+	"\x15certificate_expiry_ms\x18\b \x01(\x03R\x13certificateExpiryMs\x12\x17\n" +
+	"\aroot_id\x18F \x01(\x06R\x06rootId\"|\n" +
 	"\x06Device\x12\x1f\n" +
 	"\videntity_id\x18\x01 \x01(\rR\n" +
 	"identityId\x12\x1d\n" +

@@ -422,6 +422,7 @@ func (m *Hello) CloneVT() *Hello {
 	r.Witness = m.Witness.CloneVT()
 	r.Version = m.Version
 	r.ChangesIndex = m.ChangesIndex
+	r.SavedRootId = m.SavedRootId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1005,6 +1006,7 @@ func (m *DeviceState) CloneVT() *DeviceState {
 	r.SessionExpiryMs = m.SessionExpiryMs
 	r.LastSeenMs = m.LastSeenMs
 	r.CertificateExpiryMs = m.CertificateExpiryMs
+	r.RootId = m.RootId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3020,6 +3022,9 @@ func (this *Hello) EqualVT(that *Hello) bool {
 	if this.ChangesIndex != that.ChangesIndex {
 		return false
 	}
+	if this.SavedRootId != that.SavedRootId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3911,6 +3916,9 @@ func (this *DeviceState) EqualVT(that *DeviceState) bool {
 		return false
 	}
 	if this.CertificateExpiryMs != that.CertificateExpiryMs {
+		return false
+	}
+	if this.RootId != that.RootId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6352,6 +6360,14 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SavedRootId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SavedRootId))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb1
+	}
 	if m.ChangesIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangesIndex))
 		i--
@@ -7968,6 +7984,14 @@ func (m *DeviceState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RootId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RootId))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb1
 	}
 	if m.CertificateExpiryMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CertificateExpiryMs))
@@ -11127,6 +11151,9 @@ func (m *Hello) SizeVT() (n int) {
 	if m.ChangesIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ChangesIndex))
 	}
+	if m.SavedRootId != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -11763,6 +11790,9 @@ func (m *DeviceState) SizeVT() (n int) {
 	}
 	if m.CertificateExpiryMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CertificateExpiryMs))
+	}
+	if m.RootId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14674,6 +14704,16 @@ func (m *Hello) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SavedRootId", wireType)
+			}
+			m.SavedRootId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SavedRootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18937,6 +18977,16 @@ func (m *DeviceState) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RootId", wireType)
+			}
+			m.RootId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -612,7 +612,9 @@ type Ping struct {
 	// The device's release, in its first Ping.
 	Version string `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
 	// Asks for a Welcome, at most once a second, whenever view_index rises.
-	Watch         bool `protobuf:"varint,3,opt,name=watch,proto3" json:"watch,omitempty"`
+	Watch bool `protobuf:"varint,3,opt,name=watch,proto3" json:"watch,omitempty"`
+	// The pki.RootID of the certificate in the device's identity file, or 0 if the router knows it.
+	SavedRootId   uint64 `protobuf:"fixed64,70,opt,name=saved_root_id,json=savedRootId,proto3" json:"saved_root_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -668,6 +670,13 @@ func (x *Ping) GetWatch() bool {
 	return false
 }
 
+func (x *Ping) GetSavedRootId() uint64 {
+	if x != nil {
+		return x.SavedRootId
+	}
+	return 0
+}
+
 type Welcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent until the router has heard a controller.
@@ -680,9 +689,11 @@ type Welcome struct {
 	// Whether the router reaches a ready controller.
 	HasController bool `protobuf:"varint,5,opt,name=has_controller,json=hasController,proto3" json:"has_controller,omitempty"`
 	// The router has neighbors, and no link to any of them is up.
-	IsIsolated    bool `protobuf:"varint,6,opt,name=is_isolated,json=isIsolated,proto3" json:"is_isolated,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsIsolated bool `protobuf:"varint,6,opt,name=is_isolated,json=isIsolated,proto3" json:"is_isolated,omitempty"`
+	// During a rotation of the CA, the pki.RootID of the newest root. Otherwise 0.
+	RequiredRootId uint64 `protobuf:"fixed64,70,opt,name=required_root_id,json=requiredRootId,proto3" json:"required_root_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Welcome) Reset() {
@@ -755,6 +766,13 @@ func (x *Welcome) GetIsIsolated() bool {
 		return x.IsIsolated
 	}
 	return false
+}
+
+func (x *Welcome) GetRequiredRootId() uint64 {
+	if x != nil {
+		return x.RequiredRootId
+	}
+	return 0
 }
 
 // Present makes token the connection's session. The router has a controller
@@ -1516,11 +1534,12 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\freachability\x18( \x01(\v2\x1e.holdfast.wire.v1.ReachabilityH\x00R\freachability\x12,\n" +
 	"\x04load\x182 \x01(\v2\x16.holdfast.wire.v1.LoadH\x00R\x04loadB\x06\n" +
 	"\x04bodyJ\x04\b\n" +
-	"\x10\vJ\x04\b\f\x10\r\"Y\n" +
+	"\x10\vJ\x04\b\f\x10\r\"}\n" +
 	"\x04Ping\x12!\n" +
 	"\fkeepalive_ms\x18\x01 \x01(\rR\vkeepaliveMs\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12\x14\n" +
-	"\x05watch\x18\x03 \x01(\bR\x05watch\"\xe9\x01\n" +
+	"\x05watch\x18\x03 \x01(\bR\x05watch\x12\"\n" +
+	"\rsaved_root_id\x18F \x01(\x06R\vsavedRootId\"\x93\x02\n" +
 	"\aWelcome\x120\n" +
 	"\x06beacon\x18\x01 \x01(\v2\x18.holdfast.wire.v1.BeaconR\x06beacon\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x1d\n" +
@@ -1529,7 +1548,8 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\x10directory_digest\x18\x04 \x01(\x06R\x0fdirectoryDigest\x12%\n" +
 	"\x0ehas_controller\x18\x05 \x01(\bR\rhasController\x12\x1f\n" +
 	"\vis_isolated\x18\x06 \x01(\bR\n" +
-	"isIsolated\"\x1f\n" +
+	"isIsolated\x12(\n" +
+	"\x10required_root_id\x18F \x01(\x06R\x0erequiredRootId\"\x1f\n" +
 	"\aPresent\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\"\x98\x01\n" +
 	"\aResolve\x12\x18\n" +

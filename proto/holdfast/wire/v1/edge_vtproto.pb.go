@@ -327,6 +327,7 @@ func (m *Ping) CloneVT() *Ping {
 	r.KeepaliveMs = m.KeepaliveMs
 	r.Version = m.Version
 	r.Watch = m.Watch
+	r.SavedRootId = m.SavedRootId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -349,6 +350,7 @@ func (m *Welcome) CloneVT() *Welcome {
 	r.DirectoryDigest = m.DirectoryDigest
 	r.HasController = m.HasController
 	r.IsIsolated = m.IsIsolated
+	r.RequiredRootId = m.RequiredRootId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1395,6 +1397,9 @@ func (this *Ping) EqualVT(that *Ping) bool {
 	if this.Watch != that.Watch {
 		return false
 	}
+	if this.SavedRootId != that.SavedRootId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1427,6 +1432,9 @@ func (this *Welcome) EqualVT(that *Welcome) bool {
 		return false
 	}
 	if this.IsIsolated != that.IsIsolated {
+		return false
+	}
+	if this.RequiredRootId != that.RequiredRootId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2577,6 +2585,14 @@ func (m *Ping) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SavedRootId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SavedRootId))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb1
+	}
 	if m.Watch {
 		i--
 		if m.Watch {
@@ -2631,6 +2647,14 @@ func (m *Welcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RequiredRootId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RequiredRootId))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb1
 	}
 	if m.IsIsolated {
 		i--
@@ -3804,6 +3828,9 @@ func (m *Ping) SizeVT() (n int) {
 	if m.Watch {
 		n += 2
 	}
+	if m.SavedRootId != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3832,6 +3859,9 @@ func (m *Welcome) SizeVT() (n int) {
 	}
 	if m.IsIsolated {
 		n += 2
+	}
+	if m.RequiredRootId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5512,6 +5542,16 @@ func (m *Ping) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.Watch = bool(v != 0)
+		case 70:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SavedRootId", wireType)
+			}
+			m.SavedRootId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SavedRootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5696,6 +5736,16 @@ func (m *Welcome) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsIsolated = bool(v != 0)
+		case 70:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiredRootId", wireType)
+			}
+			m.RequiredRootId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RequiredRootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
