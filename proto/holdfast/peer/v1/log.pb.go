@@ -892,9 +892,11 @@ type SnapshotHeader struct {
 	// Whether the request table has ever dropped a record.
 	HasExpiredRequests bool `protobuf:"varint,9,opt,name=has_expired_requests,json=hasExpiredRequests,proto3" json:"has_expired_requests,omitempty"`
 	// The time of the last Proposal with step_time, or 0.
-	SteppedToMs   int64 `protobuf:"varint,10,opt,name=stepped_to_ms,json=steppedToMs,proto3" json:"stepped_to_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SteppedToMs int64 `protobuf:"varint,10,opt,name=stepped_to_ms,json=steppedToMs,proto3" json:"stepped_to_ms,omitempty"`
+	// Set only in a backup.
+	MembershipStatements []*v1.MembershipStatement `protobuf:"bytes,20,rep,name=membership_statements,json=membershipStatements,proto3" json:"membership_statements,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *SnapshotHeader) Reset() {
@@ -995,6 +997,13 @@ func (x *SnapshotHeader) GetSteppedToMs() int64 {
 		return x.SteppedToMs
 	}
 	return 0
+}
+
+func (x *SnapshotHeader) GetMembershipStatements() []*v1.MembershipStatement {
+	if x != nil {
+		return x.MembershipStatements
+	}
+	return nil
 }
 
 // HistoryHash is the running hash of the committed entries through index.
@@ -1259,7 +1268,7 @@ const file_holdfast_peer_v1_log_proto_rawDesc = "" +
 	"instant_ns\x18\x02 \x01(\x03R\tinstantNs\x12\x17\n" +
 	"\atime_ns\x18\x03 \x01(\x03R\x06timeNs\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x1b\n" +
-	"\tmissed_ns\x18\x05 \x01(\x03R\bmissedNs\"\xb5\x03\n" +
+	"\tmissed_ns\x18\x05 \x01(\x03R\bmissedNs\"\x91\x04\n" +
 	"\x0eSnapshotHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x14\n" +
@@ -1273,7 +1282,8 @@ const file_holdfast_peer_v1_log_proto_rawDesc = "" +
 	"\x13earlier_checkpoints\x18\b \x03(\v2\x1d.holdfast.peer.v1.HistoryHashR\x12earlierCheckpoints\x120\n" +
 	"\x14has_expired_requests\x18\t \x01(\bR\x12hasExpiredRequests\x12\"\n" +
 	"\rstepped_to_ms\x18\n" +
-	" \x01(\x03R\vsteppedToMs\"7\n" +
+	" \x01(\x03R\vsteppedToMs\x12Z\n" +
+	"\x15membership_statements\x18\x14 \x03(\v2%.holdfast.wire.v1.MembershipStatementR\x14membershipStatements\"7\n" +
 	"\vHistoryHash\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xd2\x01\n" +
@@ -1310,24 +1320,25 @@ func file_holdfast_peer_v1_log_proto_rawDescGZIP() []byte {
 var file_holdfast_peer_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_holdfast_peer_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_holdfast_peer_v1_log_proto_goTypes = []any{
-	(EntryType)(0),            // 0: holdfast.peer.v1.EntryType
-	(*Entry)(nil),             // 1: holdfast.peer.v1.Entry
-	(*Proposal)(nil),          // 2: holdfast.peer.v1.Proposal
-	(*Member)(nil),            // 3: holdfast.peer.v1.Member
-	(*Membership)(nil),        // 4: holdfast.peer.v1.Membership
-	(*LogBatch)(nil),          // 5: holdfast.peer.v1.LogBatch
-	(*LogBase)(nil),           // 6: holdfast.peer.v1.LogBase
-	(*HardState)(nil),         // 7: holdfast.peer.v1.HardState
-	(*Metadata)(nil),          // 8: holdfast.peer.v1.Metadata
-	(*CounterGap)(nil),        // 9: holdfast.peer.v1.CounterGap
-	(*Renewal)(nil),           // 10: holdfast.peer.v1.Renewal
-	(*SnapshotHeader)(nil),    // 11: holdfast.peer.v1.SnapshotHeader
-	(*HistoryHash)(nil),       // 12: holdfast.peer.v1.HistoryHash
-	(*HistoryDigest)(nil),     // 13: holdfast.peer.v1.HistoryDigest
-	(*AppliedWrite)(nil),      // 14: holdfast.peer.v1.AppliedWrite
-	(*v1.ControllerInfo)(nil), // 15: holdfast.wire.v1.ControllerInfo
-	(*v1.ClusterEpoch)(nil),   // 16: holdfast.wire.v1.ClusterEpoch
-	(*v1.DiskCounter)(nil),    // 17: holdfast.wire.v1.DiskCounter
+	(EntryType)(0),                 // 0: holdfast.peer.v1.EntryType
+	(*Entry)(nil),                  // 1: holdfast.peer.v1.Entry
+	(*Proposal)(nil),               // 2: holdfast.peer.v1.Proposal
+	(*Member)(nil),                 // 3: holdfast.peer.v1.Member
+	(*Membership)(nil),             // 4: holdfast.peer.v1.Membership
+	(*LogBatch)(nil),               // 5: holdfast.peer.v1.LogBatch
+	(*LogBase)(nil),                // 6: holdfast.peer.v1.LogBase
+	(*HardState)(nil),              // 7: holdfast.peer.v1.HardState
+	(*Metadata)(nil),               // 8: holdfast.peer.v1.Metadata
+	(*CounterGap)(nil),             // 9: holdfast.peer.v1.CounterGap
+	(*Renewal)(nil),                // 10: holdfast.peer.v1.Renewal
+	(*SnapshotHeader)(nil),         // 11: holdfast.peer.v1.SnapshotHeader
+	(*HistoryHash)(nil),            // 12: holdfast.peer.v1.HistoryHash
+	(*HistoryDigest)(nil),          // 13: holdfast.peer.v1.HistoryDigest
+	(*AppliedWrite)(nil),           // 14: holdfast.peer.v1.AppliedWrite
+	(*v1.ControllerInfo)(nil),      // 15: holdfast.wire.v1.ControllerInfo
+	(*v1.ClusterEpoch)(nil),        // 16: holdfast.wire.v1.ClusterEpoch
+	(*v1.DiskCounter)(nil),         // 17: holdfast.wire.v1.DiskCounter
+	(*v1.MembershipStatement)(nil), // 18: holdfast.wire.v1.MembershipStatement
 }
 var file_holdfast_peer_v1_log_proto_depIdxs = []int32{
 	0,  // 0: holdfast.peer.v1.Entry.type:type_name -> holdfast.peer.v1.EntryType
@@ -1346,13 +1357,14 @@ var file_holdfast_peer_v1_log_proto_depIdxs = []int32{
 	14, // 13: holdfast.peer.v1.SnapshotHeader.last_write:type_name -> holdfast.peer.v1.AppliedWrite
 	13, // 14: holdfast.peer.v1.SnapshotHeader.digest:type_name -> holdfast.peer.v1.HistoryDigest
 	12, // 15: holdfast.peer.v1.SnapshotHeader.earlier_checkpoints:type_name -> holdfast.peer.v1.HistoryHash
-	12, // 16: holdfast.peer.v1.HistoryDigest.current:type_name -> holdfast.peer.v1.HistoryHash
-	12, // 17: holdfast.peer.v1.HistoryDigest.checkpoint:type_name -> holdfast.peer.v1.HistoryHash
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	18, // 16: holdfast.peer.v1.SnapshotHeader.membership_statements:type_name -> holdfast.wire.v1.MembershipStatement
+	12, // 17: holdfast.peer.v1.HistoryDigest.current:type_name -> holdfast.peer.v1.HistoryHash
+	12, // 18: holdfast.peer.v1.HistoryDigest.checkpoint:type_name -> holdfast.peer.v1.HistoryHash
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_peer_v1_log_proto_init() }

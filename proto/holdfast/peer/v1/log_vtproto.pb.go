@@ -311,6 +311,19 @@ func (m *SnapshotHeader) CloneVT() *SnapshotHeader {
 		}
 		r.EarlierCheckpoints = tmpContainer
 	}
+	if rhs := m.MembershipStatements; rhs != nil {
+		tmpContainer := make([]*v1.MembershipStatement, len(rhs))
+		for k, v := range rhs {
+			if vtpb, ok := interface{}(v).(interface {
+				CloneVT() *v1.MembershipStatement
+			}); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*v1.MembershipStatement)
+			}
+		}
+		r.MembershipStatements = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -833,6 +846,29 @@ func (this *SnapshotHeader) EqualVT(that *SnapshotHeader) bool {
 	}
 	if this.SteppedToMs != that.SteppedToMs {
 		return false
+	}
+	if len(this.MembershipStatements) != len(that.MembershipStatements) {
+		return false
+	}
+	for i, vx := range this.MembershipStatements {
+		vy := that.MembershipStatements[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &v1.MembershipStatement{}
+			}
+			if q == nil {
+				q = &v1.MembershipStatement{}
+			}
+			if equal, ok := interface{}(p).(interface {
+				EqualVT(*v1.MembershipStatement) bool
+			}); ok {
+				if !equal.EqualVT(q) {
+					return false
+				}
+			} else if !proto.Equal(p, q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1694,6 +1730,32 @@ func (m *SnapshotHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.MembershipStatements) > 0 {
+		for iNdEx := len(m.MembershipStatements) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.MembershipStatements[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.MembershipStatements[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
 	if m.SteppedToMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SteppedToMs))
 		i--
@@ -2278,6 +2340,18 @@ func (m *SnapshotHeader) SizeVT() (n int) {
 	}
 	if m.SteppedToMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SteppedToMs))
+	}
+	if len(m.MembershipStatements) > 0 {
+		for _, e := range m.MembershipStatements {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4537,6 +4611,48 @@ func (m *SnapshotHeader) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MembershipStatements", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MembershipStatements = append(m.MembershipStatements, &v1.MembershipStatement{})
+			if unmarshal, ok := interface{}(m.MembershipStatements[len(m.MembershipStatements)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.MembershipStatements[len(m.MembershipStatements)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

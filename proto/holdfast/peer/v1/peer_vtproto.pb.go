@@ -29,6 +29,13 @@ func (m *Hello) CloneVT() *Hello {
 	r.Lane = m.Lane
 	r.Address = m.Address
 	r.EpochTag = m.EpochTag
+	if rhs := m.Membership; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.MembershipProof }); ok {
+			r.Membership = vtpb.CloneVT()
+		} else {
+			r.Membership = proto.Clone(rhs).(*v1.MembershipProof)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -184,6 +191,7 @@ func (m *Status) CloneVT() *Status {
 	r.LastLogTerm = m.LastLogTerm
 	r.Suspension = m.Suspension
 	r.DiskFailed = m.DiskFailed
+	r.MembershipIndex = m.MembershipIndex
 	if rhs := m.Epoch; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.ClusterEpoch }); ok {
 			r.Epoch = vtpb.CloneVT()
@@ -204,6 +212,11 @@ func (m *Status) CloneVT() *Status {
 		} else {
 			r.YourVotingCounter = proto.Clone(rhs).(*v1.DiskCounter)
 		}
+	}
+	if rhs := m.MemberIds; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.MemberIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -346,6 +359,7 @@ func (m *TailRequest) CloneVT() *TailRequest {
 	r.Nonce = m.Nonce
 	r.AfterIndex = m.AfterIndex
 	r.AfterTerm = m.AfterTerm
+	r.IncludesCommitted = m.IncludesCommitted
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -364,6 +378,7 @@ func (m *TailReply) CloneVT() *TailReply {
 	r := new(TailReply)
 	r.Nonce = m.Nonce
 	r.CommittedIndex = m.CommittedIndex
+	r.RaftCommitIndex = m.RaftCommitIndex
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*Entry, len(rhs))
 		for k, v := range rhs {
@@ -395,6 +410,15 @@ func (this *Hello) EqualVT(that *Hello) bool {
 		return false
 	}
 	if this.EpochTag != that.EpochTag {
+		return false
+	}
+	if equal, ok := interface{}(this.Membership).(interface {
+		EqualVT(*v1.MembershipProof) bool
+	}); ok {
+		if !equal.EqualVT(that.Membership) {
+			return false
+		}
+	} else if !proto.Equal(this.Membership, that.Membership) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -766,6 +790,18 @@ func (this *Status) EqualVT(that *Status) bool {
 	if this.DiskFailed != that.DiskFailed {
 		return false
 	}
+	if len(this.MemberIds) != len(that.MemberIds) {
+		return false
+	}
+	for i, vx := range this.MemberIds {
+		vy := that.MemberIds[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.MembershipIndex != that.MembershipIndex {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -943,6 +979,9 @@ func (this *TailRequest) EqualVT(that *TailRequest) bool {
 	if this.AfterTerm != that.AfterTerm {
 		return false
 	}
+	if this.IncludesCommitted != that.IncludesCommitted {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -981,6 +1020,9 @@ func (this *TailReply) EqualVT(that *TailReply) bool {
 				return false
 			}
 		}
+	}
+	if this.RaftCommitIndex != that.RaftCommitIndex {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1021,6 +1063,28 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Membership != nil {
+		if vtmsg, ok := interface{}(m.Membership).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Membership)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x52
 	}
 	if m.EpochTag != 0 {
 		i -= 8
@@ -1368,6 +1432,35 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MembershipIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MembershipIndex))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
+	if len(m.MemberIds) > 0 {
+		var pksize2 int
+		for _, num := range m.MemberIds {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.MemberIds {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.DiskFailed {
 		i--
@@ -1876,6 +1969,16 @@ func (m *TailRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IncludesCommitted {
+		i--
+		if m.IncludesCommitted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.AfterTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterTerm))
 		i--
@@ -1925,6 +2028,11 @@ func (m *TailReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RaftCommitIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RaftCommitIndex))
+		i--
+		dAtA[i] = 0x50
+	}
 	if len(m.Entries) > 0 {
 		for iNdEx := len(m.Entries) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Entries[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1966,6 +2074,16 @@ func (m *Hello) SizeVT() (n int) {
 	}
 	if m.EpochTag != 0 {
 		n += 9
+	}
+	if m.Membership != nil {
+		if size, ok := interface{}(m.Membership).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Membership)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2224,6 +2342,16 @@ func (m *Status) SizeVT() (n int) {
 	if m.DiskFailed {
 		n += 3
 	}
+	if len(m.MemberIds) > 0 {
+		l = 0
+		for _, e := range m.MemberIds {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.MembershipIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MembershipIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2345,6 +2473,9 @@ func (m *TailRequest) SizeVT() (n int) {
 	if m.AfterTerm != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AfterTerm))
 	}
+	if m.IncludesCommitted {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2366,6 +2497,9 @@ func (m *TailReply) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.RaftCommitIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RaftCommitIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2469,6 +2603,50 @@ func (m *Hello) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.EpochTag = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Membership", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Membership == nil {
+				m.Membership = &v1.MembershipProof{}
+			}
+			if unmarshal, ok := interface{}(m.Membership).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Membership); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3521,6 +3699,101 @@ func (m *Status) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.DiskFailed = bool(v != 0)
+		case 30:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.MemberIds = append(m.MemberIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.MemberIds) == 0 {
+					m.MemberIds = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.MemberIds = append(m.MemberIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field MemberIds", wireType)
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MembershipIndex", wireType)
+			}
+			m.MembershipIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MembershipIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4222,6 +4495,26 @@ func (m *TailRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludesCommitted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IncludesCommitted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4344,6 +4637,25 @@ func (m *TailReply) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RaftCommitIndex", wireType)
+			}
+			m.RaftCommitIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RaftCommitIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

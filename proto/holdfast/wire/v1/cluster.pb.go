@@ -93,6 +93,191 @@ func (x *ClusterEpoch) GetSignature() []byte {
 	return nil
 }
 
+// MemberKeys authenticates one controller. The keys are those of ControllerInfo.
+type MemberKeys struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	NodeKey       []byte                 `protobuf:"bytes,2,opt,name=node_key,json=nodeKey,proto3" json:"node_key,omitempty"`
+	IssuerKey     []byte                 `protobuf:"bytes,3,opt,name=issuer_key,json=issuerKey,proto3" json:"issuer_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberKeys) Reset() {
+	*x = MemberKeys{}
+	mi := &file_holdfast_wire_v1_cluster_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberKeys) ProtoMessage() {}
+
+func (x *MemberKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_wire_v1_cluster_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberKeys.ProtoReflect.Descriptor instead.
+func (*MemberKeys) Descriptor() ([]byte, []int) {
+	return file_holdfast_wire_v1_cluster_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *MemberKeys) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *MemberKeys) GetNodeKey() []byte {
+	if x != nil {
+		return x.NodeKey
+	}
+	return nil
+}
+
+func (x *MemberKeys) GetIssuerKey() []byte {
+	if x != nil {
+		return x.IssuerKey
+	}
+	return nil
+}
+
+// MembershipStatement lists the controllers of the committed state at index, in order of ID.
+type MembershipStatement struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Index   uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Members []*MemberKeys          `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	// The node key of the member that signed.
+	SignerKey     []byte `protobuf:"bytes,3,opt,name=signer_key,json=signerKey,proto3" json:"signer_key,omitempty"`
+	Signature     []byte `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MembershipStatement) Reset() {
+	*x = MembershipStatement{}
+	mi := &file_holdfast_wire_v1_cluster_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MembershipStatement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MembershipStatement) ProtoMessage() {}
+
+func (x *MembershipStatement) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_wire_v1_cluster_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MembershipStatement.ProtoReflect.Descriptor instead.
+func (*MembershipStatement) Descriptor() ([]byte, []int) {
+	return file_holdfast_wire_v1_cluster_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *MembershipStatement) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *MembershipStatement) GetMembers() []*MemberKeys {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *MembershipStatement) GetSignerKey() []byte {
+	if x != nil {
+		return x.SignerKey
+	}
+	return nil
+}
+
+func (x *MembershipStatement) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+// MembershipProof lets a node that missed a membership change or a recovery verify it.
+type MembershipProof struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	ClusterEpoch *ClusterEpoch          `protobuf:"bytes,1,opt,name=cluster_epoch,json=clusterEpoch,proto3" json:"cluster_epoch,omitempty"`
+	// The latest statement of each present or former controller, in order of index.
+	Statements    []*MembershipStatement `protobuf:"bytes,2,rep,name=statements,proto3" json:"statements,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MembershipProof) Reset() {
+	*x = MembershipProof{}
+	mi := &file_holdfast_wire_v1_cluster_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MembershipProof) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MembershipProof) ProtoMessage() {}
+
+func (x *MembershipProof) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_wire_v1_cluster_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MembershipProof.ProtoReflect.Descriptor instead.
+func (*MembershipProof) Descriptor() ([]byte, []int) {
+	return file_holdfast_wire_v1_cluster_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *MembershipProof) GetClusterEpoch() *ClusterEpoch {
+	if x != nil {
+		return x.ClusterEpoch
+	}
+	return nil
+}
+
+func (x *MembershipProof) GetStatements() []*MembershipStatement {
+	if x != nil {
+		return x.Statements
+	}
+	return nil
+}
+
 // DiskCounter grows with a member's durable writes. Witnesses keep the
 // greatest (cluster_epoch, raft_id, counter) for each controller_id.
 type DiskCounter struct {
@@ -110,7 +295,7 @@ type DiskCounter struct {
 
 func (x *DiskCounter) Reset() {
 	*x = DiskCounter{}
-	mi := &file_holdfast_wire_v1_cluster_proto_msgTypes[1]
+	mi := &file_holdfast_wire_v1_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -122,7 +307,7 @@ func (x *DiskCounter) String() string {
 func (*DiskCounter) ProtoMessage() {}
 
 func (x *DiskCounter) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_cluster_proto_msgTypes[1]
+	mi := &file_holdfast_wire_v1_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -135,7 +320,7 @@ func (x *DiskCounter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskCounter.ProtoReflect.Descriptor instead.
 func (*DiskCounter) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_cluster_proto_rawDescGZIP(), []int{1}
+	return file_holdfast_wire_v1_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DiskCounter) GetControllerId() uint32 {
@@ -190,7 +375,7 @@ type WitnessRequest struct {
 
 func (x *WitnessRequest) Reset() {
 	*x = WitnessRequest{}
-	mi := &file_holdfast_wire_v1_cluster_proto_msgTypes[2]
+	mi := &file_holdfast_wire_v1_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -202,7 +387,7 @@ func (x *WitnessRequest) String() string {
 func (*WitnessRequest) ProtoMessage() {}
 
 func (x *WitnessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_cluster_proto_msgTypes[2]
+	mi := &file_holdfast_wire_v1_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -215,7 +400,7 @@ func (x *WitnessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRequest.ProtoReflect.Descriptor instead.
 func (*WitnessRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_cluster_proto_rawDescGZIP(), []int{2}
+	return file_holdfast_wire_v1_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WitnessRequest) GetNonce() uint64 {
@@ -240,14 +425,16 @@ type WitnessReport struct {
 	// The latest one with voting set, if the router has not restarted since.
 	VotingCounter *DiskCounter `protobuf:"bytes,5,opt,name=voting_counter,json=votingCounter,proto3" json:"voting_counter,omitempty"`
 	// Time since the latest lease renewal that any controller has reported. Absent if none has.
-	LeaseAgeMs    *int64 `protobuf:"varint,6,opt,name=lease_age_ms,json=leaseAgeMs,proto3,oneof" json:"lease_age_ms,omitempty"`
+	LeaseAgeMs *int64 `protobuf:"varint,6,opt,name=lease_age_ms,json=leaseAgeMs,proto3,oneof" json:"lease_age_ms,omitempty"`
+	// The epochs that the router held before cluster_epoch, for a controller that does not know its signer.
+	EarlierEpochs []*ClusterEpoch `protobuf:"bytes,20,rep,name=earlier_epochs,json=earlierEpochs,proto3" json:"earlier_epochs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WitnessReport) Reset() {
 	*x = WitnessReport{}
-	mi := &file_holdfast_wire_v1_cluster_proto_msgTypes[3]
+	mi := &file_holdfast_wire_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -259,7 +446,7 @@ func (x *WitnessReport) String() string {
 func (*WitnessReport) ProtoMessage() {}
 
 func (x *WitnessReport) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_cluster_proto_msgTypes[3]
+	mi := &file_holdfast_wire_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -272,7 +459,7 @@ func (x *WitnessReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessReport.ProtoReflect.Descriptor instead.
 func (*WitnessReport) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_cluster_proto_rawDescGZIP(), []int{3}
+	return file_holdfast_wire_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WitnessReport) GetNonce() uint64 {
@@ -317,6 +504,13 @@ func (x *WitnessReport) GetLeaseAgeMs() int64 {
 	return 0
 }
 
+func (x *WitnessReport) GetEarlierEpochs() []*ClusterEpoch {
+	if x != nil {
+		return x.EarlierEpochs
+	}
+	return nil
+}
+
 // Beacon is a cluster time signed by a controller.
 type Beacon struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -330,7 +524,7 @@ type Beacon struct {
 
 func (x *Beacon) Reset() {
 	*x = Beacon{}
-	mi := &file_holdfast_wire_v1_cluster_proto_msgTypes[4]
+	mi := &file_holdfast_wire_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -342,7 +536,7 @@ func (x *Beacon) String() string {
 func (*Beacon) ProtoMessage() {}
 
 func (x *Beacon) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_cluster_proto_msgTypes[4]
+	mi := &file_holdfast_wire_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -355,7 +549,7 @@ func (x *Beacon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Beacon.ProtoReflect.Descriptor instead.
 func (*Beacon) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_cluster_proto_rawDescGZIP(), []int{4}
+	return file_holdfast_wire_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Beacon) GetTimeMs() int64 {
@@ -395,7 +589,24 @@ const file_holdfast_wire_v1_cluster_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x1b\n" +
 	"\tsigner_id\x18\x03 \x01(\rR\bsignerId\x12\x1c\n" +
-	"\tsignature\x18\x04 \x01(\fR\tsignature\"\xc0\x01\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\"V\n" +
+	"\n" +
+	"MemberKeys\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12\x19\n" +
+	"\bnode_key\x18\x02 \x01(\fR\anodeKey\x12\x1d\n" +
+	"\n" +
+	"issuer_key\x18\x03 \x01(\fR\tissuerKey\"\xa0\x01\n" +
+	"\x13MembershipStatement\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x126\n" +
+	"\amembers\x18\x02 \x03(\v2\x1c.holdfast.wire.v1.MemberKeysR\amembers\x12\x1d\n" +
+	"\n" +
+	"signer_key\x18\x03 \x01(\fR\tsignerKey\x12\x1c\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\"\x9d\x01\n" +
+	"\x0fMembershipProof\x12C\n" +
+	"\rcluster_epoch\x18\x01 \x01(\v2\x1e.holdfast.wire.v1.ClusterEpochR\fclusterEpoch\x12E\n" +
+	"\n" +
+	"statements\x18\x02 \x03(\v2%.holdfast.wire.v1.MembershipStatementR\n" +
+	"statements\"\xc0\x01\n" +
 	"\vDiskCounter\x12#\n" +
 	"\rcontroller_id\x18\x01 \x01(\rR\fcontrollerId\x12#\n" +
 	"\rcluster_epoch\x18\x02 \x01(\x04R\fclusterEpoch\x12\x17\n" +
@@ -404,7 +615,7 @@ const file_holdfast_wire_v1_cluster_proto_rawDesc = "" +
 	"\tsignature\x18\x05 \x01(\fR\tsignature\x12\x16\n" +
 	"\x06voting\x18\x06 \x01(\bR\x06voting\"&\n" +
 	"\x0eWitnessRequest\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"\xcb\x02\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"\x92\x03\n" +
 	"\rWitnessReport\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12C\n" +
@@ -412,7 +623,8 @@ const file_holdfast_wire_v1_cluster_proto_rawDesc = "" +
 	"\x10greatest_counter\x18\x04 \x01(\v2\x1d.holdfast.wire.v1.DiskCounterR\x0fgreatestCounter\x12D\n" +
 	"\x0evoting_counter\x18\x05 \x01(\v2\x1d.holdfast.wire.v1.DiskCounterR\rvotingCounter\x12%\n" +
 	"\flease_age_ms\x18\x06 \x01(\x03H\x00R\n" +
-	"leaseAgeMs\x88\x01\x01B\x0f\n" +
+	"leaseAgeMs\x88\x01\x01\x12E\n" +
+	"\x0eearlier_epochs\x18\x14 \x03(\v2\x1e.holdfast.wire.v1.ClusterEpochR\rearlierEpochsB\x0f\n" +
 	"\r_lease_age_ms\"{\n" +
 	"\x06Beacon\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12#\n" +
@@ -432,23 +644,30 @@ func file_holdfast_wire_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_holdfast_wire_v1_cluster_proto_rawDescData
 }
 
-var file_holdfast_wire_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_holdfast_wire_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_holdfast_wire_v1_cluster_proto_goTypes = []any{
-	(*ClusterEpoch)(nil),   // 0: holdfast.wire.v1.ClusterEpoch
-	(*DiskCounter)(nil),    // 1: holdfast.wire.v1.DiskCounter
-	(*WitnessRequest)(nil), // 2: holdfast.wire.v1.WitnessRequest
-	(*WitnessReport)(nil),  // 3: holdfast.wire.v1.WitnessReport
-	(*Beacon)(nil),         // 4: holdfast.wire.v1.Beacon
+	(*ClusterEpoch)(nil),        // 0: holdfast.wire.v1.ClusterEpoch
+	(*MemberKeys)(nil),          // 1: holdfast.wire.v1.MemberKeys
+	(*MembershipStatement)(nil), // 2: holdfast.wire.v1.MembershipStatement
+	(*MembershipProof)(nil),     // 3: holdfast.wire.v1.MembershipProof
+	(*DiskCounter)(nil),         // 4: holdfast.wire.v1.DiskCounter
+	(*WitnessRequest)(nil),      // 5: holdfast.wire.v1.WitnessRequest
+	(*WitnessReport)(nil),       // 6: holdfast.wire.v1.WitnessReport
+	(*Beacon)(nil),              // 7: holdfast.wire.v1.Beacon
 }
 var file_holdfast_wire_v1_cluster_proto_depIdxs = []int32{
-	0, // 0: holdfast.wire.v1.WitnessReport.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
-	1, // 1: holdfast.wire.v1.WitnessReport.greatest_counter:type_name -> holdfast.wire.v1.DiskCounter
-	1, // 2: holdfast.wire.v1.WitnessReport.voting_counter:type_name -> holdfast.wire.v1.DiskCounter
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	1, // 0: holdfast.wire.v1.MembershipStatement.members:type_name -> holdfast.wire.v1.MemberKeys
+	0, // 1: holdfast.wire.v1.MembershipProof.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
+	2, // 2: holdfast.wire.v1.MembershipProof.statements:type_name -> holdfast.wire.v1.MembershipStatement
+	0, // 3: holdfast.wire.v1.WitnessReport.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
+	4, // 4: holdfast.wire.v1.WitnessReport.greatest_counter:type_name -> holdfast.wire.v1.DiskCounter
+	4, // 5: holdfast.wire.v1.WitnessReport.voting_counter:type_name -> holdfast.wire.v1.DiskCounter
+	0, // 6: holdfast.wire.v1.WitnessReport.earlier_epochs:type_name -> holdfast.wire.v1.ClusterEpoch
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_cluster_proto_init() }
@@ -456,14 +675,14 @@ func file_holdfast_wire_v1_cluster_proto_init() {
 	if File_holdfast_wire_v1_cluster_proto != nil {
 		return
 	}
-	file_holdfast_wire_v1_cluster_proto_msgTypes[3].OneofWrappers = []any{}
+	file_holdfast_wire_v1_cluster_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_wire_v1_cluster_proto_rawDesc), len(file_holdfast_wire_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

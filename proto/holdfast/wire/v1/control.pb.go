@@ -493,6 +493,7 @@ type ControllerMessage struct {
 	//	*ControllerMessage_Keys
 	//	*ControllerMessage_Path
 	//	*ControllerMessage_Blocks
+	//	*ControllerMessage_Membership
 	Body          isControllerMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -711,6 +712,15 @@ func (x *ControllerMessage) GetBlocks() *BlockList {
 	return nil
 }
 
+func (x *ControllerMessage) GetMembership() *MembershipProof {
+	if x != nil {
+		if x, ok := x.Body.(*ControllerMessage_Membership); ok {
+			return x.Membership
+		}
+	}
+	return nil
+}
+
 type isControllerMessage_Body interface {
 	isControllerMessage_Body()
 }
@@ -789,6 +799,10 @@ type ControllerMessage_Blocks struct {
 	Blocks *BlockList `protobuf:"bytes,37,opt,name=blocks,proto3,oneof"`
 }
 
+type ControllerMessage_Membership struct {
+	Membership *MembershipProof `protobuf:"bytes,45,opt,name=membership,proto3,oneof"`
+}
+
 func (*ControllerMessage_Error) isControllerMessage_Body() {}
 
 func (*ControllerMessage_Status) isControllerMessage_Body() {}
@@ -825,6 +839,8 @@ func (*ControllerMessage_Path) isControllerMessage_Body() {}
 
 func (*ControllerMessage_Blocks) isControllerMessage_Body() {}
 
+func (*ControllerMessage_Membership) isControllerMessage_Body() {}
+
 // Hello is a router's first message. A full LinkReport, PresenceReport and
 // DeviceReport follow its answer. A controller accepts it even while it is not ready,
 // because it may need the router as a witness.
@@ -839,6 +855,8 @@ type Hello struct {
 	Version string `protobuf:"bytes,30,opt,name=version,proto3" json:"version,omitempty"`
 	// The index up to which the router has heard Changes. The first ready Status covers the rest.
 	ChangesIndex uint64 `protobuf:"varint,31,opt,name=changes_index,json=changesIndex,proto3" json:"changes_index,omitempty"`
+	// The router does not know the controller as a member. The controller answers with its MembershipProof, and closes the connection.
+	RequestsMembership bool `protobuf:"varint,45,opt,name=requests_membership,json=requestsMembership,proto3" json:"requests_membership,omitempty"`
 	// The pki.RootID of the certificate in the router's credentials file, or 0 for that of the handshake.
 	SavedRootId   uint64 `protobuf:"fixed64,70,opt,name=saved_root_id,json=savedRootId,proto3" json:"saved_root_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -908,6 +926,13 @@ func (x *Hello) GetChangesIndex() uint64 {
 		return x.ChangesIndex
 	}
 	return 0
+}
+
+func (x *Hello) GetRequestsMembership() bool {
+	if x != nil {
+		return x.RequestsMembership
+	}
+	return false
 }
 
 func (x *Hello) GetSavedRootId() uint64 {
@@ -5257,7 +5282,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x06blocks\x18% \x01(\v2\x1b.holdfast.wire.v1.BlockListH\x00R\x06blocks\x12D\n" +
 	"\fsubscription\x18& \x01(\v2\x1e.holdfast.wire.v1.SubscriptionH\x00R\fsubscriptionB\x06\n" +
 	"\x04bodyJ\x04\b\n" +
-	"\x10\x0e\"\xd2\b\n" +
+	"\x10\x0e\"\x97\t\n" +
 	"\x11ControllerMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12*\n" +
@@ -5281,15 +5306,19 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\aconfirm\x18! \x01(\v2\x1e.holdfast.wire.v1.ConfirmReplyH\x00R\aconfirm\x121\n" +
 	"\x04keys\x18\" \x01(\v2\x1b.holdfast.wire.v1.KeysReplyH\x00R\x04keys\x121\n" +
 	"\x04path\x18# \x01(\v2\x1b.holdfast.wire.v1.PathReplyH\x00R\x04path\x125\n" +
-	"\x06blocks\x18% \x01(\v2\x1b.holdfast.wire.v1.BlockListH\x00R\x06blocksB\x06\n" +
+	"\x06blocks\x18% \x01(\v2\x1b.holdfast.wire.v1.BlockListH\x00R\x06blocks\x12C\n" +
+	"\n" +
+	"membership\x18- \x01(\v2!.holdfast.wire.v1.MembershipProofH\x00R\n" +
+	"membershipB\x06\n" +
 	"\x04bodyJ\x04\b\n" +
-	"\x10\x0e\"\xed\x01\n" +
+	"\x10\x0e\"\x9e\x02\n" +
 	"\x05Hello\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x129\n" +
 	"\awitness\x18\x05 \x01(\v2\x1f.holdfast.wire.v1.WitnessReportR\awitness\x12\x18\n" +
 	"\aversion\x18\x1e \x01(\tR\aversion\x12#\n" +
-	"\rchanges_index\x18\x1f \x01(\x04R\fchangesIndex\x12\"\n" +
+	"\rchanges_index\x18\x1f \x01(\x04R\fchangesIndex\x12/\n" +
+	"\x13requests_membership\x18- \x01(\bR\x12requestsMembership\x12\"\n" +
 	"\rsaved_root_id\x18F \x01(\x06R\vsavedRootIdJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xb0\x01\n" +
 	"\tHeartbeat\x12#\n" +
 	"\rcircuit_count\x18\x01 \x01(\rR\fcircuitCount\x12!\n" +
@@ -5754,16 +5783,17 @@ var file_holdfast_wire_v1_control_proto_goTypes = []any{
 	(*Load)(nil),              // 62: holdfast.wire.v1.Load
 	(*v1.Error)(nil),          // 63: holdfast.v1.Error
 	(*WitnessRequest)(nil),    // 64: holdfast.wire.v1.WitnessRequest
-	(*Beacon)(nil),            // 65: holdfast.wire.v1.Beacon
-	(*DiskCounter)(nil),       // 66: holdfast.wire.v1.DiskCounter
-	(*ClusterEpoch)(nil),      // 67: holdfast.wire.v1.ClusterEpoch
-	(*CertifiedKeySet)(nil),   // 68: holdfast.wire.v1.CertifiedKeySet
-	(*Signed)(nil),            // 69: holdfast.wire.v1.Signed
-	(*Ticket)(nil),            // 70: holdfast.wire.v1.Ticket
-	(*RouteEntry)(nil),        // 71: holdfast.wire.v1.RouteEntry
-	(*RouteKey)(nil),          // 72: holdfast.wire.v1.RouteKey
-	(*Route)(nil),             // 73: holdfast.wire.v1.Route
-	(v1.ErrorCode)(0),         // 74: holdfast.v1.ErrorCode
+	(*MembershipProof)(nil),   // 65: holdfast.wire.v1.MembershipProof
+	(*Beacon)(nil),            // 66: holdfast.wire.v1.Beacon
+	(*DiskCounter)(nil),       // 67: holdfast.wire.v1.DiskCounter
+	(*ClusterEpoch)(nil),      // 68: holdfast.wire.v1.ClusterEpoch
+	(*CertifiedKeySet)(nil),   // 69: holdfast.wire.v1.CertifiedKeySet
+	(*Signed)(nil),            // 70: holdfast.wire.v1.Signed
+	(*Ticket)(nil),            // 71: holdfast.wire.v1.Ticket
+	(*RouteEntry)(nil),        // 72: holdfast.wire.v1.RouteEntry
+	(*RouteKey)(nil),          // 73: holdfast.wire.v1.RouteKey
+	(*Route)(nil),             // 74: holdfast.wire.v1.Route
+	(v1.ErrorCode)(0),         // 75: holdfast.v1.ErrorCode
 }
 var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	3,  // 0: holdfast.wire.v1.RouterMessage.hello:type_name -> holdfast.wire.v1.Hello
@@ -5805,68 +5835,69 @@ var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	33, // 36: holdfast.wire.v1.ControllerMessage.keys:type_name -> holdfast.wire.v1.KeysReply
 	46, // 37: holdfast.wire.v1.ControllerMessage.path:type_name -> holdfast.wire.v1.PathReply
 	12, // 38: holdfast.wire.v1.ControllerMessage.blocks:type_name -> holdfast.wire.v1.BlockList
-	61, // 39: holdfast.wire.v1.Hello.witness:type_name -> holdfast.wire.v1.WitnessReport
-	65, // 40: holdfast.wire.v1.Status.beacon:type_name -> holdfast.wire.v1.Beacon
-	66, // 41: holdfast.wire.v1.Status.disk_counter:type_name -> holdfast.wire.v1.DiskCounter
-	67, // 42: holdfast.wire.v1.Status.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
-	7,  // 43: holdfast.wire.v1.Status.changes:type_name -> holdfast.wire.v1.Changes
-	10, // 44: holdfast.wire.v1.Changes.presence:type_name -> holdfast.wire.v1.ServiceChange
-	11, // 45: holdfast.wire.v1.Changes.lost_routers:type_name -> holdfast.wire.v1.RouterIncarnation
-	47, // 46: holdfast.wire.v1.Changes.lost_links:type_name -> holdfast.wire.v1.Link
-	9,  // 47: holdfast.wire.v1.Changes.lost:type_name -> holdfast.wire.v1.IndexRange
-	8,  // 48: holdfast.wire.v1.Changes.denials:type_name -> holdfast.wire.v1.Denial
-	13, // 49: holdfast.wire.v1.BlockList.blocks:type_name -> holdfast.wire.v1.RelayedBlock
-	8,  // 50: holdfast.wire.v1.BlockList.denials:type_name -> holdfast.wire.v1.Denial
-	15, // 51: holdfast.wire.v1.RouterConfig.controllers:type_name -> holdfast.wire.v1.ControllerInfo
-	16, // 52: holdfast.wire.v1.RouterConfig.peers:type_name -> holdfast.wire.v1.LinkPeer
-	17, // 53: holdfast.wire.v1.RouterConfig.hosted:type_name -> holdfast.wire.v1.HostedTerminator
-	19, // 54: holdfast.wire.v1.LinkReport.links:type_name -> holdfast.wire.v1.LinkState
-	21, // 55: holdfast.wire.v1.PresenceReport.terminators:type_name -> holdfast.wire.v1.Presence
-	23, // 56: holdfast.wire.v1.DeviceReport.devices:type_name -> holdfast.wire.v1.DeviceState
-	24, // 57: holdfast.wire.v1.LoginRequest.device:type_name -> holdfast.wire.v1.Device
-	65, // 58: holdfast.wire.v1.LoginRequest.beacon:type_name -> holdfast.wire.v1.Beacon
-	35, // 59: holdfast.wire.v1.LoginReply.view:type_name -> holdfast.wire.v1.LookupReply
-	68, // 60: holdfast.wire.v1.LoginReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
-	27, // 61: holdfast.wire.v1.LoginReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	29, // 62: holdfast.wire.v1.ConfirmRequest.sessions:type_name -> holdfast.wire.v1.SessionCheck
-	24, // 63: holdfast.wire.v1.SessionCheck.device:type_name -> holdfast.wire.v1.Device
-	31, // 64: holdfast.wire.v1.ConfirmReply.sessions:type_name -> holdfast.wire.v1.SessionVerdict
-	27, // 65: holdfast.wire.v1.SessionVerdict.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	63, // 66: holdfast.wire.v1.SessionVerdict.error:type_name -> holdfast.v1.Error
-	69, // 67: holdfast.wire.v1.KeysReply.time:type_name -> holdfast.wire.v1.Signed
-	68, // 68: holdfast.wire.v1.KeysReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
-	24, // 69: holdfast.wire.v1.LookupRequest.device:type_name -> holdfast.wire.v1.Device
-	37, // 70: holdfast.wire.v1.ServiceView.services:type_name -> holdfast.wire.v1.ServiceEntry
-	24, // 71: holdfast.wire.v1.DialRequest.device:type_name -> holdfast.wire.v1.Device
-	41, // 72: holdfast.wire.v1.DialRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
-	27, // 73: holdfast.wire.v1.DialReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	70, // 74: holdfast.wire.v1.DialReply.ticket:type_name -> holdfast.wire.v1.Ticket
-	71, // 75: holdfast.wire.v1.DialReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	0,  // 76: holdfast.wire.v1.DialReply.verdicts:type_name -> holdfast.wire.v1.Verdict
-	41, // 77: holdfast.wire.v1.TicketRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
-	50, // 78: holdfast.wire.v1.HeldTerminator.access:type_name -> holdfast.wire.v1.Access
-	70, // 79: holdfast.wire.v1.TicketReply.tickets:type_name -> holdfast.wire.v1.Ticket
-	71, // 80: holdfast.wire.v1.TicketReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	0,  // 81: holdfast.wire.v1.TicketReply.verdicts:type_name -> holdfast.wire.v1.Verdict
-	72, // 82: holdfast.wire.v1.RouteRequest.keys:type_name -> holdfast.wire.v1.RouteKey
-	71, // 83: holdfast.wire.v1.RouteReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	24, // 84: holdfast.wire.v1.PathRequest.device:type_name -> holdfast.wire.v1.Device
-	73, // 85: holdfast.wire.v1.PathReply.route:type_name -> holdfast.wire.v1.Route
-	24, // 86: holdfast.wire.v1.BindRequest.device:type_name -> holdfast.wire.v1.Device
-	50, // 87: holdfast.wire.v1.CircuitRecord.access:type_name -> holdfast.wire.v1.Access
-	51, // 88: holdfast.wire.v1.EndedCircuit.circuit:type_name -> holdfast.wire.v1.CircuitRecord
-	74, // 89: holdfast.wire.v1.EndedCircuit.reason:type_name -> holdfast.v1.ErrorCode
-	51, // 90: holdfast.wire.v1.CircuitReport.circuits:type_name -> holdfast.wire.v1.CircuitRecord
-	52, // 91: holdfast.wire.v1.CircuitReport.ended:type_name -> holdfast.wire.v1.EndedCircuit
-	55, // 92: holdfast.wire.v1.CircuitReply.revoke:type_name -> holdfast.wire.v1.Revoke
-	50, // 93: holdfast.wire.v1.RevalidateRequest.accesses:type_name -> holdfast.wire.v1.Access
-	60, // 94: holdfast.wire.v1.RevalidateReply.attribute_statements:type_name -> holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
-	24, // 95: holdfast.wire.v1.RenewRequest.device:type_name -> holdfast.wire.v1.Device
-	96, // [96:96] is the sub-list for method output_type
-	96, // [96:96] is the sub-list for method input_type
-	96, // [96:96] is the sub-list for extension type_name
-	96, // [96:96] is the sub-list for extension extendee
-	0,  // [0:96] is the sub-list for field type_name
+	65, // 39: holdfast.wire.v1.ControllerMessage.membership:type_name -> holdfast.wire.v1.MembershipProof
+	61, // 40: holdfast.wire.v1.Hello.witness:type_name -> holdfast.wire.v1.WitnessReport
+	66, // 41: holdfast.wire.v1.Status.beacon:type_name -> holdfast.wire.v1.Beacon
+	67, // 42: holdfast.wire.v1.Status.disk_counter:type_name -> holdfast.wire.v1.DiskCounter
+	68, // 43: holdfast.wire.v1.Status.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
+	7,  // 44: holdfast.wire.v1.Status.changes:type_name -> holdfast.wire.v1.Changes
+	10, // 45: holdfast.wire.v1.Changes.presence:type_name -> holdfast.wire.v1.ServiceChange
+	11, // 46: holdfast.wire.v1.Changes.lost_routers:type_name -> holdfast.wire.v1.RouterIncarnation
+	47, // 47: holdfast.wire.v1.Changes.lost_links:type_name -> holdfast.wire.v1.Link
+	9,  // 48: holdfast.wire.v1.Changes.lost:type_name -> holdfast.wire.v1.IndexRange
+	8,  // 49: holdfast.wire.v1.Changes.denials:type_name -> holdfast.wire.v1.Denial
+	13, // 50: holdfast.wire.v1.BlockList.blocks:type_name -> holdfast.wire.v1.RelayedBlock
+	8,  // 51: holdfast.wire.v1.BlockList.denials:type_name -> holdfast.wire.v1.Denial
+	15, // 52: holdfast.wire.v1.RouterConfig.controllers:type_name -> holdfast.wire.v1.ControllerInfo
+	16, // 53: holdfast.wire.v1.RouterConfig.peers:type_name -> holdfast.wire.v1.LinkPeer
+	17, // 54: holdfast.wire.v1.RouterConfig.hosted:type_name -> holdfast.wire.v1.HostedTerminator
+	19, // 55: holdfast.wire.v1.LinkReport.links:type_name -> holdfast.wire.v1.LinkState
+	21, // 56: holdfast.wire.v1.PresenceReport.terminators:type_name -> holdfast.wire.v1.Presence
+	23, // 57: holdfast.wire.v1.DeviceReport.devices:type_name -> holdfast.wire.v1.DeviceState
+	24, // 58: holdfast.wire.v1.LoginRequest.device:type_name -> holdfast.wire.v1.Device
+	66, // 59: holdfast.wire.v1.LoginRequest.beacon:type_name -> holdfast.wire.v1.Beacon
+	35, // 60: holdfast.wire.v1.LoginReply.view:type_name -> holdfast.wire.v1.LookupReply
+	69, // 61: holdfast.wire.v1.LoginReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
+	27, // 62: holdfast.wire.v1.LoginReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	29, // 63: holdfast.wire.v1.ConfirmRequest.sessions:type_name -> holdfast.wire.v1.SessionCheck
+	24, // 64: holdfast.wire.v1.SessionCheck.device:type_name -> holdfast.wire.v1.Device
+	31, // 65: holdfast.wire.v1.ConfirmReply.sessions:type_name -> holdfast.wire.v1.SessionVerdict
+	27, // 66: holdfast.wire.v1.SessionVerdict.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	63, // 67: holdfast.wire.v1.SessionVerdict.error:type_name -> holdfast.v1.Error
+	70, // 68: holdfast.wire.v1.KeysReply.time:type_name -> holdfast.wire.v1.Signed
+	69, // 69: holdfast.wire.v1.KeysReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
+	24, // 70: holdfast.wire.v1.LookupRequest.device:type_name -> holdfast.wire.v1.Device
+	37, // 71: holdfast.wire.v1.ServiceView.services:type_name -> holdfast.wire.v1.ServiceEntry
+	24, // 72: holdfast.wire.v1.DialRequest.device:type_name -> holdfast.wire.v1.Device
+	41, // 73: holdfast.wire.v1.DialRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
+	27, // 74: holdfast.wire.v1.DialReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	71, // 75: holdfast.wire.v1.DialReply.ticket:type_name -> holdfast.wire.v1.Ticket
+	72, // 76: holdfast.wire.v1.DialReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	0,  // 77: holdfast.wire.v1.DialReply.verdicts:type_name -> holdfast.wire.v1.Verdict
+	41, // 78: holdfast.wire.v1.TicketRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
+	50, // 79: holdfast.wire.v1.HeldTerminator.access:type_name -> holdfast.wire.v1.Access
+	71, // 80: holdfast.wire.v1.TicketReply.tickets:type_name -> holdfast.wire.v1.Ticket
+	72, // 81: holdfast.wire.v1.TicketReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	0,  // 82: holdfast.wire.v1.TicketReply.verdicts:type_name -> holdfast.wire.v1.Verdict
+	73, // 83: holdfast.wire.v1.RouteRequest.keys:type_name -> holdfast.wire.v1.RouteKey
+	72, // 84: holdfast.wire.v1.RouteReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	24, // 85: holdfast.wire.v1.PathRequest.device:type_name -> holdfast.wire.v1.Device
+	74, // 86: holdfast.wire.v1.PathReply.route:type_name -> holdfast.wire.v1.Route
+	24, // 87: holdfast.wire.v1.BindRequest.device:type_name -> holdfast.wire.v1.Device
+	50, // 88: holdfast.wire.v1.CircuitRecord.access:type_name -> holdfast.wire.v1.Access
+	51, // 89: holdfast.wire.v1.EndedCircuit.circuit:type_name -> holdfast.wire.v1.CircuitRecord
+	75, // 90: holdfast.wire.v1.EndedCircuit.reason:type_name -> holdfast.v1.ErrorCode
+	51, // 91: holdfast.wire.v1.CircuitReport.circuits:type_name -> holdfast.wire.v1.CircuitRecord
+	52, // 92: holdfast.wire.v1.CircuitReport.ended:type_name -> holdfast.wire.v1.EndedCircuit
+	55, // 93: holdfast.wire.v1.CircuitReply.revoke:type_name -> holdfast.wire.v1.Revoke
+	50, // 94: holdfast.wire.v1.RevalidateRequest.accesses:type_name -> holdfast.wire.v1.Access
+	60, // 95: holdfast.wire.v1.RevalidateReply.attribute_statements:type_name -> holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
+	24, // 96: holdfast.wire.v1.RenewRequest.device:type_name -> holdfast.wire.v1.Device
+	97, // [97:97] is the sub-list for method output_type
+	97, // [97:97] is the sub-list for method input_type
+	97, // [97:97] is the sub-list for extension type_name
+	97, // [97:97] is the sub-list for extension extendee
+	0,  // [0:97] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_control_proto_init() }
@@ -5918,6 +5949,7 @@ func file_holdfast_wire_v1_control_proto_init() {
 		(*ControllerMessage_Keys)(nil),
 		(*ControllerMessage_Path)(nil),
 		(*ControllerMessage_Blocks)(nil),
+		(*ControllerMessage_Membership)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

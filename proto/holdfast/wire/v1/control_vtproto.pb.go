@@ -412,6 +412,15 @@ func (m *ControllerMessage_Blocks) CloneVT() isControllerMessage_Body {
 	return r
 }
 
+func (m *ControllerMessage_Membership) CloneVT() isControllerMessage_Body {
+	if m == nil {
+		return (*ControllerMessage_Membership)(nil)
+	}
+	r := new(ControllerMessage_Membership)
+	r.Membership = m.Membership.CloneVT()
+	return r
+}
+
 func (m *Hello) CloneVT() *Hello {
 	if m == nil {
 		return (*Hello)(nil)
@@ -422,6 +431,7 @@ func (m *Hello) CloneVT() *Hello {
 	r.Witness = m.Witness.CloneVT()
 	r.Version = m.Version
 	r.ChangesIndex = m.ChangesIndex
+	r.RequestsMembership = m.RequestsMembership
 	r.SavedRootId = m.SavedRootId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -3001,6 +3011,31 @@ func (this *ControllerMessage_Blocks) EqualVT(thatIface isControllerMessage_Body
 	return true
 }
 
+func (this *ControllerMessage_Membership) EqualVT(thatIface isControllerMessage_Body) bool {
+	that, ok := thatIface.(*ControllerMessage_Membership)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Membership, that.Membership; p != q {
+		if p == nil {
+			p = &MembershipProof{}
+		}
+		if q == nil {
+			q = &MembershipProof{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Hello) EqualVT(that *Hello) bool {
 	if this == that {
 		return true
@@ -3020,6 +3055,9 @@ func (this *Hello) EqualVT(that *Hello) bool {
 		return false
 	}
 	if this.ChangesIndex != that.ChangesIndex {
+		return false
+	}
+	if this.RequestsMembership != that.RequestsMembership {
 		return false
 	}
 	if this.SavedRootId != that.SavedRootId {
@@ -6330,6 +6368,33 @@ func (m *ControllerMessage_Blocks) MarshalToSizedBufferVT(dAtA []byte) (int, err
 	}
 	return len(dAtA) - i, nil
 }
+func (m *ControllerMessage_Membership) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ControllerMessage_Membership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Membership != nil {
+		size, err := m.Membership.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xea
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xea
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Hello) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -6367,6 +6432,18 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb1
+	}
+	if m.RequestsMembership {
+		i--
+		if m.RequestsMembership {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.ChangesIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangesIndex))
@@ -11127,6 +11204,20 @@ func (m *ControllerMessage_Blocks) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *ControllerMessage_Membership) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Membership != nil {
+		l = m.Membership.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
 func (m *Hello) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -11150,6 +11241,9 @@ func (m *Hello) SizeVT() (n int) {
 	}
 	if m.ChangesIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ChangesIndex))
+	}
+	if m.RequestsMembership {
+		n += 3
 	}
 	if m.SavedRootId != 0 {
 		n += 10
@@ -14480,6 +14574,47 @@ func (m *ControllerMessage) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.Body = &ControllerMessage_Blocks{Blocks: v}
 			}
 			iNdEx = postIndex
+		case 45:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Membership", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*ControllerMessage_Membership); ok {
+				if err := oneof.Membership.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &MembershipProof{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &ControllerMessage_Membership{Membership: v}
+			}
+			iNdEx = postIndex
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Load", wireType)
@@ -14704,6 +14839,26 @@ func (m *Hello) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestsMembership", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequestsMembership = bool(v != 0)
 		case 70:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SavedRootId", wireType)

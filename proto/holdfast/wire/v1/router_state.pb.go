@@ -31,6 +31,8 @@ type RouterState struct {
 	ClusterEpoch  *ClusterEpoch          `protobuf:"bytes,4,opt,name=cluster_epoch,json=clusterEpoch,proto3" json:"cluster_epoch,omitempty"`
 	Config        *RouterConfig          `protobuf:"bytes,5,opt,name=config,proto3" json:"config,omitempty"`
 	DiskCounters  []*DiskCounter         `protobuf:"bytes,6,rep,name=disk_counters,json=diskCounters,proto3" json:"disk_counters,omitempty"`
+	// The epochs before cluster_epoch, oldest first.
+	EarlierEpochs []*ClusterEpoch `protobuf:"bytes,20,rep,name=earlier_epochs,json=earlierEpochs,proto3" json:"earlier_epochs,omitempty"`
 	// What the next start must report for the access log. It has has_crashed while the router runs.
 	Backlog *CircuitReport `protobuf:"bytes,40,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	// The subjects that controllers have announced, and the accesses that they have refused.
@@ -107,6 +109,13 @@ func (x *RouterState) GetConfig() *RouterConfig {
 func (x *RouterState) GetDiskCounters() []*DiskCounter {
 	if x != nil {
 		return x.DiskCounters
+	}
+	return nil
+}
+
+func (x *RouterState) GetEarlierEpochs() []*ClusterEpoch {
+	if x != nil {
+		return x.EarlierEpochs
 	}
 	return nil
 }
@@ -225,7 +234,7 @@ var File_holdfast_wire_v1_router_state_proto protoreflect.FileDescriptor
 
 const file_holdfast_wire_v1_router_state_proto_rawDesc = "" +
 	"\n" +
-	"#holdfast/wire/v1/router_state.proto\x12\x10holdfast.wire.v1\x1a\x1eholdfast/wire/v1/cluster.proto\x1a\x1eholdfast/wire/v1/control.proto\"\xa5\x03\n" +
+	"#holdfast/wire/v1/router_state.proto\x12\x10holdfast.wire.v1\x1a\x1eholdfast/wire/v1/cluster.proto\x1a\x1eholdfast/wire/v1/control.proto\"\xec\x03\n" +
 	"\vRouterState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -233,7 +242,8 @@ const file_holdfast_wire_v1_router_state_proto_rawDesc = "" +
 	"\trouter_id\x18\x03 \x01(\rR\brouterId\x12C\n" +
 	"\rcluster_epoch\x18\x04 \x01(\v2\x1e.holdfast.wire.v1.ClusterEpochR\fclusterEpoch\x126\n" +
 	"\x06config\x18\x05 \x01(\v2\x1e.holdfast.wire.v1.RouterConfigR\x06config\x12B\n" +
-	"\rdisk_counters\x18\x06 \x03(\v2\x1d.holdfast.wire.v1.DiskCounterR\fdiskCounters\x129\n" +
+	"\rdisk_counters\x18\x06 \x03(\v2\x1d.holdfast.wire.v1.DiskCounterR\fdiskCounters\x12E\n" +
+	"\x0eearlier_epochs\x18\x14 \x03(\v2\x1e.holdfast.wire.v1.ClusterEpochR\rearlierEpochs\x129\n" +
 	"\abacklog\x18( \x01(\v2\x1f.holdfast.wire.v1.CircuitReportR\abacklog\x127\n" +
 	"\adenials\x18) \x03(\v2\x1d.holdfast.wire.v1.SavedDenialR\adenials\"\xf4\x01\n" +
 	"\vSavedDenial\x12\x14\n" +
@@ -272,14 +282,15 @@ var file_holdfast_wire_v1_router_state_proto_depIdxs = []int32{
 	2, // 0: holdfast.wire.v1.RouterState.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
 	3, // 1: holdfast.wire.v1.RouterState.config:type_name -> holdfast.wire.v1.RouterConfig
 	4, // 2: holdfast.wire.v1.RouterState.disk_counters:type_name -> holdfast.wire.v1.DiskCounter
-	5, // 3: holdfast.wire.v1.RouterState.backlog:type_name -> holdfast.wire.v1.CircuitReport
-	1, // 4: holdfast.wire.v1.RouterState.denials:type_name -> holdfast.wire.v1.SavedDenial
-	6, // 5: holdfast.wire.v1.SavedDenial.denial:type_name -> holdfast.wire.v1.Denial
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	2, // 3: holdfast.wire.v1.RouterState.earlier_epochs:type_name -> holdfast.wire.v1.ClusterEpoch
+	5, // 4: holdfast.wire.v1.RouterState.backlog:type_name -> holdfast.wire.v1.CircuitReport
+	1, // 5: holdfast.wire.v1.RouterState.denials:type_name -> holdfast.wire.v1.SavedDenial
+	6, // 6: holdfast.wire.v1.SavedDenial.denial:type_name -> holdfast.wire.v1.Denial
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_router_state_proto_init() }

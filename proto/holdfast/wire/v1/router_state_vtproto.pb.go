@@ -38,6 +38,13 @@ func (m *RouterState) CloneVT() *RouterState {
 		}
 		r.DiskCounters = tmpContainer
 	}
+	if rhs := m.EarlierEpochs; rhs != nil {
+		tmpContainer := make([]*ClusterEpoch, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.EarlierEpochs = tmpContainer
+	}
 	if rhs := m.Denials; rhs != nil {
 		tmpContainer := make([]*SavedDenial, len(rhs))
 		for k, v := range rhs {
@@ -111,6 +118,23 @@ func (this *RouterState) EqualVT(that *RouterState) bool {
 			}
 			if q == nil {
 				q = &DiskCounter{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.EarlierEpochs) != len(that.EarlierEpochs) {
+		return false
+	}
+	for i, vx := range this.EarlierEpochs {
+		vy := that.EarlierEpochs[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &ClusterEpoch{}
+			}
+			if q == nil {
+				q = &ClusterEpoch{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -239,6 +263,20 @@ func (m *RouterState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc2
+	}
+	if len(m.EarlierEpochs) > 0 {
+		for iNdEx := len(m.EarlierEpochs) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.EarlierEpochs[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xa2
+		}
 	}
 	if len(m.DiskCounters) > 0 {
 		for iNdEx := len(m.DiskCounters) - 1; iNdEx >= 0; iNdEx-- {
@@ -407,6 +445,12 @@ func (m *RouterState) SizeVT() (n int) {
 		for _, e := range m.DiskCounters {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.EarlierEpochs) > 0 {
+		for _, e := range m.EarlierEpochs {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
 	if m.Backlog != nil {
@@ -666,6 +710,40 @@ func (m *RouterState) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.DiskCounters = append(m.DiskCounters, &DiskCounter{})
 			if err := m.DiskCounters[len(m.DiskCounters)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierEpochs", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EarlierEpochs = append(m.EarlierEpochs, &ClusterEpoch{})
+			if err := m.EarlierEpochs[len(m.EarlierEpochs)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
