@@ -1109,7 +1109,9 @@ type Status struct {
 	// Whether routers are still connecting after the controller's start, so that its tickets and routes may be incomplete.
 	IsWarmingUp bool `protobuf:"varint,35,opt,name=is_warming_up,json=isWarmingUp,proto3" json:"is_warming_up,omitempty"`
 	// Equal at controllers that hear the same routers, and so know of the same listeners and links.
-	HeardDigest   uint64 `protobuf:"fixed64,60,opt,name=heard_digest,json=heardDigest,proto3" json:"heard_digest,omitempty"`
+	HeardDigest uint64 `protobuf:"fixed64,60,opt,name=heard_digest,json=heardDigest,proto3" json:"heard_digest,omitempty"`
+	// KeySet.index of the committed signing keys.
+	KeySetIndex   uint64 `protobuf:"varint,80,opt,name=key_set_index,json=keySetIndex,proto3" json:"key_set_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1266,6 +1268,13 @@ func (x *Status) GetIsWarmingUp() bool {
 func (x *Status) GetHeardDigest() uint64 {
 	if x != nil {
 		return x.HeardDigest
+	}
+	return 0
+}
+
+func (x *Status) GetKeySetIndex() uint64 {
+	if x != nil {
+		return x.KeySetIndex
 	}
 	return 0
 }
@@ -3273,8 +3282,10 @@ func (x *SessionVerdict) GetError() *v1.Error {
 type KeysRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 32 bytes.
-	Nonce         []byte `protobuf:"bytes,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	KeySetHash    []byte `protobuf:"bytes,2,opt,name=key_set_hash,json=keySetHash,proto3" json:"key_set_hash,omitempty"`
+	Nonce      []byte `protobuf:"bytes,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	KeySetHash []byte `protobuf:"bytes,2,opt,name=key_set_hash,json=keySetHash,proto3" json:"key_set_hash,omitempty"`
+	// An announced KeySet.index that the endpoint lacks, or 0. The router prefers a controller that has reached it.
+	MinIndex      uint64 `protobuf:"varint,80,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3321,6 +3332,13 @@ func (x *KeysRequest) GetKeySetHash() []byte {
 		return x.KeySetHash
 	}
 	return nil
+}
+
+func (x *KeysRequest) GetMinIndex() uint64 {
+	if x != nil {
+		return x.MinIndex
+	}
+	return 0
 }
 
 type KeysReply struct {
@@ -4611,8 +4629,10 @@ type CircuitRecord struct {
 	SourceAddress string `protobuf:"bytes,6,opt,name=source_address,json=sourceAddress,proto3" json:"source_address,omitempty"`
 	// With a source_address: an earlier owner has acknowledged the open, but may have failed before it stored it.
 	IsOpenRepeated bool `protobuf:"varint,7,opt,name=is_open_repeated,json=isOpenRepeated,proto3" json:"is_open_repeated,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// protocol.HashName of the service's name. Diverged histories may have given its ID to two services.
+	ServiceNameHash uint32 `protobuf:"fixed32,15,opt,name=service_name_hash,json=serviceNameHash,proto3" json:"service_name_hash,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CircuitRecord) Reset() {
@@ -4685,6 +4705,13 @@ func (x *CircuitRecord) GetIsOpenRepeated() bool {
 		return x.IsOpenRepeated
 	}
 	return false
+}
+
+func (x *CircuitRecord) GetServiceNameHash() uint32 {
+	if x != nil {
+		return x.ServiceNameHash
+	}
+	return 0
 }
 
 type EndedCircuit struct {
@@ -5330,7 +5357,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\fSubscription\x12\x12\n" +
 	"\x04full\x18\x01 \x01(\bR\x04full\x12\x1f\n" +
 	"\vservice_ids\x18\x02 \x03(\rR\n" +
-	"serviceIds\"\xad\x05\n" +
+	"serviceIds\"\xd1\x05\n" +
 	"\x06Status\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x14\n" +
@@ -5350,7 +5377,8 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x10directory_digest\x18! \x01(\x06R\x0fdirectoryDigest\x12(\n" +
 	"\x10ticket_expiry_ms\x18\" \x01(\x03R\x0eticketExpiryMs\x12\"\n" +
 	"\ris_warming_up\x18# \x01(\bR\visWarmingUp\x12!\n" +
-	"\fheard_digest\x18< \x01(\x06R\vheardDigestJ\x04\b\n" +
+	"\fheard_digest\x18< \x01(\x06R\vheardDigest\x12\"\n" +
+	"\rkey_set_index\x18P \x01(\x04R\vkeySetIndexJ\x04\b\n" +
 	"\x10\v\"\x99\x04\n" +
 	"\aChanges\x12)\n" +
 	"\x10revocation_index\x18\x01 \x01(\x04R\x0frevocationIndex\x12\x1e\n" +
@@ -5534,11 +5562,12 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\bsessions\x18\x02 \x03(\v2 .holdfast.wire.v1.SessionVerdictR\bsessions\"~\n" +
 	"\x0eSessionVerdict\x12B\n" +
 	"\fconfirmation\x18\x01 \x01(\v2\x1e.holdfast.wire.v1.ConfirmationR\fconfirmation\x12(\n" +
-	"\x05error\x18\x02 \x01(\v2\x12.holdfast.v1.ErrorR\x05error\"E\n" +
+	"\x05error\x18\x02 \x01(\v2\x12.holdfast.v1.ErrorR\x05error\"b\n" +
 	"\vKeysRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12 \n" +
 	"\fkey_set_hash\x18\x02 \x01(\fR\n" +
-	"keySetHash\"u\n" +
+	"keySetHash\x12\x1b\n" +
+	"\tmin_index\x18P \x01(\x04R\bminIndex\"u\n" +
 	"\tKeysReply\x12,\n" +
 	"\x04time\x18\x01 \x01(\v2\x18.holdfast.wire.v1.SignedR\x04time\x12:\n" +
 	"\akey_set\x18\x02 \x01(\v2!.holdfast.wire.v1.CertifiedKeySetR\x06keySet\"\xc4\x01\n" +
@@ -5640,7 +5669,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"ingress_id\x18\x06 \x01(\rR\tingressId\x12#\n" +
 	"\rterminator_id\x18\a \x01(\rR\fterminatorId\x12&\n" +
-	"\x0fhost_key_prefix\x18\b \x01(\x06R\rhostKeyPrefix\"\xea\x01\n" +
+	"\x0fhost_key_prefix\x18\b \x01(\x06R\rhostKeyPrefix\"\x96\x02\n" +
 	"\rCircuitRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x120\n" +
 	"\x06access\x18\x03 \x01(\v2\x18.holdfast.wire.v1.AccessR\x06access\x12\x12\n" +
@@ -5648,7 +5677,8 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\fopened_at_ms\x18\x05 \x01(\x03R\n" +
 	"openedAtMs\x12%\n" +
 	"\x0esource_address\x18\x06 \x01(\tR\rsourceAddress\x12(\n" +
-	"\x10is_open_repeated\x18\a \x01(\bR\x0eisOpenRepeatedJ\x04\b\x02\x10\x03\"\xea\x02\n" +
+	"\x10is_open_repeated\x18\a \x01(\bR\x0eisOpenRepeated\x12*\n" +
+	"\x11service_name_hash\x18\x0f \x01(\aR\x0fserviceNameHashJ\x04\b\x02\x10\x03\"\xea\x02\n" +
 	"\fEndedCircuit\x129\n" +
 	"\acircuit\x18\x01 \x01(\v2\x1f.holdfast.wire.v1.CircuitRecordR\acircuit\x12,\n" +
 	"\x12is_open_unreported\x18\x02 \x01(\bR\x10isOpenUnreported\x12\x1f\n" +

@@ -510,6 +510,7 @@ func (m *Status) CloneVT() *Status {
 	r.TicketExpiryMs = m.TicketExpiryMs
 	r.IsWarmingUp = m.IsWarmingUp
 	r.HeardDigest = m.HeardDigest
+	r.KeySetIndex = m.KeySetIndex
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1247,6 +1248,7 @@ func (m *KeysRequest) CloneVT() *KeysRequest {
 		return (*KeysRequest)(nil)
 	}
 	r := new(KeysRequest)
+	r.MinIndex = m.MinIndex
 	if rhs := m.Nonce; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1759,6 +1761,7 @@ func (m *CircuitRecord) CloneVT() *CircuitRecord {
 	r.OpenedAtMs = m.OpenedAtMs
 	r.SourceAddress = m.SourceAddress
 	r.IsOpenRepeated = m.IsOpenRepeated
+	r.ServiceNameHash = m.ServiceNameHash
 	if rhs := m.Path; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -3192,6 +3195,9 @@ func (this *Status) EqualVT(that *Status) bool {
 	if this.HeardDigest != that.HeardDigest {
 		return false
 	}
+	if this.KeySetIndex != that.KeySetIndex {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -4261,6 +4267,9 @@ func (this *KeysRequest) EqualVT(that *KeysRequest) bool {
 	if string(this.KeySetHash) != string(that.KeySetHash) {
 		return false
 	}
+	if this.MinIndex != that.MinIndex {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -4984,6 +4993,9 @@ func (this *CircuitRecord) EqualVT(that *CircuitRecord) bool {
 		return false
 	}
 	if this.IsOpenRepeated != that.IsOpenRepeated {
+		return false
+	}
+	if this.ServiceNameHash != that.ServiceNameHash {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6639,6 +6651,13 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeySetIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeySetIndex))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.HeardDigest != 0 {
 		i -= 8
@@ -8724,6 +8743,13 @@ func (m *KeysRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinIndex))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.KeySetHash) > 0 {
 		i -= len(m.KeySetHash)
 		copy(dAtA[i:], m.KeySetHash)
@@ -10002,6 +10028,12 @@ func (m *CircuitRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ServiceNameHash != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.ServiceNameHash))
+		i--
+		dAtA[i] = 0x7d
 	}
 	if m.IsOpenRepeated {
 		i--
@@ -11362,6 +11394,9 @@ func (m *Status) SizeVT() (n int) {
 	if m.HeardDigest != 0 {
 		n += 10
 	}
+	if m.KeySetIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeySetIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -12129,6 +12164,9 @@ func (m *KeysRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MinIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -12647,6 +12685,9 @@ func (m *CircuitRecord) SizeVT() (n int) {
 	}
 	if m.IsOpenRepeated {
 		n += 2
+	}
+	if m.ServiceNameHash != 0 {
+		n += 5
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15638,6 +15679,25 @@ func (m *Status) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.HeardDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeySetIndex", wireType)
+			}
+			m.KeySetIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeySetIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20787,6 +20847,25 @@ func (m *KeysRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.KeySetHash = []byte{}
 			}
 			iNdEx = postIndex
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinIndex", wireType)
+			}
+			m.MinIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -24282,6 +24361,16 @@ func (m *CircuitRecord) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsOpenRepeated = bool(v != 0)
+		case 15:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServiceNameHash", wireType)
+			}
+			m.ServiceNameHash = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ServiceNameHash = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -692,8 +692,15 @@ type Welcome struct {
 	IsIsolated bool `protobuf:"varint,6,opt,name=is_isolated,json=isIsolated,proto3" json:"is_isolated,omitempty"`
 	// During a rotation of the CA, the pki.RootID of the newest root. Otherwise 0.
 	RequiredRootId uint64 `protobuf:"fixed64,70,opt,name=required_root_id,json=requiredRootId,proto3" json:"required_root_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The greatest value of the controllers' Status. A device with an older key set asks this router for the keys.
+	KeySetIndex uint64 `protobuf:"varint,80,opt,name=key_set_index,json=keySetIndex,proto3" json:"key_set_index,omitempty"`
+	// With has_controller: no such controller's lease allows a login, or a dial.
+	IsLoginLeaseExpired bool `protobuf:"varint,81,opt,name=is_login_lease_expired,json=isLoginLeaseExpired,proto3" json:"is_login_lease_expired,omitempty"`
+	IsDialLeaseExpired  bool `protobuf:"varint,82,opt,name=is_dial_lease_expired,json=isDialLeaseExpired,proto3" json:"is_dial_lease_expired,omitempty"`
+	// Whether a controller has confirmed this connection's session. A Welcome follows each change to true.
+	HasSession    *bool `protobuf:"varint,83,opt,name=has_session,json=hasSession,proto3,oneof" json:"has_session,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Welcome) Reset() {
@@ -775,6 +782,34 @@ func (x *Welcome) GetRequiredRootId() uint64 {
 	return 0
 }
 
+func (x *Welcome) GetKeySetIndex() uint64 {
+	if x != nil {
+		return x.KeySetIndex
+	}
+	return 0
+}
+
+func (x *Welcome) GetIsLoginLeaseExpired() bool {
+	if x != nil {
+		return x.IsLoginLeaseExpired
+	}
+	return false
+}
+
+func (x *Welcome) GetIsDialLeaseExpired() bool {
+	if x != nil {
+		return x.IsDialLeaseExpired
+	}
+	return false
+}
+
+func (x *Welcome) GetHasSession() bool {
+	if x != nil && x.HasSession != nil {
+		return *x.HasSession
+	}
+	return false
+}
+
 // Present makes token the connection's session. The router has a controller
 // confirm it, and opens and resolves wait for that.
 type Present struct {
@@ -833,7 +868,9 @@ type Resolve struct {
 	// The greatest log index that the device knows.
 	MinIndex uint64 `protobuf:"varint,4,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
 	// A dial has failed because no listener was reachable. With skip_cache, a controller logs that.
-	HasFailed     bool `protobuf:"varint,70,opt,name=has_failed,json=hasFailed,proto3" json:"has_failed,omitempty"`
+	HasFailed bool `protobuf:"varint,70,opt,name=has_failed,json=hasFailed,proto3" json:"has_failed,omitempty"`
+	// Delays the offer until a listener has answered a probe, or the probes are overdue.
+	NeedsProbe    bool `protobuf:"varint,80,opt,name=needs_probe,json=needsProbe,proto3" json:"needs_probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -903,6 +940,13 @@ func (x *Resolve) GetHasFailed() bool {
 	return false
 }
 
+func (x *Resolve) GetNeedsProbe() bool {
+	if x != nil {
+		return x.NeedsProbe
+	}
+	return false
+}
+
 type Offer struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ServiceId uint32                 `protobuf:"varint,1,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
@@ -911,9 +955,11 @@ type Offer struct {
 	Grant []byte `protobuf:"bytes,3,opt,name=grant,proto3" json:"grant,omitempty"`
 	Index uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
 	// Absent while the ingress reaches every listener.
-	Reachability  *Reachability `protobuf:"bytes,40,opt,name=reachability,proto3" json:"reachability,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Reachability *Reachability `protobuf:"bytes,40,opt,name=reachability,proto3" json:"reachability,omitempty"`
+	// With needs_probe: the named listener, or else one that takes new streams, has just answered this router.
+	IsProbeAnswered bool `protobuf:"varint,80,opt,name=is_probe_answered,json=isProbeAnswered,proto3" json:"is_probe_answered,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Offer) Reset() {
@@ -979,6 +1025,13 @@ func (x *Offer) GetReachability() *Reachability {
 		return x.Reachability
 	}
 	return nil
+}
+
+func (x *Offer) GetIsProbeAnswered() bool {
+	if x != nil {
+		return x.IsProbeAnswered
+	}
+	return false
 }
 
 // Reachability lists every listener of a service that the ingress does not reach, and replaces the previous
@@ -1539,7 +1592,7 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\fkeepalive_ms\x18\x01 \x01(\rR\vkeepaliveMs\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12\x14\n" +
 	"\x05watch\x18\x03 \x01(\bR\x05watch\x12\"\n" +
-	"\rsaved_root_id\x18F \x01(\x06R\vsavedRootId\"\x93\x02\n" +
+	"\rsaved_root_id\x18F \x01(\x06R\vsavedRootId\"\xd5\x03\n" +
 	"\aWelcome\x120\n" +
 	"\x06beacon\x18\x01 \x01(\v2\x18.holdfast.wire.v1.BeaconR\x06beacon\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x1d\n" +
@@ -1549,9 +1602,15 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\x0ehas_controller\x18\x05 \x01(\bR\rhasController\x12\x1f\n" +
 	"\vis_isolated\x18\x06 \x01(\bR\n" +
 	"isIsolated\x12(\n" +
-	"\x10required_root_id\x18F \x01(\x06R\x0erequiredRootId\"\x1f\n" +
+	"\x10required_root_id\x18F \x01(\x06R\x0erequiredRootId\x12\"\n" +
+	"\rkey_set_index\x18P \x01(\x04R\vkeySetIndex\x123\n" +
+	"\x16is_login_lease_expired\x18Q \x01(\bR\x13isLoginLeaseExpired\x121\n" +
+	"\x15is_dial_lease_expired\x18R \x01(\bR\x12isDialLeaseExpired\x12$\n" +
+	"\vhas_session\x18S \x01(\bH\x00R\n" +
+	"hasSession\x88\x01\x01B\x0e\n" +
+	"\f_has_session\"\x1f\n" +
 	"\aPresent\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\tR\x05token\"\x98\x01\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\"\xb9\x01\n" +
 	"\aResolve\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
 	"\abinding\x18\x02 \x01(\x06R\abinding\x12\x1d\n" +
@@ -1559,14 +1618,17 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"skip_cache\x18\x03 \x01(\bR\tskipCache\x12\x1b\n" +
 	"\tmin_index\x18\x04 \x01(\x04R\bminIndex\x12\x1d\n" +
 	"\n" +
-	"has_failed\x18F \x01(\bR\thasFailed\"\xd7\x01\n" +
+	"has_failed\x18F \x01(\bR\thasFailed\x12\x1f\n" +
+	"\vneeds_probe\x18P \x01(\bR\n" +
+	"needsProbe\"\x83\x02\n" +
 	"\x05Offer\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12?\n" +
 	"\tlisteners\x18\x02 \x03(\v2!.holdfast.wire.v1.OfferedListenerR\tlisteners\x12\x14\n" +
 	"\x05grant\x18\x03 \x01(\fR\x05grant\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12B\n" +
-	"\freachability\x18( \x01(\v2\x1e.holdfast.wire.v1.ReachabilityR\freachability\"\x7f\n" +
+	"\freachability\x18( \x01(\v2\x1e.holdfast.wire.v1.ReachabilityR\freachability\x12*\n" +
+	"\x11is_probe_answered\x18P \x01(\bR\x0fisProbeAnswered\"\x7f\n" +
 	"\fReachability\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12\x16\n" +
@@ -1734,6 +1796,7 @@ func file_holdfast_wire_v1_edge_proto_init() {
 		(*EdgeMessage_Reachability)(nil),
 		(*EdgeMessage_Load)(nil),
 	}
+	file_holdfast_wire_v1_edge_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -351,6 +351,13 @@ func (m *Welcome) CloneVT() *Welcome {
 	r.HasController = m.HasController
 	r.IsIsolated = m.IsIsolated
 	r.RequiredRootId = m.RequiredRootId
+	r.KeySetIndex = m.KeySetIndex
+	r.IsLoginLeaseExpired = m.IsLoginLeaseExpired
+	r.IsDialLeaseExpired = m.IsDialLeaseExpired
+	if rhs := m.HasSession; rhs != nil {
+		tmpVal := *rhs
+		r.HasSession = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -389,6 +396,7 @@ func (m *Resolve) CloneVT() *Resolve {
 	r.SkipCache = m.SkipCache
 	r.MinIndex = m.MinIndex
 	r.HasFailed = m.HasFailed
+	r.NeedsProbe = m.NeedsProbe
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -408,6 +416,7 @@ func (m *Offer) CloneVT() *Offer {
 	r.ServiceId = m.ServiceId
 	r.Index = m.Index
 	r.Reachability = m.Reachability.CloneVT()
+	r.IsProbeAnswered = m.IsProbeAnswered
 	if rhs := m.Listeners; rhs != nil {
 		tmpContainer := make([]*OfferedListener, len(rhs))
 		for k, v := range rhs {
@@ -1437,6 +1446,18 @@ func (this *Welcome) EqualVT(that *Welcome) bool {
 	if this.RequiredRootId != that.RequiredRootId {
 		return false
 	}
+	if this.KeySetIndex != that.KeySetIndex {
+		return false
+	}
+	if this.IsLoginLeaseExpired != that.IsLoginLeaseExpired {
+		return false
+	}
+	if this.IsDialLeaseExpired != that.IsDialLeaseExpired {
+		return false
+	}
+	if p, q := this.HasSession, that.HasSession; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1487,6 +1508,9 @@ func (this *Resolve) EqualVT(that *Resolve) bool {
 	if this.HasFailed != that.HasFailed {
 		return false
 	}
+	if this.NeedsProbe != that.NeedsProbe {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1530,6 +1554,9 @@ func (this *Offer) EqualVT(that *Offer) bool {
 		return false
 	}
 	if !this.Reachability.EqualVT(that.Reachability) {
+		return false
+	}
+	if this.IsProbeAnswered != that.IsProbeAnswered {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2648,6 +2675,49 @@ func (m *Welcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasSession != nil {
+		i--
+		if *m.HasSession {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.IsDialLeaseExpired {
+		i--
+		if m.IsDialLeaseExpired {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.IsLoginLeaseExpired {
+		i--
+		if m.IsLoginLeaseExpired {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.KeySetIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeySetIndex))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.RequiredRootId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RequiredRootId))
@@ -2780,6 +2850,18 @@ func (m *Resolve) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NeedsProbe {
+		i--
+		if m.NeedsProbe {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.HasFailed {
 		i--
 		if m.HasFailed {
@@ -2852,6 +2934,18 @@ func (m *Offer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsProbeAnswered {
+		i--
+		if m.IsProbeAnswered {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Reachability != nil {
 		size, err := m.Reachability.MarshalToSizedBufferVT(dAtA[:i])
@@ -3863,6 +3957,18 @@ func (m *Welcome) SizeVT() (n int) {
 	if m.RequiredRootId != 0 {
 		n += 10
 	}
+	if m.KeySetIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeySetIndex))
+	}
+	if m.IsLoginLeaseExpired {
+		n += 3
+	}
+	if m.IsDialLeaseExpired {
+		n += 3
+	}
+	if m.HasSession != nil {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3903,6 +4009,9 @@ func (m *Resolve) SizeVT() (n int) {
 	if m.HasFailed {
 		n += 3
 	}
+	if m.NeedsProbe {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3932,6 +4041,9 @@ func (m *Offer) SizeVT() (n int) {
 	if m.Reachability != nil {
 		l = m.Reachability.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsProbeAnswered {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5746,6 +5858,86 @@ func (m *Welcome) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.RequiredRootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeySetIndex", wireType)
+			}
+			m.KeySetIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeySetIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLoginLeaseExpired", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLoginLeaseExpired = bool(v != 0)
+		case 82:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDialLeaseExpired", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDialLeaseExpired = bool(v != 0)
+		case 83:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasSession", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.HasSession = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5997,6 +6189,26 @@ func (m *Resolve) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.HasFailed = bool(v != 0)
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsProbe", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsProbe = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6198,6 +6410,26 @@ func (m *Offer) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsProbeAnswered", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsProbeAnswered = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
