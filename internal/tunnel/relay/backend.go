@@ -120,6 +120,8 @@ func (b *Backend) Serve(ctx context.Context, client Conn) error {
 	holdsPort, err := b.relay(ctx, client, server, target)
 	if target.Network == address.TCP {
 		b.admission.release(client.PeerName(), target.Address, holdsPort)
+	} else {
+		b.flows.ports.release(server)
 	}
 	return err
 }
@@ -200,9 +202,9 @@ func (b *Backend) connect(ctx context.Context, client Conn, target address.Targe
 		}
 	})
 	startedAt := time.Now()
-	server, err := b.dial(ctx, target, connectTimeout)
+	server, err := b.dialFor(ctx, client.PeerName(), target)
 	for errors.Is(err, syscall.EMFILE) && b.flows.evict() {
-		server, err = b.dial(ctx, target, connectTimeout)
+		server, err = b.dialFor(ctx, client.PeerName(), target)
 	}
 	stopWatching()
 	if isTracked {
@@ -221,6 +223,14 @@ func (b *Backend) connect(ctx context.Context, client Conn, target address.Targe
 	}
 	SetResetOnClose(server, true)
 	return server, nil
+}
+
+func (b *Backend) dialFor(ctx context.Context, caller string, target address.Target) (net.Conn, error) {
+	open := func() (net.Conn, error) { return b.dial(ctx, target, connectTimeout) }
+	if target.Network == address.UDP {
+		return b.flows.ports.dial(caller, open)
+	}
+	return open()
 }
 
 func (b *Backend) dial(ctx context.Context, target address.Target, timeout time.Duration) (net.Conn, error) {

@@ -34,13 +34,14 @@ func ReadDatagrams(conn net.Conn, handle func(payload []byte)) error {
 // flowTable holds the server sockets of UDP flows, by caller. A flow has no end, so a new one
 // replaces the idlest of the caller with the most. It is safe for concurrent use.
 type flowTable struct {
+	ports *portLeases
 	// mutex is a leaf.
 	mutex   sync.Mutex
 	sockets *fairtable.Table[string, net.Conn, net.Conn]
 }
 
 func newFlowTable(limit int) *flowTable {
-	return &flowTable{sockets: fairtable.New[string, net.Conn, net.Conn](limit)}
+	return &flowTable{ports: newPortLeases(maxPorts), sockets: fairtable.New[string, net.Conn, net.Conn](limit)}
 }
 
 // getProcessFlows is shared by all backends, as are the file descriptors, of which it takes at most half.
@@ -67,6 +68,7 @@ func (t *flowTable) evict() bool {
 }
 
 func (t *flowTable) touch(server net.Conn) {
+	t.ports.touch(server)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.sockets.Touch(server)
