@@ -236,9 +236,18 @@ func (b *Backend) dialFor(ctx context.Context, caller string, target address.Tar
 func (b *Backend) dial(ctx context.Context, target address.Target, timeout time.Duration) (net.Conn, error) {
 	dial := b.options.Dial
 	if dial == nil {
-		dial = (&net.Dialer{KeepAliveConfig: KeepAlive, Control: prepareOutgoingSocket}).DialContext
+		dial = newSocketDialFunc(&net.Dialer{KeepAliveConfig: KeepAlive, Control: prepareOutgoingSocket})
 	}
 	return dialTimed(ctx, dial, target, timeout)
+}
+
+// newSocketDialFunc returns a DialFunc that tries each address of a name within a timeout of dialTimed.
+func newSocketDialFunc(dialer *net.Dialer) DialFunc {
+	// This is the delay with which net.Dialer tries the other IP version.
+	const nextAddressDelay = 300 * time.Millisecond
+	return func(ctx context.Context, network, hostPort string) (net.Conn, error) {
+		return netdial.DialStaggered(ctx, dialer, network, hostPort, nextAddressDelay)
+	}
 }
 
 // dialTimed does not count name resolution against timeout, because one silent name server takes 5 s.

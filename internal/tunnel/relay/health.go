@@ -144,7 +144,7 @@ func (b *Backend) checkURL(ctx context.Context) error {
 
 // dialHealthServer sends the PROXY header of a health check if the server's port is the target's, which requires one.
 func (b *Backend) dialHealthServer(ctx context.Context, network, hostPort string) (net.Conn, error) {
-	conn, err := dialTimed(ctx, new(net.Dialer).DialContext, address.Target{Network: network, Address: hostPort}, healthCheckTimeout)
+	conn, err := dialTimed(ctx, newSocketDialFunc(new(net.Dialer)), address.Target{Network: network, Address: hostPort}, healthCheckTimeout)
 	checked, _ := address.ParseDestination(hostPort)
 	served, _ := address.ParseDestination(b.target.Address)
 	if err != nil || !b.options.ProxyProtocol || b.target.Network != address.TCP || checked.Port != served.Port {

@@ -24,5 +24,5 @@ func dialHalfOpen(ctx context.Context, network, address string) (net.Conn, error
 		})
 		return errors.Join(err, optionError)
 	}}
-	return dialer.DialContext(ctx, network, address)
+	return newSocketDialFunc(&dialer)(ctx, network, address)
 }

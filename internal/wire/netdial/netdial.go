@@ -23,6 +23,8 @@ import (
 const (
 	// directFallbackDelay is how long the proxy is the only attempt.
 	directFallbackDelay = 300 * time.Millisecond
+	// nextAddressDelay is how long one address of a name is the newest attempt.
+	nextAddressDelay = 250 * time.Millisecond
 	// maxResponseSize bounds a proxy's response header.
 	maxResponseSize = 16 << 10
 )
@@ -37,7 +39,7 @@ func (e ProxyError) Unwrap() error { return e.error }
 
 // DialDirect connects to a HOST:PORT without TCP keepalive, because every protocol has its own heartbeat.
 func DialDirect(ctx context.Context, address string) (net.Conn, error) {
-	return (&net.Dialer{KeepAlive: -1, Resolver: Resolver}).DialContext(ctx, "tcp", address)
+	return DialStaggered(ctx, &net.Dialer{KeepAlive: -1, Resolver: Resolver}, "tcp", address, nextAddressDelay)
 }
 
 // Dial connects to a router or a controller, through the proxy that HTTPS_PROXY and NO_PROXY select.
