@@ -162,6 +162,13 @@ func (r Ranges) CoversHost(host Host) bool {
 	return slices.ContainsFunc(r.patterns, func(candidate pattern) bool { return candidate.matches(host) })
 }
 
+// CoversResolved reports whether a forwarding host may connect to ip, which the covered host has resolved to.
+// As a wide subnet does, a wildcard excludes loopback and link-local addresses. A name that is listed itself does not.
+func (r Ranges) CoversResolved(host Host, ip netip.Addr) bool {
+	isListed := host.Name != "" && slices.Contains(r.patterns, pattern{name: host.Name})
+	return ip.IsGlobalUnicast() || isListed && !ip.IsMulticast() || r.CoversHost(Host{IP: ip.Unmap().WithZone("")})
+}
+
 // Covers reports whether the service includes both parts of destination.
 func (r Ranges) Covers(network string, destination Destination) bool {
 	return r.CoversHost(destination.Host) && r.CoversPort(network, destination.Port)

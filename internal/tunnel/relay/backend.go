@@ -235,7 +235,9 @@ func (b *Backend) dialFor(ctx context.Context, caller string, target address.Tar
 
 func (b *Backend) dial(ctx context.Context, target address.Target, timeout time.Duration) (net.Conn, error) {
 	dial := b.options.Dial
-	if dial == nil {
+	if dial == nil && b.forwarding != nil {
+		dial = b.forwarding.dial
+	} else if dial == nil {
 		dial = newSocketDialFunc(&net.Dialer{KeepAliveConfig: KeepAlive, Control: prepareOutgoingSocket})
 	}
 	return dialTimed(ctx, dial, target, timeout)

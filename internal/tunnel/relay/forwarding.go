@@ -1,8 +1,15 @@
 package relay
 
 import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
 	"slices"
+	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
@@ -54,6 +61,26 @@ func (f *forwarding) selectTarget(client Conn) (address.Target, error) {
 		return address.Target{}, apierror.New(apierror.PermissionDenied, "%v", err)
 	}
 	return address.Target{Network: client.Network(), Address: destination.String()}, nil
+}
+
+// dial connects to a result of selectTarget, and to no machine that the ranges do not cover.
+func (f *forwarding) dial(ctx context.Context, network, hostPort string) (net.Conn, error) {
+	destination, err := address.ParseDestination(hostPort)
+	if err != nil {
+		return nil, err
+	}
+	host := destination.Host
+	// A final dot keeps the resolver from adding its search domains. A single label has no other meaning.
+	if strings.Contains(host.Name, ".") {
+		destination.Host.Name += "."
+	}
+	checkSocket := func(family, resolved string, socket syscall.RawConn) error {
+		if server, _ := netip.ParseAddrPort(resolved); !f.loadRanges().CoversResolved(host, server.Addr()) {
+			return fmt.Errorf("host=%s has a local or multicast address, which the service does not list", host)
+		}
+		return errors.Join(prepareOutgoingSocket(family, resolved, socket), socket.Control(disableBroadcast))
+	}
+	return newSocketDialFunc(&net.Dialer{KeepAliveConfig: KeepAlive, Control: checkSocket})(ctx, network, destination.String())
 }
 
 // track calls abort if the ranges stop covering target before untrack is called.

@@ -9,12 +9,15 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/httptrace"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/miekg/dns"
 	proxyproto "github.com/pires/go-proxyproto"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
@@ -177,4 +180,72 @@ func TestHealthURLSendsCredentialsAndProxyHeaderOfTargetPort(t *testing.T) {
 			t.Errorf("check = %v with the target's port=%t, expected nil", err, isTarget)
 		}
 	}
+}
+
+// resolveToLoopback makes every name resolve to 127.0.0.1 until the test ends.
+func resolveToLoopback(t *testing.T) {
+	original := net.DefaultResolver
+	t.Cleanup(func() { net.DefaultResolver = original })
+	net.DefaultResolver = &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
+		near, far := net.Pipe()
+		go func() {
+			server := &dns.Conn{Conn: far}
+			if query, err := server.ReadMsg(); err == nil {
+				reply := new(dns.Msg).SetReply(query)
+				reply.Answer = []dns.RR{mustSucceed(dns.NewRR(query.Question[0].Name + " A 127.0.0.1"))}
+				_ = server.WriteMsg(reply)
+			}
+		}()
+		return near, nil
+	}}
+}
+
+func TestForwardingConnectsOnlyToCoveredMachines(t *testing.T) {
+	resolveToLoopback(t)
+	for _, testCase := range []struct {
+		addresses, destination string
+		isServed               bool
+	}{
+		{"*.site.example", "localhost.site.example:9", false},
+		{"*.site.example localhost.site.example", "localhost.site.example:9", true},
+		{"*.site.example 127.0.0.1", "localhost.site.example:9", true},
+		// This is loopback's broadcast address on Linux.
+		{"127.255.255.128/25", "127.255.255.255:9", runtime.GOOS != "linux"},
+	} {
+		backend := mustSucceed(NewBackend(Options{Forward: true, GetRanges: func() ([]string, []string) { return strings.Fields(testCase.addresses), []string{"udp/9"} }}))
+		ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{DNSStart: func(lookup httptrace.DNSStartInfo) {
+			if !strings.HasSuffix(lookup.Host, ".") {
+				t.Errorf("name=%q is relative, so the resolver would add its search domains", lookup.Host)
+			}
+		}})
+		client, near := net.Pipe()
+		client.Close()
+		err := backend.Serve(ctx, &fakeConn{Conn: near, network: "udp", destination: testCase.destination, answers: make(chan error, 1)})
+		if errors.Is(err, ErrNotServed) == testCase.isServed {
+			t.Errorf("%+v: Serve = %v", testCase, err)
+		}
+	}
+}
+
+func TestDeadAddressesDoNotLockOutSlowServer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const live = "10.0.1.1:80"
+		backend := mustSucceed(NewBackend(Options{
+			Forward: true, GetRanges: func() ([]string, []string) { return []string{"10.0.1.0/24"}, nil },
+			Dial: func(ctx context.Context, network, hostPort string) (net.Conn, error) {
+				if time.Sleep(time.Second); hostPort != live {
+					return nil, context.DeadlineExceeded
+				}
+				return dialPipe(ctx, network, hostPort)
+			},
+		}))
+		for _, destination := range []string{live, "10.0.1.2:80", "10.0.1.3:80", live} {
+			client, err := dialBackend(t, backend, &fakeConn{network: "tcp", destination: destination})
+			if (err == nil) != (destination == live) {
+				t.Errorf("dial %s = %v", destination, err)
+			}
+			client.Close()
+			time.Sleep(connectTimeout)
+		}
+	})
 }

@@ -64,3 +64,8 @@ func isPortUnreachable(err error) bool { return errors.Is(err, syscall.ECONNREFU
 func isTransientICMPError(err error) bool {
 	return errors.Is(err, syscall.EHOSTUNREACH) || errors.Is(err, syscall.ENETUNREACH) || errors.Is(err, syscall.EMSGSIZE)
 }
+
+// disableBroadcast undoes Go's default for a UDP socket, so that it cannot send to a subnet's broadcast address.
+func disableBroadcast(descriptor uintptr) {
+	_ = syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_BROADCAST, 0)
+}

@@ -22,3 +22,8 @@ func isPortUnreachable(err error) bool {
 
 // isTransientICMPError reports whether a UDP socket's error describes only one earlier datagram.
 func isTransientICMPError(err error) bool { return errors.Is(err, windows.WSAENETRESET) }
+
+// disableBroadcast undoes Go's default for a UDP socket, so that it cannot send to a subnet's broadcast address.
+func disableBroadcast(descriptor uintptr) {
+	_ = windows.SetsockoptInt(windows.Handle(descriptor), windows.SOL_SOCKET, windows.SO_BROADCAST, 0)
+}
