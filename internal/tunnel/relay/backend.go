@@ -186,8 +186,10 @@ func (b *Backend) connect(ctx context.Context, client Conn, target address.Targe
 	defer cancel()
 	isTracked := b.forwarding != nil && target.Network == address.TCP
 	var handoff <-chan time.Time
+	var delay time.Duration
 	if isTracked && b.forwarding.reachability.expectsTimeout(target.Address) {
-		handoff = time.After(handoffDelay)
+		delay = b.forwarding.reachability.getHandoffDelay(target.Address)
+		handoff = time.After(delay)
 	}
 	var handoffError error
 	stopWatching := watchLater(func(stopped <-chan struct{}) {
@@ -196,7 +198,7 @@ func (b *Backend) connect(ctx context.Context, client Conn, target address.Targe
 			cancel()
 		case <-handoff:
 			handoffError = &apierror.Error{Code: apierror.Rejected, RetryAfter: handoffDelay, Message: fmt.Sprintf(
-				"the host cannot reach its target: %s has not answered within %s, after earlier timeouts", target.Address, handoffDelay)}
+				"the host cannot reach its target: %s has not answered within %s, after earlier timeouts", target.Address, delay)}
 			_ = client.Reject(handoffError)
 		case <-stopped:
 		}

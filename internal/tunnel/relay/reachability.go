@@ -24,10 +24,14 @@ type reachability struct {
 	mutex sync.Mutex
 	// failureCounts is keyed by the results of listScopes.
 	failureCounts *fairtable.Table[struct{}, string, int]
+	// connectDurations holds how long each destination took to answer last, until its own failures reach timeoutThreshold.
+	connectDurations *fairtable.Table[struct{}, string, time.Duration]
 }
 
 func newReachability() *reachability {
-	return &reachability{failureCounts: fairtable.New[struct{}, string, int](maxScopeCount)}
+	return &reachability{
+		failureCounts: fairtable.New[struct{}, string, int](maxScopeCount), connectDurations: fairtable.New[struct{}, string, time.Duration](maxScopeCount),
+	}
 }
 
 // listScopes returns what may be cut off if hostPort is: that port, its machine or subnet, and everything.
@@ -50,6 +54,14 @@ func (r *reachability) expectsTimeout(hostPort string) bool {
 	return false
 }
 
+// getHandoffDelay allows for the time that hostPort took to answer, so that other destinations' timeouts do not lock out a distant server.
+func (r *reachability) getHandoffDelay(hostPort string) time.Duration {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	duration, _ := r.connectDurations.Get(hostPort)
+	return max(handoffDelay, 2*duration)
+}
+
 // recordConnect takes the outcome of a connect. A quick failure tells nothing, since it may be local.
 func (r *reachability) recordConnect(hostPort string, duration time.Duration, err error) {
 	r.mutex.Lock()
@@ -60,5 +72,10 @@ func (r *reachability) recordConnect(hostPort string, duration time.Duration, er
 		} else if duration >= handoffDelay {
 			r.failureCounts.Add(struct{}{}, scope, count+1)
 		}
+	}
+	if count, _ := r.failureCounts.Get(hostPort); err == nil {
+		r.connectDurations.Add(struct{}{}, hostPort, duration)
+	} else if count >= timeoutThreshold {
+		r.connectDurations.Remove(hostPort)
 	}
 }
