@@ -117,27 +117,32 @@ func (a *application) newHostCommand() *cobra.Command {
 // A single service takes every target, and a single --forward serves every service.
 func parseBackends(uses []flagUse, healthInterval time.Duration) ([]relay.Options, error) {
 	common := relay.Options{HealthInterval: healthInterval}
-	var services []relay.Options
+	// services has an entry for each --service flag. Those with one name share their options.
+	var services []*relay.Options
+	byName := map[string]*relay.Options{}
 	// targets has "" for --forward.
 	var targets []string
 	for _, use := range uses {
 		current := &common
 		if len(services) > 0 {
-			current = &services[len(services)-1]
+			current = services[len(services)-1]
 		}
 		switch {
 		case use.value == "" && use.name != "health-url":
 			return nil, fmt.Errorf("--%s is empty", use.name)
 		case use.name == "service":
-			services = append(services, common)
-			services[len(services)-1].Service = use.value
+			if byName[use.value] == nil {
+				byName[use.value] = new(common)
+				byName[use.value].Service = use.value
+			}
+			services = append(services, byName[use.value])
 		case use.name == "target":
 			targets = append(targets, use.value)
 		case use.name == "forward" && use.value == "true":
 			targets = append(targets, "")
 		case use.name == "proxy-protocol":
 			current.ProxyProtocol = use.value == "true"
-		case use.name == "health-url" && current.HealthURL != "":
+		case use.name == "health-url" && current.HealthURL != "" && current.HealthURL != use.value:
 			return nil, fmt.Errorf("--health-url=%q follows %q for the same service", redactURL(use.value), redactURL(current.HealthURL))
 		case use.name == "health-url":
 			current.HealthURL = use.value
@@ -149,7 +154,7 @@ func parseBackends(uses []flagUse, healthInterval time.Duration) ([]relay.Option
 	}
 	backends := make([]relay.Options, max(len(services), len(targets)))
 	for index := range backends {
-		backend := services[index%len(services)]
+		backend := *services[index%len(services)]
 		backend.Target = targets[index%len(targets)]
 		backend.Forward = backend.Target == ""
 		if err := checkBackend(backend, backends[:index]); err != nil {
