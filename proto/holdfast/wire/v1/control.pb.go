@@ -1110,8 +1110,8 @@ type Status struct {
 	IsWarmingUp bool `protobuf:"varint,35,opt,name=is_warming_up,json=isWarmingUp,proto3" json:"is_warming_up,omitempty"`
 	// Equal at controllers that hear the same routers, and so know of the same listeners and links.
 	HeardDigest uint64 `protobuf:"fixed64,60,opt,name=heard_digest,json=heardDigest,proto3" json:"heard_digest,omitempty"`
-	// KeySet.index of the committed signing keys.
-	KeySetIndex   uint64 `protobuf:"varint,80,opt,name=key_set_index,json=keySetIndex,proto3" json:"key_set_index,omitempty"`
+	// Absent while the controller has no committed signing key.
+	KeySet        *KeySetVersion `protobuf:"bytes,80,opt,name=key_set,json=keySet,proto3" json:"key_set,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1272,11 +1272,11 @@ func (x *Status) GetHeardDigest() uint64 {
 	return 0
 }
 
-func (x *Status) GetKeySetIndex() uint64 {
+func (x *Status) GetKeySet() *KeySetVersion {
 	if x != nil {
-		return x.KeySetIndex
+		return x.KeySet
 	}
-	return 0
+	return nil
 }
 
 // Changes tells a router which of its cached answers to ask for again. Apart from
@@ -2990,8 +2990,10 @@ type Confirmation struct {
 	IsComplete bool `protobuf:"varint,60,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	// An encoded Signed AttributeStatement, while a valid token may hold an attribute that the identity has lost.
 	AttributeStatement []byte `protobuf:"bytes,40,opt,name=attribute_statement,json=attributeStatement,proto3" json:"attribute_statement,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// As in CircuitRecord.
+	IdentityNameHash uint32 `protobuf:"fixed32,80,opt,name=identity_name_hash,json=identityNameHash,proto3" json:"identity_name_hash,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Confirmation) Reset() {
@@ -3064,6 +3066,13 @@ func (x *Confirmation) GetAttributeStatement() []byte {
 		return x.AttributeStatement
 	}
 	return nil
+}
+
+func (x *Confirmation) GetIdentityNameHash() uint32 {
+	if x != nil {
+		return x.IdentityNameHash
+	}
+	return 0
 }
 
 // ConfirmRequest checks that identities may use this router as an ingress.
@@ -4629,10 +4638,12 @@ type CircuitRecord struct {
 	SourceAddress string `protobuf:"bytes,6,opt,name=source_address,json=sourceAddress,proto3" json:"source_address,omitempty"`
 	// With a source_address: an earlier owner has acknowledged the open, but may have failed before it stored it.
 	IsOpenRepeated bool `protobuf:"varint,7,opt,name=is_open_repeated,json=isOpenRepeated,proto3" json:"is_open_repeated,omitempty"`
-	// protocol.HashName of the service's name. Diverged histories may have given its ID to two services.
-	ServiceNameHash uint32 `protobuf:"fixed32,15,opt,name=service_name_hash,json=serviceNameHash,proto3" json:"service_name_hash,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// protocol.HashName of the objects of access, or 0. Diverged histories may have given one ID to two objects.
+	IdentityNameHash uint32 `protobuf:"fixed32,13,opt,name=identity_name_hash,json=identityNameHash,proto3" json:"identity_name_hash,omitempty"`
+	HostNameHash     uint32 `protobuf:"fixed32,14,opt,name=host_name_hash,json=hostNameHash,proto3" json:"host_name_hash,omitempty"`
+	ServiceNameHash  uint32 `protobuf:"fixed32,15,opt,name=service_name_hash,json=serviceNameHash,proto3" json:"service_name_hash,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CircuitRecord) Reset() {
@@ -4705,6 +4716,20 @@ func (x *CircuitRecord) GetIsOpenRepeated() bool {
 		return x.IsOpenRepeated
 	}
 	return false
+}
+
+func (x *CircuitRecord) GetIdentityNameHash() uint32 {
+	if x != nil {
+		return x.IdentityNameHash
+	}
+	return 0
+}
+
+func (x *CircuitRecord) GetHostNameHash() uint32 {
+	if x != nil {
+		return x.HostNameHash
+	}
+	return 0
 }
 
 func (x *CircuitRecord) GetServiceNameHash() uint32 {
@@ -5357,7 +5382,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\fSubscription\x12\x12\n" +
 	"\x04full\x18\x01 \x01(\bR\x04full\x12\x1f\n" +
 	"\vservice_ids\x18\x02 \x03(\rR\n" +
-	"serviceIds\"\xd1\x05\n" +
+	"serviceIds\"\xe7\x05\n" +
 	"\x06Status\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x14\n" +
@@ -5377,8 +5402,8 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x10directory_digest\x18! \x01(\x06R\x0fdirectoryDigest\x12(\n" +
 	"\x10ticket_expiry_ms\x18\" \x01(\x03R\x0eticketExpiryMs\x12\"\n" +
 	"\ris_warming_up\x18# \x01(\bR\visWarmingUp\x12!\n" +
-	"\fheard_digest\x18< \x01(\x06R\vheardDigest\x12\"\n" +
-	"\rkey_set_index\x18P \x01(\x04R\vkeySetIndexJ\x04\b\n" +
+	"\fheard_digest\x18< \x01(\x06R\vheardDigest\x128\n" +
+	"\akey_set\x18P \x01(\v2\x1f.holdfast.wire.v1.KeySetVersionR\x06keySetJ\x04\b\n" +
 	"\x10\v\"\x99\x04\n" +
 	"\aChanges\x12)\n" +
 	"\x10revocation_index\x18\x01 \x01(\x04R\x0frevocationIndex\x12\x1e\n" +
@@ -5541,7 +5566,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\akey_set\x18\t \x01(\v2!.holdfast.wire.v1.CertifiedKeySetR\x06keySet\x12B\n" +
 	"\fconfirmation\x18\n" +
 	" \x01(\v2\x1e.holdfast.wire.v1.ConfirmationR\fconfirmation\x12\x16\n" +
-	"\x06grants\x18< \x03(\fR\x06grants\"\xf5\x01\n" +
+	"\x06grants\x18< \x03(\fR\x06grants\"\xa3\x02\n" +
 	"\fConfirmation\x12*\n" +
 	"\x11session_expiry_ms\x18\x01 \x01(\x03R\x0fsessionExpiryMs\x12\x1b\n" +
 	"\texpiry_ms\x18\x02 \x01(\x03R\bexpiryMs\x12\x1f\n" +
@@ -5550,7 +5575,8 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x10requires_session\x18\x04 \x01(\bR\x0frequiresSession\x12\x1f\n" +
 	"\vis_complete\x18< \x01(\bR\n" +
 	"isComplete\x12/\n" +
-	"\x13attribute_statement\x18( \x01(\fR\x12attributeStatement\"L\n" +
+	"\x13attribute_statement\x18( \x01(\fR\x12attributeStatement\x12,\n" +
+	"\x12identity_name_hash\x18P \x01(\aR\x10identityNameHash\"L\n" +
 	"\x0eConfirmRequest\x12:\n" +
 	"\bsessions\x18\x01 \x03(\v2\x1e.holdfast.wire.v1.SessionCheckR\bsessions\"s\n" +
 	"\fSessionCheck\x120\n" +
@@ -5669,7 +5695,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"ingress_id\x18\x06 \x01(\rR\tingressId\x12#\n" +
 	"\rterminator_id\x18\a \x01(\rR\fterminatorId\x12&\n" +
-	"\x0fhost_key_prefix\x18\b \x01(\x06R\rhostKeyPrefix\"\x96\x02\n" +
+	"\x0fhost_key_prefix\x18\b \x01(\x06R\rhostKeyPrefix\"\xea\x02\n" +
 	"\rCircuitRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x120\n" +
 	"\x06access\x18\x03 \x01(\v2\x18.holdfast.wire.v1.AccessR\x06access\x12\x12\n" +
@@ -5677,7 +5703,9 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\fopened_at_ms\x18\x05 \x01(\x03R\n" +
 	"openedAtMs\x12%\n" +
 	"\x0esource_address\x18\x06 \x01(\tR\rsourceAddress\x12(\n" +
-	"\x10is_open_repeated\x18\a \x01(\bR\x0eisOpenRepeated\x12*\n" +
+	"\x10is_open_repeated\x18\a \x01(\bR\x0eisOpenRepeated\x12,\n" +
+	"\x12identity_name_hash\x18\r \x01(\aR\x10identityNameHash\x12$\n" +
+	"\x0ehost_name_hash\x18\x0e \x01(\aR\fhostNameHash\x12*\n" +
 	"\x11service_name_hash\x18\x0f \x01(\aR\x0fserviceNameHashJ\x04\b\x02\x10\x03\"\xea\x02\n" +
 	"\fEndedCircuit\x129\n" +
 	"\acircuit\x18\x01 \x01(\v2\x1f.holdfast.wire.v1.CircuitRecordR\acircuit\x12,\n" +
@@ -5817,13 +5845,14 @@ var file_holdfast_wire_v1_control_proto_goTypes = []any{
 	(*Beacon)(nil),            // 66: holdfast.wire.v1.Beacon
 	(*DiskCounter)(nil),       // 67: holdfast.wire.v1.DiskCounter
 	(*ClusterEpoch)(nil),      // 68: holdfast.wire.v1.ClusterEpoch
-	(*CertifiedKeySet)(nil),   // 69: holdfast.wire.v1.CertifiedKeySet
-	(*Signed)(nil),            // 70: holdfast.wire.v1.Signed
-	(*Ticket)(nil),            // 71: holdfast.wire.v1.Ticket
-	(*RouteEntry)(nil),        // 72: holdfast.wire.v1.RouteEntry
-	(*RouteKey)(nil),          // 73: holdfast.wire.v1.RouteKey
-	(*Route)(nil),             // 74: holdfast.wire.v1.Route
-	(v1.ErrorCode)(0),         // 75: holdfast.v1.ErrorCode
+	(*KeySetVersion)(nil),     // 69: holdfast.wire.v1.KeySetVersion
+	(*CertifiedKeySet)(nil),   // 70: holdfast.wire.v1.CertifiedKeySet
+	(*Signed)(nil),            // 71: holdfast.wire.v1.Signed
+	(*Ticket)(nil),            // 72: holdfast.wire.v1.Ticket
+	(*RouteEntry)(nil),        // 73: holdfast.wire.v1.RouteEntry
+	(*RouteKey)(nil),          // 74: holdfast.wire.v1.RouteKey
+	(*Route)(nil),             // 75: holdfast.wire.v1.Route
+	(v1.ErrorCode)(0),         // 76: holdfast.v1.ErrorCode
 }
 var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	3,  // 0: holdfast.wire.v1.RouterMessage.hello:type_name -> holdfast.wire.v1.Hello
@@ -5871,63 +5900,64 @@ var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	67, // 42: holdfast.wire.v1.Status.disk_counter:type_name -> holdfast.wire.v1.DiskCounter
 	68, // 43: holdfast.wire.v1.Status.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
 	7,  // 44: holdfast.wire.v1.Status.changes:type_name -> holdfast.wire.v1.Changes
-	10, // 45: holdfast.wire.v1.Changes.presence:type_name -> holdfast.wire.v1.ServiceChange
-	11, // 46: holdfast.wire.v1.Changes.lost_routers:type_name -> holdfast.wire.v1.RouterIncarnation
-	47, // 47: holdfast.wire.v1.Changes.lost_links:type_name -> holdfast.wire.v1.Link
-	9,  // 48: holdfast.wire.v1.Changes.lost:type_name -> holdfast.wire.v1.IndexRange
-	8,  // 49: holdfast.wire.v1.Changes.denials:type_name -> holdfast.wire.v1.Denial
-	13, // 50: holdfast.wire.v1.BlockList.blocks:type_name -> holdfast.wire.v1.RelayedBlock
-	8,  // 51: holdfast.wire.v1.BlockList.denials:type_name -> holdfast.wire.v1.Denial
-	15, // 52: holdfast.wire.v1.RouterConfig.controllers:type_name -> holdfast.wire.v1.ControllerInfo
-	16, // 53: holdfast.wire.v1.RouterConfig.peers:type_name -> holdfast.wire.v1.LinkPeer
-	17, // 54: holdfast.wire.v1.RouterConfig.hosted:type_name -> holdfast.wire.v1.HostedTerminator
-	19, // 55: holdfast.wire.v1.LinkReport.links:type_name -> holdfast.wire.v1.LinkState
-	21, // 56: holdfast.wire.v1.PresenceReport.terminators:type_name -> holdfast.wire.v1.Presence
-	23, // 57: holdfast.wire.v1.DeviceReport.devices:type_name -> holdfast.wire.v1.DeviceState
-	24, // 58: holdfast.wire.v1.LoginRequest.device:type_name -> holdfast.wire.v1.Device
-	66, // 59: holdfast.wire.v1.LoginRequest.beacon:type_name -> holdfast.wire.v1.Beacon
-	35, // 60: holdfast.wire.v1.LoginReply.view:type_name -> holdfast.wire.v1.LookupReply
-	69, // 61: holdfast.wire.v1.LoginReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
-	27, // 62: holdfast.wire.v1.LoginReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	29, // 63: holdfast.wire.v1.ConfirmRequest.sessions:type_name -> holdfast.wire.v1.SessionCheck
-	24, // 64: holdfast.wire.v1.SessionCheck.device:type_name -> holdfast.wire.v1.Device
-	31, // 65: holdfast.wire.v1.ConfirmReply.sessions:type_name -> holdfast.wire.v1.SessionVerdict
-	27, // 66: holdfast.wire.v1.SessionVerdict.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	63, // 67: holdfast.wire.v1.SessionVerdict.error:type_name -> holdfast.v1.Error
-	70, // 68: holdfast.wire.v1.KeysReply.time:type_name -> holdfast.wire.v1.Signed
-	69, // 69: holdfast.wire.v1.KeysReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
-	24, // 70: holdfast.wire.v1.LookupRequest.device:type_name -> holdfast.wire.v1.Device
-	37, // 71: holdfast.wire.v1.ServiceView.services:type_name -> holdfast.wire.v1.ServiceEntry
-	24, // 72: holdfast.wire.v1.DialRequest.device:type_name -> holdfast.wire.v1.Device
-	41, // 73: holdfast.wire.v1.DialRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
-	27, // 74: holdfast.wire.v1.DialReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	71, // 75: holdfast.wire.v1.DialReply.ticket:type_name -> holdfast.wire.v1.Ticket
-	72, // 76: holdfast.wire.v1.DialReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	0,  // 77: holdfast.wire.v1.DialReply.verdicts:type_name -> holdfast.wire.v1.Verdict
-	41, // 78: holdfast.wire.v1.TicketRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
-	50, // 79: holdfast.wire.v1.HeldTerminator.access:type_name -> holdfast.wire.v1.Access
-	71, // 80: holdfast.wire.v1.TicketReply.tickets:type_name -> holdfast.wire.v1.Ticket
-	72, // 81: holdfast.wire.v1.TicketReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	0,  // 82: holdfast.wire.v1.TicketReply.verdicts:type_name -> holdfast.wire.v1.Verdict
-	73, // 83: holdfast.wire.v1.RouteRequest.keys:type_name -> holdfast.wire.v1.RouteKey
-	72, // 84: holdfast.wire.v1.RouteReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	24, // 85: holdfast.wire.v1.PathRequest.device:type_name -> holdfast.wire.v1.Device
-	74, // 86: holdfast.wire.v1.PathReply.route:type_name -> holdfast.wire.v1.Route
-	24, // 87: holdfast.wire.v1.BindRequest.device:type_name -> holdfast.wire.v1.Device
-	50, // 88: holdfast.wire.v1.CircuitRecord.access:type_name -> holdfast.wire.v1.Access
-	51, // 89: holdfast.wire.v1.EndedCircuit.circuit:type_name -> holdfast.wire.v1.CircuitRecord
-	75, // 90: holdfast.wire.v1.EndedCircuit.reason:type_name -> holdfast.v1.ErrorCode
-	51, // 91: holdfast.wire.v1.CircuitReport.circuits:type_name -> holdfast.wire.v1.CircuitRecord
-	52, // 92: holdfast.wire.v1.CircuitReport.ended:type_name -> holdfast.wire.v1.EndedCircuit
-	55, // 93: holdfast.wire.v1.CircuitReply.revoke:type_name -> holdfast.wire.v1.Revoke
-	50, // 94: holdfast.wire.v1.RevalidateRequest.accesses:type_name -> holdfast.wire.v1.Access
-	60, // 95: holdfast.wire.v1.RevalidateReply.attribute_statements:type_name -> holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
-	24, // 96: holdfast.wire.v1.RenewRequest.device:type_name -> holdfast.wire.v1.Device
-	97, // [97:97] is the sub-list for method output_type
-	97, // [97:97] is the sub-list for method input_type
-	97, // [97:97] is the sub-list for extension type_name
-	97, // [97:97] is the sub-list for extension extendee
-	0,  // [0:97] is the sub-list for field type_name
+	69, // 45: holdfast.wire.v1.Status.key_set:type_name -> holdfast.wire.v1.KeySetVersion
+	10, // 46: holdfast.wire.v1.Changes.presence:type_name -> holdfast.wire.v1.ServiceChange
+	11, // 47: holdfast.wire.v1.Changes.lost_routers:type_name -> holdfast.wire.v1.RouterIncarnation
+	47, // 48: holdfast.wire.v1.Changes.lost_links:type_name -> holdfast.wire.v1.Link
+	9,  // 49: holdfast.wire.v1.Changes.lost:type_name -> holdfast.wire.v1.IndexRange
+	8,  // 50: holdfast.wire.v1.Changes.denials:type_name -> holdfast.wire.v1.Denial
+	13, // 51: holdfast.wire.v1.BlockList.blocks:type_name -> holdfast.wire.v1.RelayedBlock
+	8,  // 52: holdfast.wire.v1.BlockList.denials:type_name -> holdfast.wire.v1.Denial
+	15, // 53: holdfast.wire.v1.RouterConfig.controllers:type_name -> holdfast.wire.v1.ControllerInfo
+	16, // 54: holdfast.wire.v1.RouterConfig.peers:type_name -> holdfast.wire.v1.LinkPeer
+	17, // 55: holdfast.wire.v1.RouterConfig.hosted:type_name -> holdfast.wire.v1.HostedTerminator
+	19, // 56: holdfast.wire.v1.LinkReport.links:type_name -> holdfast.wire.v1.LinkState
+	21, // 57: holdfast.wire.v1.PresenceReport.terminators:type_name -> holdfast.wire.v1.Presence
+	23, // 58: holdfast.wire.v1.DeviceReport.devices:type_name -> holdfast.wire.v1.DeviceState
+	24, // 59: holdfast.wire.v1.LoginRequest.device:type_name -> holdfast.wire.v1.Device
+	66, // 60: holdfast.wire.v1.LoginRequest.beacon:type_name -> holdfast.wire.v1.Beacon
+	35, // 61: holdfast.wire.v1.LoginReply.view:type_name -> holdfast.wire.v1.LookupReply
+	70, // 62: holdfast.wire.v1.LoginReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
+	27, // 63: holdfast.wire.v1.LoginReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	29, // 64: holdfast.wire.v1.ConfirmRequest.sessions:type_name -> holdfast.wire.v1.SessionCheck
+	24, // 65: holdfast.wire.v1.SessionCheck.device:type_name -> holdfast.wire.v1.Device
+	31, // 66: holdfast.wire.v1.ConfirmReply.sessions:type_name -> holdfast.wire.v1.SessionVerdict
+	27, // 67: holdfast.wire.v1.SessionVerdict.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	63, // 68: holdfast.wire.v1.SessionVerdict.error:type_name -> holdfast.v1.Error
+	71, // 69: holdfast.wire.v1.KeysReply.time:type_name -> holdfast.wire.v1.Signed
+	70, // 70: holdfast.wire.v1.KeysReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
+	24, // 71: holdfast.wire.v1.LookupRequest.device:type_name -> holdfast.wire.v1.Device
+	37, // 72: holdfast.wire.v1.ServiceView.services:type_name -> holdfast.wire.v1.ServiceEntry
+	24, // 73: holdfast.wire.v1.DialRequest.device:type_name -> holdfast.wire.v1.Device
+	41, // 74: holdfast.wire.v1.DialRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
+	27, // 75: holdfast.wire.v1.DialReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	72, // 76: holdfast.wire.v1.DialReply.ticket:type_name -> holdfast.wire.v1.Ticket
+	73, // 77: holdfast.wire.v1.DialReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	0,  // 78: holdfast.wire.v1.DialReply.verdicts:type_name -> holdfast.wire.v1.Verdict
+	41, // 79: holdfast.wire.v1.TicketRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
+	50, // 80: holdfast.wire.v1.HeldTerminator.access:type_name -> holdfast.wire.v1.Access
+	72, // 81: holdfast.wire.v1.TicketReply.tickets:type_name -> holdfast.wire.v1.Ticket
+	73, // 82: holdfast.wire.v1.TicketReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	0,  // 83: holdfast.wire.v1.TicketReply.verdicts:type_name -> holdfast.wire.v1.Verdict
+	74, // 84: holdfast.wire.v1.RouteRequest.keys:type_name -> holdfast.wire.v1.RouteKey
+	73, // 85: holdfast.wire.v1.RouteReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	24, // 86: holdfast.wire.v1.PathRequest.device:type_name -> holdfast.wire.v1.Device
+	75, // 87: holdfast.wire.v1.PathReply.route:type_name -> holdfast.wire.v1.Route
+	24, // 88: holdfast.wire.v1.BindRequest.device:type_name -> holdfast.wire.v1.Device
+	50, // 89: holdfast.wire.v1.CircuitRecord.access:type_name -> holdfast.wire.v1.Access
+	51, // 90: holdfast.wire.v1.EndedCircuit.circuit:type_name -> holdfast.wire.v1.CircuitRecord
+	76, // 91: holdfast.wire.v1.EndedCircuit.reason:type_name -> holdfast.v1.ErrorCode
+	51, // 92: holdfast.wire.v1.CircuitReport.circuits:type_name -> holdfast.wire.v1.CircuitRecord
+	52, // 93: holdfast.wire.v1.CircuitReport.ended:type_name -> holdfast.wire.v1.EndedCircuit
+	55, // 94: holdfast.wire.v1.CircuitReply.revoke:type_name -> holdfast.wire.v1.Revoke
+	50, // 95: holdfast.wire.v1.RevalidateRequest.accesses:type_name -> holdfast.wire.v1.Access
+	60, // 96: holdfast.wire.v1.RevalidateReply.attribute_statements:type_name -> holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
+	24, // 97: holdfast.wire.v1.RenewRequest.device:type_name -> holdfast.wire.v1.Device
+	98, // [98:98] is the sub-list for method output_type
+	98, // [98:98] is the sub-list for method input_type
+	98, // [98:98] is the sub-list for extension type_name
+	98, // [98:98] is the sub-list for extension extendee
+	0,  // [0:98] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_control_proto_init() }

@@ -510,7 +510,7 @@ func (m *Status) CloneVT() *Status {
 	r.TicketExpiryMs = m.TicketExpiryMs
 	r.IsWarmingUp = m.IsWarmingUp
 	r.HeardDigest = m.HeardDigest
-	r.KeySetIndex = m.KeySetIndex
+	r.KeySet = m.KeySet.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1132,6 +1132,7 @@ func (m *Confirmation) CloneVT() *Confirmation {
 	r.ExpiryMs = m.ExpiryMs
 	r.RequiresSession = m.RequiresSession
 	r.IsComplete = m.IsComplete
+	r.IdentityNameHash = m.IdentityNameHash
 	if rhs := m.ServiceIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1761,6 +1762,8 @@ func (m *CircuitRecord) CloneVT() *CircuitRecord {
 	r.OpenedAtMs = m.OpenedAtMs
 	r.SourceAddress = m.SourceAddress
 	r.IsOpenRepeated = m.IsOpenRepeated
+	r.IdentityNameHash = m.IdentityNameHash
+	r.HostNameHash = m.HostNameHash
 	r.ServiceNameHash = m.ServiceNameHash
 	if rhs := m.Path; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
@@ -3195,7 +3198,7 @@ func (this *Status) EqualVT(that *Status) bool {
 	if this.HeardDigest != that.HeardDigest {
 		return false
 	}
-	if this.KeySetIndex != that.KeySetIndex {
+	if !this.KeySet.EqualVT(that.KeySet) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4125,6 +4128,9 @@ func (this *Confirmation) EqualVT(that *Confirmation) bool {
 	if this.IsComplete != that.IsComplete {
 		return false
 	}
+	if this.IdentityNameHash != that.IdentityNameHash {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -4993,6 +4999,12 @@ func (this *CircuitRecord) EqualVT(that *CircuitRecord) bool {
 		return false
 	}
 	if this.IsOpenRepeated != that.IsOpenRepeated {
+		return false
+	}
+	if this.IdentityNameHash != that.IdentityNameHash {
+		return false
+	}
+	if this.HostNameHash != that.HostNameHash {
 		return false
 	}
 	if this.ServiceNameHash != that.ServiceNameHash {
@@ -6652,12 +6664,17 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.KeySetIndex != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeySetIndex))
+	if m.KeySet != nil {
+		size, err := m.KeySet.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x5
 		i--
-		dAtA[i] = 0x80
+		dAtA[i] = 0x82
 	}
 	if m.HeardDigest != 0 {
 		i -= 8
@@ -8434,6 +8451,14 @@ func (m *Confirmation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IdentityNameHash != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.IdentityNameHash))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x85
+	}
 	if m.IsComplete {
 		i--
 		if m.IsComplete {
@@ -10035,6 +10060,18 @@ func (m *CircuitRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7d
 	}
+	if m.HostNameHash != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.HostNameHash))
+		i--
+		dAtA[i] = 0x75
+	}
+	if m.IdentityNameHash != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.IdentityNameHash))
+		i--
+		dAtA[i] = 0x6d
+	}
 	if m.IsOpenRepeated {
 		i--
 		if m.IsOpenRepeated {
@@ -11394,8 +11431,9 @@ func (m *Status) SizeVT() (n int) {
 	if m.HeardDigest != 0 {
 		n += 10
 	}
-	if m.KeySetIndex != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeySetIndex))
+	if m.KeySet != nil {
+		l = m.KeySet.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12066,6 +12104,9 @@ func (m *Confirmation) SizeVT() (n int) {
 	if m.IsComplete {
 		n += 3
 	}
+	if m.IdentityNameHash != 0 {
+		n += 6
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -12685,6 +12726,12 @@ func (m *CircuitRecord) SizeVT() (n int) {
 	}
 	if m.IsOpenRepeated {
 		n += 2
+	}
+	if m.IdentityNameHash != 0 {
+		n += 5
+	}
+	if m.HostNameHash != 0 {
+		n += 5
 	}
 	if m.ServiceNameHash != 0 {
 		n += 5
@@ -15680,10 +15727,10 @@ func (m *Status) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			m.HeardDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 80:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KeySetIndex", wireType)
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeySet", wireType)
 			}
-			m.KeySetIndex = 0
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -15693,11 +15740,28 @@ func (m *Status) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.KeySetIndex |= uint64(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.KeySet == nil {
+				m.KeySet = &KeySetVersion{}
+			}
+			if err := m.KeySet.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20230,6 +20294,16 @@ func (m *Confirmation) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsComplete = bool(v != 0)
+		case 80:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IdentityNameHash", wireType)
+			}
+			m.IdentityNameHash = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IdentityNameHash = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -24361,6 +24435,26 @@ func (m *CircuitRecord) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsOpenRepeated = bool(v != 0)
+		case 13:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IdentityNameHash", wireType)
+			}
+			m.IdentityNameHash = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IdentityNameHash = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+		case 14:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HostNameHash", wireType)
+			}
+			m.HostNameHash = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HostNameHash = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		case 15:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ServiceNameHash", wireType)

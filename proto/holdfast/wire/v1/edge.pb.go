@@ -692,8 +692,8 @@ type Welcome struct {
 	IsIsolated bool `protobuf:"varint,6,opt,name=is_isolated,json=isIsolated,proto3" json:"is_isolated,omitempty"`
 	// During a rotation of the CA, the pki.RootID of the newest root. Otherwise 0.
 	RequiredRootId uint64 `protobuf:"fixed64,70,opt,name=required_root_id,json=requiredRootId,proto3" json:"required_root_id,omitempty"`
-	// The greatest value of the controllers' Status. A device with an older key set asks this router for the keys.
-	KeySetIndex uint64 `protobuf:"varint,80,opt,name=key_set_index,json=keySetIndex,proto3" json:"key_set_index,omitempty"`
+	// The newest of the controllers' Status. A device with an older key set asks this router for the keys.
+	KeySet *KeySetVersion `protobuf:"bytes,80,opt,name=key_set,json=keySet,proto3" json:"key_set,omitempty"`
 	// With has_controller: no such controller's lease allows a login, or a dial.
 	IsLoginLeaseExpired bool `protobuf:"varint,81,opt,name=is_login_lease_expired,json=isLoginLeaseExpired,proto3" json:"is_login_lease_expired,omitempty"`
 	IsDialLeaseExpired  bool `protobuf:"varint,82,opt,name=is_dial_lease_expired,json=isDialLeaseExpired,proto3" json:"is_dial_lease_expired,omitempty"`
@@ -782,11 +782,11 @@ func (x *Welcome) GetRequiredRootId() uint64 {
 	return 0
 }
 
-func (x *Welcome) GetKeySetIndex() uint64 {
+func (x *Welcome) GetKeySet() *KeySetVersion {
 	if x != nil {
-		return x.KeySetIndex
+		return x.KeySet
 	}
-	return 0
+	return nil
 }
 
 func (x *Welcome) GetIsLoginLeaseExpired() bool {
@@ -1592,7 +1592,7 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\fkeepalive_ms\x18\x01 \x01(\rR\vkeepaliveMs\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12\x14\n" +
 	"\x05watch\x18\x03 \x01(\bR\x05watch\x12\"\n" +
-	"\rsaved_root_id\x18F \x01(\x06R\vsavedRootId\"\xd5\x03\n" +
+	"\rsaved_root_id\x18F \x01(\x06R\vsavedRootId\"\xeb\x03\n" +
 	"\aWelcome\x120\n" +
 	"\x06beacon\x18\x01 \x01(\v2\x18.holdfast.wire.v1.BeaconR\x06beacon\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x1d\n" +
@@ -1602,8 +1602,8 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\x0ehas_controller\x18\x05 \x01(\bR\rhasController\x12\x1f\n" +
 	"\vis_isolated\x18\x06 \x01(\bR\n" +
 	"isIsolated\x12(\n" +
-	"\x10required_root_id\x18F \x01(\x06R\x0erequiredRootId\x12\"\n" +
-	"\rkey_set_index\x18P \x01(\x04R\vkeySetIndex\x123\n" +
+	"\x10required_root_id\x18F \x01(\x06R\x0erequiredRootId\x128\n" +
+	"\akey_set\x18P \x01(\v2\x1f.holdfast.wire.v1.KeySetVersionR\x06keySet\x123\n" +
 	"\x16is_login_lease_expired\x18Q \x01(\bR\x13isLoginLeaseExpired\x121\n" +
 	"\x15is_dial_lease_expired\x18R \x01(\bR\x12isDialLeaseExpired\x12$\n" +
 	"\vhas_session\x18S \x01(\bH\x00R\n" +
@@ -1711,7 +1711,8 @@ var file_holdfast_wire_v1_edge_proto_goTypes = []any{
 	(*PathReply)(nil),         // 27: holdfast.wire.v1.PathReply
 	(*Load)(nil),              // 28: holdfast.wire.v1.Load
 	(*Beacon)(nil),            // 29: holdfast.wire.v1.Beacon
-	(*RouterIncarnation)(nil), // 30: holdfast.wire.v1.RouterIncarnation
+	(*KeySetVersion)(nil),     // 30: holdfast.wire.v1.KeySetVersion
+	(*RouterIncarnation)(nil), // 31: holdfast.wire.v1.RouterIncarnation
 }
 var file_holdfast_wire_v1_edge_proto_depIdxs = []int32{
 	2,  // 0: holdfast.wire.v1.DeviceMessage.ping:type_name -> holdfast.wire.v1.Ping
@@ -1743,16 +1744,17 @@ var file_holdfast_wire_v1_edge_proto_depIdxs = []int32{
 	7,  // 26: holdfast.wire.v1.EdgeMessage.reachability:type_name -> holdfast.wire.v1.Reachability
 	28, // 27: holdfast.wire.v1.EdgeMessage.load:type_name -> holdfast.wire.v1.Load
 	29, // 28: holdfast.wire.v1.Welcome.beacon:type_name -> holdfast.wire.v1.Beacon
-	8,  // 29: holdfast.wire.v1.Offer.listeners:type_name -> holdfast.wire.v1.OfferedListener
-	7,  // 30: holdfast.wire.v1.Offer.reachability:type_name -> holdfast.wire.v1.Reachability
-	21, // 31: holdfast.wire.v1.Unbind.error:type_name -> holdfast.v1.Error
-	30, // 32: holdfast.wire.v1.LostRouters.routers:type_name -> holdfast.wire.v1.RouterIncarnation
-	21, // 33: holdfast.wire.v1.CloseChannel.error:type_name -> holdfast.v1.Error
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	30, // 29: holdfast.wire.v1.Welcome.key_set:type_name -> holdfast.wire.v1.KeySetVersion
+	8,  // 30: holdfast.wire.v1.Offer.listeners:type_name -> holdfast.wire.v1.OfferedListener
+	7,  // 31: holdfast.wire.v1.Offer.reachability:type_name -> holdfast.wire.v1.Reachability
+	21, // 32: holdfast.wire.v1.Unbind.error:type_name -> holdfast.v1.Error
+	31, // 33: holdfast.wire.v1.LostRouters.routers:type_name -> holdfast.wire.v1.RouterIncarnation
+	21, // 34: holdfast.wire.v1.CloseChannel.error:type_name -> holdfast.v1.Error
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_edge_proto_init() }

@@ -351,7 +351,7 @@ func (m *Welcome) CloneVT() *Welcome {
 	r.HasController = m.HasController
 	r.IsIsolated = m.IsIsolated
 	r.RequiredRootId = m.RequiredRootId
-	r.KeySetIndex = m.KeySetIndex
+	r.KeySet = m.KeySet.CloneVT()
 	r.IsLoginLeaseExpired = m.IsLoginLeaseExpired
 	r.IsDialLeaseExpired = m.IsDialLeaseExpired
 	if rhs := m.HasSession; rhs != nil {
@@ -1446,7 +1446,7 @@ func (this *Welcome) EqualVT(that *Welcome) bool {
 	if this.RequiredRootId != that.RequiredRootId {
 		return false
 	}
-	if this.KeySetIndex != that.KeySetIndex {
+	if !this.KeySet.EqualVT(that.KeySet) {
 		return false
 	}
 	if this.IsLoginLeaseExpired != that.IsLoginLeaseExpired {
@@ -2711,12 +2711,17 @@ func (m *Welcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x88
 	}
-	if m.KeySetIndex != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeySetIndex))
+	if m.KeySet != nil {
+		size, err := m.KeySet.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x5
 		i--
-		dAtA[i] = 0x80
+		dAtA[i] = 0x82
 	}
 	if m.RequiredRootId != 0 {
 		i -= 8
@@ -3957,8 +3962,9 @@ func (m *Welcome) SizeVT() (n int) {
 	if m.RequiredRootId != 0 {
 		n += 10
 	}
-	if m.KeySetIndex != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeySetIndex))
+	if m.KeySet != nil {
+		l = m.KeySet.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsLoginLeaseExpired {
 		n += 3
@@ -5859,10 +5865,10 @@ func (m *Welcome) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			m.RequiredRootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 80:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KeySetIndex", wireType)
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeySet", wireType)
 			}
-			m.KeySetIndex = 0
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5872,11 +5878,28 @@ func (m *Welcome) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.KeySetIndex |= uint64(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.KeySet == nil {
+				m.KeySet = &KeySetVersion{}
+			}
+			if err := m.KeySet.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 81:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsLoginLeaseExpired", wireType)

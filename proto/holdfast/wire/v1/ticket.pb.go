@@ -486,6 +486,60 @@ func (x *KeySet) GetIndex() uint64 {
 	return 0
 }
 
+// KeySetVersion announces a KeySet. It is not signed, and only causes a KeysRequest.
+type KeySetVersion struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// The first 8 bytes of token.HashKeySet.
+	HashPrefix    []byte `protobuf:"bytes,2,opt,name=hash_prefix,json=hashPrefix,proto3" json:"hash_prefix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeySetVersion) Reset() {
+	*x = KeySetVersion{}
+	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeySetVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeySetVersion) ProtoMessage() {}
+
+func (x *KeySetVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeySetVersion.ProtoReflect.Descriptor instead.
+func (*KeySetVersion) Descriptor() ([]byte, []int) {
+	return file_holdfast_wire_v1_ticket_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *KeySetVersion) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *KeySetVersion) GetHashPrefix() []byte {
+	if x != nil {
+		return x.HashPrefix
+	}
+	return nil
+}
+
 type PublicSigningKey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ControllerId  uint32                 `protobuf:"varint,1,opt,name=controller_id,json=controllerId,proto3" json:"controller_id,omitempty"`
@@ -497,7 +551,7 @@ type PublicSigningKey struct {
 
 func (x *PublicSigningKey) Reset() {
 	*x = PublicSigningKey{}
-	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[6]
+	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -509,7 +563,7 @@ func (x *PublicSigningKey) String() string {
 func (*PublicSigningKey) ProtoMessage() {}
 
 func (x *PublicSigningKey) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[6]
+	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -522,7 +576,7 @@ func (x *PublicSigningKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublicSigningKey.ProtoReflect.Descriptor instead.
 func (*PublicSigningKey) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_ticket_proto_rawDescGZIP(), []int{6}
+	return file_holdfast_wire_v1_ticket_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PublicSigningKey) GetControllerId() uint32 {
@@ -560,7 +614,7 @@ type CertifiedKeySet struct {
 
 func (x *CertifiedKeySet) Reset() {
 	*x = CertifiedKeySet{}
-	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[7]
+	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +626,7 @@ func (x *CertifiedKeySet) String() string {
 func (*CertifiedKeySet) ProtoMessage() {}
 
 func (x *CertifiedKeySet) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[7]
+	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +639,7 @@ func (x *CertifiedKeySet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertifiedKeySet.ProtoReflect.Descriptor instead.
 func (*CertifiedKeySet) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_ticket_proto_rawDescGZIP(), []int{7}
+	return file_holdfast_wire_v1_ticket_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CertifiedKeySet) GetKeySet() []byte {
@@ -621,7 +675,7 @@ type TimeStatement struct {
 
 func (x *TimeStatement) Reset() {
 	*x = TimeStatement{}
-	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[8]
+	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +687,7 @@ func (x *TimeStatement) String() string {
 func (*TimeStatement) ProtoMessage() {}
 
 func (x *TimeStatement) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[8]
+	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +700,7 @@ func (x *TimeStatement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeStatement.ProtoReflect.Descriptor instead.
 func (*TimeStatement) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_ticket_proto_rawDescGZIP(), []int{8}
+	return file_holdfast_wire_v1_ticket_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TimeStatement) GetNonce() []byte {
@@ -692,7 +746,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[9]
+	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +758,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[9]
+	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +771,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_ticket_proto_rawDescGZIP(), []int{9}
+	return file_holdfast_wire_v1_ticket_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Ticket) GetServiceId() uint32 {
@@ -792,14 +846,16 @@ type TicketListener struct {
 	TerminatorId  uint32 `protobuf:"varint,7,opt,name=terminator_id,json=terminatorId,proto3" json:"terminator_id,omitempty"`
 	HostKeyPrefix uint64 `protobuf:"fixed64,8,opt,name=host_key_prefix,json=hostKeyPrefix,proto3" json:"host_key_prefix,omitempty"`
 	// Every egress is offline, and is listed only for protocol.EgressRetention.
-	IsRetained    bool `protobuf:"varint,20,opt,name=is_retained,json=isRetained,proto3" json:"is_retained,omitempty"`
+	IsRetained bool `protobuf:"varint,20,opt,name=is_retained,json=isRetained,proto3" json:"is_retained,omitempty"`
+	// As in CircuitRecord.
+	HostNameHash  uint32 `protobuf:"fixed32,80,opt,name=host_name_hash,json=hostNameHash,proto3" json:"host_name_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TicketListener) Reset() {
 	*x = TicketListener{}
-	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[10]
+	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -811,7 +867,7 @@ func (x *TicketListener) String() string {
 func (*TicketListener) ProtoMessage() {}
 
 func (x *TicketListener) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[10]
+	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -824,7 +880,7 @@ func (x *TicketListener) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TicketListener.ProtoReflect.Descriptor instead.
 func (*TicketListener) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_ticket_proto_rawDescGZIP(), []int{10}
+	return file_holdfast_wire_v1_ticket_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TicketListener) GetHostId() uint32 {
@@ -890,6 +946,13 @@ func (x *TicketListener) GetIsRetained() bool {
 	return false
 }
 
+func (x *TicketListener) GetHostNameHash() uint32 {
+	if x != nil {
+		return x.HostNameHash
+	}
+	return 0
+}
+
 type TicketEgress struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	RouterId uint32                 `protobuf:"varint,1,opt,name=router_id,json=routerId,proto3" json:"router_id,omitempty"`
@@ -905,7 +968,7 @@ type TicketEgress struct {
 
 func (x *TicketEgress) Reset() {
 	*x = TicketEgress{}
-	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[11]
+	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +980,7 @@ func (x *TicketEgress) String() string {
 func (*TicketEgress) ProtoMessage() {}
 
 func (x *TicketEgress) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[11]
+	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +993,7 @@ func (x *TicketEgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TicketEgress.ProtoReflect.Descriptor instead.
 func (*TicketEgress) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_ticket_proto_rawDescGZIP(), []int{11}
+	return file_holdfast_wire_v1_ticket_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TicketEgress) GetRouterId() uint32 {
@@ -972,7 +1035,7 @@ type RouteKey struct {
 
 func (x *RouteKey) Reset() {
 	*x = RouteKey{}
-	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[12]
+	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1047,7 @@ func (x *RouteKey) String() string {
 func (*RouteKey) ProtoMessage() {}
 
 func (x *RouteKey) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[12]
+	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1060,7 @@ func (x *RouteKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteKey.ProtoReflect.Descriptor instead.
 func (*RouteKey) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_ticket_proto_rawDescGZIP(), []int{12}
+	return file_holdfast_wire_v1_ticket_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RouteKey) GetFirst() uint32 {
@@ -1030,7 +1093,7 @@ type RouteEntry struct {
 
 func (x *RouteEntry) Reset() {
 	*x = RouteEntry{}
-	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[13]
+	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1105,7 @@ func (x *RouteEntry) String() string {
 func (*RouteEntry) ProtoMessage() {}
 
 func (x *RouteEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[13]
+	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1118,7 @@ func (x *RouteEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteEntry.ProtoReflect.Descriptor instead.
 func (*RouteEntry) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_ticket_proto_rawDescGZIP(), []int{13}
+	return file_holdfast_wire_v1_ticket_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RouteEntry) GetKey() *RouteKey {
@@ -1101,7 +1164,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[14]
+	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1176,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[14]
+	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1126,7 +1189,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_ticket_proto_rawDescGZIP(), []int{14}
+	return file_holdfast_wire_v1_ticket_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Route) GetRouters() []uint32 {
@@ -1204,7 +1267,11 @@ const file_holdfast_wire_v1_ticket_proto_rawDesc = "" +
 	"\x11service_id_deltas\x18< \x03(\rR\x0fserviceIdDeltas\"V\n" +
 	"\x06KeySet\x126\n" +
 	"\x04keys\x18\x01 \x03(\v2\".holdfast.wire.v1.PublicSigningKeyR\x04keys\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"m\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"F\n" +
+	"\rKeySetVersion\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1f\n" +
+	"\vhash_prefix\x18\x02 \x01(\fR\n" +
+	"hashPrefix\"m\n" +
 	"\x10PublicSigningKey\x12#\n" +
 	"\rcontroller_id\x18\x01 \x01(\rR\fcontrollerId\x12\x15\n" +
 	"\x06key_id\x18\x02 \x01(\rR\x05keyId\x12\x1d\n" +
@@ -1229,7 +1296,7 @@ const file_holdfast_wire_v1_ticket_proto_rawDesc = "" +
 	"\x17close_on_session_expiry\x18\x06 \x01(\bR\x14closeOnSessionExpiry\x12\x1d\n" +
 	"\n" +
 	"is_partial\x18\a \x01(\bR\tisPartial\x12+\n" +
-	"\x11service_statement\x18( \x01(\fR\x10serviceStatement\"\xb7\x02\n" +
+	"\x11service_statement\x18( \x01(\fR\x10serviceStatement\"\xdd\x02\n" +
 	"\x0eTicketListener\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\rR\x06hostId\x12\x18\n" +
 	"\abinding\x18\x02 \x01(\x06R\abinding\x12\x1c\n" +
@@ -1240,7 +1307,8 @@ const file_holdfast_wire_v1_ticket_proto_rawDesc = "" +
 	"\rterminator_id\x18\a \x01(\rR\fterminatorId\x12&\n" +
 	"\x0fhost_key_prefix\x18\b \x01(\x06R\rhostKeyPrefix\x12\x1f\n" +
 	"\vis_retained\x18\x14 \x01(\bR\n" +
-	"isRetained\"p\n" +
+	"isRetained\x12$\n" +
+	"\x0ehost_name_hash\x18P \x01(\aR\fhostNameHash\"p\n" +
 	"\fTicketEgress\x12\x1b\n" +
 	"\trouter_id\x18\x01 \x01(\rR\brouterId\x12\x12\n" +
 	"\x04pass\x18\x02 \x01(\fR\x04pass\x12\x10\n" +
@@ -1275,7 +1343,7 @@ func file_holdfast_wire_v1_ticket_proto_rawDescGZIP() []byte {
 	return file_holdfast_wire_v1_ticket_proto_rawDescData
 }
 
-var file_holdfast_wire_v1_ticket_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_holdfast_wire_v1_ticket_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_holdfast_wire_v1_ticket_proto_goTypes = []any{
 	(*Signed)(nil),             // 0: holdfast.wire.v1.Signed
 	(*ListenerStatement)(nil),  // 1: holdfast.wire.v1.ListenerStatement
@@ -1283,23 +1351,24 @@ var file_holdfast_wire_v1_ticket_proto_goTypes = []any{
 	(*AttributeStatement)(nil), // 3: holdfast.wire.v1.AttributeStatement
 	(*Grant)(nil),              // 4: holdfast.wire.v1.Grant
 	(*KeySet)(nil),             // 5: holdfast.wire.v1.KeySet
-	(*PublicSigningKey)(nil),   // 6: holdfast.wire.v1.PublicSigningKey
-	(*CertifiedKeySet)(nil),    // 7: holdfast.wire.v1.CertifiedKeySet
-	(*TimeStatement)(nil),      // 8: holdfast.wire.v1.TimeStatement
-	(*Ticket)(nil),             // 9: holdfast.wire.v1.Ticket
-	(*TicketListener)(nil),     // 10: holdfast.wire.v1.TicketListener
-	(*TicketEgress)(nil),       // 11: holdfast.wire.v1.TicketEgress
-	(*RouteKey)(nil),           // 12: holdfast.wire.v1.RouteKey
-	(*RouteEntry)(nil),         // 13: holdfast.wire.v1.RouteEntry
-	(*Route)(nil),              // 14: holdfast.wire.v1.Route
+	(*KeySetVersion)(nil),      // 6: holdfast.wire.v1.KeySetVersion
+	(*PublicSigningKey)(nil),   // 7: holdfast.wire.v1.PublicSigningKey
+	(*CertifiedKeySet)(nil),    // 8: holdfast.wire.v1.CertifiedKeySet
+	(*TimeStatement)(nil),      // 9: holdfast.wire.v1.TimeStatement
+	(*Ticket)(nil),             // 10: holdfast.wire.v1.Ticket
+	(*TicketListener)(nil),     // 11: holdfast.wire.v1.TicketListener
+	(*TicketEgress)(nil),       // 12: holdfast.wire.v1.TicketEgress
+	(*RouteKey)(nil),           // 13: holdfast.wire.v1.RouteKey
+	(*RouteEntry)(nil),         // 14: holdfast.wire.v1.RouteEntry
+	(*Route)(nil),              // 15: holdfast.wire.v1.Route
 }
 var file_holdfast_wire_v1_ticket_proto_depIdxs = []int32{
-	6,  // 0: holdfast.wire.v1.KeySet.keys:type_name -> holdfast.wire.v1.PublicSigningKey
-	10, // 1: holdfast.wire.v1.Ticket.listeners:type_name -> holdfast.wire.v1.TicketListener
-	11, // 2: holdfast.wire.v1.TicketListener.egresses:type_name -> holdfast.wire.v1.TicketEgress
-	12, // 3: holdfast.wire.v1.RouteEntry.key:type_name -> holdfast.wire.v1.RouteKey
-	14, // 4: holdfast.wire.v1.RouteEntry.routes:type_name -> holdfast.wire.v1.Route
-	14, // 5: holdfast.wire.v1.RouteEntry.direct_routes:type_name -> holdfast.wire.v1.Route
+	7,  // 0: holdfast.wire.v1.KeySet.keys:type_name -> holdfast.wire.v1.PublicSigningKey
+	11, // 1: holdfast.wire.v1.Ticket.listeners:type_name -> holdfast.wire.v1.TicketListener
+	12, // 2: holdfast.wire.v1.TicketListener.egresses:type_name -> holdfast.wire.v1.TicketEgress
+	13, // 3: holdfast.wire.v1.RouteEntry.key:type_name -> holdfast.wire.v1.RouteKey
+	15, // 4: holdfast.wire.v1.RouteEntry.routes:type_name -> holdfast.wire.v1.Route
+	15, // 5: holdfast.wire.v1.RouteEntry.direct_routes:type_name -> holdfast.wire.v1.Route
 	6,  // [6:6] is the sub-list for method output_type
 	6,  // [6:6] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
@@ -1318,7 +1387,7 @@ func file_holdfast_wire_v1_ticket_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_wire_v1_ticket_proto_rawDesc), len(file_holdfast_wire_v1_ticket_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

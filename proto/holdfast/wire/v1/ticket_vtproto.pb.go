@@ -187,6 +187,28 @@ func (m *KeySet) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *KeySetVersion) CloneVT() *KeySetVersion {
+	if m == nil {
+		return (*KeySetVersion)(nil)
+	}
+	r := new(KeySetVersion)
+	r.Index = m.Index
+	if rhs := m.HashPrefix; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.HashPrefix = tmpBytes
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *KeySetVersion) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *PublicSigningKey) CloneVT() *PublicSigningKey {
 	if m == nil {
 		return (*PublicSigningKey)(nil)
@@ -318,6 +340,7 @@ func (m *TicketListener) CloneVT() *TicketListener {
 	r.TerminatorId = m.TerminatorId
 	r.HostKeyPrefix = m.HostKeyPrefix
 	r.IsRetained = m.IsRetained
+	r.HostNameHash = m.HostNameHash
 	if rhs := m.Statement; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -660,6 +683,28 @@ func (this *KeySet) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
+func (this *KeySetVersion) EqualVT(that *KeySetVersion) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Index != that.Index {
+		return false
+	}
+	if string(this.HashPrefix) != string(that.HashPrefix) {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *KeySetVersion) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*KeySetVersion)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
 func (this *PublicSigningKey) EqualVT(that *PublicSigningKey) bool {
 	if this == that {
 		return true
@@ -840,6 +885,9 @@ func (this *TicketListener) EqualVT(that *TicketListener) bool {
 		return false
 	}
 	if this.IsRetained != that.IsRetained {
+		return false
+	}
+	if this.HostNameHash != that.HostNameHash {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1386,6 +1434,51 @@ func (m *KeySet) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *KeySetVersion) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *KeySetVersion) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *KeySetVersion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.HashPrefix) > 0 {
+		i -= len(m.HashPrefix)
+		copy(dAtA[i:], m.HashPrefix)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HashPrefix)))
+		i--
+		dAtA[i] = 0x12
+	}
+	if m.Index != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Index))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *PublicSigningKey) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1670,6 +1763,14 @@ func (m *TicketListener) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HostNameHash != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.HostNameHash))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x85
 	}
 	if m.IsRetained {
 		i--
@@ -2170,6 +2271,23 @@ func (m *KeySet) SizeVT() (n int) {
 	return n
 }
 
+func (m *KeySetVersion) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Index != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Index))
+	}
+	l = len(m.HashPrefix)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *PublicSigningKey) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2310,6 +2428,9 @@ func (m *TicketListener) SizeVT() (n int) {
 	}
 	if m.IsRetained {
 		n += 3
+	}
+	if m.HostNameHash != 0 {
+		n += 6
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3505,6 +3626,118 @@ func (m *KeySet) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 	}
 	return nil
 }
+func (m *KeySetVersion) UnmarshalVT(dAtA []byte) error {
+	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
+}
+
+func (m *KeySetVersion) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
+	dEpTh--
+	if dEpTh < 0 {
+		return protohelpers.ErrRecursionDepth
+	}
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: KeySetVersion: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: KeySetVersion: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Index", wireType)
+			}
+			m.Index = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Index |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HashPrefix", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HashPrefix = append(m.HashPrefix[:0], dAtA[iNdEx:postIndex]...)
+			if m.HashPrefix == nil {
+				m.HashPrefix = []byte{}
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
 func (m *PublicSigningKey) UnmarshalVT(dAtA []byte) error {
 	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
 }
@@ -4409,6 +4642,16 @@ func (m *TicketListener) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsRetained = bool(v != 0)
+		case 80:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HostNameHash", wireType)
+			}
+			m.HostNameHash = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HostNameHash = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
