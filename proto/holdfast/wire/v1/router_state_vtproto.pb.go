@@ -45,6 +45,11 @@ func (m *RouterState) CloneVT() *RouterState {
 		}
 		r.EarlierEpochs = tmpContainer
 	}
+	if rhs := m.FormerAddresses; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.FormerAddresses = tmpContainer
+	}
 	if rhs := m.Denials; rhs != nil {
 		tmpContainer := make([]*SavedDenial, len(rhs))
 		for k, v := range rhs {
@@ -139,6 +144,15 @@ func (this *RouterState) EqualVT(that *RouterState) bool {
 			if !p.EqualVT(q) {
 				return false
 			}
+		}
+	}
+	if len(this.FormerAddresses) != len(that.FormerAddresses) {
+		return false
+	}
+	for i, vx := range this.FormerAddresses {
+		vy := that.FormerAddresses[i]
+		if vx != vy {
+			return false
 		}
 	}
 	if !this.Backlog.EqualVT(that.Backlog) {
@@ -263,6 +277,17 @@ func (m *RouterState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc2
+	}
+	if len(m.FormerAddresses) > 0 {
+		for iNdEx := len(m.FormerAddresses) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.FormerAddresses[iNdEx])
+			copy(dAtA[i:], m.FormerAddresses[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FormerAddresses[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xaa
+		}
 	}
 	if len(m.EarlierEpochs) > 0 {
 		for iNdEx := len(m.EarlierEpochs) - 1; iNdEx >= 0; iNdEx-- {
@@ -450,6 +475,12 @@ func (m *RouterState) SizeVT() (n int) {
 	if len(m.EarlierEpochs) > 0 {
 		for _, e := range m.EarlierEpochs {
 			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.FormerAddresses) > 0 {
+		for _, s := range m.FormerAddresses {
+			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -746,6 +777,38 @@ func (m *RouterState) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if err := m.EarlierEpochs[len(m.EarlierEpochs)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerAddresses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FormerAddresses = append(m.FormerAddresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 40:
 			if wireType != 2 {
