@@ -71,17 +71,21 @@ func (r *Router) maintainControl(ctx context.Context, address string) {
 
 // serveControl returns when the connection ends, and whether the controller answered Hello.
 func (r *Router) serveControl(ctx context.Context, address string) (hasAnswered bool, err error) {
-	secured, err := transport.DialTLS(ctx, r.network, address, r.credentials.Load().ClientTLS(protocol.Control, pki.RoleController))
+	credentials := r.credentials.Load()
+	secured, err := transport.DialTLS(ctx, r.network, address, credentials.ClientTLS(protocol.Control, pki.RoleController))
 	if err != nil {
 		return false, err
 	}
+	presented := presentedCertificate{leaf: credentials.Chain[0], savedRootID: r.saver.ReadSavedRootID()}
 	session, conn, err := addPeer(r, secured, pki.RoleController, controlLimits, func(now clock.Instant, peer pki.Peer, conn *driver.Conn) (*controllers.Session, error) {
+		r.node.Pool.SavedRootID = presented.savedRootID
 		return r.node.Pool.Add(now, ids.Controller(peer.ID), peer.IssuerKey, conn)
 	})
 	if err != nil {
 		return false, err
 	}
 	defer conn.Close()
+	r.runStep(func(clock.Instant) { r.presented[session] = presented })
 	err = serveUntilEnd(ctx, conn, func(frame transport.Frame) error {
 		message := new(wirev1.ControllerMessage)
 		err := frame.DecodeMessage(message)
@@ -93,6 +97,7 @@ func (r *Router) serveControl(ctx context.Context, address string) (hasAnswered 
 	r.runStep(func(now clock.Instant) {
 		hasAnswered = session.HasAnswered()
 		r.node.Pool.Remove(now, session)
+		delete(r.presented, session)
 	})
 	return hasAnswered, err
 }

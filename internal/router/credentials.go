@@ -14,7 +14,34 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-const renewalCheckInterval = 10 * time.Second
+const (
+	renewalCheckInterval = 10 * time.Second
+	// replacementInterval lets a replaced control connection report the router's state before the next one closes.
+	replacementInterval = 4 * time.Second
+)
+
+// presentedCertificate is what a controller knows of the router's certificate for as long as one connection lasts.
+type presentedCertificate struct {
+	leaf        []byte
+	savedRootID pki.RootID
+}
+
+// replaceOutdatedConnection closes one control connection that predates a renewal or its saving. The
+// connection loop opens it again. The choice is random, which spreads the routers over the controllers.
+func (r *Router) replaceOutdatedConnection(now clock.Instant) {
+	if now < r.nextReplacementAt {
+		return
+	}
+	leaf, savedRootID := r.credentials.Load().Chain[0], r.saver.ReadSavedRootID()
+	for session, presented := range r.presented {
+		if !bytes.Equal(presented.leaf, leaf) || presented.savedRootID != savedRootID {
+			r.logger.Info("reconnecting to present the renewed certificate", "controller_id", session.ID())
+			r.nextReplacementAt = now.Add(replacementInterval / 2)
+			r.node.Pool.Remove(now, session)
+			return
+		}
+	}
+}
 
 // replaceCredentials publishes credentials and saves them in the background. It requires the lock, as do its callers.
 func (r *Router) replaceCredentials(credentials *pki.Credentials) {
@@ -48,6 +75,10 @@ func (r *Router) renewIfDue(now clock.Instant) {
 				r.logger.Warn("certificate is not renewed", "error", err)
 			} else {
 				r.replaceCredentials(renewed)
+				r.workers.Go(func() {
+					r.saver.Flush()
+					r.runStep(r.replaceOutdatedConnection)
+				})
 			}
 		},
 	})

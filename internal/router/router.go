@@ -86,6 +86,10 @@ type Router struct {
 	// controllerDialers holds the function that stops the connection loop of each address.
 	controllerDialers map[string]context.CancelFunc
 	linkDialers       map[ids.Router]*linkDialer
+	// presented describes the certificate of each control connection.
+	presented map[*controllers.Session]presentedCertificate
+	// nextReplacementAt is the earliest time at which the next of them may be replaced.
+	nextReplacementAt clock.Instant
 	// linksSuspendedUntil is set when a controller refuses this process as a duplicate.
 	linksSuspendedUntil clock.Instant
 }
@@ -103,6 +107,7 @@ func Start(options Options) (*Router, error) {
 	r := &Router{
 		network: cmp.Or[transport.Network](options.Network, transport.TCP{}), logger: cmp.Or(options.Logger, slog.Default()).With("router_id", credentials.ID),
 		linkKeyLifetime: cmp.Or(options.LinkKeyLifetime, defaultLinkKeyLifetime), controllerDialers: map[string]context.CancelFunc{}, linkDialers: map[ids.Router]*linkDialer{},
+		presented: map[*controllers.Session]presentedCertificate{},
 	}
 	if r.listener, err = r.network.Listen(options.ListenAddress); err != nil {
 		return nil, err
@@ -132,6 +137,7 @@ func Start(options Options) (*Router, error) {
 		r.handleConfig(state.Config(), true)
 		r.sampleUsage(now)
 		r.node.RunPeriodically(now, renewalCheckInterval, r.renewIfDue)
+		r.node.RunPeriodically(now, replacementInterval, r.replaceOutdatedConnection)
 	})
 	r.workers.Go(func() { state.SaveChanges(r.ctx, r.driver, r.logger) })
 	serverTLS := transport.LogVersionMismatches(&tls.Config{MinVersion: tls.VersionTLS13, GetConfigForClient: r.admitHandshake}, r.logger)

@@ -59,6 +59,8 @@ type Peer struct {
 	// intermediate can name any subject, so a controller is authenticated only
 	// once IssuerKey equals the committed one.
 	IssuerKey []byte
+	// RootID names the root that signed the intermediate CA.
+	RootID RootID
 }
 
 // ReadPeer returns the peer of a handshake that used a configuration from this
@@ -79,7 +81,7 @@ func parsePeer(state tls.ConnectionState) (Peer, error) {
 		return Peer{}, errors.New("certificate chain has no intermediate CA")
 	}
 	peer, err := parseLeaf(chain[0])
-	peer.IssuerKey = chain[1].RawSubjectPublicKeyInfo
+	peer.IssuerKey, peer.RootID = chain[1].RawSubjectPublicKeyInfo, newRootID(chain[1].AuthorityKeyId)
 	return peer, err
 }
 

@@ -63,7 +63,7 @@ func TestHandshakeReportsPeer(t *testing.T) {
 	}
 	expected := Peer{
 		Role: RoleIdentity, ID: 7, Name: "scanner", PublicKey: device.PublicKey(), ClusterID: controller.ClusterID,
-		NotAfter: issueTime.Add(LeafLifetime), IssuerKey: controller.Issuer.PublicKey(),
+		NotAfter: issueTime.Add(LeafLifetime), IssuerKey: controller.Issuer.PublicKey(), RootID: IdentifyRoot(controller.Roots[0]),
 	}
 	if peer := must(ReadPeer(state)); !reflect.DeepEqual(peer, expected) {
 		t.Errorf("peer = %+v, expected %+v", peer, expected)

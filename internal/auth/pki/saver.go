@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -24,6 +25,8 @@ type Saver struct {
 	saved *Credentials
 	// isFailing is set from a failed write until the next successful one.
 	isFailing bool
+	// savedRootID is the RootID of saved.
+	savedRootID atomic.Uint64
 
 	// mutex is never held during I/O.
 	mutex sync.Mutex
@@ -37,8 +40,13 @@ type Saver struct {
 // NewSaver returns a Saver for the file at path, from which initial was loaded.
 // With an empty path it saves nothing.
 func NewSaver(path string, initial *Credentials, logger *slog.Logger) *Saver {
-	return &Saver{path: path, logger: logger, saved: initial, latest: initial, isClosed: path == ""}
+	s := &Saver{path: path, logger: logger, saved: initial, latest: initial, isClosed: path == ""}
+	s.savedRootID.Store(uint64(initial.ReadRootID()))
+	return s
 }
+
+// ReadSavedRootID names the root of the certificate with which the process would restart. It never blocks.
+func (s *Saver) ReadSavedRootID() RootID { return RootID(s.savedRootID.Load()) }
 
 // Save writes credentials in the background. It never blocks on the disk.
 func (s *Saver) Save(credentials *Credentials) {
@@ -78,6 +86,7 @@ func (s *Saver) Flush() {
 		s.logger.Info("updated the credentials file", "path", s.path)
 	}
 	s.saved = latest
+	s.savedRootID.Store(uint64(latest.ReadRootID()))
 	s.isFailing = false
 }
 

@@ -95,7 +95,7 @@ func (s *State) AuthenticateDevice(device *wirev1.Device) (store.Identity, error
 		// An Access holds only a prefix of the key, which does not authenticate.
 		return identity, s.NewError(apierror.Unauthenticated, "the key is not the enrolled key of identity %q", identity.Name)
 	}
-	return identity, cmp.Or(s.Authorize(&Access{Client: NewParty(&identity)}, ""), s.checkCertificateExpiry(identity.Name, time.UnixMilli(device.CertificateExpiryMs)))
+	return identity, cmp.Or(s.Authorize(&Access{Client: NewParty(&identity)}, ""), s.AddIndex(s.checkCertificateExpiry(identity.Name, time.UnixMilli(device.CertificateExpiryMs))))
 }
 
 // AuthorizeDevice is AuthenticateDevice, if the lease allows operation. Unless router is 0, the device must also be allowed to use that.
@@ -107,7 +107,8 @@ func (s *State) AuthorizeDevice(operation lease.Operation, device *wirev1.Device
 	return identity, cmp.Or(s.CheckLease(operation), err)
 }
 
-// AuthenticateRouter checks a router's certificate against committed state.
+// AuthenticateRouter checks a router's certificate against committed state. A router takes
+// a refusal with an index for its removal, so the refusal of an expired certificate has none.
 func (s *State) AuthenticateRouter(peer pki.Peer) (*apiv1.Router, error) {
 	router := s.Snapshot.Router(ids.Router(peer.ID))
 	switch {
@@ -124,7 +125,7 @@ func (s *State) AuthenticateRouter(peer pki.Peer) (*apiv1.Router, error) {
 // Without cluster time the lease table allows only operations that issue nothing.
 func (s *State) checkCertificateExpiry(name string, expiry time.Time) error {
 	if now := s.Status.ClusterTime; !now.IsZero() && now.After(expiry) {
-		return s.NewError(apierror.Unauthenticated, "the certificate of %q expired at %s", name, expiry.UTC().Format(time.RFC3339))
+		return apierror.New(apierror.Unauthenticated, "the certificate of %q expired at %s", name, expiry.UTC().Format(time.RFC3339))
 	}
 	return nil
 }

@@ -45,7 +45,8 @@ func (c *Connection) pushConfig() {
 	}
 	plan := g.readPlan(state.Snapshot)
 	config := g.network.BuildRouterConfig(plan, c.id)
-	if config == nil || c.ingress == nil {
+	// A router takes a configuration for the proof that its key is enrolled.
+	if _, refusal := state.AuthenticateRouter(c.peer); refusal != nil || config == nil || c.ingress == nil {
 		return
 	}
 	config.Roots, config.RenewBeforeMs = g.ListRoots(state.Snapshot), state.Snapshot.Settings().GetRenewBeforeMs()

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/fairqueue"
 	"github.com/wirrin-logistics/holdfast/internal/fairtable"
@@ -53,8 +54,10 @@ type Pool struct {
 	*machine.Environment
 	*StateStore
 	Denials *DenialTable
-	handler Handler
-	witness Witness
+	// SavedRootID goes into each Hello.
+	SavedRootID pki.RootID
+	handler     Handler
+	witness     Witness
 
 	sessions      []*Session
 	lastRequestID uint64
@@ -122,7 +125,7 @@ func (p *Pool) Add(now clock.Instant, id ids.Controller, issuerKey []byte, conn 
 	p.sessions = append(p.sessions, added)
 	added.Send(protocol.FlagUrgent, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Hello{Hello: &wirev1.Hello{
 		Incarnation: uint64(p.Incarnation), Address: p.Address, Version: version.Number,
-		Witness: p.buildWitnessReport(id), ChangesIndex: p.changesIndex,
+		Witness: p.buildWitnessReport(id), ChangesIndex: p.changesIndex, SavedRootId: uint64(p.SavedRootID),
 	}}})
 	added.Send(protocol.FlagUrgent, p.subscription.newMessage(0))
 	return added, nil

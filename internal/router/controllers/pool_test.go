@@ -361,3 +361,19 @@ func TestReturnOfQuorumMovesNoCircuits(t *testing.T) {
 		}
 	}
 }
+
+func TestRemovalEndsWhenAnInformedControllerAcceptsTheRouter(t *testing.T) {
+	w := newWorld(t)
+	refusal := apierror.New(apierror.Unauthenticated, "refused").WithIndex(11)
+	w.controllers[0].deliver(&wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Error{Error: apierror.ToProto(refusal)}})
+	// The configuration's index is that of the last change of a router, and so less than both.
+	config := &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Config{Config: w.pool.Config()}}
+	for _, index := range []uint64{10, 11} {
+		w.controllers[1].status.Index = index
+		w.controllers[1].sendStatus()
+		w.controllers[1].deliver(config)
+		if expected := index < refusal.Index; w.pool.IsRemoved() != expected {
+			t.Errorf("after a configuration from a controller at index=%d: is_removed=%t, expected %t", index, !expected, expected)
+		}
+	}
+}

@@ -48,7 +48,7 @@ func (p *Pool) handleNotice(now clock.Instant, session *Session, message *wirev1
 			err = p.handleNotice(now, session, session.held[0])
 		}
 	case *wirev1.ControllerMessage_Config:
-		p.handleConfig(now, body.Config)
+		p.handleConfig(now, session, body.Config)
 	case *wirev1.ControllerMessage_Blocks:
 		p.learnBlocks(now, session, body.Blocks)
 	case *wirev1.ControllerMessage_Witness:
@@ -146,8 +146,9 @@ func ContainsID[ID ~uint32](ascending []uint32, id ID) bool {
 	return isFound
 }
 
-func (p *Pool) handleConfig(now clock.Instant, config *wirev1.RouterConfig) {
-	if config.Index < p.removalIndex {
+func (p *Pool) handleConfig(now clock.Instant, session *Session, config *wirev1.RouterConfig) {
+	// config.Index is that of the last change of the routers, which may precede the refusal.
+	if max(config.Index, session.status.GetIndex()) < p.removalIndex {
 		return
 	}
 	p.removalIndex = 0
@@ -160,7 +161,7 @@ func (p *Pool) handleConfig(now clock.Instant, config *wirev1.RouterConfig) {
 	}
 }
 
-// handleRefusal handles a controller's refusal of the connection.
+// handleRefusal handles a controller's refusal of the connection. Only one that the configuration causes has an index.
 func (p *Pool) handleRefusal(now clock.Instant, refusal *apiv1.Error) {
 	config := p.Config()
 	if IsDenial(refusal) && config != nil && refusal.Index > config.Index && !p.IsRemoved() {
