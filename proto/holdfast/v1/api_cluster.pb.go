@@ -143,6 +143,8 @@ type ClusterStatus struct {
 	// Those of warnings that concern an OIDC provider. Only a controller that has refused
 	// an ID token knows of its key, so the Go client gathers these from all that it reaches.
 	ProviderWarnings []string `protobuf:"bytes,21,rep,name=provider_warnings,json=providerWarnings,proto3" json:"provider_warnings,omitempty"`
+	// The one of warnings, if any, that names the writes in doubt at this controller. The Go client gathers these too.
+	DoubtWarning string `protobuf:"bytes,50,opt,name=doubt_warning,json=doubtWarning,proto3" json:"doubt_warning,omitempty"`
 	// What an admin must do to restore the cluster's failure tolerance, if it has quorum.
 	NextStep string `protobuf:"bytes,22,opt,name=next_step,json=nextStep,proto3" json:"next_step,omitempty"`
 	// The caller's name, and its role: admin, helpdesk or viewer. Both are empty on the local socket.
@@ -301,6 +303,13 @@ func (x *ClusterStatus) GetProviderWarnings() []string {
 		return x.ProviderWarnings
 	}
 	return nil
+}
+
+func (x *ClusterStatus) GetDoubtWarning() string {
+	if x != nil {
+		return x.DoubtWarning
+	}
+	return ""
 }
 
 func (x *ClusterStatus) GetNextStep() string {
@@ -1796,7 +1805,7 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\x13ShareBlocksResponse\x12\x14\n" +
 	"\x05saved\x18\x01 \x01(\bR\x05saved\x121\n" +
 	"\x06blocks\x18\x02 \x03(\v2\x19.holdfast.v1.PendingBlockR\x06blocks\"\x12\n" +
-	"\x10GetStatusRequest\"\xf2\x05\n" +
+	"\x10GetStatusRequest\"\x97\x06\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12#\n" +
@@ -1818,7 +1827,8 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\x0fcluster_time_ms\x18\x0e \x01(\x03R\rclusterTimeMs\x123\n" +
 	"\x16cluster_time_offset_ms\x18\x14 \x01(\x03R\x13clusterTimeOffsetMs\x12\x16\n" +
 	"\x06outage\x18\x1e \x01(\tR\x06outage\x12+\n" +
-	"\x11provider_warnings\x18\x15 \x03(\tR\x10providerWarnings\x12\x1b\n" +
+	"\x11provider_warnings\x18\x15 \x03(\tR\x10providerWarnings\x12#\n" +
+	"\rdoubt_warning\x182 \x01(\tR\fdoubtWarning\x12\x1b\n" +
 	"\tnext_step\x18\x16 \x01(\tR\bnextStep\x12\x16\n" +
 	"\x06caller\x18\x17 \x01(\tR\x06caller\x12\x1f\n" +
 	"\vcaller_role\x18\x18 \x01(\tR\n" +

@@ -77,6 +77,7 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 	r.ClusterTimeMs = m.ClusterTimeMs
 	r.ClusterTimeOffsetMs = m.ClusterTimeOffsetMs
 	r.Outage = m.Outage
+	r.DoubtWarning = m.DoubtWarning
 	r.NextStep = m.NextStep
 	r.Caller = m.Caller
 	r.CallerRole = m.CallerRole
@@ -713,6 +714,9 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 		return false
 	}
 	if this.Outage != that.Outage {
+		return false
+	}
+	if this.DoubtWarning != that.DoubtWarning {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1467,6 +1471,15 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.DoubtWarning) > 0 {
+		i -= len(m.DoubtWarning)
+		copy(dAtA[i:], m.DoubtWarning)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DoubtWarning)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x92
 	}
 	if len(m.Outage) > 0 {
 		i -= len(m.Outage)
@@ -3029,6 +3042,10 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.DoubtWarning)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4328,6 +4345,38 @@ func (m *ClusterStatus) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Outage = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DoubtWarning", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DoubtWarning = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -624,9 +624,11 @@ type Metadata struct {
 	// The greatest counter heard from each peer.
 	Witnessed []*v1.DiskCounter `protobuf:"bytes,11,rep,name=witnessed,proto3" json:"witnessed,omitempty"`
 	// The controllers whose committed history differs from this one, until the next cluster epoch.
-	DivergedIds   []uint32 `protobuf:"varint,12,rep,packed,name=diverged_ids,json=divergedIds,proto3" json:"diverged_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DivergedIds []uint32 `protobuf:"varint,12,rep,packed,name=diverged_ids,json=divergedIds,proto3" json:"diverged_ids,omitempty"`
+	// False in the log of a release up to v0.4.0, which could refuse a conditional write depending on its batch.
+	HasDeterministicOutcomes bool `protobuf:"varint,30,opt,name=has_deterministic_outcomes,json=hasDeterministicOutcomes,proto3" json:"has_deterministic_outcomes,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *Metadata) Reset() {
@@ -741,6 +743,13 @@ func (x *Metadata) GetDivergedIds() []uint32 {
 		return x.DivergedIds
 	}
 	return nil
+}
+
+func (x *Metadata) GetHasDeterministicOutcomes() bool {
+	if x != nil {
+		return x.HasDeterministicOutcomes
+	}
+	return false
 }
 
 // CounterGap is the range of disk counters that a start skipped, both ends
@@ -1242,7 +1251,7 @@ const file_holdfast_peer_v1_log_proto_rawDesc = "" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
 	"\x06commit\x18\x03 \x01(\x04R\x06commit\x12!\n" +
 	"\fdisk_counter\x18\x04 \x01(\x04R\vdiskCounter\x12#\n" +
-	"\rvouch_counter\x18\x05 \x01(\x04R\fvouchCounter\"\xfe\x03\n" +
+	"\rvouch_counter\x18\x05 \x01(\x04R\fvouchCounter\"\xbc\x04\n" +
 	"\bMetadata\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12#\n" +
@@ -1257,7 +1266,8 @@ const file_holdfast_peer_v1_log_proto_rawDesc = "" +
 	"\fcounter_gaps\x18\n" +
 	" \x03(\v2\x1c.holdfast.peer.v1.CounterGapR\vcounterGaps\x12;\n" +
 	"\twitnessed\x18\v \x03(\v2\x1d.holdfast.wire.v1.DiskCounterR\twitnessed\x12!\n" +
-	"\fdiverged_ids\x18\f \x03(\rR\vdivergedIds\"4\n" +
+	"\fdiverged_ids\x18\f \x03(\rR\vdivergedIds\x12<\n" +
+	"\x1ahas_deterministic_outcomes\x18\x1e \x01(\bR\x18hasDeterministicOutcomes\"4\n" +
 	"\n" +
 	"CounterGap\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +

@@ -210,6 +210,7 @@ func (m *Metadata) CloneVT() *Metadata {
 	r.SnapshotIndex = m.SnapshotIndex
 	r.SnapshotTerm = m.SnapshotTerm
 	r.Renewal = m.Renewal.CloneVT()
+	r.HasDeterministicOutcomes = m.HasDeterministicOutcomes
 	if rhs := m.Epoch; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.ClusterEpoch }); ok {
 			r.Epoch = vtpb.CloneVT()
@@ -733,6 +734,9 @@ func (this *Metadata) EqualVT(that *Metadata) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.HasDeterministicOutcomes != that.HasDeterministicOutcomes {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1461,6 +1465,18 @@ func (m *Metadata) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasDeterministicOutcomes {
+		i--
+		if m.HasDeterministicOutcomes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if len(m.DivergedIds) > 0 {
 		var pksize2 int
@@ -2252,6 +2268,9 @@ func (m *Metadata) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.HasDeterministicOutcomes {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4035,6 +4054,26 @@ func (m *Metadata) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DivergedIds", wireType)
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasDeterministicOutcomes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasDeterministicOutcomes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -476,8 +476,10 @@ type Status struct {
 	// The controllers in the sender's Raft configuration, which is that of membership_index.
 	MemberIds       []uint32 `protobuf:"varint,30,rep,packed,name=member_ids,json=memberIds,proto3" json:"member_ids,omitempty"`
 	MembershipIndex uint64   `protobuf:"varint,31,opt,name=membership_index,json=membershipIndex,proto3" json:"membership_index,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The hash of the configuration at index. A v0.4.0 controller sends 0.
+	StateHash     uint64 `protobuf:"fixed64,50,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -660,6 +662,13 @@ func (x *Status) GetMemberIds() []uint32 {
 func (x *Status) GetMembershipIndex() uint64 {
 	if x != nil {
 		return x.MembershipIndex
+	}
+	return 0
+}
+
+func (x *Status) GetStateHash() uint64 {
+	if x != nil {
+		return x.StateHash
 	}
 	return 0
 }
@@ -887,8 +896,11 @@ func (x *CatchUpReply) GetDiverged() bool {
 }
 
 type TimeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// A barrier and its reply use LANE_LOG, so the reply shows that every earlier message there has
+	// arrived or is lost. A v0.4.0 controller answers one too, on LANE_CONTROL.
+	Barrier       bool `protobuf:"varint,2,opt,name=barrier,proto3" json:"barrier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -930,11 +942,20 @@ func (x *TimeRequest) GetNonce() uint64 {
 	return 0
 }
 
+func (x *TimeRequest) GetBarrier() bool {
+	if x != nil {
+		return x.Barrier
+	}
+	return false
+}
+
 type TimeReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// For a cold start. Unlike that of a Status, its age is bounded by the round trip.
-	WallMs        int64 `protobuf:"varint,2,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`
+	WallMs int64 `protobuf:"varint,2,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`
+	// As in the request.
+	Barrier       bool `protobuf:"varint,3,opt,name=barrier,proto3" json:"barrier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -981,6 +1002,13 @@ func (x *TimeReply) GetWallMs() int64 {
 		return x.WallMs
 	}
 	return 0
+}
+
+func (x *TimeReply) GetBarrier() bool {
+	if x != nil {
+		return x.Barrier
+	}
+	return false
 }
 
 // TailRequest asks a peer for its log after a committed position.
@@ -1154,7 +1182,7 @@ const file_holdfast_peer_v1_peer_proto_rawDesc = "" +
 	"\ftail_request\x18\f \x01(\v2\x1d.holdfast.peer.v1.TailRequestH\x00R\vtailRequest\x12<\n" +
 	"\n" +
 	"tail_reply\x18\r \x01(\v2\x1b.holdfast.peer.v1.TailReplyH\x00R\ttailReplyB\x06\n" +
-	"\x04body\"\xec\x06\n" +
+	"\x04body\"\x8b\a\n" +
 	"\x06Status\x124\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x1e.holdfast.wire.v1.ClusterEpochR\x05epoch\x12\x17\n" +
 	"\araft_id\x18\x02 \x01(\x04R\x06raftId\x12\x1d\n" +
@@ -1184,7 +1212,9 @@ const file_holdfast_peer_v1_peer_proto_rawDesc = "" +
 	"diskFailed\x12\x1d\n" +
 	"\n" +
 	"member_ids\x18\x1e \x03(\rR\tmemberIds\x12)\n" +
-	"\x10membership_index\x18\x1f \x01(\x04R\x0fmembershipIndex\"T\n" +
+	"\x10membership_index\x18\x1f \x01(\x04R\x0fmembershipIndex\x12\x1d\n" +
+	"\n" +
+	"state_hash\x182 \x01(\x06R\tstateHash\"T\n" +
 	"\aForward\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1c\n" +
@@ -1199,12 +1229,14 @@ const file_holdfast_peer_v1_peer_proto_rawDesc = "" +
 	"\fCatchUpReply\x121\n" +
 	"\aentries\x18\x01 \x03(\v2\x17.holdfast.peer.v1.EntryR\aentries\x12%\n" +
 	"\x0eneeds_snapshot\x18\x02 \x01(\bR\rneedsSnapshot\x12\x1a\n" +
-	"\bdiverged\x18\x03 \x01(\bR\bdiverged\"#\n" +
+	"\bdiverged\x18\x03 \x01(\bR\bdiverged\"=\n" +
 	"\vTimeRequest\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\":\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
+	"\abarrier\x18\x02 \x01(\bR\abarrier\"T\n" +
 	"\tTimeReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x17\n" +
-	"\awall_ms\x18\x02 \x01(\x03R\x06wallMs\"\x92\x01\n" +
+	"\awall_ms\x18\x02 \x01(\x03R\x06wallMs\x12\x18\n" +
+	"\abarrier\x18\x03 \x01(\bR\abarrier\"\x92\x01\n" +
 	"\vTailRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1f\n" +
 	"\vafter_index\x18\x02 \x01(\x04R\n" +

@@ -192,6 +192,7 @@ func (m *Status) CloneVT() *Status {
 	r.Suspension = m.Suspension
 	r.DiskFailed = m.DiskFailed
 	r.MembershipIndex = m.MembershipIndex
+	r.StateHash = m.StateHash
 	if rhs := m.Epoch; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.ClusterEpoch }); ok {
 			r.Epoch = vtpb.CloneVT()
@@ -322,6 +323,7 @@ func (m *TimeRequest) CloneVT() *TimeRequest {
 	}
 	r := new(TimeRequest)
 	r.Nonce = m.Nonce
+	r.Barrier = m.Barrier
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -340,6 +342,7 @@ func (m *TimeReply) CloneVT() *TimeReply {
 	r := new(TimeReply)
 	r.Nonce = m.Nonce
 	r.WallMs = m.WallMs
+	r.Barrier = m.Barrier
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -802,6 +805,9 @@ func (this *Status) EqualVT(that *Status) bool {
 	if this.MembershipIndex != that.MembershipIndex {
 		return false
 	}
+	if this.StateHash != that.StateHash {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -932,6 +938,9 @@ func (this *TimeRequest) EqualVT(that *TimeRequest) bool {
 	if this.Nonce != that.Nonce {
 		return false
 	}
+	if this.Barrier != that.Barrier {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -952,6 +961,9 @@ func (this *TimeReply) EqualVT(that *TimeReply) bool {
 		return false
 	}
 	if this.WallMs != that.WallMs {
+		return false
+	}
+	if this.Barrier != that.Barrier {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1433,6 +1445,14 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StateHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StateHash))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x91
+	}
 	if m.MembershipIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MembershipIndex))
 		i--
@@ -1886,6 +1906,16 @@ func (m *TimeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Barrier {
+		i--
+		if m.Barrier {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.Nonce != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Nonce))
@@ -1924,6 +1954,16 @@ func (m *TimeReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Barrier {
+		i--
+		if m.Barrier {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.WallMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WallMs))
@@ -2352,6 +2392,9 @@ func (m *Status) SizeVT() (n int) {
 	if m.MembershipIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MembershipIndex))
 	}
+	if m.StateHash != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2438,6 +2481,9 @@ func (m *TimeRequest) SizeVT() (n int) {
 	if m.Nonce != 0 {
 		n += 9
 	}
+	if m.Barrier {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2453,6 +2499,9 @@ func (m *TimeReply) SizeVT() (n int) {
 	}
 	if m.WallMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WallMs))
+	}
+	if m.Barrier {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3794,6 +3843,16 @@ func (m *Status) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 50:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StateHash", wireType)
+			}
+			m.StateHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StateHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4300,6 +4359,26 @@ func (m *TimeRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Nonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Barrier", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Barrier = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4388,6 +4467,26 @@ func (m *TimeReply) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Barrier", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Barrier = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
