@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"slices"
@@ -25,10 +26,14 @@ func (c *cluster) waitForCircuit(description string, accept func(listItem) bool)
 	return circuit
 }
 
+// waitForTransitCircuit returns the circuit that edge-1 opened last. An earlier one is listed for up to 400 ms after its end.
 func (c *cluster) waitForTransitCircuit() listItem {
 	c.t.Helper()
+	// A circuit's ID ends in its ordinal at its ingress.
+	idSuffix := "-" + readMetric(c.t, c.findNode("edge-1"), `holdfast_router_circuit_events_total{event="dial_accepted"}`)
 	return c.waitForCircuit("the circuit crosses a transit router", func(circuit listItem) bool {
-		return circuit.Service == "wms" && len(circuit.Path) >= 3 && circuit.Path[0] == "edge-1" && circuit.Path[len(circuit.Path)-1] == "edge-2"
+		return strings.HasSuffix(fmt.Sprint(circuit.ID), idSuffix) && circuit.Service == "wms" &&
+			len(circuit.Path) >= 3 && circuit.Path[0] == "edge-1" && circuit.Path[len(circuit.Path)-1] == "edge-2"
 	})
 }
 
