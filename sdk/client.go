@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
@@ -41,6 +42,8 @@ type Client struct {
 	cancel   context.CancelFunc
 	// observed is closed once the login observer has returned for every login so far. It is nil before the first.
 	observed chan struct{}
+	// connectionCount counts the router connections whose sockets are open.
+	connectionCount atomic.Int32
 }
 
 // Stats counts what a Client has attempted, retries included.
@@ -191,21 +194,31 @@ func (c *Client) Close() error {
 	return nil
 }
 
-// Shutdown waits until the peers have acknowledged the data of every closed
-// connection, or until ctx ends, and then calls Close. It also reports the
-// closed connections that are reset while it waits.
+// Shutdown waits until the peers have acknowledged the data of every closed connection, or until ctx
+// ends, and then calls Close. It fails if a closed connection has ever ended with undelivered
+// data, unless the application aborted that connection or got its error from Read or Write.
 func (c *Client) Shutdown(ctx context.Context) (err error) {
-	defer c.Close()
-	for {
-		var lingeringCount int
+	var lingeringCount int
+	pollUntil(ctx, func() bool {
 		c.driver.Run(func(now clock.Instant) { lingeringCount, err = c.machine.CheckShutdown(now) })
-		if lingeringCount == 0 {
-			return err
-		}
+		return lingeringCount == 0
+	})
+	if lingeringCount > 0 {
+		err = errors.Join(err, fmt.Errorf("deliver the queued data of connection_count=%d: %w", lingeringCount, ctx.Err()))
+	}
+	c.Close()
+	// The peers still need the last acknowledgments and resets. Each connection ends within closeFlushTimeout.
+	pollUntil(ctx, func() bool { return c.connectionCount.Load() == 0 })
+	return err
+}
+
+// pollUntil returns when isDone or when ctx ends.
+func pollUntil(ctx context.Context, isDone func() bool) {
+	for !isDone() {
 		select {
 		case <-time.After(shutdownPollInterval):
 		case <-ctx.Done():
-			return errors.Join(err, fmt.Errorf("deliver the queued data of connection_count=%d: %w", lingeringCount, ctx.Err()))
+			return
 		}
 	}
 }

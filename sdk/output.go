@@ -60,11 +60,13 @@ func (c *Client) connectRouter(attachment *device.Attachment, timeout time.Durat
 		conn.Close()
 		return cmp.Or(err, fmt.Errorf("the certificate names router %q", peer.Name))
 	}
+	c.connectionCount.Add(1)
 	c.driver.Run(func(now clock.Instant) {
 		c.machine.HandleConnected(now, attachment, ids.Router(peer.ID), routerConn{conn})
 	})
 	// A new goroutine does not inherit the handshake's large stack.
 	go func() {
+		defer c.connectionCount.Add(-1)
 		c.reportDisconnect(attachment, conn.ReadFrames(func(frame transport.Frame) error {
 			conn.RunAsReader(func(now clock.Instant) {
 				c.driver.RecordInput(conn.LastReceived())

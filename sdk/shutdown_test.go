@@ -3,12 +3,17 @@ package sdk_test
 import (
 	"context"
 	"errors"
+	"net"
 	"os"
 	"runtime/pprof"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/testcluster"
+	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 	"github.com/wirrin-logistics/holdfast/sdk"
 )
 
@@ -26,6 +31,49 @@ func TestShutdownReportsUndeliveredData(t *testing.T) {
 	time.AfterFunc(time.Second, func() { _ = accepted.Abort() })
 	if err := device.Shutdown(c.newContext()); !errors.Is(err, sdk.ErrReset) {
 		t.Errorf("error=%v, expected ErrReset", err)
+	}
+}
+
+// countingNetwork counts the open sockets of a client.
+type countingNetwork struct {
+	transport.Network
+	openCount atomic.Int32
+}
+
+type countedConn struct {
+	net.Conn
+	recordClose func()
+}
+
+func (n *countingNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	conn, err := n.Network.Dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	n.openCount.Add(1)
+	return countedConn{conn, sync.OnceFunc(func() { n.openCount.Add(-1) })}, nil
+}
+
+// Write is slow, so that Shutdown finds frames in the queue.
+func (c countedConn) Write(data []byte) (int, error) {
+	time.Sleep(20 * time.Millisecond)
+	return c.Conn.Write(data)
+}
+
+func (c countedConn) Close() error {
+	c.recordClose()
+	return c.Conn.Close()
+}
+
+func TestShutdownFlushesItsRouterConnections(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{})
+	network := &countingNetwork{Network: c.newNetwork("device")}
+	device := testcluster.NewClient(c, c.issueDeviceCredentials("device"), sdk.WithNetwork(network), sdk.WithRouters("edge-1"))
+	c.connectPair(device, c.listen("host"))
+	requireNoError(t, device.Shutdown(c.newContext()))
+	if count := network.openCount.Load(); count != 0 {
+		t.Errorf("socket_count=%d after Shutdown, expected 0: an exit would lose their frames", count)
 	}
 }
 

@@ -100,7 +100,9 @@ func (a *application) newHostCommand() *cobra.Command {
 			return err
 		}
 		// The end of a reply may still be on its way to a slow client.
-		_ = overlay.Shutdown(drainContext)
+		if err := overlay.Shutdown(drainContext); err != nil {
+			logger.Warn("clients did not receive all data", "error", err)
+		}
 		return nil
 	})
 	prependCheck(command, func() (err error) {

@@ -54,7 +54,7 @@ func (c *Conn) HandleChange() {
 }
 
 func (c *Conn) updateDone() {
-	if c.done != nil && !c.isDoneClosed && c.stream.Err() != nil && !c.stream.HasCompleteInput() {
+	if c.done != nil && !c.isDoneClosed && c.stream.Err() != nil {
 		c.isDoneClosed = true
 		close(c.done)
 	}
@@ -83,7 +83,6 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 	if err := c.waitUntil(reading, func() bool { return len(buffer) == 0 || c.isReadable() }); err != nil || len(buffer) == 0 {
 		return 0, err
 	}
-	defer c.updateDone()
 	return c.stream.Read(c.driver.Now(), buffer)
 }
 
@@ -156,8 +155,7 @@ func (c *Conn) Err() error {
 	return c.stream.Err()
 }
 
-// Done returns a channel that is closed when the stream is reset. If all of
-// the peer's data had arrived by then, it stays open until that is read.
+// Done returns a channel that is closed when the stream is reset.
 func (c *Conn) Done() <-chan struct{} {
 	c.driver.Lock()
 	defer c.driver.Unlock()

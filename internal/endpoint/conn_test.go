@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"runtime"
+	"syscall"
 	"testing"
 	"time"
 
@@ -101,13 +102,15 @@ func TestCompleteInputSurvivesReset(t *testing.T) {
 	}
 	select {
 	case <-host.Done():
-		t.Error("Done is closed before the data is read")
 	default:
+		t.Error("Done is open after the reset")
+	}
+	if !errors.Is(host.Err(), syscall.EPIPE) {
+		t.Errorf("error = %v, expected EPIPE, which tells a relay that the data is complete", host.Err())
 	}
 	if received, err := io.ReadAll(host); string(received) != "job" || err != nil {
 		t.Errorf("received %q, error = %v", received, err)
 	}
-	<-host.Done()
 }
 
 func TestFlowKeepsBoundaries(t *testing.T) {

@@ -57,11 +57,6 @@ func (m *Machine) IsReadable() bool {
 	return m.receiver.buffer.size() > 0 || m.receiver.endFlags != 0 || m.HasEnded()
 }
 
-// HasCompleteInput reports whether every byte of the peer has arrived, and some are unread.
-func (m *Machine) HasCompleteInput() bool {
-	return m.receiver.endFlags != 0 && m.receiver.buffer.size() > 0
-}
-
 // Read moves received data, or one datagram cut to fit, to buffer. It returns 0 and no error
 // unless IsReadable. It returns io.EOF only after every byte that the peer wrote.
 // Any other end is an error that wraps ErrReset. At a host it implies Confirm.
@@ -78,21 +73,34 @@ func (m *Machine) Read(now clock.Instant, buffer []byte) (int, error) {
 	case r.endFlags != 0 && !r.isDiscarding:
 		return 0, io.EOF
 	}
-	return 0, m.failure
+	return 0, m.reportFailure()
+}
+
+// reportFailure returns the failure, or nil before the end, for a call that passes it to the application.
+func (m *Machine) reportFailure() error {
+	if m.HasEnded() {
+		m.isFailureReported = true
+	}
+	return m.failure
 }
 
 // IsWritable reports whether Write would accept a useful amount, or fail.
 func (m *Machine) IsWritable() bool {
-	return m.HasEnded() || m.IsWriteClosed() || m.sender.countFreeBytes(m.account) >= min(max(m.sender.buffer.size()/4, 1), maxSegmentSize)
+	return m.HasEnded() || m.IsWriteClosed() || m.sender.isDiscarded || m.sender.countFreeBytes(m.account) >= min(max(m.sender.buffer.size()/4, 1), maxSegmentSize)
 }
 
 // Write queues as much of data as fits. On a flow it sends one datagram, or drops it. At a host it implies Confirm.
 func (m *Machine) Write(now clock.Instant, data []byte) (int, error) {
 	switch {
 	case m.HasEnded():
-		return 0, m.failure
+		return 0, m.reportFailure()
 	case m.IsWriteClosed():
 		return 0, errWriteClosed
+	case m.sender.isDiscarded:
+		m.isFailureReported = true
+		return 0, errUndelivered
+	case len(data) == 0 && m.isAccepted && !m.IsPacketFlow():
+		return 0, nil
 	case m.IsPacketFlow() && len(data) > MaxDatagramSize:
 		return 0, apierror.New(apierror.InvalidArgument, "datagram is too large: size=%d limit=%d", len(data), MaxDatagramSize)
 	}
@@ -135,7 +143,9 @@ func (m *Machine) Close(now clock.Instant) {
 	m.receiver.discardInput(m.account)
 	if !m.isAccepted {
 		m.Fail(now, net.ErrClosed)
-	} else if !m.HasEnded() && !m.isClosed() {
+	} else if m.HasEnded() {
+		m.recordLoss()
+	} else if !m.isClosed() {
 		m.Side.HandleWrite(now)
 		m.sender.endFlags |= FlagFin | FlagStop
 		m.receiver.updateWindow(now, m.account)

@@ -1,7 +1,7 @@
 package stream
 
 import (
-	"errors"
+	"fmt"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/fifo"
@@ -32,17 +32,20 @@ type Budget struct {
 	Limit  int64
 	used   int64
 	probes liveness.Credit
-	// lingeringCount counts the streams that are closed and have not ended. closeErrors grows only while isShuttingDown.
+	// lingeringCount counts the streams that are closed and have not ended.
 	lingeringCount int
-	isShuttingDown bool
-	closeErrors    []error
+	// lossCount counts the closed streams that have ended with undelivered data. lastLoss describes the last of them.
+	lossCount int
+	lastLoss  error
 }
 
-// CheckShutdown counts the closed streams that have not ended. It returns the
-// failures, since its first call, of closed streams whose data was not acknowledged.
+// CheckShutdown counts the closed streams that have not ended. It returns an error if a closed
+// stream has ever lost data, unless the application aborted it or got its failure from Read or Write.
 func (b *Budget) CheckShutdown() (lingeringCount int, err error) {
-	b.isShuttingDown = true
-	return b.lingeringCount, errors.Join(b.closeErrors...)
+	if b.lossCount > 1 {
+		return b.lingeringCount, fmt.Errorf("the last of connection_count=%d with undelivered data: %w", b.lossCount, b.lastLoss)
+	}
+	return b.lingeringCount, b.lastLoss
 }
 
 // Used returns the bytes that buffers occupy.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"strings"
+	"syscall"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
@@ -17,11 +18,18 @@ const maxCauseSize = 512
 
 var (
 	// ErrReset means that the stream ended before both directions were complete.
-	ErrReset      = errors.New("stream reset")
-	errPeerClosed = fmt.Errorf("%w: the peer closed the stream", ErrReset)
+	ErrReset = errors.New("stream reset")
+	// errPeerClosed is the failure of a complete stream, and errUndelivered that of one whose peer closed too early.
+	errPeerClosed  error = &outputError{fmt.Errorf("%w: the peer closed the stream", ErrReset)}
+	errUndelivered error = &outputError{fmt.Errorf("%w: the peer closed the stream before it had received all data", ErrReset)}
 	// abortCause is the payload of a reset. The local cause stays private.
 	abortCause = EncodeCause(apierror.New(apierror.Conflict, "the peer aborted the stream"))
 )
+
+// outputError is a failure that leaves the peer's data intact. It matches EPIPE, which a socket gives in that case.
+type outputError struct{ error }
+
+func (e *outputError) Unwrap() []error { return []error{e.error, syscall.EPIPE} }
 
 // EncodeCause returns the payload of a reset or a refusal.
 func EncodeCause(cause error) []byte {
@@ -69,6 +77,8 @@ func (m *Machine) Fail(now clock.Instant, cause error) {
 
 // Abort is Fail that also discards the unread data.
 func (m *Machine) Abort(now clock.Instant) {
+	m.activate()
+	m.isFailureReported = true
 	m.Fail(now, net.ErrClosed)
 	m.receiver.discardInput(m.account)
 }
@@ -96,9 +106,16 @@ func (m *Machine) finishIfComplete(now clock.Instant) {
 
 // end records the outcome, which is nil for a complete stream, and frees the output. Unread data of an accepted stream stays readable.
 func (m *Machine) end(now clock.Instant, cause error) {
-	m.failure, m.expiresAt = errPeerClosed, clock.Never
-	if cause != nil {
-		m.failure = fmt.Errorf("%w: %w", ErrReset, cause)
+	m.expiresAt = clock.Never
+	switch {
+	case cause != nil:
+		if m.failure = fmt.Errorf("%w: %w", ErrReset, cause); m.receiver.endFlags != 0 {
+			m.failure = &outputError{m.failure}
+		}
+	case m.hasUndeliveredData():
+		m.failure = errUndelivered
+	default:
+		m.failure = errPeerClosed
 	}
 	if !m.isAborted {
 		m.recovery.reset()
@@ -107,13 +124,24 @@ func (m *Machine) end(now clock.Instant, cause error) {
 		m.receiver.discardInput(m.account)
 	}
 	m.sender.buffer.discard(m.account, m.sender.buffer.size())
-	if budget := m.account.Budget; m.isClosed() {
-		if budget.lingeringCount--; budget.isShuttingDown && cause != nil && !m.IsDelivered() {
-			budget.closeErrors = append(budget.closeErrors, fmt.Errorf("deliver queued data to %s: %w", m.Side.PeerName(), m.failure))
-		}
+	if m.isClosed() {
+		m.account.Budget.lingeringCount--
+		m.recordLoss()
 	}
 	m.notifyObserver()
 	m.Side.HandleEnd(now, cause)
+}
+
+func (m *Machine) hasUndeliveredData() bool { return !m.IsDelivered() || m.sender.isDiscarded }
+
+// recordLoss leaves it to Budget.CheckShutdown to report the undelivered data of a stream that is closed and has ended.
+func (m *Machine) recordLoss() {
+	if !m.hasUndeliveredData() || m.isFailureReported {
+		return
+	}
+	budget := m.account.Budget
+	budget.lossCount++
+	budget.lastLoss = fmt.Errorf("deliver queued data to %s: %w", m.Side.PeerName(), m.reportFailure())
 }
 
 // answerAfterEnd repeats the last acknowledgment or the reset for a peer that still waits.

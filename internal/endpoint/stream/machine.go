@@ -115,6 +115,8 @@ type activity struct {
 	isMeasured bool
 	// isAborted says that each segment is a reset.
 	isAborted bool
+	// isFailureReported says that the application has caused the failure or was told of it.
+	isFailureReported bool
 }
 
 // Initialize prepares m, which must not be copied afterwards, for the stream that the open create describes. Its payload is a client's early data.
@@ -290,6 +292,7 @@ func (m *Machine) receiveAck(now clock.Instant, route Route, incoming *Segment, 
 	if incoming.Ack > sender.highest || incoming.Echo > m.counter {
 		return fmt.Errorf("%w: ack=%d sent=%d, echo=%d counter=%d", ErrProtocol, incoming.Ack, sender.highest, incoming.Echo, m.counter)
 	}
+	sender.isDiscarded = sender.isDiscarded || incoming.Has(FlagDiscarded)
 	isMarked := isNewest && incoming.MarkCount != sender.congestion.markCount
 	ackedSize := int(incoming.Ack - min(incoming.Ack, sender.acked))
 	if ackedSize > 0 {

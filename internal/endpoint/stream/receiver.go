@@ -49,6 +49,8 @@ type receiver struct {
 	// hasDeferredData says that data with FlagAckLater has arrived since the last acknowledgment.
 	hasDeferredData bool
 	isDiscarding    bool
+	// hasDiscarded says that data has arrived while isDiscarding.
+	hasDiscarded bool
 }
 
 func (r *receiver) nextOffset() uint64 { return r.received + r.endFlags.countOffsets() }
@@ -121,6 +123,7 @@ func (r *receiver) store(account *Account, data []byte) {
 		r.received += uint64(len(data))
 		r.hasGap = false
 		r.hasUnackedData = true
+		r.hasDiscarded = r.isDiscarding
 	}
 }
 
@@ -185,6 +188,9 @@ func (r *receiver) fillAck(account *Account, outgoing *Segment) {
 	if r.hasGap {
 		outgoing.Flags |= FlagGap
 		outgoing.GapRound = r.gapRound
+	}
+	if r.hasDiscarded {
+		outgoing.Flags |= FlagDiscarded
 	}
 	outgoing.MarkCount = r.markCount
 	outgoing.Echo = r.highestCounter

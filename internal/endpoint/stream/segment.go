@@ -68,6 +68,8 @@ const (
 	// FlagRoundTrip, in the acknowledgment of a segment with FlagAckLater, says that RoundTrip is measured.
 	// The time until that acknowledgment tells the other end nothing.
 	FlagRoundTrip
+	// FlagDiscarded says that Ack covers data that arrived after the sender's Close. Unlike FlagStop, it waits for no window.
+	FlagDiscarded
 )
 
 // countOffsets returns the offsets that FlagFin and FlagStop occupy. f has no other flag.

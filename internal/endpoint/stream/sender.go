@@ -32,6 +32,8 @@ type sender struct {
 	// endFlags holds FlagFin after CloseWrite, and also FlagStop after Close.
 	endFlags Flags
 	round    uint8
+	// isDiscarded says that the peer has sent FlagDiscarded.
+	isDiscarded bool
 }
 
 func (s *sender) endOffset() uint64 { return s.written + s.endFlags.countOffsets() }

@@ -1,0 +1,76 @@
+package endpoint
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/endpoint/stream"
+)
+
+// blockedSize exceeds the initial window.
+const blockedSize = 70_000
+
+func (n *network) writeBlockedData(source *Stream) {
+	for size := blockedSize; size > 0; n.run(time.Second) {
+		size -= must(source.Write(n.now, make([]byte, size)))
+	}
+}
+
+func TestCheckShutdownReportsEachUnreportedLoss(t *testing.T) {
+	closeStream := func(n *network, target *Stream) { target.Close(n.now) }
+	abortStream := func(n *network, target *Stream) { target.Abort(n.now) }
+	writeByte := func(n *network, target *Stream) { _, _ = target.Write(n.now, []byte{0}) }
+	type step struct {
+		isAtHost bool
+		run      func(*network, *Stream)
+	}
+	fill := (*network).writeBlockedData
+	for name, test := range map[string]struct {
+		steps        []step
+		expectsError bool
+	}{
+		"peer closes first":     {[]step{{false, fill}, {true, closeStream}, {false, closeStream}}, true},
+		"peer closes last":      {[]step{{false, fill}, {false, closeStream}, {true, closeStream}}, true},
+		"peer aborts first":     {[]step{{false, fill}, {true, abortStream}, {false, closeStream}}, true},
+		"peer aborts last":      {[]step{{false, fill}, {false, closeStream}, {true, abortStream}}, true},
+		"peer discards":         {[]step{{true, fill}, {true, closeStream}, {false, writeByte}, {false, closeStream}}, true},
+		"Write has failed":      {[]step{{false, fill}, {true, abortStream}, {false, writeByte}, {false, closeStream}}, false},
+		"aborted after Close":   {[]step{{false, fill}, {false, closeStream}, {false, abortStream}}, false},
+		"reset after delivery":  {[]step{{false, writeByte}, {true, abortStream}, {false, closeStream}}, false},
+		"closed after delivery": {[]step{{false, writeByte}, {true, closeStream}, {false, closeStream}}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 1, Config{})
+			client, host := n.connect(DialOptions{})
+			for _, each := range test.steps {
+				target := client.Stream
+				if each.isAtHost {
+					target = host
+				}
+				each.run(n, target)
+				n.run(2 * time.Second)
+			}
+			if count, err := n.clients[0].CheckShutdown(); count != 0 || errors.Is(err, stream.ErrReset) != test.expectsError {
+				t.Errorf("lingering_count=%d error = %v, expects_error=%t", count, err, test.expectsError)
+			}
+		})
+	}
+}
+
+func TestCloseFailsWritesOfPeerThatDoesNotRead(t *testing.T) {
+	n := newNetwork(t, 1, Config{})
+	client, host := n.connect(DialOptions{})
+	n.writeBlockedData(client.Stream)
+	client.Close(n.now)
+	_, _ = host.Write(n.now, []byte("event"))
+	n.run(time.Second)
+	if _, err := host.Write(n.now, []byte("event")); !errors.Is(err, stream.ErrReset) {
+		t.Errorf("Write: error = %v, expected ErrReset", err)
+	}
+	size := len(n.readAll(host))
+	n.run(time.Second)
+	if size += len(n.readAll(host)); size != blockedSize {
+		t.Errorf("received %d bytes, expected %d", size, blockedSize)
+	}
+}
