@@ -114,7 +114,7 @@ func serveProxy(ctx context.Context, overlay *sdk.Client, entries []proxyEntry, 
 		if entry.network == address.UDP {
 			sockets[index], err = net.ListenPacket(entry.network, entry.address)
 		} else {
-			sockets[index], err = (&net.ListenConfig{KeepAliveConfig: relay.KeepAlive, Control: relay.LimitSegmentSize}).Listen(ctx, entry.network, entry.address)
+			sockets[index], err = (&net.ListenConfig{KeepAliveConfig: relay.KeepAlive, Control: relay.PrepareSocket}).Listen(ctx, entry.network, entry.address)
 		}
 		if err != nil {
 			return err

@@ -21,6 +21,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/config/address"
 	"github.com/wirrin-logistics/holdfast/internal/tunnel"
+	"github.com/wirrin-logistics/holdfast/internal/tunnel/relay"
 )
 
 const (
@@ -78,6 +79,8 @@ func newPacketStack(ctx context.Context, device device, findRoute routeFunc, dia
 	}
 	for _, err := range []tcpip.Error{
 		s.stack.SetTransportProtocolOption(tcp.ProtocolNumber, new(tcpip.TCPSACKEnabled(true))),
+		// Window probes take the place of keepalives while a program does not read.
+		s.stack.SetTransportProtocolOption(tcp.ProtocolNumber, new(tcpip.TCPMaxRTOOption(relay.KeepAlive.Interval))),
 		// RACK takes a delayed goroutine for a lost segment on a path whose round trip is microseconds.
 		s.stack.SetTransportProtocolOption(tcp.ProtocolNumber, new(tcpip.TCPRecovery(0))),
 		s.stack.SetTransportProtocolOption(tcp.ProtocolNumber, &tcpip.TCPSendBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: maxWindow, Max: maxWindow}),

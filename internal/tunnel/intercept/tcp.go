@@ -98,6 +98,7 @@ type streamConn struct {
 	window   *window
 	events   waiter.Queue
 	isClosed atomic.Bool
+	silence  silenceMeter
 }
 
 // Read returns io.EOF only after a FIN. The stack reports a reset to one call, and then an end of data.
@@ -112,7 +113,11 @@ func (c *streamConn) Read(buffer []byte) (int, error) {
 	return byteCount, err
 }
 
+// Write fails on a connection that has ended even if data is empty, as it does on a socket.
 func (c *streamConn) Write(data []byte) (int, error) {
+	if len(data) == 0 && c.hasEnded() {
+		return 0, syscall.ECONNRESET
+	}
 	byteCount, err := c.TCPConn.Write(data)
 	c.window.addProgress(byteCount)
 	return byteCount, err

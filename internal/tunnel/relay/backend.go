@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -21,7 +22,7 @@ import (
 const connectTimeout = 5 * time.Second
 
 // Conn is an incoming overlay connection that awaits Confirm or Reject.
-// Pipe also uses its Abort, CloseWrite and WaitReadable methods if it has them.
+// Pipe also uses its Abort, CloseWrite, Err and WaitReadable methods if it has them.
 type Conn interface {
 	net.Conn
 	// Network is "tcp" or "udp". A "udp" Conn keeps datagram boundaries.
@@ -73,7 +74,7 @@ type Backend struct {
 	flows      *flowTable
 	// connectFailures starts a health check before the interval has elapsed.
 	connectFailures chan struct{}
-	// establishedCount counts the connections that the server has accepted and that are still open.
+	// establishedCount counts the connections that the server has accepted and has not closed.
 	establishedCount atomic.Int64
 }
 
@@ -129,7 +130,8 @@ func (b *Backend) Serve(ctx context.Context, client Conn) error {
 // relay serves a client that is connected to server. holdsPort says that server's port is left in TIME_WAIT.
 func (b *Backend) relay(ctx context.Context, client Conn, server net.Conn, target address.Target) (holdsPort bool, err error) {
 	b.establishedCount.Add(1)
-	defer b.establishedCount.Add(-1)
+	stopCounting := sync.OnceFunc(func() { b.establishedCount.Add(-1) })
+	defer stopCounting()
 	abort := func() {
 		Abort(server)
 		if target.Network == address.TCP {
@@ -165,7 +167,7 @@ func (b *Backend) relay(ctx context.Context, client Conn, server net.Conn, targe
 		b.flows.add(client.PeerName(), server)
 		return false, b.flows.pipe(client, server, header)
 	}
-	clientEndedFirst, err := runPipe(client, server, nil)
+	clientEndedFirst, err := runPipe(&endpoint{conn: client}, &endpoint{conn: server, handleEOF: stopCounting})
 	return clientEndedFirst && hasTimeWait(server), err
 }
 
@@ -240,7 +242,7 @@ func (b *Backend) dial(ctx context.Context, target address.Target, timeout time.
 	if dial == nil && b.forwarding != nil {
 		dial = b.forwarding.dial
 	} else if dial == nil {
-		dial = newSocketDialFunc(&net.Dialer{KeepAliveConfig: KeepAlive, Control: prepareOutgoingSocket})
+		dial = newSocketDialFunc(&net.Dialer{KeepAliveConfig: KeepAlive, Control: prepareServerSocket})
 	}
 	return dialTimed(ctx, dial, target, timeout)
 }

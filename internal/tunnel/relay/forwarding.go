@@ -78,7 +78,7 @@ func (f *forwarding) dial(ctx context.Context, network, hostPort string) (net.Co
 		if server, _ := netip.ParseAddrPort(resolved); !f.loadRanges().CoversResolved(host, server.Addr()) {
 			return fmt.Errorf("host=%s has a local or multicast address, which the service does not list", host)
 		}
-		return errors.Join(prepareOutgoingSocket(family, resolved, socket), socket.Control(disableBroadcast))
+		return errors.Join(prepareServerSocket(family, resolved, socket), socket.Control(disableBroadcast))
 	}
 	return newSocketDialFunc(&net.Dialer{KeepAliveConfig: KeepAlive, Control: checkSocket})(ctx, network, destination.String())
 }

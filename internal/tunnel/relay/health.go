@@ -26,7 +26,7 @@ const (
 // report gets nil for a healthy target and otherwise the last check's error.
 //
 // The default check of a TCP target abandons the handshake before the server can accept
-// it, and is skipped while a connection is open: a printer that is busy with one job
+// it, and is skipped while the server keeps a connection open: a printer that is busy with one job
 // refuses the next. A UDP target and forwarding have no default check.
 func (b *Backend) WatchHealth(ctx context.Context, report func(error)) {
 	hasCheck := b.options.HealthURL != "" || b.target.Network == address.TCP

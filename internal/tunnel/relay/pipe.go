@@ -15,9 +15,12 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/stack"
 )
 
-// drainTimeout bounds each write of the data that a connection sent before it stopped
-// accepting data. Without it, a receiver that is itself blocked in a write never gets a reset.
+// drainTimeout bounds each write of the incomplete data that a connection sent before it was reset.
+// Without it, a receiver that is itself blocked in a write never gets a reset.
 const drainTimeout = 2 * time.Second
+
+// maxDiscardedSize bounds what a connection may send to a closed peer while it reads none of that peer's data.
+const maxDiscardedSize = 16 << 20
 
 // watchDelay is how long a connect or a pipe runs before a goroutine watches for its client's reset. Most end sooner.
 const watchDelay = 100 * time.Millisecond
@@ -33,32 +36,19 @@ type resetNotifier interface{ Done() <-chan struct{} }
 // EOF on one connection becomes a half-close of the other. A read error or a reset
 // aborts both, so that an application never mistakes a truncated stream for a
 // complete one. Pipe returns nil only if both directions ended with EOF.
-// It calls touch, unless that is nil, whenever data passes.
+// A stream that has arrived with its EOF is delivered whole, even if its sender then closes or is reset.
+// Pipe calls touch, unless that is nil, whenever data passes.
 func Pipe(a, b net.Conn, touch func()) error {
-	_, err := runPipe(a, b, touch)
+	_, err := runPipe(&endpoint{conn: a, touch: touch}, &endpoint{conn: b, touch: touch})
 	return err
 }
 
-// runPipe is Pipe that also reports whether the first direction to end was the one from a, with EOF.
-func runPipe(a, b net.Conn, touch func()) (aEndedFirst bool, err error) {
-	SetResetOnClose(a, true)
-	SetResetOnClose(b, true)
-	first, second := &endpoint{conn: a, touch: touch}, &endpoint{conn: b, touch: touch}
-	// A direction that is blocked in a write cannot see that its source was reset.
-	stopWatching := watchLater(func(stopped <-chan struct{}) {
-		for firstReset, secondReset := getResetChannel(a), getResetChannel(b); firstReset != nil || secondReset != nil; {
-			select {
-			case <-stopped:
-				return
-			case <-firstReset:
-				firstReset = nil
-				second.handlePeerReset()
-			case <-secondReset:
-				secondReset = nil
-				first.handlePeerReset()
-			}
-		}
-	})
+// runPipe is Pipe that also reports whether the first direction to end was the one from first, with EOF.
+func runPipe(first, second *endpoint) (firstEndedFirst bool, err error) {
+	SetResetOnClose(first.conn, true)
+	SetResetOnClose(second.conn, true)
+	monitor := newPipeMonitor(first, second)
+	stopWatching := watchLater(monitor.run)
 	result := make(chan error, 1)
 	go func() {
 		stack.GrowTo8KiB()
@@ -88,14 +78,6 @@ func watchLater(watch func(stopped <-chan struct{})) (stop func()) {
 	}
 }
 
-// getResetChannel returns nil if conn has none.
-func getResetChannel(conn net.Conn) <-chan struct{} {
-	if notifier, ok := conn.(resetNotifier); ok {
-		return notifier.Done()
-	}
-	return nil
-}
-
 // Abort closes conn so that its peer reads an error instead of EOF.
 func Abort(conn net.Conn) {
 	if stream, ok := conn.(interface{ Abort() error }); ok {
@@ -122,15 +104,27 @@ func SetResetOnClose(conn net.Conn, enabled bool) {
 type endpoint struct {
 	conn  net.Conn
 	touch func()
-	// isDraining is set once the other connection has refused a write.
+	// handleEOF, if set, is called when conn returns EOF.
+	handleEOF func()
+	// checkRequests wakes the pipeMonitor.
+	checkRequests chan<- struct{}
+	// isDraining is set once the other connection was reset before its EOF.
 	isDraining atomic.Bool
-	// isComplete is set once every byte for conn has been written to it.
-	isComplete atomic.Bool
+	// isClosing is set once the other connection accepts no more data, although its own is intact.
+	// The input of conn is then discarded until closeIfDelivered sets isClosed.
+	isClosing, isClosed atomic.Bool
+	// discardedSize counts the bytes that were discarded since the last Write.
+	discardedSize atomic.Int64
+	// isComplete is set once every byte for conn has been written to it, which was at completedAt.
+	isComplete  atomic.Bool
+	completedAt time.Time
 	// hasEnded is set once conn has returned EOF.
 	hasEnded atomic.Bool
 	// closesFirst is set if conn was half-closed before hasEnded. It is valid once both directions have ended.
 	closesFirst bool
-	// writeMutex is held during each Write and guards writeError.
+	// hasLimitedBackoff says that the pipeMonitor has called setMaxBackoff.
+	hasLimitedBackoff bool
+	// writeMutex is held during each Write and CloseWrite, and guards writeError.
 	writeMutex sync.Mutex
 	writeError error
 }
@@ -144,33 +138,93 @@ func copyUntilEOF(destination, source *endpoint) error {
 		data, err := buffer.read(source.conn)
 		if len(data) > 0 {
 			if err := destination.write(data); err != nil {
-				source.startDraining()
+				if destination.isInputIntact(err) {
+					source.startClosing()
+					source.discardInput(&buffer)
+				} else {
+					source.startDraining()
+				}
 				return err
 			}
 		}
 		if errors.Is(err, io.EOF) {
 			if err = source.checkEOF(); err == nil {
-				source.hasEnded.Store(true)
-				destination.closesFirst = !destination.hasEnded.Load()
-				err = closeWrite(destination.conn)
-				destination.isComplete.Store(true)
-				return err
+				source.recordEOF()
+				return destination.completeOutput()
 			}
 		}
 		if err != nil {
 			Abort(destination.conn)
-			Abort(source.conn)
+			if !source.isClosed.Load() {
+				Abort(source.conn)
+			}
 			return err
 		}
 	}
 }
 
-// handlePeerReset keeps a complete stream in the socket's queue, where a slow printer may still be reading it.
-func (e *endpoint) handlePeerReset() {
-	if e.isComplete.Load() {
+// isInputIntact reports whether the input of conn can still end in EOF after failure.
+// Linux and the overlay give EPIPE if the peer has closed, or if a reset follows its FIN.
+func (e *endpoint) isInputIntact(failure error) bool {
+	return e.hasEnded.Load() || errors.Is(failure, syscall.EPIPE)
+}
+
+func (e *endpoint) recordEOF() {
+	e.hasEnded.Store(true)
+	e.requestCheck()
+	if e.handleEOF != nil {
+		e.handleEOF()
+	}
+}
+
+func (e *endpoint) completeOutput() error {
+	e.writeMutex.Lock()
+	defer e.writeMutex.Unlock()
+	e.closesFirst = !e.hasEnded.Load()
+	err := closeWrite(e.conn)
+	e.completedAt = time.Now()
+	e.isComplete.Store(true)
+	e.closeIfDelivered()
+	e.requestCheck()
+	return err
+}
+
+func (e *endpoint) requestCheck() {
+	select {
+	case e.checkRequests <- struct{}{}:
+	default:
+	}
+}
+
+func (e *endpoint) startClosing() {
+	e.isClosing.Store(true)
+	e.closeIfDelivered()
+	e.requestCheck()
+}
+
+// closeIfDelivered closes conn if isClosing, but not before its peer has acknowledged the output.
+// A closed socket answers input with RST and drops its queue, which a slow printer may still be reading.
+func (e *endpoint) closeIfDelivered() {
+	if !e.isClosing.Load() || !e.isComplete.Load() {
+		return
+	}
+	state := getOutputState(e.conn)
+	if state == OutputIdle || state == outputUnknown && time.Since(e.completedAt) >= PeerTimeout {
+		e.isClosed.Store(true)
 		e.conn.Close()
-	} else {
-		Abort(e.conn)
+	}
+}
+
+// discardInput reads until conn ends or is closed, so that a peer that writes before it reads is not blocked.
+func (e *endpoint) discardInput(buffer *readBuffer) {
+	for {
+		data, err := buffer.read(e.conn)
+		if err != nil {
+			return
+		}
+		if e.closeIfDelivered(); e.discardedSize.Add(int64(len(data))) > maxDiscardedSize && !e.isClosed.Load() {
+			Abort(e.conn)
+		}
 	}
 }
 
@@ -188,7 +242,11 @@ func (e *endpoint) write(data []byte) error {
 	}
 	e.writeMutex.Lock()
 	defer e.writeMutex.Unlock()
+	// The first check is for a Write that blocks, and the second for the data that it leaves in the queue.
+	e.requestCheck()
 	_, e.writeError = e.conn.Write(data)
+	e.requestCheck()
+	e.discardedSize.Store(0)
 	return e.writeError
 }
 
@@ -196,6 +254,10 @@ func (e *endpoint) write(data []byte) error {
 func (e *endpoint) close() {
 	if errors.Is(e.writeError, os.ErrDeadlineExceeded) {
 		Abort(e.conn)
+	}
+	if e.hasLimitedBackoff {
+		// The kernel drops the queue of a closed socket once its window probes reach the bound.
+		setMaxBackoff(e.conn, defaultMaxBackoff)
 	}
 	e.conn.Close()
 }

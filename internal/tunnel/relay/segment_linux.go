@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"errors"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -20,11 +19,11 @@ func LimitSegmentSize(_, _ string, rawConn syscall.RawConn) error {
 	})
 }
 
-// prepareOutgoingSocket is the Control function of a connection to a server. By default Linux tries every even port
+// prepareOutgoingSocket selects the ports of a connection to a server. By default Linux tries every even port
 // before an odd one, so with half of the ports in use each connect takes milliseconds. A port range, even the widest, turns that off (Linux 6.8).
-func prepareOutgoingSocket(network, address string, rawConn syscall.RawConn) error {
-	return errors.Join(LimitSegmentSize(network, address, rawConn), rawConn.Control(func(descriptor uintptr) {
+func prepareOutgoingSocket(rawConn syscall.RawConn) error {
+	return rawConn.Control(func(descriptor uintptr) {
 		// The value has the lower bound in its low half, and 0 for no upper bound. The system's range still applies.
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_LOCAL_PORT_RANGE, 1)
-	}))
+	})
 }

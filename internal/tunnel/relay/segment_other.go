@@ -7,4 +7,4 @@ import "syscall"
 // LimitSegmentSize does nothing: only Linux sizes a send buffer by the segment size.
 func LimitSegmentSize(_, _ string, _ syscall.RawConn) error { return nil }
 
-func prepareOutgoingSocket(_, _ string, _ syscall.RawConn) error { return nil }
+func prepareOutgoingSocket(syscall.RawConn) error { return nil }

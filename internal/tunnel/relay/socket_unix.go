@@ -10,6 +10,10 @@ import (
 	"syscall"
 )
 
+type socketHandle = int
+
+const optionUrgentInline = syscall.SO_OOBINLINE
+
 // readSocket holds the buffer only during the system call, unless that returns data.
 func (b *readBuffer) readSocket(conn net.Conn) (data []byte, isSocket bool, err error) {
 	_, isStream := conn.(*net.TCPConn)

@@ -3,9 +3,15 @@ package relay
 import (
 	"errors"
 	"net"
+	"syscall"
 
 	"golang.org/x/sys/windows"
 )
+
+type socketHandle = syscall.Handle
+
+// optionUrgentInline is SO_OOBINLINE of Winsock.
+const optionUrgentInline = 0x100
 
 // readSocket declines, because overlapped I/O needs its buffer while it waits.
 func (*readBuffer) readSocket(net.Conn) (data []byte, isSocket bool, err error) {

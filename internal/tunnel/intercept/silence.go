@@ -1,0 +1,45 @@
+package intercept
+
+import (
+	"sync"
+	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
+
+	"github.com/wirrin-logistics/holdfast/internal/tunnel/relay"
+)
+
+// silenceMeter derives from a connection's counters when its peer was last heard, which the stack does not report.
+type silenceMeter struct {
+	mutex sync.Mutex
+	// heardAt is when receivedCount was first seen, together with timeoutCount.
+	heardAt                     time.Time
+	receivedCount, timeoutCount uint64
+}
+
+// hasTimedOut reports whether the peer has left retransmissions or window probes unanswered for relay.PeerTimeout.
+func (m *silenceMeter) hasTimedOut(now time.Time, stats *tcp.Stats) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	receivedCount, timeoutCount := stats.SegmentsReceived.Value(), stats.SendErrors.Timeouts.Value()
+	if receivedCount != m.receivedCount || m.heardAt.IsZero() {
+		m.heardAt, m.receivedCount, m.timeoutCount = now, receivedCount, timeoutCount
+	}
+	return now.Sub(m.heardAt) >= relay.PeerTimeout && timeoutCount-m.timeoutCount >= uint64(relay.KeepAlive.Count)
+}
+
+// GetOutputState counts output as pending until its FIN is acknowledged, because the stack does not report its send queue.
+func (c *streamConn) GetOutputState() relay.OutputState {
+	switch state := tcp.EndpointState(c.endpoint.State()); {
+	case state == tcp.StateFinWait2 || state == tcp.StateTimeWait || c.hasEnded():
+		return relay.OutputIdle
+	case c.silence.hasTimedOut(time.Now(), c.endpoint.Stats().(*tcp.Stats)):
+		return relay.OutputTimedOut
+	}
+	return relay.OutputPending
+}
+
+func (c *streamConn) hasEnded() bool {
+	state := tcp.EndpointState(c.endpoint.State())
+	return state == tcp.StateClose || state == tcp.StateError
+}

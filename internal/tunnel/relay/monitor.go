@@ -1,0 +1,137 @@
+package relay
+
+import (
+	"net"
+	"time"
+)
+
+const (
+	// PeerTimeout is the silence after which a TCP peer has vanished, if it has also left KeepAlive.Count transmissions unanswered.
+	PeerTimeout = 25 * time.Second
+	// checkInterval separates the checks of a Pipe that has unacknowledged data or is half-closed.
+	checkInterval = 2 * time.Second
+	// defaultMaxBackoff is the kernel's own bound on the time between two retransmissions or window probes.
+	defaultMaxBackoff = 2 * time.Minute
+)
+
+// OutputState says what has become of the data and the FIN that were written to a TCP connection.
+type OutputState uint8
+
+const (
+	// OutputIdle means that nothing awaits an acknowledgment.
+	OutputIdle OutputState = iota
+	// OutputPending means that something does. The peer may keep its window closed for any time.
+	OutputPending
+	// OutputTimedOut means that the peer has vanished. TCP sends no keepalive while output is pending.
+	OutputTimedOut
+	// outputUnknown means that the operating system does not tell.
+	outputUnknown
+)
+
+// getOutputState returns OutputIdle for an overlay connection, which has its own timeouts and delivers after Close.
+func getOutputState(conn net.Conn) OutputState {
+	switch conn := conn.(type) {
+	case interface{ GetOutputState() OutputState }:
+		return conn.GetOutputState()
+	case *net.TCPConn:
+		return getSocketOutputState(conn)
+	}
+	return OutputIdle
+}
+
+// pipeMonitor finds the failures that neither direction of a Pipe sees, because it has ended or is blocked on the other connection.
+type pipeMonitor struct {
+	first, second *endpoint
+	checkRequests chan struct{}
+}
+
+func newPipeMonitor(first, second *endpoint) *pipeMonitor {
+	monitor := &pipeMonitor{first: first, second: second, checkRequests: make(chan struct{}, 1)}
+	first.checkRequests, second.checkRequests = monitor.checkRequests, monitor.checkRequests
+	return monitor
+}
+
+// run returns when stopped is closed. It holds no timer while the Pipe is idle and open in both directions.
+func (m *pipeMonitor) run(stopped <-chan struct{}) {
+	firstReset, secondReset := getResetChannel(m.first.conn), getResetChannel(m.second.conn)
+	requests := m.checkRequests
+	var timer <-chan time.Time
+	for {
+		select {
+		case <-stopped:
+			return
+		case <-firstReset:
+			firstReset = nil
+			propagateFailure(m.first, m.second, getResetCause(m.first.conn))
+		case <-secondReset:
+			secondReset = nil
+			propagateFailure(m.second, m.first, getResetCause(m.second.conn))
+		case <-requests:
+			requests, timer = nil, time.After(checkInterval)
+		case <-timer:
+			requests, timer = m.checkRequests, nil
+			checkEndpoint(m.first, m.second)
+			checkEndpoint(m.second, m.first)
+		}
+	}
+}
+
+// getResetChannel returns nil if conn has none.
+func getResetChannel(conn net.Conn) <-chan struct{} {
+	if notifier, ok := conn.(resetNotifier); ok {
+		return notifier.Done()
+	}
+	return nil
+}
+
+// getResetCause returns nil if conn does not tell.
+func getResetCause(conn net.Conn) error {
+	if reporter, ok := conn.(interface{ Err() error }); ok {
+		return reporter.Err()
+	}
+	return nil
+}
+
+// checkEndpoint requests another check for as long as checked needs one.
+func checkEndpoint(checked, other *endpoint) {
+	state := getOutputState(checked.conn)
+	if state == OutputTimedOut {
+		Abort(checked.conn)
+		propagateFailure(checked, other, net.ErrClosed)
+		return
+	}
+	if state == OutputPending && !checked.hasLimitedBackoff {
+		checked.hasLimitedBackoff = true
+		setMaxBackoff(checked.conn, KeepAlive.Interval)
+	}
+	checked.closeIfDelivered()
+	isHalfClosed := checked.hasEnded.Load() && !other.isClosing.Load()
+	if isHalfClosed && checked.refusesWrites() {
+		other.startClosing()
+	}
+	if state == OutputPending || isHalfClosed || checked.isClosing.Load() {
+		checked.requestCheck()
+	}
+}
+
+// propagateFailure ends other, because failed has ended with failure.
+func propagateFailure(failed, other *endpoint, failure error) {
+	if failed.isInputIntact(failure) {
+		other.startClosing()
+	} else {
+		Abort(other.conn)
+	}
+}
+
+// refusesWrites finds a close, a reset or a keepalive's timeout after EOF, when nothing reads conn. It sends nothing.
+func (e *endpoint) refusesWrites() bool {
+	if !e.writeMutex.TryLock() {
+		return false
+	}
+	defer e.writeMutex.Unlock()
+	if e.isComplete.Load() {
+		return false
+	}
+	_, err := e.conn.Write(nil)
+	return err != nil
+}

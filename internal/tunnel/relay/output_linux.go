@@ -1,0 +1,49 @@
+package relay
+
+import (
+	"net"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// optionMaxBackoff is TCP_RTO_MAX_MS (Linux 6.15).
+const optionMaxBackoff = 44
+
+// controlSocket calls control with the descriptor of conn, if that is an open TCP socket.
+func controlSocket(conn net.Conn, control func(descriptor int)) {
+	if socket, ok := conn.(*net.TCPConn); ok {
+		if rawConn, err := socket.SyscallConn(); err == nil {
+			_ = rawConn.Control(func(descriptor uintptr) { control(int(descriptor)) })
+		}
+	}
+}
+
+// setMaxBackoff bounds the time between the probes of a closed window, which take the place of keepalives.
+func setMaxBackoff(conn net.Conn, limit time.Duration) {
+	controlSocket(conn, func(descriptor int) {
+		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, optionMaxBackoff, int(limit.Milliseconds()))
+	})
+}
+
+// getSocketOutputState returns OutputIdle for a socket that is closed or was reset.
+func getSocketOutputState(socket *net.TCPConn) (state OutputState) {
+	controlSocket(socket, func(descriptor int) {
+		state = outputUnknown
+		if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			state = classifyOutput(info)
+		}
+	})
+	return state
+}
+
+func classifyOutput(info *unix.TCPInfo) OutputState {
+	silence := time.Duration(min(info.Last_ack_recv, info.Last_data_recv)) * time.Millisecond
+	switch {
+	case info.State == unix.BPF_TCP_CLOSE || info.Unacked == 0 && info.Notsent_bytes == 0:
+		return OutputIdle
+	case silence >= PeerTimeout && int(max(info.Retransmits, info.Probes)) >= KeepAlive.Count:
+		return OutputTimedOut
+	}
+	return OutputPending
+}

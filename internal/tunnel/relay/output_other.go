@@ -1,0 +1,12 @@
+//go:build !linux
+
+package relay
+
+import (
+	"net"
+	"time"
+)
+
+func setMaxBackoff(net.Conn, time.Duration) {}
+
+func getSocketOutputState(*net.TCPConn) OutputState { return outputUnknown }

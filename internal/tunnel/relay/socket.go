@@ -1,0 +1,23 @@
+package relay
+
+import (
+	"errors"
+	"syscall"
+)
+
+// PrepareSocket is the Control function of a relayed socket or of its listener.
+// It keeps a TCP urgent byte in the stream, from which the kernel would otherwise remove it.
+func PrepareSocket(network, address string, rawConn syscall.RawConn) error {
+	return errors.Join(LimitSegmentSize(network, address, rawConn), rawConn.Control(func(descriptor uintptr) {
+		// A UDP socket may refuse the option, and needs none.
+		_ = syscall.SetsockoptInt(socketHandle(descriptor), syscall.SOL_SOCKET, optionUrgentInline, 1)
+	}))
+}
+
+// prepareServerSocket applies SetResetOnClose before the connect. A canceled dial closes
+// a socket that may have just connected, and its FIN would read as a complete, empty request.
+func prepareServerSocket(network, address string, rawConn syscall.RawConn) error {
+	return errors.Join(PrepareSocket(network, address, rawConn), prepareOutgoingSocket(rawConn), rawConn.Control(func(descriptor uintptr) {
+		_ = syscall.SetsockoptLinger(socketHandle(descriptor), syscall.SOL_SOCKET, syscall.SO_LINGER, &syscall.Linger{Onoff: 1})
+	}))
+}
