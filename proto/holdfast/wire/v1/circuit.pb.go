@@ -603,7 +603,9 @@ func (x *Denied) GetError() *v1.Error {
 }
 
 type NoListener struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The host itself has closed the listener or its connection. Otherwise it may be running, and bind again.
+	HasExited     bool `protobuf:"varint,1,opt,name=has_exited,json=hasExited,proto3" json:"has_exited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -636,6 +638,13 @@ func (x *NoListener) ProtoReflect() protoreflect.Message {
 // Deprecated: Use NoListener.ProtoReflect.Descriptor instead.
 func (*NoListener) Descriptor() ([]byte, []int) {
 	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *NoListener) GetHasExited() bool {
+	if x != nil {
+		return x.HasExited
+	}
+	return false
 }
 
 var File_holdfast_wire_v1_circuit_proto protoreflect.FileDescriptor
@@ -683,9 +692,11 @@ const file_holdfast_wire_v1_circuit_proto_rawDesc = "" +
 	"identityId\x12\x1d\n" +
 	"\n" +
 	"key_prefix\x18\x02 \x01(\x06R\tkeyPrefix\x12(\n" +
-	"\x05error\x18\x03 \x01(\v2\x12.holdfast.v1.ErrorR\x05error\"\f\n" +
+	"\x05error\x18\x03 \x01(\v2\x12.holdfast.v1.ErrorR\x05error\"+\n" +
 	"\n" +
-	"NoListenerBDZBgithub.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1;wirev1b\x06proto3"
+	"NoListener\x12\x1d\n" +
+	"\n" +
+	"has_exited\x18\x01 \x01(\bR\thasExitedBDZBgithub.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1;wirev1b\x06proto3"
 
 var (
 	file_holdfast_wire_v1_circuit_proto_rawDescOnce sync.Once

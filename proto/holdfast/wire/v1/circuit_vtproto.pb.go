@@ -285,6 +285,7 @@ func (m *NoListener) CloneVT() *NoListener {
 		return (*NoListener)(nil)
 	}
 	r := new(NoListener)
+	r.HasExited = m.HasExited
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -736,6 +737,9 @@ func (this *NoListener) EqualVT(that *NoListener) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
+		return false
+	}
+	if this.HasExited != that.HasExited {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1407,6 +1411,16 @@ func (m *NoListener) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasExited {
+		i--
+		if m.HasExited {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -1689,6 +1703,9 @@ func (m *NoListener) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.HasExited {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3040,6 +3057,26 @@ func (m *NoListener) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			return fmt.Errorf("proto: NoListener: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasExited", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasExited = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -869,6 +869,8 @@ type Resolve struct {
 	MinIndex uint64 `protobuf:"varint,4,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
 	// A dial has failed because no listener was reachable. With skip_cache, a controller logs that.
 	HasFailed bool `protobuf:"varint,70,opt,name=has_failed,json=hasFailed,proto3" json:"has_failed,omitempty"`
+	// binding is for a new stream that better listeners have failed, and so must be enabled.
+	IsFallback bool `protobuf:"varint,12,opt,name=is_fallback,json=isFallback,proto3" json:"is_fallback,omitempty"`
 	// Delays the offer until a listener has answered a probe, or the probes are overdue.
 	NeedsProbe    bool `protobuf:"varint,80,opt,name=needs_probe,json=needsProbe,proto3" json:"needs_probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -936,6 +938,13 @@ func (x *Resolve) GetMinIndex() uint64 {
 func (x *Resolve) GetHasFailed() bool {
 	if x != nil {
 		return x.HasFailed
+	}
+	return false
+}
+
+func (x *Resolve) GetIsFallback() bool {
+	if x != nil {
+		return x.IsFallback
 	}
 	return false
 }
@@ -1610,7 +1619,7 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"hasSession\x88\x01\x01B\x0e\n" +
 	"\f_has_session\"\x1f\n" +
 	"\aPresent\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\tR\x05token\"\xb9\x01\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\"\xda\x01\n" +
 	"\aResolve\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
 	"\abinding\x18\x02 \x01(\x06R\abinding\x12\x1d\n" +
@@ -1619,6 +1628,8 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\tmin_index\x18\x04 \x01(\x04R\bminIndex\x12\x1d\n" +
 	"\n" +
 	"has_failed\x18F \x01(\bR\thasFailed\x12\x1f\n" +
+	"\vis_fallback\x18\f \x01(\bR\n" +
+	"isFallback\x12\x1f\n" +
 	"\vneeds_probe\x18P \x01(\bR\n" +
 	"needsProbe\"\x83\x02\n" +
 	"\x05Offer\x12\x1d\n" +

@@ -396,6 +396,7 @@ func (m *Resolve) CloneVT() *Resolve {
 	r.SkipCache = m.SkipCache
 	r.MinIndex = m.MinIndex
 	r.HasFailed = m.HasFailed
+	r.IsFallback = m.IsFallback
 	r.NeedsProbe = m.NeedsProbe
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1503,6 +1504,9 @@ func (this *Resolve) EqualVT(that *Resolve) bool {
 		return false
 	}
 	if this.MinIndex != that.MinIndex {
+		return false
+	}
+	if this.IsFallback != that.IsFallback {
 		return false
 	}
 	if this.HasFailed != that.HasFailed {
@@ -2879,6 +2883,16 @@ func (m *Resolve) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.IsFallback {
+		i--
+		if m.IsFallback {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.MinIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinIndex))
 		i--
@@ -4011,6 +4025,9 @@ func (m *Resolve) SizeVT() (n int) {
 	}
 	if m.MinIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinIndex))
+	}
+	if m.IsFallback {
+		n += 2
 	}
 	if m.HasFailed {
 		n += 3
@@ -6192,6 +6209,26 @@ func (m *Resolve) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFallback", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFallback = bool(v != 0)
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasFailed", wireType)
