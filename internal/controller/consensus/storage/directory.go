@@ -16,6 +16,7 @@ import (
 const (
 	lockName        = "LOCK"
 	logName         = "raft.log"
+	doubtReportName = "writes-in-doubt.txt"
 	snapshotPrefix  = "snapshot-"
 	temporarySuffix = ".tmp"
 	writeBufferSize = 256 << 10
@@ -138,7 +139,39 @@ func (d *Directory) WriteSnapshot(encode func(io.Writer) (index uint64, err erro
 
 // OpenSnapshot opens the snapshot of index.
 func (d *Directory) OpenSnapshot(index uint64) (vfs.File, error) {
-	return d.fs.Open(d.joinPath(formatSnapshotName(index)))
+	return d.fs.Open(d.GetSnapshotPath(index))
+}
+
+// GetSnapshotPath returns the path of the snapshot of index.
+func (d *Directory) GetSnapshotPath(index uint64) string {
+	return d.joinPath(formatSnapshotName(index))
+}
+
+// WriteDoubtReport durably stores the list of writes in doubt.
+func (d *Directory) WriteDoubtReport(report string) error {
+	file, err := d.createFile(func(file vfs.File) (string, error) {
+		_, err := file.Write([]byte(report))
+		return doubtReportName, err
+	})
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
+// ReadDoubtReport returns the list of writes in doubt, or "" if there is none to read.
+func (d *Directory) ReadDoubtReport() (path, report string) {
+	content, _ := d.readFile(doubtReportName)
+	return d.joinPath(doubtReportName), string(content)
+}
+
+func (d *Directory) readFile(name string) ([]byte, error) {
+	file, err := d.fs.Open(d.joinPath(name))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(file)
 }
 
 // RemoveSnapshotsBelow deletes the snapshots whose index is less than index.

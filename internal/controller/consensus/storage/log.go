@@ -31,10 +31,10 @@ const (
 var ErrCorruptLog = errors.New("log is corrupt")
 
 type logWriter struct {
-	file     vfs.File
-	records  *record.Writer
-	marker   [markerSize]byte
-	sequence uint64
+	file, countFile vfs.File
+	records         *record.Writer
+	marker          [markerSize]byte
+	sequence        uint64
 }
 
 func (w *logWriter) writeRecord(batch *peerv1.LogBatch) error {
@@ -62,7 +62,10 @@ func (d *Directory) WriteBatch(batch *peerv1.LogBatch) error {
 	if d.log == nil {
 		return errors.New("batch has no base and the log is not open for appending")
 	}
-	err := d.log.writeRecord(batch)
+	err := d.writeCount()
+	if err == nil {
+		err = d.log.writeRecord(batch)
+	}
 	if err == nil {
 		err = d.log.file.SyncData()
 	}
@@ -89,6 +92,9 @@ func (d *Directory) replaceLog(batch *peerv1.LogBatch) error {
 func (d *Directory) closeLog() {
 	if d.log != nil {
 		_ = d.log.file.Close()
+		if d.log.countFile != nil {
+			_ = d.log.countFile.Close()
+		}
 		d.log = nil
 	}
 }
@@ -96,40 +102,56 @@ func (d *Directory) closeLog() {
 // ReadLog returns the merged batches of the log, or nil if there is no log.
 // It drops a torn last record, and returns ErrCorruptLog for any other damage.
 func (d *Directory) ReadLog() (*peerv1.LogBatch, error) {
+	state, _, err := d.ReadLogWithBatchEnds()
+	return state, err
+}
+
+// ReadLogWithBatchEnds is ReadLog that also returns the greatest committed index after each record.
+func (d *Directory) ReadLogWithBatchEnds() (*peerv1.LogBatch, []uint64, error) {
 	path := d.joinPath(logName)
 	file, err := d.fs.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		return nil, nil, nil
 	}
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer file.Close()
 	// A killed process can leave a readable record that is not durable yet. A
 	// full disk must not keep a survivor from starting, though.
 	if err := errors.Join(file.Sync(), syncDirectory(d.fs, d.path)); err != nil && !errors.Is(err, syscall.ENOSPC) {
-		return nil, fmt.Errorf("sync %s: %w", path, err)
+		return nil, nil, fmt.Errorf("sync %s: %w", path, err)
 	}
 	content, err := io.ReadAll(file)
 	if err != nil {
-		return nil, fmt.Errorf("read %s: %w", path, err)
+		return nil, nil, fmt.Errorf("read %s: %w", path, err)
 	}
 	state, err := decodeLog(content)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+	if err == nil {
+		err = d.checkRecordCount(state)
 	}
-	return state, nil
+	if err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return state.LogBatch, state.batchEnds, nil
 }
 
-func decodeLog(content []byte) (*peerv1.LogBatch, error) {
-	state := new(peerv1.LogBatch)
+type decodedLog struct {
+	*peerv1.LogBatch
+	marker []byte
+	// batchEnds has the greatest committed index after each record.
+	batchEnds []uint64
+}
+
+func decodeLog(content []byte) (*decodedLog, error) {
+	state := &decodedLog{LogBatch: new(peerv1.LogBatch)}
 	reader := record.NewReader(bytes.NewReader(content), 0)
-	var marker []byte
+	var committedIndex uint64
 	for sequence := uint64(0); ; sequence++ {
 		offset := reader.Offset()
 		payload, err := readRecord(reader)
 		if err != nil {
-			if sequence == 0 || hasLaterRecord(content[min(offset, int64(len(content))):], marker, sequence) {
+			if sequence == 0 || hasLaterRecord(content[min(offset, int64(len(content))):], state.marker, sequence) {
 				return nil, fmt.Errorf("%w: record=%d offset=%d: %w", ErrCorruptLog, sequence, offset, err)
 			}
 			return state, nil
@@ -140,14 +162,19 @@ func decodeLog(content []byte) (*peerv1.LogBatch, error) {
 		if version := payload[recordPrefixSize-1]; version != logVersion {
 			return nil, fmt.Errorf("unsupported log format: version=%d supported=%d", version, logVersion)
 		}
-		marker = payload[:markerSize]
+		state.marker = payload[:markerSize]
 		batch := new(peerv1.LogBatch)
 		if err := batch.UnmarshalVT(payload[recordPrefixSize:]); err != nil {
 			return nil, fmt.Errorf("%w: record=%d offset=%d: %w", ErrCorruptLog, sequence, offset, err)
 		}
-		if err := MergeBatch(state, batch); err != nil {
+		if err := MergeBatch(state.LogBatch, batch); err != nil {
 			return nil, err
 		}
+		committedIndex = max(committedIndex, batch.HardState.Commit)
+		for _, entry := range batch.Overlay {
+			committedIndex = max(committedIndex, entry.Index)
+		}
+		state.batchEnds = append(state.batchEnds, committedIndex)
 	}
 }
 

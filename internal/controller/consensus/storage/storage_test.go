@@ -160,3 +160,30 @@ func FuzzDecodeLog(f *testing.F) {
 		}
 	})
 }
+
+func TestLossOfSeveralLastRecordsIsRefused(t *testing.T) {
+	_, ends := encodeLog(t, 100, 100, 100, 100, 100)
+	for keptSize := ends[0]; keptSize < ends[4]; keptSize++ {
+		for _, fileSize := range []int{keptSize, ends[4]} {
+			fs := vfs.NewMem()
+			directory := openDirectory(t, fs)
+			for index := range uint64(5) {
+				requireNoError(t, directory.WriteBatch(buildBatch(index+1, 100)))
+			}
+			content, err := directory.readFile(logName)
+			requireNoError(t, err)
+			clear(content[keptSize:])
+			file, err := fs.Create(directory.joinPath(logName), vfs.WriteCategoryUnspecified)
+			requireNoError(t, err)
+			_, err = file.Write(content[:fileSize])
+			requireNoError(t, err)
+			var expected error
+			if keptSize < ends[3] {
+				expected = ErrCorruptLog
+			}
+			if _, err := directory.ReadLog(); !errors.Is(err, expected) {
+				t.Fatalf("keptSize=%d fileSize=%d: error = %v, expected %v", keptSize, fileSize, err, expected)
+			}
+		}
+	}
+}
