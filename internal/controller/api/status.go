@@ -102,6 +102,9 @@ func (s *Server) BuildStatus() *apiv1.ClusterStatus {
 	}
 	status.ProviderWarnings = s.ListProviderWarnings()
 	status.Warnings = slices.Concat(listWarnings(status, raft.DiskStalled), listConsensusWarnings(raft), s.Gateway.ListWarnings(), s.Mismatches.ListWarnings(), status.ProviderWarnings)
+	if status.DoubtWarning = s.Node.DescribeWritesInDoubt(); status.DoubtWarning != "" {
+		status.Warnings = append(status.Warnings, status.DoubtWarning)
+	}
 	return status
 }
 

@@ -53,6 +53,7 @@ func (s *Server) commitRequest(ctx context.Context, requestID string, transactio
 		if conflict := checkExpectedEpoch(transaction.ExpectedIndex, index); conflict != nil {
 			return decodeWrite(s.Node.RejectWrite(ctx, requestID, contentHash, conflict))
 		}
+		command = store.SetExpectedIndex(command, s.Store.Current().NormalizeExpectedIndex(transaction.ExpectedIndex))
 	}
 	return decodeWrite(s.Node.Write(ctx, requestID, command, contentHash))
 }

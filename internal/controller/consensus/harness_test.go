@@ -153,7 +153,7 @@ func (m *testMember) tryStart() error {
 	m.store = store.New()
 	node, err := Start(Options{
 		DataDirectory: m.directory, Credentials: m.credentials, AdvertiseAddress: m.listener.Addr().String(),
-		StateMachine: m.store, MinCheckpointSize: m.checkpointSize,
+		StateMachine: m.store, ReadExpectedIndex: store.ReadExpectedIndex, MinCheckpointSize: m.checkpointSize,
 		Logger: slog.New(slog.NewTextHandler(logOutput, nil)).With("test", m.t.Name(), "member", m.object.Name),
 		FS: errorfs.Wrap(m.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			m.diskGate.RLock()

@@ -170,7 +170,7 @@ func (n *Node) completeTask(task core.Task) {
 func (n *Node) performTask(task core.Task) (replica.Report, error) {
 	if task.RestoreIndex != 0 {
 		if err := n.restoreSnapshot(task.RestoreIndex); err != nil {
-			return replica.Report{}, fmt.Errorf("load the snapshot of index=%d: %w", task.RestoreIndex, err)
+			return replica.Report{}, fmt.Errorf("load %s: %w", n.directory.GetSnapshotPath(task.RestoreIndex), err)
 		}
 	}
 	report, err := n.replica.Apply(task.Entries)

@@ -67,6 +67,8 @@ type Options struct {
 	AdvertiseAddress string
 	// StateMachine is empty.
 	StateMachine StateMachine
+	// ReadExpectedIndex returns the index on which a command is conditional, or 0. It may be nil.
+	ReadExpectedIndex func(command []byte) uint64
 	// QueryRouters asks routers for a report. It may be nil.
 	QueryRouters func(context.Context) map[ids.Router]*wirev1.WitnessReport
 	// MinCheckpointSize is the least log growth between two snapshots. It defaults to 16 MiB.
@@ -96,9 +98,10 @@ type Node struct {
 	// quorumAge is the time.Duration that the core last measured.
 	quorumAge atomic.Int64
 	// progress is the commit index shifted left by one, plus 1 if the member leads.
-	progress      atomic.Uint64
-	signedCounter atomic.Pointer[wirev1.DiskCounter]
-	served        atomic.Pointer[servedIndex]
+	progress       atomic.Uint64
+	signedCounter  atomic.Pointer[wirev1.DiskCounter]
+	served         atomic.Pointer[servedIndex]
+	hasDoubtReport atomic.Bool
 
 	ctx  context.Context
 	stop context.CancelCauseFunc
@@ -157,7 +160,7 @@ func Start(options Options) (*Node, error) {
 }
 
 func (n *Node) replay() error {
-	state, err := n.directory.ReadLog()
+	state, batchEnds, err := n.directory.ReadLogWithBatchEnds()
 	if err != nil {
 		return err
 	}
@@ -171,10 +174,20 @@ func (n *Node) replay() error {
 	if err != nil {
 		return err
 	}
+	doubts := &doubtFinder{readExpectedIndex: n.options.ReadExpectedIndex, batchEnds: batchEnds, lastWriteIndex: state.GetMetadata().GetSnapshotIndex()}
+	if doubts.readExpectedIndex != nil && !state.GetMetadata().GetHasDeterministicOutcomes() {
+		n.replica.Observer = doubts.observeOutcome
+	}
 	report, err := n.performTask(n.core.Flush().Tasks[0])
+	if err == nil {
+		err = n.saveDoubtReport(doubts.lines)
+	}
 	if err != nil {
 		return err
 	}
+	n.replica.Observer = nil
+	_, doubtReport := n.directory.ReadDoubtReport()
+	n.hasDoubtReport.Store(doubtReport != "")
 	n.core.HandleApplied(report)
 	n.loop.joining = report.Index == 0
 	n.transport = transport.New(n.ctx, transport.Options{

@@ -97,6 +97,7 @@ type identityTable struct {
 	blockTimes       persistent.Vector[blockTimes]
 	rowCount         int
 	usableAdminCount int
+	hashSum          uint64
 }
 
 // findRow returns a nil row if id is absent.
@@ -109,6 +110,7 @@ func (t *identityTable) findRow(id uint32) (*identityPage, *identityRow) {
 }
 
 func (t *identityTable) size() int                        { return t.rowCount }
+func (t *identityTable) getHashSum() uint64               { return t.hashSum }
 func (t *identityTable) findID(name string) uint32        { return t.names.Find(name, t.findName) }
 func (t *identityTable) nameIndex() *persistent.NameIndex { return &t.names }
 
@@ -171,6 +173,17 @@ func (t *identityTable) fillMessage(identity *apiv1.Identity, id uint32, page *i
 	}
 }
 
+// hashIdentity returns 0 if id is absent.
+func (t *identityTable) hashIdentity(id uint32) uint64 {
+	page, row := t.findRow(id)
+	if row == nil {
+		return 0
+	}
+	var identity apiv1.Identity
+	t.fillMessage(&identity, id, page, row)
+	return hashBody(&identity)
+}
+
 // scanObjects reuses one message, because the garbage of a whole table would start collections in every snapshot.
 func (t *identityTable) scanObjects(visit func(*apiv1.Object) bool) {
 	identity := &apiv1.Identity{}
@@ -225,6 +238,7 @@ func (t *identityTable) putBody(owner persistent.Owner, body Body) bool {
 	if _, row := t.findRow(identity.Id); row != nil {
 		previous = *row
 	}
+	previousHash := t.hashIdentity(identity.Id)
 	next := previous
 	next.flags, next.keyIndex = encodeFlags(identity), identity.KeyIndex
 	copy(next.publicKey[:], identity.PublicKey)
@@ -245,6 +259,7 @@ func (t *identityTable) putBody(owner persistent.Owner, body Body) bool {
 	t.replaceRow(&page.rows[identity.Id%persistent.PageSize], next)
 	t.staff.Set(owner, identity.Id, identity.Staff)
 	t.blockTimes.Set(owner, identity.Id, times)
+	t.hashSum += t.hashIdentity(identity.Id) - previousHash
 	if isNew {
 		t.names.Insert(owner, identity.Name, identity.Id, t.findName)
 		t.rowCount++
@@ -262,6 +277,7 @@ func (t *identityTable) replaceRow(row *identityRow, next identityRow) {
 }
 
 func (t *identityTable) remove(owner persistent.Owner, id uint32) {
+	t.hashSum -= t.hashIdentity(id)
 	t.names.Delete(owner, t.findName(id), t.findName)
 	t.staff.Set(owner, id, nil)
 	t.blockTimes.Set(owner, id, blockTimes{})

@@ -10,6 +10,8 @@ import (
 // objectTable is what the tables of all kinds have in common.
 type objectTable interface {
 	size() int
+	// getHashSum returns the sum of hashBody over the objects.
+	getHashSum() uint64
 	// findID returns 0 if name is absent.
 	findID(name string) uint32
 	// findName returns "" if id is absent.
@@ -30,6 +32,7 @@ type objectTable interface {
 type row[T any] interface {
 	comparable
 	Body
+	message
 	EqualVT(T) bool
 }
 
@@ -38,9 +41,11 @@ type table[T row[T]] struct {
 	rows     persistent.Vector[T]
 	names    persistent.NameIndex
 	rowCount int
+	hashSum  uint64
 }
 
 func (t *table[T]) size() int                        { return t.rowCount }
+func (t *table[T]) getHashSum() uint64               { return t.hashSum }
 func (t *table[T]) findID(name string) uint32        { return t.names.Find(name, t.findName) }
 func (t *table[T]) findName(id uint32) string        { return t.rows.Get(id).GetName() }
 func (t *table[T]) findByName(name string) T         { return t.rows.Get(t.findID(name)) }
@@ -83,12 +88,16 @@ func (t *table[T]) putBody(owner persistent.Owner, body Body) bool {
 	if previous.GetId() == 0 {
 		t.names.Insert(owner, next.GetName(), next.GetId(), t.findName)
 		t.rowCount++
+	} else {
+		t.hashSum -= hashBody(previous)
 	}
+	t.hashSum += hashBody(next)
 	return true
 }
 
 func (t *table[T]) remove(owner persistent.Owner, id uint32) {
 	var absent T
+	t.hashSum -= hashBody(t.rows.Get(id))
 	t.names.Delete(owner, t.findName(id), t.findName)
 	t.rows.Set(owner, id, absent)
 	t.rowCount--

@@ -117,7 +117,7 @@ func (s *Snapshot) runTransaction(owner persistent.Owner, index uint64, transact
 	if err := Validate(transaction); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(s.checkActor(transaction, revision), s.checkExpectedIndex(transaction.ExpectedIndex)); err != nil {
+	if err := cmp.Or(s.checkActor(transaction, revision), s.checkExpectedIndex(transaction.ExpectedIndex, index)); err != nil {
 		return nil, err
 	}
 	base := s
@@ -132,21 +132,6 @@ func (s *Snapshot) runTransaction(owner persistent.Owner, index uint64, transact
 	}
 	e.recordChanges()
 	return e, nil
-}
-
-func (s *Snapshot) checkExpectedIndex(expectedIndex uint64) error {
-	if expectedIndex == 0 {
-		return nil
-	}
-	if expectedIndex > s.index {
-		return apierror.New(apierror.Conflict, "expected_index=%d is greater than index=%d", expectedIndex, s.index)
-	}
-	for _, kind := range dependencyOrder {
-		if kind != apiv1.Kind_KIND_TERMINATOR_RECORD && s.versions[kind] > expectedIndex {
-			return apierror.New(apierror.Conflict, "an object of kind %s changed at index=%d, after expected_index=%d", KindName(kind), s.versions[kind], expectedIndex)
-		}
-	}
-	return nil
 }
 
 func (e *edit) checkInvariants() error {

@@ -25,7 +25,9 @@ func (c *Core) differsFrom(id ids.Controller) bool {
 func (c *Core) compareHistories(sender *peer, status *peerv1.Status) {
 	epoch := c.disk.metadata.Epoch.GetNumber()
 	isComparable := GetEpochNumber(status.Index) == epoch && GetEpochNumber(c.served.Index) == epoch
-	if status.YourHistoryDiffers || isComparable && c.served.Digest.Contradicts(status.Digest) {
+	// Equal logs can have left different states in the snapshots of a release up to v0.4.0.
+	stateDiffers := status.Index == c.served.Index && status.StateHash != 0 && c.served.StateHash != 0 && status.StateHash != c.served.StateHash
+	if status.YourHistoryDiffers || isComparable && (stateDiffers || c.served.Digest.Contradicts(status.Digest)) {
 		c.recordDivergence(sender)
 	}
 }

@@ -143,6 +143,7 @@ func (c *Core) sendStatus(receiver *peer) {
 		YourVotingCounter:  receiver.votingCounter,
 		YourHistoryDiffers: c.differsFrom(receiver.id),
 		Digest:             c.served.Digest.Summarize(),
+		StateHash:          c.served.StateHash,
 		Term:               c.disk.hardState.Term,
 		Suspension:         c.getSuspension(),
 	}

@@ -31,6 +31,8 @@ type StateMachine interface {
 	Restore(reader io.Reader) error
 	// Controllers returns the desired members in the working state, sorted by ID.
 	Controllers() []*wirev1.ControllerInfo
+	// StateHash returns a hash of the working state in constant time. 0 is compared with nothing.
+	StateHash() uint64
 }
 
 // Outcome is the first result for a request ID.
@@ -63,12 +65,16 @@ type Report struct {
 	RequestCount int
 	NextExpiryMs int64
 	Digest       Digest
+	StateHash    uint64
 	// SteppedToMs is the target of the last step of cluster time, or 0.
 	SteppedToMs int64
 }
 
 // Replica is not safe for concurrent use.
 type Replica struct {
+	// Observer, if set, receives the first outcome of each request ID, whatever its origin.
+	Observer func(*peerv1.Proposal, Outcome)
+
 	clusterID string
 	self      ids.Controller
 	machine   StateMachine
@@ -133,7 +139,7 @@ func (r *Replica) Apply(entries []*peerv1.Entry) (Report, error) {
 	}
 	r.machine.Publish(r.index)
 	report.Index, report.LastWrite = r.index, r.lastWrite
-	report.Digest = r.digest
+	report.Digest, report.StateHash = r.digest, r.machine.StateHash()
 	report.SteppedToMs = r.steppedToMs
 	report.Controllers, report.RequestCount = r.machine.Controllers(), r.requests.records.countElements()
 	if report.RequestCount > 0 {
@@ -187,5 +193,12 @@ func (r *Replica) applyProposal(proposal *peerv1.Proposal) (requestRecord, error
 		}
 	}
 	r.requests.addRecord(record)
+	if r.Observer != nil {
+		outcome, err := record.decodeOutcome(proposal.RequestId)
+		if err != nil {
+			return requestRecord{}, err
+		}
+		r.Observer(proposal, outcome)
+	}
 	return record, nil
 }

@@ -57,6 +57,8 @@ func (s *stateMachine) Apply(index uint64, _ time.Time, command []byte) ([]byte,
 	return command[1:], nil
 }
 
+func (s *stateMachine) StateHash() uint64 { return uint64(len(s.commands)) }
+
 func (s *stateMachine) Publish(index uint64) { s.servedIndex = index }
 
 func (s *stateMachine) Controllers() []*wirev1.ControllerInfo { return s.all[:s.memberCount] }

@@ -1,0 +1,17 @@
+package store
+
+import "github.com/cespare/xxhash/v2"
+
+// StateHash returns a hash of every object in the working state. It is the sum of the
+// objects' hashes, so a write updates it in constant time and the order of writes does not matter.
+func (s *Store) StateHash() (sum uint64) {
+	for _, kind := range dependencyOrder {
+		sum += (2*uint64(kind) + 1) * s.working.findTable(kind).getHashSum()
+	}
+	return sum
+}
+
+// hashBody hashes an object in stored form. No object has a map field, so its encoding is deterministic.
+func hashBody(body message) uint64 {
+	return xxhash.Sum64(appendMessage(nil, body, body.SizeVT()))
+}
