@@ -136,6 +136,10 @@ func Start(options Options) (*Router, error) {
 	r.runStep(func(now clock.Instant) {
 		r.handleConfig(state.Config(), true)
 		r.sampleUsage(now)
+		r.node.Pool.RunAtHeartbeat(func(clock.Instant) {
+			summary, _ := r.node.Pool.Summarize()
+			r.hosted.ObserveKeySet(summary.KeySet)
+		})
 		r.node.RunPeriodically(now, renewalCheckInterval, r.renewIfDue)
 		r.node.RunPeriodically(now, replacementInterval, r.replaceOutdatedConnection)
 	})

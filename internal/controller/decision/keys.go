@@ -12,7 +12,6 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -34,7 +33,7 @@ func (k *signer) selectUnlessHeld(heldHash []byte) *wirev1.CertifiedKeySet {
 }
 
 func (a *Authority) readSigner(snapshot *store.Snapshot) (*signer, error) {
-	version, credentials := snapshot.Version(apiv1.Kind_KIND_CONTROLLER), a.credentials.Load()
+	version, credentials := snapshot.KeySetVersion(), a.credentials.Load()
 	if cached := a.signer.Load(); cached != nil && cached.version == version && cached.credentials == credentials {
 		return cached, nil
 	}
@@ -64,6 +63,16 @@ func (a *Authority) readSigner(snapshot *store.Snapshot) (*signer, error) {
 	built := &signer{key: key, version: version, credentials: credentials, hash: token.HashKeySet(keySet), certified: certified}
 	a.signer.Store(built)
 	return built, nil
+}
+
+// DescribeKeySet returns Status.key_set.
+func (a *Authority) DescribeKeySet(snapshot *store.Snapshot) *wirev1.KeySetVersion {
+	const hashPrefixSize = 8
+	signer, err := a.readSigner(snapshot)
+	if err != nil {
+		return nil
+	}
+	return &wirev1.KeySetVersion{Index: signer.version, HashPrefix: signer.hash[:hashPrefixSize]}
 }
 
 // SignTime answers an endpoint's nonce with cluster time and the signing keys, at any lease age.

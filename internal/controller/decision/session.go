@@ -10,7 +10,6 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
-	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
 // clockSkewAllowance is how far an issuer's cluster time may be ahead of this controller's.
@@ -18,7 +17,7 @@ const clockSkewAllowance = 2 * time.Second
 
 // digestSession includes the version of the signing keys, so that a token is verified again after any change to them.
 func digestSession(state *State, identity *store.Identity, encoded string) sessionDigest {
-	input := binary.BigEndian.AppendUint64(make([]byte, 0, 1024), state.Snapshot.Version(apiv1.Kind_KIND_CONTROLLER))
+	input := binary.BigEndian.AppendUint64(make([]byte, 0, 1024), state.Snapshot.KeySetVersion())
 	digest := sha256.Sum256(append(append(input, identity.PublicKey[:]...), encoded...))
 	return sessionDigest(digest[:])
 }

@@ -134,6 +134,7 @@ func (g *Gateway) buildStatus(state *decision.State) *wirev1.Status {
 		Region:          state.Snapshot.Controller(ids.Controller(g.options.Credentials.ID)).GetRegion(),
 		IsLeader:        isLeader && state.Status.Quorum,
 		ViewIndex:       state.Snapshot.ViewVersion(),
+		KeySet:          g.DescribeKeySet(state.Snapshot),
 		DirectoryDigest: g.computeDirectoryDigest(state.Snapshot),
 		HeardDigest:     g.digests.Load().Heard,
 		IsWarmingUp:     g.network.IsWarmingUp(),

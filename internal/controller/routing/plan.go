@@ -36,7 +36,7 @@ func ComputePlanIndex(snapshot *store.Snapshot) uint64 {
 	if snapshot.Count(apiv1.Kind_KIND_TERMINATOR) > 0 {
 		serviceVersion = snapshot.Version(apiv1.Kind_KIND_SERVICE)
 	}
-	return max(snapshot.Index()>>clusterEpochShift<<clusterEpochShift, serviceVersion,
+	return max(snapshot.EpochStartIndex(), serviceVersion,
 		snapshot.Version(apiv1.Kind_KIND_ROUTER), snapshot.Version(apiv1.Kind_KIND_CONTROLLER),
 		snapshot.Version(apiv1.Kind_KIND_TERMINATOR), snapshot.Version(apiv1.Kind_KIND_CLUSTER_SETTINGS))
 }

@@ -105,14 +105,14 @@ func (h *revocationHistory) listDisabled(index uint64) []ids.Identity {
 
 // RevocationIndex returns the least index at which a state holds every revocation that s does.
 func (s *Snapshot) RevocationIndex() uint64 {
-	return max(s.accessVersion, s.index>>epochShift<<epochShift)
+	return max(s.accessVersion, s.EpochStartIndex())
 }
 
 // RevocationsSince covers every transaction after index, and what a new cluster epoch has undone since.
 func (s *Snapshot) RevocationsSince(index uint64) (revocations Revocations) {
 	history := &s.history
 	isHistoryKnown := true
-	if epochStart := s.index >> epochShift << epochShift; index < epochStart {
+	if epochStart := s.EpochStartIndex(); index < epochStart {
 		isHistoryKnown = history.commonIndex != 0 && index>>epochShift == history.commonIndex>>epochShift
 		revocations.Lost = &wirev1.IndexRange{After: history.commonIndex, Before: epochStart}
 		index = min(index, history.commonIndex)

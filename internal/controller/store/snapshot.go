@@ -87,8 +87,17 @@ func (s *Snapshot) Version(kind apiv1.Kind) uint64 { return s.versions[kind] }
 // AccessVersion returns the index of the last transaction whose Revocations were not empty.
 func (s *Snapshot) AccessVersion() uint64 { return s.accessVersion }
 
+// EpochStartIndex returns the first index of the cluster epoch. A new epoch may have undone any write,
+// so no version that another process compares may be less.
+func (s *Snapshot) EpochStartIndex() uint64 { return s.index >> epochShift << epochShift }
+
 // ViewVersion returns an index after which the View of no identity has changed.
-func (s *Snapshot) ViewVersion() uint64 { return s.viewVersion }
+func (s *Snapshot) ViewVersion() uint64 { return max(s.viewVersion, s.EpochStartIndex()) }
+
+// KeySetVersion returns an index after which no signing key has changed.
+func (s *Snapshot) KeySetVersion() uint64 {
+	return max(s.Version(apiv1.Kind_KIND_CONTROLLER), s.EpochStartIndex())
+}
 
 // Identity looks up an identity by ID.
 func (s *Snapshot) Identity(id ids.Identity) (Identity, bool) {

@@ -53,6 +53,8 @@ type Attachment struct {
 	// healthCheck spaces the resolves that test a router before it becomes the ingress, and hasOffered is their outcome.
 	healthCheck retry
 	hasOffered  bool
+	// keysRetry spaces the requests for the key set that welcome announces.
+	keysRetry retry
 	// tokenSerial is the session.serial of the token that the router holds, or 0.
 	tokenSerial uint32
 

@@ -322,20 +322,35 @@ func (k *keyRefresh) reconcile(m *Machine, now clock.Instant) {
 	}
 	isForeground := k.isRequested || trust.Age() >= protocol.KeySetLifetime
 	isNeeded := (m.isHost() || m.hasToken()) && (isForeground || trust.Age() >= maxAge)
-	if ingress == nil || !isNeeded || !k.retry.isDue(m, now, isForeground) {
-		return
+	if ingress != nil && isNeeded && k.retry.isDue(m, now, isForeground) {
+		k.isRequested = false
+		ingress.sendKeysRequest(now, &k.retry)
 	}
-	challenge := trust.NewChallenge()
-	k.isRequested = false
-	message := &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Keys{Keys: &wirev1.KeysRequest{Nonce: challenge.Nonce, KeySetHash: challenge.KeySetHash}}}
-	ingress.sendRequest(now, &k.retry, message, func(now clock.Instant, reply *wirev1.EdgeMessage, err error) {
+	// New keys are fetched before a signature needs them, when no controller may be left. The ingress may reach only controllers that lack them.
+	for _, a := range m.selection.attachments {
+		isShared := ingress != nil && a != ingress && ingress.keysRetry.err == nil && !ingress.isSuspect() && trust.IsBehind(ingress.welcome.GetKeySet())
+		if (m.isHost() || m.hasToken()) && !isShared && trust.IsBehind(a.welcome.GetKeySet()) && a.keysRetry.isDue(m, now, false) {
+			a.sendKeysRequest(now, &a.keysRetry)
+		}
+	}
+}
+
+func (a *Attachment) sendKeysRequest(now clock.Instant, budget *retry) {
+	m := a.machine
+	trust := m.endpoint.Trust()
+	challenge, announced := trust.NewChallenge(), a.welcome.GetKeySet()
+	request := &wirev1.KeysRequest{Nonce: challenge.Nonce, KeySetHash: challenge.KeySetHash, MinIndex: announced.GetIndex()}
+	a.sendRequest(now, budget, &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Keys{Keys: request}}, func(now clock.Instant, reply *wirev1.EdgeMessage, err error) {
 		if err == nil {
 			err = trust.AcceptKeys(challenge, reply.GetKeys())
 			m.listeners.isStale = true
 		}
-		if trust.Age() >= protocol.KeySetLifetime/2 {
-			ingress.requireController(now, err)
+		if err == nil && trust.IsBehind(announced) {
+			err = apierror.New(apierror.StaleReplica, "the controller lacks the signing keys of index=%d", announced.Index)
 		}
-		k.retry.record(m, now, err)
+		if trust.Age() >= protocol.KeySetLifetime/2 {
+			a.requireController(now, err)
+		}
+		budget.record(m, now, err)
 	})
 }

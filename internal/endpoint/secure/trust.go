@@ -132,6 +132,11 @@ func (t *Trust) adoptAnswer(challenge Challenge, keys *keySet, nonce, keySetHash
 	return nil
 }
 
+// IsBehind reports whether announced, which may be nil, names other and newer keys than the held ones.
+func (t *Trust) IsBehind(announced *wirev1.KeySetVersion) bool {
+	return t.keys != nil && announced.GetIndex() > t.keys.index && !bytes.HasPrefix(t.keys.hash, announced.HashPrefix)
+}
+
 // Age returns the time since the keys were confirmed, or protocol.KeySetLifetime if they never were.
 func (t *Trust) Age() time.Duration {
 	if t.keys == nil {

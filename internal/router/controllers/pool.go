@@ -282,6 +282,9 @@ func (p *Pool) Summarize() (summary *wirev1.Welcome, ticketExpiryMs int64) {
 	var best *Session
 	for _, session := range p.listResponsive() {
 		summary.ViewIndex = max(summary.ViewIndex, session.status.ViewIndex)
+		if session.status.KeySet.GetIndex() > summary.KeySet.GetIndex() {
+			summary.KeySet = session.status.KeySet
+		}
 		ticketExpiryMs = max(ticketExpiryMs, session.status.TicketExpiryMs)
 		if best == nil || cmp.Or(compareKnowledge(session, best), cmp.Compare(session.preference, best.preference)) < 0 {
 			best = session

@@ -133,7 +133,7 @@ func (d *Device) handleMessage(now clock.Instant, message *wirev1.DeviceMessage,
 	case *wirev1.DeviceMessage_Bind:
 		return d.relayBind(now, requestID, body.Bind)
 	case *wirev1.DeviceMessage_Keys:
-		d.relay(now, requestID, controllers.Call{Request: &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Keys{Keys: body.Keys}}})
+		d.relay(now, requestID, controllers.Call{MinIndex: body.Keys.MinIndex, Request: &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Keys{Keys: body.Keys}}})
 	case *wirev1.DeviceMessage_Path:
 		body.Path.Device = d.identity
 		d.relay(now, requestID, controllers.Call{Request: &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Path{Path: body.Path}}})
