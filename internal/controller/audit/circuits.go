@@ -1,10 +1,13 @@
 package audit
 
 import (
+	"fmt"
+
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/accesslog"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -101,12 +104,20 @@ func (e *circuitEncoder) appendEvent(record *wirev1.CircuitRecord, circuit ids.C
 		e.event.TimeMs = min(openedAtMs+ageMs, e.nowMs)
 	}
 	e.event.Index = access.GetIndex()
-	e.event.Identity = e.log.FindName(e.snapshot, apiv1.Kind_KIND_IDENTITY, access.GetIdentityId())
-	e.event.Service = e.log.FindName(e.snapshot, apiv1.Kind_KIND_SERVICE, access.GetServiceId())
-	e.event.Host = e.log.FindName(e.snapshot, apiv1.Kind_KIND_IDENTITY, access.GetHostId())
+	e.event.Identity = e.findName(apiv1.Kind_KIND_IDENTITY, access.GetIdentityId(), record.GetIdentityNameHash())
+	e.event.Service = e.findName(apiv1.Kind_KIND_SERVICE, access.GetServiceId(), record.GetServiceNameHash())
+	e.event.Host = e.findName(apiv1.Kind_KIND_IDENTITY, access.GetHostId(), record.GetHostNameHash())
 	if path := record.GetPath(); access.GetHostId() == 0 && len(path) > 0 {
 		e.event.Host = e.log.FindName(e.snapshot, apiv1.Kind_KIND_ROUTER, path[len(path)-1])
 	}
 	e.event.SourceAddress = sanitizeText(address[:min(len(address), maxAddressLength)])
 	e.records = accesslog.AppendRecord(e.records, &e.event)
+}
+
+// findName returns #ID if nameHash, which may be 0, shows that the record means an object of another history.
+func (e *circuitEncoder) findName(kind apiv1.Kind, id, nameHash uint32) string {
+	if name := e.log.FindName(e.snapshot, kind, id); nameHash == 0 || nameHash == protocol.HashName(name) {
+		return name
+	}
+	return fmt.Sprintf("#%d", id)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -21,6 +22,7 @@ func (a *Authority) newConfirmation(state *State, identity *store.Identity, sess
 		ExpiryMs:           state.ServeDeadlineMs(),
 		ServiceIds:         view.ServiceIDs[:min(len(view.ServiceIDs), maxConfirmedServices)],
 		IsComplete:         len(view.ServiceIDs) <= maxConfirmedServices,
+		IdentityNameHash:   protocol.HashName(identity.Name),
 		RequiresSession:    identity.Staff != nil,
 		AttributeStatement: a.signAttributes(state, identity.ID),
 	}

@@ -45,7 +45,8 @@ func (c *Connection) buildChanges(snapshot *store.Snapshot) *wirev1.Changes {
 	}
 	if revocations := snapshot.RevocationsSince(c.changesIndex); !revocations.IsEmpty() {
 		changes.RevocationIndex = snapshot.RevocationIndex()
-		changes.Everything = revocations.All
+		// After a divergence, the indexes before Lost were not common to all controllers either.
+		changes.Everything = revocations.All || revocations.Lost != nil && protocol.EndsDivergence(c.gateway.options.Witness.ClusterEpoch())
 		changes.Lost = revocations.Lost
 		changes.Identities = protocol.ConvertIDs[uint32](revocations.Identities)
 		changes.Services = protocol.ConvertIDs[uint32](revocations.Services)

@@ -170,6 +170,7 @@ func (b *TicketBatch) describeListener(member *candidate, egresses []egress, sta
 		Rank:          rank,
 		Egresses:      make([]*wirev1.TicketEgress, len(egresses)),
 		IsRetained:    !slices.ContainsFunc(egresses, egress.isLive),
+		HostNameHash:  protocol.HashName(b.state.Snapshot.FormatIdentityName(claim.Host)),
 		TerminatorId:  claim.Terminator,
 		HostKeyPrefix: token.KeyPrefix([]byte(claim.HostKey)),
 	}

@@ -110,7 +110,9 @@ func (d *Device) relayBind(now clock.Instant, requestID uint64, request *wirev1.
 				ServiceId: grant.ServiceId, HostId: d.identity.IdentityId, HostKey: d.identity.PublicKey, Instance: request.Instance,
 				Binding: request.Binding, Online: true, IsUnhealthy: request.IsUnhealthy, HandshakeKey: request.HandshakeKey, Proof: request.Proof,
 			}, grant))
-		} else if failure == nil {
+		} else if failure != nil {
+			d.server.egress.HandleBindRefusal(now, host, ids.Binding(request.Binding), failure)
+		} else {
 			failure = apierror.ToProto(apierror.New(apierror.Rejected, "binding=%x was unbound while its bind was unanswered", request.Binding))
 		}
 		d.reply(requestID, &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Bind{Bind: grant}}, failure)

@@ -1,10 +1,12 @@
 package egress
 
 import (
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
 func (t *terminator) describeHost() controllers.Access {
@@ -47,5 +49,14 @@ func (e *Egress) recordHostDenial(now clock.Instant, bound *terminator, denial c
 	}
 	if refused.Identity != 0 {
 		e.pool.Denials.Record(now, refused, denial)
+	}
+}
+
+// HandleBindRefusal withdraws the terminator of binding if refusal denies it by the name of its service. A check
+// by ID would still allow it if a diverged history had given that ID to another service.
+func (e *Egress) HandleBindRefusal(now clock.Instant, host *Host, binding ids.Binding, refusal *apiv1.Error) {
+	bound := host.terminators.Get(binding)
+	if bound != nil && apierror.Code(refusal.Code) == apierror.PermissionDenied && refusal.Index > bound.own.floor && refusal.Index >= bound.own.checkedIndex {
+		e.withdrawTerminator(now, bound, refusal)
 	}
 }

@@ -53,6 +53,11 @@ func (e *Egress) Bind(now clock.Instant, host *Host, presence *wirev1.Presence, 
 	binding := ids.Binding(presence.Binding)
 	keyPrefix := token.KeyPrefix(presence.HostKey)
 	bound := e.terminators.Get(binding)
+	if bound != nil && bound.presence.HostId == presence.HostId && bound.presence.ServiceId != presence.ServiceId && grant.GetIndex() > bound.own.floor {
+		// The service's name has another ID than at the last bind.
+		e.removeTerminator(now, bound)
+		bound = nil
+	}
 	switch {
 	case e.pool.IsBlocked(ids.Identity(presence.HostId)):
 		return apierror.FromProto(newBlockedError(ids.Identity(presence.HostId)))

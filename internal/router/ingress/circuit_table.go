@@ -122,7 +122,10 @@ func (t *CircuitTable) remove(now clock.Instant, closed *circuit, reason *apiv1.
 func (c *circuit) newRecord(now clock.Instant, nowMs int64) *wirev1.CircuitRecord {
 	access := c.listener.newAccess(c.index)
 	access.IdentityId, access.IdentityKeyPrefix = uint32(c.client.identity), c.client.keyPrefix
-	return &wirev1.CircuitRecord{Sequence: c.sequence, Path: c.path.IDs(), OpenedAtMs: nowMs - now.Sub(c.openedAt).Milliseconds(), Access: access}
+	return &wirev1.CircuitRecord{
+		Sequence: c.sequence, Path: c.path.IDs(), OpenedAtMs: nowMs - now.Sub(c.openedAt).Milliseconds(), Access: access,
+		IdentityNameHash: c.client.session.nameHash, HostNameHash: c.listener.hostNameHash, ServiceNameHash: protocol.HashName(c.listener.service.name),
+	}
 }
 
 // superviseOwner replaces an owner that is silent, behind or outdated. With no

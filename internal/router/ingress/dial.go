@@ -104,9 +104,12 @@ func (c *Client) sendDial(requestedAt clock.Instant, key dialKey, asked *control
 		Finish: func(now clock.Instant, answer *wirev1.ControllerMessage) {
 			if reply := answer.GetDial(); reply.GetTicket() != nil {
 				stored := c.storeDialReply(now, requestedAt, request, reply)
-				if c.session.confirmation == nil || c.session.allowsService(stored.id) {
+				switch {
+				case stored.name != reply.Ticket.ServiceName:
+					answer = controllers.NewErrorReply(newError(apierror.Unavailable, "controllers with diverged histories have given service_id=%d to two services", stored.id))
+				case c.session.confirmation == nil || c.session.allowsService(stored.id):
 					granted = answer
-				} else {
+				default:
 					// A newer confirmation omits the service.
 					answer = controllers.NewErrorReply(controllers.Denial{Index: c.session.index}.NewError())
 				}
@@ -130,7 +133,7 @@ func (c *Client) storeDialReply(now, requestedAt clock.Instant, request *wirev1.
 		stored.cache.refreshes.Add(stored, now)
 	}
 	c.storeConfirmation(now, reply.Index, reply.Confirmation)
-	if held := c.session.confirmation; held != nil && (reply.Index >= c.session.index || !held.IsComplete) {
+	if held := c.session.confirmation; held != nil && stored.name == reply.Ticket.ServiceName && (reply.Index >= c.session.index || !held.IsComplete) {
 		if index, isListed := slices.BinarySearch(held.ServiceIds, uint32(stored.id)); !isListed {
 			held.ServiceIds = slices.Insert(held.ServiceIds, index, uint32(stored.id))
 		}

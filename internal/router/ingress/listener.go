@@ -33,11 +33,11 @@ type terminator struct {
 // listener is one host's listener, as seen from this ingress.
 type listener struct {
 	*environment
-	binding       ids.Binding
-	service       *service
-	host          ids.Identity
-	hostKeyPrefix uint64
-	terminatorID  uint32
+	binding                    ids.Binding
+	service                    *service
+	host                       ids.Identity
+	hostKeyPrefix              uint64
+	terminatorID, hostNameHash uint32
 	// index and expiryMs are those of the answer that issued statement.
 	index     uint64
 	expiryMs  int64

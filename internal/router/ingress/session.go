@@ -26,6 +26,8 @@ type session struct {
 	confirmation *wirev1.Confirmation
 	// index is the log index of the confirmation, and minIndex the greatest that the device has named.
 	index, minIndex uint64
+	// nameHash is Confirmation.identity_name_hash.
+	nameHash uint32
 	// isRequired says that the identity is staff.
 	isRequired bool
 	// resolvedService was granted by a controller at resolvedAt, and no open has used that yet.
@@ -73,6 +75,7 @@ func (c *Client) storeConfirmation(now clock.Instant, index uint64, confirmation
 	}
 	c.storeAttributeStatement(now, index, confirmation.AttributeStatement)
 	session := &c.session
+	session.nameHash = confirmation.IdentityNameHash
 	if confirmation.SessionExpiryMs > session.expiryMs {
 		session.expiryMs = confirmation.SessionExpiryMs
 		session.hasNewToken = false

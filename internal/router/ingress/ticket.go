@@ -133,7 +133,7 @@ func (s *service) storeListener(now clock.Instant, listed *wirev1.TicketListener
 	if stored == nil {
 		stored = &listener{
 			environment: s.cache.environment, binding: binding, service: s,
-			host: ids.Identity(listed.HostId), hostKeyPrefix: listed.HostKeyPrefix, terminatorID: listed.TerminatorId,
+			host: ids.Identity(listed.HostId), hostKeyPrefix: listed.HostKeyPrefix, terminatorID: listed.TerminatorId, hostNameHash: listed.HostNameHash,
 		}
 		stored.monitor.timer.Fire = stored.checkReachability
 		s.cache.listeners[binding] = stored

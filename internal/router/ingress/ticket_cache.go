@@ -1,10 +1,12 @@
 package ingress
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -121,6 +123,13 @@ func (s *service) requestAlternatives(now clock.Instant) {
 func (s *service) store(now clock.Instant, answer *ticketAnswer) {
 	c := s.cache
 	nowMs := s.cache.readTimeMs()
+	// Diverged histories have given the ID to two services. The history that an operator keeps gets the greater indexes.
+	if s.name != "" && s.name != answer.ServiceName {
+		if answer.index <= s.index {
+			return
+		}
+		s.discard(now, answer.index)
+	}
 	if answer.index >= s.index || nowMs >= s.expiryMs {
 		s.name = answer.ServiceName
 		s.closesOnSessionExpiry = answer.CloseOnSessionExpiry
@@ -138,6 +147,27 @@ func (s *service) store(now clock.Instant, answer *ticketAnswer) {
 	s.storeStatement(now, answer.index, answer.ServiceStatement)
 	if c.pool.IsOutdatedAnswer(answer.index) {
 		c.refreshes.Defer(s)
+	}
+}
+
+// discard ends the circuits and forgets the listeners and the name of a service that does not exist at index.
+func (s *service) discard(now clock.Instant, index uint64) {
+	c := s.cache
+	reason := apierror.ToProto(apierror.New(apierror.PermissionDenied, "service %q belongs to a discarded history", s.name).WithIndex(index))
+	for _, binding := range slices.Sorted(maps.Keys(c.listeners)) {
+		if known := c.listeners[binding]; known.service == s {
+			for _, each := range slices.Clone(known.circuits) {
+				each.abort(now, reason)
+			}
+		}
+	}
+	s.clearListing(now)
+}
+
+func (s *service) clearListing(now clock.Instant) {
+	s.removeListeners(now, func(*listener) bool { return true })
+	if s.cache.byName[s.name] == s {
+		delete(s.cache.byName, s.name)
 	}
 }
 
@@ -268,10 +298,7 @@ func (c *ticketCache) sweep(now clock.Instant) {
 	for _, cached := range c.byID.CloneValues() {
 		cached.sweepWatch(now)
 		if cached.circuitCount == 0 && now.Sub(cached.usedAt) >= ticketRetention {
-			cached.removeListeners(now, func(*listener) bool { return true })
-			if c.byName[cached.name] == cached {
-				delete(c.byName, cached.name)
-			}
+			cached.clearListing(now)
 			c.byID.Delete(cached.id)
 			c.pool.Unsubscribe(cached.id)
 			c.refreshes.Remove(cached)

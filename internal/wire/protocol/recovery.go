@@ -22,6 +22,23 @@ func IsSurvivor(epoch *wirev1.ClusterEpoch, controller ids.Controller) bool {
 	return false
 }
 
+// DivergenceMarker is no controller's ID. An epoch that ends diverged histories lists it among its survivors.
+const DivergenceMarker ids.Controller = 0
+
+// EndsDivergence reports whether an index or an ID from before epoch may belong to a discarded history. epoch may be nil.
+func EndsDivergence(epoch *wirev1.ClusterEpoch) bool {
+	return epoch != nil && IsSurvivor(epoch, DivergenceMarker)
+}
+
+// HashName distinguishes the objects to which diverged histories have given one ID. It is 0 for "".
+func HashName(name string) (hash uint32) {
+	const fnvPrime = 16777619
+	for index := range len(name) {
+		hash = (hash ^ uint32(name[index])) * fnvPrime
+	}
+	return hash
+}
+
 // ContainsIndex reports whether index is in indexes, which may be nil.
 func ContainsIndex(indexes *wirev1.IndexRange, index uint64) bool {
 	return indexes.GetAfter() < index && index < indexes.GetBefore()

@@ -10,6 +10,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/replica"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -280,6 +281,9 @@ func (c *Core) finishRecovery() {
 		return
 	}
 	c.config.Logger.Warn("forced recovery", "cluster_epoch", report.Epoch, "source", report.Source, "log_index", end.index)
+	if c.isDiverged() {
+		recovery.survivors = append(recovery.survivors, protocol.DivergenceMarker)
+	}
 	epoch := NewEpoch(report.Epoch, c.config.Self, recovery.survivors, c.config.Random)
 	c.config.SignEpoch(epoch)
 	first := buildEpochEntry(epoch, end)

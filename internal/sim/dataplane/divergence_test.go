@@ -1,0 +1,44 @@
+package dataplane
+
+import (
+	"encoding/binary"
+	"testing"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+func (s *script) createService(name string) {
+	s.commit(store.Put(&apiv1.Service{Name: name}, permission{apiv1.Action_ACTION_DIAL, s.client, name}.newPolicy(), permission{apiv1.Action_ACTION_BIND, s.host, name}.newPolicy()))
+}
+
+// At one index, the first controller creates alpha and the others create kept. Both services get the same ID and the same policies.
+func TestRecoveryFromDivergenceEndsDiscardedService(t *testing.T) {
+	s := newScript(t)
+	s.commit(newDeletion(apiv1.Kind_KIND_POLICY, s.getDialPermission().String()))
+	s.commit(newDeletion(apiv1.Kind_KIND_POLICY, permission{apiv1.Action_ACTION_BIND, s.host, "alpha"}.String()))
+	s.commit(newDeletion(apiv1.Kind_KIND_SERVICE, "alpha"))
+	s.runFor(time.Second)
+	heal := s.cut(s.listProcesses(isRouter), s.listProcesses(isController)[1:], false)
+	s.controllers[1].isLagging, s.controllers[2].isLagging = true, true
+	s.createService("alpha")
+	s.runFor(rebindBound)
+	opened := s.openStream(idlePattern)
+
+	s.log = s.log[:len(s.log)-1]
+	s.createService("kept")
+	s.controllers[1].isLagging, s.controllers[2].isLagging = false, false
+	s.runFor(time.Second)
+	s.forceRecovery(s.controllers[1], s.controllers[2])
+	s.clusterEpoch.Id = binary.BigEndian.AppendUint32(s.clusterEpoch.Id, uint32(protocol.DivergenceMarker))
+	heal()
+	s.expectReset(revocationBound, opened.client, opened.hosts[0])
+	s.expectRefusal(apierror.PermissionDenied)
+
+	s.createService("alpha")
+	s.runFor(rebindBound)
+	s.expectRequest(time.Second)
+}
