@@ -12,6 +12,9 @@ The announcement is unsigned, so each connection has its own backoff, and a lyin
 
 **Wrong guess.** An index alone is not enough: a forced recovery raises it without changing a key, and every device would then ask the survivors.
 
+**First attempt.** Clients learned only at their next keepalive. Hosts then refused a revoked key's token four times before its client logged in, and `TestRemovedControllersTicketsAreVoid` failed.
+Routers now tell all devices at once. A dial waits for the announced keys, and a device discards a token whose key they lack.
+
 **Tests.** `TestHostLearnsOfRotatedKeysBeforeOutage` and `TestHostLearnsOfRotatedKeysThroughAnyRouter`.
 
-**Cost.** One request from each connected device after a change of keys, spread over its keepalive interval: 2 s for a host, and 10 s for a client. An outage of all controllers within that interval still finds the old keys.
+**Cost.** One request from each connected device after a change of keys, at once from a host or a client that dials, and within 10 s from any other. An outage of all controllers within that interval still finds the old keys.

@@ -199,6 +199,10 @@ func (a *Attachment) handleWelcome(now clock.Instant, requestID uint64, welcome 
 			a.usedAt = now
 		}
 	}
+	if welcome.GetKeySet().GetIndex() > a.welcome.GetKeySet().GetIndex() && m.endpoint.Trust().IsBehind(welcome.KeySet) {
+		// All devices are told together.
+		a.keysRetry.backgroundAt = now.Add(m.drawDuration(protocol.DeviceKeepalive, 0, 1))
+	}
 	a.welcome = welcome
 	a.needsController = a.needsController && !a.hasController()
 	if welcome.GetBeacon() != nil {

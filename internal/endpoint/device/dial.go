@@ -145,7 +145,7 @@ func (d *dial) finish(channel *Channel, err error) {
 // tryOpen reports whether the dial has stopped waiting, because it has a channel, is deferred or has ended.
 func (d *dial) tryOpen(now clock.Instant) bool {
 	t := d.target
-	for !d.awaitsOffer && t.machine.canOpen() && t.isAuthorized() {
+	for !d.awaitsOffer && t.machine.canOpen() && !t.machine.awaitsKeys() && t.isAuthorized() {
 		listener := t.selectListener(d.excluded)
 		if listener == nil {
 			return d.handleExhaustion(now)

@@ -64,6 +64,7 @@ type session struct {
 type issuedToken struct {
 	token      string
 	index      uint64
+	keyID      token.KeyID
 	serviceIDs []ids.Service
 	// grants list the services beyond those. Only a host verifies them.
 	grants    [][]byte
@@ -126,6 +127,9 @@ func (s *session) reconcile(m *Machine, now clock.Instant) {
 	}
 	if s.successor != nil && !m.hasToken() {
 		s.adoptToken(m, s.successor)
+	}
+	if m.hasToken() && m.endpoint.Trust().IsRevoked(s.keyID, s.index) {
+		s.discardToken(m, now, s.serial)
 	}
 	if m.hasToken() {
 		s.waiting.succeed()
@@ -227,7 +231,7 @@ func (s *session) acceptLogin(m *Machine, ingress *Attachment, challenge secure.
 	lifetime := time.Duration(reply.LifetimeMs) * time.Millisecond
 	receivedAt := m.config.Clock.Now()
 	issued := &issuedToken{
-		token: reply.Token, index: reply.Index, serviceIDs: verified.ServiceIDs, grants: reply.Grants,
+		token: reply.Token, index: reply.Index, keyID: verified.KeyID, serviceIDs: verified.ServiceIDs, grants: reply.Grants,
 		isStaff: verified.IsStaff, expiresAt: receivedAt.Add(lifetime - lifetime/100),
 	}
 	s.refreshAt = receivedAt.Add(m.computeRefreshDelay(reply))
@@ -328,11 +332,21 @@ func (k *keyRefresh) reconcile(m *Machine, now clock.Instant) {
 	}
 	// New keys are fetched before a signature needs them, when no controller may be left. The ingress may reach only controllers that lack them.
 	for _, a := range m.selection.attachments {
+		if !trust.IsBehind(a.welcome.GetKeySet()) {
+			a.keysRetry.reset()
+			continue
+		}
 		isShared := ingress != nil && a != ingress && ingress.keysRetry.err == nil && !ingress.isSuspect() && trust.IsBehind(ingress.welcome.GetKeySet())
-		if (m.isHost() || m.hasToken()) && !isShared && trust.IsBehind(a.welcome.GetKeySet()) && a.keysRetry.isDue(m, now, false) {
+		if (m.isHost() || m.hasToken()) && !isShared && a.keysRetry.isDue(m, now, a.keysRetry.err == nil && (m.isHost() || m.needsSessionNow())) {
 			a.sendKeysRequest(now, &a.keysRetry)
 		}
 	}
+}
+
+// awaitsKeys reports whether dials should wait for the first request for the keys that the ingress has announced. They may revoke the token.
+func (m *Machine) awaitsKeys() bool {
+	a := m.selection.ingress
+	return a != nil && a.keysRetry.err == nil && m.endpoint.Trust().IsBehind(a.welcome.GetKeySet())
 }
 
 func (a *Attachment) sendKeysRequest(now clock.Instant, budget *retry) {

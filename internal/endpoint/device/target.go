@@ -108,7 +108,7 @@ func (t *target) reconcile(now clock.Instant) {
 	for _, r := range t.remotes.Select((*remote).isMoving) {
 		r.reconcile(now)
 	}
-	if m.canOpen() && !slices.Contains(m.session.refusers, t) {
+	if m.canOpen() && !m.awaitsKeys() && !slices.Contains(m.session.refusers, t) {
 		t.waiting = slices.DeleteFunc(t.waiting, func(d *dial) bool { return d.tryOpen(now) })
 		if len(t.waiting) > 0 && !t.awaitsReturn() && t.retry.isDue(m, now, true) {
 			t.resolve(now, t.skipsCache || (t.serviceID != 0 && !t.isAuthorized()))

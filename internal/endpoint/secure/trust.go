@@ -137,6 +137,11 @@ func (t *Trust) IsBehind(announced *wirev1.KeySetVersion) bool {
 	return t.keys != nil && announced.GetIndex() > t.keys.index && !bytes.HasPrefix(t.keys.hash, announced.HashPrefix)
 }
 
+// IsRevoked reports whether the held keys are newer than signedIndex, and lack the key that signed at that index.
+func (t *Trust) IsRevoked(key token.KeyID, signedIndex uint64) bool {
+	return t.keys != nil && t.keys.index > signedIndex && t.keys.resolve(key) == nil
+}
+
 // Age returns the time since the keys were confirmed, or protocol.KeySetLifetime if they never were.
 func (t *Trust) Age() time.Duration {
 	if t.keys == nil {

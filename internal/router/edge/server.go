@@ -3,6 +3,7 @@
 package edge
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -143,12 +144,13 @@ func newWelcomeMessage(welcome *wirev1.Welcome) *wirev1.EdgeMessage {
 	return &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Welcome{Welcome: welcome}}
 }
 
-// Announce tells every device of the first beacon, of a controller's return, of draining and of isolation, and those that watch of a new view index.
+// Announce tells every device of the first beacon, of a controller's return, of new signing keys, of draining and of isolation, and those that watch of a new view index.
 func (s *Server) Announce() {
 	welcome := s.newWelcome()
 	// A device does not start to use a router that it believes to have no controller.
 	hasGainedController := welcome.HasController && !s.announced.HasController
-	concernsAll := hasGainedController || welcome.Draining != s.announced.Draining || welcome.Beacon != nil && s.announced.Beacon == nil ||
+	hasNewKeys := welcome.KeySet.GetIndex() > s.announced.KeySet.GetIndex() && !bytes.Equal(welcome.KeySet.HashPrefix, s.announced.KeySet.GetHashPrefix())
+	concernsAll := hasGainedController || hasNewKeys || welcome.Draining != s.announced.Draining || welcome.Beacon != nil && s.announced.Beacon == nil ||
 		welcome.IsIsolated != s.announced.IsIsolated
 	s.announced.HasController = welcome.HasController
 	if !concernsAll && welcome.ViewIndex <= s.announced.ViewIndex {
