@@ -215,7 +215,7 @@ func (d *dial) open(now clock.Instant, listener *offeredListener) error {
 	ingress.presentToken()
 	// This keeps the ingress from refusing the listener for its rank.
 	if slices.ContainsFunc(t.offered, func(other *offeredListener) bool { return other.Rank < listener.Rank && t.isUsable(other) }) {
-		ingress.sendResolve(now, new(retry), &wirev1.Resolve{Service: t.name, Binding: listener.Binding}, nil)
+		ingress.sendResolve(now, new(retry), &wirev1.Resolve{Service: t.name, Binding: listener.Binding, IsFallback: true}, nil)
 	}
 	m.config.Timers.Schedule(&channel.timer, now.Add((replyMargin+3*channel.attach(now, ingress))<<min(d.timeoutCount, maxDoublings)))
 	t.useCount = max(t.useCount, 0) + 1

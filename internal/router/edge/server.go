@@ -112,7 +112,7 @@ func (s *Server) Remove(now clock.Instant, device *Device, wasClosedByPeer bool)
 	}
 	device.client.Detach(now, resumeTimeout)
 	if device.host != nil {
-		s.egress.Detach(now, device.host)
+		s.egress.Detach(now, device.host, wasClosedByPeer)
 	}
 	s.devices.Delete(device)
 	s.Timers.ScheduleBy(&s.reportTimer, now.Add(presenceDelay))

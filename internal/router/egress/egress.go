@@ -34,6 +34,8 @@ type Egress struct {
 	passKeys map[ids.Controller]*token.PassKey
 
 	terminators ordered.Map[ids.Binding, *terminator]
+	// exited holds the latest bindings that their hosts have closed. It is emptied at MaxTerminatorCount of them.
+	exited map[ids.Binding]bool
 	// bindCounts holds the number of terminators of each host key.
 	bindCounts map[uint64]int
 	// unreported holds the changes that presenceTimer sends to the controllers.
@@ -61,7 +63,7 @@ type Egress struct {
 func New(now clock.Instant, environment *machine.Environment, pool *controllers.Pool, links *link.Table) *Egress {
 	e := &Egress{
 		Environment: environment, pool: pool, links: links,
-		passKeys: map[ids.Controller]*token.PassKey{}, bindCounts: map[uint64]int{},
+		passKeys: map[ids.Controller]*token.PassKey{}, bindCounts: map[uint64]int{}, exited: map[ids.Binding]bool{},
 		accessCounts: map[ids.Identity]int{}, ingressCounts: map[ids.Router]int{},
 	}
 	e.presenceTimer.Fire = e.reportChanges

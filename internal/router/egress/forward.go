@@ -39,7 +39,8 @@ func (e *Egress) replyNoListener(now clock.Instant, request *protocol.Header) {
 	}
 	reply := request.NewReply(protocol.KindMessage)
 	reply.Identity, reply.Sequence = request.Identity, request.Sequence
-	e.links.SendMessage(now, 0, &reply, &wirev1.CircuitMessage{Body: &wirev1.CircuitMessage_NoListener{NoListener: &wirev1.NoListener{}}})
+	absence := &wirev1.NoListener{HasExited: e.exited[request.Binding]}
+	e.links.SendMessage(now, 0, &reply, &wirev1.CircuitMessage{Body: &wirev1.CircuitMessage_NoListener{NoListener: absence}})
 }
 
 // hasValidPass reports whether a current member of the cluster issued the frame's pass, and it has not expired.

@@ -72,6 +72,7 @@ func (e *Egress) Bind(now clock.Instant, host *Host, presence *wirev1.Presence, 
 		bound.own = access{accessKey: accessKey{binding: binding}, terminator: bound}
 		e.terminators.Set(binding, bound)
 		e.bindCounts[keyPrefix]++
+		delete(e.exited, binding)
 	default:
 		bound.host.terminators.Delete(binding)
 		presence.IsDraining = bound.presence.IsDraining
@@ -109,6 +110,7 @@ func (e *Egress) Unbind(now clock.Instant, host *Host, request *wirev1.Unbind) {
 	switch {
 	case bound == nil:
 	case request.IsFinished:
+		e.recordExit(bound)
 		e.removeTerminator(now, bound)
 	case !request.IsDraining:
 		e.takeOffline(now, bound)
@@ -119,11 +121,22 @@ func (e *Egress) Unbind(now clock.Instant, host *Host, request *wirev1.Unbind) {
 	}
 }
 
-// Detach removes the terminators of a connection that has ended.
-func (e *Egress) Detach(now clock.Instant, host *Host) {
+// Detach removes the terminators of a connection that has ended. Only wasClosedByHost
+// means that the host has exited: after a timeout or this router's own close it may be running.
+func (e *Egress) Detach(now clock.Instant, host *Host, wasClosedByHost bool) {
 	for _, bound := range host.terminators.CloneValues() {
+		if wasClosedByHost {
+			e.recordExit(bound)
+		}
 		e.removeTerminator(now, bound)
 	}
+}
+
+func (e *Egress) recordExit(bound *terminator) {
+	if len(e.exited) >= MaxTerminatorCount {
+		clear(e.exited)
+	}
+	e.exited[bound.own.binding] = true
 }
 
 func (e *Egress) takeOffline(now clock.Instant, bound *terminator) {

@@ -218,7 +218,7 @@ func TestRemovedTerminatorKeepsItsStreams(t *testing.T) {
 		t.Fatal("a change of the service's addresses replaced the listener")
 	}
 	f.host.Configure(&wirev1.RouterConfig{})
-	if unbind := <-f.unbinds; unbind.Binding != presence.Binding || unbind.IsFinished {
+	if unbind := <-f.unbinds; unbind.Binding != presence.Binding || unbind.IsFinished || !unbind.IsDraining {
 		t.Fatalf("unbind = %v", unbind)
 	}
 	if _, err := f.dial(presence, "late").Read(make([]byte, 1)); !errors.Is(err, apierror.Rejected) {

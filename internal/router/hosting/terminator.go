@@ -136,7 +136,7 @@ func (t *terminator) serveStream(_ clock.Instant, incoming *endpoint.Stream) {
 	}()
 }
 
-// remove withdraws the terminator, and closes it after its last stream.
+// remove drains the terminator, so that its streams can still resume, and closes it after its last stream.
 func (t *terminator) remove(now clock.Instant) {
 	t.cancel()
 	t.sendUnbind(false)
@@ -152,7 +152,7 @@ func (t *terminator) close(now clock.Instant, cause error) {
 }
 
 func (t *terminator) sendUnbind(isFinished bool) {
-	request := &wirev1.Unbind{Binding: uint64(t.listener.Binding()), IsFinished: isFinished}
+	request := &wirev1.Unbind{Binding: uint64(t.listener.Binding()), IsDraining: !isFinished, IsFinished: isFinished}
 	t.host.options.RunStep(func(now clock.Instant) { t.host.options.Egress.Unbind(now, t.host.uplink, request) })
 }
 

@@ -54,6 +54,8 @@ type Client struct {
 	waitingSize int
 	// resumedBindings holds when the device last named each listener in a Resolve.
 	resumedBindings bindingTimes
+	// refreshedBindings is that without Resolve.is_fallback. The device dials no listener that was disabled before.
+	refreshedBindings bindingTimes
 }
 
 // Attach adds a device's connection. checkRequest is called before each request to a controller that the device causes.

@@ -89,8 +89,7 @@ func (c *Client) sendFirstCheck(now clock.Instant, key dialKey) {
 	})
 }
 
-// sendDial asks a controller that asked does not cover. granted is nil until one has allowed the dial.
-func (c *Client) sendDial(requestedAt clock.Instant, key dialKey, asked *controllers.Opinions, granted *wirev1.ControllerMessage) {
+func (c *Client) newDialRequest(key dialKey) *wirev1.DialRequest {
 	request := &wirev1.DialRequest{
 		Device: c.device, Token: key.token, Service: key.name, ServiceId: uint32(key.service), Binding: uint64(key.binding),
 		MinIndex: max(c.session.minIndex, c.session.index), HasFailed: key.hasFailed,
@@ -98,6 +97,12 @@ func (c *Client) sendDial(requestedAt clock.Instant, key dialKey, asked *control
 	if cached := cmp.Or(c.ingress.tickets.byID.Get(key.service), c.ingress.tickets.byName[key.name]); cached != nil {
 		request.Held = cached.appendHeld(nil)
 	}
+	return request
+}
+
+// sendDial asks a controller that asked does not cover. granted is nil until one has allowed the dial.
+func (c *Client) sendDial(requestedAt clock.Instant, key dialKey, asked *controllers.Opinions, granted *wirev1.ControllerMessage) {
+	request := c.newDialRequest(key)
 	c.pool.Call(requestedAt, controllers.Call{
 		Need: controllers.NeedDial, MinIndex: request.MinIndex, Device: c.device, Opinions: asked,
 		Request: &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Dial{Dial: request}},
@@ -125,13 +130,18 @@ func (c *Client) sendDial(requestedAt clock.Instant, key dialKey, asked *control
 	})
 }
 
-func (c *Client) storeDialReply(now, requestedAt clock.Instant, request *wirev1.DialRequest, reply *wirev1.DialReply) *service {
-	stored := c.ingress.tickets.getOrCreate(now, ids.Service(reply.Ticket.ServiceId))
+func (c *ticketCache) storeDialReply(now, requestedAt clock.Instant, request *wirev1.DialRequest, reply *wirev1.DialReply) *service {
+	stored := c.getOrCreate(now, ids.Service(reply.Ticket.ServiceId))
 	stored.store(now, &ticketAnswer{Ticket: reply.Ticket, index: reply.Index, verdicts: indexVerdicts(request.Held, reply.Verdicts)})
-	c.ingress.routes.store(now, reply.Routes, false)
+	c.routes.store(now, reply.Routes, false)
 	if stored.isOvertaken(requestedAt) {
-		stored.cache.refreshes.Add(stored, now)
+		c.refreshes.Add(stored, now)
 	}
+	return stored
+}
+
+func (c *Client) storeDialReply(now, requestedAt clock.Instant, request *wirev1.DialRequest, reply *wirev1.DialReply) *service {
+	stored := c.ingress.tickets.storeDialReply(now, requestedAt, request, reply)
 	c.storeConfirmation(now, reply.Index, reply.Confirmation)
 	if held := c.session.confirmation; held != nil && stored.name == reply.Ticket.ServiceName && (reply.Index >= c.session.index || !held.IsComplete) {
 		if index, isListed := slices.BinarySearch(held.ServiceIds, uint32(stored.id)); !isListed {

@@ -5,8 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -51,6 +53,10 @@ type listener struct {
 	acknowledgedStatement uint64
 	// isListed says that the service's current ticket lists the listener.
 	isListed bool
+	// isOmitted says that the ticket may lack the listener only for want of room. isLocating says that a controller is being asked.
+	isOmitted, isLocating bool
+	// disabledAt is when weight last became 0.
+	disabledAt clock.Instant
 	// isRetained says that a controller has found every egress lost, and that no frame has arrived since.
 	isRetained bool
 	// offlineAt is when isOffline last became true.
@@ -119,6 +125,30 @@ func (l *listener) announceRoutes(now clock.Instant) {
 	for _, current := range l.routes.routes {
 		l.sendMessage(now, protocol.FlagBackground, protocol.Header{Path: current.path, Binding: l.binding}, message)
 	}
+}
+
+// locateIfOmitted asks for a ticket that must list the listener if it is online, in the name of a device that has a circuit to it.
+func (l *listener) locateIfOmitted(now clock.Instant) {
+	if !l.isOmitted || l.isLocating || !l.hasCircuits() {
+		return
+	}
+	l.isLocating = true
+	client := l.circuits[l.Random.IntN(len(l.circuits))].client
+	request := client.newDialRequest(dialKey{service: l.service.id, binding: l.binding, token: client.session.token})
+	requestedAt := now
+	l.pool.Call(now, controllers.Call{
+		Need: controllers.NeedDial, MinIndex: request.MinIndex, Device: client.device,
+		Request: &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Dial{Dial: request}},
+		Finish: func(now clock.Instant, answer *wirev1.ControllerMessage) {
+			l.isLocating = false
+			if reply := answer.GetDial(); reply.GetTicket() != nil {
+				l.service.cache.storeDialReply(now, requestedAt, request, reply)
+				l.isOmitted = false
+			} else if apierror.Code(answer.GetError().GetCode()) == apierror.NoTerminator {
+				l.isOmitted = false
+			}
+		},
+	})
 }
 
 func (l *listener) deleteIfUnused(now clock.Instant) {

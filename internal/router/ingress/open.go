@@ -54,6 +54,9 @@ func (c *Client) Resolve(now clock.Instant, request *wirev1.Resolve, reply func(
 	if request.Binding != 0 {
 		c.resumedBindings.record(now, ids.Binding(request.Binding))
 	}
+	if request.Binding != 0 && !request.IsFallback {
+		c.refreshedBindings.record(now, ids.Binding(request.Binding))
+	}
 	c.session.minIndex = max(c.session.minIndex, request.MinIndex)
 	isUnconfirmed := c.session.hasNewToken && c.session.confirmation == nil
 	if isUnconfirmed && c.ingress.tickets.byName[request.Service] != nil && !request.SkipCache && !c.ingress.DisableTicketCache {
@@ -211,15 +214,16 @@ func (c *Client) openCircuit(now clock.Instant, granted *service, request *open)
 	channel := request.header.Channel
 	binding := request.header.Binding
 	target := granted.findListener(binding)
-	// A new dial looks like a resumption. If the listener may be dead, only a recent Resolve excuses the open.
+	// A new dial looks like a resumption, and only a recent Resolve excuses the open. An earlier one
+	// excuses an open that has waited in the background, as no dial does, unless the listener may be dead.
 	mayBeDead := target != nil && (target.isRetained || target.isUnreachable() || target.routes.isSuspect)
 	isResumption := c.resumedBindings.isRecent(now, binding)
-	isResumed := isResumption || !mayBeDead && c.resumedBindings[binding] != 0
+	isResumed := isResumption || !mayBeDead && c.resumedBindings[binding] != 0 && request.flags&protocol.FlagBackground != 0
 	var refusal *apiv1.Error
 	switch {
 	case c.pool.IsBlocked(c.identity):
 		refusal = newBlockedError(c.identity)
-	case target == nil || target.isRetained && target.monitor.state == listenerExited:
+	case target == nil || target.isRetained && target.monitor.state == listenerAbsent:
 		refusal = newError(apierror.Rejected, "binding=%x of service %q is not online", binding, granted.name)
 	case !isResumed && target.isUnreachable():
 		granted.warnClient(c)
@@ -233,7 +237,8 @@ func (c *Client) openCircuit(now clock.Instant, granted *service, request *open)
 		})
 		target.probe(now)
 		return
-	case !isResumed && (target.weight == 0 || target.computeRank() > granted.findBestRank()):
+	case !isResumed && (target.weight == 0 || target.computeRank() > granted.findBestRank()),
+		target.weight == 0 && c.refreshedBindings[binding] <= target.disabledAt:
 		refusal = newError(apierror.Rejected, "service %q has a better listener than binding=%x", granted.name, binding)
 	case !isResumption && t.drawThrottled(now, target):
 		refusal = t.newCongestionRefusal(target)

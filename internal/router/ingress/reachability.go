@@ -19,8 +19,8 @@ const (
 	marginPenaltyTTL = 20 * time.Second
 	// maxProbeInterval bounds the time between two checks of an unreachable listener.
 	maxProbeInterval = 3 * time.Second
-	// The circuits of a listener that no controller knows to be online close after it has
-	// been listenerExited for exitedTimeout, or unreachable for offlineTimeout.
+	// The circuits of a listener that no controller knows to be online close exitedTimeout
+	// after its host has exited, or after it has been unreachable for offlineTimeout.
 	exitedTimeout  = 3 * time.Second
 	offlineTimeout = 15 * time.Second
 	// offlineSpread separates the deadlines of listeners that failed together, since the reports of their closes would delay logins.
@@ -29,7 +29,7 @@ const (
 
 // reachability is what the ingress has observed of a listener. Without a frame from the listener it only rises.
 //
-//	listenerReachable --a probe is overdue--> listenerSilent --> listenerCutOff --> listenerExited
+//	listenerReachable --a probe is overdue--> listenerSilent --> listenerCutOff --> listenerAbsent
 //	any --a frame arrives--> listenerReachable
 type reachability uint8
 
@@ -39,8 +39,8 @@ const (
 	listenerSilent
 	// listenerCutOff means that each egress is silent or lacks the listener.
 	listenerCutOff
-	// listenerExited means that each egress lacks the listener.
-	listenerExited
+	// listenerAbsent means that each egress lacks the listener.
+	listenerAbsent
 )
 
 // listenerMonitor finds out whether a listener is reachable, once for all devices.
@@ -52,9 +52,11 @@ type listenerMonitor struct {
 	// firstProbeAt and lastProbeAt are when the probes left that no frame has followed, or 0.
 	firstProbeAt, lastProbeAt clock.Instant
 	// absentAt holds, for each route, when its egress last answered NoListener.
-	absentAt    [2]clock.Instant
-	marginShift uint8
-	penalizedAt clock.Instant
+	absentAt [2]clock.Instant
+	// isExitReported holds NoListener.has_exited of those answers.
+	isExitReported [2]bool
+	marginShift    uint8
+	penalizedAt    clock.Instant
 	// heldOpens wait for the result of a probe.
 	heldOpens []func(now clock.Instant)
 }
@@ -140,6 +142,7 @@ func (l *listener) checkReachability(now clock.Instant) {
 		l.routes.table.suspectEgresses(now, monitor.firstProbeAt)
 	}
 	l.setReachability(now, max(monitor.state, l.classifySilence(now)))
+	l.locateIfOmitted(now)
 	closeAt, reason := l.findCloseDeadline()
 	if now >= closeAt {
 		for _, lost := range slices.Clone(l.circuits) {
@@ -163,9 +166,9 @@ func (l *listener) checkReachability(now clock.Instant) {
 // findCloseDeadline returns when the circuits of an unreachable listener close, or clock.Never.
 func (l *listener) findCloseDeadline() (clock.Instant, *apiv1.Error) {
 	switch {
-	case !l.isOffline() || !l.hasCircuits():
+	case !l.isOffline() || !l.hasCircuits() || l.isOmitted:
 		return clock.Never, nil
-	case l.monitor.state == listenerExited:
+	case l.hasExited():
 		reason := newError(apierror.NoTerminator, "the listener left its routers %s ago", exitedTimeout)
 		reason.Reason = apiv1.ErrorReason_ERROR_REASON_HOST_CLOSED
 		return l.monitor.changedAt.Add(exitedTimeout), reason
@@ -175,10 +178,20 @@ func (l *listener) findCloseDeadline() (clock.Instant, *apiv1.Error) {
 	return max(l.monitor.firstProbeAt, l.offlineAt).Add(timeout), newError(apierror.NoTerminator, "the listener has been offline for over %s", offlineTimeout)
 }
 
+// hasExited reports whether each egress has seen the host's own close. A router that lacks its own listener needs no other proof.
+func (l *listener) hasExited() bool {
+	for index, current := range l.routes.routes {
+		if current.path.Len() > 0 && l.host != 0 && (l.monitor.absentAt[index] == 0 || !l.monitor.isExitReported[index]) {
+			return false
+		}
+	}
+	return l.monitor.state == listenerAbsent
+}
+
 // classifySilence explains an overdue probe. A silent egress counts only if the first
 // transit router of some route answers, or a controller has found every egress lost.
 func (l *listener) classifySilence(now clock.Instant) reachability {
-	state, hasWorkingLink, isExplained := listenerExited, false, true
+	state, hasWorkingLink, isExplained := listenerAbsent, false, true
 	for index := range l.routes.routes {
 		switch current := &l.routes.routes[index]; {
 		case current.path.Len() == 0:
@@ -201,16 +214,16 @@ func (l *listener) classifySilence(now clock.Instant) reachability {
 }
 
 // recordAbsence handles a NoListener from the egress of the route with index.
-func (l *listener) recordAbsence(now clock.Instant, index int) {
-	l.monitor.absentAt[index] = now
+func (l *listener) recordAbsence(now clock.Instant, index int, hasExited bool) {
+	l.monitor.absentAt[index], l.monitor.isExitReported[index] = now, hasExited
 	l.routes.routes[index].receivedAt = now
 	if l.monitor.firstProbeAt == 0 {
 		// An earlier answer proves nothing, since a listener replies on one route only.
 		if l.monitor.absentAt[1-index] != 0 || l.routes.routes[1-index].path.Len() == 0 {
 			l.probe(now)
 		}
-	} else if l.classifySilence(now) == listenerExited {
-		l.setReachability(now, listenerExited)
+	} else if l.classifySilence(now) == listenerAbsent {
+		l.setReachability(now, listenerAbsent)
 	}
 }
 
@@ -240,7 +253,7 @@ func (l *listener) recordArrival(now clock.Instant, path protocol.Path) int {
 func (l *listener) setReachability(now clock.Instant, state reachability) {
 	if previous := l.monitor.state; state != previous {
 		l.monitor.state, l.monitor.changedAt = state, now
-		// Devices do not distinguish listenerCutOff from listenerExited.
+		// Devices do not distinguish listenerCutOff from listenerAbsent.
 		if min(previous, state) < listenerCutOff {
 			l.service.setUnreachable(l, l.isUnreachable(), false)
 		}
@@ -299,7 +312,7 @@ func (l *listener) releaseOpens(now clock.Instant) {
 func (l *listener) shouldGiveUpOpens() bool {
 	hasAnsweringEgress := max(l.monitor.absentAt[0], l.monitor.absentAt[1]) >= l.monitor.firstProbeAt
 	return l.monitor.state >= listenerCutOff && (!hasAnsweringEgress || l.isOffline()) && slices.ContainsFunc(l.service.listeners, func(other *listener) bool {
-		return other.computeRank() < retainedRank && (other.routes != l.routes || l.monitor.state == listenerExited)
+		return other.computeRank() < retainedRank && (other.routes != l.routes || l.monitor.state == listenerAbsent)
 	})
 }
 

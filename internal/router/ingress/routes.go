@@ -194,6 +194,9 @@ func (e *routeEntry) handleChange(now clock.Instant) {
 	e.table.Timers.ScheduleBy(&e.announcement, max(now, e.nextAnnounceAt))
 	for _, user := range e.users.Values() {
 		user.reprobe(now)
+		if user.isListed {
+			user.service.announceIfOffered(user.binding)
+		}
 	}
 }
 

@@ -65,10 +65,13 @@ func (s *service) mergeListeners(now clock.Instant, answer *ticketAnswer) {
 	isKept, rankOffset := map[*listener]bool{}, uint32(retainedRank)
 	for _, held := range s.listeners {
 		listed := byBinding[held.binding]
+		held.isOmitted = false
 		if held.applyVerdicts(now, listed, answer) && listed == nil && len(isKept)+len(answer.Listeners) < maxListenerCount {
 			isKept[held] = true
 		} else if listed != nil {
 			rankOffset = min(rankOffset, held.rank-min(held.rank, listed.Rank))
+		} else {
+			held.isOmitted = answer.IsPartial
 		}
 	}
 	// The answer ranks only what it lists, so its listeners stay behind a better one that it does not know.
@@ -140,7 +143,11 @@ func (s *service) storeListener(now clock.Instant, listed *wirev1.TicketListener
 		s.cache.listenerCounts[stored.host]++
 	}
 	stored.storePermission(now, listed, answer)
+	stored.isOmitted = false
 	if answer.index >= stored.index {
+		if stored.weight > 0 && listed.Weight == 0 {
+			stored.disabledAt = now
+		}
 		stored.rank, stored.weight = min(listed.Rank+rankOffset, retainedRank-1), listed.Weight
 	}
 	if !isHeld {

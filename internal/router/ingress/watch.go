@@ -69,7 +69,18 @@ func (s *service) setUnreachable(target *listener, isUnreachable, hasNewTicket b
 	s.notifyClients(hasNewTicket, s.watchers.Values()...)
 }
 
+// announceIfOffered tells the watchers that a listener which the ticket could not offer has become usable.
+func (s *service) announceIfOffered(binding ids.Binding) {
+	if s.missingAt[binding] != 0 && s.canOffer(binding) {
+		delete(s.missingAt, binding)
+		s.notifyClients(true, s.watchers.Values()...)
+	}
+}
+
 func (s *service) sweepWatch(now clock.Instant) {
+	for _, listed := range s.listeners {
+		s.announceIfOffered(listed.binding)
+	}
 	maps.DeleteFunc(s.missingAt, func(_ ids.Binding, missingAt clock.Instant) bool { return now.Sub(missingAt) >= protocol.AuditInterval })
 	for _, ended := range s.watchers.Select(func(client *Client) bool { return client.isDetached || len(s.unreachable)+len(s.missingAt) == 0 }) {
 		s.watchers.Delete(ended)
