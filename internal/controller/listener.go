@@ -113,10 +113,7 @@ func (c *Controller) serveConnection(conn *tls.Conn) {
 			greeting.Close()
 			return
 		}
-		if greeting.Hello != nil {
-			c.api.ObservePeer(greeting.Peer)
-		}
-		c.gateway.Load().Serve(greeting)
+		c.serveRouter(greeting)
 	case api.IsOtherControlProtocol(negotiated):
 		if peer, err := pki.ReadPeer(conn.ConnectionState()); err == nil && peer.Role == pki.RoleRouter && c.api.ObservePeer(peer) {
 			c.recorder.devices.RecordRefusal(presence.Holder{Role: peer.Role, ID: peer.ID}, negotiated)

@@ -17,12 +17,9 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-// updateControllerDialers runs a connection loop for each address in the configuration or the credentials. It requires the lock.
+// updateControllerDialers runs a connection loop for each address in the credentials, and each former controller's. It requires the lock.
 func (r *Router) updateControllerDialers() {
-	addresses := slices.Clone(r.credentials.Load().Controllers)
-	for _, member := range r.node.Pool.Config().GetControllers() {
-		addresses = append(addresses, member.Address)
-	}
+	addresses := slices.Concat(r.credentials.Load().Controllers, r.node.Pool.FormerAddresses())
 	for _, address := range addresses {
 		if r.controllerDialers[address] == nil {
 			ctx, stop := context.WithCancel(r.ctx)
@@ -41,14 +38,16 @@ func (r *Router) updateControllerDialers() {
 func (r *Router) maintainControl(ctx context.Context, address string) {
 	var backoff liveness.Backoff
 	var loggedCode apierror.Code
+	var dialedAt time.Time
 	for ; ctx.Err() == nil; backoff.Wait(ctx) {
 		// A restarted member waits only 2 s for routers to witness its disk.
 		backoff.Min, backoff.Max = 200*time.Millisecond, time.Second
-		var isComplete bool
-		r.runStep(func(clock.Instant) { isComplete = r.node.Pool.IsComplete() })
-		if isComplete {
+		var shouldDial bool
+		r.runStep(func(clock.Instant) { shouldDial = r.shouldDialController(address, dialedAt) })
+		if !shouldDial {
 			continue
 		}
+		dialedAt = time.Now()
 		hasAnswered, err := r.serveControl(ctx, address)
 		if hasAnswered {
 			backoff.Reset()
@@ -73,6 +72,9 @@ func (r *Router) maintainControl(ctx context.Context, address string) {
 func (r *Router) serveControl(ctx context.Context, address string) (hasAnswered bool, err error) {
 	credentials := r.credentials.Load()
 	secured, err := transport.DialTLS(ctx, r.network, address, credentials.ClientTLS(protocol.Control, pki.RoleController))
+	if err == nil {
+		err = r.checkMembership(ctx, secured)
+	}
 	if err != nil {
 		return false, err
 	}

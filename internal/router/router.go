@@ -83,6 +83,8 @@ type Router struct {
 	// driver guards node and the fields below.
 	driver *driver.Driver
 	node   *node.Node
+	// memberAddresses are those of the controllers in the current configuration.
+	memberAddresses []string
 	// controllerDialers holds the function that stops the connection loop of each address.
 	controllerDialers map[string]context.CancelFunc
 	linkDialers       map[ids.Router]*linkDialer
@@ -162,6 +164,7 @@ func (r *Router) runStep(step func(now clock.Instant)) {
 func (r *Router) handleConfig(config *wirev1.RouterConfig, isCurrent bool) {
 	if isCurrent {
 		r.trustRoots(config.GetRoots())
+		r.saveControllerAddresses(config)
 		r.updateControllerDialers()
 		r.hosted.Configure(config)
 	}

@@ -16,6 +16,7 @@ const (
 	loginDomain             = "holdfast login v1\x00"
 	diskCounterDomain       = "holdfast disk counter v1\x00"
 	clusterEpochDomain      = "holdfast cluster epoch v1\x00"
+	membershipDomain        = "holdfast membership v1\x00"
 	listenerDomain          = "holdfast listener v1\x00"
 	listenerStatementDomain = "holdfast listener statement v1\x00"
 	serviceDomain           = "holdfast service statement v1\x00"

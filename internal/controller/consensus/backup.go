@@ -73,7 +73,7 @@ func Bootstrap(options BootstrapOptions) error {
 	if err != nil {
 		return err
 	}
-	return initializeDirectory(options.FS, options.DataDirectory, snapshot, batch)
+	return initializeDirectory(options.FS, options.DataDirectory, snapshot, nil, batch)
 }
 
 // Backup writes the served state to destination. It needs neither quorum nor the disk.
@@ -87,6 +87,7 @@ func (n *Node) Backup(ctx context.Context, destination io.Writer) (BackupInfo, e
 			if snapshot.Header.Index == 0 {
 				return BackupInfo{}, apierror.New(apierror.NotReady, "the controller holds no configuration yet")
 			}
+			snapshot.Header.MembershipStatements = n.membership.Load().statements
 			return describeBackup(snapshot.Header), snapshot.Encode(destination)
 		case <-ctx.Done():
 			return BackupInfo{}, context.Cause(ctx)
@@ -130,7 +131,7 @@ func Restore(options RestoreOptions) (BackupInfo, error) {
 	if err != nil {
 		return BackupInfo{}, err
 	}
-	return describeBackup(header), initializeDirectory(options.FS, options.DataDirectory, state.Capture(), batch)
+	return describeBackup(header), initializeDirectory(options.FS, options.DataDirectory, state.Capture(), header.MembershipStatements, batch)
 }
 
 func signEpoch(credentials *pki.Credentials, epoch *wirev1.ClusterEpoch) {
@@ -138,7 +139,7 @@ func signEpoch(credentials *pki.Credentials, epoch *wirev1.ClusterEpoch) {
 }
 
 // initializeDirectory writes the log last, so a crash leaves a directory that still counts as empty.
-func initializeDirectory(fs vfs.FS, path string, snapshot replica.Snapshot, batch *peerv1.LogBatch) (err error) {
+func initializeDirectory(fs vfs.FS, path string, snapshot replica.Snapshot, memberships []*wirev1.MembershipStatement, batch *peerv1.LogBatch) (err error) {
 	directory, err := storage.Open(selectFS(fs), path)
 	if err != nil {
 		return err
@@ -152,6 +153,9 @@ func initializeDirectory(fs vfs.FS, path string, snapshot replica.Snapshot, batc
 		return apierror.New(apierror.Conflict, "data directory %s already holds a controller's state; move it away first", path)
 	}
 	if _, err := writeSnapshot(directory, snapshot); err != nil {
+		return err
+	}
+	if err := directory.WriteMemberships(memberships); err != nil {
 		return err
 	}
 	return directory.WriteBatch(batch)

@@ -24,6 +24,8 @@ type loopState struct {
 	record  lease.Record
 	peers   []*wirev1.ControllerInfo
 	joining bool
+
+	membership membershipState
 }
 
 // view is the part of the core's state that other goroutines read without waiting for the loop.
@@ -119,6 +121,7 @@ func (n *Node) performEffects(effects core.Effects) {
 	}
 	if n.loop.joining && record.Ready {
 		n.loop.joining = false
+		n.updateMemberships(nil)
 		n.transport.FinishJoining()
 		n.transport.SetPeers(n.loop.peers)
 	}
@@ -163,7 +166,7 @@ func (n *Node) completeTask(task core.Task) {
 	if report, err := n.performTask(task); err != nil {
 		n.stop(err)
 	} else {
-		n.enqueue(func() { n.core.HandleApplied(report) })
+		n.enqueue(func() { n.handleApplied(report) })
 	}
 }
 

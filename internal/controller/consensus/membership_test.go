@@ -9,10 +9,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/replica"
-	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/transport"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
-	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
-	nodetransport "github.com/wirrin-logistics/holdfast/internal/wire/transport"
 	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -119,15 +116,8 @@ func TestPeerConnectionNeedsCommittedKeys(t *testing.T) {
 		{"controller with other keys", otherKeys, false},
 		{"identity with the controller's ID and key", device, false},
 	} {
-		secured, err := nodetransport.DialTLS(t.Context(), nodetransport.TCP{}, server.object.Address, testCase.credentials.ClientTLS(protocol.Peer, pki.RoleController))
-		requireNoError(t, err)
-		hello, err := transport.AppendMessage(nil, &peerv1.Hello{Lane: peerv1.Lane_LANE_SNAPSHOT})
-		requireNoError(t, err)
-		_, err = secured.Write(hello)
-		requireNoError(t, err)
-		if _, err := replica.VerifySnapshot(secured); (err == nil) != testCase.expectedSnapshot {
+		if _, err := replica.VerifySnapshot(server.sendHello(testCase.credentials, &peerv1.Hello{Lane: peerv1.Lane_LANE_SNAPSHOT})); (err == nil) != testCase.expectedSnapshot {
 			t.Errorf("%s: error = %v, expected a snapshot: %t", testCase.name, err, testCase.expectedSnapshot)
 		}
-		_ = secured.NetConn().Close()
 	}
 }

@@ -102,6 +102,9 @@ type Node struct {
 	signedCounter  atomic.Pointer[wirev1.DiskCounter]
 	served         atomic.Pointer[servedIndex]
 	hasDoubtReport atomic.Bool
+	membership     atomic.Pointer[membershipView]
+	// membershipChanged wakes runMembershipWriter.
+	membershipChanged chan struct{}
 
 	ctx  context.Context
 	stop context.CancelCauseFunc
@@ -136,6 +139,8 @@ func Start(options Options) (*Node, error) {
 		replicaJobs: make(chan func(), 64),
 		batches:     make(chan *peerv1.LogBatch, 1),
 		closed:      make(chan struct{}),
+
+		membershipChanged: make(chan struct{}, 1),
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	n.served.Store(&servedIndex{superseded: make(chan struct{})})
@@ -156,6 +161,7 @@ func Start(options Options) (*Node, error) {
 	n.workers.Go(n.runLoop)
 	n.workers.Go(n.runLogWriter)
 	n.workers.Go(n.runReplica)
+	n.workers.Go(n.runMembershipWriter)
 	return n, nil
 }
 
@@ -188,14 +194,15 @@ func (n *Node) replay() error {
 	n.replica.Observer = nil
 	_, doubtReport := n.directory.ReadDoubtReport()
 	n.hasDoubtReport.Store(doubtReport != "")
-	n.core.HandleApplied(report)
 	n.loop.joining = report.Index == 0
+	n.loadMemberships()
+	n.handleApplied(report)
 	n.transport = transport.New(n.ctx, transport.Options{
 		Credentials: credentials, AdvertiseAddress: n.options.AdvertiseAddress,
 		Network: n.options.Network, Logger: n.options.Logger, Joining: n.loop.joining,
 		Receive:      func(message core.Message) { n.enqueue(func() { n.core.Receive(message) }) },
 		Disconnected: func(peer ids.Controller) { n.enqueue(func() { n.core.HandleDisconnect(peer) }) },
-		OpenSnapshot: n.openSnapshot,
+		OpenSnapshot: n.openSnapshot, BuildProof: n.MembershipProof, ObserveProof: n.observeProof,
 	})
 	n.performEffects(n.core.Flush())
 	return nil
@@ -213,7 +220,13 @@ func (n *Node) openSnapshot(epochTag uint64) (io.ReadCloser, error) {
 func (n *Node) HandleConn(conn *tls.Conn) { n.transport.HandleConn(conn) }
 
 // SetCredentials replaces the certificates for later connections. The keys stay the same.
-func (n *Node) SetCredentials(credentials *pki.Credentials) { n.transport.SetCredentials(credentials) }
+func (n *Node) SetCredentials(credentials *pki.Credentials) {
+	n.transport.SetCredentials(credentials)
+	n.enqueue(func() {
+		n.loop.membership.revokedIssuers = credentials.RevokedIssuers
+		n.updateMemberships(nil)
+	})
+}
 
 // Lease returns the input of lease.Check.
 func (n *Node) Lease() *lease.Lease { return n.lease }

@@ -35,15 +35,31 @@ func (n *Node) verifyReport(router ids.Router, report *wirev1.WitnessReport) cor
 			*counter = nil
 		}
 	}
-	if epoch := report.ClusterEpoch; epoch.GetNumber() > 0 && !epoch.EqualVT(n.ClusterEpoch()) && !n.verifyEpoch(epoch) {
-		report.ClusterEpoch = nil
-	}
+	report.ClusterEpoch = n.selectVerifiedEpoch(report)
 	return core.RouterReport{Router: router, WitnessReport: report}
 }
 
+// ObserveEpochs takes only the signed epochs of report, whose sender therefore need not be trusted. report may be nil.
+func (n *Node) ObserveEpochs(report *wirev1.WitnessReport) {
+	if epoch := n.selectVerifiedEpoch(report); epoch.GetNumber() > n.ClusterEpoch().GetNumber() {
+		n.enqueue(func() { n.core.ObserveEpoch(epoch) })
+	}
+}
+
+// selectVerifiedEpoch returns the latest epoch of report that is this node's or that a known member has signed, or nil.
+func (n *Node) selectVerifiedEpoch(report *wirev1.WitnessReport) *wirev1.ClusterEpoch {
+	for _, epoch := range slices.Backward(append(slices.Clip(report.GetEarlierEpochs()), report.GetClusterEpoch())) {
+		if epoch.GetNumber() > 0 && (epoch.EqualVT(n.ClusterEpoch()) || n.verifyEpoch(epoch)) {
+			return epoch
+		}
+	}
+	return nil
+}
+
 func (n *Node) verifyEpoch(epoch *wirev1.ClusterEpoch) bool {
-	return slices.ContainsFunc(n.served.Load().controllers, func(controller *wirev1.ControllerInfo) bool {
-		return controller.Id == epoch.SignerId && token.VerifyClusterEpoch(controller.NodeKey, n.options.Credentials.ClusterID, epoch)
+	members := slices.Concat(token.BuildMembership(0, n.served.Load().controllers).Members, n.membership.Load().attested)
+	return slices.ContainsFunc(members, func(member *wirev1.MemberKeys) bool {
+		return member.Id == epoch.SignerId && token.VerifyClusterEpoch(member.NodeKey, n.options.Credentials.ClusterID, epoch)
 	})
 }
 

@@ -42,6 +42,23 @@ func ReadGreeting(secured *tls.Conn) Greeting {
 // Close ends the connection.
 func (g Greeting) Close() { g.wire.Close() }
 
+// SendMembershipProof answers a Hello with requests_membership, and ends the connection.
+func (g Greeting) SendMembershipProof(proof *wirev1.MembershipProof) {
+	defer g.Close()
+	_ = g.wire.SendMessage(nil, protocol.Flow{}, protocol.FlagUrgent, &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Membership{Membership: proof}})
+	g.wire.CloseAfterFlush(flushTimeout)
+	g.waitForFlush()
+}
+
+// waitForFlush reads until the connection ends, because CloseAfterFlush needs the peer's acknowledgments.
+func (g Greeting) waitForFlush() {
+	for {
+		if _, err := g.wire.ReadFrame(); err != nil {
+			return
+		}
+	}
+}
+
 // Serve returns when the connection ends. It requires Start.
 func (g *Gateway) Serve(greeting Greeting) {
 	defer greeting.Close()
@@ -55,10 +72,7 @@ func (g *Gateway) Serve(greeting Greeting) {
 	}
 	if _, coded := errors.AsType[*apierror.Error](err); coded {
 		g.refuse(greeting.wire, greeting.Peer, err)
-		// The flush needs the peer's acknowledgments.
-		for err = nil; err == nil; {
-			_, err = greeting.wire.ReadFrame()
-		}
+		greeting.waitForFlush()
 	}
 }
 

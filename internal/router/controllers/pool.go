@@ -3,7 +3,6 @@
 package controllers
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -58,6 +57,8 @@ type Pool struct {
 	SavedRootID pki.RootID
 	handler     Handler
 	witness     Witness
+	// memberships are the signed statements that lead from the configuration to later members.
+	memberships []*wirev1.MembershipStatement
 
 	sessions      []*Session
 	lastRequestID uint64
@@ -111,14 +112,14 @@ func NewPool(now clock.Instant, environment *machine.Environment, state *StateSt
 
 // Add starts a session over conn, whose other end has a certificate from issuerKey.
 func (p *Pool) Add(now clock.Instant, id ids.Controller, issuerKey []byte, conn protocol.Conn) (*Session, error) {
-	if config := p.Config(); config != nil && !bytes.Equal(p.FindController(id).GetIssuerKey(), issuerKey) {
-		return nil, fmt.Errorf("controller_id=%d is not a member at log index %d", id, config.Index)
+	if !p.IsMember(id, issuerKey) {
+		return nil, fmt.Errorf("controller_id=%d is not a member at log index %d", id, p.Config().GetIndex())
 	}
 	if slices.ContainsFunc(p.sessions, func(other *Session) bool { return other.id == id }) {
 		return nil, errors.New("the controller is connected at another address")
 	}
 	added := &Session{
-		pool: p, id: id, conn: conn, detector: liveness.NewDetector(&controlTimers, now), preference: p.Random.Uint64(), sampledAt: now,
+		pool: p, id: id, issuerKey: issuerKey, conn: conn, detector: liveness.NewDetector(&controlTimers, now), preference: p.Random.Uint64(), sampledAt: now,
 	}
 	added.timer.Fire = added.checkLiveness
 	p.Timers.Schedule(&added.timer, added.detector.Deadline())

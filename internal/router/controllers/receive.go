@@ -67,7 +67,9 @@ func (p *Pool) handleNotice(now clock.Instant, session *Session, message *wirev1
 }
 
 func (p *Pool) buildWitnessReport(receiver ids.Controller) *wirev1.WitnessReport {
-	return p.witness.BuildReport(receiver, p.ClusterEpoch(), p.FindDiskCounter(receiver), p.Clock.Now())
+	report := p.witness.BuildReport(receiver, p.ClusterEpoch(), p.FindDiskCounter(receiver), p.Clock.Now())
+	report.EarlierEpochs = p.state.EarlierEpochs
+	return report
 }
 
 func (p *Pool) handleStatus(now clock.Instant, session *Session, status *wirev1.Status) error {
@@ -155,7 +157,7 @@ func (p *Pool) handleConfig(now clock.Instant, session *Session, config *wirev1.
 	isCurrent := p.AcceptConfig(config)
 	p.handler.HandleConfig(now, config, isCurrent)
 	for _, session := range p.sessions {
-		if p.FindController(session.id) == nil {
+		if !p.IsMember(session.id, session.issuerKey) {
 			p.Remove(now, session)
 		}
 	}

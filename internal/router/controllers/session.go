@@ -48,6 +48,8 @@ type Session struct {
 	conn     protocol.Conn
 	detector liveness.Detector
 	timer    clock.Timer
+	// issuerKey is that of the controller's certificate.
+	issuerKey []byte
 	// preference orders equally near controllers. It is random for each router,
 	// which spreads the routers of a region over its controllers.
 	preference uint64

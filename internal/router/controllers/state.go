@@ -27,6 +27,8 @@ const (
 	stateFileName      = "router-state"
 	// saveInterval bounds the writes that disk counters and denials cause.
 	saveInterval = 30 * time.Second
+	// maxEarlierEpochs keeps a Hello within the size that controllers accept.
+	maxEarlierEpochs = 8
 )
 
 // StateStore holds what a router remembers about its cluster. A router can start without it, and
@@ -122,6 +124,7 @@ func (s *StateStore) FindController(id ids.Controller) *wirev1.ControllerInfo {
 func (s *StateStore) AcceptConfig(config *wirev1.RouterConfig) (isCurrent bool) {
 	isCurrent = config.Index >= s.state.Config.GetIndex()
 	if isCurrent && !config.EqualVT(s.state.Config) {
+		s.recordFormerAddresses(config)
 		s.state.Config = config
 		s.requestSave()
 	}
@@ -132,6 +135,9 @@ func (s *StateStore) AcceptConfig(config *wirev1.RouterConfig) (isCurrent bool) 
 func (s *StateStore) acceptClusterEpoch(offered *wirev1.ClusterEpoch) (hasAdvanced bool, err error) {
 	known := s.state.ClusterEpoch
 	if offered.GetNumber() > known.GetNumber() {
+		if earlier := s.state.EarlierEpochs; known != nil {
+			s.state.EarlierEpochs = append(slices.Clip(earlier[max(0, len(earlier)+1-maxEarlierEpochs):]), known)
+		}
 		s.state.ClusterEpoch = offered
 		s.requestSave()
 		return true, nil

@@ -112,6 +112,8 @@ type Core struct {
 
 	peers        []*peer
 	nextStatusAt clock.Instant
+	// attested are the members at a later index than the served one, as far as signed statements prove them.
+	attested []*wirev1.MemberKeys
 	// joinToken identifies this attempt to obtain a Raft ID.
 	joinToken         uint64
 	nextReconcileAt   clock.Instant

@@ -67,6 +67,14 @@ func (c *Core) reportRival(id ids.Controller, epoch *wirev1.ClusterEpoch) {
 	sender.rival = rival
 }
 
+// ObserveEpoch takes an epoch that a member has sent or signed.
+func (c *Core) ObserveEpoch(epoch *wirev1.ClusterEpoch) {
+	c.readClock()
+	if !c.isSuspended() {
+		c.observeEpoch(epoch)
+	}
+}
+
 // observeEpoch follows a newer epoch if this controller is a named survivor or
 // holds no data, and fences it otherwise.
 func (c *Core) observeEpoch(epoch *wirev1.ClusterEpoch) {

@@ -23,6 +23,34 @@ func (c *Core) findMember(id ids.Controller) *peerv1.Member {
 	return nil
 }
 
+func (c *Core) listMemberIDs() []uint32 {
+	var memberIDs []uint32
+	for _, member := range c.log.membership.GetMembers() {
+		memberIDs = append(memberIDs, uint32(getController(member.RaftId)))
+	}
+	return memberIDs
+}
+
+// listPossibleVoters returns the desired and the attested members, and those of the latest Raft configuration
+// that this member or a peer holds. Any of them may have become a voter after an old disk was copied.
+func (c *Core) listPossibleVoters() []ids.Controller {
+	index, memberIDs := c.log.scheduled.index, c.listMemberIDs()
+	for _, peer := range c.peers {
+		if peer.status.GetMembershipIndex() > index {
+			index, memberIDs = peer.status.MembershipIndex, peer.status.MemberIds
+		}
+	}
+	voters := []ids.Controller{c.config.Self}
+	for _, id := range memberIDs {
+		voters = append(voters, ids.Controller(id))
+	}
+	for _, controller := range c.appendAttested(c.served.Controllers) {
+		voters = append(voters, ids.Controller(controller.Id))
+	}
+	slices.Sort(voters)
+	return slices.Compact(voters)
+}
+
 func isAnyMember(*peerv1.Member) bool { return true }
 
 func (c *Core) countVoters(matches func(*peerv1.Member) bool) int {

@@ -2,6 +2,7 @@ package core
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -96,8 +97,28 @@ func (c *Core) listControllers() []*wirev1.ControllerInfo {
 	return controllers
 }
 
+// SetAttestedMembers takes the members of a later committed state, whose signatures the driver has verified.
+func (c *Core) SetAttestedMembers(members []*wirev1.MemberKeys) {
+	if !slices.EqualFunc(c.attested, members, (*wirev1.MemberKeys).EqualVT) {
+		c.attested = members
+		c.updatePeers()
+	}
+}
+
+// appendAttested appends the attested members that controllers lacks. They announce their own addresses.
+func (c *Core) appendAttested(controllers []*wirev1.ControllerInfo) []*wirev1.ControllerInfo {
+	for _, member := range c.attested {
+		if findController(controllers, ids.Controller(member.Id)) == nil {
+			controllers = append(slices.Clip(controllers), &wirev1.ControllerInfo{
+				Id: member.Id, Name: fmt.Sprintf("#%d", member.Id), NodeKey: member.NodeKey, IssuerKey: member.IssuerKey,
+			})
+		}
+	}
+	return controllers
+}
+
 func (c *Core) updatePeers() {
-	controllers := c.listControllers()
+	controllers := c.appendAttested(c.listControllers())
 	c.effects.Peers = controllers
 	for _, controller := range controllers {
 		if id := ids.Controller(controller.Id); id != c.config.Self {
@@ -146,6 +167,8 @@ func (c *Core) sendStatus(receiver *peer) {
 		StateHash:          c.served.StateHash,
 		Term:               c.disk.hardState.Term,
 		Suspension:         c.getSuspension(),
+		MemberIds:          c.listMemberIDs(),
+		MembershipIndex:    c.log.scheduled.index,
 	}
 	// Only a voter can win the election that a receiver may hold back for this log.
 	if own := c.findMember(c.config.Self); getRole(own, metadata.RaftId) == RoleVoter {

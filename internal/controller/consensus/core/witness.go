@@ -159,8 +159,11 @@ func (c *Core) verifyDisk() {
 	if witness.verified || c.disk.metadata.RaftId == 0 || c.isDiverged() {
 		return
 	}
-	heardCount, holderCount := 0, 0
+	voters, heardCount, holderCount := c.listPossibleVoters(), 0, 0
 	for _, peer := range c.peers {
+		if !slices.Contains(voters, peer.id) {
+			continue
+		}
 		if peer.status != nil {
 			heardCount++
 		}
@@ -172,8 +175,7 @@ func (c *Core) verifyDisk() {
 		witness.hasBareMajority = true
 		witness.bareMajorityAt = c.uptime
 	}
-	// Every controller counts, because any of them may have become a voter after an old disk was copied.
-	controllerCount := len(c.listControllers())
+	controllerCount := len(voters)
 	intersectsEveryMajority := holderCount >= controllerCount-controllerCount/2
 	// A cluster of one has only routers as witnesses, and none on its first start.
 	heardAll := heardCount+1 >= controllerCount && heardCount > 0
@@ -219,7 +221,7 @@ func (c *Core) isAwaitingWitness() bool {
 		return false
 	}
 	if !c.witness.verified {
-		return len(c.listControllers()) > 1
+		return len(c.listPossibleVoters()) > 1
 	}
 	return !c.renewal.hasRenewedSinceStart && slices.ContainsFunc(c.peers, func(peer *peer) bool {
 		return !c.isReachable(peer) && c.log.getEnd().isBehind(peer.firstLogEnd)

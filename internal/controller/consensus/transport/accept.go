@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -25,16 +26,12 @@ func (t *Transport) HandleConn(secured *tls.Conn) {
 }
 
 func (t *Transport) serveConn(secured *tls.Conn, conn *frameConn) error {
-	peer, err := t.authenticate(secured)
-	if err != nil {
-		return err
+	peer, refusal := t.authenticate(secured)
+	if refusal != nil && !errors.Is(refusal, errNotMember) {
+		return refusal
 	}
-	ctx, cancel := context.WithCancel(peer.ctx)
-	defer cancel()
-	context.AfterFunc(ctx, conn.close)
-
 	_ = secured.SetReadDeadline(time.Now().Add(idleTimeout))
-	payload, err := conn.readFrame()
+	payload, err := conn.readFrame(maxProofSize)
 	if err != nil {
 		return err
 	}
@@ -43,6 +40,18 @@ func (t *Transport) serveConn(secured *tls.Conn, conn *frameConn) error {
 	if err := hello.UnmarshalVT(payload); err != nil {
 		return err
 	}
+	if hello.Membership != nil {
+		t.options.ObserveProof(hello.Membership, refusal == nil && peer.ctx.Err() == nil)
+	}
+	if refusal != nil || hello.Lane == peerv1.Lane_LANE_MEMBERSHIP {
+		return errors.Join(refusal, t.sendFinalProof(conn))
+	}
+	ctx, cancel := context.WithCancel(peer.ctx)
+	defer cancel()
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, conn.close)
 	t.recordAddress(peer, hello.Address)
 	switch hello.Lane {
 	case peerv1.Lane_LANE_SNAPSHOT:
@@ -55,11 +64,7 @@ func (t *Transport) serveConn(secured *tls.Conn, conn *frameConn) error {
 	if replaced := peer.inbound[hello.Lane].Swap(conn); replaced != nil {
 		replaced.close()
 	}
-	go func() {
-		for ctx.Err() == nil && conn.sendKeepalive() == nil {
-			waitForTimeout(ctx, keepaliveInterval)
-		}
-	}()
+	go t.sendKeepalives(ctx, conn, hello.Lane)
 	id := ids.Controller(peer.info.Id)
 	err = t.receiveMessages(id, conn)
 	if peer.inbound[hello.Lane].CompareAndSwap(conn, nil) && hello.Lane == peerv1.Lane_LANE_CONTROL {
@@ -70,7 +75,7 @@ func (t *Transport) serveConn(secured *tls.Conn, conn *frameConn) error {
 
 func (t *Transport) receiveMessages(sender ids.Controller, conn *frameConn) error {
 	for {
-		payload, err := conn.readFrame()
+		payload, err := conn.readFrame(maxFrameSize)
 		if err != nil {
 			return err
 		}

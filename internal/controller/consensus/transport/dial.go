@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -31,6 +32,9 @@ func (t *Transport) dial(expected *link, address string, hello *peerv1.Hello) (*
 	}
 	conn := &frameConn{secured: secured}
 	actual, err := t.authenticate(secured)
+	if errors.Is(err, errNotMember) {
+		t.exchangeProofs(conn)
+	}
 	if err == nil && actual != expected {
 		err = fmt.Errorf("address=%s belongs to controller_id=%d, expected %d", address, actual.info.Id, expected.info.Id)
 	}
@@ -74,7 +78,11 @@ func (t *Transport) maintainLane(peer *link, lane peerv1.Lane) {
 		if address == "" {
 			continue
 		}
-		conn, secured, err := t.dial(peer, address, &peerv1.Hello{Lane: lane})
+		hello := &peerv1.Hello{Lane: lane}
+		if lane == peerv1.Lane_LANE_CONTROL {
+			hello.Membership = t.options.BuildProof()
+		}
+		conn, _, err := t.dial(peer, address, hello)
 		if err != nil {
 			if failureCount++; failureCount == 10 && lane == peerv1.Lane_LANE_CONTROL {
 				t.options.Logger.Warn("controller is unreachable", "peer", peer.info.Name, "error", err)
@@ -84,16 +92,12 @@ func (t *Transport) maintainLane(peer *link, lane peerv1.Lane) {
 		failureCount = 0
 		stop := context.AfterFunc(peer.ctx, conn.close)
 		peer.outbound[lane].Store(conn)
-		keepaliveCount := 0
-		for ; err == nil; keepaliveCount++ {
-			_ = secured.SetReadDeadline(time.Now().Add(idleTimeout))
-			_, err = conn.readFrame()
-		}
+		wasAccepted := t.receiveKeepalives(conn)
 		peer.outbound[lane].Store(nil)
 		conn.close()
 		stop()
 		// A peer that refuses this controller would otherwise pay for ten handshakes a second.
-		if keepaliveCount == 1 {
+		if !wasAccepted {
 			waitForTimeout(peer.ctx, keepaliveInterval)
 		}
 	}

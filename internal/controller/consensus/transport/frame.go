@@ -17,7 +17,7 @@ const (
 	frameMessage   = 1
 	frameKeepalive = 2
 
-	// maxFrameSize admits a whole uncommitted log. Peers are authenticated before their first frame.
+	// maxFrameSize admits a whole uncommitted log. It applies only to authenticated members.
 	maxFrameSize = 256 << 20
 	// maxQueueSize is the backlog at which a connection is closed.
 	maxQueueSize = 128 << 20
@@ -55,7 +55,7 @@ type frameConn struct {
 }
 
 // readFrame returns a payload that is valid until the next call.
-func (c *frameConn) readFrame() ([]byte, error) {
+func (c *frameConn) readFrame(maxSize int64) ([]byte, error) {
 	if c.payload.Reset(); c.payload.Cap() > maxRetainedSize {
 		c.payload = bytes.Buffer{}
 	}
@@ -64,8 +64,8 @@ func (c *frameConn) readFrame() ([]byte, error) {
 		return nil, err
 	}
 	size := int64(binary.BigEndian.Uint32(header[:]))
-	if size > maxFrameSize {
-		return nil, fmt.Errorf("frame is too large: size=%d limit=%d", size, maxFrameSize)
+	if size > maxSize {
+		return nil, fmt.Errorf("frame is too large: size=%d limit=%d", size, maxSize)
 	}
 	c.payload.Grow(int(size))
 	payload := c.payload.AvailableBuffer()[:size]

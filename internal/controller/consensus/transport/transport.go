@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -35,6 +36,9 @@ const (
 	logQueueLength = 8192
 )
 
+// errNotMember means that a certificate of the cluster's CA names a controller whose keys are unknown.
+var errNotMember = errors.New("its keys are not in the committed configuration")
+
 // Options configures a Transport. The callbacks run on its goroutines.
 type Options struct {
 	Credentials      *pki.Credentials
@@ -50,6 +54,10 @@ type Options struct {
 	Disconnected func(ids.Controller)
 	// OpenSnapshot opens the file that a peer of the given cluster epoch may copy.
 	OpenSnapshot func(epochTag uint64) (io.ReadCloser, error)
+	// BuildProof returns what is shown to every controller, even one that is then refused.
+	BuildProof func() *wirev1.MembershipProof
+	// ObserveProof receives a controller's proof, with signatures unverified. isMember says that its sender is authenticated.
+	ObserveProof func(proof *wirev1.MembershipProof, isMember bool)
 }
 
 // Transport keeps two outbound connections to each peer. It is safe for concurrent use.
@@ -97,7 +105,7 @@ func New(ctx context.Context, options Options) *Transport {
 // SetCredentials replaces the certificates for later connections.
 func (t *Transport) SetCredentials(credentials *pki.Credentials) { t.credentials.Store(credentials) }
 
-// SetPeers replaces the committed controllers, and disconnects those that are gone or have new keys.
+// SetPeers replaces the known members, and disconnects those that are gone or have new keys.
 func (t *Transport) SetPeers(controllers []*wirev1.ControllerInfo) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -163,7 +171,7 @@ func (t *Transport) authenticate(conn *tls.Conn) (*link, error) {
 	case found == nil && t.joining && !isRevoked:
 		return t.addLink(&wirev1.ControllerInfo{Id: peer.ID, Name: peer.Name, NodeKey: peer.PublicKey, IssuerKey: peer.IssuerKey}), nil
 	case found == nil || !found.hasKeys(peer.PublicKey, peer.IssuerKey):
-		return nil, fmt.Errorf("the keys of controller_id=%d name=%q are not in the committed configuration", peer.ID, peer.Name)
+		return nil, fmt.Errorf("controller_id=%d name=%q: %w", peer.ID, peer.Name, errNotMember)
 	}
 	return found, nil
 }

@@ -1,0 +1,19 @@
+package controller
+
+import (
+	"github.com/wirrin-logistics/holdfast/internal/controller/gateway"
+)
+
+// serveRouter passes on the epochs in greeting before the gateway can refuse it: a controller
+// that a recovery has excluded does not know the routers that were enrolled afterwards.
+func (c *Controller) serveRouter(greeting gateway.Greeting) {
+	if greeting.Hello != nil {
+		c.api.ObservePeer(greeting.Peer)
+		c.node.ObserveEpochs(greeting.Hello.Witness)
+	}
+	if greeting.Hello.GetRequestsMembership() {
+		greeting.SendMembershipProof(c.node.MembershipProof())
+	} else {
+		c.gateway.Load().Serve(greeting)
+	}
+}

@@ -1,0 +1,123 @@
+package controller_test
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
+	"github.com/wirrin-logistics/holdfast/internal/config/bootstrap"
+	"github.com/wirrin-logistics/holdfast/internal/controller"
+	"github.com/wirrin-logistics/holdfast/internal/controller/consensus"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/router"
+	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
+	"github.com/wirrin-logistics/holdfast/internal/testcluster"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+// routedCluster has one router, which keeps its credentials and its state on disk.
+type routedCluster struct {
+	*testcluster.Cluster
+	credentialsFile, dataDirectory string
+}
+
+func startRoutedCluster(t *testing.T, controllerCount int) *routedCluster {
+	t.Parallel()
+	c := &routedCluster{
+		Cluster:         testcluster.New(t, testcluster.Options{ControllerCount: controllerCount, Enrolled: []store.Body{&apiv1.Router{Name: "edge", Region: "east"}}}),
+		credentialsFile: filepath.Join(t.TempDir(), "router.pem"), dataDirectory: t.TempDir(),
+	}
+	if err := c.IssueCredentials(pki.RoleRouter, "edge").Save(c.credentialsFile); err != nil {
+		t.Fatal(err)
+	}
+	c.StartControllers()
+	return c
+}
+
+// startRouter returns once the router is connected to controllerCount controllers and has saved a configuration.
+func (c *routedCluster) startRouter(controllerCount int) *router.Router {
+	started := must(router.Start(router.Options{
+		Credentials: must(pki.LoadCredentials(c.credentialsFile)), CredentialsFile: c.credentialsFile,
+		DataDirectory: c.dataDirectory, ListenAddress: c.ResolveAddress("edge"), Logger: c.Logger,
+	}))
+	c.Cleanup(func() { _ = started.Close() })
+	c.WaitUntil("the router is connected", func() bool { return started.Stats().ControllersReady == controllerCount })
+	c.waitForSavedMembers(len(c.listRunning()[0].Status().Members))
+	return started
+}
+
+func (c *routedCluster) listRunning() []*controller.Controller {
+	return slices.DeleteFunc(slices.Clone(c.Controllers), func(member *controller.Controller) bool { return member == nil })
+}
+
+func (c *routedCluster) waitForSavedMembers(memberCount int) {
+	c.WaitUntil("the router has saved its configuration", func() bool {
+		state := must(controllers.LoadStateStore(c.dataDirectory, must(pki.LoadCredentials(c.credentialsFile))))
+		return len(state.Config().GetControllers()) == memberCount && state.ClusterEpoch().GetNumber() == c.listRunning()[0].Status().ClusterEpoch
+	})
+}
+
+// replaceLastController adds a controller, and removes and stops the one before it.
+func (c *routedCluster) replaceLastController() {
+	index, outputDirectory := len(c.Controllers), c.TempDir()
+	c.Files.Controllers = append(c.Files.Controllers, testcluster.RetryTransient(c, func(ctx context.Context) (bootstrap.ControllerFiles, error) {
+		return bootstrap.AddController(ctx, c.Admin, c.Files.RootKeyFile, c.DescribeMember(index), outputDirectory)
+	}))
+	c.Controllers = append(c.Controllers, nil)
+	c.StartController(index, controller.Options{})
+	c.WaitForControllers("the added controller votes", func(member *controller.Controller) bool {
+		members := member.Status().Members
+		return len(members) == 2 && members[0].Voter && members[1].Voter
+	})
+	admin := *c.Plan.Admin
+	admin.Controllers = []string{c.DescribeMember(index).Address}
+	_ = c.Admin.Close()
+	c.Admin = must(apiclient.New(&admin, apiclient.Options{}))
+	c.DeleteObject(apiv1.Kind_KIND_CONTROLLER, c.DescribeMember(index-1).Name)
+	c.WaitUntil("the replaced controller has left", func() bool { return len(c.Controllers[index].Status().Members) == 1 })
+	c.StopControllers(index - 1)
+}
+
+func TestStoppedRouterAcceptsReplacedControllers(t *testing.T) {
+	c := startRoutedCluster(t, 1)
+	_ = c.startRouter(1).Close()
+	c.replaceLastController()
+	c.replaceLastController()
+	// The write makes the commit of the last removal durable.
+	c.PutObjects(&apiv1.Identity{Name: "device"})
+	c.StopControllers(2)
+	config := c.LoadConfig(2)
+	config.ListenAddress, config.AdvertiseAddress = c.DescribeMember(0).Address, c.DescribeMember(0).Address
+	c.StartController(2, controller.Options{Config: config})
+	c.startRouter(1)
+}
+
+func TestRouterSavesAddressesOfNewControllers(t *testing.T) {
+	c := startRoutedCluster(t, 1)
+	c.startRouter(1)
+	c.replaceLastController()
+	c.WaitUntil("the credentials list only the new controller", func() bool {
+		return slices.Equal(must(pki.LoadCredentials(c.credentialsFile)).Controllers, []string{c.DescribeMember(1).Address})
+	})
+}
+
+func TestRouterFencesRemovedMajority(t *testing.T) {
+	c := startRoutedCluster(t, 3)
+	c.startRouter(3)
+	c.StopControllers(0, 1)
+	c.WaitUntil("the recovery succeeds", func() bool {
+		_, err := apiclient.Recover(t.Context(), c.LoadConfig(2).DataDirectory, &apiv1.RecoverRequest{Survivors: []string{"c3"}})
+		return err == nil
+	})
+	c.DeleteObject(apiv1.Kind_KIND_CONTROLLER, "c1")
+	c.DeleteObject(apiv1.Kind_KIND_CONTROLLER, "c2")
+	c.waitForSavedMembers(1)
+	c.StopControllers(2)
+	c.StartController(0, controller.Options{})
+	c.StartController(1, controller.Options{})
+	c.WaitForControllers("the old majority is fenced", func(member *controller.Controller) bool { return errors.Is(member.Err(), consensus.ErrFenced) })
+}

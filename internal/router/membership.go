@@ -1,0 +1,89 @@
+package router
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// formerDialInterval spaces the connections to a former controller's address.
+const formerDialInterval = 5 * time.Second
+
+var proofLimits = transport.Limits{MaxFrameSize: 1 << 20, MaxQueueSize: 1 << 20}
+
+// saveControllerAddresses makes the credentials follow the members of config, because the data directory may
+// be lost. It keeps an address that was no member's, which may be another route to one. It requires the lock.
+func (r *Router) saveControllerAddresses(config *wirev1.RouterConfig) {
+	previous := r.memberAddresses
+	r.memberAddresses = nil
+	for _, member := range config.GetControllers() {
+		r.memberAddresses = append(r.memberAddresses, member.Address)
+	}
+	updated := *r.credentials.Load()
+	addresses := slices.DeleteFunc(slices.Clone(updated.Controllers), func(address string) bool {
+		return slices.Contains(previous, address) && !slices.Contains(r.memberAddresses, address)
+	})
+	for _, address := range r.memberAddresses {
+		if !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
+	}
+	if !slices.Equal(addresses, updated.Controllers) {
+		updated.Controllers = addresses
+		r.replaceCredentials(&updated)
+	}
+}
+
+// shouldDialController requires the lock. A former controller is dialed only to fence it after a recovery.
+func (r *Router) shouldDialController(address string, dialedAt time.Time) bool {
+	if slices.Contains(r.node.Pool.FormerAddresses(), address) {
+		return r.node.Pool.ClusterEpoch() != nil && time.Since(dialedAt) >= formerDialInterval
+	}
+	return !r.node.Pool.IsComplete()
+}
+
+// checkMembership returns nil if the controller at the other end of secured is a known member. Otherwise it shows that
+// controller the cluster epoch, takes its proof of membership for the next connection, and closes secured.
+func (r *Router) checkMembership(ctx context.Context, secured *tls.Conn) error {
+	peer, err := pki.ReadPeer(secured.ConnectionState())
+	var request *wirev1.RouterMessage
+	var index uint64
+	r.runStep(func(clock.Instant) {
+		if pool := r.node.Pool; err == nil && !pool.IsMember(ids.Controller(peer.ID), peer.IssuerKey) {
+			request, index = pool.BuildMembershipRequest(), pool.Config().GetIndex()
+		}
+	})
+	if request == nil {
+		return nil
+	}
+	proof, err := requestMembershipProof(ctx, secured, request)
+	r.runStep(func(clock.Instant) { r.node.Pool.ObserveMembershipProof(proof) })
+	return errors.Join(fmt.Errorf("controller_id=%d is not a member at log index %d", peer.ID, index), err)
+}
+
+// requestMembershipProof closes secured.
+func requestMembershipProof(ctx context.Context, secured *tls.Conn, request *wirev1.RouterMessage) (*wirev1.MembershipProof, error) {
+	conn := transport.NewConn(secured, proofLimits)
+	ctx, cancel := context.WithTimeout(ctx, protocol.CloseTimeout)
+	defer cancel()
+	context.AfterFunc(ctx, conn.Close)
+	if err := conn.SendMessage(nil, protocol.Flow{}, protocol.FlagUrgent, request); err != nil {
+		return nil, err
+	}
+	reply := new(wirev1.ControllerMessage)
+	frame, err := conn.ReadFrame()
+	if err == nil {
+		err = frame.DecodeMessage(reply)
+	}
+	return reply.GetMembership(), err
+}
