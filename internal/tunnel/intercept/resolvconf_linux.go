@@ -7,13 +7,16 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 )
 
 const (
 	resolvConfPath = "/etc/resolv.conf"
-	addedSuffix    = " added the next line, and removes it when it ends\n"
+	addedSuffix    = ", and removes it when it ends\n"
+	// unnamedServer stands for the address in the comment of version 0.4.0 and earlier.
+	unnamedServer = "the next line"
 )
 
 // resolvConf makes the tunnel the first name server of a plain resolv.conf.
@@ -30,7 +33,7 @@ type resolvConf struct {
 
 // marker holds the comments with which one tunnel marks its changes.
 type marker struct {
-	// added is the line before the tunnel's nameserver line.
+	// added starts the comment before the tunnel's nameserver line. That line's address and addedSuffix follow.
 	added string
 	// disabled is the prefix of an original line that is commented out.
 	disabled string
@@ -38,21 +41,26 @@ type marker struct {
 
 func newMarker(interfaceName string) marker {
 	prefix := "# holdfast tunnel " + interfaceName
-	return marker{added: prefix + addedSuffix, disabled: prefix + " disabled: "}
+	return marker{added: prefix + " added ", disabled: prefix + " disabled: "}
 }
 
-// undo returns content without the marked changes.
+// undo returns content without the marked changes. Another program may have moved or deleted the tunnel's nameserver line.
 func (m marker) undo(content string) string {
-	var result strings.Builder
-	followsMarker := false
-	for line := range strings.Lines(content) {
-		isAdded := line == m.added || followsMarker && strings.HasPrefix(line, "nameserver ")
-		followsMarker = line == m.added
-		if !isAdded {
-			result.WriteString(strings.TrimPrefix(line, m.disabled))
+	lines := slices.Collect(strings.Lines(content))
+	for index, line := range lines {
+		server, isComment := strings.CutPrefix(strings.TrimSuffix(line, addedSuffix), m.added)
+		if !isComment {
+			lines[index] = strings.TrimPrefix(line, m.disabled)
+			continue
+		}
+		lines[index] = ""
+		if ownIndex := slices.Index(lines, "nameserver "+server+"\n"); ownIndex >= 0 {
+			lines[ownIndex] = ""
+		} else if server == unnamedServer && index+1 < len(lines) && strings.HasPrefix(lines[index+1], "nameserver ") {
+			lines[index+1] = ""
 		}
 	}
-	return result.String()
+	return strings.Join(lines, "")
 }
 
 // apply returns content with server first. The other servers stay if their queries are redirected, so that
@@ -61,7 +69,7 @@ func (m marker) apply(content string, server netip.Addr, areOthersRedirected boo
 	// Another tunnel that started later stays ahead, and forwards to this one.
 	ahead := m.cutAhead(content)
 	original := m.undo(content[len(ahead):])
-	result := ahead + m.added + "nameserver " + server.String() + "\n"
+	result := ahead + m.added + server.String() + addedSuffix + "nameserver " + server.String() + "\n"
 	for line := range strings.Lines(original) {
 		if !areOthersRedirected && len(listValues(line, "nameserver")) > 0 {
 			result += m.disabled
@@ -125,7 +133,7 @@ func (r *resolvConf) Apply(areOthersRedirected bool) error {
 }
 
 // Restore undoes Apply, also that of an earlier process.
-func (r *resolvConf) Restore() error { return editFile(r.path, newMarker(r.options.Interface).undo) }
+func (r *resolvConf) Restore() error { return newMarker(r.options.Interface).restoreFile(r.path) }
 
 // startGuard starts a shell in its own session, which neither a signal to this process's group nor one to its name reaches.
 func (r *resolvConf) startGuard() error {
@@ -160,41 +168,14 @@ func (r *resolvConf) Close() error {
 // RestoreResolver removes what the tunnel on an interface has added to resolv.conf, and the state of its redirected queries.
 func RestoreResolver(interfaceName string) error {
 	deleteDNSFlows(nil)
-	return editFile(resolvConfPath, newMarker(interfaceName).undo)
+	return newMarker(interfaceName).restoreFile(resolvConfPath)
 }
 
-// editFile overwrites the file instead of replacing it, because in a container or a network
-// namespace it is a mount point. It never leaves the file empty, and keeps its owner and links.
-func editFile(path string, edit func(string) string) error {
-	content, err := os.ReadFile(path)
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return err
+// restoreFile undoes the marked changes even if another process keeps the file open, because nothing would try again.
+func (m marker) restoreFile(path string) error {
+	err := editFile(path, m.undo)
+	if errors.Is(err, errFileBusy) {
+		return overwriteFile(path, m.undo, false)
 	}
-	if edit(string(content)) == string(content) {
-		return nil
-	}
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o644)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	// The lock orders a guard, a restarted tunnel and the tunnels of other interfaces.
-	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX); err != nil {
-		return err
-	}
-	if content, err = io.ReadAll(file); err != nil {
-		return err
-	}
-	edited := edit(string(content))
-	// The file grows first, so that a full disk fails before any text is overwritten.
-	if _, err := file.WriteAt([]byte(strings.Repeat("\n", max(0, len(edited)-len(content)))), int64(len(content))); err != nil {
-		return err
-	}
-	// Until the truncation, readers see empty lines instead of the rest of the old text.
-	padding := strings.Repeat("\n", max(0, len(content)-len(edited)))
-	if _, err := file.WriteAt([]byte(edited+padding), 0); err != nil {
-		return err
-	}
-	// A power loss must not leave the old length with the new text.
-	return errors.Join(file.Truncate(int64(len(edited))), file.Sync())
+	return err
 }

@@ -3,7 +3,10 @@ package intercept
 import (
 	"fmt"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -55,5 +58,36 @@ func TestWidenDomainsMeetsLimit(t *testing.T) {
 		if actual := widenDomains(domains, limit); !slices.Equal(actual, expected) {
 			t.Errorf("widenDomains(limit=%d) = %v, expected %v", limit, actual, expected)
 		}
+	}
+}
+
+func TestUndoRemovesOnlyOwnNameServer(t *testing.T) {
+	const ownLine, otherLine = "nameserver 198.18.0.2\n", "nameserver 192.0.2.53\n"
+	own := newMarker("holdfast0")
+	comment := strings.TrimSuffix(own.apply("", netip.MustParseAddr("198.18.0.2"), true), ownLine)
+	for _, content := range []string{
+		comment + otherLine, comment + otherLine + ownLine, ownLine + comment + otherLine,
+		// Version 0.4.0 left this after a power loss.
+		"# holdfast tunnel holdfast0 added the next line, and removes it when it ends\n" + ownLine + otherLine,
+	} {
+		if restored := own.undo(content); restored != otherLine {
+			t.Errorf("undo(%q) = %q, expected %q", content, restored, otherLine)
+		}
+	}
+}
+
+func TestEditLeavesFileThatAnotherProgramIsWriting(t *testing.T) {
+	t.Parallel()
+	const expected = "nameserver 192.0.2.53\n"
+	file := &resolvConf{path: filepath.Join(t.TempDir(), "resolv.conf"), options: Options{Interface: DefaultInterface, Range: DefaultRange}}
+	writer := mustSucceed(os.Create(file.path))
+	_ = file.Apply(true)
+	mustSucceed(writer.WriteString(expected))
+	writer.Close()
+	if err := file.Close(); err != nil {
+		t.Fatal(err)
+	}
+	if actual := string(mustSucceed(os.ReadFile(file.path))); actual != expected {
+		t.Errorf("content = %q, expected %q", actual, expected)
 	}
 }
