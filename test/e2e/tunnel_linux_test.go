@@ -384,3 +384,32 @@ func TestEveryNameServerAnswersCoveredNamesThroughTunnel(t *testing.T) {
 	s.removeTunnel()
 	requireNoError(t, s.laptop.checkOutput("getent hosts a.site12.example", "192.0.2.80"))
 }
+
+func TestRestartResetsConnectionsOfCrashedTunnel(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startGatewaySite(t)
+	tunnel := s.startTunnel("tunnel")
+	waitForEchoes(t, "start", s.listOutboundRoutes())
+	var clients []net.Conn
+	for _, current := range s.listOutboundRoutes() {
+		waitUntil(t, convergenceTimeout, "a connection is open", func() error {
+			conn, err := current.dial("tcp", echoPort)
+			if err == nil {
+				clients = append(clients, conn)
+				err = conn.(*net.TCPConn).SetKeepAlive(false)
+			}
+			return err
+		})
+	}
+	tunnel.Kill()
+	s.startTunnel("restarted")
+	for _, conn := range clients {
+		_ = conn.SetDeadline(time.Now().Add(convergenceTimeout))
+		if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, syscall.ECONNRESET) {
+			t.Fatalf("Read = %v, expected ECONNRESET", err)
+		}
+		conn.Close()
+	}
+}

@@ -91,6 +91,8 @@ type system interface {
 	SetRoutes(prefixes []netip.Prefix) error
 	// ListRoutes returns the prefixes of the last SetRoutes, which an earlier process may have called.
 	ListRoutes() ([]netip.Prefix, error)
+	// ListConnections returns the TCP connections to the prefixes of ListRoutes, as far as the system tracks them.
+	ListConnections() []tunnel.FlowKey
 	// ListLocalSubnets returns the addresses of the other interfaces, each with its prefix length.
 	ListLocalSubnets() ([]netip.Prefix, error)
 	// SetResolver sends the queries for at least the covered names to the tunnel.
@@ -117,6 +119,8 @@ type Tunnel struct {
 	options Options
 	device  device
 	names   *nameTable
+	// orphans holds the connections that an earlier process left open.
+	orphans []tunnel.FlowKey
 	// table is nil until there are saved or current services.
 	table atomic.Pointer[address.Table]
 	// nameServers holds the last forwarders of system.ListNameServers.
@@ -157,7 +161,7 @@ func newTunnel(options Options, device device, system system) *Tunnel {
 	t := &Tunnel{
 		options: options, device: device, system: system, excludedAddresses: map[netip.Addr]bool{},
 		names: loadNameTable(options.Range, options.NamesFile, options.Logger), rangeWarning: rate.Sometimes{Interval: time.Minute},
-		resolver: resolverSettings{domains: []string{address.Zone}},
+		resolver: resolverSettings{domains: []string{address.Zone}}, orphans: system.ListConnections(),
 	}
 	if services, err := loadServices(options.ServicesFile); err == nil {
 		t.adoptServices(services)
@@ -194,6 +198,7 @@ func (t *Tunnel) Serve(ctx context.Context, dial tunnel.DialFunc, onReady func()
 		return err
 	}
 	defer stack.Close()
+	stack.ResetOrphans(t.orphans)
 	service, err := startDNS(t, stack)
 	if err != nil {
 		return err

@@ -22,6 +22,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/config/address"
+	"github.com/wirrin-logistics/holdfast/internal/tunnel"
 	"github.com/wirrin-logistics/holdfast/internal/tunnel/relay"
 )
 
@@ -54,7 +55,8 @@ func (*fakeSystem) WatchChanges() <-chan struct{}             { return nil }
 func (s *fakeSystem) ListNameServers() (forwarders, others []netip.AddrPort) {
 	return s.nameServers, nil
 }
-func (*fakeSystem) Close() error { return nil }
+func (*fakeSystem) ListConnections() []tunnel.FlowKey { return nil }
+func (*fakeSystem) Close() error                      { return nil }
 
 // fixture runs a Tunnel whose device leads to a second userspace stack instead of the kernel.
 type fixture struct {

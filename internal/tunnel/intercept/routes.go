@@ -60,6 +60,10 @@ func preferRoutes(routes, subnets []netip.Prefix) []netip.Prefix {
 	return append(slices.DeleteFunc(subnets, hasRoute), routes...)
 }
 
+func containsAddress(prefixes []netip.Prefix, ip netip.Addr) bool {
+	return slices.ContainsFunc(prefixes, func(prefix netip.Prefix) bool { return prefix.Contains(ip) })
+}
+
 func toHostPrefix(ip netip.Addr) netip.Prefix { return netip.PrefixFrom(ip.WithZone(""), ip.BitLen()) }
 
 // subtractPrefixes appends what remains of prefix without the holes that lie within it.

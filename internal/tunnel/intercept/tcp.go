@@ -12,6 +12,8 @@ import (
 
 	"gvisor.dev/gvisor/pkg/tcpip"
 	"gvisor.dev/gvisor/pkg/tcpip/adapters/gonet"
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/stack"
 	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
 	"gvisor.dev/gvisor/pkg/waiter"
 
@@ -86,6 +88,28 @@ func (s *packetStack) completeHandshake(ctx context.Context, client netip.Addr, 
 		}
 	})()
 	return request.CreateEndpoint(events)
+}
+
+// ResetOrphans ends connections that the stack of an earlier process had. A reset needs the sequence number that the client expects.
+// The client reveals that in its reply to a segment outside its window, and the stack resets the unknown connection.
+func (s *packetStack) ResetOrphans(connections []tunnel.FlowKey) {
+	for _, connection := range connections {
+		// No window holds both numbers.
+		for _, sequenceNumber := range []uint32{0, 1 << 31} {
+			probe := encodeSegment(connection.Destination, connection.Source, header.TCPFields{SeqNum: sequenceNumber, Flags: header.TCPFlagAck})
+			s.link.device.WritePacket(stack.GSO{}, len(probe), [][]byte{probe})
+		}
+	}
+}
+
+// encodeSegment returns an IP packet with no payload.
+func encodeSegment(source, destination netip.AddrPort, fields header.TCPFields) []byte {
+	fields.SrcPort, fields.DstPort, fields.DataOffset = source.Port(), destination.Port(), header.TCPMinimumSize
+	segment := header.TCP(make([]byte, header.TCPMinimumSize))
+	segment.Encode(&fields)
+	segment.SetChecksum(^segment.CalculateChecksum(header.PseudoHeaderChecksum(
+		header.TCPProtocolNumber, toStackAddress(source.Addr()), toStackAddress(destination.Addr()), header.TCPMinimumSize)))
+	return append(encodeIPHeader(source.Addr(), destination.Addr(), header.TCPProtocolNumber, len(segment), 0), segment...)
 }
 
 // WaitForConnections returns once every TCP connection has ended. It requires that s.ctx has ended.

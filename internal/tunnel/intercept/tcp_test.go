@@ -22,11 +22,7 @@ import (
 )
 
 func encodeSYN(source, destination netip.AddrPort) []byte {
-	segment := header.TCP(make([]byte, header.TCPMinimumSize))
-	segment.Encode(&header.TCPFields{SrcPort: source.Port(), DstPort: destination.Port(), DataOffset: header.TCPMinimumSize, Flags: header.TCPFlagSyn, WindowSize: 1000})
-	segment.SetChecksum(^segment.CalculateChecksum(header.PseudoHeaderChecksum(
-		header.TCPProtocolNumber, toStackAddress(source.Addr()), toStackAddress(destination.Addr()), header.TCPMinimumSize)))
-	return append(encodeIPHeader(source.Addr(), destination.Addr(), header.TCPProtocolNumber, len(segment), 0), segment...)
+	return encodeSegment(source, destination, header.TCPFields{Flags: header.TCPFlagSyn, WindowSize: 1000})
 }
 
 func TestUnfinishedHandshakesAreBoundedAndDoNotDelayExit(t *testing.T) {
