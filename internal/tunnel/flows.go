@@ -65,6 +65,7 @@ type Flows struct {
 
 type flow struct {
 	key    FlowKey
+	route  address.Route
 	cancel context.CancelFunc
 	// usedAt is the time of the last datagram in either direction.
 	usedAt time.Time
@@ -104,6 +105,21 @@ func (f *Flows) Send(ctx context.Context, key FlowKey, payload []byte) bool {
 		_, _ = conn.Write(payload)
 	}
 	return true
+}
+
+// DropOutdatedRoutes ends each flow for which FindRoute now has another result. Its next datagram starts a new one.
+func (f *Flows) DropOutdatedRoutes() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.table == nil {
+		return
+	}
+	for key, current := range f.table.All() {
+		if route, found := f.FindRoute(key); !found || route != current.route {
+			current.cancel()
+			f.removeFlow(current)
+		}
+	}
 }
 
 func (f *Flows) markUsed(current *flow) {
@@ -151,20 +167,20 @@ func (f *Flows) getOrStartFlow(ctx context.Context, key FlowKey) *flow {
 	if !found {
 		return nil
 	}
-	started := &flow{key: key}
+	started := &flow{key: key, route: route}
 	ctx, started.cancel = context.WithCancel(ctx)
 	if evicted, didEvict := f.table.Add(key.Source.Addr(), key, started); didEvict {
 		evicted.cancel()
 	}
-	go f.runFlow(ctx, started, route)
+	go f.runFlow(ctx, started)
 	return started
 }
 
 // runFlow dials again whenever the flow's connection has ended and a datagram waits.
-func (f *Flows) runFlow(ctx context.Context, current *flow, route address.Route) {
+func (f *Flows) runFlow(ctx context.Context, current *flow) {
 	defer current.cancel()
 	for hasPending := true; hasPending; {
-		if pause := f.useConnection(ctx, current, route); pause > 0 && ctx.Err() == nil {
+		if pause := f.useConnection(ctx, current); pause > 0 && ctx.Err() == nil {
 			select {
 			case <-ctx.Done():
 			case <-time.After(pause):
@@ -188,8 +204,8 @@ func (f *Flows) removeFlow(ended *flow) {
 }
 
 // useConnection dials, relays replies until the connection ends, and returns the least time before the next dial.
-func (f *Flows) useConnection(ctx context.Context, current *flow, route address.Route) (pause time.Duration) {
-	conn, err := f.Dial.DialFor(ctx, current.key.Source, address.UDP, route, f.Logger)
+func (f *Flows) useConnection(ctx context.Context, current *flow) (pause time.Duration) {
+	conn, err := f.Dial.DialFor(ctx, current.key.Source, address.UDP, current.route, f.Logger)
 	f.finishDial(current, conn, err)
 	if err != nil {
 		if ctx.Err() == nil {

@@ -93,6 +93,12 @@ func (t *Table) Lookup(network string, destination Destination) (Route, bool) {
 	return Route{}, false
 }
 
+// Covers reports whether the service of route, which another Table may have returned, covers its destination.
+func (t *Table) Covers(network string, route Route) bool {
+	service, host := t.byName[route.Service], route.Destination.Host
+	return service != nil && service.Ranges.CoversPort(network, route.Destination.Port) && (host.IsZero() || service.Ranges.CoversHost(host))
+}
+
 // HasHost reports whether Lookup succeeds for host on some port.
 func (t *Table) HasHost(host Host) bool {
 	for range t.listCandidates(host) {

@@ -134,6 +134,8 @@ type Tunnel struct {
 	mutex sync.Mutex
 	// system is nil after Close.
 	system system
+	// stack is nil before Serve.
+	stack *packetStack
 	// subnets is what to intercept, before exclusions.
 	subnets []netip.Prefix
 	// resolver has no listenFor until the DNS server runs, so that queries may be sent to it.
@@ -224,7 +226,7 @@ func (t *Tunnel) Serve(ctx context.Context, dial tunnel.DialFunc, onReady func()
 func (t *Tunnel) startResolver(service *dnsService) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.resolver.listenFor = service.ListenFor
+	t.stack, t.resolver.listenFor = service.stack, service.ListenFor
 	return t.system.SetResolver(t.resolver)
 }
 
@@ -263,6 +265,9 @@ func (t *Tunnel) adoptServices(services []Service) {
 	t.coveredNames = listCoveredNames(services)
 	t.names.Reserve(t.coveredNames.exact)
 	t.table.Store(table)
+	if t.stack != nil {
+		t.stack.DropOutdatedRoutes(table)
+	}
 	t.subnets = table.ListSubnets()
 	t.resolver.domains = table.ListDomains()
 	t.resolver.hasSingleLabelName = slices.ContainsFunc(t.coveredNames.exact, func(name string) bool { return !strings.Contains(name, ".") })

@@ -255,3 +255,22 @@ func TestDNSAnswersServicesAndForwardsOtherNames(t *testing.T) {
 		}
 	}
 }
+
+func TestMovedAddressLeavesItsFormerService(t *testing.T) {
+	f := startFixture(t)
+	stream := f.connect("tcp", "10.20.0.7:9100")
+	f.accept("printers 10.20.0.7:9100")
+	flow := f.connect("udp", "10.20.0.7:161")
+	_, _ = flow.Write([]byte("before"))
+	former := f.accept("printers 10.20.0.7:161")
+	mustSucceed(former.Read(make([]byte, 16)))
+	f.SetServices([]Service{{"new", []string{"10.20.0.7"}, []string{"tcp/9100", "udp/161"}}})
+	_, _ = flow.Write([]byte("after"))
+	if received, err := io.ReadAll(former); len(received) > 0 || err != nil {
+		t.Fatalf("the former server got %q, %v; expected the flow's end", received, err)
+	}
+	f.accept("new 10.20.0.7:161")
+	if _, err := io.ReadAll(stream); err == nil || !strings.Contains(err.Error(), "reset") {
+		t.Errorf("ReadAll = %v, expected a reset", err)
+	}
+}

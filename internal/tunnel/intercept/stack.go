@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"sync"
 	"sync/atomic"
 
 	"gvisor.dev/gvisor/pkg/buffer"
@@ -61,6 +62,12 @@ type packetStack struct {
 	windows                 windowBudget
 	// datagramCount supplies the IP fragment IDs of UDP replies.
 	datagramCount atomic.Uint32
+	// streams is the set of the *routedStream of each entry of connections.
+	streams sync.Map
+
+	// deliveryMutex guards isClosed, and is held during a delivery. A closed stack deadlocks at its second IP fragment.
+	deliveryMutex sync.Mutex
+	isClosed      bool
 }
 
 func newPacketStack(ctx context.Context, device device, findRoute routeFunc, dial tunnel.DialFunc, logger *slog.Logger) (*packetStack, error) {
@@ -85,6 +92,8 @@ func newPacketStack(ctx context.Context, device device, findRoute routeFunc, dia
 		s.stack.SetTransportProtocolOption(tcp.ProtocolNumber, new(tcpip.TCPRecovery(0))),
 		s.stack.SetTransportProtocolOption(tcp.ProtocolNumber, &tcpip.TCPSendBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: maxWindow, Max: maxWindow}),
 		s.stack.SetTransportProtocolOption(tcp.ProtocolNumber, &tcpip.TCPReceiveBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: 2 * maxWindow, Max: 2 * maxWindow}),
+		// An endpoint in TIME_WAIT passes a new SYN to a listener and never to a forwarder, so it would block the client's port.
+		s.stack.SetTransportProtocolOption(tcp.ProtocolNumber, new(tcpip.TCPTimeWaitTimeoutOption(0))),
 		s.stack.CreateNIC(nicID, s.link),
 		s.stack.SetPromiscuousMode(nicID, true),
 		s.stack.SetSpoofing(nicID, true),
@@ -102,7 +111,23 @@ func newPacketStack(ctx context.Context, device device, findRoute routeFunc, dia
 }
 
 // Close aborts what is still open.
-func (s *packetStack) Close() { s.stack.Close() }
+func (s *packetStack) Close() {
+	s.deliveryMutex.Lock()
+	s.isClosed = true
+	s.deliveryMutex.Unlock()
+	s.stack.Close()
+}
+
+// DropOutdatedRoutes follows a change of the services to table. A UDP flow continues at the service that now wins.
+// A stream cannot move, so it is reset only if its own service no longer covers it.
+func (s *packetStack) DropOutdatedRoutes(table *address.Table) {
+	s.flows.DropOutdatedRoutes()
+	for key := range s.streams.Range {
+		if stream := key.(*routedStream); !table.Covers(address.TCP, stream.route) {
+			stream.cancel()
+		}
+	}
+}
 
 // AddAddress lets servers inside the stack listen at an IPv4 address.
 func (s *packetStack) AddAddress(ip netip.Addr) error {
@@ -143,6 +168,11 @@ func (s *packetStack) ReadPackets() error {
 }
 
 func (s *packetStack) deliverPacket(data []byte) {
+	s.deliveryMutex.Lock()
+	defer s.deliveryMutex.Unlock()
+	if s.isClosed {
+		return
+	}
 	protocol := ipv4.ProtocolNumber
 	if header.IPVersion(data) == header.IPv6Version {
 		protocol = ipv6.ProtocolNumber

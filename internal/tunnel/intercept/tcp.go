@@ -29,6 +29,11 @@ const (
 	handshakeTimeout = 10 * time.Second
 )
 
+type routedStream struct {
+	route  address.Route
+	cancel context.CancelFunc
+}
+
 // handleConnect answers a SYN only after the host has reached its server, and refuses it
 // otherwise. A program that writes and exits therefore never reports a lost job as sent.
 func (s *packetStack) handleConnect(request *tcp.ForwarderRequest) {
@@ -40,7 +45,12 @@ func (s *packetStack) handleConnect(request *tcp.ForwarderRequest) {
 		request.Complete(true)
 		return
 	}
-	connection := s.connections.Start(s.ctx, source.Addr())
+	ctx, cancel := context.WithCancel(s.ctx)
+	defer cancel()
+	stream := &routedStream{route, cancel}
+	s.streams.Store(stream, true)
+	defer s.streams.Delete(stream)
+	connection := s.connections.Start(ctx, source.Addr())
 	defer connection.Finish()
 	outgoing, err := s.dial.DialFor(connection.Context, source, address.TCP, route, s.logger)
 	if err != nil {

@@ -36,7 +36,7 @@ func TestUnfinishedHandshakesAreBoundedAndDoNotDelayExit(t *testing.T) {
 	}
 	// Nobody reads the device's output, so no SYN-ACK is answered.
 	device := &queuedDevice{outbound: make(chan []byte, 2*maxHandshakes)}
-	s := mustSucceed(newPacketStack(ctx, device, func(string, netip.AddrPort) (address.Route, bool) { return address.Route{}, true }, dial, discardLogger))
+	s := mustSucceed(newPacketStack(ctx, device, routeEverything, dial, discardLogger))
 	defer s.Close()
 	connect := func(client string, port int) net.Conn {
 		s.deliverPacket(encodeSYN(netip.AddrPortFrom(netip.MustParseAddr(client), uint16(port)), netip.MustParseAddrPort("10.20.0.7:9100")))
@@ -108,5 +108,78 @@ func TestUnassignedAddressOfRangeIsExplained(t *testing.T) {
 	}
 	if strings.Count(log.String(), "--range") != 1 {
 		t.Errorf("log = %q, expected one warning that names --range", &log)
+	}
+}
+
+func routeEverything(string, netip.AddrPort) (address.Route, bool) { return address.Route{}, true }
+
+func TestSourcePortIsReusableAfterServerClosedFirst(t *testing.T) {
+	client, server := netip.MustParseAddrPort("192.0.2.1:721"), netip.MustParseAddrPort("10.20.0.7:515")
+	dial := func(context.Context, string, address.Route) (net.Conn, error) {
+		near, far := net.Pipe()
+		return near, far.Close()
+	}
+	device := &queuedDevice{outbound: make(chan []byte, 64)}
+	s := mustSucceed(newPacketStack(t.Context(), device, routeEverything, dial, discardLogger))
+	defer s.Close()
+	timeout := time.After(testTimeout)
+	// exchange repeats request until a segment has the expected flag.
+	exchange := func(request header.TCPFields, expected header.TCPFlags) header.TCP {
+		request.WindowSize = 1000
+		for retransmission := time.After(0); ; {
+			select {
+			case packet := <-device.outbound:
+				if segment := header.TCP(header.IPv4(packet).Payload()); segment.Flags().Contains(expected) {
+					return segment
+				}
+			case <-retransmission:
+				s.deliverPacket(encodeSegment(client, server, request))
+				retransmission = time.After(200 * time.Millisecond)
+			case <-timeout:
+				t.Fatalf("request=%+v got no segment with flags=%q", request, expected)
+			}
+		}
+	}
+	for _, start := range []uint32{1000, 1000000} {
+		next := exchange(header.TCPFields{SeqNum: start, Flags: header.TCPFlagSyn}, header.TCPFlagSyn).SequenceNumber() + 1
+		exchange(header.TCPFields{SeqNum: start + 1, AckNum: next, Flags: header.TCPFlagAck}, header.TCPFlagFin)
+		exchange(header.TCPFields{SeqNum: start + 1, AckNum: next + 1, Flags: header.TCPFlagAck | header.TCPFlagFin}, header.TCPFlagAck)
+	}
+}
+
+func TestUploadAfterServersHalfCloseArrivesWhole(t *testing.T) {
+	f := startFixture(t)
+	for range 20 {
+		client, server := f.connect("tcp", "10.20.0.7:9100"), f.accept("printers 10.20.0.7:9100")
+		_ = server.(*net.TCPConn).CloseWrite()
+		_, _ = io.ReadAll(client)
+		const size = 200000
+		go func() {
+			_, _ = client.Write(make([]byte, size))
+			client.Close()
+		}()
+		if received, err := io.ReadAll(server); len(received) != size || err != nil {
+			t.Fatalf("ReadAll = %d bytes, %v; expected %d and EOF", len(received), err, size)
+		}
+	}
+}
+
+func TestFragmentsAfterCloseDoNotBlock(t *testing.T) {
+	s := mustSucceed(newPacketStack(t.Context(), &queuedDevice{}, routeEverything, nil, discardLogger))
+	fragment := header.IPv4(append(encodeIPHeader(netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("10.20.0.7"), header.UDPProtocolNumber, 16, 1), make([]byte, 16)...))
+	fragment.SetFlagsFragmentOffset(header.IPv4FlagMoreFragments, 0)
+	fragment.SetChecksum(0)
+	fragment.SetChecksum(^fragment.CalculateChecksum())
+	s.Close()
+	delivered := make(chan struct{})
+	go func() {
+		defer close(delivered)
+		s.deliverPacket(fragment)
+		s.deliverPacket(fragment)
+	}()
+	select {
+	case <-delivered:
+	case <-time.After(testTimeout):
+		t.Error("the reader of packets is blocked")
 	}
 }
