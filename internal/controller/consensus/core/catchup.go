@@ -23,6 +23,9 @@ const (
 type catchUpState struct {
 	// retryAt is the earliest time for the next request.
 	retryAt clock.Instant
+	// source is the peer whose reply to the request before requestMark is awaited, or nil.
+	source      *peer
+	requestMark laneMark
 	// fetchEpochTag is the cluster epoch of the snapshot being fetched.
 	fetching      bool
 	fetchEpochTag uint64
@@ -59,6 +62,9 @@ func (c *Core) requestCatchUp() {
 		c.served.Index < tail.index || c.isDiskStalled() || c.isSuspended() {
 		return
 	}
+	if c.isReachable(state.source) && !c.differsFrom(state.source.id) && !c.pollLane(state.source, state.requestMark) {
+		return
+	}
 	var source *peer
 	for _, peer := range c.peers {
 		// A peer without quorum may be about to be fenced, and an empty disk that copied it would be too.
@@ -73,6 +79,7 @@ func (c *Core) requestCatchUp() {
 		return
 	}
 	state.retryAt, source.catchUpAskedAt = c.now.Add(catchUpTimeout), c.now
+	state.source, state.requestMark = source, source.lane.getMark()
 	c.sendMessage(source, &peerv1.Message{Body: &peerv1.Message_CatchUpRequest{
 		CatchUpRequest: &peerv1.CatchUpRequest{AfterIndex: tail.index, AfterTerm: tail.term},
 	}})
@@ -96,11 +103,16 @@ func (c *Core) answerCatchUp(sender *peer, request *peerv1.CatchUpRequest) {
 			reply.Entries, size = append(reply.Entries, entry), size+len(entry.Data)+entryOverhead
 		}
 	}
-	c.sendMessage(sender, &peerv1.Message{Body: &peerv1.Message_CatchUpReply{CatchUpReply: reply}})
+	if len(reply.Entries) == 0 || c.admitReply(sender, &sender.lane.catchUpReply, after) {
+		c.sendMessage(sender, &peerv1.Message{Body: &peerv1.Message_CatchUpReply{CatchUpReply: reply}})
+	}
 }
 
 func (c *Core) handleCatchUpReply(sender *peer, reply *peerv1.CatchUpReply) {
 	state := &c.catchUp
+	if state.source == sender {
+		state.source = nil
+	}
 	switch {
 	case reply.GetDiverged() && GetEpochNumber(c.history.getTail().index) == c.disk.metadata.Epoch.GetNumber():
 		c.recordDivergence(sender)

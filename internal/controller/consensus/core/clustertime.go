@@ -85,6 +85,10 @@ func (c *Core) tickTime() {
 }
 
 func (c *Core) answerTimeRequest(sender *peer, request *peerv1.TimeRequest) {
+	if request.GetBarrier() {
+		sender.lane.receivedNonce = request.Nonce
+		return
+	}
 	c.sendMessage(sender, &peerv1.Message{
 		TimeNs: c.getClusterTime(),
 		Body:   &peerv1.Message_TimeReply{TimeReply: &peerv1.TimeReply{Nonce: request.GetNonce(), WallMs: c.config.Clock.Wall().UnixMilli()}},
@@ -92,6 +96,7 @@ func (c *Core) answerTimeRequest(sender *peer, request *peerv1.TimeRequest) {
 }
 
 func (c *Core) handleTimeReply(sender *peer, reply *peerv1.TimeReply, peerTime int64) {
+	sender.lane.observeReply(reply.GetNonce())
 	if c.time.source == timeFromCluster || reply.GetNonce() != c.time.queryNonce || c.now.Sub(c.time.querySentAt) > timeQueryInterval {
 		return
 	}

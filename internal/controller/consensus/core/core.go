@@ -52,7 +52,7 @@ func (m Message) Lane() peerv1.Lane {
 	case *peerv1.Message_Forward, *peerv1.Message_CatchUpReply, *peerv1.Message_TailReply:
 		return peerv1.Lane_LANE_LOG
 	}
-	if m.Raft.GetType() == raftpb.MsgApp {
+	if m.Raft.GetType() == raftpb.MsgApp || m.Body.GetTimeRequest().GetBarrier() || m.Body.GetTimeReply().GetBarrier() {
 		return peerv1.Lane_LANE_LOG
 	}
 	return peerv1.Lane_LANE_CONTROL
@@ -292,6 +292,7 @@ func (c *Core) Flush() Effects {
 		}
 		c.handleReady(c.raft.Ready())
 	}
+	c.answerBarriers()
 	c.startBatch()
 	effects := c.effects
 	c.effects = Effects{Messages: effects.Messages[:0]}

@@ -123,6 +123,12 @@ func (c *Core) checkDeadline(request *openRequest, unsentLimit, inFlightLimit ti
 	case c.raft != nil && c.getTerm() == request.forwardTerm && c.now.Sub(request.changedAt) < forwardRetryDelay:
 		// A large write may be in the log but slow to apply, and a duplicate would add to that work.
 		request.required.index = c.log.getLastIndex()
+	case c.raft != nil && c.getTerm() == request.forwardTerm && request.forwardMark != 0:
+		// The write may be on its way to the leader, or on its way back as an entry.
+		request.required.index = c.log.getLastIndex()
+		if leader := c.findPeer(getController(c.election.leader)); leader != nil && c.pollLane(leader, request.forwardMark) {
+			request.forwardMark = 0
+		}
 	case c.election.leader != raft.None && c.renewal.quorumAt > request.changedAt &&
 		(c.getTerm() != request.forwardTerm || c.hasApplied(request.required)):
 		c.queueForward(request)

@@ -40,6 +40,8 @@ type peer struct {
 	// rival means that the peer's last Status had another epoch of the same number.
 	rival bool
 
+	lane logLane
+
 	// snapshotTo is the Raft ID of an unanswered MsgSnap, or 0.
 	snapshotTo     uint64
 	snapshotSentAt clock.Instant

@@ -150,6 +150,8 @@ func (c *Core) handleRaftMessage(envelope Message) {
 		if isVoteRequest && !c.mayElect(position{message.GetIndex(), message.GetLogTerm()}) {
 			return
 		}
+	case raftpb.MsgAppResp:
+		c.findOrAddPeer(envelope.Peer).lane.observeAppendResponse(message)
 	case raftpb.MsgReadIndex:
 		if c.time.source != timeFromCluster {
 			return
@@ -215,7 +217,7 @@ func (c *Core) sendRaftMessage(message *raftpb.Message) {
 	case raftpb.MsgSnap:
 		receiver.snapshotTo, receiver.snapshotSentAt = message.GetTo(), c.now
 	}
-	if receiver.status != nil {
+	if receiver.status != nil && (message.GetType() != raftpb.MsgApp || c.admitAppend(receiver, message)) {
 		c.sendEnvelope(receiver, body, message)
 	}
 }

@@ -242,7 +242,9 @@ func (c *Core) answerTailRequest(sender *peer, request *peerv1.TailRequest) {
 	if reply.CommittedIndex <= request.GetAfterIndex() {
 		reply.Entries = c.readTail(position{request.GetAfterIndex(), request.GetAfterTerm()})
 	}
-	c.sendMessage(sender, &peerv1.Message{Body: &peerv1.Message_TailReply{TailReply: reply}})
+	if len(reply.Entries) == 0 || c.admitReply(sender, &sender.lane.tailReply, position{request.GetAfterIndex(), request.GetAfterTerm()}) {
+		c.sendMessage(sender, &peerv1.Message{Body: &peerv1.Message_TailReply{TailReply: reply}})
+	}
 }
 
 func (c *Core) handleTailReply(sender *peer, reply *peerv1.TailReply) {

@@ -85,6 +85,8 @@ type openRequest struct {
 	// A write may be in a log once proposal is set.
 	proposal    []byte
 	forwardTerm uint64
+	// forwardMark is nonzero while the last forwarding may be in transit.
+	forwardMark laneMark
 	// changedAt is the last forwarding, then the time of the outcome.
 	changedAt clock.Instant
 	outcome   replica.Outcome
@@ -216,22 +218,26 @@ func (c *Core) startWrite(request *openRequest) {
 }
 
 func (c *Core) queueForward(request *openRequest) {
-	request.forwardTerm, request.changedAt = c.getTerm(), c.now
+	request.forwardTerm, request.forwardMark, request.changedAt = c.getTerm(), 0, c.now
 	c.requests.unsent = append(c.requests.unsent, request)
 }
 
 // forwardWrites sends the queued writes to the leader, in few messages.
 func (c *Core) forwardWrites() {
 	for unsent := c.requests.unsent; len(unsent) > 0; {
+		leader := c.findPeer(getController(c.election.leader))
 		forward := &peerv1.Forward{Term: c.getTerm(), TimeMs: c.getClusterTime() / int64(time.Millisecond)}
 		for size := 0; len(unsent) > 0 && size < maxMessageSize; unsent = unsent[1:] {
 			if proposal := unsent[0].proposal; proposal != nil {
 				forward.Proposals, size = append(forward.Proposals, proposal), size+len(proposal)
 			}
+			if leader != nil {
+				unsent[0].forwardMark = leader.lane.getMark()
+			}
 		}
 		if c.election.isLeader {
 			c.proposeForwarded(forward)
-		} else if leader := c.findPeer(getController(c.election.leader)); leader != nil {
+		} else if leader != nil {
 			c.sendMessage(leader, &peerv1.Message{Body: &peerv1.Message_Forward{Forward: forward}})
 		}
 	}

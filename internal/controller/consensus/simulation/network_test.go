@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/core"
+	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
 )
 
 // idLimit exceeds every controller ID.
@@ -15,8 +16,31 @@ type cut struct {
 	heldUntil time.Duration
 }
 
+// line carries the entries and proposals that a machine receives, one message at a time.
+type line struct {
+	// bytesPerSecond is 0 for no limit.
+	bytesPerSecond int
+	byteCount      int
+	busyUntil      time.Duration
+}
+
+// transmit returns when message has passed the line, if it reaches it at start.
+func (l *line) transmit(message core.Message, start time.Duration) time.Duration {
+	size := message.Body.GetForward().SizeVT() + message.Body.GetCatchUpReply().SizeVT() + message.Body.GetTailReply().SizeVT()
+	for _, entry := range message.Raft.GetEntries() {
+		size += len(entry.Data)
+	}
+	l.byteCount += size
+	if l.bytesPerSecond == 0 || message.Lane() != peerv1.Lane_LANE_LOG {
+		return start
+	}
+	l.busyUntil = max(l.busyUntil, start) + time.Duration(size)*time.Second/time.Duration(l.bytesPerSecond)
+	return l.busyUntil
+}
+
 type network struct {
-	cuts [idLimit][idLimit]cut
+	lines [idLimit]line
+	cuts  [idLimit][idLimit]cut
 	// arrivals keeps each sender, receiver and lane in order.
 	arrivals [idLimit][idLimit][2]time.Duration
 	// extraDelay is added to every message.
@@ -50,7 +74,7 @@ func (w *world) sendMessage(sender *process, message core.Message) {
 		arrival += w.drawDuration(1500 * time.Millisecond)
 	}
 	last := &w.network.arrivals[from.id][to.id][message.Lane()]
-	*last = max(*last, arrival)
+	*last = max(*last, w.network.lines[to.id].transmit(message, arrival))
 	message.Peer = from.id
 	receiver.schedule(*last-w.now, func() {
 		if receiver.accepts(from.id) {

@@ -57,6 +57,7 @@ func (w *world) submit(p *process, kind core.RequestKind, requestID string, comm
 	request := core.Request{Kind: kind, ID: requestID, Done: func(response core.Response) { w.checkResponse(submitted, response) }}
 	if kind == core.KindWrite {
 		request.Command = encodeCommand(command, submitted.number)
+		request.Command = append(request.Command, slices.Repeat(request.Command[1:], w.commandPadding/8)...)
 	}
 	p.deliver(func() { p.core.Submit(request) })
 	return submitted

@@ -69,6 +69,8 @@ type world struct {
 	network  network
 	router   router
 	history  history
+	// commandPadding is the number of bytes added to each submitted command.
+	commandPadding int
 	// faulty is false during warm-up and the final liveness phase.
 	faulty bool
 	// suspendedUntil is the end of a suspend of all machines, which skips minutes at no cost.
