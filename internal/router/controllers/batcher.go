@@ -137,7 +137,7 @@ func (b *Batcher[Item]) sendBatch(requestedAt clock.Instant, items []Item, asked
 			index := b.HandleReply(now, items, request, reply)
 			// The first answer stands if no other controller gives one.
 			if index != 0 || isFirst {
-				b.requeueItems(now, requestedAt, items, index)
+				b.requeueItems(now, requestedAt, items, asked.FindPermissionIndex(index))
 			}
 			if index != 0 && b.IsIncomplete != nil && b.pool.HasOtherOpinion(asked) {
 				if items = slices.DeleteFunc(items, func(item Item) bool { return !b.IsLive(item) || !b.IsIncomplete(item) }); len(items) > 0 {

@@ -63,6 +63,8 @@ type attempt struct {
 	// checkedAt is when the request was sent or last found overdue.
 	checkedAt clock.Instant
 	isPending bool
+	// isPresenceOnly says that target may be behind a revocation, and only adds listeners to an informed controller's answer.
+	isPresenceOnly bool
 }
 
 type call struct {
@@ -123,7 +125,7 @@ func (c *call) askController(now clock.Instant, target *Session) {
 		target.load.Take(now)
 	}
 	index := len(c.attempts)
-	c.attempts = append(c.attempts, attempt{target: target, checkedAt: now, isPending: true})
+	c.attempts = append(c.attempts, attempt{target: target, checkedAt: now, isPending: true, isPresenceOnly: !c.pool.isInformed(target) && c.hasInformedOpinion()})
 	var flags protocol.Flags
 	margin := protocol.ReportInterval
 	if c.Device != nil || c.IsAwaited {
@@ -146,20 +148,20 @@ func (c *call) mayHaveNewerIndex(candidate *Session) bool {
 
 // isInformed reports whether candidate knows of every revocation that the router has heard of.
 // A current controller's reported index may be one status old.
-func (c *call) isInformed(candidate *Session) bool {
-	return candidate.status.Index >= c.pool.revocationIndex || candidate.isYoungerThan(currentAge)
+func (p *Pool) isInformed(candidate *Session) bool {
+	return candidate.status.Index >= p.revocationIndex || candidate.isYoungerThan(currentAge)
 }
 
-// selectTarget asks no controller that could allow what is revoked, while an informed one can answer.
+// selectTarget asks no controller that could allow what is revoked, while an informed one can answer and has not.
 func (c *call) selectTarget(now clock.Instant) *Session {
-	hasInformed := c.pool.hasResponsive(func(other *Session) bool { return c.isInformed(other) && c.isCapable(other) && !other.isOverdue() })
+	needsInformed := !c.hasInformedOpinion() && c.pool.hasResponsive(func(other *Session) bool { return c.pool.isInformed(other) && c.isCapable(other) && !other.isOverdue() })
 	var best *Session
 	for _, candidate := range c.pool.sessions {
 		wasAsked := slices.ContainsFunc(c.attempts, func(sent attempt) bool { return sent.target == candidate })
 		if wasAsked || !candidate.IsResponsive() || candidate.pendingSize >= maxSessionSize || !c.mayHaveNewerIndex(candidate) {
 			continue
 		}
-		if hasInformed && !c.isInformed(candidate) || c.Opinions != nil && c.Opinions.covers(candidate) {
+		if needsInformed && !c.pool.isInformed(candidate) || c.Opinions != nil && c.Opinions.covers(candidate) {
 			continue
 		}
 		if best == nil || cmp.Or(
@@ -223,6 +225,10 @@ func (c *call) handleReply(now clock.Instant, index int, reply *wirev1.Controlle
 	answered := &c.attempts[index]
 	answered.isPending = false
 	if c.isFinished {
+		return
+	}
+	if answered.isPresenceOnly {
+		c.handlePresenceReply(now, index, reply)
 		return
 	}
 	reply = c.pool.screenReply(now, &c.Call, reply)

@@ -9,10 +9,20 @@ type Opinions []opinionSource
 type opinionSource struct {
 	session     *Session
 	heardDigest uint64
+	// judgedIndex is the index at which another controller has allowed the answer's listeners, or 0.
+	judgedIndex uint64
 }
 
 func (o *Opinions) add(session *Session) {
-	*o = append(*o, opinionSource{session, session.status.GetHeardDigest()})
+	*o = append(*o, opinionSource{session: session, heardDigest: session.status.GetHeardDigest()})
+}
+
+// FindPermissionIndex returns the index at which policy allowed the listeners of the last answer, which is from answerIndex.
+func (o *Opinions) FindPermissionIndex(answerIndex uint64) uint64 {
+	if len(*o) == 0 {
+		return answerIndex
+	}
+	return max(answerIndex, (*o)[len(*o)-1].judgedIndex)
 }
 
 // covers reports whether candidate would only repeat an answer.

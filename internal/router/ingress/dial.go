@@ -109,10 +109,14 @@ func (c *Client) sendDial(requestedAt clock.Instant, key dialKey, asked *control
 		Finish: func(now clock.Instant, answer *wirev1.ControllerMessage) {
 			if reply := answer.GetDial(); reply.GetTicket() != nil {
 				stored := c.storeDialReply(now, requestedAt, request, reply)
+				if c.pool.IsOutdatedAnswer(asked.FindPermissionIndex(reply.Index)) {
+					stored.cache.refreshes.Defer(stored)
+				}
 				switch {
 				case stored.name != reply.Ticket.ServiceName:
 					answer = controllers.NewErrorReply(newError(apierror.Unavailable, "controllers with diverged histories have given service_id=%d to two services", stored.id))
-				case c.session.confirmation == nil || c.session.allowsService(stored.id):
+				// A reply without a confirmation only adds listeners to a dial that an informed controller has allowed.
+				case reply.Confirmation == nil || c.session.confirmation == nil || c.session.allowsService(stored.id):
 					granted = answer
 				default:
 					// A newer confirmation omits the service.

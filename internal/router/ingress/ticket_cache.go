@@ -145,9 +145,6 @@ func (s *service) store(now clock.Instant, answer *ticketAnswer) {
 	s.setOutdated(now, s.isOutdated && s.presenceDigest != s.announcedDigest && now.Sub(s.announcedAt) < lossNoticeTimeout)
 	s.mergeListeners(now, answer)
 	s.storeStatement(now, answer.index, answer.ServiceStatement)
-	if c.pool.IsOutdatedAnswer(answer.index) {
-		c.refreshes.Defer(s)
-	}
 }
 
 // discard ends the circuits and forgets the listeners and the name of a service that does not exist at index.

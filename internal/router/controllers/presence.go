@@ -1,0 +1,93 @@
+package controllers
+
+import (
+	"slices"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// Presence and permission are separate knowledge. A controller that is behind a revocation may be the only one that
+// hears a listener's egress. It may say where the listener is, and an informed controller judges whether it is allowed.
+
+// hasInformedOpinion reports whether an informed controller has allowed the request, and only lacked listeners or routes.
+func (c *call) hasInformedOpinion() bool {
+	isInformed := func(source opinionSource) bool { return c.pool.isInformed(source.session) }
+	return slices.ContainsFunc(c.unaware, isInformed) || c.Opinions != nil && slices.ContainsFunc(*c.Opinions, isInformed)
+}
+
+// handlePresenceReply takes the reply to the attempt with index, which may be nil. It stays pending while its listeners are judged.
+func (c *call) handlePresenceReply(now clock.Instant, index int, reply *wirev1.ControllerMessage) {
+	source := c.attempts[index].target
+	askNext := func(now clock.Instant) {
+		c.unaware.add(source)
+		c.advance(now, c.pool.HasOtherOpinion(&c.unaware))
+	}
+	accept := func(now clock.Instant, judgedIndex uint64) {
+		if c.Opinions != nil {
+			*c.Opinions = append(*c.Opinions, opinionSource{source, source.status.GetHeardDigest(), judgedIndex})
+		}
+		c.finish(now, reply)
+	}
+	if reply == nil || reply.GetError() != nil || c.pool.screenReply(now, &c.Call, reply) != reply {
+		askNext(now)
+		return
+	}
+	tickets := reply.GetTickets().GetTickets()
+	if dial := reply.GetDial(); dial.GetTicket() != nil {
+		dial.Confirmation = nil
+		tickets = []*wirev1.Ticket{dial.Ticket}
+	}
+	held := listTerminators(tickets, max(reply.GetDial().GetIndex(), reply.GetTickets().GetIndex()))
+	if len(held) == 0 {
+		accept(now, c.pool.revocationIndex)
+		return
+	}
+	c.attempts[index].isPending = true
+	c.pool.Timers.Cancel(&c.timer)
+	c.pool.Call(now, Call{
+		Need: NeedDial, MinIndex: c.pool.revocationIndex, IsAwaited: c.Device != nil,
+		Request: &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Tickets{Tickets: &wirev1.TicketRequest{Held: held}}},
+		Finish: func(now clock.Instant, judgment *wirev1.ControllerMessage) {
+			c.attempts[index].isPending = false
+			switch verdicts := judgment.GetTickets().GetVerdicts(); {
+			case c.isFinished:
+			case len(verdicts) != len(held), removeDeniedListeners(tickets, verdicts) == 0 && reply.GetDial() != nil:
+				askNext(now)
+			default:
+				accept(now, judgment.GetTickets().Index)
+			}
+		},
+	})
+}
+
+func listTerminators(tickets []*wirev1.Ticket, index uint64) (held []*wirev1.HeldTerminator) {
+	for _, ticket := range tickets {
+		for _, listed := range ticket.Listeners {
+			access := &wirev1.Access{ServiceId: ticket.ServiceId, HostId: listed.HostId, HostKeyPrefix: listed.HostKeyPrefix, TerminatorId: listed.TerminatorId, Index: index}
+			for _, egress := range listed.Egresses {
+				held = append(held, &wirev1.HeldTerminator{Access: access, Binding: listed.Binding, EgressId: egress.RouterId})
+			}
+		}
+	}
+	return held
+}
+
+// removeDeniedListeners takes a verdict for each result of listTerminators. It removes the denied egresses, and the listeners that have no other.
+func removeDeniedListeners(tickets []*wirev1.Ticket, verdicts []wirev1.Verdict) (remainingCount int) {
+	for _, ticket := range tickets {
+		for _, listed := range ticket.Listeners {
+			var allowed []*wirev1.TicketEgress
+			for _, egress := range listed.Egresses {
+				if verdicts[0] != wirev1.Verdict_VERDICT_DENIED && verdicts[0] != wirev1.Verdict_VERDICT_ROUTER_DENIED {
+					allowed = append(allowed, egress)
+				}
+				verdicts = verdicts[1:]
+			}
+			listed.Egresses = allowed
+		}
+		ticket.Listeners = slices.DeleteFunc(ticket.Listeners, func(listed *wirev1.TicketListener) bool { return len(listed.Egresses) == 0 })
+		remainingCount += len(ticket.Listeners)
+	}
+	return remainingCount
+}

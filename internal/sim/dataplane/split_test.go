@@ -1,0 +1,60 @@
+package dataplane
+
+import (
+	"testing"
+	"time"
+
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+// restartHostBesideMinority leaves the host's routers only a controller that misses the revocation of lost.
+func (s *script) restartHostBesideMinority(lost ...permission) {
+	s.expectRequest(time.Second)
+	s.controllers[2].isolate()
+	s.cut(s.listRouters(3, 4), s.listProcesses(isController)[:2], false)
+	s.runFor(10 * time.Second)
+	for _, each := range lost {
+		s.revoke(each)
+	}
+	s.runFor(time.Second)
+	s.host.crash(stateExited)
+	s.host.restart()
+	s.runFor(3 * time.Second)
+}
+
+func TestRevocationHidesNoHostBesideMinority(t *testing.T) {
+	runWithCacheOnAndOff(t, func(s *script) {
+		s.restartHostBesideMinority(permission{apiv1.Action_ACTION_DIAL, s.client, "beta"})
+		s.expectRequest(time.Second)
+		s.runFor(time.Minute)
+		before := s.countWork()
+		s.runFor(10 * time.Second)
+		s.expectWork(before, workCounts{})
+		s.expectRequest(time.Second)
+	})
+}
+
+// The client's routers restart without their disks, so that no remembered denial hides the listener.
+func TestMinorityOffersNoRevokedHost(t *testing.T) {
+	for name, listLost := range map[string]func(host *device) []permission{
+		"bind": func(host *device) []permission { return []permission{{apiv1.Action_ACTION_BIND, host, "alpha"}} },
+		"use_router": func(host *device) []permission {
+			return []permission{{apiv1.Action_ACTION_USE_ROUTER, host, "router-3"}, {apiv1.Action_ACTION_USE_ROUTER, host, "router-4"}}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithCacheOnAndOff(t, func(s *script) {
+				s.restartHostBesideMinority(listLost(s.host)...)
+				s.expectRefusal(nil)
+				for _, restarted := range s.listRouters(1, 2) {
+					restarted.crash(stateExited)
+					restarted.router.disk = nil
+					restarted.restart()
+				}
+				s.runFor(3 * time.Second)
+				s.expectRefusal(nil)
+				s.expectRefusal(nil)
+			})
+		})
+	}
+}

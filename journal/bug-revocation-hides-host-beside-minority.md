@@ -1,0 +1,16 @@
+# Any revocation hid a host that restarted beside the minority
+
+**Found by** a model that checked a recorded load under partitions.
+
+**How it showed.** The controllers were split, and a host's router reached only the minority. The majority deleted an unrelated policy, and the host restarted. No dial succeeded until the partition healed.
+
+**Cause.** While an informed controller answered, a router asked none that was behind a revocation, not even for a second opinion. Only those knew of the new listener.
+
+**Fix.** Presence and permission are separate. Once an informed controller has answered, one that is behind may add listeners and routes.
+The router drops that answer's errors and its confirmation, and sends its terminators to an informed controller for verdicts before the ingress sees them.
+
+**Rejected.** Storing the listener and withholding it until its verdict would have hidden a working listener whenever it gained an egress.
+
+**Tests.** `TestRevocationHidesNoHostBesideMinority`, with the cache on and off. `TestMinorityOffersNoRevokedHost` removes the host's own policies, and no dial may succeed.
+
+**Cost.** One more request to a controller for each such answer. The protocol is unchanged. The minority's ranks apply to such a listener, so the majority's later change of its host settings does not.
