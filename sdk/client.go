@@ -103,6 +103,7 @@ func newClient(credentials *pki.Credentials, identityFile string, options []Opti
 	}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.saver = pki.NewSaver(identityFile, credentials, config.Logger)
+	config.ReadSavedRootID = c.saver.ReadSavedRootID
 	c.machine = device.NewMachine(credentials, config, output{c})
 	return c, nil
 }

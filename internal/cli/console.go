@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/time/rate"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/controller/console"
@@ -43,10 +42,7 @@ func (a *application) serveConsole(ctx context.Context, api *apiclient.Client, l
 	defer following.Wait()
 	defer cancel()
 	following.Go(func() { api.FollowMembers(ctx, func() { a.refreshControllers(ctx, api) }) })
-	renewals := rate.Sometimes{Interval: 10 * time.Second}
 	handler := console.NewHandler(api, func(ctx context.Context, _ *apiv1.GetStatusRequest) (*apiv1.ClusterStatus, error) {
-		// The page asks every second, and a console may run through a rotation of the CA.
-		renewals.Do(func() { a.renewIfDue(ctx, api) })
 		return api.GetStatus(ctx)
 	})
 	guard := proxy.NewGuard(console.AddActions(handler, api), func(path string) {

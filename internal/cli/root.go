@@ -192,7 +192,9 @@ func (a *application) withClient(run clientRunFunc) func(*cobra.Command, []strin
 		if err != nil {
 			return err
 		}
-		if err = run(command.Context(), api, arguments); err == nil {
+		stopRenewals := a.startRenewals(command.Context(), api)
+		err = run(command.Context(), api, arguments)
+		if stopRenewals(); err == nil {
 			a.renewIfDue(command.Context(), api)
 		}
 		// A local failure must not turn an acknowledged write into a nonzero exit code.

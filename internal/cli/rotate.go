@@ -1,20 +1,19 @@
 package cli
 
 import (
-	"cmp"
 	"context"
-	"fmt"
-	"slices"
-	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
-	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/cli/output"
 	"github.com/wirrin-logistics/holdfast/internal/config/bootstrap"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
+
+// renewalTimeout is how long retire-ca waits for the reports of renewals that have just happened.
+const renewalTimeout = 3 * time.Second
 
 func (a *application) newRotateSigningKeyCommand() *cobra.Command {
 	var request apiv1.RotateSigningKeyRequest
@@ -62,7 +61,7 @@ func (a *application) newRetireCACommand() *cobra.Command {
 				return newUsageError("a device or router that has not renewed since rotate-ca will have to enroll again: pass --confirm to continue")
 			}
 			if !isForced {
-				if err := checkRenewed(ctx, api); err != nil {
+				if err := bootstrap.CheckRenewed(ctx, api, renewalTimeout); err != nil {
 					return err
 				}
 			}
@@ -74,21 +73,6 @@ func (a *application) newRetireCACommand() *cobra.Command {
 	}
 	addRequiredString(command, &rootKeyFile, "root-key", "the new root CA key `FILE`")
 	command.Flags().BoolVar(&confirmed, "confirm", false, "accept that certificates under the old root stop working")
-	command.Flags().BoolVar(&isForced, "force", false, "retire the old root although identities or routers have not renewed")
+	command.Flags().BoolVar(&isForced, "force", false, "retire the old root although identities, routers or controllers have not renewed")
 	return command
-}
-
-// checkRenewed counts and names those whom the retirement would lock out. RetireRoots renews the caller.
-func checkRenewed(ctx context.Context, api *apiclient.Client) error {
-	unrenewed, err := api.ListUnrenewed(ctx)
-	if err != nil {
-		return fmt.Errorf("check who has renewed (--force skips this): %w", err)
-	}
-	identities := slices.DeleteFunc(unrenewed.Identities, func(name string) bool { return name == api.Credentials().Name })
-	if len(identities)+len(unrenewed.Routers) == 0 {
-		return nil
-	}
-	return apierror.New(apierror.Conflict, "identity_count=%d and router_count=%d have not renewed since rotate-ca, and would be locked out. "+
-		"Bring them online, block or delete them, or pass --force.\nIdentities: %s\nRouters: %s",
-		len(identities), len(unrenewed.Routers), cmp.Or(strings.Join(identities, ", "), "none"), cmp.Or(strings.Join(unrenewed.Routers, ", "), "none"))
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,6 +14,8 @@ import (
 
 // refreshTimeout bounds the delay that refreshControllers adds to a command.
 const refreshTimeout = time.Second
+
+const renewalCheckInterval = 10 * time.Second
 
 func (a *application) newLoginCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -45,6 +48,27 @@ func (a *application) renewIfDue(ctx context.Context, api *apiclient.Client) {
 	}
 	if _, err := api.RenewCertificate(ctx); err != nil {
 		a.newLogger().Warn("certificate renewal failed", "error", err)
+	}
+}
+
+// startRenewals renews the certificate while a command runs, which may be for years. stop returns when that has ended.
+func (a *application) startRenewals(ctx context.Context, api *apiclient.Client) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var renewing sync.WaitGroup
+	renewing.Go(func() {
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(renewalCheckInterval):
+				api.PresentCertificate(ctx)
+				a.renewIfDue(ctx, api)
+			}
+		}
+	})
+	return func() {
+		cancel()
+		renewing.Wait()
 	}
 }
 

@@ -149,7 +149,7 @@ func (c *Controller) startServices() error {
 	c.gateway.Store(routers)
 	c.closers = append(c.closers, routers.Close)
 	c.api = &api.Server{
-		ReadCredentials: c.credentials.Load, Store: c.store, Node: c.node, Gateway: routers,
+		ReadCredentials: c.credentials.Load, ReadSavedRootID: c.saver.ReadSavedRootID, Store: c.store, Node: c.node, Gateway: routers,
 		Audit: c.recorder.audit, Devices: c.recorder.devices, History: &console.History{}, Mismatches: &api.Mismatches{},
 	}
 	c.workers.Go(func() { c.api.History.Run(c.lifetime, c.node.Lease().Status, routers.Stats) })

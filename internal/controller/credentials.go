@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
 // refreshCredentials makes the credentials follow committed state: the trusted
@@ -19,10 +21,14 @@ func (c *Controller) refreshCredentials() error {
 		now = c.options.Clock.Wall()
 	}
 	next := *current
-	if roots := snapshot.Settings().GetRoots(); len(roots) > 0 {
-		next.Roots = roots
-	}
+	next.Roots = current.SelectRoots(snapshot.Settings().GetRoots())
 	next.RevokedIssuers = snapshot.Settings().GetRevokedIssuers()
+	if snapshot.Count(apiv1.Kind_KIND_CONTROLLER) > 0 {
+		next.MemberIssuers = nil
+		for member := range snapshot.Controllers() {
+			next.MemberIssuers = append(next.MemberIssuers, member.IssuerKey)
+		}
+	}
 	refreshed, err := c.renewChain(&next, snapshot.Controller(ids.Controller(current.ID)).GetIssuerChain(), now)
 	if err != nil {
 		return err
@@ -42,7 +48,7 @@ func (c *Controller) refreshCredentials() error {
 }
 
 func (c *Controller) renewChain(credentials *pki.Credentials, issuerChain [][]byte, now time.Time) (*pki.Credentials, error) {
-	if len(issuerChain) > 0 && !equalDER(issuerChain, credentials.Chain[1:]) {
+	if len(issuerChain) > 0 && !equalDER(issuerChain, credentials.Chain[1:]) && pki.IdentifyIssuerRoot(issuerChain) == pki.IdentifyRoot(credentials.Roots[0]) {
 		var err error
 		if credentials, err = credentials.WithIssuerChain(issuerChain, now); err != nil {
 			return nil, err
@@ -55,8 +61,29 @@ func (c *Controller) renewChain(credentials *pki.Credentials, issuerChain [][]by
 	return credentials.RenewControllerLeaf(host, now)
 }
 
+// buildRotationUpdate commits again a rotation of the CA that this controller has adopted and a restore
+// has lost. Going back instead would lock out the devices and routers that have followed the rotation.
+func (c *Controller) buildRotationUpdate() *apiv1.Transaction {
+	credentials, snapshot := c.credentials.Load(), c.store.Current()
+	roots, member := snapshot.Settings().GetRoots(), snapshot.Controller(ids.Controller(credentials.ID))
+	// The expected index keeps a controller that is only behind from writing.
+	transaction := &apiv1.Transaction{ExpectedIndex: snapshot.Index()}
+	switch required := pki.IdentifyRequiredRoot(roots); {
+	case member == nil:
+		return transaction
+	case credentials.HasNewerRoot(roots):
+		transaction.Puts = store.Put(&apiv1.ClusterSettings{Roots: credentials.SelectRoots(roots), RenewBeforeMs: c.Lease().ClusterTime.UnixMilli()}).Puts
+	case required == 0 || credentials.ReadRootID() != required || pki.IdentifyIssuerRoot(member.IssuerChain) == required:
+		return transaction
+	}
+	transaction.Puts = append(transaction.Puts, store.NewObject(&apiv1.Controller{
+		Id: member.Id, Name: member.Name, Region: member.Region, Address: member.Address, IssuerChain: credentials.Chain[1:],
+	}))
+	return transaction
+}
+
 func equalDER(a, b [][]byte) bool { return slices.EqualFunc(a, b, slices.Equal) }
 
 func hasSameCertificates(a, b *pki.Credentials) bool {
-	return equalDER(a.Chain, b.Chain) && equalDER(a.Roots, b.Roots) && equalDER(a.RevokedIssuers, b.RevokedIssuers)
+	return equalDER(a.Chain, b.Chain) && equalDER(a.Roots, b.Roots) && equalDER(a.RevokedIssuers, b.RevokedIssuers) && equalDER(a.MemberIssuers, b.MemberIssuers)
 }

@@ -1,6 +1,8 @@
 package controller
 
 import (
+	"cmp"
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/controller/gateway"
 )
 
@@ -8,7 +10,9 @@ import (
 // that a recovery has excluded does not know the routers that were enrolled afterwards.
 func (c *Controller) serveRouter(greeting gateway.Greeting) {
 	if greeting.Hello != nil {
-		c.api.ObservePeer(greeting.Peer)
+		saved := greeting.Peer
+		saved.RootID = cmp.Or(pki.RootID(greeting.Hello.SavedRootId), saved.RootID)
+		c.api.ObservePeer(saved)
 		c.node.ObserveEpochs(greeting.Hello.Witness)
 	}
 	if greeting.Hello.GetRequestsMembership() {

@@ -30,17 +30,16 @@ const (
 
 // recorder is the gateway.Observer that feeds presence and the audit log.
 type recorder struct {
-	store           *store.Store
-	audit           *audit.Log
-	devices         *presence.Table
-	readCredentials func() *pki.Credentials
-	failedDials     repeatFilter
+	store       *store.Store
+	audit       *audit.Log
+	devices     *presence.Table
+	failedDials repeatFilter
 }
 
 func (c *Controller) startRecorder() error {
 	config, logger := c.options.Config, c.options.Logger
 	log := audit.New(c.options.Credentials.Name, c.node.Lease().Status)
-	c.recorder = &recorder{store: c.store, audit: log, devices: presence.NewTable(log.ReadTimeMs), readCredentials: c.credentials.Load}
+	c.recorder = &recorder{store: c.store, audit: log, devices: presence.NewTable(log.ReadTimeMs)}
 	maxSize, err := config.ParseAccessLogSize()
 	if err != nil {
 		return fmt.Errorf("access_log_size: %w", err)
@@ -137,7 +136,7 @@ func (r *recorder) recordEvent(event gateway.AuditEvent) {
 		if event.IdentityID == 0 {
 			holder = presence.Holder{Role: pki.RoleRouter, ID: snapshot.RouterByName(event.Router).GetId()}
 		}
-		r.devices.RecordIssuance(snapshot, r.readCredentials(), holder)
+		r.devices.RecordIssuance(holder)
 		return
 	}
 	if event.Service != "" && errors.Is(event.Err, apierror.PermissionDenied) {

@@ -35,3 +35,9 @@ func (c Circuit) String() string {
 	text = strconv.AppendUint(append(text, '-'), uint64(c.Incarnation), 16)
 	return string(strconv.AppendUint(append(text, '-'), c.Sequence, 10))
 }
+
+// ClusterEpochShift is the lowest bit of a log index that belongs to its cluster epoch.
+const ClusterEpochShift = 40
+
+// GetClusterEpoch returns the cluster epoch of a log index.
+func GetClusterEpoch(index uint64) uint64 { return index >> ClusterEpochShift }

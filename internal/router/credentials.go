@@ -62,15 +62,17 @@ func (r *Router) trustRoots(roots [][]byte) {
 // or predates a rotation of the CA.
 func (r *Router) renewIfDue(now clock.Instant) {
 	nowMs := r.node.Pool.ClusterTimeMs()
-	_, notAfter, err := r.credentials.Load().ReadValidity()
-	if err != nil || nowMs == 0 || !pki.IsRenewalDue(notAfter, time.UnixMilli(nowMs), r.node.Pool.Config().GetRenewBeforeMs()) {
+	credentials, config := r.credentials.Load(), r.node.Pool.Config()
+	_, notAfter, err := credentials.ReadValidity()
+	isSuperseded := credentials.ReadRootID().IsSupersededBy(pki.IdentifyRequiredRoot(config.GetRoots()))
+	if err != nil || nowMs == 0 || !isSuperseded && !pki.IsRenewalDue(notAfter, time.UnixMilli(nowMs), config.GetRenewBeforeMs()) {
 		return
 	}
 	r.node.Pool.Call(now, controllers.Call{
 		Need:    controllers.NeedLogin,
 		Request: &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Renew{Renew: &wirev1.RenewRequest{}}},
 		Finish: func(_ clock.Instant, reply *wirev1.ControllerMessage) {
-			renewed, err := r.credentials.Load().WithChain(reply.GetRenew().GetChain(), reply.GetRenew().GetRoots())
+			renewed, err := r.credentials.Load().WithRenewal(reply.GetRenew().GetChain(), reply.GetRenew().GetRoots())
 			if err = cmp.Or(apierror.FromProto(reply.GetError()), err); err != nil {
 				r.logger.Warn("certificate is not renewed", "error", err)
 			} else {

@@ -31,7 +31,8 @@ type Options struct {
 
 // Client is safe for concurrent use. Its methods do not modify their requests.
 type Client struct {
-	credentials  *pki.Credentials
+	// credentials is what new connections present and trust. It is nil on the local socket.
+	credentials  atomic.Pointer[pki.Credentials]
 	identityFile string
 	state        *state
 	pool         *pool
@@ -40,8 +41,7 @@ type Client struct {
 	// addEndpoint connects to a controller that may be outside pool.
 	addEndpoint func(address string) *endpoint
 	disconnect  context.CancelFunc
-	// renewed is nil until RenewCertificate has succeeded. New connections then present it.
-	renewed atomic.Pointer[pki.Credentials]
+	hasRenewed  atomic.Bool
 }
 
 // Open returns a client for an identity file. It keeps the highest index and
@@ -65,10 +65,13 @@ func newAuthenticatedClient(credentials *pki.Credentials, identityFile string, o
 	if err != nil {
 		return nil, err
 	}
+	buildCurrent := func() *tls.Config { return c.Credentials().ClientTLS(pki.ProtocolHTTP2, pki.RoleController) }
 	config.GetClientCertificate = func(request *tls.CertificateRequestInfo) (*tls.Certificate, error) {
-		return cmp.Or(c.renewed.Load(), credentials).ClientTLS(pki.ProtocolHTTP2, pki.RoleController).GetClientCertificate(request)
+		return buildCurrent().GetClientCertificate(request)
 	}
-	c.credentials, c.identityFile, c.state = credentials, identityFile, loadState(identityFile, credentials.ClusterID)
+	config.VerifyConnection = func(state tls.ConnectionState) error { return buildCurrent().VerifyConnection(state) }
+	c.credentials.Store(credentials)
+	c.identityFile, c.state = identityFile, loadState(identityFile, credentials.ClusterID)
 	return c, nil
 }
 
@@ -106,8 +109,8 @@ func (c *Client) Close() error {
 	return cmp.Or(c.state.loadError, c.state.saveError)
 }
 
-// Credentials returns the credentials that the client was created with.
-func (c *Client) Credentials() *pki.Credentials { return c.credentials }
+// Credentials returns the credentials that the client was created with, or those of its last renewal.
+func (c *Client) Credentials() *pki.Credentials { return c.credentials.Load() }
 
 // ScaleTimeout returns timeout plus the round trips that one request may need on the slowest measured path.
 func (c *Client) ScaleTimeout(timeout time.Duration) time.Duration {

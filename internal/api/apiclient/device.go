@@ -3,10 +3,9 @@ package apiclient
 import (
 	"context"
 	"slices"
-	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -38,7 +37,7 @@ func (c *Client) RefreshDirectory(ctx context.Context, routers ...string) (*pki.
 	if err != nil {
 		return nil, err
 	}
-	return c.saveCredentials(applyDirectory(c.credentials, directory))
+	return c.saveCredentials(applyDirectory(c.Credentials(), directory))
 }
 
 // RefreshControllers is RefreshDirectory, but rewrites the identity file only if
@@ -50,7 +49,7 @@ func (c *Client) RefreshControllers(ctx context.Context) error {
 	}
 	// A renewal or an enrollment may have replaced the file since Open.
 	stored, err := pki.LoadCredentials(c.identityFile)
-	if err != nil || stored.ClusterID != c.credentials.ClusterID {
+	if err != nil || stored.ClusterID != c.Credentials().ClusterID {
 		return err
 	}
 	if slices.Equal(slices.Sorted(slices.Values(directory.Controllers)), slices.Sorted(slices.Values(stored.Controllers))) {
@@ -73,30 +72,6 @@ func (c *Client) getDirectory(ctx context.Context, request *apiv1.GetDirectoryRe
 	})
 }
 
-// RenewCertificate is like RefreshDirectory, and also renews the certificate.
-func (c *Client) RenewCertificate(ctx context.Context) (*pki.Credentials, error) {
-	response, err := callWithFailover(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.RenewCertificateResponse, error) {
-		return e.device.RenewCertificate(ctx, &apiv1.RenewCertificateRequest{MinIndex: c.Index()})
-	})
-	if err != nil {
-		return nil, err
-	}
-	renewed, err := c.credentials.WithChain(response.Chain, response.Directory.GetRoots())
-	if err != nil {
-		return nil, apierror.New(apierror.Internal, "renewed certificate: %v", err)
-	}
-	c.renewed.Store(renewed)
-	return c.saveCredentials(applyDirectory(renewed, response.Directory))
-}
-
-// IsRenewalDue reports whether this client has not renewed, although a controller has asked it to or its
-// certificate nears its end. The local clock is only a hint: controllers decide validity.
-func (c *Client) IsRenewalDue() bool {
-	_, notAfter, err := c.credentials.ReadValidity()
-	isRequested := slices.ContainsFunc(c.pool.listEndpoints(), func(e *endpoint) bool { return e.isRenewalRequested.Load() })
-	return c.renewed.Load() == nil && (isRequested || err == nil && time.Until(notAfter) < pki.RenewalWindow)
-}
-
 // saveCredentials returns credentials even if it cannot save them.
 func (c *Client) saveCredentials(credentials *pki.Credentials) (*pki.Credentials, error) {
 	if c.identityFile == "" {
@@ -105,12 +80,11 @@ func (c *Client) saveCredentials(credentials *pki.Credentials) (*pki.Credentials
 	return credentials, credentials.Save(c.identityFile)
 }
 
-// applyDirectory only adds roots, so that the current certificate stays valid,
-// and only adds revoked issuers, because the directory may be stale.
+// applyDirectory only adds roots, so that the current certificate stays valid.
 func applyDirectory(credentials *pki.Credentials, directory *apiv1.Directory) *pki.Credentials {
 	result := *credentials
 	result.Roots = pki.MergeDER(credentials.Roots, directory.GetRoots())
-	result.RevokedIssuers = pki.MergeDER(credentials.RevokedIssuers, directory.GetRevokedIssuers())
+	result.UpdateRevokedIssuers(ids.GetClusterEpoch(directory.GetIndex()), directory.GetRevokedIssuers())
 	if len(directory.GetControllers()) > 0 {
 		result.Controllers = directory.Controllers
 	}

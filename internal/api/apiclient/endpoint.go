@@ -40,7 +40,9 @@ func (e dialError) Unwrap() error { return e.error }
 type endpoint struct {
 	address   string
 	lifetime  context.Context
-	transport *http.Transport
+	transport atomic.Pointer[http.Transport]
+	// cloneTransport returns an unused copy of the first transport.
+	cloneTransport func() *http.Transport
 	// lastReceived and lastCommitted are clock.ReadProcessClock readings, or 0.
 	lastReceived, lastCommitted atomic.Int64
 	probes                      singleflight.Group
@@ -72,7 +74,7 @@ type probeAnswer struct {
 func newEndpoint(lifetime context.Context, options Options, address string, config *tls.Config) *endpoint {
 	e := &endpoint{address: address, lifetime: lifetime, quorumProbes: rate.Sometimes{Interval: quorumProbeInterval}}
 	e.connected.Store(new(make(chan struct{})))
-	e.transport = &http.Transport{
+	first := &http.Transport{
 		Protocols:          new(http.Protocols),
 		MaxConnsPerHost:    1,
 		DisableCompression: true,
@@ -88,14 +90,31 @@ func newEndpoint(lifetime context.Context, options Options, address string, conf
 			return conn, nil
 		},
 	}
-	e.transport.Protocols.SetHTTP2(true)
-	httpClient, baseURL := &http.Client{Transport: identityTransport{&e.isRenewalRequested, e.transport, options.ReadIDToken}}, "https://"+address
+	first.Protocols.SetHTTP2(true)
+	e.transport.Store(first)
+	e.cloneTransport = first.Clone().Clone
+	httpClient, baseURL := &http.Client{Transport: identityTransport{e, options.ReadIDToken}}, "https://"+address
 	e.config = apiv1connect.NewConfigServiceClient(httpClient, baseURL)
 	e.runtime = apiv1connect.NewRuntimeServiceClient(httpClient, baseURL)
 	e.device = apiv1connect.NewDeviceServiceClient(httpClient, baseURL)
 	e.cluster = apiv1connect.NewClusterServiceClient(httpClient, baseURL)
 	e.console = apiv1connect.NewConsoleServiceClient(httpClient, baseURL)
 	return e
+}
+
+// RoundTrip implements http.RoundTripper, and notes a request to renew the current certificate.
+func (e *endpoint) RoundTrip(request *http.Request) (*http.Response, error) {
+	current := e.transport.Load()
+	response, err := current.RoundTrip(request)
+	if err == nil && response.Header.Get(apicodec.RenewHeader) != "" && current == e.transport.Load() {
+		e.isRenewalRequested.Store(true)
+	}
+	return response, err
+}
+
+// replaceConnection makes later requests use a new handshake. Those in progress finish on the old connection.
+func (e *endpoint) replaceConnection() {
+	e.transport.Swap(e.cloneTransport()).CloseIdleConnections()
 }
 
 func (e *endpoint) getRoundTrip() time.Duration { return time.Duration(e.roundTrip.Load()) }
@@ -161,7 +180,7 @@ func (e *endpoint) sendProbe() error {
 	}
 	if err != nil {
 		e.lastReceived.Store(0)
-		e.transport.CloseIdleConnections()
+		e.transport.Load().CloseIdleConnections()
 		return err
 	}
 	answer := &probeAnswer{sentAt: clock.Instant(sentAt.Load()), receivedAt: clock.ReadProcessClock(), quorumAge: quorumAge}
@@ -176,7 +195,7 @@ func (e *endpoint) requestHealth(ctx context.Context) (quorumAge time.Duration, 
 	if err != nil {
 		return 0, err
 	}
-	response, err := e.transport.RoundTrip(request)
+	response, err := e.RoundTrip(request)
 	if err != nil {
 		return 0, err
 	}

@@ -30,10 +30,11 @@ func OpenLocal(dataDirectory string) (*Client, error) {
 	}
 	// The socket speaks HTTP/1.1 without TLS, so a probe needs a second connection.
 	e := c.pool.listEndpoints()[0]
-	e.transport.Protocols = new(http.Protocols)
-	e.transport.Protocols.SetHTTP1(true)
-	e.transport.MaxConnsPerHost = 0
-	e.transport.DialTLSContext = func(ctx context.Context, _, address string) (net.Conn, error) {
+	local := e.transport.Load()
+	local.Protocols = new(http.Protocols)
+	local.Protocols.SetHTTP1(true)
+	local.MaxConnsPerHost = 0
+	local.DialTLSContext = func(ctx context.Context, _, address string) (net.Conn, error) {
 		conn, err := observedNetwork{network, e}.Dial(ctx, address)
 		if err != nil {
 			return nil, dialError{err}

@@ -47,30 +47,6 @@ func (c *Client) PredictLoss(ctx context.Context, regions, routers []string) (*a
 	})
 }
 
-// ListUnrenewed returns the holders that no reachable controller knows to have renewed since the root's rotation.
-func (c *Client) ListUnrenewed(ctx context.Context) (*apiv1.ListUnrenewedResponse, error) {
-	request := &apiv1.ListUnrenewedRequest{MinIndex: c.Index()}
-	responses, err := gatherResponses(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.ListUnrenewedResponse, error) {
-		return e.runtime.ListUnrenewed(ctx, request)
-	})
-	if err != nil {
-		return nil, err
-	}
-	merged := responses[0]
-	for _, other := range responses[1:] {
-		merged.Identities, merged.Routers = intersectSorted(merged.Identities, other.Identities), intersectSorted(merged.Routers, other.Routers)
-	}
-	return merged, nil
-}
-
-// intersectSorted modifies names.
-func intersectSorted(names, others []string) []string {
-	return slices.DeleteFunc(names, func(name string) bool {
-		_, isFound := slices.BinarySearch(others, name)
-		return !isFound
-	})
-}
-
 // compareExplanations prefers a controller that serves the device now, then newer
 // configuration, a pending block, and newer knowledge of the device.
 func compareExplanations(a, b *apiv1.ExplainResponse) int {

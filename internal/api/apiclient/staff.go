@@ -3,16 +3,13 @@ package apiclient
 import (
 	"context"
 	"net/http"
-	"sync/atomic"
 
-	"github.com/wirrin-logistics/holdfast/internal/api/apicodec"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
-// identityTransport adds a staff identity's ID token to each request, and notes a request to renew the certificate.
+// identityTransport adds a staff identity's ID token to each request.
 type identityTransport struct {
-	isRenewalRequested *atomic.Bool
-	next               http.RoundTripper
+	next http.RoundTripper
 	// readIDToken may be nil.
 	readIDToken func() string
 }
@@ -24,11 +21,7 @@ func (t identityTransport) RoundTrip(request *http.Request) (*http.Response, err
 			request.Header.Set("Authorization", "Bearer "+idToken)
 		}
 	}
-	response, err := t.next.RoundTrip(request)
-	if err == nil && response.Header.Get(apicodec.RenewHeader) != "" {
-		t.isRenewalRequested.Store(true)
-	}
-	return response, err
+	return t.next.RoundTrip(request)
 }
 
 // GetOIDCClient tells a staff identity where to get an ID token.

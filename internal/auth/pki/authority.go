@@ -38,6 +38,8 @@ type Root struct {
 	// CrossCertificate is the same key signed by the previous root, or nil. It
 	// lets a device that has missed a rotation verify the new chains.
 	CrossCertificate []byte
+	// predecessor is the root that signed CrossCertificate, or nil if it is not known.
+	predecessor []byte
 
 	key     *ecdsa.PrivateKey
 	parsed  *x509.Certificate
@@ -49,7 +51,7 @@ type Issuer struct {
 	clusterID string
 	key       *ecdsa.PrivateKey
 	parsed    *x509.Certificate
-	// chain is the intermediate, any cross certificate, and the root.
+	// chain is the intermediate, any cross certificate, and a root that verifies them.
 	chain [][]byte
 }
 
@@ -102,6 +104,10 @@ func readECDSAKey(entropy io.Reader) (*ecdsa.PrivateKey, error) {
 
 // NewSuccessor returns a new root for the same cluster, cross-signed by r.
 func (r *Root) NewSuccessor(now time.Time) (*Root, error) {
+	// HasNewerRoot orders roots by their start, whose unit is a second.
+	if earliest := r.parsed.NotBefore.Add(backdating + time.Second); now.Before(earliest) {
+		now = earliest
+	}
 	successor, err := createRoot(r.entropy, r.ClusterID, now)
 	if err != nil {
 		return nil, err
@@ -111,8 +117,18 @@ func (r *Root) NewSuccessor(now time.Time) (*Root, error) {
 	if err != nil {
 		return nil, err
 	}
-	successor.CrossCertificate = cross.Raw
+	successor.CrossCertificate, successor.predecessor = cross.Raw, r.Certificate
 	return successor, nil
+}
+
+// AdoptPredecessor reports whether the DER root candidate has cross-signed r. Chains under r then end with it.
+func (r *Root) AdoptPredecessor(candidate []byte) bool {
+	cross, err := x509.ParseCertificate(r.CrossCertificate)
+	if err != nil || !isCrossSigned(r.Certificate, []*x509.Certificate{cross}, [][]byte{candidate}) {
+		return false
+	}
+	r.predecessor = candidate
+	return true
 }
 
 // IssueController returns credentials with new keys and a new intermediate CA.
@@ -159,6 +175,10 @@ func (r *Root) signIssuer(name string, publicKey crypto.PublicKey, now time.Time
 	intermediate, err := signCertificate(template, r.parsed, publicKey, r.key)
 	if err != nil {
 		return nil, err
+	}
+	if r.predecessor != nil {
+		// The cross certificate holds the key of r, so an enrollment token that pins either root finds its key.
+		return [][]byte{intermediate.Raw, r.CrossCertificate, r.predecessor}, nil
 	}
 	if r.CrossCertificate != nil {
 		return [][]byte{intermediate.Raw, r.CrossCertificate, r.Certificate}, nil

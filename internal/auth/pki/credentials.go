@@ -36,6 +36,8 @@ type Credentials struct {
 	// intermediate CAs. ClientTLS refuses controllers that they signed. Routers
 	// and devices keep their certificates, whose keys are in committed state.
 	RevokedIssuers [][]byte
+	// RevocationEpoch is the greatest cluster epoch from which RevokedIssuers was updated.
+	RevocationEpoch uint64
 	// Controllers holds HOST:PORT addresses.
 	Controllers []string
 	Routers     []RouterAddress
@@ -44,6 +46,9 @@ type Credentials struct {
 	TLSKey *ecdsa.PrivateKey
 	// Issuer is set for a controller only.
 	Issuer *Issuer
+	// MemberIssuers holds the DER SubjectPublicKeyInfo of the members' intermediate CAs, and is set for a controller
+	// only. VerifyPeer accepts these members under any root, because only the log tells them of a rotation.
+	MemberIssuers [][]byte
 }
 
 // GenerateKey returns a new key for a node or device.
@@ -88,14 +93,44 @@ func (c *Credentials) WithChain(chain, roots [][]byte) (*Credentials, error) {
 	return &result, nil
 }
 
-// WithRelayedChain is WithChain for a renewal that a router has relayed, and so
+// staleIssuerWindow exceeds the time after a rotation for which a controller that missed it may still issue.
+const staleIssuerWindow = time.Hour
+
+// WithRenewal is WithChain for a controller's answer to a renewal. It refuses to go back
+// to the previous root, unless so much time has passed that a restore must be the cause.
+func (c *Credentials) WithRenewal(chain, roots [][]byte) (*Credentials, error) {
+	renewed, err := c.WithChain(chain, roots)
+	if err != nil {
+		return nil, err
+	}
+	held, err := parseChain(c.Chain)
+	if err != nil {
+		return nil, err
+	}
+	_, expiry, err := renewed.ReadValidity()
+	if len(held) > 2 && newRootID(held[2].AuthorityKeyId) == renewed.ReadRootID() && expiry.Sub(held[0].NotAfter) < staleIssuerWindow {
+		return nil, errors.New("the controller has missed a rotation of the CA, and issued under the previous root")
+	}
+	return renewed, err
+}
+
+// UpdateRevokedIssuers adds the list of a controller in cluster epoch, which may be stale. The list of a
+// greater epoch replaces the held one, because a restore undoes removals. c must not be shared yet.
+func (c *Credentials) UpdateRevokedIssuers(epoch uint64, issuers [][]byte) {
+	if epoch > c.RevocationEpoch {
+		c.RevocationEpoch, c.RevokedIssuers = epoch, nil
+	}
+	c.RevokedIssuers = MergeDER(c.RevokedIssuers, issuers)
+}
+
+// WithRelayedChain is WithRenewal for a renewal that a router has relayed, and so
 // may have altered. It keeps only the roots that c trusts or that one of those has cross-signed.
 func (c *Credentials) WithRelayedChain(chain, roots [][]byte) (*Credentials, error) {
 	certificates, err := parseChain(chain)
 	if err != nil {
 		return nil, err
 	}
-	return c.WithChain(chain, slices.DeleteFunc(slices.Clone(roots), func(root []byte) bool {
+	return c.WithRenewal(chain, slices.DeleteFunc(slices.Clone(roots), func(root []byte) bool {
 		return !containsDER(c.Roots, root) && !isCrossSigned(root, certificates, c.Roots)
 	}))
 }

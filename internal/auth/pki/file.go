@@ -31,10 +31,12 @@ const (
 )
 
 type fileHeader struct {
-	Version        int             `json:"version"`
-	Controllers    []string        `json:"controllers,omitempty"`
-	Routers        []RouterAddress `json:"routers,omitempty"`
-	RevokedIssuers [][]byte        `json:"revoked_issuers,omitempty"`
+	Version         int             `json:"version"`
+	Controllers     []string        `json:"controllers,omitempty"`
+	Routers         []RouterAddress `json:"routers,omitempty"`
+	RevokedIssuers  [][]byte        `json:"revoked_issuers,omitempty"`
+	RevocationEpoch uint64          `json:"revocation_epoch,omitempty"`
+	MemberIssuers   [][]byte        `json:"member_issuers,omitempty"`
 }
 
 // bundle is the content of a PEM file, by block type.
@@ -113,7 +115,9 @@ func (c *Credentials) Encode() []byte {
 	if c.Issuer != nil {
 		keys = map[string]crypto.Signer{blockTLSKey: c.TLSKey, blockNodeKey: c.Key, blockIssuerKey: c.Issuer.key}
 	}
-	header := fileHeader{Controllers: c.Controllers, Routers: c.Routers, RevokedIssuers: c.RevokedIssuers}
+	header := fileHeader{
+		Controllers: c.Controllers, Routers: c.Routers, RevokedIssuers: c.RevokedIssuers, RevocationEpoch: c.RevocationEpoch, MemberIssuers: c.MemberIssuers,
+	}
 	return bundle{blockCertificate: c.Chain, blockRoot: c.Roots}.encodeFile(header, keys)
 }
 
@@ -153,6 +157,7 @@ func ParseCredentials(content []byte) (*Credentials, error) {
 		return nil, err
 	}
 	credentials.Controllers, credentials.Routers, credentials.RevokedIssuers = header.Controllers, header.Routers, header.RevokedIssuers
+	credentials.RevocationEpoch, credentials.MemberIssuers = header.RevocationEpoch, header.MemberIssuers
 	if credentials.Role == RoleController {
 		if err := credentials.loadControllerKeys(blocks); err != nil {
 			return nil, err
@@ -188,6 +193,9 @@ func (r *Root) Save(path string) error {
 	if r.CrossCertificate != nil {
 		certificates = append(certificates, r.CrossCertificate)
 	}
+	if r.predecessor != nil {
+		certificates = append(certificates, r.predecessor)
+	}
 	return bundle{blockCertificate: certificates}.save(path, fileHeader{}, map[string]crypto.Signer{blockRootKey: r.key})
 }
 
@@ -213,6 +221,9 @@ func parseRoot(content []byte) (*Root, error) {
 	root := &Root{ClusterID: chain[0].Subject.Organization[0], Certificate: chain[0].Raw, key: key, parsed: chain[0], entropy: rand.Reader}
 	if len(chain) > 1 {
 		root.CrossCertificate = chain[1].Raw
+	}
+	if len(chain) > 2 {
+		root.predecessor = chain[2].Raw
 	}
 	return root, nil
 }

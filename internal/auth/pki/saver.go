@@ -134,7 +134,9 @@ func mergeCredentials(base, latest, stored *Credentials) *Credentials {
 	if isStoredRenewed || !equalDER(stored.Roots, base.Roots) {
 		merged.Roots = MergeDER(latest.Roots, stored.Roots)
 	}
-	merged.RevokedIssuers = MergeDER(latest.RevokedIssuers, stored.RevokedIssuers)
+	if stored.RevocationEpoch >= latest.RevocationEpoch {
+		merged.UpdateRevokedIssuers(stored.RevocationEpoch, stored.RevokedIssuers)
+	}
 	if slices.Equal(latest.Controllers, base.Controllers) {
 		merged.Controllers = stored.Controllers
 	}

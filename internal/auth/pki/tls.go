@@ -113,7 +113,12 @@ func (c *Credentials) VerifyPeer(state tls.ConnectionState) (Peer, error) {
 	if peer.ClusterID != c.ClusterID {
 		return Peer{}, fmt.Errorf("%w: peer is in cluster %q, expected %q", ErrUntrusted, peer.ClusterID, c.ClusterID)
 	}
-	if err := verifyChain(state.PeerCertificates, c.Roots); err != nil {
+	if peer.Role == RoleController && containsDER(c.MemberIssuers, peer.IssuerKey) {
+		err = verifyLeaf(state.PeerCertificates)
+	} else {
+		err = verifyChain(state.PeerCertificates, c.Roots)
+	}
+	if err != nil {
 		return Peer{}, err
 	}
 	return peer, nil

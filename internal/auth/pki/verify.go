@@ -31,6 +31,10 @@ func verifyChain(chain []*x509.Certificate, roots [][]byte) error {
 	if err := verifyIssuer(chain[1:], roots); err != nil {
 		return err
 	}
+	return verifyLeaf(chain)
+}
+
+func verifyLeaf(chain []*x509.Certificate) error {
 	if err := chain[0].CheckSignatureFrom(chain[1]); err != nil {
 		return fmt.Errorf("%w: %w", ErrUntrusted, err)
 	}

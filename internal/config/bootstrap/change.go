@@ -26,7 +26,7 @@ func AddController(ctx context.Context, admin *apiclient.Client, rootKeyFile str
 	if err := member.validate(); err != nil {
 		return ControllerFiles{}, err
 	}
-	root, settings, err := loadTrustedRoot(ctx, admin, rootKeyFile)
+	root, settings, err := loadNewestRoot(ctx, admin, rootKeyFile)
 	if err != nil {
 		return ControllerFiles{}, err
 	}
@@ -67,6 +67,12 @@ func AddController(ctx context.Context, admin *apiclient.Client, rootKeyFile str
 		return ControllerFiles{}, err
 	}
 	credentials.Roots = pki.MergeDER(credentials.Roots, settings.Roots)
+	for _, existing := range members.Objects {
+		credentials.MemberIssuers = append(credentials.MemberIssuers, existing.GetController().GetIssuerKey())
+	}
+	if root.CrossCertificate != nil {
+		object.IssuerChain = credentials.Chain[1:]
+	}
 	credentials.Controllers = append(credentials.Controllers, addresses...)
 	// The keys are saved first, because a write with an unknown outcome may need them.
 	if err := saveMember(files, member, credentials); err != nil {
@@ -113,6 +119,15 @@ func loadUnstartedMember(files ControllerFiles, clusterID, name string) (*pki.Cr
 		}
 	}
 	return credentials, nil
+}
+
+// loadNewestRoot is loadTrustedRoot, and refuses a root that a rotation has superseded.
+func loadNewestRoot(ctx context.Context, admin *apiclient.Client, rootKeyFile string) (*pki.Root, *apiv1.ClusterSettings, error) {
+	root, settings, err := loadTrustedRoot(ctx, admin, rootKeyFile)
+	if err == nil && !bytes.Equal(settings.Roots[0], root.Certificate) {
+		return nil, nil, apierror.New(apierror.InvalidArgument, "%s is not the newest root: pass the file that rotate-ca wrote", rootKeyFile)
+	}
+	return root, settings, err
 }
 
 // loadTrustedRoot returns the root in rootKeyFile if the cluster trusts it.

@@ -92,6 +92,11 @@ func NewCluster(plan Plan) (*Cluster, error) {
 		cluster.Controllers = append(cluster.Controllers, credentials)
 		transaction.Puts = append(transaction.Puts, store.NewObject(object))
 	}
+	for _, credentials := range cluster.Controllers {
+		for _, member := range cluster.Controllers {
+			credentials.MemberIssuers = append(credentials.MemberIssuers, member.Issuer.PublicKey())
+		}
+	}
 	if cluster.command, err = store.EncodeCommand(transaction); err != nil {
 		return nil, err
 	}

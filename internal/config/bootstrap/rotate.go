@@ -1,10 +1,13 @@
 package bootstrap
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
@@ -22,7 +25,7 @@ func RotateRoot(ctx context.Context, admin *apiclient.Client, rootKeyFile, newRo
 	if err != nil {
 		return err
 	}
-	successor, err := loadOrCreateSuccessor(previous, newRootKeyFile)
+	successor, err := loadOrCreateSuccessor(previous, settings.Roots, newRootKeyFile)
 	if err != nil {
 		return err
 	}
@@ -55,34 +58,71 @@ func RotateRoot(ctx context.Context, admin *apiclient.Client, rootKeyFile, newRo
 // adoptionDelay exceeds the time in which a controller may still issue under the previous root.
 const adoptionDelay = 5 * time.Second
 
-func loadOrCreateSuccessor(previous *pki.Root, path string) (*pki.Root, error) {
+// loadOrCreateSuccessor allows only a repetition while trusted has several roots. A chain holds one
+// cross certificate, so whoever knows only the first root could not verify a controller under a third.
+func loadOrCreateSuccessor(previous *pki.Root, trusted [][]byte, path string) (*pki.Root, error) {
 	successor, err := pki.LoadRoot(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	isAbsent := errors.Is(err, fs.ErrNotExist)
+	switch {
+	case err != nil && !isAbsent:
+		return nil, err
+	case len(trusted) > 1 && (isAbsent || !slices.Equal(successor.Certificate, trusted[0])):
+		return nil, apierror.New(apierror.Conflict, "the previous rotation is unfinished (root_count=%d): run holdfast cluster retire-ca first", len(trusted))
+	case isAbsent:
 		if successor, err = previous.NewSuccessor(time.Now()); err != nil {
 			return nil, err
 		}
 		return successor, successor.Save(path)
-	}
-	if err == nil && (successor.ClusterID != previous.ClusterID || slices.Equal(successor.Certificate, previous.Certificate)) {
+	case !successor.AdoptPredecessor(previous.Certificate):
 		return nil, apierror.New(apierror.Conflict, "%s exists and is not a successor of the current root", path)
 	}
-	return successor, err
+	return successor, nil
+}
+
+// CheckRenewed returns CONFLICT, with the names, if RetireRoots would still lock somebody out after timeout.
+func CheckRenewed(ctx context.Context, admin *apiclient.Client, timeout time.Duration) error {
+	for deadline := time.Now().Add(timeout); ; time.Sleep(renewalPollInterval) {
+		unrenewed, err := admin.ListUnrenewed(ctx)
+		if err != nil {
+			return fmt.Errorf("check who has renewed (--force skips this): %w", err)
+		}
+		// RetireRoots renews the caller's file, but not its other processes.
+		unrenewed.Identities = slices.DeleteFunc(unrenewed.Identities, func(name string) bool {
+			return name == admin.Credentials().Name && !slices.Contains(unrenewed.ConnectedIdentities, name)
+		})
+		if len(unrenewed.Identities)+len(unrenewed.Routers)+len(unrenewed.Controllers) == 0 {
+			return nil
+		}
+		if time.Now().After(deadline) {
+			return newUnrenewedError(unrenewed)
+		}
+	}
+}
+
+const renewalPollInterval = time.Second
+
+func newUnrenewedError(unrenewed *apiv1.ListUnrenewedResponse) error {
+	joinNames := func(names []string) string { return cmp.Or(strings.Join(names, ", "), "none") }
+	err := apierror.New(apierror.Conflict, "controller_count=%d, identity_count=%d and router_count=%d have not renewed since rotate-ca, and would be locked out. "+
+		"Bring them online, block or delete them, or pass --force.\nIdentities: %s\nRouters: %s",
+		len(unrenewed.Controllers), len(unrenewed.Identities), len(unrenewed.Routers), joinNames(unrenewed.Identities), joinNames(unrenewed.Routers))
+	if len(unrenewed.Controllers) > 0 {
+		err.Message += "\nControllers: " + joinNames(unrenewed.Controllers) + " (if one runs and this machine reaches it, repeat rotate-ca)"
+	}
+	return err
 }
 
 // RetireRoots makes the root in rootKeyFile the only trusted one. A device or
 // router that has not renewed since RotateRoot must then enroll again. The
 // admin's own certificate is renewed first.
 func RetireRoots(ctx context.Context, admin *apiclient.Client, rootKeyFile string) (*pki.Credentials, error) {
-	root, _, err := loadTrustedRoot(ctx, admin, rootKeyFile)
+	root, _, err := loadNewestRoot(ctx, admin, rootKeyFile)
 	if err != nil {
 		return nil, err
 	}
 	renewed, err := admin.RenewCertificate(ctx)
 	if err != nil {
 		return nil, err
-	}
-	if !slices.Equal(renewed.Roots[0], root.Certificate) {
-		return nil, apierror.New(apierror.InvalidArgument, "%s is not the newest root", rootKeyFile)
 	}
 	roots := [][]byte{root.Certificate}
 	if _, err := renewed.WithChain(renewed.Chain, roots); err != nil {

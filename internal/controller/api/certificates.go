@@ -22,7 +22,9 @@ func (s *Server) ObservePeer(peer pki.Peer) (isEnrolled bool) {
 	default:
 	}
 	if isEnrolled {
-		s.Devices.RecordCertificate(presence.Holder{Role: peer.Role, ID: peer.ID}, peer.NotAfter.UnixMilli())
+		holder := presence.Holder{Role: peer.Role, ID: peer.ID}
+		s.Devices.RecordCertificate(holder, peer.NotAfter.UnixMilli())
+		s.Devices.RecordRoot(holder, peer.RootID)
 	}
 	return isEnrolled
 }
@@ -32,7 +34,9 @@ func (s *Server) observeCertificates(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if peer, err := readPeer(request.Context()); err == nil && s.ObservePeer(peer) {
 			current := s.readState()
-			if now := current.status.ClusterTime; !now.IsZero() && pki.IsRenewalDue(peer.NotAfter, now, current.snapshot.Settings().GetRenewBeforeMs()) {
+			now, settings := current.status.ClusterTime, current.snapshot.Settings()
+			isSuperseded := peer.RootID.IsSupersededBy(pki.IdentifyRequiredRoot(settings.GetRoots()))
+			if !now.IsZero() && (isSuperseded || pki.IsRenewalDue(peer.NotAfter, now, settings.GetRenewBeforeMs())) {
 				writer.Header().Set(apicodec.RenewHeader, "true")
 			}
 		}

@@ -148,7 +148,10 @@ func (s *Server) Enroll(ctx context.Context, request *apiv1.EnrollRequest) (*api
 	if err != nil {
 		return nil, err
 	}
-	s.Devices.RecordIssuance(current.snapshot, credentials, presence.Holder{Role: subject.Role, ID: subject.ID})
+	holder := presence.Holder{Role: subject.Role, ID: subject.ID}
+	s.Devices.RecordIssuance(holder)
+	// The enrolled key has no other certificate.
+	s.Devices.RecordRoot(holder, credentials.ReadRootID())
 	return &apiv1.EnrollResponse{Index: applied.Index, Chain: chain, Directory: s.buildDirectory(subject.Role, subject.ID, nil)}, nil
 }
 

@@ -82,7 +82,7 @@ func (s *Server) ListUnrenewed(ctx context.Context, request *apiv1.ListUnrenewed
 	if err != nil {
 		return nil, err
 	}
-	return view.ListUnrenewed(), nil
+	return view.ListUnrenewed(s.ReadCredentials().ID, s.ReadSavedRootID()), nil
 }
 
 // ListTerminators implements RuntimeService.

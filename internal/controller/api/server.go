@@ -36,6 +36,8 @@ const minCompressedSize = 256 << 10
 type Server struct {
 	// ReadCredentials returns the controller's current credentials.
 	ReadCredentials func() *pki.Credentials
+	// ReadSavedRootID names the root of the chain in the controller's credentials file.
+	ReadSavedRootID func() pki.RootID
 	Store           *store.Store
 	Node            *consensus.Node
 	Gateway         *gateway.Gateway

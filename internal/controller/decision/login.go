@@ -149,8 +149,5 @@ func (a *Authority) issueCertificate(state *State, subject pki.Subject) (*wirev1
 
 // ListRoots returns the DER root certificates that the cluster trusts.
 func (a *Authority) ListRoots(snapshot *store.Snapshot) [][]byte {
-	if roots := snapshot.Settings().GetRoots(); len(roots) > 0 {
-		return roots
-	}
-	return a.credentials.Load().Roots
+	return a.credentials.Load().SelectRoots(snapshot.Settings().GetRoots())
 }

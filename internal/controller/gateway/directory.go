@@ -98,7 +98,7 @@ func listDirectoryEntries(snapshot *store.Snapshot, routers []routing.RouterStat
 // requests by name. Ties break by a hash of both IDs, which spreads identities evenly and is stable.
 func (g *Gateway) BuildDirectory(state *decision.State, id ids.Identity, requested []string) *apiv1.Directory {
 	snapshot := state.Snapshot
-	directory := &apiv1.Directory{Index: snapshot.Index(), Roots: snapshot.Settings().GetRoots(), RevokedIssuers: snapshot.Settings().GetRevokedIssuers()}
+	directory := &apiv1.Directory{Index: snapshot.Index(), Roots: g.ListRoots(snapshot), RevokedIssuers: snapshot.Settings().GetRevokedIssuers()}
 	for controller := range snapshot.Controllers() {
 		directory.Controllers = append(directory.Controllers, controller.Address)
 	}

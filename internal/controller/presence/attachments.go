@@ -6,6 +6,7 @@ import (
 	"slices"
 	"unique"
 
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 )
 
@@ -32,6 +33,7 @@ type attachment struct {
 	sessionExpiryMs, lastSeenMs int64
 	reportedAtMs                int64
 	certificateExpiryMs         int64
+	rootID                      pki.RootID
 }
 
 func (a *attachment) formatAddress() string {

@@ -1,11 +1,6 @@
 package presence
 
-import (
-	"bytes"
-
-	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
-	"github.com/wirrin-logistics/holdfast/internal/controller/store"
-)
+import "github.com/wirrin-logistics/holdfast/internal/auth/pki"
 
 // Holder is the identity or the router that a certificate names.
 type Holder struct {
@@ -31,12 +26,35 @@ func (t *Table) RecordCertificate(holder Holder, expiryMs int64) {
 	t.isChanged.Store(true)
 }
 
-// RecordIssuance records a certificate that the controller with credentials has just issued to holder.
-func (t *Table) RecordIssuance(snapshot *store.Snapshot, credentials *pki.Credentials, holder Holder) {
-	issuedAtMs := t.readTimeMs()
-	// renew_before_ms allows for a controller that is slow to adopt a new root. This one has adopted it.
-	if settings := snapshot.Settings(); len(settings.GetRoots()) > 0 && bytes.Equal(credentials.Roots[0], settings.Roots[0]) {
-		issuedAtMs = max(issuedAtMs, settings.RenewBeforeMs)
+// RecordIssuance records the expiry of a certificate that this controller has just issued to holder.
+func (t *Table) RecordIssuance(holder Holder) {
+	t.RecordCertificate(holder, t.readTimeMs()+pki.LeafLifetime.Milliseconds())
+}
+
+// rootTimeResolutionMs lets most requests record their root under the read lock.
+const rootTimeResolutionMs = 100
+
+// PresentedRoot is the root of the certificate that a Holder last presented to this controller.
+type PresentedRoot struct {
+	ID     pki.RootID
+	TimeMs int64
+}
+
+// ReadRoot returns the zero value if holder has presented no certificate.
+func (t *Table) ReadRoot(holder Holder) PresentedRoot {
+	t.certificateMutex.RLock()
+	defer t.certificateMutex.RUnlock()
+	return t.presentedRoots[holder]
+}
+
+// RecordRoot records that holder has just presented a certificate under the root id.
+func (t *Table) RecordRoot(holder Holder, id pki.RootID) {
+	nowMs := t.readTimeMs()
+	if recorded := t.ReadRoot(holder); recorded.ID == id && nowMs-recorded.TimeMs < rootTimeResolutionMs {
+		return
 	}
-	t.RecordCertificate(holder, issuedAtMs+pki.LeafLifetime.Milliseconds())
+	t.certificateMutex.Lock()
+	t.presentedRoots[holder] = PresentedRoot{ID: id, TimeMs: nowMs}
+	t.certificateMutex.Unlock()
+	t.isChanged.Store(true)
 }

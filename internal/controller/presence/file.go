@@ -18,6 +18,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/wirrin-logistics/holdfast/internal/atomicfile"
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 )
 
@@ -41,6 +42,7 @@ type fileHeader struct {
 	// RouterSeenMs holds when each router was last heard.
 	RouterSeenMs          map[ids.Router]int64
 	CertificateExpiriesMs map[Holder]int64
+	PresentedRoots        map[Holder]PresentedRoot
 }
 
 type savedAttachment struct {
@@ -51,6 +53,7 @@ type savedAttachment struct {
 	SessionExpiryMs, LastSeenMs, ObservedMs int64
 	IsHeld                                  bool
 	CertificateExpiryMs                     int64
+	RootID                                  pki.RootID
 }
 
 // File keeps a Table across restarts. Its loss costs only the last-seen times of devices that are offline.
@@ -91,6 +94,7 @@ func (t *Table) decode(content []byte, clusterID string) error {
 	defer t.mutex.Unlock()
 	t.startedAtMs = header.StartedAtMs
 	maps.Copy(t.certificateExpiriesMs, header.CertificateExpiriesMs)
+	maps.Copy(t.presentedRoots, header.PresentedRoots)
 	for router, seenMs := range header.RouterSeenMs {
 		t.feeds[router] = &feed{router: router, endedAtMs: seenMs}
 	}
@@ -106,7 +110,7 @@ func (t *Table) decode(content []byte, clusterID string) error {
 				t.feeds[saved.Router] = &feed{router: saved.Router, endedAtMs: saved.ObservedMs}
 			}
 			t.putAttachment(saved.Identity, saved.ObservedMs, saved.SourceAddress, attachment{
-				feed: t.feeds[saved.Router], keyPrefix: saved.KeyPrefix, isOnline: saved.IsHeld, reportedAtMs: saved.ObservedMs,
+				feed: t.feeds[saved.Router], keyPrefix: saved.KeyPrefix, isOnline: saved.IsHeld, reportedAtMs: saved.ObservedMs, rootID: saved.RootID,
 				version: unique.Make(saved.Version), sessionExpiryMs: saved.SessionExpiryMs, lastSeenMs: saved.LastSeenMs, certificateExpiryMs: saved.CertificateExpiryMs,
 			})
 		}
@@ -143,6 +147,7 @@ func (t *Table) save(ctx context.Context, file File) error {
 	header := fileHeader{Version: formatVersion, ClusterID: file.ClusterID, RouterSeenMs: map[ids.Router]int64{}}
 	t.certificateMutex.RLock()
 	header.CertificateExpiriesMs = maps.Clone(t.certificateExpiriesMs)
+	header.PresentedRoots = maps.Clone(t.presentedRoots)
 	t.certificateMutex.RUnlock()
 	t.mutex.RLock()
 	header.StartedAtMs = t.startedAtMs
@@ -178,7 +183,7 @@ func (t *Table) appendSaved(page []savedAttachment, id ids.Identity, nowMs int64
 		lastSeenMs, observedMs := found.readTimes(nowMs)
 		page = append(page, savedAttachment{
 			Identity: id, Router: found.feed.router, KeyPrefix: found.keyPrefix, IsHeld: found.isHeld(), SourceAddress: found.formatAddress(), Version: found.version.Value(),
-			SessionExpiryMs: found.sessionExpiryMs, LastSeenMs: lastSeenMs, ObservedMs: observedMs, CertificateExpiryMs: found.certificateExpiryMs,
+			SessionExpiryMs: found.sessionExpiryMs, LastSeenMs: lastSeenMs, ObservedMs: observedMs, CertificateExpiryMs: found.certificateExpiryMs, RootID: found.rootID,
 		})
 	}
 	return page

@@ -48,6 +48,7 @@ type Table struct {
 	// certificateExpiriesMs holds the end of the newest certificate that this controller has issued to a
 	// Holder, or has accepted from it. Those that devices present to routers are in their attachments.
 	certificateExpiriesMs map[Holder]int64
+	presentedRoots        map[Holder]PresentedRoot
 }
 
 // NewTable returns an empty Table.
@@ -55,6 +56,7 @@ func NewTable(readTimeMs func() int64) *Table {
 	return &Table{
 		readTimeMs: readTimeMs, firstAttachments: map[ids.Identity]attachment{}, otherAttachments: map[ids.Identity][]attachment{}, feeds: map[ids.Router]*feed{},
 		refusals: map[Holder]Refusal{}, hosts: map[Host]int64{}, denials: map[string][]Refusal{}, certificateExpiriesMs: map[Holder]int64{},
+		presentedRoots: map[Holder]PresentedRoot{},
 	}
 }
 
@@ -84,6 +86,7 @@ func (t *Table) ApplyReport(snapshot *store.Snapshot, router ids.Router, report 
 		t.putAttachment(ids.Identity(state.IdentityId), nowMs, state.SourceAddress, attachment{
 			feed: current, keyPrefix: state.KeyPrefix, isOnline: state.Online, reportedAtMs: nowMs, version: unique.Make(sanitizeText(state.Version)),
 			certificateExpiryMs: state.CertificateExpiryMs, sessionExpiryMs: state.SessionExpiryMs, lastSeenMs: min(cmp.Or(max(state.LastSeenMs, 0), nowMs), nowMs),
+			rootID: pki.RootID(state.RootId),
 		})
 	}
 }
@@ -128,13 +131,15 @@ type Device struct {
 	LastSeenMs, ObservedMs, SessionExpiryMs int64
 	// CertificateExpiryMs is the latest that a router has reported, or 0.
 	CertificateExpiryMs int64
+	// RootIDs names the roots of the certificates at Routers, where those have reported one.
+	RootIDs []pki.RootID
 	// HasOtherKey means that a key which is no longer enrolled was seen later.
 	HasOtherKey bool
 }
 
-// ReadDevice reuses the Routers of device. A device is online only at a router for which isAlive holds.
+// ReadDevice reuses the slices of device. A device is online only at a router for which isAlive holds.
 func (t *Table) ReadDevice(device *Device, identity *store.Identity, nowMs int64, isAlive func(ids.Router) bool) {
-	*device = Device{Routers: device.Routers[:0]}
+	*device = Device{Routers: device.Routers[:0], RootIDs: device.RootIDs[:0]}
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	attachments := t.appendAttachments(make([]attachment, 0, usualAttachmentCount), identity.ID)
@@ -151,7 +156,7 @@ func (t *Table) ReadDevice(device *Device, identity *store.Identity, nowMs int64
 		}
 		isOnline := found.isHeld() && isAlive(found.feed.router)
 		if isOnline {
-			device.Routers = append(device.Routers, found.feed.router)
+			device.addAttachment(found)
 		}
 		device.SessionExpiryMs = max(device.SessionExpiryMs, found.sessionExpiryMs)
 		device.CertificateExpiryMs = max(device.CertificateExpiryMs, found.certificateExpiryMs)
@@ -171,6 +176,13 @@ func (t *Table) ReadDevice(device *Device, identity *store.Identity, nowMs int64
 	device.Version = newest.version.Value()
 	device.IsStale = newest.isHeld() && newest.feed.endedAtMs != 0
 	if !device.IsOnline {
-		device.Routers = append(device.Routers, newest.feed.router)
+		device.addAttachment(newest)
+	}
+}
+
+func (d *Device) addAttachment(added *attachment) {
+	d.Routers = append(d.Routers, added.feed.router)
+	if added.rootID != 0 {
+		d.RootIDs = append(d.RootIDs, added.rootID)
 	}
 }

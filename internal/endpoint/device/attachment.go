@@ -34,9 +34,10 @@ type Attachment struct {
 	state   attachmentState
 	// expectedBy is when an unfinished attempt stops delaying attempts at other routers. usedAt is when the connection was last needed, or 0.
 	expectedBy, usedAt clock.Instant
-	// conn, routerID and certificateExpiry, which the router saw, are set by HandleConnected.
-	conn              protocol.Conn
-	routerID          ids.Router
+	// conn and routerID are set by HandleConnected.
+	conn     protocol.Conn
+	routerID ids.Router
+	// certificateExpiry is read before the handshake, so the certificate that the router saw ends no earlier.
 	certificateExpiry time.Time
 	keepalive
 
@@ -94,7 +95,6 @@ func (m *Machine) HandleConnected(now clock.Instant, a *Attachment, routerID ids
 	}
 	a.conn = conn
 	a.routerID = routerID
-	a.certificateExpiry = m.renewal.expiry
 	a.detectorConfig = liveness.Config{IdleInterval: protocol.DeviceKeepalive, MinMargin: probeMargin, CloseTimeout: closeTimeout}
 	a.detector = liveness.NewDetector(&a.detectorConfig, now)
 	a.detector.Latency.Observe(a.router.roundTrip)

@@ -190,6 +190,7 @@ func (m *Machine) HandleReachable(now clock.Instant, a *Attachment, roundTrip ti
 	}
 	a.expectedBy = now.Add(stretchWindow(replyMargin+3*roundTrip, s.countLate(now, stateHandshaking)))
 	a.state = stateHandshaking
+	a.certificateExpiry = m.renewal.expiry
 	r.handshakeCount++
 	if r.isPolled {
 		// A router that restarts during a handshake sends no reset.

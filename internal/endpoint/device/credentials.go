@@ -11,6 +11,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -23,6 +24,10 @@ const (
 	// A connection that presented a superseded certificate is replaced at a
 	// random time within reconnectWindow before that certificate expires.
 	reconnectWindow = 24 * time.Hour
+	// rotationSpread is the time over which the devices that hear of a new root together renew.
+	rotationSpread = 4 * time.Minute
+	// minSavePollInterval is the first delay before the device checks whether a renewed certificate is saved.
+	minSavePollInterval = 20 * time.Millisecond
 )
 
 // directory keeps the addresses in the credentials current. It asks through the
@@ -111,7 +116,8 @@ func (d *directory) applyRelayed(m *Machine, relayed *apiv1.Directory) {
 	hasNewRoots := len(pki.MergeDER(held.Roots, relayed.Roots)) > len(held.Roots)
 	hasNewRevocations := len(pki.MergeDER(held.RevokedIssuers, relayed.RevokedIssuers)) > len(held.RevokedIssuers)
 	hasRemovedControllers := len(updated.Controllers) > len(relayed.Controllers)
-	if hasNewRoots || hasNewRevocations || hasRemovedControllers {
+	mayEndRevocations := len(held.RevokedIssuers) > 0 && ids.GetClusterEpoch(relayed.Index) > held.RevocationEpoch
+	if hasNewRoots || hasNewRevocations || mayEndRevocations || hasRemovedControllers {
 		d.fetchAt = 0
 	}
 	d.applyRouters(m, &updated, routers)
@@ -127,7 +133,7 @@ func (m *Machine) HandleDirectory(now clock.Instant, fetched *pki.Credentials, e
 		updated := *m.Credentials()
 		updated.Controllers = fetched.Controllers
 		updated.Roots = pki.MergeDER(updated.Roots, fetched.Roots)
-		updated.RevokedIssuers = pki.MergeDER(updated.RevokedIssuers, fetched.RevokedIssuers)
+		updated.UpdateRevokedIssuers(fetched.RevocationEpoch, fetched.RevokedIssuers)
 		if d.applyRouters(m, &updated, fetched.Routers) {
 			d.fetch.reset()
 		}
@@ -184,10 +190,44 @@ func (d *directory) reportMissingRouters(m *Machine, now clock.Instant, err erro
 
 // renewal keeps the certificate valid.
 type renewal struct {
-	// expiry is that of the present certificate.
-	expiry time.Time
-	isDue  bool
-	retry  retry
+	// expiry and rootID are those of the present certificate. savedRootID is that of the one in the identity file.
+	expiry              time.Time
+	rootID, savedRootID pki.RootID
+	// renewedAt is the time of the last renewal, and rotateAt when a router's news of another root makes one due. Each may be 0.
+	renewedAt, rotateAt clock.Instant
+	isDue               bool
+	retry               retry
+}
+
+func (r *renewal) adoptCertificate(credentials *pki.Credentials) {
+	// An unreadable certificate counts as expired.
+	_, r.expiry, _ = credentials.ReadValidity()
+	r.rootID = credentials.ReadRootID()
+}
+
+// selectAnnouncedRootID returns Ping.saved_root_id. Until a renewal the handshake says the same.
+func (r *renewal) selectAnnouncedRootID() pki.RootID {
+	if r.renewedAt == 0 {
+		return 0
+	}
+	return r.savedRootID
+}
+
+// announceSavedRoot tells the routers once a certificate under another root is saved. Only then may the previous root be retired.
+func (r *renewal) announceSavedRoot(m *Machine, now clock.Instant) {
+	if r.savedRootID == r.rootID || m.config.ReadSavedRootID == nil {
+		return
+	}
+	if m.config.ReadSavedRootID() != r.rootID {
+		m.wakeBy(now.Add(max(minSavePollInterval, now.Sub(r.renewedAt))))
+		return
+	}
+	r.savedRootID = r.rootID
+	for _, a := range m.selection.attachments {
+		if a.isReady() {
+			a.requestWelcome(now)
+		}
+	}
 }
 
 // request renews the present certificate if it is due. That can be newer than a connection's.
@@ -199,12 +239,17 @@ func (r *renewal) request(clusterTime time.Time, renewBeforeMs int64) {
 func (r *renewal) checkCertificate(now clock.Instant, a *Attachment) {
 	clusterTime := time.UnixMilli(a.beacon.TimeMs)
 	r.request(clusterTime, 0)
+	if r.rootID.IsSupersededBy(pki.RootID(a.welcome.GetRequiredRootId())) {
+		r.rotateAt = cmp.Or(r.rotateAt, now.Add(a.machine.drawDuration(rotationSpread, 0, 1)))
+		r.isDue = r.isDue || now >= r.rotateAt
+	}
 	if r.expiry.After(a.certificateExpiry) && a.certificateExpiry.Sub(clusterTime) < a.machine.drawDuration(reconnectWindow, 0.5, 1) {
 		a.disconnect(now, nil)
 	}
 }
 
 func (r *renewal) reconcile(m *Machine, now clock.Instant) {
+	r.announceSavedRoot(m, now)
 	ingress := m.selection.ingress
 	if !r.isDue || ingress == nil || (m.config.NeedsIDToken && !m.hasToken()) || !r.retry.isDue(m, now, false) {
 		return
@@ -221,7 +266,8 @@ func (r *renewal) reconcile(m *Machine, now clock.Instant) {
 			r.isDue = false
 			r.retry.backgroundAt = now.Add(lingerTime)
 			m.replaceCredentials(renewed)
-			_, r.expiry, _ = renewed.ReadValidity()
+			r.adoptCertificate(renewed)
+			r.renewedAt, r.rotateAt = now, 0
 			m.config.Logger.Info("renewed the certificate")
 		} else if !m.isClosed {
 			m.config.Logger.Warn("certificate renewal failed", "error", err)

@@ -59,6 +59,7 @@ func (m *Machine) selectPingSettings() (keepaliveMs uint32, isWatching bool) {
 func (a *Attachment) sendPing(now clock.Instant) {
 	a.ping = new(wirev1.Ping)
 	a.ping.KeepaliveMs, a.ping.Watch = a.machine.selectPingSettings()
+	a.ping.SavedRootId = uint64(a.machine.renewal.selectAnnouncedRootID())
 	if a.lastRequestID == 0 {
 		a.ping.Version = version.Number
 	}

@@ -36,6 +36,8 @@ type Config struct {
 	NeedsIDToken bool
 	// IsSaved says that the credentials came from a file, whose addresses may be old.
 	IsSaved bool
+	// ReadSavedRootID, if set, names the root of the last certificate that is durably saved. It must not block.
+	ReadSavedRootID func() pki.RootID
 
 	// IngressCheckInterval, if positive, is the longest silence of a router with streams that causes no ping.
 	IngressCheckInterval time.Duration
@@ -109,8 +111,8 @@ func NewMachine(credentials *pki.Credentials, config Config, output Output) *Mac
 	m.listeners.routerCount = 1
 	m.timer.Fire = m.reconcile
 	m.credentials.Store(credentials)
-	// An unreadable certificate counts as expired.
-	_, m.renewal.expiry, _ = credentials.ReadValidity()
+	m.renewal.adoptCertificate(credentials)
+	m.renewal.savedRootID = m.renewal.rootID
 	m.directory.postponeFetch(m)
 	m.selection.listRouters()
 	config.Credentials = m.credentials.Load

@@ -24,7 +24,8 @@ const (
 
 var (
 	testEpoch  = time.Unix(1_800_000_000, 0)
-	testIssuer = must(must(pki.NewRoot(testEpoch)).IssueController(1, "east", nil, testEpoch))
+	testRoot   = must(pki.NewRoot(testEpoch))
+	testIssuer = must(testRoot.IssueController(1, "east", nil, testEpoch))
 	testKey    = token.SigningKey{ID: token.KeyID{Controller: 1, Key: 1}, Private: testIssuer.SigningKey(1)}
 	testKeySet = &wirev1.KeySet{Keys: []*wirev1.PublicSigningKey{{ControllerId: 1, KeyId: 1, PublicKey: testKey.Private[32:]}}}
 	certified  = must(token.CertifyKeySet(testIssuer, testKeySet))
@@ -38,6 +39,7 @@ type testController struct {
 	listsService    bool
 	directory       *apiv1.Directory
 	directoryDigest uint64
+	requiredRootID  uint64
 	// intercept, if set, may replace the answer to a request.
 	intercept func(*wirev1.DeviceMessage) *wirev1.EdgeMessage
 	// received holds every message from a device.
@@ -167,6 +169,7 @@ func (n *testNetwork) handleMessage(c *testConn, message *wirev1.DeviceMessage) 
 	switch {
 	case message.GetPing() != nil:
 		welcome := &wirev1.Welcome{Beacon: &wirev1.Beacon{TimeMs: n.getTime().UnixMilli()}, HasController: hasController, DirectoryDigest: n.directoryDigest}
+		welcome.RequiredRootId = n.requiredRootID
 		c.reply(message.RequestId, &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Welcome{Welcome: welcome}})
 	case message.GetUnbind() != nil:
 		n.removeTerminator(c, ids.Binding(message.GetUnbind().Binding))

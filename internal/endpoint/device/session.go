@@ -165,8 +165,8 @@ func (s *session) isLoginDue(m *Machine, now clock.Instant) bool {
 	if len(s.refusers) > 0 || !m.hasToken() && (m.needsSessionNow() || isStaffHostStarting) {
 		return s.retry.isDue(m, now, true)
 	}
-	// A host needs no session, but only a login tells it to renew its certificate for a new CA.
-	isInUse := m.hasToken() || m.isHost() || len(m.view.watchers) > 0 || m.selection.ingress.channels.Len() > 0
+	// A host needs no session, but only a login tells it of renew_before_ms. A staff identity needs a session to renew.
+	isInUse := m.config.NeedsIDToken && m.renewal.isDue || m.hasToken() || m.isHost() || len(m.view.watchers) > 0 || m.selection.ingress.channels.Len() > 0
 	return isInUse && m.pollDeadline(now, now.Add(s.refreshAt.Sub(m.config.Clock.Now()))) && s.retry.isDue(m, now, false)
 }
 
@@ -226,6 +226,10 @@ func (s *session) sendLogin(m *Machine, now clock.Instant, ingress *Attachment) 
 func (s *session) acceptLogin(m *Machine, ingress *Attachment, challenge secure.Challenge, reply *wirev1.LoginReply) error {
 	verified, err := m.endpoint.Trust().AcceptLogin(challenge, reply.GetToken(), reply.GetKeySet())
 	if err != nil {
+		if len(m.Credentials().RevokedIssuers) > 0 {
+			// A restore may have undone the removal of the token's issuer.
+			m.directory.fetchAt = 0
+		}
 		return apierror.New(apierror.Unavailable, "router %q answered a login with an invalid token: %v", ingress.router.Name, err)
 	}
 	lifetime := time.Duration(reply.LifetimeMs) * time.Millisecond

@@ -5,6 +5,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
@@ -52,6 +53,8 @@ type Device struct {
 	keepalive  time.Duration
 	version    string
 	isWatching bool
+	// rootID names the root of the certificate that the device has saved, or else has presented.
+	rootID pki.RootID
 	// reportedExpiryMs is the session's expiry as of the last sweep.
 	reportedExpiryMs int64
 	isRemoved        bool
@@ -110,6 +113,7 @@ func (d *Device) handleMessage(now clock.Instant, message *wirev1.DeviceMessage,
 	switch body := message.Body.(type) {
 	case *wirev1.DeviceMessage_Ping:
 		d.sendLoad(now)
+		d.SetRootID(now, pki.RootID(body.Ping.GetSavedRootId()))
 		d.handlePing(requestID, body.Ping)
 	case *wirev1.DeviceMessage_Present:
 		d.client.Present(now, body.Present.GetToken())
@@ -169,6 +173,25 @@ func (d *Device) handlePing(requestID uint64, ping *wirev1.Ping) {
 	if requestID != 0 {
 		d.reply(requestID, newWelcomeMessage(d.server.newWelcome()), nil)
 	}
+}
+
+// SetRootID records the root of the device's certificate for the controllers, unless id is 0.
+func (d *Device) SetRootID(now clock.Instant, id pki.RootID) {
+	if id != 0 && id != d.rootID {
+		d.rootID = id
+		d.server.unreported.Set(d.keyPrefix, d)
+		d.server.Timers.ScheduleBy(&d.server.reportTimer, now.Add(presenceDelay))
+	}
+}
+
+// selectReportedRootID prefers a superseded root of any connection with the same key, because one report stands for them all.
+func (d *Device) selectReportedRootID(required pki.RootID) pki.RootID {
+	for _, other := range d.account.devices {
+		if other.rootID.IsSupersededBy(required) {
+			return other.rootID
+		}
+	}
+	return d.rootID
 }
 
 func (d *Device) handleUnbind(now clock.Instant, request *wirev1.Unbind) {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ordered"
@@ -137,7 +138,12 @@ func (s *Server) newWelcome() *wirev1.Welcome {
 	welcome, _ := s.pool.Summarize()
 	welcome.Draining = s.pool.Config().GetDraining()
 	welcome.IsIsolated = s.links.IsIsolated()
+	welcome.RequiredRootId = uint64(s.identifyRequiredRoot())
 	return welcome
+}
+
+func (s *Server) identifyRequiredRoot() pki.RootID {
+	return pki.IdentifyRequiredRoot(s.pool.Config().GetRoots())
 }
 
 func newWelcomeMessage(welcome *wirev1.Welcome) *wirev1.EdgeMessage {
@@ -201,6 +207,7 @@ func (s *Server) sendReports(now clock.Instant, devices []*Device, isFull bool, 
 				IdentityId: device.identity.IdentityId, KeyPrefix: device.keyPrefix, Online: !device.isRemoved,
 				SourceAddress: device.sourceAddress, Version: device.version, SessionExpiryMs: device.client.SessionExpiryMs(),
 				LastSeenMs: max(0, nowMs-now.Sub(device.conn.LastReceived()).Milliseconds()), CertificateExpiryMs: device.identity.CertificateExpiryMs,
+				RootId: uint64(device.selectReportedRootID(s.identifyRequiredRoot())),
 			})
 		}
 		devices = devices[len(report.Devices):]

@@ -15,7 +15,7 @@ import (
 
 const (
 	// epochShift places the first index of each cluster epoch above all earlier ones.
-	epochShift = 40
+	epochShift = ids.ClusterEpochShift
 	// MaxEpochNumber is the greatest epoch whose indexes fit in an int64.
 	MaxEpochNumber = 1<<(63-epochShift) - 1
 )
