@@ -79,9 +79,10 @@ func (x *PendingBlocks) GetBlocks() []*PendingBlock {
 // PendingBlock is a write that denies an identity before it commits. It is
 // self-contained and signed, so a router can carry it but cannot forge it.
 type PendingBlock struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	IdentityId uint32                 `protobuf:"varint,1,opt,name=identity_id,json=identityId,proto3" json:"identity_id,omitempty"`
-	Identity   string                 `protobuf:"bytes,2,opt,name=identity,proto3" json:"identity,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 in the block of a name, which applies to whichever identity has that name in the log.
+	IdentityId uint32 `protobuf:"varint,1,opt,name=identity_id,json=identityId,proto3" json:"identity_id,omitempty"`
+	Identity   string `protobuf:"bytes,2,opt,name=identity,proto3" json:"identity,omitempty"`
 	// Cluster time of the request, or 0 while that is unknown. Only a later
 	// unblock lifts the block.
 	DecidedMs int64 `protobuf:"varint,3,opt,name=decided_ms,json=decidedMs,proto3" json:"decided_ms,omitempty"`
@@ -89,9 +90,11 @@ type PendingBlock struct {
 	Actor *Actor `protobuf:"bytes,4,opt,name=actor,proto3" json:"actor,omitempty"`
 	// The log index of the state that authorized the actor. Older state cannot refuse the block.
 	Index uint64 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
-	// The controller whose node key made signature, over all other fields.
-	SignerId      uint32 `protobuf:"varint,6,opt,name=signer_id,json=signerId,proto3" json:"signer_id,omitempty"`
-	Signature     []byte `protobuf:"bytes,7,opt,name=signature,proto3" json:"signature,omitempty"`
+	// The controller whose node key made signature, over the fields above.
+	SignerId  uint32 `protobuf:"varint,6,opt,name=signer_id,json=signerId,proto3" json:"signer_id,omitempty"`
+	Signature []byte `protobuf:"bytes,7,opt,name=signature,proto3" json:"signature,omitempty"`
+	// Set while decided_ms is 0.
+	DecidedAt     *LocalTime `protobuf:"bytes,8,opt,name=decided_at,json=decidedAt,proto3" json:"decided_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -175,6 +178,67 @@ func (x *PendingBlock) GetSignature() []byte {
 	return nil
 }
 
+func (x *PendingBlock) GetDecidedAt() *LocalTime {
+	if x != nil {
+		return x.DecidedAt
+	}
+	return nil
+}
+
+// LocalTime is a time on a controller's monotonic clock.
+type LocalTime struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty between controllers, where time_ms is relative to the sending.
+	BootId        string `protobuf:"bytes,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	TimeMs        int64  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LocalTime) Reset() {
+	*x = LocalTime{}
+	mi := &file_holdfast_v1_block_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LocalTime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LocalTime) ProtoMessage() {}
+
+func (x *LocalTime) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_block_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LocalTime.ProtoReflect.Descriptor instead.
+func (*LocalTime) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_block_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LocalTime) GetBootId() string {
+	if x != nil {
+		return x.BootId
+	}
+	return ""
+}
+
+func (x *LocalTime) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
 var File_holdfast_v1_block_proto protoreflect.FileDescriptor
 
 const file_holdfast_v1_block_proto_rawDesc = "" +
@@ -182,7 +246,7 @@ const file_holdfast_v1_block_proto_rawDesc = "" +
 	"\x17holdfast/v1/block.proto\x12\vholdfast.v1\x1a\x18holdfast/v1/config.proto\"\\\n" +
 	"\rPendingBlocks\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x121\n" +
-	"\x06blocks\x18\x02 \x03(\v2\x19.holdfast.v1.PendingBlockR\x06blocks\"\xe5\x01\n" +
+	"\x06blocks\x18\x02 \x03(\v2\x19.holdfast.v1.PendingBlockR\x06blocks\"\x9c\x02\n" +
 	"\fPendingBlock\x12\x1f\n" +
 	"\videntity_id\x18\x01 \x01(\rR\n" +
 	"identityId\x12\x1a\n" +
@@ -192,7 +256,12 @@ const file_holdfast_v1_block_proto_rawDesc = "" +
 	"\x05actor\x18\x04 \x01(\v2\x12.holdfast.v1.ActorR\x05actor\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\x12\x1b\n" +
 	"\tsigner_id\x18\x06 \x01(\rR\bsignerId\x12\x1c\n" +
-	"\tsignature\x18\a \x01(\fR\tsignatureB>Z<github.com/wirrin-logistics/holdfast/proto/holdfast/v1;apiv1b\x06proto3"
+	"\tsignature\x18\a \x01(\fR\tsignature\x125\n" +
+	"\n" +
+	"decided_at\x18\b \x01(\v2\x16.holdfast.v1.LocalTimeR\tdecidedAt\"=\n" +
+	"\tLocalTime\x12\x17\n" +
+	"\aboot_id\x18\x01 \x01(\tR\x06bootId\x12\x17\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMsB>Z<github.com/wirrin-logistics/holdfast/proto/holdfast/v1;apiv1b\x06proto3"
 
 var (
 	file_holdfast_v1_block_proto_rawDescOnce sync.Once
@@ -206,20 +275,22 @@ func file_holdfast_v1_block_proto_rawDescGZIP() []byte {
 	return file_holdfast_v1_block_proto_rawDescData
 }
 
-var file_holdfast_v1_block_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_holdfast_v1_block_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_holdfast_v1_block_proto_goTypes = []any{
 	(*PendingBlocks)(nil), // 0: holdfast.v1.PendingBlocks
 	(*PendingBlock)(nil),  // 1: holdfast.v1.PendingBlock
-	(*Actor)(nil),         // 2: holdfast.v1.Actor
+	(*LocalTime)(nil),     // 2: holdfast.v1.LocalTime
+	(*Actor)(nil),         // 3: holdfast.v1.Actor
 }
 var file_holdfast_v1_block_proto_depIdxs = []int32{
 	1, // 0: holdfast.v1.PendingBlocks.blocks:type_name -> holdfast.v1.PendingBlock
-	2, // 1: holdfast.v1.PendingBlock.actor:type_name -> holdfast.v1.Actor
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 1: holdfast.v1.PendingBlock.actor:type_name -> holdfast.v1.Actor
+	2, // 2: holdfast.v1.PendingBlock.decided_at:type_name -> holdfast.v1.LocalTime
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_v1_block_proto_init() }
@@ -234,7 +305,7 @@ func file_holdfast_v1_block_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_v1_block_proto_rawDesc), len(file_holdfast_v1_block_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1741,9 +1741,14 @@ type RelayedBlock struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	IdentityId uint32                 `protobuf:"varint,1,opt,name=identity_id,json=identityId,proto3" json:"identity_id,omitempty"`
 	// The block as its controller signed it. Routers do not parse it.
-	SignedBlock   []byte `protobuf:"bytes,2,opt,name=signed_block,json=signedBlock,proto3" json:"signed_block,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SignedBlock []byte `protobuf:"bytes,2,opt,name=signed_block,json=signedBlock,proto3" json:"signed_block,omitempty"`
+	// The controller knows no identity above last_identity_id. The block also covers those of them whose
+	// certificate has name, or person_name with or without "+" and a device's name. Either may be empty.
+	LastIdentityId uint32 `protobuf:"varint,3,opt,name=last_identity_id,json=lastIdentityId,proto3" json:"last_identity_id,omitempty"`
+	Name           string `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	PersonName     string `protobuf:"bytes,5,opt,name=person_name,json=personName,proto3" json:"person_name,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RelayedBlock) Reset() {
@@ -1788,6 +1793,27 @@ func (x *RelayedBlock) GetSignedBlock() []byte {
 		return x.SignedBlock
 	}
 	return nil
+}
+
+func (x *RelayedBlock) GetLastIdentityId() uint32 {
+	if x != nil {
+		return x.LastIdentityId
+	}
+	return 0
+}
+
+func (x *RelayedBlock) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RelayedBlock) GetPersonName() string {
+	if x != nil {
+		return x.PersonName
+	}
+	return ""
 }
 
 // RouterConfig is sent after Hello and whenever its content changes. A router
@@ -5447,11 +5473,15 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\tBlockList\x126\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x1e.holdfast.wire.v1.RelayedBlockR\x06blocks\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x122\n" +
-	"\adenials\x18< \x03(\v2\x18.holdfast.wire.v1.DenialR\adenials\"R\n" +
+	"\adenials\x18< \x03(\v2\x18.holdfast.wire.v1.DenialR\adenials\"\xb1\x01\n" +
 	"\fRelayedBlock\x12\x1f\n" +
 	"\videntity_id\x18\x01 \x01(\rR\n" +
 	"identityId\x12!\n" +
-	"\fsigned_block\x18\x02 \x01(\fR\vsignedBlock\"\xf6\x02\n" +
+	"\fsigned_block\x18\x02 \x01(\fR\vsignedBlock\x12(\n" +
+	"\x10last_identity_id\x18\x03 \x01(\rR\x0elastIdentityId\x12\x12\n" +
+	"\x04name\x18\x04 \x01(\tR\x04name\x12\x1f\n" +
+	"\vperson_name\x18\x05 \x01(\tR\n" +
+	"personName\"\xf6\x02\n" +
 	"\fRouterConfig\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +

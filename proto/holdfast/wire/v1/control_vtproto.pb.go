@@ -711,6 +711,9 @@ func (m *RelayedBlock) CloneVT() *RelayedBlock {
 	}
 	r := new(RelayedBlock)
 	r.IdentityId = m.IdentityId
+	r.LastIdentityId = m.LastIdentityId
+	r.Name = m.Name
+	r.PersonName = m.PersonName
 	if rhs := m.SignedBlock; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -3518,6 +3521,15 @@ func (this *RelayedBlock) EqualVT(that *RelayedBlock) bool {
 		return false
 	}
 	if string(this.SignedBlock) != string(that.SignedBlock) {
+		return false
+	}
+	if this.LastIdentityId != that.LastIdentityId {
+		return false
+	}
+	if this.Name != that.Name {
+		return false
+	}
+	if this.PersonName != that.PersonName {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7331,6 +7343,25 @@ func (m *RelayedBlock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.PersonName) > 0 {
+		i -= len(m.PersonName)
+		copy(dAtA[i:], m.PersonName)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PersonName)))
+		i--
+		dAtA[i] = 0x2a
+	}
+	if len(m.Name) > 0 {
+		i -= len(m.Name)
+		copy(dAtA[i:], m.Name)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Name)))
+		i--
+		dAtA[i] = 0x22
+	}
+	if m.LastIdentityId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastIdentityId))
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.SignedBlock) > 0 {
 		i -= len(m.SignedBlock)
@@ -11625,6 +11656,17 @@ func (m *RelayedBlock) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.IdentityId))
 	}
 	l = len(m.SignedBlock)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LastIdentityId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastIdentityId))
+	}
+	l = len(m.Name)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.PersonName)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -17116,6 +17158,89 @@ func (m *RelayedBlock) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.SignedBlock == nil {
 				m.SignedBlock = []byte{}
 			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastIdentityId", wireType)
+			}
+			m.LastIdentityId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastIdentityId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Name", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Name = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PersonName", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PersonName = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
