@@ -13,23 +13,27 @@ import (
 // watchServices logs in, and calls update with the services that the identity may dial, at once
 // and after each change, until ctx ends. Only a wrong flag is an error: a denial or an
 // expired lease can end while the command runs.
-func watchServices(ctx context.Context, overlay *sdk.Client, logger *slog.Logger, update func([]intercept.Service)) error {
+func watchServices(ctx context.Context, overlay *sdk.Client, logger *slog.Logger, update func(intercept.View)) error {
 	if err := overlay.Connect(ctx); errors.Is(err, sdk.ErrNotFound) || errors.Is(err, sdk.ErrInvalidArgument) {
 		return err
 	} else if err != nil && ctx.Err() == nil {
 		logger.Warn("login failed", "error", err)
 	}
 	for view := range overlay.WatchServices(ctx) {
-		services := make([]intercept.Service, len(view.Services))
-		for index, service := range view.Services {
-			services[index] = intercept.Service{Name: service.Name, Addresses: service.Addresses, Ports: service.Ports}
-		}
-		update(services)
+		update(convertView(view))
 	}
 	return nil
 }
 
+func convertView(view sdk.View) intercept.View {
+	services := make([]intercept.Service, len(view.Services))
+	for index, service := range view.Services {
+		services[index] = intercept.Service{Name: service.Name, Addresses: service.Addresses, Ports: service.Ports}
+	}
+	return intercept.View{Index: view.Index, Services: services}
+}
+
 // watchTable is watchServices for a caller that only looks destinations up.
 func watchTable(ctx context.Context, overlay *sdk.Client, logger *slog.Logger, update func(*address.Table)) error {
-	return watchServices(ctx, overlay, logger, func(services []intercept.Service) { update(intercept.BuildTable(services, logger)) })
+	return watchServices(ctx, overlay, logger, func(view intercept.View) { update(intercept.BuildTable(view.Services, logger)) })
 }

@@ -2,15 +2,19 @@ package cli
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"net"
 	"net/http/httptrace"
 	"net/netip"
 	"os"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/oidc/login"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
@@ -20,6 +24,13 @@ import (
 	"github.com/wirrin-logistics/holdfast/sdk"
 )
 
+const (
+	// maxRequestDuration exceeds the timeouts of a dial and of a call to the OIDC provider.
+	maxRequestDuration = 2 * time.Minute
+	// staleViewInterval separates the lookups while the controllers are behind the saved services.
+	staleViewInterval = 30 * time.Second
+)
+
 // excludingNetwork keeps a tunnel from intercepting the connections that carry it.
 type excludingNetwork struct {
 	// tunnel is set before the first call.
@@ -27,22 +38,40 @@ type excludingNetwork struct {
 }
 
 // Dial excludes each host before it is resolved, an HTTP proxy too, and each IP address before a packet is sent to it.
+// The address that it has reached stays excluded until the connection is closed.
 func (n *excludingNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
-	return netdial.Dial(n.traceRequests(ctx), address)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	conn, err := netdial.Dial(n.traceRequests(ctx), address)
+	socket := conn
+	if secured, isSecured := conn.(*tls.Conn); isSecured {
+		socket = secured.NetConn()
+	}
+	if socket, isTCP := socket.(*net.TCPConn); isTCP {
+		descriptor, _ := socket.SyscallConn()
+		n.excludeAddress(socket.RemoteAddr().String(), func() bool { return descriptor.Control(func(uintptr) {}) == nil })
+	}
+	return conn, err
+}
+
+func (n *excludingNetwork) excludeAddress(hostPort string, isNeeded func() bool) {
+	if remote, err := netip.ParseAddrPort(hostPort); err == nil {
+		n.tunnel.ExcludeWhile(remote.Addr().String(), isNeeded)
+	}
 }
 
 // Listen is never called by a client.
 func (*excludingNetwork) Listen(string) (net.Listener, error) { return nil, errors.ErrUnsupported }
 
-// traceRequests returns a context whose HTTP requests are excluded too.
+// traceRequests returns a context whose dials and HTTP requests are excluded until it ends, or for maxRequestDuration.
 func (n *excludingNetwork) traceRequests(ctx context.Context) context.Context {
+	startRequest := func() (isNeeded func() bool) {
+		startedAt := time.Now()
+		return func() bool { return ctx.Err() == nil && time.Since(startedAt) < maxRequestDuration }
+	}
 	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		DNSStart: func(lookup httptrace.DNSStartInfo) { n.tunnel.ExcludeHosts([]string{lookup.Host}) },
-		ConnectStart: func(_, resolved string) {
-			if remote, err := netip.ParseAddrPort(resolved); err == nil {
-				n.tunnel.ExcludeAddresses(remote.Addr())
-			}
-		},
+		DNSStart:     func(lookup httptrace.DNSStartInfo) { n.tunnel.ExcludeWhile(lookup.Host, startRequest()) },
+		ConnectStart: func(_, resolved string) { n.excludeAddress(resolved, startRequest()) },
 	})
 }
 
@@ -87,9 +116,11 @@ func (a *application) newTunnelCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if options.ExcludedHosts, err = a.listOwnHosts(); err != nil {
+		credentials, err := pki.LoadCredentials(a.identityFile)
+		if err != nil {
 			return err
 		}
+		options.ClusterID, options.ListOwnHosts = credentials.ClusterID, a.listOwnHosts
 		options.RestoreCommand = []string{executable, "tunnel", "--restore-dns", "--interface=" + options.Interface}
 		options.NamesFile, options.ServicesFile = a.identityFile+".names", a.identityFile+".services"
 		resources.Reserve()
@@ -105,7 +136,7 @@ func (a *application) newTunnelCommand() *cobra.Command {
 	return command
 }
 
-// listOwnHosts returns the identity's controllers, routers and OIDC provider, which other commands on this machine use too.
+// listOwnHosts returns the identity's controllers, routers, HTTP proxy and OIDC provider, which other commands on this machine use too.
 func (a *application) listOwnHosts() ([]string, error) {
 	credentials, err := pki.LoadCredentials(a.identityFile)
 	if err != nil {
@@ -118,21 +149,14 @@ func (a *application) listOwnHosts() ([]string, error) {
 	}
 	for _, hostPort := range addresses {
 		if host, _, err := net.SplitHostPort(hostPort); err == nil {
-			hosts = append(hosts, host)
+			hosts = append(hosts, host, netdial.FindProxyHost(hostPort))
 		}
 	}
-	return hosts, nil
+	return slices.DeleteFunc(hosts, func(host string) bool { return host == "" }), nil
 }
 
 func serveTunnel(ctx context.Context, opened *intercept.Tunnel, overlay *sdk.Client, options intercept.Options) error {
 	group, ctx := errgroup.WithContext(ctx)
-	// systemd-resolved answers for an uncovered name by itself, so the tunnel would not learn of a covered address.
-	resolveOwnHosts := sync.OnceFunc(func() {
-		for _, host := range options.ExcludedHosts {
-			addresses, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
-			opened.ExcludeAddresses(addresses...)
-		}
-	})
 	ready := make(chan struct{})
 	group.Go(func() error { return opened.Serve(ctx, newDialFunc(overlay), func() { close(ready) }) })
 	select {
@@ -141,11 +165,30 @@ func serveTunnel(ctx context.Context, opened *intercept.Tunnel, overlay *sdk.Cli
 	case <-ctx.Done():
 		return group.Wait()
 	}
+	applyView := func(view intercept.View) bool {
+		isApplied := opened.SetView(view)
+		if isApplied {
+			options.Logger.Info("intercepting", "interface", options.Interface, "service_count", len(view.Services))
+		}
+		return isApplied
+	}
+	// A watch reports no newer index while the content stays the same.
+	pollUntilCurrent := sync.OnceFunc(func() {
+		options.Logger.Warn("intercepting the saved services, because the reachable controllers have older ones", "path", options.ServicesFile)
+		group.Go(func() error {
+			for limiter := rate.NewLimiter(rate.Every(staleViewInterval), 1); limiter.Wait(ctx) == nil; {
+				if view, err := overlay.Services(ctx); err == nil && applyView(convertView(view)) {
+					break
+				}
+			}
+			return nil
+		})
+	})
 	group.Go(func() error {
-		return watchServices(ctx, overlay, options.Logger, func(services []intercept.Service) {
-			opened.SetServices(services)
-			options.Logger.Info("intercepting", "interface", options.Interface, "service_count", len(services))
-			go resolveOwnHosts()
+		return watchServices(ctx, overlay, options.Logger, func(view intercept.View) {
+			if !applyView(view) {
+				pollUntilCurrent()
+			}
 		})
 	})
 	return group.Wait()

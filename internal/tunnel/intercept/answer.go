@@ -26,14 +26,9 @@ func foldName(name string) string { return address.FoldName(nameUnescaper.Replac
 
 var nameUnescaper = strings.NewReplacer(`\@`, "@", `\'`, "'")
 
-func (t *Tunnel) isExcludedName(name string) bool {
-	_, isExcluded := t.excludedNames.Load(name)
-	return isExcluded
-}
-
 // isCoveredName falls back on the names of earlier runs while the services are unknown.
 func (t *Tunnel) isCoveredName(name string) bool {
-	if t.isExcludedName(name) {
+	if t.exclusions.FindName(name) != "" {
 		return false
 	}
 	if table := t.table.Load(); table != nil {
@@ -110,9 +105,9 @@ func (t *Tunnel) rewriteReply(client netip.Addr, query *dns.Msg, encoded []byte)
 		return nil
 	}
 	question := query.Question[0]
-	if t.isExcludedName(foldName(question.Name)) {
+	if name := t.exclusions.FindName(foldName(question.Name)); name != "" {
 		// Another program, such as `holdfast login`, is about to connect there.
-		t.ExcludeAddresses(listAddresses(reply.Answer)...)
+		t.excludeAnswer(name, listAddresses(reply.Answer))
 		return nil
 	}
 	isChanged := t.rewriteAnswer(client, question, reply)

@@ -107,8 +107,8 @@ func TestCoveredNamesKeepRecordsButNoOtherAddress(t *testing.T) {
 
 func TestAddressOfExcludedNameLeavesRoutesBeforeReply(t *testing.T) {
 	f := startFixture(t, startNameServer(t, serveZone))
-	f.SetServices([]Service{{Name: "all", Addresses: []string{"*.example", "192.0.2.2"}}})
-	f.ExcludeHosts([]string{"public.example"})
+	f.SetView(View{Services: []Service{{Name: "all", Addresses: []string{"*.example", "192.0.2.2"}}}})
+	f.exclusions.SetOwnHosts([]string{"public.example"})
 	if reply := f.exchange(new(dns.Msg).SetQuestion("public.example.", dns.TypeA)); fmt.Sprint(listAddresses(reply.Answer)) != "[192.0.2.2]" {
 		t.Errorf("reply = %s, expected the name server's", reply)
 	}

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"maps"
 	"net/netip"
 	"slices"
 	"strings"
@@ -36,6 +35,8 @@ const (
 	firstRecheckInterval = time.Second
 	maxRecheckInterval   = 2 * time.Minute
 	recheckGrowth        = 8
+	// saveRetryInterval separates the attempts to write a file.
+	saveRetryInterval = 5 * time.Second
 )
 
 // DefaultRange is reserved for benchmarks by RFC 2544, so it occurs neither on the Internet nor on most LANs.
@@ -55,8 +56,10 @@ type Options struct {
 	NamesFile string
 	// ServicesFile keeps what is covered across restarts, for a start at which no router answers.
 	ServicesFile string
-	// ExcludedHosts is the argument of a first call of ExcludeHosts.
-	ExcludedHosts []string
+	// ClusterID identifies the log to which the index of a View refers.
+	ClusterID string
+	// ListOwnHosts, if set, returns the current names or addresses of the routers, controllers, HTTP proxy and OIDC provider, which are never intercepted.
+	ListOwnHosts func() ([]string, error)
 	// RestoreCommand is a command line that calls RestoreResolver.
 	RestoreCommand []string
 	Logger         *slog.Logger
@@ -93,7 +96,7 @@ type system interface {
 	ListRoutes() ([]netip.Prefix, error)
 	// ListConnections returns the TCP connections to the prefixes of ListRoutes, as far as the system tracks them.
 	ListConnections() []tunnel.FlowKey
-	// ListLocalSubnets returns the addresses of the other interfaces, each with its prefix length.
+	// ListLocalSubnets returns the addresses of the other interfaces, each with its prefix length while its link is up.
 	ListLocalSubnets() ([]netip.Prefix, error)
 	// SetResolver sends the queries for at least the covered names to the tunnel.
 	SetResolver(settings resolverSettings) error
@@ -101,6 +104,8 @@ type system interface {
 	FilterNames(names coveredNames) error
 	// ListNameServers returns the servers to forward queries to, and the others that the system uses.
 	ListNameServers() (forwarders, others []netip.AddrPort)
+	// ListSearchDomains returns the folded domains that the resolver appends to a name.
+	ListSearchDomains() []string
 	// WatchChanges returns a channel that receives a value when something that the other methods read or set may have changed.
 	WatchChanges() <-chan struct{}
 	// Close undoes SetResolver.
@@ -125,8 +130,12 @@ type Tunnel struct {
 	table atomic.Pointer[address.Table]
 	// nameServers holds the last forwarders of system.ListNameServers.
 	nameServers atomic.Pointer[[]netip.AddrPort]
-	// excludedNames is the set of folded host names that always resolve as before.
-	excludedNames sync.Map
+	exclusions  *exclusions
+	// hasResolvedNames is set after the first resolveExcludedNames.
+	hasResolvedNames atomic.Bool
+	servicesWriter   servicesWriter
+	// saveRequests starts saveState, and lookupRequests resolveExcludedNames.
+	saveRequests, lookupRequests chan struct{}
 	// rangeWarning limits the warnings about unassigned addresses of options.Range.
 	rangeWarning rate.Sometimes
 
@@ -141,8 +150,8 @@ type Tunnel struct {
 	// resolver has no listenFor until the DNS server runs, so that queries may be sent to it.
 	resolver     resolverSettings
 	coveredNames coveredNames
-	// excludedAddresses is never routed to the device.
-	excludedAddresses map[netip.Addr]bool
+	// viewIndex is that of the newest view.
+	viewIndex uint64
 	// routeWarnings and resolverWarnings hold the problems that the last reconcile found, which are not logged again.
 	routeWarnings, resolverWarnings []string
 }
@@ -161,19 +170,24 @@ func Open(options Options) (*Tunnel, error) {
 
 func newTunnel(options Options, device device, system system) *Tunnel {
 	t := &Tunnel{
-		options: options, device: device, system: system, excludedAddresses: map[netip.Addr]bool{},
+		options: options, device: device, system: system, exclusions: newExclusions(),
+		saveRequests: make(chan struct{}, 1), lookupRequests: make(chan struct{}, 1),
 		names: loadNameTable(options.Range, options.NamesFile, options.Logger), rangeWarning: rate.Sometimes{Interval: time.Minute},
 		resolver: resolverSettings{domains: []string{address.Zone}}, orphans: system.ListConnections(),
 	}
-	if services, err := loadServices(options.ServicesFile); err == nil {
-		t.adoptServices(services)
+	if view, err := loadServices(options); err == nil {
+		t.adoptView(view)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		options.Logger.Warn("ignoring the saved services", "path", options.ServicesFile, "error", err)
 	}
-	// The last run's routes spare the routers that other programs are connected to, and need no disk.
+	// The last run's routes need no disk. They also spare the routers that other programs are connected to, until their names are resolved.
 	blocked, _ := system.ListRoutes()
-	t.subnets = preferRoutes(blocked, t.subnets)
-	t.ExcludeHosts(options.ExcludedHosts)
+	unsaved, excluded := compareRoutes(blocked, t.subnets)
+	t.subnets = append(t.subnets, unsaved...)
+	for _, ip := range excluded {
+		t.exclusions.AddHold(address.Host{IP: ip}, func() bool { return !t.hasResolvedNames.Load() })
+	}
+	t.loadOwnHosts()
 	t.reconcileRoutes()
 	return t
 }
@@ -211,6 +225,16 @@ func (t *Tunnel) Serve(ctx context.Context, dial tunnel.DialFunc, onReady func()
 		return fmt.Errorf("change the resolver settings (--dns-listen leaves them alone): %w", err)
 	}
 	onReady()
+	var tasks sync.WaitGroup
+	defer t.saveState()
+	defer tasks.Wait()
+	tasks.Go(func() { repeatTask(ctx, t.saveRequests, saveRetryInterval, t.saveState) })
+	tasks.Go(func() { repeatTask(ctx, nil, exclusionCheckInterval, t.updateExclusions) })
+	if t.options.ListOwnHosts != nil {
+		tasks.Go(func() {
+			repeatTask(ctx, t.lookupRequests, resolvedAddressLifetime, func() { t.resolveExcludedNames(ctx) })
+		})
+	}
 	group.Go(stack.ReadPackets)
 	group.Go(func() error {
 		// Resets must reach the programs before the device vanishes.
@@ -248,19 +272,50 @@ func (t *Tunnel) maintainSystem(ctx context.Context) {
 	}
 }
 
-// SetServices replaces and saves the intercepted services.
-func (t *Tunnel) SetServices(services []Service) {
-	if err := saveServices(t.options.ServicesFile, services); err != nil {
-		t.options.Logger.Warn("the services are not saved, so after a reboot they are intercepted only once a router answers", "error", err)
+// repeatTask calls task at once, at each request and after each interval, until ctx ends.
+func repeatTask(ctx context.Context, requests <-chan struct{}, interval time.Duration, task func()) {
+	for ctx.Err() == nil {
+		task()
+		select {
+		case <-ctx.Done():
+		case <-requests:
+		case <-time.After(interval):
+		}
 	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.adoptServices(services)
-	t.reconcileRoutes()
-	t.reconcileResolver()
 }
 
-func (t *Tunnel) adoptServices(services []Service) {
+func notify(requests chan<- struct{}) {
+	select {
+	case requests <- struct{}{}:
+	default:
+	}
+}
+
+// saveState writes what is unsaved. It holds no lock that traffic or a change of the services needs.
+func (t *Tunnel) saveState() {
+	t.servicesWriter.Save(t.options)
+	t.names.Save()
+}
+
+// SetView replaces the intercepted services, which Serve then saves. It returns false if this run or an earlier one has had a newer view.
+func (t *Tunnel) SetView(view View) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if view.Index < t.viewIndex {
+		return false
+	}
+	t.adoptView(view)
+	t.servicesWriter.unsaved.Store(&view)
+	notify(t.saveRequests)
+	t.reconcileRoutes()
+	t.reconcileResolver()
+	notify(t.lookupRequests)
+	return true
+}
+
+func (t *Tunnel) adoptView(view View) {
+	services := view.Services
+	t.viewIndex = view.Index
 	table := BuildTable(services, t.options.Logger)
 	t.coveredNames = listCoveredNames(services)
 	t.names.Reserve(t.coveredNames.exact)
@@ -273,45 +328,14 @@ func (t *Tunnel) adoptServices(services []Service) {
 	t.resolver.hasSingleLabelName = slices.ContainsFunc(t.coveredNames.exact, func(name string) bool { return !strings.Contains(name, ".") })
 }
 
-// ExcludeHosts keeps the names or addresses of routers, controllers, an HTTP proxy or an OIDC provider from being intercepted.
-func (t *Tunnel) ExcludeHosts(hosts []string) {
-	var addresses []netip.Addr
-	for _, host := range hosts {
-		if ip, err := netip.ParseAddr(host); err == nil {
-			addresses = append(addresses, ip)
-		} else {
-			t.excludedNames.Store(address.FoldName(host), true)
-		}
-	}
-	t.ExcludeAddresses(addresses...)
-}
-
-// ExcludeAddresses keeps addresses from being intercepted. The routes have changed when it returns.
-func (t *Tunnel) ExcludeAddresses(addresses ...netip.Addr) {
-	if len(addresses) == 0 {
-		return
-	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	isChanged := false
-	for _, ip := range addresses {
-		ip = ip.Unmap().WithZone("")
-		isCovered := slices.ContainsFunc(t.subnets, func(subnet netip.Prefix) bool { return subnet.Contains(ip) })
-		isChanged = isChanged || isCovered && !t.excludedAddresses[ip]
-		t.excludedAddresses[ip] = true
-	}
-	if isChanged {
-		t.reconcileRoutes()
-	}
-}
-
 func (t *Tunnel) reconcileRoutes() {
 	if t.system == nil {
 		return
 	}
 	forwarders, others := t.system.ListNameServers()
 	t.nameServers.Store(&forwarders)
-	excluded := slices.Collect(maps.Keys(t.excludedAddresses))
+	t.exclusions.SetSearchDomains(t.system.ListSearchDomains())
+	excluded := t.exclusions.ListAddresses()
 	for _, server := range slices.Concat(forwarders, others) {
 		excluded = append(excluded, server.Addr())
 	}
@@ -333,12 +357,7 @@ func (t *Tunnel) reconcileResolver() {
 	// While the services are unknown, the last run's filter stays.
 	if table := t.table.Load(); table != nil {
 		names := t.coveredNames
-		for key := range t.excludedNames.Range {
-			if name := key.(string); table.HasHost(address.Host{Name: name}) {
-				names.excluded = append(names.excluded, name)
-			}
-		}
-		slices.Sort(names.excluded)
+		names.excluded = slices.DeleteFunc(t.exclusions.ListQueriedNames(), func(name string) bool { return !table.HasHost(address.Host{Name: name}) })
 		problems = append(problems, t.system.FilterNames(names))
 	}
 	t.resolverWarnings = t.logNewProblems(t.resolverWarnings, problems...)

@@ -56,6 +56,7 @@ func (s *fakeSystem) ListNameServers() (forwarders, others []netip.AddrPort) {
 	return s.nameServers, nil
 }
 func (*fakeSystem) ListConnections() []tunnel.FlowKey { return nil }
+func (*fakeSystem) ListSearchDomains() []string       { return []string{"site.example"} }
 func (*fakeSystem) Close() error                      { return nil }
 
 // fixture runs a Tunnel whose device leads to a second userspace stack instead of the kernel.
@@ -92,10 +93,10 @@ func startFixture(t *testing.T, nameServers ...netip.AddrPort) *fixture {
 }
 
 func (f *fixture) setServices(names ...string) {
-	f.SetServices(slices.DeleteFunc([]Service{
+	f.SetView(View{Services: slices.DeleteFunc([]Service{
 		{"printers", []string{"*.site.example", "10.20.0.0/24", "fd20::/64"}, []string{"tcp/9100", "udp/161"}},
 		{"offline", []string{"10.30.0.1"}, nil},
-	}, func(service Service) bool { return !slices.Contains(names, service.Name) }))
+	}, func(service Service) bool { return !slices.Contains(names, service.Name) })})
 }
 
 func (f *fixture) dial(_ context.Context, network string, route address.Route) (net.Conn, error) {
@@ -226,7 +227,7 @@ func TestDNSAnswersServicesAndForwardsOtherNames(t *testing.T) {
 		_ = writer.WriteMsg(reply)
 	})
 	f := startFixture(t, silent, working)
-	f.ExcludeHosts([]string{"Router.site.example"})
+	f.exclusions.SetOwnHosts([]string{"Router.site.example"})
 	assigned := f.names.AssignAddress(netip.Addr{}, "a.site.example").String()
 	for _, testCase := range []struct {
 		network, name string
@@ -264,7 +265,7 @@ func TestMovedAddressLeavesItsFormerService(t *testing.T) {
 	_, _ = flow.Write([]byte("before"))
 	former := f.accept("printers 10.20.0.7:161")
 	mustSucceed(former.Read(make([]byte, 16)))
-	f.SetServices([]Service{{"new", []string{"10.20.0.7"}, []string{"tcp/9100", "udp/161"}}})
+	f.SetView(View{Services: []Service{{"new", []string{"10.20.0.7"}, []string{"tcp/9100", "udp/161"}}}})
 	_, _ = flow.Write([]byte("after"))
 	if received, err := io.ReadAll(former); len(received) > 0 || err != nil {
 		t.Fatalf("the former server got %q, %v; expected the flow's end", received, err)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net/netip"
 	"os"
 	"strings"
@@ -27,22 +28,28 @@ const (
 //
 // Programs keep an address long after its TTL, so it must not come to mean another name:
 // a name's first choice is its hash, assignments are saved, and one is dropped only when
-// the table is full: the idlest of the client that has caused the most.
+// the table is full and no service lists it: the idlest of the client that has caused the most.
 type nameTable struct {
 	addressRange netip.Prefix
 	logger       *slog.Logger
-
-	// mutex guards the fields below. No other lock is taken under it.
-	mutex sync.Mutex
 	// path is "" if assignments are not saved.
 	path string
+
+	// fileMutex guards the file, lineCount and hasFailed. It precedes mutex.
+	fileMutex sync.Mutex
 	// lineCount counts the file's assignments, including those that were dropped. 0 means that it must be rewritten.
 	lineCount int
-	// isUnsaved is set while the last write has failed.
-	isUnsaved bool
-	// byName charges saved and reserved names to the zero address.
-	byName    *fairtable.Table[netip.Addr, string, assignment]
+	// hasFailed is set while the last write has failed.
+	hasFailed bool
+
+	// mutex guards the fields below. It is a leaf and is never held during a write, because the reader of packets takes it.
+	mutex sync.Mutex
+	// listed holds the names of the last Reserve, and unlisted the others. Saved names are charged to the zero address.
+	listed    map[string]netip.Addr
+	unlisted  *fairtable.Table[netip.Addr, string, assignment]
 	byAddress map[netip.Addr]string
+	// unsaved holds the assignments that Save has not taken yet.
+	unsaved []assignment
 }
 
 type assignment struct {
@@ -55,7 +62,8 @@ func (a assignment) String() string { return a.ip.String() + " " + a.name + "\n"
 // loadNameTable starts empty if the file is missing or unreadable.
 func loadNameTable(addressRange netip.Prefix, path string, logger *slog.Logger) *nameTable {
 	table := &nameTable{addressRange: addressRange, logger: logger, path: path, byAddress: map[netip.Addr]string{}}
-	table.byName = fairtable.New[netip.Addr, string, assignment](table.getLimit())
+	// Nothing is dropped before Reserve has said which names are listed.
+	table.unlisted = fairtable.New[netip.Addr, string, assignment](math.MaxInt)
 	content, err := os.ReadFile(path)
 	lines, hasHeader := strings.CutPrefix(string(content), namesFileHeader)
 	if err == nil && !hasHeader {
@@ -79,36 +87,69 @@ func loadNameTable(addressRange netip.Prefix, path string, logger *slog.Logger) 
 
 func (t *nameTable) countAddresses() uint32 { return 1 << (32 - t.addressRange.Bits()) }
 
-// getLimit keeps the range at most half full, so that probing is short.
+// getLimit keeps the range about half full, so that probing is short.
 func (t *nameTable) getLimit() int { return min(maxNames, int(t.countAddresses()/2)) }
 
-// AssignAddress returns the address of a folded name that client has asked for.
+// AssignAddress returns the address of a folded name that client has asked for. It waits for Save only if the name is new.
 func (t *nameTable) AssignAddress(client netip.Addr, name string) netip.Addr {
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if existing, found := t.byName.Get(name); found {
-		t.byName.Touch(name)
-		return existing.ip
+	ip, found := t.findAddress(name)
+	if !found {
+		ip = t.addName(client, name)
 	}
-	added := t.chooseAddress(name)
-	t.insert(client, added)
-	t.save([]assignment{added})
-	return added.ip
+	t.unlisted.Touch(name)
+	t.mutex.Unlock()
+	if !found {
+		t.Save()
+	}
+	return ip
 }
 
-// Reserve assigns addresses to folded names before any query, while the table has room.
-// A standby gateway then knows the addresses that the active one has given out.
+// Reserve gives the folded names that services list an address before any query, and drops none of them until the next call.
+// A standby gateway then knows the addresses that the active one has given out. It ignores the new names beyond the limit, and does not call Save.
 func (t *nameTable) Reserve(names []string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	var added []assignment
-	for _, name := range names {
-		if _, found := t.byName.Get(name); !found && t.byName.Len() < t.getLimit() {
-			added = append(added, t.chooseAddress(name))
-			t.insert(netip.Addr{}, added[len(added)-1])
+	for name, ip := range t.listed {
+		t.unlisted.Add(netip.Addr{}, name, assignment{ip, name})
+	}
+	t.listed = map[string]netip.Addr{}
+	// The first pass protects the existing assignments from the second.
+	for _, shouldAdd := range []bool{false, true} {
+		for _, name := range names {
+			if len(t.listed) == t.getLimit() {
+				return
+			}
+			ip, found := t.findAddress(name)
+			if !found && shouldAdd {
+				ip = t.addName(netip.Addr{}, name)
+			}
+			if ip.IsValid() {
+				t.unlisted.Remove(name)
+				t.listed[name] = ip
+			}
 		}
 	}
-	t.save(added)
+}
+
+func (t *nameTable) findAddress(name string) (netip.Addr, bool) {
+	if existing, found := t.unlisted.Get(name); found {
+		return existing.ip, true
+	}
+	ip, found := t.listed[name]
+	return ip, found
+}
+
+// addName makes room first. Unlisted names keep a quarter of the limit, however many are listed.
+func (t *nameTable) addName(client netip.Addr, name string) netip.Addr {
+	for t.unlisted.Len() >= max(t.getLimit()-len(t.listed), t.getLimit()/4) {
+		evicted, _ := t.unlisted.Evict()
+		delete(t.byAddress, evicted.ip)
+	}
+	added := t.chooseAddress(name)
+	t.insert(client, added)
+	t.unsaved = append(t.unsaved, added)
+	return added.ip
 }
 
 func (t *nameTable) chooseAddress(name string) assignment {
@@ -131,7 +172,7 @@ func (t *nameTable) FindName(ip netip.Addr) string {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	name := t.byAddress[ip]
-	t.byName.Touch(name)
+	t.unlisted.Touch(name)
 	return name
 }
 
@@ -139,60 +180,60 @@ func (t *nameTable) FindName(ip netip.Addr) string {
 func (t *nameTable) HasName(name string) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	_, found := t.byName.Get(name)
+	_, found := t.findAddress(name)
 	return found
 }
 
 func (t *nameTable) insert(client netip.Addr, added assignment) {
-	if replaced, found := t.byName.Get(added.name); found {
+	if replaced, found := t.unlisted.Get(added.name); found {
 		delete(t.byAddress, replaced.ip)
 	}
-	t.byName.Remove(t.byAddress[added.ip])
-	if evicted, didEvict := t.byName.Add(client, added.name, added); didEvict {
-		delete(t.byAddress, evicted.ip)
-	}
+	t.unlisted.Remove(t.byAddress[added.ip])
+	t.unlisted.Add(client, added.name, added)
 	t.byAddress[added.ip] = added.name
 }
 
-// save appends added, or rewrites the file if that is due. After a failure the next call rewrites it.
-func (t *nameTable) save(added []assignment) {
-	if t.path == "" || len(added) == 0 {
+// Save appends the new assignments, or rewrites the file if that is due. After a failure the next call rewrites it.
+func (t *nameTable) Save() {
+	t.fileMutex.Lock()
+	defer t.fileMutex.Unlock()
+	t.mutex.Lock()
+	entries, mustRewrite := t.unsaved, t.lineCount == 0 || t.lineCount >= 2*maxNames
+	t.unsaved = nil
+	if t.path == "" || len(entries) == 0 && !t.hasFailed {
+		t.mutex.Unlock()
 		return
 	}
-	var err error
-	if t.lineCount == 0 || t.lineCount >= 2*maxNames {
-		err = t.rewriteFile()
-	} else {
-		err = t.appendToFile(added)
+	if mustRewrite {
+		entries, t.lineCount = nil, 0
+		for ip, name := range t.byAddress {
+			entries = append(entries, assignment{ip, name})
+		}
 	}
+	t.mutex.Unlock()
+	t.lineCount += len(entries)
+	err := t.writeFile(entries, mustRewrite)
 	if err != nil {
 		t.lineCount = 0
-		if !t.isUnsaved {
+		if !t.hasFailed {
 			t.logger.Warn("the addresses of names are not saved, so a restart may change them", "path", t.path, "error", err)
 		}
 	}
-	t.isUnsaved = err != nil
+	t.hasFailed = err != nil
 }
 
-func (t *nameTable) rewriteFile() error {
-	content := []byte(namesFileHeader)
-	for _, entry := range t.byName.All() {
-		content = append(content, entry.String()...)
+func (t *nameTable) writeFile(entries []assignment, mustRewrite bool) error {
+	var lines []byte
+	for _, entry := range entries {
+		lines = append(lines, entry.String()...)
 	}
-	t.lineCount = t.byName.Len()
-	return atomicfile.Write(t.path, content, atomicfile.Private)
-}
-
-func (t *nameTable) appendToFile(added []assignment) error {
+	if mustRewrite {
+		return atomicfile.Write(t.path, append([]byte(namesFileHeader), lines...), atomicfile.Private)
+	}
 	file, err := os.OpenFile(t.path, os.O_WRONLY|os.O_APPEND, 0)
 	if err != nil {
 		return err
 	}
-	var lines []byte
-	for _, entry := range added {
-		lines = append(lines, entry.String()...)
-	}
-	t.lineCount += len(added)
 	_, err = file.Write(lines)
-	return errors.Join(err, file.Close())
+	return errors.Join(err, file.Sync(), file.Close())
 }

@@ -62,3 +62,24 @@ func TestNamesFileOfVersionOneLoads(t *testing.T) {
 		t.Errorf("name = %q, expected new.example", name)
 	}
 }
+
+func TestListedNameKeepsItsAddress(t *testing.T) {
+	path, client := filepath.Join(t.TempDir(), "names"), netip.MustParseAddr("192.0.2.1")
+	content := namesFileHeader + "198.18.0.4 listed.example\n"
+	// The file also holds the assignments that were dropped.
+	for index := 5; index < 255; index++ {
+		content += fmt.Sprintf("198.18.0.%d old-%[1]d.example\n", index)
+	}
+	if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	table := loadNameTable(smallRange, path, discardLogger)
+	table.path = ""
+	table.Reserve([]string{"added.example", "listed.example"})
+	for index := range 1000 {
+		table.AssignAddress(client, fmt.Sprint(index, ".example"))
+	}
+	if name := table.FindName(netip.MustParseAddr("198.18.0.4")); name != "listed.example" || !table.HasName("added.example") {
+		t.Errorf("name = %q, expected listed.example; added.example has an address: %t", name, table.HasName("added.example"))
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 )
 
 // maxNameServers is how many servers of resolv.conf the C libraries use.
@@ -38,6 +39,19 @@ func (r *resolver) ListNameServers() (forwarders, others []netip.AddrPort) {
 		return servers, r.resolved.ListNameServers()
 	}
 	return r.resolved.ListNameServers(), servers
+}
+
+func (r *resolver) ListSearchDomains() []string {
+	content, _ := os.ReadFile(r.file.path)
+	domains := slices.Concat(listValues(string(content), "search"), listValues(string(content), "domain"))
+	hostName, _ := os.Hostname()
+	if _, domain, found := strings.Cut(hostName, "."); found && len(domains) == 0 {
+		domains = []string{domain}
+	}
+	for index, domain := range domains {
+		domains[index] = foldName(domain)
+	}
+	return domains
 }
 
 func (r *resolver) FilterNames(names coveredNames) error {

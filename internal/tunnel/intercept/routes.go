@@ -45,19 +45,31 @@ func planRoutes(addressRange netip.Prefix, subnets, localSubnets []netip.Prefix,
 	return disjoint, problems
 }
 
-// preferRoutes returns disjoint routes, and the subnets that none of them overlaps.
-func preferRoutes(routes, subnets []netip.Prefix) []netip.Prefix {
-	routes = slices.SortedFunc(slices.Values(routes), netip.Prefix.Compare)
-	hasRoute := func(subnet netip.Prefix) bool {
-		_, found := slices.BinarySearchFunc(routes, subnet, func(route, subnet netip.Prefix) int {
-			if route.Overlaps(subnet) {
-				return 0
+// compareRoutes returns the routes of an earlier run that subnets do not contain, and the addresses that it cut out of subnets singly.
+// A larger hole was a LAN, to which the machine may no longer be attached.
+func compareRoutes(routes, subnets []netip.Prefix) (unsaved []netip.Prefix, excluded []netip.Addr) {
+	// The holes of adjacent routers merge.
+	const maxHostBits = 2
+	isSaved := map[netip.Prefix]bool{}
+	for _, subnet := range subnets {
+		within := slices.DeleteFunc(slices.Clone(routes), func(route netip.Prefix) bool { return route.Bits() < subnet.Bits() || !subnet.Contains(route.Addr()) })
+		if len(within) == 0 {
+			continue
+		}
+		for _, route := range within {
+			isSaved[route] = true
+		}
+		for _, hole := range subtractPrefixes(nil, subnet, within) {
+			for ip := hole.Addr(); hole.Contains(ip) && ip.BitLen()-hole.Bits() <= maxHostBits; ip = ip.Next() {
+				excluded = append(excluded, ip)
 			}
-			return route.Compare(subnet)
-		})
-		return found
+		}
 	}
-	return append(slices.DeleteFunc(subnets, hasRoute), routes...)
+	return slices.DeleteFunc(slices.Clone(routes), func(route netip.Prefix) bool { return isSaved[route] }), excluded
+}
+
+func containsAnyAddress(prefixes []netip.Prefix, addresses []netip.Addr) bool {
+	return slices.ContainsFunc(addresses, func(ip netip.Addr) bool { return containsAddress(prefixes, ip) })
 }
 
 func containsAddress(prefixes []netip.Prefix, ip netip.Addr) bool {

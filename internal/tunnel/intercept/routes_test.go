@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func parsePrefixes(text string) (prefixes []netip.Prefix) {
@@ -36,10 +38,38 @@ func TestRoutesSpareLocalSubnetsAndOwnConnections(t *testing.T) {
 func TestExcludeAddressChangesRoutesBeforeItReturns(t *testing.T) {
 	f := startFixture(t)
 	f.setServices("offline")
-	f.ExcludeAddresses(netip.MustParseAddr("10.30.0.1"))
+	f.ExcludeWhile("10.30.0.1", func() bool { return true })
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if routes := f.system.(*fakeSystem).routes; !slices.Equal(routes, []netip.Prefix{DefaultRange}) {
 		t.Errorf("routes = %v, expected only the range", routes)
 	}
+}
+
+func TestExclusionEndsWithItsReason(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		system, ownHosts, isConnected := &fakeSystem{}, []string{"10.20.0.1", "edge"}, true
+		started := newTunnel(Options{Range: DefaultRange, ListOwnHosts: func() ([]string, error) { return ownHosts, nil }, Logger: discardLogger}, nil, system)
+		started.SetView(View{Services: []Service{{Name: "lan", Addresses: []string{"10.20.0.0/24", "*.site.example"}}}})
+		requireExcluded := func(expected ...string) {
+			t.Helper()
+			started.updateExclusions()
+			actual := slices.DeleteFunc([]string{"10.20.0.1", "10.20.0.2", "10.20.0.3", "10.20.0.4", "edge.site.example"}, func(text string) bool {
+				host := parseExcludedHost(text)
+				return containsAddress(system.routes, host.IP) || started.isCoveredName(host.Name)
+			})
+			if !slices.Equal(actual, expected) {
+				t.Errorf("excluded = %v, expected %v", actual, expected)
+			}
+		}
+		started.ExcludeWhile("10.20.0.2", func() bool { return isConnected })
+		started.excludeAnswer("edge", []netip.Addr{netip.MustParseAddr("10.20.0.3")})
+		requireExcluded("10.20.0.1", "10.20.0.2", "10.20.0.3", "edge.site.example")
+		time.Sleep(resolvedAddressLifetime)
+		ownHosts = []string{"edge"}
+		started.excludeAnswer("edge", []netip.Addr{netip.MustParseAddr("10.20.0.4")})
+		requireExcluded("10.20.0.2", "10.20.0.4", "edge.site.example")
+		ownHosts, isConnected = nil, false
+		requireExcluded()
+	})
 }

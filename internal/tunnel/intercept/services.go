@@ -8,6 +8,8 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 
 	"github.com/wirrin-logistics/holdfast/internal/atomicfile"
 	"github.com/wirrin-logistics/holdfast/internal/config/address"
@@ -22,32 +24,65 @@ type Service struct {
 	Ports     []string `json:"ports,omitempty"`
 }
 
-type servicesFile struct {
-	Version  int       `json:"version"`
+// View is what the identity may dial at an index of the log.
+type View struct {
+	Index    uint64    `json:"index,omitempty"`
 	Services []Service `json:"services"`
 }
 
-func loadServices(path string) ([]Service, error) {
-	content, err := os.ReadFile(path)
+type servicesFile struct {
+	Version int `json:"version"`
+	// ClusterID says whose log Index refers to.
+	ClusterID string `json:"cluster_id,omitempty"`
+	View
+}
+
+// loadServices returns a zero Index for another cluster's view.
+func loadServices(options Options) (View, error) {
+	content, err := os.ReadFile(options.ServicesFile)
 	if err != nil {
-		return nil, err
+		return View{}, err
 	}
 	var saved servicesFile
 	if err := json.Unmarshal(content, &saved); err != nil {
-		return nil, err
+		return View{}, err
 	}
 	if saved.Version != servicesFileVersion {
-		return nil, fmt.Errorf("version=%d, expected %d", saved.Version, servicesFileVersion)
+		return View{}, fmt.Errorf("version=%d, expected %d", saved.Version, servicesFileVersion)
 	}
-	return saved.Services, nil
+	if saved.ClusterID != options.ClusterID {
+		saved.Index = 0
+	}
+	return saved.View, nil
 }
 
-func saveServices(path string, services []Service) error {
-	content, err := json.Marshal(servicesFile{servicesFileVersion, services})
-	if err != nil {
-		return err
+// servicesWriter keeps Options.ServicesFile current. It is safe for concurrent use.
+type servicesWriter struct {
+	// unsaved is nil while the file has the newest view.
+	unsaved atomic.Pointer[View]
+	// mutex guards the file and hasFailed.
+	mutex     sync.Mutex
+	hasFailed bool
+}
+
+// Save writes unsaved, which stays for the next call after a failure.
+func (w *servicesWriter) Save(options Options) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	view := w.unsaved.Load()
+	if view == nil {
+		return
 	}
-	return atomicfile.Write(path, content, atomicfile.Private)
+	content, err := json.Marshal(servicesFile{servicesFileVersion, options.ClusterID, *view})
+	if err == nil {
+		err = atomicfile.Write(options.ServicesFile, content, atomicfile.Private)
+	}
+	if err == nil {
+		w.unsaved.CompareAndSwap(view, nil)
+	} else if !w.hasFailed {
+		options.Logger.Warn("the services are not saved, so after a reboot they are intercepted only once a router answers", "error", err)
+	}
+	w.hasFailed = err != nil
 }
 
 // BuildTable keeps only the name of a service whose addresses or ports are invalid.

@@ -10,9 +10,11 @@ import (
 
 func TestStartWithoutRouterCoversSavedServices(t *testing.T) {
 	const versionOne = `{"version":1,"services":[{"name":"wms","addresses":["wms.example","10.20.0.0/24","10.21.0.0/24"],"ports":["tcp/80"]}]}`
+	const withoutRouter = "10.20.0.0/32 10.20.0.2/31 10.20.0.4/30 10.20.0.8/29 10.20.0.16/28 10.20.0.32/27 10.20.0.64/26 10.20.0.128/25"
 	for _, testCase := range []struct{ name, content, kernelRoutes, expectedRoutes string }{
 		{"after a reboot", versionOne, "", "[10.20.0.0/24 10.21.0.0/24 198.18.0.0/15]"},
-		{"keeps the last run's exclusions", versionOne, "10.20.0.0/25", "[10.20.0.0/25 10.21.0.0/24 198.18.0.0/15]"},
+		{"keeps the hole of a router", versionOne, withoutRouter, "[" + withoutRouter + " 10.21.0.0/24 198.18.0.0/15]"},
+		{"closes the hole of a former LAN", versionOne, "10.20.0.0/25", "[10.20.0.0/24 10.21.0.0/24 198.18.0.0/15]"},
 		{"with a damaged file", versionOne[:20], "10.20.0.0/24", "[10.20.0.0/24 198.18.0.0/15]"},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
@@ -40,7 +42,7 @@ func TestStandbyGatewayKnowsExactNames(t *testing.T) {
 	}
 	startGateway := func() *Tunnel {
 		gateway := newTunnel(Options{Range: smallRange, ServicesFile: filepath.Join(t.TempDir(), "services"), Logger: discardLogger}, nil, &fakeSystem{})
-		gateway.SetServices(services)
+		gateway.SetView(View{Services: services})
 		return gateway
 	}
 	active, standby := startGateway(), startGateway()
@@ -50,6 +52,31 @@ func TestStandbyGatewayKnowsExactNames(t *testing.T) {
 			if route, _ := standby.findRoute("tcp", netip.AddrPortFrom(ip, 80)); route.Service != services[index].Name {
 				t.Errorf("the standby routes %s to service=%q, expected %q", ip, route.Service, services[index].Name)
 			}
+		}
+	}
+}
+
+func TestRestartKeepsNewestViewAfterFailedSave(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "late")
+	options := Options{Range: DefaultRange, ServicesFile: directory + "/services", NamesFile: directory + "/names", ClusterID: "first", Logger: discardLogger}
+	first := newTunnel(options, nil, &fakeSystem{})
+	first.SetView(View{Index: 9, Services: []Service{{Name: "wms", Addresses: []string{"*.site.example"}}}})
+	ip := first.names.AssignAddress(netip.Addr{}, "a.site.example")
+	first.saveState()
+	if err := os.Mkdir(directory, 0o700); err != nil {
+		t.Fatal(err)
+	}
+	first.saveState()
+	for _, testCase := range []struct {
+		clusterID string
+		index     uint64
+		isCovered bool
+	}{{"first", 8, true}, {"first", 10, false}, {"second", 8, false}} {
+		options.ClusterID = testCase.clusterID
+		restarted := newTunnel(options, nil, &fakeSystem{})
+		restarted.SetView(View{Index: testCase.index})
+		if _, found := restarted.findRoute("tcp", netip.AddrPortFrom(ip, 80)); found != testCase.isCovered {
+			t.Errorf("%+v: the name's address has a route: %t", testCase, found)
 		}
 	}
 }

@@ -131,9 +131,20 @@ func (s *linuxSystem) ListLocalSubnets() ([]netip.Prefix, error) {
 	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
 		return nil, fmt.Errorf("list the machine's addresses: %w", err)
 	}
+	links, err := netlink.LinkList()
+	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
+		return nil, fmt.Errorf("list the machine's interfaces: %w", err)
+	}
+	isDetached := map[int]bool{}
+	for _, link := range links {
+		isDetached[link.Attrs().Index] = link.Attrs().RawFlags&unix.IFF_LOWER_UP == 0
+	}
 	var subnets []netip.Prefix
 	for _, local := range addresses {
 		if subnet, err := netip.ParsePrefix(local.IPNet.String()); err == nil && local.LinkIndex != s.linkIndex {
+			if isDetached[local.LinkIndex] {
+				subnet = toHostPrefix(subnet.Addr())
+			}
 			subnets = append(subnets, subnet)
 		}
 	}

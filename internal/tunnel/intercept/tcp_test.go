@@ -102,7 +102,7 @@ func TestWindowsOfManyConnectionsFitBudget(t *testing.T) {
 func TestUnassignedAddressOfRangeIsExplained(t *testing.T) {
 	var log bytes.Buffer
 	started := newTunnel(Options{Range: DefaultRange, ServicesFile: t.TempDir() + "/services", Logger: slog.New(slog.NewTextHandler(&log, nil))}, nil, &fakeSystem{})
-	started.SetServices(nil)
+	started.SetView(View{Services: nil})
 	for range 2 {
 		started.findRoute(address.TCP, netip.MustParseAddrPort("198.18.0.77:80"))
 	}

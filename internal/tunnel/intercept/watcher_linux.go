@@ -60,10 +60,7 @@ func (w *watcher) addSource(descriptor int) {
 			if _, err := source.Read(buffer); err != nil && !errors.Is(err, unix.ENOBUFS) {
 				return
 			}
-			select {
-			case w.changes <- struct{}{}:
-			default:
-			}
+			notify(w.changes)
 		}
 	}()
 }

@@ -86,6 +86,14 @@ func dialWithFallback(ctx context.Context, proxy *url.URL, address string) (net.
 	return direct, nil
 }
 
+// FindProxyHost returns the name or IP address of the proxy through which Dial reaches address, or "".
+func FindProxyHost(address string) string {
+	if proxy, _ := findEnvironmentProxy(address); proxy != nil {
+		return proxy.Hostname()
+	}
+	return ""
+}
+
 // findEnvironmentProxy refuses a setting that httpproxy would ignore. Its error omits the value, which may hold a password.
 func findEnvironmentProxy(address string) (*url.URL, error) {
 	config := httpproxy.FromEnvironment()

@@ -1,0 +1,13 @@
+# An exclusion outlived its reason
+
+**Found by.** A model testing `tunnel`, its name server and forwarding hosts.
+
+**Symptom.** A deleted router's address, the hole for a LAN that a laptop had left while the tunnel was stopped, and the subnet of an interface that was down all stayed outside the tunnel.
+
+**Cause.** Exclusions were only ever added, a restart adopted the old routes with all their holes, and an interface counted as attached while it had an address.
+
+**Fix.** Each exclusion has a reason: the identity file, a dial or open connection, or a current DNS answer. They are checked every 5 s. A restart keeps only holes of up to 4 addresses, until it has looked up the routers' names. A link without carrier spares only its own address.
+
+**Test.** `TestExclusionEndsWithItsReason`, and `TestStartWithoutRouterCoversSavedServices`, one of whose cases had required the old LAN's hole.
+
+**Cost.** The identity file is read every 5 s. A router's name with a covered address, or with none, is looked up once a minute.

@@ -1,0 +1,13 @@
+# A listed name's address came to mean another service
+
+**Found by.** A model testing `tunnel`, its name server and forwarding hosts.
+
+**Symptom.** With `--range` of 256 addresses, 138 names under a wildcard and one restart, the address that a device had kept for a listed name reached the wildcard's service.
+
+**Cause.** Saved and listed names were charged to one source, which was then the largest, so a full table dropped them first. Loading the file could drop them too. Appends to the file were never synced.
+
+**Fix.** Listed names are kept apart and never dropped, loading drops nothing, and a new assignment is synced before its answer.
+
+**Test.** `TestListedNameKeepsItsAddress`.
+
+**Cost.** One `fsync` for the first query of each new name. If the file is deleted, two names with one hash can still exchange addresses: no assignment without state can prevent that.
