@@ -2,9 +2,11 @@ package endpoint
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/stream"
 )
 
@@ -72,5 +74,23 @@ func TestCloseFailsWritesOfPeerThatDoesNotRead(t *testing.T) {
 	n.run(time.Second)
 	if size += len(n.readAll(host)); size != blockedSize {
 		t.Errorf("received %d bytes, expected %d", size, blockedSize)
+	}
+}
+
+func TestEachCopyOfRejectedOpenGetsItsCause(t *testing.T) {
+	n := newNetwork(t, 1, Config{})
+	n.accept = func(now clock.Instant, incoming *Stream) {
+		_ = incoming.Reject(now, errors.New(incoming.Destination()))
+	}
+	// The first refusals are lost, so the clients hear only the answers to repeated opens.
+	n.intercept = func(frame *testFrame) bool { return !frame.header.IsReturn }
+	dials := []*dial{n.dial(DialOptions{Destination: "first"}), n.dial(DialOptions{Destination: "second"})}
+	n.run(time.Second)
+	n.intercept = nil
+	n.run(5 * time.Second)
+	for _, each := range dials {
+		if err := each.Err(); err == nil || !strings.HasSuffix(err.Error(), each.Destination()) {
+			t.Errorf("error = %v, expected the cause %q", err, each.Destination())
+		}
 	}
 }

@@ -155,7 +155,7 @@ func (h *hostEnd) HandleEnd(now clock.Instant, cause error) {
 		if code, isCoded := errors.AsType[apierror.Code](cause); !isCoded || code == apierror.CircuitLost {
 			cause = apierror.New(apierror.Rejected, "%v", cause)
 		}
-		if refusal := h.session.sealRefusal(h.id.Number, cause); h.association != nil {
+		if refusal := h.listener.sealRefusal(h.session, h.id.Number, cause); h.association != nil {
 			h.sendSegment(now, h.Route(), 0, refusal)
 		}
 	}

@@ -65,6 +65,9 @@ type Listener struct {
 	sessionQueue fifo.Queue[*session]
 	// forgottenBeforeMs is the latest token expiry of a session that was removed.
 	forgottenBeforeMs int64
+	// refusals holds the causes of the latest refused streams, for the copies of their opens. refusalQueue holds its keys, oldest first.
+	refusals     map[secure.StreamID]error
+	refusalQueue fifo.Queue[secure.StreamID]
 
 	// streams holds the open streams, which number openCount, and those in endedQueue.
 	streams    ordered.Map[secure.StreamID, *hostEnd]
@@ -98,6 +101,7 @@ func (e *Endpoint) Listen(config ListenerConfig) *Listener {
 		key:               key,
 		binding:           protocol.DeriveBinding(e.config.Credentials().PublicKey(), key.PublicBytes()),
 		handshakes:        map[secure.SessionID][]*pendingOpen{},
+		refusals:          map[secure.StreamID]error{},
 	}
 	listener.sweepTimer.Fire = listener.sweep
 	if e.scheduler == nil {

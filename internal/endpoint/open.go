@@ -109,7 +109,7 @@ func (l *Listener) finishOpen(now clock.Instant, open *pendingOpen, refusal erro
 func (l *Listener) admitOpen(now clock.Instant, open *pendingOpen, source *session, refusal error) {
 	header, number := &open.header, open.envelope.Stream.Number
 	if source.caller == nil {
-		l.answerOpen(header, source.sealRefusal(number, source.refusal.cause))
+		l.answerOpen(header, l.sealRefusal(source, number, source.refusal.cause))
 		return
 	}
 	if !isLabeledWith(header, source.caller) || l.findStream(header) != nil || !source.decryptOpen(open) {
@@ -123,8 +123,8 @@ func (l *Listener) admitOpen(now clock.Instant, open *pendingOpen, source *sessi
 		l.closeCircuit(header, errUnknownStream)
 		return
 	}
-	if err := cmp.Or(source.recordOpen(number), refusal, l.checkOpen(now, source, getNetwork(incoming.Has(stream.FlagPacketFlow)))); err != nil {
-		l.answerOpen(header, source.sealRefusal(number, err))
+	if err := cmp.Or(l.recordOpen(source, number), refusal, l.checkOpen(now, source, getNetwork(incoming.Has(stream.FlagPacketFlow)))); err != nil {
+		l.answerOpen(header, l.sealRefusal(source, number, err))
 		return
 	}
 	host := &hostEnd{listener: l, caller: source.caller, account: source.account, session: source}

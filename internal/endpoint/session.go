@@ -15,6 +15,8 @@ const (
 	// maxSessionsPerIdentity and maxSessionCount bound the handshakes that one endpoint remembers.
 	maxSessionsPerIdentity = 64 << 10
 	maxSessionCount        = 2 << 20
+	// maxRefusalCount bounds the causes that a listener keeps beyond the last of each session.
+	maxRefusalCount = 4096
 )
 
 var (
@@ -62,22 +64,32 @@ func (s *session) decryptOpen(open *pendingOpen) bool {
 	return open.content != nil
 }
 
-// recordOpen adds number to seen. It returns the stream's refusal if it was there already.
-func (s *session) recordOpen(number uint32) error {
+// recordOpen adds number to s.seen. It returns the stream's refusal if it was there already.
+func (l *Listener) recordOpen(s *session, number uint32) error {
 	if !s.seen.Contains(number) {
 		s.seen.Add(number)
 		return nil
 	}
-	// Only the last cause is kept. An overload sheds many streams, whose repeated opens must all read as shed.
+	if cause := l.refusals[secure.StreamID{Session: s.keys.ID, Number: number}]; cause != nil {
+		return cause
+	}
+	// An overload may shed more than maxRefusalCount streams, whose repeated opens must all read as shed.
 	if s.refusal != nil && (number == s.refusal.number || errors.Is(s.refusal.cause, apierror.Overloaded)) {
 		return s.refusal.cause
 	}
 	return errRefusedBefore
 }
 
-// sealRefusal records cause for a stream that is in seen and not in confirmed, and returns its segment.
-func (s *session) sealRefusal(number uint32, cause error) []byte {
+// sealRefusal records cause for a stream that is in s.seen and not in s.confirmed, and returns its segment.
+func (l *Listener) sealRefusal(s *session, number uint32, cause error) []byte {
 	s.refusal = &refusal{cause: cause, number: number}
+	if id := (secure.StreamID{Session: s.keys.ID, Number: number}); l.refusals[id] == nil {
+		if l.refusalQueue.Len() == maxRefusalCount {
+			delete(l.refusals, l.refusalQueue.Pop())
+		}
+		l.refusals[id] = cause
+		l.refusalQueue.Push(id)
+	}
 	return s.keys.SealRefusal(number, stream.EncodeCause(cause))
 }
 
