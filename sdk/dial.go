@@ -1,6 +1,7 @@
 package sdk
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -53,17 +54,34 @@ func WithOneRoute(ctx context.Context, isSecond bool) context.Context {
 func (c *Client) dial(ctx context.Context, request device.DialRequest) (*Conn, error) {
 	request.OnlyRoute, _ = ctx.Value(routeKey{}).(*protocol.Route)
 	conn := &Conn{driver: c.driver}
+	// unqueued is the early data for which the memory limit had no room.
+	var unqueued []byte
 	err := c.await(ctx, func(now clock.Instant, done func(error)) device.Cancel {
 		return c.machine.Dial(now, request, func(channel *device.Channel, err error) {
 			if err == nil {
 				conn.channel = channel
 				conn.conn = endpoint.NewConn(c.driver, channel.Stream())
+				unqueued = request.EarlyData[channel.Stream().GetWrittenSize():]
 			}
 			done(err)
 		})
 	})
+	if len(unqueued) > 0 {
+		err = conn.finishEarlyData(ctx, unqueued)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("dial %.1024q: %w", request.Service, err)
 	}
 	return conn, nil
+}
+
+// finishEarlyData writes data, or else aborts the connection.
+func (c *Conn) finishEarlyData(ctx context.Context, data []byte) error {
+	cancelAbort := context.AfterFunc(ctx, func() { _ = c.Abort() })
+	_, err := c.Write(data)
+	if cancelAbort() && err == nil {
+		return nil
+	}
+	_ = c.Abort()
+	return fmt.Errorf("%w: a host has received part of the early data: %w", ErrOutcomeUnknown, cmp.Or(ctx.Err(), err))
 }

@@ -34,7 +34,7 @@ type DialOptions struct {
 	// Network is NetworkTCP, NetworkUDP, or empty for NetworkTCP.
 	Network     string
 	Destination string
-	// EarlyData travels with the open. A flow has none.
+	// EarlyData travels with the open. A flow has none. The caller must Write the part beyond Stream.GetWrittenSize.
 	EarlyData []byte
 }
 

@@ -164,3 +164,6 @@ func (m *Machine) isPeerClosed() bool { return m.receiver.endFlags&FlagStop != 0
 
 // IsDelivered reports whether the peer has acknowledged every byte written.
 func (m *Machine) IsDelivered() bool { return m.sender.acked >= m.sender.written }
+
+// GetWrittenSize returns the number of bytes that were ever queued, early data included.
+func (m *Machine) GetWrittenSize() uint64 { return max(m.sender.written, m.idle.written) }
