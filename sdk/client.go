@@ -144,8 +144,8 @@ func (c *Client) Name() string { return c.machine.Credentials().Name }
 // methods do this on demand.
 func (c *Client) Connect(ctx context.Context) error { return c.await(ctx, c.machine.Connect) }
 
-// Reauthenticate discards the session and returns once it has a new one. Open
-// connections are unaffected, and concurrent dials wait for that one login.
+// Reauthenticate returns once the client has a new session. Open connections are unaffected, and concurrent
+// dials wait for that one login. After a failure the old session stays, unless a controller has denied the login.
 func (c *Client) Reauthenticate(ctx context.Context) error {
 	return c.await(ctx, c.machine.Reauthenticate)
 }

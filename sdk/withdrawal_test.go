@@ -32,6 +32,21 @@ func (c *cluster) acceptFrom(device *sdk.Client, listener *sdk.Listener) *sdk.Co
 	return accepted.(*sdk.Conn)
 }
 
+func TestDeletedIngressResetsOnlyStreamsWithNoOtherRouter(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{})
+	c.startEchoServer("host", "edge-3")
+	stranded := c.dialEcho(c.newClient("device", sdk.WithRouters("edge-1")))
+	moved := c.dialEcho(c.newClient("other-host", sdk.WithRouters("edge-1", "edge-2")))
+	c.DeleteObject(apiv1.Kind_KIND_ROUTER, "edge-1")
+	if _, err := stranded.Read(make([]byte, 1)); !errors.Is(err, sdk.ErrPermissionDenied) {
+		t.Errorf("error=%v, expected ErrPermissionDenied", err)
+	}
+	_, err := moved.Write([]byte("again"))
+	requireNoError(t, err)
+	c.expectData(moved, "again")
+}
+
 func TestRemovedPortReachesHostWhoseRouterHasNoController(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clusterOptions{})

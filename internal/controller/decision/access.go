@@ -150,7 +150,7 @@ func (s *State) Recheck(access *Access) Verdict {
 	switch denial := s.Check(access); {
 	case denial == NotDenied:
 		return Allowed
-	case denial.IsRouterDenial():
+	case s.canResume(access, denial):
 		return Detached
 	}
 	return Revoked

@@ -35,6 +35,7 @@ type Authority struct {
 	signer      atomic.Pointer[signer]
 	// serviceStatements maps a service's ID to its last *Statement, and attributeStatements an ids.Identity to an immutable *attributeStatement.
 	serviceStatements, attributeStatements sync.Map
+	routerUsers                            routerUserCache
 }
 
 // New returns the Authority of the controller that holds credentials.
@@ -55,7 +56,7 @@ func (a *Authority) SetBlocks(identities []ids.Identity) { a.blocks.Store(NewBlo
 func (a *Authority) ReadState() State {
 	// The lease vouches only for snapshots that were published before it was read.
 	status := a.lease.Status()
-	return State{Status: status, Snapshot: a.store.Current(), Blocks: a.blocks.Load()}
+	return State{Status: status, Snapshot: a.store.Current(), Blocks: a.blocks.Load(), routerUsers: &a.routerUsers}
 }
 
 // WaitForIndex returns STALE_REPLICA unless the store reaches minIndex within IndexWaitTimeout.

@@ -102,7 +102,7 @@ func (a *Authority) Revalidate(state *State, egress ids.Router, accesses []*wire
 		if denial != NotDenied {
 			reply.Denied = append(reply.Denied, uint32(i))
 		}
-		if denial.IsRouterDenial() {
+		if state.canResume(&access, denial) {
 			reply.RouterForbidden = append(reply.RouterForbidden, uint32(i))
 		}
 		if statement := a.signAttributes(state, access.Client.ID); statement != nil {

@@ -35,6 +35,8 @@ type State struct {
 	Status   lease.Status
 	Snapshot *store.Snapshot
 	Blocks   *Blocks
+	// routerUsers is the Authority's, or nil.
+	routerUsers *routerUserCache
 }
 
 // Limits returns the committed limits.

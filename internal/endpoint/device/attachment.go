@@ -264,7 +264,7 @@ func (a *Attachment) requireController(now clock.Instant, err error) {
 
 // presentToken gives the router the session, unless it has it.
 func (a *Attachment) presentToken() {
-	if s := &a.machine.session; a.tokenSerial != s.serial && a.machine.hasToken() {
+	if s := &a.machine.session; a.tokenSerial != s.serial && a.machine.hasResumptionToken() {
 		a.tokenSerial = s.serial
 		a.sendMessage(&wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Present{Present: &wirev1.Present{Token: s.token}}})
 	}

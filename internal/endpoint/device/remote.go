@@ -80,7 +80,7 @@ func (r *remote) reconcile(now clock.Instant) {
 	}
 	ingress := m.selection.ingress
 	serial := m.session.serial
-	if !r.isMoving() || ingress == nil || ingress.requests.Len() >= maxRequestCount || !m.hasToken() || !r.retry.isDue(m, now, isForeground) {
+	if !r.isMoving() || ingress == nil || ingress.requests.Len() >= maxRequestCount || !m.hasResumptionToken() || !r.retry.isDue(m, now, isForeground) {
 		return
 	}
 	ingress.sendResolve(now, &r.retry, &wirev1.Resolve{Service: r.target.name, Binding: r.Binding}, func(now clock.Instant, offer *wirev1.Offer, err error) {

@@ -43,6 +43,9 @@ type session struct {
 	issuedToken
 	// serial numbers the tokens from 1.
 	serial uint32
+	// reauthenticationCount counts the calls of Reauthenticate that wait for a token after suspendedSerial.
+	reauthenticationCount int
+	suspendedSerial       uint32
 	// refreshAt is when the next login is due although nobody waits for it.
 	refreshAt clock.Instant
 
@@ -77,13 +80,27 @@ func (m *Machine) Connect(now clock.Instant, done func(error)) Cancel {
 	return m.addOperation(now, &m.session.waiting, &m.session.retry, done)
 }
 
-// Reauthenticate is Connect with a new session.
+// Reauthenticate is Connect with a new session. Until it ends, only open streams use the old token.
 func (m *Machine) Reauthenticate(now clock.Instant, done func(error)) Cancel {
-	m.session.discardToken(m, now, m.session.serial)
-	return m.Connect(now, done)
+	s := &m.session
+	s.reauthenticationCount++
+	s.suspendedSerial, s.successor, s.refreshAt = s.serial, nil, 0
+	cancel := m.Connect(now, func(err error) {
+		s.reauthenticationCount--
+		done(err)
+	})
+	return func(now clock.Instant, cause error) {
+		cancel(now, cause)
+		m.invalidate(now)
+	}
 }
 
+// hasToken reports whether new work has a token.
 func (m *Machine) hasToken() bool {
+	return m.hasResumptionToken() && (m.session.reauthenticationCount == 0 || m.session.serial != m.session.suspendedSerial)
+}
+
+func (m *Machine) hasResumptionToken() bool {
 	return m.session.token != "" && m.config.Clock.Now() < m.session.expiresAt
 }
 
@@ -267,6 +284,9 @@ func (s *session) adoptToken(m *Machine, issued *issuedToken) {
 }
 
 func (s *session) finishLogin(m *Machine, now clock.Instant, reply *wirev1.LoginReply, err error) {
+	if s.step == loginAwaitsReply && isDenial(err) && !m.hasToken() {
+		s.token = ""
+	}
 	s.step = loginIdle
 	s.idToken = ""
 	s.refusers = nil
@@ -276,8 +296,10 @@ func (s *session) finishLogin(m *Machine, now clock.Instant, reply *wirev1.Login
 	}
 	m.invalidateListeners(now)
 	m.output.ReportLogin(m.config.Clock.Now().Sub(s.startedAt), reply, err)
-	if err != nil && !m.hasToken() {
+	if err != nil && !m.hasResumptionToken() {
 		m.failCalls(now, err)
+	} else if err != nil && !m.hasToken() {
+		s.waiting.fail(now, err)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -119,4 +120,13 @@ func (t *Ingress) HandleBlockEnd(now clock.Instant, identity ids.Identity) {
 	}
 	isHosted := func(listed *listener) bool { return listed.host == identity }
 	t.tickets.refresh(now, now, t.tickets.byID.Select(func(cached *service) bool { return cached.removeListeners(now, isHosted) }))
+}
+
+// AnnounceRemoval tells each stream that the cluster has removed this router, so that one with no other router is reset at once.
+func (t *Ingress) AnnounceRemoval() {
+	reason := controllers.Denial{IsRouterDenial: true}.NewError()
+	for _, each := range t.Circuits.bySequence.Values() {
+		each.client.conn.DropFlow(protocol.Flow{Circuit: each.channel})
+		each.client.SendClose(each.channel, reason, false)
+	}
 }

@@ -166,7 +166,10 @@ func (h handler) HandleBlockEnd(now clock.Instant, identity ids.Identity, index 
 
 func (h handler) HandleRemoval(now clock.Instant) {
 	h.Egress.HandleRemoval(now)
-	h.Devices.RemoveAll(now)
+	h.Ingress.AnnounceRemoval()
+	// A close drops the frames that have not left.
+	const flushDelay = 100 * time.Millisecond
+	h.Timers.Schedule(&clock.Timer{Fire: h.Devices.RemoveAll}, now.Add(flushDelay))
 	h.Links.Configure(now, nil)
 	h.handleConfig(nil, true)
 }

@@ -1,6 +1,7 @@
 package dataplane
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -114,4 +115,44 @@ func TestStreamResumesWithFirstRouteOfRestartedIngress(t *testing.T) {
 	s.runFor(2 * time.Second)
 	undo()
 	s.expectDelivery(opened.client, 3*time.Second)
+}
+
+func TestLossOfHostsLastRouterResetsStreamAtOnce(t *testing.T) {
+	s := newScript(t)
+	opened := s.openStream(idlePattern)
+	s.runFor(time.Second)
+	s.revoke(permission{apiv1.Action_ACTION_USE_ROUTER, s.host, "router-3"})
+	s.runFor(healthyRevocationBound)
+	s.expectDelivery(opened.client, time.Second)
+	s.runFor(time.Second)
+	s.revoke(permission{apiv1.Action_ACTION_USE_ROUTER, s.host, "router-4"})
+	s.expectReset(healthyRevocationBound, opened.client)
+}
+
+func TestStreamResumesWhileReauthenticateFails(t *testing.T) {
+	for name, isCanceled := range map[string]bool{"waiting": false, "canceled": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			opened := s.openStream(idlePattern)
+			s.runFor(time.Minute)
+			s.crashControllers()
+			s.runFor(5 * time.Second)
+			s.client.runStep(func(now clock.Instant) {
+				cancel := s.client.machine.Reauthenticate(now, func(err error) {
+					if err == nil {
+						t.Error("Reauthenticate has succeeded with no controller")
+					}
+				})
+				if isCanceled {
+					s.client.runAfter(2*time.Second, func(now clock.Instant) { cancel(now, context.Canceled) })
+				}
+			})
+			s.runFor(3 * time.Second)
+			s.findHop(opened, 0).crash(stateExited)
+			s.expectDelivery(opened.client, 2*time.Second)
+			if isCanceled {
+				s.expectRequest(time.Second)
+			}
+		})
+	}
 }

@@ -1,0 +1,11 @@
+# A revoked router left its client waiting
+
+**Found by** a model testing access control. With no other router allowed, the reset took 15 s for an egress and 60 s for a deleted ingress.
+
+**Cause.** Both looked like an outage, from which the stream might resume.
+
+**Fix.** A controller revokes a circuit whose host may use no router at all, where it had only detached it. A removed router closes its channels with `ROUTER_FORBIDDEN` before it disconnects, as a forbidden one does.
+
+**Test.** `TestLossOfHostsLastRouterResetsStreamAtOnce`, `TestDeletedIngressResetsOnlyStreamsWithNoOtherRouter`.
+
+**Cost.** A removed router, which already forwards nothing, disconnects its devices 100 ms later.
