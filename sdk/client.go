@@ -151,8 +151,11 @@ func (c *Client) Reauthenticate(ctx context.Context) error {
 }
 
 // Roam makes the named router the client's ingress, and moves the dialed
-// connections to it in the background without losing data.
+// connections to it in the background without losing data. Under WithRouters it must be one of those.
 func (c *Client) Roam(ctx context.Context, routerName string) error {
+	if allowed := c.options.Routers; len(allowed) > 0 && !slices.Contains(allowed, routerName) {
+		return fmt.Errorf("%w: router=%q is not among those of WithRouters: %q", ErrInvalidArgument, routerName, allowed)
+	}
 	return c.await(ctx, func(now clock.Instant, done func(error)) device.Cancel {
 		return c.machine.Roam(now, routerName, done)
 	})

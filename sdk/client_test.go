@@ -1,6 +1,7 @@
 package sdk_test
 
 import (
+	"errors"
 	"os/exec"
 	"path/filepath"
 	"reflect"
@@ -132,5 +133,13 @@ func TestImportsNoServerCode(t *testing.T) {
 		if strings.Contains(string(output), forbidden) {
 			t.Errorf("the SDK imports %s, which every application would have to build", forbidden)
 		}
+	}
+}
+
+func TestRoamStaysWithinNamedRouters(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{})
+	if err := c.newClient("device", sdk.WithRouters("edge-1")).Roam(c.newContext(), "edge-2"); !errors.Is(err, sdk.ErrInvalidArgument) {
+		t.Errorf("error=%v, expected ErrInvalidArgument", err)
 	}
 }
