@@ -60,8 +60,33 @@ func TestCompleteUploadReachesSlowServerThatSendsStatus(t *testing.T) {
 				t.Errorf("Copy = %d, %v; expected %d bytes and EOF", size, err, test.size)
 			}
 			requireWritesFail(t, server)
-			<-result
+			if err := <-result; !errors.Is(err, syscall.EPIPE) {
+				t.Errorf("Pipe = %v, expected EPIPE", err)
+			}
 		})
+	}
+}
+
+func TestPipeKeepsSocketOpenUntilItsQueueIsSent(t *testing.T) {
+	t.Parallel()
+	const size = 200 << 10
+	socket, server := connectServer(t)
+	_, _ = socket.(*net.TCPConn).SetWriteBuffer(size), server.SetReadBuffer(size/4)
+	_ = server.CloseWrite()
+	result := make(chan error, 1)
+	go func() { result <- Pipe(&closedUpload{data: strings.NewReader(strings.Repeat("x", size))}, socket, nil) }()
+	for isComplete := false; !isComplete; {
+		isComplete = isFlushing(socket)
+		select {
+		case err := <-result:
+			t.Fatalf("Pipe = %v before the server has read", err)
+		case <-time.After(2 * watchDelay):
+		}
+	}
+	// A stopping process leaves the queue to the kernel.
+	Abort(socket)
+	if count, err := io.Copy(io.Discard, server); errors.Join(err, <-result) != nil || count != size {
+		t.Errorf("Copy = %d, %v; expected %d bytes and EOF", count, err, size)
 	}
 }
 
@@ -138,7 +163,10 @@ func TestPipeEndsWhenHalfClosedClientIsGone(t *testing.T) {
 	mustSucceed(io.ReadAll(server))
 	Abort(client)
 	select {
-	case <-result:
+	case err := <-result:
+		if err == nil {
+			t.Error("Pipe = nil, expected an error")
+		}
 	case <-time.After(20 * time.Second):
 		t.Error("Pipe has not returned")
 	}

@@ -26,6 +26,15 @@ func setMaxBackoff(conn net.Conn, limit time.Duration) {
 	})
 }
 
+// isFlushing reports whether conn is a socket that both ends have half-closed, and that still has data to send.
+func isFlushing(conn net.Conn) (result bool) {
+	controlSocket(conn, func(descriptor int) {
+		info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+		result = err == nil && (info.State == unix.BPF_TCP_LAST_ACK || info.State == unix.BPF_TCP_CLOSING) && info.Notsent_bytes > 0
+	})
+	return result
+}
+
 // getSocketOutputState returns OutputIdle for a socket that is closed or was reset.
 func getSocketOutputState(socket *net.TCPConn) (state OutputState) {
 	controlSocket(socket, func(descriptor int) {

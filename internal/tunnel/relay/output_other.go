@@ -10,3 +10,5 @@ import (
 func setMaxBackoff(net.Conn, time.Duration) {}
 
 func getSocketOutputState(*net.TCPConn) OutputState { return outputUnknown }
+
+func isFlushing(net.Conn) bool { return false }

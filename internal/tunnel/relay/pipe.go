@@ -55,6 +55,10 @@ func runPipe(first, second *endpoint) (firstEndedFirst bool, err error) {
 		result <- copyUntilEOF(first, second)
 	}()
 	err = errors.Join(copyUntilEOF(second, first), <-result)
+	// The kernel gives up on a closed socket whose peer does not read for some minutes.
+	for isFlushing(first.conn) || isFlushing(second.conn) {
+		time.Sleep(watchDelay)
+	}
 	stopWatching()
 	first.close()
 	second.close()
@@ -78,12 +82,17 @@ func watchLater(watch func(stopped <-chan struct{})) (stop func()) {
 	}
 }
 
-// Abort closes conn so that its peer reads an error instead of EOF.
+// Abort closes conn so that its peer reads an error instead of EOF. A socket that is complete in both directions keeps its queue.
 func Abort(conn net.Conn) {
 	if stream, ok := conn.(interface{ Abort() error }); ok {
 		_ = stream.Abort()
 	}
-	SetResetOnClose(conn, true)
+	if isFlushing(conn) {
+		// The kernel drops the queue of a closed socket once its window probes reach the bound.
+		setMaxBackoff(conn, defaultMaxBackoff)
+	} else {
+		SetResetOnClose(conn, true)
+	}
 	conn.Close()
 }
 
@@ -254,10 +263,6 @@ func (e *endpoint) write(data []byte) error {
 func (e *endpoint) close() {
 	if errors.Is(e.writeError, os.ErrDeadlineExceeded) {
 		Abort(e.conn)
-	}
-	if e.hasLimitedBackoff {
-		// The kernel drops the queue of a closed socket once its window probes reach the bound.
-		setMaxBackoff(e.conn, defaultMaxBackoff)
 	}
 	e.conn.Close()
 }
