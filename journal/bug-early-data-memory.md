@@ -4,7 +4,7 @@
 
 **Cause.** A new stream queued all of its early data without asking the budget.
 
-**Fix.** It queues what `Write` would, and `DialEarly` writes the rest after the acceptance. Waiting for room before the dial was rejected: under a small limit there would never be any.
+**Fix.** It queues what `Write` would, and `DialEarly` writes the rest after the acceptance. Waiting for room before the dial was rejected: under a small limit there would never be any. Truncating for every caller of the endpoint failed its simulation, which does not write the rest, so the SDK asks for it.
 
 **Test.** `TestEarlyDataStaysWithinMemoryLimit`.
 

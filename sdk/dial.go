@@ -24,7 +24,7 @@ func (c *Client) Dial(ctx context.Context, service string) (*Conn, error) {
 // host receives earlyData, at most once. If the error matches
 // ErrOutcomeUnknown, a host may have received it. After any other error none has.
 func (c *Client) DialEarly(ctx context.Context, service string, earlyData []byte) (*Conn, error) {
-	return c.dial(ctx, device.DialRequest{Service: service, Network: endpoint.NetworkTCP, EarlyData: earlyData})
+	return c.dial(ctx, device.DialRequest{Service: service, Network: endpoint.NetworkTCP, EarlyData: earlyData, MayTruncate: true})
 }
 
 // DialPacket returns a flow of datagrams to service. The Conn also implements net.PacketConn.

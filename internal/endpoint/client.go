@@ -34,8 +34,10 @@ type DialOptions struct {
 	// Network is NetworkTCP, NetworkUDP, or empty for NetworkTCP.
 	Network     string
 	Destination string
-	// EarlyData travels with the open. A flow has none. The caller must Write the part beyond Stream.GetWrittenSize.
+	// EarlyData travels with the open. A flow has none.
 	EarlyData []byte
+	// MayTruncate keeps EarlyData within the memory limit. The caller must Write the part beyond Stream.GetWrittenSize.
+	MayTruncate bool
 }
 
 // target is what a client's streams to one listener share.
@@ -87,6 +89,9 @@ func (e *Endpoint) Dial(options DialOptions, owner Owner) (*Stream, error) {
 	}
 	chosen.streamCount++
 	create := stream.Segment{Destination: options.Destination, Payload: options.EarlyData}
+	if options.MayTruncate {
+		create.Payload = chosen.account.TruncateData(create.Payload)
+	}
 	if options.Network == NetworkUDP {
 		create.Flags = stream.FlagPacketFlow
 	}

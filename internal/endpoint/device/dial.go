@@ -24,6 +24,8 @@ type DialRequest struct {
 	Destination string
 	// EarlyData is retained until the dial ends.
 	EarlyData []byte
+	// MayTruncate is as in endpoint.DialOptions.
+	MayTruncate bool
 	// FailsOnRefusal ends the dial once every listener has refused it.
 	FailsOnRefusal bool
 	// OnlyRoute, if not nil, is the one route that the open takes.
@@ -199,7 +201,7 @@ func (d *dial) open(now clock.Instant, listener *offeredListener) error {
 	if err != nil {
 		return err
 	}
-	options := endpoint.DialOptions{Listener: listener.statement, Network: d.Network, Destination: d.Destination, EarlyData: d.EarlyData}
+	options := endpoint.DialOptions{Listener: listener.statement, Network: d.Network, Destination: d.Destination, EarlyData: d.EarlyData, MayTruncate: d.MayTruncate}
 	if !m.session.listsService(t.serviceID) {
 		options.Grant = t.grant
 	}

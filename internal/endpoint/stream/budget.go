@@ -79,6 +79,11 @@ func (a *Account) computeBufferLimit() int {
 	return int(min(max((free-a.used)/4, floor), maxBufferSize))
 }
 
+// TruncateData returns the prefix of data that a new stream may queue now.
+func (a *Account) TruncateData(data []byte) []byte {
+	return data[:min(len(data), a.computeBufferLimit())]
+}
+
 func (a *Account) recordTransmission() {
 	a.probes.RecordSegment(maxEarnedProbes)
 	a.Budget.probes.RecordSegment(maxEarnedProbes)

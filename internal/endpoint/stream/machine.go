@@ -119,8 +119,7 @@ type activity struct {
 	isFailureReported bool
 }
 
-// Initialize prepares m, which must not be copied afterwards, for the stream that the open create describes.
-// Its payload is a client's early data, of which m queues what the Budget allows: see GetWrittenSize.
+// Initialize prepares m, which must not be copied afterwards, for the stream that the open create describes. Its payload is a client's early data.
 func (m *Machine) Initialize(side Side, isHost bool, create *Segment) {
 	*m = Machine{Side: side, idle: snapshot{
 		isHost: isHost, sendRoom: initialWindow, advertisedRoom: initialWindow, receiveWindow: initialWindow, congestionWindow: initialCongestionWindow,
@@ -129,7 +128,7 @@ func (m *Machine) Initialize(side Side, isHost bool, create *Segment) {
 		m.options = &options{destination: create.Destination, isPacketFlow: create.Has(FlagPacketFlow)}
 	}
 	if m.restore(linkDetached, false); !isHost {
-		m.sender.push(m.account, create.Payload[:min(len(create.Payload), m.account.computeBufferLimit())])
+		m.sender.push(m.account, create.Payload)
 	}
 }
 
