@@ -12,6 +12,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/config/bootstrap"
 	"github.com/wirrin-logistics/holdfast/internal/testcluster"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
 // addSecondController repeats the command after a transient error, as an operator would.
@@ -91,5 +92,31 @@ func TestAddOverwritesNoOtherFile(t *testing.T) {
 		if !bytes.Equal(must(os.ReadFile(firstFile)), expected) {
 			t.Errorf("%s: %s was overwritten", name, firstFile)
 		}
+	}
+}
+
+func (c *testCluster) removeController(name string) error {
+	deletion := &apiv1.Transaction{Deletes: []*apiv1.Reference{{Kind: apiv1.Kind_KIND_CONTROLLER, Name: name}}}
+	_, err := c.Admin.Apply(c.Context(), &apiv1.ApplyRequest{Transaction: deletion})
+	return err
+}
+
+func TestOnlyVoterCannotBeRemoved(t *testing.T) {
+	c := startCluster(t, 1)
+	c.addSecondController(t.TempDir())
+	requireCode(t, "removal beside a controller that has not started", c.removeController("c1"), apierror.Conflict)
+}
+
+func TestConcurrentRemovalsLeaveAVoter(t *testing.T) {
+	c, outputDirectory := startCluster(t, 2), t.TempDir()
+	testcluster.RetryTransient(c, func(ctx context.Context) (bootstrap.ControllerFiles, error) {
+		return bootstrap.AddController(ctx, c.Admin, c.Files.RootKeyFile, c.DescribeMember(2), outputDirectory)
+	})
+	results := make(chan error)
+	for _, name := range []string{"c1", "c2"} {
+		go func() { results <- c.removeController(name) }()
+	}
+	if first, second := <-results, <-results; first == nil && second == nil {
+		t.Error("both voters were removed")
 	}
 }

@@ -8,7 +8,9 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apicodec"
@@ -176,7 +178,12 @@ func newLocalClient(dataDirectory string) apiv1connect.LocalServiceClient {
 
 // Recover asks the running controller that owns dataDirectory for a forced recovery.
 func Recover(ctx context.Context, dataDirectory string, request *apiv1.RecoverRequest) (*apiv1.RecoverResponse, error) {
+	var isConnected atomic.Bool
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { isConnected.Store(true) }})
 	response, err := newLocalClient(dataDirectory).Recover(ctx, request)
+	if err != nil && !request.DryRun && isConnected.Load() && decodeAnswer(err) == nil {
+		return nil, apierror.New(apierror.OutcomeUnknown, "the recovery was interrupted and may still complete, which `cluster status` shows as a new cluster epoch: %v", err)
+	}
 	return response, describeCallError(err)
 }
 

@@ -165,6 +165,8 @@ func listConsensusWarnings(raft consensus.Status) []string {
 				"or run `holdfast cluster trust-disk --data-dir DIR` on its host if the disk was not restored from a copy", member.Name)
 		case member.Suspension == peerv1.Suspension_SUSPENSION_DIVERGED && raft.Divergence == "":
 			warn("controller %s has stopped, because its committed history differs from another controller's: ask it for its status", member.Name)
+		case member.HasRivalEpoch:
+			warn("controller %s runs a rival cluster epoch, from another recovery or restore: both sides accept writes, so stop one and empty its data directories", member.Name)
 		case member.RemovalPending:
 			warn("controller %s is deleted, but stays in Raft and receives the log until a majority of the other voters is reachable", member.Name)
 		}

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -37,11 +38,24 @@ func (s *Server) Commit(ctx context.Context, transaction *apiv1.Transaction) (*a
 }
 
 func (s *Server) commitRequest(ctx context.Context, requestID string, transaction *apiv1.Transaction, contentHash uint64) (*apiv1.ApplyResponse, error) {
-	command, err := store.EncodeCommand(transaction)
+	guards, err := s.checkControllerDeletes(ctx, transaction)
 	if err != nil {
 		return nil, err
 	}
-	if err := s.checkControllerDeletes(ctx, transaction); err != nil {
+	if len(guards) > 0 {
+		transaction = transaction.CloneVT()
+		transaction.Puts = append(transaction.Puts, guards...)
+	}
+	response, err := s.proposeTransaction(ctx, requestID, transaction, contentHash)
+	if result := response.GetResult(); result != nil {
+		result.UnchangedCount -= min(result.UnchangedCount, uint32(len(guards)))
+	}
+	return response, err
+}
+
+func (s *Server) proposeTransaction(ctx context.Context, requestID string, transaction *apiv1.Transaction, contentHash uint64) (*apiv1.ApplyResponse, error) {
+	command, err := store.EncodeCommand(transaction)
+	if err != nil {
 		return nil, err
 	}
 	if transaction.ExpectedIndex != 0 {
@@ -68,7 +82,9 @@ func checkExpectedEpoch(expectedIndex, index uint64) *apierror.Error {
 		expectedIndex, expectedEpoch, epoch)
 }
 
-func (s *Server) checkControllerDeletes(ctx context.Context, transaction *apiv1.Transaction) error {
+// checkControllerDeletes returns a put for each voter on which a removal depends. It changes
+// nothing, and its ID makes the transaction fail if a concurrent one has removed that voter.
+func (s *Server) checkControllerDeletes(ctx context.Context, transaction *apiv1.Transaction) (guards []*apiv1.Object, err error) {
 	var names []string
 	for _, reference := range transaction.Deletes {
 		if reference.Kind == apiv1.Kind_KIND_CONTROLLER {
@@ -76,9 +92,15 @@ func (s *Server) checkControllerDeletes(ctx context.Context, transaction *apiv1.
 		}
 	}
 	if len(names) == 0 {
-		return nil
+		return nil, nil
 	}
-	return s.Node.CheckRemoval(ctx, names)
+	required, err := s.Node.CheckRemoval(ctx, names)
+	for _, voter := range required {
+		if !slices.ContainsFunc(transaction.Puts, func(object *apiv1.Object) bool { return object.GetController().GetName() == voter.Name }) {
+			guards = append(guards, store.NewObject(&apiv1.Controller{Id: voter.Id, Name: voter.Name, Region: voter.Region, Address: voter.Address}))
+		}
+	}
+	return guards, err
 }
 
 func decodeWrite(written consensus.WriteResult, err error) (*apiv1.ApplyResponse, error) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/core"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 const (
@@ -57,10 +58,20 @@ func (n *Node) Recover(ctx context.Context, options RecoveryOptions) (RecoveryRe
 		report RecoveryReport
 		err    error
 	}
+	// isFinished belongs to runLoop.
+	var isFinished bool
 	recovery, err := callCore(ctx, n, func(done func(result)) {
-		n.core.Recover(options, func(report RecoveryReport, err error) { done(result{report, err}) })
+		n.core.Recover(options, func(report RecoveryReport, err error) {
+			isFinished = true
+			done(result{report, err})
+		})
 	})
 	if err != nil {
+		n.enqueue(func() {
+			if !isFinished {
+				n.core.CancelRecovery()
+			}
+		})
 		return RecoveryReport{}, apierror.New(apierror.OutcomeUnknown, "the recovery was interrupted and may still complete: %v", err)
 	}
 	if recovery.err == nil && !options.DryRun {
@@ -79,12 +90,20 @@ func (n *Node) TrustDisk(ctx context.Context) (bool, error) {
 }
 
 // CheckRemoval returns CONFLICT if Raft could not remove the named controllers now. It needs quorum.
-func (n *Node) CheckRemoval(ctx context.Context, names []string) error {
+// Otherwise it returns the voters that must still be members when the removal applies.
+func (n *Node) CheckRemoval(ctx context.Context, names []string) ([]*wirev1.ControllerInfo, error) {
 	if _, err := n.ReadIndex(ctx); err != nil {
-		return err
+		return nil, err
 	}
-	refusal, err := callCore(ctx, n, func(done func(error)) { done(n.core.CheckRemoval(names)) })
-	return cmp.Or(err, refusal)
+	type result struct {
+		required []*wirev1.ControllerInfo
+		err      error
+	}
+	check, err := callCore(ctx, n, func(done func(result)) {
+		required, err := n.core.CheckRemoval(names)
+		done(result{required, err})
+	})
+	return check.required, cmp.Or(err, check.err)
 }
 
 // TimeStep describes a step of cluster time. Size is 0 if none is needed.

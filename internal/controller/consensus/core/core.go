@@ -108,6 +108,7 @@ type Core struct {
 	renewal  renewalState
 	requests requestState
 	catchUp  catchUpState
+	logCopy  logCopyState
 	recovery *recoveryState
 
 	peers        []*peer
@@ -189,11 +190,13 @@ func (c *Core) Tick() {
 	}
 	c.tickedAt = c.now
 	c.expireRequests()
+	c.expireEpochWrite()
 	if c.isSuspended() {
 		return
 	}
 	c.verifyDisk()
 	c.tickRaft()
+	c.requestLogCopy()
 	c.tickTime()
 	c.checkMissedTime()
 	c.reconcileMembers()
@@ -209,7 +212,7 @@ func (c *Core) Tick() {
 // Receive handles a message from an authenticated peer.
 func (c *Core) Receive(message Message) {
 	c.readClock()
-	if c.isSuspended() || message.Peer == c.config.Self {
+	if message.Peer == c.config.Self {
 		return
 	}
 	body := message.Body

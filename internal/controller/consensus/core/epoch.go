@@ -60,7 +60,7 @@ func (c *Core) isRivalEpoch(epoch *wirev1.ClusterEpoch) bool {
 
 // reportRival warns about two recoveries that excluded each other. Neither side yields.
 func (c *Core) reportRival(id ids.Controller, epoch *wirev1.ClusterEpoch) {
-	sender, rival := c.findOrAddPeer(id), c.isRivalEpoch(epoch)
+	sender, rival := c.findOrAddPeer(id), !c.isSuspended() && c.isRivalEpoch(epoch)
 	if rival && !sender.rival {
 		c.config.Logger.Error("a peer runs a rival cluster epoch; stop one side and empty its data directories", "peer_id", id, "cluster_epoch", epoch.GetNumber())
 	}
@@ -70,16 +70,18 @@ func (c *Core) reportRival(id ids.Controller, epoch *wirev1.ClusterEpoch) {
 // ObserveEpoch takes an epoch that a member has sent or signed.
 func (c *Core) ObserveEpoch(epoch *wirev1.ClusterEpoch) {
 	c.readClock()
-	if !c.isSuspended() {
-		c.observeEpoch(epoch)
-	}
+	c.observeEpoch(epoch)
 }
 
 // observeEpoch follows a newer epoch if this controller is a named survivor or
 // holds no data, and fences it otherwise.
 func (c *Core) observeEpoch(epoch *wirev1.ClusterEpoch) {
 	metadata := c.disk.metadata
-	if epoch.GetNumber() <= metadata.Epoch.GetNumber() {
+	// No other node has heard of an epoch that is still being stored, so it can yield.
+	if c.switchingEpoch && metadata.FenceReason == "" && epoch.GetNumber() >= metadata.Epoch.Number {
+		c.fence(fmt.Sprintf("controller_id=%d started cluster_epoch=%d before this controller had stored its own recovery", epoch.SignerId, epoch.Number))
+	}
+	if c.isSuspended() || epoch.GetNumber() <= metadata.Epoch.GetNumber() {
 		return
 	}
 	if c.history.getTail().index > 0 && (epoch.Number != metadata.Epoch.GetNumber()+1 || !protocol.IsSurvivor(epoch, c.config.Self)) {

@@ -9,6 +9,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 // reconcileInterval spaces attempts. Raft refuses a change while another is unapplied.
@@ -79,8 +80,8 @@ func (c *Core) countSpareVoters(excluded *peerv1.Member) int {
 }
 
 // CheckRemoval returns an error if the voters that remain without the named controllers
-// have no reachable majority. The leader would then keep them as voters.
-func (c *Core) CheckRemoval(names []string) error {
+// have no reachable majority. The leader would then keep them as voters. Otherwise it returns the voters on which the removal depends.
+func (c *Core) CheckRemoval(names []string) (required []*wirev1.ControllerInfo, err error) {
 	c.readClock()
 	removesVoter := false
 	var reachable, unreachable []string
@@ -90,16 +91,23 @@ func (c *Core) CheckRemoval(names []string) error {
 		case slices.Contains(names, controller.Name):
 			removesVoter = true
 		case c.isIntact(member):
-			reachable = append(reachable, controller.Name)
+			reachable, required = append(reachable, controller.Name), append(required, controller)
 		default:
 			unreachable = append(unreachable, controller.Name)
 		}
 	}
-	if removesVoter && len(unreachable) > 0 && len(reachable) <= len(unreachable) {
-		return apierror.New(apierror.Conflict, "removing %q would leave no majority: reachable_voters=%q unreachable_voters=%q; start or remove an unreachable voter first",
+	isRemaining := func(controller *wirev1.ControllerInfo) bool { return !slices.Contains(names, controller.Name) }
+	switch {
+	// The state machine refuses to remove the last controller.
+	case !removesVoter || !slices.ContainsFunc(c.served.Controllers, isRemaining):
+		return nil, nil
+	case len(reachable)+len(unreachable) == 0:
+		return nil, apierror.New(apierror.Conflict, "removing %q would leave no voter; start another controller, and wait until `cluster status` shows that it votes", names)
+	case len(reachable) <= len(unreachable):
+		return nil, apierror.New(apierror.Conflict, "removing %q would leave no majority: reachable_voters=%q unreachable_voters=%q; start or remove an unreachable voter first",
 			names, reachable, unreachable)
 	}
-	return nil
+	return required, nil
 }
 
 // isCurrent reports whether member is a peer that has recently renewed its lease.

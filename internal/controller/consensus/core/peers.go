@@ -172,8 +172,8 @@ func (c *Core) sendStatus(receiver *peer) {
 		MemberIds:          c.listMemberIDs(),
 		MembershipIndex:    c.log.scheduled.index,
 	}
-	// Only a voter can win the election that a receiver may hold back for this log.
-	if own := c.findMember(c.config.Self); getRole(own, metadata.RaftId) == RoleVoter {
+	// A learner may not know of its promotion.
+	if metadata.RaftId != 0 {
 		logEnd := c.log.getEnd()
 		status.LastLogIndex = logEnd.index
 		status.LastLogTerm = logEnd.term

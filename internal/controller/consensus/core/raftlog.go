@@ -87,6 +87,17 @@ func convertEntries(entries []*raftpb.Entry) []*peerv1.Entry {
 	return converted
 }
 
+func convertToRaftEntries(entries []*peerv1.Entry) []*raftpb.Entry {
+	converted := make([]*raftpb.Entry, len(entries))
+	for i, entry := range entries {
+		converted[i] = &raftpb.Entry{Index: &entry.Index, Term: &entry.Term, Data: entry.Data}
+		if entry.Type == peerv1.EntryType_ENTRY_TYPE_MEMBERSHIP {
+			converted[i].Type = raftpb.EntryConfChange.Enum()
+		}
+	}
+	return converted
+}
+
 func decodeConfChange(data []byte) (*raftpb.ConfChange, *peerv1.Membership, error) {
 	change, membership := new(raftpb.ConfChange), new(peerv1.Membership)
 	if err := proto.Unmarshal(data, change); err != nil {
@@ -98,16 +109,13 @@ func decodeConfChange(data []byte) (*raftpb.ConfChange, *peerv1.Membership, erro
 func (c *Core) loadLog(state *peerv1.LogBatch) error {
 	log, commitIndex := &c.log, state.HardState.Commit
 	log.reset(position{state.Base.Index, state.Base.Term}, state.Base.Membership)
-	entries := make([]*raftpb.Entry, len(state.Entries))
-	for i, entry := range state.Entries {
-		entries[i] = &raftpb.Entry{Index: &entry.Index, Term: &entry.Term, Data: entry.Data}
+	for _, entry := range state.Entries {
 		if entry.Index <= commitIndex {
 			log.scheduled = getPosition(entry)
 		}
 		if entry.Type != peerv1.EntryType_ENTRY_TYPE_MEMBERSHIP {
 			continue
 		}
-		entries[i].Type = raftpb.EntryConfChange.Enum()
 		_, membership, err := decodeConfChange(entry.Data)
 		if err != nil {
 			return fmt.Errorf("the log is corrupt: decode the membership at index=%d: %w", entry.Index, err)
@@ -118,10 +126,10 @@ func (c *Core) loadLog(state *peerv1.LogBatch) error {
 	}
 	if log.scheduled.index != commitIndex {
 		return fmt.Errorf("the log is corrupt: commit_index=%d is outside base_index=%d with entry_count=%d",
-			commitIndex, state.Base.Index, len(entries))
+			commitIndex, state.Base.Index, len(state.Entries))
 	}
 	log.applied = log.scheduled
-	return log.Append(entries)
+	return log.Append(convertToRaftEntries(state.Entries))
 }
 
 // replaceLog stops Raft and discards its log and vote. That is safe only

@@ -16,9 +16,12 @@ import (
 )
 
 const (
-	// recoveryGracePeriod covers the timeouts after which a dead leader counts as gone.
+	// recoveryGracePeriod covers the time for which routers report a dead leader's lease.
 	recoveryGracePeriod = 3 * time.Second
-	// recoveryTimeout bounds collecting the survivors' logs, unless a snapshot is being copied.
+	// leaderGracePeriod covers the two election timeouts after which a surviving leader
+	// steps down, and the two more after which its followers forget it.
+	leaderGracePeriod = 5 * electionTimeout
+	// recoveryTimeout bounds collecting the survivors' logs, unless a snapshot is being copied, and then storing the epoch.
 	recoveryTimeout = 10 * time.Second
 	tailRetryDelay  = time.Second
 	// liveLeaseAge is the lease age below which a router's report shows a live leader.
@@ -71,6 +74,8 @@ type recoveryState struct {
 	epochTag  uint64
 	// routersAgree means that no router reported a leader when asked after startedAt, or that routers are ignored.
 	routersAgree bool
+	// isDiskWritable means that the whole log has been rewritten since startedAt, as the epoch will need.
+	isDiskWritable bool
 
 	// replies holds the other survivors' logs after the position after.
 	nonce   uint64
@@ -89,12 +94,31 @@ func (c *Core) Recover(options RecoveryOptions, done func(RecoveryReport, error)
 		done(RecoveryReport{}, err)
 		return
 	}
-	c.recovery = &recoveryState{
+	recovery := &recoveryState{
 		self:      findController(c.served.Controllers, c.config.Self),
 		survivors: survivors, dryRun: options.DryRun, routersAgree: options.IgnoreRouters, done: done, epochTag: c.EpochTag(),
 		startedAt: c.now, deadline: c.now.Add(recoveryTimeout), askedAt: never,
 	}
+	c.recovery = recovery
+	// A member without quorum writes nothing, so it has not noticed a full or stalled disk.
+	c.markRewrite()
+	c.runAfterSync(func() { recovery.isDiskWritable = true })
 	c.advanceRecovery()
+}
+
+// CancelRecovery ends the recovery in progress, unless its epoch is already being stored.
+func (c *Core) CancelRecovery() {
+	if !c.switchingEpoch {
+		c.failRecovery(apierror.New(apierror.Unavailable, "the recovery was canceled"))
+	}
+}
+
+// expireEpochWrite answers a recovery whose write is overdue. That write may have reached the disk, so it is still repeated.
+func (c *Core) expireEpochWrite() {
+	if c.switchingEpoch && c.recovery != nil && c.now >= c.recovery.deadline {
+		c.failRecovery(apierror.New(apierror.OutcomeUnknown, "this controller's disk has not stored cluster_epoch=%d within timeout=%s. The recovery completes once it does: "+
+			"repair the disk, or stop this controller and empty its data directory before you recover on another survivor", c.disk.metadata.Epoch.Number, recoveryTimeout))
+	}
 }
 
 func (c *Core) resolveSurvivors(names []string) ([]ids.Controller, error) {
@@ -161,7 +185,7 @@ func (c *Core) checkRoutersForLeader(reports []RouterReport) {
 
 func (c *Core) advanceRecovery() {
 	recovery := c.recovery
-	if recovery == nil {
+	if recovery == nil || c.switchingEpoch {
 		return
 	}
 	if c.catchUp.fetching {
@@ -173,7 +197,7 @@ func (c *Core) advanceRecovery() {
 	}
 	if err := c.checkQuorumLost(); err != nil {
 		recovery.replies = nil
-		if c.renewal.quorumAt > recovery.startedAt || c.now.Sub(recovery.startedAt) >= recoveryGracePeriod {
+		if c.renewal.quorumAt > recovery.startedAt || c.now.Sub(recovery.startedAt) >= leaderGracePeriod {
 			c.failRecovery(err)
 		}
 		return
@@ -186,14 +210,14 @@ func (c *Core) advanceRecovery() {
 		if c.now.Sub(c.routers.queriedAt) >= routerRetryDelay {
 			c.queryRouters()
 		}
-	case hasWaited && missing == 0 && c.served.Index == recovery.after.index && !c.isDiskStalled():
+	case hasWaited && missing == 0 && c.served.Index == recovery.after.index && recovery.isDiskWritable && !c.isDiskStalled():
 		c.finishRecovery()
 	case c.now < recovery.deadline:
-	case missing != 0:
+	case missing != 0 && !c.isDiskStalled():
 		c.failRecovery(apierror.New(apierror.Unavailable, "survivor %q did not supply its log within timeout=%s",
 			findController(c.served.Controllers, missing).GetName(), recoveryTimeout))
 	default:
-		c.failRecovery(apierror.New(apierror.Unavailable, "this controller's disk is full or stalled"))
+		c.failRecovery(apierror.New(apierror.Unavailable, "this controller's disk is full or stalled, and nothing has changed; repair it, or recover on another survivor"))
 	}
 }
 
@@ -238,8 +262,8 @@ func (c *Core) readTail(after position) []*peerv1.Entry {
 }
 
 func (c *Core) answerTailRequest(sender *peer, request *peerv1.TailRequest) {
-	reply := &peerv1.TailReply{Nonce: request.GetNonce(), CommittedIndex: c.history.getTail().index}
-	if reply.CommittedIndex <= request.GetAfterIndex() {
+	reply := &peerv1.TailReply{Nonce: request.GetNonce(), CommittedIndex: c.history.getTail().index, RaftCommitIndex: c.disk.hardState.Commit}
+	if reply.CommittedIndex <= request.GetAfterIndex() || request.GetIncludesCommitted() {
 		reply.Entries = c.readTail(position{request.GetAfterIndex(), request.GetAfterTerm()})
 	}
 	if len(reply.Entries) == 0 || c.admitReply(sender, &sender.lane.tailReply, position{request.GetAfterIndex(), request.GetAfterTerm()}) {
@@ -251,6 +275,8 @@ func (c *Core) handleTailReply(sender *peer, reply *peerv1.TailReply) {
 	if recovery := c.recovery; recovery != nil && recovery.replies != nil && reply.GetNonce() == recovery.nonce {
 		recovery.replies[sender.id] = reply
 		c.advanceRecovery()
+	} else if c.logCopy.nonce != 0 && reply.GetNonce() == c.logCopy.nonce {
+		c.adoptLog(sender, reply)
 	}
 }
 
@@ -277,8 +303,8 @@ func (c *Core) finishRecovery() {
 	recovery := c.recovery
 	tail, source, end := c.selectTail()
 	report := c.describeRecovery(tail, source, end)
-	c.recovery = nil
 	if recovery.dryRun {
+		c.recovery = nil
 		recovery.done(report, nil)
 		return
 	}
@@ -292,13 +318,20 @@ func (c *Core) finishRecovery() {
 	membership := buildMembership(recovery.self)
 	// One batch holds the adopted entries and the epoch, so a crash leaves all or nothing.
 	c.switchingEpoch, c.previousEpoch = true, c.Epoch()
+	recovery.deadline = c.now.Add(recoveryTimeout)
 	c.enterEpoch(epoch, membership.Members[0].RaftId, getPosition(first), membership)
 	c.markVerified()
 	c.appendOverlay(append(slices.Clip(tail), first), func() {
+		if c.Err() != nil {
+			return
+		}
 		c.switchingEpoch = false
 		c.startRaft()
 		_ = c.raft.Campaign()
-		recovery.done(report, nil)
+		if c.recovery == recovery {
+			c.recovery = nil
+			recovery.done(report, nil)
+		}
 	})
 }
 

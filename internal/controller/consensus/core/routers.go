@@ -46,9 +46,6 @@ func (c *Core) queryRouters() {
 // ObserveRouter takes the report that a router sends when it connects.
 func (c *Core) ObserveRouter(report RouterReport) {
 	c.readClock()
-	if c.isSuspended() {
-		return
-	}
 	c.observeEpoch(report.ClusterEpoch)
 	if c.isSuspended() || c.isRivalEpoch(report.ClusterEpoch) {
 		return

@@ -29,6 +29,8 @@ type MemberStatus struct {
 	Suspension peerv1.Suspension
 	// RemovalPending means that the controller is deleted, and still a member of Raft.
 	RemovalPending bool
+	// HasRivalEpoch means that the controller's last Status had another cluster epoch of the same number.
+	HasRivalEpoch bool
 }
 
 // Status is this controller's view of the cluster. It needs no quorum.
@@ -73,6 +75,9 @@ func (c *Core) Status() Status {
 			}
 		}
 		entry.RemovalPending = len(c.served.Controllers) > 0 && findController(c.served.Controllers, id) == nil
+		if peer := c.findPeer(id); peer != nil {
+			entry.HasRivalEpoch = peer.rival
+		}
 		entry.Role = getRole(member, raftID)
 		status.Members = append(status.Members, entry)
 	}

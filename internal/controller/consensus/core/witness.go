@@ -159,31 +159,40 @@ func (c *Core) verifyDisk() {
 	if witness.verified || c.disk.metadata.RaftId == 0 || c.isDiverged() {
 		return
 	}
-	voters, heardCount, holderCount := c.listPossibleVoters(), 0, 0
-	for _, peer := range c.peers {
-		if !slices.Contains(voters, peer.id) {
-			continue
-		}
-		if peer.status != nil {
-			heardCount++
-		}
-		if peer.status.GetRaftId() != 0 && !c.findMember(peer.id).GetLearner() {
-			holderCount++
-		}
-	}
+	heardCount, holderCount := c.countPossibleVoters(func(peer *peer) bool { return peer.status != nil }), c.countPossibleVoters(c.isLogHolder)
 	if holderCount+1 > c.countVoters(isAnyMember)/2 && !witness.hasBareMajority {
 		witness.hasBareMajority = true
 		witness.bareMajorityAt = c.uptime
 	}
-	controllerCount := len(voters)
-	intersectsEveryMajority := holderCount >= controllerCount-controllerCount/2
+	controllerCount := len(c.listPossibleVoters())
 	// A cluster of one has only routers as witnesses, and none on its first start.
 	heardAll := heardCount+1 >= controllerCount && heardCount > 0
 	startsAlone := witness.isFirstStart() && c.countVoters(isAnyMember) == 1
 	routersHadTime := witness.hasBareMajority && c.uptime-witness.bareMajorityAt >= witnessWait
-	if intersectsEveryMajority || heardAll || startsAlone || routersHadTime && (witness.vouched || controllerCount == 1) {
+	if c.intersectsEveryMajority(c.isLogHolder) || heardAll || startsAlone || routersHadTime && (witness.vouched || controllerCount == 1) {
 		c.acceptDisk()
 	}
+}
+
+func (c *Core) countPossibleVoters(matches func(*peer) bool) int {
+	voters, count := c.listPossibleVoters(), 0
+	for _, peer := range c.peers {
+		if slices.Contains(voters, peer.id) && matches(peer) {
+			count++
+		}
+	}
+	return count
+}
+
+// isLogHolder reports whether peer was heard with the Raft ID of a voter.
+func (c *Core) isLogHolder(peer *peer) bool {
+	return peer.status.GetRaftId() != 0 && !c.findMember(peer.id).GetLearner()
+}
+
+// intersectsEveryMajority reports whether every majority includes a peer that matches.
+func (c *Core) intersectsEveryMajority(matches func(*peer) bool) bool {
+	controllerCount := len(c.listPossibleVoters())
+	return c.countPossibleVoters(matches) >= controllerCount-controllerCount/2
 }
 
 // acceptDisk starts Raft in the greatest term of any peer, and with its vote in that
@@ -208,10 +217,21 @@ func (c *Core) markVerified() {
 
 // mayElect reports whether a candidate whose log ends at logEnd is as up to date as each peer was at
 // this member's start. Until the member has caught up with a leader, those logs stand in for entries
-// that its disk may have lost. With a vouching witness, a peer that has since gone no longer counts.
+// that its disk may have lost. A peer that cannot supply its log no longer counts if a witness
+// has vouched, or if the peers that the candidate matches include a member of every majority.
 func (c *Core) mayElect(logEnd position) bool {
-	return c.renewal.hasRenewedSinceStart || !slices.ContainsFunc(c.peers, func(peer *peer) bool {
-		return logEnd.isBehind(peer.firstLogEnd) && (!c.witness.vouched || c.isReachable(peer))
+	isAhead := func(peer *peer) bool { return logEnd.isBehind(peer.firstLogEnd) }
+	if c.renewal.hasRenewedSinceStart || !slices.ContainsFunc(c.peers, isAhead) {
+		return true
+	}
+	return !slices.ContainsFunc(c.peers, func(peer *peer) bool { return isAhead(peer) && c.canSupplyLog(peer) }) &&
+		(c.witness.vouched || c.coversEveryMajority(logEnd))
+}
+
+// coversEveryMajority reports whether a log that ends at logEnd holds every write that a majority stored before this member's start.
+func (c *Core) coversEveryMajority(logEnd position) bool {
+	return c.intersectsEveryMajority(func(peer *peer) bool {
+		return c.isLogHolder(peer) && peer.firstLogEnd.index > 0 && !logEnd.isBehind(peer.firstLogEnd)
 	})
 }
 
@@ -223,7 +243,7 @@ func (c *Core) isAwaitingWitness() bool {
 	if !c.witness.verified {
 		return len(c.listPossibleVoters()) > 1
 	}
-	return !c.renewal.hasRenewedSinceStart && slices.ContainsFunc(c.peers, func(peer *peer) bool {
+	return !c.renewal.hasRenewedSinceStart && !c.coversEveryMajority(c.log.getEnd()) && slices.ContainsFunc(c.peers, func(peer *peer) bool {
 		return !c.isReachable(peer) && c.log.getEnd().isBehind(peer.firstLogEnd)
 	})
 }

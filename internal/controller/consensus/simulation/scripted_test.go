@@ -7,6 +7,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/core"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
 )
 
 // An idle cluster writes only renewals, so no checkpoint ever replaces its log file.
@@ -24,10 +25,15 @@ func TestIdleLogIsReplaced(t *testing.T) {
 	}
 }
 
-// startThreeMembers returns a world with no faults, whose first member leads.
-func startThreeMembers() *world {
+func startThreeMembers() *world { return startMembers(3) }
+
+// startMembers returns a world with no faults, whose first member leads.
+func startMembers(count int) *world {
 	w := newWorld(1, nil)
-	w.machines, w.profile = w.machines[:3], profile{checkpointSize: 1 << 20, diskLatency: time.Millisecond}
+	for len(w.machines) < count {
+		w.machines = append(w.machines, &machine{world: w, id: ids.Controller(len(w.machines) + 1), region: "east"})
+	}
+	w.machines, w.profile = w.machines[:count], profile{checkpointSize: 1 << 20, diskLatency: time.Millisecond}
 	for _, m := range w.machines {
 		m.bootstrap()
 		m.start()

@@ -1,0 +1,77 @@
+package simulation
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/core"
+)
+
+// startRecovery returns where the result will be stored.
+func (m *machine) startRecovery(options core.RecoveryOptions) *error {
+	result := errors.New("no response")
+	m.process.deliver(func() { m.process.core.Recover(options, func(_ core.RecoveryReport, err error) { result = err }) })
+	return &result
+}
+
+// startTwoSurvivors returns five members, of which only the last two still run.
+func startTwoSurvivors() (w *world, first, second *machine) {
+	w = startMembers(5)
+	for _, m := range w.machines[:3] {
+		m.crash()
+	}
+	w.advance(5 * time.Second)
+	return w, w.machines[3], w.machines[4]
+}
+
+func TestRecoveryOnFullDiskFailsAndNeverCompletes(t *testing.T) {
+	for _, dryRun := range []bool{true, false} {
+		w, full, _ := startTwoSurvivors()
+		full.fullUntil = w.now + 20*time.Second
+		result := full.startRecovery(core.RecoveryOptions{Survivors: []string{"4", "5"}, DryRun: dryRun})
+		w.advance(15 * time.Second)
+		if !errors.Is(*result, apierror.Unavailable) {
+			t.Errorf("dryRun=%t: error = %v, expected UNAVAILABLE", dryRun, *result)
+		}
+		w.advance(15 * time.Second)
+		if epoch := full.process.core.Epoch(); epoch != nil {
+			t.Errorf("dryRun=%t: epoch = %v after a failed recovery", dryRun, epoch)
+		}
+	}
+}
+
+func TestUnstoredEpochYieldsToAnotherRecovery(t *testing.T) {
+	w, stalled, other := startTwoSurvivors()
+	// The disk stalls after it was checked, while the recovery waits for the other log.
+	other.process.pausedUntil = w.now + time.Second
+	firstResult := stalled.startRecovery(core.RecoveryOptions{Survivors: []string{"4", "5"}})
+	w.advance(500 * time.Millisecond)
+	stalled.stalledUntil = w.now + 20*time.Second
+	w.advance(15 * time.Second)
+	if !errors.Is(*firstResult, apierror.OutcomeUnknown) {
+		t.Errorf("error = %v, expected OUTCOME_UNKNOWN", *firstResult)
+	}
+	secondResult := other.startRecovery(core.RecoveryOptions{Survivors: []string{"5"}})
+	w.advance(15 * time.Second)
+	if *secondResult != nil || !stalled.isFenced() {
+		t.Errorf("error = %v, fenced = %t, expected the second recovery to fence the first", *secondResult, stalled.isFenced())
+	}
+}
+
+// A leader that survives steps down late, and keeps its follower's election timer from running until then.
+func TestRecoveryWaitsForASurvivingLeaderToStepDown(t *testing.T) {
+	for delay := time.Duration(0); delay < time.Second; delay += 100 * time.Millisecond {
+		w := startMembers(5)
+		w.advance(delay)
+		for _, m := range w.machines[2:] {
+			m.crash()
+		}
+		result := w.machines[1].startRecovery(core.RecoveryOptions{Survivors: []string{"1", "2"}, DryRun: true})
+		w.advance(10 * time.Second)
+		if *result != nil {
+			t.Errorf("delay=%s: %v", delay, *result)
+		}
+	}
+}
