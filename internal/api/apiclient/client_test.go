@@ -133,6 +133,7 @@ func startFakes(t *testing.T, count int) ([]*fakeController, string) {
 		})
 		mux.Handle(apiv1connect.NewConfigServiceHandler(fake))
 		mux.Handle(apiv1connect.NewRuntimeServiceHandler(fake))
+		mux.Handle(apiv1connect.NewDeviceServiceHandler(fakeDirectory{controller: fake}))
 		go func() {
 			_ = fake.server.Serve(tls.NewListener(silenceableListener{listener, &fake.silent}, controller.ServerTLS(pki.ProtocolHTTP2)))
 		}()

@@ -37,7 +37,7 @@ func (c *Client) RefreshDirectory(ctx context.Context, routers ...string) (*pki.
 	if err != nil {
 		return nil, err
 	}
-	return c.saveCredentials(applyDirectory(c.Credentials(), directory))
+	return c.saveCredentials(applyDirectory(c.Credentials(), directory, c.Index()))
 }
 
 // RefreshControllers is RefreshDirectory, but rewrites the identity file only if
@@ -52,10 +52,11 @@ func (c *Client) RefreshControllers(ctx context.Context) error {
 	if err != nil || stored.ClusterID != c.Credentials().ClusterID {
 		return err
 	}
-	if slices.Equal(slices.Sorted(slices.Values(directory.Controllers)), slices.Sorted(slices.Values(stored.Controllers))) {
+	updated := applyDirectory(stored, directory, c.Index())
+	if slices.Equal(slices.Sorted(slices.Values(updated.Controllers)), slices.Sorted(slices.Values(stored.Controllers))) {
 		return nil
 	}
-	_, err = c.saveCredentials(applyDirectory(stored, directory))
+	_, err = c.saveCredentials(updated)
 	return err
 }
 
@@ -80,13 +81,14 @@ func (c *Client) saveCredentials(credentials *pki.Credentials) (*pki.Credentials
 	return credentials, credentials.Save(c.identityFile)
 }
 
-// applyDirectory only adds roots, so that the current certificate stays valid.
-func applyDirectory(credentials *pki.Credentials, directory *apiv1.Directory) *pki.Credentials {
+// applyDirectory only adds roots, so that the current certificate stays valid. It keeps the controllers'
+// addresses if directory is older than they are, or than minIndex.
+func applyDirectory(credentials *pki.Credentials, directory *apiv1.Directory, minIndex uint64) *pki.Credentials {
 	result := *credentials
 	result.Roots = pki.MergeDER(credentials.Roots, directory.GetRoots())
 	result.UpdateRevokedIssuers(ids.GetClusterEpoch(directory.GetIndex()), directory.GetRevokedIssuers())
-	if len(directory.GetControllers()) > 0 {
-		result.Controllers = directory.Controllers
+	if len(directory.GetControllers()) > 0 && directory.Index >= max(minIndex, credentials.ControllersIndex) {
+		result.Controllers, result.ControllersIndex = directory.Controllers, directory.Index
 	}
 	if len(directory.GetRouters()) > 0 {
 		result.Routers = make([]pki.RouterAddress, len(directory.Routers))

@@ -124,7 +124,7 @@ func (c *Client) enrollKey(ctx context.Context, enrollment Enrollment, grant *ap
 	if err != nil {
 		return nil, apierror.New(apierror.Internal, "issued certificate: %v", err)
 	}
-	credentials = applyDirectory(credentials, response.Directory)
+	credentials = applyDirectory(credentials, response.Directory, 0)
 	if enrollment.IdentityFile == "" {
 		return credentials, nil
 	}

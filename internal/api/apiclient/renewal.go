@@ -23,7 +23,7 @@ func (c *Client) RenewCertificate(ctx context.Context) (*pki.Credentials, error)
 	if err != nil {
 		return nil, apierror.New(apierror.Internal, "renewed certificate: %v", err)
 	}
-	renewed, err = c.saveCredentials(applyDirectory(renewed, response.Directory))
+	renewed, err = c.saveCredentials(applyDirectory(renewed, response.Directory, c.Index()))
 	hasNewRoot := renewed.ReadRootID() != held.ReadRootID()
 	if err != nil && hasNewRoot {
 		// Presenting this certificate would allow the retirement of the root that the file needs.

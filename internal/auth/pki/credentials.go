@@ -40,7 +40,9 @@ type Credentials struct {
 	RevocationEpoch uint64
 	// Controllers holds HOST:PORT addresses.
 	Controllers []string
-	Routers     []RouterAddress
+	// ControllersIndex is a log index at which Controllers listed every member, or 0.
+	ControllersIndex uint64
+	Routers          []RouterAddress
 
 	// TLSKey is the key of Chain[0], and is set for a controller only.
 	TLSKey *ecdsa.PrivateKey

@@ -31,12 +31,13 @@ const (
 )
 
 type fileHeader struct {
-	Version         int             `json:"version"`
-	Controllers     []string        `json:"controllers,omitempty"`
-	Routers         []RouterAddress `json:"routers,omitempty"`
-	RevokedIssuers  [][]byte        `json:"revoked_issuers,omitempty"`
-	RevocationEpoch uint64          `json:"revocation_epoch,omitempty"`
-	MemberIssuers   [][]byte        `json:"member_issuers,omitempty"`
+	Version          int             `json:"version"`
+	Controllers      []string        `json:"controllers,omitempty"`
+	ControllersIndex uint64          `json:"controllers_index,omitempty"`
+	Routers          []RouterAddress `json:"routers,omitempty"`
+	RevokedIssuers   [][]byte        `json:"revoked_issuers,omitempty"`
+	RevocationEpoch  uint64          `json:"revocation_epoch,omitempty"`
+	MemberIssuers    [][]byte        `json:"member_issuers,omitempty"`
 }
 
 // bundle is the content of a PEM file, by block type.
@@ -116,7 +117,8 @@ func (c *Credentials) Encode() []byte {
 		keys = map[string]crypto.Signer{blockTLSKey: c.TLSKey, blockNodeKey: c.Key, blockIssuerKey: c.Issuer.key}
 	}
 	header := fileHeader{
-		Controllers: c.Controllers, Routers: c.Routers, RevokedIssuers: c.RevokedIssuers, RevocationEpoch: c.RevocationEpoch, MemberIssuers: c.MemberIssuers,
+		Controllers: c.Controllers, ControllersIndex: c.ControllersIndex, Routers: c.Routers,
+		RevokedIssuers: c.RevokedIssuers, RevocationEpoch: c.RevocationEpoch, MemberIssuers: c.MemberIssuers,
 	}
 	return bundle{blockCertificate: c.Chain, blockRoot: c.Roots}.encodeFile(header, keys)
 }
@@ -157,6 +159,7 @@ func ParseCredentials(content []byte) (*Credentials, error) {
 		return nil, err
 	}
 	credentials.Controllers, credentials.Routers, credentials.RevokedIssuers = header.Controllers, header.Routers, header.RevokedIssuers
+	credentials.ControllersIndex = header.ControllersIndex
 	credentials.RevocationEpoch, credentials.MemberIssuers = header.RevocationEpoch, header.MemberIssuers
 	if credentials.Role == RoleController {
 		if err := credentials.loadControllerKeys(blocks); err != nil {

@@ -137,8 +137,8 @@ func mergeCredentials(base, latest, stored *Credentials) *Credentials {
 	if stored.RevocationEpoch >= latest.RevocationEpoch {
 		merged.UpdateRevokedIssuers(stored.RevocationEpoch, stored.RevokedIssuers)
 	}
-	if slices.Equal(latest.Controllers, base.Controllers) {
-		merged.Controllers = stored.Controllers
+	if slices.Equal(latest.Controllers, base.Controllers) || stored.ControllersIndex > latest.ControllersIndex && latest.ControllersIndex != base.ControllersIndex {
+		merged.Controllers, merged.ControllersIndex = stored.Controllers, stored.ControllersIndex
 	}
 	if slices.Equal(latest.Routers, base.Routers) {
 		merged.Routers = stored.Routers

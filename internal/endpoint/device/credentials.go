@@ -36,6 +36,8 @@ type directory struct {
 	// digest is the last one announced, and lookedUpDigest the last that the credentials reflect.
 	digest, lookedUpDigest uint64
 	lookup                 retry
+	// relayedIndex is that of the last directory that a router has relayed.
+	relayedIndex uint64
 
 	// fetchAt is the next periodic fetch on Config.Clock.
 	fetchAt clock.Instant
@@ -101,6 +103,7 @@ func (d *directory) reconcile(m *Machine, now clock.Instant) {
 // so that a compromised router can neither add a root nor strand the device.
 // A controller is then asked directly for whatever else differs.
 func (d *directory) applyRelayed(m *Machine, relayed *apiv1.Directory) {
+	d.relayedIndex = relayed.Index
 	held := m.Credentials()
 	updated := *held
 	for _, address := range relayed.Controllers {
@@ -131,7 +134,7 @@ func (m *Machine) HandleDirectory(now clock.Instant, fetched *pki.Credentials, e
 	d := &m.directory
 	if err == nil {
 		updated := *m.Credentials()
-		updated.Controllers = fetched.Controllers
+		d.applyControllers(&updated, fetched)
 		updated.Roots = pki.MergeDER(updated.Roots, fetched.Roots)
 		updated.UpdateRevokedIssuers(fetched.RevocationEpoch, fetched.RevokedIssuers)
 		if d.applyRouters(m, &updated, fetched.Routers) {
@@ -143,6 +146,18 @@ func (m *Machine) HandleDirectory(now clock.Instant, fetched *pki.Credentials, e
 	d.fetch.record(m, now, apierror.Unavailable)
 	d.reportMissingRouters(m, now, err)
 	m.reconcile(now)
+}
+
+// applyControllers takes the addresses of fetched. A controller that is behind the relayed directory removes none.
+func (d *directory) applyControllers(updated, fetched *pki.Credentials) {
+	if fetched.ControllersIndex >= d.relayedIndex && !slices.Equal(updated.Controllers, fetched.Controllers) {
+		updated.Controllers, updated.ControllersIndex = fetched.Controllers, fetched.ControllersIndex
+	}
+	for _, address := range fetched.Controllers {
+		if !slices.Contains(updated.Controllers, address) {
+			updated.Controllers = append(slices.Clip(updated.Controllers), address)
+		}
+	}
 }
 
 // applyRouters completes updated with listed, and adopts it if it differs from the credentials.

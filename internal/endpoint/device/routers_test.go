@@ -9,6 +9,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
 func TestSilentIngressIsReplaced(t *testing.T) {
@@ -273,6 +274,28 @@ func TestLearnsAddressesThroughRouter(t *testing.T) {
 	}
 	n.setState(n.routers[0], routerRefusing)
 	n.expectWithin(2*time.Second, "the ingress is edge-2", func() bool { return device.Router() == "edge-2" })
+}
+
+func TestStaleControllerErasesNoRelayedAddress(t *testing.T) {
+	n := newTestNetwork(t, lan)
+	credentials := n.issueCredentials()
+	credentials.Controllers = []string{"old:1"}
+	device := n.startDevice(credentials, nil)
+	device.directory.applyRelayed(device.Machine, &apiv1.Directory{Index: 10, Controllers: []string{"new:1"}})
+	for _, step := range []struct {
+		index            uint64
+		listed, expected []string
+	}{
+		{5, []string{"old:1"}, []string{"old:1", "new:1"}},
+		{10, []string{"new:1"}, []string{"new:1"}},
+	} {
+		fetched := *device.Credentials()
+		fetched.Controllers, fetched.ControllersIndex = step.listed, step.index
+		device.HandleDirectory(n.now, &fetched, nil)
+		if actual := device.Credentials().Controllers; !slices.Equal(actual, step.expected) {
+			t.Errorf("after a directory at index=%d: controllers=%v, expected %v", step.index, actual, step.expected)
+		}
+	}
 }
 
 func TestRunsAreDeterministic(t *testing.T) {
