@@ -45,10 +45,13 @@ type Attachment struct {
 	welcome  *wirev1.Welcome
 	beacon   *wirev1.Beacon
 	beaconAt clock.Instant
-	// needsController says that a request that cannot wait has failed for want of one.
-	needsController bool
-	// forwardedAt is when the router last passed on a segment, or another router's notice. pathlessAt is when it first lacked a path after that.
-	forwardedAt, pathlessAt clock.Instant
+	// needsController says that a request that cannot wait has failed for want of one, last at controllerNeededAt.
+	needsController    bool
+	controllerNeededAt clock.Instant
+	// confirmBy is when the router must have confirmed the session for which the device waits, or 0.
+	confirmBy clock.Instant
+	// forwardedAt is when the router last passed on a segment, or another router's notice.
+	forwardedAt clock.Instant
 	// Until avoidedUntil the device prefers any other router.
 	avoidedUntil clock.Instant
 	// healthCheck spaces the resolves that test a router before it becomes the ingress, and hasOffered is their outcome.
@@ -204,7 +207,9 @@ func (a *Attachment) handleWelcome(now clock.Instant, requestID uint64, welcome 
 		a.keysRetry.backgroundAt = now.Add(m.drawDuration(protocol.DeviceKeepalive, 0, 1))
 	}
 	a.welcome = welcome
-	a.needsController = a.needsController && !a.hasController()
+	// Leases end at every router together, so only a device that keeps asking searches for a valid one.
+	isLeaseUnneeded := welcome.GetHasController() && now.Sub(a.controllerNeededAt) >= lingerTime
+	a.needsController = a.needsController && !a.hasController() && !isLeaseUnneeded
 	if welcome.GetBeacon() != nil {
 		a.beacon = welcome.Beacon
 		a.beaconAt = m.config.Clock.Now()
@@ -255,9 +260,9 @@ func (a *Attachment) sendRequest(now clock.Instant, budget *retry, message *wire
 // requireController reacts to the failure of a request that cannot wait. The
 // device then leaves the router if its Welcome says that it has no controller.
 func (a *Attachment) requireController(now clock.Instant, err error) {
-	isUnanswered := errors.Is(err, apierror.Unavailable) || errors.Is(err, apierror.NotReady)
+	isUnanswered := errors.Is(err, apierror.Unavailable) || errors.Is(err, apierror.NotReady) || errors.Is(err, apierror.LeaseExpired) && a.machine.needsSessionNow()
 	if isUnanswered && !errors.Is(err, errMoved) && a.isReady() {
-		a.needsController = true
+		a.needsController, a.controllerNeededAt = true, now
 		a.requestWelcome(now)
 	}
 }

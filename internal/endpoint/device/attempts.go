@@ -205,7 +205,7 @@ func (s *routerSelector) needsHandshake(now clock.Instant, r *router) bool {
 	betterCount := countFunc(s.attachments, func(a *Attachment) bool { return a.router.rank < r.rank && (isHandshaking(a) || a.isHealthy()) })
 	handshakeCount := countFunc(s.attachments, isHandshaking)
 	neededCount := s.machine.listeners.routerCount
-	return (betterCount < neededCount && handshakeCount <= neededCount) || (handshakeCount == 0 && s.needsStandby(r))
+	return (betterCount < neededCount && handshakeCount <= neededCount) || (handshakeCount == 0 && s.needsStandby(r)) || s.isSearching(r)
 }
 
 // removeAttachment records why a ends, and when its router may be tried again.

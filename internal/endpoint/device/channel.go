@@ -139,6 +139,7 @@ func (c *Channel) HandleAccept(now clock.Instant) {
 	d := c.dial
 	c.dial = nil
 	d.target.retry.reset()
+	d.target.search.reset()
 	d.target.deferred.acceptedAt = now
 	if !c.attachment.load.IsActive(now) {
 		c.attachment.saturatedAt = 0
@@ -149,7 +150,7 @@ func (c *Channel) HandleAccept(now clock.Instant) {
 
 // HandleWrite implements endpoint.Owner.
 func (c *Channel) HandleWrite(now clock.Instant) {
-	c.writtenAt = now
+	c.writtenAt, c.remote.writtenAt = now, now
 	if c.isQueued && !c.wasShed {
 		c.requestCircuit(now)
 	}
@@ -170,9 +171,7 @@ func (c *Channel) needsCircuit() bool {
 
 // HandleOverdue implements endpoint.Owner.
 func (c *Channel) HandleOverdue(now clock.Instant) {
-	if t := c.remote.target; t.isGone(c.remote.Binding) {
-		t.checkPath(now)
-	} else if c.attachment != nil && !c.isQueued && (c.isAnswered || now >= c.attachedAt.Add(c.attachment.findAdmissionTimeout(now))) {
+	if t := c.remote.target; !t.isGone(c.remote.Binding) && c.attachment != nil && !c.isQueued && (c.isAnswered || now >= c.attachedAt.Add(c.attachment.findAdmissionTimeout(now))) {
 		c.overdueAt = cmp.Or(c.overdueAt, now)
 		c.attachment.expect(now)
 		// An offer can show that the listener, and not the ingress, has failed.

@@ -53,6 +53,8 @@ type dial struct {
 	// err is the last failure, and isRefused says that it is a listener's refusal.
 	err       error
 	isRefused bool
+	// heldErr ends the dial unless another router, which is being asked, can serve it.
+	heldErr error
 	// deferredAt is when a level first made the dial wait, or 0.
 	deferredAt clock.Instant
 	isCanceled bool
@@ -141,6 +143,19 @@ func (d *dial) finish(channel *Channel, err error) {
 		d.done = nil
 		d.channel = nil
 		done(channel, err)
+	}
+}
+
+// failIfFinal ends a waiting dial if err is final. A denial is at once, but another router may not share the ingress's other errors.
+func (d *dial) failIfFinal(now clock.Instant, err error) {
+	m := d.target.machine
+	d.heldErr = nil
+	switch {
+	case !isFinal(err, now.Sub(d.startedAt)):
+	case isConclusive(err) && (d.target.search.round != nil || m.selection.isSeekingController(now)) && !m.pollDeadline(now, d.startedAt.Add(maxConclusiveDelay)):
+		d.heldErr = err
+	default:
+		d.finish(nil, err)
 	}
 }
 

@@ -1,11 +1,8 @@
 package device
 
 import (
-	"errors"
-	"slices"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 )
 
@@ -41,9 +38,25 @@ const (
 	stateHealthy
 )
 
-func (a *Attachment) isReady() bool       { return a.state >= stateSilent }
-func (a *Attachment) isHealthy() bool     { return a.state == stateHealthy }
-func (a *Attachment) hasController() bool { return a.welcome.GetHasController() }
+func (a *Attachment) isReady() bool   { return a.state >= stateSilent }
+func (a *Attachment) isHealthy() bool { return a.state == stateHealthy }
+
+// hasController reports whether the router reaches a controller whose lease allows what the device needs next. A bind needs none.
+func (a *Attachment) hasController() bool {
+	m := a.machine
+	isLeaseExpired := a.welcome.GetIsDialLeaseExpired() || a.welcome.GetIsLoginLeaseExpired() && !m.hasToken()
+	return a.welcome.GetHasController() && (!isLeaseExpired || m.isHost() && !m.needsSessionNow())
+}
+
+// lacksSession reports whether the router has said that no controller has confirmed the session.
+func (a *Attachment) lacksSession() bool {
+	return a.welcome.HasSession != nil && !a.welcome.GetHasSession()
+}
+
+// mayServeFromCache reports whether the router may be of use without a controller.
+func (a *Attachment) mayServeFromCache() bool {
+	return a.welcome.GetHasSession() && !a.machine.isHost() || a.bindingCount > 0 || a.isInUse() && (!a.lacksSession() || !a.needsController)
+}
 
 // isDismissed reports whether an operator or the application has told the device to leave the router.
 func (a *Attachment) isDismissed() bool {
@@ -65,7 +78,7 @@ func (a *Attachment) updateState(now clock.Instant) {
 	switch {
 	case a.isSuspect() && (a.isAwaited || a.channels.Len()+a.bindingCount > 0 && m.pollDeadline(now, a.suspectAt.Add(holdDownInterval))):
 		a.state = stateSilent
-	case a.router.isForbidden() || !a.hasController() && !a.isInUse():
+	case a.router.isForbidden() || !a.hasController() && !a.mayServeFromCache():
 		a.state = stateUnusable
 	case a.welcome.GetIsIsolated() || a.pingID != 0 && !a.isSuspect() && m.pollDeadline(now, a.computePongDeadline()):
 		a.state = stateIsolated
@@ -116,25 +129,6 @@ func (a *Attachment) checkForwarding(now, overdueAt clock.Instant, isListenerOnl
 	// Silence is left to the detector.
 	hasTimedOut := !a.isSuspect() && now.Sub(max(overdueAt, a.recoveredAt)) >= stallTimeout
 	if hasTimedOut && a.forwardedAt < overdueAt && now >= s.nextStallAt && isListenerOnline {
-		a.avoid(now, lingerTime)
-	}
-}
-
-// checkPath finds an ingress whose links lead nowhere: it carries nothing, and reaches no listener of t although controllers
-// call one online. They need seconds to find that a listener's routers have died, so the device waits for three stallTimeouts.
-func (t *target) checkPath(now clock.Instant) {
-	m := t.machine
-	a := m.selection.ingress
-	isOnline := slices.ContainsFunc(t.offered, func(listener *offeredListener) bool { return !listener.IsRetained && t.isGone(listener.Binding) })
-	// An offer omits the listeners to which the ingress has no route.
-	hasNoRoute := errors.Is(t.retry.err, apierror.NoPath) || t.offered != nil && len(t.offered) == 0 && t.reachability == nil
-	if lacksPath := hasNoRoute || isOnline && t.hasOnlyUnreachable(); !lacksPath || a == nil || !a.hasController() {
-		return
-	}
-	if a.pathlessAt <= a.forwardedAt {
-		a.pathlessAt = now
-	}
-	if m.pollDeadline(now, max(a.pathlessAt.Add(3*stallTimeout), a.avoidedUntil, m.selection.nextStallAt)) {
 		a.avoid(now, lingerTime)
 	}
 }

@@ -165,6 +165,9 @@ func (m *Machine) reconcile(now clock.Instant) {
 		for _, active := range m.activeTargets {
 			active.reconcile(now)
 		}
+		for _, each := range m.targets.Values() {
+			each.superviseSearches(now)
+		}
 		m.listeners.reconcile(now)
 		for _, a := range m.selection.attachments {
 			a.sendQueuedBinds(now)

@@ -28,6 +28,8 @@ type remote struct {
 	// roundTrip is from the ingress to the egress.
 	roundTrip   time.Duration
 	streamCount int
+	// writtenAt is the latest Channel.writtenAt.
+	writtenAt clock.Instant
 
 	// moving holds the streams that have no circuit or one through a former ingress.
 	moving ordered.Map[*Channel, *Channel]
@@ -36,6 +38,7 @@ type remote struct {
 	// absentAt is when a resolve first found the listener offline, or 0. absenceCause is that answer.
 	absentAt     clock.Instant
 	absenceCause error
+	search       routerSearch
 }
 
 // addStream counts a new stream to listener, whose statement is verified.

@@ -22,6 +22,8 @@ const (
 	// is unlikely to cure, and the longest delay between those repetitions.
 	// It covers a host whose binding has not reached every controller.
 	conclusiveDelay = 300 * time.Millisecond
+	// maxConclusiveDelay is how long a dial with such an error waits for another router.
+	maxConclusiveDelay = 750 * time.Millisecond
 )
 
 // errMoved ends the requests to an ingress that has been replaced or lost.

@@ -46,6 +46,10 @@ type routerSelector struct {
 	stallBackoff          liveness.Backoff
 	// healthCheckService is the service of the last accepted dial, or else of the first dial.
 	healthCheckService string
+	// rounds holds the searches in progress. requirement is the query of the one that chose the ingress, or nil, and requirementRetry spaces its repetitions.
+	rounds           []*searchRound
+	requirement      *probeQuery
+	requirementRetry retry
 	// pinned is the target of the last Roam, and roams waits for it to be the ingress.
 	pinned string
 	roams  waitList
@@ -88,6 +92,7 @@ func (s *routerSelector) hasHealthy() bool { return s.findAttachment((*Attachmen
 
 func (s *routerSelector) reconcile(now clock.Instant) {
 	s.expireProhibitions(now)
+	s.advanceRounds(now)
 	var best *Attachment
 	for _, a := range s.attachments {
 		if a.isReady() {
@@ -100,13 +105,14 @@ func (s *routerSelector) reconcile(now clock.Instant) {
 	if target := s.findAttachment(func(a *Attachment) bool { return len(s.roams) > 0 && a.router.Name == s.pinned }); target != nil {
 		s.adoptIngress(now, target)
 		s.roams.succeed()
-	} else if best != nil && s.shouldAdopt(now, best) {
+	} else if best != nil && s.shouldAdopt(now, best) && s.verifyReplacement(now, best) {
 		s.adoptIngress(now, best)
 	}
 	// A router that holds the session stays the standby through an outage, in which no other could get it.
 	isEligible := func(a *Attachment) bool { return a != s.ingress && a.router.isOnLAN() && !a.isDismissed() }
 	s.standby = cmp.Or(
 		s.findAttachment(func(a *Attachment) bool { return isEligible(a) && a.isHealthy() }),
+		s.findAttachment(func(a *Attachment) bool { return isEligible(a) && a.welcome.GetHasSession() }),
 		s.findAttachment(func(a *Attachment) bool { return isEligible(a) && a.tokenSerial != 0 }))
 	s.connectRouters(now)
 	for _, a := range slices.Backward(s.attachments) {
@@ -148,14 +154,41 @@ func (s *routerSelector) shouldAdopt(now clock.Instant, best *Attachment) bool {
 	return current.isDismissed() || s.verifyRouter(now, best, healthyAt.Add(holdDownInterval))
 }
 
+// verifyReplacement reports whether the ingress does not work, or next has shown that it does as much.
+// A router takes seconds to notice that it has lost its controllers, so only a confirmed session counts.
+func (s *routerSelector) verifyReplacement(now clock.Instant, next *Attachment) (isVerified bool) {
+	m, current := s.machine, s.ingress
+	if current == nil || current.state <= stateUnusable || current.isSuspect() || !m.hasToken() {
+		return true
+	}
+	if next.lacksSession() && !current.lacksSession() {
+		next.presentToken()
+		if next.confirmBy = cmp.Or(next.confirmBy, now.Add(closeTimeout)); m.pollDeadline(now, next.confirmBy) {
+			// Policy may forbid the router, so the device tries others before it presents the token again.
+			next.confirmBy, next.tokenSerial = 0, 0
+			if next.bindingCount == 0 {
+				next.avoid(now, 2*lingerTime)
+			}
+		}
+		return false
+	}
+	next.confirmBy = 0
+	return current.needsController && next.hasController() || s.verifyRequirement(now, next)
+}
+
+// isSeekingController reports whether the ingress lacks a controller that another router may soon supply.
+func (s *routerSelector) isSeekingController(now clock.Instant) bool {
+	return s.ingress != nil && s.ingress.needsController && slices.ContainsFunc(s.attachments, func(a *Attachment) bool {
+		return a != s.ingress && (a.isExpected(now) || a.hasController())
+	})
+}
+
 // verifyRouter reports whether a has offered a reachable listener of the last service that the device has reached, or deadline has passed.
 // A router that has just started may lack links, and one at a site that is cut off may not yet know that it can confirm no session.
 func (s *routerSelector) verifyRouter(now clock.Instant, a *Attachment, deadline clock.Instant) (isVerified bool) {
 	m := s.machine
 	hasService := s.healthCheckService != ""
-	// No deadline brings the device back from a working ingress to a router that had no path.
-	needsOffer := s.ingress.isHealthy() && a.pathlessAt > a.forwardedAt
-	if a.hasOffered || !hasService && s.ingress.isHealthy() || !m.hasToken() || !needsOffer && m.pollDeadline(now, deadline) {
+	if a.hasOffered || !hasService && s.ingress.isHealthy() || !m.hasToken() || m.pollDeadline(now, deadline) {
 		return true
 	}
 	if hasService && a.healthCheck.isDue(m, now, false) {
@@ -174,6 +207,7 @@ func (s *routerSelector) verifyRouter(now clock.Instant, a *Attachment, deadline
 func (s *routerSelector) leaveIngress(now clock.Instant) {
 	previous := s.ingress
 	s.ingress = nil
+	s.requirement = nil
 	previous.router.fallbackOrder = s.machine.config.Random.Int()
 	s.leftAt = previous.detector.ReceivedAt()
 	s.postponeAttempts(now)
@@ -231,7 +265,7 @@ func (s *routerSelector) closeIfUnused(now clock.Instant, a *Attachment) {
 	switch {
 	case !a.isReady():
 	// Such a router announces its return, which costs less than connecting again.
-	case a.isInUse() || a.usedAt == now || (a.welcome.GetIsIsolated() || a.welcome.GetDraining()) && !s.hasHealthy():
+	case a.isInUse() || s.isSearching(a.router) || a.usedAt == now || (a.welcome.GetIsIsolated() || a.welcome.GetDraining()) && !s.hasHealthy():
 		a.usedAt = now
 	case a.usedAt != 0 && !s.machine.pollDeadline(now, a.usedAt.Add(lingerTime)):
 	case a.isHealthy() || a.router.rank == unlistedRank:

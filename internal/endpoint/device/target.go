@@ -50,6 +50,9 @@ type target struct {
 	retry retry
 	// skipsCache says that the next resolve should reach a controller.
 	skipsCache bool
+	// resolveErr is the outcome of the last resolve at the present ingress.
+	resolveErr error
+	search     routerSearch
 }
 
 type offeredListener struct {
@@ -86,9 +89,7 @@ func (t *target) isWaiting() bool {
 // failDials ends the waiting dials for which err is final.
 func (t *target) failDials(now clock.Instant, err error) {
 	for _, d := range t.waiting {
-		if isFinal(err, now.Sub(d.startedAt)) {
-			d.finish(nil, err)
-		}
+		d.failIfFinal(now, err)
 	}
 	t.waiting = slices.DeleteFunc(t.waiting, (*dial).hasEnded)
 }
@@ -114,7 +115,12 @@ func (t *target) reconcile(now clock.Instant) {
 			t.resolve(now, t.skipsCache || (t.serviceID != 0 && !t.isAuthorized()))
 		}
 	}
-	t.checkPath(now)
+	for _, d := range t.waiting {
+		if d.heldErr != nil {
+			d.failIfFinal(now, d.heldErr)
+		}
+	}
+	t.waiting = slices.DeleteFunc(t.waiting, (*dial).hasEnded)
 }
 
 // requestOffer makes the dials that can use none of the offered listeners wait for the next offer.
@@ -127,11 +133,19 @@ func (t *target) requestOffer(now clock.Instant, cause error) {
 // discardOffer lets the waiting dials, and the streams whose listener may have returned, ask again at once.
 func (t *target) discardOffer(now clock.Instant) {
 	t.offered = nil
+	t.clearFailure()
 	t.retry.foregroundAt = now
 	for _, r := range t.remotes.Values() {
 		if r.absentAt != 0 && !t.isUnreachable(r.Binding) {
 			r.retry.reset()
 		}
+	}
+}
+
+func (t *target) clearFailure() {
+	t.resolveErr = nil
+	for _, d := range t.waiting {
+		d.heldErr = nil
 	}
 }
 
@@ -174,6 +188,8 @@ func (t *target) resolve(now clock.Instant, skipsCache bool) {
 		}
 		ingress.requireController(now, err)
 		t.retry.record(m, now, err)
+		t.resolveErr = err
+		t.superviseSearches(now)
 		if !t.retry.renewToken(m, now, serial, err) {
 			t.failDials(now, err)
 		}
@@ -203,6 +219,7 @@ func (t *target) applyOffer(now clock.Instant, offer *wirev1.Offer, err error) {
 		t.grant = offer.GetGrant()
 	}
 	t.offered = offered
+	t.clearFailure()
 	t.offeredAt = now
 	t.useCount = 0
 	t.retry.hasCausedLogin = false

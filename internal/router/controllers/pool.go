@@ -293,6 +293,8 @@ func (p *Pool) Summarize() (summary *wirev1.Welcome, ticketExpiryMs int64) {
 	}
 	if best != nil {
 		summary.HasController = true
+		summary.IsLoginLeaseExpired = !p.hasResponsive(func(session *Session) bool { return session.status.CanLogin })
+		summary.IsDialLeaseExpired = !p.hasResponsive(func(session *Session) bool { return session.status.CanDial })
 		summary.DirectoryDigest = best.status.DirectoryDigest
 	}
 	return summary, ticketExpiryMs

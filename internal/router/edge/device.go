@@ -55,6 +55,8 @@ type Device struct {
 	isWatching bool
 	// rootID names the root of the certificate that the device has saved, or else has presented.
 	rootID pki.RootID
+	// hasAnnouncedSession is has_session of the last Welcome.
+	hasAnnouncedSession bool
 	// reportedExpiryMs is the session's expiry as of the last sweep.
 	reportedExpiryMs int64
 	isRemoved        bool
@@ -171,7 +173,7 @@ func (d *Device) handlePing(requestID uint64, ping *wirev1.Ping) {
 	}
 	d.isWatching = d.isWatching || ping.Watch
 	if requestID != 0 {
-		d.reply(requestID, newWelcomeMessage(d.server.newWelcome()), nil)
+		d.sendWelcome(requestID, d.server.newWelcome())
 	}
 }
 

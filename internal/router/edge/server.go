@@ -90,12 +90,13 @@ func (s *Server) Add(now clock.Instant, identity *wirev1.Device, sourceAddress s
 	}
 	added := &Device{server: s, conn: conn, identity: identity, keyPrefix: keyPrefix, account: shared, sourceAddress: sourceAddress, keepalive: protocol.DeviceKeepalive}
 	added.client = s.ingress.Attach(conn, identity, sourceAddress, added.checkRequest)
+	added.client.OnConfirm = added.announceSession
 	shared.devices = append(shared.devices, added)
 	s.devices.Set(added, added)
 	s.unreported.Set(keyPrefix, added)
 	s.Timers.ScheduleBy(&s.reportTimer, now.Add(presenceDelay))
 	added.sendLoad(now)
-	added.reply(0, newWelcomeMessage(s.newWelcome()), nil)
+	added.sendWelcome(0, s.newWelcome())
 	return added, nil
 }
 
@@ -146,27 +147,36 @@ func (s *Server) identifyRequiredRoot() pki.RootID {
 	return pki.IdentifyRequiredRoot(s.pool.Config().GetRoots())
 }
 
-func newWelcomeMessage(welcome *wirev1.Welcome) *wirev1.EdgeMessage {
-	return &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Welcome{Welcome: welcome}}
+// sendWelcome sets the field of welcome that differs between connections.
+func (d *Device) sendWelcome(requestID uint64, welcome *wirev1.Welcome) {
+	d.hasAnnouncedSession = d.client.HasSession()
+	welcome.HasSession = new(d.hasAnnouncedSession)
+	d.reply(requestID, &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Welcome{Welcome: welcome}}, nil)
+}
+
+// announceSession follows a confirmation, for which a device waits before it leaves a working router.
+func (d *Device) announceSession() {
+	if !d.hasAnnouncedSession && d.client.HasSession() {
+		d.sendWelcome(0, d.server.newWelcome())
+	}
 }
 
 // Announce tells every device of the first beacon, of a controller's return, of new signing keys, of draining and of isolation, and those that watch of a new view index.
 func (s *Server) Announce() {
 	welcome := s.newWelcome()
 	// A device does not start to use a router that it believes to have no controller.
-	hasGainedController := welcome.HasController && !s.announced.HasController
+	hasGainedController := welcome.HasController && (!s.announced.HasController || s.announced.IsLoginLeaseExpired && !welcome.IsLoginLeaseExpired)
 	hasNewKeys := welcome.KeySet.GetIndex() > s.announced.KeySet.GetIndex() && !bytes.Equal(welcome.KeySet.HashPrefix, s.announced.KeySet.GetHashPrefix())
 	concernsAll := hasGainedController || hasNewKeys || welcome.Draining != s.announced.Draining || welcome.Beacon != nil && s.announced.Beacon == nil ||
 		welcome.IsIsolated != s.announced.IsIsolated
-	s.announced.HasController = welcome.HasController
+	s.announced.HasController, s.announced.IsLoginLeaseExpired = welcome.HasController, welcome.IsLoginLeaseExpired
 	if !concernsAll && welcome.ViewIndex <= s.announced.ViewIndex {
 		return
 	}
 	s.announced = welcome
-	message := newWelcomeMessage(welcome)
 	for _, device := range s.devices.Values() {
 		if concernsAll || device.isWatching {
-			device.reply(0, message, nil)
+			device.sendWelcome(0, welcome)
 		}
 	}
 }

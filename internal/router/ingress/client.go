@@ -44,6 +44,8 @@ type Client struct {
 	// checkRequest returns why the device may not cause a request to a controller now, or nil.
 	checkRequest func(now clock.Instant) *apiv1.Error
 	isDetached   bool
+	// OnConfirm, if set, is called after each confirmation of the session.
+	OnConfirm func()
 
 	session  session
 	circuits ordered.Map[uint64, *circuit]

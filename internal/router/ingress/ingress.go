@@ -50,8 +50,8 @@ type Ingress struct {
 	hitCount, missCount uint64
 	// members is from the last HandleConfig.
 	members []*wirev1.ControllerInfo
-	// wasAvailable is the pool's IsAvailable at the last HandleAvailability.
-	wasAvailable bool
+	// wasAvailable is the pool's IsAvailable at the last HandleAvailability, and wasAvailableAtSweep its value at the last sweep.
+	wasAvailable, wasAvailableAtSweep bool
 }
 
 // New returns an Ingress with no clients. observer may be nil.
@@ -79,9 +79,24 @@ func (t *Ingress) sweep(now clock.Instant) {
 	for _, expired := range t.Circuits.bySequence.Select(func(c *circuit) bool { return now.Sub(c.confirmedAt) >= protocol.AuditTimeout }) {
 		expired.abort(now, newError(apierror.CircuitLost, "the listener has not confirmed the circuit for %s", protocol.AuditTimeout))
 	}
+	t.probeIdleListeners(now)
 	t.tickets.sweep(now)
 	t.removeExpiredLoads(now)
 	t.routes.sweep(now)
+}
+
+// probeIdleListeners finds a partition that no segment would show: one that has taken both routes of a listener, or every controller.
+func (t *Ingress) probeIdleListeners(now clock.Instant) {
+	hasLostControllers := t.wasAvailableAtSweep && !t.wasAvailable
+	t.wasAvailableAtSweep = t.wasAvailable
+	isWorking := func(each route) bool { return each.path.Len() > 0 && !each.hasFailed() }
+	for _, entry := range t.routes.entries.Select(func(entry *routeEntry) bool {
+		return hasLostControllers || !slices.ContainsFunc(entry.routes[:], isWorking)
+	}) {
+		for _, user := range entry.users.Select((*listener).hasCircuits) {
+			user.probeIfUnused(now)
+		}
+	}
 }
 
 // HandleAvailability moves the circuits to a fit owner. After a time with no

@@ -77,7 +77,7 @@ func (c *Client) answerResolve(now clock.Instant, request *wirev1.Resolve, reply
 			if canOffer && cached.findBestRank() >= unreachableRank {
 				cached.requestAlternatives(now)
 			}
-			reply(c.newOffer(now, cached, binding), nil)
+			c.sendOffer(now, request, c.newOffer(now, cached, binding), reply)
 			return
 		}
 	}
@@ -87,9 +87,9 @@ func (c *Client) answerResolve(now clock.Instant, request *wirev1.Resolve, reply
 		switch isAnswered := granted != nil || apierror.Code(failure.Code) == apierror.NoTerminator; {
 		case known != nil && isAnswered && binding != 0 && !known.canOffer(binding):
 			known.missingAt.record(now, binding)
-			reply(c.newOffer(now, known, binding), nil)
+			c.sendOffer(now, request, c.newOffer(now, known, binding), reply)
 		case known != nil && !isAnswered && !controllers.IsDenial(failure) && !t.DisableTicketCache && known.canOffer(binding):
-			reply(c.newOffer(now, known, binding), nil)
+			c.sendOffer(now, request, c.newOffer(now, known, binding), reply)
 		case granted == nil:
 			reply(nil, failure)
 		default:
@@ -98,7 +98,7 @@ func (c *Client) answerResolve(now clock.Instant, request *wirev1.Resolve, reply
 			granted.probeRetainedListeners(now)
 			offer := c.newOffer(now, granted, 0)
 			offer.Grant = answer.GetDial().Grant
-			reply(offer, nil)
+			c.sendOffer(now, request, offer, reply)
 		}
 	})
 }

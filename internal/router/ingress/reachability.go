@@ -25,6 +25,8 @@ const (
 	offlineTimeout = 15 * time.Second
 	// offlineSpread separates the deadlines of listeners that failed together, since the reports of their closes would delay logins.
 	offlineSpread = 4 * time.Second
+	// idleWarningDelay is how long a listener is unreachable before the devices of its idle circuits are told, so that they can try another router.
+	idleWarningDelay = 3 * time.Second
 )
 
 // reachability is what the ingress has observed of a listener. Without a frame from the listener it only rises.
@@ -51,6 +53,8 @@ type listenerMonitor struct {
 	timer clock.Timer
 	// firstProbeAt and lastProbeAt are when the probes left that no frame has followed, or 0.
 	firstProbeAt, lastProbeAt clock.Instant
+	// alternativesProbedAt is when a silence last caused a probe of the service's other listeners.
+	alternativesProbedAt clock.Instant
 	// absentAt holds, for each route, when its egress last answered NoListener.
 	absentAt [2]clock.Instant
 	// isExitReported holds NoListener.has_exited of those answers.
@@ -118,6 +122,15 @@ func (l *listener) probe(now clock.Instant) {
 	}
 }
 
+// probeIfUnused tests a listener that no frame is testing, unless credit is short.
+func (l *listener) probeIfUnused(now clock.Instant) {
+	if l.monitor.firstProbeAt == 0 && !l.monitor.timer.IsScheduled() && l.allowsProbe(now, false) {
+		// With a waiter, an answer is no false alarm.
+		l.monitor.heldOpens = append(l.monitor.heldOpens, func(clock.Instant) {})
+		l.probe(now)
+	}
+}
+
 // reprobe follows news that may end the silence of a listener that is online, such as a new route.
 func (l *listener) reprobe(now clock.Instant) {
 	if !l.isOffline() && l.monitor.firstProbeAt != 0 && l.monitor.lastProbeAt != now {
@@ -155,6 +168,18 @@ func (l *listener) checkReachability(now clock.Instant) {
 	}
 	// A controller announces the return of an offline listener, so only waiting devices and the end of its circuits need a probe.
 	silence := now.Sub(monitor.firstProbeAt)
+	if silence >= protocol.HeartbeatInterval && monitor.alternativesProbedAt < monitor.firstProbeAt && l.hasCircuits() {
+		// If the others do not answer either, devices suspect the ingress.
+		monitor.alternativesProbedAt = now
+		for _, other := range l.service.listeners {
+			other.probeIfUnused(now)
+		}
+	}
+	if silence >= idleWarningDelay {
+		for _, each := range l.circuits {
+			l.service.warnClient(each.client)
+		}
+	}
 	isAwaited := (l.hasCircuits() && l.service.watchers.Len() > 0 || l.closes != nil) && now.Sub(monitor.lastProbeAt) >= silence/2
 	if !l.isOffline() || isAwaited || now.Add(maxProbeInterval) >= closeAt && now.Sub(monitor.lastProbeAt) >= time.Second {
 		l.probe(now)

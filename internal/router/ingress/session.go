@@ -49,6 +49,11 @@ func (s *session) takeResolved(now clock.Instant, service ids.Service) bool {
 // SessionExpiryMs returns when the connection's confirmed token expires, in cluster time, or 0.
 func (c *Client) SessionExpiryMs() int64 { return c.session.expiryMs }
 
+// HasSession reports whether the connection can use cached tickets without a controller.
+func (c *Client) HasSession() bool {
+	return c.pool.ClusterTimeMs() < min(c.session.confirmation.GetExpiryMs(), c.session.expiryMs)
+}
+
 // Present makes sessionToken the connection's token, and has a controller confirm it.
 func (c *Client) Present(now clock.Instant, sessionToken string) {
 	if sessionToken == c.session.token {
@@ -93,6 +98,9 @@ func (c *Client) storeConfirmation(now clock.Instant, index uint64, confirmation
 		c.ingress.sessionChecks.Defer(c)
 	} else if !session.hasNewToken {
 		c.ingress.sessionChecks.Remove(c)
+	}
+	if c.OnConfirm != nil {
+		c.OnConfirm()
 	}
 }
 

@@ -1,0 +1,116 @@
+package dataplane
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+)
+
+// addDistantClient makes the script's client one whose second router is in the other region, and so no standby.
+func addDistantClient(s *script) {
+	s.client = s.addDevice("", 1, 3)
+	s.client.nextConnectDelays = map[*router]time.Duration{s.findRouter(3): 2 * s.regionLatency}
+}
+
+// partition cuts inside off from every other controller and router.
+func (w *world) partition(inside ...*process) (undo func()) {
+	undos := []func(){w.cut(inside, w.listProcesses(func(p *process) bool { return !isDevice(p) && !slices.Contains(inside, p) }), false)}
+	for _, p := range inside {
+		if isController(p) {
+			undos = append(undos, p.controller.isolate())
+		}
+	}
+	return func() {
+		for _, run := range undos {
+			run()
+		}
+	}
+}
+
+// Router 3 has not yet noticed the silence when the client asks it.
+func TestClientKeepsIngressThatHoldsItsSession(t *testing.T) {
+	s := newScript(t, addDistantClient)
+	s.expectRequest(time.Second)
+	s.runFor(20 * time.Second)
+	s.cut(s.listRouters(1), s.listProcesses(isController), false)
+	s.runFor(5 * time.Second)
+	s.crashControllers()
+	s.client.dial("beta", requestPattern)
+	for range 15 {
+		s.runFor(time.Second)
+		s.expectRequest(time.Second)
+	}
+}
+
+func TestClientLeavesIngressWhoseControllerHasNoLease(t *testing.T) {
+	s := newScript(t, addDistantClient, func(s *script) { s.limit = shortLimit })
+	s.expectRequest(time.Second)
+	s.controllers[2].isolate()
+	s.cut(s.listRouters(1), s.listProcesses(isController)[:2], false)
+	s.runFor(3 * shortLimit)
+	s.expectRequest(time.Second)
+}
+
+func TestClientLeavesPartitionedIngress(t *testing.T) {
+	for _, hasController := range []bool{false, true} {
+		startPartition := func(t *testing.T, shape pattern) (*script, *transfer) {
+			s := newScript(t, addDistantClient)
+			opened := s.openStream(shape)
+			s.runFor(10 * time.Second)
+			inside := s.listRouters(1, 5)
+			if hasController {
+				inside = append(inside, s.controllers[1].process)
+			}
+			s.partition(inside...)
+			s.runFor(time.Minute)
+			return s, opened
+		}
+		t.Run(fmt.Sprintf("a dial, has_controller=%t", hasController), func(t *testing.T) {
+			s, _ := startPartition(t, requestPattern)
+			s.expectRequest(4 * time.Second)
+		})
+		t.Run(fmt.Sprintf("an idle stream, has_controller=%t", hasController), func(t *testing.T) {
+			s, opened := startPartition(t, idlePattern)
+			s.expectDelivery(opened.hosts[0], time.Second)
+		})
+	}
+}
+
+func TestClientFindsHostAmongIsolatedRouters(t *testing.T) {
+	s := newScript(t, addDistantClient)
+	s.expectRequest(time.Second)
+	s.cut(s.listRouters(3, 4), s.listRouters(5, 6, 7), false)
+	s.runFor(6 * time.Second)
+	s.cut(s.listRouters(1, 2), s.listRouters(5, 6, 7), false)
+	s.runFor(10 * time.Second)
+	s.expectRequest(4 * time.Second)
+}
+
+func TestServiceThatDiesAndReturnsMovesNoClient(t *testing.T) {
+	s := newScript(t, addClients(10))
+	s.expectRequest(time.Second)
+	s.host.crash(stateExited)
+	s.runFor(20 * time.Second)
+	for range 20 {
+		for _, client := range s.clients {
+			if failed := s.dialAndWait(client, requestPattern); !errors.Is(failed.dialError, apierror.NoTerminator) || failed.dialedAt.Sub(failed.startedAt) > time.Second {
+				t.Fatalf("error=%v after %s, expected NO_TERMINATOR within 1 s", failed.dialError, failed.dialedAt.Sub(failed.startedAt))
+			}
+		}
+	}
+	s.host.restart()
+	for _, client := range s.clients {
+		client.dial("alpha", requestPattern)
+		s.runFor(20 * time.Millisecond)
+	}
+	s.runFor(5 * time.Second)
+	for _, client := range s.clients {
+		if stats := client.machine.Stats(); stats.IngressChanges != 0 {
+			t.Errorf("%s has stats=%+v, expected no change of ingress", client.name, stats)
+		}
+	}
+}
