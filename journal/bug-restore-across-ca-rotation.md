@@ -12,7 +12,8 @@ controllers' files. And an identity file's list of revoked issuers only grew.
 roots, from a backup or an old disk, no longer replaces a controller's chain: with quorum, the controller commits its root again. A directory of a
 greater cluster epoch replaces the list of revoked issuers. Only a controller that the device still trusts can send it.
 
-**Test:** `TestCredentialSequences` runs rotations, retirements, additions, removals, enrollments, backups and restores in seeded orders, with one
+**Test:** `TestDeviceTrustsControllerWhoseRemovalIsUndone`.
+`TestCredentialSequences` runs rotations, retirements, additions, removals, enrollments, backups and restores in seeded orders, with one
 controller stopped throughout.
 
 **Cost:** Two fields in the header of a credentials file. After such a restore the operator repeats `rotate-ca` and `retire-ca`. A device that has

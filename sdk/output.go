@@ -21,6 +21,9 @@ import (
 // directoryTimeout covers a silent name server and a slow path.
 const directoryTimeout = 30 * time.Second
 
+// observerTimeout bounds the delay of a login by a slow login observer.
+const observerTimeout = time.Second
+
 const closeFlushTimeout = time.Second
 
 // A service view is the largest frame.
@@ -87,8 +90,16 @@ type routerConn struct{ *driver.Conn }
 
 func (c routerConn) Close() { c.CloseAfterFlush(closeFlushTimeout) }
 
+// FetchIDToken lets the observer see the previous login first, so that the source can replace a refused token.
 func (o output) FetchIDToken() {
+	observed := o.observed
 	go func() {
+		if observed != nil {
+			select {
+			case <-observed:
+			case <-time.After(observerTimeout):
+			}
+		}
 		idToken, err := o.options.idTokenSource(o.lifetime)
 		o.driver.Run(func(now clock.Instant) { o.machine.HandleIDToken(now, idToken, err) })
 	}()

@@ -52,6 +52,7 @@ func saveBackup(ctx context.Context, api *apiclient.Client, path string) (info c
 	if info, err = bootstrap.VerifyBackup(file); err != nil {
 		return info, err
 	}
+	api.ObserveIndex(info.Index)
 	return info, file.Commit()
 }
 

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -66,6 +67,7 @@ func (a *application) newEnrollmentCreateCommand() *cobra.Command {
 	flags.Uint32Var(&key.MaxUses, "max-uses", 0, "let the key enroll at most `N` identities (default no limit)")
 	flags.BoolVar(&key.ClaimExisting, "claim-existing", false, "let the key enroll imported identities that have its attributes, instead of creating any")
 	flags.DurationVar(&ttl, "ttl", 24*time.Hour, "time until the token expires")
+	flags.StringVar(&a.localDataDirectory, "data-dir", "", "with --for an admin: ask the running controller of this data `DIR`, with no identity")
 	targets := []string{"for", "for-router", "key", "oidc-provider"}
 	command.MarkFlagsOneRequired(targets...)
 	command.MarkFlagsMutuallyExclusive(targets...)
@@ -92,6 +94,9 @@ func (a *application) newEnrollCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if enrollment.IDToken != "" && enrollment.Name == "" {
+				selectDeviceName(&enrollment, overwrite)
+			}
 			credentials, err := a.enroll(command.Context(), enrollment)
 			if errors.Is(err, apierror.InvalidArgument) && enrollment.Name == "" && strings.Contains(err.Error(), "name is empty") {
 				return newUsageError("this token is a reusable enrollment key, which requires --name NAME")
@@ -107,10 +112,23 @@ func (a *application) newEnrollCommand() *cobra.Command {
 	}
 	addTokenFlag(command, &enrollment.Token)
 	addRequiredString(command, &enrollment.IdentityFile, "out", "identity `FILE` to write")
-	command.Flags().StringVar(&enrollment.Name, "name", "", "the identity's `NAME`, if the token is a reusable key")
+	command.Flags().StringVar(&enrollment.Name, "name", "", "the identity's `NAME` if the token is a reusable key, or this device's if it is for staff")
 	command.Flags().BoolVar(&overwrite, "overwrite", false, "replace an existing identity file")
 	a.addDeviceFlowFlag(command)
 	return command
+}
+
+// selectDeviceName keeps a staff enrollment with no --name from replacing the key of the person's other device.
+func selectDeviceName(enrollment *apiclient.Enrollment, overwrite bool) {
+	if !overwrite {
+		hostName, _ := os.Hostname()
+		enrollment.FallbackName = cmp.Or(hostName, "device")
+	} else if replaced, err := pki.LoadCredentials(enrollment.IdentityFile); err == nil {
+		// The local part of an email address may have a plus sign too.
+		if index := strings.LastIndexAny(replaced.Name, "+@"); index > 0 && replaced.Name[index] == '+' {
+			enrollment.Name = replaced.Name[index+1:]
+		}
+	}
 }
 
 func addTokenFlag(command *cobra.Command, token *string) {

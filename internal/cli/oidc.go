@@ -25,6 +25,7 @@ type idTokenSource func(context.Context) (string, error)
 func (a *application) openIDTokenSource() (source idTokenSource, closeSource func(), err error) {
 	if a.idTokenFile == "" {
 		saved := login.NewSource(a.identityFile, a.newLogger())
+		a.reportRefusedIDToken = saved.ReportRefusal
 		return saved.ReadIDToken, saved.Wait, nil
 	}
 	idToken, err := a.readIDToken(a.idTokenFile)

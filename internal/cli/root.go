@@ -37,8 +37,10 @@ type application struct {
 	identityFile string
 	controller   string
 	// idTokenFile is --id-token-file, and useDeviceFlow is --oidc.
-	idTokenFile   string
-	useDeviceFlow bool
+	// reportRefusedIDToken is nil unless openIDTokenSource has opened a source that can refresh.
+	reportRefusedIDToken func(idToken string)
+	idTokenFile          string
+	useDeviceFlow        bool
 	// localDataDirectory selects a controller's local socket in place of identityFile.
 	localDataDirectory string
 	format             output.Format
@@ -188,7 +190,9 @@ func (a *application) withClient(run clientRunFunc) func(*cobra.Command, []strin
 			return err
 		}
 		defer closeSource()
-		api, err := apiclient.Open(a.identityFile, apiclient.Options{Controller: a.controller, ReadIDToken: a.ignoreIDTokenErrors(command.Context(), source)})
+		api, err := apiclient.Open(a.identityFile, apiclient.Options{
+			Controller: a.controller, ReadIDToken: a.ignoreIDTokenErrors(command.Context(), source), ReportRefusedIDToken: a.reportRefusedIDToken,
+		})
 		if err != nil {
 			return err
 		}

@@ -2,8 +2,10 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"net"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -37,11 +39,18 @@ func (a *application) setOverlayRun(command *cobra.Command, run overlayRunFunc, 
 			return err
 		}
 		defer closeSource()
+		var lastIDToken atomic.Pointer[string]
 		options = append(options, sdk.WithIDTokenSource(func(ctx context.Context) (string, error) {
 			if flags.prepareProviderCall != nil {
 				ctx = flags.prepareProviderCall(ctx)
 			}
-			return source(ctx)
+			idToken, err := source(ctx)
+			lastIDToken.Store(&idToken)
+			return idToken, err
+		}), sdk.WithLoginObserver(func(login sdk.Login) {
+			if errors.Is(login.Err, sdk.ErrUnauthenticated) && a.reportRefusedIDToken != nil {
+				a.reportRefusedIDToken(*lastIDToken.Load())
+			}
 		}))
 		overlay, err := sdk.Open(command.Context(), a.identityFile, append(options, extraOptions...)...)
 		if err != nil {

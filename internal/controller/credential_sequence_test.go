@@ -47,17 +47,31 @@ type credentialSequence struct {
 	deviceCount  int
 }
 
+// startCredentialSequence returns a cluster with one device and a backup.
+func startCredentialSequence(t *testing.T) *credentialSequence {
+	s := &credentialSequence{testCluster: startCluster(t, 3), committedModel: committedModel{identityFiles: map[string]string{}}}
+	s.rootKeyFiles = []string{s.Files.RootKeyFile}
+	s.Controllers, s.Files.Controllers = append(s.Controllers, nil), append(s.Files.Controllers, s.extra)
+	s.waitForRunningVoters()
+	s.StopControllers(offlineIndex)
+	s.enrollDevice()
+	s.takeBackup()
+	return s
+}
+
+func TestDeviceTrustsControllerWhoseRemovalIsUndone(t *testing.T) {
+	s := startCredentialSequence(t)
+	for _, step := range []func(){s.toggleExtraMember, s.takeBackup, s.toggleExtraMember, s.restoreBackup} {
+		step()
+		s.checkAccess()
+	}
+}
+
 func TestCredentialSequences(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			s := &credentialSequence{testCluster: startCluster(t, 3), committedModel: committedModel{identityFiles: map[string]string{}}}
-			s.rootKeyFiles = []string{s.Files.RootKeyFile}
-			s.Controllers, s.Files.Controllers = append(s.Controllers, nil), append(s.Files.Controllers, s.extra)
-			s.waitForRunningVoters()
-			s.StopControllers(offlineIndex)
-			s.enrollDevice()
-			s.takeBackup()
+			s := startCredentialSequence(t)
 			steps := []func(){s.rotateCA, s.retireCA, s.toggleExtraMember, s.restoreBackup}
 			steps = append(slices.Concat(steps, steps), s.rotateCA, s.enrollDevice, s.takeBackup)
 			for _, index := range rand.New(rand.NewPCG(seed, 0)).Perm(len(steps)) {

@@ -53,3 +53,35 @@ mappings: [{claim: groups, value: pickers, attributes: [scanner], role: helpdesk
 	c.runAs("ada", "login", "--oidc").requireExit(0)
 	c.runAs("ada", "explain", "ada", "wms").requireExit(0)
 }
+
+func TestStaffDevicesAndWithdrawnProviderKey(t *testing.T) {
+	t.Parallel()
+	c := startDevCluster(t)
+	c.startEchoService()
+	provider := oidctest.Start(t, time.Hour)
+	provider.SetUser(oidctest.NewClaims("ada", "pickers"))
+	c.applyManifest(fmt.Sprintf(`
+kind: OidcProvider
+name: corp
+issuer: %s
+audience: %s
+mappings: [{claim: groups, value: pickers, attributes: [scanner], role: viewer}]
+`, provider.URL, oidctest.ClientID)).requireExit(0)
+	c.runAsAdmin("oidc", "sync", "corp").requireExit(0)
+	grant := decodeOutput[tokenDocument](c.runAsAdmin("enrollment", "create", "--oidc-provider", "corp")).Token
+	enroll := func(file string, flags ...string) {
+		runHoldfast(t, append([]string{"enroll", "--oidc", "--token", grant, "--out", c.resolveIdentity(file)}, flags...)...).requireExit(0)
+	}
+	enroll("laptop")
+	enroll("desktop")
+	enroll("desktop", "--overwrite")
+	enroll("tablet", "--name", "tablet")
+	c.runAs("laptop", "services", "--linearizable").requireExit(0)
+
+	provider.RotateKey()
+	c.runAsAdmin("oidc", "sync", "corp").requireExit(0)
+	c.waitForQuorum(c.Controllers...)
+	c.runAs("laptop", "services", "--linearizable").requireExit(0)
+	c.runAs("tablet", "audit", "--no-follow").requireExit(0)
+	waitForEcho(t, c.startProxy("desktop"))
+}

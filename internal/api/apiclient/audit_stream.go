@@ -3,12 +3,14 @@ package apiclient
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -100,22 +102,34 @@ func (s *auditSource) receiveStreams(ctx context.Context, request *apiv1.ReadAud
 	}
 	startedAt := time.Now()
 	var sequence uint64
-	for attempt := request; ; attempt = newResumption(request, sequence, time.Since(startedAt)) {
+	for attempt := request; ; {
+		hasOpened, idToken := false, s.endpoint.identity.getIDToken()
 		stream, err := s.endpoint.cluster.ReadAudit(ctx, attempt)
 		if err == nil {
 			for stream.Receive() {
+				hasOpened = true
 				sequence = max(sequence, stream.Msg().Sequence)
 				send(auditUpdate{batch: stream.Msg()})
 			}
 			err = cmp.Or(stream.Err(), io.EOF)
 			_ = stream.Close()
 		}
-		send(auditUpdate{err: describeCallError(err)})
+		err = describeCallError(err)
+		if hasOpened && sequence != 0 && errors.Is(err, apierror.Unauthenticated) {
+			// The stream has outlived its ID token or its certificate. The next one presents the current ones.
+			attempt = newResumption(request, sequence, time.Since(startedAt))
+			continue
+		}
+		if !hasOpened && errors.Is(err, apierror.Unauthenticated) && s.endpoint.identity.replaceIDToken(idToken) {
+			continue
+		}
+		send(auditUpdate{err: err})
 		if !request.Follow {
 			return
 		}
 		select {
 		case <-time.After(auditRetryInterval):
+			attempt = newResumption(request, sequence, time.Since(startedAt))
 		case <-ctx.Done():
 			return
 		}

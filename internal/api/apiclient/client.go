@@ -27,6 +27,8 @@ type Options struct {
 	Network    transport.Dialer
 	// ReadIDToken returns the ID token that a staff identity sends with each request, or "".
 	ReadIDToken func() string
+	// ReportRefusedIDToken, if set, follows an UNAUTHENTICATED. The request is repeated if ReadIDToken then returns another token.
+	ReportRefusedIDToken func(idToken string)
 }
 
 // Client is safe for concurrent use. Its methods do not modify their requests.

@@ -34,9 +34,11 @@ func must[Value any](value Value, err error) Value {
 type fakeController struct {
 	apiv1connect.UnimplementedConfigServiceHandler
 	apiv1connect.UnimplementedRuntimeServiceHandler
+	apiv1connect.UnimplementedClusterServiceHandler
 	address  string
 	server   *http.Server
 	circuits []*apiv1.CircuitStatus
+	status   apiv1.ClusterStatus
 	// silent discards all output and keeps connections open.
 	silent atomic.Bool
 	// withholdsProbes leaves every probe unanswered.
@@ -134,6 +136,7 @@ func startFakes(t *testing.T, count int) ([]*fakeController, string) {
 		mux.Handle(apiv1connect.NewConfigServiceHandler(fake))
 		mux.Handle(apiv1connect.NewRuntimeServiceHandler(fake))
 		mux.Handle(apiv1connect.NewDeviceServiceHandler(fakeDirectory{controller: fake}))
+		mux.Handle(apiv1connect.NewClusterServiceHandler(fake))
 		go func() {
 			_ = fake.server.Serve(tls.NewListener(silenceableListener{listener, &fake.silent}, controller.ServerTLS(pki.ProtocolHTTP2)))
 		}()

@@ -127,7 +127,7 @@ func (c *Client) RotateSigningKey(ctx context.Context, request *apiv1.RotateSign
 	return response, err
 }
 
-// Backup writes the state of the most up-to-date reachable controller to output,
+// Backup writes the state of the most up-to-date controller that serves it to output,
 // after the pending blocks of all the others.
 func (c *Client) Backup(ctx context.Context, output io.Writer) error {
 	type candidate struct {
@@ -141,16 +141,43 @@ func (c *Client) Backup(ctx context.Context, output io.Writer) error {
 	if err != nil {
 		return err
 	}
-	source := slices.MaxFunc(candidates, func(a, b *candidate) int { return cmp.Compare(a.status.Index, b.status.Index) })
-	for _, other := range candidates {
-		if other == source || len(other.status.PendingBlocks) == 0 {
-			continue
+	slices.SortStableFunc(candidates, func(a, b *candidate) int { return cmp.Compare(b.status.Index, a.status.Index) })
+	receiveBlocks := func(others ...*candidate) error {
+		for _, other := range others {
+			if len(other.status.PendingBlocks) == 0 {
+				continue
+			}
+			if err := receiveBackup(ctx, other.endpoint, &apiv1.BackupRequest{BlocksOnly: true}, output); err != nil {
+				return fmt.Errorf("read the pending blocks of controller %s (to omit them, select another with --controller): %w", other.status.Controller, err)
+			}
 		}
-		if err := receiveBackup(ctx, other.endpoint, &apiv1.BackupRequest{BlocksOnly: true}, output); err != nil {
-			return fmt.Errorf("read the pending blocks of controller %s (to omit them, select another with --controller): %w", other.status.Controller, err)
+		return nil
+	}
+	if err := receiveBlocks(candidates[1:]...); err != nil {
+		return err
+	}
+	var failures []error
+	for _, source := range candidates {
+		counted := &countingWriter{Writer: output}
+		err := receiveBackup(ctx, source.endpoint, &apiv1.BackupRequest{MinIndex: c.Index()}, counted)
+		if err == nil || counted.writeCount > 0 {
+			return err
+		}
+		if failures = append(failures, err); receiveBlocks(source) != nil {
+			break
 		}
 	}
-	return receiveBackup(ctx, source.endpoint, &apiv1.BackupRequest{MinIndex: c.Index()}, output)
+	return selectFailure(failures)
+}
+
+type countingWriter struct {
+	io.Writer
+	writeCount int
+}
+
+func (w *countingWriter) Write(data []byte) (int, error) {
+	w.writeCount++
+	return w.Writer.Write(data)
 }
 
 func receiveBackup(ctx context.Context, e *endpoint, request *apiv1.BackupRequest, output io.Writer) error {

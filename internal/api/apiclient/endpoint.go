@@ -41,6 +41,7 @@ type endpoint struct {
 	address   string
 	lifetime  context.Context
 	transport atomic.Pointer[http.Transport]
+	identity  identityTransport
 	// cloneTransport returns an unused copy of the first transport.
 	cloneTransport func() *http.Transport
 	// lastReceived and lastCommitted are clock.ReadProcessClock readings, or 0.
@@ -93,7 +94,8 @@ func newEndpoint(lifetime context.Context, options Options, address string, conf
 	first.Protocols.SetHTTP2(true)
 	e.transport.Store(first)
 	e.cloneTransport = first.Clone().Clone
-	httpClient, baseURL := &http.Client{Transport: identityTransport{e, options.ReadIDToken}}, "https://"+address
+	e.identity = identityTransport{e, options.ReadIDToken, options.ReportRefusedIDToken}
+	httpClient, baseURL := &http.Client{Transport: e.identity}, "https://"+address
 	e.config = apiv1connect.NewConfigServiceClient(httpClient, baseURL)
 	e.runtime = apiv1connect.NewRuntimeServiceClient(httpClient, baseURL)
 	e.device = apiv1connect.NewDeviceServiceClient(httpClient, baseURL)

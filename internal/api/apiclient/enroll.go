@@ -11,6 +11,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/wirrin-logistics/holdfast/internal/api/apicodec"
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
@@ -37,6 +39,8 @@ type Enrollment struct {
 	Token string
 	// Name is the new identity's name, if Token is a reusable key.
 	Name string
+	// FallbackName, if set, replaces Name if the staff identity of that name has another key. No key is then replaced.
+	FallbackName string
 	// IDToken is required if Token is for an OIDC provider.
 	IDToken string
 	// Key is generated if nil. Repeating an enrollment with the same key is safe.
@@ -113,10 +117,16 @@ func (c *Client) enrollWithPendingKey(ctx context.Context, enrollment Enrollment
 
 func (c *Client) enrollKey(ctx context.Context, enrollment Enrollment, grant *apiv1.EnrollmentGrant) (*pki.Credentials, error) {
 	key := enrollment.Key
-	response, err := c.sendEnrollment(ctx, &apiv1.EnrollRequest{
-		Secret: grant.Secret, Name: enrollment.Name, IdToken: enrollment.IDToken,
+	request := &apiv1.EnrollRequest{
+		Secret: grant.Secret, Name: enrollment.Name, IdToken: enrollment.IDToken, KeepEnrolledKey: enrollment.FallbackName != "",
 		PublicKey: key.Public().(ed25519.PublicKey), ExchangeKey: pki.DeriveExchangeKey(key).PublicKey().Bytes(),
-	})
+	}
+	response, err := c.sendEnrollment(ctx, request)
+	if request.KeepEnrolledKey && errors.Is(err, apierror.Conflict) {
+		request = proto.CloneOf(request)
+		request.Name = enrollment.FallbackName
+		response, err = c.sendEnrollment(ctx, request)
+	}
 	if err != nil {
 		return nil, err
 	}

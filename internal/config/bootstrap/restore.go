@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/config/nodeconfig"
 	"github.com/wirrin-logistics/holdfast/internal/controller/block"
@@ -33,14 +34,18 @@ func Restore(config nodeconfig.Controller, backup io.Reader, lastEpoch uint64) (
 	if err != nil {
 		return consensus.BackupInfo{}, err
 	}
-	info, err := consensus.Restore(consensus.RestoreOptions{
-		DataDirectory: config.DataDirectory, Credentials: credentials, StateMachine: store.New(), Backup: snapshot, LastEpoch: lastEpoch,
+	restored := store.New()
+	return consensus.Restore(consensus.RestoreOptions{
+		DataDirectory: config.DataDirectory, Credentials: credentials, StateMachine: restored, Backup: snapshot, LastEpoch: lastEpoch,
+		// The blocks precede the log, whose write completes the restore.
+		Prepare: func(epoch uint64) error {
+			if maxEpoch := restored.Current().ComputeMaxEpoch(); epoch == lastEpoch+1 && epoch > maxEpoch {
+				return apierror.New(apierror.InvalidArgument, "last_epoch=%d must be less than %d, because each epoch uses up identity IDs: pass the epoch that `cluster status` last showed", lastEpoch, maxEpoch)
+			}
+			if err := block.Restore(vfs.Default, config.DataDirectory, blocks); err != nil {
+				return fmt.Errorf("restore the pending blocks: %w", err)
+			}
+			return nil
+		},
 	})
-	if err != nil {
-		return info, err
-	}
-	if err := block.Restore(vfs.Default, config.DataDirectory, blocks); err != nil {
-		return info, fmt.Errorf("restore the pending blocks: %w; empty %s and repeat the restore", err, config.DataDirectory)
-	}
-	return info, nil
 }

@@ -33,7 +33,7 @@ func hashSecret(secret []byte) ([]byte, error) {
 
 // CreateEnrollment implements ConfigService.
 func (s *Server) CreateEnrollment(ctx context.Context, request *apiv1.CreateEnrollmentRequest) (*apiv1.CreateEnrollmentResponse, error) {
-	admin, err := s.authorizeWrite(ctx)
+	admin, err := s.authorizeEnrollment(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -62,6 +62,22 @@ func (s *Server) CreateEnrollment(ctx context.Context, request *apiv1.CreateEnro
 	}
 	response.Token, err = apicodec.EncodeGrant(grant)
 	return response, err
+}
+
+// authorizeEnrollment returns the creator of a token. The local socket only lets an admin back in
+// who has no valid certificate. That admin is then the creator, so the log checks the token like any other.
+func (s *Server) authorizeEnrollment(ctx context.Context, request *apiv1.CreateEnrollmentRequest) (store.Identity, error) {
+	if !readAccess(ctx).isLocal {
+		return s.authorizeWrite(ctx)
+	}
+	if _, err := s.Node.ReadIndex(ctx); err != nil {
+		return store.Identity{}, err
+	}
+	admin, _ := s.Store.Current().IdentityByName(request.GetName())
+	if !admin.Admin || !admin.Enrolled || admin.Staff != nil {
+		return admin, apierror.New(apierror.PermissionDenied, "the local socket creates a token only for an enrolled admin that is not staff, and name=%.256q is none", request.GetName())
+	}
+	return admin, nil
 }
 
 func newGrant(snapshot *store.Snapshot) (*apiv1.EnrollmentGrant, error) {
@@ -173,6 +189,10 @@ func (s *Server) commitEnrollment(ctx context.Context, request *apiv1.EnrollRequ
 	}
 	if name := result.GetEnrolled().GetName(); request.IdToken == "" && request.Name != "" && request.Name != name {
 		return nil, apierror.New(apierror.InvalidArgument, "the token is for %q and cannot enroll name=%.256q: omit the name", name, request.Name)
+	}
+	replaced, _ := current.snapshot.IdentityByName(result.GetEnrolled().GetName())
+	if request.KeepEnrolledKey && request.IdToken != "" && replaced.Enrolled && !replaced.HasKey(request.PublicKey) {
+		return nil, apierror.New(apierror.Conflict, "another device is enrolled as %q: pass --name DEVICE", replaced.Name)
 	}
 	// A block of the subject, or of the token's creator, may not have committed yet.
 	s.Blocks.Synchronize(ctx)

@@ -34,7 +34,7 @@ var rules = map[string]rule{
 	apiv1connect.ConfigServiceExplainProcedure:          {store.PermissionRead, onBoth},
 	apiv1connect.ConfigServiceApplyProcedure:            {store.PermissionSupport, onNetwork},
 	apiv1connect.ConfigServiceResolveRequestProcedure:   {store.PermissionSupport, onNetwork},
-	apiv1connect.ConfigServiceCreateEnrollmentProcedure: {store.PermissionSupport, onNetwork},
+	apiv1connect.ConfigServiceCreateEnrollmentProcedure: {store.PermissionSupport, onBoth},
 	apiv1connect.ConfigServiceBlockProcedure:            {store.PermissionSupport, onNetwork},
 
 	apiv1connect.RuntimeServiceListRoutersProcedure:     {store.PermissionRead, onBoth},

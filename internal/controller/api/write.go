@@ -129,10 +129,18 @@ func (s *Server) commitAsAdmin(ctx context.Context, admin store.Identity, reques
 	response, err := s.commitRequest(ctx, scopedID, transaction, contentHash)
 	result := response.GetResult()
 	s.Audit.Record(&apiv1.AuditEvent{
-		Type: audit.TypeWrite, Actor: admin.Name, Target: describeTargets(transaction), Detail: "request_id=" + requestID,
+		Type: audit.TypeWrite, Actor: describeActor(ctx, admin), Target: describeTargets(transaction), Detail: "request_id=" + requestID,
 		Index: response.GetIndex(), Count: uint64(result.GetCreatedCount() + result.GetUpdatedCount() + result.GetDeletedCount()),
 	}, err)
 	return response, err
+}
+
+// describeActor does not attribute a write on the local socket to the admin in whose name it is made.
+func describeActor(ctx context.Context, admin store.Identity) string {
+	if readAccess(ctx).isLocal {
+		return "(local socket)"
+	}
+	return admin.Name
 }
 
 func describeTargets(transaction *apiv1.Transaction) string {

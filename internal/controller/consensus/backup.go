@@ -42,7 +42,10 @@ type RestoreOptions struct {
 	Backup       io.Reader
 	// LastEpoch is the greatest cluster epoch in use, if it exceeds the backup's.
 	LastEpoch uint64
-	FS        vfs.FS
+	// Prepare, if set, runs with the empty directory locked, before anything is written. StateMachine
+	// then holds the backup, and epoch is the new cluster epoch. An error ends the restore.
+	Prepare func(epoch uint64) error
+	FS      vfs.FS
 }
 
 // BackupInfo describes a backup.
@@ -73,7 +76,7 @@ func Bootstrap(options BootstrapOptions) error {
 	if err != nil {
 		return err
 	}
-	return initializeDirectory(options.FS, options.DataDirectory, snapshot, nil, batch)
+	return initializeDirectory(options.FS, options.DataDirectory, snapshot, nil, batch, nil)
 }
 
 // Backup writes the served state to destination. It needs neither quorum nor the disk.
@@ -131,7 +134,14 @@ func Restore(options RestoreOptions) (BackupInfo, error) {
 	if err != nil {
 		return BackupInfo{}, err
 	}
-	return describeBackup(header), initializeDirectory(options.FS, options.DataDirectory, state.Capture(), header.MembershipStatements, batch)
+	var prepare func() error
+	if options.Prepare != nil {
+		prepare = func() error {
+			options.StateMachine.Publish(header.Index)
+			return options.Prepare(lastEpoch + 1)
+		}
+	}
+	return describeBackup(header), initializeDirectory(options.FS, options.DataDirectory, state.Capture(), header.MembershipStatements, batch, prepare)
 }
 
 func signEpoch(credentials *pki.Credentials, epoch *wirev1.ClusterEpoch) {
@@ -139,7 +149,7 @@ func signEpoch(credentials *pki.Credentials, epoch *wirev1.ClusterEpoch) {
 }
 
 // initializeDirectory writes the log last, so a crash leaves a directory that still counts as empty.
-func initializeDirectory(fs vfs.FS, path string, snapshot replica.Snapshot, memberships []*wirev1.MembershipStatement, batch *peerv1.LogBatch) (err error) {
+func initializeDirectory(fs vfs.FS, path string, snapshot replica.Snapshot, memberships []*wirev1.MembershipStatement, batch *peerv1.LogBatch, prepare func() error) (err error) {
 	directory, err := storage.Open(selectFS(fs), path)
 	if err != nil {
 		return err
@@ -151,6 +161,11 @@ func initializeDirectory(fs vfs.FS, path string, snapshot replica.Snapshot, memb
 	}
 	if existing.GetMetadata().GetSnapshotIndex() != 0 {
 		return apierror.New(apierror.Conflict, "data directory %s already holds a controller's state; move it away first", path)
+	}
+	if prepare != nil {
+		if err := prepare(); err != nil {
+			return err
+		}
 	}
 	if _, err := writeSnapshot(directory, snapshot); err != nil {
 		return err

@@ -50,6 +50,12 @@ type objectID struct {
 	id   uint32
 }
 
+// ComputeMaxEpoch returns the greatest cluster epoch that still leaves an epoch's share of identity IDs.
+func (s *Snapshot) ComputeMaxEpoch() uint64 {
+	shareCount := uint64(math.MaxUint32-s.lastIDs[apiv1.Kind_KIND_IDENTITY]) / identityIDsPerEpoch
+	return s.index>>epochShift + max(shareCount, 1) - 1
+}
+
 // advance returns a copy of s at index.
 func (s *Snapshot) advance(index uint64) *Snapshot {
 	next := *s

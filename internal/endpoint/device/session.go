@@ -287,6 +287,8 @@ func (s *session) finishLogin(m *Machine, now clock.Instant, reply *wirev1.Login
 	if s.step == loginAwaitsReply && isDenial(err) && !m.hasToken() {
 		s.token = ""
 	}
+	// The source gets one chance to replace a refused ID token.
+	mayReplaceIDToken := s.idToken != "" && errors.Is(err, apierror.Unauthenticated) && !errors.Is(s.retry.err, apierror.Unauthenticated)
 	s.step = loginIdle
 	s.idToken = ""
 	s.refusers = nil
@@ -296,6 +298,9 @@ func (s *session) finishLogin(m *Machine, now clock.Instant, reply *wirev1.Login
 	}
 	m.invalidateListeners(now)
 	m.output.ReportLogin(m.config.Clock.Now().Sub(s.startedAt), reply, err)
+	if mayReplaceIDToken {
+		return
+	}
 	if err != nil && !m.hasResumptionToken() {
 		m.failCalls(now, err)
 	} else if err != nil && !m.hasToken() {

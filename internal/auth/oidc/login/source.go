@@ -21,6 +21,8 @@ const (
 	refreshRetryDelay = 5 * time.Second
 	// validTokenWait is how long after its start a refresh delays callers whose ID token is still valid.
 	validTokenWait = 2 * time.Second
+	// refusalInterval is the least time between the refreshes that refusals cause, because the next token may be refused too.
+	refusalInterval = time.Minute
 )
 
 // Source supplies the ID token of one identity file, and refreshes it. It is safe
@@ -35,6 +37,9 @@ type Source struct {
 	unsaved *Tokens
 	// latest is nil before the first refresh.
 	latest *refresh
+	// refusedIDToken is due for a refresh at any age. refusedAt is when it was set.
+	refusedIDToken string
+	refusedAt      time.Time
 }
 
 // refresh is one attempt to replace the tokens.
@@ -72,7 +77,7 @@ func (s *Source) ReadIDToken(ctx context.Context) (string, error) {
 	} else if err != nil {
 		return "", newLoginRequired(err)
 	}
-	if !tokens.isRefreshDue(readWallClock()) {
+	if !s.isRefreshDue(tokens) {
 		return tokens.IDToken, nil
 	}
 	current := s.startRefresh(ctx)
@@ -94,6 +99,21 @@ func (s *Source) ReadIDToken(ctx context.Context) (string, error) {
 		return tokens.IDToken, nil
 	}
 	return "", newLoginRequired(fmt.Errorf("the ID token has expired: %w", err))
+}
+
+// ReportRefusal makes the next ReadIDToken refresh idToken, which a controller has refused. The provider may have withdrawn its signing key.
+func (s *Source) ReportRefusal(idToken string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if time.Since(s.refusedAt) >= refusalInterval {
+		s.refusedIDToken, s.refusedAt = idToken, time.Now()
+	}
+}
+
+func (s *Source) isRefreshDue(tokens *Tokens) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return tokens.IDToken == s.refusedIDToken && tokens.RefreshToken != "" || tokens.isRefreshDue(readWallClock())
 }
 
 // Wait returns once the provider has answered any refresh that it may have
@@ -174,7 +194,7 @@ func (s *Source) refreshTokens(ctx context.Context) (*Tokens, error) {
 	defer unlock()
 	// Another process may have refreshed them.
 	tokens, err := s.loadNewest()
-	if err != nil || !tokens.isRefreshDue(readWallClock()) {
+	if err != nil || !s.isRefreshDue(tokens) {
 		return tokens, err
 	}
 	if tokens.RefreshToken == "" {
