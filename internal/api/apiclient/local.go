@@ -21,7 +21,7 @@ func (n localNetwork) Dial(ctx context.Context, _ string) (net.Conn, error) {
 }
 
 // OpenLocal returns a client of the running controller that owns dataDirectory. It
-// has no credentials, can only read, and works however old the controller's state is.
+// has no credentials, writes only an admin's enrollment token, and reads however old the controller's state is.
 func OpenLocal(dataDirectory string) (*Client, error) {
 	network := localNetwork{dataDirectory: dataDirectory}
 	c, err := newClient([]string{localAddress}, nil, Options{Network: network})
