@@ -48,6 +48,8 @@ type dial struct {
 	// excluded holds the listeners that have failed this dial. awaitsOffer says that they all have, or that the ingress must answer first.
 	excluded    []uint64
 	awaitsOffer bool
+	// hasRenewedOffer says that every offered listener has refused the dial, which then tries only those of one more offer.
+	hasRenewedOffer bool
 	// denialCount counts the denials that a new token or offer might cure, and timeoutCount the unanswered opens.
 	denialCount, timeoutCount int
 	// err is the last failure, and isRefused says that it is a listener's refusal.
@@ -127,7 +129,7 @@ func (d *dial) cancel(now clock.Instant, cause error) {
 		d.isCanceled = true
 		d.channel.stream.Fail(now, m.joinLastError(cause, d.err))
 	} else if !d.hasEnded() {
-		d.finish(nil, m.joinLastError(cause, cmp.Or(t.retry.err, d.err)))
+		d.finish(nil, m.joinLastError(cause, cmp.Or(t.resolveErr, d.err, t.retry.err)))
 		t.waiting = slices.DeleteFunc(t.waiting, (*dial).hasEnded)
 		// A resolve past the ingress's cache makes a controller log that no listener was reachable.
 		if now >= t.nextReportAt && m.canOpen() && t.hasOnlyUnreachable() {
@@ -151,6 +153,8 @@ func (d *dial) failIfFinal(now clock.Instant, err error) {
 	m := d.target.machine
 	d.heldErr = nil
 	switch {
+	case d.hasRenewedOffer && d.isRefused && !isDenial(err) && !m.isClosed:
+		d.finish(nil, d.err)
 	case !isFinal(err, now.Sub(d.startedAt)):
 	case isConclusive(err) && (d.target.search.round != nil || m.selection.isSeekingController(now)) && !m.pollDeadline(now, d.startedAt.Add(maxConclusiveDelay)):
 		d.heldErr = err
@@ -190,8 +194,14 @@ func (d *dial) handleExhaustion(now clock.Instant) bool {
 	t := d.target
 	// A refused token says nothing about the listener, and the dial is repeated with another.
 	if d.FailsOnRefusal && d.isRefused && !isProofRefusal(d.err) {
-		d.finish(nil, d.err)
-		return true
+		if d.hasRenewedOffer {
+			d.finish(nil, d.err)
+			return true
+		}
+		// The offer, and the ingress's cache, may lack a listener that has started since.
+		d.hasRenewedOffer, d.awaitsOffer = true, true
+		t.resolve(now, now.Sub(t.cacheSkippedAt) >= minOfferAge || t.cacheSkippedAt == 0)
+		return false
 	}
 	if t.hasOnlyUnreachable() {
 		d.err = apierror.New(apierror.Unavailable, "no host of service %q answers", t.name)

@@ -34,8 +34,8 @@ type target struct {
 	reachability *wirev1.Reachability
 	// useCount counts the dials since then. It is negative if there has been none since the last login.
 	useCount int
-	// resolvedAt is when the last resolve was sent.
-	resolvedAt clock.Instant
+	// resolvedAt is when the last resolve was sent, and cacheSkippedAt the last that skipped the ingress's cache.
+	resolvedAt, cacheSkippedAt clock.Instant
 	// nextReportAt is the earliest time of the next resolve that reports a failed dial.
 	nextReportAt clock.Instant
 	// grant lasts until the next token.
@@ -173,6 +173,9 @@ func (t *target) resolve(now clock.Instant, skipsCache bool) {
 	serial := m.session.serial
 	t.resolvedAt = now
 	t.skipsCache = false
+	if skipsCache {
+		t.cacheSkippedAt = now
+	}
 	ingress.sendResolve(now, &t.retry, &wirev1.Resolve{Service: t.name, SkipCache: skipsCache}, func(now clock.Instant, offer *wirev1.Offer, err error) {
 		t.applyOffer(now, offer, err)
 		if err == nil && skipsCache && !t.isAuthorized() {
@@ -226,7 +229,7 @@ func (t *target) applyOffer(now clock.Instant, offer *wirev1.Offer, err error) {
 	t.setReachability(now, offer.GetReachability(), false)
 	for _, d := range t.waiting {
 		// A dial tries the same listeners again only if none is new.
-		if d.awaitsOffer && !slices.ContainsFunc(offered, func(l *offeredListener) bool { return l.Weight > 0 && !slices.Contains(d.excluded, l.Binding) }) {
+		if d.awaitsOffer && (!d.hasRenewedOffer || !d.isRefused) && !slices.ContainsFunc(offered, func(l *offeredListener) bool { return l.Weight > 0 && !slices.Contains(d.excluded, l.Binding) }) {
 			d.excluded = nil
 		}
 		d.awaitsOffer = false

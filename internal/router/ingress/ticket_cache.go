@@ -43,7 +43,7 @@ type service struct {
 	// presenceDigest is from the last answer. announcedDigest is the last that a controller announced, at announcedAt.
 	presenceDigest, announcedDigest uint64
 	announcedAt                     clock.Instant
-	// isOutdated says that a listener was announced which the ticket lacks. It is refreshed while it is in use.
+	// isOutdated says that a listener was announced which the ticket lacks. It is refreshed from the next heartbeat on if it is in use, and otherwise from the next sweep.
 	isOutdated bool
 	// isIncomplete says that the last answer's controller does not hear an egress of some listener.
 	isIncomplete bool
@@ -299,7 +299,7 @@ func (c *ticketCache) sweep(now clock.Instant) {
 			c.byID.Delete(cached.id)
 			c.pool.Unsubscribe(cached.id)
 			c.refreshes.Remove(cached)
-		} else if cached.announcedAt != 0 && now.Sub(cached.announcedAt) < protocol.AuditInterval && cached.isImprovable() {
+		} else if cached.isOutdated && cached.expiryMs != 0 || cached.announcedAt != 0 && now.Sub(cached.announcedAt) < protocol.AuditInterval && cached.isImprovable() {
 			c.refreshes.AddOptional(cached)
 		}
 	}

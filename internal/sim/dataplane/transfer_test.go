@@ -34,8 +34,9 @@ type pattern struct {
 	isKeptOpen bool
 	// clientPeriod and hostPeriod are the times between further writes, or 0.
 	clientPeriod, hostPeriod time.Duration
-	// onlyRoute is as in device.DialRequest.
-	onlyRoute *protocol.Route
+	// onlyRoute and failsOnRefusal are as in device.DialRequest.
+	onlyRoute      *protocol.Route
+	failsOnRefusal bool
 }
 
 // transfer is one dial, and the streams that it creates.
@@ -118,7 +119,7 @@ func (d *device) dial(service string, shape pattern) *transfer {
 	d.runStep(func(now clock.Instant) {
 		request := dialmachine.DialRequest{
 			Service: service, Network: endpoint.NetworkTCP, Destination: strconv.Itoa(t.number), EarlyData: t.generatePayload(true, 0, shape.earlySize),
-			OnlyRoute: shape.onlyRoute,
+			OnlyRoute: shape.onlyRoute, FailsOnRefusal: shape.failsOnRefusal,
 		}
 		t.cancel = d.machine.Dial(now, request, t.finishDial)
 		d.runAfter(dialTimeout, func(now clock.Instant) { t.cancel(now, context.DeadlineExceeded) })
