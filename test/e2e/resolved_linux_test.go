@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"maps"
+	"net"
 	"os"
 	"os/exec"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/godbus/dbus/v5"
+	"github.com/miekg/dns"
 )
 
 const busConfig = `<busconfig><type>system</type><listen>unix:path=/run/bus</listen>
@@ -98,21 +100,98 @@ func TestTunnelFollowsResolvedThatStartsLateAndForgets(t *testing.T) {
 	}
 	requireNames()
 
+	resolved := s.startMockResolved(nil)
+	for range 2 {
+		resolved.reset(t)
+		resolved.waitForSettings(t)
+	}
+	requireNames()
+}
+
+func (s *site) startMockResolved(managerProperties map[string]dbus.Variant) *mockResolved {
+	t := s.t
 	startProcess(t, s.resolvePath("logs/bus.log"), "dbus-daemon", "--nofork", "--config-file="+s.writeFile("bus.conf", busConfig))
 	var bus *dbus.Conn
 	waitUntil(t, convergenceTimeout, "the bus listens", func() (err error) {
 		bus, err = dbus.ConnectSystemBus()
 		return err
 	})
-	defer bus.Close()
+	t.Cleanup(func() { bus.Close() })
 	resolved := &mockResolved{properties: map[string]dbus.Variant{}}
 	requireNoError(t, bus.Export(resolved, "/org/freedesktop/resolve1", "org.freedesktop.resolve1.Manager"))
 	requireNoError(t, bus.Export(resolved, "/link", "org.freedesktop.DBus.Properties"))
+	requireNoError(t, bus.Export(&mockResolved{properties: managerProperties}, "/org/freedesktop/resolve1", "org.freedesktop.DBus.Properties"))
 	_, err := bus.RequestName("org.freedesktop.resolve1", 0)
 	requireNoError(t, err)
-	for range 2 {
-		resolved.reset(t)
-		resolved.waitForSettings(t)
+	return resolved
+}
+
+func TestUncoveredNameBelowRoutingDomainKeepsItsLinksServer(t *testing.T) {
+	if _, err := exec.LookPath("dbus-daemon"); err != nil {
+		t.Skip("dbus-daemon is missing")
 	}
-	requireNames()
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startResolvedSite(t)
+	t.Setenv("DBUS_SYSTEM_BUS_ADDRESS", "unix:path=/run/bus")
+	serveDNS(t, s.laptop.listenPacket("127.0.0.8:53"), "198.51.100.8")
+	s.startMockResolved(map[string]dbus.Variant{
+		"DNS": dbus.MakeVariant([]struct {
+			LinkIndex, Family int32
+			Address           []byte
+		}{{1, 2, []byte{127, 0, 0, 8}}}),
+		"Domains": dbus.MakeVariant([]struct {
+			LinkIndex     int32
+			Name          string
+			IsRoutingOnly bool
+		}{{1, "corp.example", true}}),
+	})
+	s.startTunnel("tunnel")
+	waitForAnswer(t, route{s.laptop, "", "198.18.0.2"}, "db.wms.corp.example.", "198.51.100.8")
+	waitForAnswer(t, route{s.laptop, "", "127.0.0.8"}, "wms.corp.example.", "198.1")
+}
+
+// startResolvedSite gives the laptop the files of systemd-resolved, whose upstream server also answers over TCP.
+func startResolvedSite(t *testing.T) *site {
+	s := startSite(t)
+	requireNoError(t, os.WriteFile(s.laptop.resolvConfPath, []byte("nameserver 127.0.0.53\n"), 0))
+	new(mockResolved).reset(t)
+	listener, err := net.Listen("tcp", "10.99.1.1:53")
+	requireNoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	go func() { _ = dns.ActivateAndServe(listener, nil, newDNSHandler("192.0.2.80")) }()
+	return s
+}
+
+func TestUpstreamQueriesOfResolvedFailClosed(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startResolvedSite(t)
+	// The test sends the queries that systemd-resolved would. An empty prefix means no answer.
+	requireAnswers := func(stage, network, server, coveredPrefix string) {
+		t.Helper()
+		for name, expected := range map[string]string{
+			"wms.corp.example.": coveredPrefix, "a.site12.example.": coveredPrefix, "Label-3.Hall.SITE12.example.": coveredPrefix,
+			"www.example.": "192.0.2.80", "site12.example.": "192.0.2.80", "a.wms.corp.example.": "192.0.2.80",
+		} {
+			conn, err := route{s.laptop, "", server}.dial(network, "53")
+			requireNoError(t, err)
+			if ip, err := exchangeQuery(conn, name); !strings.HasPrefix(ip, expected) || expected == "" && err == nil {
+				t.Errorf("%s: %s over %s has address=%q error=%v, expected prefix=%q", stage, name, network, ip, err, expected)
+			}
+		}
+	}
+	tunnel := s.startTunnel("tunnel")
+	requireAnswers("running", "udp", "10.99.1.1", "198.1")
+	requireAnswers("running", "tcp", "10.99.1.1", "198.1")
+	tunnel.Stop()
+	requireAnswers("stopped", "udp", "10.99.1.1", "")
+	for _, setting := range []string{"1", "0"} {
+		s.laptop.require("echo " + setting + " > /proc/sys/net/ipv4/tcp_timestamps")
+		requireAnswers("stopped, with tcp_timestamps="+setting, "tcp", "10.99.1.1", "")
+	}
+	serveDNS(t, s.laptop.listenPacket("127.0.0.2:53"), "192.0.2.80")
+	requireAnswers("stopped, with a new server", "udp", "127.0.0.2", "")
 }

@@ -69,18 +69,21 @@ func startSite(t *testing.T) *site {
 // serveDNS answers every query for an address with ip, and the name server's own name with its address.
 func serveDNS(t *testing.T, socket net.PacketConn, ip string) {
 	t.Cleanup(func() { socket.Close() })
-	server := &dns.Server{PacketConn: socket, Handler: dns.HandlerFunc(func(writer dns.ResponseWriter, query *dns.Msg) {
+	go func() { _ = dns.ActivateAndServe(nil, socket, newDNSHandler(ip)) }()
+}
+
+func newDNSHandler(ip string) dns.HandlerFunc {
+	return func(writer dns.ResponseWriter, query *dns.Msg) {
 		reply, question := new(dns.Msg).SetReply(query), query.Question[0]
 		record := &dns.A{Hdr: dns.RR_Header{Name: question.Name, Rrtype: dns.TypeA, Class: dns.ClassINET}, A: net.ParseIP(ip)}
 		if strings.HasPrefix(question.Name, "dns.") {
-			record.A = socket.LocalAddr().(*net.UDPAddr).IP
+			record.A = writer.LocalAddr().(*net.UDPAddr).IP
 		}
 		if question.Qtype == dns.TypeA {
 			reply.Answer = []dns.RR{record}
 		}
 		_ = writer.WriteMsg(reply)
-	})}
-	go func() { _ = server.ActivateAndServe() }()
+	}
 }
 
 // startPrinter takes one job at a time on port 9100. Port 9101 is a printer that is switched off.

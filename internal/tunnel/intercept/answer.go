@@ -99,12 +99,12 @@ func parseReverseName(name string) netip.Addr {
 
 // rewriteReply returns nil unless a name server's reply says something about a covered name that would bypass the tunnel:
 // its address as the target of a CNAME, SRV or MX record, an alias for it, or that it does not exist.
-func (t *Tunnel) rewriteReply(client netip.Addr, query *dns.Msg, encoded []byte) *dns.Msg {
+func (t *Tunnel) rewriteReply(client netip.Addr, encoded []byte) *dns.Msg {
 	reply := new(dns.Msg)
-	if query.Opcode != dns.OpcodeQuery || len(query.Question) != 1 || reply.Unpack(encoded) != nil {
+	if reply.Unpack(encoded) != nil || reply.Opcode != dns.OpcodeQuery || len(reply.Question) != 1 || isZoneTransfer(reply) {
 		return nil
 	}
-	question := query.Question[0]
+	question := reply.Question[0]
 	if name := t.exclusions.FindName(foldName(question.Name)); name != "" {
 		// Another program, such as `holdfast login`, is about to connect there.
 		t.excludeAnswer(name, listAddresses(reply.Answer))
@@ -157,6 +157,10 @@ func (t *Tunnel) rewriteAnswer(client netip.Addr, question dns.Question, reply *
 	}
 	reply.Answer, reply.Ns, reply.Rcode = chain, nil, dns.RcodeSuccess
 	return true
+}
+
+func isZoneTransfer(message *dns.Msg) bool {
+	return len(message.Question) == 1 && (message.Question[0].Qtype == dns.TypeAXFR || message.Question[0].Qtype == dns.TypeIXFR)
 }
 
 func findAlias(records []dns.RR, owner string) *dns.CNAME {

@@ -42,8 +42,10 @@ type dnsFlowFilter []redirect
 
 // MatchConntrackFlow implements netlink.CustomConntrackFilter.
 func (f dnsFlowFilter) MatchConntrackFlow(flow *netlink.ConntrackFlow) bool {
-	isDestination := func(entry redirect) bool { return flow.Forward.DstIP.Equal(entry.server.Addr().AsSlice()) }
-	return flow.Forward.Protocol == unix.IPPROTO_UDP && flow.Forward.DstPort == dnsPort && (flow.Mark&redirectedMark != 0 || slices.ContainsFunc(f, isDestination))
+	isDestination := func(entry redirect) bool {
+		return flow.Forward.DstIP.Equal(entry.server.Addr().AsSlice()) && flow.Forward.DstPort == entry.server.Port()
+	}
+	return flow.Forward.Protocol == unix.IPPROTO_UDP && (flow.Mark&redirectedMark != 0 || slices.ContainsFunc(f, isDestination))
 }
 
 // deleteUDPFlow precedes and follows a forwarded query. Otherwise the query could be

@@ -1,14 +1,12 @@
 package intercept
 
 import (
-	"context"
-	"errors"
+	"cmp"
 	"fmt"
 	"io"
 	"net"
 	"net/netip"
 	"slices"
-	"sync"
 
 	"github.com/miekg/dns"
 
@@ -27,8 +25,8 @@ const (
 // It answers for covered names, and forwards the others to that server alone, so a server that asks another causes no loop.
 type redirect struct {
 	server netip.AddrPort
-	// localPort serves this machine, at each of its addresses: a socket that is bound to an interface cannot reach loopback.
-	localPort uint16
+	// localUDPPort and localTCPPort, unless 0, serve this machine, at each of its addresses: a socket that is bound to an interface cannot reach loopback.
+	localUDPPort, localTCPPort uint16
 	// forwardedTarget, if valid, serves the packets that this machine forwards.
 	forwardedTarget netip.AddrPort
 }
@@ -38,25 +36,29 @@ type dnsService struct {
 	tunnel               *Tunnel
 	stack                *packetStack
 	queries, connections *tunnel.TaskTable
-	// listeners holds the sockets for each redirect, and for the zero value those of the tunnel's own addresses.
-	listeners map[redirect][]io.Closer
+	// listeners holds the sockets for each redirected server, and for the zero value those of the tunnel's own addresses.
+	listeners map[netip.AddrPort][]io.Closer
+	redirects map[netip.AddrPort]redirect
 }
 
 // startDNS serves DNS over UDP and TCP, inside the device and at options.DNSListen.
 func startDNS(t *Tunnel, stack *packetStack) (*dnsService, error) {
 	s := &dnsService{
 		tunnel: t, stack: stack, queries: tunnel.NewTaskTable(maxForwardedQueries), connections: tunnel.NewTaskTable(maxDNSConnections),
-		listeners: map[redirect][]io.Closer{},
+		listeners: map[netip.AddrPort][]io.Closer{}, redirects: map[netip.AddrPort]redirect{},
 	}
 	if err := stack.AddAddress(t.options.getDNSAddress()); err != nil {
 		return nil, err
 	}
 	inside := netip.AddrPortFrom(t.options.getDNSAddress(), dnsPort)
-	err := errors.Join(s.servePackets(stack.ListenUDP(inside)), s.serveStreams(stack.ListenTCP(inside)))
-	if listen := t.options.DNSListen; err == nil && listen.IsValid() {
-		if err = s.servePackets(net.ListenPacket(address.UDP, listen.String())); err == nil {
-			err = s.serveStreams(net.Listen(address.TCP, listen.String()))
-		}
+	serve := func(listenUDP func() (net.PacketConn, error), listenTCP func() (net.Listener, error)) error {
+		_, udpError := s.servePackets(netip.AddrPort{}, listenUDP)
+		_, tcpError := s.serveStreams(netip.AddrPort{}, listenTCP)
+		return cmp.Or(udpError, tcpError)
+	}
+	err := serve(func() (net.PacketConn, error) { return stack.ListenUDP(inside) }, func() (net.Listener, error) { return stack.ListenTCP(inside) })
+	if listen := t.options.DNSListen.String(); err == nil && t.options.DNSListen.IsValid() {
+		err = serve(func() (net.PacketConn, error) { return net.ListenPacket(address.UDP, listen) }, func() (net.Listener, error) { return net.Listen(address.TCP, listen) })
 	}
 	if err != nil {
 		s.Close()
@@ -65,117 +67,136 @@ func startDNS(t *Tunnel, stack *packetStack) (*dnsService, error) {
 	return s, nil
 }
 
-func (s *dnsService) servePackets(socket net.PacketConn, listenError error) error {
-	if listenError == nil {
-		s.serve(redirect{}, socket, &dns.Server{PacketConn: socket})
+// servePackets serves the queries for server at a new socket, and returns its address.
+func (s *dnsService) servePackets(server netip.AddrPort, listen func() (net.PacketConn, error)) (netip.AddrPort, error) {
+	socket, err := listen()
+	if err != nil {
+		return netip.AddrPort{}, err
 	}
-	return listenError
+	s.listeners[server] = append(s.listeners[server], socket)
+	go s.answerPackets(socket, server)
+	return toClientAddress(socket.LocalAddr()), nil
 }
 
-func (s *dnsService) serveStreams(listener net.Listener, listenError error) error {
-	if listenError == nil {
-		s.serve(redirect{}, listener, &dns.Server{Listener: boundedListener{listener, s.connections}})
+// serveStreams is servePackets for TCP.
+func (s *dnsService) serveStreams(server netip.AddrPort, listen func() (net.Listener, error)) (netip.AddrPort, error) {
+	listener, err := listen()
+	if err != nil {
+		return netip.AddrPort{}, err
 	}
-	return listenError
-}
-
-// serve runs server until socket is closed.
-func (s *dnsService) serve(key redirect, socket io.Closer, server *dns.Server) {
-	s.listeners[key] = append(s.listeners[key], socket)
-	server.UDPSize = dns.DefaultMsgSize
-	server.Handler = dns.HandlerFunc(func(writer dns.ResponseWriter, query *dns.Msg) { s.handleQuery(writer, query, key.server) })
-	// The default refuses dynamic updates and queries with further records, which are the name server's to judge.
-	server.MsgAcceptFunc = func(header dns.Header) dns.MsgAcceptAction {
-		if action := dns.DefaultMsgAcceptFunc(header); action == dns.MsgIgnore {
-			return action
-		}
-		return dns.MsgAccept
-	}
-	go func() { _ = server.ActivateAndServe() }()
+	s.listeners[server] = append(s.listeners[server], listener)
+	go s.answerStreams(listener, server)
+	return toClientAddress(listener.Addr()), nil
 }
 
 // ListenFor is resolverSettings.listenFor.
-func (s *dnsService) ListenFor(servers []netip.AddrPort) ([]redirect, error) {
-	existing := map[netip.AddrPort]redirect{}
-	for key := range s.listeners {
-		if slices.Contains(servers, key.server) {
-			existing[key.server] = key
-		} else if key.server.IsValid() {
-			s.closeListeners(key)
+func (s *dnsService) ListenFor(servers []netip.AddrPort) (redirects []redirect, err error) {
+	for server := range s.redirects {
+		if !slices.Contains(servers, server) {
+			s.closeListeners(server)
 		}
 	}
-	var redirects []redirect
 	for _, server := range servers {
-		if _, found := existing[server]; !found {
-			key, err := s.startRedirect(server)
-			if err != nil {
+		if _, found := s.redirects[server]; !found {
+			if s.redirects[server], err = s.startRedirect(server); err != nil {
+				s.closeListeners(server)
 				return nil, fmt.Errorf("listen for the queries to server=%s: %w", server, err)
 			}
-			existing[server] = key
 		}
-		redirects = append(redirects, existing[server])
+		redirects = append(redirects, s.redirects[server])
 	}
 	return redirects, nil
 }
 
 func (s *dnsService) startRedirect(server netip.AddrPort) (redirect, error) {
-	local, err := net.ListenUDP(address.UDP, nil)
-	if err != nil {
-		return redirect{}, err
+	var streams, inside netip.AddrPort
+	packets, err := s.servePackets(server, func() (net.PacketConn, error) { return net.ListenPacket(address.UDP, ":0") })
+	// Another port may serve TLS.
+	if err == nil && server.Port() == dnsPort {
+		streams, err = s.serveStreams(server, func() (net.Listener, error) { return net.Listen(address.TCP, ":0") })
 	}
-	key := redirect{server: server, localPort: toClientAddress(local.LocalAddr()).Port()}
-	if server.Addr().Is4() && !server.Addr().IsLoopback() {
-		inside, err := s.stack.ListenUDP(netip.AddrPortFrom(s.tunnel.options.getDNSAddress(), 0))
-		if err != nil {
-			local.Close()
-			return redirect{}, err
-		}
-		key.forwardedTarget = toClientAddress(inside.LocalAddr())
-		s.serve(key, inside, &dns.Server{PacketConn: inside})
+	if err == nil && server.Addr().Is4() && !server.Addr().IsLoopback() {
+		inside, err = s.servePackets(server, func() (net.PacketConn, error) {
+			return s.stack.ListenUDP(netip.AddrPortFrom(s.tunnel.options.getDNSAddress(), 0))
+		})
 	}
-	s.serve(key, local, &dns.Server{PacketConn: local})
-	return key, nil
+	return redirect{server, packets.Port(), streams.Port(), inside}, err
 }
 
-func (s *dnsService) closeListeners(key redirect) {
-	for _, socket := range s.listeners[key] {
+func (s *dnsService) closeListeners(server netip.AddrPort) {
+	for _, socket := range s.listeners[server] {
 		socket.Close()
 	}
-	delete(s.listeners, key)
+	delete(s.listeners, server)
+	delete(s.redirects, server)
 }
 
 func (s *dnsService) Close() {
-	for key := range s.listeners {
-		s.closeListeners(key)
+	for server := range s.listeners {
+		s.closeListeners(server)
 	}
 }
 
-// handleQuery forwards to server if that is valid, and otherwise to the system's name servers.
-// A reply that concerns no covered name passes unchanged, and silence stays silence.
-func (s *dnsService) handleQuery(writer dns.ResponseWriter, query *dns.Msg, server netip.AddrPort) {
-	network, client := writer.LocalAddr().Network(), toClientAddress(writer.RemoteAddr()).Addr()
-	reply := s.tunnel.answerLocally(client, query)
-	if reply == nil {
-		servers := []netip.AddrPort{server}
-		if !server.IsValid() {
-			servers = slices.DeleteFunc(slices.Clone(*s.tunnel.nameServers.Load()), s.isOwnAddress)
-		}
-		pending := s.queries.Start(s.stack.ctx, client)
-		encoded := forwardQuery(pending.Context, network, servers, query)
-		pending.Finish()
-		if encoded == nil {
-			return
-		}
-		if reply = s.tunnel.rewriteReply(client, query, encoded); reply == nil {
-			_, _ = writer.Write(encoded)
-			return
-		}
+// dnsQuery is a client's message.
+type dnsQuery struct {
+	// Msg is set by parseQuery.
+	*dns.Msg
+	// encoded is what a name server gets, because a signature covers those bytes.
+	encoded []byte
+	network string
+	client  netip.Addr
+}
+
+// parseQuery returns the tunnel's own reply, which is nil for a message that is no query, or else mustForward.
+func (s *dnsService) parseQuery(query *dnsQuery) (reply []byte, mustForward bool) {
+	query.Msg = new(dns.Msg)
+	switch err := query.Unpack(query.encoded); {
+	case len(query.encoded) < dnsHeaderSize || query.Response:
+		return nil, false
+	case err != nil:
+		return encodeReply(new(dns.Msg).SetRcodeFormatError(query.Msg), dns.MinMsgSize), false
 	}
-	if network == address.UDP {
-		reply.Truncate(getUDPSize(query))
+	if answer := s.tunnel.answerLocally(query.client, query.Msg); answer != nil {
+		return encodeReply(answer, query.getMaxReplySize()), false
 	}
+	return nil, true
+}
+
+// selectServers returns server if that is valid, and otherwise the system's name servers for query.
+func (s *dnsService) selectServers(query dnsQuery, server netip.AddrPort) []netip.AddrPort {
+	if server.IsValid() {
+		return []netip.AddrPort{server}
+	}
+	var name string
+	if len(query.Question) > 0 {
+		name = foldName(query.Question[0].Name)
+	}
+	return slices.DeleteFunc(slices.Clone(s.tunnel.nameServers.Load().selectForwarders(name)), s.isOwnAddress)
+}
+
+// forward returns a reply that concerns no covered name unchanged, and nil for silence.
+func (s *dnsService) forward(query dnsQuery, server netip.AddrPort) []byte {
+	pending := s.queries.Start(s.stack.ctx, query.client)
+	encoded := s.tunnel.nameServers.Load().forwardQuery(pending.Context, s.selectServers(query, server), query)
+	pending.Finish()
+	if reply := s.tunnel.rewriteReply(query.client, encoded); reply != nil {
+		return encodeReply(reply, query.getMaxReplySize())
+	}
+	return encoded
+}
+
+func encodeReply(reply *dns.Msg, maxSize int) []byte {
+	reply.Truncate(maxSize)
 	reply.Compress = true
-	_ = writer.WriteMsg(reply)
+	encoded, _ := reply.Pack()
+	return encoded
+}
+
+func (q dnsQuery) getMaxReplySize() int {
+	if q.network == address.TCP {
+		return dns.MaxMsgSize
+	}
+	return getUDPSize(q.Msg)
 }
 
 func getUDPSize(query *dns.Msg) int {
@@ -209,30 +230,4 @@ func toClientAddress(socketAddress net.Addr) netip.AddrPort {
 	}
 	converted := converter.AddrPort()
 	return netip.AddrPortFrom(converted.Addr().Unmap(), converted.Port())
-}
-
-// boundedListener closes the connections that its table displaces.
-type boundedListener struct {
-	net.Listener
-	connections *tunnel.TaskTable
-}
-
-func (l boundedListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	accepted := l.connections.Start(context.Background(), toClientAddress(conn.RemoteAddr()).Addr())
-	context.AfterFunc(accepted.Context, func() { conn.Close() })
-	return &boundedConn{conn, sync.OnceFunc(accepted.Finish)}, nil
-}
-
-type boundedConn struct {
-	net.Conn
-	finish func()
-}
-
-func (c *boundedConn) Close() error {
-	defer c.finish()
-	return c.Conn.Close()
 }

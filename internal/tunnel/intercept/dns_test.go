@@ -1,7 +1,9 @@
 package intercept
 
 import (
+	"bytes"
 	"fmt"
+	"net"
 	"net/netip"
 	"slices"
 	"strings"
@@ -165,5 +167,39 @@ func TestOneClientCannotDisplaceAnothersNames(t *testing.T) {
 	}
 	if name := table.FindName(idle); name != "idle.example" {
 		t.Errorf("FindName(%s) = %q", idle, name)
+	}
+}
+
+func TestUpdateIsForwardedByteForByte(t *testing.T) {
+	server := mustSucceed(net.ListenPacket("udp", "127.0.0.1:0"))
+	defer server.Close()
+	update := new(dns.Msg).SetUpdate("office.example.")
+	update.Insert([]dns.RR{mustSucceed(dns.NewRR("laptop.office.example. A 192.0.2.1"))})
+	update.Compress = true
+	sent, received := mustSucceed(update.Pack()), make([]byte, dns.MinMsgSize)
+	_, _ = startFixture(t, toClientAddress(server.LocalAddr())).connect("udp", "198.18.0.2:53").Write(sent)
+	_ = server.SetDeadline(time.Now().Add(testTimeout))
+	if size, _, err := server.ReadFrom(received); !bytes.Equal(received[:size], sent) {
+		t.Errorf("the server got %q, %v; expected %q", received[:size], err, sent)
+	}
+}
+
+func TestZoneTransferArrivesWhole(t *testing.T) {
+	const messageCount = 3
+	listener := mustSucceed(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	go func() {
+		_ = dns.ActivateAndServe(listener, nil, dns.HandlerFunc(func(writer dns.ResponseWriter, query *dns.Msg) {
+			for range messageCount {
+				_ = writer.WriteMsg(new(dns.Msg).SetReply(query))
+			}
+		}))
+	}()
+	conn := &dns.Conn{Conn: startFixture(t, toClientAddress(listener.Addr())).connect("tcp", "198.18.0.2:53")}
+	_ = conn.WriteMsg(new(dns.Msg).SetAxfr("office.example."))
+	for index := range messageCount {
+		if _, err := conn.ReadMsg(); err != nil {
+			t.Fatalf("message %d: %v", index, err)
+		}
 	}
 }

@@ -1,9 +1,13 @@
 package intercept
 
 import (
-	"crypto/sha256"
+	"bufio"
 	"fmt"
 	"net/netip"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
@@ -16,7 +20,7 @@ const (
 	replyMark = 1 << (24 + iota)
 	// outboundMark sends a local packet to the tunnel, whatever its source address.
 	outboundMark
-	// forwardedQueryMark exempts the tunnel's own DNS queries from redirection.
+	// forwardedQueryMark identifies a tunnel's own DNS queries. The bits above it hold its rank.
 	forwardedQueryMark
 )
 
@@ -34,28 +38,49 @@ const (
 	// firstEphemeralPort is the start of Linux's default ip_local_port_range.
 	firstEphemeralPort = 32768
 	loopbackIndex      = 1
+	// tablePrefix starts the name of every tunnel's tables.
+	tablePrefix = "holdfast-"
 )
 
 func newFirewallTable(interfaceName string) *nftables.Table {
-	return &nftables.Table{Family: nftables.TableFamilyINet, Name: "holdfast-" + interfaceName}
+	return &nftables.Table{Family: nftables.TableFamilyINet, Name: tablePrefix + interfaceName}
 }
 
-// reconcileFirewall maintains the table that tells replies from other packets for covered addresses, and drops
-// the others unless they leave through a tunnel. It outlives the process. prefixes must be sorted and disjoint.
-func reconcileFirewall(options Options, prefixes []netip.Prefix) error {
-	table, chains := newFirewallTable(options.Interface), buildFirewallChains(options, prefixes)
-	if hasChains(table, chains...) {
-		return nil
-	}
-	var sets []filledSet
-	for _, version := range []ipVersion{ipVersion4, ipVersion6} {
-		set := &nftables.Set{Name: version.getSetName(), KeyType: version.addressType, Interval: true, Constant: true}
-		sets = append(sets, filledSet{set, listIntervals(version, prefixes)})
-	}
-	return replaceTable(table, sets, chains...)
+// firewall builds the table that tells replies from other packets for covered addresses, and drops
+// the others unless they leave through a tunnel. It outlives the process.
+type firewall struct {
+	deviceAddress netip.Addr
+	// prefixes are sorted and disjoint.
+	prefixes []netip.Prefix
+	// serverPorts are the machine's listening TCP ports.
+	serverPorts []uint16
 }
 
-func (v ipVersion) getSetName() string { return "covered_" + v.addressType.Name }
+func (f firewall) String() string { return fmt.Sprint(f.deviceAddress, f.prefixes, f.serverPorts) }
+
+// listServerPorts returns the sorted ports of the listening TCP sockets, which the kernel lists before the others.
+func listServerPorts() (ports []uint16) {
+	const localAddressField, stateField, listenState = 1, 3, "0A"
+	for _, path := range []string{"/proc/self/net/tcp", "/proc/self/net/tcp6"} {
+		file, err := os.Open(path)
+		if err != nil {
+			continue
+		}
+		lines := bufio.NewScanner(file)
+		for lines.Scan(); lines.Scan(); {
+			fields := strings.Fields(lines.Text())
+			if len(fields) <= stateField || fields[stateField] != listenState {
+				break
+			}
+			_, portText, _ := strings.Cut(fields[localAddressField], ":")
+			port, _ := strconv.ParseUint(portText, 16, 16)
+			ports = append(ports, uint16(port))
+		}
+		file.Close()
+	}
+	slices.Sort(ports)
+	return slices.Compact(ports)
+}
 
 func listIntervals(version ipVersion, prefixes []netip.Prefix) (elements []nftables.SetElement) {
 	for _, prefix := range prefixes {
@@ -78,42 +103,49 @@ func getLastAddress(prefix netip.Prefix) netip.Addr {
 	return last
 }
 
-func buildFirewallChains(options Options, prefixes []netip.Prefix) []*ruleChain {
-	const original, reply, tcpFlagsOffset, tcpFlagACK = 0, 1, 13, 0x10
+func (f firewall) build(version string) ([]filledSet, []*ruleChain) {
 	direction, connectionMark, state := loadConntrack(expr.CtKeyDIRECTION), loadConntrack(expr.CtKeyMARK), loadConntrack(expr.CtKeySTATE)
 	isNew := state.hasBits(expr.CtStateBitNEW, expr.CtStateBitNEW)
 	isNotReply, markReply := loadMeta(expr.MetaKeyMARK).hasBits(replyMark, 0), setPacketMark(replyMark, replyMark)
 
-	digest := sha256.Sum256(fmt.Append(nil, options.Range, prefixes))
-	classify := &ruleChain{Chain: nftables.Chain{Name: fmt.Sprintf("classify_%x", digest[:8])}}
+	isUntrackedSegment := slices.Concat(isNew, matchProtocol(unix.IPPROTO_TCP), matchTransportBits(tcpFlagsOffset, tcpFlagACK, tcpFlagACK))
+	serverPorts := filledSet{Set: &nftables.Set{Name: "server_ports_" + version, KeyType: nftables.TypeInetService}}
+	for _, port := range f.serverPorts {
+		serverPorts.elements = append(serverPorts.elements, nftables.SetElement{Key: encodeBigEndian(port)})
+	}
+	sets := []filledSet{serverPorts}
+
+	classify := newChain("classify")
 	classify.addRule(setPacketMark(replyMark|outboundMark, 0))
-	for _, deviceAddress := range []netip.Addr{options.getDeviceAddress(), deviceIPv6Address} {
+	for _, deviceAddress := range []netip.Addr{f.deviceAddress, deviceIPv6Address} {
 		classify.addRule(matchSource(deviceAddress), applyVerdict(expr.VerdictReturn))
 	}
-	classify.addRule(direction.equals(reply), connectionMark.hasBits(reversedMark, 0), markReply)
-	classify.addRule(direction.equals(original), connectionMark.hasBits(reversedMark, reversedMark), markReply)
+	classify.addRule(direction.equals(replyDirection), connectionMark.hasBits(reversedMark, 0), markReply)
+	classify.addRule(direction.equals(originalDirection), connectionMark.hasBits(reversedMark, reversedMark), markReply)
 	// This is neighbor discovery.
 	classify.addRule(matchProtocol(unix.IPPROTO_ICMPV6), state.hasBits(expr.CtStateBitUNTRACKED, expr.CtStateBitUNTRACKED), markReply)
 
-	prerouting := newBaseChain("prerouting", nftables.ChainTypeFilter, nftables.ChainHookPrerouting, classifyPriority)
+	prerouting := newBaseChain("prerouting_"+version, nftables.ChainTypeFilter, nftables.ChainHookPrerouting, classifyPriority)
 	// No connection starts in the tunnel, so conntrack had forgotten this one.
 	prerouting.addRule(matchDevice(expr.MetaKeyIIFGROUP), isNew, setConnectionMark(reversedMark))
-	output := newBaseChain("output", nftables.ChainTypeRoute, nftables.ChainHookOutput, classifyPriority)
-	postrouting := newBaseChain("postrouting", nftables.ChainTypeFilter, nftables.ChainHookPostrouting, classifyPriority)
+	input := newBaseChain("input_"+version, nftables.ChainTypeFilter, nftables.ChainHookInput, classifyPriority)
+	output := newBaseChain("output_"+version, nftables.ChainTypeRoute, nftables.ChainHookOutput, classifyPriority)
+	postrouting := newBaseChain("postrouting_"+version, nftables.ChainTypeFilter, nftables.ChainHookPostrouting, classifyPriority)
 	for _, chain := range []*ruleChain{output, postrouting} {
 		chain.addRule(matchDevice(expr.MetaKeyOIFGROUP), applyVerdict(expr.VerdictAccept))
 		chain.addRule(loadMeta(expr.MetaKeyOIF).equals(encodeNative(loopbackIndex)...), applyVerdict(expr.VerdictAccept))
 	}
-	for _, version := range []ipVersion{ipVersion4, ipVersion6} {
-		isCovered := append(version.loadAddress(version.destinationOffset), &expr.Lookup{SourceRegister: register, SetName: version.getSetName()})
+	for _, family := range []ipVersion{ipVersion4, ipVersion6} {
+		covered := filledSet{&nftables.Set{Name: family.addressType.Name + "_" + version, KeyType: family.addressType, Interval: true}, listIntervals(family, f.prefixes)}
+		sets = append(sets, covered)
+		isCovered := family.loadAddress(family.destinationOffset).isIn(covered)
 		prerouting.addRule(isCovered, jumpTo(classify))
-		// A server's connection that is older than this table, such as the SSH session that starts the tunnel.
-		output.addRule(isCovered, isNew, matchProtocol(unix.IPPROTO_TCP),
-			loadTransportBytes(tcpFlagsOffset, 1).transform([]byte{tcpFlagACK}, []byte{0}).equals(tcpFlagACK),
-			loadTransportBytes(0, 2).compare(expr.CmpOpLt, encodeBigEndian(firstEphemeralPort)), setConnectionMark(reversedMark))
+		// Conntrack takes whoever speaks first for the client of a connection that is older than its entry, such as the SSH session that starts the tunnel.
+		output.addRule(isCovered, isUntrackedSegment, loadTransportBytes(sourcePortOffset, 2).isIn(serverPorts), setConnectionMark(reversedMark))
+		input.addRule(isUntrackedSegment, loadTransportBytes(destinationPortOffset, 2).isNotIn(serverPorts), family.loadAddress(family.sourceOffset).isIn(covered), setConnectionMark(reversedMark))
 		output.addRule(isCovered, jumpTo(classify))
 		output.addRule(isCovered, isNotReply, setPacketMark(outboundMark, outboundMark))
 		postrouting.addRule(isCovered, isNotReply, applyVerdict(expr.VerdictDrop))
 	}
-	return []*ruleChain{classify, prerouting, output, postrouting}
+	return sets, []*ruleChain{classify, prerouting, input, output, postrouting}
 }

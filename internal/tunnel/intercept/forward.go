@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"net"
 	"net/netip"
+	"strings"
 	"syscall"
 	"time"
 
@@ -24,14 +25,40 @@ const (
 	dnsHeaderSize = 12
 )
 
+// nameServers describes the system's name servers. It is immutable.
+type nameServers struct {
+	// forwarders get the queries that are addressed to the tunnel itself. The system uses the others too.
+	forwarders, others []netip.AddrPort
+	// byDomain replaces forwarders for the names in a folded domain. The longest one applies.
+	byDomain map[string][]netip.AddrPort
+	// prepareSocket, if set, precedes the connect to a server.
+	prepareSocket func(server netip.AddrPort, descriptor uintptr)
+}
+
+func (n *nameServers) selectForwarders(name string) []netip.AddrPort {
+	for len(n.byDomain[name]) == 0 {
+		if name == "" {
+			return n.forwarders
+		}
+		_, name, _ = strings.Cut(name, ".")
+	}
+	return n.byDomain[name]
+}
+
+func (n *nameServers) dial(ctx context.Context, network string, server netip.AddrPort) (net.Conn, error) {
+	dialer := net.Dialer{Timeout: forwardTimeout}
+	if n.prepareSocket != nil {
+		dialer.Control = func(_, _ string, socket syscall.RawConn) error {
+			return socket.Control(func(descriptor uintptr) { n.prepareSocket(server, descriptor) })
+		}
+	}
+	return dialer.DialContext(ctx, network, server.String())
+}
+
 // forwardQuery asks servers in order, as the C library would, and returns the first usable reply
 // as it was encoded. It returns nil if a server is still silent when ctx or forwardTimeout ends.
-func forwardQuery(ctx context.Context, network string, servers []netip.AddrPort, query *dns.Msg) []byte {
-	fallback, _ := new(dns.Msg).SetRcode(query, dns.RcodeServerFailure).Pack()
-	encoded, err := query.Pack()
-	if err != nil {
-		return fallback
-	}
+func (n *nameServers) forwardQuery(ctx context.Context, servers []netip.AddrPort, query dnsQuery) []byte {
+	fallback, _ := new(dns.Msg).SetRcode(query.Msg, dns.RcodeServerFailure).Pack()
 	ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
 	defer cancel()
 	type result struct {
@@ -45,7 +72,7 @@ func forwardQuery(ctx context.Context, network string, servers []netip.AddrPort,
 	askNext := func() {
 		if serverIndex := askedCount; serverIndex < len(servers) && preferenceEnd == nil {
 			go func() {
-				results <- result{serverIndex, exchangeQuery(ctx, network, servers[serverIndex], encoded, getUDPSize(query))}
+				results <- result{serverIndex, n.exchangeQuery(ctx, servers[serverIndex], query)}
 			}()
 			askedCount++
 			pendingCount++
@@ -83,26 +110,25 @@ func forwardQuery(ctx context.Context, network string, servers []netip.AddrPort,
 }
 
 // exchangeQuery returns nil if server gives no reply before ctx ends. A reply has at least a header.
-func exchangeQuery(ctx context.Context, network string, server netip.AddrPort, query []byte, udpSize int) []byte {
-	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error { return socket.Control(markForwardedQuery) }}
-	socket, err := dialer.DialContext(ctx, network, server.String())
+func (n *nameServers) exchangeQuery(ctx context.Context, server netip.AddrPort, query dnsQuery) []byte {
+	socket, err := n.dial(ctx, query.network, server)
 	if err != nil {
 		return nil
 	}
 	defer socket.Close()
 	defer context.AfterFunc(ctx, func() { _ = socket.SetDeadline(time.Now()) })()
 	conn := &dns.Conn{Conn: socket}
-	if network == address.UDP {
+	if query.network == address.UDP {
 		local := toClientAddress(socket.LocalAddr())
 		deleteUDPFlow(local, server)
 		defer deleteUDPFlow(local, server)
 		// Some servers exceed the size that the query allows.
-		conn.UDPSize = uint16(max(udpSize, dns.DefaultMsgSize))
+		conn.UDPSize = uint16(max(getUDPSize(query.Msg), dns.DefaultMsgSize))
 	}
-	_, err = conn.Write(query)
+	_, err = conn.Write(query.encoded)
 	for err == nil {
 		var reply []byte
-		if reply, err = conn.ReadMsgHeader(nil); len(reply) >= dnsHeaderSize && binary.BigEndian.Uint16(reply) == binary.BigEndian.Uint16(query) {
+		if reply, err = conn.ReadMsgHeader(nil); len(reply) >= dnsHeaderSize && binary.BigEndian.Uint16(reply) == query.Id {
 			return reply
 		}
 	}

@@ -102,8 +102,8 @@ type system interface {
 	SetResolver(settings resolverSettings) error
 	// FilterNames keeps the queries for the addresses of names from the name servers, also once the device has gone.
 	FilterNames(names coveredNames) error
-	// ListNameServers returns the servers to forward queries to, and the others that the system uses.
-	ListNameServers() (forwarders, others []netip.AddrPort)
+	// ListNameServers must precede SetResolver and FilterNames, which use what it has read.
+	ListNameServers() nameServers
 	// ListSearchDomains returns the folded domains that the resolver appends to a name.
 	ListSearchDomains() []string
 	// WatchChanges returns a channel that receives a value when something that the other methods read or set may have changed.
@@ -128,8 +128,8 @@ type Tunnel struct {
 	orphans []tunnel.FlowKey
 	// table is nil until there are saved or current services.
 	table atomic.Pointer[address.Table]
-	// nameServers holds the last forwarders of system.ListNameServers.
-	nameServers atomic.Pointer[[]netip.AddrPort]
+	// nameServers holds the last result of system.ListNameServers.
+	nameServers atomic.Pointer[nameServers]
 	exclusions  *exclusions
 	// hasResolvedNames is set after the first resolveExcludedNames.
 	hasResolvedNames atomic.Bool
@@ -332,11 +332,11 @@ func (t *Tunnel) reconcileRoutes() {
 	if t.system == nil {
 		return
 	}
-	forwarders, others := t.system.ListNameServers()
-	t.nameServers.Store(&forwarders)
+	servers := t.system.ListNameServers()
+	t.nameServers.Store(&servers)
 	t.exclusions.SetSearchDomains(t.system.ListSearchDomains())
 	excluded := t.exclusions.ListAddresses()
-	for _, server := range slices.Concat(forwarders, others) {
+	for _, server := range slices.Concat(servers.forwarders, servers.others) {
 		excluded = append(excluded, server.Addr())
 	}
 	localSubnets, err := t.system.ListLocalSubnets()

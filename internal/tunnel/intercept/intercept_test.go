@@ -52,8 +52,8 @@ func (s *fakeSystem) ListRoutes() ([]netip.Prefix, error)     { return s.routes,
 func (*fakeSystem) SetResolver(resolverSettings) error        { return nil }
 func (*fakeSystem) FilterNames(coveredNames) error            { return nil }
 func (*fakeSystem) WatchChanges() <-chan struct{}             { return nil }
-func (s *fakeSystem) ListNameServers() (forwarders, others []netip.AddrPort) {
-	return s.nameServers, nil
+func (s *fakeSystem) ListNameServers() nameServers {
+	return nameServers{forwarders: s.nameServers}
 }
 func (*fakeSystem) ListConnections() []tunnel.FlowKey { return nil }
 func (*fakeSystem) ListSearchDomains() []string       { return []string{"site.example"} }

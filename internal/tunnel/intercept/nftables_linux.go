@@ -15,7 +15,13 @@ import (
 // statement is a match or an action of an nftables rule. Each uses the register afresh.
 type statement []expr.Any
 
-const register = unix.NFT_REG_1
+const (
+	register = unix.NFT_REG_1
+
+	sourcePortOffset, destinationPortOffset, tcpFlagsOffset = 0, 2, 13
+	tcpFlagSYN, tcpFlagACK                                  = 0x02, 0x10
+	originalDirection, replyDirection                       = 0, 1
+)
 
 // ipVersion describes an address family to nftables.
 type ipVersion struct {
@@ -53,18 +59,18 @@ func matchDestination(ip netip.Addr) statement {
 
 func matchProtocol(protocol byte) statement { return loadMeta(expr.MetaKeyL4PROTO).equals(protocol) }
 
-func matchUDPPort(destination uint16) statement {
-	const destinationPortOffset = 2
-	return append(matchProtocol(unix.IPPROTO_UDP), loadTransportBytes(destinationPortOffset, 2).equals(encodeBigEndian(destination)...)...)
+func matchPort(protocol byte, destination uint16) statement {
+	return append(matchProtocol(protocol), loadTransportBytes(destinationPortOffset, 2).equals(encodeBigEndian(destination)...)...)
+}
+
+// matchTransportBits matches a byte for which value&mask == expected.
+func matchTransportBits(offset uint32, mask, expected byte) statement {
+	return loadTransportBytes(offset, 1).transform([]byte{mask}, []byte{0}).equals(expected)
 }
 
 // matchDevice matches any tunnel's device. key selects the input or the output interface's group.
 func matchDevice(key expr.MetaKey) statement {
 	return loadMeta(key).equals(encodeNative(deviceGroup)...)
-}
-
-func matchForwardedQuery() statement {
-	return loadMeta(expr.MetaKeyMARK).hasBits(forwardedQueryMark, forwardedQueryMark)
 }
 
 func jumpTo(chain *ruleChain) statement {
@@ -86,6 +92,14 @@ func (s statement) compare(operator expr.CmpOp, value []byte) statement {
 }
 
 func (s statement) equals(value ...byte) statement { return s.compare(expr.CmpOpEq, value) }
+
+func (s statement) isIn(set filledSet) statement {
+	return append(slices.Clip(s), &expr.Lookup{SourceRegister: register, SetName: set.Name})
+}
+
+func (s statement) isNotIn(set filledSet) statement {
+	return append(slices.Clip(s), &expr.Lookup{SourceRegister: register, SetName: set.Name, Invert: true})
+}
 
 // transform replaces the loaded value by value&mask ^ xor.
 func (s statement) transform(mask, xor []byte) statement {
@@ -120,6 +134,8 @@ type ruleChain struct {
 	rules []statement
 }
 
+func newChain(name string) *ruleChain { return &ruleChain{Chain: nftables.Chain{Name: name}} }
+
 func newBaseChain(name string, chainType nftables.ChainType, hook *nftables.ChainHook, priority nftables.ChainPriority) *ruleChain {
 	return &ruleChain{Chain: nftables.Chain{Name: name, Type: chainType, Hooknum: hook, Priority: &priority}}
 }
@@ -150,18 +166,8 @@ type filledSet struct {
 	elements []nftables.SetElement
 }
 
-// hasChains reports whether the kernel has each of chains with as many rules.
-// So a chain's name must hold a digest of whatever its table depends on.
-func hasChains(table *nftables.Table, chains ...*ruleChain) bool {
-	return !slices.ContainsFunc(chains, func(chain *ruleChain) bool {
-		rules, err := new(nftables.Conn).GetRules(table, &chain.Chain)
-		return err != nil || len(rules) != len(chain.rules)
-	})
-}
-
 // replaceTable is one transaction.
-func replaceTable(table *nftables.Table, sets []filledSet, chains ...*ruleChain) error {
-	conn := &nftables.Conn{}
+func replaceTable(conn *nftables.Conn, table *nftables.Table, sets []filledSet, chains []*ruleChain) error {
 	queueDeletion(conn, table)
 	conn.AddTable(table)
 	for _, set := range sets {

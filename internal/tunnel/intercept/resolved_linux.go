@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"os"
 	"reflect"
 	"slices"
 	"strings"
@@ -18,6 +17,7 @@ import (
 const (
 	resolvedService   = "org.freedesktop.resolve1"
 	resolvedManager   = "/org/freedesktop/resolve1"
+	getAllProperties  = "org.freedesktop.DBus.Properties.GetAll"
 	resolvedDirectory = "/run/systemd/resolve"
 	// resolvedUpstreamPath lists the servers that systemd-resolved forwards to.
 	resolvedUpstreamPath = resolvedDirectory + "/resolv.conf"
@@ -60,12 +60,17 @@ func (l *resolvedLink) set(setting string, value any) error {
 	return nil
 }
 
-// Reconcile sets the link's server and domains unless systemd-resolved has them.
-func (l *resolvedLink) Reconcile(domains []string, hasSingleLabelName bool) (err error) {
+func (l *resolvedLink) connect() (err error) {
 	if l.bus == nil || !l.bus.Connected() {
-		if l.bus, err = dbus.ConnectSystemBus(); err != nil {
-			return fmt.Errorf("connect to systemd-resolved: %w", err)
-		}
+		l.bus, err = dbus.ConnectSystemBus()
+	}
+	return err
+}
+
+// Reconcile sets the link's server and domains unless systemd-resolved has them.
+func (l *resolvedLink) Reconcile(domains []string, hasSingleLabelName bool) error {
+	if err := l.connect(); err != nil {
+		return fmt.Errorf("connect to systemd-resolved: %w", err)
 	}
 	var expectedDomains []linkDomain
 	if hasSingleLabelName {
@@ -96,7 +101,7 @@ func (l *resolvedLink) hasSettings(expectedDomains []linkDomain, expectedServers
 		servers    []linkServer
 	)
 	return l.call(resolvedManager, resolvedService+".Manager.GetLink", l.linkIndex).Store(&path) == nil &&
-		l.call(path, "org.freedesktop.DBus.Properties.GetAll", resolvedService+".Link").Store(&properties) == nil &&
+		l.call(path, getAllProperties, resolvedService+".Link").Store(&properties) == nil &&
 		properties["DefaultRoute"].Value() == false &&
 		properties["Domains"].Store(&domains) == nil && slices.Equal(domains, expectedDomains) &&
 		properties["DNS"].Store(&servers) == nil && reflect.DeepEqual(servers, expectedServers)
@@ -125,12 +130,11 @@ func widenDomains(domains []string, limit int) []string {
 	return domains
 }
 
-// ListNameServers returns the upstream servers of systemd-resolved, other than the tunnel.
-func (l *resolvedLink) ListNameServers() []netip.AddrPort {
-	content, _ := os.ReadFile(resolvedUpstreamPath)
-	return slices.DeleteFunc(parseNameServers(string(content)), func(server netip.AddrPort) bool {
-		return server == resolvedStub || server.Addr() == l.server
-	})
+// FlushCaches does nothing without a connection.
+func (l *resolvedLink) FlushCaches() {
+	if l.bus != nil {
+		l.call(resolvedManager, resolvedService+".Manager.FlushCaches")
+	}
 }
 
 func (l *resolvedLink) Close() {

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"golang.org/x/sys/unix"
 )
 
 // maxNameServers is how many servers of resolv.conf the C libraries use.
@@ -16,29 +18,41 @@ const maxNameServers = 3
 // resolver sends the system's queries to the tunnel. It chooses the means anew in each call,
 // because systemd-resolved may start or stop, and resolv.conf may be replaced.
 type resolver struct {
-	options   Options
-	file      *resolvConf
-	resolved  *resolvedLink
-	redirects *redirectTable
+	options    Options
+	file       *resolvConf
+	resolved   *resolvedLink
+	redirects  *redirectTable
+	nameFilter *managedTable
+	rank       rank
+	// upstreams is from the last ListNameServers.
+	upstreams upstreams
 }
 
-func newResolver(options Options, linkIndex int) *resolver {
+func newResolver(options Options, linkIndex int, watcher *watcher) *resolver {
+	rank := chooseRank(options.Interface)
 	return &resolver{
-		options: options, file: &resolvConf{path: resolvConfPath, options: options}, redirects: &redirectTable{options: options},
-		resolved: &resolvedLink{linkIndex: int32(linkIndex), server: options.getDNSAddress()},
+		options: options, rank: rank, file: &resolvConf{path: resolvConfPath, options: options},
+		redirects:  newRedirectTable(options, rank),
+		nameFilter: watcher.manageTable(newNameFilterTable(options.Interface)),
+		resolved:   &resolvedLink{linkIndex: int32(linkIndex), server: options.getDNSAddress()},
 	}
 }
 
-// ListNameServers omits the stub of systemd-resolved where that would send a covered domain's query back to the tunnel.
-func (r *resolver) ListNameServers() (forwarders, others []netip.AddrPort) {
-	servers := r.file.ListNameServers()
-	if _, err := os.Stat(resolvedUpstreamPath); err != nil || !slices.Contains(servers, resolvedStub) {
-		return servers, nil
+// ListNameServers forwards around the stub of systemd-resolved where that would send a covered domain's query back to the tunnel.
+func (r *resolver) ListNameServers() nameServers {
+	upstreams := r.resolved.ReadUpstreams()
+	r.upstreams = upstreams
+	servers := nameServers{forwarders: r.file.ListNameServers(), others: upstreams.all, prepareSocket: func(server netip.AddrPort, descriptor uintptr) {
+		r.rank.markSocket(descriptor)
+		if linkIndex := upstreams.linkIndexes[server]; linkIndex != 0 {
+			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_BINDTOIFINDEX, linkIndex)
+		}
+	}}
+	if _, err := os.Stat(resolvedUpstreamPath); err == nil && slices.Contains(servers.forwarders, resolvedStub) && !r.options.DNSListen.IsValid() {
+		servers.others = slices.Concat(servers.others, servers.forwarders)
+		servers.forwarders, servers.byDomain = upstreams.defaults, upstreams.byDomain
 	}
-	if r.options.DNSListen.IsValid() {
-		return servers, r.resolved.ListNameServers()
-	}
-	return r.resolved.ListNameServers(), servers
+	return servers
 }
 
 func (r *resolver) ListSearchDomains() []string {
@@ -58,13 +72,34 @@ func (r *resolver) FilterNames(names coveredNames) error {
 	if r.options.DNSListen.IsValid() {
 		return nil
 	}
-	servers, _ := r.ListNameServers()
-	// While systemd-resolved starts, its stub is the only known server.
-	servers = slices.DeleteFunc(servers, func(server netip.AddrPort) bool { return server == resolvedStub })
-	if err := reconcileNameFilter(r.options.Interface, names, servers); err != nil {
+	filter := nameFilter{names, appendMissing(r.file.ListNameServers(), r.upstreams.all...), r.rank}
+	isRebuilt, err := r.nameFilter.Reconcile(filter.String(), filter.build)
+	if err != nil {
 		return fmt.Errorf("covered names get public answers while the tunnel is stopped: nftables: %w", err)
 	}
+	if isRebuilt {
+		// The cache may hold a public address of a name that is covered now.
+		r.resolved.FlushCaches()
+	}
 	return nil
+}
+
+func (r *resolver) redirectQueries(settings resolverSettings, servers []netip.AddrPort) error {
+	redirects, err := settings.listenFor(servers)
+	if err != nil {
+		return err
+	}
+	// Without forwarding, another machine's query is for a name server on this one, and could not reach the device.
+	if setting, _ := os.ReadFile("/proc/sys/net/ipv4/ip_forward"); strings.TrimSpace(string(setting)) == "0" {
+		for index := range redirects {
+			redirects[index].forwardedTarget = netip.AddrPort{}
+		}
+	}
+	isChanged, err := r.redirects.Set(redirects)
+	if isChanged {
+		r.resolved.FlushCaches()
+	}
+	return err
 }
 
 func (r *resolver) SetResolver(settings resolverSettings) error {
@@ -83,14 +118,13 @@ func (r *resolver) SetResolver(settings resolverSettings) error {
 	if isStubConfigured && !settings.hasSingleLabelName {
 		servers = slices.DeleteFunc(servers, func(server netip.AddrPort) bool { return server == resolvedStub })
 	}
-	redirects, redirectError := settings.listenFor(servers[:min(len(servers), maxNameServers)])
-	if redirectError == nil {
-		redirectError = r.redirects.Set(redirects)
-	}
+	// Routing domains do not suffice: another link's longer domain wins, and any name may be an alias of a covered one.
+	servers = appendMissing(servers[:min(len(servers), maxNameServers)], r.upstreams.all...)
+	redirectError := r.redirectQueries(settings, servers)
 	if redirectError != nil {
 		// Only the table keeps other machines from those sockets.
 		_, _ = settings.listenFor(nil)
-	} else if len(redirects) > 0 {
+	} else if len(servers) > 0 {
 		// It ends the redirected flows after a crash. Without it they expire in 30 s.
 		_ = r.file.startGuard()
 	}

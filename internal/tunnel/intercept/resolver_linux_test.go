@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"golang.org/x/sys/unix"
 )
 
 func TestResolvConfChangeIsReversible(t *testing.T) {
@@ -89,5 +91,23 @@ func TestEditLeavesFileThatAnotherProgramIsWriting(t *testing.T) {
 	}
 	if actual := string(mustSucceed(os.ReadFile(file.path))); actual != expected {
 		t.Errorf("content = %q, expected %q", actual, expected)
+	}
+}
+
+func TestTargetOfDanglingLinkIsWatched(t *testing.T) {
+	link, directory := filepath.Join(t.TempDir(), "resolv.conf"), filepath.Join(t.TempDir(), "NetworkManager")
+	if err := os.Symlink(directory+"/resolv.conf", link); err != nil {
+		t.Fatal(err)
+	}
+	w := &watcher{inotify: mustSucceed(unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK))}
+	defer unix.Close(w.inotify)
+	for _, created := range []string{directory, directory + "/resolv.conf"} {
+		w.watchFile(link)
+		if err := os.Mkdir(created, 0o700); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := unix.Read(w.inotify, make([]byte, 4096)); err != nil {
+			t.Errorf("no notification for path=%s: %v", created, err)
+		}
 	}
 }

@@ -20,12 +20,13 @@ const (
 	deviceGroup = 0x4846
 )
 
-// linuxSystem compares the kernel's state with the expected one in each call, and remembers none of it.
+// linuxSystem compares the kernel's state with the expected one in each call.
 type linuxSystem struct {
 	*resolver
 	*watcher
 	options   Options
 	linkIndex int
+	firewall  *managedTable
 }
 
 func openSystem(options Options) (device, system, error) {
@@ -51,7 +52,8 @@ func openSystem(options Options) (device, system, error) {
 		// An earlier run without that option may have left it. SetRoutes reports a failure of nftables.
 		_ = removeTable(newNameFilterTable(options.Interface))
 	}
-	s.resolver = newResolver(options, s.linkIndex)
+	s.resolver = newResolver(options, s.linkIndex, s.watcher)
+	s.firewall = s.manageTable(newFirewallTable(options.Interface))
 	return device, s, nil
 }
 
@@ -163,7 +165,8 @@ func (s *linuxSystem) SetRoutes(prefixes []netip.Prefix) error {
 	}
 	linkError := s.reconcileLink(needsIPv6)
 	routeError := reconcileRoutes(s.options.Interface, s.linkIndex, prefixes)
-	firewallError := reconcileFirewall(s.options, prefixes)
+	expected := firewall{s.options.getDeviceAddress(), prefixes, listServerPorts()}
+	_, firewallError := s.firewall.Reconcile(expected.String(), expected.build)
 	if firewallError != nil {
 		firewallError = fmt.Errorf("connections that arrive from a service's subnet get no reply: nftables: %w", firewallError)
 	}

@@ -1,11 +1,14 @@
 package intercept
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 
+	"github.com/google/nftables"
 	"golang.org/x/sys/unix"
 )
 
@@ -16,12 +19,14 @@ type watcher struct {
 	sources []*os.File
 	// inotify is the descriptor of one of sources, or -1.
 	inotify int
+	// tableChangeCount is managedTable.changeCount.
+	tableChangeCount atomic.Uint64
 }
 
 func startWatcher() (*watcher, error) {
 	w := &watcher{changes: make(chan struct{}, 1), inotify: -1}
 	if err := w.subscribe(unix.NETLINK_ROUTE, unix.RTNLGRP_LINK, unix.RTNLGRP_IPV4_IFADDR, unix.RTNLGRP_IPV4_ROUTE, unix.RTNLGRP_IPV4_RULE,
-		unix.RTNLGRP_IPV6_IFADDR, unix.RTNLGRP_IPV6_ROUTE, unix.RTNLGRP_IPV6_RULE); err != nil {
+		unix.RTNLGRP_IPV6_IFADDR, unix.RTNLGRP_IPV6_ROUTE, unix.RTNLGRP_IPV6_RULE, unix.RTNLGRP_IPV4_NETCONF); err != nil {
 		return nil, fmt.Errorf("subscribe to changes of routes: %w", err)
 	}
 	// The periodic reconcile stands in for these two.
@@ -54,23 +59,59 @@ func (w *watcher) addSource(descriptor int) {
 	source := os.NewFile(uintptr(descriptor), "notifications")
 	w.sources = append(w.sources, source)
 	go func() {
-		buffer := make([]byte, 4096)
+		buffer := make([]byte, 16<<10)
 		for {
 			// ENOBUFS reports lost notifications.
-			if _, err := source.Read(buffer); err != nil && !errors.Is(err, unix.ENOBUFS) {
+			size, err := source.Read(buffer)
+			if err != nil && !errors.Is(err, unix.ENOBUFS) {
 				return
+			}
+			if err != nil || bytes.Contains(buffer[:size], []byte(tablePrefix)) {
+				w.tableChangeCount.Add(1)
 			}
 			notify(w.changes)
 		}
 	}()
 }
 
+func (w *watcher) manageTable(table *nftables.Table) *managedTable {
+	return &managedTable{table: table, changeCount: &w.tableChangeCount}
+}
+
 // WatchChanges renews the watches, because a file may have been replaced or a directory created.
 func (w *watcher) WatchChanges() <-chan struct{} {
-	for _, path := range []string{resolvConfPath, filepath.Dir(resolvConfPath), filepath.Dir(resolvedDirectory), resolvedDirectory, resolvedDirectory + "/netif"} {
-		_, _ = unix.InotifyAddWatch(w.inotify, path, unix.IN_CLOSE_WRITE|unix.IN_CREATE|unix.IN_MOVED_TO|unix.IN_DELETE|unix.IN_DELETE_SELF)
+	w.watchFile(resolvConfPath)
+	for _, path := range []string{filepath.Dir(resolvedDirectory), resolvedDirectory, resolvedDirectory + "/netif", "/run/systemd/netif/links"} {
+		w.watchNearest(path)
 	}
 	return w.changes
+}
+
+// watchFile watches path, and the directory of each link on the way to it, also if the last one dangles.
+func (w *watcher) watchFile(path string) {
+	const maxLinkCount = 8
+	w.watchNearest(path)
+	for range maxLinkCount {
+		w.watchNearest(filepath.Dir(path))
+		target, err := os.Readlink(path)
+		if err != nil {
+			return
+		}
+		if !filepath.IsAbs(target) {
+			target = filepath.Join(filepath.Dir(path), target)
+		}
+		path = target
+	}
+}
+
+// watchNearest watches an absolute path, or else its nearest ancestor that exists.
+func (w *watcher) watchNearest(path string) {
+	const events = unix.IN_CLOSE_WRITE | unix.IN_CREATE | unix.IN_MOVED_TO | unix.IN_DELETE | unix.IN_DELETE_SELF
+	if _, err := unix.InotifyAddWatch(w.inotify, path, events); errors.Is(err, unix.ENOENT) {
+		w.watchNearest(filepath.Dir(path))
+		// It may have appeared meanwhile.
+		_, _ = unix.InotifyAddWatch(w.inotify, path, events)
+	}
 }
 
 func (w *watcher) Close() {

@@ -1,0 +1,102 @@
+package e2e
+
+import (
+	"errors"
+	"net"
+	"os"
+	"os/exec"
+	"testing"
+	"time"
+)
+
+func TestTunnelAndMachinesFirewallKeepEachOther(t *testing.T) {
+	if _, err := exec.LookPath("nft"); err != nil {
+		t.Skip("nft is missing")
+	}
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startSite(t)
+	tunnel := s.startTunnel("tunnel")
+	for damage, check := range map[string]string{
+		"nft 'add table inet holdfast-holdfast0 { flags dormant; }'":      "! grep dormant ruleset",
+		"nft flush chain inet holdfast-holdfast0/names match":             "grep -A1 'chain match' ruleset | grep jump",
+		"nft insert rule inet holdfast-holdfast0 classify counter accept": "! grep counter ruleset",
+	} {
+		s.laptop.require(damage)
+		waitUntil(t, convergenceTimeout, "the tunnel has undone "+damage, func() error { return s.laptop.checkOutput("nft list ruleset > ruleset; "+check, "") })
+	}
+	const loadSavedRuleset = "nft -f ruleset; (echo flush ruleset; cat ruleset) > flushing; nft -f flushing"
+	s.laptop.require(loadSavedRuleset)
+	tunnel.Stop()
+	s.startTunnel("restarted")
+	s.laptop.require(loadSavedRuleset)
+}
+
+func TestSecondOrPausedTunnelKeepsNamesRight(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startSite(t)
+	server := route{s.laptop, "", "10.99.1.1"}
+	first := s.startTunnel("first")
+	// This identity may dial nothing.
+	second := s.laptop.start("second", binaryPath, "tunnel", "--identity", s.resolveIdentity("server"), "--interface", "holdfast1", "--range", "100.100.0.0/16")
+	s.waitForLog("second", "intercepting")
+	waitForAnswer(t, server, "wms.corp.example.", "198.1")
+	for _, fault := range []func(){func() { first.Stop() }, second.Pause} {
+		fault()
+		waitForAnswer(t, server, "www.example.", "192.0.2.80")
+		if ip, err := queryAddress(server, "wms.corp.example."); err == nil {
+			t.Errorf("the stopped tunnel's name has address=%s, expected none", ip)
+		}
+	}
+	second.Resume()
+}
+
+func TestClientThatIsOlderThanTunnelSendsNothingInClear(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startGatewaySite(t)
+	listener, err := net.Listen("tcp", coveredIPv4+":2049")
+	requireNoError(t, err)
+	defer listener.Close()
+	var clients, servers [2]net.Conn
+	for index := range clients {
+		s.laptop.enter(func() (err error) {
+			clients[index], err = net.DialTCP("tcp", &net.TCPAddr{Port: 800 + index}, listener.Addr().(*net.TCPAddr))
+			return err
+		})
+		servers[index], err = listener.Accept()
+		requireNoError(t, err)
+		defer clients[index].Close()
+		defer servers[index].Close()
+	}
+	s.startTunnel("tunnel")
+	// On one of the connections the server speaks first.
+	_, _ = servers[1].Write([]byte("$"))
+	_ = clients[1].SetReadDeadline(time.Now().Add(exchangeTimeout))
+	_, _ = clients[1].Read(make([]byte, 1))
+	for index, server := range servers {
+		_, _ = clients[index].Write([]byte("payload"))
+		_ = server.SetDeadline(time.Now().Add(time.Second))
+		if _, err := server.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("connection %d: Read = %v, expected nothing to arrive", index, err)
+		}
+	}
+}
+
+func TestTunnelLeavesLocalNameServerToLAN(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startSite(t)
+	serveDNS(t, s.laptop.listenPacket("10.99.1.2:53"), "192.0.2.81")
+	requireNoError(t, os.WriteFile(s.laptop.resolvConfPath, []byte("nameserver 10.99.1.2\n"), 0))
+	// The second interface is down, so the machine is not attached to its subnet.
+	s.laptop.require("echo 0 > /proc/sys/net/ipv4/ip_forward; ip link add wired type veth peer name unused; ip address add 10.20.0.2/25 dev wired")
+	s.startTunnel("tunnel")
+	requireNoError(t, s.laptop.checkOutput("ip route get "+coveredIPv4, "dev holdfast0"))
+	waitForAnswer(t, route{nil, "", "10.99.1.2"}, "www.example.", "192.0.2.81")
+}
