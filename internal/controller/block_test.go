@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -188,4 +190,23 @@ func TestBlockReportsWhetherASecondRegionHasIt(t *testing.T) {
 		}
 		return response.GetCommitted()
 	})
+}
+
+func TestBlockNamesTheControllerThatRefusedIt(t *testing.T) {
+	c := startCluster(t, 3)
+	c.PutObjects(&apiv1.Identity{Name: "scanner"})
+	c.waitForReplication()
+	c.StopControllers(2)
+	helpdesk := c.enroll(&apiv1.Identity{Name: "desk", Role: apiv1.Role_ROLE_HELPDESK.Enum()})
+	var isCut atomic.Bool
+	isCut.Store(true)
+	c.StartController(2, controller.Options{Network: gatedNetwork{isCut: &isCut}})
+	caller := c.connect(helpdesk)
+	c.WaitUntil("the command names c3, which does not know its caller", func() bool {
+		_, err := caller.Block(t.Context(), "scanner")
+		return strings.Contains(fmt.Sprint(err), "(committed=true), but not at these controllers, which refused it: c3 (")
+	})
+	if !c.isBlocked("scanner") {
+		t.Error("the block is not in force at the majority")
+	}
 }

@@ -91,28 +91,6 @@ func (c *Client) CreateEnrollment(ctx context.Context, request *apiv1.CreateEnro
 	})
 }
 
-// Block denies identity at every controller that the client reaches, because
-// those may be unable to reach each other.
-func (c *Client) Block(ctx context.Context, identity string) (*apiv1.BlockResponse, error) {
-	responses, err := gatherResponses(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.BlockResponse, error) {
-		return e.config.Block(ctx, &apiv1.BlockRequest{Identity: identity})
-	})
-	if err != nil {
-		return nil, err
-	}
-	merged := &apiv1.BlockResponse{}
-	for _, response := range responses {
-		merged.Committed = merged.Committed || response.Committed
-		merged.RegionDurable = merged.RegionDurable || response.RegionDurable
-		merged.Identities = mergeNames(merged.Identities, response.Identities)
-		merged.Index = max(merged.Index, response.Index)
-		merged.Controllers = mergeNames(merged.Controllers, response.Controllers)
-		merged.Unsaved = mergeNames(merged.Unsaved, response.Unsaved)
-	}
-	c.ObserveIndex(merged.Index)
-	return merged, nil
-}
-
 // mergeNames returns the sorted union of first and second.
 func mergeNames(first, second []string) []string {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(first, second))))

@@ -1,6 +1,7 @@
 package apiclient
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -17,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apicodec"
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 	"github.com/wirrin-logistics/holdfast/proto/holdfast/v1/apiv1connect"
@@ -55,6 +57,8 @@ type endpoint struct {
 	roundTrip atomic.Int64
 	// connected is closed and replaced by each completed handshake.
 	connected atomic.Pointer[chan struct{}]
+	// name is the controller's, from its certificate, or nil before a handshake.
+	name atomic.Pointer[string]
 	// isRenewalRequested is set by a response with apicodec.RenewHeader.
 	isRenewalRequested atomic.Bool
 
@@ -85,6 +89,9 @@ func newEndpoint(lifetime context.Context, options Options, address string, conf
 			conn, roundTrip, err := transport.DialTimedTLS(lifetime, observedNetwork{options.Network, e}, address, config, connectionTimeout)
 			if err != nil {
 				return nil, dialError{err}
+			}
+			if peer, err := pki.ReadPeer(conn.ConnectionState()); err == nil {
+				e.name.Store(&peer.Name)
 			}
 			e.roundTrip.Store(int64(roundTrip))
 			close(*e.connected.Swap(new(make(chan struct{}))))
@@ -118,6 +125,8 @@ func (e *endpoint) RoundTrip(request *http.Request) (*http.Response, error) {
 func (e *endpoint) replaceConnection() {
 	e.transport.Swap(e.cloneTransport()).CloseIdleConnections()
 }
+
+func (e *endpoint) getName() string { return *cmp.Or(e.name.Load(), new("")) }
 
 func (e *endpoint) getRoundTrip() time.Duration { return time.Duration(e.roundTrip.Load()) }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -246,22 +247,39 @@ func (s *Server) Block(ctx context.Context, request *apiv1.BlockRequest) (*apiv1
 	if err != nil {
 		return nil, err
 	}
-	identity, found := s.Store.Current().IdentityByName(request.Identity)
-	if !found && s.catchUp(ctx) == nil {
-		identity, found = s.Store.Current().IdentityByName(request.Identity)
-	}
-	if !found {
-		return nil, newNotFound(apiv1.Kind_KIND_IDENTITY, request.Identity)
+	identity, err := s.findBlockTarget(ctx, request)
+	if err != nil {
+		return nil, err
 	}
 	if s.Store.Current().IsSameSubject(identity.ID, admin.ID) {
 		return nil, apierror.New(apierror.InvalidArgument, "identity %q cannot block itself", admin.Name)
 	}
-	response, err := s.Blocks.Block(ctx, admin.actor, identity)
+	response, err := s.Blocks.Block(ctx, admin.actor, identity, request.IdentityId != 0)
 	s.Audit.Record(&apiv1.AuditEvent{
 		Type: audit.TypeBlock, Actor: admin.Name, Target: identity.Name, Index: response.GetIndex(),
 		Detail: fmt.Sprintf("committed=%t", response.GetCommitted()),
 	}, err)
 	return response, err
+}
+
+// findBlockTarget returns only a name, and perhaps an ID, if the caller has seen state that this controller lacks.
+func (s *Server) findBlockTarget(ctx context.Context, request *apiv1.BlockRequest) (store.Identity, error) {
+	findIdentity := func() (store.Identity, bool) {
+		identity, found := s.Store.Current().IdentityByName(request.Identity)
+		return identity, found && uint32(identity.ID) >= request.IdentityId
+	}
+	identity, found := findIdentity()
+	isCurrent := !found && s.catchUp(ctx) == nil
+	if isCurrent {
+		identity, found = findIdentity()
+	}
+	switch {
+	case found:
+		return identity, nil
+	case !isCurrent && request.MinIndex > s.Store.Current().Index():
+		return store.Identity{ID: ids.Identity(request.IdentityId), Name: request.Identity}, nil
+	}
+	return store.Identity{}, newNotFound(apiv1.Kind_KIND_IDENTITY, request.Identity)
 }
 
 // ShareBlocks implements BlockService. A controller that is not ready answers too,

@@ -9,6 +9,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/wire/netdial"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -24,6 +25,11 @@ const (
 func (m *Manager) exchangeBlocks(ctx context.Context, blocks []*apiv1.PendingBlock) (savedByPeer map[string]bool) {
 	ctx, cancel := context.WithTimeout(ctx, shareTimeout)
 	defer cancel()
+	return m.exchangeAfterLookup(ctx, blocks)
+}
+
+// exchangeAfterLookup is exchangeBlocks, except that each peer's shareTimeout excludes the lookup of its name.
+func (m *Manager) exchangeAfterLookup(ctx context.Context, blocks []*apiv1.PendingBlock) (savedByPeer map[string]bool) {
 	var (
 		calls sync.WaitGroup
 		mutex sync.Mutex
@@ -34,7 +40,9 @@ func (m *Manager) exchangeBlocks(ctx context.Context, blocks []*apiv1.PendingBlo
 			continue
 		}
 		calls.Go(func() {
-			reply, err := m.options.Share(ctx, peer, &apiv1.PendingBlocks{Version: formatVersion, Blocks: blocks})
+			ctx, cancel := netdial.WithTimeoutAfterLookup(ctx, shareTimeout)
+			defer cancel()
+			reply, err := m.options.Share(ctx, peer, &apiv1.PendingBlocks{Version: formatVersion, Blocks: m.exportBlocks(blocks)})
 			if err != nil {
 				return
 			}
@@ -52,10 +60,16 @@ func (m *Manager) exchangeBlocks(ctx context.Context, blocks []*apiv1.PendingBlo
 
 // adoptBlocks enforces a peer's blocks, except those that committed state has settled.
 func (m *Manager) adoptBlocks(blocks []*apiv1.PendingBlock) error {
-	snapshot := m.options.Store.Current()
-	return m.pending.addBlocks(slices.DeleteFunc(slices.Clone(blocks), func(block *apiv1.PendingBlock) bool {
-		return m.pending.containsBlock(block) || Settle(snapshot, block) != Pending
-	})...)
+	var adopted []*apiv1.PendingBlock
+	for _, block := range blocks {
+		if block.DecidedAt != nil {
+			block = m.dateBlock(block)
+		}
+		if !m.pending.containsBlock(block) && !m.isEcho(block) && m.settle(block) == Pending {
+			adopted = append(adopted, block)
+		}
+	}
+	return m.pending.addBlocks(append(adopted, m.resolveNames(adopted)...)...)
 }
 
 // Receive enforces the blocks that a peer shares, and answers with those that the peer lacks.
@@ -71,7 +85,7 @@ func (m *Manager) Receive(shared *apiv1.PendingBlocks) (*apiv1.ShareBlocksRespon
 		offered[newBlockKey(block)] = block
 	}
 	others := slices.DeleteFunc(m.pending.listBlocks(), func(block *apiv1.PendingBlock) bool { return block.EqualVT(offered[newBlockKey(block)]) })
-	return &apiv1.ShareBlocksResponse{Saved: len(shared.Blocks) == 0 || m.pending.waitUntilSaved(), Blocks: others}, nil
+	return &apiv1.ShareBlocksResponse{Saved: len(shared.Blocks) == 0 || m.pending.waitUntilSaved(), Blocks: m.exportBlocks(others)}, nil
 }
 
 // Status is the lease's status, except that a controller which has just started is
@@ -94,7 +108,7 @@ func (m *Manager) askPeersAtStart(ctx context.Context) {
 			return
 		}
 	}
-	m.exchangeBlocks(ctx, m.pending.listBlocks())
+	m.exchangeAfterLookup(ctx, m.pending.listBlocks())
 	m.hasAskedPeers.Store(true)
 }
 

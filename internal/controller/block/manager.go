@@ -2,11 +2,12 @@
 //
 // A pending block only removes access, so a minority may create one. It is a
 // write with an actor, which the log checks again. It ends when committed state
-// settles it: see Settle. The store applies the same rules, so a controller or
+// settles it: see settle. The store applies the same rules, so a controller or
 // router that returns late cannot revive a lifted block.
 package block
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"maps"
@@ -19,6 +20,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -27,11 +29,12 @@ import (
 
 const reconcileInterval = 500 * time.Millisecond
 
-// Options holds the dependencies of a Manager. All are required.
+// Options holds the dependencies of a Manager. All but Clock are required.
 type Options struct {
 	// Credentials supplies the controller's ID, name and node key, which never change.
 	Credentials   *pki.Credentials
 	FS            vfs.FS
+	Clock         clock.Clock
 	DataDirectory string
 	Store         *store.Store
 	ReadStatus    func() lease.Status
@@ -55,6 +58,7 @@ type Manager struct {
 
 // Load reads the blocks that the data directory holds.
 func Load(options Options) (*Manager, error) {
+	options.Clock = cmp.Or[clock.Clock](options.Clock, clock.System{})
 	pending, err := loadSet(options.FS, options.DataDirectory)
 	return &Manager{options: options, pending: pending}, err
 }
@@ -98,34 +102,56 @@ func (m *Manager) reconcile(ctx context.Context) {
 	}
 	// Oldest first, so that a block of an actor precedes the blocks that the actor made after it.
 	for _, block := range m.pending.listBlocks() {
+		if block.DecidedMs == 0 || m.settle(block) != Pending {
+			continue
+		}
 		if _, err := m.commitBlock(ctx, block); err != nil && !isRejection(err) {
 			break
 		}
 	}
+	m.refreshBlocks()
 	if blocks := m.pending.listBlocks(); len(blocks) > 0 {
-		m.exchangeBlocks(ctx, blocks)
+		m.exchangeAfterLookup(ctx, blocks)
 	}
 }
 
 // refreshBlocks drops the settled blocks, and dates and signs those that need it.
 func (m *Manager) refreshBlocks() {
-	status, snapshot := m.options.ReadStatus(), m.options.Store.Current()
+	snapshot := m.options.Store.Current()
 	for _, block := range m.pending.listBlocks() {
-		needsDate := block.DecidedMs == 0 && !status.ClusterTime.IsZero()
+		dated := m.dateBlock(block)
 		hasLostSigner := snapshot.Index() >= block.Index && snapshot.Controller(ids.Controller(block.SignerId)) == nil
-		switch settlement := Settle(snapshot, block); {
+		switch settlement := m.settle(dated); {
 		case settlement == Refused:
 			m.dropRefused(block, checkBlock(snapshot, block))
 		case settlement != Pending:
 			m.pending.replaceBlock(block, nil)
-		case needsDate:
-			dated := block.CloneVT()
-			dated.DecidedMs = selectDecisionTime(snapshot, ids.Identity(block.IdentityId), status)
-			m.pending.replaceBlock(block, signBlock(m.options.Credentials, dated))
+		case dated != block:
+			m.pending.replaceBlock(block, dated)
 		case hasLostSigner && block.SignerId != m.options.Credentials.ID:
 			m.pending.replaceBlock(block, signBlock(m.options.Credentials, block))
 		}
 	}
+	// At the limit, the block of the name is still committed.
+	_ = m.pending.addBlocks(m.resolveNames(m.pending.listBlocks())...)
+}
+
+// resolveNames returns a block for each identity that has the name of one of blocks here, and for the others of its subject.
+func (m *Manager) resolveNames(blocks []*apiv1.PendingBlock) (resolved []*apiv1.PendingBlock) {
+	snapshot := m.options.Store.Current()
+	for _, named := range blocks {
+		if !isByName(named) || m.settle(named) != Pending {
+			continue
+		}
+		for _, identity := range snapshot.ListNamedIdentities(named.Identity) {
+			block := named.CloneVT()
+			block.IdentityId, block.Identity, block.Index = uint32(identity.ID), identity.Name, max(named.Index, snapshot.Index())
+			if held := m.pending.findBlock(newBlockKey(block)); (held == nil || compareDecisions(block, held) > 0) && m.settle(block) == Pending {
+				resolved = append(resolved, signBlock(m.options.Credentials, block))
+			}
+		}
+	}
+	return resolved
 }
 
 func (m *Manager) dropRefused(block *apiv1.PendingBlock, reason error) {
@@ -159,24 +185,33 @@ func (m *Manager) commitBlock(ctx context.Context, block *apiv1.PendingBlock) (*
 
 // Block denies target, and for staff every identity of its subject, on the authority
 // of actor. It then commits the block or, failing that, shares it with the reachable peers.
-func (m *Manager) Block(ctx context.Context, actor *apiv1.Actor, target store.Identity) (*apiv1.BlockResponse, error) {
+// Without quorum this controller may be behind, so unless isConfirmed, it blocks target's name too. target.ID may then be 0.
+func (m *Manager) Block(ctx context.Context, actor *apiv1.Actor, target store.Identity, isConfirmed bool) (*apiv1.BlockResponse, error) {
 	status, snapshot := m.options.ReadStatus(), m.options.Store.Current()
-	newBlock := func(identity store.Identity) *apiv1.PendingBlock {
-		return signBlock(m.options.Credentials, &apiv1.PendingBlock{
-			IdentityId: uint32(identity.ID), Identity: identity.Name, Actor: actor,
-			DecidedMs: selectDecisionTime(snapshot, identity.ID, status), Index: snapshot.Index(),
-		})
+	newBlock := func(id ids.Identity, name string) *apiv1.PendingBlock {
+		block := &apiv1.PendingBlock{
+			IdentityId: uint32(id), Identity: name, Actor: actor,
+			DecidedMs: selectDecisionTime(snapshot, cmp.Or(id, target.ID), status), Index: snapshot.Index(),
+		}
+		if block.DecidedMs == 0 {
+			block.DecidedAt = m.readLocalTime()
+		}
+		return signBlock(m.options.Credentials, block)
 	}
-	blocks, response := []*apiv1.PendingBlock{newBlock(target)}, &apiv1.BlockResponse{}
-	if err := checkBlock(snapshot, blocks[0]); err != nil {
+	blocks, response := []*apiv1.PendingBlock{newBlock(target.ID, target.Name)}, &apiv1.BlockResponse{}
+	if err := checkBlock(snapshot, blocks[0]); err != nil && !mayExistLater(snapshot, blocks[0], err) {
 		return nil, err
 	}
 	for _, identity := range snapshot.ListSubjectIdentities(target.ID) {
 		response.Identities = append(response.Identities, identity.Name)
 		if identity.ID != target.ID {
-			blocks = append(blocks, newBlock(identity))
+			blocks = append(blocks, newBlock(identity.ID, identity.Name))
 		}
 	}
+	if len(response.Identities) == 0 {
+		response.Identities = []string{target.Name}
+	}
+	blocks = append(blocks, m.resolveNames(blocks)...)
 	if err := m.pending.addBlocks(blocks...); err != nil {
 		return nil, err
 	}
@@ -199,6 +234,12 @@ func (m *Manager) Block(ctx context.Context, actor *apiv1.Actor, target store.Id
 	}
 	savedByController := map[string]bool{}
 	if !response.Committed {
+		if !isConfirmed && target.ID != 0 {
+			blocks = append(blocks, newBlock(0, target.Name))
+			if err := m.pending.addBlocks(blocks...); err != nil {
+				return nil, err
+			}
+		}
 		savedByController = m.exchangeBlocks(ctx, blocks)
 	}
 	savedByController[m.options.Credentials.Name] = response.Committed || m.pending.waitUntilSaved()

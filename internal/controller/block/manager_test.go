@@ -88,7 +88,7 @@ func (r *replica) block(actorName, targetName string) *apiv1.PendingBlock {
 	r.t.Helper()
 	r.status.ClusterTime = r.status.ClusterTime.Add(time.Second)
 	actor := r.findIdentity(actorName)
-	if _, err := r.Block(r.t.Context(), &apiv1.Actor{Id: uint32(actor.ID), Key: actor.PublicKey[:]}, r.findIdentity(targetName)); err != nil {
+	if _, err := r.Block(r.t.Context(), &apiv1.Actor{Id: uint32(actor.ID), Key: actor.PublicKey[:]}, r.findIdentity(targetName), false); err != nil {
 		r.t.Fatal(err)
 	}
 	if signed := r.ListSigned(); len(signed) > 0 {
@@ -227,7 +227,9 @@ func TestBlockWithoutActorOrTimeIsDatedSignedAndCommitted(t *testing.T) {
 
 func TestBackupSections(t *testing.T) {
 	first, second := newReplicas(t)
-	expected := []*apiv1.PendingBlock{first.block("admin", "scanner"), second.block("admin", "other-admin")}
+	scanner, admin := first.block("admin", "scanner"), second.block("admin", "other-admin")
+	// Each block of an ID follows that of its name.
+	expected := []*apiv1.PendingBlock{first.ListSigned()[0], scanner, second.ListSigned()[0], admin}
 	var backup bytes.Buffer
 	if err := errors.Join(first.WriteBackupSection(&backup), second.WriteBackupSection(&backup)); err != nil {
 		t.Fatal(err)

@@ -24,7 +24,7 @@ func (m *Manager) ListSigned() []*apiv1.PendingBlock {
 func (m *Manager) AcceptRelayed(block *apiv1.PendingBlock) (Settlement, error) {
 	snapshot := m.options.Store.Current()
 	if m.pending.containsBlock(block) {
-		return Settle(snapshot, block), nil
+		return m.settle(block), nil
 	}
 	if block.DecidedMs == 0 || !m.hasValidSignature(block) {
 		if snapshot.Index() < block.Index {
@@ -32,7 +32,7 @@ func (m *Manager) AcceptRelayed(block *apiv1.PendingBlock) (Settlement, error) {
 		}
 		return Refused, nil
 	}
-	if settlement := Settle(snapshot, block); settlement != Pending {
+	if settlement := m.settle(block); settlement != Pending {
 		return settlement, nil
 	}
 	return Pending, m.pending.addBlocks(block.CloneVT())

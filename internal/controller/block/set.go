@@ -25,7 +25,8 @@ import (
 const (
 	formatVersion = 1
 	fileName      = "blocks.json"
-	maxPending    = 10_000
+	// maxPending has room for the two blocks, by ID and by name, of each of 10,000 requests.
+	maxPending = 20_000
 	// saveTimeout bounds how long a reply waits for a slow disk.
 	saveTimeout = 400 * time.Millisecond
 	// saveRetryDelay follows a failed save.
@@ -37,10 +38,13 @@ type blockKey struct {
 	identity ids.Identity
 	actorID  uint32
 	actorKey string
+	name     string
+	// isUndated keeps apart two decisions whose order is not known yet.
+	isUndated bool
 }
 
 func newBlockKey(block *apiv1.PendingBlock) blockKey {
-	return blockKey{ids.Identity(block.IdentityId), block.Actor.GetId(), string(block.Actor.GetKey())}
+	return blockKey{ids.Identity(block.IdentityId), block.Actor.GetId(), string(block.Actor.GetKey()), block.Identity, block.DecidedMs == 0}
 }
 
 // set holds the pending blocks. A change is enforced at once and saved in the
@@ -102,7 +106,9 @@ func (s *set) setEnforcer(enforce func([]ids.Identity)) {
 func (s *set) listIdentities() []ids.Identity {
 	identities := make([]ids.Identity, 0, len(s.blocks))
 	for key := range s.blocks {
-		identities = append(identities, key.identity)
+		if key.identity != 0 {
+			identities = append(identities, key.identity)
+		}
 	}
 	slices.Sort(identities)
 	return slices.Compact(identities)
@@ -122,10 +128,14 @@ func (s *set) listBlocks() []*apiv1.PendingBlock {
 	return slices.SortedFunc(maps.Values(s.blocks), compareDecisions)
 }
 
-func (s *set) containsBlock(block *apiv1.PendingBlock) bool {
+func (s *set) findBlock(key blockKey) *apiv1.PendingBlock {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return block.EqualVT(s.blocks[newBlockKey(block)])
+	return s.blocks[key]
+}
+
+func (s *set) containsBlock(block *apiv1.PendingBlock) bool {
+	return block.EqualVT(s.findBlock(newBlockKey(block)))
 }
 
 func (s *set) containsIdentity(id ids.Identity) bool {
@@ -157,7 +167,8 @@ func (s *set) addBlocks(blocks ...*apiv1.PendingBlock) (err error) {
 
 // compareDecisions treats an unknown time as the present, which errs toward denial.
 func compareDecisions(a, b *apiv1.PendingBlock) int {
-	return cmp.Compare(cmp.Or(a.DecidedMs, math.MaxInt64), cmp.Or(b.DecidedMs, math.MaxInt64))
+	return cmp.Or(cmp.Compare(cmp.Or(a.DecidedMs, math.MaxInt64), cmp.Or(b.DecidedMs, math.MaxInt64)),
+		cmp.Compare(a.DecidedAt.GetTimeMs(), b.DecidedAt.GetTimeMs()), cmp.Compare(a.IdentityId, b.IdentityId), cmp.Compare(a.Identity, b.Identity))
 }
 
 // replaceBlock does nothing unless the set still holds block. A nil replacement removes it.
@@ -165,13 +176,14 @@ func (s *set) replaceBlock(block, replacement *apiv1.PendingBlock) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	key := newBlockKey(block)
-	switch {
-	case !block.EqualVT(s.blocks[key]):
+	if !block.EqualVT(s.blocks[key]) {
 		return
-	case replacement == nil:
-		delete(s.blocks, key)
-	default:
-		s.blocks[key] = replacement
+	}
+	delete(s.blocks, key)
+	if replacement != nil {
+		if current := s.blocks[newBlockKey(replacement)]; current == nil || compareDecisions(replacement, current) > 0 {
+			s.blocks[newBlockKey(replacement)] = replacement
+		}
 	}
 	s.publishChange()
 }

@@ -45,10 +45,15 @@ func TestBlockIsEnforcedBeforeItIsSavedAndSurvivesPowerLoss(t *testing.T) {
 }
 
 func TestLaterDecisionWins(t *testing.T) {
-	for _, testCase := range []struct{ first, second, expected int64 }{{5, 9, 9}, {9, 5, 9}, {5, 0, 0}, {0, 5, 0}} {
+	for _, testCase := range []struct {
+		first, second int64
+		expected      []int64
+	}{{5, 9, []int64{9}}, {9, 5, []int64{9}}, {5, 0, []int64{5, 0}}, {0, 5, []int64{5, 0}}} {
 		pending, _ := loadTestSet(t, vfs.NewMem())
 		err := pending.addBlocks(&apiv1.PendingBlock{IdentityId: 1, DecidedMs: testCase.first}, &apiv1.PendingBlock{IdentityId: 1, DecidedMs: testCase.second})
-		if blocks := pending.listBlocks(); err != nil || len(blocks) != 1 || blocks[0].DecidedMs != testCase.expected {
+		// An undated decision may turn out to be the earlier one.
+		hasDate := func(block *apiv1.PendingBlock, decidedMs int64) bool { return block.DecidedMs == decidedMs }
+		if blocks := pending.listBlocks(); err != nil || !slices.EqualFunc(blocks, testCase.expected, hasDate) {
 			t.Errorf("%+v: blocks = %v, error = %v", testCase, blocks, err)
 		}
 	}

@@ -28,20 +28,40 @@ func (s Settlement) String() string {
 	return [...]string{"pending", "committed", "lifted", "refused"}[s]
 }
 
-// Settle judges block by snapshot alone. It does not check the signature. State
+// settle judges block by committed state. It does not check the signature. State
 // that is older than the block's index never refuses it.
-func Settle(snapshot *store.Snapshot, block *apiv1.PendingBlock) Settlement {
+func (m *Manager) settle(block *apiv1.PendingBlock) Settlement {
+	// The status precedes the snapshot, so that the snapshot is at least as current as the status says.
+	status, snapshot := m.options.ReadStatus(), m.options.Store.Current()
 	identity, _ := snapshot.Identity(ids.Identity(block.IdentityId))
+	if isByName(block) {
+		identity, _ = snapshot.IdentityByName(block.Identity)
+	}
 	isDated := block.DecidedMs != 0
 	switch {
 	case isDated && identity.UnblockedMs >= block.DecidedMs:
 		return Lifted
 	case isDated && identity.BlockedMs >= block.DecidedMs:
 		return Committed
-	case snapshot.Index() >= block.Index && checkBlock(snapshot, block) != nil:
+	case isDated && isByName(block) && snapshot.FindDeletionTime(block.Identity) >= block.DecidedMs:
 		return Refused
+	case snapshot.Index() < block.Index:
+		return Pending
 	}
-	return Pending
+	err := checkBlock(snapshot, block)
+	wasCurrent := isDated && status.AgeKnown && status.ClusterTime.Add(-status.Age).UnixMilli() > block.DecidedMs
+	if err == nil || !wasCurrent && mayExistLater(snapshot, block, err) {
+		return Pending
+	}
+	return Refused
+}
+
+// isByName reports whether block applies to whichever identity had its name when it was decided.
+func isByName(block *apiv1.PendingBlock) bool { return block.IdentityId == 0 }
+
+// mayExistLater reports whether refusal, from checkBlock, may only mean that snapshot is behind.
+func mayExistLater(snapshot *store.Snapshot, block *apiv1.PendingBlock, refusal error) bool {
+	return errors.Is(refusal, apierror.NotFound) && (isByName(block) || block.IdentityId > snapshot.LastID(apiv1.Kind_KIND_IDENTITY))
 }
 
 // checkBlock returns the error with which the log would refuse block after snapshot.

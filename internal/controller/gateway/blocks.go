@@ -28,16 +28,32 @@ func (g *Gateway) PushBlocks() {
 
 // pushBlocks sends nothing while there is none. A router learns of a block's end from the answer to its own offer.
 func (g *Gateway) pushBlocks(connections ...*Connection) {
-	list := &wirev1.BlockList{Index: g.options.Store.Current().Index()}
+	snapshot := g.options.Store.Current()
+	list := &wirev1.BlockList{Index: snapshot.Index()}
 	for _, block := range g.options.Blocks.ListSigned() {
-		encoded, _ := block.MarshalVT() // The generated encoder has no failure case.
-		list.Blocks = append(list.Blocks, &wirev1.RelayedBlock{IdentityId: block.IdentityId, SignedBlock: encoded})
+		list.Blocks = append(list.Blocks, newRelayedBlock(snapshot, block))
 	}
 	for _, conn := range connections {
 		if conn.ingress != nil && len(list.Blocks) > 0 {
 			conn.send(&wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Blocks{Blocks: list}})
 		}
 	}
+}
+
+// newRelayedBlock adds the names by which a router finds the identities that snapshot is too old to know.
+func newRelayedBlock(snapshot *store.Snapshot, block *apiv1.PendingBlock) *wirev1.RelayedBlock {
+	encoded, _ := block.MarshalVT() // The generated encoder has no failure case.
+	relayed := &wirev1.RelayedBlock{IdentityId: block.IdentityId, SignedBlock: encoded}
+	if block.IdentityId == 0 {
+		relayed.Name = block.Identity
+	}
+	if known := snapshot.ListNamedIdentities(block.Identity); len(known) > 0 && known[0].Staff != nil {
+		relayed.PersonName = store.TrimDeviceName(block.Identity)
+	}
+	if relayed.Name != "" || relayed.PersonName != "" {
+		relayed.LastIdentityId = snapshot.LastID(apiv1.Kind_KIND_IDENTITY)
+	}
+	return relayed
 }
 
 // acceptBlocks returns those of a router's blocks that are still pending. It works while the
@@ -53,6 +69,10 @@ func (c *Connection) acceptBlocks(_ *decision.State, message *wirev1.RouterMessa
 		block := &apiv1.PendingBlock{}
 		if block.UnmarshalVT(relayed.SignedBlock) == nil && block.IdentityId == relayed.IdentityId && g.options.Blocks.AcceptBlock(block) {
 			reply.Blocks = append(reply.Blocks, relayed)
+		} else if relayed.IdentityId == 0 {
+			for _, identity := range g.options.Store.Current().ListNamedIdentities(block.Identity) {
+				settled.Disabled = append(settled.Disabled, identity.ID)
+			}
 		} else {
 			settled.Disabled = append(settled.Disabled, ids.Identity(relayed.IdentityId))
 		}

@@ -21,7 +21,7 @@ const (
 	maxAccessCount  = 4096
 	maxCircuitCount = 8192
 	// maxRelayedBlockCount is a controller's own limit on pending blocks.
-	maxRelayedBlockCount = 10_000
+	maxRelayedBlockCount = 20_000
 )
 
 // operation is one kind of request.

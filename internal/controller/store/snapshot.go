@@ -51,6 +51,8 @@ type Snapshot struct {
 	// identityTokens and routerTokens map a target's ID to that of its token that has
 	// a creator, of which there is at most one. An entry may outlive its token.
 	identityTokens, routerTokens persistent.Vector[uint32]
+	// deletions holds recent deletions of identities, by getDeletionSlot. It is not stored, and no outcome depends on it.
+	deletions persistent.Vector[deletion]
 	// unknownKeys is shared by the snapshots that have the same providers. It is not replicated.
 	unknownKeys *oidc.UnknownKeys
 }

@@ -169,6 +169,10 @@ func (e *edit) recordChanges() {
 		switch {
 		case e.deleted[object.kind][object.id]:
 			e.result.DeletedCount++
+			if object.kind == apiv1.Kind_KIND_IDENTITY {
+				name := e.base.identities.findName(object.id)
+				e.deletions.Set(e.owner, getDeletionSlot(name), deletion{name, e.transaction.TimeMs})
+			}
 		case object.id > e.base.lastIDs[object.kind]:
 			e.result.CreatedCount++
 		default:

@@ -24,6 +24,8 @@ func newEndedBlock(relayed *wirev1.RelayedBlock) endedBlock {
 // block is a pending block that a controller announced.
 type block struct {
 	relayed *wirev1.RelayedBlock
+	// identities are those that the block names, or covers by their names.
+	identities []ids.Identity
 	// pendingIndex is the greatest index of a controller that has called the block pending.
 	pendingIndex uint64
 	// isEnforced is false while a controller that knows more has yet to judge the block.
@@ -53,6 +55,7 @@ func (p *Pool) learnBlocks(now clock.Instant, source *Session, list *wirev1.Bloc
 			continue
 		}
 		added := &block{relayed: relayed, pendingIndex: list.Index}
+		p.findCoveredIdentities(added)
 		p.blocks.Set(key, added)
 		if source.isYoungerThan(currentAge) {
 			p.enforceBlock(now, added)
@@ -68,8 +71,13 @@ func (p *Pool) enforceBlock(now clock.Instant, pending *block) {
 	if pending.isEnforced {
 		return
 	}
-	identity := ids.Identity(pending.relayed.IdentityId)
 	pending.isEnforced = true
+	for _, identity := range pending.identities {
+		p.denyIdentity(now, identity)
+	}
+}
+
+func (p *Pool) denyIdentity(now clock.Instant, identity ids.Identity) {
 	p.blockCounts[identity]++
 	p.handler.HandleBlock(now, identity)
 }
@@ -112,24 +120,31 @@ func (p *Pool) settleBlocks(now clock.Instant, judge *Session, offered []*block,
 	}
 	for _, pending := range offered {
 		key := string(pending.relayed.SignedBlock)
-		switch identity := ids.Identity(pending.relayed.IdentityId); {
+		switch {
 		case p.blocks.Get(key) != pending:
 		case !isPending[key]:
 			p.blocks.Delete(key)
-			p.endedBlocks.Add(identity, newEndedBlock(pending.relayed), struct{}{})
-			p.endedBlocks.Add(identity, endedBlock{identity: identity}, struct{}{})
-			// If the block was committed, an answer from before then must be checked again.
-			p.revocationIndex = max(p.revocationIndex, verdict.Index)
-			if pending.isEnforced {
-				if p.blockCounts[identity]--; p.blockCounts[identity] == 0 {
-					delete(p.blockCounts, identity)
-					p.handler.HandleBlockEnd(now, identity, verdict.Index)
-				}
-			}
+			p.endBlock(now, pending, verdict.Index)
 		default:
 			if pending.pendingIndex = max(pending.pendingIndex, verdict.Index); judge.isYoungerThan(currentAge) || !p.hasBetterJudge(pending) {
 				p.enforceBlock(now, pending)
 			}
+		}
+	}
+}
+
+func (p *Pool) endBlock(now clock.Instant, ended *block, index uint64) {
+	p.endedBlocks.Add(ids.Identity(ended.relayed.IdentityId), newEndedBlock(ended.relayed), struct{}{})
+	// If the block was committed, an answer from before then must be checked again.
+	p.revocationIndex = max(p.revocationIndex, index)
+	for _, identity := range ended.identities {
+		p.endedBlocks.Add(identity, endedBlock{identity: identity}, struct{}{})
+		if !ended.isEnforced {
+			continue
+		}
+		if p.blockCounts[identity]--; p.blockCounts[identity] == 0 {
+			delete(p.blockCounts, identity)
+			p.handler.HandleBlockEnd(now, identity, index)
 		}
 	}
 }

@@ -88,6 +88,7 @@ type Pool struct {
 	blocks        ordered.Map[string, *block]
 	// blockCounts holds the number of enforced blocks of each identity.
 	blockCounts map[ids.Identity]int
+	identities  map[ids.Identity]connectedIdentity
 	// endedBlocks holds each block that the log has settled, and its identity with no digest.
 	endedBlocks *fairtable.Table[ids.Identity, endedBlock, struct{}]
 	// removalIndex is the index at which a controller refused this router's key, or 0.
@@ -105,6 +106,7 @@ func NewPool(now clock.Instant, environment *machine.Environment, state *StateSt
 	p.subscription.timer.Fire = p.sendSubscription
 	p.Denials = newDenialTable(now, p.listDenials())
 	p.listDenials = p.Denials.listSaved
+	p.identities = map[ids.Identity]connectedIdentity{}
 	p.endedBlocks = fairtable.New[ids.Identity, endedBlock, struct{}](maxEndedBlockCount)
 	p.RunPeriodically(now, protocol.HeartbeatInterval, p.sendHeartbeats)
 	return p

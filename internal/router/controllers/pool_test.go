@@ -377,3 +377,35 @@ func TestRemovalEndsWhenAnInformedControllerAcceptsTheRouter(t *testing.T) {
 		}
 	}
 }
+
+func TestBlockCoversNewerIdentitiesByName(t *testing.T) {
+	w := newWorld(t)
+	list := &wirev1.BlockList{Blocks: []*wirev1.RelayedBlock{
+		{SignedBlock: []byte{1}, LastIdentityId: 5, Name: "scanner"}, {SignedBlock: []byte{2}, LastIdentityId: 5, IdentityId: 2, PersonName: "bob"},
+	}}
+	for _, controller := range w.controllers {
+		controller.answer = func(*wirev1.RouterMessage) *wirev1.ControllerMessage {
+			return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Blocks{Blocks: list}}
+		}
+	}
+	expectBlocked := func(expected ...ids.Identity) {
+		t.Helper()
+		for identity := range ids.Identity(12) {
+			if w.pool.IsBlocked(identity) != slices.Contains(expected, identity) {
+				t.Errorf("identity=%d: blocked=%t, expected only %v", identity, w.pool.IsBlocked(identity), expected)
+			}
+		}
+	}
+	w.pool.AddIdentity(w.now, 4, "bob+not-staff")
+	w.pool.AddIdentity(w.now, 6, "scanner")
+	w.pool.AddIdentity(w.now, 7, "scanner+2")
+	w.controllers[0].deliver(&wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Blocks{Blocks: list}})
+	w.runFor(time.Second)
+	w.pool.AddIdentity(w.now, 8, "bob+phone")
+	w.pool.AddIdentity(w.now, 9, "bobby")
+	expectBlocked(2, 6, 8)
+	list = &wirev1.BlockList{}
+	w.controllers[0].status.Index++
+	w.runFor(time.Second)
+	expectBlocked()
+}

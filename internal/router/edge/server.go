@@ -12,6 +12,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/ordered"
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
 	"github.com/wirrin-logistics/holdfast/internal/router/egress"
@@ -76,7 +77,7 @@ func (s *Server) Len() int {
 }
 
 // Add serves a connection whose other end has proved the key of identity.
-func (s *Server) Add(now clock.Instant, identity *wirev1.Device, sourceAddress string, conn protocol.Conn) (*Device, error) {
+func (s *Server) Add(now clock.Instant, identity *wirev1.Device, name, sourceAddress string, conn protocol.Conn) (*Device, error) {
 	keyPrefix := token.KeyPrefix(identity.PublicKey)
 	shared := s.accounts[keyPrefix]
 	switch {
@@ -88,6 +89,7 @@ func (s *Server) Add(now clock.Instant, identity *wirev1.Device, sourceAddress s
 	case len(shared.devices) >= maxConnectionCount:
 		return nil, fmt.Errorf("identity_id=%d has too many connections: limit=%d", identity.IdentityId, maxConnectionCount)
 	}
+	s.pool.AddIdentity(now, ids.Identity(identity.IdentityId), name)
 	added := &Device{server: s, conn: conn, identity: identity, keyPrefix: keyPrefix, account: shared, sourceAddress: sourceAddress, keepalive: protocol.DeviceKeepalive}
 	added.client = s.ingress.Attach(conn, identity, sourceAddress, added.checkRequest)
 	added.client.OnConfirm = added.announceSession
@@ -117,6 +119,7 @@ func (s *Server) Remove(now clock.Instant, device *Device, wasClosedByPeer bool)
 		s.egress.Detach(now, device.host, wasClosedByPeer)
 	}
 	s.devices.Delete(device)
+	s.pool.RemoveIdentity(ids.Identity(device.identity.IdentityId))
 	s.Timers.ScheduleBy(&s.reportTimer, now.Add(presenceDelay))
 	shared := device.account
 	shared.devices = slices.DeleteFunc(shared.devices, func(other *Device) bool { return other == device })

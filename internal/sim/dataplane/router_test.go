@@ -154,7 +154,7 @@ func (r *router) acceptConnection(now clock.Instant, conn *connection) {
 		return
 	}
 	identity := &wirev1.Device{IdentityId: uint32(d.id), PublicKey: d.credentials.PublicKey(), CertificateExpiryMs: clusterStart.Add(pki.LeafLifetime).UnixMilli()}
-	added := must(r.node.Devices.Add(now, identity, d.name, conn))
+	added := must(r.node.Devices.Add(now, identity, d.name, d.name, conn))
 	conn.handleFrame = func(now clock.Instant, received frame) {
 		r.node.Devices.Receive(now, added, received.kind, received.flags, received.payload)
 	}

@@ -16,21 +16,29 @@ const lookupTimeout = 30 * time.Second
 // DialFunc opens a TCP connection to a HOST:PORT.
 type DialFunc func(ctx context.Context, address string) (net.Conn, error)
 
+// WithTimeoutAfterLookup returns a context for one connection, whose timeout starts again after name resolution.
+func WithTimeoutAfterLookup(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	timer := time.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) })
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		DNSStart: func(httptrace.DNSStartInfo) { timer.Reset(lookupTimeout) },
+		DNSDone:  func(httptrace.DNSDoneInfo) { timer.Reset(timeout) },
+	})
+	return ctx, func() {
+		timer.Stop()
+		cancel(nil)
+	}
+}
+
 // DialTimed connects to address within timeout, and returns how long that took.
 // Neither includes name resolution, which has a separate timeout.
 func DialTimed(ctx context.Context, dial DialFunc, address string, timeout time.Duration) (net.Conn, time.Duration, error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	timer := time.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) })
-	defer timer.Stop()
+	ctx, cancel := WithTimeoutAfterLookup(ctx, timeout)
+	defer cancel()
 	var connectStart atomic.Pointer[time.Time]
 	connectStart.Store(new(time.Now()))
 	socket, err := dial(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		DNSStart: func(httptrace.DNSStartInfo) { timer.Reset(lookupTimeout) },
-		DNSDone: func(httptrace.DNSDoneInfo) {
-			connectStart.Store(new(time.Now()))
-			timer.Reset(timeout)
-		},
+		DNSDone: func(httptrace.DNSDoneInfo) { connectStart.Store(new(time.Now())) },
 	}), address)
 	if err != nil && ctx.Err() != nil {
 		if failure, isProxied := errors.AsType[ProxyError](err); isProxied {

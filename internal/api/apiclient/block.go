@@ -1,0 +1,86 @@
+package apiclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+// blockLookupTimeout bounds how long the attempt at a linearizable read delays a block.
+const blockLookupTimeout = time.Second
+
+// Block denies identity at every controller that the client reaches, because those may be unable to
+// reach each other. If only some refuse, the block stays in force at the others, and the error names both.
+func (c *Client) Block(ctx context.Context, identity string) (*apiv1.BlockResponse, error) {
+	request, err := c.buildBlockRequest(ctx, identity)
+	if err != nil {
+		return nil, err
+	}
+	var mutex sync.Mutex
+	refusals := map[*endpoint]error{}
+	responses, err := gatherResponses(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.BlockResponse, error) {
+		response, err := e.config.Block(ctx, request)
+		mutex.Lock()
+		defer mutex.Unlock()
+		refusals[e] = err
+		return response, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	merged := &apiv1.BlockResponse{}
+	for _, response := range responses {
+		merged.Committed = merged.Committed || response.Committed
+		merged.RegionDurable = merged.RegionDurable || response.RegionDurable
+		merged.Identities = mergeNames(merged.Identities, response.Identities)
+		merged.Index = max(merged.Index, response.Index)
+		merged.Controllers = mergeNames(merged.Controllers, response.Controllers)
+		merged.Unsaved = mergeNames(merged.Unsaved, response.Unsaved)
+	}
+	c.ObserveIndex(merged.Index)
+	mutex.Lock()
+	defer mutex.Unlock()
+	return merged, describeBlockRefusals(merged, refusals)
+}
+
+// buildBlockRequest binds the block to an ID if a majority can say which identity has the name.
+func (c *Client) buildBlockRequest(ctx context.Context, identity string) (*apiv1.BlockRequest, error) {
+	if identity == "" {
+		return nil, apierror.New(apierror.InvalidArgument, "the identity's name is empty")
+	}
+	ctx, cancel := context.WithTimeout(ctx, blockLookupTimeout)
+	defer cancel()
+	listed, err := c.List(ctx, &apiv1.ListRequest{Kinds: []apiv1.Kind{apiv1.Kind_KIND_IDENTITY}, Name: identity, Linearizable: true})
+	if errors.Is(err, apierror.NotFound) {
+		return nil, err
+	}
+	request := &apiv1.BlockRequest{Identity: identity, MinIndex: c.Index()}
+	for _, object := range listed.GetObjects() {
+		request.IdentityId = object.GetIdentity().GetId()
+	}
+	return request, nil
+}
+
+// describeBlockRefusals returns nil unless a controller answered with an error and got the block from no peer.
+// One that is not ready asks its peers before it serves.
+func describeBlockRefusals(merged *apiv1.BlockResponse, refusals map[*endpoint]error) error {
+	var answers []string
+	for e, err := range refusals {
+		if answer := decodeAnswer(err); answer != nil && answer.Code != apierror.NotReady && !slices.Contains(merged.Controllers, e.getName()) {
+			answers = append(answers, fmt.Sprintf("%s (%s): %v", e.getName(), e.address, answer))
+		}
+	}
+	if len(answers) == 0 {
+		return nil
+	}
+	slices.Sort(answers)
+	return fmt.Errorf("the block is in force at %s (committed=%t), but not at these controllers, which refused it: %s",
+		strings.Join(merged.Controllers, ", "), merged.Committed, strings.Join(answers, "; "))
+}

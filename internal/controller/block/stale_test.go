@@ -1,0 +1,98 @@
+package block
+
+import (
+	"context"
+	"net/http/httptrace"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+func (r *replica) shareWith(receiver *replica) {
+	r.t.Helper()
+	if _, err := receiver.Receive(&apiv1.PendingBlocks{Version: formatVersion, Blocks: r.exportBlocks(r.pending.listBlocks())}); err != nil {
+		r.t.Fatal(err)
+	}
+}
+
+func TestBlockBindsTheIdentityThatHadTheName(t *testing.T) {
+	for _, isReplacedFirst := range []bool{true, false} {
+		stale, majority := newReplicas(t)
+		stale.block("admin", "scanner")
+		if !isReplacedFirst {
+			majority.status.ClusterTime = stale.status.ClusterTime.Add(time.Second)
+		}
+		majority.apply(newDelete("scanner"))
+		majority.apply(store.Put(&apiv1.Identity{Name: "scanner"}))
+		stale.shareWith(majority)
+		isEnforced := majority.pending.containsIdentity(majority.findIdentity("scanner").ID)
+		majority.regainQuorum()
+		if isBlocked := majority.findIdentity("scanner").Blocked; isEnforced != isReplacedFirst || isBlocked != isReplacedFirst || len(majority.ListPending()) > 0 {
+			t.Errorf("replaced first=%t: enforced=%t committed=%t pending=%q", isReplacedFirst, isEnforced, isBlocked, majority.ListPending())
+		}
+	}
+}
+
+func TestOnlyCurrentStateRefusesAnUnknownName(t *testing.T) {
+	stale, other := newReplicas(t)
+	admin := stale.findIdentity("admin")
+	if _, err := stale.Block(t.Context(), &apiv1.Actor{Id: uint32(admin.ID), Key: admin.PublicKey[:]}, store.Identity{Name: "newer"}, false); err != nil {
+		t.Fatal(err)
+	}
+	block := stale.ListSigned()[0]
+	other.status.AgeKnown, other.status.Age, other.status.ClusterTime = true, time.Minute, stale.status.ClusterTime.Add(time.Second)
+	other.expectSettlement("state from before the block", block, Pending)
+	other.status.Age = 0
+	other.expectSettlement("state from after the block", block, Refused)
+}
+
+type manualClock struct {
+	clock.System
+	now clock.Instant
+}
+
+func (c *manualClock) Now() clock.Instant { return c.now }
+
+func TestUndatedBlockIsOrderedByItsDecision(t *testing.T) {
+	for _, unblockOffset := range []time.Duration{-10 * time.Second, 10 * time.Second} {
+		rebooted, majority := newReplicas(t)
+		decidedAt, bootClock := majority.status.ClusterTime, new(manualClock)
+		rebooted.options.Clock, rebooted.status.ClusterTime = bootClock, time.Time{}.Add(-time.Second)
+		rebooted.block("admin", "scanner")
+		bootClock.now = bootClock.now.Add(time.Minute)
+		for _, r := range []*replica{majority, rebooted} {
+			r.status.ClusterTime = decidedAt.Add(unblockOffset)
+			r.apply(newUnblock("scanner"))
+			r.status.ClusterTime = decidedAt.Add(time.Minute)
+			rebooted.shareWith(majority)
+			r.regainQuorum()
+			if isBlocked := r.findIdentity("scanner").Blocked; isBlocked != (unblockOffset < 0) {
+				t.Errorf("%s: blocked=%t with an unblock at offset=%s", r.options.Credentials.Name, isBlocked, unblockOffset)
+			}
+		}
+	}
+}
+
+func TestStartOutwaitsASlowLookup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		holder, starting := newReplicas(t)
+		holder.block("admin", "scanner")
+		starting.options.Share = func(ctx context.Context, _ *apiv1.Controller, blocks *apiv1.PendingBlocks) (*apiv1.ShareBlocksResponse, error) {
+			trace := httptrace.ContextClientTrace(ctx)
+			trace.DNSStart(httptrace.DNSStartInfo{})
+			time.Sleep(5 * time.Second)
+			trace.DNSDone(httptrace.DNSDoneInfo{})
+			if ctx.Err() != nil {
+				return nil, ctx.Err()
+			}
+			return holder.Receive(blocks)
+		}
+		if starting.askPeersAtStart(t.Context()); len(starting.ListPending()) != 1 {
+			t.Errorf("pending = %q once ready, expected the peer's block", starting.ListPending())
+		}
+	})
+}

@@ -1,0 +1,62 @@
+package block
+
+import (
+	"time"
+
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+// A controller without cluster time makes an undated block, and records its monotonic clock. The date
+// that the block gets later is that of the decision, so that an unblock in between lifts it.
+
+func (m *Manager) readLocalTime() *apiv1.LocalTime {
+	return &apiv1.LocalTime{BootId: m.options.Clock.BootID(), TimeMs: time.Duration(m.options.Clock.Now()).Milliseconds()}
+}
+
+// measureAge returns the milliseconds since the decision of an undated block, or 0 after a reboot, which errs toward denial.
+func (m *Manager) measureAge(block *apiv1.PendingBlock) int64 {
+	switch now := m.readLocalTime(); block.DecidedAt.GetBootId() {
+	case "":
+		// The time is relative to its arrival from a peer.
+		return max(-block.DecidedAt.GetTimeMs(), 0)
+	case now.BootId:
+		return now.TimeMs - block.DecidedAt.TimeMs
+	}
+	return 0
+}
+
+// dateBlock returns block with a cluster time or, failing that, with a time on this controller's clock.
+func (m *Manager) dateBlock(block *apiv1.PendingBlock) *apiv1.PendingBlock {
+	if block.DecidedMs != 0 {
+		return block
+	}
+	dated, now := block.CloneVT(), m.readLocalTime()
+	if clusterTime := m.options.ReadStatus().ClusterTime; !clusterTime.IsZero() {
+		dated.DecidedMs, dated.DecidedAt = clusterTime.UnixMilli()-m.measureAge(block), nil
+		return signBlock(m.options.Credentials, dated)
+	}
+	if block.DecidedAt.GetBootId() == now.BootId {
+		return block
+	}
+	now.TimeMs -= m.measureAge(block)
+	dated.DecidedAt = now
+	return dated
+}
+
+// exportBlocks returns blocks in the form that a peer receives.
+func (m *Manager) exportBlocks(blocks []*apiv1.PendingBlock) []*apiv1.PendingBlock {
+	exported := make([]*apiv1.PendingBlock, len(blocks))
+	for i, block := range blocks {
+		if exported[i] = block; block.DecidedMs == 0 {
+			exported[i] = block.CloneVT()
+			exported[i].DecidedAt = &apiv1.LocalTime{TimeMs: -m.measureAge(block)}
+		}
+	}
+	return exported
+}
+
+// isEcho reports whether an undated block from a peer is one that this controller holds. The time in transit makes it look newer.
+func (m *Manager) isEcho(block *apiv1.PendingBlock) bool {
+	held := m.pending.findBlock(newBlockKey(block))
+	return block.DecidedMs == 0 && held != nil && m.measureAge(held)-m.measureAge(block) <= 2*shareTimeout.Milliseconds()
+}
