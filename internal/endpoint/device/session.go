@@ -152,7 +152,8 @@ func (s *session) reconcile(m *Machine, now clock.Instant) {
 		s.waiting.succeed()
 	}
 	for _, a := range selection.attachments {
-		if a == selection.ingress || a == selection.standby || a.channels.Len() > 0 {
+		// A router without a controller may have retained the session of an earlier connection.
+		if a == selection.ingress || a == selection.standby || a.channels.Len() > 0 || a.isReady() && !a.welcome.GetHasController() {
 			a.presentToken()
 		}
 	}

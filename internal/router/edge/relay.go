@@ -104,7 +104,7 @@ func (d *Device) relayBind(now clock.Instant, requestID uint64, request *wirev1.
 	request.Device = d.identity
 	call := controllers.Call{MinIndex: request.MinIndex, Request: &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Bind{Bind: request}}}
 	call.Finish = func(now clock.Instant, reply *wirev1.ControllerMessage) {
-		grant, failure := reply.GetBind(), reply.GetError()
+		grant, failure := d.resolveGrant(ids.Binding(request.Binding), reply)
 		if grant != nil && !pending.isCancelled {
 			failure = apierror.ToProto(d.server.egress.Bind(now, host, &wirev1.Presence{
 				ServiceId: grant.ServiceId, HostId: d.identity.IdentityId, HostKey: d.identity.PublicKey, Instance: request.Instance,

@@ -12,6 +12,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/fairtable"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/ordered"
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
@@ -56,6 +57,7 @@ type Server struct {
 	// unreported holds, for each key, the connection whose state reportTimer or the next heartbeat sends.
 	unreported  ordered.Map[uint64, *Device]
 	reportTimer clock.Timer
+	grants      *fairtable.Table[ids.Identity, ids.Binding, retainedGrant]
 	// announced is what every device that must know it has been told.
 	announced *wirev1.Welcome
 }
@@ -65,6 +67,8 @@ func NewServer(environment *machine.Environment, pool *controllers.Pool, links *
 	s := &Server{Environment: environment, pool: pool, links: links, ingress: dialers, egress: hosts, accounts: map[uint64]*account{}, announced: &wirev1.Welcome{}}
 	s.reportTimer.Fire = s.reportChanges
 	s.pool.RunAtHeartbeat(s.sweepDevices)
+	s.grants = fairtable.New[ids.Identity, ids.Binding, retainedGrant](egress.MaxTerminatorCount)
+	s.pool.RunAtHeartbeat(s.sweepGrants)
 	return s
 }
 

@@ -33,6 +33,12 @@ type Host struct {
 // NewHost returns a Host with no terminators.
 func NewHost(conn protocol.Sender) *Host { return &Host{conn: conn} }
 
+// IsOnline reports whether the host offers binding to new circuits.
+func (h *Host) IsOnline(binding ids.Binding) bool {
+	bound := h.terminators.Get(binding)
+	return bound != nil && bound.presence.Online
+}
+
 // terminator is one binding. While presence.Online is false it is not offered
 // to new circuits, and its streams continue.
 type terminator struct {

@@ -76,6 +76,7 @@ func (t *Ingress) Attach(conn protocol.Conn, device *wirev1.Device, sourceAddres
 // Detach closes the circuits of a connection that has ended. Their streams may resume for resumeTimeout.
 func (c *Client) Detach(now clock.Instant, resumeTimeout time.Duration) {
 	c.isDetached = true
+	c.retainSession()
 	reason := newError(apierror.CircuitLost, "the client's connection to its router ended")
 	for _, lost := range c.circuits.CloneValues() {
 		lost.notifyListener(now, reason, resumeTimeout)

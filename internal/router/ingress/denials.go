@@ -118,6 +118,7 @@ func (t *Ingress) HandleBlockEnd(now clock.Instant, identity ids.Identity) {
 	for _, client := range t.identities[identity].listClients() {
 		client.invalidateSession(now)
 	}
+	t.forgetSessions(func(retained *Client) bool { return retained.identity == identity })
 	isHosted := func(listed *listener) bool { return listed.host == identity }
 	t.tickets.refresh(now, now, t.tickets.byID.Select(func(cached *service) bool { return cached.removeListeners(now, isHosted) }))
 }

@@ -43,6 +43,8 @@ type Ingress struct {
 	clients       ordered.Map[*Client, *Client]
 	identities    map[ids.Identity]*identityState
 	sessionChecks *controllers.Batcher[*Client]
+	// retainedSessions holds, for each key, a Client with only the session of its last connection.
+	retainedSessions map[controllers.Party]*Client
 
 	congestion congestion
 	// routerLoads holds the levels of other routers, by the path to each.
@@ -59,7 +61,7 @@ func New(now clock.Instant, router *machine.Environment, pool *controllers.Pool,
 	shared := &environment{Environment: router, pool: pool, links: links}
 	t := &Ingress{
 		environment: shared, Circuits: newCircuitTable(shared, observer), routes: newRouteTable(shared),
-		identities: map[ids.Identity]*identityState{}, routerLoads: map[protocol.Path]overload.Report{},
+		identities: map[ids.Identity]*identityState{}, routerLoads: map[protocol.Path]overload.Report{}, retainedSessions: map[controllers.Party]*Client{},
 	}
 	t.tickets = newTicketCache(t.routes)
 	t.sessionChecks = controllers.NewBatcher(t.pool, controllers.BatchOptions[*Client]{
@@ -80,6 +82,7 @@ func (t *Ingress) sweep(now clock.Instant) {
 		expired.abort(now, newError(apierror.CircuitLost, "the listener has not confirmed the circuit for %s", protocol.AuditTimeout))
 	}
 	t.probeIdleListeners(now)
+	t.forgetSessions(func(retained *Client) bool { return !retained.HasSession() })
 	t.tickets.sweep(now)
 	t.removeExpiredLoads(now)
 	t.routes.sweep(now)
@@ -114,12 +117,16 @@ func (t *Ingress) HandleAvailability(now clock.Instant) {
 func (t *Ingress) HandleChanges(now clock.Instant, changes *wirev1.Changes) {
 	t.enforceDenials(now, changes.Denials)
 	t.tickets.applyPresence(now, changes.Presence)
+	if changes.Everything || changes.RevocationIndex != 0 {
+		t.forgetSessions(func(retained *Client) bool { return retained.mayBeRevoked(changes) })
+	}
 	// Most writes name only identities, of which an ingress knows few.
 	hasKnownIdentity := slices.ContainsFunc(changes.Identities, func(id uint32) bool {
 		return t.identities[ids.Identity(id)] != nil || t.tickets.listenerCounts[ids.Identity(id)] > 0
 	})
 	if hasKnownIdentity || changes.Everything || changes.Lost != nil || len(changes.Services)+len(changes.Routers) > 0 {
 		for _, client := range t.clients.Select(func(client *Client) bool { return client.mayBeRevoked(changes) }) {
+			client.session.needsRecheck = true
 			t.sessionChecks.Add(client, now)
 		}
 		t.tickets.recheck(now, changes)

@@ -26,6 +26,8 @@ type session struct {
 	confirmation *wirev1.Confirmation
 	// index is the log index of the confirmation, and minIndex the greatest that the device has named.
 	index, minIndex uint64
+	// needsRecheck says that a revocation may have followed the confirmation.
+	needsRecheck bool
 	// nameHash is Confirmation.identity_name_hash.
 	nameHash uint32
 	// isRequired says that the identity is staff.
@@ -65,6 +67,9 @@ func (c *Client) Present(now clock.Instant, sessionToken string) {
 		// A dial that follows at once confirms the session too.
 		c.ingress.sessionChecks.Add(c, now.Add(protocol.ReportInterval/4))
 	}
+	if !c.pool.IsAvailable() {
+		c.restoreSession(now)
+	}
 }
 
 // HandleLogin adopts the token and the confirmation of a login that the router relayed.
@@ -94,7 +99,7 @@ func (c *Client) storeConfirmation(now clock.Instant, index uint64, confirmation
 		held.ExpiryMs = max(held.ExpiryMs, confirmation.ExpiryMs)
 	}
 	c.ingress.tickets.retain(now, session.confirmation.ServiceIds, !c.ingress.DisableTicketCache)
-	if c.pool.IsOutdatedAnswer(session.index) {
+	if session.needsRecheck = c.pool.IsOutdatedAnswer(session.index); session.needsRecheck {
 		c.ingress.sessionChecks.Defer(c)
 	} else if !session.hasNewToken {
 		c.ingress.sessionChecks.Remove(c)
@@ -123,6 +128,9 @@ func newConfirmRequest(clients []*Client) *wirev1.RouterMessage {
 func handleConfirmReply(now clock.Instant, clients []*Client, _ *wirev1.RouterMessage, message *wirev1.ControllerMessage) uint64 {
 	reply := message.GetConfirm()
 	if len(reply.GetSessions()) != len(clients) {
+		for _, client := range clients {
+			client.restoreSession(now)
+		}
 		return 0
 	}
 	for index, verdict := range reply.Sessions {

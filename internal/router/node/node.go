@@ -142,6 +142,7 @@ func (h handler) HandleConfig(now clock.Instant, config *wirev1.RouterConfig, is
 func (h handler) HandleChanges(now clock.Instant, changes *wirev1.Changes) {
 	h.Ingress.HandleChanges(now, changes)
 	h.Egress.HandleChanges(now, changes)
+	h.Devices.HandleChanges(changes)
 }
 
 func (h handler) HandleAvailability(now clock.Instant) {
