@@ -70,7 +70,7 @@ func (l *Listener) getOrCreateAssociation(now clock.Instant, header *protocol.He
 
 // recordContact records that the ingress is alive, and reaches the listener.
 func (a *association) recordContact(now clock.Instant) {
-	a.isLost = false
+	a.isLost, a.audit.unansweredAt = false, clock.Never
 	a.expiresAt = now.Add(protocol.AuditTimeout)
 	a.pathBackoff = liveness.Backoff{Min: minPathRequestDelay, Max: maxPathRequestDelay}
 }

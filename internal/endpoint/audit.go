@@ -19,6 +19,8 @@ const auditRetryInterval = protocol.AuditInterval / 4
 // auditState follows an association's audits, which find circuits that only one side still holds.
 type auditState struct {
 	dueAt clock.Instant
+	// unansweredAt is when the first audit left that no contact has followed, or clock.Never.
+	unansweredAt clock.Instant
 	// unanswered holds the request IDs of the last audit's messages.
 	unanswered []uint64
 	// route carried the last audit.
@@ -72,6 +74,7 @@ func (a *association) sendAudit(now clock.Instant) {
 		flags = protocol.FlagBackground
 	}
 	a.audit.dueAt = now.Add(auditRetryInterval)
+	a.audit.unansweredAt = min(a.audit.unansweredAt, now)
 	a.audit.retryCount++
 	visitInSteps(a.listener.endpoint, now, &a.streams, protocol.MaxAuditSize, func(now clock.Instant, hosts []*hostEnd) {
 		a.sendAuditMessage(now, flags, hosts)
@@ -195,6 +198,7 @@ func (l *Listener) handleDenied(now clock.Instant, source associationKey, denied
 }
 
 // HandleLostRouters gives the streams through ingresses that have failed protocol.AuditTimeout to resume.
+// That time counts from the first unanswered audit if the report comes later.
 func (e *Endpoint) HandleLostRouters(now clock.Instant, lost *wirev1.LostRouters) {
 	for _, listener := range e.listeners.CloneValues() {
 		for _, router := range lost.GetRouters() {
@@ -202,7 +206,7 @@ func (e *Endpoint) HandleLostRouters(now clock.Instant, lost *wirev1.LostRouters
 			if found := listener.associations.Get(key); found != nil && !found.isLost {
 				// Audits go on, so that an ingress that is alive after all keeps its streams.
 				found.isLost = true
-				found.expiresAt = now.Add(protocol.AuditTimeout)
+				found.expiresAt = min(now, found.audit.unansweredAt).Add(protocol.AuditTimeout)
 				found.scheduleTimer()
 			}
 		}

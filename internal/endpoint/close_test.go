@@ -8,6 +8,8 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/stream"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 // blockedSize exceeds the initial window.
@@ -92,5 +94,20 @@ func TestEachCopyOfRejectedOpenGetsItsCause(t *testing.T) {
 		if err := each.Err(); err == nil || !strings.HasSuffix(err.Error(), each.Destination()) {
 			t.Errorf("error = %v, expected the cause %q", err, each.Destination())
 		}
+	}
+}
+
+func TestLateReportOfLostIngressDoesNotRestartTimeout(t *testing.T) {
+	n := newNetwork(t, 1, Config{})
+	client, host := n.connect(DialOptions{})
+	n.run(time.Second)
+	n.intercept = func(*testFrame) bool { return false }
+	client.vanish()
+	n.runUntil(time.Minute, func() bool { return host.Side.(*hostEnd).association.audit.retryCount > 0 })
+	n.schedule(25*time.Second, func() {
+		n.host.HandleLostRouters(n.now, &wirev1.LostRouters{Routers: []*wirev1.RouterIncarnation{{RouterId: testIngress}}})
+	})
+	if elapsed := n.runUntil(time.Hour, host.HasEnded); elapsed != protocol.AuditTimeout {
+		t.Errorf("the stream ended %s after the first unanswered audit, expected %s", elapsed, protocol.AuditTimeout)
 	}
 }
