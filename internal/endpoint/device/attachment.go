@@ -134,6 +134,7 @@ func (m *Machine) HandleFrame(now clock.Instant, a *Attachment, frameType protoc
 	}
 	if err != nil {
 		a.disconnect(now, err)
+		m.selection.handleRemoval(now, a.router, err)
 	}
 	m.finishInput(now)
 }

@@ -6,8 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
 const (
@@ -159,6 +161,18 @@ func (s *routerSelector) forbidRouter(now clock.Instant, r *router) (hasAlternat
 		s.machine.invalidateListeners(now)
 	}
 	return slices.ContainsFunc(s.routers, (*router).isCandidate)
+}
+
+// handleRemoval forbids r if cause, with which it has ended its connection, says that the cluster has removed it.
+func (s *routerSelector) handleRemoval(now clock.Instant, r *router, cause error) {
+	if !apierror.HasReason(cause, apiv1.ErrorReason_ERROR_REASON_ROUTER_FORBIDDEN) {
+		return
+	}
+	s.forbidRouter(now, r)
+	// A router that is only failing may still return.
+	if !slices.ContainsFunc(s.routers, func(other *router) bool { return !other.isForbidden() }) {
+		s.machine.failCalls(now, cause)
+	}
 }
 
 // expireProhibitions lets the device try forbidden routers again: soon if a call waits and nothing else is left.

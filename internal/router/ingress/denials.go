@@ -123,11 +123,10 @@ func (t *Ingress) HandleBlockEnd(now clock.Instant, identity ids.Identity) {
 	t.tickets.refresh(now, now, t.tickets.byID.Select(func(cached *service) bool { return cached.removeListeners(now, isHosted) }))
 }
 
-// AnnounceRemoval tells each stream that the cluster has removed this router, so that one with no other router is reset at once.
+// AnnounceRemoval tells each device that the cluster has removed this router, so that one with no other router resets its streams at once.
 func (t *Ingress) AnnounceRemoval() {
-	reason := controllers.Denial{IsRouterDenial: true}.NewError()
-	for _, each := range t.Circuits.bySequence.Values() {
-		each.client.conn.DropFlow(protocol.Flow{Circuit: each.channel})
-		each.client.SendClose(each.channel, reason, false)
+	message := &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Error{Error: controllers.Denial{IsRouterDenial: true}.NewError()}}
+	for _, client := range t.clients.Values() {
+		client.conn.SendMessage(protocol.Flow{}, protocol.FlagUrgent, message)
 	}
 }

@@ -156,3 +156,18 @@ func TestStreamResumesWhileReauthenticateFails(t *testing.T) {
 		})
 	}
 }
+
+func TestRemovalOfIngressResetsStreamThatHasLostItsCircuit(t *testing.T) {
+	s := newScript(t, func(s *script) { s.client = s.addDevice("", 1) })
+	opened := s.openStream(idlePattern)
+	s.crashControllers()
+	ingress := s.findRouter(1)
+	ingress.crash(stateExited)
+	ingress.restart()
+	s.runFor(5 * time.Second)
+	if opened.client.stream.IsAttached() || opened.client.err != nil {
+		t.Fatalf("error = %v, expected a stream that waits for a circuit", opened.client.err)
+	}
+	ingress.runStep(func(clock.Instant) { ingress.node.Ingress.AnnounceRemoval() })
+	s.expectReset(time.Second, opened.client)
+}
