@@ -7,6 +7,8 @@ import (
 	"os/exec"
 	"testing"
 	"time"
+
+	"github.com/miekg/dns"
 )
 
 func TestTunnelAndMachinesFirewallKeepEachOther(t *testing.T) {
@@ -99,4 +101,29 @@ func TestTunnelLeavesLocalNameServerToLAN(t *testing.T) {
 	s.startTunnel("tunnel")
 	requireNoError(t, s.laptop.checkOutput("ip route get "+coveredIPv4, "dev holdfast0"))
 	waitForAnswer(t, route{nil, "", "10.99.1.2"}, "www.example.", "192.0.2.81")
+}
+
+func TestKnownIssueStoppedTunnelLetsAliasResolve(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startSite(t)
+	socket := s.laptop.listenPacket("127.0.0.2:53")
+	go func() {
+		_ = dns.ActivateAndServe(nil, socket, dns.HandlerFunc(func(writer dns.ResponseWriter, query *dns.Msg) {
+			alias, _ := dns.NewRR("portal.example. CNAME wms.corp.example.")
+			target, _ := dns.NewRR("wms.corp.example. A 192.0.2.80")
+			reply := new(dns.Msg).SetReply(query)
+			reply.Answer = []dns.RR{alias, target}
+			_ = writer.WriteMsg(reply)
+		}))
+	}()
+	requireNoError(t, os.WriteFile(s.laptop.resolvConfPath, []byte("nameserver 127.0.0.2\n"), 0))
+	tunnel := s.startTunnel("tunnel")
+	requireNoError(t, s.laptop.checkOutput("getent ahostsv4 portal.example", "198.1"))
+	tunnel.Stop()
+	if s.laptop.checkOutput("getent ahostsv4 portal.example", "192.0.2.80") == nil {
+		t.Skip("expected failure: while the tunnel is stopped, an uncovered alias gets its covered target's public address")
+	}
+	t.Error("the known issue no longer shows")
 }

@@ -128,6 +128,8 @@ type Tunnel struct {
 	orphans []tunnel.FlowKey
 	// table is nil until there are saved or current services.
 	table atomic.Pointer[address.Table]
+	// subnetsInRange holds the services' subnets that are a part of options.Range. It is set before table.
+	subnetsInRange atomic.Pointer[[]netip.Prefix]
 	// nameServers holds the last result of system.ListNameServers.
 	nameServers atomic.Pointer[nameServers]
 	exclusions  *exclusions
@@ -136,7 +138,7 @@ type Tunnel struct {
 	servicesWriter   servicesWriter
 	// saveRequests starts saveState, and lookupRequests resolveExcludedNames.
 	saveRequests, lookupRequests chan struct{}
-	// rangeWarning limits the warnings about unassigned addresses of options.Range.
+	// rangeWarning limits the warnings about unassigned or ambiguous addresses of options.Range.
 	rangeWarning rate.Sometimes
 
 	// mutex guards the fields below.
@@ -319,6 +321,9 @@ func (t *Tunnel) adoptView(view View) {
 	table := BuildTable(services, t.options.Logger)
 	t.coveredNames = listCoveredNames(services)
 	t.names.Reserve(t.coveredNames.exact)
+	t.subnetsInRange.Store(new(slices.DeleteFunc(table.ListSubnets(), func(subnet netip.Prefix) bool {
+		return subnet.Bits() <= t.options.Range.Bits() || !t.options.Range.Contains(subnet.Addr())
+	})))
 	t.table.Store(table)
 	if t.stack != nil {
 		t.stack.DropOutdatedRoutes(table)
@@ -385,6 +390,12 @@ func (t *Tunnel) findRoute(network string, destination netip.AddrPort) (address.
 	}
 	host := address.Host{IP: destination.Addr()}
 	if t.options.Range.Contains(host.IP) {
+		if containsAddress(*t.subnetsInRange.Load(), host.IP) {
+			t.rangeWarning.Do(func() {
+				t.options.Logger.Warn("refusing an address that may mean a service's or a name's: choose another --range", "address", destination.Addr(), "range", t.options.Range)
+			})
+			return address.Route{}, false
+		}
 		if host = (address.Host{Name: t.names.FindName(host.IP)}); host.IsZero() && destination.Addr() != t.options.getDNSAddress() {
 			t.rangeWarning.Do(func() {
 				t.options.Logger.Warn("refusing an address that this tunnel gave to no name: if the network uses the range too, choose another --range",

@@ -80,3 +80,14 @@ func TestRestartKeepsNewestViewAfterFailedSave(t *testing.T) {
 		}
 	}
 }
+
+func TestServicesAddressInRangeReachesNoOtherService(t *testing.T) {
+	started := newTunnel(Options{Range: DefaultRange, Logger: discardLogger}, nil, &fakeSystem{})
+	ip := started.names.AssignAddress(netip.Addr{}, "wms.example")
+	for subnet, expectedService := range map[string]string{"0.0.0.0/0": "wms", ip.String(): ""} {
+		started.SetView(View{Services: []Service{{Name: "wms", Addresses: []string{"wms.example"}}, {Name: "lab", Addresses: []string{subnet}}}})
+		if route, _ := started.findRoute("tcp", netip.AddrPortFrom(ip, 80)); route.Service != expectedService {
+			t.Errorf("with subnet=%s: service=%q, expected %q", subnet, route.Service, expectedService)
+		}
+	}
+}
