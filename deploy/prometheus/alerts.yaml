@@ -41,7 +41,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: Controller {{ $labels.instance }} does not vote, because no witness vouches for its disk. See `holdfast cluster status`.
+          summary: Controller {{ $labels.instance }} does not vote, because too few controllers are up to verify its disk. See `holdfast cluster status`.
       - alert: HoldfastClusterTimeOffset
         expr: max(abs(holdfast_cluster_time_offset_seconds)) > 30
         for: 5m

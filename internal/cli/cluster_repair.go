@@ -13,8 +13,8 @@ import (
 func (a *application) newTrustDiskCommand() *cobra.Command {
 	var dataDirectory string
 	command := &cobra.Command{
-		Use: "trust-disk --data-dir DIR", Short: "Let a restarted controller vote although no witness vouches for its disk", Args: cobra.NoArgs,
-		Long: "Let a restarted controller vote although no witness vouches for its disk. Run it on that controller's host.\n" +
+		Use: "trust-disk --data-dir DIR", Short: "Let a restarted controller vote although too few peers are up to verify its disk", Args: cobra.NoArgs,
+		Long: "Let a restarted controller vote although too few peers are up to verify its disk. Run it on that controller's host.\n" +
 			"It attests that the data directory was not restored from a copy. If it was, acknowledged writes can be lost.",
 		RunE: func(command *cobra.Command, _ []string) error {
 			response, err := apiclient.TrustDisk(command.Context(), dataDirectory)

@@ -48,7 +48,7 @@ func (c *testCluster) blockAt(caller *apiclient.Client, name string) {
 
 func TestLogRefusesThePendingBlockOfARemovedAdmin(t *testing.T) {
 	c := startCluster(t, 3)
-	c.startNetwork() // The router vouches for the restarted majority.
+	c.startNetwork()
 	removed := c.connect(c.enroll(&apiv1.Identity{Name: "removed", Admin: new(true)}), 2)
 	c.PutObjects(&apiv1.Identity{Name: "scanner"}, &apiv1.Identity{Name: "stolen"})
 	remaining := c.connect(c.Plan.Admin, 2)
@@ -80,13 +80,20 @@ func (n gatedNetwork) Dial(ctx context.Context, address string) (net.Conn, error
 	return n.TCP.Dial(ctx, address)
 }
 
+// trustDisks lets a restarted bare majority vote.
+func (c *testCluster) trustDisks(indexes ...int) {
+	for _, index := range indexes {
+		must(apiclient.TrustDisk(c.Context(), c.LoadConfig(index).DataDirectory))
+	}
+}
+
 // TestReturningControllerAsksForBlocksBeforeItServes keeps the holder of the blocks from offering them.
 func TestReturningControllerAsksForBlocksBeforeItServes(t *testing.T) {
 	c, ctx := newCluster(t, 3, bootstrap.Plan{}), t.Context()
 	var isHolderCut atomic.Bool
 	c.StartController(2, controller.Options{Network: gatedNetwork{isCut: &isHolderCut}})
 	c.StartControllers()
-	c.startNetwork() // The router vouches for the restarted majority.
+	c.startNetwork()
 	device := c.connect(c.enroll(&apiv1.Identity{Name: "scanner"}), 0)
 	blockedAdmin := c.connect(c.enroll(&apiv1.Identity{Name: "blocked", Admin: new(true)}), 0)
 	c.loseQuorum(0, 1)
@@ -96,6 +103,7 @@ func TestReturningControllerAsksForBlocksBeforeItServes(t *testing.T) {
 
 	c.StartController(0, controller.Options{})
 	c.StartController(1, controller.Options{})
+	c.trustDisks(0, 1)
 	testcluster.WaitUntil(t, "both callers get a final answer", func() bool {
 		loginError, unblockError := discard(device.Login(ctx, "")), discard(blockedAdmin.Unblock(ctx, "scanner"))
 		if loginError == nil || unblockError == nil {
@@ -137,6 +145,7 @@ func expectRefusalWhenQuorumReturns(t *testing.T, expected apierror.Code, act fu
 	for index, isCut := range []*atomic.Bool{&isMajorityCut, &isMajorityCut, &isHolderCut} {
 		c.StartController(index, controller.Options{Network: gatedNetwork{isCut: isCut}})
 	}
+	c.trustDisks(0, 1)
 	c.blockAt(c.connect(c.Plan.Admin, 2), "blocked")
 	testcluster.WaitUntil(t, "the first controller has made its first exchange", func() bool { return c.Controllers[0].Lease().Ready })
 

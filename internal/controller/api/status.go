@@ -161,7 +161,7 @@ func listConsensusWarnings(raft consensus.Status) []string {
 	for _, member := range raft.Members {
 		switch {
 		case member.Suspension == peerv1.Suspension_SUSPENSION_UNVERIFIED_DISK:
-			warn("controller %s has restarted and does not vote, because no witness vouches that its disk is current: start more controllers, "+
+			warn("controller %s has restarted and does not vote, because too few controllers are up to show that its disk is current: start more controllers, "+
 				"or run `holdfast cluster trust-disk --data-dir DIR` on its host if the disk was not restored from a copy", member.Name)
 		case member.Suspension == peerv1.Suspension_SUSPENSION_DIVERGED && raft.Divergence == "":
 			warn("controller %s has stopped, because its committed history differs from another controller's: ask it for its status", member.Name)

@@ -84,7 +84,7 @@ func (n *Node) Recover(ctx context.Context, options RecoveryOptions) (RecoveryRe
 	return recovery.report, recovery.err
 }
 
-// TrustDisk lets this member vote although no witness vouches for its disk, and reports whether that was needed.
+// TrustDisk lets this member vote although too few peers are up to verify its disk, and reports whether that was needed.
 func (n *Node) TrustDisk(ctx context.Context) (bool, error) {
 	return callCore(ctx, n, func(done func(bool)) { done(n.core.TrustDisk()) })
 }

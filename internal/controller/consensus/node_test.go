@@ -197,6 +197,10 @@ func TestSurvivorsConvergeWithoutLeader(t *testing.T) {
 				t.Errorf("restarted at index=%d, expected at least %d", index, last.Index)
 			}
 			cluster.members[0].start()
+			for _, restarted := range []*testMember{cluster.members[0], behind} {
+				_, err := restarted.node().TrustDisk(t.Context())
+				requireNoError(t, err)
+			}
 			cluster.writeIdentities(behind, 1)
 			cluster.checkAcknowledged(cluster.members[0], ahead, behind)
 		})

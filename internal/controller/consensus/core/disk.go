@@ -100,7 +100,6 @@ func (c *Core) startBatch() {
 		return
 	}
 	disk.hardState.DiskCounter++
-	c.advanceVouchCounter()
 	batch := &peerv1.LogBatch{HardState: disk.hardState.CloneVT(), Entries: disk.entries, Overlay: disk.overlay}
 	if disk.needsRewrite || disk.metadataRecordCount >= maxMetadataRecords {
 		disk.metadataRecordCount = 0
@@ -141,9 +140,6 @@ func (c *Core) HandleWritten(err error) {
 		c.config.Logger.Info("log writes resumed")
 	}
 	disk.failed, disk.counter = false, counter
-	if counter.Voting {
-		c.witness.recentCounters = append(c.witness.recentCounters, timedCounter{counter.Counter, c.now})
-	}
 	for _, continuation := range continuations {
 		continuation()
 	}

@@ -155,7 +155,7 @@ func (c *Core) explainRefusal(waitDuration time.Duration) error {
 	}
 	cause := "no majority is reachable"
 	if c.isAwaitingWitness() {
-		cause = "no majority can vote, and no witness vouches for this controller's disk (see `cluster status`)"
+		cause = "no majority can vote, and this controller's disk is not verified (see `cluster status`)"
 	}
 	return apierror.New(apierror.NoQuorum, "%s: reachable_voters=%d voters=%d", cause, c.countVoters(c.isIntact), c.countVoters(isAnyMember))
 }

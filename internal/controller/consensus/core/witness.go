@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -22,15 +21,16 @@ const (
 	minCounterGap = 1 << 36
 	// maxCounterGaps bounds Metadata.CounterGaps for a member that keeps restarting unverified.
 	maxCounterGaps = 64
-	// maxWitnessLag is how much older than the disk's last write a vouching witness's knowledge may be.
-	maxWitnessLag = time.Second
+	// firstStartWait is how long peers get to reach a sole voter whose disk has never been started, and may be an old copy.
+	firstStartWait = time.Second
 )
 
 // witnessState tracks whether this disk has lost writes that others have heard of.
 type witnessState struct {
 	// gaps outlives Metadata.CounterGaps, so that a late witness still counts. It is never empty.
 	gaps []*peerv1.CounterGap
-	// vouched means that a witness heard this disk's last second as a voter, has run ever since, and knows of no later write.
+	// vouched means that the operator has attested that the disk is no old copy. No witness
+	// can, because the member may have made later writes while that witness was cut off.
 	vouched bool
 	// verified means that the member may vote.
 	verified bool
@@ -39,13 +39,6 @@ type witnessState struct {
 	hasBareMajority bool
 	// listeningSince is the uptime from which routers could connect. It is negative if they could during the replay.
 	listeningSince time.Duration
-	// recentCounters are the durable voting counters that HardState.VouchCounter has not reached, oldest first.
-	recentCounters []timedCounter
-}
-
-type timedCounter struct {
-	counter   uint64
-	durableAt clock.Instant
 }
 
 // isFirstStart reports whether the disk has never been verified, and so holds no vote or acknowledgement.
@@ -65,7 +58,6 @@ func (c *Core) loadWitnesses() {
 	}
 	metadata.CounterGaps = append(metadata.CounterGaps, gap)
 	c.witness = witnessState{gaps: metadata.CounterGaps}
-	c.witness.vouched = c.witness.isFirstStart()
 	c.disk.counter = c.buildCounter()
 	hardState.DiskCounter = gap.End
 }
@@ -100,15 +92,6 @@ func (c *Core) recordCounter(sender *peer, counter *wirev1.DiskCounter) {
 	}
 }
 
-// advanceVouchCounter raises HardState.VouchCounter for the batch that starts now.
-func (c *Core) advanceVouchCounter() {
-	witness := &c.witness
-	for len(witness.recentCounters) > 0 && c.now.Sub(witness.recentCounters[0].durableAt) >= maxWitnessLag {
-		c.disk.hardState.VouchCounter = witness.recentCounters[0].counter
-		witness.recentCounters = witness.recentCounters[1:]
-	}
-}
-
 // checkWitness takes the greatest counter that a witness has ever heard from this
 // member, and the last voting counter that it has heard since its own start. Either may be nil.
 func (c *Core) checkWitness(greatest, voting *wirev1.DiskCounter) {
@@ -118,11 +101,6 @@ func (c *Core) checkWitness(greatest, voting *wirev1.DiskCounter) {
 				heard.RaftId, heard.Counter, c.disk.metadata.RaftId, c.witness.gaps[0].Start))
 			return
 		}
-	}
-	isOwn := ids.Controller(voting.GetControllerId()) == c.config.Self && compareIdentities(voting, c.buildCounter()) == 0
-	startCounter := c.witness.gaps[len(c.witness.gaps)-1].Start
-	if isOwn && c.disk.hardState.VouchCounter <= voting.Counter && voting.Counter <= startCounter {
-		c.witness.vouched = true
 	}
 }
 
@@ -153,7 +131,7 @@ func (c *Core) discardIdentity(reason string) {
 
 // verifyDisk starts Raft once a lost acknowledgement or vote could do no harm. Either the peers
 // that were heard include a member of every majority, whose logs and terms then bound this
-// member's votes, or a witness has vouched for the disk and routers have had time to object.
+// member's votes, or the operator has vouched for the disk and routers have had time to object.
 func (c *Core) verifyDisk() {
 	witness := &c.witness
 	if witness.verified || c.disk.metadata.RaftId == 0 || c.isDiverged() {
@@ -165,13 +143,23 @@ func (c *Core) verifyDisk() {
 		witness.bareMajorityAt = c.uptime
 	}
 	controllerCount := len(c.listPossibleVoters())
-	// A cluster of one has only routers as witnesses, and none on its first start.
 	heardAll := heardCount+1 >= controllerCount && heardCount > 0
-	startsAlone := witness.isFirstStart() && c.countVoters(isAnyMember) == 1
+	// A cluster of one has only routers as witnesses, and none on its first start.
+	startsAlone := witness.isFirstStart() && c.countVoters(isAnyMember) == 1 && c.uptime >= firstStartWait
 	routersHadTime := witness.hasBareMajority && c.uptime-witness.bareMajorityAt >= witnessWait
-	if c.intersectsEveryMajority(c.isLogHolder) || heardAll || startsAlone || routersHadTime && (witness.vouched || controllerCount == 1) {
+	if c.intersectsEveryMajority(c.isLogHolder) || heardAll || c.isMembershipConfirmed() || startsAlone || routersHadTime && (witness.vouched || controllerCount == 1) {
 		c.acceptDisk()
 	}
+}
+
+// isMembershipConfirmed reports whether every other member of Raft was heard with the same members. No other controller can
+// then have become a voter, unless this member could commit alone. After a recovery, the excluded controllers are not needed.
+func (c *Core) isMembershipConfirmed() bool {
+	return c.countVoters(isAnyMember) > 1 && !slices.ContainsFunc(c.log.membership.GetMembers(), func(member *peerv1.Member) bool {
+		peer := c.findPeer(getController(member.RaftId))
+		return member.RaftId != c.disk.metadata.RaftId &&
+			(peer == nil || peer.status.GetRaftId() != member.RaftId || !slices.Equal(peer.status.MemberIds, c.listMemberIDs()))
+	})
 }
 
 func (c *Core) countPossibleVoters(matches func(*peer) bool) int {
@@ -217,7 +205,7 @@ func (c *Core) markVerified() {
 
 // mayElect reports whether a candidate whose log ends at logEnd is as up to date as each peer was at
 // this member's start. Until the member has caught up with a leader, those logs stand in for entries
-// that its disk may have lost. A peer that cannot supply its log no longer counts if a witness
+// that its disk may have lost. A peer that cannot supply its log no longer counts if the operator
 // has vouched, or if the peers that the candidate matches include a member of every majority.
 func (c *Core) mayElect(logEnd position) bool {
 	isAhead := func(peer *peer) bool { return logEnd.isBehind(peer.firstLogEnd) }

@@ -78,9 +78,6 @@ func (w *world) sendMessage(sender *process, message core.Message) {
 	message.Peer = from.id
 	receiver.schedule(*last-w.now, func() {
 		if receiver.accepts(from.id) {
-			if counter := message.Body.DiskCounter; counter.GetVoting() {
-				receiver.votingCounters[from.id] = counter
-			}
 			receiver.core.Receive(message)
 		}
 	})

@@ -34,8 +34,6 @@ type process struct {
 	joining     bool
 	// heardByRouter is set once the router has sent its Hello.
 	heardByRouter bool
-	// votingCounters holds the last one that each peer has sent to this process.
-	votingCounters [idLimit]*wirev1.DiskCounter
 }
 
 func (p *process) isRunning() bool {

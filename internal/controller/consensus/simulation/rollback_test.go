@@ -3,31 +3,17 @@ package simulation
 import (
 	"slices"
 	"time"
-
-	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-// wouldVouch reports whether a witness that last heard counter cannot tell copied from the current disk.
-func wouldVouch(counter *wirev1.DiskCounter, copied disk) bool {
-	last := copied.readCounter()
-	first := &wirev1.DiskCounter{ClusterEpoch: last.ClusterEpoch, RaftId: last.RaftId, Counter: copied.log.GetHardState().GetVouchCounter()}
-	return counter != nil && compareCounters(first, counter) <= 0 && compareCounters(counter, last) <= 0
-}
-
-// isBeyondDetection reports whether restoring copied is among the documented limits: a witness
-// lost contact within a second of the copy, the copy was never started, or another disk is old too.
-func (w *world) isBeyondDetection(target *machine, copied disk) bool {
-	gaps := copied.log.GetMetadata().GetCounterGaps()
-	neverStarted := copied.readCounter().Counter == 0 || len(gaps) > 0 && gaps[0].Start == 0
-	return neverStarted || wouldVouch(w.router.votingCounters[target.id], copied) || slices.ContainsFunc(w.machines, func(other *machine) bool {
-		return other != target && (other.undetectable || other.process != nil && wouldVouch(other.process.votingCounters[target.id], copied))
-	})
+// isBeyondDetection reports whether another disk than target's is old too, which is a documented limit.
+func (w *world) isBeyondDetection(target *machine) bool {
+	return slices.ContainsFunc(w.machines, func(other *machine) bool { return other != target && other.undetectable })
 }
 
 // restoreDisk replaces target's disk with copied, and reports whether the promises cover that.
 func (w *world) restoreDisk(target *machine, copied disk, duration time.Duration) bool {
 	routerObjects := compareCounters(w.router.savedCounters[target.id], copied.readCounter()) > 0
-	if !w.canDegrade(target) || !routerObjects && w.isBeyondDetection(target, copied) {
+	if !w.canDegrade(target) || !routerObjects && w.isBeyondDetection(target) {
 		return false
 	}
 	w.recordFault("old disk", target, duration)

@@ -56,7 +56,7 @@ func TestBareMajorityAfterRestartNeedsAWitness(t *testing.T) {
 		name                        string
 		beforeStop, afterStop, next func(*world)
 	}{
-		{name: "routers that kept running vouch"},
+		{name: "routers that kept running wait for the operator", next: trustDisks},
 		{name: "restarted routers wait for the third member", afterStop: func(w *world) { w.router.restart() }, next: func(w *world) { w.machines[2].start() }},
 		{name: "restarted routers wait for the operator", afterStop: func(w *world) { w.router.restart() }, next: trustDisks},
 		{name: "routers that lost contact earlier wait for the operator", next: trustDisks, beforeStop: func(w *world) {
@@ -91,6 +91,53 @@ func TestBareMajorityAfterRestartNeedsAWitness(t *testing.T) {
 			}
 		})
 	}
+}
+
+// To the restored member and its only witness, each case looks like an ordinary restart or first start.
+func TestOldDiskInABareMajorityLosesNoWrite(t *testing.T) {
+	for name, copyDisk := range map[string]func(*machine) disk{
+		"the witness lost contact as the disk was copied": func(m *machine) disk { return m.disk.clone() },
+		"the copy was never started":                      func(m *machine) disk { return m.oldDisk },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := startThreeMembers()
+			holder, restored, witness := w.machines[0], w.machines[1], w.machines[2]
+			w.cutOff(witness)
+			w.advance(100 * time.Millisecond)
+			copied := copyDisk(restored)
+			w.requireWrite(t, holder)
+			holder.crash()
+			restored.crash()
+			if copied.readCounter().Counter == 0 {
+				witness.crash()
+				witness.disk.log.Metadata.Witnessed = nil
+				witness.start()
+			}
+			restored.disk, restored.degraded, restored.undetectable = copied, true, true
+			w.network.cuts = [idLimit][idLimit]cut{}
+			restored.start()
+			witness.process.deliver(func() { witness.process.core.TrustDisk() })
+			w.advance(10 * time.Second)
+			if err := w.tryRead(witness, time.Second); !errors.Is(err, apierror.NoQuorum) {
+				t.Fatalf("error = %v, expected NO_QUORUM without the write's holder", err)
+			}
+			holder.start()
+			w.advance(10 * time.Second)
+			if err := w.tryRead(restored, time.Second); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestSurvivorsRestartWithoutTheExcludedControllers(t *testing.T) {
+	w, first, second := startTwoSurvivors()
+	first.startRecovery(core.RecoveryOptions{Survivors: []string{"4", "5"}})
+	w.advance(10 * time.Second)
+	second.crash()
+	second.start()
+	w.advance(5 * time.Second)
+	w.requireWrite(t, second)
 }
 
 // The holder of the write is heard, but has not heard the lost counter, and is gone again before the election.

@@ -531,10 +531,7 @@ type HardState struct {
 	Vote   uint64                 `protobuf:"varint,2,opt,name=vote,proto3" json:"vote,omitempty"`
 	Commit uint64                 `protobuf:"varint,3,opt,name=commit,proto3" json:"commit,omitempty"`
 	// Grows with every batch.
-	DiskCounter uint64 `protobuf:"varint,4,opt,name=disk_counter,json=diskCounter,proto3" json:"disk_counter,omitempty"`
-	// The last voting counter that was durable a second before this batch. A
-	// witness that has heard at least this value has heard all but the disk's last second.
-	VouchCounter  uint64 `protobuf:"varint,5,opt,name=vouch_counter,json=vouchCounter,proto3" json:"vouch_counter,omitempty"`
+	DiskCounter   uint64 `protobuf:"varint,4,opt,name=disk_counter,json=diskCounter,proto3" json:"disk_counter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -593,13 +590,6 @@ func (x *HardState) GetCommit() uint64 {
 func (x *HardState) GetDiskCounter() uint64 {
 	if x != nil {
 		return x.DiskCounter
-	}
-	return 0
-}
-
-func (x *HardState) GetVouchCounter() uint64 {
-	if x != nil {
-		return x.VouchCounter
 	}
 	return 0
 }
@@ -1245,13 +1235,12 @@ const file_holdfast_peer_v1_log_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12<\n" +
 	"\n" +
 	"membership\x18\x03 \x01(\v2\x1c.holdfast.peer.v1.MembershipR\n" +
-	"membership\"\x93\x01\n" +
+	"membership\"t\n" +
 	"\tHardState\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
 	"\x06commit\x18\x03 \x01(\x04R\x06commit\x12!\n" +
-	"\fdisk_counter\x18\x04 \x01(\x04R\vdiskCounter\x12#\n" +
-	"\rvouch_counter\x18\x05 \x01(\x04R\fvouchCounter\"\xbc\x04\n" +
+	"\fdisk_counter\x18\x04 \x01(\x04R\vdiskCounterJ\x04\b\x05\x10\x06\"\xbc\x04\n" +
 	"\bMetadata\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12#\n" +

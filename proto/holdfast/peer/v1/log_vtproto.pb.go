@@ -185,7 +185,6 @@ func (m *HardState) CloneVT() *HardState {
 	r.Vote = m.Vote
 	r.Commit = m.Commit
 	r.DiskCounter = m.DiskCounter
-	r.VouchCounter = m.VouchCounter
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -636,9 +635,6 @@ func (this *HardState) EqualVT(that *HardState) bool {
 		return false
 	}
 	if this.DiskCounter != that.DiskCounter {
-		return false
-	}
-	if this.VouchCounter != that.VouchCounter {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1407,11 +1403,6 @@ func (m *HardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.VouchCounter != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VouchCounter))
-		i--
-		dAtA[i] = 0x28
 	}
 	if m.DiskCounter != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskCounter))
@@ -2193,9 +2184,6 @@ func (m *HardState) SizeVT() (n int) {
 	}
 	if m.DiskCounter != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiskCounter))
-	}
-	if m.VouchCounter != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.VouchCounter))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3580,25 +3568,6 @@ func (m *HardState) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DiskCounter |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field VouchCounter", wireType)
-			}
-			m.VouchCounter = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.VouchCounter |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

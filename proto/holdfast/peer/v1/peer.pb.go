@@ -85,7 +85,7 @@ type Suspension int32
 
 const (
 	Suspension_SUSPENSION_NONE Suspension = 0
-	// No witness vouches for its disk, and too few members are up to do without one.
+	// Too few members are up to show that its disk is no old copy.
 	Suspension_SUSPENSION_UNVERIFIED_DISK Suspension = 1
 	Suspension_SUSPENSION_DIVERGED        Suspension = 2
 )
