@@ -8,7 +8,8 @@
 
 **Fix.** A peer sends its `MembershipProof`, which holds the signed epoch, before it closes a refused connection. A router shows the epoch in a Hello of its own, and after a recovery keeps dialing the addresses of removed controllers.
 It also shows up to eight earlier epochs, because the excluded controller may not know the last signer. A controller takes a signed epoch even from a router that it refuses.
+Until it is fenced, an old majority answers `STALE_REPLICA` to an `Apply` whose caller has seen a later epoch.
 
-**Tests.** `TestSurvivorFencesRemovedMajority`, `TestRouterFencesRemovedMajority`.
+**Tests.** `TestSurvivorFencesRemovedMajority`, `TestRouterFencesRemovedMajority`, `TestOldEpochRefusesAWriterThatHasSeenARecovery`.
 
 **Cost.** After a recovery each router tries each removed controller's address every 5 s, for at most 15 addresses.

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/config/bootstrap"
 	"github.com/wirrin-logistics/holdfast/internal/controller"
@@ -120,4 +121,12 @@ func TestRouterFencesRemovedMajority(t *testing.T) {
 	c.StartController(0, controller.Options{})
 	c.StartController(1, controller.Options{})
 	c.WaitForControllers("the old majority is fenced", func(member *controller.Controller) bool { return errors.Is(member.Err(), consensus.ErrFenced) })
+}
+
+func TestOldEpochRefusesAWriterThatHasSeenARecovery(t *testing.T) {
+	c := startCluster(t, 1)
+	writer := c.connect(c.Plan.Admin)
+	writer.ObserveIndex(1 << 40)
+	_, err := writer.Apply(t.Context(), &apiv1.ApplyRequest{Transaction: store.Put(&apiv1.Service{Name: "lost"})})
+	requireCode(t, "write", err, apierror.StaleReplica)
 }

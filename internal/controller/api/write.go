@@ -193,6 +193,12 @@ func (s *Server) Apply(ctx context.Context, request *apiv1.ApplyRequest) (*apiv1
 	if err != nil {
 		return nil, err
 	}
+	// An old majority that has not heard of a recovery would acknowledge a write that is lost.
+	if consensus.GetEpochNumber(request.MinIndex) > consensus.GetEpochNumber(s.Store.Current().Index()) {
+		if err := s.Node.WaitForIndex(ctx, request.MinIndex); err != nil {
+			return nil, err
+		}
+	}
 	contentHash, err := hashTransaction(request.Transaction)
 	if err != nil {
 		return nil, err
