@@ -18,7 +18,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apicodec"
-	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 	"github.com/wirrin-logistics/holdfast/proto/holdfast/v1/apiv1connect"
@@ -90,9 +89,7 @@ func newEndpoint(lifetime context.Context, options Options, address string, conf
 			if err != nil {
 				return nil, dialError{err}
 			}
-			if peer, err := pki.ReadPeer(conn.ConnectionState()); err == nil {
-				e.name.Store(&peer.Name)
-			}
+			e.name.Store(&conn.ConnectionState().PeerCertificates[0].Subject.CommonName)
 			e.roundTrip.Store(int64(roundTrip))
 			close(*e.connected.Swap(new(make(chan struct{}))))
 			return conn, nil
