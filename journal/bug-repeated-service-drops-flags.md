@@ -6,8 +6,10 @@
 
 **Cause.** `host` kept the flags for each occurrence of `--service`, and checks the health of only the TCP one.
 
-**Fix.** Occurrences with one name share their options.
+**Fix.** `--proxy-protocol` applies to every earlier occurrence of its service, and `--health-url` to all of them.
 
-**Test.** Two cases of `TestEveryHostFlagTakesEffect`.
+**Rejected.** Sharing both flags among all occurrences. `TestHostsAndRoutersServeUDPForwardingAndCallers` failed, because it took away the way to send the header over TCP alone.
 
-**Cost.** A command line that gave `--proxy-protocol` to only one of a service's two targets now sends the header to both. Two different health URLs for one service are refused.
+**Test.** Four cases of `TestEveryHostFlagTakesEffect`.
+
+**Cost.** To give only one of a service's two targets the header, that target must come first. Two different health URLs for one service are refused.

@@ -119,35 +119,36 @@ func (a *application) newHostCommand() *cobra.Command {
 // A single service takes every target, and a single --forward serves every service.
 func parseBackends(uses []flagUse, healthInterval time.Duration) ([]relay.Options, error) {
 	common := relay.Options{HealthInterval: healthInterval}
-	// services has an entry for each --service flag. Those with one name share their options.
+	// services has an entry for each --service flag.
 	var services []*relay.Options
-	byName := map[string]*relay.Options{}
 	// targets has "" for --forward.
 	var targets []string
+	// current holds what a flag applies to: the entries so far of the service that it follows.
+	current, byName := []*relay.Options{&common}, map[string][]*relay.Options{}
 	for _, use := range uses {
-		current := &common
-		if len(services) > 0 {
-			current = services[len(services)-1]
-		}
 		switch {
 		case use.value == "" && use.name != "health-url":
 			return nil, fmt.Errorf("--%s is empty", use.name)
 		case use.name == "service":
-			if byName[use.value] == nil {
-				byName[use.value] = new(common)
-				byName[use.value].Service = use.value
-			}
-			services = append(services, byName[use.value])
+			added := new(common)
+			current = append(byName[use.value], added)
+			// A service has one health, however many targets it has.
+			added.Service, added.HealthURL = use.value, current[0].HealthURL
+			services, byName[use.value] = append(services, added), current
 		case use.name == "target":
 			targets = append(targets, use.value)
 		case use.name == "forward" && use.value == "true":
 			targets = append(targets, "")
 		case use.name == "proxy-protocol":
-			current.ProxyProtocol = use.value == "true"
-		case use.name == "health-url" && current.HealthURL != "" && current.HealthURL != use.value:
-			return nil, fmt.Errorf("--health-url=%q follows %q for the same service", redactURL(use.value), redactURL(current.HealthURL))
+			for _, entry := range current {
+				entry.ProxyProtocol = use.value == "true"
+			}
+		case use.name == "health-url" && current[0].HealthURL != "" && current[0].HealthURL != use.value:
+			return nil, fmt.Errorf("--health-url=%q follows %q for the same service", redactURL(use.value), redactURL(current[0].HealthURL))
 		case use.name == "health-url":
-			current.HealthURL = use.value
+			for _, entry := range current {
+				entry.HealthURL = use.value
+			}
 		}
 	}
 	isForwardingAll := slices.Equal(targets, []string{""})

@@ -20,6 +20,8 @@ func TestEveryHostFlagTakesEffect(t *testing.T) {
 		"service=a service=b target=x:1":                                                "one for each",
 		"service=a target=x:1 service=a target=udp://x:1 proxy-protocol=true":           "a>x:1+proxy a>udp://x:1+proxy",
 		"service=a target=x:1 service=a target=udp://x:1 health-url=http://x/":          "a>x:1http://x/ a>udp://x:1http://x/",
+		"service=a target=x:1 proxy-protocol=true service=a target=udp://x:1":           "a>x:1+proxy a>udp://x:1",
+		"service=a target=udp://x:1 health-url=http://x/ service=a target=x:1":          "a>udp://x:1http://x/ a>x:1http://x/",
 		"service=a forward=false":                                                       "one for each",
 		"service=a target=x:1 target=y:1":                                               "at most one TCP",
 		"service=a target=x:1 forward=true":                                             "at most one TCP",
