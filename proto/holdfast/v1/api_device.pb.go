@@ -160,8 +160,12 @@ type EnrollRequest struct {
 	IdToken string `protobuf:"bytes,5,opt,name=id_token,json=idToken,proto3" json:"id_token,omitempty"`
 	// With id_token: CONFLICT if the identity has another key.
 	KeepEnrolledKey bool `protobuf:"varint,6,opt,name=keep_enrolled_key,json=keepEnrolledKey,proto3" json:"keep_enrolled_key,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With id_token: the provider that the enrollment token names. If empty, the first that accepts id_token.
+	OidcProvider string `protobuf:"bytes,7,opt,name=oidc_provider,json=oidcProvider,proto3" json:"oidc_provider,omitempty"`
+	// INVALID_ARGUMENT, and the token stays unused, unless it is for a router.
+	RequireRouter bool `protobuf:"varint,8,opt,name=require_router,json=requireRouter,proto3" json:"require_router,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EnrollRequest) Reset() {
@@ -232,6 +236,20 @@ func (x *EnrollRequest) GetIdToken() string {
 func (x *EnrollRequest) GetKeepEnrolledKey() bool {
 	if x != nil {
 		return x.KeepEnrolledKey
+	}
+	return false
+}
+
+func (x *EnrollRequest) GetOidcProvider() string {
+	if x != nil {
+		return x.OidcProvider
+	}
+	return ""
+}
+
+func (x *EnrollRequest) GetRequireRouter() bool {
+	if x != nil {
+		return x.RequireRouter
 	}
 	return false
 }
@@ -928,7 +946,7 @@ const file_holdfast_v1_api_device_proto_rawDesc = "" +
 	"\tclient_id\x18\x02 \x01(\tR\bclientId\x12#\n" +
 	"\rclient_secret\x18\x03 \x01(\tR\fclientSecret\x12\x16\n" +
 	"\x06scopes\x18\x04 \x03(\tR\x06scopes\x12\x16\n" +
-	"\x06claims\x18\x05 \x03(\tR\x06claims\"\xc4\x01\n" +
+	"\x06claims\x18\x05 \x03(\tR\x06claims\"\x90\x02\n" +
 	"\rEnrollRequest\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\fR\x06secret\x12\x1d\n" +
 	"\n" +
@@ -936,7 +954,9 @@ const file_holdfast_v1_api_device_proto_rawDesc = "" +
 	"\fexchange_key\x18\x03 \x01(\fR\vexchangeKey\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12\x19\n" +
 	"\bid_token\x18\x05 \x01(\tR\aidToken\x12*\n" +
-	"\x11keep_enrolled_key\x18\x06 \x01(\bR\x0fkeepEnrolledKey\"r\n" +
+	"\x11keep_enrolled_key\x18\x06 \x01(\bR\x0fkeepEnrolledKey\x12#\n" +
+	"\roidc_provider\x18\a \x01(\tR\foidcProvider\x12%\n" +
+	"\x0erequire_router\x18\b \x01(\bR\rrequireRouter\"r\n" +
 	"\x0eEnrollResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05chain\x18\x02 \x03(\fR\x05chain\x124\n" +

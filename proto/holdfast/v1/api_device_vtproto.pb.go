@@ -73,6 +73,8 @@ func (m *EnrollRequest) CloneVT() *EnrollRequest {
 	r.Name = m.Name
 	r.IdToken = m.IdToken
 	r.KeepEnrolledKey = m.KeepEnrolledKey
+	r.OidcProvider = m.OidcProvider
+	r.RequireRouter = m.RequireRouter
 	if rhs := m.Secret; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -470,6 +472,12 @@ func (this *EnrollRequest) EqualVT(that *EnrollRequest) bool {
 		return false
 	}
 	if this.KeepEnrolledKey != that.KeepEnrolledKey {
+		return false
+	}
+	if this.OidcProvider != that.OidcProvider {
+		return false
+	}
+	if this.RequireRouter != that.RequireRouter {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -999,6 +1007,23 @@ func (m *EnrollRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RequireRouter {
+		i--
+		if m.RequireRouter {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
+	if len(m.OidcProvider) > 0 {
+		i -= len(m.OidcProvider)
+		copy(dAtA[i:], m.OidcProvider)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OidcProvider)))
+		i--
+		dAtA[i] = 0x3a
 	}
 	if m.KeepEnrolledKey {
 		i--
@@ -1765,6 +1790,13 @@ func (m *EnrollRequest) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.KeepEnrolledKey {
+		n += 2
+	}
+	l = len(m.OidcProvider)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RequireRouter {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2553,6 +2585,58 @@ func (m *EnrollRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.KeepEnrolledKey = bool(v != 0)
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OidcProvider", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OidcProvider = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequireRouter", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequireRouter = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -5150,6 +5150,8 @@ type RevalidateReply struct {
 	AgeMs int64 `protobuf:"varint,3,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// Those of denied that only lost the use of a router.
 	RouterForbidden []uint32 `protobuf:"varint,4,rep,packed,name=router_forbidden,json=routerForbidden,proto3" json:"router_forbidden,omitempty"`
+	// Indexes of the accesses with no client whose host is staff. See BindReply.requires_session.
+	SessionRequired []uint32 `protobuf:"varint,9,rep,packed,name=session_required,json=sessionRequired,proto3" json:"session_required,omitempty"`
 	// As in Confirmation, by identity ID.
 	AttributeStatements map[uint32][]byte `protobuf:"bytes,40,rep,name=attribute_statements,json=attributeStatements,proto3" json:"attribute_statements,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields       protoimpl.UnknownFields
@@ -5210,6 +5212,13 @@ func (x *RevalidateReply) GetAgeMs() int64 {
 func (x *RevalidateReply) GetRouterForbidden() []uint32 {
 	if x != nil {
 		return x.RouterForbidden
+	}
+	return nil
+}
+
+func (x *RevalidateReply) GetSessionRequired() []uint32 {
+	if x != nil {
+		return x.SessionRequired
 	}
 	return nil
 }
@@ -5767,12 +5776,13 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x11RevalidateRequest\x124\n" +
 	"\baccesses\x18\x01 \x03(\v2\x18.holdfast.wire.v1.AccessR\baccesses\x12\x1d\n" +
 	"\n" +
-	"is_awaited\x18\x02 \x01(\bR\tisAwaited\"\xb8\x02\n" +
+	"is_awaited\x18\x02 \x01(\bR\tisAwaited\"\xe3\x02\n" +
 	"\x0fRevalidateReply\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06denied\x18\x02 \x03(\rR\x06denied\x12\x15\n" +
 	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\x12)\n" +
-	"\x10router_forbidden\x18\x04 \x03(\rR\x0frouterForbidden\x12m\n" +
+	"\x10router_forbidden\x18\x04 \x03(\rR\x0frouterForbidden\x12)\n" +
+	"\x10session_required\x18\t \x03(\rR\x0fsessionRequired\x12m\n" +
 	"\x14attribute_statements\x18( \x03(\v2:.holdfast.wire.v1.RevalidateReply.AttributeStatementsEntryR\x13attributeStatements\x1aF\n" +
 	"\x18AttributeStatementsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +

@@ -1929,6 +1929,11 @@ func (m *RevalidateReply) CloneVT() *RevalidateReply {
 		copy(tmpContainer, rhs)
 		r.RouterForbidden = tmpContainer
 	}
+	if rhs := m.SessionRequired; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SessionRequired = tmpContainer
+	}
 	if rhs := m.AttributeStatements; rhs != nil {
 		tmpContainer := make(map[uint32][]byte, len(rhs))
 		for k, v := range rhs {
@@ -5258,6 +5263,15 @@ func (this *RevalidateReply) EqualVT(that *RevalidateReply) bool {
 	}
 	for i, vx := range this.RouterForbidden {
 		vy := that.RouterForbidden[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.SessionRequired) != len(that.SessionRequired) {
+		return false
+	}
+	for i, vx := range this.SessionRequired {
+		vy := that.SessionRequired[i]
 		if vx != vy {
 			return false
 		}
@@ -10576,14 +10590,14 @@ func (m *RevalidateReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xc2
 		}
 	}
-	if len(m.RouterForbidden) > 0 {
+	if len(m.SessionRequired) > 0 {
 		var pksize2 int
-		for _, num := range m.RouterForbidden {
+		for _, num := range m.SessionRequired {
 			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize2
 		j1 := i
-		for _, num := range m.RouterForbidden {
+		for _, num := range m.SessionRequired {
 			for num >= 1<<7 {
 				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -10594,21 +10608,16 @@ func (m *RevalidateReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
 		i--
-		dAtA[i] = 0x22
+		dAtA[i] = 0x4a
 	}
-	if m.AgeMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgeMs))
-		i--
-		dAtA[i] = 0x18
-	}
-	if len(m.Denied) > 0 {
+	if len(m.RouterForbidden) > 0 {
 		var pksize4 int
-		for _, num := range m.Denied {
+		for _, num := range m.RouterForbidden {
 			pksize4 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize4
 		j3 := i
-		for _, num := range m.Denied {
+		for _, num := range m.RouterForbidden {
 			for num >= 1<<7 {
 				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -10618,6 +10627,31 @@ func (m *RevalidateReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j3++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
+		i--
+		dAtA[i] = 0x22
+	}
+	if m.AgeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgeMs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if len(m.Denied) > 0 {
+		var pksize6 int
+		for _, num := range m.Denied {
+			pksize6 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize6
+		j5 := i
+		for _, num := range m.Denied {
+			for num >= 1<<7 {
+				dAtA[j5] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j5++
+			}
+			dAtA[j5] = uint8(num)
+			j5++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize6))
 		i--
 		dAtA[i] = 0x12
 	}
@@ -12939,6 +12973,13 @@ func (m *RevalidateReply) SizeVT() (n int) {
 	if len(m.RouterForbidden) > 0 {
 		l = 0
 		for _, e := range m.RouterForbidden {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.SessionRequired) > 0 {
+		l = 0
+		for _, e := range m.SessionRequired {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
@@ -25730,6 +25771,82 @@ func (m *RevalidateReply) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RouterForbidden", wireType)
+			}
+		case 9:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.SessionRequired = append(m.SessionRequired, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.SessionRequired) == 0 {
+					m.SessionRequired = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.SessionRequired = append(m.SessionRequired, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field SessionRequired", wireType)
 			}
 		case 40:
 			if wireType != 2 {
