@@ -127,3 +127,24 @@ func TestKnownIssueStoppedTunnelLetsAliasResolve(t *testing.T) {
 	}
 	t.Error("the known issue no longer shows")
 }
+
+func TestKnownIssueStoppedTunnelMissesChangesOfSystem(t *testing.T) {
+	if _, err := exec.LookPath("nft"); err != nil {
+		t.Skip("nft is missing")
+	}
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startSite(t)
+	s.laptop.require("ip link add wired type veth peer name switch; ip address add 10.20.0.66/26 dev wired; ip link set switch up; ip link set wired up")
+	s.startTunnel("tunnel").Stop()
+	s.laptop.require("ip link delete wired")
+	requireNoError(t, s.laptop.checkOutput("ip route get 10.20.0.70", "dev eth0"))
+	s.laptop.require("nft flush ruleset")
+	conn, err := route{s.laptop, "10.99.1.2", coveredIPv4}.dial("udp", "9")
+	requireNoError(t, err)
+	defer conn.Close()
+	_, err = conn.Write([]byte("payload"))
+	requireNoError(t, err)
+	t.Skip("expected failure: while the tunnel is stopped, a former LAN's subnet takes the default route, as does a bound socket after nft flush ruleset")
+}
