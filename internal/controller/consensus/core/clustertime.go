@@ -61,6 +61,39 @@ func (c *Core) adjustTime(peerTime int64, sentAt, answeredAt clock.Instant) {
 	c.applyTimeStep()
 }
 
+// observePeerTime steps cluster time forward over what the monotonic clock did not count, before this member
+// can hand it out as leader. A second peer or the wall clock must confirm the sender, so that no single
+// clock moves cluster time. A router cannot, because it may have its time from the sender.
+func (c *Core) observePeerTime(sender *peer, peerTime int64) {
+	if sender.timeOrigin = 0; peerTime != 0 {
+		sender.timeOrigin = peerTime - int64(c.now)
+	}
+	// An unapplied entry may be a step of cluster time, which is no missed time.
+	if c.time.source != timeFromCluster || sender.timeOrigin < c.time.origin+int64(minTimeStep) || c.served.Index < c.disk.hardState.Commit {
+		return
+	}
+	confirmed := c.config.Clock.Wall().UnixNano() - int64(c.now)
+	for _, other := range c.peers {
+		if other != sender && c.isReachable(other) {
+			confirmed = max(confirmed, other.timeOrigin)
+		}
+	}
+	missed := time.Duration(min(confirmed, sender.timeOrigin) - c.time.origin)
+	if missed < minTimeStep {
+		return
+	}
+	c.config.Logger.Warn("cluster time is behind that of the peers, and steps forward", "missed", missed.Round(time.Millisecond))
+	renewal := &c.renewal
+	c.time.origin += int64(missed)
+	renewal.renewedAt, renewal.missed = renewal.renewedAt.Add(-missed), max(renewal.missed-missed, 0)
+	// These rounds may be older than their sentAt says.
+	renewal.rounds, renewal.unapplied, c.requests.needsRound = nil, nil, true
+	if stored := c.disk.metadata.Renewal; stored != nil {
+		stored.InstantNs, stored.MissedNs = stored.InstantNs-int64(missed), int64(renewal.missed)
+		c.markMetadataDirty()
+	}
+}
+
 func (c *Core) tickTime() {
 	if c.time.source == timeFromCluster {
 		if c.election.isLeader {
@@ -90,8 +123,7 @@ func (c *Core) answerTimeRequest(sender *peer, request *peerv1.TimeRequest) {
 		return
 	}
 	c.sendMessage(sender, &peerv1.Message{
-		TimeNs: c.getClusterTime(),
-		Body:   &peerv1.Message_TimeReply{TimeReply: &peerv1.TimeReply{Nonce: request.GetNonce(), WallMs: c.config.Clock.Wall().UnixMilli()}},
+		Body: &peerv1.Message_TimeReply{TimeReply: &peerv1.TimeReply{Nonce: request.GetNonce(), WallMs: c.config.Clock.Wall().UnixMilli()}},
 	})
 }
 

@@ -225,6 +225,7 @@ func (c *Core) Receive(message Message) {
 	}
 	sender := c.findOrAddPeer(message.Peer)
 	sender.messageAt = c.now
+	c.observePeerTime(sender, body.TimeNs)
 	c.recordCounter(sender, body.DiskCounter)
 	if status := body.GetStatus(); status != nil {
 		c.handleStatus(sender, status)

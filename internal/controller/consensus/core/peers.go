@@ -41,6 +41,8 @@ type peer struct {
 	rival bool
 
 	lane logLane
+	// timeOrigin is the lower bound on timeState.origin that the last message gave, or 0.
+	timeOrigin int64
 
 	// snapshotTo is the Raft ID of an unanswered MsgSnap, or 0.
 	snapshotTo     uint64
@@ -132,7 +134,7 @@ func (c *Core) updatePeers() {
 func (c *Core) sendMessage(receiver *peer, body *peerv1.Message) { c.sendEnvelope(receiver, body, nil) }
 
 func (c *Core) sendEnvelope(receiver *peer, body *peerv1.Message, raftMessage *raftpb.Message) {
-	body.EpochTag = c.EpochTag()
+	body.EpochTag, body.TimeNs = c.EpochTag(), c.getClusterTime()
 	// A new counter would overwrite the evidence that the peer has not shown yet.
 	if receiver.status != nil {
 		body.DiskCounter = c.disk.counter

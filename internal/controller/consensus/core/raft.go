@@ -211,10 +211,7 @@ func (c *Core) sendRaftMessage(message *raftpb.Message) {
 		return
 	}
 	body := new(peerv1.Message)
-	switch message.GetType() {
-	case raftpb.MsgReadIndexResp:
-		body.TimeNs = c.getClusterTime()
-	case raftpb.MsgSnap:
+	if message.GetType() == raftpb.MsgSnap {
 		receiver.snapshotTo, receiver.snapshotSentAt = message.GetTo(), c.now
 	}
 	if receiver.status != nil && (message.GetType() != raftpb.MsgApp || c.admitAppend(receiver, message)) {

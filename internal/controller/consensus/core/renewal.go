@@ -177,7 +177,7 @@ func (c *Core) renewLease() {
 func (c *Core) LeaseRecord() lease.Record {
 	record := lease.Record{Ready: c.isReady(), RenewedAt: c.renewal.renewedAt.Add(-c.renewal.missed), Renewed: c.renewal.renewed, Resumed: c.renewal.resumed}
 	if c.time.source != timeUnknown {
-		record.TimeOrigin = time.Unix(0, c.time.origin)
+		record.TimeOrigin = time.Unix(0, c.time.origin).Add(c.renewal.missed)
 	}
 	return record
 }

@@ -209,7 +209,7 @@ type Message struct {
 	EpochTag uint64 `protobuf:"fixed64,1,opt,name=epoch_tag,json=epochTag,proto3" json:"epoch_tag,omitempty"`
 	// The sender's, unsigned. Absent until the sender has the receiver's Status.
 	DiskCounter *v1.DiskCounter `protobuf:"bytes,2,opt,name=disk_counter,json=diskCounter,proto3" json:"disk_counter,omitempty"`
-	// The sender's cluster time, with a MsgReadIndexResp or a TimeReply. 0 if unknown.
+	// The sender's cluster time, or 0 if unknown. v0.4.0 sends it only with a MsgReadIndexResp or a TimeReply.
 	TimeNs int64 `protobuf:"varint,3,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//

@@ -1,0 +1,49 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+)
+
+// pauseMachine stops m and its monotonic clock for duration, as the host of a virtual machine does.
+func (w *world) pauseMachine(m *machine, duration time.Duration) {
+	w.setIsolated(m, true)
+	w.advance(100 * time.Millisecond)
+	m.process.pausedUntil = w.now + duration + time.Second
+	w.advance(duration)
+	m.bootedAt, m.hasMissedTime = m.bootedAt+duration, true
+	w.setIsolated(m, false)
+}
+
+func TestPausedLeaderDoesNotStepClusterTimeBack(t *testing.T) {
+	w := startThreeMembers()
+	w.machines[2].crash()
+	w.pauseMachine(w.machines[0], 15*time.Second)
+	w.advance(5 * time.Second)
+	for _, m := range w.machines[:2] {
+		if status := m.process.readLease(); !status.Quorum || status.ClusterTime.Sub(w.getTrueTime()).Abs() > time.Second {
+			t.Errorf("controller %d: lease = %+v at %s, expected quorum and the true time", m.id, status, w.getTrueTime())
+		}
+	}
+}
+
+func TestPausedSurvivorServesTheTimeThatRoutersShow(t *testing.T) {
+	w := startWitnessedMembers()
+	survivor := w.machines[2]
+	w.pauseMachine(survivor, 3*time.Minute)
+	w.setIsolated(survivor, true)
+	w.advance(6 * time.Second)
+	if offset := survivor.process.readLease().ClusterTime.Sub(w.getTrueTime()); offset.Abs() > time.Second {
+		t.Errorf("offset of cluster time = %s, expected at most 1s", offset)
+	}
+}
+
+func TestOneMachineCannotStepClusterTimeForward(t *testing.T) {
+	w := startWitnessedMembers()
+	wrong := w.machines[2]
+	wrong.bootedAt, wrong.wallOffset, wrong.hasMissedTime = wrong.bootedAt-time.Hour, time.Hour, true
+	w.advance(5 * time.Second)
+	if offset := w.machines[0].process.readLease().ClusterTime.Sub(w.getTrueTime()); offset.Abs() > time.Second {
+		t.Errorf("offset of cluster time = %s, expected at most 1s", offset)
+	}
+}

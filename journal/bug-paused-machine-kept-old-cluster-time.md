@@ -1,0 +1,19 @@
+# A paused virtual machine kept its old cluster time
+
+**Found by** a model checking a recorded load against the promises.
+
+**How it showed.** Two ways, each with a boot clock set back in a time namespace. One of two survivors missed two minutes, and 25 of 60 logins then failed
+with `UNAUTHENTICATED`, because each refused the other's beacons. A member that missed 15 s won an election, and every member's time stepped back by 15 s.
+
+**Cause.** Missed time was added to the lease's age, but not to cluster time.
+
+**Fix.** Every message between controllers carries cluster time. A member steps forward when two peers, or one and its wall clock, are ahead by a second or more.
+It hears those before it can answer as leader. Time that only routers show corrects what the member serves, and is never handed to peers.
+
+**Wrong guess.** The first version let a router confirm a peer. A router has its time from the controllers, so one wrong clock could have confirmed itself, and a step forward cannot be undone.
+
+**What remains.** A member with one reachable peer, whose wall clock stood still as well, has no second source. If it leads, time still steps back.
+
+**Tests.** `TestPausedLeaderDoesNotStepClusterTimeBack`, `TestPausedSurvivorServesTheTimeThatRoutersShow`. `TestOneMachineCannotStepClusterTimeForward` guards the fix.
+
+**Cost.** 10 bytes in each message between controllers.
