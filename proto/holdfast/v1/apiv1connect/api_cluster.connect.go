@@ -324,7 +324,7 @@ func (UnimplementedClusterServiceHandler) ReadAudit(context.Context, *v1.ReadAud
 // LocalServiceClient is a client for the holdfast.v1.LocalService service.
 type LocalServiceClient interface {
 	Recover(context.Context, *v1.RecoverRequest) (*v1.RecoverResponse, error)
-	// Lets a restarted controller vote although no witness vouches for its disk.
+	// Lets a restarted controller vote although too few peers are up to verify its disk.
 	TrustDisk(context.Context, *v1.TrustDiskRequest) (*v1.TrustDiskResponse, error)
 }
 
@@ -381,7 +381,7 @@ func (c *localServiceClient) TrustDisk(ctx context.Context, req *v1.TrustDiskReq
 // LocalServiceHandler is an implementation of the holdfast.v1.LocalService service.
 type LocalServiceHandler interface {
 	Recover(context.Context, *v1.RecoverRequest) (*v1.RecoverResponse, error)
-	// Lets a restarted controller vote although no witness vouches for its disk.
+	// Lets a restarted controller vote although too few peers are up to verify its disk.
 	TrustDisk(context.Context, *v1.TrustDiskRequest) (*v1.TrustDiskResponse, error)
 }
 

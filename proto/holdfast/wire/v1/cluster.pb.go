@@ -229,9 +229,11 @@ type MembershipProof struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	ClusterEpoch *ClusterEpoch          `protobuf:"bytes,1,opt,name=cluster_epoch,json=clusterEpoch,proto3" json:"cluster_epoch,omitempty"`
 	// The latest statement of each present or former controller, in order of index.
-	Statements    []*MembershipStatement `protobuf:"bytes,2,rep,name=statements,proto3" json:"statements,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Statements []*MembershipStatement `protobuf:"bytes,2,rep,name=statements,proto3" json:"statements,omitempty"`
+	// The address that each connected peer has announced to the sender, by controller ID. Only members receive it.
+	AnnouncedAddresses map[uint32]string `protobuf:"bytes,3,rep,name=announced_addresses,json=announcedAddresses,proto3" json:"announced_addresses,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *MembershipProof) Reset() {
@@ -274,6 +276,13 @@ func (x *MembershipProof) GetClusterEpoch() *ClusterEpoch {
 func (x *MembershipProof) GetStatements() []*MembershipStatement {
 	if x != nil {
 		return x.Statements
+	}
+	return nil
+}
+
+func (x *MembershipProof) GetAnnouncedAddresses() map[uint32]string {
+	if x != nil {
+		return x.AnnouncedAddresses
 	}
 	return nil
 }
@@ -601,12 +610,16 @@ const file_holdfast_wire_v1_cluster_proto_rawDesc = "" +
 	"\amembers\x18\x02 \x03(\v2\x1c.holdfast.wire.v1.MemberKeysR\amembers\x12\x1d\n" +
 	"\n" +
 	"signer_key\x18\x03 \x01(\fR\tsignerKey\x12\x1c\n" +
-	"\tsignature\x18\x04 \x01(\fR\tsignature\"\x9d\x01\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\"\xd0\x02\n" +
 	"\x0fMembershipProof\x12C\n" +
 	"\rcluster_epoch\x18\x01 \x01(\v2\x1e.holdfast.wire.v1.ClusterEpochR\fclusterEpoch\x12E\n" +
 	"\n" +
 	"statements\x18\x02 \x03(\v2%.holdfast.wire.v1.MembershipStatementR\n" +
-	"statements\"\xc0\x01\n" +
+	"statements\x12j\n" +
+	"\x13announced_addresses\x18\x03 \x03(\v29.holdfast.wire.v1.MembershipProof.AnnouncedAddressesEntryR\x12announcedAddresses\x1aE\n" +
+	"\x17AnnouncedAddressesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc0\x01\n" +
 	"\vDiskCounter\x12#\n" +
 	"\rcontroller_id\x18\x01 \x01(\rR\fcontrollerId\x12#\n" +
 	"\rcluster_epoch\x18\x02 \x01(\x04R\fclusterEpoch\x12\x17\n" +
@@ -644,7 +657,7 @@ func file_holdfast_wire_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_holdfast_wire_v1_cluster_proto_rawDescData
 }
 
-var file_holdfast_wire_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_holdfast_wire_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_holdfast_wire_v1_cluster_proto_goTypes = []any{
 	(*ClusterEpoch)(nil),        // 0: holdfast.wire.v1.ClusterEpoch
 	(*MemberKeys)(nil),          // 1: holdfast.wire.v1.MemberKeys
@@ -654,20 +667,22 @@ var file_holdfast_wire_v1_cluster_proto_goTypes = []any{
 	(*WitnessRequest)(nil),      // 5: holdfast.wire.v1.WitnessRequest
 	(*WitnessReport)(nil),       // 6: holdfast.wire.v1.WitnessReport
 	(*Beacon)(nil),              // 7: holdfast.wire.v1.Beacon
+	nil,                         // 8: holdfast.wire.v1.MembershipProof.AnnouncedAddressesEntry
 }
 var file_holdfast_wire_v1_cluster_proto_depIdxs = []int32{
 	1, // 0: holdfast.wire.v1.MembershipStatement.members:type_name -> holdfast.wire.v1.MemberKeys
 	0, // 1: holdfast.wire.v1.MembershipProof.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
 	2, // 2: holdfast.wire.v1.MembershipProof.statements:type_name -> holdfast.wire.v1.MembershipStatement
-	0, // 3: holdfast.wire.v1.WitnessReport.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
-	4, // 4: holdfast.wire.v1.WitnessReport.greatest_counter:type_name -> holdfast.wire.v1.DiskCounter
-	4, // 5: holdfast.wire.v1.WitnessReport.voting_counter:type_name -> holdfast.wire.v1.DiskCounter
-	0, // 6: holdfast.wire.v1.WitnessReport.earlier_epochs:type_name -> holdfast.wire.v1.ClusterEpoch
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	8, // 3: holdfast.wire.v1.MembershipProof.announced_addresses:type_name -> holdfast.wire.v1.MembershipProof.AnnouncedAddressesEntry
+	0, // 4: holdfast.wire.v1.WitnessReport.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
+	4, // 5: holdfast.wire.v1.WitnessReport.greatest_counter:type_name -> holdfast.wire.v1.DiskCounter
+	4, // 6: holdfast.wire.v1.WitnessReport.voting_counter:type_name -> holdfast.wire.v1.DiskCounter
+	0, // 7: holdfast.wire.v1.WitnessReport.earlier_epochs:type_name -> holdfast.wire.v1.ClusterEpoch
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_cluster_proto_init() }
@@ -682,7 +697,7 @@ func file_holdfast_wire_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_wire_v1_cluster_proto_rawDesc), len(file_holdfast_wire_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
