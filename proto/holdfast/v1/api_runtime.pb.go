@@ -935,7 +935,9 @@ type DeviceStatus struct {
 	// has no control connection now. If it is not online either, that router is offline.
 	Stale bool `protobuf:"varint,8,opt,name=stale,proto3" json:"stale,omitempty"`
 	// Cluster time of the newest information. Of two controllers' answers, the later one holds.
-	ObservedMs    int64 `protobuf:"varint,9,opt,name=observed_ms,json=observedMs,proto3" json:"observed_ms,omitempty"`
+	ObservedMs int64 `protobuf:"varint,9,opt,name=observed_ms,json=observedMs,proto3" json:"observed_ms,omitempty"`
+	// Identifies the enrolled key, because a controller that is behind may know another under the same name.
+	KeyPrefix     uint64 `protobuf:"fixed64,20,opt,name=key_prefix,json=keyPrefix,proto3" json:"key_prefix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1029,6 +1031,13 @@ func (x *DeviceStatus) GetStale() bool {
 func (x *DeviceStatus) GetObservedMs() int64 {
 	if x != nil {
 		return x.ObservedMs
+	}
+	return 0
+}
+
+func (x *DeviceStatus) GetKeyPrefix() uint64 {
+	if x != nil {
+		return x.KeyPrefix
 	}
 	return 0
 }
@@ -1596,7 +1605,7 @@ const file_holdfast_v1_api_runtime_proto_rawDesc = "" +
 	"\x13ListDevicesResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x123\n" +
 	"\adevices\x18\x02 \x03(\v2\x19.holdfast.v1.DeviceStatusR\adevices\x12\x1c\n" +
-	"\ttruncated\x18\x03 \x01(\bR\ttruncated\"\x9a\x02\n" +
+	"\ttruncated\x18\x03 \x01(\bR\ttruncated\"\xb9\x02\n" +
 	"\fDeviceStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06online\x18\x02 \x01(\bR\x06online\x12\x18\n" +
@@ -1608,7 +1617,9 @@ const file_holdfast_v1_api_runtime_proto_rawDesc = "" +
 	"\x11session_expiry_ms\x18\a \x01(\x03R\x0fsessionExpiryMs\x12\x14\n" +
 	"\x05stale\x18\b \x01(\bR\x05stale\x12\x1f\n" +
 	"\vobserved_ms\x18\t \x01(\x03R\n" +
-	"observedMs\"\x8e\x01\n" +
+	"observedMs\x12\x1d\n" +
+	"\n" +
+	"key_prefix\x18\x14 \x01(\x06R\tkeyPrefix\"\x8e\x01\n" +
 	"\x17ListTerminatorsResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12?\n" +
 	"\vterminators\x18\x02 \x03(\v2\x1d.holdfast.v1.TerminatorStatusR\vterminators\x12\x1c\n" +

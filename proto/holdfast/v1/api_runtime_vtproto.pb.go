@@ -5,6 +5,7 @@
 package apiv1
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -314,6 +315,7 @@ func (m *DeviceStatus) CloneVT() *DeviceStatus {
 	r.SessionExpiryMs = m.SessionExpiryMs
 	r.Stale = m.Stale
 	r.ObservedMs = m.ObservedMs
+	r.KeyPrefix = m.KeyPrefix
 	if rhs := m.Routers; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -946,6 +948,9 @@ func (this *DeviceStatus) EqualVT(that *DeviceStatus) bool {
 		return false
 	}
 	if this.ObservedMs != that.ObservedMs {
+		return false
+	}
+	if this.KeyPrefix != that.KeyPrefix {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1977,6 +1982,14 @@ func (m *DeviceStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeyPrefix != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.KeyPrefix))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa1
+	}
 	if m.ObservedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ObservedMs))
 		i--
@@ -2855,6 +2868,9 @@ func (m *DeviceStatus) SizeVT() (n int) {
 	}
 	if m.ObservedMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ObservedMs))
+	}
+	if m.KeyPrefix != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5299,6 +5315,16 @@ func (m *DeviceStatus) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyPrefix", wireType)
+			}
+			m.KeyPrefix = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KeyPrefix = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

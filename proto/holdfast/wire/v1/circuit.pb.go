@@ -44,8 +44,12 @@ type CircuitMessage struct {
 	// To a listener: an encoded Signed ServiceStatement, and AttributeStatement. Either may be absent.
 	ServiceStatement   []byte `protobuf:"bytes,40,opt,name=service_statement,json=serviceStatement,proto3" json:"service_statement,omitempty"`
 	AttributeStatement []byte `protobuf:"bytes,41,opt,name=attribute_statement,json=attributeStatement,proto3" json:"attribute_statement,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// From an egress to an ingress: an index at which the listener's service has close_on_session_expiry, or 0.
+	CloseOnSessionExpiryIndex uint64 `protobuf:"varint,90,opt,name=close_on_session_expiry_index,json=closeOnSessionExpiryIndex,proto3" json:"close_on_session_expiry_index,omitempty"`
+	// To a listener, in place of a service_statement that fits no frame.
+	StatementFragment *StatementFragment `protobuf:"bytes,91,opt,name=statement_fragment,json=statementFragment,proto3" json:"statement_fragment,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CircuitMessage) Reset() {
@@ -178,6 +182,20 @@ func (x *CircuitMessage) GetAttributeStatement() []byte {
 	return nil
 }
 
+func (x *CircuitMessage) GetCloseOnSessionExpiryIndex() uint64 {
+	if x != nil {
+		return x.CloseOnSessionExpiryIndex
+	}
+	return 0
+}
+
+func (x *CircuitMessage) GetStatementFragment() *StatementFragment {
+	if x != nil {
+		return x.StatementFragment
+	}
+	return nil
+}
+
 type isCircuitMessage_Body interface {
 	isCircuitMessage_Body()
 }
@@ -237,6 +255,67 @@ func (*CircuitMessage_NoListener) isCircuitMessage_Body() {}
 
 func (*CircuitMessage_Load) isCircuitMessage_Body() {}
 
+// StatementFragment is a range of an encoded Signed ServiceStatement. The ranges are sent in order, on one path.
+type StatementFragment struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Offset        uint32                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	TotalSize     uint32                 `protobuf:"varint,2,opt,name=total_size,json=totalSize,proto3" json:"total_size,omitempty"`
+	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StatementFragment) Reset() {
+	*x = StatementFragment{}
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StatementFragment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StatementFragment) ProtoMessage() {}
+
+func (x *StatementFragment) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StatementFragment.ProtoReflect.Descriptor instead.
+func (*StatementFragment) Descriptor() ([]byte, []int) {
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *StatementFragment) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *StatementFragment) GetTotalSize() uint32 {
+	if x != nil {
+		return x.TotalSize
+	}
+	return 0
+}
+
+func (x *StatementFragment) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 // Audit lists circuits that the listener holds. It keeps them alive at the
 // ingress, and keeps their accesses checked at the egress.
 type Audit struct {
@@ -248,7 +327,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[1]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -260,7 +339,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[1]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -273,7 +352,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{1}
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Audit) GetCircuits() []*AuditedCircuit {
@@ -296,7 +375,7 @@ type AuditedCircuit struct {
 
 func (x *AuditedCircuit) Reset() {
 	*x = AuditedCircuit{}
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[2]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -308,7 +387,7 @@ func (x *AuditedCircuit) String() string {
 func (*AuditedCircuit) ProtoMessage() {}
 
 func (x *AuditedCircuit) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[2]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -321,7 +400,7 @@ func (x *AuditedCircuit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditedCircuit.ProtoReflect.Descriptor instead.
 func (*AuditedCircuit) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{2}
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AuditedCircuit) GetSequence() uint64 {
@@ -364,7 +443,7 @@ type AuditReply struct {
 
 func (x *AuditReply) Reset() {
 	*x = AuditReply{}
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[3]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -376,7 +455,7 @@ func (x *AuditReply) String() string {
 func (*AuditReply) ProtoMessage() {}
 
 func (x *AuditReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[3]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -389,7 +468,7 @@ func (x *AuditReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditReply.ProtoReflect.Descriptor instead.
 func (*AuditReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{3}
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AuditReply) GetUnknownSequences() []uint64 {
@@ -419,7 +498,7 @@ type Closed struct {
 
 func (x *Closed) Reset() {
 	*x = Closed{}
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[4]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -431,7 +510,7 @@ func (x *Closed) String() string {
 func (*Closed) ProtoMessage() {}
 
 func (x *Closed) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[4]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -444,7 +523,7 @@ func (x *Closed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closed.ProtoReflect.Descriptor instead.
 func (*Closed) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{4}
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Closed) GetSequences() []uint64 {
@@ -476,7 +555,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[5]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -488,7 +567,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[5]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,7 +580,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{5}
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{6}
 }
 
 type Acknowledgment struct {
@@ -512,7 +591,7 @@ type Acknowledgment struct {
 
 func (x *Acknowledgment) Reset() {
 	*x = Acknowledgment{}
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[6]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -524,7 +603,7 @@ func (x *Acknowledgment) String() string {
 func (*Acknowledgment) ProtoMessage() {}
 
 func (x *Acknowledgment) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[6]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -537,7 +616,7 @@ func (x *Acknowledgment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgment.ProtoReflect.Descriptor instead.
 func (*Acknowledgment) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{6}
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{7}
 }
 
 // Denied resets every circuit of one identity between this ingress and this
@@ -553,7 +632,7 @@ type Denied struct {
 
 func (x *Denied) Reset() {
 	*x = Denied{}
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[7]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -565,7 +644,7 @@ func (x *Denied) String() string {
 func (*Denied) ProtoMessage() {}
 
 func (x *Denied) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[7]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,7 +657,7 @@ func (x *Denied) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Denied.ProtoReflect.Descriptor instead.
 func (*Denied) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{7}
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Denied) GetIdentityId() uint32 {
@@ -612,7 +691,7 @@ type NoListener struct {
 
 func (x *NoListener) Reset() {
 	*x = NoListener{}
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[8]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +703,7 @@ func (x *NoListener) String() string {
 func (*NoListener) ProtoMessage() {}
 
 func (x *NoListener) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[8]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +716,7 @@ func (x *NoListener) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoListener.ProtoReflect.Descriptor instead.
 func (*NoListener) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{8}
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NoListener) GetHasExited() bool {
@@ -651,7 +730,7 @@ var File_holdfast_wire_v1_circuit_proto protoreflect.FileDescriptor
 
 const file_holdfast_wire_v1_circuit_proto_rawDesc = "" +
 	"\n" +
-	"\x1eholdfast/wire/v1/circuit.proto\x12\x10holdfast.wire.v1\x1a\x17holdfast/v1/error.proto\x1a\x1bholdfast/wire/v1/load.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\xdb\x04\n" +
+	"\x1eholdfast/wire/v1/circuit.proto\x12\x10holdfast.wire.v1\x1a\x17holdfast/v1/error.proto\x1a\x1bholdfast/wire/v1/load.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\xf1\x05\n" +
 	"\x0eCircuitMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12/\n" +
@@ -666,8 +745,15 @@ const file_holdfast_wire_v1_circuit_proto_rawDesc = "" +
 	"noListener\x12,\n" +
 	"\x04load\x182 \x01(\v2\x16.holdfast.wire.v1.LoadH\x00R\x04load\x12+\n" +
 	"\x11service_statement\x18( \x01(\fR\x10serviceStatement\x12/\n" +
-	"\x13attribute_statement\x18) \x01(\fR\x12attributeStatementB\x06\n" +
-	"\x04body\"E\n" +
+	"\x13attribute_statement\x18) \x01(\fR\x12attributeStatement\x12@\n" +
+	"\x1dclose_on_session_expiry_index\x18Z \x01(\x04R\x19closeOnSessionExpiryIndex\x12R\n" +
+	"\x12statement_fragment\x18[ \x01(\v2#.holdfast.wire.v1.StatementFragmentR\x11statementFragmentB\x06\n" +
+	"\x04body\"^\n" +
+	"\x11StatementFragment\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\rR\x06offset\x12\x1d\n" +
+	"\n" +
+	"total_size\x18\x02 \x01(\rR\ttotalSize\x12\x12\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"E\n" +
 	"\x05Audit\x12<\n" +
 	"\bcircuits\x18\x01 \x03(\v2 .holdfast.wire.v1.AuditedCircuitR\bcircuits\"\x82\x01\n" +
 	"\x0eAuditedCircuit\x12\x1a\n" +
@@ -710,39 +796,41 @@ func file_holdfast_wire_v1_circuit_proto_rawDescGZIP() []byte {
 	return file_holdfast_wire_v1_circuit_proto_rawDescData
 }
 
-var file_holdfast_wire_v1_circuit_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_holdfast_wire_v1_circuit_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_holdfast_wire_v1_circuit_proto_goTypes = []any{
-	(*CircuitMessage)(nil), // 0: holdfast.wire.v1.CircuitMessage
-	(*Audit)(nil),          // 1: holdfast.wire.v1.Audit
-	(*AuditedCircuit)(nil), // 2: holdfast.wire.v1.AuditedCircuit
-	(*AuditReply)(nil),     // 3: holdfast.wire.v1.AuditReply
-	(*Closed)(nil),         // 4: holdfast.wire.v1.Closed
-	(*Probe)(nil),          // 5: holdfast.wire.v1.Probe
-	(*Acknowledgment)(nil), // 6: holdfast.wire.v1.Acknowledgment
-	(*Denied)(nil),         // 7: holdfast.wire.v1.Denied
-	(*NoListener)(nil),     // 8: holdfast.wire.v1.NoListener
-	(*Load)(nil),           // 9: holdfast.wire.v1.Load
-	(*Route)(nil),          // 10: holdfast.wire.v1.Route
-	(*v1.Error)(nil),       // 11: holdfast.v1.Error
+	(*CircuitMessage)(nil),    // 0: holdfast.wire.v1.CircuitMessage
+	(*StatementFragment)(nil), // 1: holdfast.wire.v1.StatementFragment
+	(*Audit)(nil),             // 2: holdfast.wire.v1.Audit
+	(*AuditedCircuit)(nil),    // 3: holdfast.wire.v1.AuditedCircuit
+	(*AuditReply)(nil),        // 4: holdfast.wire.v1.AuditReply
+	(*Closed)(nil),            // 5: holdfast.wire.v1.Closed
+	(*Probe)(nil),             // 6: holdfast.wire.v1.Probe
+	(*Acknowledgment)(nil),    // 7: holdfast.wire.v1.Acknowledgment
+	(*Denied)(nil),            // 8: holdfast.wire.v1.Denied
+	(*NoListener)(nil),        // 9: holdfast.wire.v1.NoListener
+	(*Load)(nil),              // 10: holdfast.wire.v1.Load
+	(*Route)(nil),             // 11: holdfast.wire.v1.Route
+	(*v1.Error)(nil),          // 12: holdfast.v1.Error
 }
 var file_holdfast_wire_v1_circuit_proto_depIdxs = []int32{
-	1,  // 0: holdfast.wire.v1.CircuitMessage.audit:type_name -> holdfast.wire.v1.Audit
-	3,  // 1: holdfast.wire.v1.CircuitMessage.audit_reply:type_name -> holdfast.wire.v1.AuditReply
-	4,  // 2: holdfast.wire.v1.CircuitMessage.closed:type_name -> holdfast.wire.v1.Closed
-	5,  // 3: holdfast.wire.v1.CircuitMessage.probe:type_name -> holdfast.wire.v1.Probe
-	6,  // 4: holdfast.wire.v1.CircuitMessage.acknowledgment:type_name -> holdfast.wire.v1.Acknowledgment
-	7,  // 5: holdfast.wire.v1.CircuitMessage.denied:type_name -> holdfast.wire.v1.Denied
-	8,  // 6: holdfast.wire.v1.CircuitMessage.no_listener:type_name -> holdfast.wire.v1.NoListener
-	9,  // 7: holdfast.wire.v1.CircuitMessage.load:type_name -> holdfast.wire.v1.Load
-	2,  // 8: holdfast.wire.v1.Audit.circuits:type_name -> holdfast.wire.v1.AuditedCircuit
-	10, // 9: holdfast.wire.v1.AuditReply.routes:type_name -> holdfast.wire.v1.Route
-	11, // 10: holdfast.wire.v1.Closed.error:type_name -> holdfast.v1.Error
-	11, // 11: holdfast.wire.v1.Denied.error:type_name -> holdfast.v1.Error
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	2,  // 0: holdfast.wire.v1.CircuitMessage.audit:type_name -> holdfast.wire.v1.Audit
+	4,  // 1: holdfast.wire.v1.CircuitMessage.audit_reply:type_name -> holdfast.wire.v1.AuditReply
+	5,  // 2: holdfast.wire.v1.CircuitMessage.closed:type_name -> holdfast.wire.v1.Closed
+	6,  // 3: holdfast.wire.v1.CircuitMessage.probe:type_name -> holdfast.wire.v1.Probe
+	7,  // 4: holdfast.wire.v1.CircuitMessage.acknowledgment:type_name -> holdfast.wire.v1.Acknowledgment
+	8,  // 5: holdfast.wire.v1.CircuitMessage.denied:type_name -> holdfast.wire.v1.Denied
+	9,  // 6: holdfast.wire.v1.CircuitMessage.no_listener:type_name -> holdfast.wire.v1.NoListener
+	10, // 7: holdfast.wire.v1.CircuitMessage.load:type_name -> holdfast.wire.v1.Load
+	1,  // 8: holdfast.wire.v1.CircuitMessage.statement_fragment:type_name -> holdfast.wire.v1.StatementFragment
+	3,  // 9: holdfast.wire.v1.Audit.circuits:type_name -> holdfast.wire.v1.AuditedCircuit
+	11, // 10: holdfast.wire.v1.AuditReply.routes:type_name -> holdfast.wire.v1.Route
+	12, // 11: holdfast.wire.v1.Closed.error:type_name -> holdfast.v1.Error
+	12, // 12: holdfast.wire.v1.Denied.error:type_name -> holdfast.v1.Error
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_circuit_proto_init() }
@@ -768,7 +856,7 @@ func file_holdfast_wire_v1_circuit_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_wire_v1_circuit_proto_rawDesc), len(file_holdfast_wire_v1_circuit_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -5154,8 +5154,10 @@ type RevalidateReply struct {
 	SessionRequired []uint32 `protobuf:"varint,9,rep,packed,name=session_required,json=sessionRequired,proto3" json:"session_required,omitempty"`
 	// As in Confirmation, by identity ID.
 	AttributeStatements map[uint32][]byte `protobuf:"bytes,40,rep,name=attribute_statements,json=attributeStatements,proto3" json:"attribute_statements,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Indexes of the accesses with a client whose service has close_on_session_expiry.
+	ClosesOnSessionExpiry []uint32 `protobuf:"varint,90,rep,packed,name=closes_on_session_expiry,json=closesOnSessionExpiry,proto3" json:"closes_on_session_expiry,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *RevalidateReply) Reset() {
@@ -5226,6 +5228,13 @@ func (x *RevalidateReply) GetSessionRequired() []uint32 {
 func (x *RevalidateReply) GetAttributeStatements() map[uint32][]byte {
 	if x != nil {
 		return x.AttributeStatements
+	}
+	return nil
+}
+
+func (x *RevalidateReply) GetClosesOnSessionExpiry() []uint32 {
+	if x != nil {
+		return x.ClosesOnSessionExpiry
 	}
 	return nil
 }
@@ -5776,14 +5785,15 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x11RevalidateRequest\x124\n" +
 	"\baccesses\x18\x01 \x03(\v2\x18.holdfast.wire.v1.AccessR\baccesses\x12\x1d\n" +
 	"\n" +
-	"is_awaited\x18\x02 \x01(\bR\tisAwaited\"\xe3\x02\n" +
+	"is_awaited\x18\x02 \x01(\bR\tisAwaited\"\x9c\x03\n" +
 	"\x0fRevalidateReply\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06denied\x18\x02 \x03(\rR\x06denied\x12\x15\n" +
 	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\x12)\n" +
 	"\x10router_forbidden\x18\x04 \x03(\rR\x0frouterForbidden\x12)\n" +
 	"\x10session_required\x18\t \x03(\rR\x0fsessionRequired\x12m\n" +
-	"\x14attribute_statements\x18( \x03(\v2:.holdfast.wire.v1.RevalidateReply.AttributeStatementsEntryR\x13attributeStatements\x1aF\n" +
+	"\x14attribute_statements\x18( \x03(\v2:.holdfast.wire.v1.RevalidateReply.AttributeStatementsEntryR\x13attributeStatements\x127\n" +
+	"\x18closes_on_session_expiry\x18Z \x03(\rR\x15closesOnSessionExpiry\x1aF\n" +
 	"\x18AttributeStatementsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"V\n" +

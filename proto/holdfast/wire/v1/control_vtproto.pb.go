@@ -1943,6 +1943,11 @@ func (m *RevalidateReply) CloneVT() *RevalidateReply {
 		}
 		r.AttributeStatements = tmpContainer
 	}
+	if rhs := m.ClosesOnSessionExpiry; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ClosesOnSessionExpiry = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -5285,6 +5290,15 @@ func (this *RevalidateReply) EqualVT(that *RevalidateReply) bool {
 			return false
 		}
 		if string(vx) != string(vy) {
+			return false
+		}
+	}
+	if len(this.ClosesOnSessionExpiry) != len(that.ClosesOnSessionExpiry) {
+		return false
+	}
+	for i, vx := range this.ClosesOnSessionExpiry {
+		vy := that.ClosesOnSessionExpiry[i]
+		if vx != vy {
 			return false
 		}
 	}
@@ -10571,6 +10585,28 @@ func (m *RevalidateReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ClosesOnSessionExpiry) > 0 {
+		var pksize2 int
+		for _, num := range m.ClosesOnSessionExpiry {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.ClosesOnSessionExpiry {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd2
+	}
 	if len(m.AttributeStatements) > 0 {
 		for k := range m.AttributeStatements {
 			v := m.AttributeStatements[k]
@@ -10591,33 +10627,13 @@ func (m *RevalidateReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 	}
 	if len(m.SessionRequired) > 0 {
-		var pksize2 int
-		for _, num := range m.SessionRequired {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize2
-		j1 := i
-		for _, num := range m.SessionRequired {
-			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j1++
-			}
-			dAtA[j1] = uint8(num)
-			j1++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
-		i--
-		dAtA[i] = 0x4a
-	}
-	if len(m.RouterForbidden) > 0 {
 		var pksize4 int
-		for _, num := range m.RouterForbidden {
+		for _, num := range m.SessionRequired {
 			pksize4 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize4
 		j3 := i
-		for _, num := range m.RouterForbidden {
+		for _, num := range m.SessionRequired {
 			for num >= 1<<7 {
 				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -10628,21 +10644,16 @@ func (m *RevalidateReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
-		dAtA[i] = 0x22
+		dAtA[i] = 0x4a
 	}
-	if m.AgeMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgeMs))
-		i--
-		dAtA[i] = 0x18
-	}
-	if len(m.Denied) > 0 {
+	if len(m.RouterForbidden) > 0 {
 		var pksize6 int
-		for _, num := range m.Denied {
+		for _, num := range m.RouterForbidden {
 			pksize6 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize6
 		j5 := i
-		for _, num := range m.Denied {
+		for _, num := range m.RouterForbidden {
 			for num >= 1<<7 {
 				dAtA[j5] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -10652,6 +10663,31 @@ func (m *RevalidateReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j5++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize6))
+		i--
+		dAtA[i] = 0x22
+	}
+	if m.AgeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgeMs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if len(m.Denied) > 0 {
+		var pksize8 int
+		for _, num := range m.Denied {
+			pksize8 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize8
+		j7 := i
+		for _, num := range m.Denied {
+			for num >= 1<<7 {
+				dAtA[j7] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j7++
+			}
+			dAtA[j7] = uint8(num)
+			j7++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize8))
 		i--
 		dAtA[i] = 0x12
 	}
@@ -12992,6 +13028,13 @@ func (m *RevalidateReply) SizeVT() (n int) {
 			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + l
 			n += mapEntrySize + 2 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if len(m.ClosesOnSessionExpiry) > 0 {
+		l = 0
+		for _, e := range m.ClosesOnSessionExpiry {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -25962,6 +26005,82 @@ func (m *RevalidateReply) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.AttributeStatements[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 90:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.ClosesOnSessionExpiry = append(m.ClosesOnSessionExpiry, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.ClosesOnSessionExpiry) == 0 {
+					m.ClosesOnSessionExpiry = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.ClosesOnSessionExpiry = append(m.ClosesOnSessionExpiry, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClosesOnSessionExpiry", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
