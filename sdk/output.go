@@ -49,7 +49,9 @@ func (c *Client) connectRouter(attachment *device.Attachment, timeout time.Durat
 	}
 	c.driver.Run(func(now clock.Instant) { timeout = c.machine.HandleReachable(now, attachment, roundTrip) })
 	if timeout == 0 {
-		return socket.Close()
+		roundTrip = netdial.CloseTimed(c.lifetime, socket, 2*roundTrip)
+		c.driver.Run(func(clock.Instant) { c.machine.HandleCloseRoundTrip(attachment, roundTrip) })
+		return nil
 	}
 	ctx, cancel := context.WithTimeout(c.lifetime, timeout)
 	defer cancel()

@@ -110,12 +110,19 @@ func (s *routerSelector) surveyRouters(now clock.Instant, neededCount int) {
 	}
 }
 
-// selectRoundTripTTL is short at first for a device on a LAN with no standby. One pause of the device or its radio makes a near router seem far.
+// selectRoundTripTTL is short at first if a device on a LAN has no standby, and r may be nearer than it seemed.
 func (s *routerSelector) selectRoundTripTTL(r *router) time.Duration {
-	if r.sampleCount == 0 || r.sampleCount > 2 || s.standby != nil || s.ingress == nil || !s.ingress.router.isOnLAN() {
+	if !r.isSampleDoubtful || r.sampleCount > 3 || s.standby != nil || s.ingress == nil || !s.ingress.router.isOnLAN() {
 		return roundTripTTL
 	}
-	return roundTripTTL >> (9 - 3*r.sampleCount)
+	return roundTripTTL >> (12 - 3*r.sampleCount)
+}
+
+// HandleCloseRoundTrip follows a HandleReachable that started no handshake. It reports how long the router
+// took to answer the close of that connection, or 0 if that is unknown. Distance delays both samples equally, and a pause of the device or its radio does not.
+func (m *Machine) HandleCloseRoundTrip(a *Attachment, roundTrip time.Duration) {
+	r := a.router
+	r.isSampleDoubtful = r.isSampleDoubtful || (roundTrip-r.roundTrip).Abs() > r.roundTrip/4
 }
 
 // needsStandby reports whether a connection to r would give the device the standby that it lacks.
@@ -182,6 +189,8 @@ func (m *Machine) HandleReachable(now clock.Instant, a *Attachment, roundTrip ti
 	s, r := &m.selection, a.router
 	r.attemptCount = 0
 	r.sampleCount++
+	// The jitter of a wireless LAN can double its round trip.
+	r.isSampleDoubtful = roundTrip <= 2*maxLANRoundTrip
 	s.recordRoundTrip(now, r, roundTrip)
 	if !s.needsHandshake(now, r) {
 		a.disconnect(now, nil)

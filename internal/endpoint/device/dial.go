@@ -109,7 +109,7 @@ func (d *dial) shouldResolveFirst(now clock.Instant) bool {
 	t := d.target
 	s := &t.machine.selection
 	hasAlternatives := len(t.offered) > 1 && len(s.routers) > 1
-	isIngressNear := s.ingress.detector.Latency.Minimum() <= 2*nearRoundTrip
+	isIngressNear := s.ingress.detector.Latency.Minimum() <= maxLANRoundTrip
 	isIngressUnproven := now.Sub(s.ingress.detector.ReceivedAt()) > overdueMargin
 	return len(d.EarlyData) > 0 && hasAlternatives && isIngressNear && isIngressUnproven && t.retry.err == nil
 }

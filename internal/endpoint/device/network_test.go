@@ -43,6 +43,8 @@ const (
 )
 
 type testRouter struct {
+	// nextConnectDelay is added once to a measured round trip.
+	nextConnectDelay time.Duration
 	pki.RouterAddress
 	id        ids.Router
 	roundTrip time.Duration
@@ -172,9 +174,13 @@ func (d *testDevice) Connect(attachment *Attachment, timeout time.Duration) {
 		n.schedule(r.roundTrip, func() { d.HandleDisconnect(n.now, attachment, errors.New("connection refused")) })
 	default:
 		n.schedule(r.roundTrip, func() {
-			if handshakeTimeout := d.HandleReachable(n.now, attachment, r.roundTrip); handshakeTimeout != 0 {
+			sample := r.roundTrip + r.nextConnectDelay
+			r.nextConnectDelay = 0
+			if handshakeTimeout := d.HandleReachable(n.now, attachment, sample); handshakeTimeout != 0 {
 				d.handshakeCount++
 				d.runHandshake(r, attachment, handshakeTimeout)
+			} else {
+				d.HandleCloseRoundTrip(attachment, r.roundTrip)
 			}
 		})
 	}

@@ -18,6 +18,8 @@ const (
 	// Round trips below nearRoundTrip rank equally, as do those within tierRatio of each other.
 	nearRoundTrip = 5 * time.Millisecond
 	tierRatio     = 1.5
+	// maxLANRoundTrip is the greatest round trip to a router of the device's own site.
+	maxLANRoundTrip = 2 * nearRoundTrip
 	// maxFallbackDetour is how much farther than its nearest router a displaced client may go before distance counts.
 	maxFallbackDetour = 100 * time.Millisecond
 	// roundTripTTL is how long a router's round trip stays valid without a new connection.
@@ -42,6 +44,8 @@ type router struct {
 	// roundTrip is 0 until the router has been reached. sampleCount counts the TCP connections that have measured it.
 	roundTrip   time.Duration
 	sampleCount int
+	// isSampleDoubtful says that a delay at the device may explain the last of them.
+	isSampleDoubtful bool
 	// forbiddenAt is when policy refused the router, or 0 once it may be used again. A client avoids it until forbiddenUntil.
 	forbiddenAt, forbiddenUntil clock.Instant
 }
@@ -52,7 +56,7 @@ func (r *router) isForbidden() bool { return r.forbiddenAt != 0 }
 func (r *router) isCandidate() bool { return !r.isForbidden() && r.retry.err == nil }
 
 // isOnLAN reports whether r is near enough to stay reachable when the site's line fails.
-func (r *router) isOnLAN() bool { return r.roundTrip != 0 && r.roundTrip <= 2*nearRoundTrip }
+func (r *router) isOnLAN() bool { return r.roundTrip != 0 && r.roundTrip <= maxLANRoundTrip }
 
 // listRouters rebuilds the candidates from the credentials, and keeps what is known about unchanged ones.
 func (s *routerSelector) listRouters() {

@@ -22,16 +22,15 @@ func TestOnlyRouterOnLANIsStandby(t *testing.T) {
 			device := n.newDevice(nil, "edge-1", "edge-2", "edge-3", "edge-4")
 			device.logIn()
 			n.runFor(30 * time.Minute)
-			// Without a standby, each of the three far routers is measured three times.
-			actual, connectionCount, maxAttemptCount := "", 1, 10
+			actual, connectionCount := "", 1
 			if standby := device.selection.standby; standby != nil {
-				actual, connectionCount, maxAttemptCount = standby.router.Name, 2, 4
+				actual, connectionCount = standby.router.Name, 2
 				if standby.tokenSerial != device.session.serial {
 					t.Errorf("the standby has token_serial=%d, expected %d", standby.tokenSerial, device.session.serial)
 				}
 			}
-			if stats := device.Stats(); actual != testCase.expected || device.handshakeCount != connectionCount || int(stats.ConnectionAttempts) > maxAttemptCount {
-				t.Errorf("standby=%q handshake_count=%d stats=%+v, expected %q and at most %d attempts", actual, device.handshakeCount, stats, testCase.expected, maxAttemptCount)
+			if stats := device.Stats(); actual != testCase.expected || device.handshakeCount != connectionCount || stats.ConnectionAttempts > 4 {
+				t.Errorf("standby=%q handshake_count=%d stats=%+v, expected %q and at most one attempt at each router", actual, device.handshakeCount, stats, testCase.expected)
 			}
 		})
 	}
@@ -93,5 +92,17 @@ func TestWaitingClientPingsRarely(t *testing.T) {
 	limit := 1 + checkBurst + int(duration/checkInterval)
 	if count := n.countReceived(func(message *wirev1.DeviceMessage) bool { return message.GetPing() != nil }); count < checkBurst || count > limit {
 		t.Errorf("ping_count=%d in %s, expected %d to %d", count, duration, checkBurst, limit)
+	}
+}
+
+func TestSlowConnectIsMeasuredAgain(t *testing.T) {
+	for _, delay := range []time.Duration{15 * time.Millisecond, 30 * time.Millisecond, time.Second} {
+		n := newTestNetwork(t, lan, lan)
+		n.routers[1].nextConnectDelay = delay
+		device := n.newDevice(nil, "edge-1", "edge-2")
+		device.logIn()
+		if n.runFor(20 * time.Second); device.selection.standby == nil {
+			t.Errorf("delay=%s: no standby after 20 s", delay)
+		}
 	}
 }

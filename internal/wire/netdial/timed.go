@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http/httptrace"
 	"sync/atomic"
@@ -47,4 +48,20 @@ func DialTimed(ctx context.Context, dial DialFunc, address string, timeout time.
 		return nil, 0, fmt.Errorf("connect to %s: %w", address, context.Cause(ctx))
 	}
 	return socket, time.Since(*connectStart.Load()), err
+}
+
+// CloseTimed closes a connection that has carried nothing. It returns how long the peer took to close
+// its end in turn, or 0 if it did not within timeout, or socket cannot be half closed.
+func CloseTimed(ctx context.Context, socket net.Conn, timeout time.Duration) time.Duration {
+	defer socket.Close()
+	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
+	startedAt := time.Now()
+	halfCloser, canHalfClose := socket.(interface{ CloseWrite() error })
+	if !canHalfClose || socket.SetDeadline(startedAt.Add(timeout)) != nil || halfCloser.CloseWrite() != nil {
+		return 0
+	}
+	if _, err := socket.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+		return 0
+	}
+	return time.Since(startedAt)
 }
