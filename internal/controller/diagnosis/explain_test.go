@@ -204,6 +204,7 @@ func TestExplainNamesTheMissingCondition(t *testing.T) {
 		{"scanner", "nothing", "unknown_service", `service "nothing" does not exist`},
 		{"scanner", "10.0.0.9:80", "unknown_service", `covers the destination "10.0.0.9:80"`},
 		{"scanner", "payroll", "no_policy", `(attributes [handheld], selected by [dial]) and service "payroll" (attributes [], selected by no policy)`},
+		{"scanner", "payroll", "", "policies allow 2 routers"},
 		{"stolen", "wms", "blocked", `identity "stolen" is blocked`},
 		{"unenrolled", "wms", "not_enrolled", "is not enrolled"},
 		{"unenrolled", "wms", "", "policies allow 2 routers"},
@@ -213,6 +214,9 @@ func TestExplainNamesTheMissingCondition(t *testing.T) {
 			return step.Cause == testCase.cause && strings.Contains(step.Detail, testCase.detail)
 		}) {
 			t.Errorf("steps = %v, expected %+v", actual.Steps, testCase)
+		}
+		if testCase.identity == "scanner" && testCase.service == "wms" && slices.ContainsFunc(actual.Steps, func(step *apiv1.ExplainStep) bool { return !step.Passed }) {
+			t.Errorf("steps = %v, expected no failed step for an allowed dial", actual.Steps)
 		}
 	}
 }
