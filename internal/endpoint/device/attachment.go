@@ -167,6 +167,9 @@ func (a *Attachment) handleMessage(now clock.Instant, payload []byte) error {
 			l.bindings.Get(a).handleNotice(now, message)
 		}
 	case *wirev1.EdgeMessage_Reachability:
+		if a != m.selection.ingress {
+			a.markUnreachableCircuits(now, body.Reachability)
+		}
 		for _, t := range m.targets.Select(func(t *target) bool {
 			return a == m.selection.ingress && uint32(t.serviceID) == body.Reachability.GetServiceId()
 		}) {

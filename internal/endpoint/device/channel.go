@@ -52,6 +52,8 @@ type circuit struct {
 	attachedAt, overdueAt clock.Instant
 	// isQueued says that the unanswered open may wait for spare capacity at the ingress.
 	hasSentOpen, isAnswered, isQueued bool
+	// isReportedUnreachable says that a former ingress, which still holds the circuit, does not reach the listener.
+	isReportedUnreachable bool
 }
 
 // Route is sdk.Route in the form that a Channel stores, which needs no allocation.
@@ -138,6 +140,7 @@ func (c *Channel) SendSegment(route protocol.Route, isOpen bool, flags protocol.
 func (c *Channel) HandleAccept(now clock.Instant) {
 	d := c.dial
 	c.dial = nil
+	d.target.openingCount--
 	d.target.retry.reset()
 	d.target.search.reset()
 	d.target.deferred.acceptedAt = now
@@ -196,6 +199,7 @@ func (c *Channel) HandleEnd(now clock.Instant, err error) {
 	}
 	if d := c.dial; d != nil {
 		c.dial = nil
+		d.target.openingCount--
 		d.handleFailure(now, err)
 	}
 }

@@ -237,6 +237,7 @@ func (d *dial) open(now clock.Instant, listener *offeredListener) error {
 	channel.remote = t.addStream(listener)
 	channel.timer.Fire = channel.handleTimer
 	d.channel = channel
+	t.openingCount++
 	d.isLeaving = false
 	d.tokenSerial = m.session.serial
 	ingress.presentToken()
@@ -261,7 +262,8 @@ func (d *dial) leaveListener(now clock.Instant) {
 	// The offer may predate a listener that the ingress already knows, and so will not announce.
 	needsOffer := t.offered == nil || !d.isLeaving && t.offeredAt < now
 	d.err, d.isLeaving = c.remote.newSilenceError(), true
-	if c.remote.hasAlternative(d.excluded) {
+	// A listener that has failed the dial before is still better than an unreachable one.
+	if c.remote.hasAlternative(d.excluded) || len(d.EarlyData) == 0 && t.isUnreachable(c.remote.Binding) && c.remote.hasAlternative(nil) {
 		c.stream.Fail(now, d.err)
 	} else if needsOffer && t.machine.canOpen() {
 		t.resolve(now, false)

@@ -56,3 +56,13 @@ func (t *target) setReachability(now clock.Instant, reachability *wirev1.Reachab
 		}
 	}
 }
+
+// markUnreachableCircuits takes a notice from a router that is no longer the ingress.
+func (a *Attachment) markUnreachableCircuits(now clock.Instant, notice *wirev1.Reachability) {
+	for _, c := range a.channels.Values() {
+		if c.remote.ServiceId == notice.GetServiceId() {
+			c.isReportedUnreachable = slices.Contains(notice.GetSilent(), c.remote.Binding) || slices.Contains(notice.GetGone(), c.remote.Binding)
+			a.machine.invalidate(now)
+		}
+	}
+}

@@ -72,6 +72,8 @@ func (r *remote) reconcile(now clock.Instant) {
 			r.moving.Delete(channel)
 		case r.absentAt != 0 && !channel.mayStillBeAnswered() && m.pollDeadline(now, r.absentAt.Add(channel.selectAbsenceTimeout())):
 			channel.stream.Fail(now, fmt.Errorf("the host has been offline for %s: %w", now.Sub(r.absentAt).Round(time.Second), r.absenceCause))
+		case r.absentAt != 0 && channel.dial != nil && channel.dial.isLeaving && !channel.stream.IsAnswered() && r.hasAlternative(nil):
+			channel.stream.Fail(now, r.newSilenceError())
 		case a != nil:
 			isForeground = isForeground || channel.isQueued || !a.isHealthy()
 		case m.pollDeadline(now, channel.lostAt.Add(maxDetachedTime)):

@@ -1,12 +1,14 @@
 package device
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/ordered"
 	"github.com/wirrin-logistics/holdfast/internal/wire/liveness"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -54,8 +56,6 @@ type routerSearch struct {
 	backoff                    liveness.Backoff
 	// wasIdle says that no stream had just been written to when the failure began.
 	wasIdle bool
-	// connectCount counts the connections of all rounds, so that each tries other routers.
-	connectCount int
 	// round is nil between rounds.
 	round *searchRound
 }
@@ -84,7 +84,7 @@ func isRouterSpecific(err error) bool {
 func (t *target) superviseSearches(now clock.Instant) {
 	s := &t.machine.selection
 	hasListener := slices.ContainsFunc(t.offered, t.isUsable)
-	if len(t.waiting) > 0 && (isRouterSpecific(t.resolveErr) || t.offered != nil && !hasListener) {
+	if len(t.waiting)+t.openingCount > 0 && (isRouterSpecific(t.resolveErr) || t.offered != nil && !hasListener) {
 		s.startRound(now, &t.search, probeQuery{target: t}, searchDelay, isConclusive(t.resolveErr))
 	}
 	for _, r := range t.remotes.Values() {
@@ -108,7 +108,9 @@ func (t *target) superviseSearches(now clock.Instant) {
 // isStalledAtIngress reports whether a stream depends on the ingress, which does not reach its listener.
 func (r *remote) isStalledAtIngress() bool {
 	return r.target.isUnreachable(r.Binding) && r.streamCount > r.moving.Len() || isRouterSpecific(r.retry.err) &&
-		slices.ContainsFunc(r.moving.Values(), func(c *Channel) bool { return c.attachment == nil || c.attachment.isSuspect() || c.overdueAt != 0 })
+		slices.ContainsFunc(r.moving.Values(), func(c *Channel) bool {
+			return c.attachment == nil || c.attachment.state <= stateIsolated || c.isReportedUnreachable || c.overdueAt != 0
+		})
 }
 
 // startRound starts a round if one is due. isUrgent says that the failure is about to end a dial.
@@ -146,9 +148,11 @@ func (s *routerSelector) startRound(now clock.Instant, search *routerSearch, que
 		if !isFirst {
 			count = max(count, 1)
 		}
-		for range min(count, len(unconnected)) {
-			next := unconnected[search.connectCount%len(unconnected)]
-			search.connectCount++
+		// The routers of the device's own site are the most likely to share the ingress's partition.
+		slices.SortStableFunc(unconnected, func(a, b *router) int {
+			return cmp.Or(ordered.CompareBools(isFirst && a.isOnLAN(), isFirst && b.isOnLAN()), cmp.Compare(a.attemptedAt, b.attemptedAt))
+		})
+		for _, next := range unconnected[:min(max(count, 0), len(unconnected))] {
 			s.connect(now, next, false)
 			round.candidates = append(round.candidates, next.attachment)
 		}

@@ -46,6 +46,8 @@ type target struct {
 	// waiting holds the dials that have no channel, oldest first.
 	waiting  []*dial
 	deferred deferredDials
+	// openingCount counts the dials that have a channel.
+	openingCount int
 	// retry spaces the resolves. Only an accepted stream resets it.
 	retry retry
 	// skipsCache says that the next resolve should reach a controller.
@@ -185,13 +187,15 @@ func (t *target) resolve(now clock.Instant, skipsCache bool) {
 		if err == nil && (skipsCache || t.serviceID == 0) && !t.isAuthorized() {
 			err = apierror.New(apierror.Unavailable, "the offer for service %q has no grant", t.name)
 		}
+		if !errors.Is(err, errMoved) && (len(t.waiting) > 0 || !slices.ContainsFunc(t.offered, t.isUsable)) {
+			t.resolveErr = err
+		}
 		// If only the refresh of an offer fails, the ingress judges the next open itself.
 		if err == nil || len(t.waiting) == 0 || errors.Is(err, errMoved) || followsLogin && (!m.hasToken() || isProofRefusal(err)) {
 			return
 		}
 		ingress.requireController(now, err)
 		t.retry.record(m, now, err)
-		t.resolveErr = err
 		t.superviseSearches(now)
 		if !t.retry.renewToken(m, now, serial, err) {
 			t.failDials(now, err)
@@ -229,7 +233,7 @@ func (t *target) applyOffer(now clock.Instant, offer *wirev1.Offer, err error) {
 	t.setReachability(now, offer.GetReachability(), false)
 	for _, d := range t.waiting {
 		// A dial tries the same listeners again only if none is new.
-		if d.awaitsOffer && (!d.hasRenewedOffer || !d.isRefused) && !slices.ContainsFunc(offered, func(l *offeredListener) bool { return l.Weight > 0 && !slices.Contains(d.excluded, l.Binding) }) {
+		if d.awaitsOffer && (!d.hasRenewedOffer || !d.isRefused) && !slices.ContainsFunc(offered, func(l *offeredListener) bool { return t.isUsable(l) && !slices.Contains(d.excluded, l.Binding) }) {
 			d.excluded = nil
 		}
 		d.awaitsOffer = false

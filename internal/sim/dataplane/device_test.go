@@ -22,6 +22,8 @@ type device struct {
 	nextConnectDelays map[*router]time.Duration
 	id                ids.Identity
 	credentials       *pki.Credentials
+	// hasRegion makes the routers of the other region as far from the device as from its own routers.
+	hasRegion bool
 	// routerNames is in order of preference.
 	routerNames []string
 	// ingressCheckInterval is as in device.Config.

@@ -9,9 +9,9 @@ import (
 )
 
 // dropNetwork cuts target off for long enough that it closes its connections.
-func (s *script) dropNetwork(target *device, duration time.Duration) {
-	heal := s.cut([]*process{target.process}, s.listProcesses(isRouter), false)
-	s.runFor(duration)
+func (w *world) dropNetwork(target *device, duration time.Duration) {
+	heal := w.cut([]*process{target.process}, w.listProcesses(isRouter), false)
+	w.runFor(duration)
 	heal()
 }
 

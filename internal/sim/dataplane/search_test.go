@@ -13,7 +13,7 @@ import (
 // addDistantClient makes the script's client one whose second router is in the other region, and so no standby.
 func addDistantClient(s *script) {
 	s.client = s.addDevice("", 1, 3)
-	s.client.nextConnectDelays = map[*router]time.Duration{s.findRouter(3): 2 * s.regionLatency}
+	s.client.hasRegion = true
 }
 
 // partition cuts inside off from every other controller and router.

@@ -213,6 +213,10 @@ func TestSimulation(t *testing.T) {
 
 // runSeeds also requires that a run of at least usualSeedCount seeds has had each of requiredCounts.
 func runSeeds(t *testing.T, kinds []runKind, usualSeedCount uint64, requiredCounts ...string) {
+	runWorlds(t, usualSeedCount, requiredCounts, func(seed uint64, isTraced bool) *world { return runSeed(t, kinds, seed, isTraced) })
+}
+
+func runWorlds(t *testing.T, usualSeedCount uint64, requiredCounts []string, runWorld func(seed uint64, isTraced bool) *world) {
 	firstSeed, _ := readSetting(t, "HOLDFAST_FIRST_SEED", 0)
 	seedCount := usualSeedCount
 	if info, _ := debug.ReadBuildInfo(); info != nil && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
@@ -226,7 +230,7 @@ func runSeeds(t *testing.T, kinds []runKind, usualSeedCount uint64, requiredCoun
 	}
 	totals := map[string]int{}
 	for seed := firstSeed; seed < firstSeed+seedCount && totals["failed seeds"] < maxFailureCount; seed++ {
-		finished := runSeed(t, kinds, seed, isTraced)
+		finished := runWorld(seed, isTraced)
 		if finished.failure != nil {
 			totals["failed seeds"]++
 			totals["violations of "+string(finished.violated)]++
