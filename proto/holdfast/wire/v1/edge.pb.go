@@ -698,7 +698,9 @@ type Welcome struct {
 	IsLoginLeaseExpired bool `protobuf:"varint,81,opt,name=is_login_lease_expired,json=isLoginLeaseExpired,proto3" json:"is_login_lease_expired,omitempty"`
 	IsDialLeaseExpired  bool `protobuf:"varint,82,opt,name=is_dial_lease_expired,json=isDialLeaseExpired,proto3" json:"is_dial_lease_expired,omitempty"`
 	// Whether a controller has confirmed this connection's session. A Welcome follows each change to true.
-	HasSession    *bool `protobuf:"varint,83,opt,name=has_session,json=hasSession,proto3,oneof" json:"has_session,omitempty"`
+	HasSession *bool `protobuf:"varint,83,opt,name=has_session,json=hasSession,proto3,oneof" json:"has_session,omitempty"`
+	// The index at which this connection's confirmation last gained a service, or 0. A device with an older token logs in again.
+	GrantIndex    uint64 `protobuf:"varint,84,opt,name=grant_index,json=grantIndex,proto3" json:"grant_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -808,6 +810,13 @@ func (x *Welcome) GetHasSession() bool {
 		return *x.HasSession
 	}
 	return false
+}
+
+func (x *Welcome) GetGrantIndex() uint64 {
+	if x != nil {
+		return x.GrantIndex
+	}
+	return 0
 }
 
 // Present makes token the connection's session. The router has a controller
@@ -1601,7 +1610,7 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\fkeepalive_ms\x18\x01 \x01(\rR\vkeepaliveMs\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12\x14\n" +
 	"\x05watch\x18\x03 \x01(\bR\x05watch\x12\"\n" +
-	"\rsaved_root_id\x18F \x01(\x06R\vsavedRootId\"\xeb\x03\n" +
+	"\rsaved_root_id\x18F \x01(\x06R\vsavedRootId\"\x8c\x04\n" +
 	"\aWelcome\x120\n" +
 	"\x06beacon\x18\x01 \x01(\v2\x18.holdfast.wire.v1.BeaconR\x06beacon\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x1d\n" +
@@ -1616,7 +1625,9 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\x16is_login_lease_expired\x18Q \x01(\bR\x13isLoginLeaseExpired\x121\n" +
 	"\x15is_dial_lease_expired\x18R \x01(\bR\x12isDialLeaseExpired\x12$\n" +
 	"\vhas_session\x18S \x01(\bH\x00R\n" +
-	"hasSession\x88\x01\x01B\x0e\n" +
+	"hasSession\x88\x01\x01\x12\x1f\n" +
+	"\vgrant_index\x18T \x01(\x04R\n" +
+	"grantIndexB\x0e\n" +
 	"\f_has_session\"\x1f\n" +
 	"\aPresent\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\"\xda\x01\n" +

@@ -354,6 +354,7 @@ func (m *Welcome) CloneVT() *Welcome {
 	r.KeySet = m.KeySet.CloneVT()
 	r.IsLoginLeaseExpired = m.IsLoginLeaseExpired
 	r.IsDialLeaseExpired = m.IsDialLeaseExpired
+	r.GrantIndex = m.GrantIndex
 	if rhs := m.HasSession; rhs != nil {
 		tmpVal := *rhs
 		r.HasSession = &tmpVal
@@ -1457,6 +1458,9 @@ func (this *Welcome) EqualVT(that *Welcome) bool {
 		return false
 	}
 	if p, q := this.HasSession, that.HasSession; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.GrantIndex != that.GrantIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2678,6 +2682,13 @@ func (m *Welcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.GrantIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GrantIndex))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.HasSession != nil {
 		i--
@@ -3988,6 +3999,9 @@ func (m *Welcome) SizeVT() (n int) {
 	}
 	if m.HasSession != nil {
 		n += 3
+	}
+	if m.GrantIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GrantIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5978,6 +5992,25 @@ func (m *Welcome) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			b := bool(v != 0)
 			m.HasSession = &b
+		case 84:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GrantIndex", wireType)
+			}
+			m.GrantIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GrantIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -37,8 +37,10 @@ type RouterState struct {
 	FormerAddresses []string `protobuf:"bytes,21,rep,name=former_addresses,json=formerAddresses,proto3" json:"former_addresses,omitempty"`
 	// What the next start must report for the access log. It has has_crashed while the router runs.
 	Backlog *CircuitReport `protobuf:"bytes,40,opt,name=backlog,proto3" json:"backlog,omitempty"`
-	// The subjects that controllers have announced, and the accesses that they have refused.
-	Denials       []*SavedDenial `protobuf:"bytes,41,rep,name=denials,proto3" json:"denials,omitempty"`
+	// The subjects that controllers have announced.
+	Denials []*SavedDenial `protobuf:"bytes,41,rep,name=denials,proto3" json:"denials,omitempty"`
+	// The accesses that they have refused. In denials, v0.4.0 would take each for a denial of its whole identity.
+	Refusals      []*SavedDenial `protobuf:"bytes,80,rep,name=refusals,proto3" json:"refusals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -143,6 +145,13 @@ func (x *RouterState) GetDenials() []*SavedDenial {
 	return nil
 }
 
+func (x *RouterState) GetRefusals() []*SavedDenial {
+	if x != nil {
+		return x.Refusals
+	}
+	return nil
+}
+
 type SavedDenial struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The log index at which the subject has no access.
@@ -243,7 +252,7 @@ var File_holdfast_wire_v1_router_state_proto protoreflect.FileDescriptor
 
 const file_holdfast_wire_v1_router_state_proto_rawDesc = "" +
 	"\n" +
-	"#holdfast/wire/v1/router_state.proto\x12\x10holdfast.wire.v1\x1a\x1eholdfast/wire/v1/cluster.proto\x1a\x1eholdfast/wire/v1/control.proto\"\x97\x04\n" +
+	"#holdfast/wire/v1/router_state.proto\x12\x10holdfast.wire.v1\x1a\x1eholdfast/wire/v1/cluster.proto\x1a\x1eholdfast/wire/v1/control.proto\"\xd2\x04\n" +
 	"\vRouterState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -255,7 +264,8 @@ const file_holdfast_wire_v1_router_state_proto_rawDesc = "" +
 	"\x0eearlier_epochs\x18\x14 \x03(\v2\x1e.holdfast.wire.v1.ClusterEpochR\rearlierEpochs\x12)\n" +
 	"\x10former_addresses\x18\x15 \x03(\tR\x0fformerAddresses\x129\n" +
 	"\abacklog\x18( \x01(\v2\x1f.holdfast.wire.v1.CircuitReportR\abacklog\x127\n" +
-	"\adenials\x18) \x03(\v2\x1d.holdfast.wire.v1.SavedDenialR\adenials\"\xf4\x01\n" +
+	"\adenials\x18) \x03(\v2\x1d.holdfast.wire.v1.SavedDenialR\adenials\x129\n" +
+	"\brefusals\x18P \x03(\v2\x1d.holdfast.wire.v1.SavedDenialR\brefusals\"\xf4\x01\n" +
 	"\vSavedDenial\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x120\n" +
 	"\x06denial\x18\x02 \x01(\v2\x18.holdfast.wire.v1.DenialR\x06denial\x12\x1d\n" +
@@ -295,12 +305,13 @@ var file_holdfast_wire_v1_router_state_proto_depIdxs = []int32{
 	2, // 3: holdfast.wire.v1.RouterState.earlier_epochs:type_name -> holdfast.wire.v1.ClusterEpoch
 	5, // 4: holdfast.wire.v1.RouterState.backlog:type_name -> holdfast.wire.v1.CircuitReport
 	1, // 5: holdfast.wire.v1.RouterState.denials:type_name -> holdfast.wire.v1.SavedDenial
-	6, // 6: holdfast.wire.v1.SavedDenial.denial:type_name -> holdfast.wire.v1.Denial
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	1, // 6: holdfast.wire.v1.RouterState.refusals:type_name -> holdfast.wire.v1.SavedDenial
+	6, // 7: holdfast.wire.v1.SavedDenial.denial:type_name -> holdfast.wire.v1.Denial
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_router_state_proto_init() }
