@@ -67,6 +67,19 @@ func TestDeviceTrustsControllerWhoseRemovalIsUndone(t *testing.T) {
 	}
 }
 
+func TestControllerThatMissedTwoRotationsDeniesNobody(t *testing.T) {
+	s := startCredentialSequence(t)
+	s.retireCA()
+	s.retireCA()
+	// A device keeps a retired root until it renews.
+	admin := *s.Admin.Credentials()
+	admin.Roots = pki.MergeDER(admin.Roots, s.Plan.Admin.Roots)
+	s.StopControllers(0, 1)
+	requireCode(t, "empty the data directory", os.RemoveAll(s.Files.Controllers[offlineIndex].DataDirectory), 0)
+	s.StartController(offlineIndex, controller.Options{})
+	requireCode(t, "login", discard(s.connect(&admin, offlineIndex).Login(t.Context(), "")), apierror.Unavailable)
+}
+
 func TestCredentialSequences(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(3) {

@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -122,9 +123,21 @@ func (c *Controller) serveConnection(conn *tls.Conn) {
 	case negotiated == protocol.Peer:
 		c.node.HandleConn(conn)
 	default:
-		peer, err := c.credentials.Load().VerifyPeer(conn.ConnectionState())
-		c.httpConns.handOff(conn, api.Caller{Peer: peer, Err: err})
+		c.serveClient(conn)
 	}
+}
+
+// serveClient verifies the certificate of an HTTP client against the current state, which the credentials follow with a delay.
+func (c *Controller) serveClient(conn *tls.Conn) {
+	isReady, verifier := c.Lease().Ready, *c.credentials.Load()
+	verifier.Roots = verifier.SelectRoots(c.store.Current().Settings().GetRoots())
+	peer, err := verifier.VerifyPeer(conn.ConnectionState())
+	if errors.Is(err, pki.ErrUntrusted) && !isReady {
+		// The roots may be old, and a denial would keep the client from asking another controller.
+		_ = conn.NetConn().Close()
+		return
+	}
+	c.httpConns.handOff(conn, api.Caller{Peer: peer, Err: err})
 }
 
 // startMetricsListener uses the real network, like the local socket.
