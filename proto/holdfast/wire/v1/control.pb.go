@@ -858,7 +858,9 @@ type Hello struct {
 	// The router does not know the controller as a member. The controller answers with its MembershipProof, and closes the connection.
 	RequestsMembership bool `protobuf:"varint,45,opt,name=requests_membership,json=requestsMembership,proto3" json:"requests_membership,omitempty"`
 	// The pki.RootID of the certificate in the router's credentials file, or 0 for that of the handshake.
-	SavedRootId   uint64 `protobuf:"fixed64,70,opt,name=saved_root_id,json=savedRootId,proto3" json:"saved_root_id,omitempty"`
+	SavedRootId uint64 `protobuf:"fixed64,70,opt,name=saved_root_id,json=savedRootId,proto3" json:"saved_root_id,omitempty"`
+	// Controllers have refused this process as a duplicate, and none has accepted it since.
+	IsDuplicate   bool `protobuf:"varint,110,opt,name=is_duplicate,json=isDuplicate,proto3" json:"is_duplicate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -942,6 +944,13 @@ func (x *Hello) GetSavedRootId() uint64 {
 	return 0
 }
 
+func (x *Hello) GetIsDuplicate() bool {
+	if x != nil {
+		return x.IsDuplicate
+	}
+	return false
+}
+
 // Heartbeat is sent every second. One with a request_id gets a reply with no
 // body, which measures the round trip.
 type Heartbeat struct {
@@ -953,7 +962,9 @@ type Heartbeat struct {
 	// How long input has recently waited before it was handled.
 	QueueDelayMs uint32 `protobuf:"varint,4,opt,name=queue_delay_ms,json=queueDelayMs,proto3" json:"queue_delay_ms,omitempty"`
 	// The ingress's ownership epoch. A controller deletes its records of a lesser one.
-	Epoch         uint64 `protobuf:"varint,30,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"varint,30,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The circuits of this ingress, by each transit router that they cross.
+	TransitUsages []*TransitUsage `protobuf:"bytes,110,rep,name=transit_usages,json=transitUsages,proto3" json:"transit_usages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1023,6 +1034,66 @@ func (x *Heartbeat) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *Heartbeat) GetTransitUsages() []*TransitUsage {
+	if x != nil {
+		return x.TransitUsages
+	}
+	return nil
+}
+
+// TransitUsage counts the circuits of one ingress that cross one transit router.
+type TransitUsage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RouterId      uint32                 `protobuf:"varint,1,opt,name=router_id,json=routerId,proto3" json:"router_id,omitempty"`
+	CircuitCount  uint32                 `protobuf:"varint,2,opt,name=circuit_count,json=circuitCount,proto3" json:"circuit_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TransitUsage) Reset() {
+	*x = TransitUsage{}
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TransitUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TransitUsage) ProtoMessage() {}
+
+func (x *TransitUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TransitUsage.ProtoReflect.Descriptor instead.
+func (*TransitUsage) Descriptor() ([]byte, []int) {
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *TransitUsage) GetRouterId() uint32 {
+	if x != nil {
+		return x.RouterId
+	}
+	return 0
+}
+
+func (x *TransitUsage) GetCircuitCount() uint32 {
+	if x != nil {
+		return x.CircuitCount
+	}
+	return 0
+}
+
 // Subscription names the services whose tickets an ingress caches. From the first one on, Changes.presence
 // lists only those. The next Status repeats the changes of the last 10 s to each added service.
 type Subscription struct {
@@ -1036,7 +1107,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[4]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1119,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[4]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1132,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{4}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Subscription) GetFull() bool {
@@ -1118,7 +1189,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[5]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1201,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[5]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1214,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{5}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Status) GetIncarnation() uint64 {
@@ -1314,7 +1385,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[6]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1397,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[6]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1410,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{6}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Changes) GetRevocationIndex() uint64 {
@@ -1441,7 +1512,7 @@ type Denial struct {
 
 func (x *Denial) Reset() {
 	*x = Denial{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[7]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1453,7 +1524,7 @@ func (x *Denial) String() string {
 func (*Denial) ProtoMessage() {}
 
 func (x *Denial) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[7]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1466,7 +1537,7 @@ func (x *Denial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Denial.ProtoReflect.Descriptor instead.
 func (*Denial) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{7}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Denial) GetIdentityId() uint32 {
@@ -1508,7 +1579,7 @@ type IndexRange struct {
 
 func (x *IndexRange) Reset() {
 	*x = IndexRange{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[8]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1591,7 @@ func (x *IndexRange) String() string {
 func (*IndexRange) ProtoMessage() {}
 
 func (x *IndexRange) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[8]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1604,7 @@ func (x *IndexRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRange.ProtoReflect.Descriptor instead.
 func (*IndexRange) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{8}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *IndexRange) GetAfter() uint64 {
@@ -1565,7 +1636,7 @@ type ServiceChange struct {
 
 func (x *ServiceChange) Reset() {
 	*x = ServiceChange{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[9]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1648,7 @@ func (x *ServiceChange) String() string {
 func (*ServiceChange) ProtoMessage() {}
 
 func (x *ServiceChange) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[9]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1661,7 @@ func (x *ServiceChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceChange.ProtoReflect.Descriptor instead.
 func (*ServiceChange) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{9}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ServiceChange) GetServiceId() uint32 {
@@ -1632,7 +1703,7 @@ type RouterIncarnation struct {
 
 func (x *RouterIncarnation) Reset() {
 	*x = RouterIncarnation{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[10]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1715,7 @@ func (x *RouterIncarnation) String() string {
 func (*RouterIncarnation) ProtoMessage() {}
 
 func (x *RouterIncarnation) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[10]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1728,7 @@ func (x *RouterIncarnation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouterIncarnation.ProtoReflect.Descriptor instead.
 func (*RouterIncarnation) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{10}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RouterIncarnation) GetRouterId() uint32 {
@@ -1688,7 +1759,7 @@ type BlockList struct {
 
 func (x *BlockList) Reset() {
 	*x = BlockList{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[11]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1700,7 +1771,7 @@ func (x *BlockList) String() string {
 func (*BlockList) ProtoMessage() {}
 
 func (x *BlockList) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[11]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1713,7 +1784,7 @@ func (x *BlockList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockList.ProtoReflect.Descriptor instead.
 func (*BlockList) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{11}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BlockList) GetBlocks() []*RelayedBlock {
@@ -1753,7 +1824,7 @@ type RelayedBlock struct {
 
 func (x *RelayedBlock) Reset() {
 	*x = RelayedBlock{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[12]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1765,7 +1836,7 @@ func (x *RelayedBlock) String() string {
 func (*RelayedBlock) ProtoMessage() {}
 
 func (x *RelayedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[12]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1778,7 +1849,7 @@ func (x *RelayedBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedBlock.ProtoReflect.Descriptor instead.
 func (*RelayedBlock) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{12}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RelayedBlock) GetIdentityId() uint32 {
@@ -1832,13 +1903,15 @@ type RouterConfig struct {
 	Roots [][]byte `protobuf:"bytes,9,rep,name=roots,proto3" json:"roots,omitempty"`
 	// A certificate issued before this cluster time should be renewed.
 	RenewBeforeMs int64 `protobuf:"varint,10,opt,name=renew_before_ms,json=renewBeforeMs,proto3" json:"renew_before_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The transit routers that are draining, ascending.
+	DrainingTransitIds []uint32 `protobuf:"varint,110,rep,packed,name=draining_transit_ids,json=drainingTransitIds,proto3" json:"draining_transit_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RouterConfig) Reset() {
 	*x = RouterConfig{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[13]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +1923,7 @@ func (x *RouterConfig) String() string {
 func (*RouterConfig) ProtoMessage() {}
 
 func (x *RouterConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[13]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +1936,7 @@ func (x *RouterConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouterConfig.ProtoReflect.Descriptor instead.
 func (*RouterConfig) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{13}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RouterConfig) GetIndex() uint64 {
@@ -1936,6 +2009,13 @@ func (x *RouterConfig) GetRenewBeforeMs() int64 {
 	return 0
 }
 
+func (x *RouterConfig) GetDrainingTransitIds() []uint32 {
+	if x != nil {
+		return x.DrainingTransitIds
+	}
+	return nil
+}
+
 type ControllerInfo struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1954,7 +2034,7 @@ type ControllerInfo struct {
 
 func (x *ControllerInfo) Reset() {
 	*x = ControllerInfo{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[14]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1966,7 +2046,7 @@ func (x *ControllerInfo) String() string {
 func (*ControllerInfo) ProtoMessage() {}
 
 func (x *ControllerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[14]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1979,7 +2059,7 @@ func (x *ControllerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerInfo.ProtoReflect.Descriptor instead.
 func (*ControllerInfo) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{14}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ControllerInfo) GetId() uint32 {
@@ -2047,7 +2127,7 @@ type LinkPeer struct {
 
 func (x *LinkPeer) Reset() {
 	*x = LinkPeer{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[15]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2059,7 +2139,7 @@ func (x *LinkPeer) String() string {
 func (*LinkPeer) ProtoMessage() {}
 
 func (x *LinkPeer) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[15]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2072,7 +2152,7 @@ func (x *LinkPeer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkPeer.ProtoReflect.Descriptor instead.
 func (*LinkPeer) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{15}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LinkPeer) GetId() uint32 {
@@ -2136,7 +2216,7 @@ type HostedTerminator struct {
 
 func (x *HostedTerminator) Reset() {
 	*x = HostedTerminator{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[16]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2148,7 +2228,7 @@ func (x *HostedTerminator) String() string {
 func (*HostedTerminator) ProtoMessage() {}
 
 func (x *HostedTerminator) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[16]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2161,7 +2241,7 @@ func (x *HostedTerminator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostedTerminator.ProtoReflect.Descriptor instead.
 func (*HostedTerminator) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{16}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HostedTerminator) GetServiceId() uint32 {
@@ -2238,7 +2318,7 @@ type LinkReport struct {
 
 func (x *LinkReport) Reset() {
 	*x = LinkReport{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[17]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2250,7 +2330,7 @@ func (x *LinkReport) String() string {
 func (*LinkReport) ProtoMessage() {}
 
 func (x *LinkReport) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[17]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2263,7 +2343,7 @@ func (x *LinkReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkReport.ProtoReflect.Descriptor instead.
 func (*LinkReport) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{17}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LinkReport) GetFull() bool {
@@ -2292,7 +2372,7 @@ type LinkState struct {
 
 func (x *LinkState) Reset() {
 	*x = LinkState{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[18]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2304,7 +2384,7 @@ func (x *LinkState) String() string {
 func (*LinkState) ProtoMessage() {}
 
 func (x *LinkState) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[18]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2317,7 +2397,7 @@ func (x *LinkState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkState.ProtoReflect.Descriptor instead.
 func (*LinkState) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{18}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LinkState) GetPeerId() uint32 {
@@ -2360,7 +2440,7 @@ type PresenceReport struct {
 
 func (x *PresenceReport) Reset() {
 	*x = PresenceReport{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[19]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2372,7 +2452,7 @@ func (x *PresenceReport) String() string {
 func (*PresenceReport) ProtoMessage() {}
 
 func (x *PresenceReport) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[19]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2385,7 +2465,7 @@ func (x *PresenceReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PresenceReport.ProtoReflect.Descriptor instead.
 func (*PresenceReport) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{19}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PresenceReport) GetFull() bool {
@@ -2430,7 +2510,7 @@ type Presence struct {
 
 func (x *Presence) Reset() {
 	*x = Presence{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[20]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2442,7 +2522,7 @@ func (x *Presence) String() string {
 func (*Presence) ProtoMessage() {}
 
 func (x *Presence) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[20]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2455,7 +2535,7 @@ func (x *Presence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Presence.ProtoReflect.Descriptor instead.
 func (*Presence) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{20}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Presence) GetServiceId() uint32 {
@@ -2547,7 +2627,7 @@ type DeviceReport struct {
 
 func (x *DeviceReport) Reset() {
 	*x = DeviceReport{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[21]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2559,7 +2639,7 @@ func (x *DeviceReport) String() string {
 func (*DeviceReport) ProtoMessage() {}
 
 func (x *DeviceReport) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[21]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2572,7 +2652,7 @@ func (x *DeviceReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceReport.ProtoReflect.Descriptor instead.
 func (*DeviceReport) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{21}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DeviceReport) GetFull() bool {
@@ -2611,7 +2691,7 @@ type DeviceState struct {
 
 func (x *DeviceState) Reset() {
 	*x = DeviceState{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[22]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2623,7 +2703,7 @@ func (x *DeviceState) String() string {
 func (*DeviceState) ProtoMessage() {}
 
 func (x *DeviceState) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[22]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2636,7 +2716,7 @@ func (x *DeviceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceState.ProtoReflect.Descriptor instead.
 func (*DeviceState) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{22}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DeviceState) GetIdentityId() uint32 {
@@ -2714,7 +2794,7 @@ type Device struct {
 
 func (x *Device) Reset() {
 	*x = Device{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[23]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2726,7 +2806,7 @@ func (x *Device) String() string {
 func (*Device) ProtoMessage() {}
 
 func (x *Device) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[23]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2739,7 +2819,7 @@ func (x *Device) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Device.ProtoReflect.Descriptor instead.
 func (*Device) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{23}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Device) GetIdentityId() uint32 {
@@ -2784,7 +2864,7 @@ type LoginRequest struct {
 
 func (x *LoginRequest) Reset() {
 	*x = LoginRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[24]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2796,7 +2876,7 @@ func (x *LoginRequest) String() string {
 func (*LoginRequest) ProtoMessage() {}
 
 func (x *LoginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[24]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2809,7 +2889,7 @@ func (x *LoginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoginRequest.ProtoReflect.Descriptor instead.
 func (*LoginRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{24}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LoginRequest) GetDevice() *Device {
@@ -2896,7 +2976,7 @@ type LoginReply struct {
 
 func (x *LoginReply) Reset() {
 	*x = LoginReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[25]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2908,7 +2988,7 @@ func (x *LoginReply) String() string {
 func (*LoginReply) ProtoMessage() {}
 
 func (x *LoginReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[25]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2921,7 +3001,7 @@ func (x *LoginReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoginReply.ProtoReflect.Descriptor instead.
 func (*LoginReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{25}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LoginReply) GetToken() string {
@@ -3024,7 +3104,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[26]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3036,7 +3116,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[26]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3049,7 +3129,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{26}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Confirmation) GetSessionExpiryMs() int64 {
@@ -3111,7 +3191,7 @@ type ConfirmRequest struct {
 
 func (x *ConfirmRequest) Reset() {
 	*x = ConfirmRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[27]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3123,7 +3203,7 @@ func (x *ConfirmRequest) String() string {
 func (*ConfirmRequest) ProtoMessage() {}
 
 func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[27]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3136,7 +3216,7 @@ func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{27}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ConfirmRequest) GetSessions() []*SessionCheck {
@@ -3159,7 +3239,7 @@ type SessionCheck struct {
 
 func (x *SessionCheck) Reset() {
 	*x = SessionCheck{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[28]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3171,7 +3251,7 @@ func (x *SessionCheck) String() string {
 func (*SessionCheck) ProtoMessage() {}
 
 func (x *SessionCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[28]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3184,7 +3264,7 @@ func (x *SessionCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionCheck.ProtoReflect.Descriptor instead.
 func (*SessionCheck) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{28}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SessionCheck) GetDevice() *Device {
@@ -3219,7 +3299,7 @@ type ConfirmReply struct {
 
 func (x *ConfirmReply) Reset() {
 	*x = ConfirmReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[29]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3231,7 +3311,7 @@ func (x *ConfirmReply) String() string {
 func (*ConfirmReply) ProtoMessage() {}
 
 func (x *ConfirmReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[29]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3244,7 +3324,7 @@ func (x *ConfirmReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmReply.ProtoReflect.Descriptor instead.
 func (*ConfirmReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{29}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ConfirmReply) GetIndex() uint64 {
@@ -3271,7 +3351,7 @@ type SessionVerdict struct {
 
 func (x *SessionVerdict) Reset() {
 	*x = SessionVerdict{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[30]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3283,7 +3363,7 @@ func (x *SessionVerdict) String() string {
 func (*SessionVerdict) ProtoMessage() {}
 
 func (x *SessionVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[30]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3296,7 +3376,7 @@ func (x *SessionVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionVerdict.ProtoReflect.Descriptor instead.
 func (*SessionVerdict) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{30}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SessionVerdict) GetConfirmation() *Confirmation {
@@ -3327,7 +3407,7 @@ type KeysRequest struct {
 
 func (x *KeysRequest) Reset() {
 	*x = KeysRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[31]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3339,7 +3419,7 @@ func (x *KeysRequest) String() string {
 func (*KeysRequest) ProtoMessage() {}
 
 func (x *KeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[31]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3352,7 +3432,7 @@ func (x *KeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysRequest.ProtoReflect.Descriptor instead.
 func (*KeysRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{31}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *KeysRequest) GetNonce() []byte {
@@ -3388,7 +3468,7 @@ type KeysReply struct {
 
 func (x *KeysReply) Reset() {
 	*x = KeysReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[32]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3400,7 +3480,7 @@ func (x *KeysReply) String() string {
 func (*KeysReply) ProtoMessage() {}
 
 func (x *KeysReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[32]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3413,7 +3493,7 @@ func (x *KeysReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysReply.ProtoReflect.Descriptor instead.
 func (*KeysReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{32}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *KeysReply) GetTime() *Signed {
@@ -3447,7 +3527,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[33]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3459,7 +3539,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[33]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3472,7 +3552,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{33}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LookupRequest) GetDevice() *Device {
@@ -3522,14 +3602,16 @@ type LookupReply struct {
 	Index  uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Digest []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
 	// An encoded ServiceView, which is empty if digest equals the request's, or the API's directory message, which has no digest.
-	View          []byte `protobuf:"bytes,3,opt,name=view,proto3" json:"view,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	View []byte `protobuf:"bytes,3,opt,name=view,proto3" json:"view,omitempty"`
+	// With a directory: its routers that have no connection to the controller, so that their address may be old or missing.
+	UnheardRouters []string `protobuf:"bytes,110,rep,name=unheard_routers,json=unheardRouters,proto3" json:"unheard_routers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LookupReply) Reset() {
 	*x = LookupReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[34]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3541,7 +3623,7 @@ func (x *LookupReply) String() string {
 func (*LookupReply) ProtoMessage() {}
 
 func (x *LookupReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[34]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3554,7 +3636,7 @@ func (x *LookupReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupReply.ProtoReflect.Descriptor instead.
 func (*LookupReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{34}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LookupReply) GetIndex() uint64 {
@@ -3578,6 +3660,13 @@ func (x *LookupReply) GetView() []byte {
 	return nil
 }
 
+func (x *LookupReply) GetUnheardRouters() []string {
+	if x != nil {
+		return x.UnheardRouters
+	}
+	return nil
+}
+
 type ServiceView struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Sorted by name.
@@ -3588,7 +3677,7 @@ type ServiceView struct {
 
 func (x *ServiceView) Reset() {
 	*x = ServiceView{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[35]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3600,7 +3689,7 @@ func (x *ServiceView) String() string {
 func (*ServiceView) ProtoMessage() {}
 
 func (x *ServiceView) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[35]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3613,7 +3702,7 @@ func (x *ServiceView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceView.ProtoReflect.Descriptor instead.
 func (*ServiceView) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{35}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ServiceView) GetServices() []*ServiceEntry {
@@ -3635,7 +3724,7 @@ type ServiceEntry struct {
 
 func (x *ServiceEntry) Reset() {
 	*x = ServiceEntry{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[36]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3647,7 +3736,7 @@ func (x *ServiceEntry) String() string {
 func (*ServiceEntry) ProtoMessage() {}
 
 func (x *ServiceEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[36]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3660,7 +3749,7 @@ func (x *ServiceEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceEntry.ProtoReflect.Descriptor instead.
 func (*ServiceEntry) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{36}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ServiceEntry) GetName() string {
@@ -3714,7 +3803,7 @@ type DialRequest struct {
 
 func (x *DialRequest) Reset() {
 	*x = DialRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[37]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3726,7 +3815,7 @@ func (x *DialRequest) String() string {
 func (*DialRequest) ProtoMessage() {}
 
 func (x *DialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[37]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3739,7 +3828,7 @@ func (x *DialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialRequest.ProtoReflect.Descriptor instead.
 func (*DialRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{37}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *DialRequest) GetDevice() *Device {
@@ -3816,7 +3905,7 @@ type DialReply struct {
 
 func (x *DialReply) Reset() {
 	*x = DialReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[38]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3828,7 +3917,7 @@ func (x *DialReply) String() string {
 func (*DialReply) ProtoMessage() {}
 
 func (x *DialReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[38]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3841,7 +3930,7 @@ func (x *DialReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialReply.ProtoReflect.Descriptor instead.
 func (*DialReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{38}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *DialReply) GetIndex() uint64 {
@@ -3898,7 +3987,7 @@ type TicketRequest struct {
 
 func (x *TicketRequest) Reset() {
 	*x = TicketRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[39]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3910,7 +3999,7 @@ func (x *TicketRequest) String() string {
 func (*TicketRequest) ProtoMessage() {}
 
 func (x *TicketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[39]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3923,7 +4012,7 @@ func (x *TicketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TicketRequest.ProtoReflect.Descriptor instead.
 func (*TicketRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{39}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *TicketRequest) GetServiceIds() []uint32 {
@@ -3953,7 +4042,7 @@ type HeldTerminator struct {
 
 func (x *HeldTerminator) Reset() {
 	*x = HeldTerminator{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[40]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3965,7 +4054,7 @@ func (x *HeldTerminator) String() string {
 func (*HeldTerminator) ProtoMessage() {}
 
 func (x *HeldTerminator) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[40]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3978,7 +4067,7 @@ func (x *HeldTerminator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldTerminator.ProtoReflect.Descriptor instead.
 func (*HeldTerminator) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{40}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *HeldTerminator) GetAccess() *Access {
@@ -4016,7 +4105,7 @@ type TicketReply struct {
 
 func (x *TicketReply) Reset() {
 	*x = TicketReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[41]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4028,7 +4117,7 @@ func (x *TicketReply) String() string {
 func (*TicketReply) ProtoMessage() {}
 
 func (x *TicketReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[41]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4041,7 +4130,7 @@ func (x *TicketReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TicketReply.ProtoReflect.Descriptor instead.
 func (*TicketReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{41}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *TicketReply) GetIndex() uint64 {
@@ -4084,7 +4173,7 @@ type RouteRequest struct {
 
 func (x *RouteRequest) Reset() {
 	*x = RouteRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[42]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4096,7 +4185,7 @@ func (x *RouteRequest) String() string {
 func (*RouteRequest) ProtoMessage() {}
 
 func (x *RouteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[42]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4109,7 +4198,7 @@ func (x *RouteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteRequest.ProtoReflect.Descriptor instead.
 func (*RouteRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{42}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RouteRequest) GetKeys() []*RouteKey {
@@ -4136,7 +4225,7 @@ type RouteReply struct {
 
 func (x *RouteReply) Reset() {
 	*x = RouteReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[43]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4148,7 +4237,7 @@ func (x *RouteReply) String() string {
 func (*RouteReply) ProtoMessage() {}
 
 func (x *RouteReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[43]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4161,7 +4250,7 @@ func (x *RouteReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteReply.ProtoReflect.Descriptor instead.
 func (*RouteReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{43}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RouteReply) GetRoutes() []*RouteEntry {
@@ -4185,7 +4274,7 @@ type PathRequest struct {
 
 func (x *PathRequest) Reset() {
 	*x = PathRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[44]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4197,7 +4286,7 @@ func (x *PathRequest) String() string {
 func (*PathRequest) ProtoMessage() {}
 
 func (x *PathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[44]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4210,7 +4299,7 @@ func (x *PathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathRequest.ProtoReflect.Descriptor instead.
 func (*PathRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{44}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *PathRequest) GetDevice() *Device {
@@ -4245,7 +4334,7 @@ type PathReply struct {
 
 func (x *PathReply) Reset() {
 	*x = PathReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[45]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4257,7 +4346,7 @@ func (x *PathReply) String() string {
 func (*PathReply) ProtoMessage() {}
 
 func (x *PathReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[45]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4270,7 +4359,7 @@ func (x *PathReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathReply.ProtoReflect.Descriptor instead.
 func (*PathReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{45}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *PathReply) GetRoute() *Route {
@@ -4297,7 +4386,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[46]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4309,7 +4398,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[46]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4322,7 +4411,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{46}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Link) GetFrom() uint32 {
@@ -4359,7 +4448,7 @@ type BindRequest struct {
 
 func (x *BindRequest) Reset() {
 	*x = BindRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[47]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4371,7 +4460,7 @@ func (x *BindRequest) String() string {
 func (*BindRequest) ProtoMessage() {}
 
 func (x *BindRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[47]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4384,7 +4473,7 @@ func (x *BindRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BindRequest.ProtoReflect.Descriptor instead.
 func (*BindRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{47}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *BindRequest) GetDevice() *Device {
@@ -4468,7 +4557,7 @@ type BindReply struct {
 
 func (x *BindReply) Reset() {
 	*x = BindReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[48]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4480,7 +4569,7 @@ func (x *BindReply) String() string {
 func (*BindReply) ProtoMessage() {}
 
 func (x *BindReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[48]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4493,7 +4582,7 @@ func (x *BindReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BindReply.ProtoReflect.Descriptor instead.
 func (*BindReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{48}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *BindReply) GetServiceId() uint32 {
@@ -4568,7 +4657,7 @@ type Access struct {
 
 func (x *Access) Reset() {
 	*x = Access{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[49]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4580,7 +4669,7 @@ func (x *Access) String() string {
 func (*Access) ProtoMessage() {}
 
 func (x *Access) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[49]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4593,7 +4682,7 @@ func (x *Access) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Access.ProtoReflect.Descriptor instead.
 func (*Access) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{49}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Access) GetIdentityId() uint32 {
@@ -4674,7 +4763,7 @@ type CircuitRecord struct {
 
 func (x *CircuitRecord) Reset() {
 	*x = CircuitRecord{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[50]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4686,7 +4775,7 @@ func (x *CircuitRecord) String() string {
 func (*CircuitRecord) ProtoMessage() {}
 
 func (x *CircuitRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[50]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4699,7 +4788,7 @@ func (x *CircuitRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CircuitRecord.ProtoReflect.Descriptor instead.
 func (*CircuitRecord) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{50}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *CircuitRecord) GetSequence() uint64 {
@@ -4786,7 +4875,7 @@ type EndedCircuit struct {
 
 func (x *EndedCircuit) Reset() {
 	*x = EndedCircuit{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[51]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4798,7 +4887,7 @@ func (x *EndedCircuit) String() string {
 func (*EndedCircuit) ProtoMessage() {}
 
 func (x *EndedCircuit) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[51]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4811,7 +4900,7 @@ func (x *EndedCircuit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedCircuit.ProtoReflect.Descriptor instead.
 func (*EndedCircuit) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{51}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *EndedCircuit) GetCircuit() *CircuitRecord {
@@ -4892,7 +4981,7 @@ type CircuitReport struct {
 
 func (x *CircuitReport) Reset() {
 	*x = CircuitReport{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[52]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4904,7 +4993,7 @@ func (x *CircuitReport) String() string {
 func (*CircuitReport) ProtoMessage() {}
 
 func (x *CircuitReport) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[52]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4917,7 +5006,7 @@ func (x *CircuitReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CircuitReport.ProtoReflect.Descriptor instead.
 func (*CircuitReport) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{52}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *CircuitReport) GetEpoch() uint64 {
@@ -4973,7 +5062,7 @@ type CircuitReply struct {
 
 func (x *CircuitReply) Reset() {
 	*x = CircuitReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[53]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4985,7 +5074,7 @@ func (x *CircuitReply) String() string {
 func (*CircuitReply) ProtoMessage() {}
 
 func (x *CircuitReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[53]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4998,7 +5087,7 @@ func (x *CircuitReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CircuitReply.ProtoReflect.Descriptor instead.
 func (*CircuitReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{53}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *CircuitReply) GetIsDigestWrong() bool {
@@ -5030,7 +5119,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[54]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5042,7 +5131,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[54]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5055,7 +5144,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{54}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Revoke) GetIndex() uint64 {
@@ -5098,7 +5187,7 @@ type RevalidateRequest struct {
 
 func (x *RevalidateRequest) Reset() {
 	*x = RevalidateRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[55]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5110,7 +5199,7 @@ func (x *RevalidateRequest) String() string {
 func (*RevalidateRequest) ProtoMessage() {}
 
 func (x *RevalidateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[55]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5123,7 +5212,7 @@ func (x *RevalidateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevalidateRequest.ProtoReflect.Descriptor instead.
 func (*RevalidateRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{55}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *RevalidateRequest) GetAccesses() []*Access {
@@ -5162,7 +5251,7 @@ type RevalidateReply struct {
 
 func (x *RevalidateReply) Reset() {
 	*x = RevalidateReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[56]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5174,7 +5263,7 @@ func (x *RevalidateReply) String() string {
 func (*RevalidateReply) ProtoMessage() {}
 
 func (x *RevalidateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[56]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5187,7 +5276,7 @@ func (x *RevalidateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevalidateReply.ProtoReflect.Descriptor instead.
 func (*RevalidateReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{56}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *RevalidateReply) GetIndex() uint64 {
@@ -5252,7 +5341,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[57]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5264,7 +5353,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[57]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5277,7 +5366,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{57}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *RenewRequest) GetDevice() *Device {
@@ -5305,7 +5394,7 @@ type RenewReply struct {
 
 func (x *RenewReply) Reset() {
 	*x = RenewReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[58]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5317,7 +5406,7 @@ func (x *RenewReply) String() string {
 func (*RenewReply) ProtoMessage() {}
 
 func (x *RenewReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[58]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5330,7 +5419,7 @@ func (x *RenewReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewReply.ProtoReflect.Descriptor instead.
 func (*RenewReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{58}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *RenewReply) GetChain() [][]byte {
@@ -5407,7 +5496,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"membership\x18- \x01(\v2!.holdfast.wire.v1.MembershipProofH\x00R\n" +
 	"membershipB\x06\n" +
 	"\x04bodyJ\x04\b\n" +
-	"\x10\x0e\"\x9e\x02\n" +
+	"\x10\x0e\"\xc1\x02\n" +
 	"\x05Hello\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x129\n" +
@@ -5415,14 +5504,19 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\aversion\x18\x1e \x01(\tR\aversion\x12#\n" +
 	"\rchanges_index\x18\x1f \x01(\x04R\fchangesIndex\x12/\n" +
 	"\x13requests_membership\x18- \x01(\bR\x12requestsMembership\x12\"\n" +
-	"\rsaved_root_id\x18F \x01(\x06R\vsavedRootIdJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xb0\x01\n" +
+	"\rsaved_root_id\x18F \x01(\x06R\vsavedRootId\x12!\n" +
+	"\fis_duplicate\x18n \x01(\bR\visDuplicateJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xf7\x01\n" +
 	"\tHeartbeat\x12#\n" +
 	"\rcircuit_count\x18\x01 \x01(\rR\fcircuitCount\x12!\n" +
 	"\fdevice_count\x18\x02 \x01(\rR\vdeviceCount\x12\x1f\n" +
 	"\vcpu_percent\x18\x03 \x01(\rR\n" +
 	"cpuPercent\x12$\n" +
 	"\x0equeue_delay_ms\x18\x04 \x01(\rR\fqueueDelayMs\x12\x14\n" +
-	"\x05epoch\x18\x1e \x01(\x04R\x05epoch\"C\n" +
+	"\x05epoch\x18\x1e \x01(\x04R\x05epoch\x12E\n" +
+	"\x0etransit_usages\x18n \x03(\v2\x1e.holdfast.wire.v1.TransitUsageR\rtransitUsages\"P\n" +
+	"\fTransitUsage\x12\x1b\n" +
+	"\trouter_id\x18\x01 \x01(\rR\brouterId\x12#\n" +
+	"\rcircuit_count\x18\x02 \x01(\rR\fcircuitCount\"C\n" +
 	"\fSubscription\x12\x12\n" +
 	"\x04full\x18\x01 \x01(\bR\x04full\x12\x1f\n" +
 	"\vservice_ids\x18\x02 \x03(\rR\n" +
@@ -5499,7 +5593,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x10last_identity_id\x18\x03 \x01(\rR\x0elastIdentityId\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12\x1f\n" +
 	"\vperson_name\x18\x05 \x01(\tR\n" +
-	"personName\"\xf6\x02\n" +
+	"personName\"\xa8\x03\n" +
 	"\fRouterConfig\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -5511,7 +5605,8 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x06hosted\x18\b \x03(\v2\".holdfast.wire.v1.HostedTerminatorR\x06hosted\x12\x14\n" +
 	"\x05roots\x18\t \x03(\fR\x05roots\x12&\n" +
 	"\x0frenew_before_ms\x18\n" +
-	" \x01(\x03R\rrenewBeforeMs\"\xc3\x01\n" +
+	" \x01(\x03R\rrenewBeforeMs\x120\n" +
+	"\x14draining_transit_ids\x18n \x03(\rR\x12drainingTransitIds\"\xc3\x01\n" +
 	"\x0eControllerInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -5651,11 +5746,12 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\tmin_index\x18\x03 \x01(\x04R\bminIndex\x12\x16\n" +
 	"\x06digest\x18\x04 \x01(\fR\x06digest\x12\x1c\n" +
 	"\tdirectory\x18\x05 \x01(\bR\tdirectory\x12\x18\n" +
-	"\arouters\x18\x06 \x03(\tR\arouters\"O\n" +
+	"\arouters\x18\x06 \x03(\tR\arouters\"x\n" +
 	"\vLookupReply\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x12\n" +
-	"\x04view\x18\x03 \x01(\fR\x04view\"I\n" +
+	"\x04view\x18\x03 \x01(\fR\x04view\x12'\n" +
+	"\x0funheard_routers\x18n \x03(\tR\x0eunheardRouters\"I\n" +
 	"\vServiceView\x12:\n" +
 	"\bservices\x18\x01 \x03(\v2\x1e.holdfast.wire.v1.ServiceEntryR\bservices\"v\n" +
 	"\fServiceEntry\x12\x12\n" +
@@ -5824,190 +5920,192 @@ func file_holdfast_wire_v1_control_proto_rawDescGZIP() []byte {
 }
 
 var file_holdfast_wire_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_holdfast_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
+var file_holdfast_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
 var file_holdfast_wire_v1_control_proto_goTypes = []any{
 	(Verdict)(0),              // 0: holdfast.wire.v1.Verdict
 	(*RouterMessage)(nil),     // 1: holdfast.wire.v1.RouterMessage
 	(*ControllerMessage)(nil), // 2: holdfast.wire.v1.ControllerMessage
 	(*Hello)(nil),             // 3: holdfast.wire.v1.Hello
 	(*Heartbeat)(nil),         // 4: holdfast.wire.v1.Heartbeat
-	(*Subscription)(nil),      // 5: holdfast.wire.v1.Subscription
-	(*Status)(nil),            // 6: holdfast.wire.v1.Status
-	(*Changes)(nil),           // 7: holdfast.wire.v1.Changes
-	(*Denial)(nil),            // 8: holdfast.wire.v1.Denial
-	(*IndexRange)(nil),        // 9: holdfast.wire.v1.IndexRange
-	(*ServiceChange)(nil),     // 10: holdfast.wire.v1.ServiceChange
-	(*RouterIncarnation)(nil), // 11: holdfast.wire.v1.RouterIncarnation
-	(*BlockList)(nil),         // 12: holdfast.wire.v1.BlockList
-	(*RelayedBlock)(nil),      // 13: holdfast.wire.v1.RelayedBlock
-	(*RouterConfig)(nil),      // 14: holdfast.wire.v1.RouterConfig
-	(*ControllerInfo)(nil),    // 15: holdfast.wire.v1.ControllerInfo
-	(*LinkPeer)(nil),          // 16: holdfast.wire.v1.LinkPeer
-	(*HostedTerminator)(nil),  // 17: holdfast.wire.v1.HostedTerminator
-	(*LinkReport)(nil),        // 18: holdfast.wire.v1.LinkReport
-	(*LinkState)(nil),         // 19: holdfast.wire.v1.LinkState
-	(*PresenceReport)(nil),    // 20: holdfast.wire.v1.PresenceReport
-	(*Presence)(nil),          // 21: holdfast.wire.v1.Presence
-	(*DeviceReport)(nil),      // 22: holdfast.wire.v1.DeviceReport
-	(*DeviceState)(nil),       // 23: holdfast.wire.v1.DeviceState
-	(*Device)(nil),            // 24: holdfast.wire.v1.Device
-	(*LoginRequest)(nil),      // 25: holdfast.wire.v1.LoginRequest
-	(*LoginReply)(nil),        // 26: holdfast.wire.v1.LoginReply
-	(*Confirmation)(nil),      // 27: holdfast.wire.v1.Confirmation
-	(*ConfirmRequest)(nil),    // 28: holdfast.wire.v1.ConfirmRequest
-	(*SessionCheck)(nil),      // 29: holdfast.wire.v1.SessionCheck
-	(*ConfirmReply)(nil),      // 30: holdfast.wire.v1.ConfirmReply
-	(*SessionVerdict)(nil),    // 31: holdfast.wire.v1.SessionVerdict
-	(*KeysRequest)(nil),       // 32: holdfast.wire.v1.KeysRequest
-	(*KeysReply)(nil),         // 33: holdfast.wire.v1.KeysReply
-	(*LookupRequest)(nil),     // 34: holdfast.wire.v1.LookupRequest
-	(*LookupReply)(nil),       // 35: holdfast.wire.v1.LookupReply
-	(*ServiceView)(nil),       // 36: holdfast.wire.v1.ServiceView
-	(*ServiceEntry)(nil),      // 37: holdfast.wire.v1.ServiceEntry
-	(*DialRequest)(nil),       // 38: holdfast.wire.v1.DialRequest
-	(*DialReply)(nil),         // 39: holdfast.wire.v1.DialReply
-	(*TicketRequest)(nil),     // 40: holdfast.wire.v1.TicketRequest
-	(*HeldTerminator)(nil),    // 41: holdfast.wire.v1.HeldTerminator
-	(*TicketReply)(nil),       // 42: holdfast.wire.v1.TicketReply
-	(*RouteRequest)(nil),      // 43: holdfast.wire.v1.RouteRequest
-	(*RouteReply)(nil),        // 44: holdfast.wire.v1.RouteReply
-	(*PathRequest)(nil),       // 45: holdfast.wire.v1.PathRequest
-	(*PathReply)(nil),         // 46: holdfast.wire.v1.PathReply
-	(*Link)(nil),              // 47: holdfast.wire.v1.Link
-	(*BindRequest)(nil),       // 48: holdfast.wire.v1.BindRequest
-	(*BindReply)(nil),         // 49: holdfast.wire.v1.BindReply
-	(*Access)(nil),            // 50: holdfast.wire.v1.Access
-	(*CircuitRecord)(nil),     // 51: holdfast.wire.v1.CircuitRecord
-	(*EndedCircuit)(nil),      // 52: holdfast.wire.v1.EndedCircuit
-	(*CircuitReport)(nil),     // 53: holdfast.wire.v1.CircuitReport
-	(*CircuitReply)(nil),      // 54: holdfast.wire.v1.CircuitReply
-	(*Revoke)(nil),            // 55: holdfast.wire.v1.Revoke
-	(*RevalidateRequest)(nil), // 56: holdfast.wire.v1.RevalidateRequest
-	(*RevalidateReply)(nil),   // 57: holdfast.wire.v1.RevalidateReply
-	(*RenewRequest)(nil),      // 58: holdfast.wire.v1.RenewRequest
-	(*RenewReply)(nil),        // 59: holdfast.wire.v1.RenewReply
-	nil,                       // 60: holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
-	(*WitnessReport)(nil),     // 61: holdfast.wire.v1.WitnessReport
-	(*Load)(nil),              // 62: holdfast.wire.v1.Load
-	(*v1.Error)(nil),          // 63: holdfast.v1.Error
-	(*WitnessRequest)(nil),    // 64: holdfast.wire.v1.WitnessRequest
-	(*MembershipProof)(nil),   // 65: holdfast.wire.v1.MembershipProof
-	(*Beacon)(nil),            // 66: holdfast.wire.v1.Beacon
-	(*DiskCounter)(nil),       // 67: holdfast.wire.v1.DiskCounter
-	(*ClusterEpoch)(nil),      // 68: holdfast.wire.v1.ClusterEpoch
-	(*KeySetVersion)(nil),     // 69: holdfast.wire.v1.KeySetVersion
-	(*CertifiedKeySet)(nil),   // 70: holdfast.wire.v1.CertifiedKeySet
-	(*Signed)(nil),            // 71: holdfast.wire.v1.Signed
-	(*Ticket)(nil),            // 72: holdfast.wire.v1.Ticket
-	(*RouteEntry)(nil),        // 73: holdfast.wire.v1.RouteEntry
-	(*RouteKey)(nil),          // 74: holdfast.wire.v1.RouteKey
-	(*Route)(nil),             // 75: holdfast.wire.v1.Route
-	(v1.ErrorCode)(0),         // 76: holdfast.v1.ErrorCode
+	(*TransitUsage)(nil),      // 5: holdfast.wire.v1.TransitUsage
+	(*Subscription)(nil),      // 6: holdfast.wire.v1.Subscription
+	(*Status)(nil),            // 7: holdfast.wire.v1.Status
+	(*Changes)(nil),           // 8: holdfast.wire.v1.Changes
+	(*Denial)(nil),            // 9: holdfast.wire.v1.Denial
+	(*IndexRange)(nil),        // 10: holdfast.wire.v1.IndexRange
+	(*ServiceChange)(nil),     // 11: holdfast.wire.v1.ServiceChange
+	(*RouterIncarnation)(nil), // 12: holdfast.wire.v1.RouterIncarnation
+	(*BlockList)(nil),         // 13: holdfast.wire.v1.BlockList
+	(*RelayedBlock)(nil),      // 14: holdfast.wire.v1.RelayedBlock
+	(*RouterConfig)(nil),      // 15: holdfast.wire.v1.RouterConfig
+	(*ControllerInfo)(nil),    // 16: holdfast.wire.v1.ControllerInfo
+	(*LinkPeer)(nil),          // 17: holdfast.wire.v1.LinkPeer
+	(*HostedTerminator)(nil),  // 18: holdfast.wire.v1.HostedTerminator
+	(*LinkReport)(nil),        // 19: holdfast.wire.v1.LinkReport
+	(*LinkState)(nil),         // 20: holdfast.wire.v1.LinkState
+	(*PresenceReport)(nil),    // 21: holdfast.wire.v1.PresenceReport
+	(*Presence)(nil),          // 22: holdfast.wire.v1.Presence
+	(*DeviceReport)(nil),      // 23: holdfast.wire.v1.DeviceReport
+	(*DeviceState)(nil),       // 24: holdfast.wire.v1.DeviceState
+	(*Device)(nil),            // 25: holdfast.wire.v1.Device
+	(*LoginRequest)(nil),      // 26: holdfast.wire.v1.LoginRequest
+	(*LoginReply)(nil),        // 27: holdfast.wire.v1.LoginReply
+	(*Confirmation)(nil),      // 28: holdfast.wire.v1.Confirmation
+	(*ConfirmRequest)(nil),    // 29: holdfast.wire.v1.ConfirmRequest
+	(*SessionCheck)(nil),      // 30: holdfast.wire.v1.SessionCheck
+	(*ConfirmReply)(nil),      // 31: holdfast.wire.v1.ConfirmReply
+	(*SessionVerdict)(nil),    // 32: holdfast.wire.v1.SessionVerdict
+	(*KeysRequest)(nil),       // 33: holdfast.wire.v1.KeysRequest
+	(*KeysReply)(nil),         // 34: holdfast.wire.v1.KeysReply
+	(*LookupRequest)(nil),     // 35: holdfast.wire.v1.LookupRequest
+	(*LookupReply)(nil),       // 36: holdfast.wire.v1.LookupReply
+	(*ServiceView)(nil),       // 37: holdfast.wire.v1.ServiceView
+	(*ServiceEntry)(nil),      // 38: holdfast.wire.v1.ServiceEntry
+	(*DialRequest)(nil),       // 39: holdfast.wire.v1.DialRequest
+	(*DialReply)(nil),         // 40: holdfast.wire.v1.DialReply
+	(*TicketRequest)(nil),     // 41: holdfast.wire.v1.TicketRequest
+	(*HeldTerminator)(nil),    // 42: holdfast.wire.v1.HeldTerminator
+	(*TicketReply)(nil),       // 43: holdfast.wire.v1.TicketReply
+	(*RouteRequest)(nil),      // 44: holdfast.wire.v1.RouteRequest
+	(*RouteReply)(nil),        // 45: holdfast.wire.v1.RouteReply
+	(*PathRequest)(nil),       // 46: holdfast.wire.v1.PathRequest
+	(*PathReply)(nil),         // 47: holdfast.wire.v1.PathReply
+	(*Link)(nil),              // 48: holdfast.wire.v1.Link
+	(*BindRequest)(nil),       // 49: holdfast.wire.v1.BindRequest
+	(*BindReply)(nil),         // 50: holdfast.wire.v1.BindReply
+	(*Access)(nil),            // 51: holdfast.wire.v1.Access
+	(*CircuitRecord)(nil),     // 52: holdfast.wire.v1.CircuitRecord
+	(*EndedCircuit)(nil),      // 53: holdfast.wire.v1.EndedCircuit
+	(*CircuitReport)(nil),     // 54: holdfast.wire.v1.CircuitReport
+	(*CircuitReply)(nil),      // 55: holdfast.wire.v1.CircuitReply
+	(*Revoke)(nil),            // 56: holdfast.wire.v1.Revoke
+	(*RevalidateRequest)(nil), // 57: holdfast.wire.v1.RevalidateRequest
+	(*RevalidateReply)(nil),   // 58: holdfast.wire.v1.RevalidateReply
+	(*RenewRequest)(nil),      // 59: holdfast.wire.v1.RenewRequest
+	(*RenewReply)(nil),        // 60: holdfast.wire.v1.RenewReply
+	nil,                       // 61: holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
+	(*WitnessReport)(nil),     // 62: holdfast.wire.v1.WitnessReport
+	(*Load)(nil),              // 63: holdfast.wire.v1.Load
+	(*v1.Error)(nil),          // 64: holdfast.v1.Error
+	(*WitnessRequest)(nil),    // 65: holdfast.wire.v1.WitnessRequest
+	(*MembershipProof)(nil),   // 66: holdfast.wire.v1.MembershipProof
+	(*Beacon)(nil),            // 67: holdfast.wire.v1.Beacon
+	(*DiskCounter)(nil),       // 68: holdfast.wire.v1.DiskCounter
+	(*ClusterEpoch)(nil),      // 69: holdfast.wire.v1.ClusterEpoch
+	(*KeySetVersion)(nil),     // 70: holdfast.wire.v1.KeySetVersion
+	(*CertifiedKeySet)(nil),   // 71: holdfast.wire.v1.CertifiedKeySet
+	(*Signed)(nil),            // 72: holdfast.wire.v1.Signed
+	(*Ticket)(nil),            // 73: holdfast.wire.v1.Ticket
+	(*RouteEntry)(nil),        // 74: holdfast.wire.v1.RouteEntry
+	(*RouteKey)(nil),          // 75: holdfast.wire.v1.RouteKey
+	(*Route)(nil),             // 76: holdfast.wire.v1.Route
+	(v1.ErrorCode)(0),         // 77: holdfast.v1.ErrorCode
 }
 var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	3,  // 0: holdfast.wire.v1.RouterMessage.hello:type_name -> holdfast.wire.v1.Hello
 	4,  // 1: holdfast.wire.v1.RouterMessage.heartbeat:type_name -> holdfast.wire.v1.Heartbeat
-	18, // 2: holdfast.wire.v1.RouterMessage.links:type_name -> holdfast.wire.v1.LinkReport
-	20, // 3: holdfast.wire.v1.RouterMessage.presence:type_name -> holdfast.wire.v1.PresenceReport
-	25, // 4: holdfast.wire.v1.RouterMessage.login:type_name -> holdfast.wire.v1.LoginRequest
-	34, // 5: holdfast.wire.v1.RouterMessage.lookup:type_name -> holdfast.wire.v1.LookupRequest
-	38, // 6: holdfast.wire.v1.RouterMessage.dial:type_name -> holdfast.wire.v1.DialRequest
-	48, // 7: holdfast.wire.v1.RouterMessage.bind:type_name -> holdfast.wire.v1.BindRequest
-	56, // 8: holdfast.wire.v1.RouterMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateRequest
-	58, // 9: holdfast.wire.v1.RouterMessage.renew:type_name -> holdfast.wire.v1.RenewRequest
-	61, // 10: holdfast.wire.v1.RouterMessage.witness:type_name -> holdfast.wire.v1.WitnessReport
-	40, // 11: holdfast.wire.v1.RouterMessage.tickets:type_name -> holdfast.wire.v1.TicketRequest
-	43, // 12: holdfast.wire.v1.RouterMessage.routes:type_name -> holdfast.wire.v1.RouteRequest
-	53, // 13: holdfast.wire.v1.RouterMessage.circuits:type_name -> holdfast.wire.v1.CircuitReport
-	28, // 14: holdfast.wire.v1.RouterMessage.confirm:type_name -> holdfast.wire.v1.ConfirmRequest
-	32, // 15: holdfast.wire.v1.RouterMessage.keys:type_name -> holdfast.wire.v1.KeysRequest
-	45, // 16: holdfast.wire.v1.RouterMessage.path:type_name -> holdfast.wire.v1.PathRequest
-	22, // 17: holdfast.wire.v1.RouterMessage.devices:type_name -> holdfast.wire.v1.DeviceReport
-	12, // 18: holdfast.wire.v1.RouterMessage.blocks:type_name -> holdfast.wire.v1.BlockList
-	5,  // 19: holdfast.wire.v1.RouterMessage.subscription:type_name -> holdfast.wire.v1.Subscription
-	62, // 20: holdfast.wire.v1.ControllerMessage.load:type_name -> holdfast.wire.v1.Load
-	63, // 21: holdfast.wire.v1.ControllerMessage.error:type_name -> holdfast.v1.Error
-	6,  // 22: holdfast.wire.v1.ControllerMessage.status:type_name -> holdfast.wire.v1.Status
-	14, // 23: holdfast.wire.v1.ControllerMessage.config:type_name -> holdfast.wire.v1.RouterConfig
-	55, // 24: holdfast.wire.v1.ControllerMessage.revoke:type_name -> holdfast.wire.v1.Revoke
-	26, // 25: holdfast.wire.v1.ControllerMessage.login:type_name -> holdfast.wire.v1.LoginReply
-	35, // 26: holdfast.wire.v1.ControllerMessage.lookup:type_name -> holdfast.wire.v1.LookupReply
-	39, // 27: holdfast.wire.v1.ControllerMessage.dial:type_name -> holdfast.wire.v1.DialReply
-	49, // 28: holdfast.wire.v1.ControllerMessage.bind:type_name -> holdfast.wire.v1.BindReply
-	57, // 29: holdfast.wire.v1.ControllerMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateReply
-	59, // 30: holdfast.wire.v1.ControllerMessage.renew:type_name -> holdfast.wire.v1.RenewReply
-	64, // 31: holdfast.wire.v1.ControllerMessage.witness:type_name -> holdfast.wire.v1.WitnessRequest
-	42, // 32: holdfast.wire.v1.ControllerMessage.tickets:type_name -> holdfast.wire.v1.TicketReply
-	44, // 33: holdfast.wire.v1.ControllerMessage.routes:type_name -> holdfast.wire.v1.RouteReply
-	54, // 34: holdfast.wire.v1.ControllerMessage.circuits:type_name -> holdfast.wire.v1.CircuitReply
-	30, // 35: holdfast.wire.v1.ControllerMessage.confirm:type_name -> holdfast.wire.v1.ConfirmReply
-	33, // 36: holdfast.wire.v1.ControllerMessage.keys:type_name -> holdfast.wire.v1.KeysReply
-	46, // 37: holdfast.wire.v1.ControllerMessage.path:type_name -> holdfast.wire.v1.PathReply
-	12, // 38: holdfast.wire.v1.ControllerMessage.blocks:type_name -> holdfast.wire.v1.BlockList
-	65, // 39: holdfast.wire.v1.ControllerMessage.membership:type_name -> holdfast.wire.v1.MembershipProof
-	61, // 40: holdfast.wire.v1.Hello.witness:type_name -> holdfast.wire.v1.WitnessReport
-	66, // 41: holdfast.wire.v1.Status.beacon:type_name -> holdfast.wire.v1.Beacon
-	67, // 42: holdfast.wire.v1.Status.disk_counter:type_name -> holdfast.wire.v1.DiskCounter
-	68, // 43: holdfast.wire.v1.Status.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
-	7,  // 44: holdfast.wire.v1.Status.changes:type_name -> holdfast.wire.v1.Changes
-	69, // 45: holdfast.wire.v1.Status.key_set:type_name -> holdfast.wire.v1.KeySetVersion
-	10, // 46: holdfast.wire.v1.Changes.presence:type_name -> holdfast.wire.v1.ServiceChange
-	11, // 47: holdfast.wire.v1.Changes.lost_routers:type_name -> holdfast.wire.v1.RouterIncarnation
-	47, // 48: holdfast.wire.v1.Changes.lost_links:type_name -> holdfast.wire.v1.Link
-	9,  // 49: holdfast.wire.v1.Changes.lost:type_name -> holdfast.wire.v1.IndexRange
-	8,  // 50: holdfast.wire.v1.Changes.denials:type_name -> holdfast.wire.v1.Denial
-	13, // 51: holdfast.wire.v1.BlockList.blocks:type_name -> holdfast.wire.v1.RelayedBlock
-	8,  // 52: holdfast.wire.v1.BlockList.denials:type_name -> holdfast.wire.v1.Denial
-	15, // 53: holdfast.wire.v1.RouterConfig.controllers:type_name -> holdfast.wire.v1.ControllerInfo
-	16, // 54: holdfast.wire.v1.RouterConfig.peers:type_name -> holdfast.wire.v1.LinkPeer
-	17, // 55: holdfast.wire.v1.RouterConfig.hosted:type_name -> holdfast.wire.v1.HostedTerminator
-	19, // 56: holdfast.wire.v1.LinkReport.links:type_name -> holdfast.wire.v1.LinkState
-	21, // 57: holdfast.wire.v1.PresenceReport.terminators:type_name -> holdfast.wire.v1.Presence
-	23, // 58: holdfast.wire.v1.DeviceReport.devices:type_name -> holdfast.wire.v1.DeviceState
-	24, // 59: holdfast.wire.v1.LoginRequest.device:type_name -> holdfast.wire.v1.Device
-	66, // 60: holdfast.wire.v1.LoginRequest.beacon:type_name -> holdfast.wire.v1.Beacon
-	35, // 61: holdfast.wire.v1.LoginReply.view:type_name -> holdfast.wire.v1.LookupReply
-	70, // 62: holdfast.wire.v1.LoginReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
-	27, // 63: holdfast.wire.v1.LoginReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	29, // 64: holdfast.wire.v1.ConfirmRequest.sessions:type_name -> holdfast.wire.v1.SessionCheck
-	24, // 65: holdfast.wire.v1.SessionCheck.device:type_name -> holdfast.wire.v1.Device
-	31, // 66: holdfast.wire.v1.ConfirmReply.sessions:type_name -> holdfast.wire.v1.SessionVerdict
-	27, // 67: holdfast.wire.v1.SessionVerdict.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	63, // 68: holdfast.wire.v1.SessionVerdict.error:type_name -> holdfast.v1.Error
-	71, // 69: holdfast.wire.v1.KeysReply.time:type_name -> holdfast.wire.v1.Signed
-	70, // 70: holdfast.wire.v1.KeysReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
-	24, // 71: holdfast.wire.v1.LookupRequest.device:type_name -> holdfast.wire.v1.Device
-	37, // 72: holdfast.wire.v1.ServiceView.services:type_name -> holdfast.wire.v1.ServiceEntry
-	24, // 73: holdfast.wire.v1.DialRequest.device:type_name -> holdfast.wire.v1.Device
-	41, // 74: holdfast.wire.v1.DialRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
-	27, // 75: holdfast.wire.v1.DialReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	72, // 76: holdfast.wire.v1.DialReply.ticket:type_name -> holdfast.wire.v1.Ticket
-	73, // 77: holdfast.wire.v1.DialReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	0,  // 78: holdfast.wire.v1.DialReply.verdicts:type_name -> holdfast.wire.v1.Verdict
-	41, // 79: holdfast.wire.v1.TicketRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
-	50, // 80: holdfast.wire.v1.HeldTerminator.access:type_name -> holdfast.wire.v1.Access
-	72, // 81: holdfast.wire.v1.TicketReply.tickets:type_name -> holdfast.wire.v1.Ticket
-	73, // 82: holdfast.wire.v1.TicketReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	0,  // 83: holdfast.wire.v1.TicketReply.verdicts:type_name -> holdfast.wire.v1.Verdict
-	74, // 84: holdfast.wire.v1.RouteRequest.keys:type_name -> holdfast.wire.v1.RouteKey
-	73, // 85: holdfast.wire.v1.RouteReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	24, // 86: holdfast.wire.v1.PathRequest.device:type_name -> holdfast.wire.v1.Device
-	75, // 87: holdfast.wire.v1.PathReply.route:type_name -> holdfast.wire.v1.Route
-	24, // 88: holdfast.wire.v1.BindRequest.device:type_name -> holdfast.wire.v1.Device
-	50, // 89: holdfast.wire.v1.CircuitRecord.access:type_name -> holdfast.wire.v1.Access
-	51, // 90: holdfast.wire.v1.EndedCircuit.circuit:type_name -> holdfast.wire.v1.CircuitRecord
-	76, // 91: holdfast.wire.v1.EndedCircuit.reason:type_name -> holdfast.v1.ErrorCode
-	51, // 92: holdfast.wire.v1.CircuitReport.circuits:type_name -> holdfast.wire.v1.CircuitRecord
-	52, // 93: holdfast.wire.v1.CircuitReport.ended:type_name -> holdfast.wire.v1.EndedCircuit
-	55, // 94: holdfast.wire.v1.CircuitReply.revoke:type_name -> holdfast.wire.v1.Revoke
-	50, // 95: holdfast.wire.v1.RevalidateRequest.accesses:type_name -> holdfast.wire.v1.Access
-	60, // 96: holdfast.wire.v1.RevalidateReply.attribute_statements:type_name -> holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
-	24, // 97: holdfast.wire.v1.RenewRequest.device:type_name -> holdfast.wire.v1.Device
-	98, // [98:98] is the sub-list for method output_type
-	98, // [98:98] is the sub-list for method input_type
-	98, // [98:98] is the sub-list for extension type_name
-	98, // [98:98] is the sub-list for extension extendee
-	0,  // [0:98] is the sub-list for field type_name
+	19, // 2: holdfast.wire.v1.RouterMessage.links:type_name -> holdfast.wire.v1.LinkReport
+	21, // 3: holdfast.wire.v1.RouterMessage.presence:type_name -> holdfast.wire.v1.PresenceReport
+	26, // 4: holdfast.wire.v1.RouterMessage.login:type_name -> holdfast.wire.v1.LoginRequest
+	35, // 5: holdfast.wire.v1.RouterMessage.lookup:type_name -> holdfast.wire.v1.LookupRequest
+	39, // 6: holdfast.wire.v1.RouterMessage.dial:type_name -> holdfast.wire.v1.DialRequest
+	49, // 7: holdfast.wire.v1.RouterMessage.bind:type_name -> holdfast.wire.v1.BindRequest
+	57, // 8: holdfast.wire.v1.RouterMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateRequest
+	59, // 9: holdfast.wire.v1.RouterMessage.renew:type_name -> holdfast.wire.v1.RenewRequest
+	62, // 10: holdfast.wire.v1.RouterMessage.witness:type_name -> holdfast.wire.v1.WitnessReport
+	41, // 11: holdfast.wire.v1.RouterMessage.tickets:type_name -> holdfast.wire.v1.TicketRequest
+	44, // 12: holdfast.wire.v1.RouterMessage.routes:type_name -> holdfast.wire.v1.RouteRequest
+	54, // 13: holdfast.wire.v1.RouterMessage.circuits:type_name -> holdfast.wire.v1.CircuitReport
+	29, // 14: holdfast.wire.v1.RouterMessage.confirm:type_name -> holdfast.wire.v1.ConfirmRequest
+	33, // 15: holdfast.wire.v1.RouterMessage.keys:type_name -> holdfast.wire.v1.KeysRequest
+	46, // 16: holdfast.wire.v1.RouterMessage.path:type_name -> holdfast.wire.v1.PathRequest
+	23, // 17: holdfast.wire.v1.RouterMessage.devices:type_name -> holdfast.wire.v1.DeviceReport
+	13, // 18: holdfast.wire.v1.RouterMessage.blocks:type_name -> holdfast.wire.v1.BlockList
+	6,  // 19: holdfast.wire.v1.RouterMessage.subscription:type_name -> holdfast.wire.v1.Subscription
+	63, // 20: holdfast.wire.v1.ControllerMessage.load:type_name -> holdfast.wire.v1.Load
+	64, // 21: holdfast.wire.v1.ControllerMessage.error:type_name -> holdfast.v1.Error
+	7,  // 22: holdfast.wire.v1.ControllerMessage.status:type_name -> holdfast.wire.v1.Status
+	15, // 23: holdfast.wire.v1.ControllerMessage.config:type_name -> holdfast.wire.v1.RouterConfig
+	56, // 24: holdfast.wire.v1.ControllerMessage.revoke:type_name -> holdfast.wire.v1.Revoke
+	27, // 25: holdfast.wire.v1.ControllerMessage.login:type_name -> holdfast.wire.v1.LoginReply
+	36, // 26: holdfast.wire.v1.ControllerMessage.lookup:type_name -> holdfast.wire.v1.LookupReply
+	40, // 27: holdfast.wire.v1.ControllerMessage.dial:type_name -> holdfast.wire.v1.DialReply
+	50, // 28: holdfast.wire.v1.ControllerMessage.bind:type_name -> holdfast.wire.v1.BindReply
+	58, // 29: holdfast.wire.v1.ControllerMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateReply
+	60, // 30: holdfast.wire.v1.ControllerMessage.renew:type_name -> holdfast.wire.v1.RenewReply
+	65, // 31: holdfast.wire.v1.ControllerMessage.witness:type_name -> holdfast.wire.v1.WitnessRequest
+	43, // 32: holdfast.wire.v1.ControllerMessage.tickets:type_name -> holdfast.wire.v1.TicketReply
+	45, // 33: holdfast.wire.v1.ControllerMessage.routes:type_name -> holdfast.wire.v1.RouteReply
+	55, // 34: holdfast.wire.v1.ControllerMessage.circuits:type_name -> holdfast.wire.v1.CircuitReply
+	31, // 35: holdfast.wire.v1.ControllerMessage.confirm:type_name -> holdfast.wire.v1.ConfirmReply
+	34, // 36: holdfast.wire.v1.ControllerMessage.keys:type_name -> holdfast.wire.v1.KeysReply
+	47, // 37: holdfast.wire.v1.ControllerMessage.path:type_name -> holdfast.wire.v1.PathReply
+	13, // 38: holdfast.wire.v1.ControllerMessage.blocks:type_name -> holdfast.wire.v1.BlockList
+	66, // 39: holdfast.wire.v1.ControllerMessage.membership:type_name -> holdfast.wire.v1.MembershipProof
+	62, // 40: holdfast.wire.v1.Hello.witness:type_name -> holdfast.wire.v1.WitnessReport
+	5,  // 41: holdfast.wire.v1.Heartbeat.transit_usages:type_name -> holdfast.wire.v1.TransitUsage
+	67, // 42: holdfast.wire.v1.Status.beacon:type_name -> holdfast.wire.v1.Beacon
+	68, // 43: holdfast.wire.v1.Status.disk_counter:type_name -> holdfast.wire.v1.DiskCounter
+	69, // 44: holdfast.wire.v1.Status.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
+	8,  // 45: holdfast.wire.v1.Status.changes:type_name -> holdfast.wire.v1.Changes
+	70, // 46: holdfast.wire.v1.Status.key_set:type_name -> holdfast.wire.v1.KeySetVersion
+	11, // 47: holdfast.wire.v1.Changes.presence:type_name -> holdfast.wire.v1.ServiceChange
+	12, // 48: holdfast.wire.v1.Changes.lost_routers:type_name -> holdfast.wire.v1.RouterIncarnation
+	48, // 49: holdfast.wire.v1.Changes.lost_links:type_name -> holdfast.wire.v1.Link
+	10, // 50: holdfast.wire.v1.Changes.lost:type_name -> holdfast.wire.v1.IndexRange
+	9,  // 51: holdfast.wire.v1.Changes.denials:type_name -> holdfast.wire.v1.Denial
+	14, // 52: holdfast.wire.v1.BlockList.blocks:type_name -> holdfast.wire.v1.RelayedBlock
+	9,  // 53: holdfast.wire.v1.BlockList.denials:type_name -> holdfast.wire.v1.Denial
+	16, // 54: holdfast.wire.v1.RouterConfig.controllers:type_name -> holdfast.wire.v1.ControllerInfo
+	17, // 55: holdfast.wire.v1.RouterConfig.peers:type_name -> holdfast.wire.v1.LinkPeer
+	18, // 56: holdfast.wire.v1.RouterConfig.hosted:type_name -> holdfast.wire.v1.HostedTerminator
+	20, // 57: holdfast.wire.v1.LinkReport.links:type_name -> holdfast.wire.v1.LinkState
+	22, // 58: holdfast.wire.v1.PresenceReport.terminators:type_name -> holdfast.wire.v1.Presence
+	24, // 59: holdfast.wire.v1.DeviceReport.devices:type_name -> holdfast.wire.v1.DeviceState
+	25, // 60: holdfast.wire.v1.LoginRequest.device:type_name -> holdfast.wire.v1.Device
+	67, // 61: holdfast.wire.v1.LoginRequest.beacon:type_name -> holdfast.wire.v1.Beacon
+	36, // 62: holdfast.wire.v1.LoginReply.view:type_name -> holdfast.wire.v1.LookupReply
+	71, // 63: holdfast.wire.v1.LoginReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
+	28, // 64: holdfast.wire.v1.LoginReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	30, // 65: holdfast.wire.v1.ConfirmRequest.sessions:type_name -> holdfast.wire.v1.SessionCheck
+	25, // 66: holdfast.wire.v1.SessionCheck.device:type_name -> holdfast.wire.v1.Device
+	32, // 67: holdfast.wire.v1.ConfirmReply.sessions:type_name -> holdfast.wire.v1.SessionVerdict
+	28, // 68: holdfast.wire.v1.SessionVerdict.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	64, // 69: holdfast.wire.v1.SessionVerdict.error:type_name -> holdfast.v1.Error
+	72, // 70: holdfast.wire.v1.KeysReply.time:type_name -> holdfast.wire.v1.Signed
+	71, // 71: holdfast.wire.v1.KeysReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
+	25, // 72: holdfast.wire.v1.LookupRequest.device:type_name -> holdfast.wire.v1.Device
+	38, // 73: holdfast.wire.v1.ServiceView.services:type_name -> holdfast.wire.v1.ServiceEntry
+	25, // 74: holdfast.wire.v1.DialRequest.device:type_name -> holdfast.wire.v1.Device
+	42, // 75: holdfast.wire.v1.DialRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
+	28, // 76: holdfast.wire.v1.DialReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	73, // 77: holdfast.wire.v1.DialReply.ticket:type_name -> holdfast.wire.v1.Ticket
+	74, // 78: holdfast.wire.v1.DialReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	0,  // 79: holdfast.wire.v1.DialReply.verdicts:type_name -> holdfast.wire.v1.Verdict
+	42, // 80: holdfast.wire.v1.TicketRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
+	51, // 81: holdfast.wire.v1.HeldTerminator.access:type_name -> holdfast.wire.v1.Access
+	73, // 82: holdfast.wire.v1.TicketReply.tickets:type_name -> holdfast.wire.v1.Ticket
+	74, // 83: holdfast.wire.v1.TicketReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	0,  // 84: holdfast.wire.v1.TicketReply.verdicts:type_name -> holdfast.wire.v1.Verdict
+	75, // 85: holdfast.wire.v1.RouteRequest.keys:type_name -> holdfast.wire.v1.RouteKey
+	74, // 86: holdfast.wire.v1.RouteReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	25, // 87: holdfast.wire.v1.PathRequest.device:type_name -> holdfast.wire.v1.Device
+	76, // 88: holdfast.wire.v1.PathReply.route:type_name -> holdfast.wire.v1.Route
+	25, // 89: holdfast.wire.v1.BindRequest.device:type_name -> holdfast.wire.v1.Device
+	51, // 90: holdfast.wire.v1.CircuitRecord.access:type_name -> holdfast.wire.v1.Access
+	52, // 91: holdfast.wire.v1.EndedCircuit.circuit:type_name -> holdfast.wire.v1.CircuitRecord
+	77, // 92: holdfast.wire.v1.EndedCircuit.reason:type_name -> holdfast.v1.ErrorCode
+	52, // 93: holdfast.wire.v1.CircuitReport.circuits:type_name -> holdfast.wire.v1.CircuitRecord
+	53, // 94: holdfast.wire.v1.CircuitReport.ended:type_name -> holdfast.wire.v1.EndedCircuit
+	56, // 95: holdfast.wire.v1.CircuitReply.revoke:type_name -> holdfast.wire.v1.Revoke
+	51, // 96: holdfast.wire.v1.RevalidateRequest.accesses:type_name -> holdfast.wire.v1.Access
+	61, // 97: holdfast.wire.v1.RevalidateReply.attribute_statements:type_name -> holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
+	25, // 98: holdfast.wire.v1.RenewRequest.device:type_name -> holdfast.wire.v1.Device
+	99, // [99:99] is the sub-list for method output_type
+	99, // [99:99] is the sub-list for method input_type
+	99, // [99:99] is the sub-list for extension type_name
+	99, // [99:99] is the sub-list for extension extendee
+	0,  // [0:99] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_control_proto_init() }
@@ -6067,7 +6165,7 @@ func file_holdfast_wire_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_wire_v1_control_proto_rawDesc), len(file_holdfast_wire_v1_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   60,
+			NumMessages:   61,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -433,6 +433,7 @@ func (m *Hello) CloneVT() *Hello {
 	r.ChangesIndex = m.ChangesIndex
 	r.RequestsMembership = m.RequestsMembership
 	r.SavedRootId = m.SavedRootId
+	r.IsDuplicate = m.IsDuplicate
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -454,6 +455,13 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.CpuPercent = m.CpuPercent
 	r.QueueDelayMs = m.QueueDelayMs
 	r.Epoch = m.Epoch
+	if rhs := m.TransitUsages; rhs != nil {
+		tmpContainer := make([]*TransitUsage, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.TransitUsages = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -462,6 +470,24 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 }
 
 func (m *Heartbeat) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *TransitUsage) CloneVT() *TransitUsage {
+	if m == nil {
+		return (*TransitUsage)(nil)
+	}
+	r := new(TransitUsage)
+	r.RouterId = m.RouterId
+	r.CircuitCount = m.CircuitCount
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *TransitUsage) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -770,6 +796,11 @@ func (m *RouterConfig) CloneVT() *RouterConfig {
 			tmpContainer[k] = tmpBytes
 		}
 		r.Roots = tmpContainer
+	}
+	if rhs := m.DrainingTransitIds; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.DrainingTransitIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1337,6 +1368,11 @@ func (m *LookupReply) CloneVT() *LookupReply {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.View = tmpBytes
+	}
+	if rhs := m.UnheardRouters; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnheardRouters = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -3082,6 +3118,9 @@ func (this *Hello) EqualVT(that *Hello) bool {
 	if this.SavedRootId != that.SavedRootId {
 		return false
 	}
+	if this.IsDuplicate != that.IsDuplicate {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3113,11 +3152,50 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 	if this.Epoch != that.Epoch {
 		return false
 	}
+	if len(this.TransitUsages) != len(that.TransitUsages) {
+		return false
+	}
+	for i, vx := range this.TransitUsages {
+		vy := that.TransitUsages[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &TransitUsage{}
+			}
+			if q == nil {
+				q = &TransitUsage{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Heartbeat) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Heartbeat)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *TransitUsage) EqualVT(that *TransitUsage) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.RouterId != that.RouterId {
+		return false
+	}
+	if this.CircuitCount != that.CircuitCount {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *TransitUsage) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*TransitUsage)
 	if !ok {
 		return false
 	}
@@ -3635,6 +3713,15 @@ func (this *RouterConfig) EqualVT(that *RouterConfig) bool {
 	}
 	if this.RenewBeforeMs != that.RenewBeforeMs {
 		return false
+	}
+	if len(this.DrainingTransitIds) != len(that.DrainingTransitIds) {
+		return false
+	}
+	for i, vx := range this.DrainingTransitIds {
+		vy := that.DrainingTransitIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4384,6 +4471,15 @@ func (this *LookupReply) EqualVT(that *LookupReply) bool {
 	}
 	if string(this.View) != string(that.View) {
 		return false
+	}
+	if len(this.UnheardRouters) != len(that.UnheardRouters) {
+		return false
+	}
+	for i, vx := range this.UnheardRouters {
+		vy := that.UnheardRouters[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -6489,6 +6585,18 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsDuplicate {
+		i--
+		if m.IsDuplicate {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.SavedRootId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SavedRootId))
@@ -6581,6 +6689,20 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.TransitUsages) > 0 {
+		for iNdEx := len(m.TransitUsages) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.TransitUsages[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x6
+			i--
+			dAtA[i] = 0xf2
+		}
+	}
 	if m.Epoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
 		i--
@@ -6605,6 +6727,49 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.CircuitCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CircuitCount))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *TransitUsage) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *TransitUsage) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *TransitUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CircuitCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CircuitCount))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.RouterId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RouterId))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -7435,6 +7600,28 @@ func (m *RouterConfig) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.DrainingTransitIds) > 0 {
+		var pksize2 int
+		for _, num := range m.DrainingTransitIds {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.DrainingTransitIds {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.RenewBeforeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RenewBeforeMs))
@@ -9014,6 +9201,17 @@ func (m *LookupReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.UnheardRouters) > 0 {
+		for iNdEx := len(m.UnheardRouters) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnheardRouters[iNdEx])
+			copy(dAtA[i:], m.UnheardRouters[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnheardRouters[iNdEx])))
+			i--
+			dAtA[i] = 0x6
+			i--
+			dAtA[i] = 0xf2
+		}
 	}
 	if len(m.View) > 0 {
 		i -= len(m.View)
@@ -11418,6 +11616,9 @@ func (m *Hello) SizeVT() (n int) {
 	if m.SavedRootId != 0 {
 		n += 10
 	}
+	if m.IsDuplicate {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -11442,6 +11643,28 @@ func (m *Heartbeat) SizeVT() (n int) {
 	}
 	if m.Epoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Epoch))
+	}
+	if len(m.TransitUsages) > 0 {
+		for _, e := range m.TransitUsages {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *TransitUsage) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.RouterId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RouterId))
+	}
+	if m.CircuitCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CircuitCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11793,6 +12016,13 @@ func (m *RouterConfig) SizeVT() (n int) {
 	}
 	if m.RenewBeforeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RenewBeforeMs))
+	}
+	if len(m.DrainingTransitIds) > 0 {
+		l = 0
+		for _, e := range m.DrainingTransitIds {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12392,6 +12622,12 @@ func (m *LookupReply) SizeVT() (n int) {
 	l = len(m.View)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.UnheardRouters) > 0 {
+		for _, s := range m.UnheardRouters {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15083,6 +15319,26 @@ func (m *Hello) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.SavedRootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDuplicate", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDuplicate = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15233,6 +15489,137 @@ func (m *Heartbeat) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Epoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TransitUsages", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TransitUsages = append(m.TransitUsages, &TransitUsage{})
+			if err := m.TransitUsages[len(m.TransitUsages)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *TransitUsage) UnmarshalVT(dAtA []byte) error {
+	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
+}
+
+func (m *TransitUsage) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
+	dEpTh--
+	if dEpTh < 0 {
+		return protohelpers.ErrRecursionDepth
+	}
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: TransitUsage: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: TransitUsage: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RouterId", wireType)
+			}
+			m.RouterId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RouterId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CircuitCount", wireType)
+			}
+			m.CircuitCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CircuitCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -17660,6 +18047,82 @@ func (m *RouterConfig) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 110:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.DrainingTransitIds = append(m.DrainingTransitIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.DrainingTransitIds) == 0 {
+					m.DrainingTransitIds = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.DrainingTransitIds = append(m.DrainingTransitIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field DrainingTransitIds", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -21657,6 +22120,38 @@ func (m *LookupReply) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.View == nil {
 				m.View = []byte{}
 			}
+			iNdEx = postIndex
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnheardRouters", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnheardRouters = append(m.UnheardRouters, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -1157,7 +1157,11 @@ type Route struct {
 	// From a controller, if both ends are edge routers of one region: where the ingress may open a direct link.
 	EgressAddress string `protobuf:"bytes,3,opt,name=egress_address,json=egressAddress,proto3" json:"egress_address,omitempty"`
 	// From a controller: a transit router of the route is draining.
-	IsDraining    bool `protobuf:"varint,4,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	IsDraining bool `protobuf:"varint,4,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	// From a controller: it hears neither end of some link of the route, so that link may be down.
+	HasUnheardLink bool `protobuf:"varint,110,opt,name=has_unheard_link,json=hasUnheardLink,proto3" json:"has_unheard_link,omitempty"`
+	// From a controller: the transit routers to which the egress is configured to link, or the egress if it is one.
+	EgressUplinks []uint32 `protobuf:"varint,111,rep,packed,name=egress_uplinks,json=egressUplinks,proto3" json:"egress_uplinks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1218,6 +1222,20 @@ func (x *Route) GetIsDraining() bool {
 		return x.IsDraining
 	}
 	return false
+}
+
+func (x *Route) GetHasUnheardLink() bool {
+	if x != nil {
+		return x.HasUnheardLink
+	}
+	return false
+}
+
+func (x *Route) GetEgressUplinks() []uint32 {
+	if x != nil {
+		return x.EgressUplinks
+	}
+	return nil
 }
 
 var File_holdfast_wire_v1_ticket_proto protoreflect.FileDescriptor
@@ -1323,13 +1341,15 @@ const file_holdfast_wire_v1_ticket_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\v2\x1a.holdfast.wire.v1.RouteKeyR\x03key\x12/\n" +
 	"\x06routes\x18\x02 \x03(\v2\x17.holdfast.wire.v1.RouteR\x06routes\x12<\n" +
 	"\rdirect_routes\x18< \x03(\v2\x17.holdfast.wire.v1.RouteR\fdirectRoutes\x12!\n" +
-	"\fis_redundant\x18= \x01(\bR\visRedundant\"\x8d\x01\n" +
+	"\fis_redundant\x18= \x01(\bR\visRedundant\"\xde\x01\n" +
 	"\x05Route\x12\x18\n" +
 	"\arouters\x18\x01 \x03(\rR\arouters\x12\"\n" +
 	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUs\x12%\n" +
 	"\x0eegress_address\x18\x03 \x01(\tR\regressAddress\x12\x1f\n" +
 	"\vis_draining\x18\x04 \x01(\bR\n" +
-	"isDrainingBDZBgithub.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1;wirev1b\x06proto3"
+	"isDraining\x12(\n" +
+	"\x10has_unheard_link\x18n \x01(\bR\x0ehasUnheardLink\x12%\n" +
+	"\x0eegress_uplinks\x18o \x03(\rR\regressUplinksBDZBgithub.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1;wirev1b\x06proto3"
 
 var (
 	file_holdfast_wire_v1_ticket_proto_rawDescOnce sync.Once
