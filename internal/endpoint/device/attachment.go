@@ -210,6 +210,9 @@ func (a *Attachment) handleWelcome(now clock.Instant, requestID uint64, welcome 
 		// All devices are told together.
 		a.keysRetry.backgroundAt = now.Add(m.drawDuration(protocol.DeviceKeepalive, 0, 1))
 	}
+	if m.listeners.hasBeenDenied && welcome.GetViewIndex() > a.welcome.GetViewIndex() {
+		a.retryDeniedBinds(now)
+	}
 	a.welcome = welcome
 	// Leases end at every router together, so only a device that keeps asking searches for a valid one.
 	isLeaseUnneeded := welcome.GetHasController() && now.Sub(a.controllerNeededAt) >= lingerTime

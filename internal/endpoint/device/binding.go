@@ -45,6 +45,10 @@ func (l *Listener) maintainBinding(now clock.Instant, a *Attachment) *binding {
 		b.isBound = false
 		a.bindingCount++
 	}
+	if set := &l.machine.listeners; isDenial(b.retry.err) && !set.hasBeenDenied {
+		set.hasBeenDenied = true
+		l.machine.invalidate(now)
+	}
 	hasNewToken := l.machine.selectStaffToken() != "" && b.tokenSerial != l.machine.session.serial
 	retryAt := b.retry.backgroundAt
 	if isForeground := !b.isBound && (l.state == listenerStarting || !isDenial(b.retry.err)); isForeground {
@@ -56,6 +60,16 @@ func (l *Listener) maintainBinding(now clock.Instant, a *Attachment) *binding {
 		a.sendQueuedBinds(now)
 	}
 	return b
+}
+
+// retryDeniedBinds follows a change of configuration. The backoff starts anew, since the first controller to be asked may lack that change.
+func (a *Attachment) retryDeniedBinds(now clock.Instant) {
+	for _, l := range a.machine.listeners.Values() {
+		if b := l.bindings.Get(a); b != nil && isDenial(b.retry.err) {
+			b.retry = retry{isPending: b.retry.isPending, err: b.retry.err}
+			l.invalidate(now)
+		}
+	}
 }
 
 // sendQueuedBinds fills the window of requests.

@@ -53,7 +53,7 @@ func (m *Machine) selectPingSettings() (keepaliveMs uint32, isWatching bool) {
 	if m.isHost() {
 		interval = hostKeepalive
 	}
-	return uint32(interval.Milliseconds()), len(m.view.watchers) > 0
+	return uint32(interval.Milliseconds()), len(m.view.watchers) > 0 || m.listeners.hasBeenDenied
 }
 
 func (a *Attachment) sendPing(now clock.Instant) {

@@ -38,6 +38,8 @@ type listenerSet struct {
 	ordered.Map[ids.Binding, *Listener]
 	// isStale says that something has changed on which every listener depends: the session, the keys, or the order or the state of routers.
 	isStale bool
+	// hasBeenDenied says that a bind has been denied, so that routers must announce each change that may permit it.
+	hasBeenDenied bool
 	// startingCount counts the listeners that await the outcome of Listen.
 	startingCount int
 	// routerCount is how many healthy attachments the device should have, apart from a standby.

@@ -1,0 +1,13 @@
+# A host that was permitted again stayed unbound for up to 32 s
+
+**Found by** models testing the operator's tools and a recorded load.
+
+**How it showed.** After `unblock`, or after its bind policy was applied again, dials to a running host got `NO_TERMINATOR` for 4 to 28 s.
+
+**Cause.** A denied bind was repeated only on the background backoff, which no change of configuration reset.
+
+**Fix.** A host that has been denied watches the view index, and repeats its denied binds with a new backoff whenever that rises.
+
+**Test.** `TestDeniedHostBindsJustAfterItsGrant`.
+
+**Cost.** A denied host repeats its binds after every write to a service, a policy or an existing identity. The service still returns only when its host has bound, up to about 2 s after the write.
