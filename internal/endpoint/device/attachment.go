@@ -213,6 +213,9 @@ func (a *Attachment) handleWelcome(now clock.Instant, requestID uint64, welcome 
 	if m.listeners.hasBeenDenied && welcome.GetViewIndex() > a.welcome.GetViewIndex() {
 		a.retryDeniedBinds(now)
 	}
+	if s := &m.session; m.hasToken() && welcome.GetGrantIndex() > max(s.index, s.grantIndex) {
+		s.grantIndex, s.refreshAt = welcome.GrantIndex, 0
+	}
 	a.welcome = welcome
 	// Leases end at every router together, so only a device that keeps asking searches for a valid one.
 	isLeaseUnneeded := welcome.GetHasController() && now.Sub(a.controllerNeededAt) >= lingerTime

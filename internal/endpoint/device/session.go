@@ -49,6 +49,8 @@ type session struct {
 	// refreshAt is when the next login is due although nobody waits for it.
 	refreshAt clock.Instant
 
+	// grantIndex is the greatest Welcome.grant_index that has made a login due.
+	grantIndex uint64
 	// refusers holds the targets whose host has refused token since the last login ended. A host is no
 	// authority for the token, which stays valid for other services, and for these if the login fails.
 	refusers []*target

@@ -55,8 +55,9 @@ type Device struct {
 	isWatching bool
 	// rootID names the root of the certificate that the device has saved, or else has presented.
 	rootID pki.RootID
-	// hasAnnouncedSession is has_session of the last Welcome.
+	// hasAnnouncedSession and announcedGrantIndex are from the last Welcome.
 	hasAnnouncedSession bool
+	announcedGrantIndex uint64
 	// reportedExpiryMs is the session's expiry as of the last sweep.
 	reportedExpiryMs int64
 	isRemoved        bool

@@ -154,16 +154,17 @@ func (s *Server) identifyRequiredRoot() pki.RootID {
 	return pki.IdentifyRequiredRoot(s.pool.Config().GetRoots())
 }
 
-// sendWelcome sets the field of welcome that differs between connections.
+// sendWelcome sets the fields of welcome that differ between connections.
 func (d *Device) sendWelcome(requestID uint64, welcome *wirev1.Welcome) {
 	d.hasAnnouncedSession = d.client.HasSession()
-	welcome.HasSession = new(d.hasAnnouncedSession)
+	d.announcedGrantIndex = d.client.GrantIndex()
+	welcome.HasSession, welcome.GrantIndex = new(d.hasAnnouncedSession), d.announcedGrantIndex
 	d.reply(requestID, &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Welcome{Welcome: welcome}}, nil)
 }
 
 // announceSession follows a confirmation, for which a device waits before it leaves a working router.
 func (d *Device) announceSession() {
-	if !d.hasAnnouncedSession && d.client.HasSession() {
+	if !d.hasAnnouncedSession && d.client.HasSession() || d.client.GrantIndex() > d.announcedGrantIndex {
 		d.sendWelcome(0, d.server.newWelcome())
 	}
 }

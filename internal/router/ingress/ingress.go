@@ -68,6 +68,7 @@ func New(now clock.Instant, router *machine.Environment, pool *controllers.Pool,
 		Need: controllers.NeedDial, MaxSize: maxSessionBatchSize, IsLive: (*Client).needsConfirmation, NewRequest: newConfirmRequest, HandleReply: handleConfirmReply,
 	})
 	t.pool.RunAtHeartbeat(t.scheduleSessionExpiries)
+	t.pool.RunAtHeartbeat(t.queueOutdatedSessions)
 	t.RunPeriodically(now, sweepInterval, t.sweep)
 	return t
 }

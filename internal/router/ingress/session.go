@@ -26,6 +26,8 @@ type session struct {
 	confirmation *wirev1.Confirmation
 	// index is the log index of the confirmation, and minIndex the greatest that the device has named.
 	index, minIndex uint64
+	// grantIndex is Welcome.grant_index.
+	grantIndex uint64
 	// needsRecheck says that a revocation may have followed the confirmation.
 	needsRecheck bool
 	// nameHash is Confirmation.identity_name_hash.
@@ -55,6 +57,9 @@ func (c *Client) SessionExpiryMs() int64 { return c.session.expiryMs }
 func (c *Client) HasSession() bool {
 	return c.pool.ClusterTimeMs() < min(c.session.confirmation.GetExpiryMs(), c.session.expiryMs)
 }
+
+// GrantIndex returns the index at which the confirmation last gained a service, or 0.
+func (c *Client) GrantIndex() uint64 { return c.session.grantIndex }
 
 // Present makes sessionToken the connection's token, and has a controller confirm it.
 func (c *Client) Present(now clock.Instant, sessionToken string) {
@@ -93,6 +98,9 @@ func (c *Client) storeConfirmation(now clock.Instant, index uint64, confirmation
 	// A controller that is behind replaces no valid confirmation, and one at the same index shortens none.
 	if held := session.confirmation; c.pool.ClusterTimeMs() >= held.GetExpiryMs() || index > session.index {
 		c.recordDroppedServices(now, index, confirmation)
+		if held != nil && slices.ContainsFunc(confirmation.ServiceIds, func(id uint32) bool { return !session.allowsService(ids.Service(id)) }) {
+			session.grantIndex = index
+		}
 		session.index, session.confirmation, session.isRequired = index, confirmation, confirmation.RequiresSession
 		c.pool.Denials.Lift(controllers.Access{Party: c.getParty(), Router: c.Self}, index)
 	} else if index == session.index {
@@ -169,6 +177,16 @@ func (c *Client) invalidateSession(now clock.Instant) {
 		c.session.confirmation.ExpiryMs = 0
 	}
 	c.ingress.sessionChecks.Add(c, now.Add(protocol.ReportInterval))
+}
+
+// queueOutdatedSessions has the sessions confirmed again that may have gained a service, so that no later outage finds it missing.
+func (t *Ingress) queueOutdatedSessions(clock.Instant) {
+	summary, _ := t.pool.Summarize()
+	for _, client := range t.clients.Values() {
+		if client.session.index < summary.ViewIndex && !summary.IsDialLeaseExpired && client.HasSession() {
+			t.sessionChecks.AddOptional(client)
+		}
+	}
 }
 
 // scheduleSessionExpiries runs at each heartbeat, and covers the sessions that expire before the next. It

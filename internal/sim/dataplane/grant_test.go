@@ -22,3 +22,17 @@ func TestDeniedHostBindsJustAfterItsGrant(t *testing.T) {
 		s.expectRequest(time.Second)
 	}
 }
+
+func TestNewGrantWorksWithNoController(t *testing.T) {
+	s := newScript(t, addBetaHost)
+	s.revoke(s.getDialPermission())
+	s.runFor(time.Second)
+	s.warmCache()
+	s.grant(s.getDialPermission())
+	s.runFor(5 * time.Second)
+	s.crashControllers()
+	s.runFor(5 * time.Second)
+	s.expectRequest(time.Second)
+	s.findRouter(1).crash(stateExited)
+	s.expectRequest(2 * time.Second)
+}
