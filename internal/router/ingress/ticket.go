@@ -144,7 +144,8 @@ func (s *service) storeListener(now clock.Instant, listed *wirev1.TicketListener
 	}
 	stored.storePermission(now, listed, answer)
 	stored.isOmitted = false
-	if answer.index >= stored.index {
+	// Ranks are relative and follow presence, so only a missed change of settings outdates them.
+	if answer.index >= min(stored.index, s.settingsIndex) {
 		if stored.weight > 0 && listed.Weight == 0 {
 			stored.disabledAt = now
 		}

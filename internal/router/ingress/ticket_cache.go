@@ -34,6 +34,8 @@ type service struct {
 	name  string
 	// index is the greatest log index of any answer, and 0 until the first arrives.
 	index uint64
+	// settingsIndex is the last index at which the service or its host settings may have changed.
+	settingsIndex uint64
 	// expiryMs is the latest of any answer, or 0 for a ticket that must not be used. Each listener has its own.
 	expiryMs int64
 	// The ticket is refreshed after refreshMs, once a new one would expire after minNextExpiryMs.
@@ -182,6 +184,8 @@ type ticketCache struct {
 	refreshes      *controllers.Batcher[*service]
 	// uncachedChangeAt is when a controller last announced the listeners of a service that byID lacked.
 	uncachedChangeAt clock.Instant
+	// uncachedSettingsIndex is the greatest service.settingsIndex of any service, cached or not.
+	uncachedSettingsIndex uint64
 	// nowMs is the last readTimeMs, which precedes each use of a ticket. It spares each listener a reading of the clock.
 	nowMs int64
 }
@@ -202,7 +206,7 @@ func (c *ticketCache) readTimeMs() int64 {
 
 func (c *ticketCache) getOrCreate(now clock.Instant, id ids.Service) *service {
 	if !c.byID.Has(id) {
-		c.byID.Set(id, &service{cache: c, id: id, usedAt: now, announcedAt: c.uncachedChangeAt, requestedAt: -clock.Instant(protocol.HeartbeatInterval)})
+		c.byID.Set(id, &service{cache: c, id: id, settingsIndex: c.uncachedSettingsIndex, usedAt: now, announcedAt: c.uncachedChangeAt, requestedAt: -clock.Instant(protocol.HeartbeatInterval)})
 		c.pool.Subscribe(now, id)
 	}
 	return c.byID.Get(id)
@@ -281,8 +285,14 @@ func (c *ticketCache) applyPresence(now clock.Instant, changes []*wirev1.Service
 
 // recheck asks again for the tickets that changes may have revoked.
 func (c *ticketCache) recheck(now clock.Instant, changes *wirev1.Changes) {
+	if changes.Everything || len(changes.Services) > 0 {
+		c.uncachedSettingsIndex = max(c.uncachedSettingsIndex, changes.RevocationIndex)
+	}
 	c.refresh(now, now, c.byID.Select(func(cached *service) bool {
 		isNamed := controllers.ContainsID(changes.Services, cached.id)
+		if isNamed || changes.Everything {
+			cached.settingsIndex = max(cached.settingsIndex, changes.RevocationIndex)
+		}
 		return controllers.MayRevoke(changes, isNamed, cached.index) || slices.ContainsFunc(cached.listeners, func(listed *listener) bool {
 			isEgressNamed := controllers.ContainsID(changes.Routers, listed.routes.key[0]) || controllers.ContainsID(changes.Routers, listed.routes.key[1])
 			return controllers.MayRevoke(changes, isNamed || isEgressNamed || controllers.ContainsID(changes.Identities, listed.host), listed.index)

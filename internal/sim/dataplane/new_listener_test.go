@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 )
 
 func TestRefusedDialTriesHostThatStartedAfterItsOffer(t *testing.T) {
@@ -36,4 +39,24 @@ func TestIdleTicketGainsRestartedHost(t *testing.T) {
 	s.partition(s.listRouters(1, 2)...)
 	s.runFor(5 * time.Second)
 	s.expectRequest(2 * time.Second)
+}
+
+func TestLaggingSurvivorsRankNewHost(t *testing.T) {
+	var preferred *device
+	s := newScript(t, func(s *script) { preferred = s.addDevice("alpha", 3, 4) })
+	preferred.crash(stateExited)
+	s.commit(store.Put(&apiv1.HostSettings{Service: "alpha", Host: s.host.name, Precedence: apiv1.Precedence_PRECEDENCE_STANDBY}))
+	s.runFor(10 * time.Second)
+	s.controllers[1].isLagging, s.controllers[2].isLagging = true, true
+	s.commit(store.Put(&apiv1.Identity{Name: "unrelated"}))
+	s.runFor(6 * time.Second)
+	s.expectRequest(time.Second)
+	s.controllers[0].crash(stateExited)
+	preferred.restart()
+	s.runFor(10 * time.Second)
+	for range 10 {
+		if owner := s.openStream(requestPattern).hosts[0].owner; owner != preferred {
+			t.Fatalf("%s accepted a stream, expected %s", owner.name, preferred.name)
+		}
+	}
 }
