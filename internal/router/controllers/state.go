@@ -38,7 +38,7 @@ type StateStore struct {
 	path string
 	// saveNow asks for a write without delay.
 	saveNow chan struct{}
-	// The messages inside state are immutable. Its Denials are those of the last listDenials.
+	// The messages inside state are immutable. Its Denials and Refusals are those of the last listDenials.
 	state       *wirev1.RouterState
 	listDenials func() []*wirev1.SavedDenial
 }
@@ -47,7 +47,8 @@ type StateStore struct {
 // directory is "", nothing is read or saved.
 func LoadStateStore(directory string, credentials *pki.Credentials) (*StateStore, error) {
 	saved := &wirev1.RouterState{FormatVersion: stateFormatVersion, ClusterId: credentials.ClusterID, RouterId: credentials.ID}
-	store := &StateStore{saveNow: make(chan struct{}, 1), state: saved, listDenials: saved.GetDenials}
+	store := &StateStore{saveNow: make(chan struct{}, 1), state: saved}
+	store.listDenials = func() []*wirev1.SavedDenial { return slices.Concat(saved.Denials, saved.Refusals) }
 	if directory == "" {
 		return store, nil
 	}
@@ -79,13 +80,25 @@ func (s *StateStore) SaveChanges(ctx context.Context, lock sync.Locker, logger *
 			hasEnded = true
 		}
 		lock.Lock()
-		s.state.Denials = s.listDenials()
+		s.state.Denials, s.state.Refusals = splitRefusals(s.listDenials())
 		content, _ := s.state.MarshalVT() // The generated encoder has no failure case.
 		lock.Unlock()
 		if err := atomicfile.Write(s.path, binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(content)), atomicfile.Private); err != nil {
 			logger.Warn("router state is not saved", "error", err)
 		}
 	}
+}
+
+// splitRefusals separates the denials of whole subjects from the refused accesses.
+func splitRefusals(saved []*wirev1.SavedDenial) (subjects, refusals []*wirev1.SavedDenial) {
+	for _, entry := range saved {
+		if entry.KeyPrefix != 0 || entry.IsHost {
+			refusals = append(refusals, entry)
+		} else {
+			subjects = append(subjects, entry)
+		}
+	}
+	return subjects, refusals
 }
 
 func (s *StateStore) requestSave() {

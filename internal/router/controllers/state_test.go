@@ -117,3 +117,15 @@ func TestStateRefusesForeignAndCorruptState(t *testing.T) {
 		t.Errorf("error = %v, expected corruption", err)
 	}
 }
+
+// v0.4.0 reads only the index and the subject of each entry of RouterState.denials.
+func TestSavedDenialsHoldNoRefusedAccess(t *testing.T) {
+	w := newWorld(t)
+	w.pool.path = filepath.Join(t.TempDir(), stateFileName)
+	w.pool.Denials.Record(w.now, Access{Party: Party{1, 11}, ServiceName: "echo"}, Denial{Index: 10})
+	w.pool.Denials.recordSubjects(w.now, 11, []*wirev1.Denial{{IdentityId: 2}})
+	saveState(w.pool.StateStore)
+	if saved := w.pool.state.Denials; len(saved) != 1 || saved[0].Denial.IdentityId != 2 {
+		t.Errorf("denials = %v, expected only identity_id=2", saved)
+	}
+}
