@@ -214,7 +214,9 @@ func (a *Attachment) handleWelcome(now clock.Instant, requestID uint64, welcome 
 		a.retryDeniedBinds(now)
 	}
 	if s := &m.session; m.hasToken() && welcome.GetGrantIndex() > max(s.index, s.grantIndex) {
-		s.grantIndex, s.refreshAt = welcome.GrantIndex, 0
+		// One write may concern every device, and a dial meanwhile gets a grant.
+		s.grantIndex = welcome.GrantIndex
+		s.refreshAt = min(s.refreshAt, m.config.Clock.Now().Add(m.drawDuration(attemptJitter, 1, 3)))
 	}
 	a.welcome = welcome
 	// Leases end at every router together, so only a device that keeps asking searches for a valid one.

@@ -182,8 +182,12 @@ func (c *Client) invalidateSession(now clock.Instant) {
 // queueOutdatedSessions has the sessions confirmed again that may have gained a service, so that no later outage finds it missing.
 func (t *Ingress) queueOutdatedSessions(clock.Instant) {
 	summary, _ := t.pool.Summarize()
+	// Changes.lost covers what a recovery has undone.
+	if summary.IsDialLeaseExpired || protocol.IsEpochStart(summary.ViewIndex) {
+		return
+	}
 	for _, client := range t.clients.Values() {
-		if client.session.index < summary.ViewIndex && !summary.IsDialLeaseExpired && client.HasSession() {
+		if client.session.index < summary.ViewIndex && client.HasSession() {
 			t.sessionChecks.AddOptional(client)
 		}
 	}

@@ -39,6 +39,12 @@ func HashName(name string) (hash uint32) {
 	return hash
 }
 
+// IsEpochStart reports whether index is the first of a cluster epoch, and so not that of a write.
+func IsEpochStart(index uint64) bool {
+	const epochShift = 40
+	return index%(1<<epochShift) == 0
+}
+
 // ContainsIndex reports whether index is in indexes, which may be nil.
 func ContainsIndex(indexes *wirev1.IndexRange, index uint64) bool {
 	return indexes.GetAfter() < index && index < indexes.GetBefore()
