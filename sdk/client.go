@@ -33,7 +33,7 @@ const shutdownPollInterval = 5 * time.Millisecond
 // concurrent use. While idle it has one goroutine for each router connection.
 type Client struct {
 	options clientOptions
-	// driver is the lock of machine and observed.
+	// driver is the lock of machine, observed, watchers and deliveredIndex.
 	driver  *driver.Driver
 	machine *device.Machine
 	saver   *pki.Saver
@@ -42,6 +42,9 @@ type Client struct {
 	cancel   context.CancelFunc
 	// observed is closed once the login observer has returned for every login so far. It is nil before the first.
 	observed chan struct{}
+	// watchers holds the channels of WatchServices. deliveredIndex is the greatest index of a view that was handed out.
+	watchers       []viewChannel
+	deliveredIndex uint64
 	// connectionCount counts the router connections whose sockets are open.
 	connectionCount atomic.Int32
 }
@@ -199,8 +202,8 @@ func (c *Client) Close() error {
 }
 
 // Shutdown waits until the peers have acknowledged the data of every closed connection, or until ctx
-// ends, and then calls Close. It fails if a closed connection has ever ended with undelivered
-// data, unless the application aborted that connection or got its error from Read or Write.
+// ends, and then calls Close. It fails if a closed connection has ever ended with undelivered or
+// unconfirmed data, unless the application aborted that connection or got its error from Read or Write.
 func (c *Client) Shutdown(ctx context.Context) (err error) {
 	var lingeringCount int
 	pollUntil(ctx, func() bool {

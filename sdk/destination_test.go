@@ -40,6 +40,22 @@ func TestAddressesReachWatchersAndListeners(t *testing.T) {
 	}
 }
 
+func TestUnreadViewIsNotOlderThanReturnedOne(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{})
+	device := c.newClient("device")
+	views := device.WatchServices(c.newContext())
+	c.WaitUntil("the watcher has a view", func() bool { return len(views) > 0 })
+	index := c.ApplyTransaction(store.Put(&apiv1.Identity{Name: "unrelated"})).Index
+	c.WaitUntil("Services has the write", func() bool {
+		view, _ := device.Services(c.newContext())
+		return view.Index >= index
+	})
+	if view := <-views; view.Index < index {
+		t.Errorf("the watcher got index=%d after Services returned at least %d", view.Index, index)
+	}
+}
+
 func TestManualAccept(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clusterOptions{})

@@ -3,6 +3,7 @@ package sdk
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/device"
@@ -34,6 +35,7 @@ func (c *Client) Services(ctx context.Context) (View, error) {
 	err := c.await(ctx, func(now clock.Instant, done func(error)) device.Cancel {
 		return c.machine.Lookup(now, func(view *wirev1.LookupReply, err error) {
 			reply = view
+			c.refreshUnreadViews(view)
 			done(err)
 		})
 	})
@@ -55,32 +57,65 @@ func decodeView(reply *wirev1.LookupReply) (View, error) {
 	return view, nil
 }
 
+// refreshUnreadViews must precede each delivery of reply, so that no watcher gets a lower index afterwards. It requires the lock.
+func (c *Client) refreshUnreadViews(reply *wirev1.LookupReply) {
+	if reply.GetIndex() <= c.deliveredIndex {
+		return
+	}
+	c.deliveredIndex = reply.Index
+	var outdated []viewChannel
+	for _, views := range c.watchers {
+		if views.discardUnread() {
+			outdated = append(outdated, views)
+		}
+	}
+	for _, views := range outdated {
+		views.sendView(reply)
+	}
+}
+
+// viewChannel holds the one view that a watcher has not read. Senders hold the Client's lock.
+type viewChannel chan View
+
+func (v viewChannel) discardUnread() (hadUnread bool) {
+	select {
+	case <-v:
+		return true
+	default:
+		return false
+	}
+}
+
+func (v viewChannel) sendView(reply *wirev1.LookupReply) {
+	if view, err := decodeView(reply); err == nil {
+		v.discardUnread()
+		v <- view
+	}
+}
+
 // WatchServices delivers the view as soon as there is one, and again after each
 // change. A slow receiver skips to the newest. The channel is closed when ctx
 // ends or the Client is closed.
 func (c *Client) WatchServices(ctx context.Context) <-chan View {
-	views := make(chan View, 1)
-	discardUnread := func() {
-		select {
-		case <-views:
-		default:
-		}
-	}
+	views := make(viewChannel, 1)
 	c.driver.Lock()
 	defer c.driver.Unlock()
+	c.watchers = append(c.watchers, views)
 	stop := c.machine.Watch(c.driver.Now(), func(reply *wirev1.LookupReply) {
-		if view, err := decodeView(reply); err == nil {
-			discardUnread()
-			views <- view
-		}
+		views.discardUnread()
+		c.refreshUnreadViews(reply)
+		views.sendView(reply)
 	})
 	go func() {
 		select {
 		case <-ctx.Done():
 		case <-c.lifetime.Done():
 		}
-		c.driver.Run(func(clock.Instant) { stop() })
-		discardUnread()
+		c.driver.Run(func(clock.Instant) {
+			stop()
+			c.watchers = slices.DeleteFunc(c.watchers, func(other viewChannel) bool { return other == views })
+		})
+		views.discardUnread()
 		close(views)
 	}()
 	return views
