@@ -34,6 +34,32 @@ func TestShutdownReportsUndeliveredData(t *testing.T) {
 	}
 }
 
+func TestUploadInAcceptQueueIsNotConfirmed(t *testing.T) {
+	for name, isAccepted := range map[string]bool{"Accept": true, "Listener.Close": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, clusterOptions{})
+			device, listener := c.newClient("device"), c.listen("host")
+			dialed, err := device.DialEarly(c.newContext(), "echo", []byte("upload"))
+			requireNoError(t, err)
+			requireNoError(t, dialed.Close())
+			// The end of the stream arrives meanwhile.
+			time.Sleep(500 * time.Millisecond)
+			expected := sdk.ErrReset
+			if isAccepted {
+				accepted, err := listener.Accept()
+				requireNoError(t, err)
+				defer c.expectData(accepted, "upload")
+				expected = nil
+			}
+			requireNoError(t, listener.Close())
+			if err := device.Shutdown(c.newContext()); !errors.Is(err, expected) {
+				t.Errorf("Shutdown: error=%v, expected %v", err, expected)
+			}
+		})
+	}
+}
+
 // countingNetwork counts the open sockets of a client.
 type countingNetwork struct {
 	transport.Network

@@ -30,11 +30,12 @@ func NewAcceptQueue(owner *driver.Driver, isManual bool) *AcceptQueue {
 
 // Offer implements ListenerConfig.Accept.
 func (q *AcceptQueue) Offer(now clock.Instant, incoming *Stream) {
-	caller := incoming.Caller()
+	caller, conn := incoming.Caller(), NewConn(q.monitor.driver.Driver, incoming)
+	conn.isQueued = true
 	switch {
 	case q.monitor.isClosed:
 		incoming.Fail(now, errListenerClosed)
-	case !q.conns.Push(now, caller.Identity, NewConn(q.monitor.driver.Driver, incoming), 1):
+	case !q.conns.Push(now, caller.Identity, conn, 1):
 		incoming.Fail(now, apierror.New(apierror.Overloaded, "the listener's backlog is full for identity=%q: count=%d total_count=%d limit=%d",
 			caller.Name(), q.conns.KeySize(caller.Identity), q.conns.Len(), maxAcceptBacklog))
 	default:
@@ -52,6 +53,8 @@ func (q *AcceptQueue) Accept() (*Conn, error) {
 	for q.monitor.waitUntil(reading, func() bool { return q.conns.Len() > 0 }) == nil {
 		// A client may have abandoned its dial meanwhile.
 		if conn, _ := q.conns.Pop(); conn.stream.IsAccepted() || !conn.stream.HasEnded() {
+			conn.isQueued = false
+			conn.stream.HandleDequeue(q.monitor.driver.Now())
 			return conn, nil
 		}
 	}

@@ -25,6 +25,8 @@ func TestCheckShutdownReportsEachUnreportedLoss(t *testing.T) {
 	closeStream := func(n *network, target *Stream) { target.Close(n.now) }
 	abortStream := func(n *network, target *Stream) { target.Abort(n.now) }
 	writeByte := func(n *network, target *Stream) { _, _ = target.Write(n.now, []byte{0}) }
+	dropFrames := func(n *network, _ *Stream) { n.intercept = func(*testFrame) bool { return false } }
+	awaitEnd := func(n *network, target *Stream) { n.runUntil(time.Hour, target.HasEnded) }
 	type step struct {
 		isAtHost bool
 		run      func(*network, *Stream)
@@ -41,7 +43,9 @@ func TestCheckShutdownReportsEachUnreportedLoss(t *testing.T) {
 		"peer discards":         {[]step{{true, fill}, {true, closeStream}, {false, writeByte}, {false, closeStream}}, true},
 		"Write has failed":      {[]step{{false, fill}, {true, abortStream}, {false, writeByte}, {false, closeStream}}, false},
 		"aborted after Close":   {[]step{{false, fill}, {false, closeStream}, {false, abortStream}}, false},
-		"reset after delivery":  {[]step{{false, writeByte}, {true, abortStream}, {false, closeStream}}, false},
+		"reset before the end":  {[]step{{false, writeByte}, {true, abortStream}, {false, closeStream}}, true},
+		"end is never answered": {[]step{{false, writeByte}, {false, dropFrames}, {false, closeStream}, {false, awaitEnd}}, true},
+		"reset with no data":    {[]step{{true, abortStream}, {false, closeStream}}, false},
 		"closed after delivery": {[]step{{false, writeByte}, {true, closeStream}, {false, closeStream}}, false},
 	} {
 		t.Run(name, func(t *testing.T) {

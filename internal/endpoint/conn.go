@@ -27,6 +27,7 @@ type Conn struct {
 	// done is nil until Done is called.
 	done         chan struct{}
 	isDoneClosed bool
+	isQueued     bool
 	// presentedMask marks the attributes that PeerAttributes has returned. See splitAttributes.
 	presentedMask uint32
 }
@@ -52,6 +53,9 @@ func (c *Conn) HandleChange() {
 	}
 	c.updateDone()
 }
+
+// IsQueued reports whether the Conn has entered an AcceptQueue and was not accepted. The caller holds the lock.
+func (c *Conn) IsQueued() bool { return c.isQueued }
 
 func (c *Conn) updateDone() {
 	if c.done != nil && !c.isDoneClosed && c.stream.Err() != nil {

@@ -83,12 +83,30 @@ func (m *Machine) Abort(now clock.Instant) {
 	m.receiver.discardInput(m.account)
 }
 
+// isEndAckWithheld reports whether the peer's data and its end have arrived while the stream waits in an accept
+// queue. The acknowledgment of the end would confirm data that the close of the listener discards.
+func (m *Machine) isEndAckWithheld() bool {
+	if m.receiver.endFlags == 0 || m.receiver.received == 0 {
+		return false
+	}
+	observer, isQueueable := m.Observer.(interface{ IsQueued() bool })
+	return isQueueable && observer.IsQueued()
+}
+
+// HandleDequeue sends the acknowledgment that was withheld while the stream waited in an accept queue.
+func (m *Machine) HandleDequeue(now clock.Instant) {
+	if m.receiver.endFlags == 0 || m.HasEnded() {
+		return
+	}
+	m.receiver.requestAck(now.Add(ackDelay))
+	m.update(now)
+}
+
 // finishIfComplete ends a stream of which neither end needs more data, with the acknowledgment that the peer still needs.
 func (m *Machine) finishIfComplete(now clock.Instant) {
 	isFinAcked := m.sender.acked > m.sender.written
-	isStopAcked := m.sender.acked > m.sender.written+1
-	isComplete := m.isPeerClosed() || isStopAcked || (isFinAcked && m.receiver.endFlags != 0)
-	if !isComplete || !m.isAccepted || m.HasEnded() {
+	isComplete := m.isPeerClosed() || m.sender.isStopAcked() || (isFinAcked && m.receiver.endFlags != 0)
+	if !isComplete || !m.isAccepted || m.HasEnded() || m.isEndAckWithheld() {
 		return
 	}
 	// A FlagStop that crossed the peer's ends the stream there too.
@@ -135,8 +153,10 @@ func (m *Machine) end(now clock.Instant, cause error) {
 func (m *Machine) hasUndeliveredData() bool { return !m.IsDelivered() || m.sender.isDiscarded }
 
 // recordLoss leaves it to Budget.CheckShutdown to report the undelivered data of a stream that is closed and has ended.
+// A peer may discard acknowledged data at a reset, so only the acknowledgment of the close confirms it.
 func (m *Machine) recordLoss() {
-	if !m.hasUndeliveredData() || m.isFailureReported {
+	isUnconfirmed := m.Err() != nil && m.sender.written > 0 && !m.sender.isStopAcked()
+	if !m.hasUndeliveredData() && !isUnconfirmed || m.isFailureReported {
 		return
 	}
 	budget := m.account.Budget

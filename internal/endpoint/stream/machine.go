@@ -369,6 +369,9 @@ func (m *Machine) transmit(now clock.Instant, route Route, flags protocol.Flags,
 		outgoing = Segment{Counter: m.counter, Flags: outgoing.Flags&FlagAccepted | FlagReset, Payload: abortCause}
 	}
 	m.receiver.fillAck(m.account, &outgoing)
+	if m.isEndAckWithheld() {
+		outgoing.Ack = m.receiver.received
+	}
 	m.Side.Transmit(now, route, flags, outgoing)
 }
 

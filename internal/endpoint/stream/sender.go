@@ -38,6 +38,8 @@ type sender struct {
 
 func (s *sender) endOffset() uint64 { return s.written + s.endFlags.countOffsets() }
 
+func (s *sender) isStopAcked() bool { return s.acked > s.written+1 }
+
 func (s *sender) flightSize() int { return int(s.next - s.acked) }
 
 // isRepairable reports whether repeating a little of the data in flight can help. For a bulk
