@@ -880,6 +880,8 @@ type Resolve struct {
 	HasFailed bool `protobuf:"varint,70,opt,name=has_failed,json=hasFailed,proto3" json:"has_failed,omitempty"`
 	// binding is for a new stream that better listeners have failed, and so must be enabled.
 	IsFallback bool `protobuf:"varint,12,opt,name=is_fallback,json=isFallback,proto3" json:"is_fallback,omitempty"`
+	// With skip_cache: a host has denied a destination, which a write that only the leader has applied may have added.
+	PrefersLeader bool `protobuf:"varint,90,opt,name=prefers_leader,json=prefersLeader,proto3" json:"prefers_leader,omitempty"`
 	// Delays the offer until a listener has answered a probe, or the probes are overdue.
 	NeedsProbe    bool `protobuf:"varint,80,opt,name=needs_probe,json=needsProbe,proto3" json:"needs_probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -954,6 +956,13 @@ func (x *Resolve) GetHasFailed() bool {
 func (x *Resolve) GetIsFallback() bool {
 	if x != nil {
 		return x.IsFallback
+	}
+	return false
+}
+
+func (x *Resolve) GetPrefersLeader() bool {
+	if x != nil {
+		return x.PrefersLeader
 	}
 	return false
 }
@@ -1630,7 +1639,7 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"grantIndexB\x0e\n" +
 	"\f_has_session\"\x1f\n" +
 	"\aPresent\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\tR\x05token\"\xda\x01\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\"\x81\x02\n" +
 	"\aResolve\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
 	"\abinding\x18\x02 \x01(\x06R\abinding\x12\x1d\n" +
@@ -1640,7 +1649,8 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\n" +
 	"has_failed\x18F \x01(\bR\thasFailed\x12\x1f\n" +
 	"\vis_fallback\x18\f \x01(\bR\n" +
-	"isFallback\x12\x1f\n" +
+	"isFallback\x12%\n" +
+	"\x0eprefers_leader\x18Z \x01(\bR\rprefersLeader\x12\x1f\n" +
 	"\vneeds_probe\x18P \x01(\bR\n" +
 	"needsProbe\"\x83\x02\n" +
 	"\x05Offer\x12\x1d\n" +

@@ -398,6 +398,7 @@ func (m *Resolve) CloneVT() *Resolve {
 	r.MinIndex = m.MinIndex
 	r.HasFailed = m.HasFailed
 	r.IsFallback = m.IsFallback
+	r.PrefersLeader = m.PrefersLeader
 	r.NeedsProbe = m.NeedsProbe
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1517,6 +1518,9 @@ func (this *Resolve) EqualVT(that *Resolve) bool {
 		return false
 	}
 	if this.NeedsProbe != that.NeedsProbe {
+		return false
+	}
+	if this.PrefersLeader != that.PrefersLeader {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2870,6 +2874,18 @@ func (m *Resolve) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PrefersLeader {
+		i--
+		if m.PrefersLeader {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.NeedsProbe {
 		i--
 		if m.NeedsProbe {
@@ -4047,6 +4063,9 @@ func (m *Resolve) SizeVT() (n int) {
 		n += 3
 	}
 	if m.NeedsProbe {
+		n += 3
+	}
+	if m.PrefersLeader {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -6302,6 +6321,26 @@ func (m *Resolve) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.NeedsProbe = bool(v != 0)
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrefersLeader", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PrefersLeader = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
