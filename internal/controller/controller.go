@@ -63,10 +63,12 @@ type Controller struct {
 	credentials atomic.Pointer[pki.Credentials]
 	serverTLS   atomic.Pointer[tls.Config]
 	saver       *pki.Saver
-	listener    net.Listener
-	startup     *startup
-	httpConns   *handoffListener
-	apiServer   *http.Server
+	// savedCredentials is what the credentials file holds once saver has written it. It belongs to the caller of refreshCredentials.
+	savedCredentials *pki.Credentials
+	listener         net.Listener
+	startup          *startup
+	httpConns        *handoffListener
+	apiServer        *http.Server
 	// metricsAddress is empty if there is no metrics listener.
 	metricsAddress string
 
@@ -97,6 +99,7 @@ func Start(options Options) (*Controller, error) {
 	c := &Controller{options: options, store: store.New(), startup: newStartup()}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.credentials.Store(options.Credentials)
+	c.savedCredentials = options.Credentials
 	c.saver = pki.NewSaver(options.Config.CredentialsFile, options.Credentials, options.Logger)
 	c.closers = append(c.closers, c.saver.Close)
 	for _, step := range []func() error{c.startListener, c.startConsensus, c.startRecorder, c.startAuditFile, c.startServices, c.finishStartup, c.startLocalSocket} {
@@ -149,7 +152,8 @@ func (c *Controller) startServices() error {
 	c.gateway.Store(routers)
 	c.closers = append(c.closers, routers.Close)
 	c.api = &api.Server{
-		ReadCredentials: c.credentials.Load, ReadSavedRootID: c.saver.ReadSavedRootID, Store: c.store, Node: c.node, Gateway: routers,
+		AdvertiseAddress: c.options.Config.AdvertiseAddress,
+		ReadCredentials:  c.credentials.Load, ReadSavedRootID: c.saver.ReadSavedRootID, Store: c.store, Node: c.node, Gateway: routers,
 		Audit: c.recorder.audit, Devices: c.recorder.devices, History: &console.History{}, Mismatches: &api.Mismatches{},
 	}
 	c.workers.Go(func() { c.api.History.Run(c.lifetime, c.node.Lease().Status, routers.Stats) })

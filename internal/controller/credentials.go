@@ -42,9 +42,14 @@ func (c *Controller) refreshCredentials() error {
 	c.node.SetCredentials(refreshed)
 	if !equalDER(refreshed.Chain[1:], current.Chain[1:]) {
 		// Only a restart with an empty data directory needs the file to be current.
-		c.saver.Save(refreshed)
+		c.saveCredentials(refreshed)
 	}
 	return nil
+}
+
+func (c *Controller) saveCredentials(credentials *pki.Credentials) {
+	c.savedCredentials = credentials
+	c.saver.Save(credentials)
 }
 
 func (c *Controller) renewChain(credentials *pki.Credentials, issuerChain [][]byte, now time.Time) (*pki.Credentials, error) {

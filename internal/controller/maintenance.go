@@ -40,6 +40,7 @@ func (c *Controller) runMaintenance() {
 		if lease.Check(lease.Write, c.Lease(), lease.Limits{}) != nil {
 			continue
 		}
+		c.savePeerAddresses()
 		for _, transaction := range []*apiv1.Transaction{c.buildRotationUpdate(), c.buildAddressUpdate(), c.gateway.Load().BuildRecordBatch(maxRecordBatchSize)} {
 			if len(transaction.Puts) == 0 {
 				continue

@@ -1,6 +1,8 @@
 package controller
 
 import (
+	"slices"
+
 	"cmp"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/controller/gateway"
@@ -19,5 +21,18 @@ func (c *Controller) serveRouter(greeting gateway.Greeting) {
 		greeting.SendMembershipProof(c.node.MembershipProof())
 	} else {
 		c.gateway.Load().Serve(greeting)
+	}
+}
+
+// savePeerAddresses keeps the credentials file current, because a start with an empty data directory finds its peers there.
+func (c *Controller) savePeerAddresses() {
+	updated, isOutdated := *c.savedCredentials, false
+	updated.Controllers = nil
+	for member := range c.store.Current().Controllers() {
+		updated.Controllers = append(updated.Controllers, member.Address)
+		isOutdated = isOutdated || member.Id != updated.ID && !slices.Contains(c.savedCredentials.Controllers, member.Address)
+	}
+	if isOutdated {
+		c.saveCredentials(&updated)
 	}
 }

@@ -130,3 +130,24 @@ func TestOldEpochRefusesAWriterThatHasSeenARecovery(t *testing.T) {
 	_, err := writer.Apply(t.Context(), &apiv1.ApplyRequest{Transaction: store.Put(&apiv1.Service{Name: "lost"})})
 	requireCode(t, "write", err, apierror.StaleReplica)
 }
+
+// A restore publishes the addresses in its backup, as the first write here does.
+func TestDirectoryListsAControllerWhoseCommittedAddressIsOld(t *testing.T) {
+	c := startCluster(t, 1)
+	member := c.DescribeMember(0)
+	c.PutObjects(&apiv1.Controller{Name: member.Name, Region: member.Region, Address: c.ResolveAddress("old")})
+	if addresses := must(c.Admin.RefreshDirectory(t.Context())).Controllers; !slices.Contains(addresses, member.Address) {
+		t.Errorf("controllers = %v, expected %s among them", addresses, member.Address)
+	}
+}
+
+func TestControllerSavesAddressesOfItsPeers(t *testing.T) {
+	c := startRoutedCluster(t, 2)
+	c.StopControllers(1)
+	config := c.LoadConfig(1)
+	config.ListenAddress, config.AdvertiseAddress = c.ResolveAddress("moved"), c.ResolveAddress("moved")
+	c.StartController(1, controller.Options{Config: config})
+	c.WaitUntil("the credentials of c1 list the new address", func() bool {
+		return slices.Contains(must(pki.LoadCredentials(c.Files.Controllers[0].CredentialsFile)).Controllers, config.AdvertiseAddress)
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
@@ -122,5 +123,10 @@ func (s *Server) buildDirectory(role pki.Role, id uint32, requestedRouters []str
 		id = 0
 	}
 	current := s.Gateway.ReadState()
-	return s.Gateway.BuildDirectory(&current, ids.Identity(id), requestedRouters)
+	directory := s.Gateway.BuildDirectory(&current, ids.Identity(id), requestedRouters)
+	// After a move or a restore, the committed address is an old one until this member has replaced it.
+	if current.Snapshot.Controller(ids.Controller(s.ReadCredentials().ID)) != nil && !slices.Contains(directory.Controllers, s.AdvertiseAddress) {
+		directory.Controllers = append(directory.Controllers, s.AdvertiseAddress)
+	}
+	return directory
 }

@@ -34,6 +34,7 @@ const minCompressedSize = 256 << 10
 
 // Server holds the dependencies of the handlers. All are required.
 type Server struct {
+	AdvertiseAddress string
 	// ReadCredentials returns the controller's current credentials.
 	ReadCredentials func() *pki.Credentials
 	// ReadSavedRootID names the root of the chain in the controller's credentials file.

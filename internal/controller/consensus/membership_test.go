@@ -121,3 +121,16 @@ func TestPeerConnectionNeedsCommittedKeys(t *testing.T) {
 		}
 	}
 }
+
+func TestMovedMembersFindEachOtherThroughAPeer(t *testing.T) {
+	t.Parallel()
+	cluster := newCluster(t, nil, fiveRegions...)
+	for _, member := range cluster.members[:4] {
+		member.crash()
+		member.listen()
+	}
+	for _, member := range cluster.members[:4] {
+		member.start()
+	}
+	cluster.waitForVoters(cluster.members...)
+}

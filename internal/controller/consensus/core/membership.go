@@ -70,7 +70,7 @@ func (c *Core) isIntact(member *peerv1.Member) bool {
 		return c.getSuspension() == peerv1.Suspension_SUSPENSION_NONE
 	}
 	peer := c.findPeer(getController(member.RaftId))
-	return c.isReachable(peer) && peer.status.RaftId == member.RaftId && peer.status.Suspension == peerv1.Suspension_SUSPENSION_NONE
+	return c.isReachable(peer) && !peer.isDisconnected && peer.status.RaftId == member.RaftId && peer.status.Suspension == peerv1.Suspension_SUSPENSION_NONE
 }
 
 // countSpareVoters returns the intact voters beyond a majority, as if excluded were not a member.

@@ -37,6 +37,8 @@ type peer struct {
 	// firstLogEnd is the end of the peer's log in its first Status of this cluster epoch and process.
 	firstLogEnd position
 
+	// isDisconnected means that the peer's control connection has ended since its last Status.
+	isDisconnected bool
 	// rival means that the peer's last Status had another epoch of the same number.
 	rival bool
 
@@ -192,6 +194,7 @@ func (c *Core) handleStatus(sender *peer, status *peerv1.Status) {
 		sender.firstLogEnd = position{status.LastLogIndex, status.LastLogTerm}
 	}
 	sender.status, sender.heardAt, sender.index = status, c.now, status.Index
+	sender.isDisconnected = false
 	c.compareHistories(sender, status)
 	if !c.isDiverged() {
 		c.checkWitness(status.YourCounter, status.YourVotingCounter)

@@ -119,6 +119,9 @@ func (c *Core) tickRaft() {
 // was the leader, the election need not wait for a timeout.
 func (c *Core) HandleDisconnect(controller ids.Controller) {
 	c.readClock()
+	if peer := c.findPeer(controller); peer != nil {
+		peer.isDisconnected = true
+	}
 	if c.raft != nil && getController(c.election.leader) == controller {
 		_ = c.raft.ForgetLeader()
 		c.election.campaignAt = c.now.Add(time.Duration(c.config.Random.Int64N(int64(2 * fastElectionTimeout))))

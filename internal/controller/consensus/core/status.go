@@ -55,7 +55,7 @@ func (c *Core) Status() Status {
 	c.readClock()
 	status := Status{
 		Leader: getController(c.election.leader), Term: c.disk.hardState.Term, Index: c.served.Index,
-		Epoch: c.Epoch().GetNumber(), DiskStalled: c.isDiskStalled(), FailureTolerance: c.countSpareVoters(nil),
+		Epoch: c.Epoch().GetNumber(), DiskStalled: c.isDiskStalled(), FailureTolerance: c.computeFailureTolerance(),
 		Divergence: c.describeDivergence(), TimeOffset: c.measureTimeOffset(),
 		HasWallConflict: c.time.hasWallConflict && c.time.source != timeFromCluster,
 	}
@@ -68,7 +68,7 @@ func (c *Core) Status() Status {
 			entry.Reachable, entry.Ready, entry.Index, raftID = true, c.isReady(), c.served.Index, c.disk.metadata.RaftId
 			entry.Suspension = c.getSuspension()
 		} else if peer := c.findPeer(id); peer != nil && peer.status != nil {
-			entry.Reachable, entry.Index, raftID = c.isReachable(peer), peer.index, peer.status.RaftId
+			entry.Reachable, entry.Index, raftID = c.isReachable(peer) && !peer.isDisconnected, peer.index, peer.status.RaftId
 			entry.Ready = entry.Reachable && peer.status.Ready
 			if entry.Reachable {
 				entry.Suspension = peer.status.Suspension
@@ -82,6 +82,18 @@ func (c *Core) Status() Status {
 		status.Members = append(status.Members, entry)
 	}
 	return status
+}
+
+// computeFailureTolerance counts as spare only a voter that is connected, has quorum and can write,
+// because an operator restarts the next controller on this figure.
+func (c *Core) computeFailureTolerance() int {
+	isServing := func(member *peerv1.Member) bool {
+		if member.RaftId == c.disk.metadata.RaftId {
+			return c.hasQuorum() && !c.isDiskStalled()
+		}
+		return c.isCurrent(member)
+	}
+	return min(c.countSpareVoters(nil), max(0, c.countVoters(isServing)-c.countVoters(isAnyMember)/2-1))
 }
 
 func getRole(member *peerv1.Member, heldRaftID uint64) Role {

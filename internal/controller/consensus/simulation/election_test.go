@@ -102,3 +102,20 @@ func TestPromotedLearnerWithLongestLogBlocksNoElection(t *testing.T) {
 	w.advance(15 * time.Second)
 	w.requireWrite(t, voter)
 }
+
+func TestFailureToleranceOmitsARestartingMember(t *testing.T) {
+	w := startMembers(5)
+	leader, restarted := w.machines[0].process, w.machines[1]
+	restarted.crash()
+	w.advance(50 * time.Millisecond)
+	leader.deliver(func() { leader.core.HandleDisconnect(restarted.id) })
+	for restarted.start(); !restarted.process.readLease().Quorum; w.advance(10 * time.Millisecond) {
+		if tolerance := leader.core.Status().FailureTolerance; tolerance != 1 {
+			t.Fatalf("failure tolerance = %d before the member has quorum, expected 1", tolerance)
+		}
+	}
+	w.advance(time.Second)
+	if tolerance := leader.core.Status().FailureTolerance; tolerance != 2 {
+		t.Errorf("failure tolerance = %d after the restart, expected 2", tolerance)
+	}
+}

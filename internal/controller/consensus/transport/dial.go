@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
@@ -55,14 +56,20 @@ func (t *Transport) recordAddress(peer *link, address string) {
 	peer.announcedAddress = address
 }
 
-// selectAddress alternates between the announced and the committed address, since either can be the outdated one.
+// selectAddress alternates between the announced, the committed and the relayed address, since any can be outdated.
 func (t *Transport) selectAddress(peer *link, failureCount int) string {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if peer.info.Address == "" || peer.announcedAddress != "" && failureCount%2 == 0 {
-		return peer.announcedAddress
+	var addresses []string
+	for _, address := range []string{peer.announcedAddress, peer.info.Address, peer.relayedAddress} {
+		if address != "" && !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
 	}
-	return peer.info.Address
+	if len(addresses) == 0 {
+		return ""
+	}
+	return addresses[failureCount%len(addresses)]
 }
 
 func waitForTimeout(ctx context.Context, duration time.Duration) {

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -15,11 +16,32 @@ const maxProofSize = 1 << 20
 func (t *Transport) sendKeepalives(ctx context.Context, conn *frameConn, lane peerv1.Lane) {
 	var sent *wirev1.MembershipProof
 	for ; ctx.Err() == nil && conn.sendKeepalive() == nil; waitForTimeout(ctx, keepaliveInterval) {
-		if proof := t.options.BuildProof(); lane == peerv1.Lane_LANE_CONTROL && !proof.EqualVT(sent) {
+		if proof := t.buildMemberProof(); lane == peerv1.Lane_LANE_CONTROL && !proof.EqualVT(sent) {
 			sent = proof
 			// An error closes the connection.
 			_ = conn.sendMessage(proof)
 		}
+	}
+}
+
+// buildMemberProof adds the addresses of the connected peers, because two that have both moved cannot find each other.
+func (t *Transport) buildMemberProof() *wirev1.MembershipProof {
+	proof, addresses := t.options.BuildProof(), make(map[uint32]string)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for id, peer := range t.links {
+		if peer.inbound[peerv1.Lane_LANE_CONTROL].Load() != nil {
+			addresses[uint32(id)] = peer.announcedAddress
+		}
+	}
+	return &wirev1.MembershipProof{ClusterEpoch: proof.ClusterEpoch, Statements: proof.Statements, AnnouncedAddresses: addresses}
+}
+
+func (t *Transport) recordRelayedAddresses(addresses map[uint32]string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for id, peer := range t.links {
+		peer.relayedAddress = cmp.Or(addresses[uint32(id)], peer.relayedAddress)
 	}
 }
 
@@ -44,6 +66,9 @@ func (t *Transport) receiveProof(conn *frameConn, isMember bool) (isKeepalive bo
 	proof := new(wirev1.MembershipProof)
 	if err = proof.UnmarshalVT(payload); err == nil {
 		t.options.ObserveProof(proof, isMember)
+	}
+	if err == nil && isMember {
+		t.recordRelayedAddresses(proof.AnnouncedAddresses)
 	}
 	return false, err
 }

@@ -78,9 +78,9 @@ type link struct {
 	cancel context.CancelFunc
 	// info is immutable except for Address.
 	info *wirev1.ControllerInfo
-	// announcedAddress is from the peer's last Hello. Transport.mutex guards it and info.Address.
-	announcedAddress  string
-	outbound, inbound [messageLaneCount]atomic.Pointer[frameConn]
+	// announcedAddress is from the peer's last Hello, and relayedAddress from another member. Transport.mutex guards both and info.Address.
+	announcedAddress, relayedAddress string
+	outbound, inbound                [messageLaneCount]atomic.Pointer[frameConn]
 	// logQueue holds the messages of LANE_LOG until they are encoded. Their entries are shared with the log.
 	logQueue chan queuedMessage
 }
