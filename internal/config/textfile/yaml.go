@@ -43,6 +43,7 @@ func (f *File) VisitDocuments(visit func(*yaml.Node) error) error {
 		return err
 	}
 	parser := yaml.NewDecoder(bytes.NewReader(f.Text))
+	tags := newTagChecker(f)
 	for line := 1; ; {
 		var document yaml.Node
 		if err := parser.Decode(&document); errors.Is(err, io.EOF) {
@@ -51,6 +52,9 @@ func (f *File) VisitDocuments(visit func(*yaml.Node) error) error {
 			return f.explainSyntaxError(f.describeYAMLError(line, "invalid YAML: ", err.Error()))
 		}
 		line = document.Line
+		if err := tags.checkNode(document.Content[0]); err != nil {
+			return err
+		}
 		if root := document.Content[0]; root.Tag != "!!null" {
 			if err := visit(root); err != nil {
 				return err

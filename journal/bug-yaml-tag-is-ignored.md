@@ -1,0 +1,11 @@
+# A YAML tag was ignored
+
+**Found by** a model testing the product. `services: !not {any_of: [secret]}` granted `secret`. A `required_claims:` with no value admitted everyone.
+
+**Cause.** The decoder read only a node's kind and text, and took null for an omitted field.
+
+**Fix.** Every YAML file refuses tags other than the core ones. The library leaves no trace of the bare tag `!`, so that is found in the text at the node's position. A null or repeated required claim is refused.
+
+**Test.** `TestNoSyntaxIsIgnored`.
+
+**Cost.** One more pass over a file that contains `!`.
