@@ -26,13 +26,17 @@ const (
 )
 
 // scientificNotation matches what a spreadsheet makes of a long serial number.
-var scientificNotation = regexp.MustCompile(`^\d([.,]\d+)?E\+\d+$`)
+var scientificNotation = regexp.MustCompile(`^\d([.,]\d+)?[Ee]\+\d+$`)
+
+// totalLabel matches the label of a spreadsheet's total row.
+var totalLabel = regexp.MustCompile(`^(?i:(sub-?)?totals?|sum):?$`)
 
 // csvHeader describes the header row.
 type csvHeader struct {
-	delimiter                    rune
-	line                         int
-	columnCount                  int
+	delimiter rune
+	line      int
+	// labels ends with the last column that has one.
+	labels                       []string
 	nameColumn, attributesColumn int
 }
 
@@ -68,6 +72,9 @@ func ParseCSV(fileName string, data []byte) ([]*apiv1.Object, error) {
 		}
 		if object == nil {
 			continue
+		}
+		if isTerminated := rows[reader.InputOffset()-1] == '\n'; !isTerminated && len(cells) < len(header.labels) {
+			return nil, file.NewError(header.line+line, "the file ends after %d of this row's %d cells, so it may be truncated", len(cells), len(header.labels))
 		}
 		if objects = append(objects, object); isValidationDue(len(objects)) {
 			if err := store.ValidatePuts(objects); err != nil {
@@ -130,7 +137,10 @@ func findHeader(file *textfile.File) (header csvHeader, rows []byte, err error) 
 		}
 		for _, delimiter := range ",;\t|" {
 			cells, err := newCSVReader(text, delimiter).Read()
-			header = csvHeader{delimiter, line, len(cells), slices.IndexFunc(cells, isCell("name")), slices.IndexFunc(cells, isCell("attributes"))}
+			for len(cells) > 0 && !hasText(cells[len(cells)-1]) {
+				cells = cells[:len(cells)-1]
+			}
+			header = csvHeader{delimiter, line, cells, slices.IndexFunc(cells, isCell("name")), slices.IndexFunc(cells, isCell("attributes"))}
 			if err != nil || header.nameColumn < 0 || header.attributesColumn < 0 {
 				continue
 			}
@@ -157,18 +167,27 @@ func parseRow(file *textfile.File, header csvHeader, line int, cells []string) (
 	switch {
 	case !slices.ContainsFunc(cells, hasText), isCell("name")(name) && isCell("attributes")(attributes):
 		return nil, nil
-	case len(cells) > header.columnCount && slices.ContainsFunc(cells[header.columnCount:], hasText):
-		return nil, file.NewError(line, "the row has %d cells and the header has %d; put a cell that contains %q in double quotes", len(cells), header.columnCount, header.delimiter)
+	case slices.ContainsFunc(cells, isCell("name")) && slices.ContainsFunc(cells, isCell("attributes")):
+		return nil, file.NewError(line, "the row is a header with other columns than that on line %d; import each table by itself", header.line)
+	case len(cells) <= max(header.nameColumn, header.attributesColumn):
+		return nil, file.NewError(line, "the row has %d cells and ends before its name or attributes; the file may be truncated, and an empty cell needs its %q", len(cells), header.delimiter)
+	case len(cells) > len(header.labels) && slices.ContainsFunc(cells[len(header.labels):], hasText):
+		return nil, file.NewError(line, "the row has %d cells and the header has %d; put a cell that contains %q in double quotes", len(cells), len(header.labels), header.delimiter)
+	case hasText(readCell(header.attributesColumn+1)) && !hasText(header.labels[header.attributesColumn+1]):
+		return nil, file.NewError(line, "the cell after attributes has no header; put a cell that contains %q in double quotes, or name that column", header.delimiter)
 	case !utf8.ValidString(name) || !utf8.ValidString(attributes):
 		return nil, file.NewError(line, "the row is not valid UTF-8; save the file as CSV UTF-8")
-	case strings.EqualFold(name, "total") && !strings.ContainsFunc(attributes, unicode.IsLetter):
+	case !strings.ContainsFunc(attributes, unicode.IsLetter) && totalLabel.MatchString(name):
 		return nil, file.NewError(line, "name %q with no attribute is a spreadsheet's total row; delete the row, or define that identity with apply", name)
-	case strings.Contains(name, "E+") && scientificNotation.MatchString(name):
+	case strings.Contains(name, "+") && scientificNotation.MatchString(name):
 		return nil, file.NewError(line, "name %.64q is a number that a spreadsheet rounded; format the column as text", name)
 	}
 	object := store.NewObject(&apiv1.Identity{Name: name, Attributes: strings.FieldsFunc(attributes, func(character rune) bool {
 		return character == ',' || character == ';' || unicode.IsSpace(character)
 	})})
 	object.Source = file.FormatSource(line)
-	return object, cmp.Or(checkPunctuation(file, line, "name", name), checkPunctuation(file, line, "attributes", attributes))
+	if err := cmp.Or(CheckPunctuation("name", name), CheckPunctuation("attributes", attributes)); err != nil {
+		return nil, file.NewError(line, "%v", err)
+	}
+	return object, nil
 }

@@ -15,7 +15,7 @@ func TestParseCSV(t *testing.T) {
 		t.Fatal(err)
 	}
 	for name, testCase := range map[string]struct{ text, expected string }{
-		"plain":           {"name,attributes\na,x y\n007,\"x, y\"\nc,\nd", "f:2 a [x y];f:3 007 [x y];f:4 c [];f:5 d [];"},
+		"plain":           {"name,attributes\na,x y\n007,\"x, y\"\nc,\nd,", "f:2 a [x y];f:3 007 [x y];f:4 c [];f:5 d [];"},
 		"BOM and CRLF":    {"\ufeffname,attributes\r\na,x\r\n", "f:2 a [x];"},
 		"CR":              {"name,attributes\ra,x\rb,y", "f:2 a [x];f:3 b [y];"},
 		"semicolons":      {"sep=;\nName;Attributes\na;x,y\n", "f:3 a [x y];"},
@@ -33,17 +33,24 @@ func TestParseCSV(t *testing.T) {
 func TestParseCSVNamesTheBadRow(t *testing.T) {
 	const header = "name,attributes\n"
 	for name, testCase := range map[string]struct{ text, expected string }{
-		"empty name":      {header + "a,x\n,y", `f:3: identity "": name is empty`},
-		"invalid name":    {header + "a b,x", `f:2: identity "a b"`},
-		"duplicate":       {header + "a,x\nb,x\na,y", `f:4: identity "a": duplicate of the definition at f:2`},
-		"unquoted comma":  {header + "a,x,y", "f:2: the row has 3 cells"},
-		"open quote":      {header + "a,x\nb,\"x\nc,y\n", "f:3: invalid CSV"},
-		"Windows-1252":    {header + "m\xfcller,x", "f:2: the row is not valid UTF-8"},
-		"rounded number":  {header + "3.52099E+14,x", "f:2: name \"3.52099E+14\" is a number"},
-		"wide comma":      {header + "a,x，y", `f:2: attributes "x，y" has one of`},
-		"missing column":  {"name,labels\na,x", "f:1: no header"},
-		"repeated column": {"name,attributes,attributes\na,x,y", "f:1: the header has two"},
-		"no rows":         {header, "f:1: no row"},
+		"empty name":          {header + "a,x\n,y", `f:3: identity "": name is empty`},
+		"invalid name":        {header + "a b,x", `f:2: identity "a b"`},
+		"duplicate":           {header + "a,x\nb,x\na,y", `f:4: identity "a": duplicate of the definition at f:2`},
+		"unquoted comma":      {header + "a,x,y", "f:2: the row has 3 cells"},
+		"open quote":          {header + "a,x\nb,\"x\nc,y\n", "f:3: invalid CSV"},
+		"Windows-1252":        {header + "m\xfcller,x", "f:2: the row is not valid UTF-8"},
+		"rounded number":      {header + "3.52099E+14,x", "f:2: name \"3.52099E+14\" is a number"},
+		"lower-case exponent": {header + "3.52099e+14,x", "f:2: name \"3.52099e+14\" is a number"},
+		"total with a colon":  {header + "a,x\nTotal:,1", "f:3: name \"Total:\""},
+		"short row":           {"name,site,attributes\na,Leeds\nb,York,x\n", "f:2: the row has 2 cells"},
+		"truncated cell":      {"name,attributes,site\na,x y,Leeds\nb,x", "f:3: the file ends after 2"},
+		"swapped header":      {header + "a,x\nattributes,name\ny,b", "f:3: the row is a header"},
+		"unnamed last column": {"name,attributes,\na,x,y", "f:2: the row has 3 cells"},
+		"unnamed column":      {"name,attributes,,site\na,x,y,", "f:2: the cell after attributes"},
+		"wide comma":          {header + "a,x，y", `f:2: attributes "x，y" has one of`},
+		"missing column":      {"name,labels\na,x", "f:1: no header"},
+		"repeated column":     {"name,attributes,attributes\na,x,y", "f:1: the header has two"},
+		"no rows":             {header, "f:1: no row"},
 	} {
 		_, err := ParseCSV("f", []byte(testCase.text))
 		expectInvalid(t, name, err, testCase.expected)

@@ -3,6 +3,7 @@ package manifest
 import (
 	"encoding/base64"
 	"encoding/json"
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,6 +20,8 @@ import (
 
 const (
 	nullTag = "!!null"
+	// verbatimField exempts a document from checkPastedValue.
+	verbatimField = "verbatim"
 	// maxExpandedNodes bounds what YAML aliases may add to a file.
 	maxExpandedNodes = 2_000_000
 )
@@ -34,6 +37,8 @@ type decoder struct {
 	file               *textfile.File
 	transaction        *apiv1.Transaction
 	remainingNodeCount int
+	// isVerbatim is the current document's field verbatim.
+	isVerbatim bool
 }
 
 // entry is one key of a mapping.
@@ -117,6 +122,10 @@ func (d *decoder) decodeObject(node *yaml.Node) error {
 	if err != nil {
 		return err
 	}
+	d.isVerbatim = false
+	if flag := takeEntry(&entries, verbatimField, node.Line); flag.Kind != 0 && flag.Decode(&d.isVerbatim) != nil {
+		return d.file.NewError(flag.Line, "%s is %.64q; expected true or false", verbatimField, flag.Value)
+	}
 	source := d.file.FormatSource(node.Line)
 	if assertion, isAssertion := message.(*apiv1.Assertion); isAssertion {
 		expect := takeEntry(&entries, "expect", node.Line)
@@ -137,6 +146,9 @@ func (d *decoder) decodeObject(node *yaml.Node) error {
 	}
 	if err := d.decodeFields(message.ProtoReflect(), entries); err != nil {
 		return err
+	}
+	if identity, _ := message.(*apiv1.Identity); identity.GetSelfEnrolled() && (identity.Staff == nil || len(identity.Attributes) > 0) {
+		return d.file.NewError(node.Line, "self_enrolled requires staff, and no attributes")
 	}
 	if count := len(d.transaction.Puts) + len(d.transaction.Assertions); isValidationDue(count) || count > store.MaxOperations {
 		return store.Validate(d.transaction)
@@ -181,6 +193,9 @@ func (d *decoder) decodeField(message protoreflect.Message, field protoreflect.F
 		return d.file.NewError(input.key.Line, "ports is empty; list at least one, or omit the field to allow every TCP port")
 	}
 	if isNull(input.value) {
+		if field.Name() == "required_claims" {
+			return d.file.NewError(input.key.Line, "required_claims has no value; list at least one claim, or omit the field to admit every account of the issuer")
+		}
 		return nil
 	}
 	if !field.IsList() {
@@ -191,7 +206,11 @@ func (d *decoder) decodeField(message protoreflect.Message, field protoreflect.F
 		return err
 	}
 	if field.Name() == "required_claims" && followAlias(input.value).Kind == yaml.MappingNode {
-		input.value = expandClaims(followAlias(input.value))
+		claims, err := d.readEntries(input.value, string(field.Name()))
+		if err != nil {
+			return err
+		}
+		input.value = expandClaims(claims, input.value.Line)
 	}
 	sequence, err := d.resolveNode(input.value, yaml.SequenceNode, string(field.Name()))
 	if err != nil {
@@ -231,13 +250,23 @@ func (d *decoder) decodeValue(field protoreflect.FieldDescriptor, node *yaml.Nod
 		if err := store.ValidateName(string(field.Name()), node.Value); err != nil {
 			return value, d.file.NewError(node.Line, "%s", apierror.ToProto(err).Message)
 		}
-		return value, checkPunctuation(d.file, node.Line, string(field.Name()), node.Value)
 	}
-	// The error omits the value, which may be a secret.
-	if err := textfile.CheckPasted(node.Value); err != nil && field.Kind() == protoreflect.StringKind && !slices.Contains(verbatimFields, field.Name()) {
-		return value, d.file.NewError(node.Line, "%s is invalid: %v", field.Name(), err)
+	if err := checkPastedValue(field, node.Value); err != nil && !d.isVerbatim {
+		return value, d.file.NewError(node.Line, "%v", err)
 	}
 	return value, nil
+}
+
+// checkPastedValue refuses a value that the store accepts, but that a word processor has probably altered.
+func checkPastedValue(field protoreflect.FieldDescriptor, value string) error {
+	if slices.Contains(nameFields, field.Name()) {
+		return CheckPunctuation(string(field.Name()), value)
+	}
+	// The error omits the value, which may be a secret.
+	if err := textfile.CheckPasted(value); err != nil && field.Kind() == protoreflect.StringKind && !slices.Contains(verbatimFields, field.Name()) {
+		return fmt.Errorf("%s is invalid: %w", field.Name(), err)
+	}
+	return nil
 }
 
 // parseScalar returns an invalid value and a description of the syntax if node does not fit field.
@@ -280,15 +309,15 @@ func parseScalar(field protoreflect.FieldDescriptor, node *yaml.Node) (value pro
 }
 
 // expandClaims rewrites {hd: a, tid: [b, c]} as a list with one {claim, value} for each value.
-func expandClaims(mapping *yaml.Node) *yaml.Node {
-	sequence := &yaml.Node{Kind: yaml.SequenceNode, Line: mapping.Line}
-	for pair := range slices.Chunk(mapping.Content, 2) {
-		values := pair[1:]
-		if list := pair[1]; list.Kind == yaml.SequenceNode && len(list.Content) > 0 {
+func expandClaims(claims []entry, line int) *yaml.Node {
+	sequence := &yaml.Node{Kind: yaml.SequenceNode, Line: line}
+	for _, claim := range claims {
+		values := []*yaml.Node{claim.value}
+		if list := claim.value; list.Kind == yaml.SequenceNode && len(list.Content) > 0 {
 			values = list.Content
 		}
 		for _, value := range values {
-			fields := []*yaml.Node{encodeString("claim"), pair[0], encodeString("value"), value}
+			fields := []*yaml.Node{encodeString("claim"), claim.key, encodeString("value"), value}
 			sequence.Content = append(sequence.Content, &yaml.Node{Kind: yaml.MappingNode, Line: value.Line, Content: fields})
 		}
 	}

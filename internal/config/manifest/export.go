@@ -2,11 +2,14 @@ package manifest
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/base64"
+	"encoding/json"
 	"fmt"
 	"io"
 	"regexp"
 	"slices"
+	"strings"
 
 	"go.yaml.in/yaml/v3"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -17,7 +20,7 @@ import (
 
 // unexportedFields are left out, so that applying an old export can neither
 // restore a replaced key nor drain a router again.
-var unexportedFields = []string{"public_key", "exchange_key", "draining"}
+var unexportedFields = []string{"public_key", "exchange_key", "jwks", "draining"}
 
 // ambiguousScalar matches what a YAML 1.1 reader may take for a boolean, a number or
 // a time. The library quotes only what YAML 1.2 would misread.
@@ -27,32 +30,89 @@ var ambiguousScalar = regexp.MustCompile(`^(?i:y|n|yes|no|on|off|true|false|null
 // "---", so the outputs of several calls may be concatenated.
 func Export(writer io.Writer, objects []*apiv1.Object) error {
 	buffered := bufio.NewWriter(writer)
-	for _, object := range objects {
+	var text bytes.Buffer
+	for _, object := range omitProviderClaims(objects) {
 		document, err := encodeDocument(object)
 		if err != nil {
 			return err
 		}
-		fmt.Fprintln(buffered, "---")
-		if err := writeYAML(buffered, document); err != nil {
+		text.Reset()
+		if err := writeYAML(&text, document); err != nil {
 			return err
 		}
+		fmt.Fprintf(buffered, "---\n%s", escapeReplacementCharacter(text.Bytes()))
 	}
 	return buffered.Flush()
 }
 
-// ExportValues returns the documents of Export as values for a JSON encoder.
-func ExportValues(objects []*apiv1.Object) ([]map[string]any, error) {
-	values := make([]map[string]any, len(objects))
-	for index, object := range objects {
+// ExportValues returns the documents of Export as JSON.
+func ExportValues(objects []*apiv1.Object) ([]json.RawMessage, error) {
+	values := make([]json.RawMessage, 0, len(objects))
+	for _, object := range omitProviderClaims(objects) {
 		document, err := encodeDocument(object)
 		if err != nil {
 			return nil, err
 		}
-		if err := document.Decode(&values[index]); err != nil {
+		var fields map[string]any
+		if err := document.Decode(&fields); err != nil {
 			return nil, err
 		}
+		encoded, err := json.Marshal(fields)
+		if err != nil {
+			return nil, err
+		}
+		values = append(values, escapeReplacementCharacter(encoded))
 	}
 	return values, nil
+}
+
+// escapeReplacementCharacter escapes U+FFFD, which Parse takes for a wrong encoding. text has it only in double quotes.
+func escapeReplacementCharacter(text []byte) []byte {
+	return bytes.ReplaceAll(text, []byte("\ufffd"), []byte(`\ufffd`))
+}
+
+// omitProviderClaims leaves out the identities that ID tokens created, since a manifest would make their
+// attributes permanent. One that an operator has configured or named remains, without its attributes.
+func omitProviderClaims(objects []*apiv1.Object) []*apiv1.Object {
+	isNamed := map[string]bool{}
+	for _, object := range objects {
+		isNamed[object.GetHostSettings().GetHost()] = true
+		for _, name := range object.GetPolicy().GetIdentities().GetNames() {
+			isNamed[name] = true
+		}
+	}
+	exported := make([]*apiv1.Object, 0, len(objects))
+	for _, object := range objects {
+		switch identity := object.GetIdentity(); {
+		case !identity.GetSelfEnrolled():
+		case identity.Staff == nil:
+			object = object.CloneVT()
+			object.GetIdentity().SelfEnrolled = false
+		case isNamed[identity.Name] || identity.GetAdmin() || identity.GetBlocked() || identity.GetRole() != apiv1.Role_ROLE_UNSPECIFIED:
+			object = object.CloneVT()
+			object.GetIdentity().Attributes = nil
+		default:
+			continue
+		}
+		exported = append(exported, object)
+	}
+	return exported
+}
+
+// hasPastedValue reports whether checkPastedValue refuses a value in mapping, which encodes a message of type descriptor.
+func hasPastedValue(descriptor protoreflect.MessageDescriptor, mapping *yaml.Node) bool {
+	for pair := range slices.Chunk(mapping.Content, 2) {
+		field, values := descriptor.Fields().ByName(protoreflect.Name(pair[0].Value)), pair[1:]
+		if field.IsList() {
+			values = pair[1].Content
+		}
+		for _, value := range values {
+			if checkPastedValue(field, value.Value) != nil || field.Message() != nil && hasPastedValue(field.Message(), value) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func encodeDocument(object *apiv1.Object) (*yaml.Node, error) {
@@ -62,6 +122,9 @@ func encodeDocument(object *apiv1.Object) (*yaml.Node, error) {
 	}
 	message := body.ProtoReflect()
 	document := encodeMessage(message, unexportedFields)
+	if hasPastedValue(message.Descriptor(), document) {
+		document.Content = append(document.Content, encodeString(verbatimField), &yaml.Node{Kind: yaml.ScalarNode, Value: "true"})
+	}
 	document.Content = slices.Insert(document.Content, 0, encodeString("kind"), encodeString(string(message.Descriptor().Name())))
 	return document, nil
 }
@@ -77,7 +140,7 @@ func writeYAML(writer io.Writer, node *yaml.Node) error {
 
 func encodeString(text string) *yaml.Node {
 	node := &yaml.Node{Kind: yaml.ScalarNode, Tag: "!!str", Value: text}
-	if ambiguousScalar.MatchString(text) {
+	if ambiguousScalar.MatchString(text) || strings.ContainsAny(text, "\n\ufffd") {
 		node.Style = yaml.DoubleQuotedStyle
 	}
 	return node

@@ -75,9 +75,10 @@ func decodeText(fileName string, data []byte) (*textfile.File, error) {
 // input methods substitute. A parser would take them as part of a name.
 const lookalikePunctuation = "“”„‘«»，、；"
 
-func checkPunctuation(file *textfile.File, line int, field, value string) error {
+// CheckPunctuation refuses a name or an attribute with lookalikePunctuation. field labels the error.
+func CheckPunctuation(field, value string) error {
 	if strings.ContainsAny(value, lookalikePunctuation) {
-		return file.NewError(line, "%s %.64q has one of %s; use ASCII quotes and commas", field, value, lookalikePunctuation)
+		return fmt.Errorf("%s %.64q has one of %s; use ASCII quotes and commas", field, value, lookalikePunctuation)
 	}
 	return nil
 }

@@ -24,7 +24,7 @@ var ExportedKinds = []apiv1.Kind{
 // documentFields lists the fields that users write, in the order of an export. It
 // omits what the store assigns. An Assertion also has the field "expect".
 var documentFields = map[protoreflect.Name][]string{
-	"Identity":        {"name", "attributes", "admin", "role", "blocked", "staff", "public_key"},
+	"Identity":        {"name", "attributes", "admin", "role", "blocked", "staff", "self_enrolled", "public_key"},
 	"Service":         {"name", "attributes", "addresses", "ports", "close_on_session_expiry"},
 	"Policy":          {"name", "action", "identities", "services", "routers"},
 	"Router":          {"name", "attributes", "region", "transit", "uplinks", "draining", "public_key", "exchange_key"},

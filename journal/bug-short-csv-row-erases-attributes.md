@@ -1,0 +1,11 @@
+# A truncated CSV row erased attributes
+
+**Found by** a model testing the operator's tools. `import` exited 0 and removed an identity's attributes. It also took `Total:`, `3.52099e+14` and a second header with swapped columns as identities, and dropped text under an unnamed column.
+
+**Cause.** An absent cell was read as an empty one, and the other checks matched one spelling each.
+
+**Fix.** Each form is refused with its line, and so is a short last row with no line ending. A cut inside the last column cannot be told from a complete file.
+
+**Test.** `TestParseCSVNamesTheBadRow`. `TestParseCSV` had asserted that a short row is accepted.
+
+**Cost.** A row with no attributes needs its delimiter.
