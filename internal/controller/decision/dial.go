@@ -105,6 +105,11 @@ func (a *Authority) Revalidate(state *State, egress ids.Router, accesses []*wire
 		if state.canResume(&access, denial) {
 			reply.RouterForbidden = append(reply.RouterForbidden, uint32(i))
 		}
+		if message.IdentityId == 0 {
+			if host, _ := state.Snapshot.Identity(access.Host.ID); host.Staff != nil {
+				reply.SessionRequired = append(reply.SessionRequired, uint32(i))
+			}
+		}
 		if statement := a.signAttributes(state, access.Client.ID); statement != nil {
 			reply.AttributeStatements[message.IdentityId] = statement
 		}

@@ -172,7 +172,10 @@ func newRevalidateRequest(entries []*access, isAwaited bool) *wirev1.RouterMessa
 
 func (e *Egress) handleVerdicts(now clock.Instant, entries []*access, _ *wirev1.RouterMessage, message *wirev1.ControllerMessage) uint64 {
 	reply := message.GetRevalidate()
-	for _, entry := range entries {
+	for index, entry := range entries {
+		if e.isLive(entry) && controllers.ContainsID(reply.GetSessionRequired(), uint32(index)) {
+			e.requireSession(entry.terminator)
+		}
 		if statement := reply.GetAttributeStatements()[uint32(entry.identity)]; statement != nil && e.isLive(entry) && entry.path.Len() > 0 {
 			e.sendToHost(entry, &wirev1.CircuitMessage{AttributeStatement: statement})
 		}

@@ -23,6 +23,8 @@ type judgingController struct {
 	status  *wirev1.Status
 	delay   time.Duration
 	denies  bool
+	// sessionRequired is that of each RevalidateReply.
+	sessionRequired []uint32
 }
 
 func (c *judgingController) LastReceived() clock.Instant { return c.network.now }
@@ -31,7 +33,7 @@ func (c *judgingController) SendMessage(_ protocol.Flow, _ protocol.Flags, messa
 	request := message.(*wirev1.RouterMessage)
 	reply := &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Status{Status: c.status}}
 	if request.GetRevalidate() != nil {
-		verdict := &wirev1.RevalidateReply{Index: c.status.Index}
+		verdict := &wirev1.RevalidateReply{Index: c.status.Index, SessionRequired: c.sessionRequired}
 		if c.denies {
 			verdict.Denied = []uint32{0}
 		}
@@ -168,5 +170,25 @@ func TestAccessOfAnEarlierBindIsCheckedAfterARevocation(t *testing.T) {
 	e.HandleChanges(e.now, &wirev1.Changes{RevocationIndex: 2, Identities: []uint32{5}})
 	if e.admitSegment(e.now, bound, 0, open, nil) {
 		t.Error("an open from before the revocation passed without a check")
+	}
+}
+
+// The host's identity becomes staff at index 2, after its bind.
+func TestHostThatBecomesStaffNeedsASession(t *testing.T) {
+	e := startEgress(t, &judgingController{status: &wirev1.Status{Ready: true, Index: 2}, delay: time.Millisecond, sessionRequired: []uint32{0}})
+	conn := &hostConn{}
+	bindAtFirstIndex := func() {
+		presence := &wirev1.Presence{Binding: 7, ServiceId: 3, HostId: 5, HostKey: make([]byte, 32), Online: true}
+		if err := e.Bind(e.now, NewHost(conn), presence, &wirev1.BindReply{Index: 1}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	bindAtFirstIndex()
+	e.HandleChanges(e.now, &wirev1.Changes{RevocationIndex: 2, Identities: []uint32{5}})
+	e.runFor(3 * protocol.HeartbeatInterval)
+	// A lagging controller answers the repeated bind.
+	bindAtFirstIndex()
+	if expiryMs := e.terminators.Get(7).sessionExpiryMs; expiryMs == 0 || conn.rebindCount != 1 {
+		t.Errorf("session_expiry_ms=%d rebind_count=%d, expected an expiry and 1", expiryMs, conn.rebindCount)
 	}
 }

@@ -22,6 +22,7 @@ const (
 	// MaxTerminatorCount bounds the terminators of one router.
 	MaxTerminatorCount   = 1 << 16
 	maxPresenceBatchSize = 4096
+	sessionProofTimeout  = protocol.DeviceKeepalive
 )
 
 // Host is the hosting side of one device's connection, or of the router's own hosted services.
@@ -91,7 +92,7 @@ func (e *Egress) Bind(now clock.Instant, host *Host, presence *wirev1.Presence, 
 	host.terminators.Set(binding, bound)
 	bound.own.raiseFloor(now, grant.GetIndex())
 	bound.own.checkedIndex = grant.GetIndex()
-	bound.sessionExpiryMs = 0
+	// An identity never ceases to be staff, so only a lagging controller drops the requirement.
 	if grant.GetRequiresSession() {
 		bound.sessionExpiryMs = max(1, grant.SessionExpiryMs)
 	}
@@ -174,6 +175,14 @@ func (e *Egress) withdrawTerminator(now clock.Instant, bound *terminator, reason
 		Unbound: &wirev1.Unbind{Binding: bound.presence.Binding, Error: reason},
 	}})
 	e.removeTerminator(now, bound)
+}
+
+// requireSession gives a host that became staff after its bind sessionProofTimeout to repeat the bind with a session.
+func (e *Egress) requireSession(bound *terminator) {
+	if bound.sessionExpiryMs == 0 {
+		bound.sessionExpiryMs = e.pool.ClusterTimeMs() + sessionProofTimeout.Milliseconds()
+		bound.requestRebind()
+	}
 }
 
 // enforceSessions withdraws the terminators of staff who have no session although they could log in.
