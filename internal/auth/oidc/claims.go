@@ -3,6 +3,7 @@ package oidc
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -25,6 +26,12 @@ var publicIssuers = map[string][]string{
 	"https://login.microsoftonline.com/9188040d-6c67-4c5b-b112-36a304b66dad/v2.0": {"oid"},
 	"https://token.actions.githubusercontent.com":                                 {"repository", "repository_id", "repository_owner", "repository_owner_id"},
 }
+
+// entraIssuer matches the issuers of Microsoft Entra in each of its clouds.
+var entraIssuer = regexp.MustCompile(`^https://(login\.microsoftonline\.(com|us)|login\.partner\.microsoftonline\.cn|sts\.windows\.net|sts\.chinacloudapi\.cn|[^/]+\.ciamlogin\.com)/`)
+
+// GetIssuer returns a text that is equal for the providers of one issuer.
+func GetIssuer(provider *apiv1.OidcProvider) string { return normalizeIssuer(provider.GetIssuer()) }
 
 // normalizeIssuer accounts for Google, whose tokens name it with or without the scheme.
 func normalizeIssuer(issuer string) string {
@@ -51,6 +58,8 @@ type User struct {
 	// Name is the value of the provider's name claim. It is empty if the claim is
 	// absent, or is an email address that the provider marks as unverified.
 	Name string
+	// UnverifiedName is set if Name is empty because the provider must be configured to verify it.
+	UnverifiedName error
 	// Attributes is sorted, without duplicates.
 	Attributes []string
 	// Role is the greatest that a mapping grants. RoleClaim is that mapping's claim, or nil.
@@ -69,6 +78,9 @@ type claimSet = map[string]any
 func newUser(provider *apiv1.OidcProvider, subject string, claims claimSet) *User {
 	user := &User{Subject: subject, Attributes: slices.Clone(provider.Attributes)}
 	user.Name, _ = findClaim(claims, cmp.Or(provider.NameClaim, emailClaim)).(string)
+	if lacksEntraVerification(claims) {
+		user.UnverifiedName = checkPresent(claims, cmp.Or(provider.NameClaim, emailClaim))
+	}
 	for _, mapping := range provider.Mappings {
 		if !matchesClaim(findClaim(claims, mapping.Claim), mapping.Value) {
 			user.OmittedClaim = cmp.Or(user.OmittedClaim, checkNotOmitted(claims, mapping.Claim))
@@ -104,6 +116,9 @@ func checkPresent(claims claimSet, name string) error {
 	if findClaim(claims, name) != nil {
 		return nil
 	}
+	if name == emailClaim && lacksEntraVerification(claims) {
+		return fmt.Errorf("claim %q of Microsoft Entra is unverified without xms_edov; add that optional claim to the application's ID token", name)
+	}
 	return fmt.Errorf("the ID token has no claim %q, so nothing that depends on it is granted; the provider must put it into the ID token, not only into userinfo", name)
 }
 
@@ -118,9 +133,17 @@ func checkNotOmitted(claims claimSet, name string) error {
 	return nil
 }
 
+func lacksEntraVerification(claims claimSet) bool {
+	issuer, _ := claims["iss"].(string)
+	return claims["xms_edov"] == nil && claims["email_verified"] == nil && entraIssuer.MatchString(issuer)
+}
+
 // isEmailUnverified reads the standard claim and Microsoft Entra's. Providers
-// encode them as booleans, numbers or strings.
+// encode them as booleans, numbers or strings. Entra sends unverified addresses by default.
 func isEmailUnverified(claims claimSet) bool {
+	if lacksEntraVerification(claims) {
+		return true
+	}
 	return slices.ContainsFunc([]any{claims["email_verified"], claims["xms_edov"]}, func(flag any) bool {
 		isVerified, _ := strconv.ParseBool(fmt.Sprint(flag))
 		return flag != nil && !isVerified

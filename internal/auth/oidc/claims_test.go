@@ -109,3 +109,16 @@ func TestAbsentClaimIsNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestEntraEmailNeedsVerification(t *testing.T) {
+	provider := newProvider(t)
+	provider.Issuer = "https://login.microsoftonline.com/tenant/v2.0"
+	claims := claimSet{"iss": provider.Issuer, "email": "boss@example.com"}
+	if user, err := verifyEncoded(provider, signClaims(t, claims)); err != nil || user.Name != "" || len(user.Attributes) > 0 {
+		t.Errorf("without xms_edov: user = %+v, error = %v, expected no name or attribute", user, err)
+	}
+	claims["xms_edov"] = true
+	if user, err := verifyEncoded(provider, signClaims(t, claims)); err != nil || user.Name != "boss@example.com" {
+		t.Errorf("with xms_edov: user = %+v, error = %v", user, err)
+	}
+}
