@@ -48,6 +48,8 @@ type Enrollment struct {
 	// IdentityFile, if set, receives the credentials. A generated key is then saved
 	// before the token is spent, so repeating an interrupted enrollment is safe too.
 	IdentityFile string
+	// RequireRouter refuses a token that is not for a router, and leaves it unused.
+	RequireRouter bool
 }
 
 // Enroll trades a token for the credentials of an identity or router.
@@ -120,6 +122,7 @@ func (c *Client) enrollKey(ctx context.Context, enrollment Enrollment, grant *ap
 	request := &apiv1.EnrollRequest{
 		Secret: grant.Secret, Name: enrollment.Name, IdToken: enrollment.IDToken, KeepEnrolledKey: enrollment.FallbackName != "",
 		PublicKey: key.Public().(ed25519.PublicKey), ExchangeKey: pki.DeriveExchangeKey(key).PublicKey().Bytes(),
+		OidcProvider: grant.OidcProvider, RequireRouter: enrollment.RequireRouter,
 	}
 	response, err := c.sendEnrollment(ctx, request)
 	if request.KeepEnrolledKey && errors.Is(err, apierror.Conflict) {

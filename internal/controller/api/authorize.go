@@ -51,8 +51,8 @@ func replaceIndex(err error, index uint64) error {
 type operator struct {
 	store.Identity
 	actor *apiv1.Actor
-	// tokenRole is the role that a staff identity's ID token grants.
-	tokenRole apiv1.Role
+	// tokenRole is the role that a staff identity's ID token grants, or nil without a valid one.
+	tokenRole *apiv1.Role
 }
 
 // authenticateOperator requires the permission of the request's procedure. It
@@ -86,7 +86,7 @@ func (s *Server) checkPermission(ctx context.Context, identity store.Identity, c
 		if err != nil {
 			return caller, err
 		}
-		caller.tokenRole = user.Role
+		caller.tokenRole = &user.Role
 		caller.actor.Claim = user.RoleClaim
 		omittedClaim = cmp.Or(user.OmittedClaim, user.AbsentClaim)
 	}
@@ -126,9 +126,7 @@ func (s *Server) authorizeOperator(ctx context.Context, operation lease.Operatio
 		return operator{}, err
 	}
 	caller, err := s.authenticateOperator(ctx)
-	if err == nil {
-		s.recordMappedRole(ctx, caller)
-	}
+	s.recordMappedRole(ctx, caller)
 	return caller, s.recordDenial(ctx, err)
 }
 
@@ -138,14 +136,19 @@ func (s *Server) authorizeAdmin(ctx context.Context, operation lease.Operation) 
 	return caller.Identity, err
 }
 
-// recordMappedRole commits a role that differs from the one at enrollment, so that
-// a helpdesk cannot change this identity. The caller's next request repeats a failed attempt.
+// recordMappedRole commits a role that differs from the stored one, also for a refused call. It protects the
+// person from a helpdesk, and limits their enrollment tokens. The caller's next request repeats a failed attempt.
 func (s *Server) recordMappedRole(ctx context.Context, caller operator) {
-	if caller.tokenRole == caller.MappedRole || !s.readState().status.Quorum {
-		return
+	if caller.tokenRole != nil && *caller.tokenRole != caller.MappedRole && s.readState().status.Quorum {
+		s.commitMappedRole(ctx, caller.Staff, *caller.tokenRole)
 	}
-	update := &apiv1.SetMappedRole{IdentityId: uint32(caller.ID), Role: caller.tokenRole}
-	_, _ = s.Commit(ctx, &apiv1.Transaction{Updates: []*apiv1.Update{{Body: &apiv1.Update_SetMappedRole{SetMappedRole: update}}}})
+}
+
+// commitMappedRole tries once to store role for every identity of a subject.
+func (s *Server) commitMappedRole(ctx context.Context, staff *apiv1.Staff, role apiv1.Role) {
+	if updates := s.Store.Current().BuildMappedRoleUpdates(staff, role); len(updates) > 0 {
+		_, _ = s.Commit(ctx, &apiv1.Transaction{Updates: updates})
+	}
 }
 
 // authorizeWrite requires the permission of the request's procedure. The caller must
@@ -167,11 +170,11 @@ func (s *Server) authorizeWrite(ctx context.Context) (store.Identity, error) {
 	} else if err != nil && !current.status.Ready {
 		return caller.Identity, current.checkLease(lease.Write)
 	}
+	s.recordMappedRole(ctx, caller)
 	if err != nil {
 		// An index would tell the client that this is the request's committed outcome.
 		return caller.Identity, s.recordDenial(ctx, replaceIndex(err, 0))
 	}
-	s.recordMappedRole(ctx, caller)
 	return caller.Identity, nil
 }
 

@@ -97,11 +97,8 @@ func (s *Server) commitSecret(ctx context.Context, admin store.Identity, current
 	if err != nil {
 		return nil, err
 	}
-	if limit := uint64(maxEnrollmentTTL.Milliseconds()); request.TtlMs > limit {
-		return nil, apierror.New(apierror.InvalidArgument, "ttl_ms=%d exceeds the limit of %d", request.TtlMs, limit)
-	}
-	if current.status.ClusterTime.IsZero() {
-		return nil, apierror.New(apierror.NotReady, "the controller does not know cluster time yet")
+	if err := checkSecretLifetime(request.TtlMs, current.status.ClusterTime); err != nil {
+		return nil, err
 	}
 	// A retry has a later expiry in its transaction, so the request identifies the content.
 	contentHash, err := hashContent(request)
@@ -125,6 +122,28 @@ func (s *Server) commitSecret(ctx context.Context, admin store.Identity, current
 		return nil, err
 	}
 	return &apiv1.CreateEnrollmentResponse{Index: applied.Index, RegionDurable: applied.RegionDurable, ExpiryMs: expiryMs}, nil
+}
+
+// checkSecretLifetimes applies maxEnrollmentTTL to the tokens and keys that a caller puts directly.
+func checkSecretLifetimes(transaction *apiv1.Transaction, clusterTime time.Time) error {
+	for _, object := range transaction.Puts {
+		if expiryMs := cmp.Or(object.GetEnrollmentToken().GetExpiryMs(), object.GetEnrollmentKey().GetExpiryMs()); expiryMs > 0 {
+			if err := checkSecretLifetime(uint64(max(0, expiryMs-clusterTime.UnixMilli())), clusterTime); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func checkSecretLifetime(ttlMs uint64, clusterTime time.Time) error {
+	if clusterTime.IsZero() {
+		return apierror.New(apierror.NotReady, "the controller does not know cluster time yet")
+	}
+	if limit := uint64(maxEnrollmentTTL.Milliseconds()); ttlMs > limit {
+		return apierror.New(apierror.InvalidArgument, "ttl_ms=%d exceeds the limit of %d", ttlMs, limit)
+	}
+	return nil
 }
 
 func resolveTarget(snapshot *store.Snapshot, request *apiv1.CreateEnrollmentRequest) (*apiv1.Reference, error) {
@@ -183,9 +202,12 @@ func (s *Server) commitEnrollment(ctx context.Context, request *apiv1.EnrollRequ
 		return nil, replaceIndex(err, 0)
 	}
 	transaction := &apiv1.Transaction{Updates: []*apiv1.Update{update}, TimeMs: current.status.ClusterTime.UnixMilli()}
-	result, err := current.snapshot.DryRun(transaction)
+	result, err := current.snapshot.EvaluateEnrollment(transaction)
 	if err != nil {
 		return nil, replaceIndex(err, 0)
+	}
+	if request.RequireRouter && result.Enrolled.Kind != apiv1.Kind_KIND_ROUTER {
+		return nil, apierror.New(apierror.InvalidArgument, "the token is for identity %q, expected a router: create one with --for-router", result.Enrolled.Name)
 	}
 	if name := result.GetEnrolled().GetName(); request.IdToken == "" && request.Name != "" && request.Name != name {
 		return nil, apierror.New(apierror.InvalidArgument, "the token is for %q and cannot enroll name=%.256q: omit the name", name, request.Name)
@@ -197,16 +219,25 @@ func (s *Server) commitEnrollment(ctx context.Context, request *apiv1.EnrollRequ
 	// A block of the subject, or of the token's creator, may not have committed yet.
 	s.Blocks.Synchronize(ctx)
 	if blocked := s.Blocks.ApplyPending(current.snapshot); blocked != current.snapshot {
-		if _, err := blocked.DryRun(transaction); err != nil {
+		if _, err := blocked.EvaluateEnrollment(transaction); err != nil {
 			return nil, replaceIndex(err, 0)
 		}
 	}
-	return s.Commit(ctx, transaction)
+	if len(result.Changes) == 0 {
+		return &apiv1.ApplyResponse{Index: current.snapshot.Index(), Result: result}, nil
+	}
+	applied, err := s.Commit(ctx, transaction)
+	if enrollment := update.GetEnrollStaff(); err == nil && enrollment != nil {
+		s.commitMappedRole(ctx, enrollment.Staff, enrollment.MappedRole)
+		// The log does not see a concurrent block at another provider of the issuer. The new key then gets no certificate.
+		err = s.Blocks.ApplyPending(s.Store.Current()).CheckPersonUnblocked(enrollment.Staff)
+	}
+	return applied, err
 }
 
 func buildEnrollmentUpdate(current state, request *apiv1.EnrollRequest) (*apiv1.Update, error) {
 	if request.IdToken != "" {
-		return current.snapshot.BuildStaffEnrollment(request.IdToken, request.Name, request.PublicKey, current.status.ClusterTime)
+		return current.snapshot.BuildStaffEnrollment(request.OidcProvider, request.IdToken, request.Name, request.PublicKey, current.status.ClusterTime)
 	}
 	secretHash, err := hashSecret(request.Secret)
 	enroll := &apiv1.Enroll{SecretHash: secretHash, PublicKey: request.PublicKey, ExchangeKey: request.ExchangeKey, Name: request.Name}

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -59,7 +60,8 @@ func (s *Server) proposeTransaction(ctx context.Context, requestID string, trans
 	if err != nil {
 		return nil, err
 	}
-	if transaction.ExpectedIndex != 0 {
+	needsPreparation := s.Store.Current().NeedsPreparation(transaction)
+	if transaction.ExpectedIndex != 0 || needsPreparation {
 		index, err := s.Node.ReadIndex(ctx)
 		if err != nil {
 			return nil, err
@@ -68,6 +70,14 @@ func (s *Server) proposeTransaction(ctx context.Context, requestID string, trans
 		if conflict := checkExpectedEpoch(transaction.ExpectedIndex, index); conflict != nil {
 			return decodeWrite(s.Node.RejectWrite(ctx, requestID, contentHash, conflict))
 		}
+	}
+	if needsPreparation {
+		if conflict, isRefused := errors.AsType[*apierror.Error](s.Store.Current().PrepareTransaction(transaction)); isRefused {
+			return decodeWrite(s.Node.RejectWrite(ctx, requestID, contentHash, conflict))
+		}
+		command = store.EncodeValidCommand(transaction)
+	}
+	if transaction.ExpectedIndex != 0 {
 		command = store.SetExpectedIndex(command, s.Store.Current().NormalizeExpectedIndex(transaction.ExpectedIndex))
 	}
 	return decodeWrite(s.Node.Write(ctx, requestID, command, contentHash))
@@ -199,6 +209,9 @@ func (s *Server) Apply(ctx context.Context, request *apiv1.ApplyRequest) (*apiv1
 			return nil, err
 		}
 	}
+	if err := checkSecretLifetimes(request.Transaction, s.readState().status.ClusterTime); err != nil {
+		return nil, err
+	}
 	contentHash, err := hashTransaction(request.Transaction)
 	if err != nil {
 		return nil, err
@@ -215,7 +228,7 @@ func (s *Server) evaluateDryRun(ctx context.Context, request *apiv1.ApplyRequest
 		return nil, conflict.WithIndex(snapshot.Index())
 	}
 	request.Transaction.TimeMs = s.readState().status.ClusterTime.UnixMilli()
-	result, err := snapshot.DryRun(request.Transaction)
+	result, err := snapshot.DryRunPrepared(request.Transaction)
 	if err != nil {
 		// The client would take the index of the simulated write for a committed one.
 		return nil, replaceIndex(err, snapshot.Index())

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"github.com/wirrin-logistics/holdfast/internal/auth/oidc"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
@@ -10,15 +11,41 @@ type subject struct{ provider, name string }
 
 func newSubject(staff *apiv1.Staff) subject { return subject{staff.Provider, staff.Subject} }
 
-// IsSameSubject reports whether two IDs are equal or are staff identities of one person.
-func (s *Snapshot) IsSameSubject(first, second ids.Identity) bool {
+// isSameSubject reports whether two IDs are equal or are staff identities of one provider's subject.
+func (s *Snapshot) isSameSubject(first, second ids.Identity) bool {
 	staff := s.identities.staff.Get(uint32(first))
 	return first == second || staff != nil && staff.EqualVT(s.identities.staff.Get(uint32(second)))
 }
 
-// ListSubjectIdentities returns the identities that a block of id covers, in order
-// of ID: itself and, for staff, the others of its subject.
+// ListSubjectIdentities returns the identities that a block of id covers: itself
+// and, for staff, the others of its subject at every provider of the same issuer.
 func (s *Snapshot) ListSubjectIdentities(id ids.Identity) []Identity {
+	return s.expandIdentity(id, s.listIssuerIdentities)
+}
+
+// IsSameSubject reports whether two IDs are equal or are staff identities of one person.
+func (s *Snapshot) IsSameSubject(first, second ids.Identity) bool {
+	return first == second || s.isSamePerson(s.identities.staff.Get(uint32(first)), s.identities.staff.Get(uint32(second)))
+}
+
+func (s *Snapshot) isSamePerson(first, second *apiv1.Staff) bool {
+	return first != nil && first.Subject == second.GetSubject() && s.identifyPerson(first) == s.identifyPerson(second)
+}
+
+// issuerSubject identifies a person across the providers of one issuer.
+type issuerSubject struct{ issuer, subject string }
+
+func (s *Snapshot) identifyPerson(staff *apiv1.Staff) issuerSubject {
+	return issuerSubject{oidc.GetIssuer(s.OIDCProvider(staff.Provider)), staff.Subject}
+}
+
+// listIssuerIdentities must not decide the outcome of a log entry, because v0.4.0 knows a subject only within its provider.
+func (s *Snapshot) listIssuerIdentities(staff *apiv1.Staff) []Identity {
+	return s.selectStaff(func(candidate *apiv1.Staff) bool { return s.isSamePerson(staff, candidate) })
+}
+
+// expandIdentity returns the identity with id, or the result of listStaff if it is staff.
+func (s *Snapshot) expandIdentity(id ids.Identity, listStaff func(*apiv1.Staff) []Identity) []Identity {
 	identity, found := s.Identity(id)
 	switch {
 	case !found:
@@ -26,12 +53,16 @@ func (s *Snapshot) ListSubjectIdentities(id ids.Identity) []Identity {
 	case identity.Staff == nil:
 		return []Identity{identity}
 	}
-	return s.listStaffIdentities(identity.Staff)
+	return listStaff(identity.Staff)
 }
 
-func (s *Snapshot) listStaffIdentities(staff *apiv1.Staff) (identities []Identity) {
+func (s *Snapshot) listStaffIdentities(staff *apiv1.Staff) []Identity {
+	return s.selectStaff(staff.EqualVT)
+}
+
+func (s *Snapshot) selectStaff(isSelected func(*apiv1.Staff) bool) (identities []Identity) {
 	for id, candidate := range s.identities.staff.Entries() {
-		if candidate.EqualVT(staff) {
+		if isSelected(candidate) {
 			identity, _ := s.identities.findIdentity(id)
 			identities = append(identities, identity)
 		}

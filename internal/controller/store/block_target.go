@@ -38,7 +38,7 @@ func (s *Snapshot) ListNamedIdentities(name string) []Identity {
 	personName := TrimDeviceName(name)
 	for id, staff := range s.identities.staff.Entries() {
 		if TrimDeviceName(s.identities.findName(id)) == personName {
-			return s.listStaffIdentities(staff)
+			return s.listIssuerIdentities(staff)
 		}
 	}
 	return nil

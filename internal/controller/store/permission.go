@@ -89,7 +89,7 @@ func (s *Snapshot) checkActor(transaction *apiv1.Transaction, revision uint32) e
 	}
 	// The actor is not blocked here, so this could only cancel a block that has yet to commit.
 	for _, update := range transaction.Updates {
-		if flag := update.GetSetBlocked(); flag != nil && !flag.Value && s.IsSameSubject(ids.Identity(actor.Id), ids.Identity(s.identities.findID(flag.Name))) {
+		if flag := update.GetSetBlocked(); flag != nil && !flag.Value && s.isSameSubject(ids.Identity(actor.Id), ids.Identity(s.identities.findID(flag.Name))) {
 			return apierror.New(apierror.PermissionDenied, "identity %q cannot unblock itself", s.identities.findName(actor.Id))
 		}
 	}
@@ -137,7 +137,10 @@ func (s *Snapshot) checkSupportTransaction(transaction *apiv1.Transaction) error
 
 // checkSupportTarget covers every identity of a staff subject, because a block does.
 func (s *Snapshot) checkSupportTarget(id uint32) error {
-	identities := s.ListSubjectIdentities(ids.Identity(id))
+	return checkUnprivileged(s.expandIdentity(ids.Identity(id), s.listStaffIdentities))
+}
+
+func checkUnprivileged(identities []Identity) error {
 	index := slices.IndexFunc(identities, func(identity Identity) bool {
 		return identity.Admin || max(identity.Role, identity.MappedRole) != apiv1.Role_ROLE_UNSPECIFIED
 	})

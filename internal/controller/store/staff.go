@@ -15,16 +15,16 @@ import (
 
 // BuildStaffEnrollment verifies an ID token and returns the update that enrolls
 // publicKey for its subject. The identity is named after the provider's name
-// claim, followed by "+" and deviceName if that is not empty.
-func (s *Snapshot) BuildStaffEnrollment(idToken, deviceName string, publicKey []byte, clusterTime time.Time) (*apiv1.Update, error) {
+// claim, followed by "+" and deviceName if that is not empty. An empty providerName selects the first that accepts the token.
+func (s *Snapshot) BuildStaffEnrollment(providerName, idToken, deviceName string, publicKey []byte, clusterTime time.Time) (*apiv1.Update, error) {
 	token, err := oidc.ParseToken(idToken)
 	if err != nil {
 		return nil, newUnauthenticated(err)
 	}
-	err = apierror.New(apierror.Unauthenticated, "no OIDC provider has the ID token's %s", token.DescribeOrigin())
+	err = apierror.New(apierror.Unauthenticated, "no OIDC provider of this enrollment has the ID token's %s", token.DescribeOrigin())
 	// Providers that share an issuer and an audience may differ in their required claims.
 	for provider := range s.OIDCProviders() {
-		if !token.IsFrom(provider) {
+		if !token.IsFrom(provider) || providerName != "" && provider.Name != providerName {
 			continue
 		}
 		user, verifyError := token.Verify(provider, clusterTime)
@@ -38,7 +38,7 @@ func (s *Snapshot) BuildStaffEnrollment(idToken, deviceName string, publicKey []
 
 func buildEnrollStaff(provider *apiv1.OidcProvider, user *oidc.User, deviceName string, publicKey []byte) (*apiv1.Update, error) {
 	// v0.2.0 could commit a provider that is not restricted.
-	if err := cmp.Or(oidc.CheckRestricted(provider), user.OmittedClaim); err != nil {
+	if err := cmp.Or(oidc.CheckRestricted(provider), user.OmittedClaim, user.UnverifiedName); err != nil {
 		return nil, newUnauthenticated(err)
 	}
 	if user.Name == "" {

@@ -75,7 +75,7 @@ func TestStaffEnrollAndLogInWhileTheProviderIsDown(t *testing.T) {
 	}
 
 	buildEnrollment := func(idToken string) *apiv1.Transaction {
-		update, err := f.BuildStaffEnrollment(idToken, "laptop", deriveKey("ada"), now)
+		update, err := f.BuildStaffEnrollment("corp", idToken, "laptop", deriveKey("ada"), now)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -110,7 +110,7 @@ func TestStaffEnrollAndLogInWhileTheProviderIsDown(t *testing.T) {
 	}
 	f.apply(newDelete(apiv1.Kind_KIND_OIDC_PROVIDER, "corp"))
 	f.expectNames(identityKind, "admin host scanner")
-	if _, err := f.BuildStaffEnrollment(member, "", deriveKey("ada"), now); !errors.Is(err, apierror.Unauthenticated) {
+	if _, err := f.BuildStaffEnrollment("", member, "", deriveKey("ada"), now); !errors.Is(err, apierror.Unauthenticated) {
 		t.Errorf("enrollment without a provider: error = %v", err)
 	}
 }

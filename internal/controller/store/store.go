@@ -137,10 +137,15 @@ func EncodeCommand(transaction *apiv1.Transaction) ([]byte, error) {
 	if err := cmp.Or(Validate(transaction), validateProviders(transaction), validateAddressSyntax(transaction.Puts)); err != nil {
 		return nil, err
 	}
+	return EncodeValidCommand(transaction), nil
+}
+
+// EncodeValidCommand is EncodeCommand for a transaction that it has accepted before PrepareTransaction.
+func EncodeValidCommand(transaction *apiv1.Transaction) []byte {
 	// Concatenated messages merge, so this sets the revision without modifying transaction.
 	revision := &apiv1.Transaction{Revision: currentRevision}
 	command := append(make([]byte, 0, 1+transaction.SizeVT()+revision.SizeVT()), commandFormat)
-	return appendMessage(appendMessage(command, transaction, transaction.SizeVT()), revision, revision.SizeVT()), nil
+	return appendMessage(appendMessage(command, transaction, transaction.SizeVT()), revision, revision.SizeVT())
 }
 
 // DecodeResult decodes the output of Apply.

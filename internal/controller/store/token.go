@@ -58,13 +58,27 @@ func (e *edit) checkTokenAuthority(token *apiv1.EnrollmentToken, targetKey []byt
 		}
 		return nil
 	}
-	permission := e.ResolvePermission(token.Creator)
-	maySupport := permission == PermissionSupport && token.TargetKind == apiv1.Kind_KIND_IDENTITY && e.checkSupportTarget(token.TargetId) == nil
-	if permission < PermissionAdminister && !maySupport {
-		return apierror.New(apierror.Unauthenticated, "the enrollment token is void: its creator, identity id=%d, may no longer enroll %q", token.Creator.Id, token.Target)
+	if err := e.checkTokenCreator(token, e.ResolvePermission(token.Creator)); err != nil {
+		return err
 	}
 	if !slices.Equal(token.TargetKey, targetKey) {
 		return apierror.New(apierror.Unauthenticated, "the enrollment token is void: %q got another key after the token was created", token.Target)
+	}
+	return nil
+}
+
+// checkTokenCreator requires that a creator with permission could create token in this state.
+func (s *Snapshot) checkTokenCreator(token *apiv1.EnrollmentToken, permission Permission) error {
+	maySupport := permission == PermissionSupport && token.TargetKind == apiv1.Kind_KIND_IDENTITY && s.checkSupportTarget(token.TargetId) == nil
+	if permission < PermissionAdminister && !maySupport {
+		return apierror.New(apierror.Unauthenticated, "the enrollment token is void: its creator, identity id=%d, may no longer enroll %q", token.Creator.Id, token.Target)
+	}
+	return nil
+}
+
+func (s *Snapshot) checkKeyCreator(key *apiv1.EnrollmentKey) error {
+	if key.GetCreator() != nil && s.ResolvePermission(key.Creator) < PermissionAdminister {
+		return apierror.New(apierror.Unauthenticated, "enrollment key %q is void: its creator, identity id=%d, is no longer an admin with the same key", key.Name, key.Creator.Id)
 	}
 	return nil
 }

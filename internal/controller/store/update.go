@@ -104,11 +104,11 @@ func (e *edit) redeemKey(key *apiv1.EnrollmentKey, request *apiv1.Enroll) (err e
 	}
 	identity := e.identities.findMessage(e.identities.findID(request.Name))
 	isInScope := identity != nil && !identity.GetAdmin() && identity.Role == nil && identity.Staff == nil && policy.ContainsAll(identity.Attributes, key.Attributes)
-	switch {
+	switch creatorError := e.checkKeyCreator(key); {
 	case isInScope && slices.Equal(identity.PublicKey, request.PublicKey):
 		return e.enrollIdentity(identity, request.PublicKey)
-	case key.Creator != nil && e.ResolvePermission(key.Creator) < PermissionAdminister:
-		return apierror.New(apierror.Unauthenticated, "enrollment key %q is void: its creator, identity id=%d, is no longer an admin with the same key", key.Name, key.Creator.Id)
+	case creatorError != nil:
+		return creatorError
 	case key.MaxUses != 0 && key.UseCount >= key.MaxUses:
 		return apierror.New(apierror.Unauthenticated, "enrollment key %q reached max_uses=%d", key.Name, key.MaxUses)
 	case key.ClaimExisting && (!isInScope || len(identity.PublicKey) > 0):
@@ -134,7 +134,7 @@ func (e *edit) enrollStaff(request *apiv1.EnrollStaff) error {
 		return err
 	}
 	if blocked, found := e.findBlockedIdentity(request.Staff); found && e.revision >= revisionTrackedAuthority {
-		return apierror.New(apierror.PermissionDenied, "identity %q of the same subject is blocked", blocked.Name)
+		return newSubjectBlocked(blocked.Name)
 	}
 	identity := e.identities.findMessage(e.identities.findID(request.Name))
 	switch {

@@ -1,0 +1,144 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store/persistent"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+// NeedsPreparation reports whether PrepareTransaction may refuse or modify transaction.
+func (s *Snapshot) NeedsPreparation(transaction *apiv1.Transaction) bool {
+	isPreparedPut := func(object *apiv1.Object) bool {
+		if identity := object.GetIdentity(); identity != nil {
+			return hasRole(identity) || identity.Blocked != nil || identity.Staff != nil
+		}
+		return object.GetEnrollmentToken() != nil || object.GetEnrollmentKey() != nil
+	}
+	isBlock := func(update *apiv1.Update) bool { return update.GetSetBlocked() != nil }
+	isPreparedDelete := func(reference *apiv1.Reference) bool {
+		return slices.Contains([]apiv1.Kind{apiv1.Kind_KIND_IDENTITY, apiv1.Kind_KIND_OIDC_PROVIDER, apiv1.Kind_KIND_TERMINATOR}, reference.GetKind())
+	}
+	return transaction.Prune || slices.ContainsFunc(transaction.Deletes, isPreparedDelete) || slices.ContainsFunc(transaction.Puts, isPreparedPut) ||
+		slices.ContainsFunc(transaction.Updates, isBlock) && s.hasSharedIssuer()
+}
+
+// PrepareTransaction refuses or modifies a valid transaction before it enters the log. s must be current.
+// Apply lacks these rules, because it must give each command the outcome that a v0.4.0 member gives it.
+func (s *Snapshot) PrepareTransaction(transaction *apiv1.Transaction) error {
+	s.resolveTerminatorKinds(transaction.Deletes)
+	// e is the state that the puts will find.
+	e := &edit{Snapshot: s.advance(s.index), owner: persistent.NewOwner(), base: s, transaction: transaction, result: &apiv1.TransactionResult{}}
+	if isRefusedByApply := cmp.Or(s.checkActor(transaction, currentRevision), e.applyDeletes()) != nil; isRefusedByApply {
+		return nil
+	}
+	hasHelpdesk := sync.OnceValue(s.hasHelpdesk)
+	for _, object := range transaction.Puts {
+		err := e.checkSecretUnused(object)
+		if identity := object.GetIdentity(); identity != nil {
+			e.keepClaimedAttributes(identity)
+			err = cmp.Or(e.checkNotOrphaned(identity), e.checkPromotion(identity, hasHelpdesk))
+		}
+		if err != nil {
+			return locateObjectError(err, object)
+		}
+	}
+	e.extendBlocksToIssuers()
+	return e.checkBlocksRemain()
+}
+
+// DryRunPrepared is DryRun after PrepareTransaction.
+func (s *Snapshot) DryRunPrepared(transaction *apiv1.Transaction) (*apiv1.TransactionResult, error) {
+	if s.NeedsPreparation(transaction) && Validate(transaction) == nil {
+		if err := s.PrepareTransaction(transaction); err != nil {
+			return nil, err
+		}
+	}
+	return s.DryRun(transaction)
+}
+
+// resolveTerminatorKinds lets a delete of a terminator name a host's terminator too.
+func (s *Snapshot) resolveTerminatorKinds(references []*apiv1.Reference) {
+	for _, reference := range references {
+		if reference.Kind == apiv1.Kind_KIND_TERMINATOR && s.terminators.findID(reference.Name) == 0 && s.records.findID(reference.Name) != 0 {
+			reference.Kind = apiv1.Kind_KIND_TERMINATOR_RECORD
+		}
+	}
+}
+
+// checkSecretUnused keeps an enrollment token from replacing another, or from hiding an enrollment key.
+func (s *Snapshot) checkSecretUnused(object *apiv1.Object) error {
+	token, key := object.GetEnrollmentToken(), object.GetEnrollmentKey()
+	isUsed := token != nil && (s.EnrollmentToken(token.SecretHash) != nil || s.EnrollmentKey(token.SecretHash) != nil) ||
+		key != nil && s.EnrollmentToken(key.SecretHash) != nil
+	if isUsed {
+		return apierror.New(apierror.Conflict, "secret_hash belongs to an existing enrollment token or key")
+	}
+	return nil
+}
+
+// keepClaimedAttributes completes the exported form of an identity whose attributes came from an ID token.
+func (s *Snapshot) keepClaimedAttributes(identity *apiv1.Identity) {
+	if !identity.SelfEnrolled || identity.Staff == nil || len(identity.Attributes) > 0 {
+		return
+	}
+	if stored, _ := s.IdentityByName(identity.Name); stored.SelfEnrolled && stored.Staff != nil {
+		// After a concurrent deletion the ID fails the put, which would otherwise make the attributes permanent.
+		identity.Id, identity.Attributes = cmp.Or(identity.Id, uint32(stored.ID)), slices.Clone(stored.Attributes)
+	}
+}
+
+// checkNotOrphaned refuses a put of an identity that the deletion of its provider would replace with a new one.
+func (e *edit) checkNotOrphaned(identity *apiv1.Identity) error {
+	if len(e.deleted[apiv1.Kind_KIND_OIDC_PROVIDER]) == 0 {
+		return nil
+	}
+	if stored, _ := e.base.IdentityByName(identity.Name); stored.Staff != nil && e.OIDCProvider(stored.Staff.Provider) == nil {
+		return apierror.New(apierror.Conflict, "it belongs to OIDC provider %q, which the transaction deletes with its identities; keep that provider, or delete it first", stored.Staff.Provider)
+	}
+	return nil
+}
+
+func hasRole(identity *apiv1.Identity) bool {
+	return identity.GetAdmin() || identity.GetRole() != apiv1.Role_ROLE_UNSPECIFIED
+}
+
+// checkPromotion refuses a first role for an identity whose key a helpdesk may hold. A staff identity's key is useless without its ID token.
+func (e *edit) checkPromotion(identity *apiv1.Identity, hasHelpdesk func() bool) error {
+	if !hasRole(identity) || len(identity.PublicKey) > 0 || identity.Staff != nil {
+		return nil
+	}
+	stored := e.identities.findMessage(e.identities.findID(identity.Name))
+	if stored == nil || hasRole(stored) || stored.Staff != nil || stored.SelfEnrolled {
+		return nil
+	}
+	token := e.tokens.rows.Get(e.identityTokens.Get(stored.Id))
+	creator, _ := e.base.identities.findIdentity(token.GetCreator().GetId())
+	if token != nil && !creator.Admin && e.transaction.ExpectedIndex == 0 {
+		// The helpdesk could redeem its token between this check and the write.
+		e.transaction.ExpectedIndex = e.index
+	}
+	// An expired token is deleted, so the origin of an older key is unknown.
+	isOriginKnown := slices.Equal(token.GetRedeemedKey(), stored.PublicKey)
+	if len(stored.PublicKey) == 0 || isOriginKnown && creator.Admin || !isOriginKnown && !hasHelpdesk() {
+		return nil
+	}
+	return apierror.New(apierror.Conflict, "a helpdesk may have enrolled it and hold its key; before it gets a role, enroll it again with an admin's token, or give its public_key")
+}
+
+func (s *Snapshot) hasHelpdesk() bool {
+	for provider := range s.OIDCProviders() {
+		if slices.ContainsFunc(provider.Mappings, func(mapping *apiv1.ClaimMapping) bool { return mapping.Role == apiv1.Role_ROLE_HELPDESK }) {
+			return true
+		}
+	}
+	for id := range s.identities.allIDs() {
+		if _, row := s.identities.findRow(id); row.readRole(roleShift) == apiv1.Role_ROLE_HELPDESK {
+			return true
+		}
+	}
+	return false
+}

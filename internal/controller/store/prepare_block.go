@@ -1,0 +1,107 @@
+package store
+
+import (
+	"cmp"
+
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/auth/oidc"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+func (s *Snapshot) hasSharedIssuer() bool {
+	isSeen := map[string]bool{}
+	for provider := range s.OIDCProviders() {
+		isSeen[oidc.GetIssuer(provider)] = true
+	}
+	return len(isSeen) < s.providers.size()
+}
+
+// listFinalIssuers returns the issuer of each provider that exists after the transaction, by name.
+func (e *edit) listFinalIssuers() map[string]string {
+	issuers := map[string]string{}
+	for provider := range e.OIDCProviders() {
+		issuers[provider.Name] = oidc.GetIssuer(provider)
+	}
+	for _, object := range e.transaction.Puts {
+		if provider := object.GetOidcProvider(); provider != nil {
+			issuers[provider.Name] = oidc.GetIssuer(provider)
+		}
+	}
+	return issuers
+}
+
+// collectBlockFlags returns what the transaction says of each person's block. A block overrides an unblock.
+func (e *edit) collectBlockFlags(issuers map[string]string) map[issuerSubject]*apiv1.SetFlag {
+	flags := map[issuerSubject]*apiv1.SetFlag{}
+	addFlag := func(staff *apiv1.Staff, flag *apiv1.SetFlag) {
+		if person := (issuerSubject{issuers[staff.GetProvider()], staff.GetSubject()}); staff != nil && !flags[person].GetValue() {
+			flags[person] = flag
+		}
+	}
+	for _, object := range e.transaction.Puts {
+		if identity := object.GetIdentity(); identity != nil && identity.Blocked != nil {
+			if stored, _ := e.base.IdentityByName(identity.Name); stored.Blocked || *identity.Blocked {
+				addFlag(cmp.Or(identity.Staff, stored.Staff), &apiv1.SetFlag{Name: identity.Name, Value: *identity.Blocked})
+			}
+		}
+	}
+	for _, update := range e.transaction.Updates {
+		flag := update.GetSetBlocked()
+		stored, _ := e.IdentityByName(flag.GetName())
+		addFlag(stored.Staff, flag)
+	}
+	return flags
+}
+
+// listBlockedPersons returns the name of one blocked identity for each blocked person.
+func (s *Snapshot) listBlockedPersons() map[issuerSubject]string {
+	names := map[issuerSubject]string{}
+	for id, staff := range s.identities.staff.Entries() {
+		if _, row := s.identities.findRow(id); row.has(flagBlocked) {
+			names[s.identifyPerson(staff)] = s.identities.findName(id)
+		}
+	}
+	return names
+}
+
+// extendBlocksToIssuers adds the updates that give a person the same block at every provider of an issuer.
+func (e *edit) extendBlocksToIssuers() {
+	issuers := e.listFinalIssuers()
+	if len(issuers) < 2 {
+		return
+	}
+	flags, blockedNames := e.collectBlockFlags(issuers), e.listBlockedPersons()
+	addUpdate := func(flag *apiv1.SetFlag) {
+		e.transaction.Updates = append(e.transaction.Updates, &apiv1.Update{Body: &apiv1.Update_SetBlocked{SetBlocked: flag}})
+	}
+	for id, staff := range e.identities.staff.Entries() {
+		if flag := flags[e.identifyPerson(staff)]; flag != nil && !staff.EqualVT(e.identities.staff.Get(e.identities.findID(flag.Name))) {
+			addUpdate(&apiv1.SetFlag{Name: e.identities.findName(id), Value: flag.Value, DecidedMs: flag.DecidedMs})
+		}
+	}
+	for _, object := range e.transaction.Puts {
+		if identity := object.GetIdentity(); identity.GetStaff() != nil && e.identities.findID(identity.Name) == 0 {
+			person := issuerSubject{issuers[identity.Staff.Provider], identity.Staff.Subject}
+			if flag := flags[person]; flag.GetValue() || flag == nil && blockedNames[person] != "" {
+				identity.Blocked = new(true)
+			}
+		}
+	}
+}
+
+// checkBlocksRemain refuses to delete the last identity of a blocked person who could then enroll again.
+func (e *edit) checkBlocksRemain() error {
+	if len(e.deleted[apiv1.Kind_KIND_IDENTITY]) == 0 {
+		return nil
+	}
+	issuers, remainingNames := e.listFinalIssuers(), e.listBlockedPersons()
+	flags := e.collectBlockFlags(issuers)
+	for person, name := range e.base.listBlockedPersons() {
+		for _, issuer := range issuers {
+			if issuer == person.issuer && remainingNames[person] == "" && flags[person] == nil {
+				return apierror.New(apierror.Conflict, "deleting identity %q would let its blocked subject enroll again; keep it, or disable the account at the provider and unblock it first", name)
+			}
+		}
+	}
+	return nil
+}

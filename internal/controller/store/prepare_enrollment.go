@@ -1,0 +1,68 @@
+package store
+
+import (
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+// EvaluateEnrollment is DryRun for a transaction whose first update is an enrollment. Like
+// PrepareTransaction, it adds the rules that Apply lacks in order to agree with v0.4.0.
+func (s *Snapshot) EvaluateEnrollment(transaction *apiv1.Transaction) (*apiv1.TransactionResult, error) {
+	result, err := s.DryRun(transaction)
+	if err != nil {
+		return nil, err
+	}
+	update := transaction.Updates[0]
+	if request := update.GetEnroll(); request != nil {
+		return result, s.checkSecretAuthority(request.SecretHash, len(result.Changes) > 0)
+	}
+	return result, s.CheckPersonUnblocked(update.GetEnrollStaff().GetStaff())
+}
+
+// checkSecretAuthority judges a redemption that Apply accepts. A retry needs the creator's authority too, and may change nothing.
+func (s *Snapshot) checkSecretAuthority(secretHash []byte, hasChanges bool) error {
+	token := s.EnrollmentToken(secretHash)
+	switch {
+	case token == nil:
+		return s.checkKeyCreator(s.EnrollmentKey(secretHash))
+	case len(token.RedeemedKey) > 0 && hasChanges:
+		return apierror.New(apierror.Unauthenticated, "the enrollment token was already used")
+	case token.Creator == nil, token.TargetKind == apiv1.Kind_KIND_IDENTITY && token.TargetId == token.Creator.Id:
+		// The first use of an admin's token for itself has replaced the creator's key.
+		return nil
+	}
+	return s.checkTokenCreator(token, s.resolveCreatorPermission(token.Creator))
+}
+
+// resolveCreatorPermission limits the claim that was stored with a secret by the role of the creator's latest ID token.
+func (s *Snapshot) resolveCreatorPermission(creator *apiv1.Actor) Permission {
+	permission := s.ResolvePermission(creator)
+	if identity, _ := s.identities.findIdentity(creator.Id); !identity.Admin {
+		return min(permission, rolePermissions[max(identity.Role, identity.MappedRole)])
+	}
+	return permission
+}
+
+// CheckPersonUnblocked refuses a subject that is blocked at any provider of its issuer.
+func (s *Snapshot) CheckPersonUnblocked(staff *apiv1.Staff) error {
+	for _, identity := range s.listIssuerIdentities(staff) {
+		if identity.Blocked {
+			return newSubjectBlocked(identity.Name)
+		}
+	}
+	return nil
+}
+
+func newSubjectBlocked(name string) error {
+	return apierror.New(apierror.PermissionDenied, "identity %q of the same subject is blocked", name)
+}
+
+// BuildMappedRoleUpdates returns the updates that record role for each identity of a subject.
+func (s *Snapshot) BuildMappedRoleUpdates(staff *apiv1.Staff, role apiv1.Role) (updates []*apiv1.Update) {
+	for _, identity := range s.listStaffIdentities(staff) {
+		if identity.MappedRole != role {
+			updates = append(updates, &apiv1.Update{Body: &apiv1.Update_SetMappedRole{SetMappedRole: &apiv1.SetMappedRole{IdentityId: uint32(identity.ID), Role: role}}})
+		}
+	}
+	return updates
+}

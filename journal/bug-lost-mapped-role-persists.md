@@ -1,0 +1,11 @@
+# A lost OIDC role kept its effects
+
+**Found by** a model testing access control. A demoted helpdesk's token still replaced a device's key, and no helpdesk could block a former one.
+
+**Cause.** A token was judged by the claim stored with it. The role was recorded only for an allowed call, and only for the calling device.
+
+**Fix.** Every admin API call or enrollment with a valid ID token records the role for all identities of the subject, and that role limits the tokens. The check runs after a ReadIndex and not in the log, whose outcomes must equal v0.4.0's.
+
+**Test.** `TestLostMappedRoleVoidsTokensAndProtection`.
+
+**Cost.** One write when a role changes. A login cannot write, so it records nothing.
