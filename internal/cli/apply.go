@@ -9,6 +9,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/cli/output"
+	"github.com/wirrin-logistics/holdfast/internal/config/manifest"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -49,8 +50,15 @@ func (a *application) printWriteReport(report writeReport) error {
 	})
 }
 
-func (a *application) applyAndPrint(ctx context.Context, api *apiclient.Client, request *apiv1.ApplyRequest) error {
+// sendTransaction is api.Apply with short sources.
+func sendTransaction(ctx context.Context, api *apiclient.Client, request *apiv1.ApplyRequest) (*apiv1.ApplyResponse, error) {
+	aliases := manifest.ShortenSources(request.Transaction)
 	response, err := api.Apply(ctx, request)
+	return response, aliases.ExpandError(err)
+}
+
+func (a *application) applyAndPrint(ctx context.Context, api *apiclient.Client, request *apiv1.ApplyRequest) error {
+	response, err := sendTransaction(ctx, api, request)
 	if err != nil {
 		return err
 	}
@@ -102,13 +110,6 @@ func (a *application) newDeleteCommand() *cobra.Command {
 				return newUsageError("%s are runtime state and cannot be deleted", kind.plural)
 			}
 			reference := &apiv1.Reference{Kind: kind.stored, Name: arguments[1]}
-			// `get terminators` lists both kinds, so either name is accepted here.
-			if reference.Kind == apiv1.Kind_KIND_TERMINATOR {
-				records := &apiv1.ListRequest{Kinds: []apiv1.Kind{apiv1.Kind_KIND_TERMINATOR_RECORD}, Name: reference.Name}
-				if _, err := api.List(ctx, records); err == nil {
-					reference.Kind = apiv1.Kind_KIND_TERMINATOR_RECORD
-				}
-			}
 			request.Transaction = &apiv1.Transaction{Deletes: []*apiv1.Reference{reference}}
 			return a.applyAndPrint(ctx, api, &request)
 		}),

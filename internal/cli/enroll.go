@@ -15,6 +15,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/atomicfile"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/cli/output"
+	"github.com/wirrin-logistics/holdfast/internal/config/manifest"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -39,6 +40,9 @@ func (a *application) newEnrollmentCreateCommand() *cobra.Command {
 			}
 			if key.Name == "" && (len(key.Attributes) > 0 || key.MaxUses > 0 || key.ClaimExisting) {
 				return newUsageError("--attribute, --max-uses and --claim-existing require --key")
+			}
+			if err := manifest.CheckPunctuation("--attribute", strings.Join(key.Attributes, ",")); err != nil {
+				return asUsageError(err)
 			}
 			request := &apiv1.CreateEnrollmentRequest{TtlMs: uint64(ttl.Milliseconds())}
 			switch {

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/cli/output"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
@@ -78,6 +79,9 @@ func (a *application) newGetCommand() *cobra.Command {
 			result, err := kind.list(ctx, api, request)
 			if err != nil {
 				return err
+			}
+			if request.Name != "" && request.router == "" && len(result.Items) == 0 {
+				return apierror.New(apierror.NotFound, "%s %.256q does not exist", kind.singular, request.Name).WithIndex(result.Index)
 			}
 			return a.printListing(result, kind.header)
 		}),

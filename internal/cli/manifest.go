@@ -26,7 +26,7 @@ func (a *application) newDiffCommand() *cobra.Command {
 				return err
 			}
 			transaction.Prune = prune
-			response, err := api.Apply(ctx, &apiv1.ApplyRequest{Transaction: transaction, DryRun: true})
+			response, err := sendTransaction(ctx, api, &apiv1.ApplyRequest{Transaction: transaction, DryRun: true})
 			if err != nil {
 				return err
 			}

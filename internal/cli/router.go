@@ -83,7 +83,7 @@ func (a *application) newRouterInitCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			enrollment := apiclient.Enrollment{Token: token, IdentityFile: credentialsFile}
+			enrollment := apiclient.Enrollment{Token: token, IdentityFile: credentialsFile, RequireRouter: true}
 			if wouldLoseKey(enrollment) {
 				return newUsageError("%s already exists and will not be overwritten", credentialsFile)
 			}
