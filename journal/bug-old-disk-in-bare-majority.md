@@ -2,7 +2,7 @@
 
 **Found by.** A model that compared the documented limits with the promises. The simulation skipped these cases.
 
-**Symptom.** A member returned with a copy of its disk, while the other holders of a write were down. It voted, and the write was lost, if a witness had lost contact within a second of the copy, or if the copy had never been started.
+**Symptom.** A member returned with a copy of its disk, while the other holders of a write were down. It voted, and the write was lost, if a witness had lost contact within a second of the copy, or if the copy had never been started. The first case was also shown with three real controllers.
 
 **Cause.** A witness that had heard the disk's last second could vouch for it, and a disk that had never run vouched for itself. Neither can know what the member did while that witness was cut off.
 
@@ -14,7 +14,7 @@
 - A copy of a cluster of one, whose later members and routers cannot reach it. It holds exactly what a restart before the growth would have left. A restored directory that had never been started is the same case.
 
 **Tests.** `TestOldDiskInABareMajorityLosesNoWrite`, `TestSeeds`. `TestSurvivorsRestartWithoutTheExcludedControllers` covers the restart after a recovery.
-Four tests had expected a restarted bare majority to resume by itself. They now run `trust-disk`.
+Four tests, and an episode of `TestPromises`, had expected a restarted bare majority to resume by itself. They now run `trust-disk`.
 
 **Cost.** Availability. With two of five controllers down, or one of three, a restart of another stops writes until one returns or the operator runs `cluster trust-disk`. Logins stop 10 minutes later, as in any loss of quorum.
 A new cluster needs four of five controllers, or all three, for its first write. The same wait applies to a sole voter that restarts beside controllers that have not joined yet.

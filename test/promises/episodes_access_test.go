@@ -114,6 +114,14 @@ func (j *injector) runPendingBlock() {
 	returning := slices.DeleteFunc(slices.Clone(j.Controllers), func(n *node) bool { return slices.Contains(survivors, n) })
 	j.restoreNodes(diskIntact, returning...)
 	j.expectWithin(checkBlocks, "the block of "+target.Name()+" commits without its holders", 15*time.Second, func() error {
+		// A bare majority votes only once the operator has vouched for its restarted members.
+		if len(returning) == len(j.Controllers)/2+1 {
+			for _, n := range returning {
+				if _, err := runHoldfast("", "cluster", "trust-disk", "--data-dir", n.DataDirectory); err != nil {
+					return err
+				}
+			}
+		}
 		return j.checkBlocked(returning[0], target.Name(), true)
 	})
 	time.Sleep(time.Second)
