@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"strings"
 	"time"
 
@@ -17,6 +18,7 @@ func (a *application) newStatusCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "status", Short: "Show members, failure tolerance and the time left until logins stop", Args: cobra.NoArgs,
 		RunE: a.withClient(func(ctx context.Context, api *apiclient.Client, _ []string) error {
+			seenIndex := api.Index()
 			verdicts := make(chan *apiv1.Verdict, 1)
 			go func() {
 				// This read ends with the lease, and the status then says so.
@@ -29,6 +31,12 @@ func (a *application) newStatusCommand() *cobra.Command {
 			}
 			defer a.refreshControllers(ctx, api)
 			status.Network = <-verdicts
+			// The status must work when every reachable controller is behind. Each member's row has its own index.
+			if status.Index < seenIndex {
+				status.Warnings = append(status.Warnings, fmt.Sprintf("controller %s is at index=%d, behind index=%d, which this identity file has seen", status.Controller, status.Index, seenIndex))
+				status.Index = seenIndex
+			}
+			api.ObserveIndex(status.Index)
 			return a.writeResult(output.Object{status}, func(text *output.Text) { writeStatus(text, status) })
 		}),
 	}

@@ -179,3 +179,13 @@ func TestRotatedProviderKeyIsReported(t *testing.T) {
 	must(staff.Login(ctx, idToken))
 	expectReport(0)
 }
+
+func TestControllerWithoutQuorumDeniesNoWrite(t *testing.T) {
+	c := startCluster(t, 3)
+	credentials := c.enroll(&apiv1.Identity{Name: "ops"})
+	c.waitForReplication()
+	c.loseQuorum(0, 1)
+	// The majority may have made the identity an admin since.
+	_, err := c.connect(credentials, 2).Apply(t.Context(), &apiv1.ApplyRequest{Transaction: store.Put(&apiv1.Service{Name: "x"})})
+	requireCode(t, "write", err, apierror.NoQuorum)
+}

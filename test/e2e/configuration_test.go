@@ -93,7 +93,7 @@ func TestStaleControllerRefusesClientThatHasSeenMore(t *testing.T) {
 	stale, majority := c.Controllers[4], c.Controllers[:4]
 	stale.Kill()
 	c.waitForQuorum(majority...)
-	c.createService("newer").requireExit(0)
+	writeIndex := decodeOutput[writeDocument](c.createService("newer")).Index
 	killNodes(majority...)
 	c.startNodes(stale)
 	waitUntil(t, convergenceTimeout, "the stale controller refuses the read", func() error {
@@ -103,6 +103,9 @@ func TestStaleControllerRefusesClientThatHasSeenMore(t *testing.T) {
 		}
 		return result.checkExit(exitStaleReplica)
 	})
+	if index := decodeOutput[writeDocument](c.runAsAdmin("cluster", "status")).Index; index < writeIndex {
+		t.Errorf("cluster status has index=%d after a write at index=%d", index, writeIndex)
+	}
 }
 
 func TestImportValidatesFirstAndResumes(t *testing.T) {

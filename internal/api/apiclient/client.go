@@ -10,11 +10,12 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
+	"slices"
 	"sync/atomic"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/api/apicodec"
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
@@ -138,10 +139,26 @@ type indexed[Response any] interface {
 // callIndexed is callWithFailover, and raises the client's index to that of the answer.
 func callIndexed[Response any, Pointer indexed[Response]](ctx context.Context, c *Client, policy retryPolicy, attempt attemptFunc[Response]) (*Response, error) {
 	response, err := callWithFailover(ctx, c.pool, policy, attempt)
-	if err == nil {
-		c.ObserveIndex(Pointer(response).GetIndex())
-	} else if apicodec.IsCommittedOutcome(err) {
-		c.ObserveIndex(decodeAnswer(err).Index)
+	isDenial := errors.Is(err, apierror.PermissionDenied) || errors.Is(err, apierror.Unauthenticated)
+	if isDenial && policy == readPolicy && getOutcomeIndex(err) != 0 && len(c.pool.listEndpoints()) > 1 {
+		// The controller may be behind the grant.
+		if responses, _ := gatherIndexed[Response, Pointer](ctx, c, policy, attempt); len(responses) > 0 && Pointer(responses[0]).GetIndex() > getOutcomeIndex(err) {
+			response, err = responses[0], nil
+		}
 	}
+	c.ObserveIndex(max(Pointer(response).GetIndex(), getOutcomeIndex(err)))
 	return response, err
+}
+
+// gatherIndexed is gatherResponses with the greatest index first. An error from a still greater index, such as NOT_FOUND, overrides them all.
+func gatherIndexed[Response any, Pointer indexed[Response]](ctx context.Context, c *Client, policy retryPolicy, attempt attemptFunc[Response]) ([]*Response, error) {
+	responses, failures := gatherOutcomes(ctx, c.pool, policy, attempt)
+	slices.SortStableFunc(responses, func(a, b *Response) int { return cmp.Compare(Pointer(b).GetIndex(), Pointer(a).GetIndex()) })
+	if len(failures) > 0 {
+		if err := selectFailure(failures); len(responses) == 0 || getOutcomeIndex(err) > Pointer(responses[0]).GetIndex() {
+			c.ObserveIndex(getOutcomeIndex(err))
+			return nil, err
+		}
+	}
+	return responses, nil
 }

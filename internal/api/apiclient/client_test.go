@@ -35,10 +35,15 @@ type fakeController struct {
 	apiv1connect.UnimplementedConfigServiceHandler
 	apiv1connect.UnimplementedRuntimeServiceHandler
 	apiv1connect.UnimplementedClusterServiceHandler
-	address  string
-	server   *http.Server
-	circuits []*apiv1.CircuitStatus
-	status   apiv1.ClusterStatus
+	address     string
+	server      *http.Server
+	circuits    []*apiv1.CircuitStatus
+	status      apiv1.ClusterStatus
+	routers     []*apiv1.RouterStatus
+	explanation *apiv1.ExplainResponse
+	// devices holds the identities at each index.
+	devices    map[uint64][]*apiv1.DeviceStatus
+	leaseAgeMs atomic.Pointer[string]
 	// silent discards all output and keeps connections open.
 	silent atomic.Bool
 	// withholdsProbes leaves every probe unanswered.
@@ -109,7 +114,14 @@ func (f *fakeController) Apply(_ context.Context, request *apiv1.ApplyRequest) (
 
 func (f *fakeController) List(_ context.Context, request *apiv1.ListRequest) (*apiv1.ListResponse, error) {
 	index, err := f.handleRequest("", request.MinIndex)
-	return &apiv1.ListResponse{Index: index}, err
+	if f.devices != nil && index < request.MinIndex {
+		return nil, apicodec.EncodeError(apierror.StaleReplica)
+	}
+	response := &apiv1.ListResponse{Index: index}
+	for _, device := range f.devices[index] {
+		response.Objects = append(response.Objects, &apiv1.Object{Body: &apiv1.Object_Identity{Identity: &apiv1.Identity{Name: device.Name}}})
+	}
+	return response, err
 }
 
 func (f *fakeController) ListCircuits(context.Context, *apiv1.ListRuntimeRequest) (*apiv1.ListCircuitsResponse, error) {
@@ -128,6 +140,9 @@ func startFakes(t *testing.T, count int) ([]*fakeController, string) {
 		mux.HandleFunc("/healthz", func(writer http.ResponseWriter, request *http.Request) {
 			if lostAt := fake.quorumLostAt.Load(); lostAt != nil {
 				writer.Header().Set(apicodec.QuorumAgeHeader, strconv.FormatInt(time.Since(*lostAt).Milliseconds(), 10))
+			}
+			if ageMs := fake.leaseAgeMs.Load(); ageMs != nil {
+				writer.Header().Set("Holdfast-Lease-Age-Ms", *ageMs)
 			}
 			if fake.withholdsProbes.Load() {
 				<-request.Context().Done()

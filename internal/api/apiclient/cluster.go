@@ -38,6 +38,12 @@ func (c *Client) GetStatus(ctx context.Context) (*apiv1.ClusterStatus, error) {
 		return cmp.Or(cmp.Compare(a.ClusterEpoch, b.ClusterEpoch), cmp.Compare(rankView(a), rankView(b)),
 			cmp.Compare(a.Index, b.Index), cmp.Compare(a.Lease.GetLoginsStopInMs(), b.Lease.GetLoginsStopInMs()))
 	})
+	// A member that has only lost its link to the leader needs no replacement.
+	for _, view := range views {
+		if view.Quorum && view.ClusterEpoch == best.ClusterEpoch && len(view.Members) == len(best.Members) && countMatches(view.Members, (*apiv1.MemberStatus).GetReachable) == len(view.Members) {
+			best.NextStep = view.NextStep
+		}
+	}
 	for _, view := range views {
 		own, member := findMember(view, view.Controller), findMember(best, view.Controller)
 		if own != nil && member != nil && own.Id == member.Id {
@@ -84,7 +90,7 @@ func findMember(view *apiv1.ClusterStatus, name string) *apiv1.MemberStatus {
 
 // TransferLeader returns once the controller named target leads.
 func (c *Client) TransferLeader(ctx context.Context, target string) (*apiv1.TransferLeaderResponse, error) {
-	return callWithFailover(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.TransferLeaderResponse, error) {
+	return callWithFailover(ctx, c.pool, retryPolicy{needsQuorum: true}, func(ctx context.Context, e *endpoint) (*apiv1.TransferLeaderResponse, error) {
 		return e.cluster.TransferLeader(ctx, &apiv1.TransferLeaderRequest{Target: target})
 	})
 }
@@ -105,7 +111,7 @@ func (c *Client) WaitForRemoval(ctx context.Context, name string, index uint64) 
 
 // StepTime moves cluster time forward to the controllers' wall clocks, which this machine's must confirm.
 func (c *Client) StepTime(ctx context.Context, dryRun bool) (*apiv1.StepTimeResponse, error) {
-	return callWithFailover(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.StepTimeResponse, error) {
+	return callWithFailover(ctx, c.pool, retryPolicy{hasEffect: !dryRun, needsQuorum: true}, func(ctx context.Context, e *endpoint) (*apiv1.StepTimeResponse, error) {
 		return e.cluster.StepTime(ctx, &apiv1.StepTimeRequest{WallMs: time.Now().UnixMilli(), DryRun: dryRun})
 	})
 }

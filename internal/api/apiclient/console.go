@@ -3,6 +3,9 @@ package apiclient
 import (
 	"cmp"
 	"context"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/wirrin-logistics/holdfast/internal/ordered"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -26,38 +29,55 @@ func (c *Client) GetHistory(ctx context.Context, request *apiv1.GetHistoryReques
 // GetNetwork returns the summary of the reachable controller that hears the most routers.
 func (c *Client) GetNetwork(ctx context.Context, request *apiv1.GetNetworkRequest) (*apiv1.NetworkSummary, error) {
 	request = &apiv1.GetNetworkRequest{Offsets: request.Offsets, MinIndex: max(request.MinIndex, c.Index())}
-	return callBestInformed(ctx, c, func(ctx context.Context, e *endpoint) (*apiv1.NetworkSummary, error) {
+	return callBestInformed(ctx, c, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.NetworkSummary, error) {
 		return e.console.GetNetwork(ctx, request)
 	}, func(a, b *apiv1.NetworkSummary) int {
 		return cmp.Compare(a.Connectivity.GetOnlineRouterCount(), b.Connectivity.GetOnlineRouterCount())
+	}, func(newest, older *apiv1.NetworkSummary) bool {
+		return newest.ServiceCount == older.ServiceCount && newest.IdentityCount == older.IdentityCount &&
+			newest.Connectivity.GetRouterCount() == older.Connectivity.GetRouterCount() && newest.UnenrolledRouterCount == older.UnenrolledRouterCount
 	})
 }
 
 // DescribeIdentity selects an answer as Explain does.
 func (c *Client) DescribeIdentity(ctx context.Context, request *apiv1.DescribeIdentityRequest) (*apiv1.IdentityDescription, error) {
 	request = &apiv1.DescribeIdentityRequest{Name: request.Name, Service: request.Service, Offsets: request.Offsets, MinIndex: max(request.MinIndex, c.Index())}
-	return callBestInformed(ctx, c, func(ctx context.Context, e *endpoint) (*apiv1.IdentityDescription, error) {
+	return callBestInformed(ctx, c, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.IdentityDescription, error) {
 		return e.console.DescribeIdentity(ctx, request)
-	}, func(a, b *apiv1.IdentityDescription) int { return compareExplanations(a.Explanation, b.Explanation) })
+	}, func(a, b *apiv1.IdentityDescription) int {
+		return compareExplanations(a.Explanation, b.Explanation)
+	}, func(newest, older *apiv1.IdentityDescription) bool {
+		return proto.Equal(newest.Identity, older.Identity) && hasSameVerdicts(newest.Explanation, older.Explanation) &&
+			slices.EqualFunc(newest.DialGrants, older.DialGrants, isSameGrant) && slices.EqualFunc(newest.BindGrants, older.BindGrants, isSameGrant)
+	})
+}
+
+func isSameGrant(a, b *apiv1.Grant) bool {
+	return a.Service == b.Service && slices.Equal(a.Policies, b.Policies)
 }
 
 // DescribeService returns the answer of the reachable controller that knows the most hosts.
 func (c *Client) DescribeService(ctx context.Context, request *apiv1.DescribeServiceRequest) (*apiv1.ServiceDescription, error) {
 	request = &apiv1.DescribeServiceRequest{Name: request.Name, Offsets: request.Offsets, MinIndex: max(request.MinIndex, c.Index())}
-	return callBestInformed(ctx, c, func(ctx context.Context, e *endpoint) (*apiv1.ServiceDescription, error) {
+	return callBestInformed(ctx, c, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.ServiceDescription, error) {
 		return e.console.DescribeService(ctx, request)
 	}, func(a, b *apiv1.ServiceDescription) int {
 		return cmp.Or(cmp.Compare(a.OnlineHostCount, b.OnlineHostCount), cmp.Compare(a.HostCount, b.HostCount))
+	}, func(newest, older *apiv1.ServiceDescription) bool {
+		return proto.Equal(newest.Service, older.Service) && areEqual(newest.Policies, older.Policies) &&
+			newest.ClientCount == older.ClientCount && newest.HostCount == older.HostCount
 	})
 }
 
 // DescribeRouter returns the answer of the reachable controller that heard the router last.
 func (c *Client) DescribeRouter(ctx context.Context, request *apiv1.DescribeRouterRequest) (*apiv1.RouterDescription, error) {
 	request = &apiv1.DescribeRouterRequest{Name: request.Name, After: request.After, Offsets: request.Offsets, MinIndex: max(request.MinIndex, c.Index())}
-	return callBestInformed(ctx, c, func(ctx context.Context, e *endpoint) (*apiv1.RouterDescription, error) {
+	return callBestInformed(ctx, c, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.RouterDescription, error) {
 		return e.console.DescribeRouter(ctx, request)
 	}, func(a, b *apiv1.RouterDescription) int {
 		return cmp.Or(ordered.CompareBools(a.Status.GetConnected(), b.Status.GetConnected()), cmp.Compare(a.Status.GetLastSeenMs(), b.Status.GetLastSeenMs()))
+	}, func(newest, older *apiv1.RouterDescription) bool {
+		return proto.Equal(newest.Status.GetRouter(), older.Status.GetRouter())
 	})
 }
 

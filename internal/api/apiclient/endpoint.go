@@ -181,35 +181,45 @@ func (e *endpoint) sendProbe() error {
 		sentAt.Store(int64(clock.ReadProcessClock()))
 		timeout.Reset(e.scaleTimeout(connectionTimeout))
 	}})
-	quorumAge, err := e.requestHealth(ctx)
+	report, err := e.requestHealth(ctx)
 	if _, dialFailed := errors.AsType[dialError](err); err != nil && !dialFailed && ctx.Err() == nil {
 		// The connection may predate a restart of the controller.
-		quorumAge, err = e.requestHealth(ctx)
+		report, err = e.requestHealth(ctx)
 	}
 	if err != nil {
 		e.lastReceived.Store(0)
 		e.transport.Load().CloseIdleConnections()
 		return err
 	}
-	answer := &probeAnswer{sentAt: clock.Instant(sentAt.Load()), receivedAt: clock.ReadProcessClock(), quorumAge: quorumAge}
+	answer := &probeAnswer{sentAt: clock.Instant(sentAt.Load()), receivedAt: clock.ReadProcessClock(), quorumAge: report.quorumAge}
 	e.lastAnswer.Store(answer)
 	e.roundTrip.Store(min(e.roundTrip.Load(), int64(answer.receivedAt.Sub(answer.sentAt))))
 	return nil
 }
 
-// requestHealth returns the value of apicodec.QuorumAgeHeader, or 0 if there is none.
-func (e *endpoint) requestHealth(ctx context.Context) (quorumAge time.Duration, err error) {
+type healthReport struct {
+	// quorumAge is the value of apicodec.QuorumAgeHeader, or 0 if there is none.
+	quorumAge time.Duration
+	// leaseAge is the value of apicodec.LeaseAgeHeader, or negative if there is none.
+	leaseAge time.Duration
+}
+
+func (e *endpoint) requestHealth(ctx context.Context) (report healthReport, err error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+e.address+"/healthz", nil)
 	if err != nil {
-		return 0, err
+		return report, err
 	}
 	response, err := e.RoundTrip(request)
 	if err != nil {
-		return 0, err
+		return report, err
 	}
 	ageMs, _ := strconv.ParseUint(response.Header.Get(apicodec.QuorumAgeHeader), 10, 32)
+	report = healthReport{quorumAge: time.Duration(ageMs) * time.Millisecond, leaseAge: -1}
+	if leaseAgeMs, err := strconv.ParseUint(response.Header.Get(apicodec.LeaseAgeHeader), 10, 32); err == nil {
+		report.leaseAge = time.Duration(leaseAgeMs) * time.Millisecond
+	}
 	_, err = io.Copy(io.Discard, io.LimitReader(response.Body, 4096))
-	return time.Duration(ageMs) * time.Millisecond, errors.Join(err, response.Body.Close())
+	return report, errors.Join(err, response.Body.Close())
 }
 
 type observedNetwork struct {

@@ -1,6 +1,7 @@
 package apiclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -34,9 +35,9 @@ type retryPolicy struct {
 
 const (
 	// quorumWindow is the time from the first attempt in which NO_QUORUM starts
-	// another. It is short because each one can take most of the 1 s limit.
+	// another at any controller. It is short because each one can take most of the 1 s limit. See findQuorum.
 	quorumWindow = 150 * time.Millisecond
-	// retryWindow is the time from the first attempt in which other refusals start another.
+	// retryWindow is how long, after another refusal, a request waits for a controller to answer its probe.
 	retryWindow = 700 * time.Millisecond
 )
 
@@ -91,6 +92,8 @@ type failover[Response any] struct {
 	probeErrors   []error
 	// first is the endpoint that was tried without a probe, until the others are probed.
 	first *endpoint
+	// startedAt is when the request began, and probedAt when the probes were sent.
+	startedAt, probedAt clock.Instant
 
 	results        chan attemptResult[Response]
 	running        []*silenceMonitor
@@ -117,6 +120,8 @@ func callWithFailover[Response any](ctx context.Context, p *pool, policy retryPo
 		probes:  make(chan probeResult, len(endpoints)),
 		results: make(chan attemptResult[Response], len(endpoints)),
 	}
+	f.startedAt = clock.ReadProcessClock()
+	f.probedAt = f.startedAt
 	if preferred := p.preferred.Load(); slices.Contains(endpoints, preferred) && preferred.canSkipProbe(policy) {
 		f.first = preferred
 		f.pendingProbes--
@@ -137,14 +142,20 @@ func (f *failover[Response]) run(ctx context.Context) (*Response, error) {
 			return nil, f.abandonAttempts()
 		}
 		if allSilent && f.mayStartAttempt() {
-			if f.first != nil {
-				probeExcept(f.endpoints, f.first, f.probes)
-				f.first = nil
-			}
+			f.probeOthers()
 			candidates = f.probes
-		} else if len(f.running) == 0 || allSilent && !f.policy.hasEffect && f.refusal != nil && f.refusal.Code == apierror.NoQuorum {
+		} else if lacksQuorum := f.refusal != nil && f.refusal.Code == apierror.NoQuorum; len(f.running) == 0 || allSilent && !f.policy.hasEffect && lacksQuorum {
 			// A linearizable read is due within 1 s, so it does not outwait a silent controller.
-			return nil, f.describeFailure()
+			if !lacksQuorum {
+				return nil, f.describeFailure()
+			}
+			proven := f.findQuorum(ctx)
+			if proven == nil {
+				return nil, f.refusal
+			}
+			f.checkedAt = clock.ReadProcessClock()
+			f.deadline = max(f.deadline, f.checkedAt.Add(hedgeSilence+proven.getRoundTrip()))
+			f.startAttempt(ctx, proven)
 		}
 		select {
 		case <-ticker.C:
@@ -170,6 +181,14 @@ func (f *failover[Response]) run(ctx context.Context) (*Response, error) {
 			f.probeErrors = append(f.probeErrors, ctx.Err())
 			return nil, f.describeFailure()
 		}
+	}
+}
+
+// probeOthers sends the probes that the first attempt skipped, if it did.
+func (f *failover[Response]) probeOthers() {
+	if f.first != nil {
+		probeExcept(f.endpoints, f.first, f.probes)
+		f.first, f.probedAt = nil, clock.ReadProcessClock()
 	}
 }
 
@@ -252,7 +271,8 @@ func (f *failover[Response]) mayStartAttempt() bool {
 	case f.refusal.Code == apierror.NoQuorum || f.refusal.Code == apierror.OutcomeUnknown:
 		return !f.hasElapsed(quorumWindow)
 	default:
-		return !f.hasElapsed(retryWindow)
+		// However late the refusal came, a controller that answers gets the request.
+		return len(f.probes) > 0 || f.first != nil || clock.ReadProcessClock().Sub(max(f.firstAttemptAt, f.probedAt)) < retryWindow+f.grace
 	}
 }
 
@@ -335,6 +355,15 @@ func describeUnreachable(causes []error) error {
 
 // gatherResponses sends a request to every responsive controller. It fails only if none serves it.
 func gatherResponses[Response any](ctx context.Context, p *pool, policy retryPolicy, attempt attemptFunc[Response]) ([]*Response, error) {
+	responses, failures := gatherOutcomes(ctx, p, policy, attempt)
+	if len(responses) == 0 {
+		return nil, selectFailure(failures)
+	}
+	return responses, nil
+}
+
+// gatherOutcomes returns the response or the failure of each responsive controller, and at least one of either.
+func gatherOutcomes[Response any](ctx context.Context, p *pool, policy retryPolicy, attempt attemptFunc[Response]) ([]*Response, []error) {
 	endpoints := p.listEndpoints()
 	probes := make(chan probeResult, len(endpoints))
 	probeExcept(endpoints, nil, probes)
@@ -367,18 +396,26 @@ collect:
 		}
 	}
 	attempts.Wait()
-	if responses = slices.DeleteFunc(responses, func(response *Response) bool { return response == nil }); len(responses) > 0 {
-		return responses, nil
+	responses = slices.DeleteFunc(responses, func(response *Response) bool { return response == nil })
+	if failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil }); len(responses)+len(failures) == 0 {
+		return nil, []error{describeUnreachable(probeErrors)}
 	}
-	if failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil }); len(failures) == 0 {
-		return nil, describeUnreachable(probeErrors)
-	}
-	return nil, selectFailure(failures)
+	return responses, failures
 }
 
 // selectFailure returns the most informative of failures.
 func selectFailure(failures []error) error {
-	return slices.MaxFunc(failures, func(a, b error) int { return rankFailure(a) - rankFailure(b) })
+	return slices.MaxFunc(failures, func(a, b error) int {
+		return cmp.Or(rankFailure(a)-rankFailure(b), cmp.Compare(getOutcomeIndex(a), getOutcomeIndex(b)))
+	})
+}
+
+// getOutcomeIndex returns the index of the committed state that decided err, or 0.
+func getOutcomeIndex(err error) uint64 {
+	if !apicodec.IsCommittedOutcome(err) {
+		return 0
+	}
+	return decodeAnswer(err).Index
 }
 
 // rankFailure puts a final answer above every refusal.

@@ -43,9 +43,9 @@ func (c *Client) RenewCertificate(ctx context.Context) (*pki.Credentials, error)
 
 // PresentCertificate shows the certificate to every responsive controller, which records it and says whether it is due for renewal.
 func (c *Client) PresentCertificate(ctx context.Context) {
-	_, _ = gatherResponses(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*time.Duration, error) {
-		quorumAge, err := e.requestHealth(ctx)
-		return &quorumAge, err
+	_, _ = gatherResponses(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*healthReport, error) {
+		report, err := e.requestHealth(ctx)
+		return &report, err
 	})
 }
 

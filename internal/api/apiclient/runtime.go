@@ -24,30 +24,53 @@ func countMatches[Item proto.Message](items []Item, isMatch func(Item) bool) int
 // ListRouters returns the view of the reachable controller that knows the most routers to be online.
 func (c *Client) ListRouters(ctx context.Context, request *apiv1.ListRuntimeRequest) (*apiv1.ListRoutersResponse, error) {
 	request = c.addMinIndex(request)
-	return callBestInformed(ctx, c, func(ctx context.Context, e *endpoint) (*apiv1.ListRoutersResponse, error) {
+	return callBestInformed(ctx, c, selectReadPolicy(request.Linearizable), func(ctx context.Context, e *endpoint) (*apiv1.ListRoutersResponse, error) {
 		return e.runtime.ListRouters(ctx, request)
 	}, func(a, b *apiv1.ListRoutersResponse) int {
 		return countMatches(a.Routers, (*apiv1.RouterStatus).GetOnline) - countMatches(b.Routers, (*apiv1.RouterStatus).GetOnline)
+	}, func(newest, older *apiv1.ListRoutersResponse) bool {
+		return slices.EqualFunc(newest.Routers, older.Routers, func(a, b *apiv1.RouterStatus) bool { return proto.Equal(a.Router, b.Router) })
 	})
 }
 
 // ListTerminators returns committed and provisional terminators. It selects a controller as ListRouters does.
 func (c *Client) ListTerminators(ctx context.Context, request *apiv1.ListRuntimeRequest) (*apiv1.ListTerminatorsResponse, error) {
 	request = c.addMinIndex(request)
-	return callBestInformed(ctx, c, func(ctx context.Context, e *endpoint) (*apiv1.ListTerminatorsResponse, error) {
+	return callBestInformed(ctx, c, selectReadPolicy(request.Linearizable), func(ctx context.Context, e *endpoint) (*apiv1.ListTerminatorsResponse, error) {
 		return e.runtime.ListTerminators(ctx, request)
 	}, func(a, b *apiv1.ListTerminatorsResponse) int {
 		return countMatches(a.Terminators, (*apiv1.TerminatorStatus).GetOnline) - countMatches(b.Terminators, (*apiv1.TerminatorStatus).GetOnline)
+	}, func(newest, older *apiv1.ListTerminatorsResponse) bool {
+		return areEqual(listCommittedTerminators(newest), listCommittedTerminators(older))
 	})
+}
+
+// listCommittedTerminators omits all presence.
+func listCommittedTerminators(response *apiv1.ListTerminatorsResponse) (committed []*apiv1.TerminatorStatus) {
+	for _, status := range response.Terminators {
+		if !status.Provisional {
+			status = proto.CloneOf(status)
+			status.Online, status.CutOff = false, false
+			committed = append(committed, status)
+		}
+	}
+	return committed
+}
+
+func areEqual[Item proto.Message](first, second []Item) bool {
+	return slices.EqualFunc(first, second, func(a, b Item) bool { return proto.Equal(a, b) })
 }
 
 // ListLinks selects a controller as ListRouters does.
 func (c *Client) ListLinks(ctx context.Context, request *apiv1.ListRuntimeRequest) (*apiv1.ListLinksResponse, error) {
 	request = c.addMinIndex(request)
-	return callBestInformed(ctx, c, func(ctx context.Context, e *endpoint) (*apiv1.ListLinksResponse, error) {
+	return callBestInformed(ctx, c, selectReadPolicy(request.Linearizable), func(ctx context.Context, e *endpoint) (*apiv1.ListLinksResponse, error) {
 		return e.runtime.ListLinks(ctx, request)
 	}, func(a, b *apiv1.ListLinksResponse) int {
 		return countMatches(a.Links, (*apiv1.LinkStatus).GetUp) - countMatches(b.Links, (*apiv1.LinkStatus).GetUp)
+	}, func(_, _ *apiv1.ListLinksResponse) bool {
+		// A link is presence only.
+		return true
 	})
 }
 
@@ -55,7 +78,7 @@ func (c *Client) ListLinks(ctx context.Context, request *apiv1.ListRuntimeReques
 // If several hold one circuit, the highest epoch wins.
 func (c *Client) ListCircuits(ctx context.Context, request *apiv1.ListRuntimeRequest) (*apiv1.ListCircuitsResponse, error) {
 	request = c.addMinIndex(request)
-	responses, err := gatherResponses(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.ListCircuitsResponse, error) {
+	responses, err := gatherIndexed(ctx, c, selectReadPolicy(request.Linearizable), func(ctx context.Context, e *endpoint) (*apiv1.ListCircuitsResponse, error) {
 		return e.runtime.ListCircuits(ctx, request)
 	})
 	if err != nil {

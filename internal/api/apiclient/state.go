@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"slices"
 	"sync"
@@ -16,6 +17,8 @@ import (
 
 const (
 	stateVersion = 1
+	// stateCopySuffix names a second file with the same content, which replaces a damaged one.
+	stateCopySuffix = ".copy"
 	// maxUnknownRequests bounds stateRecord.UnknownRequests. The oldest are dropped.
 	maxUnknownRequests = 10_000
 )
@@ -29,6 +32,19 @@ type stateRecord struct {
 	UnknownRequests []string `json:"unknown_requests,omitempty"`
 	// UnknownSinceMs holds this machine's wall clock when each of them was first sent. v0.2.0 wrote none.
 	UnknownSinceMs map[string]int64 `json:"unknown_since_ms,omitempty"`
+	// Checksum detects damage that leaves valid JSON. v0.4.0 wrote none.
+	Checksum uint32 `json:"checksum,omitempty"`
+}
+
+func (r *stateRecord) computeChecksum() uint32 {
+	covered := *r
+	covered.Checksum = 0
+	content, _ := json.Marshal(covered) // Its types have no failure case.
+	return crc32.ChecksumIEEE(content)
+}
+
+func (r *stateRecord) hasValidChecksum() bool {
+	return r.Checksum == 0 || r.Version != stateVersion || r.Checksum == r.computeChecksum()
 }
 
 // state is what a client remembers. With a path, the processes that use one
@@ -47,7 +63,7 @@ type state struct {
 
 var errDamagedState = errors.New("the file is damaged and is replaced at the next update")
 
-// loadState starts with an empty record if the file is unusable, because the
+// loadState starts with an empty record if the file and its copy are unusable, because the
 // commands for an outage must run without it.
 func loadState(identityFile, clusterID string) *state {
 	s := &state{identityFile: identityFile, record: stateRecord{Version: stateVersion, ClusterID: clusterID}}
@@ -56,7 +72,9 @@ func loadState(identityFile, clusterID string) *state {
 	}
 	s.path = identityFile + ".state"
 	var err error
-	if s.record, err = s.readFile(); err != nil {
+	if s.record, err = s.readState(); err != nil && s.record.Index != 0 {
+		s.loadError = fmt.Errorf("%w; continued with its copy", err)
+	} else if err != nil {
 		s.loadError = fmt.Errorf("%w; continued without the last index seen and the request IDs of unknown outcome", err)
 	}
 	return s
@@ -68,22 +86,31 @@ func LoadIndex(identityFile, clusterID string) uint64 {
 	return loadState(identityFile, clusterID).readIndex()
 }
 
+// readState is readFile, except that errDamagedState comes with the record of the copy.
+func (s *state) readState() (stateRecord, error) {
+	record, err := s.readFile(s.path)
+	if errors.Is(err, errDamagedState) {
+		record, _ = s.readFile(s.path + stateCopySuffix)
+	}
+	return record, err
+}
+
 // readFile returns an empty record if the file is absent or is for another cluster.
-func (s *state) readFile() (stateRecord, error) {
+func (s *state) readFile(path string) (stateRecord, error) {
 	empty := stateRecord{Version: stateVersion, ClusterID: s.record.ClusterID}
-	content, err := atomicfile.ReadCompanion(s.path)
+	content, err := atomicfile.ReadCompanion(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return empty, nil
 	}
 	var record stateRecord
-	if err == nil && (json.Unmarshal(content, &record) != nil || record.Version == 0) {
+	if err == nil && (json.Unmarshal(content, &record) != nil || record.Version == 0 || !record.hasValidChecksum()) {
 		err = errDamagedState
 	}
 	switch {
 	case err != nil:
-		return empty, fmt.Errorf("read client state %s: %w", s.path, err)
+		return empty, fmt.Errorf("read client state %s: %w", path, err)
 	case record.Version != stateVersion:
-		return empty, fmt.Errorf("client state %s has version=%d, expected %d", s.path, record.Version, stateVersion)
+		return empty, fmt.Errorf("client state %s has version=%d, expected %d", path, record.Version, stateVersion)
 	case record.ClusterID != empty.ClusterID:
 		return empty, nil
 	}
@@ -110,17 +137,22 @@ func (s *state) changeFile(change func(*stateRecord) bool) error {
 		return fmt.Errorf("lock client state: %w", err)
 	}
 	defer func() { _ = lock.Unlock() }()
-	record, err := s.readFile()
+	record, err := s.readState()
 	if errors.Is(err, errDamagedState) {
-		record = s.record
+		if change(&record); record.Index < s.record.Index || len(record.UnknownRequests) < len(s.record.UnknownRequests) {
+			index := max(record.Index, s.record.Index)
+			record = s.record
+			record.Index = index
+		}
 	} else if err != nil || !change(&record) {
 		return err
 	}
+	record.Checksum = record.computeChecksum()
 	content, err := json.Marshal(record)
 	if err != nil {
 		return err
 	}
-	return atomicfile.WriteCompanion(s.path, s.identityFile, content)
+	return errors.Join(atomicfile.WriteCompanion(s.path, s.identityFile, content), atomicfile.WriteCompanion(s.path+stateCopySuffix, s.identityFile, content))
 }
 
 func (s *state) readIndex() uint64 {

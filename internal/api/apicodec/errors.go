@@ -21,6 +21,10 @@ const ErrorCodeHeader = "Holdfast-Error-Code"
 // controller's last proof of quorum while a request waits for quorum there, and otherwise 0.
 const QuorumAgeHeader = "Holdfast-Quorum-Age-Ms"
 
+// LeaseAgeHeader is part of the answer to /healthz while the controller has quorum. It holds the
+// milliseconds since the controller last proved that its state was current.
+const LeaseAgeHeader = "Holdfast-Lease-Age-Ms"
+
 // maxMessageLength bounds, in characters, an error that quotes the request.
 const maxMessageLength = 8192
 

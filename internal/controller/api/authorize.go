@@ -98,7 +98,7 @@ func (s *Server) checkPermission(ctx context.Context, identity store.Identity, c
 	if omittedClaim != nil {
 		denial.Message += ": " + omittedClaim.Error()
 	}
-	return caller, denial
+	return caller, denial.WithIndex(snapshot.Index())
 }
 
 // authenticateAdmin is authenticateOperator for a caller that needs only the identity.
@@ -167,8 +167,9 @@ func (s *Server) authorizeWrite(ctx context.Context) (store.Identity, error) {
 		}
 		s.Blocks.Synchronize(ctx)
 		caller, err = s.authenticateOperator(ctx)
-	} else if err != nil && !current.status.Ready {
-		return caller.Identity, current.checkLease(lease.Write)
+	} else if err != nil {
+		// Without quorum, no denial can be confirmed.
+		return caller.Identity, cmp.Or(current.checkLease(lease.Write), err)
 	}
 	s.recordMappedRole(ctx, caller)
 	if err != nil {
@@ -182,7 +183,9 @@ func (s *Server) authorizeWrite(ctx context.Context) (store.Identity, error) {
 // content that no state would permit, so that such content never enters the log.
 func (s *Server) setActor(ctx context.Context, identity store.Identity, transaction *apiv1.Transaction) error {
 	caller, err := s.checkPermission(ctx, identity, s.readState().status.ClusterTime)
-	if err == nil && !identity.Admin {
+	if err != nil {
+		err = replaceIndex(err, 0)
+	} else if !identity.Admin {
 		_, err = store.ListSupportTargets(transaction)
 	}
 	store.SetActor(transaction, caller.actor)

@@ -29,6 +29,9 @@ func (s *Server) serveHealth(writer http.ResponseWriter, _ *http.Request) {
 		statusCode = http.StatusServiceUnavailable
 	}
 	writer.Header().Set(apicodec.QuorumAgeHeader, strconv.FormatInt(s.Node.ReadQuorumAge().Milliseconds(), 10))
+	if current.status.Ready && current.status.Quorum && current.status.AgeKnown {
+		writer.Header().Set(apicodec.LeaseAgeHeader, strconv.FormatInt(current.status.Age.Milliseconds(), 10))
+	}
 	writeJSON(writer, statusCode, health{
 		Ready: current.status.Ready, Quorum: current.status.Quorum,
 		Logins: current.checkLease(lease.Login) == nil, Dials: current.checkLease(lease.Dial) == nil,

@@ -47,7 +47,7 @@ func (v *View) Explain(identityName, target string) *apiv1.ExplainResponse {
 		return response
 	}
 	e.device = v.ReadDevice(&e.identity)
-	response.Device = v.describeDevice(identityName, &e.device)
+	response.Device = v.describeDevice(&e.identity, &e.device)
 	if e.service == 0 && serviceName != "" {
 		detail := fmt.Sprintf("service %.256q does not exist", serviceName)
 		if strings.Contains(target, ":") {

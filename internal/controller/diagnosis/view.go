@@ -71,11 +71,11 @@ func (v *View) ReadDevice(identity *store.Identity) (device presence.Device) {
 	return device
 }
 
-func (v *View) describeDevice(name string, device *presence.Device) *apiv1.DeviceStatus {
+func (v *View) describeDevice(identity *store.Identity, device *presence.Device) *apiv1.DeviceStatus {
 	routers := v.Snapshot.FormatRouterNames(device.Routers)
 	slices.Sort(routers)
 	return &apiv1.DeviceStatus{
-		Name: name, Online: device.IsOnline, Routers: routers, SourceAddress: device.SourceAddress, Version: device.Version,
+		Name: identity.Name, KeyPrefix: identity.KeyPrefix(), Online: device.IsOnline, Routers: routers, SourceAddress: device.SourceAddress, Version: device.Version,
 		LastSeenMs: device.LastSeenMs, SessionExpiryMs: device.SessionExpiryMs, Stale: device.IsStale, ObservedMs: device.ObservedMs,
 	}
 }
@@ -104,7 +104,7 @@ func (v *View) ListDevices(request *apiv1.ListDevicesRequest) (devices []*apiv1.
 		if len(devices) == limit {
 			return devices, true
 		}
-		devices = append(devices, v.describeDevice(identity.Name, &device))
+		devices = append(devices, v.describeDevice(&identity, &device))
 	}
 	return devices, false
 }

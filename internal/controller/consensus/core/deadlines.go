@@ -111,7 +111,7 @@ func (c *Core) checkDeadline(request *openRequest, unsentLimit, inFlightLimit ti
 	case c.now.Sub(c.resumedAt) < resumeTimeout:
 	case request.proposal == nil && unprovedFor >= unsentLimit:
 		err = c.explainRefusal(unsentLimit)
-	case request.proposal == nil && (elapsed >= maxReadDuration || request.phase == awaitingApply && c.disk.failed):
+	case request.proposal == nil && (elapsed >= maxReadDuration || request.phase == awaitingApply && c.isDiskStalled()):
 		err = apierror.New(apierror.StaleReplica, "the controller is behind the leader: index=%d required_index=%d", c.served.Index, request.required.index)
 	case request.proposal == nil:
 	case unprovedFor >= inFlightLimit:
