@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"net"
 	"os"
 	"path/filepath"
@@ -38,7 +39,7 @@ func loadRouter(path string) (nodeconfig.Router, *pki.Credentials, error) {
 	return config, credentials, err
 }
 
-func (a *application) runRouter(ctx context.Context, path string) error {
+func (a *application) runRouter(ctx context.Context, path string) (err error) {
 	config, credentials, err := loadRouter(path)
 	if err != nil {
 		return err
@@ -54,7 +55,7 @@ func (a *application) runRouter(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
-	defer func() { _ = running.Shutdown() }()
+	defer func() { err = errors.Join(err, running.Shutdown()) }()
 	if config.MetricsAddress == "" {
 		<-ctx.Done()
 		return nil

@@ -41,7 +41,7 @@ func (r *Router) sampleUsage(sampledAt clock.Instant) {
 	usedBefore, _ := clock.ReadCPUTime()
 	r.node.Pool.RunAtHeartbeat(func(now clock.Instant) {
 		used, isExact := clock.ReadCPUTime()
-		r.node.Usage = node.Usage{QueueDelay: max(r.node.Scheduler.TakeMaxDelay(now), r.node.Handshakes.TakeMaxDelay(now))}
+		r.node.Usage = node.Usage{RelayCount: r.hosted.Relays.Len(), QueueDelay: max(r.node.Scheduler.TakeMaxDelay(now), r.node.Handshakes.TakeMaxDelay(now))}
 		if available := now.Sub(sampledAt) * time.Duration(runtime.GOMAXPROCS(0)); isExact && available > 0 {
 			r.node.Usage.CPUPercent = uint32(min(100*(used-usedBefore)/available, 100))
 		}

@@ -187,6 +187,12 @@ func (r *Router) Stats() Stats {
 
 // Close disconnects everything. Streams between SDKs continue through other routers.
 func (r *Router) Close() error {
+	defer r.hosted.Relays.Abort()
+	return r.leaveOverlay()
+}
+
+// leaveOverlay is Close that keeps the connections to the targets of hosted terminators.
+func (r *Router) leaveOverlay() error {
 	r.stop()
 	err := r.listener.Close()
 	// A step that started before stop may still add a worker.

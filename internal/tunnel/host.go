@@ -38,7 +38,7 @@ type HostedService struct {
 //
 // When ctx ends, Host withdraws the services, ends their UDP flows, and lets open streams
 // finish for up to drainTimeout. A service that cannot be bound is retried while another
-// one works. If none does, Host returns their errors.
+// one works. If none does, Host returns their errors. It returns relay.ErrUndelivered if drainTimeout ends an acknowledged upload.
 func Host(ctx context.Context, services []HostedService, drainTimeout time.Duration, logger *slog.Logger) error {
 	streamContext, abortStreams := context.WithCancel(context.WithoutCancel(ctx))
 	defer abortStreams()
@@ -56,7 +56,7 @@ func Host(ctx context.Context, services []HostedService, drainTimeout time.Durat
 	}
 	defer time.AfterFunc(drainTimeout, abortStreams).Stop()
 	h.connections.Wait()
-	return h.result
+	return errors.Join(h.result, h.losses.Err())
 }
 
 type host struct {
@@ -64,6 +64,7 @@ type host struct {
 	streamContext   context.Context
 	connections     sync.WaitGroup
 	connectionCount atomic.Int64
+	losses          relay.LossCounter
 	stop            context.CancelFunc
 
 	// mutex guards failures and result.
@@ -168,6 +169,7 @@ func (h *host) acceptConnections(ctx context.Context, listener Listener, service
 		h.connections.Go(func() {
 			defer h.connectionCount.Add(-1)
 			err := backend.Serve(connContext, conn)
+			h.losses.RecordResult(err)
 			if errors.Is(err, relay.ErrNotServed) {
 				logger.Warn("dial failed", "client", conn.PeerName(), "error", err)
 			} else if err != nil && !errors.Is(err, net.ErrClosed) {

@@ -53,6 +53,7 @@ type Options struct {
 
 // Host is an in-process device. It is safe for concurrent use, and its methods only queue events for Run.
 type Host struct {
+	Relays  *Relays
 	ctx     context.Context
 	options Options
 	uplink  *egress.Host
@@ -82,7 +83,7 @@ type Host struct {
 
 // New returns a Host with no terminators. ctx ends Run.
 func New(ctx context.Context, options Options) *Host {
-	h := &Host{ctx: ctx, options: options, wake: make(chan struct{}, 1), driver: driver.New(driver.Config{})}
+	h := &Host{Relays: newRelays(), ctx: ctx, options: options, wake: make(chan struct{}, 1), driver: driver.New(driver.Config{})}
 	h.uplink = egress.NewHost(h)
 	h.random = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	h.endpoint = endpoint.New(endpoint.Config{

@@ -128,9 +128,13 @@ func (t *terminator) announceHealth(err error) {
 
 func (t *terminator) serveStream(_ clock.Instant, incoming *endpoint.Stream) {
 	conn := endpoint.NewConn(t.host.driver, incoming)
+	relays := t.host.Relays
+	relays.count.Add(1)
 	go func() {
+		defer relays.count.Add(-1)
 		defer conn.Close()
-		if err := t.backend.Serve(t.host.ctx, conn); err != nil {
+		if err := t.backend.Serve(relays.ctx, conn); err != nil {
+			relays.losses.RecordResult(err)
 			t.host.options.Logger.Debug("connection ended", "terminator", t.config.Name, "identity", conn.PeerName(), "error", err)
 		}
 	}()

@@ -48,6 +48,8 @@ type Usage struct {
 	CPUPercent uint32
 	// QueueDelay is the longest wait of new work.
 	QueueDelay time.Duration
+	// RelayCount counts the connections to the targets of hosted terminators.
+	RelayCount int
 }
 
 // Node is one start of a router. It is not safe for concurrent use. Its owner calls
@@ -181,6 +183,8 @@ func (h handler) NewHeartbeat() *wirev1.Heartbeat {
 	if h.Egress.TerminatorCount() > 0 {
 		circuitCount += h.Egress.AccessCount()
 	}
+	// A relay outlasts its circuit and its access while a slow target reads an upload.
+	circuitCount = max(circuitCount, h.Usage.RelayCount)
 	return &wirev1.Heartbeat{
 		CircuitCount: uint32(circuitCount), DeviceCount: uint32(h.Devices.Len()), Epoch: uint64(h.Ingress.Stats().Epoch),
 		CpuPercent: h.Usage.CPUPercent, QueueDelayMs: uint32(h.Usage.QueueDelay.Milliseconds()),

@@ -257,6 +257,23 @@ func TestDNSAnswersServicesAndForwardsOtherNames(t *testing.T) {
 	}
 }
 
+func TestRemovedAddressOrPortResetsConnection(t *testing.T) {
+	for name, remaining := range map[string]Service{
+		"address": {"printers", []string{"10.20.0.8"}, []string{"tcp/9100"}},
+		"port":    {"printers", []string{"10.20.0.7"}, []string{"tcp/80"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			stream := f.connect("tcp", "10.20.0.7:9100")
+			f.accept("printers 10.20.0.7:9100")
+			f.SetView(View{Services: []Service{remaining}})
+			if _, err := io.ReadAll(stream); err == nil || !strings.Contains(err.Error(), "reset") {
+				t.Errorf("ReadAll = %v, expected a reset", err)
+			}
+		})
+	}
+}
+
 func TestMovedAddressLeavesItsFormerService(t *testing.T) {
 	f := startFixture(t)
 	stream := f.connect("tcp", "10.20.0.7:9100")

@@ -138,7 +138,13 @@ func (b *Backend) relay(ctx context.Context, client Conn, server net.Conn, targe
 			Abort(client)
 		}
 	}
-	defer context.AfterFunc(ctx, abort)()
+	clientEnd, serverEnd := &endpoint{conn: client}, &endpoint{conn: server, handleEOF: stopCounting}
+	var isUndelivered atomic.Bool
+	defer context.AfterFunc(ctx, func() {
+		isUndelivered.Store(getOutputState(server) == OutputPending && (clientEnd.isComplete.Load() || clientEnd.refusesWrites()))
+		serverEnd.closeIfComplete()
+		abort()
+	})()
 	if b.forwarding != nil {
 		defer b.forwarding.track(target, abort)()
 		if logger := b.options.Logger; logger != nil {
@@ -167,8 +173,32 @@ func (b *Backend) relay(ctx context.Context, client Conn, server net.Conn, targe
 		b.flows.add(client.PeerName(), server)
 		return false, b.flows.pipe(client, server, header)
 	}
-	clientEndedFirst, err := runPipe(&endpoint{conn: client}, &endpoint{conn: server, handleEOF: stopCounting})
+	clientEndedFirst, err := runPipe(clientEnd, serverEnd)
+	if isUndelivered.Load() {
+		err = ErrUndelivered
+	}
 	return clientEndedFirst && hasTimeWait(server), err
+}
+
+// ErrUndelivered is the result of Serve if ctx ends after the client has left, and before the server has all of its data.
+var ErrUndelivered = errors.New("the server has not yet received an acknowledged upload")
+
+// LossCounter counts the results of Serve that are ErrUndelivered. It is safe for concurrent use.
+type LossCounter struct{ count atomic.Int64 }
+
+// RecordResult takes a result of Serve.
+func (c *LossCounter) RecordResult(err error) {
+	if errors.Is(err, ErrUndelivered) {
+		c.count.Add(1)
+	}
+}
+
+// Err returns nil if no result was ErrUndelivered.
+func (c *LossCounter) Err() error {
+	if count := c.count.Load(); count > 0 {
+		return fmt.Errorf("connection_count=%d at the drain timeout: %w", count, ErrUndelivered)
+	}
+	return nil
 }
 
 // ErrNotServed matches the result of Serve for a client that it rejected.

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net"
@@ -86,6 +87,52 @@ func TestPipeKeepsSocketOpenUntilItsQueueIsSent(t *testing.T) {
 	// A stopping process leaves the queue to the kernel.
 	Abort(socket)
 	if count, err := io.Copy(io.Discard, server); errors.Join(err, <-result) != nil || count != size {
+		t.Errorf("Copy = %d, %v; expected %d bytes and EOF", count, err, size)
+	}
+}
+
+// lateResetUpload is an upload whose reset shows at the Read of its last byte, well before its EOF.
+type lateResetUpload struct{ closedUpload }
+
+func (c *lateResetUpload) Read(buffer []byte) (int, error) {
+	size, err := c.data.Read(buffer)
+	if err != nil {
+		close(c.reset)
+		time.Sleep(3 * watchDelay)
+	}
+	return size, err
+}
+
+func TestResetBeforeEOFIsReadKeepsCompleteUpload(t *testing.T) {
+	t.Parallel()
+	const size = 200 << 10
+	socket, server := connectServer(t)
+	upload := &lateResetUpload{closedUpload{data: strings.NewReader(strings.Repeat("x", size)), reset: make(chan struct{})}}
+	go func() { _ = Pipe(upload, socket, nil) }()
+	if count, err := io.Copy(io.Discard, server); err != nil || count != size {
+		t.Errorf("Copy = %d, %v; expected %d bytes and EOF", count, err, size)
+	}
+}
+
+func TestStopReportsUploadAndLeavesItToKernel(t *testing.T) {
+	t.Parallel()
+	const size = 200 << 10
+	socket, server := connectServer(t)
+	_, _ = socket.(*net.TCPConn).SetWriteBuffer(size), server.SetReadBuffer(size/4)
+	upload := &fakeConn{Conn: &closedUpload{data: strings.NewReader(strings.Repeat("x", size))}, answers: make(chan error, 1)}
+	ctx, stop := context.WithCancel(t.Context())
+	go func() {
+		defer stop()
+		for isComplete := false; !isComplete && ctx.Err() == nil; time.Sleep(5 * watchDelay) {
+			controlSocket(socket, func(descriptor int) {
+				isComplete = mustSucceed(unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)).State == unix.BPF_TCP_FIN_WAIT1
+			})
+		}
+	}()
+	if _, err := new(Backend).relay(ctx, upload, socket, address.Target{Network: address.TCP}); !errors.Is(err, ErrUndelivered) {
+		t.Errorf("relay = %v, expected ErrUndelivered", err)
+	}
+	if count, err := io.Copy(io.Discard, server); err != nil || count != size {
 		t.Errorf("Copy = %d, %v; expected %d bytes and EOF", count, err, size)
 	}
 }

@@ -224,6 +224,15 @@ func (e *endpoint) closeIfDelivered() {
 	}
 }
 
+// closeIfComplete leaves a complete output to the kernel, which goes on sending it after the process has exited.
+func (e *endpoint) closeIfComplete() {
+	if e.isComplete.Load() && getOutputState(e.conn) == OutputPending {
+		setMaxBackoff(e.conn, defaultMaxBackoff)
+		e.isClosed.Store(true)
+		e.conn.Close()
+	}
+}
+
 // discardInput reads until conn ends or is closed, so that a peer that writes before it reads is not blocked.
 func (e *endpoint) discardInput(buffer *readBuffer) {
 	for {
