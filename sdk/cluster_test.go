@@ -136,6 +136,20 @@ func (c *cluster) addFault(kind faultnet.Kind, name string, duration time.Durati
 	c.fabric.Add(fault)
 }
 
+// isolateNode silently cuts a device from every edge router.
+func (c *cluster) isolateNode(name string) {
+	for _, edge := range edgeNames {
+		c.cutNodes(name, edge)
+	}
+}
+
+func (c *cluster) cutNodes(first, second string) {
+	c.fabric.Add(faultnet.Fault{
+		Kind: faultnet.Cut, Start: time.Since(c.start), End: history.Forever,
+		Nodes: faultnet.NewNodeSet(findNodeID(first)), Peers: faultnet.NewNodeSet(findNodeID(second)),
+	})
+}
+
 func (c *cluster) issueDeviceCredentials(name string) *pki.Credentials {
 	credentials := c.IssueCredentials(pki.RoleIdentity, name)
 	for _, edge := range edgeNames {

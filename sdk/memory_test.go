@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"runtime"
 	"testing"
 	"time"
 
@@ -40,4 +41,32 @@ func TestEarlyDataStaysWithinMemoryLimit(t *testing.T) {
 	if _, err := device.DialEarly(blockedContext, "echo", request); !errors.Is(err, sdk.ErrOutcomeUnknown) || !errors.Is(err, context.Canceled) {
 		t.Errorf("error=%v, expected ErrOutcomeUnknown at the end of the context", err)
 	}
+}
+
+// This test is not parallel, because it measures the heap.
+func TestQueuedDatagramsStayWithinMemoryLimit(t *testing.T) {
+	const memoryLimit = 1 << 20
+	c := startCluster(t, clusterOptions{})
+	_, err := c.newClient("host", sdk.WithRouters("edge-2")).ListenPacket(c.newContext(), "echo")
+	requireNoError(t, err)
+	flow, err := c.newClient("device", sdk.WithRouters("edge-1"), sdk.WithMemoryLimit(memoryLimit)).DialPacket(c.newContext(), "echo")
+	requireNoError(t, err)
+	c.isolateNode("device")
+	initialSize, datagram := measureHeapSize(), make([]byte, 60_000)
+	for range 500 {
+		_, err := flow.Write(datagram)
+		requireNoError(t, err)
+	}
+	if growth := measureHeapSize() - initialSize; growth > 4*memoryLimit {
+		t.Errorf("heap_growth=%d with memory_limit=%d", growth, memoryLimit)
+	}
+}
+
+func measureHeapSize() int64 {
+	// The second collection empties each sync.Pool.
+	runtime.GC()
+	runtime.GC()
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
 }

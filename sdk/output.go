@@ -59,7 +59,10 @@ func (c *Client) connectRouter(attachment *device.Attachment, timeout time.Durat
 	if err != nil {
 		return err
 	}
-	conn := c.driver.NewConn(secured, connectionLimits)
+	// No window bounds datagrams, so their queue gets the share of the memory limit that one buffer has.
+	limits := connectionLimits
+	limits.MaxDatagramQueueSize = int(min(c.options.MemoryLimit/4, int64(limits.MaxQueueSize)))
+	conn := c.driver.NewConn(secured, limits)
 	peer, err := pki.ReadPeer(secured.ConnectionState())
 	if err != nil || peer.Name != router.Name {
 		conn.Close()

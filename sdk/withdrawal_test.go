@@ -7,19 +7,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/sim/faultnet"
-	"github.com/wirrin-logistics/holdfast/internal/sim/history"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	"github.com/wirrin-logistics/holdfast/sdk"
 )
 
 // cutFromController leaves a router its links.
-func (c *cluster) cutFromController(router string) {
-	c.fabric.Add(faultnet.Fault{
-		Kind: faultnet.Cut, Start: time.Since(c.start), End: history.Forever,
-		Nodes: faultnet.NewNodeSet(findNodeID(router)), Peers: faultnet.NewNodeSet(findNodeID("c1")),
-	})
-}
+func (c *cluster) cutFromController(router string) { c.cutNodes(router, "c1") }
 
 // acceptFrom returns the host's end of a new connection.
 func (c *cluster) acceptFrom(device *sdk.Client, listener *sdk.Listener) *sdk.Conn {

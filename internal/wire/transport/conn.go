@@ -35,6 +35,8 @@ type Limits struct {
 	// MaxQueueSize bounds each class's backlog of frames from Send. One identity
 	// gets at most two thirds of it, and one circuit a third. SendMessage has twice as much.
 	MaxQueueSize int
+	// MaxDatagramQueueSize, unless it is 0, is the backlog of all classes above which datagrams are dropped.
+	MaxDatagramQueueSize int
 }
 
 type connState uint8
@@ -162,6 +164,8 @@ func (c *Conn) send(batch *Batch, flow protocol.Flow, frame queuedFrame, size in
 	} else {
 		if c.queue == nil {
 			c.queue = new(scheduler)
+		} else if limit := c.limits.MaxDatagramQueueSize; limit > 0 && frame.flags&protocol.FlagDatagram != 0 && c.queue.root.cost > limit {
+			return ErrQueueFull
 		} else if !c.queue.hasQuota(circuit, frame.isReliable, size, c.limits.MaxQueueSize) || !c.queue.backlog.admitFrame(now, &frame) {
 			return ErrQueueFull
 		}
