@@ -56,6 +56,31 @@ func TestUnreadViewIsNotOlderThanReturnedOne(t *testing.T) {
 	}
 }
 
+func TestAddedPortIsNotDeniedByOutdatedHost(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{})
+	service := &apiv1.Service{Name: "echo", Addresses: []string{"10.0.0.5"}}
+	listener, err := c.newClient("host", sdk.WithRouters("edge-3")).Listen(c.newContext(), "echo", sdk.WithManualAccept())
+	requireNoError(t, err)
+	go func() {
+		for accepted, err := listener.Accept(); err == nil; accepted, err = listener.Accept() {
+			conn := accepted.(*sdk.Conn)
+			if _, port, _ := net.SplitHostPort(conn.Destination()); slices.Contains(listener.Service().Ports, "tcp/"+port) {
+				_ = conn.Confirm()
+			} else {
+				_ = conn.Reject(sdk.ErrPermissionDenied)
+			}
+		}
+	}()
+	device := c.newClient("device", sdk.WithRouters("edge-1"))
+	for port := 10; port < 30; port += 2 {
+		service.Ports = append(service.Ports, fmt.Sprint("tcp/", port))
+		c.PutObjects(service.CloneVT())
+		_, err := device.DialDestination(c.newContext(), "echo", "tcp", fmt.Sprint("10.0.0.5:", port))
+		requireNoError(t, err)
+	}
+}
+
 func TestManualAccept(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clusterOptions{})

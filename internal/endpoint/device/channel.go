@@ -174,6 +174,9 @@ func (c *Channel) needsCircuit() bool {
 
 // HandleOverdue implements endpoint.Owner.
 func (c *Channel) HandleOverdue(now clock.Instant) {
+	if d := c.dial; d != nil && d.isDecisionOverdue() {
+		c.machine().config.Timers.ScheduleBy(&c.timer, now.Add(d.answerTimeout))
+	}
 	if t := c.remote.target; !t.isGone(c.remote.Binding) && c.attachment != nil && !c.isQueued && (c.isAnswered || now >= c.attachedAt.Add(c.attachment.findAdmissionTimeout(now))) {
 		c.overdueAt = cmp.Or(c.overdueAt, now)
 		c.attachment.expect(now)
@@ -252,6 +255,9 @@ func (c *Channel) handleSegment(now clock.Instant, route protocol.Route, flags p
 		c.burstLength = min(c.burstLength+1, minBurstLength)
 	}
 	c.stream.HandleSegment(now, route, flags, segment)
+	if c.dial != nil && c.stream.IsAnswered() {
+		c.machine().config.Timers.Cancel(&c.timer)
+	}
 	c.scheduleCheck(now)
 }
 

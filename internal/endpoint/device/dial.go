@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
@@ -43,6 +44,8 @@ type dial struct {
 	channel *Channel
 	// tokenSerial numbers the token of channel's open.
 	tokenSerial uint32
+	// answerTimeout is the silence after which channel should end.
+	answerTimeout time.Duration
 	// isLeaving says that channel should end as soon as an offer has another listener.
 	isLeaving bool
 	// excluded holds the listeners that have failed this dial. awaitsOffer says that they all have, or that the ingress must answer first.
@@ -50,6 +53,9 @@ type dial struct {
 	awaitsOffer bool
 	// hasRenewedOffer says that every offered listener has refused the dial, which then tries only those of one more offer.
 	hasRenewedOffer bool
+	// awaitsRanges says that a host has denied Destination, and that the ingress must first fetch the
+	// service's newest addresses and ports, which then precede the next open. hasAwaitedRanges stays set.
+	awaitsRanges, hasAwaitedRanges bool
 	// denialCount counts the denials that a new token or offer might cure, and timeoutCount the unanswered opens.
 	denialCount, timeoutCount int
 	// err is the last failure, and isRefused says that it is a listener's refusal.
@@ -166,7 +172,7 @@ func (d *dial) failIfFinal(now clock.Instant, err error) {
 // tryOpen reports whether the dial has stopped waiting, because it has a channel, is deferred or has ended.
 func (d *dial) tryOpen(now clock.Instant) bool {
 	t := d.target
-	for !d.awaitsOffer && t.machine.canOpen() && !t.machine.awaitsKeys() && t.isAuthorized() {
+	for !d.awaitsOffer && !d.awaitsRanges && t.machine.canOpen() && !t.machine.awaitsKeys() && t.isAuthorized() {
 		listener := t.selectListener(d.excluded)
 		if listener == nil {
 			return d.handleExhaustion(now)
@@ -245,7 +251,8 @@ func (d *dial) open(now clock.Instant, listener *offeredListener) error {
 	if slices.ContainsFunc(t.offered, func(other *offeredListener) bool { return other.Rank < listener.Rank && t.isUsable(other) }) {
 		ingress.sendResolve(now, new(retry), &wirev1.Resolve{Service: t.name, Binding: listener.Binding, IsFallback: true}, nil)
 	}
-	m.config.Timers.Schedule(&channel.timer, now.Add((replyMargin+3*channel.attach(now, ingress))<<min(d.timeoutCount, maxDoublings)))
+	d.answerTimeout = (replyMargin + 3*channel.attach(now, ingress)) << min(d.timeoutCount, maxDoublings)
+	m.config.Timers.Schedule(&channel.timer, now.Add(d.answerTimeout))
 	t.useCount = max(t.useCount, 0) + 1
 	if t.useCount > maxOfferUseCount && now.Sub(t.resolvedAt) >= minOfferAge {
 		t.resolve(now, false)
@@ -253,10 +260,15 @@ func (d *dial) open(now clock.Instant, listener *offeredListener) error {
 	return nil
 }
 
+// isDecisionOverdue reports whether a host that has a dial without early data, and has yet to confirm it, has not answered a repeated open.
+func (d *dial) isDecisionOverdue() bool {
+	return len(d.EarlyData) == 0 && d.channel.stream.IsAnswered() && d.channel.stream.PingCount() > 0
+}
+
 // leaveListener ends an unanswered open if the service has another listener, now or in a later offer.
 func (d *dial) leaveListener(now clock.Instant) {
 	c, t := d.channel, d.target
-	if c.stream.IsAnswered() {
+	if c.stream.IsAnswered() && !d.isDecisionOverdue() {
 		return
 	}
 	// The offer may predate a listener that the ingress already knows, and so will not announce.
@@ -281,7 +293,11 @@ func (d *dial) handleFailure(now clock.Instant, err error) {
 	switch {
 	case isUnanswered && len(d.EarlyData) > 0:
 		d.finish(nil, fmt.Errorf("%w: a host may have received the early data: %w", apierror.OutcomeUnknown, err))
-	case d.isCanceled || t.machine.isClosed || isFinalRefusal(err) || d.recordDenial(err):
+	case d.isCanceled || t.machine.isClosed:
+		d.finish(nil, err)
+	case d.isRefused && d.Destination != "" && !d.hasAwaitedRanges && errors.Is(err, apierror.PermissionDenied) && !isProofRefusal(err):
+		d.awaitsRanges, d.hasAwaitedRanges = true, true
+	case isFinalRefusal(err) || d.recordDenial(err):
 		d.finish(nil, err)
 	case d.isShed(now, channel.remote.Binding, err):
 		d.postpone(now, now)

@@ -175,10 +175,15 @@ func (t *target) resolve(now clock.Instant, skipsCache bool) {
 	serial := m.session.serial
 	t.resolvedAt = now
 	t.skipsCache = false
+	denied := slices.DeleteFunc(slices.Clone(t.waiting), func(d *dial) bool { return !d.awaitsRanges })
+	skipsCache = skipsCache || len(denied) > 0
 	if skipsCache {
 		t.cacheSkippedAt = now
 	}
-	ingress.sendResolve(now, &t.retry, &wirev1.Resolve{Service: t.name, SkipCache: skipsCache}, func(now clock.Instant, offer *wirev1.Offer, err error) {
+	ingress.sendResolve(now, &t.retry, &wirev1.Resolve{Service: t.name, SkipCache: skipsCache, PrefersLeader: len(denied) > 0}, func(now clock.Instant, offer *wirev1.Offer, err error) {
+		for _, d := range denied {
+			d.awaitsRanges = errors.Is(err, errMoved)
+		}
 		t.applyOffer(now, offer, err)
 		if err == nil && skipsCache && !t.isAuthorized() {
 			// No controller has answered.

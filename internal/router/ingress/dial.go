@@ -25,8 +25,8 @@ type dialKey struct {
 	name    string
 	service ids.Service
 	binding ids.Binding
-	// hasFailed is Resolve.has_failed.
-	hasFailed bool
+	// hasFailed and prefersLeader are as in Resolve.
+	hasFailed, prefersLeader bool
 	// isFirstCheck asks only for the confirmation of the session.
 	isFirstCheck bool
 	// token is set by askController.
@@ -104,7 +104,7 @@ func (c *Client) newDialRequest(key dialKey) *wirev1.DialRequest {
 func (c *Client) sendDial(requestedAt clock.Instant, key dialKey, asked *controllers.Opinions, granted *wirev1.ControllerMessage) {
 	request := c.newDialRequest(key)
 	c.pool.Call(requestedAt, controllers.Call{
-		Need: controllers.NeedDial, MinIndex: request.MinIndex, Device: c.device, Opinions: asked,
+		Need: controllers.NeedDial, MinIndex: request.MinIndex, Device: c.device, Opinions: asked, IsAwaited: key.prefersLeader,
 		Request: &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Dial{Dial: request}},
 		Finish: func(now clock.Instant, answer *wirev1.ControllerMessage) {
 			if reply := answer.GetDial(); reply.GetTicket() != nil {

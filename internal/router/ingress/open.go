@@ -81,7 +81,7 @@ func (c *Client) answerResolve(now clock.Instant, request *wirev1.Resolve, reply
 			return
 		}
 	}
-	c.askController(now, dialKey{name: request.Service, binding: binding, hasFailed: request.HasFailed}, func(now clock.Instant, answer *wirev1.ControllerMessage) {
+	c.askController(now, dialKey{name: request.Service, binding: binding, hasFailed: request.HasFailed, prefersLeader: request.PrefersLeader}, func(now clock.Instant, answer *wirev1.ControllerMessage) {
 		granted, failure := c.readDialAnswer(answer)
 		known := c.findUsableTicket(t.tickets.byName[request.Service])
 		switch isAnswered := granted != nil || apierror.Code(failure.Code) == apierror.NoTerminator; {
