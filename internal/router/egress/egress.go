@@ -36,6 +36,9 @@ type Egress struct {
 	terminators ordered.Map[ids.Binding, *terminator]
 	// exited holds the latest bindings that their hosts have closed. It is emptied at MaxTerminatorCount of them.
 	exited map[ids.Binding]bool
+	// unannouncedExits holds the exits that exitTimer sends to the ingresses.
+	unannouncedExits map[ids.Binding]bool
+	exitTimer        clock.Timer
 	// bindCounts holds the number of terminators of each host key.
 	bindCounts map[uint64]int
 	// unreported holds the changes that presenceTimer sends to the controllers.
@@ -64,9 +67,10 @@ func New(now clock.Instant, environment *machine.Environment, pool *controllers.
 	e := &Egress{
 		Environment: environment, pool: pool, links: links,
 		passKeys: map[ids.Controller]*token.PassKey{}, bindCounts: map[uint64]int{}, exited: map[ids.Binding]bool{},
-		accessCounts: map[ids.Identity]int{}, ingressCounts: map[ids.Router]int{},
+		accessCounts: map[ids.Identity]int{}, ingressCounts: map[ids.Router]int{}, unannouncedExits: map[ids.Binding]bool{},
 	}
 	e.presenceTimer.Fire = e.reportChanges
+	e.exitTimer.Fire = e.announceExits
 	e.sweepTimer.Fire = e.sweepAccesses
 	e.checks, e.heldChecks = e.newChecks(maxCheckBatchSize, false), e.newChecks(maxHeldBatchSize, true)
 	e.pool.RunAtHeartbeat(e.enforceSessions)

@@ -117,7 +117,7 @@ func (e *Egress) Unbind(now clock.Instant, host *Host, request *wirev1.Unbind) {
 	switch {
 	case bound == nil:
 	case request.IsFinished:
-		e.recordExit(bound)
+		e.recordExit(now, bound)
 		e.removeTerminator(now, bound)
 	case !request.IsDraining:
 		e.takeOffline(now, bound)
@@ -132,14 +132,17 @@ func (e *Egress) Unbind(now clock.Instant, host *Host, request *wirev1.Unbind) {
 // means that the host has exited: after a timeout or this router's own close it may be running.
 func (e *Egress) Detach(now clock.Instant, host *Host, wasClosedByHost bool) {
 	for _, bound := range host.terminators.CloneValues() {
-		if wasClosedByHost {
-			e.recordExit(bound)
+		// A host that has withdrawn a terminator without finishing it has moved to another router.
+		if wasClosedByHost && bound.presence.Online {
+			e.recordExit(now, bound)
 		}
 		e.removeTerminator(now, bound)
 	}
 }
 
-func (e *Egress) recordExit(bound *terminator) {
+func (e *Egress) recordExit(now clock.Instant, bound *terminator) {
+	e.unannouncedExits[bound.own.binding] = true
+	e.Timers.ScheduleBy(&e.exitTimer, now.Add(exitNoticeDelay))
 	if len(e.exited) >= MaxTerminatorCount {
 		clear(e.exited)
 	}

@@ -191,12 +191,12 @@ func (l *listener) checkReachability(now clock.Instant) {
 // findCloseDeadline returns when the circuits of an unreachable listener close, or clock.Never.
 func (l *listener) findCloseDeadline() (clock.Instant, *apiv1.Error) {
 	switch {
-	case !l.isOffline() || !l.hasCircuits() || l.isOmitted:
-		return clock.Never, nil
-	case l.hasExited():
+	case l.hasCircuits() && l.hasExited() && (l.isOffline() && !l.isOmitted || l.host != 0 && !l.pool.IsAvailable()):
 		reason := newError(apierror.NoTerminator, "the listener left its routers %s ago", exitedTimeout)
 		reason.Reason = apiv1.ErrorReason_ERROR_REASON_HOST_CLOSED
 		return l.monitor.changedAt.Add(exitedTimeout), reason
+	case !l.isOffline() || !l.hasCircuits() || l.isOmitted:
+		return clock.Never, nil
 	}
 	// After CIRCUIT_LOST the client would wait as long again for the same listener.
 	timeout := offlineTimeout + time.Duration(uint64(l.binding)%uint64(offlineSpread))

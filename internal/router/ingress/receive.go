@@ -71,6 +71,9 @@ func (t *Ingress) handleMessage(now clock.Instant, source *listener, flags proto
 			t.findCircuit(source, header.Sequence).reportRouteFailure(index)
 			source.recordAbsence(now, index, message.GetNoListener().HasExited)
 		}
+		if message.GetNoListener().HasExited && source.hasCircuits() && source.hasEgress(path) {
+			source.awaitAnswer(now)
+		}
 	case message.GetAcknowledgment() != nil:
 		source.recordArrival(now, path)
 		if message.RequestId == source.service.statement.requestID {
