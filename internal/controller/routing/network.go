@@ -45,6 +45,8 @@ type routerConfig struct {
 	id                    ids.Router
 	region                region
 	isTransit, isDraining bool
+	// plannedUplinks is Route.egress_uplinks.
+	plannedUplinks []uint32
 	// readPassKey fails if the router has no usable exchange key. It then refuses every pass anyway.
 	readPassKey func() (*token.PassKey, error)
 }
@@ -161,7 +163,14 @@ func (n *Network) SetRouters(configuration *store.Store) {
 	// Updates depend on each other, so a fixed order makes the same reports cause the same notices.
 	n.sortedRouters = slices.SortedFunc(maps.Values(routers), func(a, b *routerState) int { return cmp.Compare(a.id, b.id) })
 	n.transitRouters = slices.DeleteFunc(slices.Clone(n.sortedRouters), func(router *routerState) bool { return !router.isTransit })
+	var transits []*apiv1.Router
+	for _, router := range n.transitRouters {
+		if len(router.committed.PublicKey) > 0 {
+			transits = append(transits, router.committed)
+		}
+	}
 	for _, router := range n.sortedRouters {
+		router.plannedUplinks = listPlannedUplinks(router.committed, transits)
 		n.refreshRouter(router)
 	}
 	n.presenceVersion.Add(1)

@@ -47,9 +47,15 @@ func NewPlan(snapshot *store.Snapshot) *Plan {
 	enrolled := slices.SortedFunc(snapshot.Routers(), func(a, b *apiv1.Router) int { return cmp.Compare(a.Id, b.Id) })
 	enrolled = slices.DeleteFunc(enrolled, func(router *apiv1.Router) bool { return len(router.PublicKey) == 0 })
 	transits := slices.DeleteFunc(slices.Clone(enrolled), func(router *apiv1.Router) bool { return !router.Transit })
+	var drainingIDs []uint32
+	for _, router := range transits {
+		if router.GetDraining() {
+			drainingIDs = append(drainingIDs, router.Id)
+		}
+	}
 	for _, router := range enrolled {
 		plan.configs[ids.Router(router.Id)] = &wirev1.RouterConfig{
-			Name: router.Name, Region: router.Region, Transit: router.Transit, Draining: router.GetDraining(), Controllers: controllers,
+			Name: router.Name, Region: router.Region, Transit: router.Transit, Draining: router.GetDraining(), Controllers: controllers, DrainingTransitIds: drainingIDs,
 		}
 	}
 	for _, router := range enrolled {
@@ -92,6 +98,17 @@ func selectDialedPeers(config *apiv1.Router, transits []*apiv1.Router) []*apiv1.
 		}
 	}
 	return peers
+}
+
+// listPlannedUplinks returns the transit routers through which a path may end at router, whether or not their links are up.
+func listPlannedUplinks(router *apiv1.Router, transits []*apiv1.Router) (uplinkIDs []uint32) {
+	if router.Transit {
+		return []uint32{router.Id}
+	}
+	for _, peer := range selectDialedPeers(router, transits) {
+		uplinkIDs = append(uplinkIDs, peer.Id)
+	}
+	return uplinkIDs[:min(len(uplinkIDs), maxUplinkCount)]
 }
 
 // selectUplinks spreads the links of edge over regions, its own first. It uses rendezvous

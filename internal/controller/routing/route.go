@@ -3,6 +3,7 @@ package routing
 import (
 	"slices"
 
+	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -17,10 +18,11 @@ type routeFinder struct {
 	// ingress is nil for an unknown router.
 	ingress *routerView
 	entries []attachment
+	now     clock.Instant
 }
 
 func (n *Network) newRouteFinder(ingress ids.Router) *routeFinder {
-	finder := &routeFinder{network: n, graph: n.readGraph(), ingress: n.readRouter(ingress)}
+	finder := &routeFinder{network: n, graph: n.readGraph(), ingress: n.readRouter(ingress), now: n.readClock()}
 	if finder.ingress != nil && !finder.ingress.usesLastUplinks {
 		finder.entries = finder.graph.attach(finder.ingress)
 	}
@@ -88,7 +90,7 @@ func (f *routeFinder) findEntry(key routeKey, avoidRouters []uint32) *wirev1.Rou
 	isCutOff := func(router *routerView) bool {
 		return router.isLive() && (len(router.uplinks) == 0 || router.usesLastUplinks)
 	}
-	if len(paths) == 0 && isCutOff(f.ingress) {
+	if isCutOff(f.ingress) {
 		for _, id := range key {
 			if egress := f.network.readRouter(id); isCutOff(egress) && f.findDirectAddress(egress) != "" {
 				entry.DirectRoutes = append(entry.DirectRoutes, f.newRoute(&path{routers: []*routerView{f.ingress, egress}}))
@@ -101,10 +103,12 @@ func (f *routeFinder) findEntry(key routeKey, avoidRouters []uint32) *wirev1.Rou
 func (f *routeFinder) newRoute(found *path) *wirev1.Route {
 	route := &wirev1.Route{
 		Routers: make([]uint32, len(found.routers)), RoundTripUs: found.roundTripUs, EgressAddress: f.findDirectAddress(found.egress()),
-		IsDraining: slices.ContainsFunc(found.listInner(), func(router *routerView) bool { return router.isDraining }),
+		IsDraining:    slices.ContainsFunc(found.listInner(), func(router *routerView) bool { return router.isDraining }),
+		EgressUplinks: found.egress().plannedUplinks,
 	}
 	for index, router := range found.routers {
 		route.Routers[index] = uint32(router.id)
+		route.HasUnheardLink = route.HasUnheardLink || index > 0 && !router.isHeard(f.now) && !found.routers[index-1].isHeard(f.now)
 	}
 	return route
 }
@@ -131,6 +135,7 @@ func (n *Network) FindRoutes(ingress ids.Router, request *wirev1.RouteRequest) [
 func (n *Network) FindReturnPath(ingress, egress ids.Router, avoidRouters []uint32) *wirev1.PathReply {
 	finder := n.newRouteFinder(ingress)
 	if routes := finder.findEntry(routeKey{egress}, avoidRouters).Routes; len(routes) > 0 {
+		routes[0].EgressUplinks = nil
 		return &wirev1.PathReply{Route: routes[0], Incarnation: uint64(finder.ingress.incarnation)}
 	}
 	return nil

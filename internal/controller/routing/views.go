@@ -60,6 +60,7 @@ func (n *Network) ListRouters() []RouterStatus {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	statuses := make([]RouterStatus, 0, len(n.sortedRouters))
+	transitCounts := n.countTransitCircuits()
 	for _, router := range n.sortedRouters {
 		status := RouterStatus{
 			ID: router.id, Connected: router.reporter != nil, Alive: router.view.Load().isAlive,
@@ -67,7 +68,7 @@ func (n *Network) ListRouters() []RouterStatus {
 		}
 		load := router.load.Load()
 		if status.Alive {
-			status.CircuitCount, status.DeviceCount = load.GetCircuitCount(), load.GetDeviceCount()
+			status.CircuitCount, status.DeviceCount = load.GetCircuitCount()+transitCounts[router.id], load.GetDeviceCount()
 		}
 		if status.Connected {
 			status.CPUPercent, status.QueueDelayMs = load.GetCpuPercent(), load.GetQueueDelayMs()
@@ -78,6 +79,19 @@ func (n *Network) ListRouters() []RouterStatus {
 		statuses = append(statuses, status)
 	}
 	return statuses
+}
+
+// countTransitCircuits sums what the connected ingresses report, because a transit router keeps nothing for a circuit.
+func (n *Network) countTransitCircuits() map[ids.Router]uint32 {
+	counts := map[ids.Router]uint32{}
+	for _, router := range n.sortedRouters {
+		if usages := router.load.Load().GetTransitUsages(); router.reporter != nil {
+			for _, usage := range usages[:min(len(usages), len(n.transitRouters))] {
+				counts[ids.Router(usage.RouterId)] += usage.CircuitCount
+			}
+		}
+	}
+	return counts
 }
 
 // ListLinks is sorted by From, then To.

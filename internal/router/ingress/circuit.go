@@ -22,6 +22,8 @@ type circuit struct {
 	index uint64
 	// path is the route on which the last segment arrived, or before that the first on which one left.
 	path protocol.Path
+	// routeIndex is the one of the two routes on which the device was last told to answer.
+	routeIndex protocol.Route
 	// isRouted says that the device has been told path.
 	isRouted bool
 	// isQueued says that the circuit waits in CircuitTable.queued.
@@ -54,6 +56,7 @@ func (c *Client) addCircuit(now clock.Instant, target *listener, channel uint64)
 		path: target.routes.routes[c.ingress.drawOpenRoute(now, target.routes)].path,
 	}
 	table.bySequence.Set(added.sequence, added)
+	c.ingress.countTransits(added.path, 1)
 	target.circuits = append(target.circuits, added)
 	c.circuits.Set(channel, added)
 	target.service.circuitCount++
@@ -82,6 +85,7 @@ func (c *circuit) remove(now clock.Instant, reason *apiv1.Error) {
 		client.links.DropFlow(c.path, protocol.Flow{Ingress: client.Self, Identity: client.identity, Circuit: c.sequence})
 	}
 	c.isClosed = true
+	client.ingress.countTransits(c.path, -1)
 	target.service.usedAt = now
 	client.circuits.Delete(c.channel)
 	last := target.circuits[len(target.circuits)-1]
@@ -222,6 +226,9 @@ func (c *circuit) deliverSegment(now clock.Instant, flags protocol.Flags, path p
 	t := c.client.ingress
 	flow := protocol.Flow{Circuit: c.channel}
 	channel := protocol.ChannelHeader{Channel: c.channel, Route: c.listener.classifyArrival(now, flags, path)}
+	if channel.Route != protocol.RouteLearned {
+		c.routeIndex = channel.Route
+	}
 	c.confirmedAt = now
 	c.isAwaited = false
 	c.receivedBytes += uint64(len(segment))
@@ -232,15 +239,27 @@ func (c *circuit) deliverSegment(now clock.Instant, flags protocol.Flags, path p
 	// The owner judges the egress of the reported path, which another router must not choose.
 	hasMoved := path != c.path && c.listener.hasEgress(path)
 	if hasMoved {
-		c.path = path
-		t.Circuits.recordChange(now, EventPathSwitched, c)
+		c.switchPath(now, path)
 	}
 	if hasMoved || !c.isRouted {
 		c.isRouted = true
-		c.client.conn.SendMessage(flow, flags&(protocol.FlagUrgent|protocol.FlagBackground), &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Routed{
-			Routed: &wirev1.Routed{Channel: c.channel, Path: c.path.IDs(), Sequence: c.sequence, Index: c.index},
-		}})
+		c.sendRouted(flags)
 	}
 	t.sendLoad(now, c.client, c.listener, flow, flags)
 	c.client.conn.Send(flow, protocol.FrameChannel, flags, channel.Append(t.scratch[:0]), segment)
+}
+
+func (c *circuit) switchPath(now clock.Instant, path protocol.Path) {
+	t := c.client.ingress
+	t.countTransits(c.path, -1)
+	t.countTransits(path, 1)
+	c.path = path
+	t.Circuits.recordChange(now, EventPathSwitched, c)
+}
+
+// sendRouted tells the device the circuit's path, in the class of flags.
+func (c *circuit) sendRouted(flags protocol.Flags) {
+	c.client.conn.SendMessage(protocol.Flow{Circuit: c.channel}, flags&(protocol.FlagUrgent|protocol.FlagBackground), &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Routed{
+		Routed: &wirev1.Routed{Channel: c.channel, Path: c.path.IDs(), Sequence: c.sequence, Index: c.index},
+	}})
 }

@@ -30,7 +30,12 @@ const (
 	// scoreHalfLife lets a score end where no open follows.
 	scoreHalfLife = 10 * time.Second
 	// minCongestionDuration is how long opens must be late before a refusal ends its dial. The backlog of a stall drains sooner.
+	// The same time without a late open ends the congestion.
 	minCongestionDuration = 2 * time.Second
+	// sampleInterval is the time in which one route entry lets one listener disprove that it is as late as the others.
+	sampleInterval = time.Second
+	// answerWindow is the least time for which a short answer time is remembered. A queue that is throttled drains sooner, so what remains is the line's length.
+	answerWindow = 5 * time.Second
 )
 
 // congestionScore finds a queue that no node measures, such as that of a line, from the opens that pass through it.
@@ -61,7 +66,7 @@ func (s *congestionScore) recordAnswer(now clock.Instant) {
 }
 
 func (s *congestionScore) recordLateOpen(now clock.Instant, dialer ids.Identity) {
-	if s.lastLateAt == 0 || now.Sub(s.lastLateAt) >= minCongestionDuration {
+	if !s.isActive(now) {
 		s.firstLateAt = now
 	}
 	if s.lastLateAt = now; rotateIn(s.lateIdentities[:], dialer) {
@@ -69,12 +74,16 @@ func (s *congestionScore) recordLateOpen(now clock.Instant, dialer ids.Identity)
 	}
 }
 
-func (s *congestionScore) isPersistent() bool {
-	return s.lastLateAt.Sub(s.firstLateAt) >= minCongestionDuration
+func (s *congestionScore) isActive(now clock.Instant) bool {
+	return s.lastLateAt != 0 && now.Sub(s.lastLateAt) < minCongestionDuration
+}
+
+func (s *congestionScore) isPersistent(now clock.Instant) bool {
+	return s.isActive(now) && s.lastLateAt.Sub(s.firstLateAt) >= minCongestionDuration
 }
 
 // rotateIn replaces the oldest of recent with value, and reports whether value is new.
-func rotateIn(recent []ids.Identity, value ids.Identity) (isNew bool) {
+func rotateIn[Value comparable](recent []Value, value Value) (isNew bool) {
 	if slices.Contains(recent, value) {
 		return false
 	}
@@ -83,11 +92,41 @@ func rotateIn(recent []ids.Identity, value ids.Identity) (isNew bool) {
 	return true
 }
 
+// openOutcome is the last result of an open to one listener, or over one route entry.
+type openOutcome struct {
+	recordedAt clock.Instant
+	isLate     bool
+}
+
+// answerMinimum is the shortest recent time from an open to its first answer.
+type answerMinimum struct {
+	// current covers the answers since startedAt, and previous those of the window before. Each is 0 without an answer.
+	current, previous time.Duration
+	startedAt         clock.Instant
+}
+
+func (m *answerMinimum) recordAnswer(now clock.Instant, answerTime time.Duration) {
+	if now.Sub(m.startedAt) >= answerWindow {
+		*m = answerMinimum{previous: m.current, startedAt: now}
+	}
+	m.current = min(cmp.Or(m.current, answerTime), answerTime)
+}
+
+func (m *answerMinimum) getDuration() time.Duration {
+	return min(m.current, cmp.Or(m.previous, m.current))
+}
+
+// hostKey identifies a host, or else a terminator that a router hosts.
+type hostKey struct {
+	identity     ids.Identity
+	terminatorID uint32
+}
+
 // congestion covers all opens of an ingress, because most listeners are dialed too seldom for a score of their own.
 type congestion struct {
 	congestionScore
 	// lateHosts is as lateIdentities.
-	lateHosts [2]ids.Identity
+	lateHosts [2]hostKey
 	// opened holds the circuits whose open has not been checked, oldest first.
 	opened fifo.Queue[*circuit]
 	timer  clock.Timer
@@ -95,7 +134,7 @@ type congestion struct {
 
 func (c *circuit) computeLateAt() clock.Instant {
 	roundTrip := c.listener.routes.findLongestRoundTrip()
-	return c.openedAt.Add(min(max(c.listener.minAnswerTime, roundTrip), roundTrip+maxHostDelay) + lateOpenMargin)
+	return c.openedAt.Add(min(max(c.listener.minAnswerTime.getDuration(), roundTrip), roundTrip+maxHostDelay) + lateOpenMargin)
 }
 
 // watchOpen checks the open of a new circuit once it is due.
@@ -107,12 +146,17 @@ func (t *Ingress) watchOpen(opened *circuit) {
 
 // recordOpenAnswer runs at the first segment of a circuit.
 func (t *Ingress) recordOpenAnswer(now clock.Instant, answered *circuit) {
-	target, answerTime := answered.listener, now.Sub(answered.openedAt)
-	target.minAnswerTime = min(cmp.Or(target.minAnswerTime, answerTime), answerTime)
+	target := answered.listener
+	target.minAnswerTime.recordAnswer(now, now.Sub(answered.openedAt))
 	if answered.isAnsweredInTime = now < answered.computeLateAt(); answered.isAnsweredInTime {
 		t.congestion.recordAnswer(now)
 		target.congestion.recordAnswer(now)
+		target.recordOutcome(openOutcome{recordedAt: now})
 	}
+}
+
+func (l *listener) recordOutcome(outcome openOutcome) {
+	l.lastOpen, l.routes.lastOpen = outcome, outcome
 }
 
 // checkLateOpens counts the late opens that no dead listener, level of a node, or lateness of this router explains.
@@ -130,16 +174,46 @@ func (t *Ingress) checkLateOpens(now clock.Instant) {
 		}
 		if target.monitor.state == listenerReachable && !target.isOffline() && !t.hasLevel(now, target) && t.Timers.Lateness.Grace(now) < lateOpenMargin {
 			target.congestion.recordLateOpen(now, oldest.client.identity)
-			if target.host == 0 || rotateIn(c.lateHosts[:], target.host) {
+			target.recordOutcome(openOutcome{recordedAt: now, isLate: true})
+			if rotateIn(c.lateHosts[:], hostKey{target.host, target.terminatorID}) {
 				c.recordLateOpen(now, oldest.client.identity)
 			}
 		}
 	}
 }
 
-// computeExcess returns by how much the scores of target and of the ingress say that the paths are congested, or 0.
+// hasLatePath judges by the last open to target since the congestion began, or else by the last over its routes, if those have a link.
+func (c *congestion) hasLatePath(target *listener) bool {
+	last := target.lastOpen
+	if last.recordedAt < c.firstLateAt && !slices.ContainsFunc(target.routes.routes[:], func(each route) bool { return each.path.Len() == 1 }) {
+		last = target.routes.lastOpen
+	}
+	return last.isLate && last.recordedAt >= c.firstLateAt
+}
+
+// computeExcess returns by how much the scores of target and of the ingress say that the paths to target are congested, or 0.
 func (t *Ingress) computeExcess(now clock.Instant, target *listener) float64 {
-	return max(t.congestion.computeScore(now), target.congestion.computeScore(now), congestedScore) - congestedScore
+	score := float64(congestedScore)
+	if target.congestion.isActive(now) {
+		score = max(score, target.congestion.computeScore(now))
+	}
+	if t.congestion.isActive(now) && t.congestion.hasLatePath(target) {
+		score = max(score, t.congestion.computeScore(now))
+	}
+	return score - congestedScore
+}
+
+// drawDialThrottled is drawThrottled for a new dial. Other hosts may be late because of their own lines, so a listener that only shares their routes gets a trial.
+func (t *Ingress) drawDialThrottled(now clock.Instant, target *listener) bool {
+	if !t.drawThrottled(now, target) {
+		return false
+	}
+	if entry := target.routes; !target.congestion.isActive(now) && target.lastOpen.recordedAt < t.congestion.firstLateAt && now >= entry.nextSampleAt {
+		entry.nextSampleAt = now.Add(sampleInterval)
+		target.lastOpen = openOutcome{recordedAt: now}
+		return false
+	}
+	return true
 }
 
 // drawThrottled reports whether to hold back one new dial, or one copy of what has been sent.
@@ -148,9 +222,9 @@ func (t *Ingress) drawThrottled(now clock.Instant, target *listener) bool {
 	return excess > 0 && t.Random.Float64()*(1+excess) > 1
 }
 
-func (t *Ingress) newCongestionRefusal(target *listener) *apiv1.Error {
+func (t *Ingress) newCongestionRefusal(now clock.Instant, target *listener) *apiv1.Error {
 	retryAfter := lateOpenMargin
-	if t.congestion.isPersistent() || target.congestion.isPersistent() {
+	if t.congestion.isPersistent(now) && target.lastOpen.isLate || target.congestion.isPersistent(now) {
 		retryAfter = overload.FinalRetryDelay
 	}
 	return apierror.ToProto(&apierror.Error{Code: apierror.Overloaded, RetryAfter: retryAfter, Message: fmt.Sprintf(

@@ -9,7 +9,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/router/machine"
 )
 
-func TestLateOpensOfSeveralIdentitiesAndHostsThrottleAllListeners(t *testing.T) {
+func TestLateOpensOfSeveralIdentitiesAndHostsThrottleListenersOnTheirRoutes(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		identityCount, hostCount int
 		isExpected               bool
@@ -19,14 +19,17 @@ func TestLateOpensOfSeveralIdentitiesAndHostsThrottleAllListeners(t *testing.T) 
 		"two hosts":        {100, 2, false},
 	} {
 		ingress := &Ingress{environment: &environment{Environment: new(machine.Environment)}}
-		now := clock.Instant(time.Hour)
+		now, routes := clock.Instant(time.Hour), new(routeEntry)
 		for index := range 50 {
-			target := &listener{host: ids.Identity(1 + index%testCase.hostCount), isListed: true, routes: new(routeEntry)}
+			target := &listener{host: ids.Identity(1 + index%testCase.hostCount), isListed: true, routes: routes}
 			ingress.watchOpen(&circuit{client: &Client{identity: ids.Identity(1 + index%testCase.identityCount)}, listener: target, openedAt: now})
 			now = now.Add(200 * time.Millisecond)
 			ingress.Timers.Advance(now)
 		}
-		other := &listener{routes: new(routeEntry)}
+		if excess := ingress.computeExcess(now, &listener{routes: new(routeEntry)}); excess > 0 {
+			t.Errorf("%s: excess=%.1f for a listener on other routes, expected 0", name, excess)
+		}
+		other := &listener{routes: routes}
 		if excess := ingress.computeExcess(now, other); (excess > 0) != testCase.isExpected {
 			t.Errorf("%s: excess=%.1f for another listener, expected is_throttled=%t", name, excess, testCase.isExpected)
 		}

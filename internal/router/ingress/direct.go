@@ -1,8 +1,6 @@
 package ingress
 
 import (
-	"slices"
-
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire/liveness"
@@ -53,7 +51,7 @@ func (t *routeTable) superviseDirectRoutes(now clock.Instant) {
 // useDirectLinks moves each route to a direct link, or dials its egress, if the router is cut off.
 func (e *routeEntry) useDirectLinks(now clock.Instant) {
 	t := e.table
-	if !t.links.IsCutOff() || slices.Contains(e.key[:], t.Self) {
+	if !t.links.IsCutOff() {
 		return
 	}
 	for index, current := range e.routes {

@@ -46,6 +46,9 @@ type Ingress struct {
 	// retainedSessions holds, for each key, a Client with only the session of its last connection.
 	retainedSessions map[controllers.Party]*Client
 
+	// transitCounts holds the number of circuits whose path crosses each transit router.
+	transitCounts map[ids.Router]int
+
 	congestion congestion
 	// routerLoads holds the levels of other routers, by the path to each.
 	routerLoads         map[protocol.Path]overload.Report
@@ -60,7 +63,7 @@ type Ingress struct {
 func New(now clock.Instant, router *machine.Environment, pool *controllers.Pool, links *link.Table, observer Observer) *Ingress {
 	shared := &environment{Environment: router, pool: pool, links: links}
 	t := &Ingress{
-		environment: shared, Circuits: newCircuitTable(shared, observer), routes: newRouteTable(shared),
+		environment: shared, Circuits: newCircuitTable(shared, observer), routes: newRouteTable(shared), transitCounts: map[ids.Router]int{},
 		identities: map[ids.Identity]*identityState{}, routerLoads: map[protocol.Path]overload.Report{}, retainedSessions: map[controllers.Party]*Client{},
 	}
 	t.tickets = newTicketCache(t.routes)
@@ -69,6 +72,7 @@ func New(now clock.Instant, router *machine.Environment, pool *controllers.Pool,
 	})
 	t.pool.RunAtHeartbeat(t.scheduleSessionExpiries)
 	t.pool.RunAtHeartbeat(t.queueOutdatedSessions)
+	t.pool.RunAtHeartbeat(t.moveDrainingCircuits)
 	t.RunPeriodically(now, sweepInterval, t.sweep)
 	return t
 }
@@ -104,12 +108,13 @@ func (t *Ingress) probeIdleListeners(now clock.Instant) {
 }
 
 // HandleAvailability moves the circuits to a fit owner. After a time with no
-// controller it also refreshes every ticket, since news of hosts was missed.
+// controller it also refreshes every ticket and route, since news of hosts and links was missed.
 func (t *Ingress) HandleAvailability(now clock.Instant) {
 	t.Circuits.superviseOwner(now)
 	t.routes.superviseDirectRoutes(now)
 	if t.pool.IsAvailable() && !t.wasAvailable {
 		t.tickets.refresh(now, now.Add(t.DrawDuration(0, protocol.HeartbeatInterval)), t.tickets.byID.CloneValues())
+		t.routes.refreshAll()
 	}
 	t.wasAvailable = t.pool.IsAvailable()
 }
@@ -135,8 +140,9 @@ func (t *Ingress) HandleChanges(now clock.Instant, changes *wirev1.Changes) {
 	t.routes.recheck(now, changes)
 }
 
-// HandleConfig voids the passes of controllers that are no longer members.
+// HandleConfig applies the drains of transit routers, and voids the passes of controllers that are no longer members.
 func (t *Ingress) HandleConfig(now clock.Instant) {
+	t.routes.setDrainingRouters(now, t.pool.Config().GetDrainingTransitIds())
 	previous := t.members
 	t.members = t.pool.Config().GetControllers()
 	if slices.EqualFunc(previous, t.members, (*wirev1.ControllerInfo).EqualVT) {

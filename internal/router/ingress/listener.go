@@ -3,7 +3,6 @@ package ingress
 import (
 	"math"
 	"slices"
-	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
@@ -67,10 +66,10 @@ type listener struct {
 	learnedPath  protocol.Path
 	learnedUntil clock.Instant
 	// load is nil unless the host or a router on the way is overloaded.
-	load       *listenerLoad
-	congestion congestionScore
-	// minAnswerTime is the shortest time from an open to its first answer, or 0.
-	minAnswerTime time.Duration
+	load          *listenerLoad
+	congestion    congestionScore
+	lastOpen      openOutcome
+	minAnswerTime answerMinimum
 	// closes is nil unless the listener has a Closed to acknowledge.
 	closes *closeQueue
 }

@@ -2,6 +2,7 @@ package ingress
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -31,13 +32,19 @@ type routeTable struct {
 	newLinksAt, linkUpAt clock.Instant
 	// directPeers holds the egresses that may share the site. Only an attempt at a link shows which of them do.
 	directPeers map[ids.Router]*directPeer
+	// drainingRouters is RouterConfig.draining_transit_ids.
+	drainingRouters []uint32
+	// egressUplinks holds the last Route.egress_uplinks of each egress.
+	egressUplinks map[ids.Router][]uint32
+	// lostAt holds when each link of a route was last found down.
+	lostAt map[protocol.Hop]clock.Instant
 }
 
 func newRouteTable(shared *environment) *routeTable {
-	t := &routeTable{environment: shared, directPeers: map[ids.Router]*directPeer{}}
+	t := &routeTable{environment: shared, directPeers: map[ids.Router]*directPeer{}, egressUplinks: map[ids.Router][]uint32{}, lostAt: map[protocol.Hop]clock.Instant{}}
 	t.refreshes = controllers.NewBatcher(t.pool, controllers.BatchOptions[*routeEntry]{
 		MaxSize: maxRouteBatchSize, Interval: protocol.HeartbeatInterval, IsLive: (*routeEntry).isNeeded,
-		IsIncomplete: func(entry *routeEntry) bool { return entry.isUnknown },
+		IsIncomplete: func(entry *routeEntry) bool { return entry.isPartlyKnown },
 		NewRequest: func(entries []*routeEntry) *wirev1.RouterMessage {
 			request := &wirev1.RouteRequest{AvoidRouters: t.avoidedRouters}
 			for _, entry := range entries {
@@ -80,17 +87,17 @@ func (e *routeEntry) release(user *listener) {
 func (t *routeTable) store(now clock.Instant, entries []*wirev1.RouteEntry, wasRequested bool) {
 	for _, received := range entries {
 		t.storeDirectPeers(slices.Concat(received.Routes, received.DirectRoutes))
+		t.storeEgressUplinks(received.Routes)
 		entry := t.entries.Get(routeKey{ids.Router(received.Key.GetFirst()), ids.Router(received.Key.GetSecond())})
 		if entry == nil {
 			continue
 		}
-		entry.isUnknown = len(received.Routes) == 0
 		isAccepted := !entry.isComplete() || now < max(entry.routes[0].downUntil, entry.routes[1].downUntil) || t.areLinksStable(now) && entry.isImprovedBy(received)
 		if wasRequested {
 			entry.answeredAt = now
 			isAccepted = received.IsRedundant || !entry.isRedundant || entry.needsReplacement() || len(t.avoidedRouters) > 0
 		}
-		if isAccepted && !entry.isUnknown {
+		if isAccepted && len(received.Routes) > 0 {
 			entry.replaceRoutes(now, received.Routes)
 			entry.isRedundant = received.IsRedundant
 			entry.answeredAt = now
@@ -98,6 +105,7 @@ func (t *routeTable) store(now clock.Instant, entries []*wirev1.RouteEntry, wasR
 				entry.leastRoundTrips = min(cmp.Or(entry.leastRoundTrips, sum), sum)
 			}
 		}
+		entry.isPartlyKnown = !received.IsRedundant || !entry.isComplete() || slices.ContainsFunc(received.Routes, (*wirev1.Route).GetHasUnheardLink)
 		// A hint may name a healthy router, and so leave the controller no disjoint pair until it expires.
 		if wasRequested && len(t.avoidedRouters) > 0 && !entry.isRedundant {
 			t.refreshes.Add(entry, now.Add(protocol.HeartbeatInterval))
@@ -111,11 +119,22 @@ func (t *routeTable) store(now clock.Instant, entries []*wirev1.RouteEntry, wasR
 }
 
 // sweep asks for each entry that may improve, until an answer is downTime younger than the last new link.
+// The announcement of a link can be missed, so it also asks for a degraded entry every rerouteInterval.
 func (t *routeTable) sweep(now clock.Instant) {
+	maps.DeleteFunc(t.lostAt, func(hop protocol.Hop, _ clock.Instant) bool { return !t.isRecentlyLost(now, hop) })
 	for _, entry := range t.entries.Values() {
-		if entry.answeredAt.Sub(max(t.newLinksAt, t.linkUpAt)) < downTime && t.areLinksStable(now) && entry.isImprovable() && entry.isNeeded() {
+		isOld := now.Sub(entry.answeredAt) >= rerouteInterval
+		isDue := (isOld || entry.answeredAt.Sub(max(t.newLinksAt, t.linkUpAt)) < downTime) && entry.isImprovable() || isOld && entry.needsReplacement()
+		if isDue && t.areLinksStable(now) && entry.isNeeded() {
 			t.refreshes.AddOptional(entry)
 		}
+	}
+}
+
+// refreshAll asks for every entry, a few at each heartbeat.
+func (t *routeTable) refreshAll() {
+	for _, entry := range t.entries.Values() {
+		t.refreshes.AddOptional(entry)
 	}
 }
 
@@ -134,12 +153,15 @@ func (t *routeTable) failRoutes(now clock.Instant, lostLinks map[protocol.Hop]bo
 				from, to := current.path.At(hop-1), current.path.At(hop)
 				if hop > 1 && slices.Contains(lostRouters, uint32(from)) {
 					current.avoidedUntil = now.Add(downTime)
-				} else if !lostLinks[protocol.Hop{From: from, To: to}] && !lostLinks[protocol.Hop{From: to, To: from}] {
+				} else if link := (protocol.Hop{From: from, To: to}); lostLinks[link] || lostLinks[protocol.Hop{From: to, To: from}] {
+					t.lostAt[link] = now
+				} else {
 					continue
 				}
 				entry.failRoute(now, index)
 			}
 		}
+		entry.useSpareRoutes(now)
 	}
 }
 
@@ -152,6 +174,7 @@ func (t *routeTable) handleLinkUp(now clock.Instant) {
 	}
 	for _, entry := range t.entries.Values() {
 		entry.leastRoundTrips = 0
+		entry.useSpareRoutes(now)
 		for _, user := range entry.users.Select((*listener).isUnreachable) {
 			user.reprobe(now)
 		}

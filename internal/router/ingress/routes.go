@@ -28,8 +28,10 @@ type route struct {
 	downUntil clock.Instant
 	// avoidedUntil follows a controller's notice about a router of path, and covers the wait for a replacement.
 	avoidedUntil clock.Instant
-	// isDraining is from the last answer that listed path.
+	// isDraining is from the router's configuration, or from the last answer that listed path.
 	isDraining bool
+	// isUnconfirmed says that no controller had heard of each link when the route was added.
+	isUnconfirmed bool
 	// displaced is nil unless path is a direct link. It is the controller's route, which returns when that link ends.
 	displaced *route
 }
@@ -44,6 +46,11 @@ func (r *route) isPreferred(now clock.Instant) bool { return r.isUsable(now) && 
 // hasFailed reports whether the route has delivered nothing since the end of its last downTime.
 func (r *route) hasFailed() bool { return r.downUntil > r.receivedAt }
 
+// isWorking reports whether a controller or a frame has confirmed the route, and it has not failed since.
+func (r *route) isWorking() bool {
+	return r.path.Len() > 0 && !r.hasFailed() && (!r.isUnconfirmed || r.receivedAt != 0)
+}
+
 // isMuchSlower reports whether users would notice the difference between two round trips.
 func isMuchSlower(roundTrip, other time.Duration) bool { return roundTrip > other*3/2+answerMargin/4 }
 
@@ -53,8 +60,8 @@ type routeEntry struct {
 	key    routeKey
 	routes [2]route
 	users  ordered.Map[*listener, *listener]
-	// isUnknown says that the last answer had no route. A controller that hears other routers may have one.
-	isUnknown bool
+	// isPartlyKnown says that the last answer lacked a route or redundancy, or had an unheard link. A controller that hears other routers may know more.
+	isPartlyKnown bool
 	// isRedundant is RouteEntry.is_redundant of the answer that gave the routes.
 	isRedundant bool
 	// requestedAt is when a replacement was last asked for. answeredAt is when a request was last answered, or a ticket replaced the routes.
@@ -68,6 +75,9 @@ type routeEntry struct {
 	noticeDueAt clock.Instant
 	// leastRoundTrips is the least sum of both round trips that the entry has had while redundant, with this router's present links, or 0.
 	leastRoundTrips time.Duration
+	// lastOpen covers all listeners of the entry. nextSampleAt is when sampleInterval allows the next trial.
+	lastOpen     openOutcome
+	nextSampleAt clock.Instant
 }
 
 func (e *routeEntry) findLongestRoundTrip() time.Duration {
@@ -154,7 +164,7 @@ func (e *routeEntry) selectRoute(now clock.Instant, preferred int) int {
 
 // replaceRoutes keeps each route that stays at its index, so that its circuits notice nothing.
 func (e *routeEntry) replaceRoutes(now clock.Instant, received []*wirev1.Route) {
-	var added []route
+	var added, unconfirmed []route
 	var isKept [2]bool
 	for _, candidate := range received[:min(len(received), len(e.routes))] {
 		path, err := protocol.NewPath(candidate.Routers...)
@@ -162,17 +172,18 @@ func (e *routeEntry) replaceRoutes(now clock.Instant, received []*wirev1.Route) 
 			continue
 		}
 		roundTrip := time.Duration(candidate.RoundTripUs) * time.Microsecond
+		isDraining := candidate.IsDraining || e.table.crossesDrainingRouter(path)
 		if index := e.findPath(path); index >= 0 {
-			isKept[index] = true
+			isKept[index] = !candidate.HasUnheardLink || e.routes[index].isWorking()
 			e.routes[index].roundTrip = roundTrip
-			e.routes[index].isDraining = candidate.IsDraining
+			e.routes[index].isDraining = isDraining
+		} else if replacement := (route{path: path, roundTrip: roundTrip, isDraining: isDraining, isUnconfirmed: candidate.HasUnheardLink}); replacement.isUnconfirmed {
+			unconfirmed = append(unconfirmed, replacement)
 		} else {
-			added = append(added, route{path: path, roundTrip: roundTrip, isDraining: candidate.IsDraining})
+			added = append(added, replacement)
 		}
 	}
-	if len(added) == 0 {
-		return
-	}
+	previous := [2]protocol.Path{e.routes[0].path, e.routes[1].path}
 	sharesEgress := func(current, replacement route) bool {
 		return current.path.Len() > 0 && current.path.Destination() == replacement.path.Destination()
 	}
@@ -180,13 +191,21 @@ func (e *routeEntry) replaceRoutes(now clock.Instant, received []*wirev1.Route) 
 	case len(added) == 2 && !sharesEgress(first, added[0]) && (sharesEgress(first, added[1]) || sharesEgress(second, added[0])):
 		// Devices remember by index which route has failed, so a dead egress must not take the index of the live one.
 		e.routes = [2]route{added[1], added[0]}
-	case len(added) == 1 && (isKept[0] || !isKept[1] && first.isUsable(now) && !second.isUsable(now)):
+	case len(added) == 1 && (isKept[0] || !isKept[1] && (first.isUsable(now) && !second.isUsable(now) || first.isWorking() && !second.isWorking())):
 		// A route that the controller omits stays if it works: that controller may see less of the network than this router reaches.
 		e.routes[1] = added[0]
 	default:
 		copy(e.routes[:], added)
 	}
-	e.handleChange(now)
+	// What a controller only remembers replaces no route that works.
+	for index, current := range e.routes {
+		if len(unconfirmed) > 0 && (current.path.Len() == 0 || current.hasFailed() && !isKept[index]) {
+			e.routes[index], unconfirmed = unconfirmed[0], unconfirmed[1:]
+		}
+	}
+	if previous != [2]protocol.Path{e.routes[0].path, e.routes[1].path} {
+		e.handleChange(now)
+	}
 }
 
 // handleChange also announces a route that is only faster, since the ingress no longer notices a failure of the one that it replaced.

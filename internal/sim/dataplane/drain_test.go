@@ -57,3 +57,72 @@ func TestNewCircuitsAvoidDrainingTransitRouter(t *testing.T) {
 		})
 	}
 }
+
+// countCircuitsAt returns the count that an operator sees.
+func (s *script) countCircuitsAt(r *router) int {
+	return int(s.controllers[0].gateway.ListRouters()[r.id-1].CircuitCount)
+}
+
+func TestOpenStreamsLeaveDrainingTransitRouter(t *testing.T) {
+	for _, transitCount := range []int{2, 3} {
+		for name, shape := range map[string]pattern{"idle": idlePattern, "download": {isKeptOpen: true, hostPeriod: 20 * time.Millisecond}} {
+			t.Run(fmt.Sprintf("%s transit_count=%d", name, transitCount), func(t *testing.T) {
+				s := newScript(t)
+				for _, stopped := range s.routers[edgeCount+transitCount:] {
+					stopped.crash(stateExited)
+				}
+				s.runFor(10 * time.Second)
+				opened := s.openStream(shape)
+				drained := s.findHop(opened, 1)
+				s.waitUntil("the transit router counts the circuit", 2*time.Second, func() bool { return s.countCircuitsAt(drained) == 1 })
+				s.commit(store.Put(drained.newObject(true)))
+				s.waitUntil("the count falls to 0", 4*time.Second, func() bool { return s.countCircuitsAt(drained) == 0 })
+				s.runFor(time.Second)
+				opened.hosts[0].write(100)
+				s.runFor(100 * time.Millisecond)
+				if path := opened.channel.Route().Path; path.Index(drained.id) >= 0 {
+					t.Errorf("path=%v crosses the draining %s", path.IDs(), drained.name)
+				}
+			})
+		}
+	}
+}
+
+func TestIngressThatMissedTheNoticeAvoidsDrainingRouter(t *testing.T) {
+	s := newScript(t)
+	s.runFor(20 * time.Second)
+	drained := s.findHop(s.openStream(idlePattern), 1)
+	s.runFor(20 * time.Second)
+	heal := s.cut(s.listRouters(1, 2), s.listProcesses(isController), false)
+	s.runFor(9 * time.Second)
+	s.commit(store.Put(drained.newObject(true)))
+	s.runFor(3 * time.Second)
+	heal()
+	s.runFor(8 * time.Second)
+	s.expectNewCircuitsAvoid(drained)
+}
+
+// expectNewCircuitsAvoid makes drained the fastest transit router, and opens circuits for 10 s.
+func (s *script) expectNewCircuitsAvoid(drained *router) {
+	s.t.Helper()
+	for _, slower := range s.listProcesses(func(p *process) bool { return isRouter(p) && p != drained.process }) {
+		s.findCondition(s.findRouter(1).process, slower).queueDelay = 5 * time.Millisecond
+	}
+	for index := range 50 {
+		if path := s.openStream(idlePattern).channel.Route().Path; path.Index(drained.id) >= 0 {
+			s.t.Fatalf("circuit %d with path=%v crosses the draining %s", index, path.IDs(), drained.name)
+		}
+		s.runFor(200 * time.Millisecond)
+	}
+}
+
+// The leader announces the drain, and the ingress asks its nearest controller, which has not applied it yet.
+func TestLaggingControllerDoesNotUndoDrain(t *testing.T) {
+	s := newScript(t)
+	s.runFor(20 * time.Second)
+	drained := s.findHop(s.openStream(idlePattern), 1)
+	s.getNearestController().isolationCount++
+	s.commit(store.Put(drained.newObject(true)))
+	s.runFor(time.Second)
+	s.expectNewCircuitsAvoid(drained)
+}

@@ -2,6 +2,7 @@ package dataplane
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -76,4 +77,51 @@ func TestBriefBacklogOfLinesRefusesNoDial(t *testing.T) {
 		p.line.busyUntil = s.now.Add(1500 * time.Millisecond)
 	}
 	s.expectAllDials("during and after the backlog", s.offerLoad(s.clients, 20, 5*time.Second), 3*time.Second)
+}
+
+// Three hosts of alpha get slow lines. The host of beta is at the ingress, behind another router, or behind the same routers.
+func TestSlowHostsThrottleNoOtherService(t *testing.T) {
+	for _, egresses := range [][]int{{1}, {2}, {3, 4}} {
+		t.Run(fmt.Sprint("egresses=", egresses), func(t *testing.T) {
+			s, _ := newSlowHostScript(t, 1500*time.Millisecond, func(s *script) { s.addDevice("beta", egresses...) })
+			var healthy []*transfer
+			for range 10 {
+				healthy = append(healthy, s.client.dial("beta", smallRequest))
+				s.offerLoad(s.clients[1:], 20, time.Second)
+			}
+			s.expectAllDials("of the healthy service", healthy, 500*time.Millisecond)
+		})
+	}
+}
+
+// newSlowHostScript returns 5 s after the lines of three hosts of alpha have gained delay.
+func newSlowHostScript(t *testing.T, delay time.Duration, configure ...func(*script)) (s *script, setDelay func(time.Duration)) {
+	s = newLoadScript(t, append([]func(*script){func(s *script) {
+		s.addDevice("alpha", 3, 4)
+		s.addDevice("alpha", 3, 4)
+	}}, configure...)...)
+	setDelay = func(delay time.Duration) {
+		for _, host := range s.hosts[:3] {
+			for _, egress := range s.listRouters(3, 4) {
+				s.findCondition(egress, host.process).queueDelay = delay
+			}
+		}
+	}
+	s.offerLoad(s.clients, 50, 2*time.Second)
+	setDelay(delay)
+	s.offerLoad(s.clients[1:], 20, 5*time.Second)
+	return s, setDelay
+}
+
+func TestCongestionRefusalsEndWithTheLateness(t *testing.T) {
+	s, setDelay := newSlowHostScript(t, 1500*time.Millisecond)
+	setDelay(0)
+	s.runFor(3 * time.Second)
+	s.expectAllDials("after the lateness", s.offerLoad(s.clients, 100, 300*time.Millisecond), 200*time.Millisecond)
+}
+
+func TestLineThatStaysLongerIsNotCongested(t *testing.T) {
+	s, _ := newSlowHostScript(t, 550*time.Millisecond)
+	s.offerLoad(s.clients, 20, 15*time.Second)
+	s.expectAllDials("over the longer line", s.offerLoad(s.clients, 20, 5*time.Second), time.Second)
 }
