@@ -424,7 +424,9 @@ type MemberStatus struct {
 	// Whether the controller is deleted from the configuration, but not yet removed from Raft.
 	RemovalPending bool `protobuf:"varint,21,opt,name=removal_pending,json=removalPending,proto3" json:"removal_pending,omitempty"`
 	// The controller's release. It is set like lease.
-	Version       string `protobuf:"bytes,22,opt,name=version,proto3" json:"version,omitempty"`
+	Version string `protobuf:"bytes,22,opt,name=version,proto3" json:"version,omitempty"`
+	// Whether the disk of a reachable member is full or stalled, so that it stores no write.
+	DiskStalled   bool `protobuf:"varint,70,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -562,6 +564,13 @@ func (x *MemberStatus) GetVersion() string {
 		return x.Version
 	}
 	return ""
+}
+
+func (x *MemberStatus) GetDiskStalled() bool {
+	if x != nil {
+		return x.DiskStalled
+	}
+	return false
 }
 
 type TransferLeaderRequest struct {
@@ -1129,7 +1138,9 @@ type AuditBatch struct {
 	// Set from the end of the stored events on: every event up to this sequence has been sent.
 	Sequence uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Set in the first batch: a sentence for each controller whose records of the period were lost.
-	Gaps          []string `protobuf:"bytes,6,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	Gaps []string `protobuf:"bytes,6,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	// Set in the first batch: cluster time when the stream opened.
+	TimeMs        int64 `protobuf:"varint,7,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1206,6 +1217,13 @@ func (x *AuditBatch) GetGaps() []string {
 	return nil
 }
 
+func (x *AuditBatch) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
 type AuditEvent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Cluster time, or the controller's wall clock while that is unknown.
@@ -1241,7 +1259,9 @@ type AuditEvent struct {
 	SentBytes     *uint64 `protobuf:"varint,19,opt,name=sent_bytes,json=sentBytes,proto3,oneof" json:"sent_bytes,omitempty"`
 	ReceivedBytes *uint64 `protobuf:"varint,20,opt,name=received_bytes,json=receivedBytes,proto3,oneof" json:"received_bytes,omitempty"`
 	// CLOSED if the client ended the circuit, and otherwise an error code's name.
-	Reason        string `protobuf:"bytes,21,opt,name=reason,proto3" json:"reason,omitempty"`
+	Reason string `protobuf:"bytes,21,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Equal in the events that several controllers, or several attempts, record for one operation. Empty for a circuit.
+	OperationId   string `protobuf:"bytes,22,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1419,6 +1439,13 @@ func (x *AuditEvent) GetReceivedBytes() uint64 {
 func (x *AuditEvent) GetReason() string {
 	if x != nil {
 		return x.Reason
+	}
+	return ""
+}
+
+func (x *AuditEvent) GetOperationId() string {
+	if x != nil {
+		return x.OperationId
 	}
 	return ""
 }
@@ -1837,7 +1864,7 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\x05Lease\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x03R\x05ageMs\x12)\n" +
 	"\x11logins_stop_in_ms\x18\x02 \x01(\x03R\x0eloginsStopInMs\x12'\n" +
-	"\x10dials_stop_in_ms\x18\x03 \x01(\x03R\rdialsStopInMs\"\xb1\x03\n" +
+	"\x10dials_stop_in_ms\x18\x03 \x01(\x03R\rdialsStopInMs\"\xd4\x03\n" +
 	"\fMemberStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1856,7 +1883,8 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"suspension\x18\x14 \x01(\tR\n" +
 	"suspension\x12'\n" +
 	"\x0fremoval_pending\x18\x15 \x01(\bR\x0eremovalPending\x12\x18\n" +
-	"\aversion\x18\x16 \x01(\tR\aversion\"/\n" +
+	"\aversion\x18\x16 \x01(\tR\aversion\x12!\n" +
+	"\fdisk_stalled\x18F \x01(\bR\vdiskStalled\"/\n" +
 	"\x15TransferLeaderRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\"0\n" +
 	"\x16TransferLeaderResponse\x12\x16\n" +
@@ -1893,7 +1921,7 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\x06filter\x18\x01 \x01(\v2\x18.holdfast.v1.AuditFilterR\x06filter\x12\x16\n" +
 	"\x06stored\x18\x02 \x01(\bR\x06stored\x12\x16\n" +
 	"\x06follow\x18\x03 \x01(\bR\x06follow\x12%\n" +
-	"\x0eafter_sequence\x18\x04 \x01(\x04R\rafterSequence\"\xd1\x01\n" +
+	"\x0eafter_sequence\x18\x04 \x01(\x04R\rafterSequence\"\xea\x01\n" +
 	"\n" +
 	"AuditBatch\x12/\n" +
 	"\x06events\x18\x01 \x03(\v2\x17.holdfast.v1.AuditEventR\x06events\x12\x1e\n" +
@@ -1903,7 +1931,8 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\amembers\x18\x05 \x03(\tR\amembers\x12(\n" +
 	"\x10deleted_until_ms\x18\x03 \x01(\x03R\x0edeletedUntilMs\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x12\n" +
-	"\x04gaps\x18\x06 \x03(\tR\x04gaps\"\xff\x04\n" +
+	"\x04gaps\x18\x06 \x03(\tR\x04gaps\x12\x17\n" +
+	"\atime_ms\x18\a \x01(\x03R\x06timeMs\"\xa2\x05\n" +
 	"\n" +
 	"AuditEvent\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1e\n" +
@@ -1932,7 +1961,8 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\n" +
 	"sent_bytes\x18\x13 \x01(\x04H\x01R\tsentBytes\x88\x01\x01\x12*\n" +
 	"\x0ereceived_bytes\x18\x14 \x01(\x04H\x02R\rreceivedBytes\x88\x01\x01\x12\x16\n" +
-	"\x06reason\x18\x15 \x01(\tR\x06reasonB\x0e\n" +
+	"\x06reason\x18\x15 \x01(\tR\x06reason\x12!\n" +
+	"\foperation_id\x18\x16 \x01(\tR\voperationIdB\x0e\n" +
 	"\f_duration_msB\r\n" +
 	"\v_sent_bytesB\x11\n" +
 	"\x0f_received_bytes\"n\n" +

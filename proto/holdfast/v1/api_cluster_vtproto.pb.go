@@ -154,6 +154,7 @@ func (m *MemberStatus) CloneVT() *MemberStatus {
 	r.Suspension = m.Suspension
 	r.RemovalPending = m.RemovalPending
 	r.Version = m.Version
+	r.DiskStalled = m.DiskStalled
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -363,6 +364,7 @@ func (m *AuditBatch) CloneVT() *AuditBatch {
 	r.Controller = m.Controller
 	r.DeletedUntilMs = m.DeletedUntilMs
 	r.Sequence = m.Sequence
+	r.TimeMs = m.TimeMs
 	if rhs := m.Events; rhs != nil {
 		tmpContainer := make([]*AuditEvent, len(rhs))
 		for k, v := range rhs {
@@ -414,6 +416,7 @@ func (m *AuditEvent) CloneVT() *AuditEvent {
 	r.Host = m.Host
 	r.SourceAddress = m.SourceAddress
 	r.Reason = m.Reason
+	r.OperationId = m.OperationId
 	if rhs := m.DurationMs; rhs != nil {
 		tmpVal := *rhs
 		r.DurationMs = &tmpVal
@@ -805,6 +808,9 @@ func (this *MemberStatus) EqualVT(that *MemberStatus) bool {
 	if this.Version != that.Version {
 		return false
 	}
+	if this.DiskStalled != that.DiskStalled {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1097,6 +1103,9 @@ func (this *AuditBatch) EqualVT(that *AuditBatch) bool {
 			return false
 		}
 	}
+	if this.TimeMs != that.TimeMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1174,6 +1183,9 @@ func (this *AuditEvent) EqualVT(that *AuditEvent) bool {
 		return false
 	}
 	if this.Reason != that.Reason {
+		return false
+	}
+	if this.OperationId != that.OperationId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1728,6 +1740,18 @@ func (m *MemberStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DiskStalled {
+		i--
+		if m.DiskStalled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if len(m.Version) > 0 {
 		i -= len(m.Version)
@@ -2371,6 +2395,11 @@ func (m *AuditBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeMs))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.Gaps) > 0 {
 		for iNdEx := len(m.Gaps) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Gaps[iNdEx])
@@ -2450,6 +2479,15 @@ func (m *AuditEvent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.OperationId) > 0 {
+		i -= len(m.OperationId)
+		copy(dAtA[i:], m.OperationId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OperationId)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb2
 	}
 	if len(m.Reason) > 0 {
 		i -= len(m.Reason)
@@ -3126,6 +3164,9 @@ func (m *MemberStatus) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.DiskStalled {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3342,6 +3383,9 @@ func (m *AuditBatch) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.TimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3426,6 +3470,10 @@ func (m *AuditEvent) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ReceivedBytes))
 	}
 	l = len(m.Reason)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.OperationId)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -4925,6 +4973,26 @@ func (m *MemberStatus) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Version = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskStalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DiskStalled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6304,6 +6372,25 @@ func (m *AuditBatch) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Gaps = append(m.Gaps, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeMs", wireType)
+			}
+			m.TimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6946,6 +7033,38 @@ func (m *AuditEvent) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Reason = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 22:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OperationId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OperationId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -1015,7 +1015,9 @@ type BlockRequest struct {
 	MinIndex uint64 `protobuf:"varint,2,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
 	// The identity's ID in a linearizable read at min_index, or 0. With it, the block never applies
 	// to a later identity of the same name.
-	IdentityId    uint32 `protobuf:"varint,3,opt,name=identity_id,json=identityId,proto3" json:"identity_id,omitempty"`
+	IdentityId uint32 `protobuf:"varint,3,opt,name=identity_id,json=identityId,proto3" json:"identity_id,omitempty"`
+	// Random, and equal in the requests that one command sends to each controller. See AuditEvent.operation_id.
+	OperationId   uint64 `protobuf:"fixed64,70,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1067,6 +1069,13 @@ func (x *BlockRequest) GetMinIndex() uint64 {
 func (x *BlockRequest) GetIdentityId() uint32 {
 	if x != nil {
 		return x.IdentityId
+	}
+	return 0
+}
+
+func (x *BlockRequest) GetOperationId() uint64 {
+	if x != nil {
+		return x.OperationId
 	}
 	return 0
 }
@@ -1245,12 +1254,13 @@ const file_holdfast_v1_api_config_proto_rawDesc = "" +
 	"\x06passed\x18\x02 \x01(\bR\x06passed\x12\x16\n" +
 	"\x06detail\x18\x03 \x01(\tR\x06detail\x12\x14\n" +
 	"\x05cause\x18\x04 \x01(\tR\x05cause\x12\x1b\n" +
-	"\tnext_step\x18\x05 \x01(\tR\bnextStep\"h\n" +
+	"\tnext_step\x18\x05 \x01(\tR\bnextStep\"\x8b\x01\n" +
 	"\fBlockRequest\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x1b\n" +
 	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\x12\x1f\n" +
 	"\videntity_id\x18\x03 \x01(\rR\n" +
-	"identityId\"\xc6\x01\n" +
+	"identityId\x12!\n" +
+	"\foperation_id\x18F \x01(\x06R\voperationId\"\xc6\x01\n" +
 	"\rBlockResponse\x12\x1c\n" +
 	"\tcommitted\x18\x01 \x01(\bR\tcommitted\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12 \n" +

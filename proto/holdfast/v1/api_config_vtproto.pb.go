@@ -5,6 +5,7 @@
 package apiv1
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -365,6 +366,7 @@ func (m *BlockRequest) CloneVT() *BlockRequest {
 	r.Identity = m.Identity
 	r.MinIndex = m.MinIndex
 	r.IdentityId = m.IdentityId
+	r.OperationId = m.OperationId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -937,6 +939,9 @@ func (this *BlockRequest) EqualVT(that *BlockRequest) bool {
 		return false
 	}
 	if this.IdentityId != that.IdentityId {
+		return false
+	}
+	if this.OperationId != that.OperationId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1943,6 +1948,14 @@ func (m *BlockRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OperationId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OperationId))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb1
+	}
 	if m.IdentityId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IdentityId))
 		i--
@@ -2446,6 +2459,9 @@ func (m *BlockRequest) SizeVT() (n int) {
 	}
 	if m.IdentityId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.IdentityId))
+	}
+	if m.OperationId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4983,6 +4999,16 @@ func (m *BlockRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OperationId", wireType)
+			}
+			m.OperationId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OperationId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -732,8 +732,10 @@ type Connectivity struct {
 	OnlineDeviceCount   uint32 `protobuf:"varint,9,opt,name=online_device_count,json=onlineDeviceCount,proto3" json:"online_device_count,omitempty"`
 	// Devices that are lost with an offline router, or are connected to isolated routers only.
 	AffectedDeviceCount uint32 `protobuf:"varint,10,opt,name=affected_device_count,json=affectedDeviceCount,proto3" json:"affected_device_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Whether every router that a use_router policy selects is offline.
+	HasNoIngress  bool `protobuf:"varint,70,opt,name=has_no_ingress,json=hasNoIngress,proto3" json:"has_no_ingress,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Connectivity) Reset() {
@@ -834,6 +836,13 @@ func (x *Connectivity) GetAffectedDeviceCount() uint32 {
 		return x.AffectedDeviceCount
 	}
 	return 0
+}
+
+func (x *Connectivity) GetHasNoIngress() bool {
+	if x != nil {
+		return x.HasNoIngress
+	}
+	return false
 }
 
 type RouterSummary struct {
@@ -2412,7 +2421,7 @@ const file_holdfast_v1_api_console_proto_rawDesc = "" +
 	"\x16unhosted_service_count\x18\r \x01(\rR\x14unhostedServiceCount\x12-\n" +
 	"\x12unenrolled_routers\x18\x0e \x03(\tR\x11unenrolledRouters\x126\n" +
 	"\x17unenrolled_router_count\x18\x0f \x01(\rR\x15unenrolledRouterCount\x12.\n" +
-	"\averdict\x18\x10 \x01(\v2\x14.holdfast.v1.VerdictR\averdict\"\xbd\x03\n" +
+	"\averdict\x18\x10 \x01(\v2\x14.holdfast.v1.VerdictR\averdict\"\xe3\x03\n" +
 	"\fConnectivity\x124\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1e.holdfast.v1.ConnectivityStateR\x05state\x12\x18\n" +
 	"\asummary\x18\x02 \x01(\tR\asummary\x12\x1b\n" +
@@ -2424,7 +2433,8 @@ const file_holdfast_v1_api_console_proto_rawDesc = "" +
 	"\x15isolated_router_count\x18\b \x01(\rR\x13isolatedRouterCount\x12.\n" +
 	"\x13online_device_count\x18\t \x01(\rR\x11onlineDeviceCount\x122\n" +
 	"\x15affected_device_count\x18\n" +
-	" \x01(\rR\x13affectedDeviceCount\"\xd3\x02\n" +
+	" \x01(\rR\x13affectedDeviceCount\x12$\n" +
+	"\x0ehas_no_ingress\x18F \x01(\bR\fhasNoIngress\"\xd3\x02\n" +
 	"\rRouterSummary\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x18\n" +

@@ -236,6 +236,7 @@ func (m *Connectivity) CloneVT() *Connectivity {
 	r.IsolatedRouterCount = m.IsolatedRouterCount
 	r.OnlineDeviceCount = m.OnlineDeviceCount
 	r.AffectedDeviceCount = m.AffectedDeviceCount
+	r.HasNoIngress = m.HasNoIngress
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1148,6 +1149,9 @@ func (this *Connectivity) EqualVT(that *Connectivity) bool {
 		return false
 	}
 	if this.AffectedDeviceCount != that.AffectedDeviceCount {
+		return false
+	}
+	if this.HasNoIngress != that.HasNoIngress {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2568,6 +2572,18 @@ func (m *Connectivity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasNoIngress {
+		i--
+		if m.HasNoIngress {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.AffectedDeviceCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AffectedDeviceCount))
@@ -4280,6 +4296,9 @@ func (m *Connectivity) SizeVT() (n int) {
 	}
 	if m.AffectedDeviceCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AffectedDeviceCount))
+	}
+	if m.HasNoIngress {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6530,6 +6549,26 @@ func (m *Connectivity) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasNoIngress", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasNoIngress = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -115,7 +115,9 @@ type RouterMessage struct {
 	//	*RouterMessage_Devices
 	//	*RouterMessage_Blocks
 	//	*RouterMessage_Subscription
-	Body          isRouterMessage_Body `protobuf_oneof:"body"`
+	Body isRouterMessage_Body `protobuf_oneof:"body"`
+	// Nonzero in a request for a device: equal at each controller that is asked, and unique in the router's incarnation.
+	CallId        uint64 `protobuf:"varint,70,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -342,6 +344,13 @@ func (x *RouterMessage) GetSubscription() *Subscription {
 		}
 	}
 	return nil
+}
+
+func (x *RouterMessage) GetCallId() uint64 {
+	if x != nil {
+		return x.CallId
+	}
+	return 0
 }
 
 type isRouterMessage_Body interface {
@@ -5440,7 +5449,7 @@ var File_holdfast_wire_v1_control_proto protoreflect.FileDescriptor
 
 const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1eholdfast/wire/v1/control.proto\x12\x10holdfast.wire.v1\x1a\x17holdfast/v1/error.proto\x1a\x1eholdfast/wire/v1/cluster.proto\x1a\x1bholdfast/wire/v1/load.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\xd0\t\n" +
+	"\x1eholdfast/wire/v1/control.proto\x12\x10holdfast.wire.v1\x1a\x17holdfast/v1/error.proto\x1a\x1eholdfast/wire/v1/cluster.proto\x1a\x1bholdfast/wire/v1/load.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\xe9\t\n" +
 	"\rRouterMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12/\n" +
@@ -5465,7 +5474,8 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x04path\x18# \x01(\v2\x1d.holdfast.wire.v1.PathRequestH\x00R\x04path\x12:\n" +
 	"\adevices\x18$ \x01(\v2\x1e.holdfast.wire.v1.DeviceReportH\x00R\adevices\x125\n" +
 	"\x06blocks\x18% \x01(\v2\x1b.holdfast.wire.v1.BlockListH\x00R\x06blocks\x12D\n" +
-	"\fsubscription\x18& \x01(\v2\x1e.holdfast.wire.v1.SubscriptionH\x00R\fsubscriptionB\x06\n" +
+	"\fsubscription\x18& \x01(\v2\x1e.holdfast.wire.v1.SubscriptionH\x00R\fsubscription\x12\x17\n" +
+	"\acall_id\x18F \x01(\x04R\x06callIdB\x06\n" +
 	"\x04bodyJ\x04\b\n" +
 	"\x10\x0e\"\x97\t\n" +
 	"\x11ControllerMessage\x12\x1d\n" +

@@ -27,6 +27,7 @@ func (m *RouterMessage) CloneVT() *RouterMessage {
 	}
 	r := new(RouterMessage)
 	r.RequestId = m.RequestId
+	r.CallId = m.CallId
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isRouterMessage_Body }).CloneVT()
 	}
@@ -2066,6 +2067,9 @@ func (this *RouterMessage) EqualVT(that *RouterMessage) bool {
 		}
 	}
 	if this.RequestId != that.RequestId {
+		return false
+	}
+	if this.CallId != that.CallId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5502,6 +5506,13 @@ func (m *RouterMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.CallId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CallId))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.RequestId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestId))
@@ -11010,6 +11021,9 @@ func (m *RouterMessage) SizeVT() (n int) {
 	if vtmsg, ok := m.Body.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
+	if m.CallId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CallId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -14192,6 +14206,25 @@ func (m *RouterMessage) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.Body = &RouterMessage_Subscription{Subscription: v}
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallId", wireType)
+			}
+			m.CallId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CallId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
