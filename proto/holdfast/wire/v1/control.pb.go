@@ -974,6 +974,8 @@ type Heartbeat struct {
 	Epoch uint64 `protobuf:"varint,30,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The circuits of this ingress, by each transit router that they cross.
 	TransitUsages []*TransitUsage `protobuf:"bytes,110,rep,name=transit_usages,json=transitUsages,proto3" json:"transit_usages,omitempty"`
+	// RouterConfig.index of the configuration in use, which may be from another controller.
+	ConfigIndex   uint64 `protobuf:"varint,111,opt,name=config_index,json=configIndex,proto3" json:"config_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1048,6 +1050,13 @@ func (x *Heartbeat) GetTransitUsages() []*TransitUsage {
 		return x.TransitUsages
 	}
 	return nil
+}
+
+func (x *Heartbeat) GetConfigIndex() uint64 {
+	if x != nil {
+		return x.ConfigIndex
+	}
+	return 0
 }
 
 // TransitUsage counts the circuits of one ingress that cross one transit router.
@@ -5515,7 +5524,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\rchanges_index\x18\x1f \x01(\x04R\fchangesIndex\x12/\n" +
 	"\x13requests_membership\x18- \x01(\bR\x12requestsMembership\x12\"\n" +
 	"\rsaved_root_id\x18F \x01(\x06R\vsavedRootId\x12!\n" +
-	"\fis_duplicate\x18n \x01(\bR\visDuplicateJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xf7\x01\n" +
+	"\fis_duplicate\x18n \x01(\bR\visDuplicateJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\x9a\x02\n" +
 	"\tHeartbeat\x12#\n" +
 	"\rcircuit_count\x18\x01 \x01(\rR\fcircuitCount\x12!\n" +
 	"\fdevice_count\x18\x02 \x01(\rR\vdeviceCount\x12\x1f\n" +
@@ -5523,7 +5532,8 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"cpuPercent\x12$\n" +
 	"\x0equeue_delay_ms\x18\x04 \x01(\rR\fqueueDelayMs\x12\x14\n" +
 	"\x05epoch\x18\x1e \x01(\x04R\x05epoch\x12E\n" +
-	"\x0etransit_usages\x18n \x03(\v2\x1e.holdfast.wire.v1.TransitUsageR\rtransitUsages\"P\n" +
+	"\x0etransit_usages\x18n \x03(\v2\x1e.holdfast.wire.v1.TransitUsageR\rtransitUsages\x12!\n" +
+	"\fconfig_index\x18o \x01(\x04R\vconfigIndex\"P\n" +
 	"\fTransitUsage\x12\x1b\n" +
 	"\trouter_id\x18\x01 \x01(\rR\brouterId\x12#\n" +
 	"\rcircuit_count\x18\x02 \x01(\rR\fcircuitCount\"C\n" +

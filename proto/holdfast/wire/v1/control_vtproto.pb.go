@@ -456,6 +456,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.CpuPercent = m.CpuPercent
 	r.QueueDelayMs = m.QueueDelayMs
 	r.Epoch = m.Epoch
+	r.ConfigIndex = m.ConfigIndex
 	if rhs := m.TransitUsages; rhs != nil {
 		tmpContainer := make([]*TransitUsage, len(rhs))
 		for k, v := range rhs {
@@ -3172,6 +3173,9 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 				return false
 			}
 		}
+	}
+	if this.ConfigIndex != that.ConfigIndex {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -6699,6 +6703,13 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ConfigIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfigIndex))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf8
 	}
 	if len(m.TransitUsages) > 0 {
 		for iNdEx := len(m.TransitUsages) - 1; iNdEx >= 0; iNdEx-- {
@@ -11664,6 +11675,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.ConfigIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ConfigIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -15560,6 +15574,25 @@ func (m *Heartbeat) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 111:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfigIndex", wireType)
+			}
+			m.ConfigIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfigIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
