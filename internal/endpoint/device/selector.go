@@ -69,6 +69,8 @@ func (m *Machine) Roam(now clock.Instant, name string, done func(error)) Cancel 
 	previous := s.pinned
 	if name != previous {
 		s.roams.fail(now, apierror.New(apierror.InvalidArgument, "a later Roam chose router %q", name))
+		// That failure has restored the router from before the earlier Roam.
+		previous = s.pinned
 		s.pinRouter(name)
 	}
 	budget := new(retry)
