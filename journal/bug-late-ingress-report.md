@@ -9,3 +9,5 @@
 **Test.** `TestLateReportOfLostIngressDoesNotRestartTimeout`.
 
 **Cost.** None.
+
+**Still open.** The 50 s count from a timely report of the failure, and so end a few seconds late. `TestKnownIssueStreamOutlastsAuditTimeout` shows that as an expected failure.

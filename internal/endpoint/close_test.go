@@ -108,10 +108,15 @@ func TestLateReportOfLostIngressDoesNotRestartTimeout(t *testing.T) {
 	n.intercept = func(*testFrame) bool { return false }
 	client.vanish()
 	n.runUntil(time.Minute, func() bool { return host.Side.(*hostEnd).association.audit.retryCount > 0 })
-	n.schedule(25*time.Second, func() {
-		n.host.HandleLostRouters(n.now, &wirev1.LostRouters{Routers: []*wirev1.RouterIncarnation{{RouterId: testIngress}}})
-	})
+	n.scheduleLossReport(25 * time.Second)
 	if elapsed := n.runUntil(time.Hour, host.HasEnded); elapsed != protocol.AuditTimeout {
 		t.Errorf("the stream ended %s after the first unanswered audit, expected %s", elapsed, protocol.AuditTimeout)
 	}
+}
+
+// scheduleLossReport gives the host a controller's report of the ingress's failure after delay.
+func (n *network) scheduleLossReport(delay time.Duration) {
+	n.schedule(delay, func() {
+		n.host.HandleLostRouters(n.now, &wirev1.LostRouters{Routers: []*wirev1.RouterIncarnation{{RouterId: testIngress}}})
+	})
 }
