@@ -2,8 +2,10 @@ package sdk_test
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -94,4 +96,20 @@ func TestOldTargetIsRevokedAtRouterThatHasNoController(t *testing.T) {
 	if _, err := io.ReadAll(conn); !errors.Is(err, sdk.ErrPermissionDenied) {
 		t.Errorf("read = %v on a connection to the old target, expected ErrPermissionDenied", err)
 	}
+}
+
+func TestStatementThatFitsNoFrameReachesHost(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{})
+	var addresses, ports []string
+	for index := range 256 {
+		addresses = append(addresses, fmt.Sprintf("%sn%060d", strings.Repeat(strings.Repeat("a", 63)+".", 3), index))
+		ports = append(ports, fmt.Sprintf("tcp/%d", 10_000+2*index))
+	}
+	c.PutObjects(&apiv1.Service{Name: "echo", Addresses: addresses, Ports: ports})
+	listener, device := c.listen("host", "edge-3"), c.newClient("device", sdk.WithRouters("edge-1"))
+	c.acceptFrom(device, listener)
+	c.cutFromController("edge-3")
+	c.PutObjects(&apiv1.Service{Name: "echo", Addresses: addresses, Ports: ports[1:]})
+	c.WaitUntil("the host has lost the port", func() bool { return len(listener.Service().Ports) == len(ports)-1 })
 }

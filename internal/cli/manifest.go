@@ -78,6 +78,8 @@ func (a *application) newExportCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			// On standard output, the index would make two exports of one configuration differ.
+			_, _ = fmt.Fprintf(a.stderr, "# index %d\n", response.Index)
 			if a.format != output.JSON {
 				return manifest.Export(a.stdout, response.Objects)
 			}

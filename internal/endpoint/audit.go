@@ -151,7 +151,7 @@ func (a *association) closeCircuits(now clock.Instant, sequences []uint64, cause
 
 func (l *Listener) handleMessage(now clock.Instant, header *protocol.Header, body []byte) {
 	message := &wirev1.CircuitMessage{}
-	if message.UnmarshalVT(body) != nil || !l.applyStatements(now, message) {
+	if message.UnmarshalVT(body) != nil || !l.applyStatements(now, header.Path, message) {
 		return
 	}
 	if message.GetProbe() != nil || (message.GetClosed() != nil && message.RequestId != 0) {

@@ -54,7 +54,8 @@ type Listener struct {
 	service ids.Service
 	routers []ids.Router
 	// ranges is nil until AdoptRanges.
-	ranges *wirev1.ServiceStatement
+	ranges            *wirev1.ServiceStatement
+	partialStatements []partialStatement
 
 	// pendingOpens holds the opens that wait for their turn or for a handshake, and that the ingress has not closed.
 	pendingOpens ordered.Map[ids.Circuit, *pendingOpen]

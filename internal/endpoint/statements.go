@@ -18,6 +18,13 @@ import (
 // attributeSweepDelay lets one pass over the streams serve all identities of a bulk write.
 const attributeSweepDelay = 100 * time.Millisecond
 
+const (
+	// maxStatementSize exceeds the statement of any valid service.
+	maxStatementSize = 576 << 10
+	// maxPartialStatementCount bounds Listener.partialStatements. The oldest is dropped, and its ingress sends it again.
+	maxPartialStatementCount = 32
+)
+
 var errAttributeRemoved = apierror.New(apierror.PermissionDenied, "the identity has lost an attribute that this stream presented")
 
 // Ranges returns the newest addresses and ports that the listener knows of its service.
@@ -51,13 +58,43 @@ func (l *Listener) checkRanges() error {
 }
 
 // applyStatements takes the statements of message, and reports false if one must be sent again.
-func (l *Listener) applyStatements(now clock.Instant, message *wirev1.CircuitMessage) bool {
+func (l *Listener) applyStatements(now clock.Instant, path protocol.Path, message *wirev1.CircuitMessage) bool {
+	if message.StatementFragment != nil {
+		if message.ServiceStatement = l.addFragment(path, message.StatementFragment); message.ServiceStatement == nil {
+			return false
+		}
+	}
 	err := errors.Join(l.applyServiceStatement(message.ServiceStatement), l.endpoint.applyAttributeStatement(now, message.AttributeStatement))
 	if errors.Is(err, apierror.UnknownKey) {
 		l.endpoint.requestKeyRefresh(now)
 		return false
 	}
 	return len(message.ServiceStatement) == 0 || l.service != 0
+}
+
+// partialStatement holds the fragments that have arrived on path.
+type partialStatement struct {
+	path    protocol.Path
+	encoded []byte
+}
+
+// addFragment returns the statement that fragment completes, or nil.
+func (l *Listener) addFragment(path protocol.Path, fragment *wirev1.StatementFragment) []byte {
+	var encoded []byte
+	if index := slices.IndexFunc(l.partialStatements, func(held partialStatement) bool { return held.path == path }); index >= 0 {
+		if fragment.Offset != 0 {
+			encoded = l.partialStatements[index].encoded
+		}
+		l.partialStatements = slices.Delete(l.partialStatements, index, index+1)
+	}
+	if fragment.TotalSize > maxStatementSize || fragment.Offset != uint32(len(encoded)) {
+		return nil
+	}
+	if encoded = append(encoded, fragment.Data...); len(encoded) >= int(fragment.TotalSize) {
+		return encoded
+	}
+	l.partialStatements = append(l.partialStatements[max(0, len(l.partialStatements)+1-maxPartialStatementCount):], partialStatement{path, encoded})
+	return nil
 }
 
 func (l *Listener) applyServiceStatement(encoded []byte) error {

@@ -69,7 +69,7 @@ func TestConfigurationCommands(t *testing.T) {
 	runHoldfast(t, "validate", "-f", c.writeFile("*.yaml", baseManifest+openPolicy+denyAssertion)).requireExit(exitInvalidArgument).requireOutput("visitors-stay-out")
 
 	t.Log("an export applies without change, and prune removes what it omits")
-	exported := c.writeFile("*.yaml", runHoldfast(t, "export", "--identity", c.AdminIdentity).requireExit(0).Stdout)
+	exported := c.writeFile("*.yaml", runHoldfast(t, "export", "--identity", c.AdminIdentity).requireExit(0).requireOutput("# index ").Stdout)
 	c.runAsAdmin("diff", "-f", exported, "--prune", "--exit-code").requireExit(0)
 	c.runAsAdmin("diff", "-f", c.writeFile("*.json", string(decodeOutput[json.RawMessage](c.runAsAdmin("export")))), "--prune", "--exit-code").requireExit(0)
 	c.createService("unmanaged").requireExit(0)

@@ -54,6 +54,8 @@ type Manager struct {
 	// quorum that has lasted since an exchange, or 0.
 	synchronizedAt   atomic.Int64
 	synchronizations singleflight.Group
+	// withheld has as keys the blocks whose first commit has run for less than reconcileInterval. See withholdBlocks.
+	withheld sync.Map
 }
 
 // Load reads the blocks that the data directory holds.
@@ -76,7 +78,24 @@ func (m *Manager) Run(ctx context.Context) {
 	defer loops.Wait()
 	// A commit may take longer than maxObservationGap.
 	loops.Go(func() { runPeriodically(ctx, m.observeQuorum) })
+	loops.Go(func() { m.followLog(ctx) })
 	runPeriodically(ctx, m.reconcile)
+}
+
+// followLog drops a block as soon as an unblock has lifted it.
+func (m *Manager) followLog(ctx context.Context) {
+	for ctx.Err() == nil {
+		changed, snapshot := m.options.Store.Changed(), m.options.Store.Current()
+		for _, block := range m.pending.listBlocks() {
+			if identity, _ := snapshot.Identity(ids.Identity(block.IdentityId)); identity.UnblockedMs != 0 && m.settle(block) == Lifted {
+				m.pending.replaceBlock(block, nil)
+			}
+		}
+		select {
+		case <-ctx.Done():
+		case <-changed:
+		}
+	}
 }
 
 func runPeriodically(ctx context.Context, step func(context.Context)) {
@@ -212,6 +231,9 @@ func (m *Manager) Block(ctx context.Context, actor *apiv1.Actor, target store.Id
 		response.Identities = []string{target.Name}
 	}
 	blocks = append(blocks, m.resolveNames(blocks)...)
+	if status.Quorum {
+		defer m.withholdBlocks(blocks)()
+	}
 	if err := m.pending.addBlocks(blocks...); err != nil {
 		return nil, err
 	}

@@ -246,3 +246,16 @@ func TestBackupSections(t *testing.T) {
 		t.Error("a corrupt section was accepted")
 	}
 }
+
+func TestBlockThatCommitsAtOnceIsNotRelayed(t *testing.T) {
+	r, _ := newReplicas(t)
+	r.status.Quorum = true
+	start := time.Now()
+	r.options.Commit = func(ctx context.Context, transaction *apiv1.Transaction) (*apiv1.ApplyResponse, error) {
+		if signed := r.ListSigned(); len(signed) > 0 && time.Since(start) < reconcileInterval || len(r.ListPending()) == 0 {
+			t.Errorf("relayed_count=%d and pending=%q during the commit, expected 0 and scanner", len(signed), r.ListPending())
+		}
+		return r.commit(ctx, transaction)
+	}
+	r.block("admin", "scanner")
+}

@@ -2,6 +2,7 @@ package block
 
 import (
 	"slices"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -12,8 +13,24 @@ import (
 // until it has one, because no unblock could prevent its replay.
 func (m *Manager) ListSigned() []*apiv1.PendingBlock {
 	return slices.DeleteFunc(m.pending.listBlocks(), func(block *apiv1.PendingBlock) bool {
-		return block.DecidedMs == 0 || len(block.Signature) == 0
+		_, isWithheld := m.withheld.Load(block)
+		return isWithheld || block.DecidedMs == 0 || len(block.Signature) == 0
 	})
+}
+
+// withholdBlocks omits blocks from ListSigned until release, and for at most reconcileInterval. Routers learn of a block
+// that commits from the log, in order with its unblock. A pending copy has no index, and would outlast that unblock.
+func (m *Manager) withholdBlocks(blocks []*apiv1.PendingBlock) (release func()) {
+	for _, block := range blocks {
+		m.withheld.Store(block, nil)
+	}
+	release = func() {
+		for _, block := range blocks {
+			m.withheld.Delete(block)
+		}
+	}
+	time.AfterFunc(reconcileInterval, release)
+	return release
 }
 
 // AcceptRelayed takes a block from a router, which is not trusted. It waits for

@@ -6,23 +6,27 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-// ListDenials returns those subjects of revocations that snapshot has deleted, blocked or rekeyed.
-func ListDenials(snapshot *store.Snapshot, revocations store.Revocations) (denials []*wirev1.Denial) {
-	for _, id := range revocations.Disabled {
-		denial := &wirev1.Denial{IdentityId: uint32(id)}
-		if identity, _ := snapshot.Identity(id); identity.Enrolled && !identity.Blocked {
-			denial.ValidKeyPrefix = identity.KeyPrefix()
+// ListDenials returns those of removals that still hold in snapshot.
+func ListDenials(snapshot *store.Snapshot, removals []store.Removal) (denials []*wirev1.Denial) {
+	for _, removal := range removals {
+		denial := &wirev1.Denial{IdentityId: uint32(removal.Identity), ServiceId: uint32(removal.Service), RouterId: uint32(removal.Router), IsHost: removal.IsHost}
+		var isRestored bool
+		switch {
+		case removal.Identity == 0:
+			isRestored = snapshot.Service(removal.Service) != nil || snapshot.Router(removal.Router) != nil
+		case removal.Router != 0:
+			isRestored = snapshot.CanUseRouter(removal.Identity, removal.Router)
+		case removal.IsHost:
+			isRestored = snapshot.CanBind(removal.Identity, removal.Service)
+		case removal.Service != 0:
+			isRestored = snapshot.CanDial(removal.Identity, removal.Service)
+		default:
+			if identity, _ := snapshot.Identity(removal.Identity); identity.Enrolled && !identity.Blocked {
+				denial.ValidKeyPrefix = identity.KeyPrefix()
+			}
 		}
-		denials = append(denials, denial)
-	}
-	for _, id := range revocations.Services {
-		if snapshot.Service(id) == nil {
-			denials = append(denials, &wirev1.Denial{ServiceId: uint32(id)})
-		}
-	}
-	for _, id := range revocations.Routers {
-		if snapshot.Router(id) == nil {
-			denials = append(denials, &wirev1.Denial{RouterId: uint32(id)})
+		if !isRestored {
+			denials = append(denials, denial)
 		}
 	}
 	return denials

@@ -110,6 +110,9 @@ func (a *Authority) Revalidate(state *State, egress ids.Router, accesses []*wire
 				reply.SessionRequired = append(reply.SessionRequired, uint32(i))
 			}
 		}
+		if message.IdentityId != 0 && state.Snapshot.Service(access.Service).GetCloseOnSessionExpiry() {
+			reply.ClosesOnSessionExpiry = append(reply.ClosesOnSessionExpiry, uint32(i))
+		}
 		if statement := a.signAttributes(state, access.Client.ID); statement != nil {
 			reply.AttributeStatements[message.IdentityId] = statement
 		}

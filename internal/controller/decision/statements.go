@@ -84,12 +84,30 @@ func (a *Authority) signAttributes(state *State, id ids.Identity) []byte {
 		next.encoded = nil
 	case next.signer != signer.key.ID:
 		next.signer = signer.key.ID
-		next.encoded = token.Encode(token.SignAttributeStatement(signer.key, a.clusterID, &wirev1.AttributeStatement{
-			IdentityId: uint32(id), Index: lossIndex, Attributes: identity.Attributes,
-		}))
+		next.encoded = a.encodeAttributes(signer.key, &identity, lossIndex)
 	}
 	a.attributeStatements.Store(id, &next)
 	return next.encoded
+}
+
+func (a *Authority) encodeAttributes(key token.SigningKey, identity *store.Identity, index uint64) []byte {
+	return token.Encode(token.SignAttributeStatement(key, a.clusterID, &wirev1.AttributeStatement{
+		IdentityId: uint32(identity.ID), Index: index, Attributes: identity.Attributes,
+	}))
+}
+
+// SignUnlistedAttributes returns the identity's statement if it may have lost an attribute that neither the store lists
+// nor the router has heard of, and otherwise nil. The router had heard changes up to heardIndex, and holds an allow from allowedIndex.
+func (a *Authority) SignUnlistedAttributes(state *State, id ids.Identity, heardIndex, allowedIndex uint64) []byte {
+	if heardIndex == 0 || allowedIndex == 0 || max(heardIndex, allowedIndex) >= state.Snapshot.UnlistedLossIndex() {
+		return nil
+	}
+	identity, exists := state.Snapshot.Identity(id)
+	signer, err := a.readSigner(state.Snapshot)
+	if !exists || err != nil {
+		return nil
+	}
+	return a.encodeAttributes(signer.key, &identity, state.Snapshot.UnlistedLossIndex())
 }
 
 // recordUnlistedLoss compares a verified token with its identity, because a store that was loaded from a snapshot lists no earlier loss.

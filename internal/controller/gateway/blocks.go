@@ -64,17 +64,17 @@ func (c *Connection) acceptBlocks(_ *decision.State, message *wirev1.RouterMessa
 		return nil, err
 	}
 	reply := &wirev1.BlockList{}
-	var settled store.Revocations
+	var settled []store.Removal
 	for _, relayed := range offered.Blocks {
 		block := &apiv1.PendingBlock{}
 		if block.UnmarshalVT(relayed.SignedBlock) == nil && block.IdentityId == relayed.IdentityId && g.options.Blocks.AcceptBlock(block) {
 			reply.Blocks = append(reply.Blocks, relayed)
 		} else if relayed.IdentityId == 0 {
 			for _, identity := range g.options.Store.Current().ListNamedIdentities(block.Identity) {
-				settled.Disabled = append(settled.Disabled, identity.ID)
+				settled = append(settled, store.Removal{Identity: identity.ID})
 			}
 		} else {
-			settled.Disabled = append(settled.Disabled, ids.Identity(relayed.IdentityId))
+			settled = append(settled, store.Removal{Identity: ids.Identity(relayed.IdentityId)})
 		}
 	}
 	snapshot := g.options.Store.Current()

@@ -14,6 +14,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/circuit"
 	"github.com/wirrin-logistics/holdfast/internal/controller/gateway/schedule"
 	"github.com/wirrin-logistics/holdfast/internal/controller/routing"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
@@ -73,6 +74,8 @@ type Connection struct {
 	// changesIndex is the log index up to which the router has been told of revocations.
 	changesIndex uint64
 	cursor       changeCursor
+	// unsentRemovals holds those up to changesIndex that later statuses must carry.
+	unsentRemovals [][]store.Removal
 
 	// pushMutex guards sentConfig, which is a digest. It precedes the locks of routing.Network.
 	pushMutex  sync.Mutex

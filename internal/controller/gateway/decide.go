@@ -106,7 +106,16 @@ func (c *Connection) checkAccesses(state *decision.State, message *wirev1.Router
 	if err := cmp.Or(checkBatchLength("accesses", len(accesses), maxAccessCount), state.CheckLease(lease.Maintain)); err != nil {
 		return nil, err
 	}
-	return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Revalidate{Revalidate: c.gateway.Revalidate(state, c.id, accesses)}}, nil
+	reply := c.gateway.Revalidate(state, c.id, accesses)
+	for _, access := range accesses {
+		if reply.AttributeStatements[access.IdentityId] != nil {
+			continue
+		}
+		if statement := c.gateway.SignUnlistedAttributes(state, ids.Identity(access.IdentityId), c.hello.ChangesIndex, access.Index); statement != nil {
+			reply.AttributeStatements[access.IdentityId] = statement
+		}
+	}
+	return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Revalidate{Revalidate: reply}}, nil
 }
 
 func (c *Connection) decideDial(state *decision.State, message *wirev1.RouterMessage) (*wirev1.ControllerMessage, error) {
@@ -212,6 +221,9 @@ func (c *Connection) confirmSession(state *decision.State, check *wirev1.Session
 		}
 	}
 	confirmation, err := c.gateway.ConfirmSession(state, c.id, check)
+	if err == nil && confirmation.AttributeStatement == nil {
+		confirmation.AttributeStatement = c.gateway.SignUnlistedAttributes(state, ids.Identity(check.Device.GetIdentityId()), c.hello.ChangesIndex, check.MinIndex)
+	}
 	floor := c.gateway.computeIndexFloor(err, check.MinIndex, check.Token)
 	return confirmation, cmp.Or(decision.CheckIndex(state.Snapshot, floor), err)
 }

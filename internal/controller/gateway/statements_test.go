@@ -34,3 +34,21 @@ func TestControllerThatLoadedASnapshotCorrectsOnlyOutdatedTokens(t *testing.T) {
 		}
 	}
 }
+
+func TestEgressLearnsOfAnAttributeLostBeforeALoadedSnapshot(t *testing.T) {
+	f := newFixture(t)
+	ingress, egress := f.connectNetwork()
+	_, record := ingress.openCircuit(1, "wms")
+	f.apply(store.Put(&apiv1.Identity{Name: "device"}))
+	var stream bytes.Buffer
+	index := f.store.Current().Index()
+	must(f.store.Current().WriteTo(&stream))
+	if err := f.store.Restore(&stream); err != nil {
+		t.Fatal(err)
+	}
+	f.store.Publish(index)
+	request := &wirev1.RevalidateRequest{Accesses: []*wirev1.Access{record.Access}}
+	if reply := must(egress.call(&wirev1.RouterMessage{Body: &wirev1.RouterMessage_Revalidate{Revalidate: request}})); reply.GetRevalidate().AttributeStatements[deviceID] == nil {
+		t.Errorf("reply = %v, expected a statement of the device's attributes", reply)
+	}
+}

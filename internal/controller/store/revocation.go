@@ -2,8 +2,6 @@ package store
 
 import (
 	"iter"
-	"maps"
-	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/policy"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store/persistent"
@@ -23,10 +21,8 @@ const (
 // circuit needs no new check unless All is set, Lost has its index, or one of its identities, services or routers is listed.
 type Revocations struct {
 	All bool
-	// The lists are in ascending order. All but Disabled are empty if All is set.
+	// The lists are in ascending order. They are empty if All is set.
 	Identities []ids.Identity
-	// Disabled holds those of Identities that were deleted or blocked, or lost their key. With All it holds the latest maxListedRevocations.
-	Disabled []ids.Identity
 	// Services also lists a service whose configuration, terminators or host settings changed.
 	Services []ids.Service
 	Routers  []ids.Router
@@ -42,11 +38,10 @@ func (r Revocations) countIDs() int { return len(r.Identities) + len(r.Services)
 // normalize establishes the invariants of the fields.
 func (r *Revocations) normalize() {
 	r.Identities = sortUnique(r.Identities)
-	r.Disabled = sortUnique(r.Disabled)
 	r.Services = sortUnique(r.Services)
 	r.Routers = sortUnique(r.Routers)
 	if r.All || r.countIDs() > maxListedRevocations {
-		*r = Revocations{All: true, Disabled: slices.Clone(r.Disabled[:min(len(r.Disabled), maxListedRevocations)])}
+		*r = Revocations{All: true}
 	}
 }
 
@@ -56,6 +51,10 @@ type revocationHistory struct {
 	entries persistent.Vector[*historyEntry]
 	// count is the number of entries ever added.
 	count uint64
+	// permissionCount is at least the number of permissions in entries.
+	permissionCount int
+	// loadedIndex is the last index that revoked anything in the state that the store was loaded from, or 0.
+	loadedIndex uint64
 	// completeAfter is an index after which no entry is missing.
 	completeAfter uint64
 	// commonIndex is the last index that this store published before the current cluster epoch, or 0. It was
@@ -68,6 +67,8 @@ type revocationHistory struct {
 type historyEntry struct {
 	index       uint64
 	revocations Revocations
+	// subjects and permissions hold the two kinds of Removal.
+	subjects, permissions []Removal
 }
 
 func (h *revocationHistory) add(owner persistent.Owner, entry *historyEntry) {
@@ -77,6 +78,22 @@ func (h *revocationHistory) add(owner persistent.Owner, entry *historyEntry) {
 	}
 	h.entries.Set(owner, slot, entry)
 	h.count++
+	if h.permissionCount += len(entry.permissions); h.permissionCount > 3*maxRemovedPermissions {
+		h.dropOldPermissions(owner)
+	}
+}
+
+// dropOldPermissions releases the permissions that RemovalsSince no longer returns.
+func (h *revocationHistory) dropOldPermissions(owner persistent.Owner) {
+	h.permissionCount = 0
+	for age := uint64(1); age <= min(h.count, historyLength); age++ {
+		slot := uint32((h.count - age) % historyLength)
+		if entry := h.entries.Get(slot); h.permissionCount < maxRemovedPermissions {
+			h.permissionCount += len(entry.permissions)
+		} else if entry.permissions != nil {
+			h.entries.Set(owner, slot, &historyEntry{index: entry.index, revocations: entry.revocations, subjects: entry.subjects})
+		}
+	}
 }
 
 // listSince yields the entries after index, newest first.
@@ -88,19 +105,6 @@ func (h *revocationHistory) listSince(index uint64) iter.Seq[*historyEntry] {
 			}
 		}
 	}
-}
-
-// listDisabled returns Revocations.Disabled for the entries after index.
-func (h *revocationHistory) listDisabled(index uint64) []ids.Identity {
-	disabled := map[ids.Identity]struct{}{}
-	for entry := range h.listSince(index) {
-		for _, id := range entry.revocations.Disabled {
-			if disabled[id] = struct{}{}; len(disabled) == maxListedRevocations {
-				return slices.Sorted(maps.Keys(disabled))
-			}
-		}
-	}
-	return slices.Sorted(maps.Keys(disabled))
 }
 
 // RevocationIndex returns the least index at which a state holds every revocation that s does.
@@ -118,7 +122,7 @@ func (s *Snapshot) RevocationsSince(index uint64) (revocations Revocations) {
 		index = min(index, history.commonIndex)
 	}
 	if !isHistoryKnown || index < history.completeAfter {
-		return Revocations{All: true, Disabled: history.listDisabled(index)}
+		return Revocations{All: true}
 	}
 	for entry := range history.listSince(index) {
 		if revocations.All {
@@ -132,7 +136,6 @@ func (s *Snapshot) RevocationsSince(index uint64) (revocations Revocations) {
 			revocations.normalize()
 		}
 	}
-	revocations.Disabled = history.listDisabled(index)
 	revocations.normalize()
 	return revocations
 }
@@ -140,13 +143,27 @@ func (s *Snapshot) RevocationsSince(index uint64) (revocations Revocations) {
 // recordRevocations adds the finished transaction to the history. It skips the structure that the
 // states before and after it share.
 func (e *edit) recordRevocations() {
-	var revocations Revocations
+	entry, narrowed := &historyEntry{index: e.index}, map[apiv1.Kind][]uint32{}
+	revocations := &entry.revocations
 	old, current := e.base, e.Snapshot
 	revocations.All = areSessionsOutdated(old, current)
 	for before := range old.routers.rows.NotSharedWith(&current.routers.rows) {
 		after := current.routers.rows.Get(before.Id)
-		if after == nil || isKeyReplaced(before.PublicKey, after.PublicKey) || !policy.ContainsAll(after.Attributes, before.Attributes) {
-			revocations.Routers = append(revocations.Routers, ids.Router(before.Id))
+		switch {
+		case after == nil:
+			entry.subjects = append(entry.subjects, Removal{Router: ids.Router(before.Id)})
+		case !policy.ContainsAll(after.Attributes, before.Attributes):
+			narrowed[apiv1.Kind_KIND_ROUTER] = append(narrowed[apiv1.Kind_KIND_ROUTER], before.Id)
+		case !isKeyReplaced(before.PublicKey, after.PublicKey):
+			continue
+		}
+		revocations.Routers = append(revocations.Routers, ids.Router(before.Id))
+	}
+	for before := range old.services.rows.NotSharedWith(&current.services.rows) {
+		if after := current.services.rows.Get(before.Id); after == nil {
+			entry.subjects = append(entry.subjects, Removal{Service: ids.Service(before.Id)})
+		} else if !policy.ContainsAll(after.Attributes, before.Attributes) {
+			narrowed[apiv1.Kind_KIND_SERVICE] = append(narrowed[apiv1.Kind_KIND_SERVICE], before.Id)
 		}
 	}
 	for before := range old.policies.rows.NotSharedWith(&current.policies.rows) {
@@ -156,10 +173,11 @@ func (e *edit) recordRevocations() {
 		}
 	}
 	revocations.addServices(old, current)
-	e.recordIdentityLosses(&revocations)
+	e.recordIdentityLosses(entry, narrowed)
 	if revocations.normalize(); !revocations.IsEmpty() {
 		e.accessVersion = e.index
-		e.history.add(e.owner, &historyEntry{e.index, revocations})
+		entry.permissions = listRemovedPermissions(old, current, narrowed)
+		e.history.add(e.owner, entry)
 	}
 }
 
@@ -223,8 +241,11 @@ func (s *Snapshot) AttributeLossIndex(id ids.Identity) uint64 {
 	return s.history.attributeLosses.Get(uint32(id))
 }
 
-// recordIdentityLosses updates attributeLosses, and adds the identities that may have lost a permission to revocations.
-func (e *edit) recordIdentityLosses(revocations *Revocations) {
+// UnlistedLossIndex returns the last index of a loss that AttributeLossIndex may lack, or 0.
+func (s *Snapshot) UnlistedLossIndex() uint64 { return s.history.loadedIndex }
+
+// recordIdentityLosses updates attributeLosses, and adds the identities that may have lost a permission to entry and narrowed.
+func (e *edit) recordIdentityLosses(entry *historyEntry, narrowed map[apiv1.Kind][]uint32) {
 	old, current := &e.base.identities, &e.identities
 	for firstID, page := range old.pages.NotSharedWith(&current.pages) {
 		for offset := range page.rows {
@@ -238,15 +259,16 @@ func (e *edit) recordIdentityLosses(revocations *Revocations) {
 				!policy.ContainsAll(current.attributes.findAttributes(after.attributeSet), old.attributes.findAttributes(before.attributeSet))
 			if hasLostAttribute {
 				e.history.attributeLosses.Set(e.owner, id, e.index)
+				narrowed[apiv1.Kind_KIND_IDENTITY] = append(narrowed[apiv1.Kind_KIND_IDENTITY], id)
 			} else if after == nil {
 				e.history.attributeLosses.Set(e.owner, id, 0)
 			}
 			isDisabled := after == nil || after.has(flagBlocked) && !before.has(flagBlocked) || before.has(flagEnrolled) && after.keyIndex != before.keyIndex
 			if isDisabled {
-				revocations.Disabled = append(revocations.Disabled, ids.Identity(id))
+				entry.subjects = append(entry.subjects, Removal{Identity: ids.Identity(id)})
 			}
 			if isDisabled || hasLostAttribute || current.staff.Get(id) != nil && old.staff.Get(id) == nil {
-				revocations.Identities = append(revocations.Identities, ids.Identity(id))
+				entry.revocations.Identities = append(entry.revocations.Identities, ids.Identity(id))
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -12,7 +13,7 @@ func TestRevocationsCoverAccessThatNeitherSnapshotHas(t *testing.T) {
 	start := f.Index()
 	f.apply(Put(newPolicy("brief", dial, selectNames("host"), selectNames("payroll"))))
 	f.apply(newDelete(policyKind, "brief"))
-	if text := fmt.Sprint(f.RevocationsSince(start)); text != "{false [3] [] [] [] <nil>}" {
+	if text := fmt.Sprint(f.RevocationsSince(start)); text != "{false [3] [] [] <nil>}" {
 		t.Errorf("revocations = %s, expected only identity 3", text)
 	}
 	if revocations := f.RevocationsSince(f.Index()); !revocations.IsEmpty() {
@@ -21,7 +22,7 @@ func TestRevocationsCoverAccessThatNeitherSnapshotHas(t *testing.T) {
 	for cost := range uint32(historyLength) {
 		f.apply(Put(&apiv1.HostSettings{Service: "wms", Host: "host", Cost: cost}))
 	}
-	if text := fmt.Sprint(f.RevocationsSince(start), f.RevocationsSince(start+2)); text != "{true [] [] [] [] <nil>} {false [] [] [1] [] <nil>}" {
+	if text := fmt.Sprint(f.RevocationsSince(start), f.RevocationsSince(start+2)); text != "{true [] [] [] <nil>} {false [] [1] [] <nil>}" {
 		t.Errorf("revocations = %s, expected everything before the oldest entry, and service 1 from there", text)
 	}
 }
@@ -54,5 +55,28 @@ func TestRecoveryOutdatesOnlyIndexesAfterLastPublication(t *testing.T) {
 	store.Publish(2 * epochStart)
 	if !store.Current().RevocationsSince(5).All {
 		t.Error("an index from before two recoveries is not outdated")
+	}
+}
+
+func TestRemovalsNameWhatWasLost(t *testing.T) {
+	base := newWarehouse(t).Snapshot
+	for name, testCase := range map[string]struct {
+		transaction *apiv1.Transaction
+		expected    Removal
+	}{
+		"dial policy":             {newDelete(policyKind, "dial-warehouse"), Removal{Identity: 2, Service: 1}},
+		"bind policy":             {newDelete(policyKind, "bind-wms"), Removal{Identity: 3, Service: 1, IsHost: true}},
+		"router policy":           {newDelete(policyKind, "routers"), Removal{Identity: 2, Router: 1}},
+		"an identity's attribute": {Put(&apiv1.Identity{Name: "scanner"}), Removal{Identity: 2, Service: 1}},
+		"a service's attribute":   {Put(&apiv1.Service{Name: "wms"}), Removal{Identity: 2, Service: 1}},
+		"a service beside a broad edit": {&apiv1.Transaction{Deletes: []*apiv1.Reference{
+			{Kind: policyKind, Name: "routers"}, {Kind: apiv1.Kind_KIND_SERVICE, Name: "payroll"},
+		}}, Removal{Service: 2}},
+	} {
+		f := &fixture{base, t}
+		f.apply(testCase.transaction)
+		if removals := slices.Concat(f.RemovalsSince(base.Index())...); !slices.Contains(removals, testCase.expected) {
+			t.Errorf("%s: removals = %v, expected %v among them", name, removals, testCase.expected)
+		}
 	}
 }

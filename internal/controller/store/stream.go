@@ -156,6 +156,7 @@ func ReadSnapshot(reader io.Reader) (*Snapshot, error) {
 		return nil, fmt.Errorf("read end of snapshot: %w", err)
 	}
 	snapshot.history.completeAfter = snapshot.accessVersion
+	snapshot.history.loadedIndex = snapshot.accessVersion
 	snapshot.viewVersion = snapshot.index
 	snapshot.catalog = snapshot.catalog.Update(snapshot.services.rows)
 	return snapshot, nil

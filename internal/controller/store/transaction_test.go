@@ -286,7 +286,14 @@ func TestRevocationsAreNarrow(t *testing.T) {
 		f := &fixture{base, t}
 		f.apply(testCase.transaction)
 		revocations := f.RevocationsSince(base.Index())
-		if text := fmt.Sprint(revocations); text != testCase.expected || revocations.IsEmpty() != (f.AccessVersion() == base.AccessVersion()) {
+		var disabled []uint32
+		for _, removal := range slices.Concat(f.RemovalsSince(base.Index())...) {
+			if removal == (Removal{Identity: removal.Identity}) {
+				disabled = append(disabled, uint32(removal.Identity))
+			}
+		}
+		text := fmt.Sprintf("{%v %v %v %v %v %v}", revocations.All, revocations.Identities, disabled, revocations.Services, revocations.Routers, revocations.Lost)
+		if text != testCase.expected || revocations.IsEmpty() != (f.AccessVersion() == base.AccessVersion()) {
 			t.Errorf("%s: revocations = %s with access version %d, expected %s", name, text, f.AccessVersion(), testCase.expected)
 		}
 	}

@@ -2,14 +2,19 @@ package controllers
 
 import (
 	"crypto/sha256"
+	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 // maxEndedBlockCount has room for a controller's limit on pending blocks.
 const maxEndedBlockCount = 1 << 15
+
+// maxBlockWaiterCount bounds Pool.blockWaiters.
+const maxBlockWaiterCount = 256
 
 // endedBlock identifies a block that must not return.
 type endedBlock struct {
@@ -87,27 +92,76 @@ func (p *Pool) offerBlocks(now clock.Instant) {
 	if p.blocks.Len() == 0 {
 		return
 	}
-	offered := p.blocks.CloneValues()
-	list := new(wirev1.BlockList)
-	for _, pending := range offered {
-		list.Blocks = append(list.Blocks, pending.relayed)
+	for _, pending := range p.blocks.CloneValues() {
 		if !p.hasBetterJudge(pending) {
 			p.enforceBlock(now, pending)
 		}
 	}
 	for _, session := range p.sessions {
-		if !session.IsResponsive() || session.offeredIndex == session.status.Index {
-			continue
+		if session.IsResponsive() && session.offeredIndex != session.status.Index {
+			p.requestJudgment(now, session, func(clock.Instant) {})
 		}
-		session.offeredIndex = session.status.Index
-		session.Request(now, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Blocks{Blocks: list}},
-			func(now clock.Instant, reply *wirev1.ControllerMessage) {
-				if verdict := reply.GetBlocks(); verdict != nil {
-					p.settleBlocks(now, session, offered, verdict)
-				} else {
-					session.offeredIndex = 0
-				}
-			})
+	}
+}
+
+// requestJudgment calls finish after judge has answered or failed.
+func (p *Pool) requestJudgment(now clock.Instant, judge *Session, finish func(now clock.Instant)) {
+	offered := p.blocks.CloneValues()
+	list := new(wirev1.BlockList)
+	for _, pending := range offered {
+		list.Blocks = append(list.Blocks, pending.relayed)
+	}
+	judge.offeredIndex = judge.status.Index
+	judge.Request(now, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Blocks{Blocks: list}}, func(now clock.Instant, reply *wirev1.ControllerMessage) {
+		if verdict := reply.GetBlocks(); verdict != nil {
+			p.settleBlocks(now, judge, offered, verdict)
+		} else {
+			judge.offeredIndex = 0
+		}
+		finish(now)
+	})
+}
+
+func (p *Pool) findLeader() *Session {
+	if index := slices.IndexFunc(p.sessions, func(session *Session) bool { return session.IsResponsive() && session.status.IsLeader }); index >= 0 {
+		return p.sessions[index]
+	}
+	return nil
+}
+
+// JudgeBlocks calls resume once the leader has judged the pending blocks, one of which an unblock may just have
+// lifted. It calls it at once if identity has none, or no leader is responsive.
+func (p *Pool) JudgeBlocks(now clock.Instant, identity ids.Identity, resume func(now clock.Instant)) {
+	if !p.IsBlocked(identity) || len(p.blockWaiters) >= maxBlockWaiterCount || p.findLeader() == nil {
+		resume(now)
+		return
+	}
+	if p.blockWaiters = append(p.blockWaiters, resume); !p.isJudgingBlocks {
+		p.serveBlockWaiters(now)
+	}
+}
+
+func (p *Pool) serveBlockWaiters(now clock.Instant) {
+	waiters := p.blockWaiters
+	if p.blockWaiters, p.isJudgingBlocks = nil, len(waiters) > 0; !p.isJudgingBlocks {
+		return
+	}
+	timeout := new(clock.Timer)
+	timeout.Fire = func(now clock.Instant) {
+		if resumed := waiters; resumed != nil {
+			waiters = nil
+			p.Timers.Cancel(timeout)
+			for _, resume := range resumed {
+				resume(now)
+			}
+			p.serveBlockWaiters(now)
+		}
+	}
+	if leader := p.findLeader(); leader != nil {
+		p.Timers.Schedule(timeout, now.Add(protocol.StatusInterval))
+		p.requestJudgment(now, leader, timeout.Fire)
+	} else {
+		timeout.Fire(now)
 	}
 }
 

@@ -2,6 +2,7 @@ package controllers
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
@@ -45,15 +46,17 @@ type Access struct {
 }
 
 // listKeys returns the keys under which a denial of a may be held.
-func (a *Access) listKeys() [7]Access {
+func (a *Access) listKeys() [9]Access {
 	return [...]Access{
 		{Party: Party{Identity: a.Identity}},
 		{Service: a.Service},
 		{Party: a.Party, IsHost: a.IsHost, Service: a.Service},
+		{Party: Party{Identity: a.Identity}, IsHost: a.IsHost, Service: a.Service},
 		{Party: a.Party, IsHost: a.IsHost, ServiceName: a.ServiceName},
 		{Party: a.Party, IsHost: a.IsHost, Binding: a.Binding},
 		{Router: a.Router},
 		{Party: a.Party, Router: a.Router},
+		{Party: Party{Identity: a.Identity}, Router: a.Router},
 	}
 }
 
@@ -97,12 +100,18 @@ type DenialTable struct {
 	nextSweepAt clock.Instant
 }
 
-// getSource returns the identity that a refused access is charged to, or 0 for a subject that a controller has announced.
+// permissionSource is charged with the permissions that controllers announce, so that they displace no subject.
+const permissionSource ids.Identity = math.MaxUint32
+
+// getSource returns the identity that a refused access is charged to, permissionSource, or 0 for a subject that a controller has announced.
 func (a *Access) getSource() ids.Identity {
-	if a.KeyPrefix == 0 {
-		return 0
+	switch {
+	case a.KeyPrefix != 0:
+		return a.Identity
+	case a.Identity != 0 && (a.Service != 0 || a.Router != 0):
+		return permissionSource
 	}
-	return a.Identity
+	return 0
 }
 
 func newDenialTable(now clock.Instant, saved []*wirev1.SavedDenial) *DenialTable {
@@ -125,7 +134,7 @@ func (t *DenialTable) restore(now clock.Instant, saved *wirev1.SavedDenial) (isN
 func (t *DenialTable) listSaved() (saved []*wirev1.SavedDenial) {
 	counts := map[ids.Identity]int{}
 	for key, entry := range t.entries.All() {
-		if counts[key.getSource()]++; key.getSource() == 0 || counts[key.Identity] <= maxSavedRefusalCount {
+		if counts[key.getSource()]++; key.getSource() == 0 || key.getSource() == permissionSource || counts[key.Identity] <= maxSavedRefusalCount {
 			saved = append(saved, &wirev1.SavedDenial{
 				Denial: &wirev1.Denial{IdentityId: uint32(key.Identity), ServiceId: uint32(key.Service), RouterId: uint32(key.Router), ValidKeyPrefix: entry.validKeyPrefix},
 				Index:  entry.Index, IsRouterDenial: entry.IsRouterDenial, KeyPrefix: key.KeyPrefix, IsHost: key.IsHost, ServiceName: key.ServiceName, Binding: uint64(key.Binding),
@@ -143,7 +152,7 @@ func (t *DenialTable) Record(now clock.Instant, refused Access, denial Denial) {
 // recordSubjects remembers the subjects that have no access at index.
 func (t *DenialTable) recordSubjects(now clock.Instant, index uint64, subjects []*wirev1.Denial) (hasNew bool) {
 	for _, subject := range subjects {
-		hasNew = t.restore(now, &wirev1.SavedDenial{Index: index, Denial: subject}) || hasNew
+		hasNew = t.restore(now, &wirev1.SavedDenial{Index: index, Denial: subject, IsHost: subject.IsHost}) || hasNew
 	}
 	return hasNew
 }

@@ -29,6 +29,10 @@ func (d *Device) checkRequest(now clock.Instant) *apiv1.Error {
 
 // relay sends the call's request to a controller in its turn. If the device is still connected, it calls call.Finish, which by default passes on the reply.
 func (d *Device) relay(now clock.Instant, requestID uint64, call controllers.Call) {
+	d.server.pool.JudgeBlocks(now, ids.Identity(d.identity.IdentityId), func(now clock.Instant) { d.sendCall(now, requestID, call) })
+}
+
+func (d *Device) sendCall(now clock.Instant, requestID uint64, call controllers.Call) {
 	finish := call.Finish
 	call.Device = d.identity
 	call.Finish = func(now clock.Instant, reply *wirev1.ControllerMessage) {

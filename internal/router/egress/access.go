@@ -60,6 +60,8 @@ type access struct {
 	// checkedIndex is the index of the last verdict, or 0.
 	checkedIndex uint64
 	usedAt       clock.Instant
+	// closeOnExpiryIndex is that of the last verdict if the service then had close_on_session_expiry, and otherwise 0.
+	closeOnExpiryIndex uint64
 	// openedAt is when the last open arrived, or 0.
 	openedAt clock.Instant
 	// wasHeldWhenAsked says that the last request preferred the leader.
@@ -176,6 +178,12 @@ func (e *Egress) handleVerdicts(now clock.Instant, entries []*access, _ *wirev1.
 		if e.isLive(entry) && controllers.ContainsID(reply.GetSessionRequired(), uint32(index)) {
 			e.requireSession(entry.terminator)
 		}
+		if reply != nil && reply.Index >= entry.checkedIndex && e.isLive(entry) {
+			if entry.closeOnExpiryIndex = 0; controllers.ContainsID(reply.ClosesOnSessionExpiry, uint32(index)) {
+				entry.closeOnExpiryIndex = reply.Index
+				e.announceCloseOnExpiry(now, entry, 0)
+			}
+		}
 		if statement := reply.GetAttributeStatements()[uint32(entry.identity)]; statement != nil && e.isLive(entry) && entry.path.Len() > 0 {
 			e.sendToHost(entry, &wirev1.CircuitMessage{AttributeStatement: statement})
 		}
@@ -277,9 +285,20 @@ func (e *Egress) denyAccess(now clock.Instant, entry *access, reason *apiv1.Erro
 	message := &wirev1.CircuitMessage{Body: &wirev1.CircuitMessage_Denied{
 		Denied: &wirev1.Denied{IdentityId: uint32(entry.identity), KeyPrefix: entry.keyPrefix, Error: reason},
 	}}
+	e.sendToIngress(now, entry, message)
+	e.sendToHost(entry, message)
+}
+
+// announceCloseOnExpiry passes the setting to an ingress that may know only of knownIndex. No other node knows when a session ends.
+func (e *Egress) announceCloseOnExpiry(now clock.Instant, entry *access, knownIndex uint64) {
+	if entry.closeOnExpiryIndex > knownIndex && entry.path.Len() > 0 {
+		e.sendToIngress(now, entry, &wirev1.CircuitMessage{CloseOnSessionExpiryIndex: entry.closeOnExpiryIndex})
+	}
+}
+
+func (e *Egress) sendToIngress(now clock.Instant, entry *access, message *wirev1.CircuitMessage) {
 	toIngress := protocol.Header{Path: entry.path.Reverse(), Kind: protocol.KindMessage, IsReturn: true, Incarnation: entry.incarnation, Binding: entry.binding}
 	e.links.SendMessage(now, 0, &toIngress, message)
-	e.sendToHost(entry, message)
 }
 
 // sendToHost sends message ahead of the access's held frames.

@@ -1,6 +1,8 @@
 package egress
 
 import (
+	"bytes"
+
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -10,6 +12,16 @@ import (
 
 // HandleFrame passes a frame from an ingress to its listener.
 func (e *Egress) HandleFrame(now clock.Instant, flags protocol.Flags, header *protocol.Header, body []byte) {
+	if header.Kind != protocol.KindOpen || !e.pool.IsBlocked(header.Identity) {
+		e.forwardFrame(now, flags, header, body)
+		return
+	}
+	heldHeader, heldBody := *header, bytes.Clone(body)
+	heldHeader.Pass = bytes.Clone(header.Pass)
+	e.pool.JudgeBlocks(now, header.Identity, func(now clock.Instant) { e.forwardFrame(now, flags, &heldHeader, heldBody) })
+}
+
+func (e *Egress) forwardFrame(now clock.Instant, flags protocol.Flags, header *protocol.Header, body []byte) {
 	flags = computeHostFlags(flags, header.Kind)
 	bound := e.terminators.Get(header.Binding)
 	if bound != nil && header.Kind == protocol.KindOpen {
@@ -125,6 +137,7 @@ func (e *Egress) admitMessage(now clock.Instant, bound *terminator, header *prot
 			continue
 		}
 		entry.recordUse(now, header.Path.Reverse(), header.Incarnation, audited.Index)
+		e.announceCloseOnExpiry(now, entry, audited.Index)
 		if entry.denial != nil && audited.Index <= max(entry.checkedIndex, entry.denial.Index) {
 			e.denyAccess(now, entry, entry.denial)
 		}

@@ -60,7 +60,10 @@ func (t *Ingress) enforceDenials(now clock.Instant, denials []*wirev1.Denial) {
 	}
 	isNamed := make(map[ids.Identity]bool, len(denials))
 	for _, denial := range denials {
-		isNamed[ids.Identity(denial.IdentityId)] = true
+		// The circuits of a removed permission are left to their owner.
+		if isSubject := denial.IdentityId == 0 || denial.ServiceId == 0 && denial.RouterId == 0; isSubject {
+			isNamed[ids.Identity(denial.IdentityId)] = true
+		}
 	}
 	t.runAt(now.Add(ownerGrace), func(now clock.Instant) {
 		// A denial of a service or a router has no identity, and may concern any circuit.

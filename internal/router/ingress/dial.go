@@ -35,6 +35,14 @@ type dialKey struct {
 
 // askController caches the answer, which may be an error, before it calls finish. The misses of one connection for one key share a request.
 func (c *Client) askController(now clock.Instant, key dialKey, finish controllers.ReplyHandler) {
+	c.pool.JudgeBlocks(now, c.identity, func(now clock.Instant) {
+		if !c.isDetached {
+			c.addWaiter(now, key, finish)
+		}
+	})
+}
+
+func (c *Client) addWaiter(now clock.Instant, key dialKey, finish controllers.ReplyHandler) {
 	key.token = c.session.token
 	waitingSize := c.waitingSize + waiterOverhead + len(key.name)
 	isFirst := !c.waiters.Has(key)
@@ -78,10 +86,11 @@ func (c *Client) finishWaiters(now clock.Instant, key dialKey, answer *wirev1.Co
 // sendFirstCheck confirms a connection once, for all the resolves that a device sends after a change of ingress.
 func (c *Client) sendFirstCheck(now clock.Instant, key dialKey) {
 	c.ingress.sessionChecks.Remove(c)
+	request := newConfirmRequest([]*Client{c})
 	c.pool.Call(now, controllers.Call{
-		Need: controllers.NeedDial, MinIndex: c.session.minIndex, Device: c.device, Request: newConfirmRequest([]*Client{c}),
+		Need: controllers.NeedDial, MinIndex: c.session.minIndex, Device: c.device, Request: request,
 		Finish: func(now clock.Instant, reply *wirev1.ControllerMessage) {
-			if handleConfirmReply(now, []*Client{c}, nil, reply) == 0 {
+			if handleConfirmReply(now, []*Client{c}, request, reply) == 0 {
 				c.ingress.sessionChecks.Add(c, now)
 			}
 			c.finishWaiters(now, key, reply)
@@ -146,6 +155,7 @@ func (c *ticketCache) storeDialReply(now, requestedAt clock.Instant, request *wi
 
 func (c *Client) storeDialReply(now, requestedAt clock.Instant, request *wirev1.DialRequest, reply *wirev1.DialReply) *service {
 	stored := c.ingress.tickets.storeDialReply(now, requestedAt, request, reply)
+	c.session.confirmToken(request.Token, reply.Index, reply.Confirmation)
 	c.storeConfirmation(now, reply.Index, reply.Confirmation)
 	if held := c.session.confirmation; held != nil && stored.name == reply.Ticket.ServiceName && (reply.Index >= c.session.index || !held.IsComplete) {
 		if index, isListed := slices.BinarySearch(held.ServiceIds, uint32(stored.id)); !isListed {

@@ -20,6 +20,8 @@ type session struct {
 	token string
 	// hasNewToken says that no controller has seen token on this connection.
 	hasNewToken bool
+	// tokenIndex is the log index at which a controller last judged token.
+	tokenIndex uint64
 	// expiryMs is when the last confirmed token expires.
 	expiryMs int64
 	// confirmation is nil while the session is unconfirmed. Its ServiceIds gain the services that a dial has allowed.
@@ -79,8 +81,29 @@ func (c *Client) Present(now clock.Instant, sessionToken string) {
 
 // HandleLogin adopts the token and the confirmation of a login that the router relayed.
 func (c *Client) HandleLogin(now clock.Instant, reply *wirev1.LoginReply) {
-	c.session.token = reply.Token
+	c.session.token, c.session.hasNewToken = reply.Token, true
+	c.session.confirmToken(reply.Token, reply.Index, reply.Confirmation)
 	c.storeConfirmation(now, reply.Index, reply.Confirmation)
+}
+
+// confirmToken precedes storeConfirmation for the answer to a request with checkedToken. The current token's
+// expiry holds even if an earlier token lasts longer, as it does after session_ttl was lowered.
+func (s *session) confirmToken(checkedToken string, index uint64, confirmation *wirev1.Confirmation) {
+	switch {
+	case confirmation.GetSessionExpiryMs() == 0:
+	case checkedToken == s.token:
+		if s.hasNewToken || index > s.tokenIndex {
+			s.tokenIndex = index
+		}
+		s.expiryMs, s.hasNewToken = confirmation.SessionExpiryMs, false
+	case !s.hasNewToken:
+		confirmation.SessionExpiryMs = 0
+	}
+}
+
+// needsTokenCheck reports whether the token's signing key may have been removed since a controller judged it.
+func (c *Client) needsTokenCheck() bool {
+	return c.pool.MayHaveLostKeys(c.session.tokenIndex) && c.pool.ClusterTimeMs() < c.session.expiryMs
 }
 
 // storeConfirmation takes ownership of confirmation, and prefetches the tickets of its services.
@@ -91,10 +114,7 @@ func (c *Client) storeConfirmation(now clock.Instant, index uint64, confirmation
 	c.storeAttributeStatement(now, index, confirmation.AttributeStatement)
 	session := &c.session
 	session.nameHash = confirmation.IdentityNameHash
-	if confirmation.SessionExpiryMs > session.expiryMs {
-		session.expiryMs = confirmation.SessionExpiryMs
-		session.hasNewToken = false
-	}
+	session.expiryMs = max(session.expiryMs, confirmation.SessionExpiryMs)
 	// A controller that is behind replaces no valid confirmation, and one at the same index shortens none.
 	if held := session.confirmation; c.pool.ClusterTimeMs() >= held.GetExpiryMs() || index > session.index {
 		c.recordDroppedServices(now, index, confirmation)
@@ -107,7 +127,7 @@ func (c *Client) storeConfirmation(now clock.Instant, index uint64, confirmation
 		held.ExpiryMs = max(held.ExpiryMs, confirmation.ExpiryMs)
 	}
 	c.ingress.tickets.retain(now, session.confirmation.ServiceIds, !c.ingress.DisableTicketCache)
-	if session.needsRecheck = c.pool.IsOutdatedAnswer(session.index); session.needsRecheck {
+	if session.needsRecheck = c.pool.IsOutdatedAnswer(session.index) || c.needsTokenCheck(); session.needsRecheck {
 		c.ingress.sessionChecks.Defer(c)
 	} else if !session.hasNewToken {
 		c.ingress.sessionChecks.Remove(c)
@@ -125,7 +145,7 @@ func newConfirmRequest(clients []*Client) *wirev1.RouterMessage {
 	request := new(wirev1.ConfirmRequest)
 	for _, client := range clients {
 		check := &wirev1.SessionCheck{Device: client.device, MinIndex: client.session.index}
-		if client.session.hasNewToken {
+		if client.session.hasNewToken || client.needsTokenCheck() {
 			check.Token = client.session.token
 		}
 		request.Sessions = append(request.Sessions, check)
@@ -133,7 +153,7 @@ func newConfirmRequest(clients []*Client) *wirev1.RouterMessage {
 	return &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Confirm{Confirm: request}}
 }
 
-func handleConfirmReply(now clock.Instant, clients []*Client, _ *wirev1.RouterMessage, message *wirev1.ControllerMessage) uint64 {
+func handleConfirmReply(now clock.Instant, clients []*Client, request *wirev1.RouterMessage, message *wirev1.ControllerMessage) uint64 {
 	reply := message.GetConfirm()
 	if len(reply.GetSessions()) != len(clients) {
 		for _, client := range clients {
@@ -142,23 +162,40 @@ func handleConfirmReply(now clock.Instant, clients []*Client, _ *wirev1.RouterMe
 		return 0
 	}
 	for index, verdict := range reply.Sessions {
-		switch client, code := clients[index], apierror.Code(verdict.Error.GetCode()); {
-		case verdict.Confirmation != nil:
-			client.storeConfirmation(now, reply.Index, verdict.Confirmation)
-		case code == apierror.StaleReplica || code == apierror.Overloaded:
-			client.ingress.sessionChecks.Defer(client)
-		default:
-			// UNAUTHENTICATED may concern only the token.
-			if code == apierror.PermissionDenied || code == apierror.Unauthenticated && !client.session.hasNewToken {
-				isRouterDenial := verdict.Error.Reason == apiv1.ErrorReason_ERROR_REASON_ROUTER_FORBIDDEN
-				client.pool.Denials.Record(now, controllers.Access{Party: client.getParty(), Router: client.Self}, controllers.Denial{Index: reply.Index, IsRouterDenial: isRouterDenial})
-			}
-			// The next open asks a controller, which denies it or confirms the session again.
-			client.session.confirmation = nil
-			client.session.hasNewToken = false
-		}
+		clients[index].handleVerdict(now, request.GetConfirm().Sessions[index].Token, reply.Index, verdict)
 	}
 	return reply.Index
+}
+
+func (c *Client) handleVerdict(now clock.Instant, checkedToken string, index uint64, verdict *wirev1.SessionVerdict) {
+	session, code := &c.session, apierror.Code(verdict.Error.GetCode())
+	// UNAUTHENTICATED may concern only the token.
+	mayConcernToken := checkedToken != "" && (code == apierror.Unauthenticated || code == apierror.UnknownKey)
+	switch {
+	case verdict.Confirmation != nil:
+		session.confirmToken(checkedToken, index, verdict.Confirmation)
+		c.storeConfirmation(now, index, verdict.Confirmation)
+	case code == apierror.StaleReplica || code == apierror.Overloaded || mayConcernToken && checkedToken != session.token:
+		c.ingress.sessionChecks.Defer(c)
+	case mayConcernToken && code == apierror.Unauthenticated && !session.hasNewToken:
+		// A confirmed token outlasts a lowered session_ttl. The next check has none, and so judges the identity.
+		if session.tokenIndex = max(session.tokenIndex, index); c.needsTokenCheck() {
+			c.ingress.sessionChecks.Defer(c)
+		} else {
+			c.ingress.sessionChecks.Add(c, now)
+		}
+	default:
+		if code == apierror.PermissionDenied || code == apierror.Unauthenticated && !mayConcernToken {
+			isRouterDenial := verdict.Error.Reason == apiv1.ErrorReason_ERROR_REASON_ROUTER_FORBIDDEN
+			c.pool.Denials.Record(now, controllers.Access{Party: c.getParty(), Router: c.Self}, controllers.Denial{Index: index, IsRouterDenial: isRouterDenial})
+		}
+		if code == apierror.UnknownKey || mayConcernToken && c.needsTokenCheck() {
+			// The circuits that need a session last only as long as a new login may take.
+			session.expiryMs = min(session.expiryMs, c.pool.ClusterTimeMs()+protocol.DeviceKeepalive.Milliseconds())
+		}
+		// The next open asks a controller, which denies it or confirms the session again.
+		session.confirmation, session.hasNewToken = nil, false
+	}
 }
 
 // mayBeRevoked reports whether changes outdates the confirmation.
@@ -209,7 +246,21 @@ func (c *Client) enforceSessionExpiry(now clock.Instant) {
 		return
 	}
 	losesAll := c.session.isRequired && c.pool.IsSessionRequired(now)
-	for _, expired := range c.circuits.Select(func(each *circuit) bool { return losesAll || each.listener.service.closesOnSessionExpiry }) {
+	for _, expired := range c.circuits.Select(func(each *circuit) bool { return losesAll || each.listener.closesOnSessionExpiry() }) {
 		expired.abort(now, newError(apierror.Unauthenticated, "the session expired, and service %q or the identity requires one", expired.listener.service.name))
+	}
+}
+
+func (l *listener) closesOnSessionExpiry() bool {
+	return l.service.closesOnSessionExpiry || l.service.closeOnExpiryIndexes[l.binding] != 0
+}
+
+// recordCloseOnExpiry takes an egress's word for its own listener only.
+func (l *listener) recordCloseOnExpiry(index uint64) {
+	if s := l.service; index > max(s.index, s.closeOnExpiryIndexes[l.binding]) {
+		if s.closeOnExpiryIndexes == nil {
+			s.closeOnExpiryIndexes = map[ids.Binding]uint64{}
+		}
+		s.closeOnExpiryIndexes[l.binding] = index
 	}
 }

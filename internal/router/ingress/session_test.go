@@ -113,3 +113,47 @@ func TestSessionExpiresBetweenHeartbeats(t *testing.T) {
 		}
 	}
 }
+
+// answerCheck judges the client's session at index, and returns the token that the ingress sent.
+func (f *fixture) answerCheck(index uint64, verdict *wirev1.SessionVerdict) string {
+	clients := []*Client{f.client}
+	request, reply := newConfirmRequest(clients), &wirev1.ConfirmReply{Index: index, Sessions: []*wirev1.SessionVerdict{verdict}}
+	handleConfirmReply(f.now, clients, request, &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Confirm{Confirm: reply}})
+	return request.GetConfirm().Sessions[0].Token
+}
+
+func (f *fixture) HandleChanges(now clock.Instant, changes *wirev1.Changes) {
+	f.ingress.HandleChanges(now, changes)
+}
+
+func (*fixture) Close() {}
+
+func TestSessionEndsWithItsCurrentToken(t *testing.T) {
+	const startMs = 1_800_000_000_000
+	presentToken := func(f *fixture, sessionToken string, lifetimeMs int64) {
+		f.client.Present(f.now, sessionToken)
+		f.answerCheck(1, &wirev1.SessionVerdict{Confirmation: &wirev1.Confirmation{SessionExpiryMs: startMs + lifetimeMs, ExpiryMs: startMs + 600_000}})
+	}
+	for name, endSession := range map[string]func(*testing.T, *fixture){
+		"a shorter token follows": func(_ *testing.T, f *fixture) { presentToken(f, "second", 10_000) },
+		"its signing key is removed": func(t *testing.T, f *fixture) {
+			informed, _ := f.ingress.pool.Add(f.now, 2, nil, f)
+			status := &wirev1.Status{Ready: true, Index: 2, Changes: &wirev1.Changes{RevocationIndex: 2, Everything: true}}
+			err := f.ingress.pool.Receive(f.now, informed, &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Status{Status: status}})
+			if sent := f.answerCheck(2, &wirev1.SessionVerdict{Error: &apiv1.Error{Code: apiv1.ErrorCode_ERROR_CODE_UNKNOWN_KEY}}); sent != "first" || err != nil {
+				t.Errorf("the recheck has token=%q and error = %v, expected the first", sent, err)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.announceTime(t, startMs)
+			presentToken(f, "first", 600_000)
+			f.openFlaggedCircuit(0)
+			endSession(t, f)
+			if f.runFor(12 * time.Second); f.client.HasSession() || f.ingress.Stats().CircuitCount != 0 {
+				t.Errorf("has_session=%t circuit_count=%d, expected neither", f.client.HasSession(), f.ingress.Stats().CircuitCount)
+			}
+		})
+	}
+}

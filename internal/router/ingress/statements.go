@@ -15,6 +15,9 @@ import (
 // maxProbeOverhead bounds the other fields of a message that holds a statement.
 const maxProbeOverhead = 32
 
+// fragmentSize is the size of a StatementFragment's data.
+const fragmentSize = 32 << 10
+
 // serviceStatement is the newest Ticket.service_statement of a service.
 type serviceStatement struct {
 	encoded []byte
@@ -27,9 +30,7 @@ type serviceStatement struct {
 
 // storeStatement must follow the update of the listeners.
 func (s *service) storeStatement(now clock.Instant, index uint64, encoded []byte) {
-	// The host learns of a statement that fits no frame from its own bind.
-	fitsFrame := len(encoded) > 0 && len(encoded) <= protocol.MaxSegmentSize-maxProbeOverhead
-	if !fitsFrame || index < s.statement.index || bytes.Equal(encoded, s.statement.encoded) {
+	if len(encoded) == 0 || index < s.statement.index || bytes.Equal(encoded, s.statement.encoded) {
 		return
 	}
 	signed, err := token.ParseSigned(encoded)
@@ -85,10 +86,26 @@ func (l *listener) announceStatements(now clock.Instant, caller *identityState) 
 // an open with that header. caller may be nil.
 func (l *listener) sendStatements(now clock.Instant, flags protocol.Flags, header protocol.Header, caller *identityState) {
 	if held := &l.service.statement; held.requestID != l.acknowledgedStatement && held.requestID != 0 {
-		probe := &wirev1.CircuitMessage_Probe{Probe: &wirev1.Probe{}}
-		l.sendMessage(now, flags, header, &wirev1.CircuitMessage{RequestId: held.requestID, Body: probe, ServiceStatement: held.encoded})
+		for _, message := range held.buildMessages() {
+			l.sendMessage(now, flags, header, message)
+		}
 	}
 	if caller != nil && now < caller.attributeExpiresAt {
 		l.sendMessage(now, flags, header, &wirev1.CircuitMessage{AttributeStatement: caller.attributeStatement})
 	}
+}
+
+// buildMessages returns the statement in as many messages as it needs. The last one is a probe.
+func (s *serviceStatement) buildMessages() (messages []*wirev1.CircuitMessage) {
+	if size := len(s.encoded); size <= protocol.MaxSegmentSize-maxProbeOverhead {
+		messages = append(messages, &wirev1.CircuitMessage{ServiceStatement: s.encoded})
+	} else {
+		for offset := 0; offset < size; offset += fragmentSize {
+			fragment := &wirev1.StatementFragment{Offset: uint32(offset), TotalSize: uint32(size), Data: s.encoded[offset:min(size, offset+fragmentSize)]}
+			messages = append(messages, &wirev1.CircuitMessage{StatementFragment: fragment})
+		}
+	}
+	last := messages[len(messages)-1]
+	last.RequestId, last.Body = s.requestID, &wirev1.CircuitMessage_Probe{Probe: &wirev1.Probe{}}
+	return messages
 }

@@ -41,7 +41,9 @@ type service struct {
 	// The ticket is refreshed after refreshMs, once a new one would expire after minNextExpiryMs.
 	refreshMs, minNextExpiryMs int64
 	closesOnSessionExpiry      bool
-	statement                  serviceStatement
+	// closeOnExpiryIndexes holds each listener's CircuitMessage.close_on_session_expiry_index, while that exceeds index.
+	closeOnExpiryIndexes map[ids.Binding]uint64
+	statement            serviceStatement
 	// presenceDigest is from the last answer. announcedDigest is the last that a controller announced, at announcedAt.
 	presenceDigest, announcedDigest uint64
 	announcedAt                     clock.Instant
@@ -139,6 +141,7 @@ func (s *service) store(now clock.Instant, answer *ticketAnswer) {
 	}
 	lifetimeMs := max(1, answer.ExpiryMs-nowMs)
 	s.index = max(s.index, answer.index)
+	maps.DeleteFunc(s.closeOnExpiryIndexes, func(binding ids.Binding, index uint64) bool { return index <= s.index || c.listeners[binding] == nil })
 	s.expiryMs = max(s.expiryMs, answer.ExpiryMs)
 	s.presenceDigest = answer.PresenceDigest
 	s.refreshMs = nowMs + lifetimeMs/4 + c.Random.Int64N(1+lifetimeMs/5)

@@ -1395,7 +1395,7 @@ type Changes struct {
 	HasNewLinks bool `protobuf:"varint,10,opt,name=has_new_links,json=hasNewLinks,proto3" json:"has_new_links,omitempty"`
 	// The indexes whose writes a forced recovery may have undone. An answer at any other is not affected by it.
 	Lost *IndexRange `protobuf:"bytes,11,opt,name=lost,proto3" json:"lost,omitempty"`
-	// Those of the named subjects that have no access at revocation_index.
+	// What has no access at revocation_index. The rest of a long list follows in later statuses.
 	Denials       []*Denial `protobuf:"bytes,60,rep,name=denials,proto3" json:"denials,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1515,17 +1515,19 @@ func (x *Changes) GetDenials() []*Denial {
 	return nil
 }
 
-// Denial names one deleted, blocked or rekeyed subject. It overrides every allow from a lesser index.
+// Denial names one deleted, blocked or rekeyed subject, or one removed permission. It overrides every allow from a lesser index.
 type Denial struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One of these three is set.
+	// One of these three is set for a subject. For a permission, identity_id and one other are, which has no effect on v0.4.0.
 	IdentityId uint32 `protobuf:"varint,1,opt,name=identity_id,json=identityId,proto3" json:"identity_id,omitempty"`
 	ServiceId  uint32 `protobuf:"varint,2,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
 	RouterId   uint32 `protobuf:"varint,3,opt,name=router_id,json=routerId,proto3" json:"router_id,omitempty"`
 	// The one key of identity_id that is not denied, or 0.
 	ValidKeyPrefix uint64 `protobuf:"fixed64,4,opt,name=valid_key_prefix,json=validKeyPrefix,proto3" json:"valid_key_prefix,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The permission was to bind service_id. Otherwise it was to dial.
+	IsHost        bool `protobuf:"varint,90,opt,name=is_host,json=isHost,proto3" json:"is_host,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Denial) Reset() {
@@ -1584,6 +1586,13 @@ func (x *Denial) GetValidKeyPrefix() uint64 {
 		return x.ValidKeyPrefix
 	}
 	return 0
+}
+
+func (x *Denial) GetIsHost() bool {
+	if x != nil {
+		return x.IsHost
+	}
+	return false
 }
 
 // IndexRange holds the log indexes between its fields, and neither of them.
@@ -5581,14 +5590,15 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\rhas_new_links\x18\n" +
 	" \x01(\bR\vhasNewLinks\x120\n" +
 	"\x04lost\x18\v \x01(\v2\x1c.holdfast.wire.v1.IndexRangeR\x04lost\x122\n" +
-	"\adenials\x18< \x03(\v2\x18.holdfast.wire.v1.DenialR\adenials\"\x8f\x01\n" +
+	"\adenials\x18< \x03(\v2\x18.holdfast.wire.v1.DenialR\adenials\"\xa8\x01\n" +
 	"\x06Denial\x12\x1f\n" +
 	"\videntity_id\x18\x01 \x01(\rR\n" +
 	"identityId\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x02 \x01(\rR\tserviceId\x12\x1b\n" +
 	"\trouter_id\x18\x03 \x01(\rR\brouterId\x12(\n" +
-	"\x10valid_key_prefix\x18\x04 \x01(\x06R\x0evalidKeyPrefix\":\n" +
+	"\x10valid_key_prefix\x18\x04 \x01(\x06R\x0evalidKeyPrefix\x12\x17\n" +
+	"\ais_host\x18Z \x01(\bR\x06isHost\":\n" +
 	"\n" +
 	"IndexRange\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +

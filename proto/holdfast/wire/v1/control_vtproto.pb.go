@@ -627,6 +627,7 @@ func (m *Denial) CloneVT() *Denial {
 	r.ServiceId = m.ServiceId
 	r.RouterId = m.RouterId
 	r.ValidKeyPrefix = m.ValidKeyPrefix
+	r.IsHost = m.IsHost
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3458,6 +3459,9 @@ func (this *Denial) EqualVT(that *Denial) bool {
 		return false
 	}
 	if this.ValidKeyPrefix != that.ValidKeyPrefix {
+		return false
+	}
+	if this.IsHost != that.IsHost {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7287,6 +7291,18 @@ func (m *Denial) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsHost {
+		i--
+		if m.IsHost {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.ValidKeyPrefix != 0 {
 		i -= 8
@@ -11883,6 +11899,9 @@ func (m *Denial) SizeVT() (n int) {
 	}
 	if m.ValidKeyPrefix != 0 {
 		n += 9
+	}
+	if m.IsHost {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -17061,6 +17080,26 @@ func (m *Denial) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.ValidKeyPrefix = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsHost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsHost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,19 @@
+# Routers heard of only part of what was removed
+
+**Found by** a model testing access and revocation, and one reading the documented limits.
+
+**How it showed.** One transaction deleted 1,500 identities, and then only a stale controller survived. The last deleted device connected. So did a device that was offline when its policy was removed.
+
+**Cause.** The denials shared the list of hints, which is cut at 1,024 IDs and drops services and routers after a broad edit. A removed policy was only ever a hint.
+
+**Fix.** Each transaction records its removed subjects, and the permissions that identities lost, apart from the hints. Statuses carry them in pages, also to a router that has restarted.
+Routers save both kinds, and count them separately.
+
+**What remains.** The lists end at 100,000 subjects and 16,384 permissions, and pages that are unsent when a router's connections all fail are lost.
+Refusing every answer from before a hint would close that gap, but would stop all logins at a survivor that is one index behind.
+
+**Test.** `TestStaleControllerAdmitsNoDeviceThatWasOffline`, `TestRemovalsNameWhatWasLost`.
+
+**Cost.** A transaction that narrows a policy takes up to about a million more steps. Each router gets one denial for each removal. One new protobuf field.
+
+**Failed attempt.** An ingress that closed circuits for a removed permission obeyed the delayed status of a former owner, which `TestSurvivorTakesOverAndIgnoresPartitionedOwner` caught.
