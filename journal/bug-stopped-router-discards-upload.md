@@ -8,4 +8,4 @@
 
 **Test.** `TestShutdownDeliversConfirmedUpload`, `TestStopReportsUploadAndLeavesItToKernel`.
 
-**Cost.** A stop can take 30 s, and a stalled server keeps `CIRCUITS` above 0. A stop in spite of that can still cut the upload; the server then gets a reset.
+**Cost.** A stop can take 30 s, and a stalled server keeps `CIRCUITS` above 0. A stop in spite of that can still cut the upload; the server then gets a reset (`TestKnownIssueStopCutsUploadOfStalledServer`).

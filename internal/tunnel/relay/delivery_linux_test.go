@@ -137,6 +137,20 @@ func TestStopReportsUploadAndLeavesItToKernel(t *testing.T) {
 	}
 }
 
+func TestKnownIssueStopCutsUploadOfStalledServer(t *testing.T) {
+	const size = 8 << 20
+	socket, server := connectServer(t)
+	upload := &fakeConn{Conn: &closedUpload{data: strings.NewReader(strings.Repeat("x", size))}, answers: make(chan error, 1)}
+	_, _ = socket.(*net.TCPConn).SetWriteBuffer(64<<10), server.SetReadBuffer(64<<10)
+	ctx, stop := context.WithTimeout(t.Context(), watchDelay)
+	defer stop()
+	_, _ = new(Backend).relay(ctx, upload, socket, address.Target{Network: address.TCP})
+	if count, err := io.Copy(io.Discard, server); !errors.Is(err, syscall.ECONNRESET) {
+		t.Fatalf("Copy = %d, %v; expected the known issue's reset", count, err)
+	}
+	t.Skip("expected failure: a server that stalls beyond the drain timeout loses the end of an acknowledged upload")
+}
+
 func TestServerThatOnlyWritesToClosedClientIsReset(t *testing.T) {
 	socket, server := connectServer(t)
 	go func() { _ = Pipe(&closedUpload{data: strings.NewReader(strings.Repeat("x", 8<<20))}, socket, nil) }()
