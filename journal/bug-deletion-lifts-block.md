@@ -6,6 +6,6 @@
 
 **Fix.** After a ReadIndex the controller refuses a transaction that deletes a blocked person's last identity while the issuer stays trusted, or that lists an identity of a provider which it deletes. A separate record of blocked subjects would differ from the state of v0.4.0 members.
 
-**Test.** `TestNoDeletionLiftsABlock`.
+**Test.** `TestNoDeletionLiftsABlock`, `TestConcurrentDeletionsKeepABlock`.
 
-**Cost.** One more ReadIndex and pass for such writes. The check is not atomic with a block or a deletion that commits at the same moment.
+**Cost.** One more ReadIndex and pass for such writes. A deletion of a blocked staff identity carries `expected_index`, so a concurrent write can fail it with `CONFLICT`. That of an unblocked one does not, because a revocation must not fail under load: it still deletes a block that commits between its check and its write.

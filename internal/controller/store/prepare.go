@@ -32,8 +32,8 @@ func (s *Snapshot) PrepareTransaction(transaction *apiv1.Transaction) error {
 	s.resolveTerminatorKinds(transaction.Deletes)
 	// e is the state that the puts will find.
 	e := &edit{Snapshot: s.advance(s.index), owner: persistent.NewOwner(), base: s, transaction: transaction, result: &apiv1.TransactionResult{}}
-	if isRefusedByApply := cmp.Or(s.checkActor(transaction, currentRevision), e.applyDeletes()) != nil; isRefusedByApply {
-		return nil
+	if cmp.Or(s.checkActor(transaction, currentRevision), e.applyDeletes()) != nil {
+		return nil //nolint:nilerr // Apply gives this refusal, and the log keeps it for a repeat of the request.
 	}
 	hasHelpdesk := sync.OnceValue(s.hasHelpdesk)
 	for _, object := range transaction.Puts {
@@ -102,6 +102,11 @@ func (e *edit) checkNotOrphaned(identity *apiv1.Identity) error {
 	return nil
 }
 
+// requireUnchangedState makes the log refuse the transaction if the state that was checked has changed.
+func (e *edit) requireUnchangedState() {
+	e.transaction.ExpectedIndex = cmp.Or(e.transaction.ExpectedIndex, e.index)
+}
+
 func hasRole(identity *apiv1.Identity) bool {
 	return identity.GetAdmin() || identity.GetRole() != apiv1.Role_ROLE_UNSPECIFIED
 }
@@ -117,9 +122,9 @@ func (e *edit) checkPromotion(identity *apiv1.Identity, hasHelpdesk func() bool)
 	}
 	token := e.tokens.rows.Get(e.identityTokens.Get(stored.Id))
 	creator, _ := e.base.identities.findIdentity(token.GetCreator().GetId())
-	if token != nil && !creator.Admin && e.transaction.ExpectedIndex == 0 {
+	if token != nil && !creator.Admin {
 		// The helpdesk could redeem its token between this check and the write.
-		e.transaction.ExpectedIndex = e.index
+		e.requireUnchangedState()
 	}
 	// An expired token is deleted, so the origin of an older key is unknown.
 	isOriginKnown := slices.Equal(token.GetRedeemedKey(), stored.PublicKey)

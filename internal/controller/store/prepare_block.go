@@ -2,6 +2,8 @@ package store
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/oidc"
@@ -53,15 +55,14 @@ func (e *edit) collectBlockFlags(issuers map[string]string) map[issuerSubject]*a
 	return flags
 }
 
-// listBlockedPersons returns the name of one blocked identity for each blocked person.
-func (s *Snapshot) listBlockedPersons() map[issuerSubject]string {
-	names := map[issuerSubject]string{}
+func (s *Snapshot) listBlockedPersons() map[issuerSubject]bool {
+	isBlocked := map[issuerSubject]bool{}
 	for id, staff := range s.identities.staff.Entries() {
 		if _, row := s.identities.findRow(id); row.has(flagBlocked) {
-			names[s.identifyPerson(staff)] = s.identities.findName(id)
+			isBlocked[s.identifyPerson(staff)] = true
 		}
 	}
-	return names
+	return isBlocked
 }
 
 // extendBlocksToIssuers adds the updates that give a person the same block at every provider of an issuer.
@@ -70,7 +71,7 @@ func (e *edit) extendBlocksToIssuers() {
 	if len(issuers) < 2 {
 		return
 	}
-	flags, blockedNames := e.collectBlockFlags(issuers), e.listBlockedPersons()
+	flags, isBlocked := e.collectBlockFlags(issuers), e.listBlockedPersons()
 	addUpdate := func(flag *apiv1.SetFlag) {
 		e.transaction.Updates = append(e.transaction.Updates, &apiv1.Update{Body: &apiv1.Update_SetBlocked{SetBlocked: flag}})
 	}
@@ -82,7 +83,7 @@ func (e *edit) extendBlocksToIssuers() {
 	for _, object := range e.transaction.Puts {
 		if identity := object.GetIdentity(); identity.GetStaff() != nil && e.identities.findID(identity.Name) == 0 {
 			person := issuerSubject{issuers[identity.Staff.Provider], identity.Staff.Subject}
-			if flag := flags[person]; flag.GetValue() || flag == nil && blockedNames[person] != "" {
+			if flag := flags[person]; flag.GetValue() || flag == nil && isBlocked[person] {
 				identity.Blocked = new(true)
 			}
 		}
@@ -94,14 +95,23 @@ func (e *edit) checkBlocksRemain() error {
 	if len(e.deleted[apiv1.Kind_KIND_IDENTITY]) == 0 {
 		return nil
 	}
-	issuers, remainingNames := e.listFinalIssuers(), e.listBlockedPersons()
+	issuers, remainsBlocked := e.listFinalIssuers(), e.listBlockedPersons()
 	flags := e.collectBlockFlags(issuers)
-	for person, name := range e.base.listBlockedPersons() {
-		for _, issuer := range issuers {
-			if issuer == person.issuer && remainingNames[person] == "" && flags[person] == nil {
-				return apierror.New(apierror.Conflict, "deleting identity %q would let its blocked subject enroll again; keep it, or disable the account at the provider and unblock it first", name)
-			}
+	trustedIssuers := slices.Collect(maps.Values(issuers))
+	for id, staff := range e.base.identities.staff.Entries() {
+		if !e.deleted[apiv1.Kind_KIND_IDENTITY][id] {
+			continue
 		}
+		identity, _ := e.base.identities.findIdentity(id)
+		person := e.base.identifyPerson(staff)
+		if !identity.Blocked || flags[person] != nil || !slices.Contains(trustedIssuers, person.issuer) {
+			continue
+		}
+		if !remainsBlocked[person] {
+			return apierror.New(apierror.Conflict, "deleting identity %q would let its blocked subject enroll again; keep it, or disable the account at the provider and unblock it first", identity.Name)
+		}
+		// A concurrent transaction could delete the person's other identities.
+		e.requireUnchangedState()
 	}
 	return nil
 }

@@ -1,0 +1,22 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+func TestConcurrentDeletionsKeepABlock(t *testing.T) {
+	f, staff := newWarehouse(t), &apiv1.Staff{Provider: "corp", Subject: "1"}
+	f.apply(Put(&apiv1.OidcProvider{Name: "corp", Issuer: "https://login.example", Audience: "holdfast"},
+		&apiv1.Identity{Name: "ana", Staff: staff, Blocked: new(true)}, &apiv1.Identity{Name: "ana+phone", Staff: staff}))
+	deletions := []*apiv1.Transaction{newDelete(identityKind, "ana"), newDelete(identityKind, "ana+phone")}
+	for _, deletion := range deletions {
+		if err := f.PrepareTransaction(deletion); err != nil {
+			t.Fatal(err)
+		}
+	}
+	f.apply(deletions[0])
+	f.expectRefusal(deletions[1], apierror.Conflict, "expected_index")
+}
