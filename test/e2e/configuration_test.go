@@ -83,6 +83,7 @@ func TestConfigurationCommands(t *testing.T) {
 		for _, format := range []string{"table", "yaml"} {
 			c.runAsAdmin("get", kind, "-o", format).requireExit(0).requireOutput("index")
 		}
+		c.runAsAdmin("get", kind, "absent").requireExit(exitFailure).requireOutput("NOT_FOUND")
 	}
 }
 
