@@ -4,8 +4,8 @@
 
 **Cause.** A token was judged by the claim stored with it. The role was recorded only for an allowed call, and only for the calling device.
 
-**Fix.** Every admin API call or enrollment with a valid ID token records the role for all identities of the subject, and that role limits the tokens. The check runs after a ReadIndex and not in the log, whose outcomes must equal v0.4.0's.
+**Fix.** Every admin API call or enrollment with a valid ID token records the role for all identities of the subject, and that role limits the tokens. A login cannot write, so it queues a changed role for the next background write. That also protects a promoted person who has only logged in. The check runs after a ReadIndex and not in the log, whose outcomes must equal v0.4.0's.
 
-**Test.** `TestLostMappedRoleVoidsTokensAndProtection`.
+**Test.** `TestLostMappedRoleVoidsTokensAndProtection`, `TestLoginRecordsAChangedMappedRole`.
 
-**Cost.** One write when a role changes. A login cannot write, so it records nothing.
+**Cost.** One write when a role changes. The cluster never calls the provider, so it cannot learn of a person who presents no new ID token. The token presented last decides, even if it is the older.

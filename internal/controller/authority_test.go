@@ -190,3 +190,16 @@ func TestRepeatedTerminatorDeletionReturnsTheFirstResult(t *testing.T) {
 		}
 	}
 }
+
+func TestLoginRecordsAChangedMappedRole(t *testing.T) {
+	c := startCluster(t, 1)
+	provider := c.startProvider()
+	staff := c.connect(c.enrollStaff(provider.IssueIDToken(oidctest.NewClaims("bob", "support")), ""))
+	for role, group := range []string{apiv1.Role_ROLE_UNSPECIFIED: "sales", apiv1.Role_ROLE_VIEWER: "audit"} {
+		idToken := provider.IssueIDToken(oidctest.NewClaims("bob", group))
+		c.WaitUntil("the role of group "+group+" is recorded", func() bool {
+			_, err := staff.Login(t.Context(), idToken)
+			return err == nil && c.getObject(apiv1.Kind_KIND_IDENTITY, "bob").GetIdentity().MappedRole == apiv1.Role(role)
+		})
+	}
+}

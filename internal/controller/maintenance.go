@@ -37,12 +37,14 @@ func (c *Controller) runMaintenance() {
 		}
 		c.api.RecordRemovals()
 		providerWarnings = c.logProviderWarnings(providerWarnings)
+		// Without quorum they are dropped, because they could be outdated when it returns.
+		roleChanges := c.store.Current().TakeRoleChanges()
 		if lease.Check(lease.Write, c.Lease(), lease.Limits{}) != nil {
 			continue
 		}
 		c.savePeerAddresses()
-		for _, transaction := range []*apiv1.Transaction{c.buildRotationUpdate(), c.buildAddressUpdate(), c.gateway.Load().BuildRecordBatch(maxRecordBatchSize)} {
-			if len(transaction.Puts) == 0 {
+		for _, transaction := range []*apiv1.Transaction{c.buildRotationUpdate(), c.buildAddressUpdate(), c.gateway.Load().BuildRecordBatch(maxRecordBatchSize), roleChanges} {
+			if len(transaction.Puts)+len(transaction.Updates) == 0 {
 				continue
 			}
 			if _, err := c.api.Commit(c.lifetime, transaction); err != nil && c.lifetime.Err() == nil {

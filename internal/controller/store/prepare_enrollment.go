@@ -56,13 +56,3 @@ func (s *Snapshot) CheckPersonUnblocked(staff *apiv1.Staff) error {
 func newSubjectBlocked(name string) error {
 	return apierror.New(apierror.PermissionDenied, "identity %q of the same subject is blocked", name)
 }
-
-// BuildMappedRoleUpdates returns the updates that record role for each identity of a subject.
-func (s *Snapshot) BuildMappedRoleUpdates(staff *apiv1.Staff, role apiv1.Role) (updates []*apiv1.Update) {
-	for _, identity := range s.listStaffIdentities(staff) {
-		if identity.MappedRole != role {
-			updates = append(updates, &apiv1.Update{Body: &apiv1.Update_SetMappedRole{SetMappedRole: &apiv1.SetMappedRole{IdentityId: uint32(identity.ID), Role: role}}})
-		}
-	}
-	return updates
-}

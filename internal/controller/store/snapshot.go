@@ -55,11 +55,13 @@ type Snapshot struct {
 	deletions persistent.Vector[deletion]
 	// unknownKeys is shared by the snapshots that have the same providers. It is not replicated.
 	unknownKeys *oidc.UnknownKeys
+	// roleChanges is shared by a snapshot and its successors. It is not replicated.
+	roleChanges chan roleChange
 }
 
 // Empty returns the snapshot at index 0.
 func Empty() *Snapshot {
-	return &Snapshot{catalog: policy.NewCatalog(), unknownKeys: &oidc.UnknownKeys{}}
+	return &Snapshot{catalog: policy.NewCatalog(), unknownKeys: &oidc.UnknownKeys{}, roleChanges: make(chan roleChange, maxRoleChangeCount)}
 }
 
 // findTable requires a known kind.

@@ -97,6 +97,9 @@ func (s *Snapshot) CheckStaffLogin(identity *Identity, idToken string, clusterTi
 		return nil
 	}
 	user, err := s.VerifyIDToken(identity, idToken, clusterTime)
+	if err == nil {
+		s.queueRoleChange(identity, user.Role)
+	}
 	if err != nil || !identity.SelfEnrolled || policy.ContainsAll(user.Attributes, identity.Attributes) {
 		return err
 	}
