@@ -89,7 +89,7 @@ func (c *Conn) Destination() string { return c.conn.Destination() }
 // the host has verified itself, or the service name of a dialed connection.
 func (c *Conn) PeerName() string { return c.conn.PeerName() }
 
-// PeerAttributes returns the verified attributes of an accepted connection's client, as of its login.
+// PeerAttributes returns the verified attributes of an accepted connection's client: those of its login, less any that it has lost since.
 func (c *Conn) PeerAttributes() []string { return c.conn.PeerAttributes() }
 
 // Route returns the present circuit of a dialed connection, or the last one if
