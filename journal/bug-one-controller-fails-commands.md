@@ -16,6 +16,6 @@ After any other refusal, each controller that answers gets the request. After a 
 
 **Rejected.** A longer window for `NO_QUORUM`: in a real outage the second attempt would be abandoned at the deadline, and its outcome be unknown.
 
-**Test.** `TestControllerWithoutQuorumDeniesNoWrite`, `TestOneControllersFailureIsNotFinal`, `TestLateNoQuorumYieldsOnlyToAProofOfQuorum`.
+**Test.** `TestControllerWithoutQuorumDeniesNoWrite`, `TestFollowerWithStalledDiskRefusesReadAtOnce`, `TestOneControllersFailureIsNotFinal`, `TestLateNoQuorumYieldsOnlyToAProofOfQuorum`.
 
 **Cost.** A refusal for lack of quorum may come later, but the search ends 800 ms after the request began. A denied read is audited at every controller.
