@@ -88,9 +88,13 @@ func (r *remote) reconcile(now clock.Instant) {
 	if !r.isMoving() || ingress == nil || ingress.requests.Len() >= maxRequestCount || !m.hasResumptionToken() || !r.retry.isDue(m, now, isForeground) {
 		return
 	}
-	ingress.sendResolve(now, &r.retry, &wirev1.Resolve{Service: r.target.name, Binding: r.Binding}, func(now clock.Instant, offer *wirev1.Offer, err error) {
+	// An ingress that a search has chosen may be in another partition, so streams leave a working circuit only after a probe.
+	needsProbe := m.selection.requirement != nil && !slices.ContainsFunc(r.moving.Values(), func(c *Channel) bool { return c.attachment == nil || c.attachment.isSuspect() })
+	ingress.sendResolve(now, &r.retry, &wirev1.Resolve{Service: r.target.name, Binding: r.Binding, NeedsProbe: needsProbe}, func(now clock.Instant, offer *wirev1.Offer, err error) {
 		r.target.applyOffer(now, offer, err)
-		if err == nil {
+		if err == nil && needsProbe && !offer.GetIsProbeAnswered() {
+			err = r.newSilenceError()
+		} else if err == nil {
 			err = r.resume(now, ingress)
 		}
 		if err == nil || errors.Is(err, errMoved) {

@@ -179,6 +179,11 @@ func (s *routerSelector) advanceRounds(now clock.Instant) {
 		}
 		if round.ingress != s.ingress || round.isConfirmed || len(round.candidates) == 0 || s.machine.pollDeadline(now, round.deadline) {
 			round.search.round = nil
+			if round.ingress != s.ingress && (!round.isConfirmed || round.selected != s.ingress) {
+				// The device has moved for another reason. The backoff would let the searches that keep succeeding starve this one.
+				round.search.dueAt = now
+				round.search.backoff.Reset()
+			}
 			s.rounds = slices.DeleteFunc(s.rounds, func(other *searchRound) bool { return other == round })
 			continue
 		}

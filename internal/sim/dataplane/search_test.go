@@ -7,7 +7,10 @@ import (
 	"testing"
 	"time"
 
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 )
 
 // addDistantClient makes the script's client one whose second router is in the other region, and so no standby.
@@ -111,6 +114,35 @@ func TestServiceThatDiesAndReturnsMovesNoClient(t *testing.T) {
 	for _, client := range s.clients {
 		if stats := client.machine.Stats(); stats.IngressChanges != 0 {
 			t.Errorf("%s has stats=%+v, expected no change of ingress", client.name, stats)
+		}
+	}
+}
+
+// No router has a link, and each service is at another of the client's routers.
+func TestClientReachesServicesInSeveralPartitions(t *testing.T) {
+	services := []string{"alpha", "beta", "gamma"}
+	var lateHost *device
+	s := newScript(t, func(s *script) {
+		s.client = s.addDevice("", 1, 2, 3)
+		s.addDevice("beta", 1)
+		lateHost = s.addDevice("beta", 2)
+		lateHost.service = "gamma"
+	})
+	s.commit(store.Put(&apiv1.Service{Name: "gamma"}, permission{apiv1.Action_ACTION_DIAL, s.client, "gamma"}.newPolicy(), permission{apiv1.Action_ACTION_BIND, lateHost, "gamma"}.newPolicy()))
+	s.runFor(5 * time.Second)
+	s.expectRequest(time.Second)
+	s.cut(s.listRouters(1, 2, 3, 4), s.listRouters(5, 6, 7), false)
+	s.cut(s.listRouters(1), s.listRouters(2), false)
+	s.runFor(10 * time.Second)
+	var requests []*transfer
+	for range 300 {
+		requests = append(requests, s.client.dial(drawItem(s.world, services...), pattern{replySize: 64}))
+		s.runFor(s.drawDuration(0, 400*time.Millisecond))
+	}
+	s.runFor(connectBound)
+	for _, each := range requests {
+		if duration := each.dialedAt.Sub(each.startedAt); !each.client.hasReadEOF || duration > connectBound {
+			t.Fatalf("stream %d to %s: error=%v after %s", each.number, each.service, each.dialError, duration)
 		}
 	}
 }
