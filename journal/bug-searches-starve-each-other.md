@@ -8,6 +8,9 @@
 
 **Fix.** A canceled round is due again at once. After such a move, a stream leaves a working circuit only once its listener has answered the new ingress.
 
-**Test.** `TestClientReachesServicesInSeveralPartitions`.
+**A bug of the first fix.** The failed probe of such a stream counted as a want of a controller, which sent the device straight back. Seeds 169 and 7004 of the lasting faults showed it.
+Only an ingress that really lacks a controller is now left for that, and a device that returns to a former ingress asks it again about its listeners.
+
+**Tests.** `TestClientReachesServicesInSeveralPartitions`, and those seeds.
 
 **Cost.** A client that keeps dialing into several partitions changes its ingress about once a second, and each such dial waits for that.

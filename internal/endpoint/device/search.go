@@ -173,6 +173,7 @@ func (s *routerSelector) advanceRounds(now clock.Instant) {
 	for _, round := range slices.Clone(s.rounds) {
 		round.candidates = slices.DeleteFunc(round.candidates, func(a *Attachment) bool { return a.state == stateClosed })
 		if round.ingress == s.ingress && round.isConfirmed && round.selected.isReady() {
+			round.search.dueAt = now.Add(searchDelay)
 			round.selected.needsController = false
 			s.adoptIngress(now, round.selected)
 			s.requirement, s.requirementRetry = &round.probeQuery, retry{}

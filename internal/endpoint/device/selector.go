@@ -175,7 +175,7 @@ func (s *routerSelector) verifyReplacement(now clock.Instant, next *Attachment) 
 		return false
 	}
 	next.confirmBy = 0
-	return current.needsController && next.hasController() || s.verifyRequirement(now, next)
+	return current.needsController && !current.hasController() && next.hasController() || s.verifyRequirement(now, next)
 }
 
 // isSeekingController reports whether the ingress lacks a controller that another router may soon supply.
@@ -260,6 +260,10 @@ func (s *routerSelector) adoptIngress(now clock.Instant, next *Attachment) {
 		for _, r := range each.remotes.Values() {
 			r.retry.foregroundAt = now
 		}
+	}
+	// A former ingress does not repeat what it has said about the listeners of the circuits that it still holds.
+	for _, channel := range next.channels.Select(func(*Channel) bool { return m.canOpen() }) {
+		channel.remote.target.resolve(now, false)
 	}
 }
 
