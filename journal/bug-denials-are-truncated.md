@@ -7,12 +7,12 @@
 **Cause.** The denials shared the list of hints, which is cut at 1,024 IDs and drops services and routers after a broad edit. A removed policy was only ever a hint.
 
 **Fix.** Each transaction records its removed subjects, and the permissions that identities lost, apart from the hints. Statuses carry them in pages, also to a router that has restarted.
-Routers save both kinds, and count them separately.
+Routers count the two kinds separately, and save them at once unless they have just done so.
 
 **What remains.** The lists end at 100,000 subjects and 16,384 permissions, and pages that are unsent when a router's connections all fail are lost.
 Refusing every answer from before a hint would close that gap, but would stop all logins at a survivor that is one index behind.
 
-**Test.** `TestStaleControllerAdmitsNoDeviceThatWasOffline`, `TestRemovalsNameWhatWasLost`.
+**Test.** `TestStaleControllerAdmitsNoDeviceThatWasOffline`, `TestRemovalsNameWhatWasLost`, `TestAnnouncedDenialIsSavedAtOnce`.
 
 **Cost.** A transaction that narrows a policy takes up to about a million more steps. Each router gets one denial for each removal. One new protobuf field.
 

@@ -167,7 +167,7 @@ func (p *Pool) serveBlockWaiters(now clock.Instant) {
 
 // settleBlocks drops the offered blocks that the controller's committed state has settled.
 func (p *Pool) settleBlocks(now clock.Instant, judge *Session, offered []*block, verdict *wirev1.BlockList) {
-	p.Denials.recordSubjects(now, verdict.Index, verdict.Denials)
+	p.recordAnnouncedDenials(now, verdict.Index, verdict.Denials)
 	isPending := map[string]bool{}
 	for _, relayed := range verdict.Blocks {
 		isPending[string(relayed.SignedBlock)] = true

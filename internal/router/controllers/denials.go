@@ -23,6 +23,8 @@ const (
 	maxDenialCount = 1 << 17
 	// maxSavedRefusalCount bounds the refused accesses of one identity in the state file.
 	maxSavedRefusalCount = 1024
+	// savePausePerDenial spaces the saves that new denials cause, because each encodes the whole table.
+	savePausePerDenial = 200 * time.Microsecond
 	// maxServiceNameSize is more than any valid name has.
 	maxServiceNameSize = 256
 )
@@ -98,6 +100,8 @@ type DenialTable struct {
 	// latestIndex is the greatest index of any entry.
 	latestIndex uint64
 	nextSweepAt clock.Instant
+	// nextSaveAt is when a new denial may next cause a save.
+	nextSaveAt clock.Instant
 }
 
 // permissionSource is charged with the permissions that controllers announce, so that they displace no subject.
@@ -215,6 +219,16 @@ func (t *DenialTable) removeExpired(now clock.Instant) {
 			t.latestIndex = max(t.latestIndex, entry.Index)
 		}
 	}
+}
+
+// recordAnnouncedDenials also saves new denials, so that a crash does not leave the router to a controller that lacks them.
+func (p *Pool) recordAnnouncedDenials(now clock.Instant, index uint64, denials []*wirev1.Denial) (hasNew bool) {
+	t := p.Denials
+	if hasNew = t.recordSubjects(now, index, denials); hasNew && now >= t.nextSaveAt {
+		t.nextSaveAt = now.Add(time.Duration(t.entries.Len()) * savePausePerDenial)
+		p.requestSave()
+	}
+	return hasNew
 }
 
 // screenReply returns the reply to a device's login, dial or bind, or the denial that overrides it. It remembers a refusal.

@@ -49,3 +49,14 @@ func TestFloodOfRefusalsEvictsNoOtherDenial(t *testing.T) {
 	expectDenied(t, table, Access{Party: Party{1, 11}}, 9, true)
 	expectDenied(t, table, Access{Party: Party{3, 33}, Service: 1}, 9, false)
 }
+
+func TestAnnouncedDenialIsSavedAtOnce(t *testing.T) {
+	w := newWorld(t)
+	for len(w.pool.saveNow) > 0 {
+		<-w.pool.saveNow
+	}
+	w.controllers[0].status.Changes = &wirev1.Changes{RevocationIndex: 100, Denials: []*wirev1.Denial{{IdentityId: 7, ServiceId: 3}}}
+	if w.controllers[0].sendStatus(); len(w.pool.saveNow) == 0 {
+		t.Error("no save was requested for a new denial")
+	}
+}

@@ -124,7 +124,7 @@ func (p *Pool) applyChanges(now clock.Instant, status *wirev1.Status) {
 		return
 	}
 	// The first controller to reach an index may have lacked the history to list its denials.
-	hasNewDenial := p.Denials.recordSubjects(now, changes.RevocationIndex, changes.Denials)
+	hasNewDenial := p.recordAnnouncedDenials(now, changes.RevocationIndex, changes.Denials)
 	if changes.RevocationIndex != 0 && changes.RevocationIndex <= heardIndex && !hasNewDenial {
 		changes.Denials = nil
 		changes.Everything = false
