@@ -5,16 +5,22 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/miekg/dns"
 )
 
-func TestTunnelAndMachinesFirewallKeepEachOther(t *testing.T) {
+func skipWithoutNft(t *testing.T) {
+	t.Helper()
 	if _, err := exec.LookPath("nft"); err != nil {
 		t.Skip("nft is missing")
 	}
+}
+
+func TestTunnelAndMachinesFirewallKeepEachOther(t *testing.T) {
+	skipWithoutNft(t)
 	if !enterNamespaces(t) {
 		return
 	}
@@ -129,9 +135,7 @@ func TestKnownIssueStoppedTunnelLetsAliasResolve(t *testing.T) {
 }
 
 func TestKnownIssueStoppedTunnelMissesChangesOfSystem(t *testing.T) {
-	if _, err := exec.LookPath("nft"); err != nil {
-		t.Skip("nft is missing")
-	}
+	skipWithoutNft(t)
 	if !enterNamespaces(t) {
 		return
 	}
@@ -147,4 +151,59 @@ func TestKnownIssueStoppedTunnelMissesChangesOfSystem(t *testing.T) {
 	_, err = conn.Write([]byte("payload"))
 	requireNoError(t, err)
 	t.Skip("expected failure: while the tunnel is stopped, a former LAN's subnet takes the default route, as does a bound socket after nft flush ruleset")
+}
+
+func TestOutputFirewallJudgesQueriesAsTheyWereSent(t *testing.T) {
+	skipWithoutNft(t)
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startResolvedSite(t)
+	serveDNS(t, s.laptop.listenPacket("[::1]:53"), "192.0.2.80")
+	requireNoError(t, os.WriteFile(s.laptop.resolvConfPath, []byte("nameserver 127.0.0.53\nnameserver ::1\n"), 0))
+	s.laptop.require(`nft 'table inet own { chain sent { type filter hook output priority 0; policy drop; ct direction reply accept; oifname holdfast0 accept;
+		ip daddr 10.99.1.1 th dport 53 accept; ip6 daddr ::1 udp dport 53 accept; ip daddr ` + clusterIP + ` accept; }; }'`)
+	s.startTunnel("tunnel")
+	for _, current := range []struct{ network, server string }{{"udp", "10.99.1.1"}, {"tcp", "10.99.1.1"}, {"udp", "::1"}} {
+		for name, expected := range map[string]string{"wms.corp.example.": "198.1", "www.example.": "192.0.2.80"} {
+			conn, err := route{s.laptop, "", current.server}.dial(current.network, "53")
+			requireNoError(t, err)
+			if ip, err := exchangeQuery(conn, name); !strings.HasPrefix(ip, expected) {
+				t.Errorf("%+v: %s has address=%q error=%v, expected prefix=%q", current, name, ip, err, expected)
+			}
+		}
+	}
+}
+
+func TestKnownIssueForwardFirewallDropsRedirectedQueries(t *testing.T) {
+	skipWithoutNft(t)
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startGatewaySite(t)
+	server := route{s.scanner, "", "10.99.1.1"}
+	s.laptop.require("nft 'table inet own { chain forwarded { type filter hook forward priority 0; policy drop; ct direction reply accept; oifname eth0 accept; }; }'")
+	waitForAnswer(t, server, "www.example.", "192.0.2.80")
+	s.startTunnel("tunnel")
+	if _, err := queryAddress(server, "www.example."); err != nil {
+		t.Skip("expected failure: a firewall that forwards nothing to the tunnel's device stops a LAN device's queries for uncovered names")
+	}
+	t.Error("the known issue no longer shows")
+}
+
+func TestKnownIssueLocalForwarderCannotResolveAliasTarget(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startSite(t)
+	serveDNS(t, s.laptop.listenPacket("127.0.0.2:53"), "192.0.2.81")
+	requireNoError(t, os.WriteFile(s.laptop.resolvConfPath, []byte("nameserver 127.0.0.2\n"), 0))
+	s.startTunnel("tunnel")
+	// The test sends the queries that unbound at 127.0.0.2 would, for an alias and then for its target.
+	upstream := route{s.laptop, "", "10.99.1.1"}
+	waitForAnswer(t, upstream, "portal.example.", "192.0.2.80")
+	if _, err := queryAddress(upstream, "wms.corp.example."); err != nil {
+		t.Skip("expected failure: a local name server gets no answer for an alias's covered target from a server that resolv.conf does not list")
+	}
+	t.Error("the known issue no longer shows")
 }

@@ -117,6 +117,15 @@ func setPacketMark(mask, value uint32) statement {
 		&expr.Meta{Key: expr.MetaKeyMARK, Register: register, SourceRegister: true})
 }
 
+func loadConstant(value []byte) statement {
+	return statement{&expr.Immediate{Register: register, Data: value}}
+}
+
+// writePayload stores the loaded value in the packet. It updates no checksum.
+func (s statement) writePayload(base expr.PayloadBase, offset, length uint32) statement {
+	return append(slices.Clip(s), &expr.Payload{OperationType: expr.PayloadWrite, SourceRegister: register, Base: base, Offset: offset, Len: length})
+}
+
 func setConnectionMark(bit uint32) statement {
 	return append(loadConntrack(expr.CtKeyMARK).transform(encodeNative(^bit), encodeNative(bit)),
 		&expr.Ct{Key: expr.CtKeyMARK, Register: register, SourceRegister: true})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -19,6 +20,8 @@ import (
 const (
 	// redirectPriority, plus any rank, precedes other programs' destination NAT, such as Docker's for its name server.
 	redirectPriority = -110 - rankCount
+	// A redirected query has its original destination between these two, which follow every name filter and enclose the machine's firewall.
+	untranslatePriority, retranslatePriority = nameFilterPriority + rankCount, 10000
 	// leaseDuration is below the 5 s after which a C library asks its next server.
 	leaseDuration        = 4 * time.Second
 	leaseRenewalInterval = time.Second
@@ -61,7 +64,12 @@ func (r *redirectTable) Set(redirects []redirect) (isChanged bool, err error) {
 		go repeatTask(ctx, nil, leaseRenewalInterval, func() { r.renewLease(ctx) })
 	}
 	sets, chains := r.build(redirects)
-	if err := replaceTable(r.conn, r.table, sets, chains); err != nil {
+	if replaceTable(r.conn, r.table, sets, append(chains, buildOriginalDestinationChains(redirects)...)) != nil {
+		// Some kernels refuse payload writes in a user namespace.
+		sets, chains = r.build(redirects)
+		err = replaceTable(r.conn, r.table, sets, chains)
+	}
+	if err != nil {
 		return false, fmt.Errorf("redirect DNS queries with nftables: %w", err)
 	}
 	r.redirects = redirects
@@ -108,17 +116,45 @@ func (r *redirectTable) build(redirects []redirect) ([]filledSet, []*ruleChain) 
 				&expr.NAT{Type: expr.NATTypeDestNAT, Family: uint32(family.protocol), RegAddrMin: register, RegProtoMin: portRegister},
 			})
 		}
-		for protocol, port := range map[byte]uint16{unix.IPPROTO_UDP: entry.localUDPPort, unix.IPPROTO_TCP: entry.localTCPPort} {
-			if port != 0 {
-				addTranslation(output, protocol, family.loadAddress(family.sourceOffset), port)
-				input.addRule(matchPort(protocol, port), loadKey.isIn(lease), applyVerdict(expr.VerdictDrop))
-			}
+		for protocol, port := range entry.getLocalPortsByProtocol() {
+			addTranslation(output, protocol, family.loadAddress(family.sourceOffset), port)
+			input.addRule(matchPort(protocol, port), loadKey.isIn(lease), applyVerdict(expr.VerdictDrop))
 		}
 		if target := entry.forwardedTarget; target.IsValid() {
-			addTranslation(prerouting, unix.IPPROTO_UDP, statement{&expr.Immediate{Register: register, Data: target.Addr().AsSlice()}}, target.Port())
+			addTranslation(prerouting, unix.IPPROTO_UDP, loadConstant(target.Addr().AsSlice()), target.Port())
 		}
 	}
 	return []filledSet{lease}, []*ruleChain{renewal, output, prerouting, input}
+}
+
+// buildOriginalDestinationChains lets the machine's firewall judge a local query as its program sent it. The output hook
+// reports the name server's interface even after translation, so the query would match neither a rule for DNS nor one for loopback.
+// The second chain undoes the first, which keeps the checksums valid.
+func buildOriginalDestinationChains(redirects []redirect) []*ruleChain {
+	untranslate := newBaseChain("untranslate", nftables.ChainTypeFilter, nftables.ChainHookOutput, untranslatePriority)
+	retranslate := newBaseChain("retranslate", nftables.ChainTypeFilter, nftables.ChainHookOutput, retranslatePriority)
+	translatedPort := statement{&expr.Ct{Key: expr.CtKeyPROTOSRC, Direction: replyDirection, Register: register}}
+	for _, entry := range redirects {
+		family := getIPVersion(entry.server.Addr())
+		setDestination := func(loadAddress statement, port uint16) statement {
+			return slices.Concat(loadConstant(encodeBigEndian(port)).writePayload(expr.PayloadBaseTransportHeader, destinationPortOffset, 2),
+				loadAddress.writePayload(expr.PayloadBaseNetworkHeader, family.destinationOffset, family.addressType.Bytes))
+		}
+		for protocol, port := range entry.getLocalPortsByProtocol() {
+			isRedirected := slices.Concat(loadConntrack(expr.CtKeyMARK).hasBits(redirectedMark, redirectedMark), loadConntrack(expr.CtKeyDIRECTION).equals(originalDirection),
+				loadMeta(expr.MetaKeyNFPROTO).equals(family.protocol), translatedPort.equals(encodeBigEndian(port)...))
+			// nft can load its own listing of translatedPort only after a match of a port.
+			untranslate.addRule(matchPort(protocol, port), isRedirected, setDestination(loadConstant(entry.server.Addr().AsSlice()), entry.server.Port()))
+			retranslate.addRule(matchPort(protocol, entry.server.Port()), isRedirected, setDestination(family.loadAddress(family.sourceOffset), port))
+		}
+	}
+	return []*ruleChain{untranslate, retranslate}
+}
+
+func (r redirect) getLocalPortsByProtocol() map[byte]uint16 {
+	ports := map[byte]uint16{unix.IPPROTO_UDP: r.localUDPPort, unix.IPPROTO_TCP: r.localTCPPort}
+	maps.DeleteFunc(ports, func(_ byte, port uint16) bool { return port == 0 })
+	return ports
 }
 
 func (r *redirectTable) Close() error {

@@ -1,0 +1,19 @@
+# With an output firewall, the tunnel stopped every uncovered name
+
+**Found by.** A model reviewing the fixes of `tunnel`.
+
+**Symptom.** A machine used systemd-resolved, and its firewall permitted only loopback, the tunnel's device and port 53 of its name server. While the tunnel ran, no uncovered name resolved. They did with v0.4.0.
+
+**Cause.** Queries to every link's servers had become redirected, to a random port of the machine's own address. Linux translates before it filters, and the output hook keeps the original interface. The firewall saw a packet that was neither DNS nor loopback.
+
+**Fix.** Two chains enclose the firewall. The first writes the original destination into a redirected query, and the second the translated one. The firewall thus judges the query as it would without the tunnel.
+
+**Failed attempt.** The first rules matched conntrack's port with no protocol before it in the listing. `nft` could not load a saved ruleset, which `TestTunnelAndMachinesFirewallKeepEachOther` showed.
+
+**Test.** `TestOutputFirewallJudgesQueriesAsTheyWereSent`.
+
+**Cost.** Two more chains for each packet that the machine sends; not measured. Where the kernel refuses payload writes, the table is built without them, and the bug remains.
+
+**Still open.** The same review found two more regressions. Both fail closed, and undoing their causes would give covered names or their aliases public answers again.
+A forward firewall that does not permit the tunnel's device drops a LAN's redirected queries, now under systemd-resolved too (`TestKnownIssueForwardFirewallDropsRedirectedQueries`).
+A local unbound that forwards asks again for an alias's covered target, and that query is refused (`TestKnownIssueLocalForwarderCannotResolveAliasTarget`).
