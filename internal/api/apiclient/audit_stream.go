@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -41,8 +42,10 @@ type auditUpdate struct {
 type auditSource struct {
 	endpoint *endpoint
 	updates  chan auditUpdate
-	// controller is empty until the first batch.
-	controller  string
+	// controller is empty until the first batch, except in a source that addSources has added.
+	controller string
+	// isOpening holds from addSources until the first update.
+	isOpening   bool
 	isConnected bool
 	// isReadingStored holds from the first batch until the end of the stored events.
 	isReadingStored bool
@@ -50,8 +53,18 @@ type auditSource struct {
 	pending []*apiv1.AuditEvent
 }
 
+// auditQuery is what all streams of one ReadAudit share.
+type auditQuery struct {
+	*apiv1.ReadAuditRequest
+	startedAt time.Time
+	// startMs is cluster time at or shortly before startedAt, or 0 until a controller has sent its time.
+	startMs atomic.Int64
+}
+
 // auditMerge combines the streams of all controllers.
 type auditMerge struct {
+	query      *auditQuery
+	pool       *pool
 	handlers   AuditHandlers
 	sources    []*auditSource
 	members    []string
@@ -60,18 +73,18 @@ type auditMerge struct {
 }
 
 // ReadAudit merges the stored events of all reachable controllers in the order of time, and then
-// delivers new ones as they arrive. It omits duplicates. If it follows, it returns when ctx ends, a
+// delivers new ones as they arrive. It omits duplicates. If it follows, it also reads controllers that join, and returns when ctx ends, a
 // handler fails or no controller is left.
 func (c *Client) ReadAudit(ctx context.Context, request *apiv1.ReadAuditRequest, handlers AuditHandlers) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	merge := &auditMerge{handlers: handlers, duplicates: newDuplicateFilter()}
+	merge := &auditMerge{query: &auditQuery{ReadAuditRequest: request, startedAt: time.Now()}, pool: c.pool, handlers: handlers, duplicates: newDuplicateFilter()}
 	endpoints := c.pool.listEndpoints()
 	opened := make(chan sourceUpdate, len(endpoints))
 	for _, e := range endpoints {
 		source := &auditSource{endpoint: e, updates: make(chan auditUpdate, 1)}
 		merge.sources = append(merge.sources, source)
-		go source.receiveStreams(ctx, request, opened)
+		go source.receiveStreams(ctx, merge.query, request, opened)
 	}
 	if err := merge.awaitSources(ctx, opened); err != nil {
 		return err
@@ -79,7 +92,14 @@ func (c *Client) ReadAudit(ctx context.Context, request *apiv1.ReadAuditRequest,
 	if err := merge.deliverStored(ctx, int(request.Filter.GetLimit())); err != nil || !request.Follow {
 		return err
 	}
-	return merge.deliverNew(ctx, opened)
+	members := make(chan []*apiv1.MemberStatus)
+	go c.pollMembers(ctx, func(status *apiv1.ClusterStatus, _ bool) {
+		select {
+		case members <- status.Members:
+		case <-ctx.Done():
+		}
+	})
+	return merge.deliverNew(ctx, opened, members)
 }
 
 type sourceUpdate struct {
@@ -87,8 +107,8 @@ type sourceUpdate struct {
 	auditUpdate
 }
 
-// receiveStreams sends its first update to opened, and the others to s.updates. It uses no other field but endpoint.
-func (s *auditSource) receiveStreams(ctx context.Context, request *apiv1.ReadAuditRequest, opened chan<- sourceUpdate) {
+// receiveStreams sends its first update to opened unless that is nil, and the others to s.updates. It uses no other field but endpoint.
+func (s *auditSource) receiveStreams(ctx context.Context, query *auditQuery, attempt *apiv1.ReadAuditRequest, opened chan<- sourceUpdate) {
 	send := func(update auditUpdate) {
 		if opened != nil {
 			opened <- sourceUpdate{s, update}
@@ -100,14 +120,16 @@ func (s *auditSource) receiveStreams(ctx context.Context, request *apiv1.ReadAud
 		case <-ctx.Done():
 		}
 	}
-	startedAt := time.Now()
 	var sequence uint64
-	for attempt := request; ; {
+	for {
 		hasOpened, idToken := false, s.endpoint.identity.getIDToken()
 		stream, err := s.endpoint.cluster.ReadAudit(ctx, attempt)
 		if err == nil {
 			for stream.Receive() {
 				hasOpened = true
+				if timeMs := stream.Msg().TimeMs; timeMs != 0 {
+					query.startMs.CompareAndSwap(0, timeMs-time.Since(query.startedAt).Milliseconds()-1)
+				}
 				sequence = max(sequence, stream.Msg().Sequence)
 				send(auditUpdate{batch: stream.Msg()})
 			}
@@ -117,19 +139,19 @@ func (s *auditSource) receiveStreams(ctx context.Context, request *apiv1.ReadAud
 		err = describeCallError(err)
 		if hasOpened && sequence != 0 && errors.Is(err, apierror.Unauthenticated) {
 			// The stream has outlived its ID token or its certificate. The next one presents the current ones.
-			attempt = newResumption(request, sequence, time.Since(startedAt))
+			attempt = query.newResumption(sequence)
 			continue
 		}
 		if !hasOpened && errors.Is(err, apierror.Unauthenticated) && s.endpoint.identity.replaceIDToken(idToken) {
 			continue
 		}
 		send(auditUpdate{err: err})
-		if !request.Follow {
+		if !query.Follow {
 			return
 		}
 		select {
 		case <-time.After(auditRetryInterval):
-			attempt = newResumption(request, sequence, time.Since(startedAt))
+			attempt = query.newResumption(sequence)
 		case <-ctx.Done():
 			return
 		}
@@ -137,14 +159,19 @@ func (s *auditSource) receiveStreams(ctx context.Context, request *apiv1.ReadAud
 }
 
 // newResumption asks for what a broken stream has missed. sequence is 0 if that stream did not complete its stored events.
-func newResumption(request *apiv1.ReadAuditRequest, sequence uint64, elapsed time.Duration) *apiv1.ReadAuditRequest {
-	filter := proto.CloneOf(cmp.Or(request.Filter, &apiv1.AuditFilter{}))
-	switch {
-	case sequence != 0:
-		filter.SinceMs = 0
-		filter.Limit = 0
-	case !request.Stored || filter.SinceMs != 0:
-		filter.SinceMs += elapsed.Milliseconds()
+func (q *auditQuery) newResumption(sequence uint64) *apiv1.ReadAuditRequest {
+	filter := proto.CloneOf(cmp.Or(q.Filter, &apiv1.AuditFilter{}))
+	isUnbounded := q.Stored && filter.SinceMs == 0 && filter.Limit == 0
+	// The limit applies only to the events before startedAt, which the merge has delivered.
+	if sequence != 0 || filter.Limit != 0 {
+		filter.SinceMs, filter.Limit = 0, 0
+	}
+	switch startMs := q.startMs.Load(); {
+	case sequence != 0 || isUnbounded:
+	case startMs != 0:
+		filter.FromMs, filter.SinceMs = max(filter.FromMs, startMs-filter.SinceMs), 0
+	default:
+		filter.SinceMs += time.Since(q.startedAt).Milliseconds()
 	}
 	return &apiv1.ReadAuditRequest{Filter: filter, Stored: true, Follow: true, AfterSequence: sequence}
 }
@@ -194,8 +221,10 @@ func (m *auditMerge) reportUnreached(controllers []string) {
 func (m *auditMerge) applyUpdate(source *auditSource, update auditUpdate) []*apiv1.AuditEvent {
 	batch := update.batch
 	source.isReadingStored = source.isReadingStored && batch != nil && batch.Sequence == 0
+	wasOpening := source.isOpening
+	source.isOpening = false
 	switch {
-	case batch == nil && source.isConnected:
+	case batch == nil && (source.isConnected || wasOpening):
 		source.isConnected = false
 		m.failures = []error{update.err}
 		m.reportUnreached([]string{source.controller})
@@ -266,28 +295,48 @@ func (m *auditMerge) findOldestSource(ctx context.Context) (oldest *auditSource,
 	return oldest, nil
 }
 
-func (m *auditMerge) deliverNew(ctx context.Context, opened <-chan sourceUpdate) error {
+func (s *auditSource) forwardUpdates(ctx context.Context, updates chan<- sourceUpdate) {
+	for {
+		select {
+		case update := <-s.updates:
+			select {
+			case updates <- sourceUpdate{s, update}:
+			case <-ctx.Done():
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// addSources starts a stream from each of members that has none, under its address or an alias.
+func (m *auditMerge) addSources(ctx context.Context, members []*apiv1.MemberStatus, updates chan<- sourceUpdate) {
+	for _, e := range m.pool.listEndpoints() {
+		index := slices.IndexFunc(members, func(member *apiv1.MemberStatus) bool { return member.Address == e.address })
+		hasSource := slices.ContainsFunc(m.sources, func(source *auditSource) bool { return source.endpoint.address == e.address })
+		if index < 0 || hasSource || slices.Contains(m.listConnected(), members[index].Name) {
+			continue
+		}
+		source := &auditSource{endpoint: e, updates: make(chan auditUpdate, 1), controller: members[index].Name, isOpening: true}
+		m.sources = append(m.sources, source)
+		go source.receiveStreams(ctx, m.query, m.query.newResumption(0), nil)
+		go source.forwardUpdates(ctx, updates)
+	}
+}
+
+func (m *auditMerge) deliverNew(ctx context.Context, opened <-chan sourceUpdate, members <-chan []*apiv1.MemberStatus) error {
 	updates := make(chan sourceUpdate)
 	for _, source := range m.sources {
-		go func() {
-			for {
-				select {
-				case update := <-source.updates:
-					select {
-					case updates <- sourceUpdate{source, update}:
-					case <-ctx.Done():
-					}
-				case <-ctx.Done():
-					return
-				}
-			}
-		}()
+		go source.forwardUpdates(ctx, updates)
 	}
 	for len(m.listConnected()) > 0 {
 		var update sourceUpdate
 		select {
 		case update = <-opened:
 		case update = <-updates:
+		case current := <-members:
+			m.addSources(ctx, current, updates)
+			continue
 		case <-ctx.Done():
 			return ctx.Err()
 		}

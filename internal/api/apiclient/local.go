@@ -24,7 +24,7 @@ func (n localNetwork) Dial(ctx context.Context, _ string) (net.Conn, error) {
 // has no credentials, writes only an admin's enrollment token, and reads however old the controller's state is.
 func OpenLocal(dataDirectory string) (*Client, error) {
 	network := localNetwork{dataDirectory: dataDirectory}
-	c, err := newClient([]string{localAddress}, nil, Options{Network: network})
+	c, err := newClient([]string{localAddress}, nil, Options{Controller: localAddress, Network: network})
 	if err != nil {
 		return nil, err
 	}

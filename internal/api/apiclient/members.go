@@ -15,13 +15,22 @@ const memberPollInterval = 2 * time.Second
 // request runs it once, in a goroutine. It needs an admin or a role, and returns at once
 // if Options.Controller is set.
 func (c *Client) FollowMembers(ctx context.Context, handleChange func()) {
+	c.pollMembers(ctx, func(_ *apiv1.ClusterStatus, isChanged bool) {
+		if isChanged {
+			handleChange()
+		}
+	})
+}
+
+// pollMembers calls handleStatus with each status that it has applied to the pool.
+func (c *Client) pollMembers(ctx context.Context, handleStatus func(status *apiv1.ClusterStatus, isChanged bool)) {
 	if c.isPinned {
 		return
 	}
 	memberAddresses := map[string]bool{}
 	for ctx.Err() == nil {
-		if status, err := c.GetStatus(ctx); err == nil && c.applyMembers(status, memberAddresses) {
-			handleChange()
+		if status, err := c.GetStatus(ctx); err == nil {
+			handleStatus(status, c.applyMembers(status, memberAddresses))
 		}
 		select {
 		case <-time.After(memberPollInterval):

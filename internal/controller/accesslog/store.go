@@ -393,6 +393,8 @@ type Stats struct {
 	MaxSequence uint64
 	// DeletedUntilMs is the greatest time of a deleted record, or 0.
 	DeletedUntilMs int64
+	// DeletedBeforeSequence exceeds the sequence of every deleted record.
+	DeletedBeforeSequence uint64
 }
 
 // Stats returns the current Stats.
@@ -402,6 +404,7 @@ func (s *Store) Stats() Stats {
 	stats := Stats{Size: s.sealedSize + int64(len(s.open.records)), MaxSequence: s.open.summary.MaxSequence}
 	if len(s.sealed) > 0 {
 		stats.DeletedUntilMs = s.sealed[0].summary.EarlierTimeMs
+		stats.DeletedBeforeSequence = s.sealed[0].summary.MaxSequence + 1 - s.sealed[0].summary.RecordCount
 	}
 	return stats
 }

@@ -65,7 +65,7 @@ func (s *Server) streamAudit(ctx context.Context, request *apiv1.ReadAuditReques
 		defer subscription.Close()
 	}
 	query := s.Audit.NewQuery(request.Filter, request.AfterSequence, subscription)
-	first := &apiv1.AuditBatch{Controller: s.ReadCredentials().Name, Members: s.listMemberNames()}
+	first := &apiv1.AuditBatch{Controller: s.ReadCredentials().Name, Members: s.listMemberNames(), TimeMs: s.Audit.ReadTimeMs()}
 	if request.Stored {
 		first.DeletedUntilMs = query.FindDeletion()
 		if first.Gaps, err = s.listGaps(ctx, query); err != nil {

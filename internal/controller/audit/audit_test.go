@@ -292,3 +292,16 @@ func BenchmarkAccessLog(b *testing.B) {
 		})
 	}
 }
+
+func TestResumedQueryFindsDeletion(t *testing.T) {
+	log := startLog(t, vfs.NewMem(), "log", 1<<20)
+	first := log.NewQuery(nil, 0, nil).Sequence()
+	for log.NewQuery(nil, 0, nil).FindDeletion() == 0 {
+		recordLargeEvents(log, TypeDenial, 100)
+		flush(t, log)
+	}
+	last := log.NewQuery(nil, 0, nil).Sequence()
+	if early, late := log.NewQuery(nil, first, nil).FindDeletion(), log.NewQuery(nil, last, nil).FindDeletion(); early == 0 || late != 0 {
+		t.Errorf("FindDeletion = %d after the first sequence and %d after the last, expected a time and 0", early, late)
+	}
+}

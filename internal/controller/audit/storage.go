@@ -198,9 +198,11 @@ func (q *Query) FindDeletion() (untilMs int64) {
 		return q.log.ReadTimeMs()
 	}
 	for _, store := range q.listStores() {
-		untilMs = max(untilMs, store.Stats().DeletedUntilMs)
+		if stats := store.Stats(); q.filter.AfterSequence+1 < stats.DeletedBeforeSequence {
+			untilMs = max(untilMs, stats.DeletedUntilMs)
+		}
 	}
-	if untilMs < q.filter.MinTimeMs || q.filter.AfterSequence != 0 {
+	if untilMs < q.filter.MinTimeMs {
 		return 0
 	}
 	return untilMs

@@ -1,0 +1,74 @@
+package controller_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/testcluster"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+func TestFollowedAuditReadsEveryNewEventOfUnknownMember(t *testing.T) {
+	c := startCluster(t, 3)
+	credentials := must(pki.LoadCredentials(c.Files.AdminIdentity))
+	credentials.Controllers = []string{c.DescribeMember(0).Address}
+	reader, writer := c.connect(credentials), c.connect(credentials, 2)
+	ctx, cancel := context.WithCancel(t.Context())
+	opened, written := make(chan struct{}), make(chan struct{})
+	// The writes precede the stream from the third controller.
+	waitForWrites := sync.OnceFunc(func() {
+		close(opened)
+		select {
+		case <-written:
+		case <-ctx.Done():
+		}
+	})
+	var (
+		follower sync.WaitGroup
+		targets  sync.Map
+	)
+	defer follower.Wait()
+	defer cancel()
+	follower.Go(func() {
+		request := &apiv1.ReadAuditRequest{Filter: &apiv1.AuditFilter{Limit: 1}, Stored: true, Follow: true}
+		err := reader.ReadAudit(ctx, request, apiclient.AuditHandlers{HandleEvents: func(events []*apiv1.AuditEvent) error {
+			waitForWrites()
+			for _, event := range events {
+				targets.Store(event.Target, true)
+			}
+			return nil
+		}})
+		if ctx.Err() == nil {
+			t.Errorf("ReadAudit: %v", err)
+			cancel()
+			waitForWrites()
+		}
+	})
+	<-opened
+	var expected []string
+	for number := range 3 {
+		name := fmt.Sprint("service-", number)
+		c.applyThrough(writer, store.Put(&apiv1.Service{Name: name}))
+		expected = append(expected, "put service "+name)
+	}
+	close(written)
+	c.WaitUntil("the stream has every write of the third controller", func() bool {
+		return !slices.ContainsFunc(expected, func(target string) bool {
+			_, isFound := targets.Load(target)
+			return !isFound
+		})
+	})
+}
+
+func (c *testCluster) applyThrough(writer *apiclient.Client, transaction *apiv1.Transaction) {
+	c.Helper()
+	testcluster.RetryTransient(c, func(ctx context.Context) (*apiv1.ApplyResponse, error) {
+		return writer.Apply(ctx, &apiv1.ApplyRequest{Transaction: transaction})
+	})
+}
