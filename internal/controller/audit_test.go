@@ -2,13 +2,18 @@ package controller_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
+	"github.com/wirrin-logistics/holdfast/internal/controller"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/testcluster"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -71,4 +76,40 @@ func (c *testCluster) applyThrough(writer *apiclient.Client, transaction *apiv1.
 	testcluster.RetryTransient(c, func(ctx context.Context) (*apiv1.ApplyResponse, error) {
 		return writer.Apply(ctx, &apiv1.ApplyRequest{Transaction: transaction})
 	})
+}
+
+// waitForEvent waits until filter selects a stored event whose target or detail contains text.
+func (c *testCluster) waitForEvent(filter *apiv1.AuditFilter, text string) {
+	c.Helper()
+	c.WaitUntil("an event contains "+text, func() bool {
+		listed, _ := c.Admin.ListEvents(c.Context(), filter)
+		return slices.ContainsFunc(listed.GetEvents(), func(event *apiv1.AuditEvent) bool { return strings.Contains(event.Target+event.Detail, text) })
+	})
+}
+
+func TestDeletedAccessLogLeavesGap(t *testing.T) {
+	c := startCluster(t, 3)
+	c.StopControllers(2)
+	if err := os.RemoveAll(filepath.Join(c.LoadConfig(2).DataDirectory, "access-log")); err != nil {
+		t.Fatal(err)
+	}
+	c.StartController(2, controller.Options{Config: c.LoadConfig(2)})
+	c.waitForEvent(&apiv1.AuditFilter{Types: []string{"gap"}}, "no access log")
+}
+
+func TestOldDiskCopyLeavesGap(t *testing.T) {
+	c := startCluster(t, 3)
+	directory := c.LoadConfig(2).DataDirectory
+	c.StopControllers(2)
+	if err := errors.Join(os.RemoveAll(filepath.Join(directory, "admin.sock")), os.CopyFS(directory+".copy", os.DirFS(directory))); err != nil {
+		t.Fatal(err)
+	}
+	c.StartController(2, controller.Options{Config: c.LoadConfig(2)})
+	c.applyThrough(c.connect(c.Admin.Credentials(), 2), store.Put(&apiv1.Service{Name: "payroll"}))
+	c.StopControllers(2)
+	if err := errors.Join(os.RemoveAll(directory), os.Rename(directory+".copy", directory), os.Chmod(directory, 0o700)); err != nil {
+		t.Fatal(err)
+	}
+	c.StartController(2, controller.Options{Config: c.LoadConfig(2)})
+	c.waitForEvent(&apiv1.AuditFilter{Types: []string{"gap"}}, "old copy")
 }

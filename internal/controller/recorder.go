@@ -28,6 +28,8 @@ const (
 	deletedNamesName = "deleted-names"
 )
 
+const rollbackCheckInterval = 250 * time.Millisecond
+
 // recorder is the gateway.Observer that feeds presence and the audit log.
 type recorder struct {
 	store       *store.Store
@@ -50,8 +52,8 @@ func (c *Controller) startRecorder() error {
 		if err := log.OpenStores(accesslog.Options{FS: c.options.FS, Directory: directory, MaxSize: maxSize, Logger: logger}); err != nil {
 			return fmt.Errorf("open the access log: %w", err)
 		}
-		// Only the first start of a new cluster's controller has state of epoch 0 and no log.
-		if statError != nil && (c.store.Current().Index() == 0 || c.node.Status().Epoch > 0) {
+		// Only the first start of a new cluster's controller has no earlier events.
+		if status := c.node.Status(); statError != nil && (c.store.Current().Index() == 0 || status.Epoch > 0 || !status.IsFirstStart) {
 			log.RecordGap(c.options.Credentials.Name, "started with no access log, so it holds no earlier record")
 		}
 	}
@@ -63,7 +65,22 @@ func (c *Controller) startRecorder() error {
 	}
 	c.startDiskWorkers(log.RunWriters, func(ctx context.Context) { c.recorder.devices.Run(ctx, file) },
 		func(ctx context.Context) { log.FollowDeletions(ctx, c.store, namesPath, logger) })
+	c.startDiskWorkers(c.recordDiskRollback)
 	return nil
+}
+
+// recordDiskRollback records a gap once consensus finds that the disk is an old copy, which a late witness may show at any time.
+func (c *Controller) recordDiskRollback(ctx context.Context) {
+	for !c.node.Status().IsDiskRolledBack {
+		if ctx.Err() != nil {
+			return
+		}
+		select {
+		case <-time.After(rollbackCheckInterval):
+		case <-ctx.Done():
+		}
+	}
+	c.recorder.audit.RecordGap(c.options.Credentials.Name, "started on an old copy of its disk, so its records since that copy are missing")
 }
 
 func (c *Controller) startAuditFile() error {
@@ -155,6 +172,6 @@ func (r *recorder) recordEvent(event gateway.AuditEvent) {
 	}
 	r.audit.Record(&apiv1.AuditEvent{
 		Type: event.Kind, Actor: cmp.Or(event.Identity, event.Router), Target: event.Service, Detail: detail, Index: event.Index, Count: uint64(event.Count),
-		Identity: event.Identity, Service: event.Service, Router: event.Router,
+		Identity: event.Identity, Service: event.Service, Router: event.Router, OperationId: event.OperationID,
 	}, event.Err)
 }

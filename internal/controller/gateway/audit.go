@@ -1,12 +1,17 @@
 package gateway
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
+	"github.com/wirrin-logistics/holdfast/internal/controller/routing"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -39,6 +44,8 @@ type AuditEvent struct {
 	Count int
 	Index uint64
 	Err   error
+	// OperationID is as in apiv1.AuditEvent.
+	OperationID string
 	// HasBadCredentials is set for a denied login that the configuration permits.
 	HasBadCredentials bool
 }
@@ -72,4 +79,46 @@ func (g *Gateway) auditLostCircuits(router *ingress) {
 			Operation: fmt.Sprintf("the router has left this controller with %d circuits open; if it has crashed, they have no end", router.table.Len()),
 		})
 	}
+}
+
+// auditSilentIngresses precedes the loss of all records. A router that is still heard reports its circuits to its next owner.
+func (g *Gateway) auditSilentIngresses() {
+	for _, router := range g.listIngresses() {
+		router.mutex.Lock()
+		if conn := router.conn.Load(); conn == nil || g.options.ReadClock().Sub(conn.wire.LastReceived()) > routing.OverdueSilence {
+			g.auditLostCircuits(router)
+		}
+		router.mutex.Unlock()
+	}
+}
+
+// auditRemovedRouters reports each router that has lost its key while it was silent, because
+// it can never report the circuits that it has kept. It belongs to RunTick.
+func (g *Gateway) auditRemovedRouters(now clock.Instant) {
+	state, previous := g.ReadState(), g.auditedSnapshot
+	current := state.Snapshot
+	// A controller that catches up passes through removals of long ago.
+	if g.auditedSnapshot = current; !state.Status.Ready {
+		g.auditedSnapshot = nil
+		return
+	}
+	if previous == nil || previous.Version(apiv1.Kind_KIND_ROUTER) == current.Version(apiv1.Kind_KIND_ROUTER) {
+		return
+	}
+	for router := range previous.Routers() {
+		id := ids.Router(router.Id)
+		if len(router.PublicKey) > 0 && !bytes.Equal(router.PublicKey, current.Router(id).GetPublicKey()) && !g.wasHeardAtLastTick(id, now) {
+			g.options.Audit(AuditEvent{
+				Kind: AuditLostCircuits, Router: router.Name, Index: current.Index(),
+				OperationID: fmt.Sprintf("%d-%x", id, protocol.HashName(string(router.PublicKey))),
+				Operation:   "the router was deleted or enrolled again while it was disconnected, so any circuits that it had not reported are missing",
+			})
+		}
+	}
+}
+
+func (g *Gateway) wasHeardAtLastTick(id ids.Router, now clock.Instant) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.ingresses.Has(id) && now.Sub(g.ingresses.Get(id).heardAt) <= routing.OverdueSilence+2*protocol.StatusInterval
 }

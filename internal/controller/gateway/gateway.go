@@ -102,10 +102,11 @@ type Gateway struct {
 	planMutex sync.Mutex
 	plan      *routing.Plan
 
-	// pushedPlan belongs to PushConfigs, pushedBlocks to PushBlocks, collectedAccessVersion to CollectChanges, tickedAt to RunTick, and sweptState and sweptAt to SweepCircuits.
+	// pushedPlan belongs to PushConfigs, pushedBlocks to PushBlocks, collectedAccessVersion to CollectChanges, tickedAt and auditedSnapshot to RunTick, and sweptState and sweptAt to SweepCircuits.
 	pushedPlan             *routing.Plan
 	pushedBlocks           []*apiv1.PendingBlock
 	collectedAccessVersion uint64
+	auditedSnapshot        *store.Snapshot
 	tickedAt, sweptAt      clock.Instant
 	sweptState             decision.State
 	// extraSweeperCount is the number of goroutines that help a sweep of every record. It is 0 before Start.
@@ -165,6 +166,7 @@ func (g *Gateway) Close() {
 	g.mutex.Lock()
 	g.cancel()
 	g.mutex.Unlock()
+	g.auditSilentIngresses()
 	for _, conn := range g.listConnections() {
 		conn.wire.Close()
 	}

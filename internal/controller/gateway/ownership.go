@@ -25,6 +25,8 @@ const revokeInterval = time.Second
 type ingress struct {
 	id           ids.Router
 	duplicateLog rate.Sometimes
+	// heardAt is the last receipt that a tick has seen. Gateway.mutex guards it.
+	heardAt clock.Instant
 
 	// A report reads its decision.State and records its circuits under one hold of
 	// mutex, so a sweep either sees the records or preceded that state.

@@ -83,6 +83,7 @@ func (g *Gateway) RefreshBeacon() {
 func (g *Gateway) RunTick(now clock.Instant) {
 	g.digests.Store(g.network.ComputeDigests())
 	g.dropExpiredIngresses(now)
+	g.auditRemovedRouters(now)
 	for _, conn := range g.listConnections() {
 		conn.checkLiveness(g.tickedAt)
 	}
@@ -173,6 +174,9 @@ func (g *Gateway) dropExpiredIngresses(now clock.Instant) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	for _, router := range g.ingresses.CloneValues() {
+		if conn := router.conn.Load(); conn != nil {
+			router.heardAt = conn.wire.LastReceived()
+		}
 		if !router.mutex.TryLock() {
 			continue
 		}

@@ -141,6 +141,7 @@ func (c *Core) handleRaftMessage(envelope Message) {
 	case raftpb.MsgHeartbeat:
 		// A leader never announces more than the member has acknowledged.
 		if message.GetCommit() > c.log.getLastIndex() {
+			c.witness.isRolledBack = true
 			c.discardIdentity("the leader holds an acknowledgement for entries that this disk lacks")
 			return
 		}

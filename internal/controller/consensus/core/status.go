@@ -39,6 +39,8 @@ type Status struct {
 	Leader             ids.Controller
 	Term, Index, Epoch uint64
 	DiskStalled        bool
+	// IsFirstStart means that no earlier process has used the disk, and IsDiskRolledBack that the disk is an old copy.
+	IsFirstStart, IsDiskRolledBack bool
 	// FailureTolerance is how many more voters may fail. It is negative without a majority.
 	FailureTolerance int
 	Members          []MemberStatus
@@ -56,6 +58,7 @@ func (c *Core) Status() Status {
 	status := Status{
 		Leader: getController(c.election.leader), Term: c.disk.hardState.Term, Index: c.served.Index,
 		Epoch: c.Epoch().GetNumber(), DiskStalled: c.isDiskStalled(), FailureTolerance: c.computeFailureTolerance(),
+		IsFirstStart: c.witness.isFirstStart(), IsDiskRolledBack: c.witness.isRolledBack,
 		Divergence: c.describeDivergence(), TimeOffset: c.measureTimeOffset(),
 		HasWallConflict: c.time.hasWallConflict && c.time.source != timeFromCluster,
 	}

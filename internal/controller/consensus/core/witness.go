@@ -32,6 +32,8 @@ type witnessState struct {
 	// vouched means that the operator has attested that the disk is no old copy. No witness
 	// can, because the member may have made later writes while that witness was cut off.
 	vouched bool
+	// isRolledBack means that a witness or the leader has heard of a write that this disk lacks.
+	isRolledBack bool
 	// verified means that the member may vote.
 	verified bool
 	// bareMajorityAt is the uptime at which enough peers for a quorum had been heard, if hasBareMajority.
@@ -97,6 +99,7 @@ func (c *Core) recordCounter(sender *peer, counter *wirev1.DiskCounter) {
 func (c *Core) checkWitness(greatest, voting *wirev1.DiskCounter) {
 	for _, heard := range []*wirev1.DiskCounter{greatest, voting} {
 		if c.lacksCounter(heard) {
+			c.witness.isRolledBack = true
 			c.discardIdentity(fmt.Sprintf("a witness heard raft_id=%x counter=%d, but this disk started at raft_id=%x counter=%d",
 				heard.RaftId, heard.Counter, c.disk.metadata.RaftId, c.witness.gaps[0].Start))
 			return
