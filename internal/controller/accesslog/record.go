@@ -110,7 +110,7 @@ func (r Record) scan(visitSubject func(name []byte)) (timeMs int64, eventType []
 				visitSubject(name)
 			}
 		case number == actorField, number == targetField, number == identityField, number == serviceField, number == routerField, number == hostField:
-			visitSubject(text)
+			visitSubject(getSubjectKey(text))
 		}
 	}
 	return timeMs, eventType
@@ -139,7 +139,7 @@ func (f *Filter) Match(record Record) (timeMs int64, isMatch bool) {
 		return 0, false
 	}
 	hasSubject := f.Subject == ""
-	timeMs, eventType := record.scan(func(name []byte) { hasSubject = hasSubject || string(name) == f.Subject })
+	timeMs, eventType := record.scan(func(name []byte) { hasSubject = hasSubject || f.isSubject(name) })
 	hasType := len(f.Types) == 0 || slices.ContainsFunc(f.Types, func(name string) bool { return name == string(eventType) })
 	isBefore := f.BeforeTimeMs == 0 || timeMs < f.BeforeTimeMs || timeMs == f.BeforeTimeMs && sequence < f.BeforeSequence
 	return timeMs, isBefore && timeMs >= f.MinTimeMs && (hasSubject && hasType || string(eventType) == TypeDropped)

@@ -69,9 +69,10 @@ func (r *segmentReader) appendMatches(matches []match, segment candidate, filter
 		}
 	}
 	subject, dropped := []byte(filter.Subject), []byte(TypeDropped)
-	hasDropped := bytes.Contains(records, dropped)
+	subjectHash := []byte(filter.formatSubjectHash())
+	hasDropped, hasUnresolved := bytes.Contains(records, dropped), bytes.Contains(records, subjectHash)
 	for record := range SplitRecords(records) {
-		mayMatch := bytes.Contains(record, subject) || hasDropped && bytes.Contains(record, dropped)
+		mayMatch := bytes.Contains(record, subject) || hasDropped && bytes.Contains(record, dropped) || hasUnresolved && bytes.Contains(record, subjectHash)
 		if !mayMatch {
 			continue
 		}

@@ -95,7 +95,7 @@ func (b *bloom) contains(hash uint64) bool {
 func (b *bloom) mayMatch(filter *Filter) bool {
 	containsType := func(name string) bool { return b.contains(xxhash.Sum64String(name) ^ typeSalt) }
 	hasType := len(filter.Types) == 0 || slices.ContainsFunc(filter.Types, containsType)
-	hasSubject := filter.Subject == "" || b.contains(xxhash.Sum64String(filter.Subject))
+	hasSubject := filter.Subject == "" || b.contains(xxhash.Sum64String(filter.Subject)) || b.contains(xxhash.Sum64String(filter.formatSubjectHash()))
 	return hasType && hasSubject || containsType(TypeDropped)
 }
 

@@ -1,8 +1,6 @@
 package audit
 
 import (
-	"fmt"
-
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/accesslog"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
@@ -114,10 +112,10 @@ func (e *circuitEncoder) appendEvent(record *wirev1.CircuitRecord, circuit ids.C
 	e.records = accesslog.AppendRecord(e.records, &e.event)
 }
 
-// findName returns #ID if nameHash, which may be 0, shows that the record means an object of another history.
+// findName leaves id unresolved if nameHash, which may be 0, shows that the record means an object of a later state or of another history.
 func (e *circuitEncoder) findName(kind apiv1.Kind, id, nameHash uint32) string {
 	if name := e.log.FindName(e.snapshot, kind, id); nameHash == 0 || nameHash == protocol.HashName(name) {
 		return name
 	}
-	return fmt.Sprintf("#%d", id)
+	return accesslog.FormatUnresolved(id, nameHash)
 }

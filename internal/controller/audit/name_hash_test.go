@@ -1,7 +1,10 @@
 package audit
 
 import (
+	"path/filepath"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -19,4 +22,31 @@ func TestCircuitOfDiscardedHistoryNamesNoOtherObject(t *testing.T) {
 	if event := subscription.Receive(t.Context())[0]; event.Identity != "#1" || event.Service != "#1" || event.Host != "server" {
 		t.Errorf("event = %v, expected a name only for the host", event)
 	}
+}
+
+func TestCircuitOfLaterStateIsFoundAndNamed(t *testing.T) {
+	log := startLog(t, vfs.NewMem(), "log", 16<<20)
+	log.RecordCircuits(buildSnapshot(t), 1, 1, &wirev1.CircuitReport{Circuits: []*wirev1.CircuitRecord{{
+		Sequence: 1, Access: &wirev1.Access{IdentityId: 1, ServiceId: 1}, SourceAddress: "10.0.0.1:1",
+		IdentityNameHash: protocol.HashName("scanner"), ServiceNameHash: protocol.HashName("payroll"),
+	}}})
+	checkSearch := func(subject, identity, service string) {
+		t.Helper()
+		flush(t, log)
+		found := runQuery(t, log.NewQuery(&apiv1.AuditFilter{Subject: subject}, 0, nil))
+		if len(found) != 1 || found[0].Identity != identity || found[0].Service != service {
+			t.Errorf("events of subject=%s = %v, expected one with identity=%s service=%s", subject, found, identity, service)
+		}
+	}
+	checkSearch("scanner", "#1", "#1")
+	// The size falls when the segment is sealed, and the next search then uses its Bloom filter.
+	for size := int64(0); log.Stats().StoredSize > size && size < 4<<20; flush(t, log) {
+		size = log.Stats().StoredSize
+		recordLargeEvents(log, TypeDenial, 100)
+	}
+	snapshot := buildSnapshot(t, &apiv1.Identity{Id: 1, Name: "scanner"}, &apiv1.Service{Id: 1, Name: "payroll"})
+	if err := log.LoadNames(filepath.Join(t.TempDir(), "names"), snapshot); err != nil {
+		t.Fatal(err)
+	}
+	checkSearch("payroll", "scanner", "payroll")
 }

@@ -14,7 +14,9 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/atomicfile"
+	"github.com/wirrin-logistics/holdfast/internal/controller/accesslog"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -91,6 +93,23 @@ func (l *Log) FindName(snapshot *store.Snapshot, kind apiv1.Kind, id uint32) str
 	defer l.names.mutex.Unlock()
 	l.names.observe(snapshot, nowMs)
 	return cmp.Or(l.names.byID[objectID{kind, id}], fmt.Sprintf("#%d", id))
+}
+
+// resolveName returns stored unless that is unresolved. It then returns the name if the controller has learned it since, or #ID.
+func (l *Log) resolveName(kind apiv1.Kind, stored string) string {
+	id, nameHash, isUnresolved := accesslog.ParseUnresolved(stored)
+	if !isUnresolved {
+		return stored
+	}
+	l.names.mutex.Lock()
+	snapshot := l.names.observed
+	l.names.mutex.Unlock()
+	if snapshot != nil {
+		if name := l.FindName(snapshot, kind, id); protocol.HashName(name) == nameHash {
+			return name
+		}
+	}
+	return fmt.Sprintf("#%d", id)
 }
 
 // LoadNames reads the file that FollowDeletions writes, if it exists, and takes snapshot as the state so far.

@@ -95,6 +95,10 @@ func (l *Log) decodeRecords(records []accesslog.Record) (events []*apiv1.AuditEv
 			event = &apiv1.AuditEvent{TimeMs: event.TimeMs, Type: TypeDropped, Count: 1, Detail: "a stored event is invalid: " + err.Error()}
 		}
 		event.Controller = l.controller
+		if event.Type == TypeCircuit {
+			event.Identity, event.Host = l.resolveName(apiv1.Kind_KIND_IDENTITY, event.Identity), l.resolveName(apiv1.Kind_KIND_IDENTITY, event.Host)
+			event.Service = l.resolveName(apiv1.Kind_KIND_SERVICE, event.Service)
+		}
 		events = append(events, event)
 	}
 	return events

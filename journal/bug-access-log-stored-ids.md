@@ -1,0 +1,13 @@
+# A controller that was behind stored IDs in place of names
+
+**Found by:** A model testing the access log and the operator's diagnostics.
+
+**How it showed:** An owner that was cut off from its peers stored the circuits of a new identity and service as `#3` and `#2`. `audit --subject` never found them.
+
+**Cause:** Names were resolved once, from the owner's state at the time of the report.
+
+**Fix:** An unresolved object is stored with the name hash that the router reports. A search matches that hash, and each read resolves the name again. Refusing the report was rejected, because a lone survivor must take over circuits that it is behind. Holding the events in memory was rejected, because a crash would lose them.
+
+**Test:** `TestCircuitOfLaterStateIsFoundAndNamed`.
+
+**Cost:** A stream or an `audit_file` that receives the event before the controller catches up still shows `#ID`. So does the `host` of a circuit that a new router hosts, for which no hash is reported.
