@@ -113,3 +113,26 @@ func TestOldDiskCopyLeavesGap(t *testing.T) {
 	c.StartController(2, controller.Options{Config: c.LoadConfig(2)})
 	c.waitForEvent(&apiv1.AuditFilter{Types: []string{"gap"}}, "old copy")
 }
+
+func TestWriteEventNamesChangedObjects(t *testing.T) {
+	c := startCluster(t, 1)
+	transaction := &apiv1.Transaction{}
+	for number := range 12 {
+		transaction.Puts = append(transaction.Puts, store.NewObject(&apiv1.Service{Name: fmt.Sprint("service-", number)}))
+	}
+	pruned := &apiv1.Transaction{Puts: transaction.CloneVT().Puts[:11], Prune: true}
+	pruned.Puts[10].GetService().Attributes = []string{"changed"}
+	// The retry of a write that has timed out names only its request.
+	c.WaitUntil("an event names the two changes", func() bool {
+		c.ApplyTransaction(transaction)
+		c.ApplyTransaction(pruned)
+		listed, _ := c.Admin.ListEvents(t.Context(), &apiv1.AuditFilter{Subject: "service-11"})
+		return len(listed.GetEvents()) > 0 && listed.Events[0].Target == "put service service-10, delete service service-11, prune"
+	})
+}
+
+func TestTokenEventNamesItsIdentity(t *testing.T) {
+	c := startCluster(t, 1)
+	c.enroll(&apiv1.Identity{Name: "scanner"})
+	c.waitForEvent(&apiv1.AuditFilter{Subject: "scanner"}, "for identity scanner")
+}

@@ -55,6 +55,7 @@ func (s *Server) commitRequest(ctx context.Context, requestID string, transactio
 	return response, err
 }
 
+// proposeTransaction sets the Changes of the result, for the audit event.
 func (s *Server) proposeTransaction(ctx context.Context, requestID string, transaction *apiv1.Transaction, contentHash uint64) (*apiv1.ApplyResponse, error) {
 	command, err := store.EncodeCommand(transaction)
 	if err != nil {
@@ -80,7 +81,12 @@ func (s *Server) proposeTransaction(ctx context.Context, requestID string, trans
 	if transaction.ExpectedIndex != 0 {
 		command = store.SetExpectedIndex(command, s.Store.Current().NormalizeExpectedIndex(transaction.ExpectedIndex))
 	}
-	return decodeWrite(s.Node.Write(ctx, requestID, command, contentHash))
+	watch := s.Store.WatchCommand(command, maxAuditedTargets)
+	response, err := decodeWrite(s.Node.Write(ctx, requestID, command, contentHash))
+	if changes := watch.Finish(response.GetIndex()); err == nil {
+		response.Result.Changes = changes
+	}
+	return response, err
 }
 
 // checkExpectedEpoch refuses an index from before a forced recovery or restore, whose state may be lost.
@@ -138,11 +144,10 @@ func (s *Server) commitAsAdmin(ctx context.Context, admin store.Identity, reques
 		return nil, err
 	}
 	response, err := s.commitRequest(ctx, scopedID, transaction, contentHash)
-	result := response.GetResult()
-	s.Audit.Record(&apiv1.AuditEvent{
-		Type: audit.TypeWrite, Actor: describeActor(ctx, admin), Target: describeTargets(transaction), Detail: "request_id=" + requestID,
-		Index: response.GetIndex(), Count: uint64(result.GetCreatedCount() + result.GetUpdatedCount() + result.GetDeletedCount()),
-	}, err)
+	s.Audit.Record(buildWriteEvent(describeActor(ctx, admin), requestID, transaction, response), err)
+	if result := response.GetResult(); result != nil {
+		result.Changes = nil
+	}
 	return response, err
 }
 
@@ -160,7 +165,7 @@ func describeTargets(transaction *apiv1.Transaction) string {
 		targets = append(targets, fmt.Sprintf("delete %s %.128s", store.KindName(reference.Kind), reference.Name))
 	}
 	for _, object := range transaction.Puts[:min(len(transaction.Puts), maxAuditedTargets)] {
-		targets = append(targets, fmt.Sprintf("put %s %.128s", store.KindName(store.ObjectKind(object)), store.ObjectName(object)))
+		targets = append(targets, "put "+describeObject(object))
 	}
 	for _, update := range transaction.Updates[:min(len(transaction.Updates), maxAuditedTargets)] {
 		targets = append(targets, describeUpdate(update))

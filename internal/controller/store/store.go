@@ -21,6 +21,8 @@ const commandFormat = 1
 // are safe for concurrent use. The other methods belong to the goroutine that
 // applies the log.
 type Store struct {
+	watches commandWatches
+
 	current atomic.Pointer[publication]
 	working *Snapshot
 	// unsharedOwner owns nodes that only working refers to. It is replaced
@@ -72,6 +74,7 @@ func (s *Store) Apply(index uint64, clusterTime time.Time, command []byte) ([]by
 	if s.working = finished.Snapshot; s.working.Version(apiv1.Kind_KIND_CONTROLLER) == index {
 		s.controllers = nil
 	}
+	s.watches.recordEdit(command, finished)
 	return encodeMessage(finished.result), nil
 }
 

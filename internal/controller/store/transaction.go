@@ -92,18 +92,7 @@ func (s *Snapshot) DryRun(transaction *apiv1.Transaction) (*apiv1.TransactionRes
 	if err != nil {
 		return nil, err
 	}
-	for _, object := range finished.touched {
-		change := &apiv1.Change{
-			Kind:   object.kind,
-			Before: s.findTable(object.kind).findObject(object.id),
-			After:  finished.findTable(object.kind).findObject(object.id),
-		}
-		change.Name = ObjectName(cmp.Or(change.Before, change.After))
-		finished.result.Changes = append(finished.result.Changes, change)
-	}
-	slices.SortStableFunc(finished.result.Changes, func(a, b *apiv1.Change) int {
-		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Name, b.Name))
-	})
+	finished.result.Changes = finished.listChanges(math.MaxInt)
 	return finished.result, nil
 }
 

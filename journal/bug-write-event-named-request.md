@@ -1,0 +1,13 @@
+# A write event named the request, not the change
+
+**Found by:** A model testing the access log and the operator's diagnostics.
+
+**How it showed:** The event of `apply --prune` named the first 10 objects of the file, all unchanged, and neither the changed nor the deleted one. The event of `enrollment create --for` did not name the identity.
+
+**Cause:** The event was built from the transaction alone.
+
+**Fix:** The controller that proposes a write watches its own store apply the command, and names the objects that changed, including those of a cascade. A token is named with its target. The names stay out of the replicated result, which must be equal across releases and is kept for an hour.
+
+**Test:** `TestWriteEventNamesChangedObjects`, `TestTokenEventNamesItsIdentity`.
+
+**Cost:** No format change. A retry whose first attempt had already applied can name only the request. Its target starts with `requested:` if that includes unchanged objects.
