@@ -136,3 +136,31 @@ func TestTokenEventNamesItsIdentity(t *testing.T) {
 	c.enroll(&apiv1.Identity{Name: "scanner"})
 	c.waitForEvent(&apiv1.AuditFilter{Subject: "scanner"}, "for identity scanner")
 }
+
+func TestOperationAtSeveralControllersIsListedOnce(t *testing.T) {
+	c := startCluster(t, 3)
+	c.PutObjects(&apiv1.Identity{Name: "scanner"})
+	for index := range 3 {
+		writer := c.connect(c.Admin.Credentials(), index)
+		testcluster.RetryTransient(t, func(ctx context.Context) (*apiv1.ApplyResponse, error) {
+			return writer.Apply(ctx, &apiv1.ApplyRequest{RequestId: "deploy", Transaction: store.Put(&apiv1.Service{Name: "payroll"})})
+		})
+	}
+	listEvents := func(filter *apiv1.AuditFilter) []*apiv1.AuditEvent {
+		return testcluster.RetryTransient(t, func(ctx context.Context) (*apiv1.ListEventsResponse, error) { return c.Admin.ListEvents(ctx, filter) }).Events
+	}
+	writes := slices.DeleteFunc(listEvents(&apiv1.AuditFilter{Subject: "payroll"}), func(event *apiv1.AuditEvent) bool { return event.Count == 0 })
+	if len(writes) != 1 {
+		t.Errorf("events of one request ID = %v, expected 1", writes)
+	}
+	c.startNetwork()
+	if _, err := c.openSDK(c.enroll(&apiv1.Identity{Name: "laptop"})).Dial(t.Context(), "missing"); err == nil {
+		t.Fatal("the dial of an unknown service succeeded")
+	}
+	testcluster.RetryTransient(t, func(ctx context.Context) (*apiv1.BlockResponse, error) { return c.Admin.Block(ctx, "scanner") })
+	for _, event := range listEvents(&apiv1.AuditFilter{}) {
+		if (event.Type == "block" || event.Service == "missing") && event.OperationId == "" {
+			t.Errorf("event %v has no operation_id", event)
+		}
+	}
+}

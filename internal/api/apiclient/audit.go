@@ -14,32 +14,46 @@ const (
 	// duplicateWindow is the least number of circuit events among which a duplicate is found:
 	// half a minute of 15,000 circuits a second.
 	duplicateWindow = 1 << 20
+	// maxBlockSpreadMs bounds the time between the events of one block. Its caller chooses the operation ID, and must not hide a later block with it.
+	maxBlockSpreadMs = 5000
 )
 
-// duplicateFilter finds the circuit events that an ingress has reported twice, because it missed an acknowledgment.
+// duplicateFilter finds the circuit events that an ingress has reported twice, because it missed an acknowledgment,
+// and the events of one operation that have the same outcome.
 type duplicateFilter struct {
-	seed              maphash.Seed
-	current, previous map[uint64]struct{}
+	seed maphash.Seed
+	// The values are the time of the first event with a key.
+	current, previous map[uint64]int64
 }
 
 func newDuplicateFilter() *duplicateFilter {
-	return &duplicateFilter{seed: maphash.MakeSeed(), current: map[uint64]struct{}{}}
+	return &duplicateFilter{seed: maphash.MakeSeed(), current: map[uint64]int64{}}
 }
 
 // isDuplicate records event.
 func (f *duplicateFilter) isDuplicate(event *apiv1.AuditEvent) bool {
-	if event.Circuit == "" {
+	var key uint64
+	switch {
+	case event.Circuit != "":
+		key = maphash.Comparable(f.seed, [...]string{event.Circuit, event.Phase})
+	case event.OperationId != "":
+		key = maphash.Comparable(f.seed, [...]string{event.OperationId, event.Type, event.Actor, event.Service, event.ErrorCode, event.Detail})
+	default:
 		return false
 	}
-	key := maphash.Comparable(f.seed, [2]string{event.Circuit, event.Phase})
-	_, isCurrent := f.current[key]
-	_, isPrevious := f.previous[key]
+	firstMs, isSeen := f.current[key]
+	if !isSeen {
+		firstMs, isSeen = f.previous[key]
+	}
+	if !isSeen || event.Type == "block" && max(event.TimeMs-firstMs, firstMs-event.TimeMs) > maxBlockSpreadMs {
+		firstMs, isSeen = event.TimeMs, false
+	}
 	if len(f.current) >= duplicateWindow {
 		f.previous = f.current
-		f.current = map[uint64]struct{}{}
+		f.current = map[uint64]int64{}
 	}
-	f.current[key] = struct{}{}
-	return isCurrent || isPrevious
+	f.current[key] = firstMs
+	return isSeen
 }
 
 // ListEvents merges the newest stored events of all reachable controllers.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -61,7 +62,7 @@ func (c *Client) buildBlockRequest(ctx context.Context, identity string) (*apiv1
 	if errors.Is(err, apierror.NotFound) {
 		return nil, err
 	}
-	request := &apiv1.BlockRequest{Identity: identity, MinIndex: c.Index()}
+	request := &apiv1.BlockRequest{Identity: identity, OperationId: rand.Uint64(), MinIndex: c.Index()}
 	for _, object := range listed.GetObjects() {
 		request.IdentityId = object.GetIdentity().GetId()
 	}

@@ -279,10 +279,14 @@ func (s *Server) Block(ctx context.Context, request *apiv1.BlockRequest) (*apiv1
 		return nil, apierror.New(apierror.InvalidArgument, "identity %q cannot block itself", admin.Name)
 	}
 	response, err := s.Blocks.Block(ctx, admin.actor, identity, request.IdentityId != 0)
-	s.Audit.Record(&apiv1.AuditEvent{
+	event := &apiv1.AuditEvent{
 		Type: audit.TypeBlock, Actor: admin.Name, Target: identity.Name, Index: response.GetIndex(),
 		Detail: fmt.Sprintf("committed=%t", response.GetCommitted()),
-	}, err)
+	}
+	if request.OperationId != 0 {
+		event.OperationId = fmt.Sprintf("%x-%d", request.OperationId, identity.ID)
+	}
+	s.Audit.Record(event, err)
 	return response, err
 }
 

@@ -50,9 +50,15 @@ type AuditEvent struct {
 	HasBadCredentials bool
 }
 
+// requestOrigin identifies a router's call at every controller. It is zero for a request that no router has relayed.
+type requestOrigin struct {
+	routerName          string
+	incarnation, callID uint64
+}
+
 // auditDecision reports logins, renewals, denials, and dials that found no host.
-func (g *Gateway) auditDecision(state *decision.State, operation string, device *wirev1.Device, routerName, service string, err error) {
-	event := AuditEvent{Kind: AuditDenial, Operation: operation, Router: routerName, Index: state.Snapshot.Index(), Err: err}
+func (g *Gateway) auditDecision(state *decision.State, operation string, device *wirev1.Device, origin requestOrigin, service string, err error) {
+	event := AuditEvent{Kind: AuditDenial, Operation: operation, Router: origin.routerName, Index: state.Snapshot.Index(), Err: err}
 	switch code := apierror.CodeOf(err); {
 	case code == 0 && operation == "login":
 		event.Kind = AuditLogin
@@ -62,11 +68,14 @@ func (g *Gateway) auditDecision(state *decision.State, operation string, device 
 	case code != apierror.PermissionDenied && code != apierror.Unauthenticated:
 		return
 	}
+	if event.Kind == AuditDenial && origin.callID != 0 {
+		event.OperationID = fmt.Sprintf("%x-%d", origin.incarnation, origin.callID)
+	}
 	event.IdentityID = ids.Identity(device.GetIdentityId())
 	identity, _ := state.Snapshot.Identity(event.IdentityID)
 	event.Identity, event.Service = identity.Name, strings.Clone(service[:min(len(service), maxAuditedNameLength)])
 	event.HasBadCredentials = err != nil && operation == "login" && identity.HasKey(device.GetPublicKey()) &&
-		state.Allows(&decision.Access{Client: decision.NewParty(&identity), Ingress: ids.Router(state.Snapshot.RouterByName(routerName).GetId())})
+		state.Allows(&decision.Access{Client: decision.NewParty(&identity), Ingress: ids.Router(state.Snapshot.RouterByName(origin.routerName).GetId())})
 	g.options.Audit(event)
 }
 

@@ -125,7 +125,7 @@ func (c *Connection) decideDial(state *decision.State, message *wirev1.RouterMes
 		return nil, err
 	}
 	if dial.HasFailed {
-		g.auditDecision(state, "dial", dial.Device, c.peer.Name, dial.Service, apierror.New(apierror.NoPath, "no host of the service answers"))
+		g.auditDecision(state, "dial", dial.Device, requestOrigin{routerName: c.peer.Name}, dial.Service, apierror.New(apierror.NoPath, "no host of the service answers"))
 	}
 	batch := g.network.NewTicketBatch(state, g.Authority, c.id)
 	offer, err := batch.BuildOffer(service, ids.Binding(dial.Binding))
@@ -203,7 +203,7 @@ func (c *Connection) confirmSessions(state *decision.State, message *wirev1.Rout
 		confirmation, err := c.confirmSession(state, check)
 		if err != nil {
 			reply.Sessions[i] = &wirev1.SessionVerdict{Error: apierror.ToProto(state.AddIndex(err))}
-			g.auditDecision(state, "confirm", check.Device, c.peer.Name, "", err)
+			g.auditDecision(state, "confirm", check.Device, requestOrigin{routerName: c.peer.Name}, "", err)
 			continue
 		}
 		confirmation.IsComplete = confirmation.IsComplete && len(confirmation.ServiceIds) <= remainingServiceCount

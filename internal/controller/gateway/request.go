@@ -143,7 +143,7 @@ func (r *Request) finish(state *decision.State, reply *wirev1.ControllerMessage,
 		if id := ids.Service(r.message.GetDial().GetServiceId()); id != 0 && err != nil {
 			service = state.Snapshot.FormatServiceName(id)
 		}
-		c.gateway.auditDecision(state, r.operation.name, r.device, c.peer.Name, service, err)
+		c.gateway.auditDecision(state, r.operation.name, r.device, requestOrigin{c.peer.Name, c.hello.GetIncarnation(), r.message.CallId}, service, err)
 	}
 	if err == nil {
 		err = r.sendReply(reply)

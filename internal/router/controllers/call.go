@@ -85,6 +85,10 @@ type call struct {
 // possible, when the reply is late or another may know better. So a silent
 // controller costs one hedge delay, and a denial by one that is behind is not final.
 func (p *Pool) Call(now clock.Instant, request Call) {
+	if request.Device != nil {
+		p.lastCallID++
+		request.Request.CallId = p.lastCallID
+	}
 	started := &call{Call: request, pool: p, startedAt: now, size: requestOverhead + request.Request.SizeVT()}
 	started.timer.Fire = started.handleTimer
 	keyPrefix := token.KeyPrefix(request.Device.GetPublicKey())

@@ -64,6 +64,8 @@ type Pool struct {
 	lastRequestID uint64
 	// retryBudget is the number of calls that may ask a second controller although the first is alive.
 	retryBudget float64
+	// lastCallID is the last RouterMessage.call_id.
+	lastCallID uint64
 	// pendingSizes holds the size of the unfinished calls of each key, by token.KeyPrefix.
 	pendingSizes map[uint64]int
 	// waitingCalls wait for a controller to answer, or logins for its level. Identities take turns. waitTimer runs releaseCalls.
