@@ -51,11 +51,12 @@ func writeStatus(text *output.Text, status *apiv1.ClusterStatus) {
 		text.WriteLine("Writes:             REFUSED (no quorum)")
 	}
 	text.WriteLine("Failure tolerance:  %d", status.FailureTolerance)
-	text.WriteLine("Logins:             %s", describeCountdown(status.Lease.GetLoginsStopInMs(), status.Quorum))
+	isLeaseRenewed := status.Quorum || status.Leader != ""
+	text.WriteLine("Logins:             %s", describeCountdown(status.Lease.GetLoginsStopInMs(), isLeaseRenewed))
 	if status.Outage != "" {
 		text.WriteLine("New circuits:       FAILING (%s)", status.Outage)
 	} else {
-		text.WriteLine("New circuits:       %s", describeCountdown(status.Lease.GetDialsStopInMs(), status.Quorum))
+		text.WriteLine("New circuits:       %s", describeCountdown(status.Lease.GetDialsStopInMs(), isLeaseRenewed))
 	}
 	if verdict := status.Network; verdict != nil {
 		text.WriteLine("Network:            %s", strings.TrimSpace(verdict.Headline+". "+verdict.Detail))
@@ -80,6 +81,8 @@ func writeStatus(text *output.Text, status *apiv1.ClusterStatus) {
 		state := "NOT READY"
 		if member.Suspension != "" {
 			state = "NOT VOTING (" + member.Suspension + ")"
+		} else if member.DiskStalled {
+			state = "DISK FULL OR STALLED"
 		} else if member.Ready {
 			state = "ready"
 		}

@@ -44,9 +44,14 @@ func (c *Client) GetStatus(ctx context.Context) (*apiv1.ClusterStatus, error) {
 			best.NextStep = view.NextStep
 		}
 	}
+	hasUnheard := false
 	for _, view := range views {
 		own, member := findMember(view, view.Controller), findMember(best, view.Controller)
 		if own != nil && member != nil && own.Id == member.Id {
+			if !member.Reachable && view.ClusterEpoch == best.ClusterEpoch {
+				hasUnheard = true
+				best.Warnings = append(best.Warnings, fmt.Sprintf("controller %s runs, but controller %s does not hear it: check the network between them", member.Name, best.Controller))
+			}
 			member.Reachable, member.Ready, member.Index, member.Lease = true, own.Ready, own.Index, own.Lease
 			member.RouterCount, member.CircuitCount = own.RouterCount, own.CircuitCount
 			member.Suspension = own.Suspension
@@ -67,7 +72,29 @@ func (c *Client) GetStatus(ctx context.Context) (*apiv1.ClusterStatus, error) {
 			}
 		}
 	}
+	if hasUnheard {
+		best.NextStep = selectNextStep(best, views)
+	}
 	return best, nil
+}
+
+func listUnreachable(view *apiv1.ClusterStatus) (names []string) {
+	for _, member := range view.Members {
+		if !member.Reachable {
+			names = append(names, member.Name)
+		}
+	}
+	return names
+}
+
+// selectNextStep returns the advice of another view that takes no member for lost which has answered, or "".
+func selectNextStep(merged *apiv1.ClusterStatus, views []*apiv1.ClusterStatus) string {
+	for _, view := range views {
+		if view != merged && view.Quorum && slices.Equal(listUnreachable(view), listUnreachable(merged)) {
+			return view.NextStep
+		}
+	}
+	return ""
 }
 
 func rankView(view *apiv1.ClusterStatus) int {

@@ -87,7 +87,7 @@ func (s *Server) BuildStatus() *apiv1.ClusterStatus {
 		described := &apiv1.MemberStatus{
 			Id: uint32(member.ID), Name: member.Name, Region: member.Region, Address: member.Address, Voter: member.Role == voterRole,
 			Leader: status.Quorum && member.ID == raft.Leader, Reachable: member.Reachable, Ready: member.Ready, Index: member.Index,
-			Suspension: suspensionNames[member.Suspension], RemovalPending: member.RemovalPending,
+			Suspension: suspensionNames[member.Suspension], RemovalPending: member.RemovalPending, DiskStalled: member.DiskStalled,
 		}
 		if described.Leader {
 			status.Leader = member.Name
@@ -101,11 +101,20 @@ func (s *Server) BuildStatus() *apiv1.ClusterStatus {
 		status.Members = append(status.Members, described)
 	}
 	status.ProviderWarnings = s.ListProviderWarnings()
-	status.Warnings = slices.Concat(listWarnings(status, raft.DiskStalled), listConsensusWarnings(raft), s.Gateway.ListWarnings(), s.Mismatches.ListWarnings(), status.ProviderWarnings)
+	status.Warnings = slices.Concat(listWarnings(status), listConsensusWarnings(raft), s.Gateway.ListWarnings(), s.Mismatches.ListWarnings(), status.ProviderWarnings)
 	if status.DoubtWarning = s.Node.DescribeWritesInDoubt(); status.DoubtWarning != "" {
 		status.Warnings = append(status.Warnings, status.DoubtWarning)
 	}
+	// The warnings precede this, because such a majority may still renew the lease.
+	if lacksWritableMajority(status.Members) {
+		status.Quorum, status.FailureTolerance = false, 0
+	}
 	return status
+}
+
+// lacksWritableMajority reports whether stalled disks leave too few reachable voters to commit a write.
+func lacksWritableMajority(members []*apiv1.MemberStatus) bool {
+	return slices.ContainsFunc(members, (*apiv1.MemberStatus).GetDiskStalled) && !diagnosis.KeepsQuorum(members, nil)
 }
 
 func describeLease(current state) *apiv1.Lease {
@@ -121,7 +130,7 @@ func describeLease(current state) *apiv1.Lease {
 	return described
 }
 
-func listWarnings(status *apiv1.ClusterStatus, diskStalled bool) []string {
+func listWarnings(status *apiv1.ClusterStatus) []string {
 	var warnings []string
 	warn := func(format string, arguments ...any) { warnings = append(warnings, fmt.Sprintf(format, arguments...)) }
 	switch remaining := time.Duration(status.Lease.LoginsStopInMs) * time.Millisecond; {
@@ -131,8 +140,10 @@ func listWarnings(status *apiv1.ClusterStatus, diskStalled bool) []string {
 	default:
 		warn("no quorum: writes are refused, and logins have stopped")
 	}
-	if diskStalled {
-		warn("the disk of controller %s is stalled or full", status.Controller)
+	for _, member := range status.Members {
+		if member.DiskStalled {
+			warn("the disk of controller %s is stalled or full", member.Name)
+		}
 	}
 	if count := len(status.PendingBlocks); count > 0 {
 		warn("emergency blocks in force and not yet committed: %d", count)

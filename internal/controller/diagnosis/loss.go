@@ -40,7 +40,7 @@ func (v *View) PredictLoss(request *apiv1.PredictLossRequest, members []*apiv1.M
 	response := &apiv1.PredictLossResponse{Index: v.Snapshot.Index(), Controller: v.controller, OnlineRouterCount: uint32(v.Topology().OnlineCount)}
 	groups := v.groupDevices()
 	for _, lost := range losses {
-		prediction := &apiv1.LossPrediction{Loss: lost.name, KeepsQuorum: keepsQuorum(members, lost.regions)}
+		prediction := &apiv1.LossPrediction{Loss: lost.name, KeepsQuorum: KeepsQuorum(members, lost.regions)}
 		core := v.findCore(lost.routers)
 		for router := range v.Snapshot.Routers() {
 			if id := ids.Router(router.Id); v.topology.core[id] && !core[id] && !lost.routers[id] {
@@ -62,14 +62,15 @@ func containsAny(set map[ids.Router]bool, routers []ids.Router) bool {
 	return slices.ContainsFunc(routers, func(router ids.Router) bool { return set[router] })
 }
 
-func keepsQuorum(members []*apiv1.MemberStatus, lostRegions []string) bool {
+// KeepsQuorum reports whether a majority of the voters in members can store a write without lostRegions.
+func KeepsQuorum(members []*apiv1.MemberStatus, lostRegions []string) bool {
 	voterCount, survivorCount := 0, 0
 	for _, member := range members {
 		if !member.Voter {
 			continue
 		}
 		voterCount++
-		if member.Reachable && member.Suspension == "" && !slices.Contains(lostRegions, member.Region) {
+		if member.Reachable && !member.DiskStalled && member.Suspension == "" && !slices.Contains(lostRegions, member.Region) {
 			survivorCount++
 		}
 	}

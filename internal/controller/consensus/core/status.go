@@ -23,6 +23,8 @@ type MemberStatus struct {
 	Name, Region, Address string
 	Role                  Role
 	Reachable, Ready      bool
+	// DiskStalled means that a reachable member stores no write.
+	DiskStalled bool
 	// Index is the served index when the controller was last heard.
 	Index uint64
 	// Suspension is why a reachable member takes no part in Raft.
@@ -69,12 +71,12 @@ func (c *Core) Status() Status {
 		raftID := member.GetRaftId()
 		if id == c.config.Self {
 			entry.Reachable, entry.Ready, entry.Index, raftID = true, c.isReady(), c.served.Index, c.disk.metadata.RaftId
-			entry.Suspension = c.getSuspension()
+			entry.Suspension, entry.DiskStalled = c.getSuspension(), status.DiskStalled
 		} else if peer := c.findPeer(id); peer != nil && peer.status != nil {
 			entry.Reachable, entry.Index, raftID = c.isReachable(peer) && !peer.isDisconnected, peer.index, peer.status.RaftId
 			entry.Ready = entry.Reachable && peer.status.Ready
 			if entry.Reachable {
-				entry.Suspension = peer.status.Suspension
+				entry.Suspension, entry.DiskStalled = peer.status.Suspension, peer.status.DiskStalled
 			}
 		}
 		entry.RemovalPending = len(c.served.Controllers) > 0 && findController(c.served.Controllers, id) == nil
