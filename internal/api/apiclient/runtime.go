@@ -27,7 +27,10 @@ func (c *Client) ListRouters(ctx context.Context, request *apiv1.ListRuntimeRequ
 	return callBestInformed(ctx, c, selectReadPolicy(request.Linearizable), func(ctx context.Context, e *endpoint) (*apiv1.ListRoutersResponse, error) {
 		return e.runtime.ListRouters(ctx, request)
 	}, func(a, b *apiv1.ListRoutersResponse) int {
-		return countMatches(a.Routers, (*apiv1.RouterStatus).GetOnline) - countMatches(b.Routers, (*apiv1.RouterStatus).GetOnline)
+		return cmp.Or(
+			countMatches(a.Routers, (*apiv1.RouterStatus).GetOnline)-countMatches(b.Routers, (*apiv1.RouterStatus).GetOnline),
+			countMatches(a.Routers, (*apiv1.RouterStatus).GetConnected)-countMatches(b.Routers, (*apiv1.RouterStatus).GetConnected),
+		)
 	}, func(newest, older *apiv1.ListRoutersResponse) bool {
 		return slices.EqualFunc(newest.Routers, older.Routers, func(a, b *apiv1.RouterStatus) bool { return proto.Equal(a.Router, b.Router) })
 	})

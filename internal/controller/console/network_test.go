@@ -69,7 +69,10 @@ func TestSummarizeNetwork(t *testing.T) {
 		&apiv1.Terminator{Name: "t4", Service: "online", Router: "a-online", Target: "c:1"})
 	const deletedRouter = 99
 	actual := SummarizeNetwork(newView(snapshot, fakeNetwork{
-		routers: []routing.RouterStatus{{ID: 1, Alive: true}, {ID: 2, Alive: true}, {ID: 3, Alive: true, DeviceCount: 5}, {ID: 4, Alive: true, DeviceCount: 2}, {ID: 6, Alive: true}},
+		routers: []routing.RouterStatus{
+			{ID: 1, Alive: true, Connected: true}, {ID: 2, Alive: true, Connected: true}, {ID: 3, Alive: true, Connected: true, DeviceCount: 5},
+			{ID: 4, Alive: true, Connected: true, DeviceCount: 2}, {ID: 6, Alive: true, Connected: true},
+		},
 		terminators: []routing.TerminatorStatus{
 			{Service: 2, Router: 3, Instance: "t2", Online: true, Allowed: true}, {Service: 4, Router: 3, Instance: "t4", Online: true, Allowed: true},
 		},

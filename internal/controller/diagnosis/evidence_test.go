@@ -16,3 +16,49 @@ func TestPredictionCountsNoVoterWithStalledDisk(t *testing.T) {
 		t.Errorf("PredictLoss = %v, %v; expected keeps_quorum=false", response, err)
 	}
 }
+
+// newSiteFleet has a device at router site, and the service app at router depot.
+func newSiteFleet(t *testing.T) *fleet {
+	f := newFleet(t)
+	f.addRouter(&apiv1.Router{Name: "site", Region: "east", Attributes: []string{"site"}}, 10, "east-1")
+	f.addRouter(&apiv1.Router{Name: "depot", Region: "east"}, 10, "east-1")
+	f.addDevices("site", 1)
+	f.addService(&apiv1.Service{Name: "app", Addresses: []string{"10.20.0.7"}, Ports: []string{"tcp/53", "udp/53"}}, "depot")
+	f.put(&apiv1.Policy{Name: "dial", Action: apiv1.Action_ACTION_DIAL, Identities: &apiv1.Selector{All: true}, Services: &apiv1.Selector{All: true}})
+	f.checkSiteCause("app", "")
+	return f
+}
+
+func (f *fleet) checkSiteCause(target, expected string) {
+	f.Helper()
+	if response := f.newView().Explain("site-device-0", target); response.Cause != expected {
+		f.Errorf("cause=%q for target=%s, expected %q: %v", response.Cause, target, expected, response.Verdict)
+	}
+}
+
+func TestDeviceWithoutSessionNeedsConnectedRouter(t *testing.T) {
+	f := newSiteFleet(t)
+	f.findStatus("site").Connected = false
+	f.checkSiteCause("app", "no_controller")
+	if summary := f.newView().SummarizeConnectivity(); summary.AffectedDeviceCount != 1 {
+		t.Errorf("connectivity = %v, expected affected_device_count=1", summary)
+	}
+}
+
+func TestLossOfEveryUsableRouterIsOutage(t *testing.T) {
+	f := newSiteFleet(t)
+	f.killRouter("site")
+	if verdict := JudgeNetwork(&apiv1.NetworkSummary{Connectivity: f.newView().SummarizeConnectivity()}); verdict.Headline != "Devices cannot connect" {
+		t.Errorf("verdict = %v, expected an outage", verdict)
+	}
+}
+
+func TestSilentRouterNeedsHeardNeighbor(t *testing.T) {
+	f := newSiteFleet(t)
+	f.findStatus("site").Silence = maxRouterSilence
+	f.checkSiteCause("app", "")
+	for index := range f.routers {
+		f.routers[index].Silence = maxRouterSilence
+	}
+	f.checkSiteCause("app", "network_down")
+}

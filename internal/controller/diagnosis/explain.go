@@ -229,6 +229,8 @@ func (e *explainer) checkSession() {
 		e.pass("session", fmt.Sprintf("the session ends in %s, and may not be renewed: %s", remaining, refusalDetail))
 	case e.hasSession():
 		e.pass("session", fmt.Sprintf("the session is valid for %s", remaining))
+	case e.lacksController(&e.device):
+		e.fail("session", "no_controller", fmt.Sprintf("it has no session, and its %s not connected to controller %s", e.formatRoutersAre(e.device.Routers), e.controller), noControllerStep)
 	case isRefused && e.identity.Staff != nil:
 		e.fail("session", "login_refused", refusalDetail, staffStep)
 	case isRefused:

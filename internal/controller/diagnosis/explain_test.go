@@ -92,7 +92,7 @@ func (w *world) killRouters(routers ...ids.Router) {
 
 func (w *world) ListRouters() (routers []routing.RouterStatus) {
 	for _, id := range []ids.Router{siteRouter, transitRouter, hostRouter} {
-		routers = append(routers, routing.RouterStatus{ID: id, Alive: !w.isDead[id]})
+		routers = append(routers, routing.RouterStatus{ID: id, Alive: !w.isDead[id], Connected: !w.isDead[id]})
 	}
 	return routers
 }

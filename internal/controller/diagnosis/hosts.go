@@ -91,7 +91,7 @@ func (v *View) indexHosts() {
 		if announced.Provisional {
 			found.terminatorCount++
 		}
-		if announced.Online {
+		if announced.Online && v.isAlive(announced.Router) {
 			found.onlineRouters = appendUnique(found.onlineRouters, announced.Router)
 		}
 	}

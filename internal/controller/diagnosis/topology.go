@@ -36,6 +36,8 @@ type Topology struct {
 	// Offline and Isolated are in name order.
 	Offline, Isolated []ids.Router
 	UpLinkCount       int
+	// disconnected holds the online routers that have no control connection to this controller.
+	disconnected []ids.Router
 	// neighbors holds the links that are up, and core the result of findCore with no loss.
 	neighbors map[ids.Router][]ids.Router
 	core      map[ids.Router]bool
@@ -79,7 +81,10 @@ func (v *View) Topology() *Topology {
 	}
 	for router := range v.Snapshot.Routers() {
 		id := ids.Router(router.Id)
-		t.judgeRouter(router, v.isAlive(id), isDegraded[id])
+		t.judgeRouter(router, v.isAlive(id), isDegraded[id] || !v.Routers[id].Connected)
+		if v.isAlive(id) && !v.Routers[id].Connected {
+			t.disconnected = append(t.disconnected, id)
+		}
 		summary := t.Routers[id]
 		if summary.State = healthStates[summary.Health]; summary.Health == apiv1.RouterHealth_ROUTER_HEALTH_OFFLINE && v.findRefusedProtocol(id) != "" {
 			summary.State = IncompatibleState
@@ -170,11 +175,13 @@ func (t *Topology) areIsolated(routers []ids.Router) bool {
 	return len(routers) > 0 && !slices.ContainsFunc(routers, func(router ids.Router) bool { return !t.isIsolated(router) })
 }
 
-// DescribeOutage returns empty strings unless a fault keeps all routers from reaching each other.
+// DescribeOutage returns empty strings unless a fault keeps all routers from reaching each other, or all devices from reaching a router.
 func (v *View) DescribeOutage() (summary, nextStep string) {
-	switch t := v.Topology(); {
+	switch t, lostIngresses := v.Topology(), v.listLostIngresses(); {
 	case t.RouterCount > 0 && t.OnlineCount == 0:
 		return fmt.Sprintf("no router is online, as controller %s sees it: devices cannot connect", v.controller), routersDownStep
+	case t.RouterCount > 0 && len(lostIngresses) > 0:
+		return "no router that a use_router policy selects is online: devices cannot connect", v.formatSiteStep(lostIngresses)
 	case t.TransitCount > 0 && t.OnlineTransitCount == 0:
 		return "no transit router is online: a device reaches only the services at its own router", transitDownStep
 	case t.TransitCount > 0 && t.OnlineCount > 1 && t.UpLinkCount == 0:
@@ -192,7 +199,7 @@ func (v *View) CountDevices() (onlineCount, affectedCount uint32) {
 		isAffected := device.IsStale && t.Routers[device.Routers[0]] != nil
 		if device.IsOnline {
 			onlineCount++
-			isAffected = len(t.Isolated) > 0 && t.areIsolated(device.Routers)
+			isAffected = len(t.Isolated) > 0 && t.areIsolated(device.Routers) || len(t.disconnected) > 0 && v.lacksController(&device)
 		}
 		if isAffected {
 			affectedCount++
@@ -209,7 +216,7 @@ func (v *View) SummarizeConnectivity() *apiv1.Connectivity {
 	t := v.Topology()
 	summary := &apiv1.Connectivity{
 		RouterCount: uint32(t.RouterCount), OnlineRouterCount: uint32(t.OnlineCount), IsolatedRouterCount: uint32(len(t.Isolated)),
-		TransitCount: uint32(t.TransitCount), OnlineTransitCount: uint32(t.OnlineTransitCount),
+		TransitCount: uint32(t.TransitCount), OnlineTransitCount: uint32(t.OnlineTransitCount), HasNoIngress: len(v.listLostIngresses()) > 0,
 	}
 	summary.OnlineDeviceCount, summary.AffectedDeviceCount = v.CountDevices()
 	outage, nextStep := v.DescribeOutage()
@@ -246,7 +253,10 @@ func (v *View) DescribeRouterFaults() string {
 	for _, group := range []struct {
 		routers   []ids.Router
 		condition string
-	}{{offline, "offline"}, {incompatible, "of an " + IncompatibleState}, {t.Isolated, "cut off from the transit routers"}} {
+	}{
+		{offline, "offline"}, {incompatible, "of an " + IncompatibleState}, {t.Isolated, "cut off from the transit routers"},
+		{t.disconnected, "not connected to controller " + v.controller},
+	} {
 		if len(group.routers) > 0 {
 			faults = append(faults, v.formatRoutersAre(group.routers)+" "+group.condition)
 		}

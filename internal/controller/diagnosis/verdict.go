@@ -26,6 +26,7 @@ var causeHeadlines = map[string]string{
 	"no_router_policy": "no policy lets it use a router",
 	"site_cut_off":     "its site is cut off",
 	"offline":          "it is offline",
+	"no_controller":    "its router reaches no controller",
 	"login_refused":    "its login was refused",
 	"id_token":         "its user must log in",
 	"never_hosted":     "the service has never been hosted",
@@ -103,6 +104,8 @@ func (v *View) JudgeRouter(id ids.Router) *apiv1.Verdict {
 		verdict.NextStep = v.formatSiteStep([]ids.Router{id})
 	case summary.Health == apiv1.RouterHealth_ROUTER_HEALTH_OFFLINE:
 		verdict.NextStep = "Check the router's power, its uplink, and that its process runs."
+	case !status.Connected:
+		verdict.Severity, verdict.Detail, verdict.NextStep = warning, "it has links, but no connection to controller "+v.controller, noControllerStep
 	case summary.Health == apiv1.RouterHealth_ROUTER_HEALTH_DEGRADED:
 		verdict.Severity = warning
 		verdict.NextStep = "Check the network between this router and the other end of the links that are down."
@@ -138,7 +141,7 @@ func JudgeNetwork(summary *apiv1.NetworkSummary) *apiv1.Verdict {
 	verdict := &apiv1.Verdict{Severity: warning, Headline: "Devices can connect", Detail: connectivity.Summary, NextStep: connectivity.NextStep}
 	if connectivity.State == apiv1.ConnectivityState_CONNECTIVITY_STATE_DOWN || connectivity.State == apiv1.ConnectivityState_CONNECTIVITY_STATE_NO_ROUTERS {
 		verdict.Severity, verdict.Headline = critical, "Devices cannot connect"
-		if connectivity.OnlineRouterCount > 0 {
+		if connectivity.OnlineRouterCount > 0 && !connectivity.HasNoIngress {
 			verdict.Headline += " to other sites"
 		}
 		return verdict

@@ -57,6 +57,7 @@ func NewView(controller string, state decision.State, network Network, devices *
 	for _, router := range network.ListRouters() {
 		v.Routers[router.ID] = router
 	}
+	v.discountSilentRouters()
 	return v
 }
 

@@ -18,6 +18,8 @@ type RouterStatus struct {
 	ID ids.Router
 	// Connected means that the router has a control connection to this controller.
 	Connected bool
+	// Silence is the time since the last byte of a Connected router.
+	Silence time.Duration
 	// Alive means Connected, or that a neighbor reports a link to it.
 	Alive bool
 	// Address is the last one that the router announced.
@@ -71,6 +73,7 @@ func (n *Network) ListRouters() []RouterStatus {
 			status.CircuitCount, status.DeviceCount = load.GetCircuitCount()+transitCounts[router.id], load.GetDeviceCount()
 		}
 		if status.Connected {
+			status.Silence = n.readClock().Sub(router.reporter.readLastHeard())
 			status.CPUPercent, status.QueueDelayMs = load.GetCpuPercent(), load.GetQueueDelayMs()
 		}
 		if n.readClock() < router.duplicateUntil {

@@ -34,3 +34,8 @@ func (x RouterIndex) ListUsableRouters(identity ids.Identity) (routers []ids.Rou
 	slices.Sort(routers)
 	return slices.Compact(routers)
 }
+
+// HasRouterPolicy reports whether a use_router policy selects router.
+func (s *Snapshot) HasRouterPolicy(router ids.Router) bool {
+	return len(s.rules.FindRules(apiv1.Action_ACTION_USE_ROUTER, policy.TargetSide, s.findEntity(apiv1.Kind_KIND_ROUTER, uint32(router)))) > 0
+}
