@@ -3,6 +3,7 @@ package diagnosis
 import (
 	"testing"
 
+	"github.com/wirrin-logistics/holdfast/internal/ids"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -61,4 +62,26 @@ func TestSilentRouterNeedsHeardNeighbor(t *testing.T) {
 		f.routers[index].Silence = maxRouterSilence
 	}
 	f.checkSiteCause("app", "network_down")
+}
+
+func TestDestinationNeedsTargetOfItsProtocol(t *testing.T) {
+	f := newSiteFleet(t)
+	f.checkSiteCause("10.20.0.7:53", "")
+	f.checkSiteCause("udp://10.20.0.7:53", "wrong_protocol")
+}
+
+// directFleet proposes a direct route, as a ticket does within a region.
+type directFleet struct{ *fleet }
+
+func (f directFleet) FindPath(ingress ids.Router, _ ids.Service) ([]ids.Router, error) {
+	return []ids.Router{ingress, f.findRouter("depot")}, nil
+}
+
+func TestProposedDirectLinkIsNoPath(t *testing.T) {
+	f := newSiteFleet(t)
+	f.killRouter("east-1")
+	view := NewView("c1", f.newView().State, directFleet{f}, f.devices, fleetTimeMs)
+	if response := view.Explain("site-device-0", "app"); response.Cause != "direct_link_only" {
+		t.Errorf("cause=%q, expected direct_link_only", response.Cause)
+	}
 }

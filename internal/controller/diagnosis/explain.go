@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
+	"github.com/wirrin-logistics/holdfast/internal/config/address"
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/controller/presence"
@@ -24,6 +25,8 @@ type explainer struct {
 	device   presence.Device
 	// service is 0 if the request names none.
 	service ids.Service
+	// protocol is that of the destination, or "" if the request names none.
+	protocol string
 	// routers are those that the identity may use, and that are online.
 	routers []ids.Router
 	// grantCount is the number of services that the identity may dial, once checkServices has tried them.
@@ -39,6 +42,9 @@ func (v *View) Explain(identityName, target string) *apiv1.ExplainResponse {
 	serviceName := v.resolveService(identityName, target)
 	response := &apiv1.ExplainResponse{Index: v.Snapshot.Index(), Controller: v.controller, Connectable: true}
 	e := &explainer{View: v, response: response, service: ids.Service(v.Snapshot.ServiceByName(serviceName).GetId())}
+	if serviceName != target {
+		e.protocol, _, _ = address.SplitScheme(target)
+	}
 	defer func() { response.Verdict = e.judgeExplanation() }()
 	response.Service = v.Snapshot.Service(e.service).GetName()
 	var exists bool

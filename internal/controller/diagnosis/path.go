@@ -1,10 +1,12 @@
 package diagnosis
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
+	"github.com/wirrin-logistics/holdfast/internal/config/address"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
@@ -27,6 +29,9 @@ func (e *explainer) checkHosts() *apiv1.ExplainStep {
 		details = append(details, fmt.Sprintf("%s lists %d more", FormatCommand("get terminators"), counts.Total-len(hosts)))
 	}
 	switch detail := strings.Join(details, "; "); {
+	case counts.Online > 0 && !slices.ContainsFunc(e.listHosts(e.service), e.acceptsProtocol):
+		e.fail("terminator", "wrong_protocol", fmt.Sprintf("no online terminator has a %s target: %s", e.protocol, detail),
+			"A Terminator's target is HOST:PORT for TCP, or udp://HOST:PORT for UDP. An admin can correct it, or apply one service for each protocol.")
 	case counts.Online > 0:
 		e.pass("terminator", detail)
 	case counts.Total == 0:
@@ -35,6 +40,13 @@ func (e *explainer) checkHosts() *apiv1.ExplainStep {
 		e.fail("terminator", "host_down", "no terminator is online: "+strings.Join(details[1:], "; "), hosts[0].NextStep)
 	}
 	return e.response.Steps[len(e.response.Steps)-1]
+}
+
+// acceptsProtocol holds for an online host unless its configured target is of another protocol than the destination.
+func (e *explainer) acceptsProtocol(found *host) bool {
+	target := found.terminator.GetTarget()
+	protocol, _, _ := address.SplitScheme(target) // The store has validated it.
+	return found.isOnline() && (e.protocol == "" || target == "" || protocol == e.protocol)
 }
 
 // listIngresses returns the device's own routers. If it has none that it may use, it returns those that it could use.
@@ -59,6 +71,10 @@ func (e *explainer) checkPath(hostStep *apiv1.ExplainStep) {
 	path, failure := e.findPath(ingresses, e.service)
 	if failure == nil {
 		e.pass("path", strings.Join(e.Snapshot.FormatRouterNames(path), " > "))
+		return
+	}
+	if errors.Is(failure, errDirectLink) {
+		e.fail("path", "direct_link_only", fmt.Sprintf("no transit router joins %s: %v", e.formatRouters(path), failure), transitDownStep)
 		return
 	}
 	if e.failIfCutOff(ingresses) {

@@ -1,6 +1,7 @@
 package diagnosis
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -9,6 +10,8 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
+
+var errDirectLink = errors.New("only a direct link could join the routers, and no controller knows whether they reach each other")
 
 // resolveService returns the service that text names. If text is a destination instead, it returns the service that
 // the identity's tunnel would select or, if none covers it, the one that would win among all. Otherwise it returns text.
@@ -84,15 +87,30 @@ func (e *explainer) checkServices() {
 	}
 }
 
-// findPath returns the path from the first of ingresses that has one.
+// findPath returns the path from the first of ingresses that has one, or errDirectLink with a path that may not exist.
 func (v *View) findPath(ingresses []ids.Router, service ids.Service) (path []ids.Router, err error) {
 	if v.CountHosts(service).Online == 0 {
 		return nil, apierror.NoTerminator
 	}
+	var directPath []ids.Router
 	for _, ingress := range ingresses {
-		if path, err = v.network.FindPath(ingress, service); err == nil {
-			break
+		path, err = v.network.FindPath(ingress, service)
+		if err == nil && !v.needsDirectLink(path) {
+			return path, nil
+		}
+		if err == nil {
+			directPath = path
 		}
 	}
-	return path, err
+	if directPath != nil {
+		return directPath, errDirectLink
+	}
+	return nil, err
+}
+
+// needsDirectLink reports whether path joins two edge routers that no transit routers join.
+func (v *View) needsDirectLink(path []ids.Router) bool {
+	t := v.Topology()
+	isTransit := func(router ids.Router) bool { return t.Routers[router].GetTransit() }
+	return len(path) == 2 && path[0] != path[1] && !slices.ContainsFunc(path, isTransit) && (t.TransitCount == 0 || !t.core[path[0]] || !t.core[path[1]])
 }

@@ -31,6 +31,7 @@ var causeHeadlines = map[string]string{
 	"id_token":         "its user must log in",
 	"never_hosted":     "the service has never been hosted",
 	"host_down":        "the host is down",
+	"wrong_protocol":   "the host serves another protocol",
 	"no_path":          "there is no path to the host",
 	"network_down":     "the routers are down",
 	"lease_expired":    "the controllers have been without quorum too long",
@@ -42,6 +43,9 @@ func (e *explainer) judgeExplanation() *apiv1.Verdict {
 	switch {
 	case !response.Connectable:
 		failed := response.Steps[slices.IndexFunc(response.Steps, func(step *apiv1.ExplainStep) bool { return !step.Passed })]
+		if failed.Cause == "direct_link_only" {
+			return &apiv1.Verdict{Severity: warning, Headline: "Cannot connect, unless the two sites reach each other directly", Detail: failed.Detail, NextStep: failed.NextStep}
+		}
 		return &apiv1.Verdict{Severity: critical, Headline: "Cannot connect: " + causeHeadlines[failed.Cause], Detail: failed.Detail, NextStep: failed.NextStep}
 	case e.service != 0:
 		return &apiv1.Verdict{Severity: good, Headline: "Can connect to this service"}
