@@ -79,7 +79,7 @@ type Store struct {
 	openNumber uint64
 }
 
-// Open creates the directory if it is missing, and seals the segment that the last process left open.
+// Open creates the directory if it is missing, and continues the segment that the last process left open.
 // It logs a segment that it cannot read. A search then reports that segment as lost.
 func Open(options Options) (*Store, error) {
 	s := &Store{options: options, segmentSize: int(min(maxSegmentSize, options.MaxSize/minSegmentCount)), open: &openSegment{}, openNumber: 1}
@@ -91,7 +91,7 @@ func Open(options Options) (*Store, error) {
 		return nil, err
 	}
 	slices.Sort(names)
-	for _, name := range names {
+	for index, name := range names {
 		suffix := path.Ext(name)
 		number, err := strconv.ParseUint(strings.TrimSuffix(name, suffix), 10, 64)
 		switch {
@@ -99,7 +99,7 @@ func Open(options Options) (*Store, error) {
 		case suffix == sealedSuffix:
 			s.loadSealed(number)
 		case suffix == openSuffix && !slices.Contains(names, formatName(number, sealedSuffix)):
-			s.recoverOpen(number)
+			s.recoverOpen(number, !slices.ContainsFunc(names[index+1:], isSegmentName))
 		case suffix == openSuffix || suffix == temporarySuffix:
 			_ = options.FS.Remove(s.joinPath(number, suffix))
 		}
@@ -123,6 +123,10 @@ func (s *Store) createMarker(name string) error {
 		return err
 	}
 	return errors.Join(file.Close(), s.syncDirectory())
+}
+
+func isSegmentName(name string) bool {
+	return path.Ext(name) == sealedSuffix || path.Ext(name) == openSuffix
 }
 
 func formatName(number uint64, suffix string) string { return fmt.Sprintf("%012d%s", number, suffix) }
@@ -166,8 +170,9 @@ func (s *Store) loadSealed(number uint64) {
 	s.advanceSegment(&segment)
 }
 
-// recoverOpen continues the open segment if it cannot be sealed.
-func (s *Store) recoverOpen(number uint64) {
+// recoverOpen continues the last segment if it is intact or cannot be sealed. A seal
+// adds a Bloom filter, so one at every start would displace older records.
+func (s *Store) recoverOpen(number uint64, isLast bool) {
 	s.skipOpen()
 	s.openNumber = number
 	isDamaged := false
@@ -189,7 +194,7 @@ func (s *Store) recoverOpen(number uint64) {
 		s.advanceSegment(nil)
 		return
 	}
-	if len(s.open.records) > 0 {
+	if len(s.open.records) > 0 && (isDamaged || !isLast || s.isFull()) {
 		s.sealSegment(isDamaged)
 	}
 }
