@@ -74,7 +74,7 @@ func (c *Controller) startListener() error {
 	}
 	c.workers.Go(func() { c.startup.countTicks(c.lifetime) })
 	c.workers.Go(func() {
-		transport.ServeTLS(c.listener, transport.LogVersionMismatches(config, c.options.Logger), c.serveConnection)
+		transport.ServeTLS(transport.LogAcceptErrors(c.listener, c.options.Logger), transport.LogVersionMismatches(config, c.options.Logger), c.serveConnection)
 	})
 	return nil
 }

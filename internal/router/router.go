@@ -147,7 +147,9 @@ func Start(options Options) (*Router, error) {
 	})
 	r.workers.Go(func() { state.SaveChanges(r.ctx, r.driver, r.logger) })
 	serverTLS := transport.LogVersionMismatches(&tls.Config{MinVersion: tls.VersionTLS13, GetConfigForClient: r.admitHandshake}, r.logger)
-	r.workers.Go(func() { transport.ServeTLS(r.listener, serverTLS, r.serveConnection) })
+	r.workers.Go(func() {
+		transport.ServeTLS(transport.LogAcceptErrors(r.listener, r.logger), serverTLS, r.serveConnection)
+	})
 	return r, nil
 }
 
