@@ -145,6 +145,7 @@ func (m *Machine) HandleDirectory(now clock.Instant, fetched *pki.Credentials, e
 	d.fetch.isPending = false
 	d.fetch.record(m, now, apierror.Unavailable)
 	d.reportMissingRouters(m, now, err)
+	m.selection.applyDeferredDenial(now)
 	m.reconcile(now)
 }
 

@@ -124,7 +124,7 @@ func (a *Attachment) convertError(now clock.Instant, message *apiv1.Error) error
 	if message.Index != 0 && message.Index < m.knownIndex {
 		return apierror.New(apierror.Unavailable, "a controller at index=%d, behind known_index=%d, answered %v", message.Index, m.knownIndex, err)
 	}
-	if message.Reason == apiv1.ErrorReason_ERROR_REASON_ROUTER_FORBIDDEN && m.selection.forbidRouter(now, a.router) {
+	if message.Reason == apiv1.ErrorReason_ERROR_REASON_ROUTER_FORBIDDEN && m.selection.forbidRouter(now, a.router, err) {
 		return apierror.New(apierror.Unavailable, "router %q answered %v", a.router.Name, err)
 	}
 	return err

@@ -15,6 +15,9 @@ import (
 const (
 	// forbiddenTime is how long a client that has another router avoids one that policy has refused.
 	forbiddenTime = 5 * time.Minute
+	// denialDirectoryTimeout is how long the refusal of the last known router waits for a directory.
+	// It is below holdDownInterval, after which that router is no longer forbidden.
+	denialDirectoryTimeout = 1500 * time.Millisecond
 	// Round trips below nearRoundTrip rank equally, as do those within tierRatio of each other.
 	nearRoundTrip = 5 * time.Millisecond
 	tierRatio     = 1.5
@@ -157,14 +160,33 @@ func (s *routerSelector) recordRoundTrip(now clock.Instant, r *router, roundTrip
 	}
 }
 
-// forbidRouter avoids r for a while, and reports whether another router may be allowed.
-func (s *routerSelector) forbidRouter(now clock.Instant, r *router) (hasAlternative bool) {
+// forbidRouter avoids r, which has answered cause, for a while, and reports whether another router may be allowed.
+func (s *routerSelector) forbidRouter(now clock.Instant, r *router, cause error) (hasAlternative bool) {
+	isRepeated := now < r.forbiddenUntil
 	if !r.isForbidden() {
 		r.forbiddenAt = now
 		r.forbiddenUntil = now.Add(s.machine.drawDuration(forbiddenTime, 1, 1.5))
 		s.machine.invalidateListeners(now)
 	}
-	return slices.ContainsFunc(s.routers, (*router).isCandidate)
+	// The credentials may lack a router that was permitted within the last minute.
+	if !isRepeated && len(s.machine.config.Routers) == 0 && s.isEveryRouterForbidden() {
+		s.deferredDenial, s.denialDeadline = cause, now.Add(denialDirectoryTimeout)
+		s.machine.directory.fetch.reset()
+	}
+	return s.deferredDenial != nil || slices.ContainsFunc(s.routers, (*router).isCandidate)
+}
+
+// isEveryRouterForbidden is false if a router is only failing, since that may still return.
+func (s *routerSelector) isEveryRouterForbidden() bool {
+	return !slices.ContainsFunc(s.routers, func(r *router) bool { return !r.isForbidden() })
+}
+
+// applyDeferredDenial fails the calls and the detached streams, unless the directory has supplied another router.
+func (s *routerSelector) applyDeferredDenial(now clock.Instant) {
+	cause := s.deferredDenial
+	if s.deferredDenial = nil; cause != nil && s.isEveryRouterForbidden() {
+		s.machine.failCalls(now, cause)
+	}
 }
 
 // handleRemoval forbids r if cause, with which it has ended its connection, says that the cluster has removed it.
@@ -172,9 +194,7 @@ func (s *routerSelector) handleRemoval(now clock.Instant, r *router, cause error
 	if !apierror.HasReason(cause, apiv1.ErrorReason_ERROR_REASON_ROUTER_FORBIDDEN) {
 		return
 	}
-	s.forbidRouter(now, r)
-	// A router that is only failing may still return.
-	if !slices.ContainsFunc(s.routers, func(other *router) bool { return !other.isForbidden() }) {
+	if !s.forbidRouter(now, r, cause) && s.isEveryRouterForbidden() {
 		s.machine.failCalls(now, cause)
 	}
 }

@@ -38,6 +38,9 @@ type routerSelector struct {
 	expectedCount int
 	// err is the last failure of any router.
 	err error
+	// deferredDenial is the refusal of the last known router, or nil. It takes effect with the next directory, or at denialDeadline.
+	deferredDenial error
+	denialDeadline clock.Instant
 	// attemptAt is the earliest time at which an idle client replaces a lost ingress, or surveys the next router.
 	attemptAt clock.Instant
 	// returnAt follows a move from an avoided ingress, and is the earliest return to a better router.
@@ -93,6 +96,9 @@ func (s *routerSelector) findAttachment(matches func(*Attachment) bool) *Attachm
 func (s *routerSelector) hasHealthy() bool { return s.findAttachment((*Attachment).isHealthy) != nil }
 
 func (s *routerSelector) reconcile(now clock.Instant) {
+	if s.deferredDenial != nil && s.machine.pollDeadline(now, s.denialDeadline) {
+		s.applyDeferredDenial(now)
+	}
 	s.expireProhibitions(now)
 	s.advanceRounds(now)
 	var best *Attachment

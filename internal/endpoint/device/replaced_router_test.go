@@ -1,0 +1,56 @@
+package device
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+// directoryOutput is an Output whose controller lists every router after delay.
+type directoryOutput struct {
+	*testDevice
+	delay time.Duration
+}
+
+func (o directoryOutput) FetchDirectory([]string) {
+	n := o.network
+	n.schedule(o.delay, func() { o.HandleDirectory(n.now, n.issueCredentials(), nil) })
+}
+
+func TestRefusalOfLastKnownRouterWaitsForDirectory(t *testing.T) {
+	refusal := &apierror.Error{Code: apierror.PermissionDenied, Reason: apiv1.ErrorReason_ERROR_REASON_ROUTER_FORBIDDEN}
+	for name, test := range map[string]struct{ isRemoved, isControllerSilent bool }{
+		"forbidden": {false, false}, "removed": {true, false},
+		"forbidden with a silent controller": {false, true}, "removed with a silent controller": {true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newTestNetwork(t, lan, lan)
+			host := n.startHost("edge-2")
+			credentials := n.issueCredentials()
+			credentials.Routers = credentials.Routers[:1]
+			device := n.startDevice(credentials, nil)
+			channel := device.dial()
+			output := directoryOutput{device, 300 * time.Millisecond}
+			if test.isControllerSilent {
+				output.delay = time.Hour
+			}
+			device.output = output
+			n.routers[0].isForbidden = true
+			if conn := channel.attachment.conn.(*testConn); test.isRemoved {
+				conn.reply(0, newErrorMessage(refusal))
+			} else {
+				conn.closeChannel(channel.number, refusal, false)
+			}
+			n.runFor(2 * time.Second)
+			if !test.isControllerSilent {
+				n.requireNoError(channel.Stream().Err())
+				n.transfer(channel.Stream(), host.accepted[0])
+			} else if err := channel.Stream().Err(); !errors.Is(err, apierror.PermissionDenied) {
+				t.Errorf("error=%v, expected PERMISSION_DENIED", err)
+			}
+		})
+	}
+}
