@@ -151,3 +151,19 @@ func TestControllerSavesAddressesOfItsPeers(t *testing.T) {
 		return slices.Contains(must(pki.LoadCredentials(c.Files.Controllers[0].CredentialsFile)).Controllers, config.AdvertiseAddress)
 	})
 }
+
+func TestRouterReturnsToARevertedControllerAddress(t *testing.T) {
+	c := startRoutedCluster(t, 1)
+	started := c.startRouter(1)
+	c.StopControllers(0)
+	config := c.LoadConfig(0)
+	config.AdvertiseAddress = c.ResolveAddress("mistyped")
+	c.StartController(0, controller.Options{Config: config})
+	c.WaitUntil("the credentials list only the mistyped address", func() bool {
+		return slices.Equal(must(pki.LoadCredentials(c.credentialsFile)).Controllers, []string{config.AdvertiseAddress})
+	})
+	c.StopControllers(0)
+	c.WaitUntil("the router is disconnected", func() bool { return started.Stats().ControllersReady == 0 })
+	c.StartController(0, controller.Options{})
+	c.WaitUntil("the router is connected", func() bool { return started.Stats().ControllersReady == 1 })
+}

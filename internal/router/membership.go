@@ -44,10 +44,11 @@ func (r *Router) saveControllerAddresses(config *wirev1.RouterConfig) {
 	}
 }
 
-// shouldDialController requires the lock. A former controller is dialed only to fence it after a recovery.
+// shouldDialController requires the lock. A former address is dialed to fence its controller after
+// a recovery, or while a member is missing, which may have returned to that address.
 func (r *Router) shouldDialController(address string, dialedAt time.Time) bool {
 	if slices.Contains(r.node.Pool.FormerAddresses(), address) {
-		return r.node.Pool.ClusterEpoch() != nil && time.Since(dialedAt) >= formerDialInterval
+		return (r.node.Pool.ClusterEpoch() != nil || !r.node.Pool.IsComplete()) && time.Since(dialedAt) >= formerDialInterval
 	}
 	return !r.node.Pool.IsComplete()
 }
