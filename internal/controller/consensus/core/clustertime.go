@@ -53,6 +53,7 @@ func (c *Core) getClusterTime() int64 {
 // An estimate that is consistent with it does not move.
 func (c *Core) adjustTime(peerTime int64, sentAt, answeredAt clock.Instant) {
 	lowest, highest := peerTime-int64(answeredAt), peerTime-int64(sentAt)
+	c.addMissedTime(min(c.renewal.missed, time.Duration(lowest-c.time.origin)))
 	if c.time.source != timeFromCluster {
 		c.time.origin, c.time.source = lowest+(highest-lowest)/2, timeFromCluster
 		c.resumeAfterReboot(highest + int64(c.now))
@@ -83,11 +84,30 @@ func (c *Core) observePeerTime(sender *peer, peerTime int64) {
 		return
 	}
 	c.config.Logger.Warn("cluster time is behind that of the peers, and steps forward", "missed", missed.Round(time.Millisecond))
+	c.addMissedTime(missed)
+	// These rounds may be older than their sentAt says.
+	c.renewal.rounds, c.renewal.unapplied, c.requests.needsRound = nil, nil, true
+}
+
+// confirmMissedTime hands peers the missed time that routers have shown, as far as the median wall
+// clock confirms it. The next renewal would otherwise drop it, and step the served time back.
+func (c *Core) confirmMissedTime() {
+	if c.renewal.missed < minTimeStep {
+		return
+	}
+	if confirmed := min(c.renewal.missed, -c.measureTimeOffset()); confirmed >= minTimeStep {
+		c.addMissedTime(confirmed)
+	}
+}
+
+// addMissedTime adds missed, if positive, to timeState.origin and the lease's age, and deducts it from renewalState.missed.
+func (c *Core) addMissedTime(missed time.Duration) {
+	if missed <= 0 {
+		return
+	}
 	renewal := &c.renewal
 	c.time.origin += int64(missed)
 	renewal.renewedAt, renewal.missed = renewal.renewedAt.Add(-missed), max(renewal.missed-missed, 0)
-	// These rounds may be older than their sentAt says.
-	renewal.rounds, renewal.unapplied, c.requests.needsRound = nil, nil, true
 	if stored := c.disk.metadata.Renewal; stored != nil {
 		stored.InstantNs, stored.MissedNs = stored.InstantNs-int64(missed), int64(renewal.missed)
 		c.markMetadataDirty()

@@ -199,6 +199,7 @@ func (c *Core) Tick() {
 	c.requestLogCopy()
 	c.tickTime()
 	c.checkMissedTime()
+	c.confirmMissedTime()
 	c.reconcileMembers()
 	c.alignHashBase()
 	c.requestCatchUp()

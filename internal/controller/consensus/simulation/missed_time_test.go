@@ -47,3 +47,44 @@ func TestOneMachineCannotStepClusterTimeForward(t *testing.T) {
 		t.Errorf("offset of cluster time = %s, expected at most 1s", offset)
 	}
 }
+
+func TestPausedSurvivorKeepsItsCorrectedTimeWhenQuorumReturns(t *testing.T) {
+	for _, wallOffset := range []time.Duration{0, -3 * time.Minute} {
+		w := startWitnessedMembers()
+		survivor := w.machines[2]
+		for _, m := range w.machines[:2] {
+			m.crash()
+		}
+		w.pauseMachine(survivor, 3*time.Minute)
+		survivor.wallOffset = wallOffset
+		w.advance(6 * time.Second)
+		for _, m := range w.machines[:2] {
+			m.boot()
+			m.start()
+		}
+		w.advance(10 * time.Second)
+		if status := survivor.process.readLease(); !status.Quorum || status.ClusterTime.Sub(w.getTrueTime()).Abs() > time.Second {
+			t.Errorf("wallOffset=%s: lease = %+v at %s, expected quorum and the true time", wallOffset, status, w.getTrueTime())
+		}
+	}
+}
+
+// The follower has one peer and a wall clock that stood still, so only a renewal confirms the routers' time.
+func TestMissedTimeIsNotCountedTwice(t *testing.T) {
+	w := startWitnessedMembers()
+	leader, paused := w.machines[0], w.machines[2]
+	w.setIsolated(paused, true)
+	w.requireWrite(t, leader)
+	w.pauseMachine(paused, 3*time.Minute)
+	paused.wallOffset = -3 * time.Minute
+	w.setIsolated(paused, true)
+	w.advance(6 * time.Second)
+	w.machines[1].crash()
+	w.setIsolated(paused, false)
+	for range 5000 {
+		w.advance(time.Millisecond)
+		if offset := paused.process.readLease().ClusterTime.Sub(w.getTrueTime()); offset.Abs() > time.Second {
+			t.Fatalf("offset of cluster time = %s, expected at most 1s", offset)
+		}
+	}
+}
