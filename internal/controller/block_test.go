@@ -133,7 +133,7 @@ func expectRefusalWhenQuorumReturns(t *testing.T, expected apierror.Code, act fu
 	c, ctx := newCluster(t, 3, bootstrap.Plan{}), t.Context()
 	var isMajorityCut, isHolderCut atomic.Bool
 	c.StartControllers()
-	c.startNetwork() // The router vouches for the restarted majority.
+	c.startNetwork()
 	blockedAdmin := c.connect(c.enroll(&apiv1.Identity{Name: "blocked", Admin: new(true)}), 0)
 	token := testcluster.RetryTransient(c, func(context.Context) (*apiv1.CreateEnrollmentResponse, error) {
 		return blockedAdmin.CreateEnrollment(ctx, &apiv1.CreateEnrollmentRequest{Target: &apiv1.CreateEnrollmentRequest_Name{Name: "blocked"}})

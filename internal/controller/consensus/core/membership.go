@@ -66,11 +66,16 @@ func (c *Core) countVoters(matches func(*peerv1.Member) bool) int {
 
 // isIntact reports whether member is reachable, still holds its Raft ID and is not suspended.
 func (c *Core) isIntact(member *peerv1.Member) bool {
+	return c.reportsSuspension(member, peerv1.Suspension_SUSPENSION_NONE)
+}
+
+// reportsSuspension reports whether member is reachable, still holds its Raft ID and is in the given state.
+func (c *Core) reportsSuspension(member *peerv1.Member, suspension peerv1.Suspension) bool {
 	if member.RaftId == c.disk.metadata.RaftId {
-		return c.getSuspension() == peerv1.Suspension_SUSPENSION_NONE
+		return c.getSuspension() == suspension
 	}
 	peer := c.findPeer(getController(member.RaftId))
-	return c.isReachable(peer) && !peer.isDisconnected && peer.status.RaftId == member.RaftId && peer.status.Suspension == peerv1.Suspension_SUSPENSION_NONE
+	return c.isReachable(peer) && !peer.isDisconnected && peer.status.RaftId == member.RaftId && peer.status.Suspension == suspension
 }
 
 // countSpareVoters returns the intact voters beyond a majority, as if excluded were not a member.

@@ -75,3 +75,14 @@ func TestRecoveryWaitsForASurvivingLeaderToStepDown(t *testing.T) {
 		}
 	}
 }
+
+func TestRecoveryIsRefusedBesideARestartedMajority(t *testing.T) {
+	w, first, _ := startTwoSurvivors()
+	w.machines[2].start()
+	w.advance(5 * time.Second)
+	result := first.startRecovery(core.RecoveryOptions{Survivors: []string{"4", "5"}})
+	w.advance(10 * time.Second)
+	if !errors.Is(*result, apierror.Conflict) {
+		t.Errorf("error = %v, expected CONFLICT", *result)
+	}
+}
