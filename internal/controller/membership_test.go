@@ -120,3 +120,15 @@ func TestConcurrentRemovalsLeaveAVoter(t *testing.T) {
 		t.Error("both voters were removed")
 	}
 }
+
+func TestRepeatedRemovalReturnsTheFirstResult(t *testing.T) {
+	c := startCluster(t, 3)
+	client := c.connect(c.Plan.Admin, 0)
+	deletion := &apiv1.Transaction{Deletes: []*apiv1.Reference{{Kind: apiv1.Kind_KIND_CONTROLLER, Name: "c3"}}}
+	applyDeletion := func(ctx context.Context) (*apiv1.ApplyResponse, error) {
+		return client.Apply(ctx, &apiv1.ApplyRequest{RequestId: "removal", Transaction: deletion})
+	}
+	if first, repeated := testcluster.RetryTransient(c, applyDeletion), testcluster.RetryTransient(c, applyDeletion); !repeated.Result.EqualVT(first.Result) {
+		t.Errorf("repeated result = %v, expected %v", repeated.Result, first.Result)
+	}
+}

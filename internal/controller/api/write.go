@@ -44,13 +44,15 @@ func (s *Server) commitRequest(ctx context.Context, requestID string, transactio
 	if err != nil {
 		return nil, err
 	}
+	putCount := uint32(len(transaction.Puts))
 	if len(guards) > 0 {
 		transaction = transaction.CloneVT()
 		transaction.Puts = append(transaction.Puts, guards...)
 	}
 	response, err := s.proposeTransaction(ctx, requestID, transaction, contentHash)
 	if result := response.GetResult(); result != nil {
-		result.UnchangedCount -= min(result.UnchangedCount, uint32(len(guards)))
+		// A repeat has no guards, but its stored result counts those of the first attempt.
+		result.UnchangedCount = min(putCount, result.UnchangedCount-min(result.UnchangedCount, uint32(len(guards))))
 	}
 	return response, err
 }
