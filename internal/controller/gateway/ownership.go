@@ -81,6 +81,9 @@ func (c *Connection) observeEpoch(epoch ids.Epoch) {
 	}
 }
 
+// maxSerialSweepDuration is how long a sweep runs on one goroutine. One service or router may have most of the circuits.
+const maxSerialSweepDuration = 250 * time.Millisecond
+
 // SweepCircuits revokes the circuits that the changes since its last call no longer allow. Calls must not overlap.
 func (g *Gateway) SweepCircuits() {
 	current, now := g.ReadState(), g.options.ReadClock()
@@ -93,7 +96,8 @@ func (g *Gateway) SweepCircuits() {
 	sweepers.SetLimit(g.extraSweeperCount)
 	for _, router := range g.listIngresses() {
 		// A burst on many processors shows in the dials' p99. One is enough if scope skips most records.
-		if !scope.IsAll || !sweepers.TryGo(func() error { g.sweepIngress(router, scope); return nil }) {
+		isBroad := scope.IsAll || g.options.ReadClock().Sub(now) >= maxSerialSweepDuration
+		if !isBroad || !sweepers.TryGo(func() error { g.sweepIngress(router, scope); return nil }) {
 			g.sweepIngress(router, scope)
 		}
 	}
