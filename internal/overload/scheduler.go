@@ -61,6 +61,8 @@ type Config struct {
 	RoundDuration, MaxRoundDuration time.Duration
 	// AfterInput may be nil if input never waits. Every task then starts at once.
 	AfterInput AfterInput
+	// Overflow may be nil. Otherwise the caller submits shed tasks to it, so the level must leave room for its backlog too.
+	Overflow *Scheduler
 }
 
 // Scheduler starts at most one turn of tasks, and then lets the server handle all waiting input. So the rate of new work
@@ -173,7 +175,12 @@ func (s *Scheduler) newRefusal(format string, arguments ...any) error {
 }
 
 func (s *Scheduler) updateLevel(now clock.Instant) {
-	s.level.Update(now, Backlog{Delay: s.queue.Delay(now), Length: s.queue.Len(), KeyCount: s.queue.KeyCount()})
+	backlog := Backlog{Delay: s.queue.Delay(now), Length: s.queue.Len(), KeyCount: s.queue.KeyCount()}
+	if overflow := s.config.Overflow; overflow != nil && overflow.queue.Len() > 0 {
+		// New work does not wait for those tasks, so Delay only says that there is a backlog.
+		backlog = Backlog{Delay: max(backlog.Delay, 2*targetDelay), Length: backlog.Length + overflow.queue.Len(), KeyCount: max(backlog.KeyCount, overflow.queue.KeyCount())}
+	}
+	s.level.Update(now, backlog)
 }
 
 // TakeLoad returns what to tell a peer that starts new work, or nil. The result must not be modified.

@@ -32,8 +32,9 @@ const (
 	// minCongestionDuration is how long opens must be late before a refusal ends its dial. The backlog of a stall drains sooner.
 	// The same time without a late open ends the congestion.
 	minCongestionDuration = 2 * time.Second
-	// sampleInterval is the time in which one route entry lets one listener disprove that it is as late as the others.
+	// sampleInterval is the time in which one route entry lets one listener disprove that it is as late as the others. It saves up sampleBurst trials.
 	sampleInterval = time.Second
+	sampleBurst    = 8
 	// answerWindow is the least time for which a short answer time is remembered. A queue that is throttled drains sooner, so what remains is the line's length.
 	answerWindow = 5 * time.Second
 )
@@ -209,7 +210,7 @@ func (t *Ingress) drawDialThrottled(now clock.Instant, target *listener) bool {
 		return false
 	}
 	if entry := target.routes; !target.congestion.isActive(now) && target.lastOpen.recordedAt < t.congestion.firstLateAt && now >= entry.nextSampleAt {
-		entry.nextSampleAt = now.Add(sampleInterval)
+		entry.nextSampleAt = max(entry.nextSampleAt, now.Add(-(sampleBurst-1)*sampleInterval)).Add(sampleInterval)
 		target.lastOpen = openOutcome{recordedAt: now}
 		return false
 	}

@@ -13,10 +13,21 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
+// An identity ignores a level if it sends over maxExcessOpenCount opens more than half of the interval allows.
+const maxExcessOpenCount = 4
+
+// levelUsage is a leaky bucket of opens.
+type levelUsage struct {
+	openCount float64
+	updatedAt clock.Instant
+}
+
 // listenerLoad holds the level of a listener's host, and what each device was told of the listener.
 type listenerLoad struct {
 	host overload.Report
 	sent map[*Client]overload.Report
+	// usages holds the recent opens of each identity while there is a level.
+	usages map[ids.Identity]levelUsage
 }
 
 // handleLoad records a Load from the last router of path, or from the host behind it. A router's Load is kept under
@@ -35,7 +46,7 @@ func (t *Ingress) handleLoad(now clock.Instant, target *listener, path protocol.
 
 func (l *listener) getOrCreateLoad() *listenerLoad {
 	if l.load == nil {
-		l.load = &listenerLoad{sent: map[*Client]overload.Report{}}
+		l.load = &listenerLoad{sent: map[*Client]overload.Report{}, usages: map[ids.Identity]levelUsage{}}
 	}
 	return l.load
 }
@@ -132,12 +143,29 @@ func (t *Ingress) refuseUninformedOpen(now clock.Instant, client *Client, target
 	return nil
 }
 
+// refuseExcessOpen returns the refusal of an open whose identity ignores the level that client was told, or nil.
+// At the overloaded node, even reading and refusing it would take the time of established streams.
+func (l *listener) refuseExcessOpen(now clock.Instant, client *Client) *apiv1.Error {
+	if l.load == nil || !l.load.sent[client].IsActive(now) {
+		return nil
+	}
+	level, usage := l.load.sent[client], l.load.usages[client.identity]
+	interval := level.Interval(now).Seconds()
+	openCount := max(0, usage.openCount-2*now.Sub(usage.updatedAt).Seconds()/interval)
+	if openCount >= maxExcessOpenCount+2*overload.BurstDuration.Seconds()/interval {
+		return apierror.ToProto(level.NewRefusal())
+	}
+	l.load.usages[client.identity] = levelUsage{openCount + 1, now}
+	return nil
+}
+
 // removeExpiredLoads frees the memory of the levels that have ended.
 func (t *Ingress) removeExpiredLoads(now clock.Instant) {
 	maps.DeleteFunc(t.routerLoads, func(_ protocol.Path, report overload.Report) bool { return !report.IsActive(now) })
 	for _, known := range t.tickets.listeners {
 		if known.load != nil {
 			maps.DeleteFunc(known.load.sent, func(_ *Client, report overload.Report) bool { return !report.IsActive(now) })
+			maps.DeleteFunc(known.load.usages, func(_ ids.Identity, usage levelUsage) bool { return now.Sub(usage.updatedAt) > time.Minute })
 			if len(known.load.sent) == 0 && !known.load.host.IsActive(now) {
 				known.load = nil
 			}

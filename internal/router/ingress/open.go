@@ -243,7 +243,9 @@ func (c *Client) openCircuit(now clock.Instant, granted *service, request *open)
 	case !isResumption && t.drawDialThrottled(now, target):
 		refusal = t.newCongestionRefusal(now, target)
 	default:
-		refusal = t.refuseUninformedOpen(now, c, target, channel)
+		if refusal = t.refuseUninformedOpen(now, c, target, channel); refusal == nil && !isResumed {
+			refusal = target.refuseExcessOpen(now, c)
+		}
 	}
 	if refusal != nil {
 		c.SendClose(channel, refusal, true)

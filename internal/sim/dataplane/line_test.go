@@ -1,12 +1,10 @@
 package dataplane
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
@@ -47,12 +45,7 @@ func TestFullLinesOfTransitRoutersCauseNoCollapse(t *testing.T) {
 	offered := s.offerLoad(s.clients, 2*capacity, overloadDuration)
 	s.offerLoad(s.clients, capacity/2, 5*time.Second)
 	s.expectAllDials("from 5s after the overload", s.offerLoad(s.clients, capacity/2, 2*time.Second), time.Second)
-	unknownCount := 0
-	for _, each := range offered {
-		if errors.Is(each.dialError, apierror.OutcomeUnknown) {
-			unknownCount++
-		}
-	}
+	unknownCount := countUnknownOutcomes(offered)
 	share := float64(countDials(offered, 2*time.Second)) / overloadDuration.Seconds() / capacity
 	t.Logf("goodput_share=%.2f unknown_count=%d of %d", share, unknownCount, len(offered))
 	if share < 0.4 || unknownCount > len(offered)/20 || !established.client.isOpen() {

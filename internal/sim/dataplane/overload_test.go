@@ -208,12 +208,7 @@ func TestDeviceThatIgnoresItsLevelHarmsOnlyItself(t *testing.T) {
 		t.Run(role, func(t *testing.T) {
 			s := newLoadScript(t)
 			s.limitCapacity(capacity, map[string]*process{"ingress": s.findRouter(1).process, "host": s.host.process}[role])
-			s.findRouter(1).filter = func(conn *connection, sent frame) {
-				message := new(wirev1.EdgeMessage)
-				if conn.peer.owner != s.client.process || sent.kind != protocol.FrameMessage || message.UnmarshalVT(sent.payload) != nil || message.GetLoad() == nil {
-					conn.queue(sent)
-				}
-			}
+			s.hideLevelsFrom(s.client)
 			// Its repetitions are not bounded by its useful work either.
 			for index := range 4 * capacity {
 				s.schedule(time.Duration(index)*2*time.Second/(4*capacity), func() {
@@ -365,4 +360,14 @@ func TestLargeDelayDoesNotHideATransitRoutersDeath(t *testing.T) {
 	s.runFor(10 * time.Millisecond)
 	s.findHop(opened, 1).crash(stateSilent)
 	s.expectDelivery(opened.client, time.Second)
+}
+
+// hideLevelsFrom makes clients of the first router ignore every level.
+func (s *script) hideLevelsFrom(clients ...*device) {
+	s.findRouter(1).filter = func(conn *connection, sent frame) {
+		message := new(wirev1.EdgeMessage)
+		if !slices.Contains(clients, conn.peer.owner.device) || sent.kind != protocol.FrameMessage || message.UnmarshalVT(sent.payload) != nil || message.GetLoad() == nil {
+			conn.queue(sent)
+		}
+	}
 }

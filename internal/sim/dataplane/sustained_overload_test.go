@@ -1,0 +1,118 @@
+package dataplane
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+)
+
+// smallCapacity makes the opens that arrive before a level takes effect worth seconds of work.
+const smallCapacity = 200
+
+// disableLoadCheck lets a run show the effects of repetitions that exceed a device's useful work.
+func (s *script) disableLoadCheck() {
+	for _, d := range s.devices {
+		d.load.credit(1000 * loadUnitSize)
+	}
+	s.schedule(20*time.Millisecond, s.disableLoadCheck)
+}
+
+// openBusyStreams gives each client a stream on which both ends write once a second.
+func (s *script) openBusyStreams() (established []*transfer) {
+	for _, client := range s.clients {
+		established = append(established, s.dialAndWait(client, pattern{isKeptOpen: true, clientPeriod: time.Second, hostPeriod: time.Second}))
+	}
+	return established
+}
+
+// countStalled counts the streams that are lost, or on which a write has waited for over 2 s.
+func countStalled(established []*transfer) (count int) {
+	for _, each := range established {
+		client, host := each.client, each.hosts[0]
+		if !client.isOpen() || max(client.longestDelay, host.longestDelay) > 2*time.Second || max(len(client.unread), len(host.unread)) > 4 {
+			count++
+		}
+	}
+	return count
+}
+
+func countUnknownOutcomes(offered []*transfer) (count int) {
+	for _, each := range offered {
+		if errors.Is(each.dialError, apierror.OutcomeUnknown) {
+			count++
+		}
+	}
+	return count
+}
+
+func TestCallersThatIgnoreTheLevelDoNotStallStreams(t *testing.T) {
+	s := newLoadScript(t)
+	s.limitCapacity(smallCapacity, s.host.process)
+	s.hideLevelsFrom(s.clients...)
+	s.disableLoadCheck()
+	established := s.openBusyStreams()
+	s.offerLoad(s.clients, 10*smallCapacity, 4*time.Second)
+	s.runFor(3 * time.Second)
+	if count := countStalled(established); count > 0 {
+		t.Errorf("stalled_count=%d of %d, expected 0", count, len(established))
+	}
+}
+
+// expectFailure skips a test while its known issue shows, and fails it once the issue is fixed.
+func (s *script) expectFailure(isShown bool, format string, arguments ...any) {
+	s.t.Helper()
+	if isShown {
+		s.t.Skipf("expected failure: "+format, arguments...)
+	}
+	s.t.Errorf("the known issue no longer shows: "+format, arguments...)
+}
+
+func TestKnownIssueSuddenOverloadOfEgressesRefusesSlowly(t *testing.T) {
+	s := newLoadScript(t)
+	s.limitCapacity(smallCapacity/2, s.listRouters(3, 4)...)
+	s.disableLoadCheck()
+	offered := s.offerLoad(s.clients, 10*smallCapacity, 2*time.Second)
+	s.runFor(dialTimeout)
+	count := countUnknownOutcomes(offered)
+	s.expectFailure(count > 0, "%d of %d dials end in OUTCOME_UNKNOWN at their deadline, not in OVERLOADED", count, len(offered))
+}
+
+func TestKnownIssueFullLineOfHostStallsStreams(t *testing.T) {
+	s := newLoadScript(t)
+	s.disableLoadCheck()
+	established := s.openBusyStreams()
+	s.host.line.frameTime = 2 * time.Millisecond
+	s.offerLoad(s.clients, 10*smallCapacity, 2*time.Second)
+	s.runFor(8 * time.Second)
+	count := countStalled(established)
+	s.expectFailure(count > 0, "%d of %d streams stall while answers to opens fill their host's line", count, len(established))
+}
+
+func TestKnownIssueClientWithoutCPUStallsItsStreams(t *testing.T) {
+	s := newScript(t)
+	s.limitCapacity(smallCapacity, s.client.process)
+	s.disableLoadCheck()
+	established := s.openBusyStreams()
+	s.offerLoad(s.clients, 10*smallCapacity, 2*time.Second)
+	s.runFor(20 * time.Second)
+	s.expectFailure(countStalled(established) > 0, "a stream stalls while its process starts more dials than its CPU serves")
+}
+
+func TestKnownIssueSlowHerdLosesStreams(t *testing.T) {
+	s := newScript(t, addClients(19))
+	s.disableLoadCheck()
+	var established []*transfer
+	for index := range 400 {
+		established = append(established, s.dialAndWait(s.clients[index%len(s.clients)], idlePattern))
+	}
+	s.runFor(2 * time.Second)
+	s.findRouter(2).cpu.frameCost = 40 * time.Millisecond
+	s.findRouter(1).crash(stateExited)
+	s.runFor(70 * time.Second)
+	s.findRouter(2).cpu.frameCost = time.Microsecond
+	s.runFor(20 * time.Second)
+	count := countStalled(established)
+	s.expectFailure(count > 0, "%d of %d streams are lost while their new ingress needs over 50s for their moves", count, len(established))
+}
