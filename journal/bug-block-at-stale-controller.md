@@ -8,7 +8,7 @@ and it was not blocked when quorum returned. A block of a person missed a device
 **Cause.** The controller turned the name into IDs from its own state. The log later refused the deleted ID.
 
 **Fix.** The command first tries a linearizable read. If that answers, the block binds that ID, at every controller. Otherwise the controller also signs a block of the name,
-which is a pending block with ID 0. Every controller resolves it against its own state, and the log commits it by name. Routers apply it, and a person's name,
+which is a pending block with a reserved ID. Every controller resolves it against its own state, and the log commits it by name. Routers apply it, and a person's name,
 to the certificates of the identities whose IDs the controller cannot know. A controller that is behind the caller's index accepts an unknown name, and only state from after the block refuses one.
 
 **Rejected.** A flag beside the signed fields would let a router turn an old block into the block of a name, and v0.4.0 could not verify a longer statement.

@@ -209,7 +209,7 @@ func (m *Manager) Block(ctx context.Context, actor *apiv1.Actor, target store.Id
 	status, snapshot := m.options.ReadStatus(), m.options.Store.Current()
 	newBlock := func(id ids.Identity, name string) *apiv1.PendingBlock {
 		block := &apiv1.PendingBlock{
-			IdentityId: uint32(id), Identity: name, Actor: actor,
+			IdentityId: uint32(cmp.Or(id, ids.UnresolvedIdentity)), Identity: name, Actor: actor,
 			DecidedMs: selectDecisionTime(snapshot, cmp.Or(id, target.ID), status), Index: snapshot.Index(),
 		}
 		if block.DecidedMs == 0 {

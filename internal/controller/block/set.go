@@ -44,7 +44,7 @@ type blockKey struct {
 }
 
 func newBlockKey(block *apiv1.PendingBlock) blockKey {
-	return blockKey{ids.Identity(block.IdentityId), block.Actor.GetId(), string(block.Actor.GetKey()), block.Identity, block.DecidedMs == 0}
+	return blockKey{getTargetID(block), block.Actor.GetId(), string(block.Actor.GetKey()), block.Identity, block.DecidedMs == 0}
 }
 
 // set holds the pending blocks. A change is enforced at once and saved in the
@@ -168,7 +168,7 @@ func (s *set) addBlocks(blocks ...*apiv1.PendingBlock) (err error) {
 // compareDecisions treats an unknown time as the present, which errs toward denial.
 func compareDecisions(a, b *apiv1.PendingBlock) int {
 	return cmp.Or(cmp.Compare(cmp.Or(a.DecidedMs, math.MaxInt64), cmp.Or(b.DecidedMs, math.MaxInt64)),
-		cmp.Compare(a.DecidedAt.GetTimeMs(), b.DecidedAt.GetTimeMs()), cmp.Compare(a.IdentityId, b.IdentityId), cmp.Compare(a.Identity, b.Identity))
+		cmp.Compare(a.DecidedAt.GetTimeMs(), b.DecidedAt.GetTimeMs()), cmp.Compare(getTargetID(a), getTargetID(b)), cmp.Compare(a.Identity, b.Identity))
 }
 
 // replaceBlock does nothing unless the set still holds block. A nil replacement removes it.

@@ -33,7 +33,7 @@ func (s Settlement) String() string {
 func (m *Manager) settle(block *apiv1.PendingBlock) Settlement {
 	// The status precedes the snapshot, so that the snapshot is at least as current as the status says.
 	status, snapshot := m.options.ReadStatus(), m.options.Store.Current()
-	identity, _ := snapshot.Identity(ids.Identity(block.IdentityId))
+	identity, _ := snapshot.Identity(getTargetID(block))
 	if isByName(block) {
 		identity, _ = snapshot.IdentityByName(block.Identity)
 	}
@@ -57,7 +57,15 @@ func (m *Manager) settle(block *apiv1.PendingBlock) Settlement {
 }
 
 // isByName reports whether block applies to whichever identity had its name when it was decided.
-func isByName(block *apiv1.PendingBlock) bool { return block.IdentityId == 0 }
+func isByName(block *apiv1.PendingBlock) bool { return getTargetID(block) == 0 }
+
+// getTargetID returns 0 for the block of a name.
+func getTargetID(block *apiv1.PendingBlock) ids.Identity {
+	if id := ids.Identity(block.IdentityId); id != ids.UnresolvedIdentity {
+		return id
+	}
+	return 0
+}
 
 // mayExistLater reports whether refusal, from checkBlock, may only mean that snapshot is behind.
 func mayExistLater(snapshot *store.Snapshot, block *apiv1.PendingBlock, refusal error) bool {
@@ -71,7 +79,7 @@ func checkBlock(snapshot *store.Snapshot, block *apiv1.PendingBlock) error {
 }
 
 func buildTransaction(block *apiv1.PendingBlock) *apiv1.Transaction {
-	flag := &apiv1.SetFlag{Name: block.Identity, Id: block.IdentityId, Value: true, DecidedMs: block.DecidedMs}
+	flag := &apiv1.SetFlag{Name: block.Identity, Id: uint32(getTargetID(block)), Value: true, DecidedMs: block.DecidedMs}
 	transaction := &apiv1.Transaction{Updates: []*apiv1.Update{{Body: &apiv1.Update_SetBlocked{SetBlocked: flag}}}}
 	store.SetActor(transaction, block.Actor)
 	return transaction

@@ -37,6 +37,17 @@ func TestBlockBindsTheIdentityThatHadTheName(t *testing.T) {
 	}
 }
 
+// A v0.4.0 node would apply identity_id=0 to every terminator that a router hosts.
+func TestNoBlockHasTheHostIDOfARouter(t *testing.T) {
+	stale, _ := newReplicas(t)
+	stale.block("admin", "scanner")
+	for _, block := range stale.ListSigned() {
+		if block.IdentityId == 0 {
+			t.Errorf("block = %v, expected a nonzero identity_id", block)
+		}
+	}
+}
+
 func TestOnlyCurrentStateRefusesAnUnknownName(t *testing.T) {
 	stale, other := newReplicas(t)
 	admin := stale.findIdentity("admin")

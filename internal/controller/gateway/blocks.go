@@ -44,7 +44,7 @@ func (g *Gateway) pushBlocks(connections ...*Connection) {
 func newRelayedBlock(snapshot *store.Snapshot, block *apiv1.PendingBlock) *wirev1.RelayedBlock {
 	encoded, _ := block.MarshalVT() // The generated encoder has no failure case.
 	relayed := &wirev1.RelayedBlock{IdentityId: block.IdentityId, SignedBlock: encoded}
-	if block.IdentityId == 0 {
+	if ids.Identity(block.IdentityId) == ids.UnresolvedIdentity {
 		relayed.Name = block.Identity
 	}
 	if known := snapshot.ListNamedIdentities(block.Identity); len(known) > 0 && known[0].Staff != nil {
@@ -69,7 +69,7 @@ func (c *Connection) acceptBlocks(_ *decision.State, message *wirev1.RouterMessa
 		block := &apiv1.PendingBlock{}
 		if block.UnmarshalVT(relayed.SignedBlock) == nil && block.IdentityId == relayed.IdentityId && g.options.Blocks.AcceptBlock(block) {
 			reply.Blocks = append(reply.Blocks, relayed)
-		} else if relayed.IdentityId == 0 {
+		} else if ids.Identity(relayed.IdentityId) == ids.UnresolvedIdentity {
 			for _, identity := range g.options.Store.Current().ListNamedIdentities(block.Identity) {
 				settled = append(settled, store.Removal{Identity: identity.ID})
 			}

@@ -45,8 +45,8 @@ func (p *Pool) RemoveIdentity(identity ids.Identity) {
 
 // findCoveredIdentities sets the identities of a new block.
 func (p *Pool) findCoveredIdentities(added *block) {
-	if id := added.relayed.IdentityId; id != 0 {
-		added.identities = []ids.Identity{ids.Identity(id)}
+	if id := ids.Identity(added.relayed.IdentityId); id != ids.UnresolvedIdentity {
+		added.identities = []ids.Identity{id}
 	}
 	if added.relayed.Name == "" && added.relayed.PersonName == "" {
 		return

@@ -381,7 +381,8 @@ func TestRemovalEndsWhenAnInformedControllerAcceptsTheRouter(t *testing.T) {
 func TestBlockCoversNewerIdentitiesByName(t *testing.T) {
 	w := newWorld(t)
 	list := &wirev1.BlockList{Blocks: []*wirev1.RelayedBlock{
-		{SignedBlock: []byte{1}, LastIdentityId: 5, Name: "scanner"}, {SignedBlock: []byte{2}, LastIdentityId: 5, IdentityId: 2, PersonName: "bob"},
+		{SignedBlock: []byte{1}, LastIdentityId: 5, IdentityId: uint32(ids.UnresolvedIdentity), Name: "scanner"},
+		{SignedBlock: []byte{2}, LastIdentityId: 5, IdentityId: 2, PersonName: "bob"},
 	}}
 	for _, controller := range w.controllers {
 		controller.answer = func(*wirev1.RouterMessage) *wirev1.ControllerMessage {

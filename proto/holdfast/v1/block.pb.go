@@ -80,7 +80,7 @@ func (x *PendingBlocks) GetBlocks() []*PendingBlock {
 // self-contained and signed, so a router can carry it but cannot forge it.
 type PendingBlock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 0 in the block of a name, which applies to whichever identity has that name in the log.
+	// 2^32-1 in the block of a name, which applies to whichever identity has that name in the log.
 	IdentityId uint32 `protobuf:"varint,1,opt,name=identity_id,json=identityId,proto3" json:"identity_id,omitempty"`
 	Identity   string `protobuf:"bytes,2,opt,name=identity,proto3" json:"identity,omitempty"`
 	// Cluster time of the request, or 0 while that is unknown. Only a later
