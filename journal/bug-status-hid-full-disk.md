@@ -8,6 +8,6 @@
 
 **Fix:** Each member's status has `disk_stalled`, which peers already exchanged. The table, the warnings, `quorum` and `what-if` use it. The client derives the advice from the merged status, and names a controller that runs and is not heard.
 
-**Test:** `TestPredictionCountsNoVoterWithStalledDisk`.
+**Test:** `TestPredictionCountsNoVoterWithStalledDisk`, `TestStatusAdvisesNoReplacementOfControllerThatAnswers`.
 
 **Cost:** New field `MemberStatus.disk_stalled`.
