@@ -41,6 +41,9 @@ func TestDeviceWithoutSessionNeedsConnectedRouter(t *testing.T) {
 	f := newSiteFleet(t)
 	f.findStatus("site").Connected = false
 	f.checkSiteCause("app", "no_controller")
+	if devices, _ := f.newView().ListDevices(&apiv1.ListDevicesRequest{}); devices[0].Online {
+		t.Errorf("device = %v, expected online=false", devices[0])
+	}
 	if summary := f.newView().SummarizeConnectivity(); summary.AffectedDeviceCount != 1 {
 		t.Errorf("connectivity = %v, expected affected_device_count=1", summary)
 	}

@@ -76,7 +76,7 @@ func (v *View) describeDevice(identity *store.Identity, device *presence.Device)
 	routers := v.Snapshot.FormatRouterNames(device.Routers)
 	slices.Sort(routers)
 	return &apiv1.DeviceStatus{
-		Name: identity.Name, KeyPrefix: identity.KeyPrefix(), Online: device.IsOnline, Routers: routers, SourceAddress: device.SourceAddress, Version: device.Version,
+		Name: identity.Name, KeyPrefix: identity.KeyPrefix(), Online: device.IsOnline && !v.lacksController(device), Routers: routers, SourceAddress: device.SourceAddress, Version: device.Version,
 		LastSeenMs: device.LastSeenMs, SessionExpiryMs: device.SessionExpiryMs, Stale: device.IsStale, ObservedMs: device.ObservedMs,
 	}
 }
