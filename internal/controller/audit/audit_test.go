@@ -305,3 +305,16 @@ func TestResumedQueryFindsDeletion(t *testing.T) {
 		t.Errorf("FindDeletion = %d after the first sequence and %d after the last, expected a time and 0", early, late)
 	}
 }
+
+func TestLongCircuitThatEndedUnreportedHasOpenEvent(t *testing.T) {
+	log := newLog()
+	subscription := subscribe(t, log)
+	log.RecordCircuits(buildSnapshot(t), 1, 1, &wirev1.CircuitReport{Ended: []*wirev1.EndedCircuit{
+		{Circuit: &wirev1.CircuitRecord{Sequence: 1, OpenedAtMs: nowMs - 900}, DurationMs: 10, IsOpenUnreported: true},
+		{Circuit: &wirev1.CircuitRecord{Sequence: 2, OpenedAtMs: nowMs - 800}, DurationMs: 600, IsOpenUnreported: true},
+	}})
+	events := subscription.Receive(t.Context())
+	if len(events) != 3 || events[0].Phase != PhaseOpen || events[0].TimeMs != nowMs-800 || events[0].Circuit != events[2].Circuit {
+		t.Errorf("events = %v, expected the open of the second circuit, and two ends", events)
+	}
+}

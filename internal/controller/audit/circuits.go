@@ -54,6 +54,12 @@ func (l *Log) RecordCircuits(snapshot *store.Snapshot, ingress ids.Router, incar
 		}
 	}
 	for _, ended := range report.Ended {
+		// No owner took the report that was due while the circuit was open.
+		if ended.IsOpenUnreported && ended.DurationMs > uint64(protocol.ReportInterval.Milliseconds()) {
+			encoder.appendEvent(ended.Circuit, encoder.getCircuitID(ended), 0)
+		}
+	}
+	for _, ended := range report.Ended {
 		encoder.appendEnd(ended)
 	}
 	if count := report.DroppedCount; count > 0 {
@@ -84,12 +90,16 @@ func (e *circuitEncoder) appendEnd(ended *wirev1.EndedCircuit) {
 	if ended.Reason != apiv1.ErrorCode_ERROR_CODE_UNSPECIFIED {
 		e.event.Reason = apierror.Code(ended.Reason).Error()
 	}
+	e.appendEvent(ended.Circuit, e.getCircuitID(ended), int64(ended.DurationMs))
+}
+
+func (e *circuitEncoder) getCircuitID(ended *wirev1.EndedCircuit) ids.Circuit {
 	circuit := e.circuit
 	circuit.Sequence = ended.Circuit.GetSequence()
 	if ended.EarlierIncarnation != 0 {
 		circuit.Incarnation, circuit.Sequence = ids.Incarnation(ended.EarlierIncarnation), ended.EarlierSequence
 	}
-	e.appendEvent(ended.Circuit, circuit, int64(ended.DurationMs))
+	return circuit
 }
 
 // appendEvent describes the moment at which the circuit was ageMs old.
