@@ -6,7 +6,7 @@
 
 **Cause.** The ingress applied one congestion score to every listener. The score ended only by a half-life of 10 s, and lateness was measured against the shortest answer ever seen.
 
-**Fix.** The shared score applies to a listener only if its last open since the congestion began was late, or, if it has had none, the last open over its routes. Each route entry lets one such untested listener a second prove itself. A score has no effect after 2 s without a late open. The usual answer time is the minimum of the last two windows of 5 s.
+**Fix.** The shared score applies to a listener only if its last open since the congestion began was late, or, if it has had none, the last open over its routes. Each route entry lets one such untested listener a second prove itself, with a burst of 8. A score has no effect after 2 s without a late open. The usual answer time is the minimum of the last two windows of 5 s.
 
 **Test.** `TestSlowHostsThrottleNoOtherService`, `TestCongestionRefusalsEndWithTheLateness`, `TestLineThatStaysLongerIsNotCongested`.
 

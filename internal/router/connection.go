@@ -41,7 +41,7 @@ func (r *Router) runReaderStep(conn *driver.Conn, step func(now clock.Instant)) 
 func (r *Router) serveConnection(secured *tls.Conn) {
 	var err error
 	if secured.ConnectionState().NegotiatedProtocol == protocol.Link {
-		_, _, err = r.startLink(secured, 0)
+		_, _, err = r.startLink(secured)
 	} else {
 		err = r.serveDevice(secured)
 	}

@@ -62,7 +62,7 @@ func (r *Router) maintainControl(ctx context.Context, address string) {
 			// Each refusal costs a controller a TLS handshake, and thousands of unknown routers would starve its writes.
 			backoff.Max = 8 * time.Second
 		case apierror.Conflict:
-			r.suspendLinks()
+			r.closeLinksIfDuplicate()
 			backoff.Min, backoff.Max = protocol.CloseTimeout, protocol.CloseTimeout
 		}
 	}
@@ -71,7 +71,7 @@ func (r *Router) maintainControl(ctx context.Context, address string) {
 // serveControl returns when the connection ends, and whether the controller answered Hello.
 func (r *Router) serveControl(ctx context.Context, address string) (hasAnswered bool, err error) {
 	credentials := r.credentials.Load()
-	secured, err := transport.DialTLS(ctx, r.network, address, credentials.ClientTLS(protocol.Control, pki.RoleController))
+	secured, err := transport.DialTLS(ctx, redialer{r.network}, address, credentials.ClientTLS(protocol.Control, pki.RoleController))
 	if err == nil {
 		err = r.checkMembership(ctx, secured)
 	}
@@ -104,12 +104,11 @@ func (r *Router) serveControl(ctx context.Context, address string) (hasAnswered 
 	return hasAnswered, err
 }
 
-// suspendLinks keeps a duplicate that no controller accepts from replacing the links of the
-// process that runs with the same key.
-func (r *Router) suspendLinks() {
+// closeLinksIfDuplicate leaves the neighbors to the other process that runs with the same key.
+func (r *Router) closeLinksIfDuplicate() {
 	r.runStep(func(now clock.Instant) {
-		if !r.node.Pool.IsAvailable() {
-			r.linksSuspendedUntil = now.Add(2 * protocol.CloseTimeout)
+		if r.node.Pool.IsDuplicate() {
+			r.node.Links.RemoveAll(now)
 		}
 	})
 }

@@ -29,11 +29,20 @@ const maxAddressCount = 3
 // proxyWarnings is shared, as the process has one HTTP proxy.
 var proxyWarnings = rate.Sometimes{Interval: time.Minute}
 
-// linkDialer keeps a link to one neighbor.
+// linkDialer keeps a link to one neighbor. It tries all addresses side by side, so that a silent one delays no other.
 type linkDialer struct {
-	// addresses holds the most recently learned one first.
-	addresses []string
-	stop      context.CancelFunc
+	peer ids.Router
+	// addresses holds the most recently learned one last.
+	addresses []dialedAddress
+	// needsKeys says that the link's connection is due for replacement.
+	needsKeys bool
+	// isClaimed says that a handshake has reached peer and not ended. A second would take the link from it.
+	isClaimed bool
+}
+
+type dialedAddress struct {
+	address string
+	stop    context.CancelFunc
 }
 
 // updateLinkDialers requires the lock. A configuration that is not current contributes only addresses.
@@ -43,43 +52,61 @@ func (r *Router) updateLinkDialers(config *wirev1.RouterConfig, isCurrent bool) 
 		id := ids.Router(peer.Id)
 		isDialed[id] = peer.Dial
 		if isCurrent && peer.Dial && r.linkDialers[id] == nil {
-			r.linkDialers[id] = &linkDialer{stop: func() {}}
+			r.linkDialers[id] = &linkDialer{peer: id}
 		}
-		if dialer := r.linkDialers[id]; dialer != nil && peer.Address != "" && !slices.Contains(dialer.addresses, peer.Address) {
-			dialer.stop()
-			addresses := append([]string{peer.Address}, dialer.addresses[:min(len(dialer.addresses), maxAddressCount-1)]...)
+		isKnown := func(known dialedAddress) bool { return known.address == peer.Address }
+		if dialer := r.linkDialers[id]; dialer != nil && peer.Address != "" && !slices.ContainsFunc(dialer.addresses, isKnown) {
+			if len(dialer.addresses) == maxAddressCount {
+				dialer.addresses[0].stop()
+				dialer.addresses = dialer.addresses[1:]
+			}
 			ctx, stop := context.WithCancel(r.ctx)
-			*dialer = linkDialer{addresses: addresses, stop: stop}
-			go r.maintainLink(ctx, id, addresses)
+			dialer.addresses = append(dialer.addresses, dialedAddress{peer.Address, stop})
+			go r.maintainLink(ctx, dialer, peer.Address)
 		}
 	}
 	for id, dialer := range r.linkDialers {
 		if isCurrent && !isDialed[id] {
-			dialer.stop()
+			for _, known := range dialer.addresses {
+				known.stop()
+			}
 			delete(r.linkDialers, id)
 		}
 	}
 }
 
-// maintainLink keeps a link to peer until ctx ends.
-func (r *Router) maintainLink(ctx context.Context, peer ids.Router, addresses []string) {
-	backoff := liveness.Backoff{Min: 25 * time.Millisecond, Max: 500 * time.Millisecond}
-	needsKeys := false
-	for attempt := 0; ctx.Err() == nil; attempt++ {
-		var shouldDial bool
-		r.runStep(func(now clock.Instant) {
-			isSuspended := now < r.linksSuspendedUntil && !r.node.Pool.IsAvailable()
-			shouldDial = (needsKeys || !r.node.Links.HasLink(peer)) && !isSuspended
-		})
-		if shouldDial {
-			startedAt := time.Now()
-			if conn, ended := r.dialLink(ctx, peer, addresses[attempt%len(addresses)]); conn != nil {
-				if needsKeys = waitUntilKeysExpire(conn, ended, r.linkKeyLifetime); time.Since(startedAt) > protocol.CloseTimeout {
-					backoff.Reset()
-				}
-			}
+// needsConnection requires the lock.
+func (r *Router) needsConnection(dialer *linkDialer) bool {
+	return (dialer.needsKeys || !r.node.Links.HasLink(dialer.peer)) && !dialer.isClaimed && !r.node.Pool.IsDuplicate()
+}
+
+// maintainLink dials address whenever dialer needs a connection, until ctx ends.
+func (r *Router) maintainLink(ctx context.Context, dialer *linkDialer, address string) {
+	for backoff := (liveness.Backoff{Min: 25 * time.Millisecond, Max: 500 * time.Millisecond}); ctx.Err() == nil; backoff.Wait(ctx) {
+		var shouldDial, hasClaim bool
+		if r.runStep(func(clock.Instant) { shouldDial = r.needsConnection(dialer) }); !shouldDial {
+			continue
 		}
-		backoff.Wait(ctx)
+		conn, ended := r.dialLink(ctx, dialer.peer, address, func() bool {
+			r.runStep(func(clock.Instant) {
+				hasClaim = r.needsConnection(dialer)
+				dialer.isClaimed = dialer.isClaimed || hasClaim
+			})
+			return hasClaim
+		})
+		if hasClaim {
+			r.runStep(func(clock.Instant) { dialer.isClaimed, dialer.needsKeys = false, dialer.needsKeys && conn == nil })
+		}
+		if conn == nil {
+			continue
+		}
+		startedAt := time.Now()
+		if waitUntilKeysExpire(conn, ended, r.linkKeyLifetime) {
+			r.runStep(func(clock.Instant) { dialer.needsKeys = true })
+		}
+		if time.Since(startedAt) > protocol.CloseTimeout {
+			backoff.Reset()
+		}
 	}
 }
 
@@ -88,15 +115,32 @@ func (r *Router) dialDirectLink(peer ids.Router, address string) {
 	go func() {
 		ctx, cancel := context.WithTimeout(r.ctx, protocol.CloseTimeout)
 		defer cancel()
-		r.dialLink(ctx, peer, address)
+		r.dialLink(ctx, peer, address, func() bool { return true })
 	}()
 }
 
-// dialLink returns nil if it fails. ctx bounds only the handshake.
-func (r *Router) dialLink(ctx context.Context, peer ids.Router, address string) (conn *driver.Conn, ended <-chan struct{}) {
-	secured, err := transport.DialTLS(ctx, r.network, address, r.credentials.Load().ClientTLS(protocol.Link, pki.RoleRouter))
+// dialLink returns nil if it fails. ctx bounds only the handshake. The other end moves its link to any connection whose
+// handshake completes, so the handshake fails unless that end is peer and claimLink then returns true.
+func (r *Router) dialLink(ctx context.Context, peer ids.Router, address string, claimLink func() bool) (conn *driver.Conn, ended <-chan struct{}) {
+	config := r.credentials.Load().ClientTLS(protocol.Link, pki.RoleRouter)
+	verifyRouter := config.VerifyConnection
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if err := verifyRouter(state); err != nil {
+			return err
+		}
+		switch reached, err := pki.ReadPeer(state); {
+		case err != nil:
+			return err
+		case ids.Router(reached.ID) != peer:
+			return fmt.Errorf("the address belongs to router_id=%d, expected %d", reached.ID, peer)
+		case !claimLink():
+			return errors.New("the link no longer needs a connection")
+		}
+		return nil
+	}
+	secured, err := transport.DialTLS(ctx, redialer{r.network}, address, config)
 	if err == nil {
-		conn, ended, err = r.startLink(secured, peer)
+		conn, ended, err = r.startLink(secured)
 	}
 	if _, isProxied := errors.AsType[netdial.ProxyError](err); isProxied && ctx.Err() == nil {
 		// Unlike a dead neighbor, an HTTP proxy's refusal shows nowhere else.
@@ -107,11 +151,11 @@ func (r *Router) dialLink(ctx context.Context, peer ids.Router, address string) 
 	return conn, ended
 }
 
-// startLink serves a neighbor in the background and closes the channel at its end, or returns why it refuses it. expected is 0 for any neighbor.
-func (r *Router) startLink(secured *tls.Conn, expected ids.Router) (*driver.Conn, <-chan struct{}, error) {
+// startLink serves a neighbor in the background and closes the channel at its end, or returns why it refuses it.
+func (r *Router) startLink(secured *tls.Conn) (*driver.Conn, <-chan struct{}, error) {
 	added, conn, err := addPeer(r, secured, pki.RoleRouter, dataLimits, func(now clock.Instant, peer pki.Peer, conn *driver.Conn) (*link.Link, error) {
-		if expected != 0 && ids.Router(peer.ID) != expected {
-			return nil, fmt.Errorf("the address belongs to router_id=%d, expected %d", peer.ID, expected)
+		if r.node.Pool.IsDuplicate() {
+			return nil, errors.New("controllers have refused this process as a duplicate")
 		}
 		return r.node.Links.Add(now, ids.Router(peer.ID), peer.PublicKey, conn)
 	})

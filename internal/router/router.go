@@ -92,8 +92,6 @@ type Router struct {
 	presented map[*controllers.Session]presentedCertificate
 	// nextReplacementAt is the earliest time at which the next of them may be replaced.
 	nextReplacementAt clock.Instant
-	// linksSuspendedUntil is set when a controller refuses this process as a duplicate.
-	linksSuspendedUntil clock.Instant
 }
 
 // Start listens and connects in the background. It needs no controller to be up.

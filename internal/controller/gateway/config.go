@@ -33,6 +33,14 @@ func (g *Gateway) PushConfigs() {
 	}
 }
 
+// observeConfigIndex notices a configuration from another controller. Its change may have been reverted before this one built a plan.
+func (c *Connection) observeConfigIndex(heldIndex uint64) {
+	c.heldConfigIndex.Store(heldIndex)
+	if heldIndex > c.checkedConfigIndex.Load() && heldIndex <= routing.ComputePlanIndex(c.gateway.options.Store.Current()) {
+		c.gateway.isConfigStale.Store(true)
+	}
+}
+
 func (c *Connection) pushConfig() {
 	c.pushMutex.Lock()
 	defer c.pushMutex.Unlock()
@@ -53,7 +61,12 @@ func (c *Connection) pushConfig() {
 	// The digest has the cluster epoch in place of the index, so that a change is sent only to the routers that it affects.
 	config.Index = plan.ClusterEpoch()
 	encoded, _ := config.MarshalVT() // The generated encoder has no failure case.
-	if digest := sha256.Sum256(encoded); digest != c.sentConfig {
+	heldIndex := c.heldConfigIndex.Load()
+	if heldIndex == plan.Index() {
+		c.checkedConfigIndex.Store(heldIndex)
+	}
+	if digest := sha256.Sum256(encoded); digest != c.sentConfig || heldIndex > c.checkedConfigIndex.Load() && heldIndex < plan.Index() {
+		c.checkedConfigIndex.Store(plan.Index())
 		c.sentConfig, config.Index = digest, plan.Index()
 		c.send(&wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Config{Config: config}})
 	}

@@ -3,6 +3,7 @@ package gateway
 import (
 	"crypto/sha256"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
@@ -80,6 +81,8 @@ type Connection struct {
 	// pushMutex guards sentConfig, which is a digest. It precedes the locks of routing.Network.
 	pushMutex  sync.Mutex
 	sentConfig [sha256.Size]byte
+	// heldConfigIndex is Heartbeat.config_index. Up to checkedConfigIndex, a configuration that the router holds is known to equal sentConfig or to be replaced by it.
+	heldConfigIndex, checkedConfigIndex atomic.Uint64
 	// witnessAnswers maps the nonce of each unanswered query to a chan *wirev1.WitnessReport.
 	witnessAnswers sync.Map
 }
@@ -210,6 +213,7 @@ func (c *Connection) Receive(payload []byte, batch *transport.Batch) (err error)
 	switch body := received.message.Body.(type) {
 	case *wirev1.RouterMessage_Heartbeat:
 		c.reporter.ReportLoad(body.Heartbeat)
+		c.observeConfigIndex(body.Heartbeat.ConfigIndex)
 		c.observeEpoch(ids.Epoch(body.Heartbeat.Epoch))
 		err = received.sendReply(&wirev1.ControllerMessage{})
 	case *wirev1.RouterMessage_Devices:

@@ -145,8 +145,15 @@ func (g *Gateway) lookUpDirectory(state *decision.State, lookup *wirev1.LookupRe
 	if err != nil {
 		return nil, err
 	}
-	encoded, _ := g.BuildDirectory(state, identity.ID, lookup.Routers).MarshalVT() // The generated encoder has no failure case.
-	return &wirev1.LookupReply{Index: state.Snapshot.Index(), View: encoded}, nil
+	directory := g.BuildDirectory(state, identity.ID, lookup.Routers)
+	encoded, _ := directory.MarshalVT() // The generated encoder has no failure case.
+	reply := &wirev1.LookupReply{Index: state.Snapshot.Index(), View: encoded, UnheardRouters: directory.UnknownRouters}
+	for _, listed := range directory.Routers {
+		if !g.network.IsHeard(ids.Router(state.Snapshot.RouterByName(listed.Name).GetId())) {
+			reply.UnheardRouters = append(reply.UnheardRouters, listed.Name)
+		}
+	}
+	return reply, nil
 }
 
 // computeDirectoryDigest returns Status.directory_digest. It is 0 during the warm-up, because the

@@ -13,12 +13,16 @@ import (
 
 // checkDuplicate returns CONFLICT if another process of the same router answers on its connection.
 // A restarted router waits here only if its previous process died silently within the last heartbeat.
+// A process that has been refused before needs evidence that the other has ended, so a controller's restart does not admit it.
 func (g *Gateway) checkDuplicate(peer pki.Peer, hello *wirev1.Hello, source net.Addr) error {
 	state, current := g.ReadState(), g.findConnection(ids.Router(peer.ID))
-	if _, refusal := state.AuthenticateRouter(peer); refusal != nil || current == nil || current.hello.Incarnation == hello.Incarnation {
+	if _, refusal := state.AuthenticateRouter(peer); refusal != nil || current != nil && current.hello.Incarnation == hello.Incarnation {
 		return nil //nolint:nilerr // Accept reports refusal.
 	}
-	if isSilent := g.options.ReadClock().Sub(current.wire.LastReceived()) > routing.OverdueSilence; isSilent || current.queryWitness(g.ctx) == nil {
+	if current == nil || g.options.ReadClock().Sub(current.wire.LastReceived()) > routing.OverdueSilence || current.queryWitness(g.ctx) == nil {
+		if hello.IsDuplicate && g.network.MayHaveOtherProcess(ids.Router(peer.ID), ids.Incarnation(hello.Incarnation)) {
+			return apierror.New(apierror.Conflict, "router %q is a duplicate: another process with the same key may still run; enroll each router separately", peer.Name)
+		}
 		return nil
 	}
 	err := apierror.New(apierror.Conflict, "router %q is a duplicate: another process with the same key is connected, with address %q; enroll each router separately",

@@ -3,7 +3,10 @@ package gateway
 import (
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -40,4 +43,18 @@ func TestDirectoryNamesRoutersWithUnknownAddress(t *testing.T) {
 	if len(directory.Routers) != 1 || !slices.Equal(directory.UnknownRouters, []string{"egress"}) {
 		t.Errorf("directory = %v, expected the address of the one connected router, and the name of the other", directory)
 	}
+}
+
+// The original has not reconnected to this controller, but a neighbor has a link to it.
+func TestRefusedDuplicateIsNotAdmittedBeforeTheOriginal(t *testing.T) {
+	f := newFixture(t)
+	neighbor := f.connectRouter(firstTransitID, ingressID)
+	credentials := f.routerKeys[ingressID]
+	peer := pki.Peer{Role: pki.RoleRouter, ID: ingressID, Name: credentials.Name, PublicKey: credentials.PublicKey(), NotAfter: f.Status().ClusterTime.Add(time.Hour)}
+	checkClone := func() error {
+		return f.gateway.checkDuplicate(peer, &wirev1.Hello{Incarnation: 5, IsDuplicate: true}, nil)
+	}
+	f.expectError("duplicate", checkClone(), apierror.Conflict)
+	neighbor.send(&wirev1.RouterMessage{Body: &wirev1.RouterMessage_Links{Links: &wirev1.LinkReport{Full: true}}})
+	f.waitUntil("the duplicate may replace the ended original", func() bool { return checkClone() == nil })
 }

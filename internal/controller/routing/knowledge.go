@@ -74,3 +74,15 @@ func (o *Offer) LeavesHeldListener(held []*wirev1.HeldTerminator, verdicts []wir
 	}
 	return slices.Contains(verdicts, wirev1.Verdict_VERDICT_UNKNOWN) || o.hasListener && slices.ContainsFunc(held, isListed)
 }
+
+// MayHaveOtherProcess reports whether the router is alive with another incarnation, or the controller cannot know yet.
+func (n *Network) MayHaveOtherProcess(id ids.Router, incarnation ids.Incarnation) bool {
+	view := n.readRouter(id)
+	return n.IsWarmingUp() || view != nil && view.isAlive && view.incarnation != incarnation
+}
+
+// IsHeard reports whether the controller knows the router's present state.
+func (n *Network) IsHeard(id ids.Router) bool {
+	view := n.readRouter(id)
+	return view != nil && view.isHeard(n.readClock())
+}

@@ -19,6 +19,8 @@ import (
 const (
 	// A controller is asked directly every 1 to 24 hours, because a router cannot vouch for roots.
 	maxDirectoryAge = 24 * time.Hour
+	// maxSearchInterval is the longest time between two lookups of a device that knows only one router.
+	maxSearchInterval = 10 * time.Minute
 	// maxControllerCount bounds the addresses that routers can add.
 	maxControllerCount = 32
 	// A connection that presented a superseded certificate is replaced at a
@@ -36,6 +38,8 @@ type directory struct {
 	// digest is the last one announced, and lookedUpDigest the last that the credentials reflect.
 	digest, lookedUpDigest uint64
 	lookup                 retry
+	// searchAt is when a device that knows only one router next asks for others, or 0.
+	searchAt clock.Instant
 	// relayedIndex is that of the last directory that a router has relayed.
 	relayedIndex uint64
 
@@ -72,7 +76,7 @@ func (d *directory) postponeFetch(m *Machine) {
 func (d *directory) reconcile(m *Machine, now clock.Instant) {
 	s := &m.selection
 	names := s.listNames()
-	if digest := d.digest; s.ingress != nil && digest != d.lookedUpDigest && d.lookup.isDue(m, now, false) {
+	if digest := d.digest; s.ingress != nil && (digest != d.lookedUpDigest || d.needsOtherRouter(m, now)) && d.lookup.isDue(m, now, false) {
 		message := &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Lookup{Lookup: &wirev1.LookupRequest{Directory: true, Routers: names}}}
 		s.ingress.sendRequest(now, &d.lookup, message, func(now clock.Instant, reply *wirev1.EdgeMessage, err error) {
 			relayed := new(apiv1.Directory)
@@ -83,6 +87,8 @@ func (d *directory) reconcile(m *Machine, now clock.Instant) {
 			if err == nil {
 				d.lookedUpDigest = digest
 				d.postponeLookup(m, now)
+				d.searchAt = 0
+				keepWorkingAddresses(m, relayed, reply.GetLookup().GetUnheardRouters())
 				d.applyRelayed(m, relayed)
 			}
 		})
@@ -96,6 +102,31 @@ func (d *directory) reconcile(m *Machine, now clock.Instant) {
 		d.fetch.isPending = true
 		d.fetchedNames = names
 		m.output.FetchDirectory(names)
+	}
+}
+
+// needsOtherRouter reports whether the device is held at a draining router, or has long had no standby.
+// A policy may have permitted another router, which changes no digest.
+func (d *directory) needsOtherRouter(m *Machine, now clock.Instant) bool {
+	if m.selection.findAttachment(func(a *Attachment) bool { return a.welcome.GetDraining() && a.isInUse() }) != nil {
+		return true
+	}
+	if len(m.Credentials().Routers) > 1 {
+		return false
+	}
+	if d.searchAt == 0 {
+		d.searchAt = now.Add(m.drawDuration(maxSearchInterval, 0.5, 1))
+	}
+	return m.pollDeadline(now, d.searchAt)
+}
+
+// keepWorkingAddresses replaces in relayed the address of each unheard router to which the device is connected.
+func keepWorkingAddresses(m *Machine, relayed *apiv1.Directory, unheard []string) {
+	for _, listed := range relayed.Routers {
+		connected := m.selection.findAttachment(func(a *Attachment) bool { return a.router.Name == listed.Name && a.isReady() })
+		if connected != nil && slices.Contains(unheard, listed.Name) {
+			listed.Address = connected.router.Address
+		}
 	}
 }
 
@@ -139,6 +170,8 @@ func (m *Machine) HandleDirectory(now clock.Instant, fetched *pki.Credentials, e
 		updated.UpdateRevokedIssuers(fetched.RevocationEpoch, fetched.RevokedIssuers)
 		if d.applyRouters(m, &updated, fetched.Routers) {
 			d.fetch.reset()
+			// That controller may only remember an address, which a lookup through the ingress corrects.
+			d.lookedUpDigest = 0
 		}
 	}
 	// An answer is spaced like a failure, because it may have changed nothing.

@@ -100,12 +100,17 @@ type Pool struct {
 	endedBlocks *fairtable.Table[ids.Identity, endedBlock, struct{}]
 	// removalIndex is the index at which a controller refused this router's key, or 0.
 	removalIndex uint64
+	// conflictAt holds when each controller last refused this process as a duplicate. isDuplicate is Hello.is_duplicate.
+	conflictAt  map[ids.Controller]clock.Instant
+	isDuplicate bool
+	// directoryDigest is the Status.directory_digest that changed last, since any one controller may have missed a change.
+	directoryDigest uint64
 }
 
 // NewPool returns a Pool with no connections.
 func NewPool(now clock.Instant, environment *machine.Environment, state *StateStore, handler Handler) *Pool {
 	p := &Pool{
-		Environment: environment, StateStore: state, handler: handler,
+		Environment: environment, StateStore: state, handler: handler, conflictAt: map[ids.Controller]clock.Instant{},
 		retryBudget: maxRetryBudget, availableAt: now, canLoginSince: clock.Never, blockCounts: map[ids.Identity]int{}, pendingSizes: map[uint64]int{},
 	}
 	p.waitingCalls.MaxSize, p.waitingCalls.Timeout = maxSessionSize, overload.RefusalTimeout
@@ -134,7 +139,7 @@ func (p *Pool) Add(now clock.Instant, id ids.Controller, issuerKey []byte, conn 
 	p.Timers.Schedule(&added.timer, added.detector.Deadline())
 	p.sessions = append(p.sessions, added)
 	added.Send(protocol.FlagUrgent, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Hello{Hello: &wirev1.Hello{
-		Incarnation: uint64(p.Incarnation), Address: p.Address, Version: version.Number,
+		Incarnation: uint64(p.Incarnation), Address: p.Address, Version: version.Number, IsDuplicate: p.isDuplicate,
 		Witness: p.buildWitnessReport(id), ChangesIndex: p.changesIndex, SavedRootId: uint64(p.SavedRootID),
 	}}})
 	added.Send(protocol.FlagUrgent, p.subscription.newMessage(0))
@@ -292,22 +297,18 @@ func (p *Pool) ClusterTimeMs() int64 { return p.witness.ReadTimeMs(p.Clock.Now()
 // Summarize returns the best of the responsive controllers' statuses: what devices are told, and the expiry of a new ticket.
 func (p *Pool) Summarize() (summary *wirev1.Welcome, ticketExpiryMs int64) {
 	summary = &wirev1.Welcome{Beacon: p.beacon}
-	var best *Session
 	for _, session := range p.listResponsive() {
 		summary.ViewIndex = max(summary.ViewIndex, session.status.ViewIndex)
 		if session.status.KeySet.GetIndex() > summary.KeySet.GetIndex() {
 			summary.KeySet = session.status.KeySet
 		}
 		ticketExpiryMs = max(ticketExpiryMs, session.status.TicketExpiryMs)
-		if best == nil || cmp.Or(compareKnowledge(session, best), cmp.Compare(session.preference, best.preference)) < 0 {
-			best = session
-		}
 	}
-	if best != nil {
+	if p.IsAvailable() {
 		summary.HasController = true
 		summary.IsLoginLeaseExpired = !p.hasResponsive(func(session *Session) bool { return session.status.CanLogin })
 		summary.IsDialLeaseExpired = !p.hasResponsive(func(session *Session) bool { return session.status.CanDial })
-		summary.DirectoryDigest = best.status.DirectoryDigest
+		summary.DirectoryDigest = p.directoryDigest
 	}
 	return summary, ticketExpiryMs
 }

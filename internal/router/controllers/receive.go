@@ -61,7 +61,9 @@ func (p *Pool) handleNotice(now clock.Instant, session *Session, message *wirev1
 		}
 	case *wirev1.ControllerMessage_Error:
 		p.handleRefusal(now, body.Error)
-		err = apierror.FromProto(body.Error)
+		if err = apierror.FromProto(body.Error); apierror.CodeOf(err) == apierror.Conflict {
+			p.recordConflict(now, session.id)
+		}
 	}
 	return err
 }
@@ -89,6 +91,9 @@ func (p *Pool) handleStatus(now clock.Instant, session *Session, status *wirev1.
 		p.Logger.Info("connected to controller", "controller_id", session.id, "log_index", status.Index)
 		p.handler.ReportPresence(now, session)
 	}
+	if digest := status.DirectoryDigest; digest != 0 && digest != session.status.GetDirectoryDigest() {
+		p.directoryDigest = digest
+	}
 	session.status = status
 	if status.Index >= p.settledIndex {
 		session.behindSince = 0
@@ -99,6 +104,7 @@ func (p *Pool) handleStatus(now clock.Instant, session *Session, status *wirev1.
 		p.beacon = status.Beacon
 	}
 	if status.Ready {
+		p.recordAcceptance(now, session.id)
 		p.applyChanges(now, status)
 	}
 	return nil

@@ -133,9 +133,18 @@ func (s *StateStore) FindController(id ids.Controller) *wirev1.ControllerInfo {
 	return nil
 }
 
-// AcceptConfig makes config the current one unless its index is lower.
+// AcceptConfig makes config the current one unless its index is lower. It adds the known addresses of the peers that its controller has not heard.
 func (s *StateStore) AcceptConfig(config *wirev1.RouterConfig) (isCurrent bool) {
 	isCurrent = config.Index >= s.state.Config.GetIndex()
+	addresses := map[uint32]string{}
+	for _, peer := range s.state.Config.GetPeers() {
+		addresses[peer.Id] = peer.Address
+	}
+	for _, peer := range config.Peers {
+		if peer.Dial && peer.Address == "" {
+			peer.Address = addresses[peer.Id]
+		}
+	}
 	if isCurrent && !config.EqualVT(s.state.Config) {
 		s.recordFormerAddresses(config)
 		s.state.Config = config

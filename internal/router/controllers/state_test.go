@@ -129,3 +129,13 @@ func TestSavedDenialsHoldNoRefusedAccess(t *testing.T) {
 		t.Errorf("denials = %v, expected only identity_id=2", saved)
 	}
 }
+
+func TestConfigWithoutAddressKeepsTheKnownOne(t *testing.T) {
+	state := newWorld(t).pool.StateStore
+	for _, address := range []string{"transit:1", ""} {
+		state.AcceptConfig(&wirev1.RouterConfig{Peers: []*wirev1.LinkPeer{{Id: 5, Dial: true, Address: address}}})
+	}
+	if address := state.Config().Peers[0].Address; address != "transit:1" {
+		t.Errorf("address=%q, expected the known one", address)
+	}
+}

@@ -132,8 +132,7 @@ func (d *Device) handleMessage(now clock.Instant, message *wirev1.DeviceMessage,
 		d.relayLogin(now, requestID, body.Login)
 	case *wirev1.DeviceMessage_Lookup:
 		body.Lookup.Device = d.identity
-		request := &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Lookup{Lookup: body.Lookup}}
-		d.relay(now, requestID, controllers.Call{Need: controllers.NeedDial, MinIndex: body.Lookup.MinIndex, Request: request})
+		d.relayLookup(now, requestID, body.Lookup, new(controllers.Opinions), nil)
 	case *wirev1.DeviceMessage_Renew:
 		body.Renew.Device = d.identity
 		d.relay(now, requestID, controllers.Call{Need: controllers.NeedLogin, Request: &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Renew{Renew: body.Renew}}})

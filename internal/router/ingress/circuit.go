@@ -39,6 +39,8 @@ type circuit struct {
 	isAnsweredInTime, isResumption bool
 	// nextSteerAt is when the stream may be told to leave a slow route, or 0 if it has used none.
 	nextSteerAt clock.Instant
+	// movedAt is when the stream was last told to leave a draining router, or 0.
+	movedAt clock.Instant
 	// reportedEpoch is the last epoch in whose digest the circuit was counted.
 	reportedEpoch ids.Epoch
 	openedAt      clock.Instant

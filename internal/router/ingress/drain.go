@@ -43,31 +43,34 @@ func (t *Ingress) moveDrainingCircuits(now clock.Instant) {
 	}
 }
 
-// leaveDrainingRouter moves the circuit once another route is known to work. It records the new path itself, since an idle listener sends no segment on it.
+// leaveDrainingRouter tells the device to move, once a route that does not drain is known to work. Only a move takes the listener along.
+// So a stream whose own route has been replaced moves too, and comes back if the other route drains.
 func (c *circuit) leaveDrainingRouter(now clock.Instant) {
 	entry := c.listener.routes
+	current := int(c.routeIndex)
 	isCandidate := func(index int) bool {
 		return entry.routes[index].isPreferred(now) && c.listener.monitor.absentAt[index] == 0
 	}
-	// Only a move makes an idle device send, and so takes the listener along. It is preferred even if the device's own route has been replaced.
-	current := int(c.routeIndex)
-	next := 1 - current
-	if !isCandidate(next) {
-		next = current
+	target := 1 - current
+	if !isCandidate(target) {
+		target = current
 	}
-	switch replacement := &entry.routes[next]; {
-	case !isCandidate(next):
-		// The listener may have returned to the other egress.
-		c.listener.probeIfUnused(now)
-	case replacement.hasFailed() || now.Sub(replacement.receivedAt) >= downTime:
-		entry.probeRoute(now, next)
-	default:
-		if next != current {
-			c.reportRouteFailure(current)
-		}
-		c.routeIndex = protocol.Route(next)
-		c.switchPath(now, replacement.path)
+	switch replacement, path := &entry.routes[target], entry.routes[current].path; {
+	case c.confirmedAt < c.movedAt && path != c.path && path.Len() > 0:
+		// An idle listener sends no segment that would show its new path.
+		c.switchPath(now, path)
 		c.sendRouted(0)
+	case c.movedAt != 0 && now.Sub(c.movedAt) <= downTime+protocol.ReportInterval:
+		// The device avoids the route that it has left for as long as the ingress would.
+	case !isCandidate(target):
+		if c.listener.monitor.absentAt != [2]clock.Instant{} {
+			c.listener.probeIfUnused(now)
+		}
+	case replacement.hasFailed() || now.Sub(replacement.receivedAt) >= downTime:
+		entry.probeRoute(now, target)
+	default:
+		c.reportRouteFailure(current)
+		c.routeIndex, c.movedAt = protocol.Route(entry.selectRoute(now, 1-current)), now
 	}
 }
 

@@ -118,6 +118,13 @@ func (t *Table) Remove(now clock.Instant, link *Link) {
 	}
 }
 
+// RemoveAll closes every link.
+func (t *Table) RemoveAll(now clock.Instant) {
+	for _, link := range t.links.CloneValues() {
+		t.Remove(now, link)
+	}
+}
+
 // HasLink reports whether there is a connection to peer.
 func (t *Table) HasLink(peer ids.Router) bool { return t.links.Has(peer) }
 

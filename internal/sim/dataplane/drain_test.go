@@ -64,6 +64,18 @@ func (s *script) countCircuitsAt(r *router) int {
 }
 
 func TestOpenStreamsLeaveDrainingTransitRouter(t *testing.T) {
+	runDrainOfOpenStream(t, 4*time.Second)
+}
+
+// With these seeds the stream's own route is replaced and the other drains, so it needs two moves.
+func TestStreamLeavesReplacedRouteOfDrainingRouter(t *testing.T) {
+	for _, seed := range []string{"11", "18"} {
+		t.Setenv("HOLDFAST_SEED", seed)
+		runDrainOfOpenStream(t, 10*time.Second)
+	}
+}
+
+func runDrainOfOpenStream(t *testing.T, timeout time.Duration) {
 	for _, transitCount := range []int{2, 3} {
 		for name, shape := range map[string]pattern{"idle": idlePattern, "download": {isKeptOpen: true, hostPeriod: 20 * time.Millisecond}} {
 			t.Run(fmt.Sprintf("%s transit_count=%d", name, transitCount), func(t *testing.T) {
@@ -76,7 +88,7 @@ func TestOpenStreamsLeaveDrainingTransitRouter(t *testing.T) {
 				drained := s.findHop(opened, 1)
 				s.waitUntil("the transit router counts the circuit", 2*time.Second, func() bool { return s.countCircuitsAt(drained) == 1 })
 				s.commit(store.Put(drained.newObject(true)))
-				s.waitUntil("the count falls to 0", 4*time.Second, func() bool { return s.countCircuitsAt(drained) == 0 })
+				s.waitUntil("the count falls to 0", timeout, func() bool { return s.countCircuitsAt(drained) == 0 })
 				s.runFor(time.Second)
 				opened.hosts[0].write(100)
 				s.runFor(100 * time.Millisecond)
@@ -125,4 +137,18 @@ func TestLaggingControllerDoesNotUndoDrain(t *testing.T) {
 	s.commit(store.Put(drained.newObject(true)))
 	s.runFor(time.Second)
 	s.expectNewCircuitsAvoid(drained)
+}
+
+// The remaining controller applies the drain and its end in one step, so its own configuration for the router never changes.
+func TestRouterLearnsOfRevertedDrainFromAnotherController(t *testing.T) {
+	s := newScript(t)
+	drained, lagging := s.findRouter(2), s.controllers[2]
+	lagging.isolationCount++
+	s.commit(store.Put(drained.newObject(true)))
+	s.waitUntil("the router drains", time.Second, func() bool { return drained.node.Pool.Config().Draining })
+	s.cut(s.listRouters(2), []*process{s.controllers[0].process, s.controllers[1].process}, false)
+	s.commit(store.Put(drained.newObject(false)))
+	s.runFor(2 * time.Second)
+	lagging.isolationCount--
+	s.waitUntil("the drain ends", 5*time.Second, func() bool { return !drained.node.Pool.Config().Draining })
 }

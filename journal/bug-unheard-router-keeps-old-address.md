@@ -1,0 +1,13 @@
+# A half-connected controller hid a router's new address
+
+**Found by** a model testing failover.
+
+**How it showed.** A host had not bound at its moved router after 119 s, although four controllers knew the address.
+
+**Cause.** A controller listed the last address of a router that it did not hear as current. The ingress asked only its nearest controller, and announced the digest of only one.
+
+**Fix.** A directory names its unheard routers, and the ingress takes their addresses from controllers that hear them. It announces whichever digest changed last. A device that is connected to an unheard router keeps that address.
+
+**Test.** `TestMovedRouterIsFoundBehindHalfConnectedController`.
+
+**Cost.** One wire field, and more lookups while controllers hear different routers.
