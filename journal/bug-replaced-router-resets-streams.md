@@ -5,7 +5,7 @@ That was a regression of [the immediate reset at a removed router](bug-revoked-r
 
 **Cause.** The client took its list of routers for complete. It learns of a newly permitted one only within a minute.
 
-**Fix.** When its last known router refuses it, the client fetches the directory, and fails its calls and streams only if that names no other router. A client with `WithRouters` does not wait.
+**Fix.** When its last known router refuses it, the client fetches the directory, and fails its calls and streams only if that names no other router. A client that knows every router of its `WithRouters` does not wait.
 
 **Test.** `TestRefusalOfLastKnownRouterWaitsForDirectory`.
 

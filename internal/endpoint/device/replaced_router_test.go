@@ -22,16 +22,22 @@ func (o directoryOutput) FetchDirectory([]string) {
 
 func TestRefusalOfLastKnownRouterWaitsForDirectory(t *testing.T) {
 	refusal := &apierror.Error{Code: apierror.PermissionDenied, Reason: apiv1.ErrorReason_ERROR_REASON_ROUTER_FORBIDDEN}
-	for name, test := range map[string]struct{ isRemoved, isControllerSilent bool }{
-		"forbidden": {false, false}, "removed": {true, false},
-		"forbidden with a silent controller": {false, true}, "removed with a silent controller": {true, true},
+	for name, test := range map[string]struct {
+		isRemoved, isControllerSilent bool
+		routerNames                   []string
+	}{
+		"forbidden":                          {},
+		"removed":                            {isRemoved: true},
+		"removed with named routers":         {isRemoved: true, routerNames: []string{"edge-1", "edge-2"}},
+		"forbidden with a silent controller": {isControllerSilent: true},
+		"removed with a silent controller":   {isRemoved: true, isControllerSilent: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newTestNetwork(t, lan, lan)
 			host := n.startHost("edge-2")
 			credentials := n.issueCredentials()
 			credentials.Routers = credentials.Routers[:1]
-			device := n.startDevice(credentials, nil)
+			device := n.startDevice(credentials, nil, test.routerNames...)
 			channel := device.dial()
 			output := directoryOutput{device, 300 * time.Millisecond}
 			if test.isControllerSilent {

@@ -169,7 +169,9 @@ func (s *routerSelector) forbidRouter(now clock.Instant, r *router, cause error)
 		s.machine.invalidateListeners(now)
 	}
 	// The credentials may lack a router that was permitted within the last minute.
-	if !isRepeated && len(s.machine.config.Routers) == 0 && s.isEveryRouterForbidden() {
+	nameCount := len(s.machine.config.Routers)
+	mayLackRouter := nameCount == 0 || len(s.routers) < nameCount
+	if !isRepeated && mayLackRouter && s.isEveryRouterForbidden() {
 		s.deferredDenial, s.denialDeadline = cause, now.Add(denialDirectoryTimeout)
 		s.machine.directory.fetch.reset()
 	}
