@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -87,14 +88,19 @@ func (a *application) newBlockCommand() *cobra.Command {
 			return a.writeResult(output.Object{response}, func(text *output.Text) {
 				names := strings.Join(response.Identities, ", ")
 				if response.Committed {
-					text.WriteLine("Blocked %s. The block is committed at index %d.", names, response.Index)
+					text.WriteLine("Blocked %s. The block is committed at index %d.", cmp.Or(names, arguments[0]), response.Index)
 					if !response.RegionDurable {
 						text.WriteLine(regionWarning)
 					}
 					return
 				}
-				text.WriteLine("Blocked %s at %s.", names, strings.Join(response.Controllers, ", "))
-				text.WriteLine("The block is not yet committed. It survives restarts, and is committed when quorum returns.")
+				if controllers := strings.Join(response.Controllers, ", "); names == "" {
+					text.WriteLine("Warning: no reachable controller knows an identity %q. Check the spelling.", arguments[0])
+					text.WriteLine("The name is blocked at %s, whose state is behind. The block takes effect only if a newer identity has this name.", controllers)
+				} else {
+					text.WriteLine("Blocked %s at %s.", names, controllers)
+					text.WriteLine("The block is not yet committed. It survives restarts, and is committed when quorum returns.")
+				}
 				for _, name := range response.Unsaved {
 					text.WriteLine("Warning: %s enforces the block but could not store it on disk.", name)
 				}

@@ -227,10 +227,13 @@ func (m *Manager) Block(ctx context.Context, actor *apiv1.Actor, target store.Id
 			blocks = append(blocks, newBlock(identity.ID, identity.Name))
 		}
 	}
-	if len(response.Identities) == 0 {
+	// A name without an ID may be misspelled, so it is not reported as an identity.
+	if len(response.Identities) == 0 && target.ID != 0 {
 		response.Identities = []string{target.Name}
 	}
-	blocks = append(blocks, m.resolveNames(blocks)...)
+	for _, resolved := range m.resolveNames(blocks) {
+		blocks, response.Identities = append(blocks, resolved), append(response.Identities, resolved.Identity)
+	}
 	if status.Quorum {
 		defer m.withholdBlocks(blocks)()
 	}

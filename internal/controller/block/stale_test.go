@@ -51,8 +51,9 @@ func TestNoBlockHasTheHostIDOfARouter(t *testing.T) {
 func TestOnlyCurrentStateRefusesAnUnknownName(t *testing.T) {
 	stale, other := newReplicas(t)
 	admin := stale.findIdentity("admin")
-	if _, err := stale.Block(t.Context(), &apiv1.Actor{Id: uint32(admin.ID), Key: admin.PublicKey[:]}, store.Identity{Name: "newer"}, false); err != nil {
-		t.Fatal(err)
+	response, err := stale.Block(t.Context(), &apiv1.Actor{Id: uint32(admin.ID), Key: admin.PublicKey[:]}, store.Identity{Name: "newer"}, false)
+	if err != nil || len(response.Identities) > 0 {
+		t.Fatalf("response = %v, error = %v, expected a block with no known identity", response, err)
 	}
 	block := stale.ListSigned()[0]
 	other.status.AgeKnown, other.status.Age, other.status.ClusterTime = true, time.Minute, stale.status.ClusterTime.Add(time.Second)
