@@ -195,6 +195,8 @@ func (m *Manager) commitBlock(ctx context.Context, block *apiv1.PendingBlock) (*
 	}
 	applied, err := m.options.Commit(ctx, buildTransaction(block))
 	if isRejection(err) {
+		// The commit may have brought the state in which the name is deleted and its person has another device.
+		_ = m.pending.addBlocks(m.resolveNames([]*apiv1.PendingBlock{block})...)
 		m.dropRefused(block, err)
 	} else if err == nil {
 		m.pending.replaceBlock(block, nil)

@@ -34,8 +34,16 @@ func (m *Manager) settle(block *apiv1.PendingBlock) Settlement {
 	// The status precedes the snapshot, so that the snapshot is at least as current as the status says.
 	status, snapshot := m.options.ReadStatus(), m.options.Store.Current()
 	identity, _ := snapshot.Identity(getTargetID(block))
+	resolved := block
 	if isByName(block) {
-		identity, _ = snapshot.IdentityByName(block.Identity)
+		// A person's identities share one block, so any of them represents a device name that is absent.
+		var found bool
+		if identity, found = snapshot.IdentityByName(block.Identity); !found {
+			if others := snapshot.ListNamedIdentities(block.Identity); len(others) > 0 {
+				identity, resolved = others[0], block.CloneVT()
+				resolved.Identity = identity.Name
+			}
+		}
 	}
 	isDated := block.DecidedMs != 0
 	switch {
@@ -48,7 +56,7 @@ func (m *Manager) settle(block *apiv1.PendingBlock) Settlement {
 	case snapshot.Index() < block.Index:
 		return Pending
 	}
-	err := checkBlock(snapshot, block)
+	err := checkBlock(snapshot, resolved)
 	wasCurrent := isDated && status.AgeKnown && status.ClusterTime.Add(-status.Age).UnixMilli() > block.DecidedMs
 	if err == nil || !wasCurrent && mayExistLater(snapshot, block, err) {
 		return Pending

@@ -37,6 +37,40 @@ func TestBlockBindsTheIdentityThatHadTheName(t *testing.T) {
 	}
 }
 
+func TestBlockBindsThePersonWhoseDeviceWasDeleted(t *testing.T) {
+	for _, isShared := range []bool{true, false} {
+		stale, majority := newReplicas(t)
+		staff := &apiv1.Staff{Provider: "corp", Subject: "bob"}
+		for _, r := range []*replica{stale, majority} {
+			r.apply(store.Put(&apiv1.OidcProvider{Name: "corp", Issuer: "https://login.example", Audience: "holdfast"}, &apiv1.Identity{Name: "bob", Staff: staff}))
+		}
+		stale.block("admin", "bob")
+		replaceDevice := func(r *replica) {
+			r.status.AgeKnown, r.status.ClusterTime, r.logLead = true, stale.status.ClusterTime.Add(time.Second), -2*time.Second
+			r.apply(store.Put(&apiv1.Identity{Name: "bob+phone", Staff: staff}))
+			r.apply(newDelete("bob"))
+		}
+		committer := stale
+		if isShared {
+			committer = majority
+			replaceDevice(majority)
+			stale.shareWith(majority)
+		} else {
+			// The controller catches up during its first commit.
+			stale.options.Commit = func(ctx context.Context, transaction *apiv1.Transaction) (*apiv1.ApplyResponse, error) {
+				stale.options.Commit = stale.commit
+				replaceDevice(stale)
+				return stale.commit(ctx, transaction)
+			}
+		}
+		committer.regainQuorum()
+		committer.reconcile(t.Context())
+		if isBlocked := committer.findIdentity("bob+phone").Blocked; !isBlocked || len(committer.ListPending()) > 0 {
+			t.Errorf("shared=%t: blocked=%t pending=%q, expected a committed block", isShared, isBlocked, committer.ListPending())
+		}
+	}
+}
+
 // A v0.4.0 node would apply identity_id=0 to every terminator that a router hosts.
 func TestNoBlockHasTheHostIDOfARouter(t *testing.T) {
 	stale, _ := newReplicas(t)
