@@ -6,7 +6,7 @@
 
 **Cause.** (1) A draining route stayed as the second route, and nothing moved its streams. (2) The drain was a notice, sent once. (3) The ingress answered the notice by asking its nearest controller, which may not have applied the drain, and 3 s later used the old route again. The simulation reproduces that; the failed end-to-end run left no trace, so it is only the likely cause there. (4) A transit router keeps nothing for a circuit, and so counted none.
 
-**Fix.** Each router's configuration, which is ordered by log index, lists the draining transit routers. At each heartbeat the ingress moves the circuits that cross one, idle ones too, once another route has answered. Its heartbeat counts its circuits by transit router, and controllers sum those. A first version only recorded the new path of an idle circuit whose route had been replaced: its host kept sending on the old one. Such a stream now moves too, twice if the other route drains.
+**Fix.** Each router's configuration, which is ordered by log index, lists the draining transit routers. At each heartbeat the ingress moves the circuits that cross one, idle ones too, once another route has answered. Its heartbeat counts its circuits by transit router, and controllers sum those. A first version only recorded the new path of an idle circuit whose route had been replaced: its host kept sending on the old one. Such a stream now moves too, twice if the other route drains. An answer that only swaps the draining route is ignored.
 
 **Test.** `TestOpenStreamsLeaveDrainingTransitRouter`, `TestIngressThatMissedTheNoticeAvoidsDrainingRouter`, `TestLaggingControllerDoesNotUndoDrain`.
 

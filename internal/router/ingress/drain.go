@@ -34,6 +34,16 @@ func (t *routeTable) setDrainingRouters(now clock.Instant, routers []uint32) {
 	}
 }
 
+// isDrainOnlySwapped reports whether received drops the working route to which streams are moving, although it still needs a draining router.
+func (e *routeEntry) isDrainOnlySwapped(received *wirev1.RouteEntry) bool {
+	draining := slices.IndexFunc(e.routes[:], func(each route) bool { return each.isDraining })
+	if draining < 0 || len(e.table.avoidedRouters) > 0 || !slices.ContainsFunc(received.Routes, (*wirev1.Route).GetIsDraining) {
+		return false
+	}
+	other := &e.routes[1-draining]
+	return !other.isDraining && other.isWorking() && !slices.ContainsFunc(received.Routes, func(each *wirev1.Route) bool { return slices.Equal(each.Routers, other.path.IDs()) })
+}
+
 // moveDrainingCircuits runs at each heartbeat, so it also moves a stream that has come back after a fault of its other route.
 func (t *Ingress) moveDrainingCircuits(now clock.Instant) {
 	if slices.ContainsFunc(t.routes.drainingRouters, func(id uint32) bool { return t.transitCounts[ids.Router(id)] > 0 }) {

@@ -97,7 +97,7 @@ func (t *routeTable) store(now clock.Instant, entries []*wirev1.RouteEntry, wasR
 			entry.answeredAt = now
 			isAccepted = received.IsRedundant || !entry.isRedundant || entry.needsReplacement() || len(t.avoidedRouters) > 0
 		}
-		if isAccepted && len(received.Routes) > 0 {
+		if isAccepted && len(received.Routes) > 0 && !entry.isDrainOnlySwapped(received) {
 			entry.replaceRoutes(now, received.Routes)
 			entry.isRedundant = received.IsRedundant
 			entry.answeredAt = now

@@ -67,7 +67,7 @@ func TestOpenStreamsLeaveDrainingTransitRouter(t *testing.T) {
 	runDrainOfOpenStream(t, 4*time.Second)
 }
 
-// With these seeds the stream's own route is replaced and the other drains, so it needs two moves.
+// With these seeds a controller offers to replace the stream's own route, and to let the other drain.
 func TestStreamLeavesReplacedRouteOfDrainingRouter(t *testing.T) {
 	for _, seed := range []string{"11", "18"} {
 		t.Setenv("HOLDFAST_SEED", seed)
