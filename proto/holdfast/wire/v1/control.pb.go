@@ -4125,9 +4125,11 @@ type TicketReply struct {
 	Tickets []*Ticket     `protobuf:"bytes,2,rep,name=tickets,proto3" json:"tickets,omitempty"`
 	Routes  []*RouteEntry `protobuf:"bytes,3,rep,name=routes,proto3" json:"routes,omitempty"`
 	// One for each HeldTerminator of the request.
-	Verdicts      []Verdict `protobuf:"varint,60,rep,packed,name=verdicts,proto3,enum=holdfast.wire.v1.Verdict" json:"verdicts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Verdicts []Verdict `protobuf:"varint,60,rep,packed,name=verdicts,proto3,enum=holdfast.wire.v1.Verdict" json:"verdicts,omitempty"`
+	// The bindings of those whose settings disable them. A v0.4.0 controller lists none.
+	DisabledBindings []uint64 `protobuf:"fixed64,61,rep,packed,name=disabled_bindings,json=disabledBindings,proto3" json:"disabled_bindings,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *TicketReply) Reset() {
@@ -4184,6 +4186,13 @@ func (x *TicketReply) GetRoutes() []*RouteEntry {
 func (x *TicketReply) GetVerdicts() []Verdict {
 	if x != nil {
 		return x.Verdicts
+	}
+	return nil
+}
+
+func (x *TicketReply) GetDisabledBindings() []uint64 {
+	if x != nil {
+		return x.DisabledBindings
 	}
 	return nil
 }
@@ -5816,12 +5825,13 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x0eHeldTerminator\x120\n" +
 	"\x06access\x18\x01 \x01(\v2\x18.holdfast.wire.v1.AccessR\x06access\x12\x18\n" +
 	"\abinding\x18\x02 \x01(\x06R\abinding\x12\x1b\n" +
-	"\tegress_id\x18\x03 \x01(\rR\begressId\"\xc4\x01\n" +
+	"\tegress_id\x18\x03 \x01(\rR\begressId\"\xf1\x01\n" +
 	"\vTicketReply\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x122\n" +
 	"\atickets\x18\x02 \x03(\v2\x18.holdfast.wire.v1.TicketR\atickets\x124\n" +
 	"\x06routes\x18\x03 \x03(\v2\x1c.holdfast.wire.v1.RouteEntryR\x06routes\x125\n" +
-	"\bverdicts\x18< \x03(\x0e2\x19.holdfast.wire.v1.VerdictR\bverdicts\"i\n" +
+	"\bverdicts\x18< \x03(\x0e2\x19.holdfast.wire.v1.VerdictR\bverdicts\x12+\n" +
+	"\x11disabled_bindings\x18= \x03(\x06R\x10disabledBindings\"i\n" +
 	"\fRouteRequest\x12.\n" +
 	"\x04keys\x18\x01 \x03(\v2\x1a.holdfast.wire.v1.RouteKeyR\x04keys\x12#\n" +
 	"\ravoid_routers\x18\x03 \x03(\rR\favoidRoutersJ\x04\b\x02\x10\x03\"B\n" +

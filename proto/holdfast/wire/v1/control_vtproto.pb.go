@@ -1581,6 +1581,11 @@ func (m *TicketReply) CloneVT() *TicketReply {
 		copy(tmpContainer, rhs)
 		r.Verdicts = tmpContainer
 	}
+	if rhs := m.DisabledBindings; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.DisabledBindings = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -4805,6 +4810,15 @@ func (this *TicketReply) EqualVT(that *TicketReply) bool {
 	}
 	for i, vx := range this.Verdicts {
 		vy := that.Verdicts[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.DisabledBindings) != len(that.DisabledBindings) {
+		return false
+	}
+	for i, vx := range this.DisabledBindings {
+		vy := that.DisabledBindings[i]
 		if vx != vy {
 			return false
 		}
@@ -9735,6 +9749,17 @@ func (m *TicketReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.DisabledBindings) > 0 {
+		for iNdEx := len(m.DisabledBindings) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DisabledBindings[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DisabledBindings)*8))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xea
+	}
 	if len(m.Verdicts) > 0 {
 		var pksize2 int
 		for _, num := range m.Verdicts {
@@ -12876,6 +12901,9 @@ func (m *TicketReply) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.DisabledBindings) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.DisabledBindings)*8)) + len(m.DisabledBindings)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -23593,6 +23621,58 @@ func (m *TicketReply) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Verdicts", wireType)
+			}
+		case 61:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.DisabledBindings = append(m.DisabledBindings, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.DisabledBindings) == 0 {
+					m.DisabledBindings = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.DisabledBindings = append(m.DisabledBindings, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field DisabledBindings", wireType)
 			}
 		default:
 			iNdEx = preIndex
