@@ -23,3 +23,5 @@ A stream whose service has another reachable host now waits until just before it
 
 **Cost.** One more `Welcome` on each connection. A device whose service is dead asks up to two other routers, with a backoff to 32 s, and its standby once a second while it keeps dialing.
 `NO_TERMINATOR` and `LEASE_EXPIRED` wait up to 750 ms for that. If the other router needs longer, that dial fails and the next succeeds. Routers of v0.4.0 answer no such probe, so no device moves to one for it.
+
+**Still open.** `TestKnownIssueDistantRouterAnswersAfterFinalError` shows that failed dial at a round trip of 250 ms, and `TestKnownIssueStreamStallsWhileIngressReachesAnotherHost` a stall of 14 s. Both are expected failures.

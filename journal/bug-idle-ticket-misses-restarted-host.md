@@ -11,3 +11,5 @@
 **Test.** `TestIdleTicketGainsRestartedHost`.
 
 **Cost.** After a host's restart, every ingress that holds its ticket asks for it once. Each asks for about three tickets a second.
+
+**Still open.** A site whose line is cut within about 6 s of its host's restart may not reach that host. `TestKnownIssueCutFollowsRestartOfHost` shows that as an expected failure.

@@ -11,4 +11,4 @@ Any change that would have had them checked again drops them, and remembered den
 
 **Tests.** `TestDeviceReconnectsWithNoController` and `TestReconnectingRestoresNoRevokedPermission`.
 
-**Cost.** Memory for at most 65,536 of each at a router. They are not saved, so a router's restart loses them.
+**Cost.** Memory for at most 65,536 of each at a router. They are not saved, so a router's restart loses them (`TestKnownIssueRestartedRouterForgetsSessions`, an expected failure).

@@ -13,4 +13,4 @@ The router drops that answer's errors and its confirmation, and sends its termin
 
 **Tests.** `TestRevocationHidesNoHostBesideMinority`, with the cache on and off. `TestMinorityOffersNoRevokedHost` removes the host's own policies, and no dial may succeed.
 
-**Cost.** One more request to a controller for each such answer. The protocol is unchanged. The minority's ranks apply to such a listener, so the majority's later change of its host settings does not.
+**Cost.** One more request to a controller for each such answer. The protocol is unchanged. The minority's ranks apply to such a listener, so the majority's later change of its precedence or cost does not (`TestKnownIssueMinorityRanksRestartedHost`, an expected failure).

@@ -152,7 +152,7 @@ func (c *Connection) issueTickets(state *decision.State, message *wirev1.RouterM
 		return nil, err
 	}
 	batch := g.network.NewTicketBatch(state, g.Authority, c.id)
-	reply := &wirev1.TicketReply{Index: state.Snapshot.Index(), Verdicts: batch.JudgeHeld(request.Held)}
+	reply := &wirev1.TicketReply{Index: state.Snapshot.Index(), Verdicts: batch.JudgeHeld(request.Held), DisabledBindings: batch.ListDisabled(request.Held)}
 	for _, id := range request.ServiceIds {
 		if state.Snapshot.Service(ids.Service(id)) == nil {
 			continue

@@ -55,6 +55,17 @@ func (b *TicketBatch) JudgeHeld(held []*wirev1.HeldTerminator) []wirev1.Verdict 
 	return verdicts
 }
 
+// ListDisabled returns the bindings of held whose settings disable them.
+func (b *TicketBatch) ListDisabled(held []*wirev1.HeldTerminator) (bindings []uint64) {
+	for _, terminator := range held {
+		access := terminator.GetAccess()
+		if findSettings(b.state, ids.Service(access.GetServiceId()), ids.Identity(access.GetHostId()), access.GetTerminatorId()).GetDisabled() {
+			bindings = append(bindings, terminator.Binding)
+		}
+	}
+	return bindings
+}
+
 func (b *TicketBatch) judgeEgress(router *routerState) wirev1.Verdict {
 	if router != nil && router.view.Load().isHeard(b.now) {
 		return wirev1.Verdict_VERDICT_UNSPECIFIED

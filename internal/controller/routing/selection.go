@@ -36,6 +36,14 @@ type terminatorSettings interface {
 	GetDisabled() bool
 }
 
+// findSettings returns the settings of host or, if that is 0, of the router-hosted terminator with terminatorID.
+func findSettings(state *decision.State, service ids.Service, host ids.Identity, terminatorID uint32) terminatorSettings {
+	if host == 0 {
+		return state.Snapshot.TerminatorByID(terminatorID)
+	}
+	return state.Snapshot.HostSettings(service, host)
+}
+
 // egress is one router of a listener.
 type egress struct {
 	// routerView may have outdated uplinks.
@@ -179,10 +187,7 @@ func (c *candidate) rankEgresses(state *decision.State) {
 	slices.SortFunc(c.egresses, func(a, b egress) int {
 		return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.id, b.id))
 	})
-	var settings terminatorSettings = state.Snapshot.HostSettings(c.listener.Service, c.listener.Host)
-	if c.listener.Host == 0 {
-		settings = state.Snapshot.TerminatorByID(c.listener.Terminator)
-	}
+	settings := findSettings(state, c.listener.Service, c.listener.Host, c.listener.Terminator)
 	c.priority = priority{precedenceRanks[settings.GetPrecedence()] + c.egresses[0].rank, int64(settings.GetCost()) * costUnitUs}
 	if c.isUnhealthy {
 		c.priority.rank += unhealthyRank

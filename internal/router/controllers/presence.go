@@ -55,6 +55,7 @@ func (c *call) handlePresenceReply(now clock.Instant, index int, reply *wirev1.C
 			case len(verdicts) != len(held), removeDeniedListeners(tickets, verdicts) == 0 && reply.GetDial() != nil:
 				askNext(now)
 			default:
+				disableListeners(tickets, judgment.GetTickets().DisabledBindings)
 				accept(now, judgment.GetTickets().Index)
 			}
 		},
@@ -71,6 +72,17 @@ func listTerminators(tickets []*wirev1.Ticket, index uint64) (held []*wirev1.Hel
 		}
 	}
 	return held
+}
+
+// disableListeners keeps the listeners with bindings only for the streams that they have.
+func disableListeners(tickets []*wirev1.Ticket, bindings []uint64) {
+	for _, ticket := range tickets {
+		for _, listed := range ticket.Listeners {
+			if slices.Contains(bindings, listed.Binding) {
+				listed.Weight = 0
+			}
+		}
+	}
 }
 
 // removeDeniedListeners takes a verdict for each result of listTerminators. It removes the denied egresses, and the listeners that have no other.

@@ -111,6 +111,9 @@ func (e *Egress) HandleChanges(now clock.Instant, changes *wirev1.Changes) {
 		}
 		if changes.Everything || controllers.ContainsID(changes.Services, bound.presence.ServiceId) || isLost(&bound.own) {
 			bound.requestRebind()
+		} else if controllers.MayRevoke(changes, true, bound.own.checkedIndex) {
+			// The router drops the answer that it has retained for this bind, so the host binds again if the check allows it.
+			bound.isStatementOutdated = true
 		}
 		e.enforceHostDenial(now, bound)
 	}

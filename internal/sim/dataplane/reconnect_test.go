@@ -52,3 +52,18 @@ func TestReconnectingRestoresNoRevokedPermission(t *testing.T) {
 		})
 	}
 }
+
+func TestHostReconnectsAfterLosingAnotherPermission(t *testing.T) {
+	var unrelated permission
+	s := newScript(t, func(s *script) {
+		unrelated = permission{apiv1.Action_ACTION_BIND, s.host, "beta"}
+		s.permissions = append(s.permissions, unrelated)
+	})
+	s.revoke(unrelated)
+	s.expectRequest(time.Second)
+	s.runFor(5 * time.Second)
+	s.crashControllers()
+	s.dropNetwork(s.host, 12*time.Second)
+	s.runFor(recoveryBound)
+	s.expectRequest(2 * time.Second)
+}

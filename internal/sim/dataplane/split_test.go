@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -56,5 +57,30 @@ func TestMinorityOffersNoRevokedHost(t *testing.T) {
 				s.expectRefusal(nil)
 			})
 		})
+	}
+}
+
+// changeSettingsBeyondMinority applies settings to the preferred host, which then restarts beside a minority that misses them.
+// It returns how many of 20 new streams that host accepts. Another host is beside the majority.
+func changeSettingsBeyondMinority(t *testing.T, settings *apiv1.HostSettings) (acceptedCount int) {
+	s := newScript(t, func(s *script) { s.addDevice("alpha", 1, 2) })
+	settings.Service, settings.Host = "alpha", s.host.name
+	s.commit(store.Put(&apiv1.HostSettings{Service: "alpha", Host: s.host.name, Precedence: apiv1.Precedence_PRECEDENCE_PREFERRED}))
+	s.runFor(time.Second)
+	s.schedule(8*time.Second, func() { s.commit(store.Put(settings)) })
+	s.restartHostBesideMinority()
+	s.runFor(10 * time.Second)
+	for range 20 {
+		if s.openStream(requestPattern).hosts[0].owner == s.host {
+			acceptedCount++
+		}
+		s.runFor(time.Second)
+	}
+	return acceptedCount
+}
+
+func TestMinorityEnablesNoDisabledHost(t *testing.T) {
+	if acceptedCount := changeSettingsBeyondMinority(t, &apiv1.HostSettings{Disabled: true}); acceptedCount > 0 {
+		t.Errorf("the disabled host has accepted_count=%d, expected 0", acceptedCount)
 	}
 }
