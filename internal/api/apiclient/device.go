@@ -73,9 +73,12 @@ func (c *Client) getDirectory(ctx context.Context, request *apiv1.GetDirectoryRe
 	})
 }
 
-// saveCredentials returns credentials even if it cannot save them.
+// saveCredentials returns credentials even if it cannot save them. It keeps a file that an enrollment has given another key since Open.
 func (c *Client) saveCredentials(credentials *pki.Credentials) (*pki.Credentials, error) {
 	if c.identityFile == "" {
+		return credentials, nil
+	}
+	if stored, err := pki.LoadCredentials(c.identityFile); err == nil && !stored.Key.Equal(credentials.Key) {
 		return credentials, nil
 	}
 	return credentials, credentials.Save(c.identityFile)
