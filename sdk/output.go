@@ -3,10 +3,12 @@ package sdk
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/device"
@@ -122,7 +124,19 @@ func (c *Client) fetchDirectory(routers []string) (*pki.Credentials, error) {
 	if len(held.Controllers) == 0 && c.options.controller == "" {
 		return held, nil
 	}
-	api, err := apiclient.New(held, apiclient.Options{Controller: c.options.controller, Network: c.options.network})
+	if c.saver.ReadSavedRootID() != held.ReadRootID() {
+		// A controller counts a presented root as saved, so it sees the unsaved one only after it has refused the saved one.
+		saved := *held
+		saved.Chain = c.saver.ReadSavedChain()
+		if fetched, err := c.requestDirectory(&saved, routers); !errors.Is(err, apierror.Unauthenticated) {
+			return fetched, err
+		}
+	}
+	return c.requestDirectory(held, routers)
+}
+
+func (c *Client) requestDirectory(credentials *pki.Credentials, routers []string) (*pki.Credentials, error) {
+	api, err := apiclient.New(credentials, apiclient.Options{Controller: c.options.controller, Network: c.options.network})
 	if err != nil {
 		return nil, err
 	}

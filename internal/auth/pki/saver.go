@@ -27,6 +27,8 @@ type Saver struct {
 	isFailing bool
 	// savedRootID is the RootID of saved.
 	savedRootID atomic.Uint64
+	// savedChain is the chain of saved.
+	savedChain atomic.Pointer[[][]byte]
 
 	// mutex is never held during I/O.
 	mutex sync.Mutex
@@ -41,12 +43,16 @@ type Saver struct {
 // With an empty path it saves nothing.
 func NewSaver(path string, initial *Credentials, logger *slog.Logger) *Saver {
 	s := &Saver{path: path, logger: logger, saved: initial, latest: initial, isClosed: path == ""}
+	s.savedChain.Store(&initial.Chain)
 	s.savedRootID.Store(uint64(initial.ReadRootID()))
 	return s
 }
 
 // ReadSavedRootID names the root of the certificate with which the process would restart. It never blocks.
 func (s *Saver) ReadSavedRootID() RootID { return RootID(s.savedRootID.Load()) }
+
+// ReadSavedChain returns the chain with which the process would restart. It never blocks.
+func (s *Saver) ReadSavedChain() [][]byte { return *s.savedChain.Load() }
 
 // Save writes credentials in the background. It never blocks on the disk.
 func (s *Saver) Save(credentials *Credentials) {
@@ -86,6 +92,7 @@ func (s *Saver) Flush() {
 		s.logger.Info("updated the credentials file", "path", s.path)
 	}
 	s.saved = latest
+	s.savedChain.Store(&latest.Chain)
 	s.savedRootID.Store(uint64(latest.ReadRootID()))
 	s.isFailing = false
 }
