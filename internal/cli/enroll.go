@@ -16,6 +16,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/cli/output"
 	"github.com/wirrin-logistics/holdfast/internal/config/manifest"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -128,9 +129,10 @@ func selectDeviceName(enrollment *apiclient.Enrollment, overwrite bool) {
 		hostName, _ := os.Hostname()
 		enrollment.FallbackName = cmp.Or(hostName, "device")
 	} else if replaced, err := pki.LoadCredentials(enrollment.IdentityFile); err == nil {
-		// The local part of an email address may have a plus sign too.
-		if index := strings.LastIndexAny(replaced.Name, "+@"); index > 0 && replaced.Name[index] == '+' {
-			enrollment.Name = replaced.Name[index+1:]
+		// A person's name may start with a plus sign, as a telephone number does.
+		name := strings.TrimPrefix(replaced.Name, "+")
+		if deviceName, isFound := strings.CutPrefix(name, store.TrimDeviceName(name)+"+"); isFound {
+			enrollment.Name = deviceName
 		}
 	}
 }
