@@ -1,0 +1,110 @@
+package controller_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
+	"github.com/wirrin-logistics/holdfast/internal/config/bootstrap"
+	"github.com/wirrin-logistics/holdfast/internal/controller"
+	"github.com/wirrin-logistics/holdfast/internal/testcluster"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	"github.com/wirrin-logistics/holdfast/sdk"
+)
+
+func expectCredentialFailure(t *testing.T, hasFailed bool, description string) {
+	t.Helper()
+	if hasFailed {
+		t.Skip("expected failure: " + description)
+	}
+	t.Error("the known issue no longer shows: " + description)
+}
+
+// replaceRoot rotates and retires the first root.
+func (c *testCluster) replaceRoot() (rootKeyFile string) {
+	rootKeyFile = filepath.Join(c.TempDir(), "root-key.pem")
+	c.rotateRoot(c.Files.RootKeyFile, rootKeyFile)
+	testcluster.RetryTransient(c, func(ctx context.Context) (*pki.Credentials, error) {
+		return bootstrap.RetireRoots(ctx, c.Admin, rootKeyFile)
+	})
+	return rootKeyFile
+}
+
+// prepareRestore copies the state and the credentials of the only controller, and returns the step that restores both.
+func (c *testCluster) prepareRestore() (restore func()) {
+	var backup bytes.Buffer
+	requireCode(c, "backup", c.Admin.Backup(c.Context(), &backup), 0)
+	files := c.Files.Controllers[0]
+	stored := must(pki.LoadCredentials(files.CredentialsFile))
+	return func() {
+		c.StopControllers(0)
+		requireCode(c, "reset the controller's files", errors.Join(os.RemoveAll(files.DataDirectory), stored.Save(files.CredentialsFile)), 0)
+		must(bootstrap.Restore(c.LoadConfig(0), &backup, 0))
+		c.StartController(0, controller.Options{})
+	}
+}
+
+func TestKnownIssueSecondRotationVoidsTokens(t *testing.T) {
+	c := startCluster(t, 1)
+	c.PutObjects(&apiv1.Identity{Name: "scanner"})
+	token := c.createToken(&apiv1.CreateEnrollmentRequest{Target: &apiv1.CreateEnrollmentRequest_Name{Name: "scanner"}})
+	c.rotateRoot(c.replaceRoot(), filepath.Join(t.TempDir(), "root-key.pem"))
+	_, err := apiclient.Enroll(t.Context(), apiclient.Enrollment{Token: token}, apiclient.Options{})
+	expectCredentialFailure(t, err != nil, "an unexpired token fails after the second rotation")
+}
+
+func TestKnownIssueAdditionRacesRotation(t *testing.T) {
+	c, directory, rootKeyFile := startCluster(t, 1), t.TempDir(), filepath.Join(t.TempDir(), "root-key.pem")
+	rotateOnce := sync.OnceValue(func() error { return bootstrap.RotateRoot(t.Context(), c.Admin, c.Files.RootKeyFile, rootKeyFile) })
+	// ReadIDToken precedes each request. The first one after the member's files are saved is the write.
+	admin := must(apiclient.New(c.Plan.Admin, apiclient.Options{ReadIDToken: func() string {
+		if len(must(os.ReadDir(directory))) > 0 {
+			_ = rotateOnce()
+		}
+		return ""
+	}}))
+	defer admin.Close()
+	_, err := bootstrap.AddController(t.Context(), admin, c.Files.RootKeyFile, c.DescribeMember(1), directory)
+	isRefused := errors.Is(err, apierror.Conflict) || errors.Is(err, apierror.InvalidArgument) || errors.Is(rotateOnce(), apierror.Conflict)
+	expectCredentialFailure(t, !isRefused, "a controller is added under the root that a concurrent rotation supersedes")
+}
+
+func TestKnownIssueRestoreUnderRetiredRootStrandsRouters(t *testing.T) {
+	c := startCluster(t, 1)
+	edge := c.enroll(&apiv1.Router{Name: "edge", Region: "east"})
+	restore := c.prepareRestore()
+	edge.Roots = [][]byte{must(pki.LoadRoot(c.replaceRoot())).Certificate}
+	restore()
+	_, err := transport.DialTLS(t.Context(), transport.TCP{}, c.DescribeMember(0).Address, edge.ClientTLS(protocol.Control, pki.RoleController))
+	expectCredentialFailure(t, errors.Is(err, pki.ErrUntrusted), "a router refuses controllers that are restored under a retired root")
+}
+
+func TestKnownIssueRestoreOfRemovedControllersLocksOut(t *testing.T) {
+	c := startCluster(t, 1)
+	device := c.enroll(&apiv1.Identity{Name: "scanner"})
+	restore := c.prepareRestore()
+	device.UpdateRevokedIssuers(device.RevocationEpoch, [][]byte{c.Plan.Controllers[0].Issuer.PublicKey()})
+	restore()
+	_, err := c.connect(device).RefreshDirectory(t.Context())
+	expectCredentialFailure(t, err != nil, "a device that saw all of a backup's controllers removed refuses the restored cluster")
+}
+
+func TestKnownIssueRunningClientKeepsReplacedKey(t *testing.T) {
+	c := startCluster(t, 1)
+	c.startNetwork()
+	path := c.saveIdentity(c.enroll(&apiv1.Identity{Name: "scanner"}))
+	device := must(sdk.Open(t.Context(), path))
+	defer device.Close()
+	c.WaitUntil("the device logs in", func() bool { return device.Reauthenticate(t.Context()) == nil })
+	requireCode(t, "replace the identity file", c.enroll(&apiv1.Identity{Name: "scanner"}).Save(path), 0)
+	expectCredentialFailure(t, device.Reauthenticate(t.Context()) != nil, "a running client does not load the key of a new enrollment")
+}
