@@ -8,4 +8,4 @@
 
 **Test.** `TestLostMappedRoleVoidsTokensAndProtection`, `TestLoginRecordsAChangedMappedRole`.
 
-**Cost.** One write when a role changes. The cluster never calls the provider, so it cannot learn of a person who presents no new ID token. The token presented last decides, even if it is the older.
+**Cost.** One write when a role changes. The cluster never calls the provider, so it cannot learn of a person who presents no new ID token. `TestKnownIssueMappedRoleNeedsANewIDTokenToEnd` shows that.

@@ -32,6 +32,12 @@ func (c *testCluster) tryEnroll(enrollment apiclient.Enrollment) error {
 	return discard(apiclient.Enroll(c.Context(), enrollment, apiclient.Options{}))
 }
 
+func (c *testCluster) deleteEnrollmentToken(target string) {
+	tokens := must(c.Admin.List(c.Context(), &apiv1.ListRequest{Kinds: []apiv1.Kind{apiv1.Kind_KIND_ENROLLMENT_TOKEN}, Linearizable: true})).Objects
+	index := slices.IndexFunc(tokens, func(token *apiv1.Object) bool { return token.GetEnrollmentToken().Target == target })
+	c.DeleteObject(apiv1.Kind_KIND_ENROLLMENT_TOKEN, store.ObjectName(tokens[index]))
+}
+
 func newTokenRequest(name string) *apiv1.CreateEnrollmentRequest {
 	return &apiv1.CreateEnrollmentRequest{Target: &apiv1.CreateEnrollmentRequest_Name{Name: name}}
 }
@@ -139,6 +145,7 @@ func TestNoDeletionLiftsABlock(t *testing.T) {
 		"rename the provider":                       newManifest("company", "ana"),
 		"rename the provider and omit the identity": newManifest("company"),
 		"omit the identity":                         newManifest("corp"),
+		"omit the provider":                         {Puts: store.Put(&apiv1.Service{Name: "wms"}).Puts, Prune: true},
 		"delete the identity":                       newDeletion(apiv1.Kind_KIND_IDENTITY, "ana"),
 	} {
 		requireCode(t, name, discard(c.Admin.Apply(t.Context(), &apiv1.ApplyRequest{Transaction: transaction, DryRun: true})), apierror.Conflict)
@@ -165,7 +172,7 @@ func TestKeyFromAHelpdeskGainsNoRole(t *testing.T) {
 	c.redeemToken(apiclient.Enrollment{Token: must(desk.CreateEnrollment(t.Context(), newTokenRequest("ada"))).Token})
 	promotion := store.Put(&apiv1.Identity{Name: "ada", Admin: new(true)})
 	requireCode(t, "promotion", c.tryApply(promotion), apierror.Conflict)
-	c.DeleteObject(apiv1.Kind_KIND_ENROLLMENT_TOKEN, store.ObjectName(c.getObject(apiv1.Kind_KIND_ENROLLMENT_TOKEN, "")))
+	c.deleteEnrollmentToken("ada")
 	requireCode(t, "promotion after the token's deletion", c.tryApply(promotion), apierror.Conflict)
 	c.enroll(&apiv1.Identity{Name: "ada"})
 	requireCode(t, "promotion after an admin's token", c.tryApply(promotion), 0)
@@ -202,4 +209,38 @@ func TestLoginRecordsAChangedMappedRole(t *testing.T) {
 			return err == nil && c.getObject(apiv1.Kind_KIND_IDENTITY, "bob").GetIdentity().MappedRole == apiv1.Role(role)
 		})
 	}
+}
+
+func TestOlderIDTokenKeepsTheRecordedRole(t *testing.T) {
+	c, ctx := startCluster(t, 1), t.Context()
+	provider, olderClaims := c.startProvider(), oidctest.NewClaims("bob")
+	olderClaims["iat"] = time.Now().Add(-15 * time.Minute).Unix()
+	olderToken := provider.IssueIDToken(olderClaims)
+	phone := c.enrollStaff(olderToken, "phone")
+	member := provider.IssueIDToken(oidctest.NewClaims("bob", "support"))
+	laptop := c.enrollStaff(member, "")
+	c.PutObjects(&apiv1.Identity{Name: "scanner"})
+	token := must(c.connectStaff(laptop, member).CreateEnrollment(ctx, newTokenRequest("scanner"))).Token
+
+	requireCode(t, "call with the older ID token", discard(c.connectStaff(phone, olderToken).List(ctx, &apiv1.ListRequest{})), apierror.PermissionDenied)
+	c.enrollStaff(olderToken, "tablet")
+	requireCode(t, "token of the helpdesk", c.tryEnroll(apiclient.Enrollment{Token: token}), 0)
+
+	// A new mapping changes what the older ID token grants.
+	c.commitProvider(provider, &apiv1.ClaimMapping{Claim: "aud", Value: oidctest.ClientID, Role: apiv1.Role_ROLE_VIEWER})
+	c.enrollStaff(olderToken, "tablet")
+	if role := c.getObject(apiv1.Kind_KIND_IDENTITY, "bob").GetIdentity().MappedRole; role != apiv1.Role_ROLE_VIEWER {
+		t.Errorf("mapped_role = %v after the mapping changed, expected viewer", role)
+	}
+}
+
+func TestHelpdeskCannotBlockAnAdminOfAnotherProviderWithoutQuorum(t *testing.T) {
+	c := startCluster(t, 3)
+	for provider, name := range map[string]string{"corp": "ana", "warehouse": "ana+phone"} {
+		c.PutObjects(&apiv1.OidcProvider{Name: provider, Issuer: "https://login.example", Audience: provider},
+			&apiv1.Identity{Name: name, Admin: new(provider == "corp"), Staff: &apiv1.Staff{Provider: provider, Subject: "1"}})
+	}
+	desk := c.enroll(&apiv1.Identity{Name: "desk", Role: apiv1.Role_ROLE_HELPDESK.Enum()})
+	c.loseQuorum(1, 2)
+	requireCode(t, "block", discard(c.connect(desk, 0).Block(t.Context(), "ana+phone")), apierror.PermissionDenied)
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
@@ -60,6 +61,8 @@ type User struct {
 	Name string
 	// UnverifiedName is set if Name is empty because the provider must be configured to verify it.
 	UnverifiedName error
+	// issuedAt is the zero Time if the token has no iat.
+	issuedAt time.Time
 	// Attributes is sorted, without duplicates.
 	Attributes []string
 	// Role is the greatest that a mapping grants. RoleClaim is that mapping's claim, or nil.

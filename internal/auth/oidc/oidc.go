@@ -102,7 +102,14 @@ func (t *Token) Verify(provider *apiv1.OidcProvider, clusterTime time.Time) (*Us
 	if err := checkRequiredClaims(provider, claims); err != nil {
 		return nil, err
 	}
-	return newUser(provider, t.claims.Subject, claims), nil
+	user := newUser(provider, t.claims.Subject, claims)
+	user.issuedAt = t.claims.IssuedAt.Time()
+	return user, nil
+}
+
+// IsIssuedBefore reports whether the token's iat precedes clusterTimeMs by more than maxClockSkew.
+func (u *User) IsIssuedBefore(clusterTimeMs int64) bool {
+	return !u.issuedAt.IsZero() && u.issuedAt.Add(maxClockSkew).UnixMilli() < clusterTimeMs
 }
 
 func (t *Token) verifySignature(provider *apiv1.OidcProvider) (claimSet, error) {

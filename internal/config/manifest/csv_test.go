@@ -43,6 +43,7 @@ func TestParseCSVNamesTheBadRow(t *testing.T) {
 		"lower-case exponent": {header + "3.52099e+14,x", "f:2: name \"3.52099e+14\" is a number"},
 		"total with a colon":  {header + "a,x\nTotal:,1", "f:3: name \"Total:\""},
 		"short row":           {"name,site,attributes\na,Leeds\nb,York,x\n", "f:2: the row has 2 cells"},
+		"name alone":          {header + "c,\nd", "f:3: the row has 1 cells"},
 		"truncated cell":      {"name,attributes,site\na,x y,Leeds\nb,x", "f:3: the file ends after 2"},
 		"swapped header":      {header + "a,x\nattributes,name\ny,b", "f:3: the row is a header"},
 		"unnamed last column": {"name,attributes,\na,x,y", "f:2: the row has 3 cells"},

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/auth/oidc"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/controller/audit"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
@@ -51,8 +52,8 @@ func replaceIndex(err error, index uint64) error {
 type operator struct {
 	store.Identity
 	actor *apiv1.Actor
-	// tokenRole is the role that a staff identity's ID token grants, or nil without a valid one.
-	tokenRole *apiv1.Role
+	// user is the content of a staff identity's ID token, or nil without a valid one.
+	user *oidc.User
 }
 
 // authenticateOperator requires the permission of the request's procedure. It
@@ -86,7 +87,7 @@ func (s *Server) checkPermission(ctx context.Context, identity store.Identity, c
 		if err != nil {
 			return caller, err
 		}
-		caller.tokenRole = &user.Role
+		caller.user = user
 		caller.actor.Claim = user.RoleClaim
 		omittedClaim = cmp.Or(user.OmittedClaim, user.AbsentClaim)
 	}
@@ -139,14 +140,14 @@ func (s *Server) authorizeAdmin(ctx context.Context, operation lease.Operation) 
 // recordMappedRole commits a role that differs from the stored one, also for a refused call. It protects the
 // person from a helpdesk, and limits their enrollment tokens. The caller's next request repeats a failed attempt.
 func (s *Server) recordMappedRole(ctx context.Context, caller operator) {
-	if caller.tokenRole != nil && *caller.tokenRole != caller.MappedRole && s.readState().status.Quorum {
-		s.commitMappedRole(ctx, caller.Staff, *caller.tokenRole)
+	if caller.user != nil && s.Store.Current().IsMappedRoleOutdated(&caller.Identity, caller.user) && s.readState().status.Quorum {
+		s.commitMappedRole(ctx, caller.Staff, caller.user)
 	}
 }
 
-// commitMappedRole tries once to store role for every identity of a subject.
-func (s *Server) commitMappedRole(ctx context.Context, staff *apiv1.Staff, role apiv1.Role) {
-	if updates := s.Store.Current().BuildMappedRoleUpdates(staff, role); len(updates) > 0 {
+// commitMappedRole tries once to store the role of user for every identity of a subject.
+func (s *Server) commitMappedRole(ctx context.Context, staff *apiv1.Staff, user *oidc.User) {
+	if updates := s.Store.Current().BuildMappedRoleUpdates(staff, user); len(updates) > 0 {
 		_, _ = s.Commit(ctx, &apiv1.Transaction{Updates: updates})
 	}
 }

@@ -228,7 +228,9 @@ func (s *Server) commitEnrollment(ctx context.Context, request *apiv1.EnrollRequ
 	}
 	applied, err := s.Commit(ctx, transaction)
 	if enrollment := update.GetEnrollStaff(); err == nil && enrollment != nil {
-		s.commitMappedRole(ctx, enrollment.Staff, enrollment.MappedRole)
+		if user, verifyError := current.snapshot.VerifyIDToken(&store.Identity{Staff: enrollment.Staff}, request.IdToken, current.status.ClusterTime); verifyError == nil {
+			s.commitMappedRole(ctx, enrollment.Staff, user)
+		}
 		// The log does not see a concurrent block at another provider of the issuer. The new key then gets no certificate.
 		err = s.Blocks.ApplyPending(s.Store.Current()).CheckPersonUnblocked(enrollment.Staff)
 	}

@@ -280,7 +280,10 @@ func (s *Server) Block(ctx context.Context, request *apiv1.BlockRequest) (*apiv1
 	if s.Store.Current().IsSameSubject(identity.ID, admin.ID) {
 		return nil, apierror.New(apierror.InvalidArgument, "identity %q cannot block itself", admin.Name)
 	}
-	response, err := s.Blocks.Block(ctx, admin.actor, identity, request.IdentityId != 0)
+	var response *apiv1.BlockResponse
+	if err = s.Store.Current().CheckBlockAuthority(admin.actor, identity.ID); err == nil {
+		response, err = s.Blocks.Block(ctx, admin.actor, identity, request.IdentityId != 0)
+	}
 	event := &apiv1.AuditEvent{
 		Type: audit.TypeBlock, Actor: admin.Name, Target: identity.Name, Index: response.GetIndex(),
 		Detail: fmt.Sprintf("committed=%t", response.GetCommitted()),

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"github.com/wirrin-logistics/holdfast/internal/auth/oidc"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
@@ -10,15 +11,29 @@ const maxRoleChangeCount = 256
 
 // roleChange is a login whose ID token granted another role than the identity's MappedRole.
 type roleChange struct {
-	identity              ids.Identity
-	storedRole, tokenRole apiv1.Role
+	identity   ids.Identity
+	storedRole apiv1.Role
+	user       *oidc.User
+}
+
+func (e *edit) assignMappedRole(identity *apiv1.Identity, role apiv1.Role) {
+	if identity.MappedRole != role {
+		identity.MappedRole = role
+		e.roleTimesMs.Set(e.owner, identity.Id, e.transaction.TimeMs)
+	}
+}
+
+// IsMappedRoleOutdated reports whether the ID token of user grants another role than the identity's
+// MappedRole. Another device may still hold a token from before that role was recorded, which does not count.
+func (s *Snapshot) IsMappedRoleOutdated(identity *Identity, user *oidc.User) bool {
+	return user.Role != identity.MappedRole && !user.IsIssuedBefore(s.roleTimesMs.Get(uint32(identity.ID)))
 }
 
 // queueRoleChange never waits, because a login may not.
-func (s *Snapshot) queueRoleChange(identity *Identity, tokenRole apiv1.Role) {
-	if tokenRole != identity.MappedRole {
+func (s *Snapshot) queueRoleChange(identity *Identity, user *oidc.User) {
+	if s.IsMappedRoleOutdated(identity, user) {
 		select {
-		case s.roleChanges <- roleChange{identity.ID, identity.MappedRole, tokenRole}:
+		case s.roleChanges <- roleChange{identity.ID, identity.MappedRole, user}:
 		default:
 		}
 	}
@@ -31,17 +46,17 @@ func (s *Snapshot) TakeRoleChanges() *apiv1.Transaction {
 	for range len(s.roleChanges) {
 		change := <-s.roleChanges
 		if identity, found := s.Identity(change.identity); found && identity.MappedRole == change.storedRole {
-			transaction.Updates = append(transaction.Updates, s.BuildMappedRoleUpdates(identity.Staff, change.tokenRole)...)
+			transaction.Updates = append(transaction.Updates, s.BuildMappedRoleUpdates(identity.Staff, change.user)...)
 		}
 	}
 	return transaction
 }
 
-// BuildMappedRoleUpdates returns the updates that record role for each identity of a subject.
-func (s *Snapshot) BuildMappedRoleUpdates(staff *apiv1.Staff, role apiv1.Role) (updates []*apiv1.Update) {
+// BuildMappedRoleUpdates returns the updates that record the role of user for each identity of a subject.
+func (s *Snapshot) BuildMappedRoleUpdates(staff *apiv1.Staff, user *oidc.User) (updates []*apiv1.Update) {
 	for _, identity := range s.listStaffIdentities(staff) {
-		if identity.MappedRole != role {
-			updates = append(updates, &apiv1.Update{Body: &apiv1.Update_SetMappedRole{SetMappedRole: &apiv1.SetMappedRole{IdentityId: uint32(identity.ID), Role: role}}})
+		if s.IsMappedRoleOutdated(&identity, user) {
+			updates = append(updates, &apiv1.Update{Body: &apiv1.Update_SetMappedRole{SetMappedRole: &apiv1.SetMappedRole{IdentityId: uint32(identity.ID), Role: user.Role}}})
 		}
 	}
 	return updates

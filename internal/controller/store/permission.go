@@ -140,6 +140,14 @@ func (s *Snapshot) checkSupportTarget(id uint32) error {
 	return checkUnprivileged(s.expandIdentity(ids.Identity(id), s.listStaffIdentities))
 }
 
+// CheckBlockAuthority refuses a helpdesk's block of a person who has a role at any provider of their issuer. Apply checks only the provider of target.
+func (s *Snapshot) CheckBlockAuthority(actor *apiv1.Actor, target ids.Identity) error {
+	if s.ResolvePermission(actor) != PermissionSupport {
+		return nil
+	}
+	return checkUnprivileged(s.ListSubjectIdentities(target))
+}
+
 func checkUnprivileged(identities []Identity) error {
 	index := slices.IndexFunc(identities, func(identity Identity) bool {
 		return identity.Admin || max(identity.Role, identity.MappedRole) != apiv1.Role_ROLE_UNSPECIFIED

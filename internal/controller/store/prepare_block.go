@@ -91,6 +91,7 @@ func (e *edit) extendBlocksToIssuers() {
 }
 
 // checkBlocksRemain refuses to delete the last identity of a blocked person who could then enroll again.
+// A pruned provider may be omitted by mistake and return with the next apply, so only its explicit deletion drops its blocks.
 func (e *edit) checkBlocksRemain() error {
 	if len(e.deleted[apiv1.Kind_KIND_IDENTITY]) == 0 {
 		return nil
@@ -104,8 +105,12 @@ func (e *edit) checkBlocksRemain() error {
 		}
 		identity, _ := e.base.identities.findIdentity(id)
 		person := e.base.identifyPerson(staff)
-		if !identity.Blocked || flags[person] != nil || !slices.Contains(trustedIssuers, person.issuer) {
+		isTrusted := slices.Contains(trustedIssuers, person.issuer)
+		if !identity.Blocked || flags[person] != nil || !isTrusted && !e.transaction.Prune {
 			continue
+		}
+		if !isTrusted {
+			return apierror.New(apierror.Conflict, "pruning would drop the block of identity %q; keep OIDC provider %q in the files, or delete that provider first", identity.Name, staff.Provider)
 		}
 		if !remainsBlocked[person] {
 			return apierror.New(apierror.Conflict, "deleting identity %q would let its blocked subject enroll again; keep it, or disable the account at the provider and unblock it first", identity.Name)

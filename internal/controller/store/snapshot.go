@@ -53,6 +53,9 @@ type Snapshot struct {
 	identityTokens, routerTokens persistent.Vector[uint32]
 	// deletions holds recent deletions of identities, by getDeletionSlot. It is not stored, and no outcome depends on it.
 	deletions persistent.Vector[deletion]
+	// roleTimesMs maps an identity's ID to the log's time of the last change of its MappedRole
+	// since any provider changed. It is not stored, and no outcome depends on it.
+	roleTimesMs persistent.Vector[int64]
 	// unknownKeys is shared by the snapshots that have the same providers. It is not replicated.
 	unknownKeys *oidc.UnknownKeys
 	// roleChanges is shared by a snapshot and its successors. It is not replicated.

@@ -98,7 +98,7 @@ func (s *Snapshot) CheckStaffLogin(identity *Identity, idToken string, clusterTi
 	}
 	user, err := s.VerifyIDToken(identity, idToken, clusterTime)
 	if err == nil {
-		s.queueRoleChange(identity, user.Role)
+		s.queueRoleChange(identity, user)
 	}
 	if err != nil || !identity.SelfEnrolled || policy.ContainsAll(user.Attributes, identity.Attributes) {
 		return err
@@ -118,7 +118,7 @@ func (e *edit) setMappedRole(request *apiv1.SetMappedRole) error {
 	if identity.GetStaff() == nil {
 		return apierror.New(apierror.NotFound, "no staff identity has id=%d", request.IdentityId)
 	}
-	identity.MappedRole = request.Role
+	e.assignMappedRole(identity, request.Role)
 	return e.write(apiv1.Kind_KIND_IDENTITY, identity)
 }
 

@@ -148,7 +148,7 @@ func (e *edit) enrollStaff(request *apiv1.EnrollStaff) error {
 	case identity.SelfEnrolled:
 		identity.Attributes = sortUnique(request.Attributes)
 	}
-	identity.MappedRole = request.MappedRole
+	e.assignMappedRole(identity, request.MappedRole)
 	return e.enrollIdentity(identity, request.PublicKey)
 }
 
