@@ -23,7 +23,11 @@ const (
 	maxStepDuration = 30 * time.Second
 	// handshakeRoundTrips is how many times as long as the TCP connect a handshake of DialTimedTLS may take.
 	handshakeRoundTrips = 4
+	// maxHandshakeSize bounds the bytes that a handshake reads. crypto/tls alone buffers 256 KiB of certificates from an unauthenticated peer.
+	maxHandshakeSize = 32 << 10
 )
+
+var errHandshakeTooLarge = fmt.Errorf("the peer's handshake exceeds limit=%d bytes", maxHandshakeSize)
 
 // runHandshake secures conn with tls.Client or tls.Server, and closes it on failure.
 func runHandshake(ctx context.Context, conn net.Conn, config *tls.Config, secure func(net.Conn, *tls.Config) *tls.Conn) (*tls.Conn, error) {

@@ -38,6 +38,8 @@ type socket struct {
 	isInHandshake bool
 	writtenAt     clock.Instant
 	roundTrip     time.Duration
+	// handshakeSize counts the bytes that the handshake has read.
+	handshakeSize int
 
 	// owner is nil until NewConn. Until then every call goes straight to Conn.
 	owner *Conn
@@ -72,16 +74,28 @@ func (s *socket) attach(owner *Conn) {
 	}
 }
 
-func (s *socket) Read(output []byte) (size int, err error) {
-	if s.owner == nil {
-		if size, err = s.Conn.Read(output); s.isInHandshake && size > 0 {
-			if s.writtenAt != 0 && s.roundTrip == 0 {
-				s.roundTrip = clock.ReadProcessClock().Sub(s.writtenAt)
-			}
-			// A failure also fails the next read.
-			_ = s.SetDeadline(time.Now().Add(HandshakeTimeout))
+func (s *socket) readHandshake(output []byte) (int, error) {
+	if s.handshakeSize == maxHandshakeSize {
+		return 0, errHandshakeTooLarge
+	}
+	size, err := s.Conn.Read(output[:min(len(output), maxHandshakeSize-s.handshakeSize)])
+	if size > 0 {
+		s.handshakeSize += size
+		if s.writtenAt != 0 && s.roundTrip == 0 {
+			s.roundTrip = clock.ReadProcessClock().Sub(s.writtenAt)
 		}
-		return size, err
+		// A failure also fails the next read.
+		_ = s.SetDeadline(time.Now().Add(HandshakeTimeout))
+	}
+	return size, err
+}
+
+func (s *socket) Read(output []byte) (size int, err error) {
+	if s.isInHandshake {
+		return s.readHandshake(output)
+	}
+	if s.owner == nil {
+		return s.Conn.Read(output)
 	}
 	if len(s.input.bytes) == 0 {
 		s.owner.prepareRead()
