@@ -18,11 +18,11 @@ func (t *Table) IsIsolated() bool {
 }
 
 // IsCutOff reports whether this is an edge router that reaches no neighbor. Only then
-// does it accept a direct link, for which a certificate suffices: the egress still verifies each open's pass.
+// does it accept a direct link, for which the certificate of a router that is not known to be deleted suffices: the egress still verifies each open's pass.
 func (t *Table) IsCutOff() bool { return !t.isTransit && t.IsIsolated() }
 
 // SetControllerAvailability is called at each heartbeat, and when hasController changes. It closes
-// the direct links protocol.CloseTimeout after the router's return, when their routes have been replaced.
+// the direct links protocol.CloseTimeout after the router's return, when their routes have been replaced, and a deleted router's at once.
 func (t *Table) SetControllerAvailability(now clock.Instant, hasController bool) {
 	if t.hasController && !hasController {
 		t.ProbeLinks(now)
@@ -30,8 +30,9 @@ func (t *Table) SetControllerAvailability(now clock.Instant, hasController bool)
 	t.hasController = hasController
 	if t.IsCutOff() {
 		t.cutOffAt = now
-	} else if now.Sub(t.cutOffAt) >= protocol.CloseTimeout {
-		for _, direct := range t.links.Select(func(link *Link) bool { return !t.IsNeighbor(link.peer) }) {
+	}
+	for _, direct := range t.links.Select(func(link *Link) bool { return !t.IsNeighbor(link.peer) }) {
+		if now.Sub(t.cutOffAt) >= protocol.CloseTimeout || t.handler.IsRouterDeleted(direct.peer) {
 			t.Remove(now, direct)
 		}
 	}

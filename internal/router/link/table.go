@@ -26,6 +26,8 @@ type Handler interface {
 	HandleFrame(now clock.Instant, flags protocol.Flags, header *protocol.Header, body []byte)
 	// HandleLinkState is called when a link goes up or down, or its round trip changes.
 	HandleLinkState(now clock.Instant, state *wirev1.LinkState)
+	// IsRouterDeleted reports whether this router knows that peer was deleted.
+	IsRouterDeleted(peer ids.Router) bool
 }
 
 // localFrame is a frame whose path is this router alone.
@@ -81,7 +83,7 @@ func (t *Table) Configure(now clock.Instant, config *wirev1.RouterConfig) {
 // Add starts a link over conn, whose other end has proved publicKey. It replaces an earlier link to peer.
 func (t *Table) Add(now clock.Instant, peer ids.Router, publicKey []byte, conn protocol.Conn) (*Link, error) {
 	configured := t.peers[peer]
-	if isDirect := configured == nil && t.IsCutOff(); isDirect {
+	if isDirect := configured == nil && t.IsCutOff() && !t.handler.IsRouterDeleted(peer); isDirect {
 		t.cutOffAt = now
 	} else if configured == nil || !bytes.Equal(configured.PublicKey, publicKey) {
 		// A router of the same site may have found their line cut first.

@@ -62,6 +62,8 @@ func (f *fixture) HandleLinkState(_ clock.Instant, state *wirev1.LinkState) {
 	f.states = append(f.states, state)
 }
 
+func (f *fixture) IsRouterDeleted(ids.Router) bool { return false }
+
 func newFixture(t *testing.T, isTransit bool) *fixture {
 	f := &fixture{now: 1, neighbors: map[uint32]*neighbor{}}
 	f.Table = NewTable(&machine.Environment{Settings: machine.Settings{Self: 2, Logger: slog.New(slog.DiscardHandler)}}, f)

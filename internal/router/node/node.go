@@ -121,6 +121,11 @@ func (h handler) HandleLinkState(now clock.Instant, state *wirev1.LinkState) {
 	h.Devices.Announce()
 }
 
+func (h handler) IsRouterDeleted(peer ids.Router) bool {
+	_, isDenied := h.Pool.Denials.Find(controllers.Access{Router: peer}, 0)
+	return isDenied
+}
+
 func newLinkMessage(report *wirev1.LinkReport) *wirev1.RouterMessage {
 	return &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Links{Links: report}}
 }
