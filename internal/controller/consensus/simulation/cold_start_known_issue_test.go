@@ -25,7 +25,7 @@ func TestKnownIssueWrongWallClockStartsTimeOfSmallCluster(t *testing.T) {
 		}
 		w.advance(10 * time.Second)
 		clusterTime := w.machines[0].process.readLease().ClusterTime
-		if offset := clusterTime.Sub(w.getTrueTime()); clusterTime.IsZero() || (offset - testCase.wallOffset).Abs() > timeTolerance {
+		if offset := clusterTime.Sub(w.getTrueTime()); clusterTime.IsZero() || (offset-testCase.wallOffset).Abs() > timeTolerance {
 			t.Errorf("the known issue no longer shows: member_count=%d wall_offset=%s cluster_time=%s", testCase.memberCount, testCase.wallOffset, clusterTime)
 		}
 	}
