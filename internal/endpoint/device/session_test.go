@@ -109,6 +109,11 @@ func TestStaffHostRepeatsBindsAfterLogin(t *testing.T) {
 }
 
 func TestRevokedBindResetsStreamsAndReturns(t *testing.T) {
+	t.Run("short", func(t *testing.T) { checkRevokedBindReturns(t, time.Second, 5*time.Second) })
+	t.Run("long", func(t *testing.T) { checkRevokedBindReturns(t, 10*time.Minute, maxRetryDelay+controllerRoundTrip+lan) })
+}
+
+func checkRevokedBindReturns(t *testing.T, revokedDuration, returnTimeout time.Duration) {
 	n := newTestNetwork(t, lan)
 	host := n.startHost()
 	device := n.newDevice(nil)
@@ -117,12 +122,12 @@ func TestRevokedBindResetsStreamsAndReturns(t *testing.T) {
 	n.answerWith(func(message *wirev1.DeviceMessage) bool { return message.GetBind() != nil }, func() error { return denial })
 	bound := n.terminators[0]
 	bound.conn.reply(0, &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Unbound{Unbound: &wirev1.Unbind{Binding: uint64(bound.binding), Error: apierror.ToProto(denial)}}})
-	n.runFor(10 * time.Minute)
+	n.runFor(revokedDuration)
 	if err := host.accepted[0].Err(); !errors.Is(err, apierror.PermissionDenied) || len(n.terminators) != 0 {
 		t.Fatalf("error=%v terminator_count=%d, expected PERMISSION_DENIED and none", err, len(n.terminators))
 	}
 	n.intercept = nil
-	n.expectWithin(maxRetryDelay+controllerRoundTrip+lan, "the service is bound again", func() bool { return len(n.terminators) == 1 })
+	n.expectWithin(returnTimeout, "the service is bound again", func() bool { return len(n.terminators) == 1 })
 	device.dial()
 }
 
