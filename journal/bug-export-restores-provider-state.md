@@ -8,4 +8,4 @@
 
 **Test.** `TestExportOmitsProviderKeysAndClaims`, `TestExportedStaffIdentityKeepsItsClaimedAttributes`.
 
-**Cost.** A new manifest field. A new cluster needs `oidc sync` after the export is applied. Exports of earlier releases still hold both. A staff identity that an export recreates never gets attributes from an ID token, because a put cannot set `self_enrolled` on a v0.4.0 member. Both have expected-failure tests.
+**Cost.** A new manifest field. A v0.4.0 controller ignores it and erases those attributes until the person enrolls again, so apply a new export only through an upgraded controller. A new cluster needs `oidc sync` after the export is applied. Exports of earlier releases still hold both. A staff identity that an export recreates never gets attributes from an ID token, because a put cannot set `self_enrolled` on a v0.4.0 member. Both have expected-failure tests.
