@@ -13,3 +13,5 @@ Until it is fenced, an old majority answers `STALE_REPLICA` to an `Apply` whose 
 **Tests.** `TestSurvivorFencesRemovedMajority`, `TestRouterFencesRemovedMajority`, `TestOldEpochRefusesAWriterThatHasSeenARecovery`.
 
 **Cost.** After a recovery each router tries each removed controller's address every 5 s, for at most 15 addresses.
+
+**What remains.** After `retire-ca`, an excluded controller's certificate fails the TLS handshake, so it never sees the epoch (`TestKnownIssueRetiredRootLeavesOldMajorityUnfenced`).

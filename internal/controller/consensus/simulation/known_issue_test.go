@@ -1,0 +1,67 @@
+package simulation
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+)
+
+// expectViolation skips t if the simulation's checker reports a violation during action.
+func expectViolation(t *testing.T, action func()) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+			t.Error("the known issue no longer shows")
+		case violation:
+			t.Skipf("expected failure: %v", cause)
+		default:
+			panic(cause)
+		}
+	}()
+	action()
+}
+
+func TestKnownIssueTwoOldDisksLoseAWrite(t *testing.T) {
+	w := startMembers(5)
+	holder, restored, lagging := w.machines[0], w.machines[1:3], w.machines[3:]
+	for i := range restored {
+		lagging[i].crash()
+		restored[i].oldDisk = restored[i].disk.clone()
+	}
+	w.requireWrite(t, holder)
+	holder.crash()
+	for _, m := range restored {
+		m.crash()
+		m.disk, m.degraded, m.undetectable = m.oldDisk, true, true
+	}
+	expectViolation(t, func() {
+		for _, m := range w.machines[1:] {
+			m.start()
+		}
+		w.advance(10 * time.Second)
+		w.requireWrite(t, restored[0])
+	})
+}
+
+func TestKnownIssueShortPauseOfTheLeaderRefusesARead(t *testing.T) {
+	w := startMembers(5)
+	w.machines[0].process.pausedUntil = w.now + 700*time.Millisecond
+	if errors.Is(w.tryRead(w.machines[1], time.Second), apierror.NoQuorum) {
+		t.Skip("expected failure: a follower that reaches a majority answers NO_QUORUM once its leader is silent for 450 ms")
+	}
+	t.Error("the known issue no longer shows")
+}
+
+func TestKnownIssuePausedLeaderWithStoppedWallClockStepsTimeBack(t *testing.T) {
+	w := startThreeMembers()
+	w.machines[2].crash()
+	w.pauseMachine(w.machines[0], 15*time.Second)
+	w.machines[0].wallOffset = -15 * time.Second
+	w.advance(5 * time.Second)
+	if offset := w.machines[1].process.readLease().ClusterTime.Sub(w.getTrueTime()); offset < -time.Second {
+		t.Skipf("expected failure: the only peer of the paused leader has stepped back by %s", -offset)
+	}
+	t.Error("the known issue no longer shows")
+}
