@@ -24,6 +24,8 @@ type session struct {
 	tokenIndex uint64
 	// expiryMs is when the last confirmed token expires.
 	expiryMs int64
+	// hasLostKey says that the removal of the token's signing key has lowered expiryMs.
+	hasLostKey bool
 	// confirmation is nil while the session is unconfirmed. Its ServiceIds gain the services that a dial has allowed.
 	confirmation *wirev1.Confirmation
 	// index is the log index of the confirmation, and minIndex the greatest that the device has named.
@@ -95,7 +97,7 @@ func (s *session) confirmToken(checkedToken string, index uint64, confirmation *
 		if s.hasNewToken || index > s.tokenIndex {
 			s.tokenIndex = index
 		}
-		s.expiryMs, s.hasNewToken = confirmation.SessionExpiryMs, false
+		s.expiryMs, s.hasNewToken, s.hasLostKey = confirmation.SessionExpiryMs, false, false
 	case !s.hasNewToken:
 		confirmation.SessionExpiryMs = 0
 	}
@@ -191,7 +193,9 @@ func (c *Client) handleVerdict(now clock.Instant, checkedToken string, index uin
 		}
 		if code == apierror.UnknownKey || mayConcernToken && c.needsTokenCheck() {
 			// The circuits that need a session last only as long as a new login may take.
-			session.expiryMs = min(session.expiryMs, c.pool.ClusterTimeMs()+protocol.DeviceKeepalive.Milliseconds())
+			if deadlineMs := c.pool.ClusterTimeMs() + protocol.DeviceKeepalive.Milliseconds(); deadlineMs < session.expiryMs {
+				session.expiryMs, session.hasLostKey = deadlineMs, true
+			}
 		}
 		// The next open asks a controller, which denies it or confirms the session again.
 		session.confirmation, session.hasNewToken = nil, false
@@ -246,8 +250,13 @@ func (c *Client) enforceSessionExpiry(now clock.Instant) {
 		return
 	}
 	losesAll := c.session.isRequired && c.pool.IsSessionRequired(now)
+	code := apierror.Unauthenticated
+	if c.session.hasLostKey {
+		// The device may still take its token for valid. A resumption makes it log in, and fails if it cannot.
+		code = apierror.CircuitLost
+	}
 	for _, expired := range c.circuits.Select(func(each *circuit) bool { return losesAll || each.listener.closesOnSessionExpiry() }) {
-		expired.abort(now, newError(apierror.Unauthenticated, "the session expired, and service %q or the identity requires one", expired.listener.service.name))
+		expired.abort(now, newError(code, "the session expired, and service %q or the identity requires one", expired.listener.service.name))
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
@@ -24,15 +25,22 @@ type fixture struct {
 	ingress *Ingress
 	client  *Client
 	now     clock.Instant
+	// closeCode is from the last CloseChannel that the client was sent.
+	closeCode apierror.Code
 }
 
-func (f *fixture) Now() clock.Instant                                        { return f.now }
-func (f *fixture) LastReceived() clock.Instant                               { return f.now }
-func (*fixture) SendMessage(protocol.Flow, protocol.Flags, protocol.Message) {}
-func (*fixture) DropFlow(protocol.Flow)                                      {}
-func (*fixture) ReportPresence(clock.Instant, *controllers.Session)          {}
-func (*fixture) HandleAvailability(clock.Instant)                            {}
-func (*fixture) NewHeartbeat() *wirev1.Heartbeat                             { return &wirev1.Heartbeat{} }
+func (f *fixture) Now() clock.Instant                               { return f.now }
+func (f *fixture) LastReceived() clock.Instant                      { return f.now }
+func (*fixture) DropFlow(protocol.Flow)                             {}
+func (*fixture) ReportPresence(clock.Instant, *controllers.Session) {}
+func (*fixture) HandleAvailability(clock.Instant)                   {}
+func (*fixture) NewHeartbeat() *wirev1.Heartbeat                    { return &wirev1.Heartbeat{} }
+
+func (f *fixture) SendMessage(_ protocol.Flow, _ protocol.Flags, message protocol.Message) {
+	if toClient, _ := message.(*wirev1.EdgeMessage); toClient.GetClose() != nil {
+		f.closeCode = apierror.Code(toClient.GetClose().Error.GetCode())
+	}
+}
 
 func newFixture(t *testing.T) *fixture {
 	state, err := controllers.LoadStateStore("", &pki.Credentials{})
@@ -134,6 +142,8 @@ func TestSessionEndsWithItsCurrentToken(t *testing.T) {
 		f.client.Present(f.now, sessionToken)
 		f.answerCheck(1, &wirev1.SessionVerdict{Confirmation: &wirev1.Confirmation{SessionExpiryMs: startMs + lifetimeMs, ExpiryMs: startMs + 600_000}})
 	}
+	// A client cannot foresee the removal of a key, and so may resume after a new login.
+	expectedCodes := map[string]apierror.Code{"a shorter token follows": apierror.Unauthenticated, "its signing key is removed": apierror.CircuitLost}
 	for name, endSession := range map[string]func(*testing.T, *fixture){
 		"a shorter token follows": func(_ *testing.T, f *fixture) { presentToken(f, "second", 10_000) },
 		"its signing key is removed": func(t *testing.T, f *fixture) {
@@ -153,6 +163,9 @@ func TestSessionEndsWithItsCurrentToken(t *testing.T) {
 			endSession(t, f)
 			if f.runFor(12 * time.Second); f.client.HasSession() || f.ingress.Stats().CircuitCount != 0 {
 				t.Errorf("has_session=%t circuit_count=%d, expected neither", f.client.HasSession(), f.ingress.Stats().CircuitCount)
+			}
+			if f.closeCode != expectedCodes[name] {
+				t.Errorf("the circuit closed with code=%v, expected %v", f.closeCode, expectedCodes[name])
 			}
 		})
 	}
