@@ -95,7 +95,7 @@ func (c *Core) CheckRemoval(names []string) (required []*wirev1.ControllerInfo, 
 		case controller == nil || member.Learner:
 		case slices.Contains(names, controller.Name):
 			removesVoter = true
-		case c.isIntact(member):
+		case c.isIntact(member) && !c.hasStalledDisk(member):
 			reachable, required = append(reachable, controller.Name), append(required, controller)
 		default:
 			unreachable = append(unreachable, controller.Name)
@@ -109,10 +109,18 @@ func (c *Core) CheckRemoval(names []string) (required []*wirev1.ControllerInfo, 
 	case len(reachable)+len(unreachable) == 0:
 		return nil, apierror.New(apierror.Conflict, "removing %q would leave no voter; start another controller, and wait until `cluster status` shows that it votes", names)
 	case len(reachable) <= len(unreachable):
-		return nil, apierror.New(apierror.Conflict, "removing %q would leave no majority: reachable_voters=%q unreachable_voters=%q; start or remove an unreachable voter first",
+		return nil, apierror.New(apierror.Conflict, "removing %q would leave no majority: reachable_voters=%q unreachable_voters=%q; first start or remove a voter that is unreachable or has a stalled disk",
 			names, reachable, unreachable)
 	}
 	return required, nil
+}
+
+// hasStalledDisk requires an intact member.
+func (c *Core) hasStalledDisk(member *peerv1.Member) bool {
+	if member.RaftId == c.disk.metadata.RaftId {
+		return c.isDiskStalled()
+	}
+	return c.findPeer(getController(member.RaftId)).status.DiskStalled
 }
 
 // isCurrent reports whether member is a peer that has recently renewed its lease.
