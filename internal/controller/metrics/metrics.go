@@ -200,8 +200,8 @@ func (e emitter) emitRouters(view *diagnosis.View) {
 		}
 		status := view.Routers[id]
 		connectionCount += status.DeviceCount
-		e.emitFlag("router_reachable", "1 if an enrolled router is online, and not cut off from the transit routers.",
-			status.Alive && router.Health != apiv1.RouterHealth_ROUTER_HEALTH_ISOLATED, prometheus.Labels{"router": router.Name, "region": router.Region})
+		e.emitFlag("router_reachable", "1 if an enrolled router is connected to this controller, and not cut off from the transit routers.",
+			status.Alive && status.Connected && router.Health != apiv1.RouterHealth_ROUTER_HEALTH_ISOLATED, prometheus.Labels{"router": router.Name, "region": router.Region})
 		labels := prometheus.Labels{"router": router.Name}
 		if status.Connected {
 			e.emit("router_cpu_percent", "CPU use of a connected router, as a share of the processors that it can use.", float64(status.CPUPercent), labels)

@@ -1,12 +1,18 @@
 package metrics
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
+	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
+	"github.com/wirrin-logistics/holdfast/internal/controller/diagnosis"
+	"github.com/wirrin-logistics/holdfast/internal/controller/presence"
+	"github.com/wirrin-logistics/holdfast/internal/controller/routing"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -16,5 +22,37 @@ func TestControllerWithEmptyDiskReportsThatItIsNotReady(t *testing.T) {
 	const expected = "# HELP holdfast_ready 1 if the controller serves requests.\n# TYPE holdfast_ready gauge\nholdfast_ready 0\n"
 	if err := testutil.CollectAndCompare(source, strings.NewReader(expected), "holdfast_ready"); err != nil {
 		t.Error(err)
+	}
+}
+
+// singleRouterNetwork has one router and no link.
+type singleRouterNetwork struct {
+	diagnosis.Network
+	router routing.RouterStatus
+}
+
+func (n singleRouterNetwork) ListRouters() []routing.RouterStatus {
+	return []routing.RouterStatus{n.router}
+}
+func (singleRouterNetwork) ListLinks() []routing.LinkStatus { return nil }
+
+func TestRouterWithoutControlConnectionIsUnreachable(t *testing.T) {
+	key := []byte(strings.Repeat("k", 32))
+	snapshot, _, err := store.Empty().Apply(1, store.Put(&apiv1.Router{Name: "edge-1", Region: "east", PublicKey: key, ExchangeKey: key}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for expected, isConnected := range []bool{false, true} {
+		network := singleRouterNetwork{router: routing.RouterStatus{ID: 1, Alive: true, Connected: isConnected}}
+		source := prometheus.CollectorFunc(func(output chan<- prometheus.Metric) {
+			emitter{output}.emitRouters(diagnosis.NewView("c1", decision.State{Snapshot: snapshot}, network, presence.NewTable(func() int64 { return 0 }), 0))
+		})
+		text := fmt.Sprintf(`# HELP holdfast_router_reachable 1 if an enrolled router is connected to this controller, and not cut off from the transit routers.
+# TYPE holdfast_router_reachable gauge
+holdfast_router_reachable{region="east",router="edge-1"} %d
+`, expected)
+		if err := testutil.CollectAndCompare(source, strings.NewReader(text), "holdfast_router_reachable"); err != nil {
+			t.Error(err)
+		}
 	}
 }
