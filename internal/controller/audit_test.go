@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
+	"github.com/wirrin-logistics/holdfast/internal/auth/oidc/oidctest"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/controller"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
@@ -135,6 +136,16 @@ func TestTokenEventNamesItsIdentity(t *testing.T) {
 	c := startCluster(t, 1)
 	c.enroll(&apiv1.Identity{Name: "scanner"})
 	c.waitForEvent(&apiv1.AuditFilter{Subject: "scanner"}, "for identity scanner")
+}
+
+func TestBlockEventsNameEveryIdentityOfSubject(t *testing.T) {
+	c := startCluster(t, 1)
+	idToken := c.startProvider().IssueIDToken(oidctest.NewClaims("eve"))
+	laptop, phone := c.enrollStaff(idToken, ""), c.enrollStaff(idToken, "phone")
+	testcluster.RetryTransient(t, func(ctx context.Context) (*apiv1.BlockResponse, error) { return c.Admin.Block(ctx, laptop.Name) })
+	for _, name := range []string{laptop.Name, phone.Name} {
+		c.waitForEvent(&apiv1.AuditFilter{Subject: name, Types: []string{"block"}}, name)
+	}
 }
 
 func TestOperationAtSeveralControllersIsListedOnce(t *testing.T) {

@@ -284,14 +284,18 @@ func (s *Server) Block(ctx context.Context, request *apiv1.BlockRequest) (*apiv1
 	if err = s.Store.Current().CheckBlockAuthority(admin.actor, identity.ID); err == nil {
 		response, err = s.Blocks.Block(ctx, admin.actor, identity, request.IdentityId != 0)
 	}
-	event := &apiv1.AuditEvent{
-		Type: audit.TypeBlock, Actor: admin.Name, Target: identity.Name, Index: response.GetIndex(),
-		Detail: fmt.Sprintf("committed=%t", response.GetCommitted()),
+	names := append([]string{identity.Name}, response.GetIdentities()...)
+	slices.Sort(names)
+	for _, name := range slices.Compact(names) {
+		event := &apiv1.AuditEvent{
+			Type: audit.TypeBlock, Actor: admin.Name, Target: name, Index: response.GetIndex(),
+			Detail: fmt.Sprintf("committed=%t", response.GetCommitted()),
+		}
+		if request.OperationId != 0 {
+			event.OperationId = fmt.Sprintf("%x-%s", request.OperationId, name)
+		}
+		s.Audit.Record(event, err)
 	}
-	if request.OperationId != 0 {
-		event.OperationId = fmt.Sprintf("%x-%d", request.OperationId, identity.ID)
-	}
-	s.Audit.Record(event, err)
 	return response, err
 }
 
