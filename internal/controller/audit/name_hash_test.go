@@ -50,3 +50,16 @@ func TestCircuitOfLaterStateIsFoundAndNamed(t *testing.T) {
 	}
 	checkSearch("payroll", "scanner", "payroll")
 }
+
+func TestKnownIssueHostingRouterOfLaterStateStaysUnnamed(t *testing.T) {
+	log := startLog(t, vfs.NewMem(), "log", 16<<20)
+	log.RecordCircuits(buildSnapshot(t), 1, 1, &wirev1.CircuitReport{Circuits: []*wirev1.CircuitRecord{{Sequence: 1, Path: []uint32{1}, SourceAddress: "10.0.0.1:1"}}})
+	if err := log.LoadNames(filepath.Join(t.TempDir(), "names"), buildSnapshot(t, &apiv1.Router{Id: 1, Name: "edge-1"})); err != nil {
+		t.Fatal(err)
+	}
+	flush(t, log)
+	if found := runQuery(t, log.NewQuery(&apiv1.AuditFilter{}, 0, nil)); len(found) != 1 || found[0].Host != "#1" {
+		t.Fatalf("events = %v, expected one with the known issue's host=#1", found)
+	}
+	t.Skip("expected failure: an event keeps the ID of a hosting router that its controller did not know yet")
+}
