@@ -101,7 +101,12 @@ func (r *remote) reconcile(now clock.Instant) {
 			return
 		}
 		ingress.requireController(now, err)
-		r.recordFailure(now, err, offer.GetReachability() != nil)
+		if r.isServedByOtherRouter(ingress) {
+			// The listener is online, so absenceTimeout does not start.
+			r.retry.record(m, now, err)
+		} else {
+			r.recordFailure(now, err, offer.GetReachability() != nil)
+		}
 		if !r.retry.renewToken(m, now, serial, err) {
 			r.failDetached(now, err)
 		}
@@ -152,6 +157,16 @@ func (r *remote) recordFailure(now clock.Instant, err error, isWatched bool) {
 func (r *remote) hasAlternative(excluded []uint64) bool {
 	other := r.target.selectListener(append(slices.Clip(excluded), r.Binding))
 	return other != nil && !other.IsRetained
+}
+
+// isServedByOtherRouter reports whether streams wait to move to ingress, and each has a working circuit elsewhere.
+func (r *remote) isServedByOtherRouter(ingress *Attachment) bool {
+	return r.isMoving() && !slices.ContainsFunc(r.moving.Values(), func(c *Channel) bool { return c.dial != nil || c.attachment == ingress || c.isCircuitFailing() })
+}
+
+// isCircuitFailing reports whether the stream has no circuit, or one on which its listener does not answer.
+func (c *Channel) isCircuitFailing() bool {
+	return c.attachment == nil || c.isReportedUnreachable || c.overdueAt != 0
 }
 
 // mayStillBeAnswered is false for a stream without a circuit, and for a dial to an offline listener through a silent router.

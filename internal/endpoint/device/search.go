@@ -109,7 +109,7 @@ func (t *target) superviseSearches(now clock.Instant) {
 func (r *remote) isStalledAtIngress() bool {
 	return r.target.isUnreachable(r.Binding) && r.streamCount > r.moving.Len() || isRouterSpecific(r.retry.err) &&
 		slices.ContainsFunc(r.moving.Values(), func(c *Channel) bool {
-			return c.attachment == nil || c.attachment.state <= stateIsolated || c.isReportedUnreachable || c.overdueAt != 0
+			return c.isCircuitFailing() || c.attachment.state <= stateIsolated
 		})
 }
 

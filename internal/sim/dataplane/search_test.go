@@ -146,3 +146,34 @@ func TestClientReachesServicesInSeveralPartitions(t *testing.T) {
 		}
 	}
 }
+
+// The client moves out of router 1's partition, where its stream stays. Later that stream's connection or host fails.
+func TestAbsenceAtNewIngressStartsNoTimeout(t *testing.T) {
+	for _, routerIDs := range [][]int{{1}, {1, 5}} {
+		leavePartition := func(t *testing.T) (*script, *transfer) {
+			s := newScript(t, addDistantClient, func(s *script) { s.addDevice("beta", 1) })
+			opened := s.client.dial("beta", idlePattern)
+			s.runFor(10 * time.Second)
+			s.partition(append(s.listRouters(routerIDs...), s.controllers[1].process)...)
+			s.runFor(6 * time.Second)
+			s.expectRequest(4 * time.Second)
+			for range 20 {
+				s.expectDelivery(opened.client, time.Second)
+				s.runFor(time.Second)
+			}
+			return s, opened
+		}
+		t.Run(fmt.Sprint("the connection fails, router_ids=", routerIDs), func(t *testing.T) {
+			s, opened := leavePartition(t)
+			opened.client.write(100)
+			s.dropNetwork(s.client, 10*time.Second)
+			s.expectDelivery(opened.client, 10*time.Second)
+		})
+		t.Run(fmt.Sprint("the host fails, router_ids=", routerIDs), func(t *testing.T) {
+			s, opened := leavePartition(t)
+			opened.hosts[0].owner.crash(stateSilent)
+			opened.client.write(100)
+			s.expectReset(30*time.Second, opened.client)
+		})
+	}
+}
