@@ -219,3 +219,22 @@ func TestBlockNamesTheControllerThatRefusedIt(t *testing.T) {
 		t.Error("the block is not in force at the majority")
 	}
 }
+
+func TestBlockBindsANameThatNeitherCallerNorControllerKnows(t *testing.T) {
+	c := startCluster(t, 3)
+	c.waitForReplication()
+	c.StopControllers(2)
+	c.PutObjects(&apiv1.Identity{Name: "scanner"})
+	var isCut atomic.Bool
+	isCut.Store(true)
+	c.StartController(2, controller.Options{Network: gatedNetwork{isCut: &isCut}})
+	// Unlike one from connect, this client has seen no index.
+	caller := must(apiclient.New(c.Plan.Admin, apiclient.Options{Controller: c.DescribeMember(2).Address}))
+	defer caller.Close()
+	c.WaitUntil("the command reports an unknown outcome", func() bool {
+		_, err := caller.Block(t.Context(), "scanner")
+		return errors.Is(err, apierror.OutcomeUnknown)
+	})
+	isCut.Store(false)
+	c.WaitUntil("the block is committed", func() bool { return c.isBlocked("scanner") })
+}

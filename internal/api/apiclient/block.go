@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -24,6 +25,21 @@ func (c *Client) Block(ctx context.Context, identity string) (*apiv1.BlockRespon
 	if err != nil {
 		return nil, err
 	}
+	response, err := c.sendBlock(ctx, request)
+	if request.IdentityId != 0 || !errors.Is(err, apierror.NotFound) {
+		return response, err
+	}
+	// No majority has confirmed the absence, so the caller and the controllers may all have missed the identity's creation.
+	request.MinIndex = math.MaxUint64
+	if response, err = c.sendBlock(ctx, request); err == nil && !response.Committed && len(response.Identities) == 0 {
+		return nil, apierror.New(apierror.OutcomeUnknown, "no reachable controller knows an identity %q: check the spelling. "+
+			"The name is blocked at %s, in case it was created by a write that they have missed", identity, strings.Join(response.Controllers, ", "))
+	}
+	return response, err
+}
+
+// sendBlock merges the answers of the reachable controllers to request.
+func (c *Client) sendBlock(ctx context.Context, request *apiv1.BlockRequest) (*apiv1.BlockResponse, error) {
 	var mutex sync.Mutex
 	refusals := map[*endpoint]error{}
 	responses, err := gatherResponses(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.BlockResponse, error) {
