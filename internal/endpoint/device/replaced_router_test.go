@@ -60,3 +60,23 @@ func TestRefusalOfLastKnownRouterWaitsForDirectory(t *testing.T) {
 		})
 	}
 }
+
+func TestStreamReturnsToRouterThatIsPermittedAgain(t *testing.T) {
+	refusal := &apierror.Error{Code: apierror.PermissionDenied, Reason: apiv1.ErrorReason_ERROR_REASON_ROUTER_FORBIDDEN}
+	for name, routerNames := range map[string][]string{"any router": nil, "named routers": {"edge-1", "edge-2"}} {
+		t.Run(name, func(t *testing.T) {
+			n := newTestNetwork(t, lan, lan)
+			host := n.startHost("edge-2")
+			channel := n.startDevice(n.issueCredentials(), nil, routerNames...).dial()
+			for range 4 {
+				conn := channel.attachment.conn.(*testConn)
+				conn.router.isForbidden = true
+				conn.closeChannel(channel.number, refusal, false)
+				n.runFor(10 * time.Second)
+				n.requireNoError(channel.Stream().Err())
+				conn.router.isForbidden = false
+				n.transfer(channel.Stream(), host.accepted[0])
+			}
+		})
+	}
+}

@@ -55,6 +55,13 @@ type router struct {
 
 func (r *router) isForbidden() bool { return r.forbiddenAt != 0 }
 
+// forgetRefusal follows a new circuit through r, after which a refusal is no repetition.
+func (r *router) forgetRefusal() {
+	if !r.isForbidden() {
+		r.forbiddenUntil = 0
+	}
+}
+
 // isCandidate reports whether r is neither forbidden nor failing.
 func (r *router) isCandidate() bool { return !r.isForbidden() && r.retry.err == nil }
 
@@ -171,7 +178,9 @@ func (s *routerSelector) forbidRouter(now clock.Instant, r *router, cause error)
 	// The credentials may lack a router that was permitted within the last minute.
 	nameCount := len(s.machine.config.Routers)
 	mayLackRouter := nameCount == 0 || len(s.routers) < nameCount
-	if !isRepeated && mayLackRouter && s.isEveryRouterForbidden() {
+	// An old refusal may no longer hold. expireProhibitions ends it while a call waits.
+	hasOldRefusal := slices.ContainsFunc(s.routers, func(other *router) bool { return now.Sub(other.forbiddenAt) >= holdDownInterval })
+	if !isRepeated && (mayLackRouter || hasOldRefusal) && s.isEveryRouterForbidden() {
 		s.deferredDenial, s.denialDeadline = cause, now.Add(denialDirectoryTimeout)
 		s.machine.directory.fetch.reset()
 	}
@@ -214,6 +223,7 @@ func (s *routerSelector) expireProhibitions(now clock.Instant) {
 	for _, r := range s.routers {
 		if r.isForbidden() && m.pollDeadline(now, min(r.forbiddenAt.Add(limit), r.forbiddenUntil)) {
 			r.forbiddenAt = 0
+			r.retry.reset()
 		}
 	}
 }

@@ -1,0 +1,16 @@
+# A stream was reset although an earlier router was permitted again
+
+**Found by** a model reviewing the fixes of revocation.
+
+**How it showed.** A client lost the use of one router, regained it, and 5 s later lost its other router. Its streams were reset with `PERMISSION_DENIED`.
+
+**Cause.** A client avoids a refusing router for at least 5 minutes, and took that old refusal for proof that no router was left.
+It also took the new refusal for a repetition if the same router had refused it in those minutes, even with circuits in between.
+
+**Fix.** The last router's refusal is deferred if another refusal is over 2 s old, so that the client tries that router again. An answered circuit ends the memory of its router's refusal.
+
+**Failed attempt.** That passed on real processes but not in the deterministic test, where the earlier router still counted as failing. The end of a prohibition now also ends its backoff.
+
+**Test.** `TestStreamReturnsToRouterThatIsPermittedAgain`.
+
+**Cost.** If every router does refuse, the reset follows one more attempt at each.
