@@ -87,6 +87,7 @@ func (t *Ingress) sweep(now clock.Instant) {
 		expired.abort(now, newError(apierror.CircuitLost, "the listener has not confirmed the circuit for %s", protocol.AuditTimeout))
 	}
 	t.probeIdleListeners(now)
+	t.routes.probeSilentEntries(now, now.Add(-protocol.HeartbeatInterval))
 	t.forgetSessions(func(retained *Client) bool { return !retained.HasSession() })
 	t.tickets.sweep(now)
 	t.removeExpiredLoads(now)
@@ -172,6 +173,7 @@ func (t *Ingress) HandleLinkState(now clock.Instant, state *wirev1.LinkState) {
 		t.routes.suspectEgresses(now, 0)
 		t.routes.restoreDisplacedRoutes(now, peer)
 		t.routes.failRoutes(now, map[protocol.Hop]bool{{From: t.Self, To: peer}: true}, nil)
+		t.routes.probeSilentEntries(now, now)
 	}
 	t.routes.superviseDirectRoutes(now)
 }

@@ -250,6 +250,10 @@ func (l *listener) recordAbsence(now clock.Instant, index int, hasExited bool) {
 	} else if l.classifySilence(now) == listenerAbsent {
 		l.setReachability(now, listenerAbsent)
 	}
+	// This route is intact, so useSpareRoutes would leave the listener without one.
+	if !l.pool.IsAvailable() {
+		l.routes.replaceBrokenRoutes(now)
+	}
 }
 
 // recordArrival records a frame from the listener, and returns the index of the route with path, or -1.

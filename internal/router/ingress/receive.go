@@ -141,9 +141,12 @@ func (l *listener) handleUnreachable(now clock.Instant, notice *protocol.Header,
 	if index < 0 || reporter < 0 || reporter == failed.Len()-1 || notice.Path.Reverse() != failed.Prefix(reporter+1) {
 		return
 	}
-	// Later notices of the same failure cost no scan.
-	if l.routes.routes[index].isUsable(now) {
-		l.routes.table.failRoutes(now, map[protocol.Hop]bool{{From: failed.At(reporter), To: failed.At(reporter + 1)}: true}, nil)
+	// Later notices of the same failure cost no scan, and only renew routeTable.lostAt.
+	link := protocol.Hop{From: failed.At(reporter), To: failed.At(reporter + 1)}
+	if table := l.routes.table; l.routes.routes[index].isUsable(now) || !table.isRecentlyLost(now, link) {
+		table.failRoutes(now, map[protocol.Hop]bool{link: true}, nil)
+	} else {
+		table.lostAt[link] = now
 	}
 	l.routes.failRoute(now, index)
 	sender.reportRouteFailure(index)

@@ -38,15 +38,21 @@ func (t *routeTable) findLostLink(now clock.Instant, path protocol.Path) int {
 }
 
 // useSpareRoutes lets failover wait for no controller. If every route has lost a link, it tries the other uplinks of their egresses.
-// A controller's route that has lost only its last link stays, since the egress is the likely cause.
 func (e *routeEntry) useSpareRoutes(now clock.Instant) {
-	t := e.table
-	if slices.ContainsFunc(e.routes[:], func(each route) bool { return each.path.Len() > 0 && t.findLostLink(now, each.path) == 0 }) || !e.isNeeded() {
-		return
+	isIntact := func(each route) bool { return each.path.Len() > 0 && e.table.findLostLink(now, each.path) == 0 }
+	if !slices.ContainsFunc(e.routes[:], isIntact) && e.isNeeded() {
+		e.replaceBrokenRoutes(now)
 	}
+}
+
+// replaceBrokenRoutes gives a spare to each route that has lost a link.
+// A controller's route that has lost only its last link stays, since the egress is the likely cause.
+func (e *routeEntry) replaceBrokenRoutes(now clock.Instant) {
+	t := e.table
 	hasChanged := false
 	for index, current := range e.routes {
-		if current.path.Len() == 0 || current.displaced != nil || !current.isUnconfirmed && t.findLostLink(now, current.path) == current.path.Len()-1 {
+		lostIndex := t.findLostLink(now, current.path)
+		if lostIndex == 0 || current.displaced != nil || !current.isUnconfirmed && lostIndex == current.path.Len()-1 {
 			continue
 		}
 		if spares := t.listSpareRoutes(now, current); len(spares) > 0 {
@@ -60,6 +66,21 @@ func (e *routeEntry) useSpareRoutes(now clock.Instant) {
 		// Nothing else would show an idle entry that a link beyond the first is down.
 		for _, user := range e.users.Select((*listener).hasCircuits) {
 			user.probeIfUnused(now)
+		}
+	}
+}
+
+// probeSilentEntries finds the lost links that a controller would announce. It probes one listener
+// of each entry that has circuits, and on whose routes nothing has arrived after heardSince.
+func (t *routeTable) probeSilentEntries(now, heardSince clock.Instant) {
+	if t.pool.IsAvailable() {
+		return
+	}
+	for _, entry := range t.entries.Select(func(entry *routeEntry) bool {
+		return max(entry.routes[0].receivedAt, entry.routes[1].receivedAt) <= heardSince
+	}) {
+		if index := slices.IndexFunc(entry.users.Values(), (*listener).hasCircuits); index >= 0 {
+			entry.users.Values()[index].probeIfUnused(now)
 		}
 	}
 }

@@ -27,6 +27,54 @@ func TestLossOfRegionAndOneMoreTransitRouterNeedsNoController(t *testing.T) {
 	}
 }
 
+// The controllers fail first, so the ingress learns of the lost egress only from its own frames.
+func TestLostEgressDoesNotPreventSpareRoute(t *testing.T) {
+	for _, lost := range [][]int{{5, 6}, {5, 7}, {6, 7}} {
+		for _, egress := range []int{3, 4} {
+			for _, firstSender := range []string{"client", "host"} {
+				t.Run(fmt.Sprintf("lost=%v egress=%d first_sender=%s", lost, egress, firstSender), func(t *testing.T) {
+					s := newScript(t)
+					opened := s.openStream(idlePattern)
+					s.crashControllers()
+					s.runFor(10 * time.Second)
+					s.findRouter(egress).crash(stateSilent)
+					if firstSender == "client" {
+						s.expectRequests(10, time.Second)
+					}
+					for _, transit := range s.listRouters(lost...) {
+						transit.crash(stateSilent)
+					}
+					if firstSender == "host" {
+						t.Log(s.expectDelivery(opened.hosts[0], 10*time.Second))
+					}
+					t.Log(s.expectDelivery(opened.client, 1500*time.Millisecond))
+					s.expectRequests(3, 300*time.Millisecond)
+				})
+			}
+		}
+	}
+}
+
+// The route to the egress that lacks the host keeps all of its links.
+func TestEgressWithoutHostDoesNotPreventSpareRoute(t *testing.T) {
+	for _, transit := range []int{5, 6, 7} {
+		for _, egress := range []int{3, 4} {
+			t.Run(fmt.Sprintf("transit=%d egress=%d", transit, egress), func(t *testing.T) {
+				s := newScript(t)
+				opened := s.openStream(idlePattern)
+				s.crashControllers()
+				s.cut([]*process{s.host.process}, s.listRouters(egress), false)
+				s.findRouter(egress).crash(stateSilent)
+				s.findRouter(egress).restart()
+				s.runFor(10 * time.Second)
+				s.findRouter(transit).crash(stateSilent)
+				t.Log(s.expectDelivery(opened.client, 1500*time.Millisecond))
+				s.expectRequests(3, 300*time.Millisecond)
+			})
+		}
+	}
+}
+
 // No controller has yet given a route through the region that has returned.
 func TestReturnedRegionServesAtOnceWithNoController(t *testing.T) {
 	f := newFireScript(t)
