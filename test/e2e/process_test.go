@@ -3,9 +3,12 @@ package e2e
 
 import (
 	"encoding/json"
+	"flag"
 	"fmt"
 	"regexp"
+	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -32,7 +35,14 @@ const (
 
 var binaryPath string
 
+// coresPerCluster sets the default of -parallel. Most tests start 11 nodes and assert real deadlines.
+// With one cluster for each core, controllers miss heartbeats and lose quorum with no injected fault.
+const coresPerCluster = 4
+
 func TestMain(m *testing.M) {
+	if err := flag.Set("test.parallel", strconv.Itoa(max(2, runtime.GOMAXPROCS(0)/coresPerCluster))); err != nil {
+		panic(err)
+	}
 	var cleanup func()
 	binaryPath, cleanup = launcher.PrepareBinary()
 	defer cleanup()
