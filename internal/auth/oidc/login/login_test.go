@@ -207,3 +207,17 @@ func TestTokensThatTheDiskRefusedAreSavedAtExit(t *testing.T) {
 		t.Errorf("error = %v, expected the rotated refresh token in the file", err)
 	}
 }
+
+func TestRefusedIDTokenWaitsForSlowRefresh(t *testing.T) {
+	f := newFixture(t)
+	source := NewSource(f.identityFile, slog.New(slog.DiscardHandler))
+	refused, err := source.ReadIDToken(t.Context())
+	f.requireNoError(err)
+	source.ReportRefusal(refused)
+	unlock, err := lockTokens(t.Context(), f.identityFile)
+	f.requireNoError(err)
+	time.AfterFunc(validTokenWait+time.Second, unlock)
+	if idToken, err := source.ReadIDToken(t.Context()); err != nil || idToken == refused {
+		t.Errorf("ReadIDToken returned the refused token or error=%v, expected a refreshed token", err)
+	}
+}

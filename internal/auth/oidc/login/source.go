@@ -82,8 +82,8 @@ func (s *Source) ReadIDToken(ctx context.Context) (string, error) {
 	}
 	current := s.startRefresh(ctx)
 	var timeout <-chan time.Time
-	if readWallClock().Add(validTokenWait).Before(tokens.ExpiresAt) {
-		timeout = time.After(validTokenWait - time.Since(current.startedAt))
+	if wait := s.computeRefreshWait(tokens, current); readWallClock().Add(wait).Before(tokens.ExpiresAt) {
+		timeout = time.After(wait - time.Since(current.startedAt))
 	}
 	select {
 	case <-current.done:
@@ -108,6 +108,17 @@ func (s *Source) ReportRefusal(idToken string) {
 	if time.Since(s.refusedAt) >= refusalInterval {
 		s.refusedIDToken, s.refusedAt = idToken, time.Now()
 	}
+}
+
+// computeRefreshWait returns how long after its start current delays a caller whose ID token has not expired.
+// A refused token will probably be refused again, so callers wait until requestTimeout after the refusal.
+func (s *Source) computeRefreshWait(tokens *Tokens, current *refresh) time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if tokens.IDToken != s.refusedIDToken {
+		return validTokenWait
+	}
+	return max(validTokenWait, s.refusedAt.Add(requestTimeout).Sub(current.startedAt))
 }
 
 func (s *Source) isRefreshDue(tokens *Tokens) bool {
