@@ -49,12 +49,24 @@ func TestDirectoryNamesRoutersWithUnknownAddress(t *testing.T) {
 func TestRefusedDuplicateIsNotAdmittedBeforeTheOriginal(t *testing.T) {
 	f := newFixture(t)
 	neighbor := f.connectRouter(firstTransitID, ingressID)
+	f.expectError("duplicate", f.checkClone(), apierror.Conflict)
+	neighbor.send(&wirev1.RouterMessage{Body: &wirev1.RouterMessage_Links{Links: &wirev1.LinkReport{Full: true}}})
+	f.waitUntil("the duplicate may replace the ended original", func() bool { return f.checkClone() == nil })
+}
+
+// checkClone returns the answer to a second process of the ingress that has been refused before.
+func (f *fixture) checkClone() error {
 	credentials := f.routerKeys[ingressID]
 	peer := pki.Peer{Role: pki.RoleRouter, ID: ingressID, Name: credentials.Name, PublicKey: credentials.PublicKey(), NotAfter: f.Status().ClusterTime.Add(time.Hour)}
-	checkClone := func() error {
-		return f.gateway.checkDuplicate(peer, &wirev1.Hello{Incarnation: 5, IsDuplicate: true}, nil)
-	}
-	f.expectError("duplicate", checkClone(), apierror.Conflict)
-	neighbor.send(&wirev1.RouterMessage{Body: &wirev1.RouterMessage_Links{Links: &wirev1.LinkReport{Full: true}}})
-	f.waitUntil("the duplicate may replace the ended original", func() bool { return checkClone() == nil })
+	return f.gateway.checkDuplicate(peer, &wirev1.Hello{Incarnation: 5, IsDuplicate: true}, nil)
+}
+
+// The first transit router stays alive without a control connection, so it cannot report the end of the original.
+func TestRememberedLinkDoesNotKeepDuplicateRefused(t *testing.T) {
+	f := newFixture(t)
+	neighbor := f.connectRouter(firstTransitID, ingressID, secondTransitID)
+	f.connectRouter(secondTransitID, firstTransitID)
+	f.expectError("duplicate", f.checkClone(), apierror.Conflict)
+	neighbor.conn.Close()
+	f.waitUntil("the duplicate may replace the ended original", func() bool { return f.checkClone() == nil })
 }

@@ -86,10 +86,18 @@ func (o *Offer) LeavesHeldListener(held []*wirev1.HeldTerminator, verdicts []wir
 	return slices.Contains(verdicts, wirev1.Verdict_VERDICT_UNKNOWN) || o.hasListener && slices.ContainsFunc(held, isListed)
 }
 
-// MayHaveOtherProcess reports whether the router is alive with another incarnation, or the controller cannot know yet.
+// MayHaveOtherProcess reports whether a connected neighbor has a link to another incarnation of the router, or the controller cannot know yet.
+// The last links of a neighbor that is not connected do not count, since it could not report their end.
 func (n *Network) MayHaveOtherProcess(id ids.Router, incarnation ids.Incarnation) bool {
-	view := n.readRouter(id)
-	return n.IsWarmingUp() || view != nil && view.isAlive && view.incarnation != incarnation
+	if n.IsWarmingUp() {
+		return true
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return slices.ContainsFunc(n.sortedRouters, func(neighbor *routerState) bool {
+		report, isUp := neighbor.links[id]
+		return isUp && neighbor.isReporting && report.peerIncarnation != incarnation
+	})
 }
 
 // IsHeard reports whether the controller knows the router's present state.
