@@ -36,8 +36,9 @@ A recovery that ends a divergence marks its epoch, and controllers then have rou
 
 **Rejected.** IDs that are unique across histories would change what a released log replays to, and the tables need dense IDs.
 
-**Not fixed.** Until the recovery, both sides serve, and a router that reaches both can take one side's permission for the other's service of the same ID (`TestKnownIssueDivergedPermissionOpensOtherService`, an expected failure).
-A token of the discarded side lists its IDs until it expires. Routers no longer honor that, but a host would, through a compromised router.
+The time before the recovery has [its own fix](bug-diverged-permission-opens-other-service.md).
+
+**Not fixed.** A token of the discarded side lists its IDs until it expires. Routers no longer honor that, but a host would, through a compromised router.
 
 **Tests.** `TestRecoveryUndoesChangeOfWatchedView`, `TestRecoveryUndoesKeyRotationAtHost`, `TestRecoveryFromDivergenceEndsDiscardedService` and `TestCircuitOfDiscardedHistoryNamesNoOtherObject`.
 

@@ -21,6 +21,7 @@ func (a *Authority) newConfirmation(state *State, identity *store.Identity, sess
 		SessionExpiryMs:    sessionExpiryMs,
 		ExpiryMs:           state.ServeDeadlineMs(),
 		ServiceIds:         view.ServiceIDs[:min(len(view.ServiceIDs), maxConfirmedServices)],
+		ServiceNameHashes:  view.NameHashes[:min(len(view.NameHashes), maxConfirmedServices)],
 		IsComplete:         len(view.ServiceIDs) <= maxConfirmedServices,
 		IdentityNameHash:   protocol.HashName(identity.Name),
 		RequiresSession:    identity.Staff != nil,

@@ -208,6 +208,7 @@ func (c *Connection) confirmSessions(state *decision.State, message *wirev1.Rout
 		}
 		confirmation.IsComplete = confirmation.IsComplete && len(confirmation.ServiceIds) <= remainingServiceCount
 		confirmation.ServiceIds = confirmation.ServiceIds[:min(len(confirmation.ServiceIds), remainingServiceCount)]
+		confirmation.ServiceNameHashes = confirmation.ServiceNameHashes[:len(confirmation.ServiceIds)]
 		remainingServiceCount -= len(confirmation.ServiceIds)
 		reply.Sessions[i] = &wirev1.SessionVerdict{Confirmation: confirmation}
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -22,6 +23,8 @@ const (
 type View struct {
 	// ServiceIDs is in ascending order.
 	ServiceIDs []uint32
+	// NameHashes holds the protocol.HashName of each of ServiceIDs.
+	NameHashes []uint32
 	// services holds the version of each of ServiceIDs that the view describes.
 	services []*apiv1.Service
 
@@ -74,9 +77,10 @@ func (c *Catalog) isOutdated(service *apiv1.Service) bool {
 }
 
 func (c *Catalog) newView(serviceIDs []uint32) *View {
-	view := &View{ServiceIDs: serviceIDs, services: make([]*apiv1.Service, len(serviceIDs))}
+	view := &View{ServiceIDs: serviceIDs, NameHashes: make([]uint32, len(serviceIDs)), services: make([]*apiv1.Service, len(serviceIDs))}
 	for i, id := range serviceIDs {
 		view.services[i] = c.services.Get(id)
+		view.NameHashes[i] = protocol.HashName(view.services[i].GetName())
 	}
 	return view
 }

@@ -125,7 +125,7 @@ func (c *Client) sendDial(requestedAt clock.Instant, key dialKey, asked *control
 				case stored.name != reply.Ticket.ServiceName:
 					answer = controllers.NewErrorReply(newError(apierror.Unavailable, "controllers with diverged histories have given service_id=%d to two services", stored.id))
 				// A reply without a confirmation only adds listeners to a dial that an informed controller has allowed.
-				case reply.Confirmation == nil || c.session.confirmation == nil || c.session.allowsService(stored.id):
+				case reply.Confirmation == nil || c.session.confirmation == nil || c.session.allowsService(stored):
 					granted = answer
 				default:
 					// A newer confirmation omits the service.
@@ -158,9 +158,7 @@ func (c *Client) storeDialReply(now, requestedAt clock.Instant, request *wirev1.
 	c.session.confirmToken(request.Token, reply.Index, reply.Confirmation)
 	c.storeConfirmation(now, reply.Index, reply.Confirmation)
 	if held := c.session.confirmation; held != nil && stored.name == reply.Ticket.ServiceName && (reply.Index >= c.session.index || !held.IsComplete) {
-		if index, isListed := slices.BinarySearch(held.ServiceIds, uint32(stored.id)); !isListed {
-			held.ServiceIds = slices.Insert(held.ServiceIds, index, uint32(stored.id))
-		}
+		c.session.addService(stored)
 	}
 	return stored
 }

@@ -39,7 +39,7 @@ type open struct {
 
 // findUsableTicket returns cached if the client may open circuits with it without asking a controller, or nil.
 func (c *Client) findUsableTicket(cached *service) *service {
-	if cached == nil || !c.session.allowsService(cached.id) || c.pool.IsBlocked(c.identity) || c.pool.IsRemoved() {
+	if cached == nil || !c.session.allowsService(cached) || c.pool.IsBlocked(c.identity) || c.pool.IsRemoved() {
 		return nil
 	}
 	_, isDenied := c.pool.Denials.Find(c.describeAccess(cached), c.session.index)

@@ -43,8 +43,29 @@ type session struct {
 	resolvedAt      clock.Instant
 }
 
-func (s *session) allowsService(service ids.Service) bool {
-	return controllers.ContainsID(s.confirmation.GetServiceIds(), service)
+// allowsService also compares the name, because diverged histories may have given the ID of cached to two services.
+func (s *session) allowsService(cached *service) bool {
+	index, isListed := slices.BinarySearch(s.confirmation.GetServiceIds(), uint32(cached.id))
+	return isListed && (!s.hasNameHashes() || s.confirmation.ServiceNameHashes[index] == protocol.HashName(cached.name))
+}
+
+// hasNameHashes is false if a controller of v0.4.0 has listed the services. It requires a confirmation.
+func (s *session) hasNameHashes() bool {
+	return len(s.confirmation.ServiceNameHashes) == len(s.confirmation.ServiceIds)
+}
+
+// addService lists allowed in the confirmation, and replaces any other service with its ID.
+func (s *session) addService(allowed *service) {
+	held, hasNameHashes := s.confirmation, s.hasNameHashes()
+	start, isListed := slices.BinarySearch(held.ServiceIds, uint32(allowed.id))
+	end := start
+	if isListed {
+		end++
+	}
+	held.ServiceIds = slices.Replace(held.ServiceIds, start, end, uint32(allowed.id))
+	if hasNameHashes {
+		held.ServiceNameHashes = slices.Replace(held.ServiceNameHashes, start, end, protocol.HashName(allowed.name))
+	}
 }
 
 // takeResolved lets one open use the answer to the Resolve before it, when the cache is off.
@@ -120,7 +141,7 @@ func (c *Client) storeConfirmation(now clock.Instant, index uint64, confirmation
 	// A controller that is behind replaces no valid confirmation, and one at the same index shortens none.
 	if held := session.confirmation; c.pool.ClusterTimeMs() >= held.GetExpiryMs() || index > session.index {
 		c.recordDroppedServices(now, index, confirmation)
-		if held != nil && slices.ContainsFunc(confirmation.ServiceIds, func(id uint32) bool { return !session.allowsService(ids.Service(id)) }) {
+		if held != nil && slices.ContainsFunc(confirmation.ServiceIds, func(id uint32) bool { return !controllers.ContainsID(held.ServiceIds, id) }) {
 			session.grantIndex = index
 		}
 		session.index, session.confirmation, session.isRequired = index, confirmation, confirmation.RequiresSession

@@ -2,6 +2,7 @@ package dataplane
 
 import (
 	"encoding/binary"
+	"errors"
 	"testing"
 	"time"
 
@@ -41,4 +42,30 @@ func TestRecoveryFromDivergenceEndsDiscardedService(t *testing.T) {
 	s.createService("alpha")
 	s.runFor(rebindBound)
 	s.expectRequest(time.Second)
+}
+
+// No history lets the second client dial alpha. The other controllers' history lets it dial kept, which has the same ID.
+func TestDivergedPermissionOpensNoOtherService(t *testing.T) {
+	var second *device
+	s := newScript(t, func(s *script) { second = s.addDevice("", 1, 2) })
+	second.crash(stateExited)
+	s.commit(newDeletion(apiv1.Kind_KIND_SERVICE, "alpha"))
+	s.runFor(time.Second)
+	heal := s.cut(s.listProcesses(isRouter), s.listProcesses(isController)[1:], false)
+	s.controllers[1].isLagging, s.controllers[2].isLagging = true, true
+	s.createService("alpha")
+	s.runFor(rebindBound)
+	s.expectRequest(time.Second)
+
+	s.log = s.log[:len(s.log)-1]
+	s.commit(store.Put(&apiv1.Service{Name: "kept"}, permission{apiv1.Action_ACTION_DIAL, second, "kept"}.newPolicy(), permission{apiv1.Action_ACTION_BIND, s.host, "kept"}.newPolicy()))
+	s.controllers[1].isLagging, s.controllers[2].isLagging = false, false
+	heal()
+	s.runFor(recoveryBound)
+	s.cut(s.listProcesses(isRouter), s.listProcesses(isController)[:1], false)
+	second.restart()
+	s.runFor(5 * time.Second)
+	if opened := s.dialAndWait(second, requestPattern); !errors.Is(opened.dialError, apierror.PermissionDenied) {
+		t.Fatalf("error = %v, expected PERMISSION_DENIED", opened.dialError)
+	}
 }

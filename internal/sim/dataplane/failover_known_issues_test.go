@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
-	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -88,31 +87,4 @@ func TestKnownIssueCutFollowsRestartOfHost(t *testing.T) {
 	s.partition(s.listRouters(1, 2)...)
 	s.runFor(5 * time.Second)
 	s.skipOnFailedDial("a site whose line is cut 1 s after its host has bound again does not reach that host")
-}
-
-// No history lets the second client dial alpha. The other controllers' history lets it dial kept, which has the same ID.
-func TestKnownIssueDivergedPermissionOpensOtherService(t *testing.T) {
-	var second *device
-	s := newScript(t, func(s *script) { second = s.addDevice("", 1, 2) })
-	second.crash(stateExited)
-	s.commit(newDeletion(apiv1.Kind_KIND_SERVICE, "alpha"))
-	s.runFor(time.Second)
-	heal := s.cut(s.listProcesses(isRouter), s.listProcesses(isController)[1:], false)
-	s.controllers[1].isLagging, s.controllers[2].isLagging = true, true
-	s.createService("alpha")
-	s.runFor(rebindBound)
-	s.expectRequest(time.Second)
-
-	s.log = s.log[:len(s.log)-1]
-	s.commit(store.Put(&apiv1.Service{Name: "kept"}, permission{apiv1.Action_ACTION_DIAL, second, "kept"}.newPolicy(), permission{apiv1.Action_ACTION_BIND, s.host, "kept"}.newPolicy()))
-	s.controllers[1].isLagging, s.controllers[2].isLagging = false, false
-	heal()
-	s.runFor(recoveryBound)
-	s.cut(s.listProcesses(isRouter), s.listProcesses(isController)[:1], false)
-	second.restart()
-	s.runFor(5 * time.Second)
-	if opened := s.dialAndWait(second, requestPattern); opened.dialError != nil {
-		t.Fatalf("the known issue no longer shows: error=%v", opened.dialError)
-	}
-	t.Skip("expected failure: before a recovery, one history's permission opens the other history's service with the same ID")
 }

@@ -3125,8 +3125,10 @@ type Confirmation struct {
 	AttributeStatement []byte `protobuf:"bytes,40,opt,name=attribute_statement,json=attributeStatement,proto3" json:"attribute_statement,omitempty"`
 	// As in CircuitRecord.
 	IdentityNameHash uint32 `protobuf:"fixed32,80,opt,name=identity_name_hash,json=identityNameHash,proto3" json:"identity_name_hash,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The hash of the name of each of service_ids, as in CircuitRecord. Empty from a controller of v0.4.0.
+	ServiceNameHashes []uint32 `protobuf:"fixed32,81,rep,packed,name=service_name_hashes,json=serviceNameHashes,proto3" json:"service_name_hashes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Confirmation) Reset() {
@@ -3206,6 +3208,13 @@ func (x *Confirmation) GetIdentityNameHash() uint32 {
 		return x.IdentityNameHash
 	}
 	return 0
+}
+
+func (x *Confirmation) GetServiceNameHashes() []uint32 {
+	if x != nil {
+		return x.ServiceNameHashes
+	}
+	return nil
 }
 
 // ConfirmRequest checks that identities may use this router as an ingress.
@@ -5748,7 +5757,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\akey_set\x18\t \x01(\v2!.holdfast.wire.v1.CertifiedKeySetR\x06keySet\x12B\n" +
 	"\fconfirmation\x18\n" +
 	" \x01(\v2\x1e.holdfast.wire.v1.ConfirmationR\fconfirmation\x12\x16\n" +
-	"\x06grants\x18< \x03(\fR\x06grants\"\xa3\x02\n" +
+	"\x06grants\x18< \x03(\fR\x06grants\"\xd3\x02\n" +
 	"\fConfirmation\x12*\n" +
 	"\x11session_expiry_ms\x18\x01 \x01(\x03R\x0fsessionExpiryMs\x12\x1b\n" +
 	"\texpiry_ms\x18\x02 \x01(\x03R\bexpiryMs\x12\x1f\n" +
@@ -5758,7 +5767,8 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\vis_complete\x18< \x01(\bR\n" +
 	"isComplete\x12/\n" +
 	"\x13attribute_statement\x18( \x01(\fR\x12attributeStatement\x12,\n" +
-	"\x12identity_name_hash\x18P \x01(\aR\x10identityNameHash\"L\n" +
+	"\x12identity_name_hash\x18P \x01(\aR\x10identityNameHash\x12.\n" +
+	"\x13service_name_hashes\x18Q \x03(\aR\x11serviceNameHashes\"L\n" +
 	"\x0eConfirmRequest\x12:\n" +
 	"\bsessions\x18\x01 \x03(\v2\x1e.holdfast.wire.v1.SessionCheckR\bsessions\"s\n" +
 	"\fSessionCheck\x120\n" +

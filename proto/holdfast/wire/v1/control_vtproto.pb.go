@@ -1180,6 +1180,11 @@ func (m *Confirmation) CloneVT() *Confirmation {
 		copy(tmpBytes, rhs)
 		r.AttributeStatement = tmpBytes
 	}
+	if rhs := m.ServiceNameHashes; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ServiceNameHashes = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -4256,6 +4261,15 @@ func (this *Confirmation) EqualVT(that *Confirmation) bool {
 	}
 	if this.IdentityNameHash != that.IdentityNameHash {
 		return false
+	}
+	if len(this.ServiceNameHashes) != len(that.ServiceNameHashes) {
+		return false
+	}
+	for i, vx := range this.ServiceNameHashes {
+		vy := that.ServiceNameHashes[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -8749,6 +8763,17 @@ func (m *Confirmation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ServiceNameHashes) > 0 {
+		for iNdEx := len(m.ServiceNameHashes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 4
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.ServiceNameHashes[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ServiceNameHashes)*4))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x8a
+	}
 	if m.IdentityNameHash != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.IdentityNameHash))
@@ -12520,6 +12545,9 @@ func (m *Confirmation) SizeVT() (n int) {
 	}
 	if m.IdentityNameHash != 0 {
 		n += 6
+	}
+	if len(m.ServiceNameHashes) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.ServiceNameHashes)*4)) + len(m.ServiceNameHashes)*4
 	}
 	n += len(m.unknownFields)
 	return n
@@ -21109,6 +21137,58 @@ func (m *Confirmation) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.IdentityNameHash = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 81:
+			if wireType == 5 {
+				var v uint32
+				if (iNdEx + 4) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+				iNdEx += 4
+				m.ServiceNameHashes = append(m.ServiceNameHashes, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 4
+				if elementCount != 0 && len(m.ServiceNameHashes) == 0 {
+					m.ServiceNameHashes = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					if (iNdEx + 4) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+					iNdEx += 4
+					m.ServiceNameHashes = append(m.ServiceNameHashes, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServiceNameHashes", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,18 @@
+# One history's permission opened the other history's service
+
+**Found by.** A model fixing [state that outlives its epoch](bug-state-outlives-its-epoch.md), in the data plane simulation.
+
+**Symptom.** While diverged controllers both served, a client dialed a service that neither history let it dial.
+
+**Cause.** The two sides had given one ID to two services. An ingress matched one side's confirmation with the other side's cached ticket by that ID alone.
+
+**Fix.** A confirmation carries a hash of each listed service's name, and the ingress uses a cached ticket only if the ID and the hash both match. Otherwise it asks a controller.
+
+**Rejected.** Turning the cache off while a controller reports a divergence misses the time in which the sides do not reach each other, and so do not know of it.
+
+**Test.** `TestDivergedPermissionOpensNoOtherService`.
+
+**Cost.** 4 bytes for each service in a confirmation, at most 16 KiB, and in each view that a controller caches.
+
+**What remains.** A router or controller of v0.4.0 still matches by ID. So does the revalidation of an open circuit, until the recovery ends the discarded service's circuits.
+The hash has 32 bits: it separates accidents, not names that an admin chose to collide.
