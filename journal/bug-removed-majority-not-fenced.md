@@ -14,4 +14,4 @@ Until it is fenced, an old majority answers `STALE_REPLICA` to an `Apply` whose 
 
 **Cost.** After a recovery each router tries each removed controller's address every 5 s, for at most 15 addresses.
 
-**What remains.** After `retire-ca`, an excluded controller's certificate fails the TLS handshake, so it never sees the epoch (`TestKnownIssueRetiredRootLeavesOldMajorityUnfenced`).
+This fix missed [a majority whose root is retired](bug-retired-root-hides-epoch.md).

@@ -8,6 +8,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -37,7 +38,7 @@ func (c *Controller) refreshCredentials() error {
 		return nil
 	}
 	c.credentials.Store(refreshed)
-	c.serverTLS.Store(refreshed.ServerTLS(protocols...))
+	c.serverTLS.Store(refreshed.ControllerServerTLS(protocol.Peer, protocols))
 	c.gateway.Load().SetCredentials(refreshed)
 	c.node.SetCredentials(refreshed)
 	if !equalDER(refreshed.Chain[1:], current.Chain[1:]) {

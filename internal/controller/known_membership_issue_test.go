@@ -10,7 +10,6 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
-	"github.com/wirrin-logistics/holdfast/internal/config/bootstrap"
 	"github.com/wirrin-logistics/holdfast/internal/controller"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/testcluster"
@@ -19,29 +18,6 @@ import (
 
 // contactTimeout covers several attempts of a node to connect to a controller.
 const contactTimeout = 4 * time.Second
-
-func TestKnownIssueRetiredRootLeavesOldMajorityUnfenced(t *testing.T) {
-	c, newRootKeyFile := startCluster(t, 3), filepath.Join(t.TempDir(), "root-key.pem")
-	c.StopControllers(0, 1)
-	c.WaitUntil("the recovery succeeds", func() bool {
-		return discard(apiclient.Recover(t.Context(), c.LoadConfig(2).DataDirectory, &apiv1.RecoverRequest{Survivors: []string{"c3"}})) == nil
-	})
-	c.DeleteObject(apiv1.Kind_KIND_CONTROLLER, "c1")
-	c.DeleteObject(apiv1.Kind_KIND_CONTROLLER, "c2")
-	c.rotateRoot(c.Files.RootKeyFile, newRootKeyFile)
-	testcluster.RetryTransient(c, func(ctx context.Context) (*pki.Credentials, error) {
-		return bootstrap.RetireRoots(ctx, c.Admin, newRootKeyFile)
-	})
-	// The restart applies the retirement to the survivor's listener at once.
-	c.StopControllers(2)
-	for index := range 3 {
-		c.StartController(2-index, controller.Options{})
-	}
-	time.Sleep(contactTimeout)
-	if c.Controllers[0].Err() == nil {
-		t.Skip("expected failure: an excluded controller whose root is retired never sees the new cluster epoch")
-	}
-}
 
 func TestKnownIssueStoppedRouterMissesMovedControllers(t *testing.T) {
 	c := startRoutedCluster(t, 1)

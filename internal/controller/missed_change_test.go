@@ -106,21 +106,65 @@ func TestRouterSavesAddressesOfNewControllers(t *testing.T) {
 	})
 }
 
-func TestRouterFencesRemovedMajority(t *testing.T) {
-	c := startRoutedCluster(t, 3)
-	c.startRouter(3)
+// removeMajority stops c1 and c2, recovers the cluster at c3, and removes them.
+func (c *routedCluster) removeMajority() {
 	c.StopControllers(0, 1)
 	c.WaitUntil("the recovery succeeds", func() bool {
-		_, err := apiclient.Recover(t.Context(), c.LoadConfig(2).DataDirectory, &apiv1.RecoverRequest{Survivors: []string{"c3"}})
+		_, err := apiclient.Recover(c.Context(), c.LoadConfig(2).DataDirectory, &apiv1.RecoverRequest{Survivors: []string{"c3"}})
 		return err == nil
 	})
 	c.DeleteObject(apiv1.Kind_KIND_CONTROLLER, "c1")
 	c.DeleteObject(apiv1.Kind_KIND_CONTROLLER, "c2")
-	c.waitForSavedMembers(1)
-	c.StopControllers(2)
+}
+
+func (c *routedCluster) expectRestartedMajorityFenced() {
 	c.StartController(0, controller.Options{})
 	c.StartController(1, controller.Options{})
-	c.WaitForControllers("the old majority is fenced", func(member *controller.Controller) bool { return errors.Is(member.Err(), consensus.ErrFenced) })
+	c.WaitUntil("the old majority is fenced", func() bool {
+		return errors.Is(c.Controllers[0].Err(), consensus.ErrFenced) && errors.Is(c.Controllers[1].Err(), consensus.ErrFenced)
+	})
+}
+
+func TestRouterFencesRemovedMajority(t *testing.T) {
+	c := startRoutedCluster(t, 3)
+	c.startRouter(3)
+	c.removeMajority()
+	c.waitForSavedMembers(1)
+	c.StopControllers(2)
+	c.expectRestartedMajorityFenced()
+}
+
+// replaceRoot rotates the CA and retires the old root. It calls renew in between.
+func (c *routedCluster) replaceRoot(renew func()) {
+	newRootKeyFile := filepath.Join(c.TempDir(), "root-key.pem")
+	(&testCluster{Cluster: c.Cluster}).rotateRoot(c.Files.RootKeyFile, newRootKeyFile)
+	renew()
+	testcluster.RetryTransient(c, func(ctx context.Context) (*pki.Credentials, error) {
+		return bootstrap.RetireRoots(ctx, c.Admin, newRootKeyFile)
+	})
+}
+
+func TestSurvivorFencesMajorityOfRetiredRoot(t *testing.T) {
+	c := startRoutedCluster(t, 3)
+	c.removeMajority()
+	c.replaceRoot(func() {})
+	// The restart applies the retirement to the survivor's listener at once.
+	c.StopControllers(2)
+	c.StartController(2, controller.Options{})
+	c.expectRestartedMajorityFenced()
+}
+
+func TestRouterFencesMajorityOfRetiredRoot(t *testing.T) {
+	c := startRoutedCluster(t, 3)
+	c.startRouter(3)
+	c.removeMajority()
+	oldRootID := must(pki.LoadCredentials(c.credentialsFile)).ReadRootID()
+	c.replaceRoot(func() {
+		c.WaitUntil("the router has renewed", func() bool { return must(pki.LoadCredentials(c.credentialsFile)).ReadRootID() != oldRootID })
+	})
+	c.WaitUntil("the router trusts one root", func() bool { return len(must(pki.LoadCredentials(c.credentialsFile)).Roots) == 1 })
+	c.StopControllers(2)
+	c.expectRestartedMajorityFenced()
 }
 
 func TestOldEpochRefusesAWriterThatHasSeenARecovery(t *testing.T) {

@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -74,6 +75,8 @@ func (r *Router) serveControl(ctx context.Context, address string) (hasAnswered 
 	secured, err := transport.DialTLS(ctx, redialer{r.network}, address, credentials.ClientTLS(protocol.Control, pki.RoleController))
 	if err == nil {
 		err = r.checkMembership(ctx, secured)
+	} else if errors.Is(err, pki.ErrUntrusted) {
+		r.sendEpochToFormerController(ctx, address)
 	}
 	if err != nil {
 		return false, err

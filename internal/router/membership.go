@@ -72,6 +72,23 @@ func (r *Router) checkMembership(ctx context.Context, secured *tls.Conn) error {
 	return errors.Join(fmt.Errorf("controller_id=%d is not a member at log index %d", peer.ID, index), err)
 }
 
+// sendEpochToFormerController fences an excluded controller at address whose root is retired. It does not
+// authenticate the receiver, because the signed epoch is no secret, and so it discards the reply.
+func (r *Router) sendEpochToFormerController(ctx context.Context, address string) {
+	var request *wirev1.RouterMessage
+	r.runStep(func(clock.Instant) {
+		if pool := r.node.Pool; pool.ClusterEpoch() != nil && slices.Contains(pool.FormerAddresses(), address) {
+			request = pool.BuildMembershipRequest()
+		}
+	})
+	if request == nil {
+		return
+	}
+	if secured, err := transport.DialTLS(ctx, redialer{r.network}, address, r.credentials.Load().UnverifiedClientTLS(protocol.Control)); err == nil {
+		_, _ = requestMembershipProof(ctx, secured, request)
+	}
+}
+
 // requestMembershipProof closes secured.
 func requestMembershipProof(ctx context.Context, secured *tls.Conn, request *wirev1.RouterMessage) (*wirev1.MembershipProof, error) {
 	conn := transport.NewConn(secured, proofLimits)

@@ -123,6 +123,39 @@ func TestHandshakeAcceptance(t *testing.T) {
 	}
 }
 
+func TestRetiredRootCompletesOnlyPeerHandshakeOfRemovedController(t *testing.T) {
+	const peerProtocol = "holdfast-test-peer/1"
+	root, controller, _ := createCluster()
+	removed, unknown := must(root.IssueController(2, "c2", nil, issueTime)), must(root.IssueController(3, "c3", nil, issueTime))
+	router := must(removed.IssueCredentials(RoleRouter, 1, "edge", GenerateKey(), issueTime))
+	spliced := *unknown
+	spliced.Chain = [][]byte{unknown.Chain[0], removed.Chain[1]}
+	server := *rotateRoot(root, controller)
+	server.Roots, server.RevokedIssuers = server.Roots[:1], [][]byte{removed.Issuer.PublicKey()}
+
+	for _, testCase := range []struct {
+		name, protocol string
+		client         *Credentials
+		isCompleted    bool
+	}{
+		{"removed controller", peerProtocol, removed, true},
+		{"another protocol", testProtocol, removed, false},
+		{"another role", peerProtocol, router, false},
+		{"root key alone", peerProtocol, unknown, false},
+		{"leaf that the removed intermediate did not sign", peerProtocol, &spliced, false},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			state, err := runHandshake(t, testCase.client.ClientTLS(testCase.protocol, RoleController), server.ControllerServerTLS(peerProtocol, []string{peerProtocol, testProtocol}))
+			if (err == nil) != testCase.isCompleted {
+				t.Errorf("error = %v, expected is_completed=%t", err, testCase.isCompleted)
+			}
+			if _, err := server.VerifyPeer(state); !errors.Is(err, ErrUntrusted) {
+				t.Errorf("VerifyPeer: error = %v, expected %v", err, ErrUntrusted)
+			}
+		})
+	}
+}
+
 func TestHTTPClientIsVerifiedAfterTheHandshake(t *testing.T) {
 	_, controller, _ := createCluster()
 	_, _, foreignDevice := createCluster()

@@ -40,7 +40,7 @@ func newClientConfig(protocol string, verify func(tls.ConnectionState) error) *t
 // ClientTLS returns a configuration that accepts only a server of this cluster
 // that has expectedRole and speaks protocol.
 func (c *Credentials) ClientTLS(protocol string, expectedRole Role) *tls.Config {
-	config := newClientConfig(protocol, func(state tls.ConnectionState) error {
+	return c.newMutualClientConfig(protocol, func(state tls.ConnectionState) error {
 		peer, err := c.VerifyPeer(state)
 		if err != nil {
 			return err
@@ -50,6 +50,16 @@ func (c *Credentials) ClientTLS(protocol string, expectedRole Role) *tls.Config 
 		}
 		return checkRole(peer, expectedRole)
 	})
+}
+
+// UnverifiedClientTLS returns a configuration that accepts any server that speaks protocol.
+// The caller must send no secret, and must not use the server's certificate or reply.
+func (c *Credentials) UnverifiedClientTLS(protocol string) *tls.Config {
+	return c.newMutualClientConfig(protocol, func(tls.ConnectionState) error { return nil })
+}
+
+func (c *Credentials) newMutualClientConfig(protocol string, verify func(tls.ConnectionState) error) *tls.Config {
+	config := newClientConfig(protocol, verify)
 	certificate := c.buildTLSCertificate()
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &certificate, nil }
 	return config
@@ -74,6 +84,22 @@ func (c *Credentials) ServerTLS(protocols ...string) *tls.Config {
 		}
 		_, err := c.VerifyPeer(state)
 		return err
+	}
+	return config
+}
+
+// ControllerServerTLS is ServerTLS, except that for peerProtocol a removed controller completes the handshake even if
+// its root is retired, so that it can be sent the cluster epoch. The handler of peerProtocol must call VerifyPeer.
+func (c *Credentials) ControllerServerTLS(peerProtocol string, protocols []string) *tls.Config {
+	config := c.ServerTLS(protocols...)
+	verify := config.VerifyConnection
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if state.NegotiatedProtocol == peerProtocol {
+			if peer, err := parsePeer(state); err == nil && containsDER(c.RevokedIssuers, peer.IssuerKey) {
+				return cmp.Or(checkRole(peer, RoleController), verifyLeaf(state.PeerCertificates))
+			}
+		}
+		return verify(state)
 	}
 	return config
 }

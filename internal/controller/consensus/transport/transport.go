@@ -36,7 +36,7 @@ const (
 	logQueueLength = 8192
 )
 
-// errNotMember means that a certificate of the cluster's CA names a controller whose keys are unknown.
+// errNotMember means that a certificate of the cluster's CA, or of a removed controller, names a controller whose keys are unknown.
 var errNotMember = errors.New("its keys are not in the committed configuration")
 
 // Options configures a Transport. The callbacks run on its goroutines.
@@ -163,7 +163,11 @@ func (t *Transport) authenticate(conn *tls.Conn) (*link, error) {
 	if peer.Role != pki.RoleController || peer.ID == t.options.Credentials.ID {
 		return nil, fmt.Errorf("role=%s id=%d is not another controller", peer.Role, peer.ID)
 	}
-	isRevoked := slices.ContainsFunc(t.credentials.Load().RevokedIssuers, func(key []byte) bool { return bytes.Equal(key, peer.IssuerKey) })
+	credentials := t.credentials.Load()
+	if _, err := credentials.VerifyPeer(conn.ConnectionState()); err != nil {
+		return nil, fmt.Errorf("controller_id=%d name=%q: %w: %w", peer.ID, peer.Name, errNotMember, err)
+	}
+	isRevoked := slices.ContainsFunc(credentials.RevokedIssuers, func(key []byte) bool { return bytes.Equal(key, peer.IssuerKey) })
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	found := t.links[ids.Controller(peer.ID)]
