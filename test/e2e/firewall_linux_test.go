@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -173,6 +174,36 @@ func TestOutputFirewallJudgesQueriesAsTheyWereSent(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestRedirectedQueriesSurviveRerouting(t *testing.T) {
+	skipWithoutNft(t)
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startResolvedSite(t)
+	requireNoError(t, os.WriteFile(s.laptop.resolvConfPath, []byte("nameserver 127.0.0.53\nnameserver fd99::1\nnameserver fe80::1%eth0\n"), 0))
+	s.laptop.require("ip address add fd99::2/64 dev eth0 nodad && ip address add fe80::2/64 dev eth0 nodad")
+	s.laptop.require("nft 'table inet own { chain sent { type route hook output priority 0; ip6 daddr fe80::/10 accept; meta mark 0 meta mark set 1; }; }'")
+	s.startTunnel("tunnel")
+	for _, server := range []string{"10.99.1.1", "fd99::1"} {
+		for _, network := range []string{"udp", "tcp"} {
+			conn, err := route{s.laptop, "", server}.dial(network, "53")
+			requireNoError(t, err)
+			if ip, err := exchangeQuery(conn, "wms.corp.example."); !strings.HasPrefix(ip, "198.1") {
+				t.Errorf("server=%s network=%s: address=%q error=%v, expected the tunnel's address", server, network, ip, err)
+			}
+		}
+	}
+	// Rerouting would fail this write with ENETUNREACH.
+	unconnected := s.laptop.listenPacket("[::]:0")
+	s.laptop.enter(func() error {
+		device, err := net.InterfaceByName("eth0")
+		if err == nil {
+			_, err = unconnected.WriteTo(nil, &net.UDPAddr{IP: net.ParseIP("fe80::1"), Port: 53, Zone: strconv.Itoa(device.Index)})
+		}
+		return err
+	})
 }
 
 func TestKnownIssueForwardFirewallDropsRedirectedQueries(t *testing.T) {

@@ -129,13 +129,20 @@ func (r *redirectTable) build(redirects []redirect) ([]filledSet, []*ruleChain) 
 
 // buildOriginalDestinationChains lets the machine's firewall judge a local query as its program sent it. The output hook
 // reports the name server's interface even after translation, so the query would match neither a rule for DNS nor one for loopback.
-// The second chain undoes the first, which keeps the checksums valid.
+// The later chains undo the first, which keeps the checksums valid.
 func buildOriginalDestinationChains(redirects []redirect) []*ruleChain {
 	untranslate := newBaseChain("untranslate", nftables.ChainTypeFilter, nftables.ChainHookOutput, untranslatePriority)
-	retranslate := newBaseChain("retranslate", nftables.ChainTypeFilter, nftables.ChainHookOutput, retranslatePriority)
+	// A chain in between that changes the mark or the DSCP reroutes the query to the name server, so this one reroutes it too.
+	retranslate := newBaseChain("retranslate", nftables.ChainTypeRoute, nftables.ChainHookOutput, retranslatePriority)
+	// The kernel finds no route to a link-local address for an unbound socket's packet that is already routed to loopback.
+	retranslateLinkLocal := newBaseChain("retranslate_link_local", nftables.ChainTypeFilter, nftables.ChainHookOutput, retranslatePriority)
 	translatedPort := statement{&expr.Ct{Key: expr.CtKeyPROTOSRC, Direction: replyDirection, Register: register}}
 	for _, entry := range redirects {
 		family := getIPVersion(entry.server.Addr())
+		retranslateChain := retranslate
+		if server := entry.server.Addr(); server.Is6() && server.IsLinkLocalUnicast() {
+			retranslateChain = retranslateLinkLocal
+		}
 		setDestination := func(loadAddress statement, port uint16) statement {
 			return slices.Concat(loadConstant(encodeBigEndian(port)).writePayload(expr.PayloadBaseTransportHeader, destinationPortOffset, 2),
 				loadAddress.writePayload(expr.PayloadBaseNetworkHeader, family.destinationOffset, family.addressType.Bytes))
@@ -145,10 +152,10 @@ func buildOriginalDestinationChains(redirects []redirect) []*ruleChain {
 				loadMeta(expr.MetaKeyNFPROTO).equals(family.protocol), translatedPort.equals(encodeBigEndian(port)...))
 			// nft can load its own listing of translatedPort only after a match of a port.
 			untranslate.addRule(matchPort(protocol, port), isRedirected, setDestination(loadConstant(entry.server.Addr().AsSlice()), entry.server.Port()))
-			retranslate.addRule(matchPort(protocol, entry.server.Port()), isRedirected, setDestination(family.loadAddress(family.sourceOffset), port))
+			retranslateChain.addRule(matchPort(protocol, entry.server.Port()), isRedirected, setDestination(family.loadAddress(family.sourceOffset), port))
 		}
 	}
-	return []*ruleChain{untranslate, retranslate}
+	return []*ruleChain{untranslate, retranslate, retranslateLinkLocal}
 }
 
 func (r redirect) getLocalPortsByProtocol() map[byte]uint16 {
