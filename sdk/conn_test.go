@@ -148,6 +148,7 @@ func TestEarlyDataMovesAfterRejection(t *testing.T) {
 	c.ApplyTransaction(store.Put(&apiv1.Terminator{
 		Name: "hosted", Service: "echo", Router: "edge-2", Target: target.Addr().String(), Precedence: apiv1.Precedence_PRECEDENCE_PREFERRED,
 	}))
+	c.WaitForOnlineTerminator()
 	device := c.newClient("device", sdk.WithRouters("edge-1"))
 	conn, err := device.Dial(c.newContext(), "echo")
 	requireNoError(t, err)

@@ -90,6 +90,7 @@ func TestOldTargetIsRevokedAtRouterThatHasNoController(t *testing.T) {
 		}
 	}()
 	c.PutObjects(&apiv1.Terminator{Name: "hosted", Service: "echo", Router: "edge-3", Target: c.ResolveAddress("host")})
+	c.WaitForOnlineTerminator()
 	conn := c.dialEcho(c.newClient("device", sdk.WithRouters("edge-1")))
 	c.cutFromController("edge-3")
 	c.PutObjects(&apiv1.Terminator{Name: "hosted", Service: "echo", Router: "edge-3", Target: c.ResolveAddress("other-host")})

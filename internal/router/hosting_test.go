@@ -32,6 +32,7 @@ func TestRouterHostedTerminator(t *testing.T) {
 	defer target.Close()
 	go serveEcho(target)
 	f.ApplyTransaction(store.Put(&apiv1.Terminator{Name: "hosted", Service: "echo", Router: "transit", Target: target.Addr().String()}))
+	f.WaitForOnlineTerminator()
 	credentials := f.IssueCredentials(pki.RoleIdentity, "device")
 	credentials.Routers = []pki.RouterAddress{{Name: "transit", Address: f.router.Address()}}
 	overlay := testcluster.NewClient(t, credentials)

@@ -39,6 +39,7 @@ func TestEveryCircuitOfAStoppedRouterIsLoggedOrCounted(t *testing.T) {
 			defer target.Close()
 			go serveEcho(target)
 			c.PutObjects(&apiv1.Terminator{Name: "hosted", Service: "echo", Router: "transit", Target: target.Addr().String()})
+			c.WaitForOnlineTerminator()
 			credentials := c.IssueCredentials(pki.RoleIdentity, "device")
 			credentials.Routers = []pki.RouterAddress{{Name: "transit", Address: running.Address()}}
 			overlay := testcluster.NewClient(t, credentials)

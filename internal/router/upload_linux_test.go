@@ -20,6 +20,7 @@ func TestShutdownDeliversConfirmedUpload(t *testing.T) {
 	target := must(net.Listen("tcp", f.Host+":0"))
 	defer target.Close()
 	f.PutObjects(&apiv1.Terminator{Name: "hosted", Service: "echo", Router: "transit", Target: target.Addr().String()})
+	f.WaitForOnlineTerminator()
 	credentials := f.IssueCredentials(pki.RoleIdentity, "device")
 	credentials.Routers = []pki.RouterAddress{{Name: "transit", Address: f.router.Address()}}
 	overlay := testcluster.NewClient(t, credentials)

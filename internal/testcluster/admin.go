@@ -54,6 +54,15 @@ func (c *Cluster) ApplyTransaction(transaction *apiv1.Transaction) *apiv1.ApplyR
 	return RetryTransient(c, func(ctx context.Context) (*apiv1.ApplyResponse, error) { return c.Admin.Apply(ctx, request) })
 }
 
+// WaitForOnlineTerminator must precede the first dial, because NO_TERMINATOR is final for a service that never had a host.
+func (c *Cluster) WaitForOnlineTerminator() {
+	c.Helper()
+	c.WaitUntil("the terminator is online", func() bool {
+		response, _ := c.Admin.ListTerminators(c.Context(), &apiv1.ListRuntimeRequest{})
+		return len(response.GetTerminators()) == 1 && response.Terminators[0].Online
+	})
+}
+
 // PutObjects commits bodies in one transaction.
 func (c *Cluster) PutObjects(bodies ...proto.Message) *apiv1.ApplyResponse {
 	c.Helper()
