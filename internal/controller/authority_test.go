@@ -244,3 +244,14 @@ func TestHelpdeskCannotBlockAnAdminOfAnotherProviderWithoutQuorum(t *testing.T) 
 	c.loseQuorum(1, 2)
 	requireCode(t, "block", discard(c.connect(desk, 0).Block(t.Context(), "ana+phone")), apierror.PermissionDenied)
 }
+
+func TestUnknownDeviceNameBypassesNoBlockCheck(t *testing.T) {
+	c := startCluster(t, 3)
+	idToken := c.startProvider().IssueIDToken(oidctest.NewClaims("ana"))
+	admin := c.enrollStaff(idToken, "")
+	c.PutObjects(&apiv1.Identity{Name: "ana", Admin: new(true), Staff: c.getObject(apiv1.Kind_KIND_IDENTITY, "ana").GetIdentity().Staff})
+	desk := c.enroll(&apiv1.Identity{Name: "desk", Role: apiv1.Role_ROLE_HELPDESK.Enum()})
+	c.loseQuorum(1, 2)
+	requireCode(t, "block by a helpdesk", discard(c.connect(desk, 0).Block(t.Context(), "ana+absent")), apierror.PermissionDenied)
+	requireCode(t, "block by the same person", discard(c.connectStaff(admin, idToken).Block(t.Context(), "ana+absent")), apierror.InvalidArgument)
+}

@@ -277,11 +277,18 @@ func (s *Server) Block(ctx context.Context, request *apiv1.BlockRequest) (*apiv1
 	if err != nil {
 		return nil, err
 	}
-	if s.Store.Current().IsSameSubject(identity.ID, admin.ID) {
+	snapshot, coveredID := s.Store.Current(), identity.ID
+	if _, found := snapshot.IdentityByName(identity.Name); !found {
+		// The block of an unknown device name covers its person, so the checks apply to that person.
+		if covered := snapshot.ListNamedIdentities(identity.Name); len(covered) > 0 {
+			coveredID = covered[0].ID
+		}
+	}
+	if snapshot.IsSameSubject(coveredID, admin.ID) {
 		return nil, apierror.New(apierror.InvalidArgument, "identity %q cannot block itself", admin.Name)
 	}
 	var response *apiv1.BlockResponse
-	if err = s.Store.Current().CheckBlockAuthority(admin.actor, identity.ID); err == nil {
+	if err = snapshot.CheckBlockAuthority(admin.actor, coveredID); err == nil {
 		response, err = s.Blocks.Block(ctx, admin.actor, identity, request.IdentityId != 0)
 	}
 	names := append([]string{identity.Name}, response.GetIdentities()...)
