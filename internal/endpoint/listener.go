@@ -152,6 +152,11 @@ func NewHealthRefusal(service string, isHealthy bool) error {
 	return apierror.New(apierror.Rejected, "the target of service=%q fails its health check", service)
 }
 
+// IsHealthRefusal reports whether a listener's refusal came from NewHealthRefusal.
+func IsHealthRefusal(refusal error, service string) bool {
+	return refusal.Error() == NewHealthRefusal(service, false).Error()
+}
+
 // Drain refuses new streams. The others go on, and can resume.
 func (l *Listener) Drain(now clock.Instant) {
 	if l.isDraining {

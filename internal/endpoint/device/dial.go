@@ -51,6 +51,8 @@ type dial struct {
 	// excluded holds the listeners that have failed this dial. awaitsOffer says that they all have, or that the ingress must answer first.
 	excluded    []uint64
 	awaitsOffer bool
+	// refusers holds the listeners that have refused this dial.
+	refusers []uint64
 	// hasRenewedOffer says that every offered listener has refused the dial, which then tries only those of one more offer.
 	hasRenewedOffer bool
 	// awaitsRanges says that a host has denied Destination, and that the ingress must first fetch the
@@ -198,6 +200,9 @@ func (d *dial) tryOpen(now clock.Instant) bool {
 // handleExhaustion runs when no offered listener is left, and reports whether the dial has ended.
 func (d *dial) handleExhaustion(now clock.Instant) bool {
 	t := d.target
+	if d.isRefused && d.hasSilentAlternative() {
+		d.isRefused = false
+	}
 	// A refused token says nothing about the listener, and the dial is repeated with another.
 	if d.FailsOnRefusal && d.isRefused && !isProofRefusal(d.err) {
 		if d.hasRenewedOffer {
@@ -222,6 +227,13 @@ func (d *dial) handleExhaustion(now clock.Instant) bool {
 		t.requestOffer(now, &apierror.Error{Code: apierror.NoTerminator, Message: "no listener accepts new streams", RetryAfter: overdueMargin})
 	}
 	return false
+}
+
+// hasSilentAlternative reports whether an unhealthy listener has refused the dial last, while an online one has yet to answer.
+func (d *dial) hasSilentAlternative() bool {
+	return endpoint.IsHealthRefusal(d.err, d.target.name) && slices.ContainsFunc(d.target.offered, func(listener *offeredListener) bool {
+		return listener.Weight > 0 && !listener.IsRetained && !slices.Contains(d.refusers, listener.Binding)
+	})
 }
 
 func (d *dial) open(now clock.Instant, listener *offeredListener) error {
@@ -289,6 +301,9 @@ func (d *dial) handleFailure(now clock.Instant, err error) {
 	d.channel = nil
 	d.err = err
 	d.isRefused = channel.stream.IsRefused()
+	if d.isRefused && !slices.Contains(d.refusers, channel.remote.Binding) {
+		d.refusers = append(d.refusers, channel.remote.Binding)
+	}
 	isUnanswered := channel.mayHaveReachedHost && !d.isRefused
 	switch {
 	case isUnanswered && len(d.EarlyData) > 0:
