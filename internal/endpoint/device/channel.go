@@ -52,6 +52,8 @@ type circuit struct {
 	attachedAt, overdueAt clock.Instant
 	// isQueued says that the unanswered open may wait for spare capacity at the ingress.
 	hasSentOpen, isAnswered, isQueued bool
+	// openClass holds the flags that selected the queue of the first open.
+	openClass protocol.Flags
 	// isReportedUnreachable says that a former ingress, which still holds the circuit, does not reach the listener.
 	isReportedUnreachable bool
 }
@@ -101,9 +103,17 @@ func (c *Channel) closeCircuit(cause error) {
 		flags = 0
 		a.conn.DropFlow(flow)
 	}
-	closed := &wirev1.CloseChannel{Channel: c.number, Error: apierror.ToProto(cause)}
-	a.conn.SendMessage(flow, flags, &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Close{Close: closed}})
+	c.sendClose(flags, cause)
 	c.forgetCircuit()
+}
+
+// sendClose queues the close behind an unanswered open. If it overtook that open, the ingress would keep the circuit.
+func (c *Channel) sendClose(flags protocol.Flags, cause error) {
+	if c.hasSentOpen && !c.isAnswered {
+		flags = c.openClass
+	}
+	closed := &wirev1.CloseChannel{Channel: c.number, Error: apierror.ToProto(cause)}
+	c.attachment.conn.SendMessage(protocol.Flow{Circuit: c.number}, flags, &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Close{Close: closed}})
 }
 
 func (c *Channel) forgetCircuit() {
@@ -127,6 +137,9 @@ func (c *Channel) SendSegment(route protocol.Route, isOpen bool, flags protocol.
 		header.Binding = ids.Binding(c.remote.Binding)
 		if c.isQueued && !c.hasSentOpen {
 			flags |= protocol.FlagBackground
+		}
+		if !c.hasSentOpen {
+			c.openClass = flags & (protocol.FlagUrgent | protocol.FlagBackground)
 		}
 		c.hasSentOpen = true
 		if c.dial != nil && c.dial.OnlyRoute != nil {
@@ -301,6 +314,10 @@ func (c *Channel) handleClose(now clock.Instant, closed *wirev1.CloseChannel) {
 	a.conn.DropFlow(protocol.Flow{Circuit: c.number})
 	isUnsent := closed.IsUnsent && !c.isAnswered
 	c.hasSentOpen = c.hasSentOpen && !isUnsent
+	if c.hasSentOpen && !c.isAnswered && errors.Is(err, apierror.CircuitLost) {
+		// The ingress may be answering a segment that overtook the open, which has created a circuit since.
+		c.sendClose(c.openClass, nil)
+	}
 	// convertError turns a stale denial into UNAVAILABLE.
 	canResume := isUnsent || errors.Is(err, apierror.CircuitLost) || errors.Is(err, apierror.Unavailable)
 	if isRefusedDial := isUnsent && c.dial != nil && !c.mayHaveReachedHost; isRefusedDial || !canResume {

@@ -45,6 +45,8 @@ type testController struct {
 	// received holds every message from a device.
 	received    []*wirev1.DeviceMessage
 	terminators []*testTerminator
+	// closeFlags holds the flags of every CloseChannel from a device.
+	closeFlags []protocol.Flags
 	// circuits is indexed by sequence - 1.
 	circuits []*testCircuit
 	// lostBinding, unless 0, is a listener whose circuits are lost as soon as they open.
@@ -113,6 +115,9 @@ func (n *testNetwork) handleFrame(c *testConn, frameType protocol.FrameType, fla
 		message := new(wirev1.DeviceMessage)
 		n.requireNoError(message.UnmarshalVT(payload))
 		n.received = append(n.received, message)
+		if message.GetClose() != nil {
+			n.closeFlags = append(n.closeFlags, flags)
+		}
 		n.handleMessage(c, message)
 	}
 }
