@@ -8,13 +8,13 @@
 
 **Fix.** On the peer protocol, a controller whose issuer is in the committed list of revoked ones completes the handshake under any root.
 The peer transport verifies the chain again and treats an untrusted one as no member: it exchanges signed proofs and closes.
-A router that finds an untrusted certificate at a former controller's address dials it again without verification, sends the epoch, and discards the reply.
+A router that finds an untrusted certificate at a former controller's address dials it again, [accepts only a former member's intermediate CA](bug-router-greets-unverified-server.md), sends the epoch, and discards the reply.
 
 **Rejected.** Keeping retired roots for this purpose needs new state on every node, and would let the retired root key alone complete a handshake.
 
 **Tests.** `TestSurvivorFencesMajorityOfRetiredRoot`, `TestRouterFencesMajorityOfRetiredRoot`, `TestRetiredRootCompletesOnlyPeerHandshakeOfRemovedController`.
 
 **Cost.** One more signature verification for each peer connection. A removed controller can still read the signed epoch and the members' public keys after `retire-ca`, as it could before.
-After a recovery, whoever holds a former controller's address can read the signed epochs and a router's certificate, address and version.
+After a recovery, it can also read the signed epochs and a router's certificate, address and version.
 
 **What remains.** By the code, not by a test: after a second rotation the old controllers cannot verify a router, so only a survivor fences them.

@@ -72,19 +72,20 @@ func (r *Router) checkMembership(ctx context.Context, secured *tls.Conn) error {
 	return errors.Join(fmt.Errorf("controller_id=%d is not a member at log index %d", peer.ID, index), err)
 }
 
-// sendEpochToFormerController fences an excluded controller at address whose root is retired. It does not
-// authenticate the receiver, because the signed epoch is no secret, and so it discards the reply.
+// sendEpochToFormerController fences an excluded controller at address whose root is retired.
+// The receiver is no member, so its reply is discarded.
 func (r *Router) sendEpochToFormerController(ctx context.Context, address string) {
 	var request *wirev1.RouterMessage
+	var issuerKeys [][]byte
 	r.runStep(func(clock.Instant) {
 		if pool := r.node.Pool; pool.ClusterEpoch() != nil && slices.Contains(pool.FormerAddresses(), address) {
-			request = pool.BuildMembershipRequest()
+			request, issuerKeys = pool.BuildMembershipRequest(), pool.FormerIssuerKeys()
 		}
 	})
 	if request == nil {
 		return
 	}
-	if secured, err := transport.DialTLS(ctx, redialer{r.network}, address, r.credentials.Load().UnverifiedClientTLS(protocol.Control)); err == nil {
+	if secured, err := transport.DialTLS(ctx, redialer{r.network}, address, r.credentials.Load().FormerControllerTLS(protocol.Control, issuerKeys)); err == nil {
 		_, _ = requestMembershipProof(ctx, secured, request)
 	}
 }

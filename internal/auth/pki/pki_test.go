@@ -156,6 +156,29 @@ func TestRetiredRootCompletesOnlyPeerHandshakeOfRemovedController(t *testing.T) 
 	}
 }
 
+func TestFormerControllerTLSAcceptsOnlyListedIssuers(t *testing.T) {
+	root, controller, _ := createCluster()
+	_, foreign, _ := createCluster()
+	removed, unknown := must(root.IssueController(2, "c2", nil, issueTime)), must(root.IssueController(3, "c3", nil, issueTime))
+	spliced := *unknown
+	spliced.Chain = [][]byte{unknown.Chain[0], removed.Chain[1]}
+	config := controller.FormerControllerTLS(testProtocol, [][]byte{removed.Issuer.PublicKey()})
+	for name, credentials := range map[string]*Credentials{
+		"removed controller": removed,
+		"another role":       must(removed.IssueCredentials(RoleRouter, 1, "edge", GenerateKey(), issueTime)),
+		"another cluster":    foreign,
+		"root key alone":     unknown,
+		"spliced chain":      &spliced,
+	} {
+		// Every server accepts the client, so only the client can fail the handshake.
+		server := credentials.ServerTLS(testProtocol)
+		server.VerifyConnection = nil
+		if _, err := runHandshake(t, config, server); (err == nil) != (credentials == removed) {
+			t.Errorf("server=%q: error = %v", name, err)
+		}
+	}
+}
+
 func TestHTTPClientIsVerifiedAfterTheHandshake(t *testing.T) {
 	_, controller, _ := createCluster()
 	_, _, foreignDevice := createCluster()

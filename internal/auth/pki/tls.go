@@ -40,7 +40,7 @@ func newClientConfig(protocol string, verify func(tls.ConnectionState) error) *t
 // ClientTLS returns a configuration that accepts only a server of this cluster
 // that has expectedRole and speaks protocol.
 func (c *Credentials) ClientTLS(protocol string, expectedRole Role) *tls.Config {
-	return c.newMutualClientConfig(protocol, func(state tls.ConnectionState) error {
+	config := newClientConfig(protocol, func(state tls.ConnectionState) error {
 		peer, err := c.VerifyPeer(state)
 		if err != nil {
 			return err
@@ -50,19 +50,17 @@ func (c *Credentials) ClientTLS(protocol string, expectedRole Role) *tls.Config 
 		}
 		return checkRole(peer, expectedRole)
 	})
-}
-
-// UnverifiedClientTLS returns a configuration that accepts any server that speaks protocol.
-// The caller must send no secret, and must not use the server's certificate or reply.
-func (c *Credentials) UnverifiedClientTLS(protocol string) *tls.Config {
-	return c.newMutualClientConfig(protocol, func(tls.ConnectionState) error { return nil })
-}
-
-func (c *Credentials) newMutualClientConfig(protocol string, verify func(tls.ConnectionState) error) *tls.Config {
-	config := newClientConfig(protocol, verify)
 	certificate := c.buildTLSCertificate()
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &certificate, nil }
 	return config
+}
+
+// FormerControllerTLS is ClientTLS for only those controllers whose intermediate CA has one of issuerKeys, under any root.
+// They may be revoked, so the caller must send no secret, and must not use the reply.
+func (c *Credentials) FormerControllerTLS(protocol string, issuerKeys [][]byte) *tls.Config {
+	pinned := *c
+	pinned.Roots, pinned.RevokedIssuers, pinned.MemberIssuers = nil, nil, issuerKeys
+	return pinned.ClientTLS(protocol, RoleController)
 }
 
 // ServerTLS returns a configuration that accepts clients of this cluster with
@@ -95,7 +93,7 @@ func (c *Credentials) ControllerServerTLS(peerProtocol string, protocols []strin
 	verify := config.VerifyConnection
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		if state.NegotiatedProtocol == peerProtocol {
-			if peer, err := parsePeer(state); err == nil && containsDER(c.RevokedIssuers, peer.IssuerKey) {
+			if peer, err := parsePeer(state); err == nil && peer.ClusterID == c.ClusterID && containsDER(c.RevokedIssuers, peer.IssuerKey) {
 				return cmp.Or(checkRole(peer, RoleController), verifyLeaf(state.PeerCertificates))
 			}
 		}

@@ -44,6 +44,21 @@ func (p *Pool) ObserveMembershipProof(proof *wirev1.MembershipProof) {
 // FormerAddresses returns where removed controllers may still run. It must not be modified.
 func (s *StateStore) FormerAddresses() []string { return s.state.FormerAddresses }
 
+// FormerIssuerKeys returns the keys that authenticate removed controllers. It must not be modified.
+func (s *StateStore) FormerIssuerKeys() [][]byte { return s.state.FormerIssuerKeys }
+
+// recordFormerIssuerKeys precedes the replacement of the configuration with next.
+func (s *StateStore) recordFormerIssuerKeys(next *wirev1.RouterConfig) {
+	keys := slices.Clone(s.state.FormerIssuerKeys)
+	for _, member := range s.Config().GetControllers() {
+		keys = append(keys, member.IssuerKey)
+	}
+	keys = slices.DeleteFunc(keys, func(key []byte) bool {
+		return slices.ContainsFunc(next.Controllers, func(member *wirev1.ControllerInfo) bool { return slices.Equal(member.IssuerKey, key) })
+	})
+	s.state.FormerIssuerKeys = keys[max(0, len(keys)-maxFormerAddresses):]
+}
+
 // recordFormerAddresses precedes the replacement of the configuration with next.
 func (s *StateStore) recordFormerAddresses(next *wirev1.RouterConfig) {
 	addresses := slices.Clone(s.state.FormerAddresses)

@@ -147,6 +147,7 @@ func (s *StateStore) AcceptConfig(config *wirev1.RouterConfig) (isCurrent bool) 
 	}
 	if isCurrent && !config.EqualVT(s.state.Config) {
 		s.recordFormerAddresses(config)
+		s.recordFormerIssuerKeys(config)
 		s.state.Config = config
 		s.requestSave()
 	}

@@ -35,6 +35,8 @@ type RouterState struct {
 	EarlierEpochs []*ClusterEpoch `protobuf:"bytes,20,rep,name=earlier_epochs,json=earlierEpochs,proto3" json:"earlier_epochs,omitempty"`
 	// The addresses of controllers that left the configuration after a recovery, oldest first.
 	FormerAddresses []string `protobuf:"bytes,21,rep,name=former_addresses,json=formerAddresses,proto3" json:"former_addresses,omitempty"`
+	// The ControllerInfo.issuer_key of controllers that left the configuration, oldest first.
+	FormerIssuerKeys [][]byte `protobuf:"bytes,22,rep,name=former_issuer_keys,json=formerIssuerKeys,proto3" json:"former_issuer_keys,omitempty"`
 	// What the next start must report for the access log. It has has_crashed while the router runs.
 	Backlog *CircuitReport `protobuf:"bytes,40,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	// The subjects that controllers have announced.
@@ -127,6 +129,13 @@ func (x *RouterState) GetEarlierEpochs() []*ClusterEpoch {
 func (x *RouterState) GetFormerAddresses() []string {
 	if x != nil {
 		return x.FormerAddresses
+	}
+	return nil
+}
+
+func (x *RouterState) GetFormerIssuerKeys() [][]byte {
+	if x != nil {
+		return x.FormerIssuerKeys
 	}
 	return nil
 }
@@ -252,7 +261,7 @@ var File_holdfast_wire_v1_router_state_proto protoreflect.FileDescriptor
 
 const file_holdfast_wire_v1_router_state_proto_rawDesc = "" +
 	"\n" +
-	"#holdfast/wire/v1/router_state.proto\x12\x10holdfast.wire.v1\x1a\x1eholdfast/wire/v1/cluster.proto\x1a\x1eholdfast/wire/v1/control.proto\"\xd2\x04\n" +
+	"#holdfast/wire/v1/router_state.proto\x12\x10holdfast.wire.v1\x1a\x1eholdfast/wire/v1/cluster.proto\x1a\x1eholdfast/wire/v1/control.proto\"\x80\x05\n" +
 	"\vRouterState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -262,7 +271,8 @@ const file_holdfast_wire_v1_router_state_proto_rawDesc = "" +
 	"\x06config\x18\x05 \x01(\v2\x1e.holdfast.wire.v1.RouterConfigR\x06config\x12B\n" +
 	"\rdisk_counters\x18\x06 \x03(\v2\x1d.holdfast.wire.v1.DiskCounterR\fdiskCounters\x12E\n" +
 	"\x0eearlier_epochs\x18\x14 \x03(\v2\x1e.holdfast.wire.v1.ClusterEpochR\rearlierEpochs\x12)\n" +
-	"\x10former_addresses\x18\x15 \x03(\tR\x0fformerAddresses\x129\n" +
+	"\x10former_addresses\x18\x15 \x03(\tR\x0fformerAddresses\x12,\n" +
+	"\x12former_issuer_keys\x18\x16 \x03(\fR\x10formerIssuerKeys\x129\n" +
 	"\abacklog\x18( \x01(\v2\x1f.holdfast.wire.v1.CircuitReportR\abacklog\x127\n" +
 	"\adenials\x18) \x03(\v2\x1d.holdfast.wire.v1.SavedDenialR\adenials\x129\n" +
 	"\brefusals\x18P \x03(\v2\x1d.holdfast.wire.v1.SavedDenialR\brefusals\"\xf4\x01\n" +

@@ -50,6 +50,15 @@ func (m *RouterState) CloneVT() *RouterState {
 		copy(tmpContainer, rhs)
 		r.FormerAddresses = tmpContainer
 	}
+	if rhs := m.FormerIssuerKeys; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.FormerIssuerKeys = tmpContainer
+	}
 	if rhs := m.Denials; rhs != nil {
 		tmpContainer := make([]*SavedDenial, len(rhs))
 		for k, v := range rhs {
@@ -159,6 +168,15 @@ func (this *RouterState) EqualVT(that *RouterState) bool {
 	for i, vx := range this.FormerAddresses {
 		vy := that.FormerAddresses[i]
 		if vx != vy {
+			return false
+		}
+	}
+	if len(this.FormerIssuerKeys) != len(that.FormerIssuerKeys) {
+		return false
+	}
+	for i, vx := range this.FormerIssuerKeys {
+		vy := that.FormerIssuerKeys[i]
+		if string(vx) != string(vy) {
 			return false
 		}
 	}
@@ -315,6 +333,17 @@ func (m *RouterState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc2
+	}
+	if len(m.FormerIssuerKeys) > 0 {
+		for iNdEx := len(m.FormerIssuerKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.FormerIssuerKeys[iNdEx])
+			copy(dAtA[i:], m.FormerIssuerKeys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FormerIssuerKeys[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xb2
+		}
 	}
 	if len(m.FormerAddresses) > 0 {
 		for iNdEx := len(m.FormerAddresses) - 1; iNdEx >= 0; iNdEx-- {
@@ -519,6 +548,12 @@ func (m *RouterState) SizeVT() (n int) {
 	if len(m.FormerAddresses) > 0 {
 		for _, s := range m.FormerAddresses {
 			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.FormerIssuerKeys) > 0 {
+		for _, b := range m.FormerIssuerKeys {
+			l = len(b)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -853,6 +888,38 @@ func (m *RouterState) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.FormerAddresses = append(m.FormerAddresses, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 22:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerIssuerKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FormerIssuerKeys = append(m.FormerIssuerKeys, make([]byte, postIndex-iNdEx))
+			copy(m.FormerIssuerKeys[len(m.FormerIssuerKeys)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 40:
 			if wireType != 2 {
