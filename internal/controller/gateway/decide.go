@@ -197,8 +197,7 @@ func (c *Connection) confirmSessions(state *decision.State, message *wirev1.Rout
 		return nil, err
 	}
 	reply := &wirev1.ConfirmReply{Index: state.Snapshot.Index(), Sessions: make([]*wirev1.SessionVerdict, len(request.Sessions))}
-	// A confirmation that lists fewer services is still right: the ingress asks about the others.
-	remainingServiceCount := maxFrameSize / 8
+	remainingSize := maxFrameSize
 	for i, check := range request.Sessions {
 		confirmation, err := c.confirmSession(state, check)
 		if err != nil {
@@ -206,11 +205,20 @@ func (c *Connection) confirmSessions(state *decision.State, message *wirev1.Rout
 			g.auditDecision(state, "confirm", check.Device, requestOrigin{routerName: c.peer.Name}, "", err)
 			continue
 		}
+		remainingSize -= len(confirmation.AttributeStatement)
+		reply.Sessions[i] = &wirev1.SessionVerdict{Confirmation: confirmation}
+	}
+	// A confirmation that lists fewer services is still right: the ingress asks about the others. An ID and its hash take under 8 bytes.
+	remainingServiceCount := max(0, remainingSize) / 8
+	for _, verdict := range reply.Sessions {
+		confirmation := verdict.Confirmation
+		if confirmation == nil {
+			continue
+		}
 		confirmation.IsComplete = confirmation.IsComplete && len(confirmation.ServiceIds) <= remainingServiceCount
 		confirmation.ServiceIds = confirmation.ServiceIds[:min(len(confirmation.ServiceIds), remainingServiceCount)]
 		confirmation.ServiceNameHashes = confirmation.ServiceNameHashes[:len(confirmation.ServiceIds)]
 		remainingServiceCount -= len(confirmation.ServiceIds)
-		reply.Sessions[i] = &wirev1.SessionVerdict{Confirmation: confirmation}
 	}
 	return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Confirm{Confirm: reply}}, nil
 }

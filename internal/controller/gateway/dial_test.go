@@ -226,3 +226,30 @@ func TestLargeLookupsLeaveTheConnectionOpen(t *testing.T) {
 	}
 	must(ingress.call(&wirev1.RouterMessage{Body: &wirev1.RouterMessage_Lookup{Lookup: &wirev1.LookupRequest{Device: other.Device, Token: other.Token}}}))
 }
+
+func TestConfirmationsWithAttributeStatementsFitOneFrame(t *testing.T) {
+	const sessionCount, serviceCount, attributeCount = 256, 2048, 63
+	f := newFixture(t)
+	var services []*apiv1.Object
+	for index := range serviceCount {
+		services = append(services, store.Put(&apiv1.Service{Name: fmt.Sprint("service-", index)}).Puts...)
+	}
+	f.apply(&apiv1.Transaction{Puts: services})
+	attributes := []string{"device"}
+	for index := range attributeCount {
+		attributes = append(attributes, fmt.Sprintf("a%0127d", index))
+	}
+	for _, held := range [][]string{attributes, attributes[:attributeCount]} {
+		f.apply(store.Put(&apiv1.Identity{Name: "device", Attributes: held, PublicKey: getPublicKey(f.keys[deviceID])}))
+	}
+	request := &wirev1.ConfirmRequest{Sessions: slices.Repeat([]*wirev1.SessionCheck{{Device: f.describeDevice(deviceID)}}, sessionCount)}
+	reply, err := f.connectRouter(ingressID).call(&wirev1.RouterMessage{Body: &wirev1.RouterMessage_Confirm{Confirm: request}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for index, verdict := range reply.GetConfirm().Sessions {
+		if confirmation := verdict.Confirmation; confirmation.GetAttributeStatement() == nil || confirmation.IsComplete != (len(confirmation.ServiceIds) == serviceCount+2) {
+			t.Fatalf("session=%d error=%v: expected a statement, and is_complete only with every service", index, verdict.Error)
+		}
+	}
+}
