@@ -1,6 +1,7 @@
 package controller_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/oidc/oidctest"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/testcluster"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -91,4 +93,18 @@ func TestKnownIssueRecreatedStaffIdentityGetsNoClaimedAttributes(t *testing.T) {
 	c.enrollStaff(idToken, "")
 	attributes := c.getObject(apiv1.Kind_KIND_IDENTITY, "ana").GetIdentity().Attributes
 	expectAuthorityFailure(t, len(attributes) == 0, "a staff identity that an export recreates never gets the attributes of its ID token")
+}
+
+func TestKnownIssueRepeatedRemovalCountsAPutAsUnchanged(t *testing.T) {
+	c := startCluster(t, 3)
+	client, transaction := c.connect(c.Plan.Admin, 0), store.Put(&apiv1.Service{Name: "created"})
+	transaction.Deletes = []*apiv1.Reference{{Kind: apiv1.Kind_KIND_CONTROLLER, Name: "c3"}}
+	for range 2 {
+		response := testcluster.RetryTransient(c, func(ctx context.Context) (*apiv1.ApplyResponse, error) {
+			return client.Apply(ctx, &apiv1.ApplyRequest{RequestId: "removal", Transaction: transaction})
+		})
+		if response.Result.UnchangedCount != 0 {
+			t.Skip("expected failure: the repeat of a transaction that removes a voter counts its created object as unchanged too")
+		}
+	}
 }

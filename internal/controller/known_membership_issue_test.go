@@ -11,7 +11,6 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/controller"
-	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/testcluster"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
@@ -56,19 +55,5 @@ func TestKnownIssueCopyOfASingleControllerLeadsAlone(t *testing.T) {
 	})
 	if len(listing.Objects) == 0 {
 		t.Skip("expected failure: a copy from before the cluster grew, which no later member reaches, leads without an acknowledged write")
-	}
-}
-
-func TestKnownIssueRepeatedRemovalCountsAPutAsUnchanged(t *testing.T) {
-	c := startCluster(t, 3)
-	client, transaction := c.connect(c.Plan.Admin, 0), store.Put(&apiv1.Service{Name: "created"})
-	transaction.Deletes = []*apiv1.Reference{{Kind: apiv1.Kind_KIND_CONTROLLER, Name: "c3"}}
-	for range 2 {
-		response := testcluster.RetryTransient(c, func(ctx context.Context) (*apiv1.ApplyResponse, error) {
-			return client.Apply(ctx, &apiv1.ApplyRequest{RequestId: "removal", Transaction: transaction})
-		})
-		if response.Result.UnchangedCount != 0 {
-			t.Skip("expected failure: the repeat of a transaction that removes a voter counts its created object as unchanged too")
-		}
 	}
 }
