@@ -280,7 +280,9 @@ type Object struct {
 	//	*Object_OidcProvider
 	Body isObject_Body `protobuf_oneof:"body"`
 	// FILE:LINE, which prefixes errors about this object. It is not stored.
-	Source        string `protobuf:"bytes,15,opt,name=source,proto3" json:"source,omitempty"`
+	Source string `protobuf:"bytes,15,opt,name=source,proto3" json:"source,omitempty"`
+	// Lets a put of an OidcProvider replace or restore keys. It is not stored.
+	ReplacesJwks  bool `protobuf:"varint,16,opt,name=replaces_jwks,json=replacesJwks,proto3" json:"replaces_jwks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -437,6 +439,13 @@ func (x *Object) GetSource() string {
 	return ""
 }
 
+func (x *Object) GetReplacesJwks() bool {
+	if x != nil {
+		return x.ReplacesJwks
+	}
+	return false
+}
+
 type isObject_Body interface {
 	isObject_Body()
 }
@@ -526,7 +535,8 @@ type Identity struct {
 	PublicKey []byte `protobuf:"bytes,6,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	// If set, each login needs an ID token for this subject.
 	Staff *Staff `protobuf:"bytes,7,opt,name=staff,proto3" json:"staff,omitempty"`
-	// Output only: an enrollment created the identity, so prune keeps it.
+	// An enrollment created the identity, so prune keeps it. A put sets it only
+	// for a new staff identity without attributes, which then gets those of its ID token.
 	SelfEnrolled bool `protobuf:"varint,8,opt,name=self_enrolled,json=selfEnrolled,proto3" json:"self_enrolled,omitempty"`
 	// Output only: the log index at which public_key was set.
 	KeyIndex uint64 `protobuf:"varint,9,opt,name=key_index,json=keyIndex,proto3" json:"key_index,omitempty"`
@@ -2094,7 +2104,8 @@ type OidcProvider struct {
 	// The client ID that an ID token must list in aud.
 	Audience string `protobuf:"bytes,4,opt,name=audience,proto3" json:"audience,omitempty"`
 	// The provider's public keys, as a JSON Web Key Set. A put that omits it keeps
-	// the stored keys, unless it changes issuer.
+	// the stored keys, unless it changes issuer. CONFLICT if it differs from the
+	// stored keys or was replaced earlier, unless the Object has replaces_jwks.
 	Jwks string `protobuf:"bytes,5,opt,name=jwks,proto3" json:"jwks,omitempty"`
 	// The claim that names an identity. The default is email.
 	NameClaim string `protobuf:"bytes,6,opt,name=name_claim,json=nameClaim,proto3" json:"name_claim,omitempty"`
@@ -2462,7 +2473,12 @@ type Transaction struct {
 	ActorClaim *Claim `protobuf:"bytes,10,opt,name=actor_claim,json=actorClaim,proto3" json:"actor_claim,omitempty"`
 	// The revision of the store's rules, which the controller sets. It is 0 in the
 	// log entries of v0.2.0, which must keep their outcomes when they are replayed.
-	Revision      uint32 `protobuf:"varint,11,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Revision 2 is in one entry only, and applies to every later one.
+	Revision uint32 `protobuf:"varint,11,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The controller sets these two, and no outcome depends on them. request_tag is a hash
+	// of the request ID. guard_count is the number of puts that the controller has added.
+	RequestTag    uint64 `protobuf:"fixed64,12,opt,name=request_tag,json=requestTag,proto3" json:"request_tag,omitempty"`
+	GuardCount    uint32 `protobuf:"varint,13,opt,name=guard_count,json=guardCount,proto3" json:"guard_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2570,6 +2586,20 @@ func (x *Transaction) GetActorClaim() *Claim {
 func (x *Transaction) GetRevision() uint32 {
 	if x != nil {
 		return x.Revision
+	}
+	return 0
+}
+
+func (x *Transaction) GetRequestTag() uint64 {
+	if x != nil {
+		return x.RequestTag
+	}
+	return 0
+}
+
+func (x *Transaction) GetGuardCount() uint32 {
+	if x != nil {
+		return x.GuardCount
 	}
 	return 0
 }
@@ -3134,7 +3164,9 @@ type TransactionResult struct {
 	Enrolled   *Reference `protobuf:"bytes,6,opt,name=enrolled,proto3" json:"enrolled,omitempty"`
 	EnrolledId uint32     `protobuf:"varint,7,opt,name=enrolled_id,json=enrolledId,proto3" json:"enrolled_id,omitempty"`
 	// Set by a dry run only.
-	Changes       []*Change `protobuf:"bytes,8,rep,name=changes,proto3" json:"changes,omitempty"`
+	Changes []*Change `protobuf:"bytes,8,rep,name=changes,proto3" json:"changes,omitempty"`
+	// As in the Transaction. It is 0 in a response.
+	GuardCount    uint32 `protobuf:"varint,9,opt,name=guard_count,json=guardCount,proto3" json:"guard_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3218,6 +3250,13 @@ func (x *TransactionResult) GetChanges() []*Change {
 	return nil
 }
 
+func (x *TransactionResult) GetGuardCount() uint32 {
+	if x != nil {
+		return x.GuardCount
+	}
+	return 0
+}
+
 // Change lacks before for a creation and after for a deletion.
 type Change struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3296,8 +3335,10 @@ type SnapshotHeader struct {
 	LastIds       []uint32 `protobuf:"varint,3,rep,packed,name=last_ids,json=lastIds,proto3" json:"last_ids,omitempty"`
 	Versions      []uint64 `protobuf:"varint,4,rep,packed,name=versions,proto3" json:"versions,omitempty"`
 	AccessVersion uint64   `protobuf:"varint,5,opt,name=access_version,json=accessVersion,proto3" json:"access_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Present from revision 2 of the store's rules.
+	AuthorityHistory *AuthorityHistory `protobuf:"bytes,6,opt,name=authority_history,json=authorityHistory,proto3" json:"authority_history,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SnapshotHeader) Reset() {
@@ -3365,11 +3406,143 @@ func (x *SnapshotHeader) GetAccessVersion() uint64 {
 	return 0
 }
 
+func (x *SnapshotHeader) GetAuthorityHistory() *AuthorityHistory {
+	if x != nil {
+		return x.AuthorityHistory
+	}
+	return nil
+}
+
+// AuthorityHistory is what the store remembers of objects that were deleted or replaced.
+type AuthorityHistory struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	RetainedBlocks []*RetainedBlock       `protobuf:"bytes,1,rep,name=retained_blocks,json=retainedBlocks,proto3" json:"retained_blocks,omitempty"`
+	// A helpdesk that no longer exists may have set any key up to this index.
+	LastHelpdeskIndex uint64 `protobuf:"varint,2,opt,name=last_helpdesk_index,json=lastHelpdeskIndex,proto3" json:"last_helpdesk_index,omitempty"`
+	// The XXH64 of each jwks that another has replaced.
+	ReplacedKeySets []uint64 `protobuf:"fixed64,3,rep,packed,name=replaced_key_sets,json=replacedKeySets,proto3" json:"replaced_key_sets,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *AuthorityHistory) Reset() {
+	*x = AuthorityHistory{}
+	mi := &file_holdfast_v1_config_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuthorityHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuthorityHistory) ProtoMessage() {}
+
+func (x *AuthorityHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_config_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuthorityHistory.ProtoReflect.Descriptor instead.
+func (*AuthorityHistory) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *AuthorityHistory) GetRetainedBlocks() []*RetainedBlock {
+	if x != nil {
+		return x.RetainedBlocks
+	}
+	return nil
+}
+
+func (x *AuthorityHistory) GetLastHelpdeskIndex() uint64 {
+	if x != nil {
+		return x.LastHelpdeskIndex
+	}
+	return 0
+}
+
+func (x *AuthorityHistory) GetReplacedKeySets() []uint64 {
+	if x != nil {
+		return x.ReplacedKeySets
+	}
+	return nil
+}
+
+// RetainedBlock is the block of a person whose issuer has no OidcProvider.
+type RetainedBlock struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Issuer  string                 `protobuf:"bytes,1,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	Subject string                 `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
+	// The name of one of the person's former identities.
+	Name          string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetainedBlock) Reset() {
+	*x = RetainedBlock{}
+	mi := &file_holdfast_v1_config_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetainedBlock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetainedBlock) ProtoMessage() {}
+
+func (x *RetainedBlock) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_config_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetainedBlock.ProtoReflect.Descriptor instead.
+func (*RetainedBlock) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *RetainedBlock) GetIssuer() string {
+	if x != nil {
+		return x.Issuer
+	}
+	return ""
+}
+
+func (x *RetainedBlock) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *RetainedBlock) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 var File_holdfast_v1_config_proto protoreflect.FileDescriptor
 
 const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\n" +
-	"\x18holdfast/v1/config.proto\x12\vholdfast.v1\"\x90\x06\n" +
+	"\x18holdfast/v1/config.proto\x12\vholdfast.v1\"\xb5\x06\n" +
 	"\x06Object\x123\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.holdfast.v1.IdentityH\x00R\bidentity\x120\n" +
 	"\aservice\x18\x02 \x01(\v2\x14.holdfast.v1.ServiceH\x00R\aservice\x12-\n" +
@@ -3388,7 +3561,8 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	" \x01(\v2\x1c.holdfast.v1.EnrollmentTokenH\x00R\x0fenrollmentToken\x12C\n" +
 	"\x0eenrollment_key\x18\v \x01(\v2\x1a.holdfast.v1.EnrollmentKeyH\x00R\renrollmentKey\x12@\n" +
 	"\roidc_provider\x18\f \x01(\v2\x19.holdfast.v1.OidcProviderH\x00R\foidcProvider\x12\x16\n" +
-	"\x06source\x18\x0f \x01(\tR\x06sourceB\x06\n" +
+	"\x06source\x18\x0f \x01(\tR\x06source\x12#\n" +
+	"\rreplaces_jwks\x18\x10 \x01(\bR\freplacesJwksB\x06\n" +
 	"\x04body\"\xd4\x03\n" +
 	"\bIdentity\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
@@ -3597,7 +3771,7 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\x06source\x18\a \x01(\tR\x06source\"F\n" +
 	"\tReference\x12%\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x11.holdfast.v1.KindR\x04kind\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\xae\x03\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\xf0\x03\n" +
 	"\vTransaction\x12'\n" +
 	"\x04puts\x18\x01 \x03(\v2\x13.holdfast.v1.ObjectR\x04puts\x120\n" +
 	"\adeletes\x18\x02 \x03(\v2\x16.holdfast.v1.ReferenceR\adeletes\x12-\n" +
@@ -3613,7 +3787,11 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\vactor_claim\x18\n" +
 	" \x01(\v2\x12.holdfast.v1.ClaimR\n" +
 	"actorClaim\x12\x1a\n" +
-	"\brevision\x18\v \x01(\rR\brevision\"\xcd\x03\n" +
+	"\brevision\x18\v \x01(\rR\brevision\x12\x1f\n" +
+	"\vrequest_tag\x18\f \x01(\x06R\n" +
+	"requestTag\x12\x1f\n" +
+	"\vguard_count\x18\r \x01(\rR\n" +
+	"guardCount\"\xcd\x03\n" +
 	"\x06Update\x127\n" +
 	"\vset_blocked\x18\x01 \x01(\v2\x14.holdfast.v1.SetFlagH\x00R\n" +
 	"setBlocked\x129\n" +
@@ -3659,7 +3837,7 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\n" +
 	"public_key\x18\x04 \x01(\fR\tpublicKey\x122\n" +
 	"\vmapped_role\x18\x05 \x01(\x0e2\x11.holdfast.v1.RoleR\n" +
-	"mappedRole\"\xaf\x02\n" +
+	"mappedRole\"\xd0\x02\n" +
 	"\x11TransactionResult\x12#\n" +
 	"\rcreated_count\x18\x02 \x01(\rR\fcreatedCount\x12#\n" +
 	"\rupdated_count\x18\x03 \x01(\rR\fupdatedCount\x12#\n" +
@@ -3668,18 +3846,29 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\benrolled\x18\x06 \x01(\v2\x16.holdfast.v1.ReferenceR\benrolled\x12\x1f\n" +
 	"\venrolled_id\x18\a \x01(\rR\n" +
 	"enrolledId\x12-\n" +
-	"\achanges\x18\b \x03(\v2\x13.holdfast.v1.ChangeR\achanges\"\x9b\x01\n" +
+	"\achanges\x18\b \x03(\v2\x13.holdfast.v1.ChangeR\achanges\x12\x1f\n" +
+	"\vguard_count\x18\t \x01(\rR\n" +
+	"guardCount\"\x9b\x01\n" +
 	"\x06Change\x12%\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x11.holdfast.v1.KindR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12+\n" +
 	"\x06before\x18\x03 \x01(\v2\x13.holdfast.v1.ObjectR\x06before\x12)\n" +
-	"\x05after\x18\x04 \x01(\v2\x13.holdfast.v1.ObjectR\x05after\"\xa7\x01\n" +
+	"\x05after\x18\x04 \x01(\v2\x13.holdfast.v1.ObjectR\x05after\"\xf3\x01\n" +
 	"\x0eSnapshotHeader\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12!\n" +
 	"\fobject_count\x18\x02 \x01(\x04R\vobjectCount\x12\x19\n" +
 	"\blast_ids\x18\x03 \x03(\rR\alastIds\x12\x1a\n" +
 	"\bversions\x18\x04 \x03(\x04R\bversions\x12%\n" +
-	"\x0eaccess_version\x18\x05 \x01(\x04R\raccessVersion*\xa8\x02\n" +
+	"\x0eaccess_version\x18\x05 \x01(\x04R\raccessVersion\x12J\n" +
+	"\x11authority_history\x18\x06 \x01(\v2\x1d.holdfast.v1.AuthorityHistoryR\x10authorityHistory\"\xb3\x01\n" +
+	"\x10AuthorityHistory\x12C\n" +
+	"\x0fretained_blocks\x18\x01 \x03(\v2\x1a.holdfast.v1.RetainedBlockR\x0eretainedBlocks\x12.\n" +
+	"\x13last_helpdesk_index\x18\x02 \x01(\x04R\x11lastHelpdeskIndex\x12*\n" +
+	"\x11replaced_key_sets\x18\x03 \x03(\x06R\x0freplacedKeySets\"U\n" +
+	"\rRetainedBlock\x12\x16\n" +
+	"\x06issuer\x18\x01 \x01(\tR\x06issuer\x12\x18\n" +
+	"\asubject\x18\x02 \x01(\tR\asubject\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name*\xa8\x02\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rKIND_IDENTITY\x10\x01\x12\x10\n" +
@@ -3723,7 +3912,7 @@ func file_holdfast_v1_config_proto_rawDescGZIP() []byte {
 }
 
 var file_holdfast_v1_config_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_holdfast_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_holdfast_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_holdfast_v1_config_proto_goTypes = []any{
 	(Kind)(0),                 // 0: holdfast.v1.Kind
 	(Role)(0),                 // 1: holdfast.v1.Role
@@ -3761,6 +3950,8 @@ var file_holdfast_v1_config_proto_goTypes = []any{
 	(*TransactionResult)(nil), // 33: holdfast.v1.TransactionResult
 	(*Change)(nil),            // 34: holdfast.v1.Change
 	(*SnapshotHeader)(nil),    // 35: holdfast.v1.SnapshotHeader
+	(*AuthorityHistory)(nil),  // 36: holdfast.v1.AuthorityHistory
+	(*RetainedBlock)(nil),     // 37: holdfast.v1.RetainedBlock
 }
 var file_holdfast_v1_config_proto_depIdxs = []int32{
 	5,  // 0: holdfast.v1.Object.identity:type_name -> holdfast.v1.Identity
@@ -3818,11 +4009,13 @@ var file_holdfast_v1_config_proto_depIdxs = []int32{
 	0,  // 52: holdfast.v1.Change.kind:type_name -> holdfast.v1.Kind
 	4,  // 53: holdfast.v1.Change.before:type_name -> holdfast.v1.Object
 	4,  // 54: holdfast.v1.Change.after:type_name -> holdfast.v1.Object
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	36, // 55: holdfast.v1.SnapshotHeader.authority_history:type_name -> holdfast.v1.AuthorityHistory
+	37, // 56: holdfast.v1.AuthorityHistory.retained_blocks:type_name -> holdfast.v1.RetainedBlock
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_v1_config_proto_init() }
@@ -3861,7 +4054,7 @@ func file_holdfast_v1_config_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_v1_config_proto_rawDesc), len(file_holdfast_v1_config_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   32,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

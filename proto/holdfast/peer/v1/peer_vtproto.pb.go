@@ -193,6 +193,7 @@ func (m *Status) CloneVT() *Status {
 	r.DiskFailed = m.DiskFailed
 	r.MembershipIndex = m.MembershipIndex
 	r.StateHash = m.StateHash
+	r.MaxRevision = m.MaxRevision
 	if rhs := m.Epoch; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.ClusterEpoch }); ok {
 			r.Epoch = vtpb.CloneVT()
@@ -806,6 +807,9 @@ func (this *Status) EqualVT(that *Status) bool {
 		return false
 	}
 	if this.StateHash != that.StateHash {
+		return false
+	}
+	if this.MaxRevision != that.MaxRevision {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1444,6 +1448,13 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxRevision))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.StateHash != 0 {
 		i -= 8
@@ -2394,6 +2405,9 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.StateHash != 0 {
 		n += 10
+	}
+	if m.MaxRevision != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3853,6 +3867,25 @@ func (m *Status) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.StateHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxRevision", wireType)
+			}
+			m.MaxRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxRevision |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

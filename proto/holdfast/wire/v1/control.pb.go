@@ -1525,7 +1525,9 @@ type Denial struct {
 	// The one key of identity_id that is not denied, or 0.
 	ValidKeyPrefix uint64 `protobuf:"fixed64,4,opt,name=valid_key_prefix,json=validKeyPrefix,proto3" json:"valid_key_prefix,omitempty"`
 	// The permission was to bind service_id. Otherwise it was to dial.
-	IsHost        bool `protobuf:"varint,90,opt,name=is_host,json=isHost,proto3" json:"is_host,omitempty"`
+	IsHost bool `protobuf:"varint,90,opt,name=is_host,json=isHost,proto3" json:"is_host,omitempty"`
+	// If set, no other field is. It has no effect on v0.4.0.
+	Permissions   *PermissionSet `protobuf:"bytes,91,opt,name=permissions,proto3" json:"permissions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1595,6 +1597,94 @@ func (x *Denial) GetIsHost() bool {
 	return false
 }
 
+func (x *Denial) GetPermissions() *PermissionSet {
+	if x != nil {
+		return x.Permissions
+	}
+	return nil
+}
+
+// PermissionSet denies each of its identities each of its services or routers.
+type PermissionSet struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each list holds ranges of IDs in ascending order, as pairs of a distance from the end of the previous range and a length.
+	IdentityRanges []uint32 `protobuf:"varint,1,rep,packed,name=identity_ranges,json=identityRanges,proto3" json:"identity_ranges,omitempty"`
+	// One of these two is empty.
+	ServiceRanges []uint32 `protobuf:"varint,2,rep,packed,name=service_ranges,json=serviceRanges,proto3" json:"service_ranges,omitempty"`
+	RouterRanges  []uint32 `protobuf:"varint,3,rep,packed,name=router_ranges,json=routerRanges,proto3" json:"router_ranges,omitempty"`
+	// The permissions were to bind the services. Otherwise they were to dial.
+	IsHost bool `protobuf:"varint,4,opt,name=is_host,json=isHost,proto3" json:"is_host,omitempty"`
+	// The write that removed them. It takes the place of Changes.revocation_index.
+	Index         uint64 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PermissionSet) Reset() {
+	*x = PermissionSet{}
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PermissionSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PermissionSet) ProtoMessage() {}
+
+func (x *PermissionSet) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PermissionSet.ProtoReflect.Descriptor instead.
+func (*PermissionSet) Descriptor() ([]byte, []int) {
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *PermissionSet) GetIdentityRanges() []uint32 {
+	if x != nil {
+		return x.IdentityRanges
+	}
+	return nil
+}
+
+func (x *PermissionSet) GetServiceRanges() []uint32 {
+	if x != nil {
+		return x.ServiceRanges
+	}
+	return nil
+}
+
+func (x *PermissionSet) GetRouterRanges() []uint32 {
+	if x != nil {
+		return x.RouterRanges
+	}
+	return nil
+}
+
+func (x *PermissionSet) GetIsHost() bool {
+	if x != nil {
+		return x.IsHost
+	}
+	return false
+}
+
+func (x *PermissionSet) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // IndexRange holds the log indexes between its fields, and neither of them.
 type IndexRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1606,7 +1696,7 @@ type IndexRange struct {
 
 func (x *IndexRange) Reset() {
 	*x = IndexRange{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[9]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1618,7 +1708,7 @@ func (x *IndexRange) String() string {
 func (*IndexRange) ProtoMessage() {}
 
 func (x *IndexRange) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[9]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1631,7 +1721,7 @@ func (x *IndexRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRange.ProtoReflect.Descriptor instead.
 func (*IndexRange) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{9}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *IndexRange) GetAfter() uint64 {
@@ -1663,7 +1753,7 @@ type ServiceChange struct {
 
 func (x *ServiceChange) Reset() {
 	*x = ServiceChange{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[10]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1765,7 @@ func (x *ServiceChange) String() string {
 func (*ServiceChange) ProtoMessage() {}
 
 func (x *ServiceChange) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[10]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1778,7 @@ func (x *ServiceChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceChange.ProtoReflect.Descriptor instead.
 func (*ServiceChange) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{10}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ServiceChange) GetServiceId() uint32 {
@@ -1730,7 +1820,7 @@ type RouterIncarnation struct {
 
 func (x *RouterIncarnation) Reset() {
 	*x = RouterIncarnation{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[11]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1742,7 +1832,7 @@ func (x *RouterIncarnation) String() string {
 func (*RouterIncarnation) ProtoMessage() {}
 
 func (x *RouterIncarnation) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[11]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1755,7 +1845,7 @@ func (x *RouterIncarnation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouterIncarnation.ProtoReflect.Descriptor instead.
 func (*RouterIncarnation) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{11}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RouterIncarnation) GetRouterId() uint32 {
@@ -1786,7 +1876,7 @@ type BlockList struct {
 
 func (x *BlockList) Reset() {
 	*x = BlockList{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[12]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1798,7 +1888,7 @@ func (x *BlockList) String() string {
 func (*BlockList) ProtoMessage() {}
 
 func (x *BlockList) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[12]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1811,7 +1901,7 @@ func (x *BlockList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockList.ProtoReflect.Descriptor instead.
 func (*BlockList) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{12}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BlockList) GetBlocks() []*RelayedBlock {
@@ -1851,7 +1941,7 @@ type RelayedBlock struct {
 
 func (x *RelayedBlock) Reset() {
 	*x = RelayedBlock{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[13]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1863,7 +1953,7 @@ func (x *RelayedBlock) String() string {
 func (*RelayedBlock) ProtoMessage() {}
 
 func (x *RelayedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[13]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1876,7 +1966,7 @@ func (x *RelayedBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedBlock.ProtoReflect.Descriptor instead.
 func (*RelayedBlock) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{13}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RelayedBlock) GetIdentityId() uint32 {
@@ -1938,7 +2028,7 @@ type RouterConfig struct {
 
 func (x *RouterConfig) Reset() {
 	*x = RouterConfig{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[14]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1950,7 +2040,7 @@ func (x *RouterConfig) String() string {
 func (*RouterConfig) ProtoMessage() {}
 
 func (x *RouterConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[14]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1963,7 +2053,7 @@ func (x *RouterConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouterConfig.ProtoReflect.Descriptor instead.
 func (*RouterConfig) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{14}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RouterConfig) GetIndex() uint64 {
@@ -2061,7 +2151,7 @@ type ControllerInfo struct {
 
 func (x *ControllerInfo) Reset() {
 	*x = ControllerInfo{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[15]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2073,7 +2163,7 @@ func (x *ControllerInfo) String() string {
 func (*ControllerInfo) ProtoMessage() {}
 
 func (x *ControllerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[15]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2086,7 +2176,7 @@ func (x *ControllerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerInfo.ProtoReflect.Descriptor instead.
 func (*ControllerInfo) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{15}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ControllerInfo) GetId() uint32 {
@@ -2154,7 +2244,7 @@ type LinkPeer struct {
 
 func (x *LinkPeer) Reset() {
 	*x = LinkPeer{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[16]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2166,7 +2256,7 @@ func (x *LinkPeer) String() string {
 func (*LinkPeer) ProtoMessage() {}
 
 func (x *LinkPeer) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[16]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2179,7 +2269,7 @@ func (x *LinkPeer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkPeer.ProtoReflect.Descriptor instead.
 func (*LinkPeer) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{16}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LinkPeer) GetId() uint32 {
@@ -2243,7 +2333,7 @@ type HostedTerminator struct {
 
 func (x *HostedTerminator) Reset() {
 	*x = HostedTerminator{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[17]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2255,7 +2345,7 @@ func (x *HostedTerminator) String() string {
 func (*HostedTerminator) ProtoMessage() {}
 
 func (x *HostedTerminator) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[17]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2268,7 +2358,7 @@ func (x *HostedTerminator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostedTerminator.ProtoReflect.Descriptor instead.
 func (*HostedTerminator) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{17}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HostedTerminator) GetServiceId() uint32 {
@@ -2345,7 +2435,7 @@ type LinkReport struct {
 
 func (x *LinkReport) Reset() {
 	*x = LinkReport{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[18]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2357,7 +2447,7 @@ func (x *LinkReport) String() string {
 func (*LinkReport) ProtoMessage() {}
 
 func (x *LinkReport) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[18]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2370,7 +2460,7 @@ func (x *LinkReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkReport.ProtoReflect.Descriptor instead.
 func (*LinkReport) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{18}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LinkReport) GetFull() bool {
@@ -2399,7 +2489,7 @@ type LinkState struct {
 
 func (x *LinkState) Reset() {
 	*x = LinkState{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[19]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2411,7 +2501,7 @@ func (x *LinkState) String() string {
 func (*LinkState) ProtoMessage() {}
 
 func (x *LinkState) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[19]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2424,7 +2514,7 @@ func (x *LinkState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkState.ProtoReflect.Descriptor instead.
 func (*LinkState) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{19}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LinkState) GetPeerId() uint32 {
@@ -2467,7 +2557,7 @@ type PresenceReport struct {
 
 func (x *PresenceReport) Reset() {
 	*x = PresenceReport{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[20]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2479,7 +2569,7 @@ func (x *PresenceReport) String() string {
 func (*PresenceReport) ProtoMessage() {}
 
 func (x *PresenceReport) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[20]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2492,7 +2582,7 @@ func (x *PresenceReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PresenceReport.ProtoReflect.Descriptor instead.
 func (*PresenceReport) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{20}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PresenceReport) GetFull() bool {
@@ -2537,7 +2627,7 @@ type Presence struct {
 
 func (x *Presence) Reset() {
 	*x = Presence{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[21]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2549,7 +2639,7 @@ func (x *Presence) String() string {
 func (*Presence) ProtoMessage() {}
 
 func (x *Presence) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[21]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2562,7 +2652,7 @@ func (x *Presence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Presence.ProtoReflect.Descriptor instead.
 func (*Presence) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{21}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Presence) GetServiceId() uint32 {
@@ -2654,7 +2744,7 @@ type DeviceReport struct {
 
 func (x *DeviceReport) Reset() {
 	*x = DeviceReport{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[22]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2666,7 +2756,7 @@ func (x *DeviceReport) String() string {
 func (*DeviceReport) ProtoMessage() {}
 
 func (x *DeviceReport) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[22]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2679,7 +2769,7 @@ func (x *DeviceReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceReport.ProtoReflect.Descriptor instead.
 func (*DeviceReport) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{22}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DeviceReport) GetFull() bool {
@@ -2718,7 +2808,7 @@ type DeviceState struct {
 
 func (x *DeviceState) Reset() {
 	*x = DeviceState{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[23]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2730,7 +2820,7 @@ func (x *DeviceState) String() string {
 func (*DeviceState) ProtoMessage() {}
 
 func (x *DeviceState) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[23]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2743,7 +2833,7 @@ func (x *DeviceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceState.ProtoReflect.Descriptor instead.
 func (*DeviceState) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{23}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DeviceState) GetIdentityId() uint32 {
@@ -2821,7 +2911,7 @@ type Device struct {
 
 func (x *Device) Reset() {
 	*x = Device{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[24]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2833,7 +2923,7 @@ func (x *Device) String() string {
 func (*Device) ProtoMessage() {}
 
 func (x *Device) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[24]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2846,7 +2936,7 @@ func (x *Device) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Device.ProtoReflect.Descriptor instead.
 func (*Device) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{24}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Device) GetIdentityId() uint32 {
@@ -2891,7 +2981,7 @@ type LoginRequest struct {
 
 func (x *LoginRequest) Reset() {
 	*x = LoginRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[25]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2903,7 +2993,7 @@ func (x *LoginRequest) String() string {
 func (*LoginRequest) ProtoMessage() {}
 
 func (x *LoginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[25]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2916,7 +3006,7 @@ func (x *LoginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoginRequest.ProtoReflect.Descriptor instead.
 func (*LoginRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{25}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LoginRequest) GetDevice() *Device {
@@ -3003,7 +3093,7 @@ type LoginReply struct {
 
 func (x *LoginReply) Reset() {
 	*x = LoginReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[26]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3015,7 +3105,7 @@ func (x *LoginReply) String() string {
 func (*LoginReply) ProtoMessage() {}
 
 func (x *LoginReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[26]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3028,7 +3118,7 @@ func (x *LoginReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoginReply.ProtoReflect.Descriptor instead.
 func (*LoginReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{26}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LoginReply) GetToken() string {
@@ -3133,7 +3223,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[27]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3145,7 +3235,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[27]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3158,7 +3248,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{27}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Confirmation) GetSessionExpiryMs() int64 {
@@ -3227,7 +3317,7 @@ type ConfirmRequest struct {
 
 func (x *ConfirmRequest) Reset() {
 	*x = ConfirmRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[28]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3239,7 +3329,7 @@ func (x *ConfirmRequest) String() string {
 func (*ConfirmRequest) ProtoMessage() {}
 
 func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[28]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3252,7 +3342,7 @@ func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{28}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ConfirmRequest) GetSessions() []*SessionCheck {
@@ -3275,7 +3365,7 @@ type SessionCheck struct {
 
 func (x *SessionCheck) Reset() {
 	*x = SessionCheck{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[29]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3287,7 +3377,7 @@ func (x *SessionCheck) String() string {
 func (*SessionCheck) ProtoMessage() {}
 
 func (x *SessionCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[29]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3300,7 +3390,7 @@ func (x *SessionCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionCheck.ProtoReflect.Descriptor instead.
 func (*SessionCheck) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{29}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SessionCheck) GetDevice() *Device {
@@ -3335,7 +3425,7 @@ type ConfirmReply struct {
 
 func (x *ConfirmReply) Reset() {
 	*x = ConfirmReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[30]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3347,7 +3437,7 @@ func (x *ConfirmReply) String() string {
 func (*ConfirmReply) ProtoMessage() {}
 
 func (x *ConfirmReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[30]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3360,7 +3450,7 @@ func (x *ConfirmReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmReply.ProtoReflect.Descriptor instead.
 func (*ConfirmReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{30}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ConfirmReply) GetIndex() uint64 {
@@ -3387,7 +3477,7 @@ type SessionVerdict struct {
 
 func (x *SessionVerdict) Reset() {
 	*x = SessionVerdict{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[31]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3399,7 +3489,7 @@ func (x *SessionVerdict) String() string {
 func (*SessionVerdict) ProtoMessage() {}
 
 func (x *SessionVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[31]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3412,7 +3502,7 @@ func (x *SessionVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionVerdict.ProtoReflect.Descriptor instead.
 func (*SessionVerdict) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{31}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SessionVerdict) GetConfirmation() *Confirmation {
@@ -3443,7 +3533,7 @@ type KeysRequest struct {
 
 func (x *KeysRequest) Reset() {
 	*x = KeysRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[32]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3455,7 +3545,7 @@ func (x *KeysRequest) String() string {
 func (*KeysRequest) ProtoMessage() {}
 
 func (x *KeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[32]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3468,7 +3558,7 @@ func (x *KeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysRequest.ProtoReflect.Descriptor instead.
 func (*KeysRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{32}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *KeysRequest) GetNonce() []byte {
@@ -3504,7 +3594,7 @@ type KeysReply struct {
 
 func (x *KeysReply) Reset() {
 	*x = KeysReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[33]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3516,7 +3606,7 @@ func (x *KeysReply) String() string {
 func (*KeysReply) ProtoMessage() {}
 
 func (x *KeysReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[33]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3529,7 +3619,7 @@ func (x *KeysReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysReply.ProtoReflect.Descriptor instead.
 func (*KeysReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{33}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *KeysReply) GetTime() *Signed {
@@ -3563,7 +3653,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[34]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3575,7 +3665,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[34]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3588,7 +3678,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{34}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LookupRequest) GetDevice() *Device {
@@ -3649,7 +3739,7 @@ type LookupReply struct {
 
 func (x *LookupReply) Reset() {
 	*x = LookupReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[35]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3661,7 +3751,7 @@ func (x *LookupReply) String() string {
 func (*LookupReply) ProtoMessage() {}
 
 func (x *LookupReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[35]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3674,7 +3764,7 @@ func (x *LookupReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupReply.ProtoReflect.Descriptor instead.
 func (*LookupReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{35}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *LookupReply) GetIndex() uint64 {
@@ -3725,7 +3815,7 @@ type ViewStatement struct {
 
 func (x *ViewStatement) Reset() {
 	*x = ViewStatement{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[36]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3737,7 +3827,7 @@ func (x *ViewStatement) String() string {
 func (*ViewStatement) ProtoMessage() {}
 
 func (x *ViewStatement) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[36]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3750,7 +3840,7 @@ func (x *ViewStatement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ViewStatement.ProtoReflect.Descriptor instead.
 func (*ViewStatement) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{36}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ViewStatement) GetIdentityId() uint32 {
@@ -3784,7 +3874,7 @@ type ServiceView struct {
 
 func (x *ServiceView) Reset() {
 	*x = ServiceView{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[37]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3796,7 +3886,7 @@ func (x *ServiceView) String() string {
 func (*ServiceView) ProtoMessage() {}
 
 func (x *ServiceView) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[37]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3809,7 +3899,7 @@ func (x *ServiceView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceView.ProtoReflect.Descriptor instead.
 func (*ServiceView) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{37}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ServiceView) GetServices() []*ServiceEntry {
@@ -3831,7 +3921,7 @@ type ServiceEntry struct {
 
 func (x *ServiceEntry) Reset() {
 	*x = ServiceEntry{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[38]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3843,7 +3933,7 @@ func (x *ServiceEntry) String() string {
 func (*ServiceEntry) ProtoMessage() {}
 
 func (x *ServiceEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[38]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3856,7 +3946,7 @@ func (x *ServiceEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceEntry.ProtoReflect.Descriptor instead.
 func (*ServiceEntry) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{38}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ServiceEntry) GetName() string {
@@ -3910,7 +4000,7 @@ type DialRequest struct {
 
 func (x *DialRequest) Reset() {
 	*x = DialRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[39]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3922,7 +4012,7 @@ func (x *DialRequest) String() string {
 func (*DialRequest) ProtoMessage() {}
 
 func (x *DialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[39]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3935,7 +4025,7 @@ func (x *DialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialRequest.ProtoReflect.Descriptor instead.
 func (*DialRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{39}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *DialRequest) GetDevice() *Device {
@@ -4012,7 +4102,7 @@ type DialReply struct {
 
 func (x *DialReply) Reset() {
 	*x = DialReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[40]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4024,7 +4114,7 @@ func (x *DialReply) String() string {
 func (*DialReply) ProtoMessage() {}
 
 func (x *DialReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[40]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4037,7 +4127,7 @@ func (x *DialReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialReply.ProtoReflect.Descriptor instead.
 func (*DialReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{40}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *DialReply) GetIndex() uint64 {
@@ -4094,7 +4184,7 @@ type TicketRequest struct {
 
 func (x *TicketRequest) Reset() {
 	*x = TicketRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[41]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4106,7 +4196,7 @@ func (x *TicketRequest) String() string {
 func (*TicketRequest) ProtoMessage() {}
 
 func (x *TicketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[41]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4119,7 +4209,7 @@ func (x *TicketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TicketRequest.ProtoReflect.Descriptor instead.
 func (*TicketRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{41}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *TicketRequest) GetServiceIds() []uint32 {
@@ -4149,7 +4239,7 @@ type HeldTerminator struct {
 
 func (x *HeldTerminator) Reset() {
 	*x = HeldTerminator{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[42]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4161,7 +4251,7 @@ func (x *HeldTerminator) String() string {
 func (*HeldTerminator) ProtoMessage() {}
 
 func (x *HeldTerminator) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[42]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4174,7 +4264,7 @@ func (x *HeldTerminator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldTerminator.ProtoReflect.Descriptor instead.
 func (*HeldTerminator) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{42}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *HeldTerminator) GetAccess() *Access {
@@ -4214,7 +4304,7 @@ type TicketReply struct {
 
 func (x *TicketReply) Reset() {
 	*x = TicketReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[43]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4226,7 +4316,7 @@ func (x *TicketReply) String() string {
 func (*TicketReply) ProtoMessage() {}
 
 func (x *TicketReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[43]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4239,7 +4329,7 @@ func (x *TicketReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TicketReply.ProtoReflect.Descriptor instead.
 func (*TicketReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{43}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *TicketReply) GetIndex() uint64 {
@@ -4289,7 +4379,7 @@ type RouteRequest struct {
 
 func (x *RouteRequest) Reset() {
 	*x = RouteRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[44]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4301,7 +4391,7 @@ func (x *RouteRequest) String() string {
 func (*RouteRequest) ProtoMessage() {}
 
 func (x *RouteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[44]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4314,7 +4404,7 @@ func (x *RouteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteRequest.ProtoReflect.Descriptor instead.
 func (*RouteRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{44}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RouteRequest) GetKeys() []*RouteKey {
@@ -4341,7 +4431,7 @@ type RouteReply struct {
 
 func (x *RouteReply) Reset() {
 	*x = RouteReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[45]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4353,7 +4443,7 @@ func (x *RouteReply) String() string {
 func (*RouteReply) ProtoMessage() {}
 
 func (x *RouteReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[45]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4366,7 +4456,7 @@ func (x *RouteReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteReply.ProtoReflect.Descriptor instead.
 func (*RouteReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{45}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RouteReply) GetRoutes() []*RouteEntry {
@@ -4390,7 +4480,7 @@ type PathRequest struct {
 
 func (x *PathRequest) Reset() {
 	*x = PathRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[46]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4402,7 +4492,7 @@ func (x *PathRequest) String() string {
 func (*PathRequest) ProtoMessage() {}
 
 func (x *PathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[46]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4415,7 +4505,7 @@ func (x *PathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathRequest.ProtoReflect.Descriptor instead.
 func (*PathRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{46}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *PathRequest) GetDevice() *Device {
@@ -4450,7 +4540,7 @@ type PathReply struct {
 
 func (x *PathReply) Reset() {
 	*x = PathReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[47]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4462,7 +4552,7 @@ func (x *PathReply) String() string {
 func (*PathReply) ProtoMessage() {}
 
 func (x *PathReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[47]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4475,7 +4565,7 @@ func (x *PathReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathReply.ProtoReflect.Descriptor instead.
 func (*PathReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{47}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *PathReply) GetRoute() *Route {
@@ -4502,7 +4592,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[48]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4514,7 +4604,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[48]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4527,7 +4617,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{48}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Link) GetFrom() uint32 {
@@ -4564,7 +4654,7 @@ type BindRequest struct {
 
 func (x *BindRequest) Reset() {
 	*x = BindRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[49]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4576,7 +4666,7 @@ func (x *BindRequest) String() string {
 func (*BindRequest) ProtoMessage() {}
 
 func (x *BindRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[49]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4589,7 +4679,7 @@ func (x *BindRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BindRequest.ProtoReflect.Descriptor instead.
 func (*BindRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{49}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *BindRequest) GetDevice() *Device {
@@ -4673,7 +4763,7 @@ type BindReply struct {
 
 func (x *BindReply) Reset() {
 	*x = BindReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[50]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4685,7 +4775,7 @@ func (x *BindReply) String() string {
 func (*BindReply) ProtoMessage() {}
 
 func (x *BindReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[50]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4698,7 +4788,7 @@ func (x *BindReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BindReply.ProtoReflect.Descriptor instead.
 func (*BindReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{50}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *BindReply) GetServiceId() uint32 {
@@ -4773,7 +4863,7 @@ type Access struct {
 
 func (x *Access) Reset() {
 	*x = Access{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[51]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4785,7 +4875,7 @@ func (x *Access) String() string {
 func (*Access) ProtoMessage() {}
 
 func (x *Access) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[51]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4798,7 +4888,7 @@ func (x *Access) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Access.ProtoReflect.Descriptor instead.
 func (*Access) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{51}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Access) GetIdentityId() uint32 {
@@ -4879,7 +4969,7 @@ type CircuitRecord struct {
 
 func (x *CircuitRecord) Reset() {
 	*x = CircuitRecord{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[52]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4891,7 +4981,7 @@ func (x *CircuitRecord) String() string {
 func (*CircuitRecord) ProtoMessage() {}
 
 func (x *CircuitRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[52]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4904,7 +4994,7 @@ func (x *CircuitRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CircuitRecord.ProtoReflect.Descriptor instead.
 func (*CircuitRecord) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{52}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *CircuitRecord) GetSequence() uint64 {
@@ -4991,7 +5081,7 @@ type EndedCircuit struct {
 
 func (x *EndedCircuit) Reset() {
 	*x = EndedCircuit{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[53]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5003,7 +5093,7 @@ func (x *EndedCircuit) String() string {
 func (*EndedCircuit) ProtoMessage() {}
 
 func (x *EndedCircuit) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[53]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5016,7 +5106,7 @@ func (x *EndedCircuit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedCircuit.ProtoReflect.Descriptor instead.
 func (*EndedCircuit) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{53}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *EndedCircuit) GetCircuit() *CircuitRecord {
@@ -5097,7 +5187,7 @@ type CircuitReport struct {
 
 func (x *CircuitReport) Reset() {
 	*x = CircuitReport{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[54]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5109,7 +5199,7 @@ func (x *CircuitReport) String() string {
 func (*CircuitReport) ProtoMessage() {}
 
 func (x *CircuitReport) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[54]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5122,7 +5212,7 @@ func (x *CircuitReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CircuitReport.ProtoReflect.Descriptor instead.
 func (*CircuitReport) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{54}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *CircuitReport) GetEpoch() uint64 {
@@ -5178,7 +5268,7 @@ type CircuitReply struct {
 
 func (x *CircuitReply) Reset() {
 	*x = CircuitReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[55]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5190,7 +5280,7 @@ func (x *CircuitReply) String() string {
 func (*CircuitReply) ProtoMessage() {}
 
 func (x *CircuitReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[55]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5203,7 +5293,7 @@ func (x *CircuitReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CircuitReply.ProtoReflect.Descriptor instead.
 func (*CircuitReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{55}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *CircuitReply) GetIsDigestWrong() bool {
@@ -5235,7 +5325,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[56]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5247,7 +5337,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[56]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5260,7 +5350,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{56}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Revoke) GetIndex() uint64 {
@@ -5303,7 +5393,7 @@ type RevalidateRequest struct {
 
 func (x *RevalidateRequest) Reset() {
 	*x = RevalidateRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[57]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5315,7 +5405,7 @@ func (x *RevalidateRequest) String() string {
 func (*RevalidateRequest) ProtoMessage() {}
 
 func (x *RevalidateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[57]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5328,7 +5418,7 @@ func (x *RevalidateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevalidateRequest.ProtoReflect.Descriptor instead.
 func (*RevalidateRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{57}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *RevalidateRequest) GetAccesses() []*Access {
@@ -5367,7 +5457,7 @@ type RevalidateReply struct {
 
 func (x *RevalidateReply) Reset() {
 	*x = RevalidateReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[58]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5379,7 +5469,7 @@ func (x *RevalidateReply) String() string {
 func (*RevalidateReply) ProtoMessage() {}
 
 func (x *RevalidateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[58]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5392,7 +5482,7 @@ func (x *RevalidateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevalidateReply.ProtoReflect.Descriptor instead.
 func (*RevalidateReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{58}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *RevalidateReply) GetIndex() uint64 {
@@ -5457,7 +5547,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[59]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5469,7 +5559,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[59]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5482,7 +5572,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{59}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *RenewRequest) GetDevice() *Device {
@@ -5510,7 +5600,7 @@ type RenewReply struct {
 
 func (x *RenewReply) Reset() {
 	*x = RenewReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[60]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5522,7 +5612,7 @@ func (x *RenewReply) String() string {
 func (*RenewReply) ProtoMessage() {}
 
 func (x *RenewReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[60]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5535,7 +5625,7 @@ func (x *RenewReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewReply.ProtoReflect.Descriptor instead.
 func (*RenewReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{60}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *RenewReply) GetChain() [][]byte {
@@ -5679,7 +5769,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\rhas_new_links\x18\n" +
 	" \x01(\bR\vhasNewLinks\x120\n" +
 	"\x04lost\x18\v \x01(\v2\x1c.holdfast.wire.v1.IndexRangeR\x04lost\x122\n" +
-	"\adenials\x18< \x03(\v2\x18.holdfast.wire.v1.DenialR\adenials\"\xa8\x01\n" +
+	"\adenials\x18< \x03(\v2\x18.holdfast.wire.v1.DenialR\adenials\"\xeb\x01\n" +
 	"\x06Denial\x12\x1f\n" +
 	"\videntity_id\x18\x01 \x01(\rR\n" +
 	"identityId\x12\x1d\n" +
@@ -5687,7 +5777,14 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"service_id\x18\x02 \x01(\rR\tserviceId\x12\x1b\n" +
 	"\trouter_id\x18\x03 \x01(\rR\brouterId\x12(\n" +
 	"\x10valid_key_prefix\x18\x04 \x01(\x06R\x0evalidKeyPrefix\x12\x17\n" +
-	"\ais_host\x18Z \x01(\bR\x06isHost\":\n" +
+	"\ais_host\x18Z \x01(\bR\x06isHost\x12A\n" +
+	"\vpermissions\x18[ \x01(\v2\x1f.holdfast.wire.v1.PermissionSetR\vpermissions\"\xb3\x01\n" +
+	"\rPermissionSet\x12'\n" +
+	"\x0fidentity_ranges\x18\x01 \x03(\rR\x0eidentityRanges\x12%\n" +
+	"\x0eservice_ranges\x18\x02 \x03(\rR\rserviceRanges\x12#\n" +
+	"\rrouter_ranges\x18\x03 \x03(\rR\frouterRanges\x12\x17\n" +
+	"\ais_host\x18\x04 \x01(\bR\x06isHost\x12\x14\n" +
+	"\x05index\x18\x05 \x01(\x04R\x05index\":\n" +
 	"\n" +
 	"IndexRange\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
@@ -6047,7 +6144,7 @@ func file_holdfast_wire_v1_control_proto_rawDescGZIP() []byte {
 }
 
 var file_holdfast_wire_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_holdfast_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
+var file_holdfast_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
 var file_holdfast_wire_v1_control_proto_goTypes = []any{
 	(Verdict)(0),              // 0: holdfast.wire.v1.Verdict
 	(*RouterMessage)(nil),     // 1: holdfast.wire.v1.RouterMessage
@@ -6059,181 +6156,183 @@ var file_holdfast_wire_v1_control_proto_goTypes = []any{
 	(*Status)(nil),            // 7: holdfast.wire.v1.Status
 	(*Changes)(nil),           // 8: holdfast.wire.v1.Changes
 	(*Denial)(nil),            // 9: holdfast.wire.v1.Denial
-	(*IndexRange)(nil),        // 10: holdfast.wire.v1.IndexRange
-	(*ServiceChange)(nil),     // 11: holdfast.wire.v1.ServiceChange
-	(*RouterIncarnation)(nil), // 12: holdfast.wire.v1.RouterIncarnation
-	(*BlockList)(nil),         // 13: holdfast.wire.v1.BlockList
-	(*RelayedBlock)(nil),      // 14: holdfast.wire.v1.RelayedBlock
-	(*RouterConfig)(nil),      // 15: holdfast.wire.v1.RouterConfig
-	(*ControllerInfo)(nil),    // 16: holdfast.wire.v1.ControllerInfo
-	(*LinkPeer)(nil),          // 17: holdfast.wire.v1.LinkPeer
-	(*HostedTerminator)(nil),  // 18: holdfast.wire.v1.HostedTerminator
-	(*LinkReport)(nil),        // 19: holdfast.wire.v1.LinkReport
-	(*LinkState)(nil),         // 20: holdfast.wire.v1.LinkState
-	(*PresenceReport)(nil),    // 21: holdfast.wire.v1.PresenceReport
-	(*Presence)(nil),          // 22: holdfast.wire.v1.Presence
-	(*DeviceReport)(nil),      // 23: holdfast.wire.v1.DeviceReport
-	(*DeviceState)(nil),       // 24: holdfast.wire.v1.DeviceState
-	(*Device)(nil),            // 25: holdfast.wire.v1.Device
-	(*LoginRequest)(nil),      // 26: holdfast.wire.v1.LoginRequest
-	(*LoginReply)(nil),        // 27: holdfast.wire.v1.LoginReply
-	(*Confirmation)(nil),      // 28: holdfast.wire.v1.Confirmation
-	(*ConfirmRequest)(nil),    // 29: holdfast.wire.v1.ConfirmRequest
-	(*SessionCheck)(nil),      // 30: holdfast.wire.v1.SessionCheck
-	(*ConfirmReply)(nil),      // 31: holdfast.wire.v1.ConfirmReply
-	(*SessionVerdict)(nil),    // 32: holdfast.wire.v1.SessionVerdict
-	(*KeysRequest)(nil),       // 33: holdfast.wire.v1.KeysRequest
-	(*KeysReply)(nil),         // 34: holdfast.wire.v1.KeysReply
-	(*LookupRequest)(nil),     // 35: holdfast.wire.v1.LookupRequest
-	(*LookupReply)(nil),       // 36: holdfast.wire.v1.LookupReply
-	(*ViewStatement)(nil),     // 37: holdfast.wire.v1.ViewStatement
-	(*ServiceView)(nil),       // 38: holdfast.wire.v1.ServiceView
-	(*ServiceEntry)(nil),      // 39: holdfast.wire.v1.ServiceEntry
-	(*DialRequest)(nil),       // 40: holdfast.wire.v1.DialRequest
-	(*DialReply)(nil),         // 41: holdfast.wire.v1.DialReply
-	(*TicketRequest)(nil),     // 42: holdfast.wire.v1.TicketRequest
-	(*HeldTerminator)(nil),    // 43: holdfast.wire.v1.HeldTerminator
-	(*TicketReply)(nil),       // 44: holdfast.wire.v1.TicketReply
-	(*RouteRequest)(nil),      // 45: holdfast.wire.v1.RouteRequest
-	(*RouteReply)(nil),        // 46: holdfast.wire.v1.RouteReply
-	(*PathRequest)(nil),       // 47: holdfast.wire.v1.PathRequest
-	(*PathReply)(nil),         // 48: holdfast.wire.v1.PathReply
-	(*Link)(nil),              // 49: holdfast.wire.v1.Link
-	(*BindRequest)(nil),       // 50: holdfast.wire.v1.BindRequest
-	(*BindReply)(nil),         // 51: holdfast.wire.v1.BindReply
-	(*Access)(nil),            // 52: holdfast.wire.v1.Access
-	(*CircuitRecord)(nil),     // 53: holdfast.wire.v1.CircuitRecord
-	(*EndedCircuit)(nil),      // 54: holdfast.wire.v1.EndedCircuit
-	(*CircuitReport)(nil),     // 55: holdfast.wire.v1.CircuitReport
-	(*CircuitReply)(nil),      // 56: holdfast.wire.v1.CircuitReply
-	(*Revoke)(nil),            // 57: holdfast.wire.v1.Revoke
-	(*RevalidateRequest)(nil), // 58: holdfast.wire.v1.RevalidateRequest
-	(*RevalidateReply)(nil),   // 59: holdfast.wire.v1.RevalidateReply
-	(*RenewRequest)(nil),      // 60: holdfast.wire.v1.RenewRequest
-	(*RenewReply)(nil),        // 61: holdfast.wire.v1.RenewReply
-	nil,                       // 62: holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
-	(*WitnessReport)(nil),     // 63: holdfast.wire.v1.WitnessReport
-	(*Load)(nil),              // 64: holdfast.wire.v1.Load
-	(*v1.Error)(nil),          // 65: holdfast.v1.Error
-	(*WitnessRequest)(nil),    // 66: holdfast.wire.v1.WitnessRequest
-	(*MembershipProof)(nil),   // 67: holdfast.wire.v1.MembershipProof
-	(*Beacon)(nil),            // 68: holdfast.wire.v1.Beacon
-	(*DiskCounter)(nil),       // 69: holdfast.wire.v1.DiskCounter
-	(*ClusterEpoch)(nil),      // 70: holdfast.wire.v1.ClusterEpoch
-	(*KeySetVersion)(nil),     // 71: holdfast.wire.v1.KeySetVersion
-	(*CertifiedKeySet)(nil),   // 72: holdfast.wire.v1.CertifiedKeySet
-	(*Signed)(nil),            // 73: holdfast.wire.v1.Signed
-	(*Ticket)(nil),            // 74: holdfast.wire.v1.Ticket
-	(*RouteEntry)(nil),        // 75: holdfast.wire.v1.RouteEntry
-	(*RouteKey)(nil),          // 76: holdfast.wire.v1.RouteKey
-	(*Route)(nil),             // 77: holdfast.wire.v1.Route
-	(v1.ErrorCode)(0),         // 78: holdfast.v1.ErrorCode
+	(*PermissionSet)(nil),     // 10: holdfast.wire.v1.PermissionSet
+	(*IndexRange)(nil),        // 11: holdfast.wire.v1.IndexRange
+	(*ServiceChange)(nil),     // 12: holdfast.wire.v1.ServiceChange
+	(*RouterIncarnation)(nil), // 13: holdfast.wire.v1.RouterIncarnation
+	(*BlockList)(nil),         // 14: holdfast.wire.v1.BlockList
+	(*RelayedBlock)(nil),      // 15: holdfast.wire.v1.RelayedBlock
+	(*RouterConfig)(nil),      // 16: holdfast.wire.v1.RouterConfig
+	(*ControllerInfo)(nil),    // 17: holdfast.wire.v1.ControllerInfo
+	(*LinkPeer)(nil),          // 18: holdfast.wire.v1.LinkPeer
+	(*HostedTerminator)(nil),  // 19: holdfast.wire.v1.HostedTerminator
+	(*LinkReport)(nil),        // 20: holdfast.wire.v1.LinkReport
+	(*LinkState)(nil),         // 21: holdfast.wire.v1.LinkState
+	(*PresenceReport)(nil),    // 22: holdfast.wire.v1.PresenceReport
+	(*Presence)(nil),          // 23: holdfast.wire.v1.Presence
+	(*DeviceReport)(nil),      // 24: holdfast.wire.v1.DeviceReport
+	(*DeviceState)(nil),       // 25: holdfast.wire.v1.DeviceState
+	(*Device)(nil),            // 26: holdfast.wire.v1.Device
+	(*LoginRequest)(nil),      // 27: holdfast.wire.v1.LoginRequest
+	(*LoginReply)(nil),        // 28: holdfast.wire.v1.LoginReply
+	(*Confirmation)(nil),      // 29: holdfast.wire.v1.Confirmation
+	(*ConfirmRequest)(nil),    // 30: holdfast.wire.v1.ConfirmRequest
+	(*SessionCheck)(nil),      // 31: holdfast.wire.v1.SessionCheck
+	(*ConfirmReply)(nil),      // 32: holdfast.wire.v1.ConfirmReply
+	(*SessionVerdict)(nil),    // 33: holdfast.wire.v1.SessionVerdict
+	(*KeysRequest)(nil),       // 34: holdfast.wire.v1.KeysRequest
+	(*KeysReply)(nil),         // 35: holdfast.wire.v1.KeysReply
+	(*LookupRequest)(nil),     // 36: holdfast.wire.v1.LookupRequest
+	(*LookupReply)(nil),       // 37: holdfast.wire.v1.LookupReply
+	(*ViewStatement)(nil),     // 38: holdfast.wire.v1.ViewStatement
+	(*ServiceView)(nil),       // 39: holdfast.wire.v1.ServiceView
+	(*ServiceEntry)(nil),      // 40: holdfast.wire.v1.ServiceEntry
+	(*DialRequest)(nil),       // 41: holdfast.wire.v1.DialRequest
+	(*DialReply)(nil),         // 42: holdfast.wire.v1.DialReply
+	(*TicketRequest)(nil),     // 43: holdfast.wire.v1.TicketRequest
+	(*HeldTerminator)(nil),    // 44: holdfast.wire.v1.HeldTerminator
+	(*TicketReply)(nil),       // 45: holdfast.wire.v1.TicketReply
+	(*RouteRequest)(nil),      // 46: holdfast.wire.v1.RouteRequest
+	(*RouteReply)(nil),        // 47: holdfast.wire.v1.RouteReply
+	(*PathRequest)(nil),       // 48: holdfast.wire.v1.PathRequest
+	(*PathReply)(nil),         // 49: holdfast.wire.v1.PathReply
+	(*Link)(nil),              // 50: holdfast.wire.v1.Link
+	(*BindRequest)(nil),       // 51: holdfast.wire.v1.BindRequest
+	(*BindReply)(nil),         // 52: holdfast.wire.v1.BindReply
+	(*Access)(nil),            // 53: holdfast.wire.v1.Access
+	(*CircuitRecord)(nil),     // 54: holdfast.wire.v1.CircuitRecord
+	(*EndedCircuit)(nil),      // 55: holdfast.wire.v1.EndedCircuit
+	(*CircuitReport)(nil),     // 56: holdfast.wire.v1.CircuitReport
+	(*CircuitReply)(nil),      // 57: holdfast.wire.v1.CircuitReply
+	(*Revoke)(nil),            // 58: holdfast.wire.v1.Revoke
+	(*RevalidateRequest)(nil), // 59: holdfast.wire.v1.RevalidateRequest
+	(*RevalidateReply)(nil),   // 60: holdfast.wire.v1.RevalidateReply
+	(*RenewRequest)(nil),      // 61: holdfast.wire.v1.RenewRequest
+	(*RenewReply)(nil),        // 62: holdfast.wire.v1.RenewReply
+	nil,                       // 63: holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
+	(*WitnessReport)(nil),     // 64: holdfast.wire.v1.WitnessReport
+	(*Load)(nil),              // 65: holdfast.wire.v1.Load
+	(*v1.Error)(nil),          // 66: holdfast.v1.Error
+	(*WitnessRequest)(nil),    // 67: holdfast.wire.v1.WitnessRequest
+	(*MembershipProof)(nil),   // 68: holdfast.wire.v1.MembershipProof
+	(*Beacon)(nil),            // 69: holdfast.wire.v1.Beacon
+	(*DiskCounter)(nil),       // 70: holdfast.wire.v1.DiskCounter
+	(*ClusterEpoch)(nil),      // 71: holdfast.wire.v1.ClusterEpoch
+	(*KeySetVersion)(nil),     // 72: holdfast.wire.v1.KeySetVersion
+	(*CertifiedKeySet)(nil),   // 73: holdfast.wire.v1.CertifiedKeySet
+	(*Signed)(nil),            // 74: holdfast.wire.v1.Signed
+	(*Ticket)(nil),            // 75: holdfast.wire.v1.Ticket
+	(*RouteEntry)(nil),        // 76: holdfast.wire.v1.RouteEntry
+	(*RouteKey)(nil),          // 77: holdfast.wire.v1.RouteKey
+	(*Route)(nil),             // 78: holdfast.wire.v1.Route
+	(v1.ErrorCode)(0),         // 79: holdfast.v1.ErrorCode
 }
 var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
-	3,  // 0: holdfast.wire.v1.RouterMessage.hello:type_name -> holdfast.wire.v1.Hello
-	4,  // 1: holdfast.wire.v1.RouterMessage.heartbeat:type_name -> holdfast.wire.v1.Heartbeat
-	19, // 2: holdfast.wire.v1.RouterMessage.links:type_name -> holdfast.wire.v1.LinkReport
-	21, // 3: holdfast.wire.v1.RouterMessage.presence:type_name -> holdfast.wire.v1.PresenceReport
-	26, // 4: holdfast.wire.v1.RouterMessage.login:type_name -> holdfast.wire.v1.LoginRequest
-	35, // 5: holdfast.wire.v1.RouterMessage.lookup:type_name -> holdfast.wire.v1.LookupRequest
-	40, // 6: holdfast.wire.v1.RouterMessage.dial:type_name -> holdfast.wire.v1.DialRequest
-	50, // 7: holdfast.wire.v1.RouterMessage.bind:type_name -> holdfast.wire.v1.BindRequest
-	58, // 8: holdfast.wire.v1.RouterMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateRequest
-	60, // 9: holdfast.wire.v1.RouterMessage.renew:type_name -> holdfast.wire.v1.RenewRequest
-	63, // 10: holdfast.wire.v1.RouterMessage.witness:type_name -> holdfast.wire.v1.WitnessReport
-	42, // 11: holdfast.wire.v1.RouterMessage.tickets:type_name -> holdfast.wire.v1.TicketRequest
-	45, // 12: holdfast.wire.v1.RouterMessage.routes:type_name -> holdfast.wire.v1.RouteRequest
-	55, // 13: holdfast.wire.v1.RouterMessage.circuits:type_name -> holdfast.wire.v1.CircuitReport
-	29, // 14: holdfast.wire.v1.RouterMessage.confirm:type_name -> holdfast.wire.v1.ConfirmRequest
-	33, // 15: holdfast.wire.v1.RouterMessage.keys:type_name -> holdfast.wire.v1.KeysRequest
-	47, // 16: holdfast.wire.v1.RouterMessage.path:type_name -> holdfast.wire.v1.PathRequest
-	23, // 17: holdfast.wire.v1.RouterMessage.devices:type_name -> holdfast.wire.v1.DeviceReport
-	13, // 18: holdfast.wire.v1.RouterMessage.blocks:type_name -> holdfast.wire.v1.BlockList
-	6,  // 19: holdfast.wire.v1.RouterMessage.subscription:type_name -> holdfast.wire.v1.Subscription
-	64, // 20: holdfast.wire.v1.ControllerMessage.load:type_name -> holdfast.wire.v1.Load
-	65, // 21: holdfast.wire.v1.ControllerMessage.error:type_name -> holdfast.v1.Error
-	7,  // 22: holdfast.wire.v1.ControllerMessage.status:type_name -> holdfast.wire.v1.Status
-	15, // 23: holdfast.wire.v1.ControllerMessage.config:type_name -> holdfast.wire.v1.RouterConfig
-	57, // 24: holdfast.wire.v1.ControllerMessage.revoke:type_name -> holdfast.wire.v1.Revoke
-	27, // 25: holdfast.wire.v1.ControllerMessage.login:type_name -> holdfast.wire.v1.LoginReply
-	36, // 26: holdfast.wire.v1.ControllerMessage.lookup:type_name -> holdfast.wire.v1.LookupReply
-	41, // 27: holdfast.wire.v1.ControllerMessage.dial:type_name -> holdfast.wire.v1.DialReply
-	51, // 28: holdfast.wire.v1.ControllerMessage.bind:type_name -> holdfast.wire.v1.BindReply
-	59, // 29: holdfast.wire.v1.ControllerMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateReply
-	61, // 30: holdfast.wire.v1.ControllerMessage.renew:type_name -> holdfast.wire.v1.RenewReply
-	66, // 31: holdfast.wire.v1.ControllerMessage.witness:type_name -> holdfast.wire.v1.WitnessRequest
-	44, // 32: holdfast.wire.v1.ControllerMessage.tickets:type_name -> holdfast.wire.v1.TicketReply
-	46, // 33: holdfast.wire.v1.ControllerMessage.routes:type_name -> holdfast.wire.v1.RouteReply
-	56, // 34: holdfast.wire.v1.ControllerMessage.circuits:type_name -> holdfast.wire.v1.CircuitReply
-	31, // 35: holdfast.wire.v1.ControllerMessage.confirm:type_name -> holdfast.wire.v1.ConfirmReply
-	34, // 36: holdfast.wire.v1.ControllerMessage.keys:type_name -> holdfast.wire.v1.KeysReply
-	48, // 37: holdfast.wire.v1.ControllerMessage.path:type_name -> holdfast.wire.v1.PathReply
-	13, // 38: holdfast.wire.v1.ControllerMessage.blocks:type_name -> holdfast.wire.v1.BlockList
-	67, // 39: holdfast.wire.v1.ControllerMessage.membership:type_name -> holdfast.wire.v1.MembershipProof
-	63, // 40: holdfast.wire.v1.Hello.witness:type_name -> holdfast.wire.v1.WitnessReport
-	5,  // 41: holdfast.wire.v1.Heartbeat.transit_usages:type_name -> holdfast.wire.v1.TransitUsage
-	68, // 42: holdfast.wire.v1.Status.beacon:type_name -> holdfast.wire.v1.Beacon
-	69, // 43: holdfast.wire.v1.Status.disk_counter:type_name -> holdfast.wire.v1.DiskCounter
-	70, // 44: holdfast.wire.v1.Status.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
-	8,  // 45: holdfast.wire.v1.Status.changes:type_name -> holdfast.wire.v1.Changes
-	71, // 46: holdfast.wire.v1.Status.key_set:type_name -> holdfast.wire.v1.KeySetVersion
-	11, // 47: holdfast.wire.v1.Changes.presence:type_name -> holdfast.wire.v1.ServiceChange
-	12, // 48: holdfast.wire.v1.Changes.lost_routers:type_name -> holdfast.wire.v1.RouterIncarnation
-	49, // 49: holdfast.wire.v1.Changes.lost_links:type_name -> holdfast.wire.v1.Link
-	10, // 50: holdfast.wire.v1.Changes.lost:type_name -> holdfast.wire.v1.IndexRange
-	9,  // 51: holdfast.wire.v1.Changes.denials:type_name -> holdfast.wire.v1.Denial
-	14, // 52: holdfast.wire.v1.BlockList.blocks:type_name -> holdfast.wire.v1.RelayedBlock
-	9,  // 53: holdfast.wire.v1.BlockList.denials:type_name -> holdfast.wire.v1.Denial
-	16, // 54: holdfast.wire.v1.RouterConfig.controllers:type_name -> holdfast.wire.v1.ControllerInfo
-	17, // 55: holdfast.wire.v1.RouterConfig.peers:type_name -> holdfast.wire.v1.LinkPeer
-	18, // 56: holdfast.wire.v1.RouterConfig.hosted:type_name -> holdfast.wire.v1.HostedTerminator
-	20, // 57: holdfast.wire.v1.LinkReport.links:type_name -> holdfast.wire.v1.LinkState
-	22, // 58: holdfast.wire.v1.PresenceReport.terminators:type_name -> holdfast.wire.v1.Presence
-	24, // 59: holdfast.wire.v1.DeviceReport.devices:type_name -> holdfast.wire.v1.DeviceState
-	25, // 60: holdfast.wire.v1.LoginRequest.device:type_name -> holdfast.wire.v1.Device
-	68, // 61: holdfast.wire.v1.LoginRequest.beacon:type_name -> holdfast.wire.v1.Beacon
-	36, // 62: holdfast.wire.v1.LoginReply.view:type_name -> holdfast.wire.v1.LookupReply
-	72, // 63: holdfast.wire.v1.LoginReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
-	28, // 64: holdfast.wire.v1.LoginReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	30, // 65: holdfast.wire.v1.ConfirmRequest.sessions:type_name -> holdfast.wire.v1.SessionCheck
-	25, // 66: holdfast.wire.v1.SessionCheck.device:type_name -> holdfast.wire.v1.Device
-	32, // 67: holdfast.wire.v1.ConfirmReply.sessions:type_name -> holdfast.wire.v1.SessionVerdict
-	28, // 68: holdfast.wire.v1.SessionVerdict.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	65, // 69: holdfast.wire.v1.SessionVerdict.error:type_name -> holdfast.v1.Error
-	73, // 70: holdfast.wire.v1.KeysReply.time:type_name -> holdfast.wire.v1.Signed
-	72, // 71: holdfast.wire.v1.KeysReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
-	25, // 72: holdfast.wire.v1.LookupRequest.device:type_name -> holdfast.wire.v1.Device
-	39, // 73: holdfast.wire.v1.ServiceView.services:type_name -> holdfast.wire.v1.ServiceEntry
-	25, // 74: holdfast.wire.v1.DialRequest.device:type_name -> holdfast.wire.v1.Device
-	43, // 75: holdfast.wire.v1.DialRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
-	28, // 76: holdfast.wire.v1.DialReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	74, // 77: holdfast.wire.v1.DialReply.ticket:type_name -> holdfast.wire.v1.Ticket
-	75, // 78: holdfast.wire.v1.DialReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	0,  // 79: holdfast.wire.v1.DialReply.verdicts:type_name -> holdfast.wire.v1.Verdict
-	43, // 80: holdfast.wire.v1.TicketRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
-	52, // 81: holdfast.wire.v1.HeldTerminator.access:type_name -> holdfast.wire.v1.Access
-	74, // 82: holdfast.wire.v1.TicketReply.tickets:type_name -> holdfast.wire.v1.Ticket
-	75, // 83: holdfast.wire.v1.TicketReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	0,  // 84: holdfast.wire.v1.TicketReply.verdicts:type_name -> holdfast.wire.v1.Verdict
-	76, // 85: holdfast.wire.v1.RouteRequest.keys:type_name -> holdfast.wire.v1.RouteKey
-	75, // 86: holdfast.wire.v1.RouteReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	25, // 87: holdfast.wire.v1.PathRequest.device:type_name -> holdfast.wire.v1.Device
-	77, // 88: holdfast.wire.v1.PathReply.route:type_name -> holdfast.wire.v1.Route
-	25, // 89: holdfast.wire.v1.BindRequest.device:type_name -> holdfast.wire.v1.Device
-	52, // 90: holdfast.wire.v1.CircuitRecord.access:type_name -> holdfast.wire.v1.Access
-	53, // 91: holdfast.wire.v1.EndedCircuit.circuit:type_name -> holdfast.wire.v1.CircuitRecord
-	78, // 92: holdfast.wire.v1.EndedCircuit.reason:type_name -> holdfast.v1.ErrorCode
-	53, // 93: holdfast.wire.v1.CircuitReport.circuits:type_name -> holdfast.wire.v1.CircuitRecord
-	54, // 94: holdfast.wire.v1.CircuitReport.ended:type_name -> holdfast.wire.v1.EndedCircuit
-	57, // 95: holdfast.wire.v1.CircuitReply.revoke:type_name -> holdfast.wire.v1.Revoke
-	52, // 96: holdfast.wire.v1.RevalidateRequest.accesses:type_name -> holdfast.wire.v1.Access
-	62, // 97: holdfast.wire.v1.RevalidateReply.attribute_statements:type_name -> holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
-	25, // 98: holdfast.wire.v1.RenewRequest.device:type_name -> holdfast.wire.v1.Device
-	99, // [99:99] is the sub-list for method output_type
-	99, // [99:99] is the sub-list for method input_type
-	99, // [99:99] is the sub-list for extension type_name
-	99, // [99:99] is the sub-list for extension extendee
-	0,  // [0:99] is the sub-list for field type_name
+	3,   // 0: holdfast.wire.v1.RouterMessage.hello:type_name -> holdfast.wire.v1.Hello
+	4,   // 1: holdfast.wire.v1.RouterMessage.heartbeat:type_name -> holdfast.wire.v1.Heartbeat
+	20,  // 2: holdfast.wire.v1.RouterMessage.links:type_name -> holdfast.wire.v1.LinkReport
+	22,  // 3: holdfast.wire.v1.RouterMessage.presence:type_name -> holdfast.wire.v1.PresenceReport
+	27,  // 4: holdfast.wire.v1.RouterMessage.login:type_name -> holdfast.wire.v1.LoginRequest
+	36,  // 5: holdfast.wire.v1.RouterMessage.lookup:type_name -> holdfast.wire.v1.LookupRequest
+	41,  // 6: holdfast.wire.v1.RouterMessage.dial:type_name -> holdfast.wire.v1.DialRequest
+	51,  // 7: holdfast.wire.v1.RouterMessage.bind:type_name -> holdfast.wire.v1.BindRequest
+	59,  // 8: holdfast.wire.v1.RouterMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateRequest
+	61,  // 9: holdfast.wire.v1.RouterMessage.renew:type_name -> holdfast.wire.v1.RenewRequest
+	64,  // 10: holdfast.wire.v1.RouterMessage.witness:type_name -> holdfast.wire.v1.WitnessReport
+	43,  // 11: holdfast.wire.v1.RouterMessage.tickets:type_name -> holdfast.wire.v1.TicketRequest
+	46,  // 12: holdfast.wire.v1.RouterMessage.routes:type_name -> holdfast.wire.v1.RouteRequest
+	56,  // 13: holdfast.wire.v1.RouterMessage.circuits:type_name -> holdfast.wire.v1.CircuitReport
+	30,  // 14: holdfast.wire.v1.RouterMessage.confirm:type_name -> holdfast.wire.v1.ConfirmRequest
+	34,  // 15: holdfast.wire.v1.RouterMessage.keys:type_name -> holdfast.wire.v1.KeysRequest
+	48,  // 16: holdfast.wire.v1.RouterMessage.path:type_name -> holdfast.wire.v1.PathRequest
+	24,  // 17: holdfast.wire.v1.RouterMessage.devices:type_name -> holdfast.wire.v1.DeviceReport
+	14,  // 18: holdfast.wire.v1.RouterMessage.blocks:type_name -> holdfast.wire.v1.BlockList
+	6,   // 19: holdfast.wire.v1.RouterMessage.subscription:type_name -> holdfast.wire.v1.Subscription
+	65,  // 20: holdfast.wire.v1.ControllerMessage.load:type_name -> holdfast.wire.v1.Load
+	66,  // 21: holdfast.wire.v1.ControllerMessage.error:type_name -> holdfast.v1.Error
+	7,   // 22: holdfast.wire.v1.ControllerMessage.status:type_name -> holdfast.wire.v1.Status
+	16,  // 23: holdfast.wire.v1.ControllerMessage.config:type_name -> holdfast.wire.v1.RouterConfig
+	58,  // 24: holdfast.wire.v1.ControllerMessage.revoke:type_name -> holdfast.wire.v1.Revoke
+	28,  // 25: holdfast.wire.v1.ControllerMessage.login:type_name -> holdfast.wire.v1.LoginReply
+	37,  // 26: holdfast.wire.v1.ControllerMessage.lookup:type_name -> holdfast.wire.v1.LookupReply
+	42,  // 27: holdfast.wire.v1.ControllerMessage.dial:type_name -> holdfast.wire.v1.DialReply
+	52,  // 28: holdfast.wire.v1.ControllerMessage.bind:type_name -> holdfast.wire.v1.BindReply
+	60,  // 29: holdfast.wire.v1.ControllerMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateReply
+	62,  // 30: holdfast.wire.v1.ControllerMessage.renew:type_name -> holdfast.wire.v1.RenewReply
+	67,  // 31: holdfast.wire.v1.ControllerMessage.witness:type_name -> holdfast.wire.v1.WitnessRequest
+	45,  // 32: holdfast.wire.v1.ControllerMessage.tickets:type_name -> holdfast.wire.v1.TicketReply
+	47,  // 33: holdfast.wire.v1.ControllerMessage.routes:type_name -> holdfast.wire.v1.RouteReply
+	57,  // 34: holdfast.wire.v1.ControllerMessage.circuits:type_name -> holdfast.wire.v1.CircuitReply
+	32,  // 35: holdfast.wire.v1.ControllerMessage.confirm:type_name -> holdfast.wire.v1.ConfirmReply
+	35,  // 36: holdfast.wire.v1.ControllerMessage.keys:type_name -> holdfast.wire.v1.KeysReply
+	49,  // 37: holdfast.wire.v1.ControllerMessage.path:type_name -> holdfast.wire.v1.PathReply
+	14,  // 38: holdfast.wire.v1.ControllerMessage.blocks:type_name -> holdfast.wire.v1.BlockList
+	68,  // 39: holdfast.wire.v1.ControllerMessage.membership:type_name -> holdfast.wire.v1.MembershipProof
+	64,  // 40: holdfast.wire.v1.Hello.witness:type_name -> holdfast.wire.v1.WitnessReport
+	5,   // 41: holdfast.wire.v1.Heartbeat.transit_usages:type_name -> holdfast.wire.v1.TransitUsage
+	69,  // 42: holdfast.wire.v1.Status.beacon:type_name -> holdfast.wire.v1.Beacon
+	70,  // 43: holdfast.wire.v1.Status.disk_counter:type_name -> holdfast.wire.v1.DiskCounter
+	71,  // 44: holdfast.wire.v1.Status.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
+	8,   // 45: holdfast.wire.v1.Status.changes:type_name -> holdfast.wire.v1.Changes
+	72,  // 46: holdfast.wire.v1.Status.key_set:type_name -> holdfast.wire.v1.KeySetVersion
+	12,  // 47: holdfast.wire.v1.Changes.presence:type_name -> holdfast.wire.v1.ServiceChange
+	13,  // 48: holdfast.wire.v1.Changes.lost_routers:type_name -> holdfast.wire.v1.RouterIncarnation
+	50,  // 49: holdfast.wire.v1.Changes.lost_links:type_name -> holdfast.wire.v1.Link
+	11,  // 50: holdfast.wire.v1.Changes.lost:type_name -> holdfast.wire.v1.IndexRange
+	9,   // 51: holdfast.wire.v1.Changes.denials:type_name -> holdfast.wire.v1.Denial
+	10,  // 52: holdfast.wire.v1.Denial.permissions:type_name -> holdfast.wire.v1.PermissionSet
+	15,  // 53: holdfast.wire.v1.BlockList.blocks:type_name -> holdfast.wire.v1.RelayedBlock
+	9,   // 54: holdfast.wire.v1.BlockList.denials:type_name -> holdfast.wire.v1.Denial
+	17,  // 55: holdfast.wire.v1.RouterConfig.controllers:type_name -> holdfast.wire.v1.ControllerInfo
+	18,  // 56: holdfast.wire.v1.RouterConfig.peers:type_name -> holdfast.wire.v1.LinkPeer
+	19,  // 57: holdfast.wire.v1.RouterConfig.hosted:type_name -> holdfast.wire.v1.HostedTerminator
+	21,  // 58: holdfast.wire.v1.LinkReport.links:type_name -> holdfast.wire.v1.LinkState
+	23,  // 59: holdfast.wire.v1.PresenceReport.terminators:type_name -> holdfast.wire.v1.Presence
+	25,  // 60: holdfast.wire.v1.DeviceReport.devices:type_name -> holdfast.wire.v1.DeviceState
+	26,  // 61: holdfast.wire.v1.LoginRequest.device:type_name -> holdfast.wire.v1.Device
+	69,  // 62: holdfast.wire.v1.LoginRequest.beacon:type_name -> holdfast.wire.v1.Beacon
+	37,  // 63: holdfast.wire.v1.LoginReply.view:type_name -> holdfast.wire.v1.LookupReply
+	73,  // 64: holdfast.wire.v1.LoginReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
+	29,  // 65: holdfast.wire.v1.LoginReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	31,  // 66: holdfast.wire.v1.ConfirmRequest.sessions:type_name -> holdfast.wire.v1.SessionCheck
+	26,  // 67: holdfast.wire.v1.SessionCheck.device:type_name -> holdfast.wire.v1.Device
+	33,  // 68: holdfast.wire.v1.ConfirmReply.sessions:type_name -> holdfast.wire.v1.SessionVerdict
+	29,  // 69: holdfast.wire.v1.SessionVerdict.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	66,  // 70: holdfast.wire.v1.SessionVerdict.error:type_name -> holdfast.v1.Error
+	74,  // 71: holdfast.wire.v1.KeysReply.time:type_name -> holdfast.wire.v1.Signed
+	73,  // 72: holdfast.wire.v1.KeysReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
+	26,  // 73: holdfast.wire.v1.LookupRequest.device:type_name -> holdfast.wire.v1.Device
+	40,  // 74: holdfast.wire.v1.ServiceView.services:type_name -> holdfast.wire.v1.ServiceEntry
+	26,  // 75: holdfast.wire.v1.DialRequest.device:type_name -> holdfast.wire.v1.Device
+	44,  // 76: holdfast.wire.v1.DialRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
+	29,  // 77: holdfast.wire.v1.DialReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	75,  // 78: holdfast.wire.v1.DialReply.ticket:type_name -> holdfast.wire.v1.Ticket
+	76,  // 79: holdfast.wire.v1.DialReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	0,   // 80: holdfast.wire.v1.DialReply.verdicts:type_name -> holdfast.wire.v1.Verdict
+	44,  // 81: holdfast.wire.v1.TicketRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
+	53,  // 82: holdfast.wire.v1.HeldTerminator.access:type_name -> holdfast.wire.v1.Access
+	75,  // 83: holdfast.wire.v1.TicketReply.tickets:type_name -> holdfast.wire.v1.Ticket
+	76,  // 84: holdfast.wire.v1.TicketReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	0,   // 85: holdfast.wire.v1.TicketReply.verdicts:type_name -> holdfast.wire.v1.Verdict
+	77,  // 86: holdfast.wire.v1.RouteRequest.keys:type_name -> holdfast.wire.v1.RouteKey
+	76,  // 87: holdfast.wire.v1.RouteReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	26,  // 88: holdfast.wire.v1.PathRequest.device:type_name -> holdfast.wire.v1.Device
+	78,  // 89: holdfast.wire.v1.PathReply.route:type_name -> holdfast.wire.v1.Route
+	26,  // 90: holdfast.wire.v1.BindRequest.device:type_name -> holdfast.wire.v1.Device
+	53,  // 91: holdfast.wire.v1.CircuitRecord.access:type_name -> holdfast.wire.v1.Access
+	54,  // 92: holdfast.wire.v1.EndedCircuit.circuit:type_name -> holdfast.wire.v1.CircuitRecord
+	79,  // 93: holdfast.wire.v1.EndedCircuit.reason:type_name -> holdfast.v1.ErrorCode
+	54,  // 94: holdfast.wire.v1.CircuitReport.circuits:type_name -> holdfast.wire.v1.CircuitRecord
+	55,  // 95: holdfast.wire.v1.CircuitReport.ended:type_name -> holdfast.wire.v1.EndedCircuit
+	58,  // 96: holdfast.wire.v1.CircuitReply.revoke:type_name -> holdfast.wire.v1.Revoke
+	53,  // 97: holdfast.wire.v1.RevalidateRequest.accesses:type_name -> holdfast.wire.v1.Access
+	63,  // 98: holdfast.wire.v1.RevalidateReply.attribute_statements:type_name -> holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
+	26,  // 99: holdfast.wire.v1.RenewRequest.device:type_name -> holdfast.wire.v1.Device
+	100, // [100:100] is the sub-list for method output_type
+	100, // [100:100] is the sub-list for method input_type
+	100, // [100:100] is the sub-list for extension type_name
+	100, // [100:100] is the sub-list for extension extendee
+	0,   // [0:100] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_control_proto_init() }
@@ -6293,7 +6392,7 @@ func file_holdfast_wire_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_wire_v1_control_proto_rawDesc), len(file_holdfast_wire_v1_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   62,
+			NumMessages:   63,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
