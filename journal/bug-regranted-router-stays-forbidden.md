@@ -14,3 +14,9 @@ It also took the new refusal for a repetition if the same router had refused it 
 **Test.** `TestStreamReturnsToRouterThatIsPermittedAgain`.
 
 **Cost.** If every router does refuse, the reset follows one more attempt at each.
+
+## A refusal of the last 2 s
+
+A model testing access with real processes made the two edits 1 s apart, and the stream was still reset. The age of a refusal says nothing about whether it holds, but its log index does.
+When the last router refuses, the client now tries again at once each router that refused at a lesser index. A second refusal by the same router stays final, so continuous writes cause no loop.
+`TestStreamReturnsToRouterThatHasJustRefused` fails without that.

@@ -2,6 +2,7 @@ package device
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -51,9 +52,16 @@ type router struct {
 	isSampleDoubtful bool
 	// forbiddenAt is when policy refused the router, or 0 once it may be used again. A client avoids it until forbiddenUntil.
 	forbiddenAt, forbiddenUntil clock.Instant
+	// forbiddenIndex is the log index of the last refusal, or 0 if it had none.
+	forbiddenIndex uint64
 }
 
 func (r *router) isForbidden() bool { return r.forbiddenAt != 0 }
+
+func (r *router) endProhibition() {
+	r.forbiddenAt = 0
+	r.retry.reset()
+}
 
 // forgetRefusal follows a new circuit through r, after which a refusal is no repetition.
 func (r *router) forgetRefusal() {
@@ -175,6 +183,17 @@ func (s *routerSelector) forbidRouter(now clock.Instant, r *router, cause error)
 		r.forbiddenUntil = now.Add(s.machine.drawDuration(forbiddenTime, 1, 1.5))
 		s.machine.invalidateListeners(now)
 	}
+	if coded, isCoded := errors.AsType[*apierror.Error](cause); isCoded {
+		r.forbiddenIndex = coded.Index
+	}
+	if !isRepeated && s.isEveryRouterForbidden() {
+		// The write that forbids r may have permitted the routers that refused before it.
+		for _, other := range s.routers {
+			if other.forbiddenIndex < r.forbiddenIndex {
+				other.endProhibition()
+			}
+		}
+	}
 	// The credentials may lack a router that was permitted within the last minute.
 	nameCount := len(s.machine.config.Routers)
 	mayLackRouter := nameCount == 0 || len(s.routers) < nameCount
@@ -222,8 +241,7 @@ func (s *routerSelector) expireProhibitions(now clock.Instant) {
 	}
 	for _, r := range s.routers {
 		if r.isForbidden() && m.pollDeadline(now, min(r.forbiddenAt.Add(limit), r.forbiddenUntil)) {
-			r.forbiddenAt = 0
-			r.retry.reset()
+			r.endProhibition()
 		}
 	}
 }

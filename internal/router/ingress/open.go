@@ -228,7 +228,7 @@ func (c *Client) openCircuit(now clock.Instant, granted *service, request *open)
 	case !isResumed && target.isUnreachable():
 		granted.warnClient(c)
 		refusal = newError(apierror.Rejected, "binding=%x of service %q does not answer", binding, granted.name)
-	case !isResumed && target.shouldHoldOpens():
+	case !isResumed && target.shouldHoldOpens(now):
 		c.addWaitingOpen(*request)
 		target.monitor.heldOpens = append(target.monitor.heldOpens, func(now clock.Instant) {
 			if held := c.takeWaitingOpen(channel); held != nil {

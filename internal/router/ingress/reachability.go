@@ -90,6 +90,10 @@ func (l *listener) probe(now clock.Instant) {
 	entry := l.routes
 	timeout := l.computeTimeout(now, l.routes.findLongestRoundTrip())
 	if monitor.lastProbeAt != 0 && now.Sub(monitor.lastProbeAt) < timeout {
+		// The timer of an unreachable listener may be up to maxProbeInterval away.
+		if len(monitor.heldOpens) > 0 {
+			l.Timers.ScheduleBy(&monitor.timer, monitor.lastProbeAt.Add(timeout))
+		}
 		return
 	}
 	l.Timers.Schedule(&monitor.timer, now.Add(timeout))
@@ -321,9 +325,13 @@ func (l *listener) setListing(now clock.Instant, isListed, isRetained bool) {
 	}
 }
 
-// shouldHoldOpens reports whether early data must wait for a probe, so that it can still go to another listener.
-func (l *listener) shouldHoldOpens() bool {
-	return l.routes.isSuspect && !l.isRetained && slices.ContainsFunc(l.service.listeners, func(other *listener) bool {
+// shouldHoldOpens reports whether early data must wait for a probe, so that it can still go to another listener,
+// or the dial can end with a definite error. An egress that only restarts returns within protocol.EgressRetention.
+func (l *listener) shouldHoldOpens(now clock.Instant) bool {
+	if l.isRetained {
+		return now.Sub(l.offlineAt) >= protocol.EgressRetention
+	}
+	return l.routes.isSuspect && slices.ContainsFunc(l.service.listeners, func(other *listener) bool {
 		return other != l && other.computeRank() < unreachableRank
 	})
 }

@@ -187,7 +187,7 @@ func TestLastingFaultsLeaveUsablePathsInUse(t *testing.T) {
 }
 
 func TestSeedsThatMissedAUsablePath(t *testing.T) {
-	for _, seed := range []uint64{560, 923, 950, 1405, 1568, 2105, 2261, 2384, 2386, 7004} {
+	for _, seed := range []uint64{560, 923, 950, 1405, 1568, 2105, 2261, 2384, 2386, 7004, 5130980} {
 		w := newWorld(t, seed)
 		if runLastingFaults(w); w.failure != nil {
 			t.Errorf("seed=%d: %v", seed, w.failure)

@@ -309,3 +309,24 @@ func TestLiftedBlockDeniesNothingInLaterOutage(t *testing.T) {
 	s.runFor(6 * time.Second)
 	s.expectRequest(time.Second)
 }
+
+func TestStreamReturnsToRouterThatHasJustRefused(t *testing.T) {
+	for _, delay := range []time.Duration{300 * time.Millisecond, time.Second, 1800 * time.Millisecond} {
+		s := newScript(t)
+		opened := s.openStream(idlePattern)
+		first, second := permission{apiv1.Action_ACTION_USE_ROUTER, s.client, "router-1"}, permission{apiv1.Action_ACTION_USE_ROUTER, s.client, "router-2"}
+		s.runFor(2 * time.Second)
+		s.revoke(first)
+		s.waitUntil("the client moves", 2*time.Second, func() bool { return s.client.machine.Router() == "router-2" })
+		s.runFor(delay)
+		s.grant(first)
+		s.revoke(second)
+		s.runFor(3 * time.Second)
+		if opened.client.err != nil {
+			t.Fatalf("delay=%s: the stream ended with error=%v", delay, opened.client.err)
+		}
+		s.expectDelivery(opened.client, time.Second)
+		s.revoke(first)
+		s.expectReset(2*time.Second, opened.client)
+	}
+}
