@@ -8,9 +8,11 @@
 
 **Fix.** All of them use the deadline of a request that needs quorum. The slowest refusal then took 0.93 s.
 
-**What remains.** Just after quorum is lost, a controller waits 450 ms for a proof, and a new process spends three round trips besides. From a round trip of about 170 ms, that is over 1 s.
-A wait short enough for a round trip of 250 ms would refuse writes in a healthy cluster that spans continents.
+**A distant client.** Just after quorum was lost, a controller waited 450 ms for a proof, and a new process spends three round trips besides. From a round trip of about 170 ms, that was over 1 s.
+A shorter wait for everybody would refuse writes in a healthy cluster that spans continents. So the client's first attempt says how long its path lets the controller wait, and the controller
+obeys down to one and a half times its last round. At a round trip of 240 ms, six refusals after a one-way cut took 0.87 to 0.93 s.
+If three round trips and one round exceed the second, no controller can both serve that client and refuse it in time, and it is served.
 
-**Test.** `TestLinearizableRuntimeReadHasADeadline`.
+**Tests.** `TestLinearizableRuntimeReadHasADeadline`, `TestFirstAttemptNamesTheTimeThatItsPathLeaves`, `TestQuorumTimeoutOfRequestShortensOnlyAnUnusualWait`.
 
-**Cost.** None.
+**Cost.** One request header. A new process at a round trip of over 130 ms is refused after a shorter pause of the leader than before: 130 ms at 240 ms.

@@ -108,8 +108,15 @@ func newEndpoint(lifetime context.Context, options Options, address string, conf
 	return e
 }
 
+// quorumTimeoutKey is the context key of the time.Duration for apicodec.QuorumTimeoutHeader.
+type quorumTimeoutKey struct{}
+
 // RoundTrip implements http.RoundTripper, and notes a request to renew the current certificate.
 func (e *endpoint) RoundTrip(request *http.Request) (*http.Response, error) {
+	if timeout, isSet := request.Context().Value(quorumTimeoutKey{}).(time.Duration); isSet {
+		request = request.Clone(request.Context())
+		request.Header.Set(apicodec.QuorumTimeoutHeader, strconv.FormatInt(timeout.Milliseconds(), 10))
+	}
 	current := e.transport.Load()
 	response, err := current.RoundTrip(request)
 	if err == nil && response.Header.Get(apicodec.RenewHeader) != "" && current == e.transport.Load() {

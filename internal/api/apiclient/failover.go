@@ -19,6 +19,8 @@ import (
 const (
 	// quorumTimeout is how long a request that needs quorum outlives its first attempt or the last proof of quorum, to keep the promised second.
 	quorumTimeout = 875 * time.Millisecond
+	// refusalTimeout is the time from the start of a request at which its first refusal is due. It leaves time for the controller's timer and the start of a process.
+	refusalTimeout = 850 * time.Millisecond
 	// gatherWindow is how long gatherResponses waits for others after one has answered a probe.
 	gatherWindow = 500 * time.Millisecond
 	// maxPromptRoundTrip is the round trip above which a new client cannot get any answer within the promised second.
@@ -106,6 +108,8 @@ type failover[Response any] struct {
 	// checkedAt is when isOverdue last ran.
 	checkedAt clock.Instant
 	refusal   *apierror.Error
+	// retryable holds the controllers that timed out while they heard a majority. findQuorum takes them.
+	retryable []*endpoint
 }
 
 // callWithFailover sends a request to one responsive controller at a time, until one serves
@@ -146,7 +150,7 @@ func (f *failover[Response]) run(ctx context.Context) (*Response, error) {
 			candidates = f.probes
 		} else if lacksQuorum := f.refusal != nil && f.refusal.Code == apierror.NoQuorum; len(f.running) == 0 || allSilent && !f.policy.hasEffect && lacksQuorum {
 			// A linearizable read is due within 1 s, so it does not outwait a silent controller.
-			if !lacksQuorum {
+			if !lacksQuorum && len(f.retryable) == 0 {
 				return nil, f.describeFailure()
 			}
 			proven := f.findQuorum(ctx)
@@ -197,6 +201,10 @@ func (f *failover[Response]) startAttempt(ctx context.Context, e *endpoint) {
 	if f.attemptCount++; f.attemptCount == 1 {
 		if roundTrip := e.getRoundTrip(); roundTrip > maxPromptRoundTrip {
 			f.grace = silenceRoundTrips * roundTrip
+		} else if f.policy.needsQuorum {
+			// A connection takes two round trips. Any further delay was this machine's, and is no reason to hurry the controller.
+			connectDuration := min(now.Sub(f.startedAt), 2*roundTrip)
+			ctx = context.WithValue(ctx, quorumTimeoutKey{}, max(refusalTimeout-connectDuration-roundTrip, time.Millisecond))
 		}
 		f.firstAttemptAt = now
 		f.checkedAt = now
@@ -298,6 +306,9 @@ func (f *failover[Response]) recordFailure(result attemptResult[Response]) error
 		return nil
 	case slices.Contains(apicodec.Refusals, answer.Code):
 		f.recordRefusal(answer)
+		if answer.RetryAfter > 0 && (answer.Code == apierror.NoQuorum || answer.Code == apierror.OutcomeUnknown) {
+			f.retryable = append(f.retryable, result.monitor.endpoint)
+		}
 		return nil
 	case !f.policy.hasEffect || apicodec.IsCommittedOutcome(answer):
 		return answer

@@ -2,8 +2,10 @@ package apiclient
 
 import (
 	"context"
+	"math"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 )
 
@@ -14,8 +16,8 @@ const (
 	maxHealthyLeaseAge = 750 * time.Millisecond
 )
 
-// findQuorum returns a controller that has not had the request and has proved quorum since its start, or nil.
-// A NO_QUORUM describes one controller, which may only have lost its link to the leader.
+// findQuorum returns a controller that has proved quorum since the request's start, and has not had the request or is in f.retryable.
+// It returns nil if there is none. A NO_QUORUM describes one controller, which may only have lost its link to the leader, or whose leader may resume.
 func (f *failover[Response]) findQuorum(ctx context.Context) *endpoint {
 	f.probeOthers()
 	now := clock.ReadProcessClock()
@@ -23,12 +25,22 @@ func (f *failover[Response]) findQuorum(ctx context.Context) *endpoint {
 	defer cancel()
 	probeTimeout := time.After(f.probedAt.Add(quorumWindow + f.grace).Sub(now))
 	results := make(chan *endpoint, len(f.endpoints))
-	for pollCount := 0; pollCount+len(f.probes) > 0 || f.pendingProbes > 0 && probeTimeout != nil; {
+	since := f.startedAt
+	if f.refusal.Code == apierror.OutcomeUnknown {
+		// The write was forwarded on an earlier proof.
+		since = max(since, now.Add(-hedgeSilence))
+	}
+	pollCount := len(f.retryable)
+	for _, e := range f.retryable {
+		go func() { results <- e.waitForQuorumProof(ctx, since, math.MaxInt64) }()
+	}
+	f.retryable = nil
+	for pollCount+len(f.probes) > 0 || f.pendingProbes > 0 && probeTimeout != nil {
 		select {
 		case probe := <-f.probes:
 			if f.pendingProbes--; probe.err == nil {
 				pollCount++
-				go func() { results <- probe.endpoint.waitForQuorumProof(ctx, f.startedAt) }()
+				go func() { results <- probe.endpoint.waitForQuorumProof(ctx, since, maxHealthyLeaseAge) }()
 			}
 		case proven := <-results:
 			if pollCount--; proven != nil {
@@ -43,12 +55,12 @@ func (f *failover[Response]) findQuorum(ctx context.Context) *endpoint {
 	return nil
 }
 
-// waitForQuorumProof returns e once the controller has renewed its lease after since, and nil once a renewal is overdue.
-func (e *endpoint) waitForQuorumProof(ctx context.Context, since clock.Instant) *endpoint {
+// waitForQuorumProof returns e once the controller has renewed its lease after since, and nil once the lease is older than maxLeaseAge.
+func (e *endpoint) waitForQuorumProof(ctx context.Context, since clock.Instant, maxLeaseAge time.Duration) *endpoint {
 	for ; ; time.Sleep(monitorInterval) {
 		sentAt := clock.ReadProcessClock()
 		report, err := e.requestHealth(ctx)
-		if err != nil || report.leaseAge < 0 || report.leaseAge > maxHealthyLeaseAge {
+		if err != nil || report.leaseAge < 0 || report.leaseAge > maxLeaseAge {
 			return nil
 		}
 		if sentAt.Add(e.getRoundTrip()/2-report.leaseAge) > since {

@@ -25,6 +25,10 @@ const QuorumAgeHeader = "Holdfast-Quorum-Age-Ms"
 // milliseconds since the controller last proved that its state was current.
 const LeaseAgeHeader = "Holdfast-Lease-Age-Ms"
 
+// QuorumTimeoutHeader is part of a request that needs quorum. It holds the milliseconds that the controller
+// may wait for a proof of quorum, if its refusal is to reach the client within the promised second.
+const QuorumTimeoutHeader = "Holdfast-Quorum-Timeout-Ms"
+
 // maxMessageLength bounds, in characters, an error that quotes the request.
 const maxMessageLength = 8192
 

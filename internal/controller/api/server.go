@@ -4,6 +4,7 @@ package api
 import (
 	"context"
 	"net/http"
+	"strconv"
 	"time"
 
 	"connectrpc.com/connect"
@@ -57,7 +58,17 @@ type Server struct {
 // NewHandler returns the routes of the TLS listener. Each request's context
 // must derive from WithCaller.
 func (s *Server) NewHandler() http.Handler {
-	return s.observeCertificates(applyRules(s.newRoutes(), onNetwork))
+	return s.observeCertificates(applyQuorumTimeout(applyRules(s.newRoutes(), onNetwork)))
+}
+
+// applyQuorumTimeout passes apicodec.QuorumTimeoutHeader to the consensus node. It ignores a malformed value.
+func applyQuorumTimeout(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if timeoutMs, err := strconv.ParseUint(request.Header.Get(apicodec.QuorumTimeoutHeader), 10, 32); err == nil {
+			request = request.WithContext(consensus.WithQuorumTimeout(request.Context(), time.Duration(timeoutMs)*time.Millisecond))
+		}
+		next.ServeHTTP(writer, request)
+	})
 }
 
 func (s *Server) newRoutes() *http.ServeMux {

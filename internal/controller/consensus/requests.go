@@ -43,7 +43,15 @@ func callCore[T any](ctx context.Context, n *Node, start func(done func(T))) (re
 	return result, err
 }
 
+type quorumTimeoutKey struct{}
+
+// WithQuorumTimeout returns a context whose requests have timeout as their core.Request.QuorumTimeout.
+func WithQuorumTimeout(ctx context.Context, timeout time.Duration) context.Context {
+	return context.WithValue(ctx, quorumTimeoutKey{}, timeout)
+}
+
 func (n *Node) submit(ctx context.Context, request core.Request) core.Response {
+	request.QuorumTimeout, _ = ctx.Value(quorumTimeoutKey{}).(time.Duration)
 	response, err := callCore(ctx, n, func(done func(core.Response)) {
 		request.Done = done
 		n.core.Submit(request)

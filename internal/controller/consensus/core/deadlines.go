@@ -63,8 +63,8 @@ func (c *Core) MeasureQuorumAge() time.Duration {
 	return min(c.now.Sub(c.renewal.quorumAt), MaxWriteDuration)
 }
 
-// selectTimeouts tells a slow cluster from a lost one by who has been heard. That proves no quorum.
-func (c *Core) selectTimeouts() (unsentLimit, inFlightLimit time.Duration) {
+// getMajorityHeardAt returns the latest time since which a majority of voters has been heard, or never.
+func (c *Core) getMajorityHeardAt() clock.Instant {
 	var heardAts []clock.Instant
 	for _, member := range c.log.membership.GetMembers() {
 		if !member.Learner {
@@ -72,10 +72,18 @@ func (c *Core) selectTimeouts() (unsentLimit, inFlightLimit time.Duration) {
 		}
 	}
 	if len(heardAts) == 0 {
-		return quorumTimeout, inFlightTimeout
+		return never
 	}
 	slices.Sort(heardAts)
-	majorityHeardAt := heardAts[(len(heardAts)-1)/2]
+	return heardAts[(len(heardAts)-1)/2]
+}
+
+// selectTimeouts tells a slow cluster from a lost one by who has been heard. That proves no quorum.
+func (c *Core) selectTimeouts() (unsentLimit, inFlightLimit time.Duration) {
+	if c.countVoters(isAnyMember) == 0 {
+		return quorumTimeout, inFlightTimeout
+	}
+	majorityHeardAt := c.getMajorityHeardAt()
 	hearsMajority := c.now.Sub(majorityHeardAt) < quorumTimeout
 	hearsLeader := c.election.leader != raft.None && c.now.Sub(c.getLastHeard(c.election.leader)) < quorumTimeout
 	// A follower that hears only its leader can still prove quorum.
@@ -103,19 +111,30 @@ func (c *Core) getLastHeard(raftID uint64) clock.Instant {
 	return never
 }
 
+// suggestRetry sets RetryAfter of a timeout if a majority is still heard, so that the leader may resume or be replaced at any moment.
+func (c *Core) suggestRetry(timeout *apierror.Error) *apierror.Error {
+	if c.now.Sub(c.getMajorityHeardAt()) < quorumTimeout && c.hasQuorum() {
+		timeout.RetryAfter = busyRoundInterval
+	}
+	return timeout
+}
+
 func (c *Core) checkDeadline(request *openRequest, unsentLimit, inFlightLimit time.Duration, isBlockedByDisk bool) {
 	elapsed := c.now.Sub(request.arrivedAt)
 	unprovedFor := c.now.Sub(max(request.arrivedAt, c.renewal.quorumAt))
-	var err error
+	if request.QuorumTimeout > 0 {
+		unsentLimit = min(unsentLimit, max(request.QuorumTimeout, lostQuorumTimeout, c.renewal.roundDuration*3/2))
+	}
+	var err *apierror.Error
 	switch {
 	case c.now.Sub(c.resumedAt) < resumeTimeout:
 	case request.proposal == nil && unprovedFor >= unsentLimit:
-		err = c.explainRefusal(unsentLimit)
+		err = c.suggestRetry(c.explainRefusal(unsentLimit))
 	case request.proposal == nil && (elapsed >= maxReadDuration || request.phase == awaitingApply && c.isDiskStalled()):
 		err = apierror.New(apierror.StaleReplica, "the controller is behind the leader: index=%d required_index=%d", c.served.Index, request.required.index)
 	case request.proposal == nil:
 	case unprovedFor >= inFlightLimit:
-		err = apierror.New(apierror.OutcomeUnknown, "quorum was lost while the write was in flight; it may commit later")
+		err = c.suggestRetry(apierror.New(apierror.OutcomeUnknown, "quorum was lost while the write was in flight; it may commit later"))
 	case isBlockedByDisk:
 		err = apierror.New(apierror.OutcomeUnknown, "a disk failed while the write was in flight; it may commit later")
 	case elapsed >= MaxWriteDuration:

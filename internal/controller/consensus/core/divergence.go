@@ -63,7 +63,7 @@ func (c *Core) describeDivergence() string {
 		"back up one controller of each, compare them, and run `cluster recover` on the side to keep", ownSide, otherSide)
 }
 
-func (c *Core) explainDivergence() error {
+func (c *Core) explainDivergence() *apierror.Error {
 	return apierror.New(apierror.NoQuorum, "%s", c.describeDivergence())
 }
 

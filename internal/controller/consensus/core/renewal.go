@@ -48,6 +48,8 @@ type renewalState struct {
 	rounds, unapplied []round
 	// quorumAt is the sentAt of the latest confirmed round.
 	quorumAt clock.Instant
+	// roundDuration is how long that round took.
+	roundDuration time.Duration
 
 	renewedAt        clock.Instant
 	renewed, resumed bool
@@ -142,6 +144,7 @@ func (c *Core) confirmRound(state raft.ReadState) {
 	}
 	confirmed.required = position{state.Index, c.getTerm()}
 	renewal.quorumAt = confirmed.sentAt
+	renewal.roundDuration = c.now.Sub(confirmed.sentAt)
 	renewal.unapplied = append(renewal.unapplied[:min(len(renewal.unapplied), maxUnappliedRounds-1)], confirmed)
 	c.renewLease()
 	c.releaseRequests(confirmed)

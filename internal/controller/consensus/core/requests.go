@@ -54,6 +54,8 @@ type Request struct {
 	ContentHash uint64
 	// TargetTime is for KindStepTime.
 	TargetTime time.Time
+	// QuorumTimeout, if positive, shortens the wait for a proof of quorum, but not below what a round needs in this cluster.
+	QuorumTimeout time.Duration
 	// Done is called exactly once, during an input or Flush. It must not block or call the Core.
 	Done func(Response)
 }
@@ -143,7 +145,7 @@ func buildOverloadError(format string, values ...any) error {
 }
 
 // explainRefusal returns the error for a request that entered no log within waitDuration.
-func (c *Core) explainRefusal(waitDuration time.Duration) error {
+func (c *Core) explainRefusal(waitDuration time.Duration) *apierror.Error {
 	if c.isDiverged() {
 		return c.explainDivergence()
 	}
