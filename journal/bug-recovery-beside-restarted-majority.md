@@ -11,3 +11,16 @@
 **Test.** `TestRecoveryIsRefusedBesideARestartedMajority`.
 
 **Cost.** None.
+
+## A full disk in that majority
+
+**Found by.** A model reviewing this fix with real processes.
+
+**Symptom.** Two of five controllers were lost, and a third had a full disk. Nobody was elected, and `cluster recover` was refused because a majority "will elect a leader".
+
+**Cause.** The check counted a voter that cannot store a vote.
+
+**Fix.** A majority that needs such a voter does not prevent a recovery. The recovery copies that voter's log, named or not, because it may be the last holder of a write.
+If the leader has survived, it still renews leases and the recovery stays refused, but the refusal names the disks to repair or the controllers to stop.
+
+**Tests.** `TestRecoveryCopiesTheLogOfAFullDiskThatCompletesTheMajority`, `TestRecoveryBesideALeaderThatCannotCommitNamesTheFullDisk`.

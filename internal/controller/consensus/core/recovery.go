@@ -149,11 +149,47 @@ func (c *Core) resolveSurvivors(names []string) ([]ids.Controller, error) {
 	return survivors, nil
 }
 
-// checkQuorumLost returns an error while the cluster can still commit by itself.
+// listBlockingVoters returns the intact voters with a stalled disk, if the intact voters are a majority only with them.
+// That majority can neither elect a leader nor commit.
+func (c *Core) listBlockingVoters() (stalled []*wirev1.ControllerInfo) {
+	for _, member := range c.log.membership.GetMembers() {
+		if !member.Learner && c.isIntact(member) && c.hasStalledDisk(member) {
+			stalled = append(stalled, member.Controller)
+		}
+	}
+	if spareCount := c.countSpareVoters(nil); spareCount < 0 || spareCount >= len(stalled) {
+		return nil
+	}
+	return stalled
+}
+
+// listLogSources returns the survivors, this controller first, and the blocking voters, which may be the last holders of a write.
+func (c *Core) listLogSources() []ids.Controller {
+	sources := slices.Clone(c.recovery.survivors)
+	for _, voter := range c.listBlockingVoters() {
+		if id := ids.Controller(voter.Id); !slices.Contains(sources, id) {
+			sources = append(sources, id)
+		}
+	}
+	return sources
+}
+
+// checkQuorumLost returns an error while the cluster has a leader, or can elect one by itself.
 func (c *Core) checkQuorumLost() error {
-	if c.election.leader != raft.None || c.hasQuorum() ||
-		slices.ContainsFunc(c.peers, func(peer *peer) bool { return c.isReachable(peer) && peer.status.Quorum }) {
+	var blockingNames []string
+	for _, voter := range c.listBlockingVoters() {
+		blockingNames = append(blockingNames, voter.Name)
+	}
+	hasLeader := c.election.leader != raft.None || c.hasQuorum() ||
+		slices.ContainsFunc(c.peers, func(peer *peer) bool { return c.isReachable(peer) && peer.status.Quorum })
+	switch {
+	case hasLeader && len(blockingNames) > 0:
+		return apierror.New(apierror.Conflict, "recovery is refused because a leader is reachable. It commits nothing while the disks of controllers=%q are full or stalled: "+
+			"repair them, or stop those controllers and recover then", blockingNames)
+	case hasLeader:
 		return apierror.New(apierror.Conflict, "recovery is refused because a leader is reachable")
+	case len(blockingNames) > 0:
+		return nil
 	}
 	if c.countSpareVoters(nil) >= 0 {
 		return apierror.New(apierror.Conflict, "recovery is refused because a majority of voters is reachable and will elect a leader")
@@ -244,7 +280,7 @@ func (c *Core) collectTails() (missing ids.Controller) {
 		recovery.replies = make(map[ids.Controller]*peerv1.TailReply)
 	}
 	shouldAsk := c.now.Sub(recovery.askedAt) >= tailRetryDelay
-	for _, id := range recovery.survivors[1:] {
+	for _, id := range c.listLogSources()[1:] {
 		if reply := recovery.replies[id]; reply != nil && reply.CommittedIndex <= tail.index {
 			continue
 		}
@@ -291,7 +327,7 @@ func (c *Core) handleTailReply(sender *peer, reply *peerv1.TailReply) {
 func (c *Core) selectTail() (tail []*peerv1.Entry, source ids.Controller, end position) {
 	recovery := c.recovery
 	source, end = c.config.Self, recovery.after
-	for _, id := range recovery.survivors {
+	for _, id := range c.listLogSources() {
 		candidate := recovery.replies[id].GetEntries()
 		if id == c.config.Self {
 			candidate = c.readTail(recovery.after)

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -84,5 +85,50 @@ func TestRecoveryIsRefusedBesideARestartedMajority(t *testing.T) {
 	w.advance(10 * time.Second)
 	if !errors.Is(*result, apierror.Conflict) {
 		t.Errorf("error = %v, expected CONFLICT", *result)
+	}
+}
+
+// Only the member with the full disk holds the last write.
+func TestRecoveryCopiesTheLogOfAFullDiskThatCompletesTheMajority(t *testing.T) {
+	w := startMembers(5)
+	full, survivor := w.machines[2], w.machines[3]
+	for _, m := range w.machines[3:] {
+		w.setIsolated(m, true)
+	}
+	w.requireWrite(t, w.machines[0])
+	acknowledgedIndex := w.machines[0].appliedIndex
+	full.fullUntil = w.now + time.Hour
+	w.advance(time.Second)
+	for _, m := range w.machines[:2] {
+		m.crash()
+	}
+	w.advance(3 * time.Second)
+	for _, m := range w.machines[3:] {
+		w.setIsolated(m, false)
+	}
+	w.advance(300 * time.Millisecond)
+	var report core.RecoveryReport
+	result := errors.New("no response")
+	survivor.process.deliver(func() {
+		survivor.process.core.Recover(core.RecoveryOptions{Survivors: []string{"4", "5"}}, func(r core.RecoveryReport, err error) { report, result = r, err })
+	})
+	w.advance(10 * time.Second)
+	if result != nil || report.AdoptedIndex < acknowledgedIndex {
+		t.Fatalf("error = %v, report = %+v, expected a recovery that includes index=%d", result, report, acknowledgedIndex)
+	}
+	w.requireWrite(t, survivor)
+}
+
+func TestRecoveryBesideALeaderThatCannotCommitNamesTheFullDisk(t *testing.T) {
+	w := startMembers(5)
+	w.machines[2].fullUntil = w.now + time.Hour
+	for _, m := range w.machines[3:] {
+		m.crash()
+	}
+	w.advance(5 * time.Second)
+	result := w.machines[1].startRecovery(core.RecoveryOptions{Survivors: []string{"1", "2"}})
+	w.advance(10 * time.Second)
+	if !errors.Is(*result, apierror.Conflict) || !strings.Contains((*result).Error(), `controllers=["3"]`) {
+		t.Errorf("error = %v, expected a CONFLICT that names controller 3", *result)
 	}
 }
