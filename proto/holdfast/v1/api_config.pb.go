@@ -643,7 +643,7 @@ func (x *CreateEnrollmentResponse) GetExpiryMs() int64 {
 type EnrollmentGrant struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Secret []byte                 `protobuf:"bytes,1,opt,name=secret,proto3" json:"secret,omitempty"`
-	// SHA-256 of each root's DER SubjectPublicKeyInfo.
+	// SHA-256 of the DER SubjectPublicKeyInfo of each root, and of each controller's intermediate CA, which outlasts rotations.
 	RootFingerprints [][]byte `protobuf:"bytes,2,rep,name=root_fingerprints,json=rootFingerprints,proto3" json:"root_fingerprints,omitempty"`
 	Controllers      []string `protobuf:"bytes,3,rep,name=controllers,proto3" json:"controllers,omitempty"`
 	OidcProvider     string   `protobuf:"bytes,4,opt,name=oidc_provider,json=oidcProvider,proto3" json:"oidc_provider,omitempty"`

@@ -211,6 +211,8 @@ type Message struct {
 	DiskCounter *v1.DiskCounter `protobuf:"bytes,2,opt,name=disk_counter,json=diskCounter,proto3" json:"disk_counter,omitempty"`
 	// The sender's cluster time, or 0 if unknown. v0.4.0 sends it only with a MsgReadIndexResp or a TimeReply.
 	TimeNs int64 `protobuf:"varint,3,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	// The ticks that the sender's process has counted, in milliseconds. A step of its clock does not raise it. v0.4.0 sends none.
+	UptimeMs uint64 `protobuf:"varint,14,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Message_Raft
@@ -275,6 +277,13 @@ func (x *Message) GetDiskCounter() *v1.DiskCounter {
 func (x *Message) GetTimeNs() int64 {
 	if x != nil {
 		return x.TimeNs
+	}
+	return 0
+}
+
+func (x *Message) GetUptimeMs() uint64 {
+	if x != nil {
+		return x.UptimeMs
 	}
 	return 0
 }
@@ -1173,11 +1182,12 @@ const file_holdfast_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\n" +
 	" \x01(\v2!.holdfast.wire.v1.MembershipProofR\n" +
-	"membership\"\xdb\x05\n" +
+	"membership\"\xf8\x05\n" +
 	"\aMessage\x12\x1b\n" +
 	"\tepoch_tag\x18\x01 \x01(\x06R\bepochTag\x12@\n" +
 	"\fdisk_counter\x18\x02 \x01(\v2\x1d.holdfast.wire.v1.DiskCounterR\vdiskCounter\x12\x17\n" +
-	"\atime_ns\x18\x03 \x01(\x03R\x06timeNs\x12\x14\n" +
+	"\atime_ns\x18\x03 \x01(\x03R\x06timeNs\x12\x1b\n" +
+	"\tuptime_ms\x18\x0e \x01(\x04R\buptimeMs\x12\x14\n" +
 	"\x04raft\x18\x04 \x01(\fH\x00R\x04raft\x122\n" +
 	"\x06status\x18\x05 \x01(\v2\x18.holdfast.peer.v1.StatusH\x00R\x06status\x125\n" +
 	"\aforward\x18\x06 \x01(\v2\x19.holdfast.peer.v1.ForwardH\x00R\aforward\x125\n" +

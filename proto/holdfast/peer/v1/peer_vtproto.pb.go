@@ -54,6 +54,7 @@ func (m *Message) CloneVT() *Message {
 	r := new(Message)
 	r.EpochTag = m.EpochTag
 	r.TimeNs = m.TimeNs
+	r.UptimeMs = m.UptimeMs
 	if rhs := m.DiskCounter; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.DiskCounter }); ok {
 			r.DiskCounter = vtpb.CloneVT()
@@ -462,6 +463,9 @@ func (this *Message) EqualVT(that *Message) bool {
 		return false
 	}
 	if this.TimeNs != that.TimeNs {
+		return false
+	}
+	if this.UptimeMs != that.UptimeMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1161,6 +1165,11 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.UptimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UptimeMs))
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.TimeNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeNs))
@@ -2164,6 +2173,9 @@ func (m *Message) SizeVT() (n int) {
 	}
 	if vtmsg, ok := m.Body.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.UptimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UptimeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3244,6 +3256,25 @@ func (m *Message) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.Body = &Message_TailReply{TailReply: v}
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UptimeMs", wireType)
+			}
+			m.UptimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UptimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
