@@ -4298,8 +4298,11 @@ type TicketReply struct {
 	Verdicts []Verdict `protobuf:"varint,60,rep,packed,name=verdicts,proto3,enum=holdfast.wire.v1.Verdict" json:"verdicts,omitempty"`
 	// The bindings of those whose settings disable them. A v0.4.0 controller lists none.
 	DisabledBindings []uint64 `protobuf:"fixed64,61,rep,packed,name=disabled_bindings,json=disabledBindings,proto3" json:"disabled_bindings,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// If the request has no service_ids: for each HeldTerminator, what its precedence and cost add to
+	// TicketListener.base_priority. The least sum ranks first.
+	SettingsPriorities []int64 `protobuf:"zigzag64,130,rep,packed,name=settings_priorities,json=settingsPriorities,proto3" json:"settings_priorities,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *TicketReply) Reset() {
@@ -4363,6 +4366,13 @@ func (x *TicketReply) GetVerdicts() []Verdict {
 func (x *TicketReply) GetDisabledBindings() []uint64 {
 	if x != nil {
 		return x.DisabledBindings
+	}
+	return nil
+}
+
+func (x *TicketReply) GetSettingsPriorities() []int64 {
+	if x != nil {
+		return x.SettingsPriorities
 	}
 	return nil
 }
@@ -6009,13 +6019,14 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x0eHeldTerminator\x120\n" +
 	"\x06access\x18\x01 \x01(\v2\x18.holdfast.wire.v1.AccessR\x06access\x12\x18\n" +
 	"\abinding\x18\x02 \x01(\x06R\abinding\x12\x1b\n" +
-	"\tegress_id\x18\x03 \x01(\rR\begressId\"\xf1\x01\n" +
+	"\tegress_id\x18\x03 \x01(\rR\begressId\"\xa3\x02\n" +
 	"\vTicketReply\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x122\n" +
 	"\atickets\x18\x02 \x03(\v2\x18.holdfast.wire.v1.TicketR\atickets\x124\n" +
 	"\x06routes\x18\x03 \x03(\v2\x1c.holdfast.wire.v1.RouteEntryR\x06routes\x125\n" +
 	"\bverdicts\x18< \x03(\x0e2\x19.holdfast.wire.v1.VerdictR\bverdicts\x12+\n" +
-	"\x11disabled_bindings\x18= \x03(\x06R\x10disabledBindings\"i\n" +
+	"\x11disabled_bindings\x18= \x03(\x06R\x10disabledBindings\x120\n" +
+	"\x13settings_priorities\x18\x82\x01 \x03(\x12R\x12settingsPriorities\"i\n" +
 	"\fRouteRequest\x12.\n" +
 	"\x04keys\x18\x01 \x03(\v2\x1a.holdfast.wire.v1.RouteKeyR\x04keys\x12#\n" +
 	"\ravoid_routers\x18\x03 \x03(\rR\favoidRoutersJ\x04\b\x02\x10\x03\"B\n" +

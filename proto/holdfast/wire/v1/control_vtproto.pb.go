@@ -1653,6 +1653,11 @@ func (m *TicketReply) CloneVT() *TicketReply {
 		copy(tmpContainer, rhs)
 		r.DisabledBindings = tmpContainer
 	}
+	if rhs := m.SettingsPriorities; rhs != nil {
+		tmpContainer := make([]int64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SettingsPriorities = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -4975,6 +4980,15 @@ func (this *TicketReply) EqualVT(that *TicketReply) bool {
 	}
 	for i, vx := range this.DisabledBindings {
 		vy := that.DisabledBindings[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.SettingsPriorities) != len(that.SettingsPriorities) {
+		return false
+	}
+	for i, vx := range this.SettingsPriorities {
+		vy := that.SettingsPriorities[i]
 		if vx != vy {
 			return false
 		}
@@ -10095,6 +10109,29 @@ func (m *TicketReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.SettingsPriorities) > 0 {
+		var pksize2 int
+		for _, num := range m.SettingsPriorities {
+			pksize2 += protohelpers.SizeOfZigzag(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.SettingsPriorities {
+			x3 := (uint64(num) << 1) ^ uint64((num >> 63))
+			for x3 >= 1<<7 {
+				dAtA[j1] = uint8(uint64(x3)&0x7f | 0x80)
+				j1++
+				x3 >>= 7
+			}
+			dAtA[j1] = uint8(x3)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x92
+	}
 	if len(m.DisabledBindings) > 0 {
 		for iNdEx := len(m.DisabledBindings) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -10107,23 +10144,23 @@ func (m *TicketReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xea
 	}
 	if len(m.Verdicts) > 0 {
-		var pksize2 int
+		var pksize5 int
 		for _, num := range m.Verdicts {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+			pksize5 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize2
-		j1 := i
+		i -= pksize5
+		j4 := i
 		for _, num1 := range m.Verdicts {
 			num := uint64(num1)
 			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j4] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j1++
+				j4++
 			}
-			dAtA[j1] = uint8(num)
-			j1++
+			dAtA[j4] = uint8(num)
+			j4++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize5))
 		i--
 		dAtA[i] = 0x3
 		i--
@@ -13318,6 +13355,13 @@ func (m *TicketReply) SizeVT() (n int) {
 	}
 	if len(m.DisabledBindings) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.DisabledBindings)*8)) + len(m.DisabledBindings)*8
+	}
+	if len(m.SettingsPriorities) > 0 {
+		l = 0
+		for _, e := range m.SettingsPriorities {
+			l += protohelpers.SizeOfZigzag(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -24666,6 +24710,84 @@ func (m *TicketReply) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DisabledBindings", wireType)
+			}
+		case 130:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+				m.SettingsPriorities = append(m.SettingsPriorities, int64(v))
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.SettingsPriorities) == 0 {
+					m.SettingsPriorities = make([]int64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+					m.SettingsPriorities = append(m.SettingsPriorities, int64(v))
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettingsPriorities", wireType)
 			}
 		default:
 			iNdEx = preIndex

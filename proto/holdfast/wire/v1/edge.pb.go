@@ -700,9 +700,11 @@ type Welcome struct {
 	// Whether a controller has confirmed this connection's session. A Welcome follows each change to true.
 	HasSession *bool `protobuf:"varint,83,opt,name=has_session,json=hasSession,proto3,oneof" json:"has_session,omitempty"`
 	// The index at which this connection's confirmation last gained a service, or 0. A device with an older token logs in again.
-	GrantIndex    uint64 `protobuf:"varint,84,opt,name=grant_index,json=grantIndex,proto3" json:"grant_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	GrantIndex uint64 `protobuf:"varint,84,opt,name=grant_index,json=grantIndex,proto3" json:"grant_index,omitempty"`
+	// Fewer than half of the links to the router's neighbors are up, as on the smaller side of a partition.
+	HasLostMostLinks bool `protobuf:"varint,130,opt,name=has_lost_most_links,json=hasLostMostLinks,proto3" json:"has_lost_most_links,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Welcome) Reset() {
@@ -817,6 +819,13 @@ func (x *Welcome) GetGrantIndex() uint64 {
 		return x.GrantIndex
 	}
 	return 0
+}
+
+func (x *Welcome) GetHasLostMostLinks() bool {
+	if x != nil {
+		return x.HasLostMostLinks
+	}
+	return false
 }
 
 // Present makes token the connection's session. The router has a controller
@@ -1071,9 +1080,11 @@ type Reachability struct {
 	// Listeners whose egresses do not answer either, or do not hold them.
 	Gone []uint64 `protobuf:"fixed64,3,rep,packed,name=gone,proto3" json:"gone,omitempty"`
 	// The service's ticket has changed, so a Resolve may get another answer.
-	HasNewTicket  bool `protobuf:"varint,4,opt,name=has_new_ticket,json=hasNewTicket,proto3" json:"has_new_ticket,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasNewTicket bool `protobuf:"varint,4,opt,name=has_new_ticket,json=hasNewTicket,proto3" json:"has_new_ticket,omitempty"`
+	// TicketEgress.name_hash of those listeners' egresses that do not answer the ingress.
+	SilentEgressNameHashes []uint32 `protobuf:"fixed32,130,rep,packed,name=silent_egress_name_hashes,json=silentEgressNameHashes,proto3" json:"silent_egress_name_hashes,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Reachability) Reset() {
@@ -1132,6 +1143,13 @@ func (x *Reachability) GetHasNewTicket() bool {
 		return x.HasNewTicket
 	}
 	return false
+}
+
+func (x *Reachability) GetSilentEgressNameHashes() []uint32 {
+	if x != nil {
+		return x.SilentEgressNameHashes
+	}
+	return nil
 }
 
 type OfferedListener struct {
@@ -1619,7 +1637,7 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\fkeepalive_ms\x18\x01 \x01(\rR\vkeepaliveMs\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12\x14\n" +
 	"\x05watch\x18\x03 \x01(\bR\x05watch\x12\"\n" +
-	"\rsaved_root_id\x18F \x01(\x06R\vsavedRootId\"\x8c\x04\n" +
+	"\rsaved_root_id\x18F \x01(\x06R\vsavedRootId\"\xbc\x04\n" +
 	"\aWelcome\x120\n" +
 	"\x06beacon\x18\x01 \x01(\v2\x18.holdfast.wire.v1.BeaconR\x06beacon\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x1d\n" +
@@ -1636,7 +1654,8 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\vhas_session\x18S \x01(\bH\x00R\n" +
 	"hasSession\x88\x01\x01\x12\x1f\n" +
 	"\vgrant_index\x18T \x01(\x04R\n" +
-	"grantIndexB\x0e\n" +
+	"grantIndex\x12.\n" +
+	"\x13has_lost_most_links\x18\x82\x01 \x01(\bR\x10hasLostMostLinksB\x0e\n" +
 	"\f_has_session\"\x1f\n" +
 	"\aPresent\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\"\x81\x02\n" +
@@ -1660,13 +1679,14 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\x05grant\x18\x03 \x01(\fR\x05grant\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12B\n" +
 	"\freachability\x18( \x01(\v2\x1e.holdfast.wire.v1.ReachabilityR\freachability\x12*\n" +
-	"\x11is_probe_answered\x18P \x01(\bR\x0fisProbeAnswered\"\x7f\n" +
+	"\x11is_probe_answered\x18P \x01(\bR\x0fisProbeAnswered\"\xbb\x01\n" +
 	"\fReachability\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12\x16\n" +
 	"\x06silent\x18\x02 \x03(\x06R\x06silent\x12\x12\n" +
 	"\x04gone\x18\x03 \x03(\x06R\x04gone\x12$\n" +
-	"\x0ehas_new_ticket\x18\x04 \x01(\bR\fhasNewTicket\"\xba\x01\n" +
+	"\x0ehas_new_ticket\x18\x04 \x01(\bR\fhasNewTicket\x12:\n" +
+	"\x19silent_egress_name_hashes\x18\x82\x01 \x03(\aR\x16silentEgressNameHashes\"\xba\x01\n" +
 	"\x0fOfferedListener\x12\x18\n" +
 	"\abinding\x18\x01 \x01(\x06R\abinding\x12\x1c\n" +
 	"\tstatement\x18\x02 \x01(\fR\tstatement\x12\x12\n" +

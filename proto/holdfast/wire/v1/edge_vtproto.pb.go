@@ -355,6 +355,7 @@ func (m *Welcome) CloneVT() *Welcome {
 	r.IsLoginLeaseExpired = m.IsLoginLeaseExpired
 	r.IsDialLeaseExpired = m.IsDialLeaseExpired
 	r.GrantIndex = m.GrantIndex
+	r.HasLostMostLinks = m.HasLostMostLinks
 	if rhs := m.HasSession; rhs != nil {
 		tmpVal := *rhs
 		r.HasSession = &tmpVal
@@ -459,6 +460,11 @@ func (m *Reachability) CloneVT() *Reachability {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Gone = tmpContainer
+	}
+	if rhs := m.SilentEgressNameHashes; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SilentEgressNameHashes = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1464,6 +1470,9 @@ func (this *Welcome) EqualVT(that *Welcome) bool {
 	if this.GrantIndex != that.GrantIndex {
 		return false
 	}
+	if this.HasLostMostLinks != that.HasLostMostLinks {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1610,6 +1619,15 @@ func (this *Reachability) EqualVT(that *Reachability) bool {
 	}
 	if this.HasNewTicket != that.HasNewTicket {
 		return false
+	}
+	if len(this.SilentEgressNameHashes) != len(that.SilentEgressNameHashes) {
+		return false
+	}
+	for i, vx := range this.SilentEgressNameHashes {
+		vy := that.SilentEgressNameHashes[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2687,6 +2705,18 @@ func (m *Welcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasLostMostLinks {
+		i--
+		if m.HasLostMostLinks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.GrantIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GrantIndex))
 		i--
@@ -3066,6 +3096,17 @@ func (m *Reachability) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.SilentEgressNameHashes) > 0 {
+		for iNdEx := len(m.SilentEgressNameHashes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 4
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.SilentEgressNameHashes[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SilentEgressNameHashes)*4))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x92
 	}
 	if m.HasNewTicket {
 		i--
@@ -4019,6 +4060,9 @@ func (m *Welcome) SizeVT() (n int) {
 	if m.GrantIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.GrantIndex))
 	}
+	if m.HasLostMostLinks {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4122,6 +4166,9 @@ func (m *Reachability) SizeVT() (n int) {
 	}
 	if m.HasNewTicket {
 		n += 2
+	}
+	if len(m.SilentEgressNameHashes) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.SilentEgressNameHashes)*4)) + len(m.SilentEgressNameHashes)*4
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6030,6 +6077,26 @@ func (m *Welcome) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLostMostLinks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLostMostLinks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6764,6 +6831,58 @@ func (m *Reachability) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.HasNewTicket = bool(v != 0)
+		case 130:
+			if wireType == 5 {
+				var v uint32
+				if (iNdEx + 4) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+				iNdEx += 4
+				m.SilentEgressNameHashes = append(m.SilentEgressNameHashes, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 4
+				if elementCount != 0 && len(m.SilentEgressNameHashes) == 0 {
+					m.SilentEgressNameHashes = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					if (iNdEx + 4) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+					iNdEx += 4
+					m.SilentEgressNameHashes = append(m.SilentEgressNameHashes, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field SilentEgressNameHashes", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -848,7 +848,9 @@ type TicketListener struct {
 	// Every egress is offline, and is listed only for protocol.EgressRetention.
 	IsRetained bool `protobuf:"varint,20,opt,name=is_retained,json=isRetained,proto3" json:"is_retained,omitempty"`
 	// As in CircuitRecord.
-	HostNameHash  uint32 `protobuf:"fixed32,80,opt,name=host_name_hash,json=hostNameHash,proto3" json:"host_name_hash,omitempty"`
+	HostNameHash uint32 `protobuf:"fixed32,80,opt,name=host_name_hash,json=hostNameHash,proto3" json:"host_name_hash,omitempty"`
+	// Orders the listeners by everything but their precedence and cost. See TicketReply.settings_priorities.
+	BasePriority  *int64 `protobuf:"zigzag64,130,opt,name=base_priority,json=basePriority,proto3,oneof" json:"base_priority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -953,6 +955,13 @@ func (x *TicketListener) GetHostNameHash() uint32 {
 	return 0
 }
 
+func (x *TicketListener) GetBasePriority() int64 {
+	if x != nil && x.BasePriority != nil {
+		return *x.BasePriority
+	}
+	return 0
+}
+
 type TicketEgress struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	RouterId uint32                 `protobuf:"varint,1,opt,name=router_id,json=routerId,proto3" json:"router_id,omitempty"`
@@ -961,7 +970,9 @@ type TicketEgress struct {
 	// Identifies the terminator and its priority, whether or not its router is live. Equal at all controllers.
 	Tag uint64 `protobuf:"fixed64,60,opt,name=tag,proto3" json:"tag,omitempty"`
 	// The controller does not hear the router, so the terminator may be gone.
-	IsUnheard     bool `protobuf:"varint,61,opt,name=is_unheard,json=isUnheard,proto3" json:"is_unheard,omitempty"`
+	IsUnheard bool `protobuf:"varint,61,opt,name=is_unheard,json=isUnheard,proto3" json:"is_unheard,omitempty"`
+	// The protocol.HashName of the router's name.
+	NameHash      uint32 `protobuf:"fixed32,130,opt,name=name_hash,json=nameHash,proto3" json:"name_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1022,6 +1033,13 @@ func (x *TicketEgress) GetIsUnheard() bool {
 		return x.IsUnheard
 	}
 	return false
+}
+
+func (x *TicketEgress) GetNameHash() uint32 {
+	if x != nil {
+		return x.NameHash
+	}
+	return 0
 }
 
 // RouteKey names a listener's egresses. first is less than second, or second is 0.
@@ -1314,7 +1332,7 @@ const file_holdfast_wire_v1_ticket_proto_rawDesc = "" +
 	"\x17close_on_session_expiry\x18\x06 \x01(\bR\x14closeOnSessionExpiry\x12\x1d\n" +
 	"\n" +
 	"is_partial\x18\a \x01(\bR\tisPartial\x12+\n" +
-	"\x11service_statement\x18( \x01(\fR\x10serviceStatement\"\xdd\x02\n" +
+	"\x11service_statement\x18( \x01(\fR\x10serviceStatement\"\x9a\x03\n" +
 	"\x0eTicketListener\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\rR\x06hostId\x12\x18\n" +
 	"\abinding\x18\x02 \x01(\x06R\abinding\x12\x1c\n" +
@@ -1326,13 +1344,16 @@ const file_holdfast_wire_v1_ticket_proto_rawDesc = "" +
 	"\x0fhost_key_prefix\x18\b \x01(\x06R\rhostKeyPrefix\x12\x1f\n" +
 	"\vis_retained\x18\x14 \x01(\bR\n" +
 	"isRetained\x12$\n" +
-	"\x0ehost_name_hash\x18P \x01(\aR\fhostNameHash\"p\n" +
+	"\x0ehost_name_hash\x18P \x01(\aR\fhostNameHash\x12)\n" +
+	"\rbase_priority\x18\x82\x01 \x01(\x12H\x00R\fbasePriority\x88\x01\x01B\x10\n" +
+	"\x0e_base_priority\"\x8e\x01\n" +
 	"\fTicketEgress\x12\x1b\n" +
 	"\trouter_id\x18\x01 \x01(\rR\brouterId\x12\x12\n" +
 	"\x04pass\x18\x02 \x01(\fR\x04pass\x12\x10\n" +
 	"\x03tag\x18< \x01(\x06R\x03tag\x12\x1d\n" +
 	"\n" +
-	"is_unheard\x18= \x01(\bR\tisUnheard\"8\n" +
+	"is_unheard\x18= \x01(\bR\tisUnheard\x12\x1c\n" +
+	"\tname_hash\x18\x82\x01 \x01(\aR\bnameHash\"8\n" +
 	"\bRouteKey\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x16\n" +
 	"\x06second\x18\x02 \x01(\rR\x06second\"\xcc\x01\n" +
@@ -1401,6 +1422,7 @@ func file_holdfast_wire_v1_ticket_proto_init() {
 	if File_holdfast_wire_v1_ticket_proto != nil {
 		return
 	}
+	file_holdfast_wire_v1_ticket_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -353,6 +353,10 @@ func (m *TicketListener) CloneVT() *TicketListener {
 		}
 		r.Egresses = tmpContainer
 	}
+	if rhs := m.BasePriority; rhs != nil {
+		tmpVal := *rhs
+		r.BasePriority = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -372,6 +376,7 @@ func (m *TicketEgress) CloneVT() *TicketEgress {
 	r.RouterId = m.RouterId
 	r.Tag = m.Tag
 	r.IsUnheard = m.IsUnheard
+	r.NameHash = m.NameHash
 	if rhs := m.Pass; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -896,6 +901,9 @@ func (this *TicketListener) EqualVT(that *TicketListener) bool {
 	if this.HostNameHash != that.HostNameHash {
 		return false
 	}
+	if p, q := this.BasePriority, that.BasePriority; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -922,6 +930,9 @@ func (this *TicketEgress) EqualVT(that *TicketEgress) bool {
 		return false
 	}
 	if this.IsUnheard != that.IsUnheard {
+		return false
+	}
+	if this.NameHash != that.NameHash {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1782,6 +1793,13 @@ func (m *TicketListener) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BasePriority != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(*m.BasePriority)<<1)^uint64((*m.BasePriority>>63))))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.HostNameHash != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.HostNameHash))
@@ -1885,6 +1903,14 @@ func (m *TicketEgress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NameHash != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.NameHash))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x95
 	}
 	if m.IsUnheard {
 		i--
@@ -2484,6 +2510,9 @@ func (m *TicketListener) SizeVT() (n int) {
 	if m.HostNameHash != 0 {
 		n += 6
 	}
+	if m.BasePriority != nil {
+		n += 2 + protohelpers.SizeOfZigzag(uint64(*m.BasePriority))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2506,6 +2535,9 @@ func (m *TicketEgress) SizeVT() (n int) {
 	}
 	if m.IsUnheard {
 		n += 3
+	}
+	if m.NameHash != 0 {
+		n += 6
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4714,6 +4746,28 @@ func (m *TicketListener) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.HostNameHash = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BasePriority", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			v2 := int64(v)
+			m.BasePriority = &v2
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4856,6 +4910,16 @@ func (m *TicketEgress) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsUnheard = bool(v != 0)
+		case 130:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NameHash", wireType)
+			}
+			m.NameHash = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NameHash = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
