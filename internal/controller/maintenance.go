@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
+	"github.com/wirrin-logistics/holdfast/internal/controller/consensus"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -43,6 +44,7 @@ func (c *Controller) runMaintenance() {
 			continue
 		}
 		c.savePeerAddresses()
+		c.activateRevision()
 		for _, transaction := range []*apiv1.Transaction{c.buildRotationUpdate(), c.buildAddressUpdate(), c.gateway.Load().BuildRecordBatch(maxRecordBatchSize), roleChanges} {
 			if len(transaction.Puts)+len(transaction.Updates) == 0 {
 				continue
@@ -51,6 +53,24 @@ func (c *Controller) runMaintenance() {
 				c.options.Logger.Warn("background write failed and will be repeated", "error", err)
 			}
 		}
+	}
+}
+
+// activateRevision commits the store's latest rules once every controller is reachable and can apply them.
+func (c *Controller) activateRevision() {
+	if c.store.Current().ActiveRevision() == store.MaxRevision {
+		return
+	}
+	// The members of an older state could lack one that has been added.
+	if _, err := c.node.ReadIndex(c.lifetime); err != nil {
+		return
+	}
+	members := c.node.Status().Members
+	if len(members) == 0 || slices.ContainsFunc(members, func(member consensus.MemberStatus) bool { return member.MaxRevision < store.MaxRevision }) {
+		return
+	}
+	if response, err := c.api.Commit(c.lifetime, store.BuildActivation()); err == nil {
+		c.options.Logger.Info("every controller is upgraded, so earlier releases can no longer run one", "revision", store.MaxRevision, "index", response.Index)
 	}
 }
 

@@ -95,7 +95,9 @@ func (c *testCluster) startProvider() *oidctest.Provider {
 func (c *testCluster) commitProvider(provider *oidctest.Provider, mappings ...*apiv1.ClaimMapping) {
 	jwks, _, err := login.FetchKeySet(c.Context(), provider.URL)
 	requireCode(c, "fetch keys", err, 0)
-	c.PutObjects(&apiv1.OidcProvider{Name: "corp", Issuer: provider.URL, Audience: oidctest.ClientID, Jwks: jwks, Mappings: mappings})
+	transaction := store.Put(&apiv1.OidcProvider{Name: "corp", Issuer: provider.URL, Audience: oidctest.ClientID, Jwks: jwks, Mappings: mappings})
+	transaction.Puts[0].ReplacesJwks = true
+	c.ApplyTransaction(transaction)
 }
 
 func (c *testCluster) enrollStaff(idToken, deviceName string) *pki.Credentials {

@@ -18,6 +18,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/config/bootstrap"
 	"github.com/wirrin-logistics/holdfast/internal/config/nodeconfig"
 	"github.com/wirrin-logistics/holdfast/internal/controller"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
 	"github.com/wirrin-logistics/holdfast/internal/testcluster"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -142,6 +143,18 @@ func TestControllerOpensDataDirectory(t *testing.T) {
 func TestBackupRestores(t *testing.T) {
 	runOnEveryFixture(t, func(f fixture) {
 		f.checkContent(f.startController(f.restoreBackup("backup")), "wms")
+	})
+}
+
+func TestUpgradedClusterActivatesTheLatestRevision(t *testing.T) {
+	runOnEveryFixture(t, func(f fixture) {
+		admin := f.newClient("admin.pem", f.startController(f.loadControllerConfig()))
+		dryRun := &apiv1.ApplyRequest{DryRun: true, Transaction: store.Put(&apiv1.OidcProvider{Name: "new", Issuer: "https://login.example", Audience: "holdfast"},
+			&apiv1.Identity{Name: "person", SelfEnrolled: true, Staff: &apiv1.Staff{Provider: "new", Subject: "1"}})}
+		testcluster.WaitUntil(f, "a put can set self_enrolled", func() bool {
+			response, _ := admin.Apply(f.Context(), dryRun)
+			return slices.ContainsFunc(response.GetResult().GetChanges(), func(change *apiv1.Change) bool { return change.After.GetIdentity().GetSelfEnrolled() })
+		})
 	})
 }
 

@@ -62,7 +62,8 @@ type User struct {
 	// UnverifiedName is set if Name is empty because the provider must be configured to verify it.
 	UnverifiedName error
 	// issuedAt is the zero Time if the token has no iat.
-	issuedAt time.Time
+	issuedAt  time.Time
+	ExpiresAt time.Time
 	// Attributes is sorted, without duplicates.
 	Attributes []string
 	// Role is the greatest that a mapping grants. RoleClaim is that mapping's claim, or nil.

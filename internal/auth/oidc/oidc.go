@@ -103,7 +103,7 @@ func (t *Token) Verify(provider *apiv1.OidcProvider, clusterTime time.Time) (*Us
 		return nil, err
 	}
 	user := newUser(provider, t.claims.Subject, claims)
-	user.issuedAt = t.claims.IssuedAt.Time()
+	user.issuedAt, user.ExpiresAt = t.claims.IssuedAt.Time(), t.claims.Expiry.Time()
 	return user, nil
 }
 

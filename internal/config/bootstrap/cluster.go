@@ -97,6 +97,7 @@ func NewCluster(plan Plan) (*Cluster, error) {
 			credentials.MemberIssuers = append(credentials.MemberIssuers, member.Issuer.PublicKey())
 		}
 	}
+	transaction.Revision = store.MaxRevision
 	if cluster.command, err = store.EncodeCommand(transaction); err != nil {
 		return nil, err
 	}

@@ -142,6 +142,10 @@ func (d *decoder) decodeObject(node *yaml.Node) error {
 		}
 		object := store.NewObject(message)
 		object.Source = source
+		// Exports of v0.4.0 hold jwks as a string, so only an operator has written a mapping.
+		object.ReplacesJwks = slices.ContainsFunc(entries, func(field entry) bool {
+			return field.key.Value == "jwks" && followAlias(field.value).Kind == yaml.MappingNode
+		})
 		d.transaction.Puts = append(d.transaction.Puts, object)
 	}
 	if err := d.decodeFields(message.ProtoReflect(), entries); err != nil {

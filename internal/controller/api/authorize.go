@@ -189,8 +189,24 @@ func (s *Server) setActor(ctx context.Context, identity store.Identity, transact
 	} else if !identity.Admin {
 		_, err = store.ListSupportTargets(transaction)
 	}
+	if err == nil {
+		caller.limitTokenLifetimes(transaction)
+	}
 	store.SetActor(transaction, caller.actor)
 	return s.recordDenial(ctx, err)
+}
+
+// limitTokenLifetimes ends the enrollment tokens of a mapped role with the ID token that grants it.
+// The cluster never calls the provider, so it has no proof of the role for any later time.
+func (o operator) limitTokenLifetimes(transaction *apiv1.Transaction) {
+	if o.user == nil || o.Admin || o.Role == apiv1.Role_ROLE_HELPDESK {
+		return
+	}
+	for _, object := range transaction.Puts {
+		if token := object.GetEnrollmentToken(); token != nil {
+			token.ExpiryMs = min(token.ExpiryMs, o.user.ExpiresAt.UnixMilli())
+		}
+	}
 }
 
 // requireCertificate keeps an anonymous caller from making the controller wait.

@@ -121,6 +121,9 @@ func (s *Server) commitSecret(ctx context.Context, admin store.Identity, current
 	if err != nil {
 		return nil, err
 	}
+	if token := s.Store.Current().EnrollmentToken(secretHash); token != nil {
+		expiryMs = token.ExpiryMs
+	}
 	return &apiv1.CreateEnrollmentResponse{Index: applied.Index, RegionDurable: applied.RegionDurable, ExpiryMs: expiryMs}, nil
 }
 

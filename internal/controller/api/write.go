@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -49,15 +50,16 @@ func (s *Server) commitRequest(ctx context.Context, requestID string, transactio
 		transaction = transaction.CloneVT()
 		transaction.Puts = append(transaction.Puts, guards...)
 	}
+	transaction.GuardCount, transaction.RequestTag = uint32(len(guards)), store.ComputeRequestTag(requestID)
 	response, err := s.proposeTransaction(ctx, requestID, transaction, contentHash)
 	if result := response.GetResult(); result != nil {
-		// A repeat has no guards, but its stored result counts those of the first attempt.
-		result.UnchangedCount = min(putCount, result.UnchangedCount-min(result.UnchangedCount, uint32(len(guards))))
+		// A repeat has no guards, but its stored result counts those of the first attempt. One that v0.4.0 stored has no GuardCount.
+		result.UnchangedCount -= min(result.UnchangedCount, cmp.Or(result.GuardCount, transaction.GuardCount))
+		result.UnchangedCount, result.GuardCount = min(putCount, result.UnchangedCount), 0
 	}
 	return response, err
 }
 
-// proposeTransaction sets the Changes of the result, for the audit event.
 func (s *Server) proposeTransaction(ctx context.Context, requestID string, transaction *apiv1.Transaction, contentHash uint64) (*apiv1.ApplyResponse, error) {
 	command, err := store.EncodeCommand(transaction)
 	if err != nil {
@@ -83,12 +85,7 @@ func (s *Server) proposeTransaction(ctx context.Context, requestID string, trans
 	if transaction.ExpectedIndex != 0 {
 		command = store.SetExpectedIndex(command, s.Store.Current().NormalizeExpectedIndex(transaction.ExpectedIndex))
 	}
-	watch := s.Store.WatchCommand(command, maxAuditedTargets)
-	response, err := decodeWrite(s.Node.Write(ctx, requestID, command, contentHash))
-	if changes := watch.Finish(response.GetIndex()); err == nil {
-		response.Result.Changes = changes
-	}
-	return response, err
+	return decodeWrite(s.Node.Write(ctx, requestID, command, contentHash))
 }
 
 // checkExpectedEpoch refuses an index from before a forced recovery or restore, whose state may be lost.
@@ -145,11 +142,9 @@ func (s *Server) commitAsAdmin(ctx context.Context, admin store.Identity, reques
 	if err := s.setActor(ctx, admin, transaction); err != nil {
 		return nil, err
 	}
+	watch := s.Store.WatchRequest(store.ComputeRequestTag(scopedID), maxAuditedTargets)
 	response, err := s.commitRequest(ctx, scopedID, transaction, contentHash)
-	s.Audit.Record(buildWriteEvent(describeActor(ctx, admin), requestID, transaction, response), err)
-	if result := response.GetResult(); result != nil {
-		result.Changes = nil
-	}
+	s.recordWrite(watch, describeActor(ctx, admin), requestID, transaction, response, err)
 	return response, err
 }
 
@@ -203,6 +198,8 @@ func (s *Server) Apply(ctx context.Context, request *apiv1.ApplyRequest) (*apiv1
 	if request.Transaction == nil {
 		return nil, apierror.New(apierror.InvalidArgument, "transaction is required")
 	}
+	// Only a controller may activate a revision.
+	request.Transaction.Revision = 0
 	if request.DryRun {
 		return s.evaluateDryRun(ctx, request)
 	}

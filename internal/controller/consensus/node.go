@@ -69,6 +69,8 @@ type Options struct {
 	StateMachine StateMachine
 	// ReadExpectedIndex returns the index on which a command is conditional, or 0. It may be nil.
 	ReadExpectedIndex func(command []byte) uint64
+	// MaxRevision is the greatest revision of commands that StateMachine can apply. Peers report it in their Status.
+	MaxRevision uint32
 	// QueryRouters asks routers for a report. It may be nil.
 	QueryRouters func(context.Context) map[ids.Router]*wirev1.WitnessReport
 	// MinCheckpointSize is the least log growth between two snapshots. It defaults to 16 MiB.
@@ -176,6 +178,7 @@ func (n *Node) replay() error {
 		Clock: n.options.Clock, Random: newRandom(), Logger: n.options.Logger,
 		MinCheckpointSize: cmp.Or(n.options.MinCheckpointSize, defaultCheckpointSize),
 		SignEpoch:         func(epoch *wirev1.ClusterEpoch) { signEpoch(credentials, epoch) },
+		MaxRevision:       n.options.MaxRevision,
 	}, state)
 	if err != nil {
 		return err

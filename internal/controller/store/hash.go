@@ -8,6 +8,9 @@ func (s *Store) StateHash() (sum uint64) {
 	for _, kind := range dependencyOrder {
 		sum += (2*uint64(kind) + 1) * s.working.findTable(kind).getHashSum()
 	}
+	if s.working.authority != nil {
+		sum += hashBody(s.working.authority)
+	}
 	return sum
 }
 

@@ -148,10 +148,12 @@ func (s *Snapshot) CheckBlockAuthority(actor *apiv1.Actor, target ids.Identity) 
 	return checkUnprivileged(s.ListSubjectIdentities(target))
 }
 
+func isPrivileged(identity Identity) bool {
+	return identity.Admin || max(identity.Role, identity.MappedRole) != apiv1.Role_ROLE_UNSPECIFIED
+}
+
 func checkUnprivileged(identities []Identity) error {
-	index := slices.IndexFunc(identities, func(identity Identity) bool {
-		return identity.Admin || max(identity.Role, identity.MappedRole) != apiv1.Role_ROLE_UNSPECIFIED
-	})
+	index := slices.IndexFunc(identities, isPrivileged)
 	if index < 0 {
 		return nil
 	}

@@ -16,7 +16,7 @@ func (s *Snapshot) NeedsPreparation(transaction *apiv1.Transaction) bool {
 		if identity := object.GetIdentity(); identity != nil {
 			return hasRole(identity) || identity.Blocked != nil || identity.Staff != nil
 		}
-		return object.GetEnrollmentToken() != nil || object.GetEnrollmentKey() != nil
+		return object.GetEnrollmentToken() != nil || object.GetEnrollmentKey() != nil || object.GetOidcProvider().GetJwks() != ""
 	}
 	isBlock := func(update *apiv1.Update) bool { return update.GetSetBlocked() != nil }
 	isPreparedDelete := func(reference *apiv1.Reference) bool {
@@ -31,23 +31,43 @@ func (s *Snapshot) NeedsPreparation(transaction *apiv1.Transaction) bool {
 func (s *Snapshot) PrepareTransaction(transaction *apiv1.Transaction) error {
 	s.resolveTerminatorKinds(transaction.Deletes)
 	// e is the state that the puts will find.
-	e := &edit{Snapshot: s.advance(s.index), owner: persistent.NewOwner(), base: s, transaction: transaction, result: &apiv1.TransactionResult{}}
-	if cmp.Or(s.checkActor(transaction, currentRevision), e.applyDeletes()) != nil {
+	e := &edit{Snapshot: s.advance(s.index), owner: persistent.NewOwner(), base: s, transaction: transaction, revision: s.ActiveRevision(), result: &apiv1.TransactionResult{}}
+	if cmp.Or(s.checkActor(transaction, commandRevision), e.applyDeletes()) != nil {
 		return nil //nolint:nilerr // Apply gives this refusal, and the log keeps it for a repeat of the request.
 	}
-	hasHelpdesk := sync.OnceValue(s.hasHelpdesk)
 	for _, object := range transaction.Puts {
-		err := e.checkSecretUnused(object)
+		err := cmp.Or(e.checkSecretUnused(object), e.prepareProviderKeys(object))
 		if identity := object.GetIdentity(); identity != nil {
 			e.keepClaimedAttributes(identity)
-			err = cmp.Or(e.checkNotOrphaned(identity), e.checkPromotion(identity, hasHelpdesk))
+			err = e.checkNotOrphaned(identity)
 		}
 		if err != nil {
 			return locateObjectError(err, object)
 		}
 	}
 	e.extendBlocksToIssuers()
+	return e.checkAuthority()
+}
+
+// checkAuthority runs between the deletes and the puts.
+func (e *edit) checkAuthority() error {
+	hasHelpdesk := sync.OnceValue(e.base.hasHelpdesk)
+	for _, object := range e.transaction.Puts {
+		if identity := object.GetIdentity(); identity != nil {
+			if err := e.checkPromotion(identity, hasHelpdesk); err != nil {
+				return locateObjectError(err, object)
+			}
+		}
+	}
 	return e.checkBlocksRemain()
+}
+
+// repeatAuthorityChecks covers the writes that committed after PrepareTransaction.
+func (e *edit) repeatAuthorityChecks() error {
+	if e.revision < revisionAuthorityHistory {
+		return nil
+	}
+	return e.checkAuthority()
 }
 
 // DryRunPrepared is DryRun after PrepareTransaction.
@@ -80,9 +100,31 @@ func (s *Snapshot) checkSecretUnused(object *apiv1.Object) error {
 	return nil
 }
 
+// prepareProviderKeys keeps an export of v0.4.0, which holds jwks, from restoring keys that were replaced.
+func (e *edit) prepareProviderKeys(object *apiv1.Object) error {
+	provider := object.GetOidcProvider()
+	if provider.GetJwks() == "" || object.ReplacesJwks {
+		return nil
+	}
+	stored := e.OIDCProvider(provider.Name)
+	hasKeys := stored.GetIssuer() == provider.Issuer && stored.Jwks != ""
+	if hasKeys && stored.Jwks == provider.Jwks {
+		// The put then keeps the keys of a concurrent replacement.
+		provider.Jwks = ""
+	} else if hasKeys || slices.Contains(e.authority.GetReplacedKeySets(), hashKeySet(provider.Jwks)) {
+		return apierror.New(apierror.Conflict, "jwks is not the current key set, and may be from an old export; remove that field, or write it as a mapping and not as a string to replace the keys")
+	}
+	return nil
+}
+
+// hasExportedStaffForm reports whether a put leaves the identity's attributes to its ID token.
+func hasExportedStaffForm(identity *apiv1.Identity) bool {
+	return identity.SelfEnrolled && identity.Staff != nil && len(identity.Attributes) == 0
+}
+
 // keepClaimedAttributes completes the exported form of an identity whose attributes came from an ID token.
 func (s *Snapshot) keepClaimedAttributes(identity *apiv1.Identity) {
-	if !identity.SelfEnrolled || identity.Staff == nil || len(identity.Attributes) > 0 {
+	if !hasExportedStaffForm(identity) {
 		return
 	}
 	if stored, _ := s.IdentityByName(identity.Name); stored.SelfEnrolled && stored.Staff != nil {
@@ -102,9 +144,11 @@ func (e *edit) checkNotOrphaned(identity *apiv1.Identity) error {
 	return nil
 }
 
-// requireUnchangedState makes the log refuse the transaction if the state that was checked has changed.
+// requireUnchangedState makes the log refuse the transaction if the state that was checked has changed, unless the log repeats the check.
 func (e *edit) requireUnchangedState() {
-	e.transaction.ExpectedIndex = cmp.Or(e.transaction.ExpectedIndex, e.index)
+	if e.revision < revisionAuthorityHistory {
+		e.transaction.ExpectedIndex = cmp.Or(e.transaction.ExpectedIndex, e.index)
+	}
 }
 
 func hasRole(identity *apiv1.Identity) bool {
@@ -128,15 +172,20 @@ func (e *edit) checkPromotion(identity *apiv1.Identity, hasHelpdesk func() bool)
 	}
 	// An expired token is deleted, so the origin of an older key is unknown.
 	isOriginKnown := slices.Equal(token.GetRedeemedKey(), stored.PublicKey)
-	if len(stored.PublicKey) == 0 || isOriginKnown && creator.Admin || !isOriginKnown && !hasHelpdesk() {
+	followsFormerHelpdesks := e.authority != nil && stored.KeyIndex > e.authority.LastHelpdeskIndex
+	if len(stored.PublicKey) == 0 || isOriginKnown && creator.Admin || !isOriginKnown && followsFormerHelpdesks && !hasHelpdesk() {
 		return nil
 	}
 	return apierror.New(apierror.Conflict, "a helpdesk may have enrolled it and hold its key; before it gets a role, enroll it again with an admin's token, or give its public_key")
 }
 
+func mapsHelpdesk(provider *apiv1.OidcProvider) bool {
+	return slices.ContainsFunc(provider.Mappings, func(mapping *apiv1.ClaimMapping) bool { return mapping.Role == apiv1.Role_ROLE_HELPDESK })
+}
+
 func (s *Snapshot) hasHelpdesk() bool {
 	for provider := range s.OIDCProviders() {
-		if slices.ContainsFunc(provider.Mappings, func(mapping *apiv1.ClaimMapping) bool { return mapping.Role == apiv1.Role_ROLE_HELPDESK }) {
+		if mapsHelpdesk(provider) {
 			return true
 		}
 	}

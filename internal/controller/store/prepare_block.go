@@ -91,7 +91,7 @@ func (e *edit) extendBlocksToIssuers() {
 }
 
 // checkBlocksRemain refuses to delete the last identity of a blocked person who could then enroll again.
-// A pruned provider may be omitted by mistake and return with the next apply, so only its explicit deletion drops its blocks.
+// A pruned provider may be omitted by mistake, so only its explicit deletion leaves its blocks to retainBlocks.
 func (e *edit) checkBlocksRemain() error {
 	if len(e.deleted[apiv1.Kind_KIND_IDENTITY]) == 0 {
 		return nil

@@ -20,18 +20,3 @@ func TestConcurrentDeletionsKeepABlock(t *testing.T) {
 	f.apply(deletions[0])
 	f.expectRefusal(deletions[1], apierror.Conflict, "expected_index")
 }
-
-func TestKnownIssueDeletionDropsAConcurrentBlock(t *testing.T) {
-	f := newWarehouse(t)
-	f.apply(Put(&apiv1.OidcProvider{Name: "corp", Issuer: "https://login.example", Audience: "holdfast"},
-		&apiv1.Identity{Name: "ana", Staff: &apiv1.Staff{Provider: "corp", Subject: "1"}}))
-	deletion := newDelete(identityKind, "ana")
-	if err := f.PrepareTransaction(deletion); err != nil {
-		t.Fatal(err)
-	}
-	f.apply(newBlock(1, &apiv1.SetFlag{Name: "ana", Value: true}))
-	if _, err := f.DryRun(deletion); err != nil {
-		t.Fatalf("error = %v: the known issue is fixed, so make this a regular test", err)
-	}
-	t.Skip("expected failure: a block that commits between the check and the write of its identity's deletion is lost")
-}

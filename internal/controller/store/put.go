@@ -140,11 +140,11 @@ func (e *edit) mergeIdentity(identity *apiv1.Identity) error {
 	}
 	stored := e.identities.findMessage(identity.Id)
 	if stored == nil {
-		stored = &apiv1.Identity{}
+		stored = &apiv1.Identity{SelfEnrolled: e.revision >= revisionAuthorityHistory && hasExportedStaffForm(identity)}
 	}
 	// The holder of an enrollment key chooses its own name, and could take one that an administrator defines later.
 	gainsRights := !stored.GetAdmin() && identity.GetAdmin() || stored.Role == nil && identity.GetRole() != apiv1.Role_ROLE_UNSPECIFIED
-	if stored.SelfEnrolled && stored.Staff == nil && gainsRights && len(identity.PublicKey) == 0 {
+	if stored.Id != 0 && stored.SelfEnrolled && stored.Staff == nil && gainsRights && len(identity.PublicKey) == 0 {
 		return newInvalid("an enrollment key created this identity; to make it an admin or give it a role, delete it first or give its public_key")
 	}
 	if identity.Staff != nil && stored.Staff != nil && !identity.Staff.EqualVT(stored.Staff) {

@@ -39,6 +39,9 @@ func (g generator) drawCommand(snapshot *Snapshot, timeMs int64) *apiv1.Transact
 		newUpdate(&apiv1.Update{Body: &apiv1.Update_SetMappedRole{SetMappedRole: &apiv1.SetMappedRole{IdentityId: snapshot.identities.findID(name), Role: apiv1.Role(g.IntN(3))}}}),
 		newUpdate(&apiv1.Update{Body: &apiv1.Update_SetProviderKeys{SetProviderKeys: &apiv1.SetProviderKeys{Provider: "n0", Issuer: issuer, Jwks: fmt.Sprintf(keySet, name)}}}),
 	}
+	if timeMs == 300*60_000 || timeMs == 301*60_000 {
+		return BuildActivation()
+	}
 	transaction := candidates[g.IntN(len(candidates))]
 	if g.IntN(3) == 0 {
 		transaction.ExpectedIndex = snapshot.Index() + 1 - g.Uint64N(3)

@@ -21,7 +21,7 @@ const commandFormat = 1
 // are safe for concurrent use. The other methods belong to the goroutine that
 // applies the log.
 type Store struct {
-	watches commandWatches
+	watches requestWatches
 
 	current atomic.Pointer[publication]
 	working *Snapshot
@@ -59,8 +59,8 @@ func (s *Store) Apply(index uint64, clusterTime time.Time, command []byte) ([]by
 	if err := decodeMessage(command, transaction); err != nil {
 		return nil, err
 	}
-	if transaction.Revision > currentRevision {
-		return nil, fmt.Errorf("the command has revision=%d, expected at most %d", transaction.Revision, currentRevision)
+	if transaction.Revision > MaxRevision {
+		return nil, fmt.Errorf("the command has revision=%d, expected at most %d", transaction.Revision, MaxRevision)
 	}
 	transaction.TimeMs = clusterTime.UnixMilli()
 	owner := s.unsharedOwner
@@ -74,7 +74,8 @@ func (s *Store) Apply(index uint64, clusterTime time.Time, command []byte) ([]by
 	if s.working = finished.Snapshot; s.working.Version(apiv1.Kind_KIND_CONTROLLER) == index {
 		s.controllers = nil
 	}
-	s.watches.recordEdit(command, finished)
+	finished.result.GuardCount = transaction.GuardCount
+	s.watches.recordEdit(finished)
 	return encodeMessage(finished.result), nil
 }
 
@@ -146,7 +147,7 @@ func EncodeCommand(transaction *apiv1.Transaction) ([]byte, error) {
 // EncodeValidCommand is EncodeCommand for a transaction that it has accepted before PrepareTransaction.
 func EncodeValidCommand(transaction *apiv1.Transaction) []byte {
 	// Concatenated messages merge, so this sets the revision without modifying transaction.
-	revision := &apiv1.Transaction{Revision: currentRevision}
+	revision := &apiv1.Transaction{Revision: max(commandRevision, transaction.Revision)}
 	command := append(make([]byte, 0, 1+transaction.SizeVT()+revision.SizeVT()), commandFormat)
 	return appendMessage(appendMessage(command, transaction, transaction.SizeVT()), revision, revision.SizeVT())
 }

@@ -21,8 +21,9 @@ import (
 // name index sequentially. A frame is a uvarint length, the message and its
 // CRC-32C. Equal states give equal streams.
 const (
-	// The last byte is the format version.
-	streamMagic      = "holdfast-store\x00\x01"
+	// The last byte is the format version. Version 2 has an AuthorityHistory, which v0.4.0 would ignore.
+	streamMagic      = "holdfast-store\x00\x02"
+	streamMagicV1    = "holdfast-store\x00\x01"
 	streamBufferSize = 256 << 10
 	maxFrameSize     = 64 << 20
 
@@ -39,11 +40,15 @@ func appendFrame(buffer []byte, value message) []byte {
 
 // WriteTo streams s in constant memory.
 func (s *Snapshot) WriteTo(writer io.Writer) (byteCount int64, err error) {
-	header := &apiv1.SnapshotHeader{Index: s.index, LastIds: s.lastIDs[:], Versions: s.versions[:], AccessVersion: s.accessVersion}
+	header := &apiv1.SnapshotHeader{Index: s.index, LastIds: s.lastIDs[:], Versions: s.versions[:], AccessVersion: s.accessVersion, AuthorityHistory: s.authority}
 	for _, kind := range dependencyOrder {
 		header.ObjectCount += uint64(s.Count(kind))
 	}
-	buffer := appendFrame([]byte(streamMagic), header)
+	magic := streamMagic
+	if s.authority == nil {
+		magic = streamMagicV1
+	}
+	buffer := appendFrame([]byte(magic), header)
 	flush := func() {
 		var written int
 		written, err = writer.Write(buffer)
@@ -119,7 +124,7 @@ func ReadSnapshot(reader io.Reader) (*Snapshot, error) {
 	if _, err := io.ReadFull(frames.reader, magic); err != nil {
 		return nil, fmt.Errorf("read snapshot format: %w", err)
 	}
-	if string(magic) != streamMagic {
+	if string(magic) != streamMagic && string(magic) != streamMagicV1 {
 		return nil, fmt.Errorf("snapshot format is %q, expected %q", magic, streamMagic)
 	}
 	header := &apiv1.SnapshotHeader{}
@@ -128,6 +133,7 @@ func ReadSnapshot(reader io.Reader) (*Snapshot, error) {
 	}
 	snapshot, owner := Empty(), persistent.NewOwner()
 	snapshot.index, snapshot.accessVersion = header.Index, header.AccessVersion
+	snapshot.authority = header.AuthorityHistory
 	copy(snapshot.lastIDs[:], header.LastIds)
 	copy(snapshot.versions[:], header.Versions)
 	// Decoding and validation overlap with insertion.

@@ -82,3 +82,35 @@ func (s *Snapshot) checkKeyCreator(key *apiv1.EnrollmentKey) error {
 	}
 	return nil
 }
+
+// voidRevivedSecrets erases the creator's key from each void token or key that the transaction would make valid again.
+// Doing so when the authority returns, and not when it ends, keeps the block of an admin with many tokens fast.
+func (e *edit) voidRevivedSecrets() error {
+	concernsRole := func(before, after Identity) bool { return isPrivileged(before) || isPrivileged(after) }
+	if e.revision < revisionAuthorityHistory || !e.hasChangedProvider() && !e.hasChangedIdentity(concernsRole) {
+		return nil
+	}
+	isValid := func(s *Snapshot, token *apiv1.EnrollmentToken) bool {
+		return s.checkTokenCreator(token, s.resolveCreatorPermission(token.Creator)) == nil
+	}
+	for token := range e.base.tokens.rows.All() {
+		isUnused := len(token.Creator.GetKey()) > 0 && len(token.RedeemedKey) == 0 && e.tokens.rows.Get(token.Id) == token
+		if isUnused && !isValid(e.base, token) && isValid(e.Snapshot, token) {
+			token = token.CloneVT()
+			token.Creator.Key = nil
+			if err := e.write(apiv1.Kind_KIND_ENROLLMENT_TOKEN, token); err != nil {
+				return err
+			}
+		}
+	}
+	for key := range e.base.keys.rows.All() {
+		if e.keys.rows.Get(key.Id) == key && e.base.checkKeyCreator(key) != nil && e.checkKeyCreator(key) == nil {
+			key = key.CloneVT()
+			key.Creator.Key = nil
+			if err := e.write(apiv1.Kind_KIND_ENROLLMENT_KEY, key); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

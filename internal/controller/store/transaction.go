@@ -27,7 +27,14 @@ const (
 	// revisionTrackedAuthority records the creators of enrollment secrets and the times
 	// of blocks, extends blocks to a staff subject, and refuses an actor that unblocks itself.
 	revisionTrackedAuthority = 1
-	currentRevision          = revisionTrackedAuthority
+	// revisionAuthorityHistory keeps the AuthorityHistory, voids enrollment secrets for good, lets a put
+	// set self_enrolled, and checks deletions and promotions in the log. See BuildActivation.
+	revisionAuthorityHistory = 2
+
+	// commandRevision is that of every command but an activation. Each release since v0.3.0 applies it.
+	commandRevision = revisionTrackedAuthority
+	// MaxRevision is the greatest revision that this release can apply.
+	MaxRevision = revisionAuthorityHistory
 )
 
 // edit is a transaction in progress. Its embedded Snapshot is private until it succeeds.
@@ -76,7 +83,7 @@ func (s *Snapshot) advance(index uint64) *Snapshot {
 // Apply returns the state after transaction, at index. It modifies neither s nor
 // transaction. Errors are *apierror.Error.
 func (s *Snapshot) Apply(index uint64, transaction *apiv1.Transaction) (*Snapshot, *apiv1.TransactionResult, error) {
-	finished, err := s.runTransaction(persistent.NewOwner(), index, transaction, currentRevision)
+	finished, err := s.runTransaction(persistent.NewOwner(), index, transaction, max(commandRevision, transaction.Revision))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -88,7 +95,7 @@ func (s *Snapshot) DryRun(transaction *apiv1.Transaction) (*apiv1.TransactionRes
 	if err := cmp.Or(validateProviders(transaction), validateAddressSyntax(transaction.Puts)); err != nil {
 		return nil, err
 	}
-	finished, err := s.runTransaction(persistent.NewOwner(), s.index+1, transaction, currentRevision)
+	finished, err := s.runTransaction(persistent.NewOwner(), s.index+1, transaction, commandRevision)
 	if err != nil {
 		return nil, err
 	}
@@ -112,6 +119,7 @@ func (s *Snapshot) runTransaction(owner persistent.Owner, index uint64, transact
 	if err := Validate(transaction); err != nil {
 		return nil, err
 	}
+	revision = max(revision, s.ActiveRevision())
 	if err := cmp.Or(s.checkActor(transaction, revision), s.checkExpectedIndex(transaction.ExpectedIndex, index)); err != nil {
 		return nil, err
 	}
@@ -120,7 +128,11 @@ func (s *Snapshot) runTransaction(owner persistent.Owner, index uint64, transact
 		base = s.advance(index)
 	}
 	e := &edit{Snapshot: base.advance(index), owner: owner, base: base, transaction: transaction, revision: revision, result: &apiv1.TransactionResult{}}
-	for _, step := range []func() error{e.applyDeletes, e.applyPuts, e.applyUpdates, e.extendBlocksToSubjects, e.revokeIssuers, e.checkInvariants, e.checkAssertions} {
+	e.activateRevision()
+	for _, step := range []func() error{
+		e.applyDeletes, e.repeatAuthorityChecks, e.applyPuts, e.applyUpdates, e.updateAuthorityHistory, e.extendBlocksToSubjects,
+		e.voidRevivedSecrets, e.revokeIssuers, e.checkInvariants, e.checkAssertions,
+	} {
 		if err := step(); err != nil {
 			return nil, err
 		}

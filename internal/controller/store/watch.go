@@ -2,60 +2,71 @@ package store
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 	"sync"
 
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
-// CommandWatch collects what one command changes. The replicated result has only counts, because every controller keeps it for an hour.
-type CommandWatch struct {
-	store   *Store
-	command string
-	limit   int
-	// changes is keyed by log index. commandWatches.mutex guards it.
-	changes map[uint64][]*apiv1.Change
+// RequestWatch collects what one request changes. The replicated result has only counts, because every controller keeps it for an hour.
+type RequestWatch struct {
+	store *Store
+	tag   uint64
+	limit int
+	// applied holds the first result.
+	applied chan *apiv1.ApplyResponse
 }
 
-type commandWatches struct {
+type requestWatches struct {
 	// mutex is a leaf.
 	mutex sync.Mutex
-	// active is keyed by command.
-	active map[string][]*CommandWatch
+	// active is keyed by request tag.
+	active map[uint64][]*RequestWatch
 }
 
-// WatchCommand collects up to limit deleted, limit created and limit updated objects each time that Apply runs command, until Finish.
-func (s *Store) WatchCommand(command []byte, limit int) *CommandWatch {
-	watch := &CommandWatch{store: s, command: string(command), limit: limit, changes: map[uint64][]*apiv1.Change{}}
+// ComputeRequestTag returns the nonzero request_tag of a transaction.
+func ComputeRequestTag(requestID string) uint64 {
+	digest := sha256.Sum256([]byte(requestID))
+	return binary.BigEndian.Uint64(digest[:]) | 1
+}
+
+// WatchRequest waits for Apply to accept a command with tag, until Stop.
+func (s *Store) WatchRequest(tag uint64, limit int) *RequestWatch {
+	watch := &RequestWatch{store: s, tag: tag, limit: limit, applied: make(chan *apiv1.ApplyResponse, 1)}
 	s.watches.mutex.Lock()
 	defer s.watches.mutex.Unlock()
 	if s.watches.active == nil {
-		s.watches.active = map[string][]*CommandWatch{}
+		s.watches.active = map[uint64][]*RequestWatch{}
 	}
-	s.watches.active[watch.command] = append(s.watches.active[watch.command], watch)
+	s.watches.active[tag] = append(s.watches.active[tag], watch)
 	return watch
 }
 
-// Finish returns the changes at index. It returns nil if the store has not applied the command there since WatchCommand.
-func (w *CommandWatch) Finish(index uint64) []*apiv1.Change {
+// Applied yields the command's index and result, whose Changes has up to limit deleted, limit created and limit updated objects.
+func (w *RequestWatch) Applied() <-chan *apiv1.ApplyResponse { return w.applied }
+
+// Stop releases the watch. A result that it has collected remains in Applied.
+func (w *RequestWatch) Stop() {
 	watches := &w.store.watches
 	watches.mutex.Lock()
 	defer watches.mutex.Unlock()
-	watches.active[w.command] = slices.DeleteFunc(watches.active[w.command], func(other *CommandWatch) bool { return other == w })
-	if len(watches.active[w.command]) == 0 {
-		delete(watches.active, w.command)
+	watches.active[w.tag] = slices.DeleteFunc(watches.active[w.tag], func(other *RequestWatch) bool { return other == w })
+	if len(watches.active[w.tag]) == 0 {
+		delete(watches.active, w.tag)
 	}
-	return w.changes[index]
 }
 
-func (w *commandWatches) recordEdit(command []byte, finished *edit) {
+func (w *requestWatches) recordEdit(finished *edit) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for _, watch := range w.active[string(command)] {
-		if watch.changes[finished.index] == nil {
-			watch.changes[finished.index] = finished.listChanges(watch.limit)
-		}
+	for _, watch := range w.active[finished.transaction.RequestTag] {
+		result := finished.result.CloneVT()
+		result.Changes = finished.listChanges(watch.limit)
+		watch.applied <- &apiv1.ApplyResponse{Index: finished.index, Result: result}
 	}
+	delete(w.active, finished.transaction.RequestTag)
 }
 
 // listChanges returns up to limit deleted, limit created and limit updated objects, by kind and name.

@@ -37,6 +37,8 @@ type Config struct {
 	MinCheckpointSize int
 	// SignEpoch sets the signature of a new cluster epoch.
 	SignEpoch func(*wirev1.ClusterEpoch)
+	// MaxRevision is the greatest revision of commands that the state machine can apply.
+	MaxRevision uint32
 }
 
 // Message is a message to or from Peer. If Raft is set, Body has no body of its own.

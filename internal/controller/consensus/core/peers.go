@@ -175,6 +175,7 @@ func (c *Core) sendStatus(receiver *peer) {
 		Suspension:         c.getSuspension(),
 		MemberIds:          c.listMemberIDs(),
 		MembershipIndex:    c.log.scheduled.index,
+		MaxRevision:        c.config.MaxRevision,
 	}
 	// A learner may not know of its promotion.
 	if metadata.RaftId != 0 {

@@ -33,6 +33,8 @@ type MemberStatus struct {
 	RemovalPending bool
 	// HasRivalEpoch means that the controller's last Status had another cluster epoch of the same number.
 	HasRivalEpoch bool
+	// MaxRevision is the Config.MaxRevision of a reachable member, and otherwise 0.
+	MaxRevision uint32
 }
 
 // Status is this controller's view of the cluster. It needs no quorum.
@@ -72,11 +74,13 @@ func (c *Core) Status() Status {
 		if id == c.config.Self {
 			entry.Reachable, entry.Ready, entry.Index, raftID = true, c.isReady(), c.served.Index, c.disk.metadata.RaftId
 			entry.Suspension, entry.DiskStalled = c.getSuspension(), status.DiskStalled
+			entry.MaxRevision = c.config.MaxRevision
 		} else if peer := c.findPeer(id); peer != nil && peer.status != nil {
 			entry.Reachable, entry.Index, raftID = c.isReachable(peer) && !peer.isDisconnected, peer.index, peer.status.RaftId
 			entry.Ready = entry.Reachable && peer.status.Ready
 			if entry.Reachable {
 				entry.Suspension, entry.DiskStalled = peer.status.Suspension, peer.status.DiskStalled
+				entry.MaxRevision = peer.status.MaxRevision
 			}
 		}
 		entry.RemovalPending = len(c.served.Controllers) > 0 && findController(c.served.Controllers, id) == nil
