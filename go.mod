@@ -2,6 +2,9 @@ module github.com/wirrin-logistics/holdfast
 
 go 1.26.4
 
+// Listeners are plain TCP. A Multipath TCP listener refuses socket options that the relay needs, such as SO_OOBINLINE.
+godebug multipathtcp=0
+
 require (
 	connectrpc.com/connect v1.21.1
 	github.com/anishathalye/porcupine v1.3.1

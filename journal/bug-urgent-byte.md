@@ -9,3 +9,11 @@
 **Test.** `TestUrgentByteStaysInStream`.
 
 **Cost.** One system call for each connection to a server.
+
+## Again, on a kernel with Multipath TCP
+
+**Found by** that test, on another kernel: it failed 2,000 of 2,000 runs for the accepted socket. The first guess, a race with the accept, was wrong.
+
+**Cause.** Go's listeners use Multipath TCP where the kernel has it, and such a socket refuses `SO_OOBINLINE`. The error was ignored, for the sake of UDP sockets.
+
+**Fix.** `go.mod` sets `multipathtcp=0`, for every listener of the programs and the tests. Nothing here dials with Multipath TCP.
