@@ -25,10 +25,14 @@ demo: build
 # Fault tests assert real deadlines, so compilation ends first and only two packages run at once.
 # go list compiles without linking: every test executable at once would take gigabytes of disk.
 # The promise check runs alone: it fails if it gets no CPU for half of its run, as it does on 2 cores under the race detector.
+# The packages whose tests run clusters in their own process get a process for each test: see test/isolate.
 # The data plane's simulation has one goroutine, and runs ten times as many seeds without the race detector.
+CLUSTER_PACKAGES := ./internal/controller ./internal/router ./sdk
 test:
 	go list -race -test -export ./... > /dev/null
-	go test -race -count 1 -p 2 -timeout 30m $$(go list ./... | grep -v -e /test/promises -e /sim/dataplane)
+	go test -race -count 1 -p 2 -timeout 30m $$(go list ./... | grep -v -e /test/promises -e /sim/dataplane $(CLUSTER_PACKAGES:.%=-e '%$$'))
+	go build -o bin/ ./test/isolate
+	go test -race -count 1 -p 1 -timeout 30m -exec '"$(BIN)/isolate"' $(CLUSTER_PACKAGES)
 	go test -count 1 ./internal/sim/dataplane
 	go test -race -count 1 -timeout 30m -skip '^TestPromises$$' ./test/promises
 	go test -count 1 -timeout 30m -run '^TestPromises$$' ./test/promises
