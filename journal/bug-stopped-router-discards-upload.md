@@ -6,6 +6,6 @@
 
 **Fix.** Relays count as circuits. A stopping router leaves the overlay, and then waits up to 30 s for them. At the timeout, a router or `host` leaves a completely written upload to the kernel, and exits with an error.
 
-**Test.** `TestShutdownDeliversConfirmedUpload`, `TestStopReportsUploadAndLeavesItToKernel`.
+**Test.** `TestShutdownDeliversCompleteUpload`, `TestStopReportsUploadAndLeavesItToKernel`.
 
-**Cost.** A stop can take 30 s, and a stalled server keeps `CIRCUITS` above 0. A stop in spite of that can still cut the upload; the server then gets a reset (`TestKnownIssueStopCutsUploadOfStalledServer`).
+**Cost.** A stop can take 30 s, and a stalled server keeps `CIRCUITS` above 0. A stop in spite of that can still cut the upload, which is therefore [not confirmed](bug-relay-confirms-undelivered-data.md) before its delivery.

@@ -6,6 +6,9 @@
 
 **Fix.** The sockets of `host`, terminators and `proxy` set it. The byte arrives as ordinary data.
 
+On a kernel with MPTCP, `proxy` still lost the byte, and the test failed in each of 3,000 runs. Go listens with MPTCP by default, and such a listener
+does not pass the option on. `relay.ListenTCP` now listens with plain TCP.
+
 **Test.** `TestUrgentByteStaysInStream`.
 
 **Cost.** One system call for each connection to a server.

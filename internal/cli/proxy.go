@@ -49,7 +49,7 @@ func (a *application) newProxyCommand() *cobra.Command {
 	a.setOverlayRun(command, func(ctx context.Context, overlay *sdk.Client, _ []string) error {
 		resources.Reserve()
 		return serveProxy(ctx, overlay, entries, a.newQueuedLogger())
-	})
+	}, sdk.WithManualAcknowledgment())
 	prependCheck(command, func() (err error) {
 		entries, err = parseProxyEntries(services, addresses, *socks5)
 		return err
@@ -114,7 +114,7 @@ func serveProxy(ctx context.Context, overlay *sdk.Client, entries []proxyEntry, 
 		if entry.network == address.UDP {
 			sockets[index], err = net.ListenPacket(entry.network, entry.address)
 		} else {
-			sockets[index], err = (&net.ListenConfig{KeepAliveConfig: relay.KeepAlive, Control: relay.PrepareSocket}).Listen(ctx, entry.network, entry.address)
+			sockets[index], err = relay.ListenTCP(ctx, entry.address)
 		}
 		if err != nil {
 			return err

@@ -144,6 +144,13 @@ func (c *Conn) Abort() error {
 	return nil
 }
 
+// Acknowledge is as in stream.Machine.
+func (c *Conn) Acknowledge() {
+	c.driver.Lock()
+	defer c.driver.Unlock()
+	c.stream.Acknowledge(c.driver.Now())
+}
+
 // Confirm completes the client's dial. The first Read or Write implies it.
 func (c *Conn) Confirm() error { return c.applyChange(c.stream.Confirm) }
 

@@ -41,6 +41,8 @@ type Config struct {
 	Random *rand.Rand
 	// MemoryLimit bounds the buffers of all streams, in bytes.
 	MemoryLimit int64
+	// IsAckManual is as in stream.Budget.
+	IsAckManual bool
 	// StreamLimit bounds one identity's streams at this endpoint's listeners.
 	StreamLimit int
 	// Offload runs work without the lock, and then done with it. If it is nil, both run at once.
@@ -83,7 +85,7 @@ func New(config Config) *Endpoint {
 	return &Endpoint{
 		config: config,
 		trust:  secure.NewTrust(config.Credentials, config.Clock),
-		budget: stream.Budget{Timers: config.Timers, Limit: cmp.Or(config.MemoryLimit, DefaultMemoryLimit)},
+		budget: stream.Budget{Timers: config.Timers, Limit: cmp.Or(config.MemoryLimit, DefaultMemoryLimit), IsAckManual: config.IsAckManual},
 	}
 }
 

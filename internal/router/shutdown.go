@@ -18,7 +18,7 @@ const (
 
 // Shutdown is Close that loses no event of the access log. It disconnects the devices first, so that they move at
 // once. What no controller acknowledges within reportTimeout is saved in the data directory for the next start.
-// It fails if a target has not received an acknowledged upload within relayDrainTimeout.
+// It fails if a target has not received a complete upload within relayDrainTimeout.
 func (r *Router) Shutdown() error {
 	err := r.listener.Close()
 	isDone := false

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"syscall"
 	"testing"
 	"time"
 
@@ -14,30 +15,42 @@ import (
 	"github.com/wirrin-logistics/holdfast/sdk"
 )
 
-func TestShutdownDeliversConfirmedUpload(t *testing.T) {
+func TestShutdownDeliversCompleteUpload(t *testing.T) {
 	const uploadSize = 200 << 10
 	f := startFixture(t, 0)
-	target := must(net.Listen("tcp", f.Host+":0"))
+	// Only this router has the operating system's sockets, which report their send queue.
+	edge := f.StartRouter(f.IssueCredentials(pki.RoleRouter, "edge"))
+	// The server's kernel must not take the whole upload.
+	config := net.ListenConfig{Control: func(_, _ string, rawConn syscall.RawConn) error {
+		return rawConn.Control(func(descriptor uintptr) {
+			_ = syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVBUF, uploadSize/4)
+		})
+	}}
+	target := must(config.Listen(t.Context(), "tcp", f.Host+":0"))
 	defer target.Close()
-	f.PutObjects(&apiv1.Terminator{Name: "hosted", Service: "echo", Router: "transit", Target: target.Addr().String()})
+	f.PutObjects(&apiv1.Terminator{Name: "hosted", Service: "echo", Router: "edge", Target: target.Addr().String()})
 	f.WaitForOnlineTerminator()
 	credentials := f.IssueCredentials(pki.RoleIdentity, "device")
-	credentials.Routers = []pki.RouterAddress{{Name: "transit", Address: f.router.Address()}}
+	credentials.Routers = []pki.RouterAddress{{Name: "edge", Address: edge.Address()}}
 	overlay := testcluster.NewClient(t, credentials)
 	conn := testcluster.RetryTransient(t, func(ctx context.Context) (*sdk.Conn, error) { return overlay.Dial(ctx, "echo") })
 	must(conn.Write(make([]byte, 1+uploadSize)))
-	if err := errors.Join(conn.Close(), overlay.Shutdown(t.Context())); err != nil {
-		t.Fatal(err)
-	}
+	confirmed := make(chan error, 1)
+	go func() { confirmed <- errors.Join(conn.Close(), overlay.Shutdown(t.Context())) }()
 	// The connections of health checks carry no data.
 	var server net.Conn
 	for size := 0; size == 0; size, _ = server.Read(make([]byte, 1)) {
 		server = must(target.Accept())
 		defer server.Close()
 	}
-	f.WaitUntil("the heartbeat counts the relay", func() bool { return f.router.Stats().RelayCount == 1 })
+	f.WaitUntil("the heartbeat counts the relay", func() bool { return edge.Stats().RelayCount == 1 })
+	select {
+	case err := <-confirmed:
+		t.Fatalf("the client's Shutdown = %v before the server has the upload", err)
+	case <-time.After(2 * time.Second):
+	}
 	stopped := make(chan error, 1)
-	go func() { stopped <- f.router.Shutdown() }()
+	go func() { stopped <- edge.Shutdown() }()
 	select {
 	case err := <-stopped:
 		t.Fatalf("Shutdown = %v before the server has read the upload", err)

@@ -38,7 +38,7 @@ type HostedService struct {
 //
 // When ctx ends, Host withdraws the services, ends their UDP flows, and lets open streams
 // finish for up to drainTimeout. A service that cannot be bound is retried while another
-// one works. If none does, Host returns their errors. It returns relay.ErrUndelivered if drainTimeout ends an acknowledged upload.
+// one works. If none does, Host returns their errors. It returns relay.ErrUndelivered if drainTimeout cuts a complete upload.
 func Host(ctx context.Context, services []HostedService, drainTimeout time.Duration, logger *slog.Logger) error {
 	streamContext, abortStreams := context.WithCancel(context.WithoutCancel(ctx))
 	defer abortStreams()

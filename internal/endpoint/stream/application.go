@@ -86,7 +86,8 @@ func (m *Machine) reportFailure() error {
 
 // IsWritable reports whether Write would accept a useful amount, or fail.
 func (m *Machine) IsWritable() bool {
-	return m.HasEnded() || m.IsWriteClosed() || m.sender.isDiscarded || m.sender.countFreeBytes(m.account) >= min(max(m.sender.buffer.size()/4, 1), maxSegmentSize)
+	return m.HasEnded() || m.IsWriteClosed() || m.sender.isDiscarded || m.isPeerClosed() ||
+		m.sender.countFreeBytes(m.account) >= min(max(m.sender.buffer.size()/4, 1), maxSegmentSize)
 }
 
 // Write queues as much of data as fits. On a flow it sends one datagram, or drops it. At a host it implies Confirm.
@@ -99,6 +100,8 @@ func (m *Machine) Write(now clock.Instant, data []byte) (int, error) {
 	case m.sender.isDiscarded:
 		m.isFailureReported = true
 		return 0, errUndelivered
+	case m.isPeerClosed():
+		return 0, errPeerClosed
 	case len(data) == 0 && m.isAccepted && !m.IsPacketFlow():
 		return 0, nil
 	case m.IsPacketFlow() && len(data) > MaxDatagramSize:
@@ -138,8 +141,12 @@ func (m *Machine) CloseWrite(now clock.Instant) {
 
 // Close is CloseWrite that also discards incoming data and makes the peer's
 // writes fail. Queued data is still delivered. Before the stream is accepted, it is Fail.
+// It reports data that awaits Acknowledge to the peer as undelivered.
 func (m *Machine) Close(now clock.Instant) {
-	m.activate()
+	if m.activate(); m.isAwaitingAcknowledge() && !m.HasEnded() && m.isAccepted {
+		m.releaseEndAck(now)
+		m.receiver.hasDiscarded = true
+	}
 	m.receiver.discardInput(m.account)
 	if !m.isAccepted {
 		m.Fail(now, net.ErrClosed)

@@ -29,7 +29,10 @@ const (
 type Budget struct {
 	Timers *clock.Queue
 	// Limit bounds the buffers, in bytes.
-	Limit  int64
+	Limit int64
+	// IsAckManual makes each stream withhold the acknowledgment of its peer's end until Machine.Acknowledge.
+	IsAckManual bool
+
 	used   int64
 	probes liveness.Credit
 	// lingeringCount counts the streams that are closed and have not ended.

@@ -84,13 +84,35 @@ func (m *Machine) Abort(now clock.Instant) {
 }
 
 // isEndAckWithheld reports whether the peer's data and its end have arrived while the stream waits in an accept
-// queue. The acknowledgment of the end would confirm data that the close of the listener discards.
+// queue or for Acknowledge. The acknowledgment of the end would confirm data that this process may still discard.
 func (m *Machine) isEndAckWithheld() bool {
 	if m.receiver.endFlags == 0 || m.receiver.received == 0 {
 		return false
 	}
 	observer, isQueueable := m.Observer.(interface{ IsQueued() bool })
-	return isQueueable && observer.IsQueued()
+	return isQueueable && observer.IsQueued() || m.isAwaitingAcknowledge()
+}
+
+// isAwaitingAcknowledge reports whether the peer has sent data that the application has neither acknowledged nor discarded.
+func (m *Machine) isAwaitingAcknowledge() bool {
+	r := &m.receiver
+	return m.account.Budget.IsAckManual && r.received > 0 && !r.isAcknowledged && !r.hasDiscarded
+}
+
+// Acknowledge declares, under Budget.IsAckManual, that all received data is delivered. It does nothing while some is unread.
+func (m *Machine) Acknowledge(now clock.Instant) {
+	if m.activate(); !m.HasEnded() && m.receiver.buffer.size() == 0 {
+		m.releaseEndAck(now)
+		m.receiver.isAcknowledged = true
+	}
+	m.update(now)
+}
+
+// releaseEndAck must precede the change that ends isAwaitingAcknowledge.
+func (m *Machine) releaseEndAck(now clock.Instant) {
+	if m.isEndAckWithheld() && m.receiver.ackAt == clock.Never {
+		m.receiver.requestAck(now)
+	}
 }
 
 // HandleDequeue sends the acknowledgment that was withheld while the stream waited in an accept queue.

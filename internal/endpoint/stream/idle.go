@@ -73,7 +73,7 @@ func (m *Machine) activate() {
 func (m *Machine) deactivateIfIdle() {
 	s, r := &m.sender, &m.receiver
 	isOpen := m.link == linkAttached && m.isAccepted && !m.HasEnded() && s.endFlags|r.endFlags == 0
-	if !isOpen || m.hasUndeliveredData() || s.congestion.pause > 0 || m.flight.isWaiting || r.hasGap || m.recovery.probe != 0 {
+	if !isOpen || m.hasUndeliveredData() || s.congestion.pause > 0 || m.flight.isWaiting || r.hasGap || r.isAcknowledged || m.recovery.probe != 0 {
 		return
 	}
 	m.idle = snapshot{

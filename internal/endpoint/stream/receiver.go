@@ -51,6 +51,8 @@ type receiver struct {
 	isDiscarding    bool
 	// hasDiscarded says that data has arrived while isDiscarding.
 	hasDiscarded bool
+	// isAcknowledged says that no data has arrived since Machine.Acknowledge.
+	isAcknowledged bool
 }
 
 func (r *receiver) nextOffset() uint64 { return r.received + r.endFlags.countOffsets() }
@@ -124,6 +126,7 @@ func (r *receiver) store(account *Account, data []byte) {
 		r.hasGap = false
 		r.hasUnackedData = true
 		r.hasDiscarded = r.isDiscarding
+		r.isAcknowledged = false
 	}
 }
 

@@ -68,7 +68,7 @@ const (
 	// FlagRoundTrip, in the acknowledgment of a segment with FlagAckLater, says that RoundTrip is measured.
 	// The time until that acknowledgment tells the other end nothing.
 	FlagRoundTrip
-	// FlagDiscarded says that Ack covers data that arrived after the sender's Close. Unlike FlagStop, it waits for no window.
+	// FlagDiscarded says that Ack covers data that the sender's Close has discarded. Unlike FlagStop, it waits for no window.
 	FlagDiscarded
 )
 

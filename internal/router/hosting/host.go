@@ -94,6 +94,7 @@ func New(ctx context.Context, options Options) *Host {
 		Offload:     h.driver.Offload,
 		AfterInput:  h.driver.AfterInput,
 		RefreshKeys: h.requestKeys,
+		IsAckManual: true,
 	})
 	h.keysBackoff = liveness.Backoff{Min: minKeysRetryDelay, Max: protocol.CloseTimeout}
 	h.keysTimer.Fire = h.requestKeys

@@ -30,7 +30,7 @@ func (r *Relays) Len() int { return int(r.count.Load()) }
 // Abort ends every connection.
 func (r *Relays) Abort() { r.cancel() }
 
-// Drain waits for the connections to end, and aborts them after timeout. It fails if an acknowledged upload is then undelivered.
+// Drain waits for the connections to end, and aborts them after timeout. It fails if a complete upload is then undelivered.
 func (r *Relays) Drain(timeout time.Duration) error {
 	defer r.Abort()
 	defer time.AfterFunc(timeout, r.Abort).Stop()

@@ -39,6 +39,12 @@ func (c *streamConn) GetOutputState() relay.OutputState {
 	return relay.OutputPending
 }
 
+// IsFinAcknowledged requires that CloseWrite has succeeded. A reset after that leaves StateError.
+func (c *streamConn) IsFinAcknowledged() bool {
+	state := tcp.EndpointState(c.endpoint.State())
+	return state == tcp.StateFinWait2 || state == tcp.StateTimeWait || state == tcp.StateClose
+}
+
 func (c *streamConn) hasEnded() bool {
 	state := tcp.EndpointState(c.endpoint.State())
 	return state == tcp.StateClose || state == tcp.StateError

@@ -22,7 +22,7 @@ import (
 const connectTimeout = 5 * time.Second
 
 // Conn is an incoming overlay connection that awaits Confirm or Reject.
-// Pipe also uses its Abort, CloseWrite, Err and WaitReadable methods if it has them.
+// Pipe also uses its Abort, Acknowledge, CloseWrite, Err and WaitReadable methods if it has them.
 type Conn interface {
 	net.Conn
 	// Network is "tcp" or "udp". A "udp" Conn keeps datagram boundaries.
@@ -181,7 +181,7 @@ func (b *Backend) relay(ctx context.Context, client Conn, server net.Conn, targe
 }
 
 // ErrUndelivered is the result of Serve if ctx ends after the client has left, and before the server has all of its data.
-var ErrUndelivered = errors.New("the server has not yet received an acknowledged upload")
+var ErrUndelivered = errors.New("the server has not yet received a complete upload")
 
 // LossCounter counts the results of Serve that are ErrUndelivered. It is safe for concurrent use.
 type LossCounter struct{ count atomic.Int64 }

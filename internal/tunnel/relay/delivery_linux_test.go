@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -137,18 +138,55 @@ func TestStopReportsUploadAndLeavesItToKernel(t *testing.T) {
 	}
 }
 
-func TestKnownIssueStopCutsUploadOfStalledServer(t *testing.T) {
-	const size = 8 << 20
+// manualUpload is an upload that records whether Acknowledge has confirmed it.
+type manualUpload struct {
+	*fakeConn
+	isAcknowledged atomic.Bool
+}
+
+func newManualUpload(size int) *manualUpload {
+	return &manualUpload{fakeConn: &fakeConn{Conn: &closedUpload{data: strings.NewReader(strings.Repeat("x", size))}, answers: make(chan error, 1)}}
+}
+
+func (c *manualUpload) Acknowledge() { c.isAcknowledged.Store(true) }
+
+func TestUploadIsAcknowledgedOnlyOnceServerHasIt(t *testing.T) {
+	const size = 200 << 10
+	for name, shouldRead := range map[string]bool{"server reads": true, "server closes": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			socket, server := connectServer(t)
+			_, _ = socket.(*net.TCPConn).SetWriteBuffer(size), server.SetReadBuffer(size/4)
+			_ = server.CloseWrite()
+			upload, result := newManualUpload(size), make(chan error, 1)
+			go func() { result <- Pipe(upload, socket, nil) }()
+			for !isFlushing(socket) {
+				time.Sleep(time.Millisecond)
+			}
+			if time.Sleep(2 * watchDelay); upload.isAcknowledged.Load() {
+				t.Fatal("the upload was acknowledged while it was in the send queue")
+			}
+			if shouldRead {
+				mustSucceed(io.Copy(io.Discard, server))
+			}
+			server.Close()
+			if <-result; upload.isAcknowledged.Load() != shouldRead {
+				t.Errorf("is_acknowledged=%t, expected %t", !shouldRead, shouldRead)
+			}
+		})
+	}
+}
+
+func TestStopDoesNotAcknowledgeUploadThatItCuts(t *testing.T) {
 	socket, server := connectServer(t)
-	upload := &fakeConn{Conn: &closedUpload{data: strings.NewReader(strings.Repeat("x", size))}, answers: make(chan error, 1)}
+	upload := newManualUpload(8 << 20)
 	_, _ = socket.(*net.TCPConn).SetWriteBuffer(64<<10), server.SetReadBuffer(64<<10)
 	ctx, stop := context.WithTimeout(t.Context(), watchDelay)
 	defer stop()
 	_, _ = new(Backend).relay(ctx, upload, socket, address.Target{Network: address.TCP})
-	if count, err := io.Copy(io.Discard, server); !errors.Is(err, syscall.ECONNRESET) {
-		t.Fatalf("Copy = %d, %v; expected the known issue's reset", count, err)
+	if count, err := io.Copy(io.Discard, server); !errors.Is(err, syscall.ECONNRESET) || upload.isAcknowledged.Load() {
+		t.Errorf("Copy = %d, %v, is_acknowledged=%t; expected a reset and no acknowledgment", count, err, upload.isAcknowledged.Load())
 	}
-	t.Skip("expected failure: a server that stalls beyond the drain timeout loses the end of an acknowledged upload")
 }
 
 func TestServerThatOnlyWritesToClosedClientIsReset(t *testing.T) {
@@ -168,7 +206,7 @@ func TestServerSocketResetsFromItsCreation(t *testing.T) {
 
 func TestUrgentByteStaysInStream(t *testing.T) {
 	socket, server := connectServer(t)
-	listener := mustSucceed((&net.ListenConfig{Control: PrepareSocket}).Listen(t.Context(), "tcp", "127.0.0.1:0"))
+	listener := mustSucceed(ListenTCP(t.Context(), "127.0.0.1:0"))
 	defer listener.Close()
 	client := dialListener(t, listener)
 	accepted := mustSucceed(listener.Accept())

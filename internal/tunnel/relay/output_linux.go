@@ -56,3 +56,13 @@ func classifyOutput(info *unix.TCPInfo) OutputState {
 	}
 	return OutputPending
 }
+
+// isSocketOutputDelivered returns false for a closed socket. A reset leaves the count of unacknowledged bytes unchanged.
+func isSocketOutputDelivered(socket *net.TCPConn, isFinQueued bool) (result bool) {
+	controlSocket(socket, func(descriptor int) {
+		size, err := unix.IoctlGetUint32(descriptor, unix.SIOCOUTQ)
+		// A FIN counts as one byte, and Linux delays its acknowledgment.
+		result = err != nil || size == 0 || size == 1 && isFinQueued
+	})
+	return result
+}

@@ -12,3 +12,5 @@ func setMaxBackoff(net.Conn, time.Duration) {}
 func getSocketOutputState(*net.TCPConn) OutputState { return outputUnknown }
 
 func isFlushing(net.Conn) bool { return false }
+
+func isSocketOutputDelivered(*net.TCPConn, bool) bool { return true }

@@ -37,6 +37,7 @@ type resetNotifier interface{ Done() <-chan struct{} }
 // aborts both, so that an application never mistakes a truncated stream for a
 // complete one. Pipe returns nil only if both directions ended with EOF.
 // A stream that has arrived with its EOF is delivered whole, even if its sender then closes or is reset.
+// Pipe calls the Acknowledge method of a connection that has one only once the other's peer has received the data.
 // Pipe calls touch, unless that is nil, whenever data passes.
 func Pipe(a, b net.Conn, touch func()) error {
 	_, err := runPipe(&endpoint{conn: a, touch: touch}, &endpoint{conn: b, touch: touch})
@@ -45,6 +46,7 @@ func Pipe(a, b net.Conn, touch func()) error {
 
 // runPipe is Pipe that also reports whether the first direction to end was the one from first, with EOF.
 func runPipe(first, second *endpoint) (firstEndedFirst bool, err error) {
+	first.other, second.other = second, first
 	SetResetOnClose(first.conn, true)
 	SetResetOnClose(second.conn, true)
 	monitor := newPipeMonitor(first, second)
@@ -113,6 +115,8 @@ func SetResetOnClose(conn net.Conn, enabled bool) {
 type endpoint struct {
 	conn  net.Conn
 	touch func()
+	// other is the Pipe's other endpoint.
+	other *endpoint
 	// handleEOF, if set, is called when conn returns EOF.
 	handleEOF func()
 	// checkRequests wakes the pipeMonitor.
@@ -127,6 +131,8 @@ type endpoint struct {
 	// isComplete is set once every byte for conn has been written to it, which was at completedAt.
 	isComplete  atomic.Bool
 	completedAt time.Time
+	// hasUnwrittenData is set during each write, and stays set if that fails. isFinQueued is set once CloseWrite has succeeded.
+	hasUnwrittenData, isFinQueued atomic.Bool
 	// hasEnded is set once conn has returned EOF.
 	hasEnded atomic.Bool
 	// closesFirst is set if conn was half-closed before hasEnded. It is valid once both directions have ended.
@@ -159,7 +165,9 @@ func copyUntilEOF(destination, source *endpoint) error {
 		if errors.Is(err, io.EOF) {
 			if err = source.checkEOF(); err == nil {
 				source.recordEOF()
-				return destination.completeOutput()
+				err = destination.completeOutput()
+				destination.awaitDelivery()
+				return err
 			}
 		}
 		if err != nil {
@@ -191,6 +199,7 @@ func (e *endpoint) completeOutput() error {
 	defer e.writeMutex.Unlock()
 	e.closesFirst = !e.hasEnded.Load()
 	err := closeWrite(e.conn)
+	e.isFinQueued.Store(err == nil)
 	e.completedAt = time.Now()
 	e.isComplete.Store(true)
 	e.closeIfDelivered()
@@ -220,7 +229,7 @@ func (e *endpoint) closeIfDelivered() {
 	state := getOutputState(e.conn)
 	if state == OutputIdle || state == outputUnknown && time.Since(e.completedAt) >= PeerTimeout {
 		e.isClosed.Store(true)
-		e.conn.Close()
+		e.acknowledgeAndClose()
 	}
 }
 
@@ -252,6 +261,7 @@ func (e *endpoint) startDraining() {
 }
 
 func (e *endpoint) write(data []byte) error {
+	e.hasUnwrittenData.Store(true)
 	if e.touch != nil {
 		e.touch()
 	}
@@ -263,6 +273,7 @@ func (e *endpoint) write(data []byte) error {
 	// The first check is for a Write that blocks, and the second for the data that it leaves in the queue.
 	e.requestCheck()
 	_, e.writeError = e.conn.Write(data)
+	e.hasUnwrittenData.Store(e.writeError != nil)
 	e.requestCheck()
 	e.discardedSize.Store(0)
 	return e.writeError
@@ -273,7 +284,7 @@ func (e *endpoint) close() {
 	if errors.Is(e.writeError, os.ErrDeadlineExceeded) {
 		Abort(e.conn)
 	}
-	e.conn.Close()
+	e.acknowledgeAndClose()
 }
 
 // checkEOF returns nil only if the peer has sent FIN. The kernel reports a reset, a timeout or an

@@ -1,9 +1,19 @@
 package relay
 
 import (
+	"context"
 	"errors"
+	"net"
 	"syscall"
 )
+
+// ListenTCP returns a listener whose connections are prepared for Pipe.
+func ListenTCP(ctx context.Context, hostPort string) (net.Listener, error) {
+	config := net.ListenConfig{KeepAliveConfig: KeepAlive, Control: PrepareSocket}
+	// Go's default is MPTCP where the kernel has it, and such a listener passes no SO_OOBINLINE to its connections.
+	config.SetMultipathTCP(false)
+	return config.Listen(ctx, "tcp", hostPort)
+}
 
 // PrepareSocket is the Control function of a relayed socket or of its listener.
 // It keeps a TCP urgent byte in the stream, from which the kernel would otherwise remove it.
