@@ -12,8 +12,11 @@ It hears those before it can answer as leader. Time that only routers show corre
 
 **Wrong guess.** The first version let a router confirm a peer. A router has its time from the controllers, so one wrong clock could have confirmed itself, and a step forward cannot be undone.
 
-**What remains.** A member with one reachable peer, whose wall clock stood still as well, has no second source. If it leads, time still steps back.
+**One peer.** A member with one reachable peer, whose wall clock stood still as well, had no second source. Both clocks of that peer could have stepped forward instead.
+But a step adds one tick to a process, and real time adds one every 50 ms. So every message also carries the sender's count of ticks, which confirms its time.
 
-**Tests.** `TestPausedLeaderDoesNotStepClusterTimeBack`, `TestPausedSurvivorServesTheTimeThatRoutersShow`. `TestOneMachineCannotStepClusterTimeForward` guards the fix.
+**What remains.** If that only peer also restarted or stood still during the pause, it counted fewer ticks, and time can step back by the rest. Nothing then tells the pause from a step.
 
-**Cost.** 10 bytes in each message between controllers.
+**Tests.** `TestPausedLeaderDoesNotStepClusterTimeBack`, `TestPausedSurvivorServesTheTimeThatRoutersShow`, `TestOnlyPeerConfirmsMissedTimeButNoStepOfItsClocks`. `TestOneMachineCannotStepClusterTimeForward` guards the fix.
+
+**Cost.** About 15 bytes in each message between controllers.

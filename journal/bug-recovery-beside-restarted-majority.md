@@ -16,11 +16,15 @@
 
 **Found by.** A model reviewing this fix with real processes.
 
-**Symptom.** Two of five controllers were lost, and a third had a full disk. Nobody was elected, and `cluster recover` was refused because a majority "will elect a leader".
+**Symptom.** Two of five controllers were lost, and a third had a full disk. Writes were refused, and so was `cluster recover`, because a leader or a majority was reachable.
 
-**Cause.** The check counted a voter that cannot store a vote.
+**Cause.** The check counted a voter that cannot store a vote or an entry.
 
 **Fix.** A majority that needs such a voter does not prevent a recovery. The recovery copies that voter's log, named or not, because it may be the last holder of a write.
-If the leader has survived, it still renews leases and the recovery stays refused, but the refusal names the disks to repair or the controllers to stop.
+A leader that cannot commit does not prevent it either, if that leader says so itself: it may reach voters that the recovering controller does not.
 
-**Tests.** `TestRecoveryCopiesTheLogOfAFullDiskThatCompletesTheMajority`, `TestRecoveryBesideALeaderThatCannotCommitNamesTheFullDisk`.
+**Wrong guess.** The first version allowed the recovery only without a leader. With real processes, the full disk still had room for one vote, and a leader was elected.
+
+**Tests.** `TestRecoveryCopiesTheLogOfAFullDiskThatCompletesTheMajority`, `TestRecoveryBesideAFullDiskNeedsALeaderThatCannotCommit`.
+
+**Cost.** One field in the status between controllers.

@@ -63,17 +63,22 @@ func (c *Core) adjustTime(peerTime int64, sentAt, answeredAt clock.Instant) {
 }
 
 // observePeerTime steps cluster time forward over what the monotonic clock did not count, before this member
-// can hand it out as leader. A second peer or the wall clock must confirm the sender, so that no single
-// clock moves cluster time. A router cannot, because it may have its time from the sender.
-func (c *Core) observePeerTime(sender *peer, peerTime int64) {
+// can hand it out as leader. A second peer, the wall clock or the sender's count of ticks must confirm the sender's time, so that no
+// step of a single clock moves cluster time. A router cannot, because it may have its time from the sender.
+func (c *Core) observePeerTime(sender *peer, peerTime int64, peerUptime time.Duration) {
 	if sender.timeOrigin = 0; peerTime != 0 {
 		sender.timeOrigin = peerTime - int64(c.now)
 	}
+	isAhead := sender.timeOrigin >= c.time.origin+int64(minTimeStep)
+	if c.time.source == timeFromCluster && peerTime != 0 && !isAhead {
+		sender.uptimeOrigin = peerTime - int64(peerUptime)
+	}
 	// An unapplied entry may be a step of cluster time, which is no missed time.
-	if c.time.source != timeFromCluster || sender.timeOrigin < c.time.origin+int64(minTimeStep) || c.served.Index < c.disk.hardState.Commit {
+	if c.time.source != timeFromCluster || !isAhead || c.served.Index < c.disk.hardState.Commit {
 		return
 	}
-	confirmed := c.config.Clock.Wall().UnixNano() - int64(c.now)
+	// Lost ticks and a restart of the sender only lower what its uptime confirms.
+	confirmed := max(c.config.Clock.Wall().UnixNano(), sender.uptimeOrigin+int64(peerUptime)) - int64(c.now)
 	for _, other := range c.peers {
 		if other != sender && c.isReachable(other) {
 			confirmed = max(confirmed, other.timeOrigin)

@@ -228,7 +228,7 @@ func (c *Core) Receive(message Message) {
 	}
 	sender := c.findOrAddPeer(message.Peer)
 	sender.messageAt = c.now
-	c.observePeerTime(sender, body.TimeNs)
+	c.observePeerTime(sender, body.TimeNs, time.Duration(body.UptimeMs)*time.Millisecond)
 	c.recordCounter(sender, body.DiskCounter)
 	if status := body.GetStatus(); status != nil {
 		c.handleStatus(sender, status)

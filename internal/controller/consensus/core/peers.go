@@ -45,6 +45,8 @@ type peer struct {
 	lane logLane
 	// timeOrigin is the lower bound on timeState.origin that the last message gave, or 0.
 	timeOrigin int64
+	// uptimeOrigin is the cluster time at the peer's uptime 0, from its last message that was not ahead of this member's time, or 0.
+	uptimeOrigin int64
 
 	// snapshotTo is the Raft ID of an unanswered MsgSnap, or 0.
 	snapshotTo     uint64
@@ -137,6 +139,7 @@ func (c *Core) sendMessage(receiver *peer, body *peerv1.Message) { c.sendEnvelop
 
 func (c *Core) sendEnvelope(receiver *peer, body *peerv1.Message, raftMessage *raftpb.Message) {
 	body.EpochTag, body.TimeNs = c.EpochTag(), c.getClusterTime()
+	body.UptimeMs = uint64(c.uptime.Milliseconds())
 	// A new counter would overwrite the evidence that the peer has not shown yet.
 	if receiver.status != nil {
 		body.DiskCounter = c.disk.counter
@@ -176,6 +179,7 @@ func (c *Core) sendStatus(receiver *peer) {
 		MemberIds:          c.listMemberIDs(),
 		MembershipIndex:    c.log.scheduled.index,
 		MaxRevision:        c.config.MaxRevision,
+		NeedsStalledDisk:   len(c.listBlockingVoters()) > 0,
 	}
 	// A learner may not know of its promotion.
 	if metadata.RaftId != 0 {

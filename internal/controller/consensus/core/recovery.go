@@ -163,32 +163,42 @@ func (c *Core) listBlockingVoters() (stalled []*wirev1.ControllerInfo) {
 	return stalled
 }
 
-// listLogSources returns the survivors, this controller first, and the blocking voters, which may be the last holders of a write.
+// hasBlockedLeader reports whether there is a leader, and both it and this member find that a commit needs a stalled disk.
+func (c *Core) hasBlockedLeader() bool {
+	if c.election.leader == raft.None || len(c.listBlockingVoters()) == 0 {
+		return false
+	}
+	leader := c.findPeer(getController(c.election.leader))
+	return c.election.isLeader || c.isReachable(leader) && leader.status.NeedsStalledDisk
+}
+
+// listLogSources returns the survivors, this controller first. It adds the blocking voters and their leader, which may be the last holders of a write.
 func (c *Core) listLogSources() []ids.Controller {
 	sources := slices.Clone(c.recovery.survivors)
-	for _, voter := range c.listBlockingVoters() {
-		if id := ids.Controller(voter.Id); !slices.Contains(sources, id) {
+	addSource := func(id ids.Controller) {
+		if !slices.Contains(sources, id) {
 			sources = append(sources, id)
 		}
+	}
+	for _, voter := range c.listBlockingVoters() {
+		addSource(ids.Controller(voter.Id))
+	}
+	if c.hasBlockedLeader() {
+		addSource(getController(c.election.leader))
 	}
 	return sources
 }
 
-// checkQuorumLost returns an error while the cluster has a leader, or can elect one by itself.
+// checkQuorumLost returns an error while the cluster can still commit by itself.
 func (c *Core) checkQuorumLost() error {
-	var blockingNames []string
-	for _, voter := range c.listBlockingVoters() {
-		blockingNames = append(blockingNames, voter.Name)
+	if c.hasBlockedLeader() {
+		return nil
 	}
-	hasLeader := c.election.leader != raft.None || c.hasQuorum() ||
-		slices.ContainsFunc(c.peers, func(peer *peer) bool { return c.isReachable(peer) && peer.status.Quorum })
-	switch {
-	case hasLeader && len(blockingNames) > 0:
-		return apierror.New(apierror.Conflict, "recovery is refused because a leader is reachable. It commits nothing while the disks of controllers=%q are full or stalled: "+
-			"repair them, or stop those controllers and recover then", blockingNames)
-	case hasLeader:
+	if c.election.leader != raft.None || c.hasQuorum() ||
+		slices.ContainsFunc(c.peers, func(peer *peer) bool { return c.isReachable(peer) && peer.status.Quorum }) {
 		return apierror.New(apierror.Conflict, "recovery is refused because a leader is reachable")
-	case len(blockingNames) > 0:
+	}
+	if len(c.listBlockingVoters()) > 0 {
 		return nil
 	}
 	if c.countSpareVoters(nil) >= 0 {
@@ -248,8 +258,10 @@ func (c *Core) advanceRecovery() {
 	missing := c.collectTails()
 	// A process that has just started cannot yet tell whether a leader exists, and routers may not have connected.
 	hasWaited := c.uptime >= witnessWait
+	// The renewals that routers hear are then those of this leader, beside which no other majority exists.
+	isLeaseExplained := c.hasBlockedLeader() && c.hasQuorum()
 	switch {
-	case hasWaited && !recovery.routersAgree:
+	case hasWaited && !recovery.routersAgree && !isLeaseExplained:
 		if c.now.Sub(c.routers.queriedAt) >= routerRetryDelay {
 			c.queryRouters()
 		}

@@ -55,15 +55,3 @@ func TestKnownIssueLongPauseOfTheLeaderRefusesARead(t *testing.T) {
 	}
 	t.Error("the known issue no longer shows")
 }
-
-func TestKnownIssuePausedLeaderWithStoppedWallClockStepsTimeBack(t *testing.T) {
-	w := startThreeMembers()
-	w.machines[2].crash()
-	w.pauseMachine(w.machines[0], 15*time.Second)
-	w.machines[0].wallOffset = -15 * time.Second
-	w.advance(5 * time.Second)
-	if offset := w.machines[1].process.readLease().ClusterTime.Sub(w.getTrueTime()); offset < -time.Second {
-		t.Skipf("expected failure: the only peer of the paused leader has stepped back by %s", -offset)
-	}
-	t.Error("the known issue no longer shows")
-}

@@ -88,3 +88,25 @@ func TestMissedTimeIsNotCountedTwice(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyPeerConfirmsMissedTimeButNoStepOfItsClocks(t *testing.T) {
+	for name, inject := range map[string]func(w *world, leader, peer *machine){
+		"the leader's machine pauses": func(w *world, leader, _ *machine) {
+			w.pauseMachine(leader, 15*time.Second)
+			leader.wallOffset = -15 * time.Second
+		},
+		"the peer's clocks step forward": func(_ *world, _, peer *machine) {
+			peer.bootedAt, peer.wallOffset, peer.hasMissedTime = peer.bootedAt-time.Hour, time.Hour, true
+		},
+	} {
+		w := startThreeMembers()
+		w.machines[2].crash()
+		inject(w, w.machines[0], w.machines[1])
+		w.advance(5 * time.Second)
+		for _, m := range w.machines[:2] {
+			if offset := m.process.readLease().ClusterTime.Sub(w.getTrueTime()); offset.Abs() > time.Second {
+				t.Errorf("%s: offset of cluster time at controller %d = %s, expected at most 1s", name, m.id, offset)
+			}
+		}
+	}
+}

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"errors"
-	"strings"
 	"testing"
 	"time"
 
@@ -119,16 +118,23 @@ func TestRecoveryCopiesTheLogOfAFullDiskThatCompletesTheMajority(t *testing.T) {
 	w.requireWrite(t, survivor)
 }
 
-func TestRecoveryBesideALeaderThatCannotCommitNamesTheFullDisk(t *testing.T) {
-	w := startMembers(5)
-	w.machines[2].fullUntil = w.now + time.Hour
-	for _, m := range w.machines[3:] {
-		m.crash()
-	}
-	w.advance(5 * time.Second)
-	result := w.machines[1].startRecovery(core.RecoveryOptions{Survivors: []string{"1", "2"}})
-	w.advance(10 * time.Second)
-	if !errors.Is(*result, apierror.Conflict) || !strings.Contains((*result).Error(), `controllers=["3"]`) {
-		t.Errorf("error = %v, expected a CONFLICT that names controller 3", *result)
+func TestRecoveryBesideAFullDiskNeedsALeaderThatCannotCommit(t *testing.T) {
+	for isLeaderCutToo, expected := range map[bool]error{true: nil, false: apierror.Conflict} {
+		w := startMembers(5)
+		survivor := w.machines[1]
+		w.machines[2].fullUntil = w.now + time.Hour
+		for _, m := range w.machines[3:] {
+			w.network.cuts[m.id][survivor.id].active = true
+			if isLeaderCutToo {
+				m.crash()
+			}
+		}
+		w.advance(5 * time.Second)
+		result := survivor.startRecovery(core.RecoveryOptions{Survivors: []string{"1", "2"}})
+		w.advance(10 * time.Second)
+		if !errors.Is(*result, expected) {
+			t.Fatalf("isLeaderCutToo=%t: error = %v, expected %v", isLeaderCutToo, *result, expected)
+		}
+		w.requireWrite(t, w.machines[0])
 	}
 }

@@ -488,9 +488,11 @@ type Status struct {
 	// The hash of the configuration at index. A v0.4.0 controller sends 0.
 	StateHash uint64 `protobuf:"fixed64,50,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"`
 	// The greatest revision of the store's rules that the sender can apply. A v0.4.0 controller sends 0.
-	MaxRevision   uint32 `protobuf:"varint,70,opt,name=max_revision,json=maxRevision,proto3" json:"max_revision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MaxRevision uint32 `protobuf:"varint,70,opt,name=max_revision,json=maxRevision,proto3" json:"max_revision,omitempty"`
+	// The voters that the sender reaches are a majority only with some whose disk is full or stalled.
+	NeedsStalledDisk bool `protobuf:"varint,71,opt,name=needs_stalled_disk,json=needsStalledDisk,proto3" json:"needs_stalled_disk,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -689,6 +691,13 @@ func (x *Status) GetMaxRevision() uint32 {
 		return x.MaxRevision
 	}
 	return 0
+}
+
+func (x *Status) GetNeedsStalledDisk() bool {
+	if x != nil {
+		return x.NeedsStalledDisk
+	}
+	return false
 }
 
 // Forward is proposed only by the leader of term, and only while it is recent.
@@ -1201,7 +1210,7 @@ const file_holdfast_peer_v1_peer_proto_rawDesc = "" +
 	"\ftail_request\x18\f \x01(\v2\x1d.holdfast.peer.v1.TailRequestH\x00R\vtailRequest\x12<\n" +
 	"\n" +
 	"tail_reply\x18\r \x01(\v2\x1b.holdfast.peer.v1.TailReplyH\x00R\ttailReplyB\x06\n" +
-	"\x04body\"\xae\a\n" +
+	"\x04body\"\xdc\a\n" +
 	"\x06Status\x124\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x1e.holdfast.wire.v1.ClusterEpochR\x05epoch\x12\x17\n" +
 	"\araft_id\x18\x02 \x01(\x04R\x06raftId\x12\x1d\n" +
@@ -1234,7 +1243,8 @@ const file_holdfast_peer_v1_peer_proto_rawDesc = "" +
 	"\x10membership_index\x18\x1f \x01(\x04R\x0fmembershipIndex\x12\x1d\n" +
 	"\n" +
 	"state_hash\x182 \x01(\x06R\tstateHash\x12!\n" +
-	"\fmax_revision\x18F \x01(\rR\vmaxRevision\"T\n" +
+	"\fmax_revision\x18F \x01(\rR\vmaxRevision\x12,\n" +
+	"\x12needs_stalled_disk\x18G \x01(\bR\x10needsStalledDisk\"T\n" +
 	"\aForward\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1c\n" +

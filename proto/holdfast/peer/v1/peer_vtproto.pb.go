@@ -195,6 +195,7 @@ func (m *Status) CloneVT() *Status {
 	r.MembershipIndex = m.MembershipIndex
 	r.StateHash = m.StateHash
 	r.MaxRevision = m.MaxRevision
+	r.NeedsStalledDisk = m.NeedsStalledDisk
 	if rhs := m.Epoch; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.ClusterEpoch }); ok {
 			r.Epoch = vtpb.CloneVT()
@@ -814,6 +815,9 @@ func (this *Status) EqualVT(that *Status) bool {
 		return false
 	}
 	if this.MaxRevision != that.MaxRevision {
+		return false
+	}
+	if this.NeedsStalledDisk != that.NeedsStalledDisk {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1457,6 +1461,18 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NeedsStalledDisk {
+		i--
+		if m.NeedsStalledDisk {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.MaxRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxRevision))
@@ -2420,6 +2436,9 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.MaxRevision != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxRevision))
+	}
+	if m.NeedsStalledDisk {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3917,6 +3936,26 @@ func (m *Status) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsStalledDisk", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsStalledDisk = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
