@@ -14,6 +14,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/ordered"
 	"github.com/wirrin-logistics/holdfast/internal/overload"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -149,12 +150,9 @@ func NewHealthRefusal(service string, isHealthy bool) error {
 	if isHealthy {
 		return nil
 	}
-	return apierror.New(apierror.Rejected, "the target of service=%q fails its health check", service)
-}
-
-// IsHealthRefusal reports whether a listener's refusal came from NewHealthRefusal.
-func IsHealthRefusal(refusal error, service string) bool {
-	return refusal.Error() == NewHealthRefusal(service, false).Error()
+	refusal := apierror.New(apierror.Rejected, "the target of service=%q fails its health check", service)
+	refusal.Reason = apiv1.ErrorReason_ERROR_REASON_TARGET_UNHEALTHY
+	return refusal
 }
 
 // Drain refuses new streams. The others go on, and can resume.

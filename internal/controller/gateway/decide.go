@@ -153,6 +153,9 @@ func (c *Connection) issueTickets(state *decision.State, message *wirev1.RouterM
 	}
 	batch := g.network.NewTicketBatch(state, g.Authority, c.id)
 	reply := &wirev1.TicketReply{Index: state.Snapshot.Index(), Verdicts: batch.JudgeHeld(request.Held), DisabledBindings: batch.ListDisabled(request.Held)}
+	if len(request.ServiceIds) == 0 {
+		reply.SettingsPriorities = batch.ListSettingsPriorities(request.Held)
+	}
 	for _, id := range request.ServiceIds {
 		if state.Snapshot.Service(ids.Service(id)) == nil {
 			continue

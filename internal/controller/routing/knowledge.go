@@ -58,12 +58,25 @@ func (b *TicketBatch) JudgeHeld(held []*wirev1.HeldTerminator) []wirev1.Verdict 
 // ListDisabled returns the bindings of held whose settings disable them.
 func (b *TicketBatch) ListDisabled(held []*wirev1.HeldTerminator) (bindings []uint64) {
 	for _, terminator := range held {
-		access := terminator.GetAccess()
-		if findSettings(b.state, ids.Service(access.GetServiceId()), ids.Identity(access.GetHostId()), access.GetTerminatorId()).GetDisabled() {
+		if b.findHeldSettings(terminator).GetDisabled() {
 			bindings = append(bindings, terminator.Binding)
 		}
 	}
 	return bindings
+}
+
+// ListSettingsPriorities returns TicketReply.settings_priorities.
+func (b *TicketBatch) ListSettingsPriorities(held []*wirev1.HeldTerminator) []int64 {
+	priorities := make([]int64, len(held))
+	for index, terminator := range held {
+		priorities[index] = computeSettingsPriority(b.findHeldSettings(terminator)).encode()
+	}
+	return priorities
+}
+
+func (b *TicketBatch) findHeldSettings(held *wirev1.HeldTerminator) terminatorSettings {
+	access := held.GetAccess()
+	return findSettings(b.state, ids.Service(access.GetServiceId()), ids.Identity(access.GetHostId()), access.GetTerminatorId())
 }
 
 func (b *TicketBatch) judgeEgress(router *routerState) wirev1.Verdict {

@@ -17,6 +17,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -44,6 +45,7 @@ type routerView struct {
 type routerConfig struct {
 	id                    ids.Router
 	region                region
+	nameHash              uint32
 	isTransit, isDraining bool
 	// plannedUplinks is Route.egress_uplinks.
 	plannedUplinks []uint32
@@ -183,6 +185,7 @@ func (n *Network) configureRouter(committed *apiv1.Router) *routerState {
 	if router != nil && router.committed == committed {
 		return router
 	}
+	config.nameHash = protocol.HashName(committed.Name)
 	config.readPassKey = sync.OnceValues(func() (*token.PassKey, error) {
 		return token.DerivePassKey(n.credentials.ExchangeKey(), committed.ExchangeKey, n.credentials.ClusterID)
 	})

@@ -62,12 +62,26 @@ type priority struct {
 	cost int64
 }
 
+// encode returns a number in the same order. The sum of two such numbers encodes the sum of their priorities.
+func (p priority) encode() int64 {
+	// The greatest cost that an operator can set is below 1<<42.
+	const rankShift = 44
+	return int64(p.rank)<<rankShift + p.cost
+}
+
+// computeSettingsPriority returns what a listener's precedence and cost add to its priority.
+func computeSettingsPriority(settings terminatorSettings) priority {
+	return priority{precedenceRanks[settings.GetPrecedence()], int64(settings.GetCost()) * costUnitUs}
+}
+
 // candidate is a listener that policy allows. Its priority excludes the distance.
 type candidate struct {
 	listener *decision.Listener
 	// egresses is sorted by rank and ID, and is not empty.
-	egresses                []egress
-	priority                priority
+	egresses []egress
+	priority priority
+	// settingsPriority is the part of priority that is due to precedence and cost.
+	settingsPriority        priority
 	isDraining, isUnhealthy bool
 }
 
@@ -188,7 +202,8 @@ func (c *candidate) rankEgresses(state *decision.State) {
 		return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.id, b.id))
 	})
 	settings := findSettings(state, c.listener.Service, c.listener.Host, c.listener.Terminator)
-	c.priority = priority{precedenceRanks[settings.GetPrecedence()] + c.egresses[0].rank, int64(settings.GetCost()) * costUnitUs}
+	c.settingsPriority = computeSettingsPriority(settings)
+	c.priority = priority{c.settingsPriority.rank + c.egresses[0].rank, c.settingsPriority.cost}
 	if c.isUnhealthy {
 		c.priority.rank += unhealthyRank
 	}

@@ -82,7 +82,7 @@ func (b *TicketBatch) BuildOffer(id ids.Service, binding ids.Binding) (Offer, er
 		}
 		isNamed := member.listener.Binding == binding
 		if isNamed || len(offer.Ticket.Listeners) < maxTicketListeners || offer.Route == nil && index < maxExaminedListeners {
-			err = cmp.Or(err, b.addListener(&offer, member.candidate, rank, isNamed))
+			err = cmp.Or(err, b.addListener(&offer, member, rank, isNamed))
 		}
 	}
 	return offer, err
@@ -120,7 +120,7 @@ func (b *TicketBatch) sortCandidates(candidates []*candidate) []rankedCandidate 
 }
 
 // addListener skips a forged listener. To a full ticket it adds only the named one, or a usable one.
-func (b *TicketBatch) addListener(offer *Offer, member *candidate, rank uint32, isNamed bool) error {
+func (b *TicketBatch) addListener(offer *Offer, member rankedCandidate, rank uint32, isNamed bool) error {
 	statement, err := b.signer.SignListener(b.state, member.listener)
 	if apierror.CodeOf(err) == apierror.InvalidArgument {
 		return nil
@@ -128,7 +128,7 @@ func (b *TicketBatch) addListener(offer *Offer, member *candidate, rank uint32, 
 		return err
 	}
 	ticket := offer.Ticket
-	egresses := b.selectEgresses(member)
+	egresses := b.selectEgresses(member.candidate)
 	var key routeKey
 	for index, through := range egresses {
 		key[index] = through.id
@@ -161,13 +161,14 @@ func (b *TicketBatch) addListener(offer *Offer, member *candidate, rank uint32, 
 	return nil
 }
 
-func (b *TicketBatch) describeListener(member *candidate, egresses []egress, statement *decision.Statement, rank uint32) *wirev1.TicketListener {
+func (b *TicketBatch) describeListener(member rankedCandidate, egresses []egress, statement *decision.Statement, rank uint32) *wirev1.TicketListener {
 	claim := &member.listener.ListenerClaim
 	listed := &wirev1.TicketListener{
 		HostId:        uint32(claim.Host),
 		Binding:       uint64(claim.Binding),
 		Statement:     statement.Encoded,
 		Rank:          rank,
+		BasePriority:  new(member.priority.encode() - member.settingsPriority.encode()),
 		Egresses:      make([]*wirev1.TicketEgress, len(egresses)),
 		IsRetained:    !slices.ContainsFunc(egresses, egress.isLive),
 		HostNameHash:  protocol.HashName(b.state.Snapshot.FormatIdentityName(claim.Host)),
@@ -185,7 +186,7 @@ func (b *TicketBatch) describeListener(member *candidate, egresses []egress, sta
 		ExpiresAt:  time.UnixMilli(statement.ExpiryMs),
 	}
 	for i, through := range egresses {
-		listed.Egresses[i] = &wirev1.TicketEgress{RouterId: uint32(through.id), Tag: member.computeTag(through), IsUnheard: !through.isHeard(b.now)}
+		listed.Egresses[i] = &wirev1.TicketEgress{RouterId: uint32(through.id), Tag: member.computeTag(through), IsUnheard: !through.isHeard(b.now), NameHash: through.nameHash}
 		if key, err := through.readPassKey(); err == nil {
 			listed.Egresses[i].Pass = key.AppendSealed(make([]byte, 0, token.PassSize), pass)
 		}

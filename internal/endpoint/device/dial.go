@@ -12,6 +12,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/endpoint"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/stream"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -231,7 +232,7 @@ func (d *dial) handleExhaustion(now clock.Instant) bool {
 
 // hasSilentAlternative reports whether an unhealthy listener has refused the dial last, while an online one has yet to answer.
 func (d *dial) hasSilentAlternative() bool {
-	return endpoint.IsHealthRefusal(d.err, d.target.name) && slices.ContainsFunc(d.target.offered, func(listener *offeredListener) bool {
+	return apierror.HasReason(d.err, apiv1.ErrorReason_ERROR_REASON_TARGET_UNHEALTHY) && slices.ContainsFunc(d.target.offered, func(listener *offeredListener) bool {
 		return listener.Weight > 0 && !listener.IsRetained && !slices.Contains(d.refusers, listener.Binding)
 	})
 }

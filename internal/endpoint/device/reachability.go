@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -15,6 +16,11 @@ func (t *target) isUnreachable(binding uint64) bool {
 // isGone reports whether the ingress has also ruled out itself as the cause.
 func (t *target) isGone(binding uint64) bool {
 	return slices.Contains(t.reachability.GetGone(), binding)
+}
+
+// isSilentEgress reports whether r has a listener of t, and does not answer the ingress.
+func (t *target) isSilentEgress(r *router) bool {
+	return slices.Contains(t.reachability.GetSilentEgressNameHashes(), protocol.HashName(r.Name))
 }
 
 // awaitsReturn reports whether the waiting dials have had an offer of their own, whose listeners are all unreachable.

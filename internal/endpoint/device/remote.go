@@ -38,14 +38,15 @@ type remote struct {
 	// absentAt is when a resolve first found the listener offline, or 0. absenceCause is that answer.
 	absentAt     clock.Instant
 	absenceCause error
-	search       routerSearch
+	// search asks any routers, and egressSearch only the egresses that the ingress does not reach.
+	search, egressSearch routerSearch
 }
 
 // addStream counts a new stream to listener, whose statement is verified.
 func (t *target) addStream(listener *offeredListener) *remote {
 	r := t.remotes.Get(listener.Binding)
 	if r == nil {
-		r = &remote{target: t, ListenerStatement: listener.statement}
+		r = &remote{target: t, ListenerStatement: listener.statement, egressSearch: routerSearch{asksOnlyEgresses: true}}
 		t.remotes.Set(r.Binding, r)
 	}
 	r.roundTrip = time.Duration(listener.RoundTripUs) * time.Microsecond

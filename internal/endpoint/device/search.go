@@ -21,7 +21,7 @@ const (
 	// A failure lasts for searchDelay and up to searchJitter before the first round, unless it is about to end a dial.
 	searchDelay  = time.Second
 	searchJitter = time.Second
-	// lateSearchDelay replaces that for streams while the ingress reaches another listener of their service. Their host has then
+	// lateSearchDelay replaces that for streams while the ingress reaches another listener of their service and has half of its links. Their host has then
 	// probably died with many others, so the round waits until just before absenceTimeout. An idle stream's device is told idleNoticeDelay later.
 	lateSearchDelay = absenceTimeout - 2*time.Second
 	idleNoticeDelay = 5 * time.Second
@@ -56,11 +56,15 @@ type routerSearch struct {
 	backoff                    liveness.Backoff
 	// wasIdle says that no stream had just been written to when the failure began.
 	wasIdle bool
+	// asksOnlyEgresses limits the rounds to the routers for which target.isSilentEgress holds.
+	asksOnlyEgresses bool
 	// round is nil between rounds.
 	round *searchRound
 }
 
-func (s *routerSearch) reset() { *s = routerSearch{round: s.round} }
+func (s *routerSearch) reset() {
+	*s = routerSearch{round: s.round, asksOnlyEgresses: s.asksOnlyEgresses}
+}
 
 // searchRound puts one query to some routers.
 type searchRound struct {
@@ -90,15 +94,20 @@ func (t *target) superviseSearches(now clock.Instant) {
 	for _, r := range t.remotes.Values() {
 		if !r.isStalledAtIngress() {
 			r.search.reset()
+			r.egressSearch.reset()
 			continue
+		}
+		// Such an egress is dead, and then a connection attempt costs nobody anything, or it is in another partition.
+		if t.reachability.GetSilentEgressNameHashes() != nil && slices.ContainsFunc(s.routers, t.isSilentEgress) {
+			s.startRound(now, &r.egressSearch, probeQuery{t, r.Binding}, searchDelay, false)
 		}
 		delay := searchDelay
 		if r.search.failedAt == 0 {
 			r.search.wasIdle = now.Sub(r.writtenAt) >= searchDelay
 		}
-		if hasListener && r.search.wasIdle {
+		if isHostLikelyDead := hasListener && !s.isIngressInMinority(); isHostLikelyDead && r.search.wasIdle {
 			delay = lateSearchDelay - idleNoticeDelay
-		} else if hasListener {
+		} else if isHostLikelyDead {
 			delay = lateSearchDelay
 		}
 		s.startRound(now, &r.search, probeQuery{t, r.Binding}, delay, false)
@@ -135,7 +144,7 @@ func (s *routerSelector) startRound(now clock.Instant, search *routerSearch, que
 	var unconnected []*router
 	for _, r := range s.routers {
 		switch a := r.attachment; {
-		case a == s.ingress || r.isForbidden():
+		case a == s.ingress || r.isForbidden() || search.asksOnlyEgresses && !query.target.isSilentEgress(r):
 		case a == nil && now >= r.retry.foregroundAt:
 			unconnected = append(unconnected, r)
 		case a != nil && (a.isExpected(now) || a.isReady() && !a.isSuspect()):
@@ -148,9 +157,11 @@ func (s *routerSelector) startRound(now clock.Instant, search *routerSearch, que
 		if !isFirst {
 			count = max(count, 1)
 		}
-		// The routers of the device's own site are the most likely to share the ingress's partition.
+		// The routers of the device's own site are the most likely to share the ingress's partition, and a silent egress the least.
 		slices.SortStableFunc(unconnected, func(a, b *router) int {
-			return cmp.Or(ordered.CompareBools(isFirst && a.isOnLAN(), isFirst && b.isOnLAN()), cmp.Compare(a.attemptedAt, b.attemptedAt))
+			return cmp.Or(
+				ordered.CompareBools(isFirst && !query.target.isSilentEgress(a), isFirst && !query.target.isSilentEgress(b)),
+				ordered.CompareBools(isFirst && a.isOnLAN(), isFirst && b.isOnLAN()), cmp.Compare(a.attemptedAt, b.attemptedAt))
 		})
 		for _, next := range unconnected[:min(max(count, 0), len(unconnected))] {
 			s.connect(now, next, false)
@@ -163,9 +174,9 @@ func (s *routerSelector) startRound(now clock.Instant, search *routerSearch, que
 	m.invalidate(now)
 }
 
-// isSearching reports whether a round needs the connection to r.
+// isSearching reports whether a round needs the connection to r, or soon may.
 func (s *routerSelector) isSearching(r *router) bool {
-	return slices.ContainsFunc(s.rounds, func(round *searchRound) bool { return slices.Contains(round.candidates, r.attachment) })
+	return r == s.reserve.router || slices.ContainsFunc(s.rounds, func(round *searchRound) bool { return slices.Contains(round.candidates, r.attachment) })
 }
 
 // advanceRounds asks the routers that have become ready, and ends the rounds that have an outcome.

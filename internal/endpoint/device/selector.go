@@ -53,6 +53,7 @@ type routerSelector struct {
 	rounds           []*searchRound
 	requirement      *probeQuery
 	requirementRetry retry
+	reserve          reserveConnection
 	// pinned is the target of the last Roam, and roams waits for it to be the ingress.
 	pinned string
 	roams  waitList
@@ -123,6 +124,7 @@ func (s *routerSelector) reconcile(now clock.Instant) {
 		s.findAttachment(func(a *Attachment) bool { return isEligible(a) && a.welcome.GetHasSession() }),
 		s.findAttachment(func(a *Attachment) bool { return isEligible(a) && a.tokenSerial != 0 }))
 	s.connectRouters(now)
+	s.maintainReserve(now)
 	for _, a := range slices.Backward(s.attachments) {
 		s.closeIfUnused(now, a)
 	}

@@ -52,6 +52,8 @@ type Batcher[Item comparable] struct {
 	timer                      clock.Timer
 	pendingCount               int
 	backoff                    liveness.Backoff
+	// earlyCount counts the items that AddIfIdle has added since the last heartbeat.
+	earlyCount int
 	// isBlocked says that items which were due did not fit in the window. Others wait for timer.
 	isBlocked bool
 	// retryAt is the end of the backoff after a failure.
@@ -81,7 +83,17 @@ func (b *Batcher[Item]) Defer(item Item) { b.deferred.Set(item, item) }
 // a single change takes effect at once, and traffic moves gradually to a region that has returned.
 func (b *Batcher[Item]) AddOptional(item Item) { b.optional.Set(item, item) }
 
+// AddIfIdle asks at once for up to minOptionalCount items between two heartbeats, unless more than that are optional.
+func (b *Batcher[Item]) AddIfIdle(item Item, now clock.Instant) {
+	if b.earlyCount < minOptionalCount && b.optional.Len() <= minOptionalCount && !b.queued.Has(item) {
+		b.earlyCount++
+		b.optional.Delete(item)
+		b.Add(item, now)
+	}
+}
+
 func (b *Batcher[Item]) queueWaitingItems(now clock.Instant) {
+	b.earlyCount = 0
 	if b.pool.HasIndex(b.pool.revocationIndex) {
 		for _, item := range b.deferred.Values() {
 			b.Add(item, now)

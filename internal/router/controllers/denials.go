@@ -206,14 +206,33 @@ func (t *DenialTable) Lift(access Access, index uint64) {
 // Forget ends one denial of Record, whatever its index.
 func (t *DenialTable) Forget(refused Access) { t.entries.Remove(refused) }
 
-func (t *DenialTable) removeExpired(now clock.Instant) {
+// isRouterDeletion reports whether a is the key of a deleted router.
+func (a *Access) isRouterDeletion() bool { return *a == Access{Router: a.Router} }
+
+// renewRouterDeletions moves the deletions of routers that a recovery has kept to the first index of its epoch.
+func (t *DenialTable) renewRouterDeletions(lost *wirev1.IndexRange) {
+	renewed := map[Access]denialEntry{}
+	for key, entry := range t.entries.All() {
+		if key.isRouterDeletion() && entry.Index <= lost.After {
+			entry.Index = lost.Before
+			renewed[key] = entry
+		}
+	}
+	for key, entry := range renewed {
+		t.put(key, entry)
+	}
+}
+
+// removeExpired keeps the deletion of a router, because its certificate alone opens a direct link. That
+// expires only if a recovery before heardIndex may have undone it.
+func (t *DenialTable) removeExpired(now clock.Instant, heardIndex uint64) {
 	if now < t.nextSweepAt {
 		return
 	}
 	t.nextSweepAt = now.Add(denialSweepInterval)
 	t.latestIndex = 0
 	for key, entry := range t.entries.All() {
-		if now >= entry.expiresAt {
+		if now >= entry.expiresAt && (!key.isRouterDeletion() || protocol.IsInEarlierEpoch(entry.Index, heardIndex)) {
 			t.entries.Remove(key)
 		} else {
 			t.latestIndex = max(t.latestIndex, entry.Index)

@@ -24,9 +24,9 @@ func TestDenialOverridesOnlyOlderAllowsForItsRetention(t *testing.T) {
 	expectDenied(t, table, Access{Party: dial.Party, Service: 6, Router: 9}, 9, false)
 	expectDenied(t, table, Access{Party: dial.Party, IsHost: true, Service: 5, Router: 9}, 9, false)
 	table.Lift(dial, 9)
-	table.removeExpired(clock.Instant(denialRetention - 1))
+	table.removeExpired(clock.Instant(denialRetention-1), 0)
 	expectDenied(t, table, dial, 9, true)
-	table.removeExpired(clock.Instant(denialRetention + denialSweepInterval))
+	table.removeExpired(clock.Instant(denialRetention+denialSweepInterval), 0)
 	expectDenied(t, table, dial, 9, false)
 }
 

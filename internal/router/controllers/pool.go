@@ -181,7 +181,7 @@ func (p *Pool) newHeartbeat() *wirev1.RouterMessage {
 
 func (p *Pool) sendHeartbeats(now clock.Instant) {
 	p.rankKnowledge(now)
-	p.Denials.removeExpired(now)
+	p.Denials.removeExpired(now, p.changesIndex)
 	for _, run := range p.heartbeatHooks {
 		run(now)
 	}

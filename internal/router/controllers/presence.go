@@ -56,6 +56,7 @@ func (c *call) handlePresenceReply(now clock.Instant, index int, reply *wirev1.C
 				askNext(now)
 			default:
 				disableListeners(tickets, judgment.GetTickets().DisabledBindings)
+				rankListeners(tickets, held, judgment.GetTickets().SettingsPriorities)
 				accept(now, judgment.GetTickets().Index)
 			}
 		},
@@ -81,6 +82,31 @@ func disableListeners(tickets []*wirev1.Ticket, bindings []uint64) {
 			if slices.Contains(bindings, listed.Binding) {
 				listed.Weight = 0
 			}
+		}
+	}
+}
+
+// rankListeners replaces the ranks with those that follow from settingsPriorities, which has an entry for each of held.
+// It does nothing if either controller has sent no priorities.
+func rankListeners(tickets []*wirev1.Ticket, held []*wirev1.HeldTerminator, settingsPriorities []int64) {
+	if len(settingsPriorities) != len(held) {
+		return
+	}
+	byBinding := make(map[uint64]int64, len(held))
+	for index, each := range held {
+		byBinding[each.Binding] = settingsPriorities[index]
+	}
+	for _, ticket := range tickets {
+		var priorities []int64
+		for _, listed := range ticket.Listeners {
+			if listed.BasePriority == nil {
+				return
+			}
+			priorities = append(priorities, listed.GetBasePriority()+byBinding[listed.Binding])
+		}
+		ascending := slices.Compact(slices.Sorted(slices.Values(priorities)))
+		for index, listed := range ticket.Listeners {
+			listed.Rank = uint32(slices.Index(ascending, priorities[index]))
 		}
 	}
 }

@@ -140,6 +140,9 @@ func (p *Pool) applyChanges(now clock.Instant, status *wirev1.Status) {
 		changes.Routers = nil
 	}
 	p.revocationIndex = max(p.revocationIndex, changes.RevocationIndex)
+	if changes.Lost != nil && !changes.Everything {
+		p.Denials.renewRouterDeletions(changes.Lost)
+	}
 	if changes.Everything {
 		p.keyLossIndex = max(p.keyLossIndex, min(changes.RevocationIndex, cmp.Or(status.KeySet.GetIndex(), math.MaxUint64)))
 	}

@@ -25,8 +25,9 @@ type terminator struct {
 	egress ids.Router
 	// pass is nil if the host may not use the egress.
 	pass []byte
-	// tag is as in TicketEgress.
-	tag uint64
+	// tag and nameHash are as in TicketEgress.
+	tag      uint64
+	nameHash uint32
 	// isLost says that the egress has failed, or has withdrawn the listener.
 	isLost bool
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
@@ -240,6 +241,13 @@ func (l *listener) classifySilence(now clock.Instant) reachability {
 		return listenerCutOff
 	}
 	return listenerSilent
+}
+
+// hasEgressAnswered reports whether a frame has arrived from egress since the first unanswered probe of the listener.
+func (l *listener) hasEgressAnswered(egress ids.Router) bool {
+	return slices.ContainsFunc(l.routes.routes[:], func(each route) bool {
+		return each.path.Len() > 0 && each.path.Destination() == egress && each.receivedAt >= l.monitor.firstProbeAt
+	})
 }
 
 // recordAbsence handles a NoListener from the egress of the route with index.

@@ -195,7 +195,7 @@ func (l *listener) storePermission(now clock.Instant, listed *wirev1.TicketListe
 	for _, egress := range egresses {
 		held := &l.terminators[slices.Index(key[:], ids.Router(egress.RouterId))]
 		held.egress = ids.Router(egress.RouterId)
-		held.tag = egress.Tag
+		held.tag, held.nameHash = egress.Tag, egress.NameHash
 		held.isLost = listed.IsRetained || egress.IsUnheard && held.isLost
 		if !isShorter {
 			held.pass = egress.Pass

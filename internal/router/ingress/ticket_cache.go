@@ -267,7 +267,7 @@ func (c *ticketCache) handleReply(now clock.Instant, services []*service, reques
 	return reply.Index
 }
 
-// applyPresence asks at once only for a ticket that cannot be offered as it is.
+// applyPresence asks at once for a ticket that cannot be offered as it is, and for a few that lack a listener.
 func (c *ticketCache) applyPresence(now clock.Instant, changes []*wirev1.ServiceChange) {
 	var unusable []*service
 	for _, change := range changes {
@@ -281,6 +281,9 @@ func (c *ticketCache) applyPresence(now clock.Instant, changes []*wirev1.Service
 		cached.setOutdated(now, cached.isOutdated || hasNews)
 		if !isUsable && (hasNews || cached.presenceDigest != change.PresenceDigest) {
 			unusable = append(unusable, cached)
+		} else if hasNews {
+			// The line may be cut before the next sweep.
+			c.refreshes.AddIfIdle(cached, now)
 		}
 	}
 	c.refresh(now, now, unusable)

@@ -29,6 +29,11 @@ func (s *service) describeReachability() *wirev1.Reachability {
 		} else {
 			described.Gone = append(described.Gone, uint64(each.binding))
 		}
+		for _, held := range each.terminators {
+			if held.nameHash != 0 && !each.hasEgressAnswered(held.egress) {
+				described.SilentEgressNameHashes = append(described.SilentEgressNameHashes, held.nameHash)
+			}
+		}
 	}
 	return described
 }

@@ -17,6 +17,17 @@ func (t *Table) IsIsolated() bool {
 	return len(t.peers) > 0 && !slices.ContainsFunc(t.links.Values(), func(link *Link) bool { return link.isUp && t.IsNeighbor(link.peer) })
 }
 
+// HasLostMostLinks reports whether fewer than half of the links to neighbors are up.
+func (t *Table) HasLostMostLinks() bool {
+	upCount := 0
+	for _, link := range t.links.Values() {
+		if link.isUp && t.IsNeighbor(link.peer) {
+			upCount++
+		}
+	}
+	return 2*upCount < len(t.peers)
+}
+
 // IsCutOff reports whether this is an edge router that reaches no neighbor. Only then
 // does it accept a direct link, for which the certificate of a router that is not known to be deleted suffices: the egress still verifies each open's pass.
 func (t *Table) IsCutOff() bool { return !t.isTransit && t.IsIsolated() }

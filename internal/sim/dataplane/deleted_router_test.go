@@ -65,6 +65,32 @@ func TestDeletionClosesDirectLink(t *testing.T) {
 	}
 }
 
+func TestRouterRemembersDeletedRouter(t *testing.T) {
+	s := cutSiteAfterDeletion(t, protocol.KeySetLifetime+2*time.Minute)
+	if _, err := s.findRouter(1).acceptStubLink(s.findRouter(4)); err == nil {
+		t.Error("the deleted router's direct link was accepted")
+	}
+}
+
+// The survivor has the deletion of router 4, and lacks that of router 3.
+func TestRouterForgetsOnlyDeletionThatRecoveryUndoes(t *testing.T) {
+	s := newScript(t, addSiteDevices)
+	s.stopAndDeleteRouter(s.findRouter(4))
+	s.runFor(2 * time.Second)
+	s.controllers[2].isLagging = true
+	s.stopAndDeleteRouter(s.findRouter(3))
+	s.runFor(2 * time.Second)
+	s.forceRecovery(s.controllers[2])
+	s.runFor(protocol.KeySetLifetime + 2*time.Minute)
+	s.cutSite()
+	s.runFor(10 * time.Second)
+	_, keptErr := s.findRouter(1).acceptStubLink(s.findRouter(4))
+	_, undoneErr := s.findRouter(1).acceptStubLink(s.findRouter(3))
+	if keptErr == nil || undoneErr != nil {
+		t.Errorf("error=%v for the deleted router and %v for the restored one, expected only the first", keptErr, undoneErr)
+	}
+}
+
 // See journal/bug-deleted-router-opens-direct-link.md.
 func TestKnownIssueUninformedRouterAcceptsDeletedRouter(t *testing.T) {
 	s := newScript(t, addSiteDevices)
@@ -73,10 +99,4 @@ func TestKnownIssueUninformedRouterAcceptsDeletedRouter(t *testing.T) {
 	s.runFor(10 * time.Second)
 	_, err := s.findRouter(1).acceptStubLink(s.findRouter(4))
 	s.expectFailure(err == nil, "a router accepts a direct link from one whose deletion it has missed: error=%v", err)
-}
-
-func TestKnownIssueRouterForgetsDeletedRouter(t *testing.T) {
-	s := cutSiteAfterDeletion(t, protocol.KeySetLifetime+2*time.Minute)
-	_, err := s.findRouter(1).acceptStubLink(s.findRouter(4))
-	s.expectFailure(err == nil, "a router accepts a direct link from one whose denial has expired: error=%v", err)
 }

@@ -84,3 +84,15 @@ func TestMinorityEnablesNoDisabledHost(t *testing.T) {
 		t.Errorf("the disabled host has accepted_count=%d, expected 0", acceptedCount)
 	}
 }
+
+func TestMinorityRanksNoRestartedHost(t *testing.T) {
+	for name, settings := range map[string]*apiv1.HostSettings{"precedence": {Precedence: apiv1.Precedence_PRECEDENCE_STANDBY}, "cost": {Cost: 500}} {
+		if acceptedCount := changeSettingsBeyondMinority(t, settings); acceptedCount > 0 {
+			t.Errorf("after a change of its %s the host has accepted_count=%d, expected 0", name, acceptedCount)
+		}
+	}
+	stillPreferred := &apiv1.HostSettings{Precedence: apiv1.Precedence_PRECEDENCE_PREFERRED, Cost: 500}
+	if acceptedCount := changeSettingsBeyondMinority(t, stillPreferred); acceptedCount != 20 {
+		t.Errorf("the preferred host has accepted_count=%d, expected 20", acceptedCount)
+	}
+}

@@ -39,9 +39,16 @@ func HashName(name string) (hash uint32) {
 	return hash
 }
 
+// epochShift is the position of the cluster epoch's number in a log index.
+const epochShift = 40
+
+// IsInEarlierEpoch reports whether a cluster epoch has started after index and at or before laterIndex.
+func IsInEarlierEpoch(index, laterIndex uint64) bool {
+	return index>>epochShift < laterIndex>>epochShift
+}
+
 // IsEpochStart reports whether index is the first of a cluster epoch, and so not that of a write.
 func IsEpochStart(index uint64) bool {
-	const epochShift = 40
 	return index%(1<<epochShift) == 0
 }
 
