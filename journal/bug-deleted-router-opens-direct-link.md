@@ -10,7 +10,11 @@
 
 **Tests.** `TestCutOffRouterRefusesDeletedRouter` and `TestDeletionClosesDirectLink`.
 
-**Cost.** If a recovery undoes a router's deletion, its direct links can be refused until the denial expires.
+The denial at first expired after 20 minutes, like the others, while the deleted router's certificate did not. A router's deletion now expires only if a recovery or a restore may have undone it.
+`TestRouterRemembersDeletedRouter` and `TestRouterForgetsOnlyDeletionThatRecoveryUndoes` fail without that.
 
-**Still open.** The fix does not reach a router that was cut off before the deletion, which cannot know of it (`TestKnownIssueUninformedRouterAcceptsDeletedRouter`).
-A denial also expires after 20 minutes (`TestKnownIssueRouterForgetsDeletedRouter`), and a replaced key gets none. Closing those two needs each edge router to hold the keys of its region's routers, which was not built.
+**Cost.** One entry for each deleted router, in every router's memory and state file. If a recovery undoes a deletion, that router's direct links can be refused until the denial expires.
+
+**Still open.** A router that was cut off before the deletion accepts the link (`TestKnownIssueUninformedRouterAcceptsDeletedRouter`). No fix exists: it receives the same messages
+whether or not its peer was deleted, and must accept the link if it was not. The peer's opens end with its passes, within 20 minutes.
+A replaced key gets no denial, and a restore makes routers forget the deletions. Closing those needs each edge router to hold the keys of its region's routers, which was not built.

@@ -24,4 +24,18 @@ A stream whose service has another reachable host now waits until just before it
 **Cost.** One more `Welcome` on each connection. A device whose service is dead asks up to two other routers, with a backoff to 32 s, and its standby once a second while it keeps dialing.
 `NO_TERMINATOR` and `LEASE_EXPIRED` wait up to 750 ms for that. If the other router needs longer, that dial fails and the next succeeds. Routers of v0.4.0 answer no such probe, so no device moves to one for it.
 
-**Still open.** `TestKnownIssueDistantRouterAnswersAfterFinalError` shows that failed dial at a round trip of 250 ms, and `TestKnownIssueStreamStallsWhileIngressReachesAnotherHost` a stall of 14 s. Both are expected failures.
+## On the smaller side of a partition
+
+Two cases remained. A first dial failed if only a router at a round trip of 250 ms reached the host, since a handshake does not fit into 750 ms. A stream stalled for 14 s if the ingress reached another host of its service.
+
+Waiting longer would break the bound on `NO_TERMINATOR`, and searching earlier would add load to every fire. The two situations differ at the ingress: after a region's loss it keeps most of its links, and in a cut-off region it does not.
+So a `Welcome` says when fewer than half of the router's links are up. A stream then searches after 1 to 2 s, and the client opens one connection in advance to a router that has its links (`device/reserve.go`).
+
+**Tests.** `TestFirstDialReachesHostThroughDistantRouter`, `TestStreamLeavesMinorityThatReachesAnotherHost` and `TestPartitionCostsIdleClientOneConnection`.
+
+**Cost.** One more connection for each logged-in client of such a router, opened after 2 to 10 s. If that fails, it tries one router at a time, with a backoff from 8 s to 5 minutes.
+
+**Still open.** A distant router is still too late for a dial in those first 10 s, or if the ingress has half of its links. A stream still waits 14 s if its ingress has half of its links
+and reaches another host, and the client may use none of its host's routers. That ingress observes exactly what it would after a fire.
+
+`TestNothingIsSentTowardDeadListener` fails with `HOLDFAST_SEED=6`, and searches are not the cause. The requests that it counts there are the surviving host's periodic lookup of its routers' addresses.

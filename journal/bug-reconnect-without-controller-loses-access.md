@@ -12,3 +12,6 @@ Any change that would have had them checked again drops them, and remembered den
 **Tests.** `TestDeviceReconnectsWithNoController` and `TestReconnectingRestoresNoRevokedPermission`.
 
 **Cost.** Memory for at most 65,536 of each at a router. They are not saved, so a router's restart loses them (`TestKnownIssueRestartedRouterForgetsSessions`, an expected failure).
+
+**Why that is open.** A restarted router also lacks its tickets and cluster time. After a reboot it cannot tell how old saved permissions are, since no wall clock is trusted, and a file may predate a revocation that it has enforced.
+A restart within one boot could use the boot clock, with a synchronous write before each revocation. That was not attempted.

@@ -13,4 +13,9 @@ The router drops that answer's errors and its confirmation, and sends its termin
 
 **Tests.** `TestRevocationHidesNoHostBesideMinority`, with the cache on and off. `TestMinorityOffersNoRevokedHost` removes the host's own policies, and no dial may succeed.
 
-**Cost.** One more request to a controller for each such answer. The protocol is unchanged. The minority's ranks apply to such a listener, so the majority's later change of its precedence or cost does not (`TestKnownIssueMinorityRanksRestartedHost`, an expected failure).
+**Cost.** One more request to a controller for each such answer.
+
+## Precedence and cost
+
+The minority's ranks still applied, so a host that the majority had made a standby took 12 of 20 new streams. A ticket now gives each listener's priority without its settings,
+the informed controller gives what the settings add, and the router ranks by the sum. `TestMinorityRanksNoRestartedHost` fails without that. It costs two wire fields, and needs both controllers to be newer than v0.4.0.

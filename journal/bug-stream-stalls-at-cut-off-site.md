@@ -1,4 +1,4 @@
-# A stream to a cut-off site stalls although its client reaches that site (open)
+# A stream to a cut-off site stalls although its client reaches that site
 
 **Found by** a model checking a recorded load against the promises.
 
@@ -6,6 +6,14 @@
 A client that may use every router kept its streams to that site stalled for the whole cut. They then resumed, and lost no byte.
 That happened in two of two runs, and in one of one on v0.4.0. In one run a dial also ended in `OUTCOME_UNKNOWN`.
 
-**Cause.** Not traced. `TestKnownIssueStreamStallsWhileIngressReachesAnotherHost` shows a similar stall, perhaps with another cause.
+**Cause.** The client did search, but a round asks two routers, and the next follows after 8 s. It had five to choose from, and nothing told it which of them could help.
+If the ingress reached another host of the service, the first round also waited for 13 s.
 
-No fix has been tried, and no test shows it yet.
+**Fix.** The ingress names the egresses that do not answer it, by the hashes of their names. A device that may use one of them asks it after 1 to 2 s, whatever else the ingress reaches.
+Such a router is either dead, and then the attempt loads nothing, or in another partition. A dial's first round prefers them too.
+
+**Rejected.** Asking every router would multiply the handshakes just after a region's loss.
+
+**Test.** `TestStreamFindsCutOffSiteAmongManyRouters`.
+
+**Cost.** Two wire fields. With a v0.4.0 controller or ingress the device searches as before.
