@@ -25,7 +25,7 @@ func TestServicesFollowPolicy(t *testing.T) {
 		// The second call is answered by digest.
 		for range 2 {
 			view, err := device.Services(c.newContext())
-			if err != nil || view.Index < minIndex || len(view.Services) != len(expected) || (expected != nil && !reflect.DeepEqual(view.Services, expected)) {
+			if err != nil || !view.IsSigned || view.Index < minIndex || len(view.Services) != len(expected) || (expected != nil && !reflect.DeepEqual(view.Services, expected)) {
 				t.Fatalf("view=%+v error=%v, expected %+v at index %d or later", view, err, expected, minIndex)
 			}
 		}
@@ -47,8 +47,8 @@ func TestFirstViewComesWithTheLogin(t *testing.T) {
 			c.StopControllers(0)
 		}
 	}))
-	if view, err := device.Services(c.newContext()); err != nil || len(view.Services) != 1 {
-		t.Errorf("view=%+v error=%v, expected one service", view, err)
+	if view, err := device.Services(c.newContext()); err != nil || len(view.Services) != 1 || !view.IsSigned {
+		t.Errorf("view=%+v error=%v, expected one service and a signature", view, err)
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	"net/netip"
 	"os"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -166,28 +165,36 @@ func serveTunnel(ctx context.Context, opened *intercept.Tunnel, overlay *sdk.Cli
 		return group.Wait()
 	}
 	applyView := func(view intercept.View) bool {
-		isApplied := opened.SetView(view)
-		if isApplied {
+		isCurrent := opened.SetView(view)
+		if isCurrent {
 			options.Logger.Info("intercepting", "interface", options.Interface, "service_count", len(view.Services))
 		}
-		return isApplied
+		return isCurrent
 	}
 	// A watch reports no newer index while the content stays the same.
-	pollUntilCurrent := sync.OnceFunc(func() {
-		options.Logger.Warn("intercepting the saved services, because the reachable controllers have older ones", "path", options.ServicesFile)
-		group.Go(func() error {
-			for limiter := rate.NewLimiter(rate.Every(staleViewInterval), 1); limiter.Wait(ctx) == nil; {
+	pollRequests := make(chan struct{}, 1)
+	group.Go(func() error {
+		for limiter := rate.NewLimiter(rate.Every(staleViewInterval), 1); ; {
+			select {
+			case <-ctx.Done():
+				return nil
+			case <-pollRequests:
+			}
+			options.Logger.Warn("intercepting the saved services, because the reachable controllers have older or unsigned ones", "path", options.ServicesFile)
+			for limiter.Wait(ctx) == nil {
 				if view, err := overlay.Services(ctx); err == nil && applyView(convertView(view)) {
 					break
 				}
 			}
-			return nil
-		})
+		}
 	})
 	group.Go(func() error {
 		return watchServices(ctx, overlay, options.Logger, func(view intercept.View) {
 			if !applyView(view) {
-				pollUntilCurrent()
+				select {
+				case pollRequests <- struct{}{}:
+				default:
+				}
 			}
 		})
 	})

@@ -113,6 +113,23 @@ func VerifyTimeStatement(signed *wirev1.Signed, clusterID string, resolveKey Key
 	return verifyMessage(timeDomain, signed, clusterID, resolveKey, &wirev1.TimeStatement{})
 }
 
+// SignViewStatement returns statement under key.
+func SignViewStatement(key SigningKey, clusterID string, statement *wirev1.ViewStatement) *wirev1.Signed {
+	return signMessage(viewDomain, key, clusterID, statement)
+}
+
+// VerifyViewStatement is VerifyListenerStatement for a service view, which has no expiry.
+func VerifyViewStatement(signed *wirev1.Signed, clusterID string, resolveKey KeyResolver) (*wirev1.ViewStatement, error) {
+	return verifyMessage(viewDomain, signed, clusterID, resolveKey, &wirev1.ViewStatement{})
+}
+
+// HashView returns the digest of an encoded wirev1.ServiceView.
+func HashView(encoded []byte) []byte {
+	const digestSize = 16
+	hash := sha256.Sum256(encoded)
+	return hash[:digestSize:digestSize]
+}
+
 // HashDestinations returns the digest of a service's addresses and ports, or nil if it has neither.
 func HashDestinations(addresses, ports []string) []byte {
 	if len(addresses) == 0 && len(ports) == 0 {

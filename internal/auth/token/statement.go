@@ -23,6 +23,7 @@ const (
 	attributeDomain         = "holdfast attribute statement v1\x00"
 	grantDomain             = "holdfast grant v1\x00"
 	timeDomain              = "holdfast time v1\x00"
+	viewDomain              = "holdfast view v1\x00"
 	keySetDomain            = "holdfast key set v1\x00"
 	handshakeDomain         = "holdfast handshake v1\x00"
 )

@@ -39,7 +39,7 @@ func (a *Authority) LoginThroughRouter(state *State, routerID ids.Router, reques
 	reply.Grants, err = a.signGrants(state, request.Device, serviceIDs[min(len(serviceIDs), token.MaxListedServices):], reply.Confirmation.SessionExpiryMs)
 	if request.WithView {
 		if view := state.ReadView(identity.ID, nil); len(view.View) <= maxLoginViewSize {
-			reply.View = view
+			reply.View = a.signView(state, identity.ID, view)
 		}
 	}
 	return reply, err

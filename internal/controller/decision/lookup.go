@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 
+	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -19,7 +20,16 @@ func (a *Authority) LookUpWithSession(state *State, request *wirev1.LookupReques
 	if err != nil {
 		return nil, err
 	}
-	return state.ReadView(identity.ID, request.Digest), nil
+	return a.signView(state, identity.ID, state.ReadView(identity.ID, request.Digest)), nil
+}
+
+// signView adds the statement to reply, unless the controller has no signing key yet.
+func (a *Authority) signView(state *State, identity ids.Identity, reply *wirev1.LookupReply) *wirev1.LookupReply {
+	if signer, err := a.readSigner(state.Snapshot); err == nil {
+		statement := &wirev1.ViewStatement{IdentityId: uint32(identity), Index: reply.Index, Digest: reply.Digest}
+		reply.Statement = token.Encode(token.SignViewStatement(signer.key, a.clusterID, statement))
+	}
+	return reply
 }
 
 // AuthenticateForLookup checks the lease, request.MinIndex and the device.

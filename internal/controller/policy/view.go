@@ -1,18 +1,17 @@
 package policy
 
 import (
-	"crypto/sha256"
 	"slices"
 	"strings"
 	"sync"
 
+	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 const (
-	digestSize = 16
 	// A cache that exceeds maxCacheBytes discards its views.
 	maxCacheBytes            = 512 << 20
 	cacheEntryOverhead       = 128
@@ -42,8 +41,7 @@ func (v *View) Encode() (encoded, digest []byte) {
 		}
 		slices.SortFunc(message.Services, func(a, b *wirev1.ServiceEntry) int { return strings.Compare(a.Name, b.Name) })
 		v.encoded, _ = message.MarshalVT() // The generated encoder has no failure case.
-		hash := sha256.Sum256(v.encoded)
-		v.digest = hash[:digestSize:digestSize]
+		v.digest = token.HashView(v.encoded)
 	})
 	return v.encoded, v.digest
 }

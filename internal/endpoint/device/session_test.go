@@ -9,6 +9,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
+	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -73,6 +74,41 @@ func TestViewIndexNeverFalls(t *testing.T) {
 		}
 		if index > 0 && (request.MinIndex != 20 || string(request.Digest) != "new") {
 			t.Errorf("request=%v, expected min_index=20 and the cached digest", request)
+		}
+	}
+}
+
+func TestAlteredViewLosesItsStatement(t *testing.T) {
+	for name, alter := range map[string]func(*wirev1.LookupReply, *wirev1.ViewStatement, *token.SigningKey){
+		"nothing": func(*wirev1.LookupReply, *wirev1.ViewStatement, *token.SigningKey) {},
+		"content": func(reply *wirev1.LookupReply, _ *wirev1.ViewStatement, _ *token.SigningKey) { reply.View = nil },
+		"index":   func(reply *wirev1.LookupReply, _ *wirev1.ViewStatement, _ *token.SigningKey) { reply.Index++ },
+		"identity": func(_ *wirev1.LookupReply, statement *wirev1.ViewStatement, _ *token.SigningKey) {
+			statement.IdentityId++
+		},
+		"key": func(_ *wirev1.LookupReply, _ *wirev1.ViewStatement, key *token.SigningKey) {
+			key.Private = testIssuer.SigningKey(2)
+		},
+	} {
+		n := newTestNetwork(t, lan)
+		device := n.newDevice(nil)
+		device.logIn()
+		message, key := newViewMessage(20, "new"), testKey
+		reply := message.GetLookup()
+		reply.Digest = token.HashView(reply.View)
+		statement := &wirev1.ViewStatement{IdentityId: device.Credentials().ID, Index: reply.Index, Digest: reply.Digest}
+		alter(reply, statement, &key)
+		reply.Statement = token.Encode(token.SignViewStatement(key, device.Credentials().ClusterID, statement))
+		n.intercept = func(*wirev1.DeviceMessage) *wirev1.EdgeMessage { return message }
+		var isSigned bool
+		_, err := device.await(time.Minute, func(done func(error)) Cancel {
+			return device.Lookup(n.now, func(received *wirev1.LookupReply, err error) {
+				isSigned = len(received.GetStatement()) > 0
+				done(err)
+			})
+		})
+		if err != nil || isSigned != (name == "nothing") {
+			t.Errorf("after a router has altered %s: is_signed=%t error=%v", name, isSigned, err)
 		}
 	}
 }

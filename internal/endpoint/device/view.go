@@ -6,13 +6,15 @@ import (
 	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/endpoint/secure"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 // view caches the identity's access at one log index, and keeps it current while anybody watches.
 type view struct {
-	// held is immutable, and nil before the first answer. Its View is an encoded wirev1.ServiceView.
+	// held is immutable, and nil before the first answer. Its View is an encoded wirev1.ServiceView, and its Statement is valid or empty.
 	held *wirev1.LookupReply
 	// announcedIndex is the greatest index at which a router said that some view changed.
 	announcedIndex uint64
@@ -27,7 +29,7 @@ func (m *Machine) Lookup(now clock.Instant, done func(*wirev1.LookupReply, error
 	return m.addOperation(now, &m.view.waiting, &m.view.retry, func(err error) { done(m.view.held, err) })
 }
 
-// Watch calls notify with the view, and again whenever its content changes, until stop is called.
+// Watch calls notify with the view, and again whenever its content changes or gains a statement, until stop is called.
 func (m *Machine) Watch(now clock.Instant, notify func(*wirev1.LookupReply)) (stop func()) {
 	v := &m.view
 	v.watchers = append(v.watchers, &notify)
@@ -93,9 +95,12 @@ func (v *view) store(m *Machine, reply, held *wirev1.LookupReply) error {
 	if bytes.Equal(reply.Digest, held.GetDigest()) {
 		reply.View = held.View
 	}
+	if !hasValidStatement(m, reply) {
+		reply.Statement = nil
+	}
 	if reply.Index >= v.held.GetIndex() {
 		for _, notify := range v.watchers {
-			if !bytes.Equal(reply.Digest, v.held.GetDigest()) {
+			if !bytes.Equal(reply.Digest, v.held.GetDigest()) || len(reply.Statement) > 0 && len(v.held.GetStatement()) == 0 {
 				(*notify)(reply)
 			}
 		}
@@ -103,4 +108,10 @@ func (v *view) store(m *Machine, reply, held *wirev1.LookupReply) error {
 		m.knownIndex = max(m.knownIndex, reply.Index)
 	}
 	return nil
+}
+
+// hasValidStatement reports whether a controller has signed the content and the index of reply for this identity.
+func hasValidStatement(m *Machine, reply *wirev1.LookupReply) bool {
+	statement, err := secure.VerifyStatement(m.endpoint.Trust(), reply.Statement, token.VerifyViewStatement)
+	return err == nil && statement.IdentityId == m.Credentials().ID && statement.Index == reply.Index && bytes.Equal(statement.Digest, token.HashView(reply.View))
 }

@@ -31,7 +31,7 @@ func (t *Tunnel) isCoveredName(name string) bool {
 	if t.exclusions.FindName(name) != "" {
 		return false
 	}
-	if table := t.table.Load(); table != nil {
+	if table := t.coverage.Load(); table != nil {
 		return table.HasHost(address.Host{Name: name})
 	}
 	return t.names.HasName(name)

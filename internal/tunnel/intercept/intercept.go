@@ -128,6 +128,8 @@ type Tunnel struct {
 	orphans []tunnel.FlowKey
 	// table is nil until there are saved or current services.
 	table atomic.Pointer[address.Table]
+	// coverage has the hosts of table, and those that only an unsigned view has withdrawn. It is set before table.
+	coverage atomic.Pointer[address.Table]
 	// subnetsInRange holds the services' subnets that are a part of options.Range. It is set before table.
 	subnetsInRange atomic.Pointer[[]netip.Prefix]
 	// nameServers holds the last result of system.ListNameServers.
@@ -152,8 +154,7 @@ type Tunnel struct {
 	// resolver has no listenFor until the DNS server runs, so that queries may be sent to it.
 	resolver     resolverSettings
 	coveredNames coveredNames
-	// viewIndex is that of the newest view.
-	viewIndex uint64
+	views        knownViews
 	// routeWarnings and resolverWarnings hold the problems that the last reconcile found, which are not logged again.
 	routeWarnings, resolverWarnings []string
 }
@@ -177,8 +178,8 @@ func newTunnel(options Options, device device, system system) *Tunnel {
 		names: loadNameTable(options.Range, options.NamesFile, options.Logger), rangeWarning: rate.Sometimes{Interval: time.Minute},
 		resolver: resolverSettings{domains: []string{address.Zone}}, orphans: system.ListConnections(),
 	}
-	if view, err := loadServices(options); err == nil {
-		t.adoptView(view)
+	if views, err := loadServices(options); err == nil {
+		t.adoptViews(views)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		options.Logger.Warn("ignoring the saved services", "path", options.ServicesFile, "error", err)
 	}
@@ -299,37 +300,40 @@ func (t *Tunnel) saveState() {
 	t.names.Save()
 }
 
-// SetView replaces the intercepted services, which Serve then saves. It returns false if this run or an earlier one has had a newer view.
-func (t *Tunnel) SetView(view View) bool {
+// SetView replaces the intercepted services, which Serve then saves. It returns false if a newer view is needed:
+// this run or an earlier one has had one, or view is unsigned and so uncovers nothing that a signed one covered.
+func (t *Tunnel) SetView(view View) (isCurrent bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if view.Index < t.viewIndex {
+	views, isNewer := t.views.addView(view)
+	if !isNewer {
 		return false
 	}
-	t.adoptView(view)
-	t.servicesWriter.unsaved.Store(&view)
+	t.adoptViews(views)
+	t.servicesWriter.unsaved.Store(&views)
 	notify(t.saveRequests)
 	t.reconcileRoutes()
 	t.reconcileResolver()
 	notify(t.lookupRequests)
-	return true
+	return views.LastSigned == nil
 }
 
-func (t *Tunnel) adoptView(view View) {
-	services := view.Services
-	t.viewIndex = view.Index
-	table := BuildTable(services, t.options.Logger)
+func (t *Tunnel) adoptViews(views knownViews) {
+	t.views = views
+	services := views.listCoveredServices()
+	table, coverage := BuildTable(views.Services, t.options.Logger), BuildTable(services, slog.New(slog.DiscardHandler))
 	t.coveredNames = listCoveredNames(services)
 	t.names.Reserve(t.coveredNames.exact)
 	t.subnetsInRange.Store(new(slices.DeleteFunc(table.ListSubnets(), func(subnet netip.Prefix) bool {
 		return subnet.Bits() <= t.options.Range.Bits() || !t.options.Range.Contains(subnet.Addr())
 	})))
+	t.coverage.Store(coverage)
 	t.table.Store(table)
 	if t.stack != nil {
 		t.stack.DropOutdatedRoutes(table)
 	}
-	t.subnets = table.ListSubnets()
-	t.resolver.domains = table.ListDomains()
+	t.subnets = coverage.ListSubnets()
+	t.resolver.domains = coverage.ListDomains()
 	t.resolver.hasSingleLabelName = slices.ContainsFunc(t.coveredNames.exact, func(name string) bool { return !strings.Contains(name, ".") })
 }
 
@@ -360,7 +364,7 @@ func (t *Tunnel) reconcileResolver() {
 	}
 	problems := []error{t.system.SetResolver(t.resolver)}
 	// While the services are unknown, the last run's filter stays.
-	if table := t.table.Load(); table != nil {
+	if table := t.coverage.Load(); table != nil {
 		names := t.coveredNames
 		names.excluded = slices.DeleteFunc(t.exclusions.ListQueriedNames(), func(name string) bool { return !table.HasHost(address.Host{Name: name}) })
 		problems = append(problems, t.system.FilterNames(names))

@@ -28,38 +28,71 @@ type Service struct {
 type View struct {
 	Index    uint64    `json:"index,omitempty"`
 	Services []Service `json:"services"`
+	// IsSigned is set if a controller's signature shows that no router has altered the view.
+	IsSigned bool `json:"signed,omitempty"`
+}
+
+// knownViews holds the newest view, by which connections are routed, and what stays covered beside it.
+type knownViews struct {
+	View
+	// LastSigned is nil if the newest view is signed, or none was.
+	LastSigned *View `json:"last_signed,omitempty"`
+}
+
+// addView returns false if view is outdated. An unsigned view's index outdates no signed one.
+func (k knownViews) addView(view View) (knownViews, bool) {
+	signed := k.LastSigned
+	if k.IsSigned {
+		signed = &k.View
+	}
+	if !view.IsSigned {
+		return knownViews{view, signed}, view.Index >= k.Index
+	}
+	return knownViews{View: view}, signed == nil || view.Index >= signed.Index
+}
+
+// listCoveredServices returns the newest services, and those of LastSigned without their names.
+func (k knownViews) listCoveredServices() []Service {
+	if k.LastSigned == nil {
+		return k.Services
+	}
+	services := slices.Clone(k.Services)
+	for _, service := range k.LastSigned.Services {
+		services = append(services, Service{Addresses: service.Addresses})
+	}
+	return services
 }
 
 type servicesFile struct {
 	Version int `json:"version"`
 	// ClusterID says whose log Index refers to.
 	ClusterID string `json:"cluster_id,omitempty"`
-	View
+	knownViews
 }
 
 // loadServices returns a zero Index for another cluster's view.
-func loadServices(options Options) (View, error) {
+func loadServices(options Options) (knownViews, error) {
 	content, err := os.ReadFile(options.ServicesFile)
 	if err != nil {
-		return View{}, err
+		return knownViews{}, err
 	}
 	var saved servicesFile
 	if err := json.Unmarshal(content, &saved); err != nil {
-		return View{}, err
+		return knownViews{}, err
 	}
 	if saved.Version != servicesFileVersion {
-		return View{}, fmt.Errorf("version=%d, expected %d", saved.Version, servicesFileVersion)
+		return knownViews{}, fmt.Errorf("version=%d, expected %d", saved.Version, servicesFileVersion)
 	}
 	if saved.ClusterID != options.ClusterID {
-		saved.Index = 0
+		saved.Index, saved.IsSigned, saved.LastSigned = 0, false, nil
 	}
-	return saved.View, nil
+	return saved.knownViews, nil
 }
 
 // servicesWriter keeps Options.ServicesFile current. It is safe for concurrent use.
 type servicesWriter struct {
 	// unsaved is nil while the file has the newest view.
-	unsaved atomic.Pointer[View]
+	unsaved atomic.Pointer[knownViews]
 	// mutex guards the file and hasFailed.
 	mutex     sync.Mutex
 	hasFailed bool

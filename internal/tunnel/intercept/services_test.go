@@ -91,3 +91,29 @@ func TestServicesAddressInRangeReachesNoOtherService(t *testing.T) {
 		}
 	}
 }
+
+func TestUnsignedViewUncoversNothing(t *testing.T) {
+	options := Options{Range: DefaultRange, ServicesFile: filepath.Join(t.TempDir(), "services"), Logger: discardLogger}
+	server, added := netip.MustParseAddr("10.20.0.5"), netip.MustParseAddrPort("10.30.0.5:80")
+	other := []Service{{Name: "lan", Addresses: []string{"10.30.0.0/24"}}}
+	for _, step := range []struct {
+		view                           View
+		isCurrent, isCovered, isRouted bool
+	}{
+		{View{5, []Service{{Name: "lan", Addresses: []string{"10.20.0.0/24", "wms.example"}}}, true}, true, true, false},
+		{View{900, nil, false}, false, true, false},
+		{View{901, other, false}, false, true, true},
+		{View{4, nil, true}, false, true, true},
+		{View{6, nil, true}, true, false, false},
+	} {
+		system := &fakeSystem{}
+		restarted := newTunnel(options, nil, system)
+		isCurrent := restarted.SetView(step.view)
+		restarted.saveState()
+		_, isRouted := restarted.findRoute("tcp", added)
+		hasAddress, hasName := containsAddress(system.routes, server), restarted.isCoveredName("wms.example")
+		if isCurrent != step.isCurrent || hasAddress != step.isCovered || hasName != step.isCovered || isRouted != step.isRouted {
+			t.Errorf("%+v: is_current=%t address_is_covered=%t name_is_covered=%t is_routed=%t", step, isCurrent, hasAddress, hasName, isRouted)
+		}
+	}
+}
