@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,14 +21,18 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/resources"
 	"github.com/wirrin-logistics/holdfast/internal/tunnel/intercept"
 	"github.com/wirrin-logistics/holdfast/internal/wire/netdial"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 	"github.com/wirrin-logistics/holdfast/sdk"
 )
 
 const (
-	// maxRequestDuration exceeds the timeouts of a dial and of a call to the OIDC provider.
+	// maxRequestDuration exceeds the timeout of a call to the OIDC provider.
 	maxRequestDuration = 2 * time.Minute
 	// staleViewInterval separates the lookups while the controllers are behind the saved services.
 	staleViewInterval = 30 * time.Second
+	// maxNodeWait bounds how long the first "intercepting" waits for a covered router or controller that is silent.
+	maxNodeWait = 3 * time.Second
 )
 
 // excludingNetwork keeps a tunnel from intercepting the connections that carry it.
@@ -36,21 +41,9 @@ type excludingNetwork struct {
 	tunnel *intercept.Tunnel
 }
 
-// Dial excludes each host before it is resolved, an HTTP proxy too, and each IP address before a packet is sent to it.
-// The address that it has reached stays excluded until the connection is closed.
+// Dial excludes nothing for other programs, because a router may have supplied address.
 func (n *excludingNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	conn, err := netdial.Dial(n.traceRequests(ctx), address)
-	socket := conn
-	if secured, isSecured := conn.(*tls.Conn); isSecured {
-		socket = secured.NetConn()
-	}
-	if socket, isTCP := socket.(*net.TCPConn); isTCP {
-		descriptor, _ := socket.SyscallConn()
-		n.excludeAddress(socket.RemoteAddr().String(), func() bool { return descriptor.Control(func(uintptr) {}) == nil })
-	}
-	return conn, err
+	return netdial.DialWith(ctx, n.tunnel.DialOutside, address)
 }
 
 func (n *excludingNetwork) excludeAddress(hostPort string, isNeeded func() bool) {
@@ -62,7 +55,7 @@ func (n *excludingNetwork) excludeAddress(hostPort string, isNeeded func() bool)
 // Listen is never called by a client.
 func (*excludingNetwork) Listen(string) (net.Listener, error) { return nil, errors.ErrUnsupported }
 
-// traceRequests returns a context whose dials and HTTP requests are excluded until it ends, or for maxRequestDuration.
+// traceRequests returns a context whose HTTP requests are excluded until it ends, or for maxRequestDuration.
 func (n *excludingNetwork) traceRequests(ctx context.Context) context.Context {
 	startRequest := func() (isNeeded func() bool) {
 		startedAt := time.Now()
@@ -135,23 +128,34 @@ func (a *application) newTunnelCommand() *cobra.Command {
 	return command
 }
 
-// listOwnHosts returns the identity's controllers, routers, HTTP proxy and OIDC provider, which other commands on this machine use too.
-func (a *application) listOwnHosts() ([]string, error) {
+// listOwnHosts returns the identity's HTTP proxy, OIDC provider, controllers and routers, which other commands on this machine use too.
+func (a *application) listOwnHosts() (hosts []string, nodes []intercept.Node, err error) {
 	credentials, err := pki.LoadCredentials(a.identityFile)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	hosts := login.ListProviderHosts(a.identityFile)
-	addresses := append([]string{a.controller}, credentials.Controllers...)
+	chosenHost, _, _ := net.SplitHostPort(a.controller)
+	hosts = append(login.ListProviderHosts(a.identityFile), chosenHost)
+	if chosenHost != "" {
+		hosts = append(hosts, netdial.FindProxyHost(a.controller))
+	}
+	addNode := func(hostPort string, config *tls.Config) {
+		hosts = append(hosts, netdial.FindProxyHost(hostPort))
+		nodes = append(nodes, intercept.Node{Address: hostPort, Verify: func(ctx context.Context, conn net.Conn) error {
+			secured, err := transport.StartTLS(ctx, conn, hostPort, config)
+			if err == nil {
+				secured.Close()
+			}
+			return err
+		}})
+	}
 	for _, router := range credentials.Routers {
-		addresses = append(addresses, router.Address)
+		addNode(router.Address, credentials.ClientTLS(protocol.Edge, pki.RoleRouter))
 	}
-	for _, hostPort := range addresses {
-		if host, _, err := net.SplitHostPort(hostPort); err == nil {
-			hosts = append(hosts, host, netdial.FindProxyHost(hostPort))
-		}
+	for _, controller := range credentials.Controllers {
+		addNode(controller, credentials.ClientTLS(pki.ProtocolHTTP1, pki.RoleController))
 	}
-	return slices.DeleteFunc(hosts, func(host string) bool { return host == "" }), nil
+	return slices.DeleteFunc(hosts, func(host string) bool { return host == "" }), nodes, nil
 }
 
 func serveTunnel(ctx context.Context, opened *intercept.Tunnel, overlay *sdk.Client, options intercept.Options) error {
@@ -164,9 +168,15 @@ func serveTunnel(ctx context.Context, opened *intercept.Tunnel, overlay *sdk.Cli
 	case <-ctx.Done():
 		return group.Wait()
 	}
+	waitForNodes := sync.OnceFunc(func() {
+		ctx, cancel := context.WithTimeout(ctx, maxNodeWait)
+		defer cancel()
+		opened.WaitForNodes(ctx)
+	})
 	applyView := func(view intercept.View) bool {
 		isCurrent := opened.SetView(view)
 		if isCurrent {
+			waitForNodes()
 			options.Logger.Info("intercepting", "interface", options.Interface, "service_count", len(view.Services))
 		}
 		return isCurrent

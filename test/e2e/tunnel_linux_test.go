@@ -1,14 +1,17 @@
 package e2e
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"net/netip"
 	"os"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -18,6 +21,8 @@ import (
 
 	"github.com/miekg/dns"
 	"github.com/vishvananda/netlink"
+
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 )
 
 const (
@@ -412,4 +417,54 @@ func TestRestartResetsConnectionsOfCrashedTunnel(t *testing.T) {
 		}
 		conn.Close()
 	}
+}
+
+func TestOnlyAnsweringRouterIsExcluded(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startGatewaySite(t)
+	const namedRouterIP = "10.20.0.253"
+	runShell(t, "ip address add "+namedRouterIP+"/32 dev lo")
+	socket, err := net.ListenPacket("udp", "[fd99::1]:53")
+	requireNoError(t, err)
+	serveDNS(t, socket, namedRouterIP)
+	requireNoError(t, os.WriteFile(s.laptop.resolvConfPath, []byte("nameserver fd99::1\n"), 0))
+	// This ruleset overwrites the mark of the tunnel's own connections.
+	s.laptop.require("! command -v nft || nft 'table inet own { chain sent { type route hook output priority -150; tcp dport 400-8000 meta mark set 1; }; }'")
+	// A server that is no router accepts connections at the false addresses.
+	server, err := net.Listen("tcp", ":7500")
+	requireNoError(t, err)
+	defer server.Close()
+	go func() { _ = http.Serve(server, nil) }()
+	for name, addresses := range map[string][2]string{
+		"liar-1": {coveredIPv4 + ":7500", clusterIP + ":7501"}, "liar-2": {"label.site12.example:7500", clusterIP + ":7502"},
+		"named": {"edge.site12.example:7503", namedRouterIP + ":7503"},
+	} {
+		s.applyManifest(fmt.Sprintf(`{"kind": "Router", "name": %q, "region": "east"}
+{"kind": "Policy", "name": %[1]q, "action": "use_router", "identities": {"names": ["scanner"]}, "routers": {"names": [%[1]q]}}`, name)).requireExit(0)
+		token := decodeOutput[tokenDocument](s.runAsAdmin("enrollment", "create", "--for", name)).Token
+		runHoldfast(t, "router", "init", "--token", token, "--out", s.resolvePath(name), "--address", addresses[0]).requireExit(0)
+		config := regexp.MustCompile(`(?m)^listen:.*`).ReplaceAllString(s.readFile(name+"/router.yaml"), "listen: "+addresses[1])
+		requireNoError(t, os.WriteFile(s.resolvePath(name+"/router.yaml"), []byte(config), 0))
+		startProcess(t, s.resolvePath("logs/"+name+".log"), binaryPath, "router", "run", "--config", s.resolvePath(name+"/router.yaml"))
+	}
+	tunnel := s.startTunnel("tunnel")
+	waitUntil(t, convergenceTimeout, "the identity file lists the announced addresses", func() error {
+		credentials, err := pki.LoadCredentials(s.resolveIdentity("scanner"))
+		return cmp.Or(err, checkCondition(err != nil || len(credentials.Routers) == 5, "credentials = %+v", credentials))
+	})
+	tunnel.Stop()
+	s.removeTunnel()
+	// The saved services cover this router's name and address before the tunnel has reached it.
+	requireNoError(t, os.WriteFile(s.resolveIdentity("scanner")+".services", []byte(`{"version":1,"services":[{"name":"lan","addresses":["*.site12.example","10.20.0.0/24"]}]}`), 0))
+	s.startTunnel("restarted", "--router", "named")
+	waitForEchoes(t, "through a covered router", s.listOutboundRoutes())
+	for script, expected := range map[string]string{
+		"getent ahostsv4 edge.site12.example": namedRouterIP, "ip route get " + namedRouterIP: "dev eth0", "ip route get " + clusterIP: "dev eth0",
+	} {
+		waitUntil(t, convergenceTimeout, "a router that answers is excluded", func() error { return s.laptop.checkOutput(script, expected) })
+	}
+	requireNoError(t, s.laptop.checkOutput("ip route get "+coveredIPv4, "dev holdfast0"))
+	requireNoError(t, s.laptop.checkOutput("getent ahostsv4 label.site12.example", "198.1"))
 }

@@ -163,7 +163,7 @@ func (s *dnsService) parseQuery(query *dnsQuery) (reply []byte, mustForward bool
 }
 
 // selectServers returns server if that is valid, and otherwise the system's name servers for query.
-func (s *dnsService) selectServers(query dnsQuery, server netip.AddrPort) []netip.AddrPort {
+func (t *Tunnel) selectServers(query dnsQuery, server netip.AddrPort) []netip.AddrPort {
 	if server.IsValid() {
 		return []netip.AddrPort{server}
 	}
@@ -171,13 +171,13 @@ func (s *dnsService) selectServers(query dnsQuery, server netip.AddrPort) []neti
 	if len(query.Question) > 0 {
 		name = foldName(query.Question[0].Name)
 	}
-	return slices.DeleteFunc(slices.Clone(s.tunnel.nameServers.Load().selectForwarders(name)), s.isOwnAddress)
+	return slices.DeleteFunc(slices.Clone(t.nameServers.Load().selectForwarders(name)), t.isOwnAddress)
 }
 
 // forward returns a reply that concerns no covered name unchanged, and nil for silence.
 func (s *dnsService) forward(query dnsQuery, server netip.AddrPort) []byte {
 	pending := s.queries.Start(s.stack.ctx, query.client)
-	encoded := s.tunnel.nameServers.Load().forwardQuery(pending.Context, s.selectServers(query, server), query)
+	encoded := s.tunnel.nameServers.Load().forwardQuery(pending.Context, s.tunnel.selectServers(query, server), query)
 	pending.Finish()
 	if reply := s.tunnel.rewriteReply(query.client, encoded); reply != nil {
 		return encodeReply(reply, query.getMaxReplySize())
@@ -207,9 +207,9 @@ func getUDPSize(query *dns.Msg) int {
 }
 
 // isOwnAddress reports whether a query to server would come back, as when resolv.conf names options.DNSListen.
-func (s *dnsService) isOwnAddress(server netip.AddrPort) bool {
-	listen := s.tunnel.options.DNSListen
-	if server == listen || server.Addr() == s.tunnel.options.getDNSAddress() {
+func (t *Tunnel) isOwnAddress(server netip.AddrPort) bool {
+	listen := t.options.DNSListen
+	if server == listen || server.Addr() == t.options.getDNSAddress() {
 		return true
 	}
 	if !listen.Addr().IsUnspecified() || server.Port() != listen.Port() {

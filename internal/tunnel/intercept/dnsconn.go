@@ -139,7 +139,7 @@ func (s *dnsStream) write(reply []byte) (err error) {
 // relay sends query on a connection to a name server that lasts as long as the client's. So queries may overlap, and have several replies.
 func (s *dnsStream) relay(query dnsQuery, server netip.AddrPort) error {
 	if s.upstream == nil {
-		if err := s.connectUpstream(s.service.selectServers(query, server)); err != nil {
+		if err := s.connectUpstream(s.service.tunnel.selectServers(query, server)); err != nil {
 			return err
 		}
 	}

@@ -29,12 +29,14 @@ type exclusions struct {
 	hosts    map[address.Host]int
 	ownHosts []address.Host
 	holds    []hold
+	// nodeHosts holds the name and the addresses of each Node, and whether a node has answered there. Only those are excluded.
+	nodeHosts map[address.Host]bool
 	// resolved holds the time at which each address of an excluded name was last in an answer.
 	resolved      map[string]map[netip.Addr]time.Time
 	searchDomains []string
 }
 
-// hold excludes a host for a dial or an open connection.
+// hold excludes a host for a request, or until a restarted tunnel has checked it.
 type hold struct {
 	host     address.Host
 	isNeeded func() bool
@@ -77,6 +79,33 @@ func (e *exclusions) SetOwnHosts(hosts []string) (isChanged bool) {
 	return isChanged
 }
 
+// SetNodeHosts replaces nodeHosts, and reports whether the routes or the name filter may have to change.
+func (e *exclusions) SetNodeHosts(hosts map[address.Host]bool) (isChanged bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	isChanged = !maps.Equal(hosts, e.nodeHosts)
+	e.nodeHosts = hosts
+	return isChanged
+}
+
+// IsNodeAddress reports whether a node is listed at ip, whether or not it has answered.
+func (e *exclusions) IsNodeAddress(ip netip.Addr) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	_, isListed := e.nodeHosts[address.Host{IP: ip}]
+	return isListed
+}
+
+func (e *exclusions) isExcluded(host address.Host) bool {
+	return e.hosts[host] > 0 || e.nodeHosts[host]
+}
+
+// listHosts returns the excluded hosts, or else the nodes' hosts that are not.
+func (e *exclusions) listHosts(isExcluded bool) []address.Host {
+	hosts := slices.AppendSeq(slices.Collect(maps.Keys(e.hosts)), maps.Keys(e.nodeHosts))
+	return slices.DeleteFunc(hosts, func(host address.Host) bool { return e.isExcluded(host) != isExcluded })
+}
+
 // AddHold excludes host until isNeeded returns false in a call of DropEndedHolds.
 func (e *exclusions) AddHold(host address.Host, isNeeded func() bool) (isChanged bool) {
 	e.mutex.Lock()
@@ -106,22 +135,22 @@ func (e *exclusions) SetSearchDomains(domains []string) {
 func (e *exclusions) FindName(queried string) string {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.hosts[address.Host{Name: queried}] > 0 {
+	if e.isExcluded(address.Host{Name: queried}) {
 		return queried
 	}
 	for _, domain := range e.searchDomains {
-		if name, found := strings.CutSuffix(queried, "."+domain); found && e.hosts[address.Host{Name: name}] > 0 {
+		if name, found := strings.CutSuffix(queried, "."+domain); found && e.isExcluded(address.Host{Name: name}) {
 			return name
 		}
 	}
 	return ""
 }
 
-// ListQueriedNames returns the sorted names for which FindName has a result.
-func (e *exclusions) ListQueriedNames() (names []string) {
+// ListQueriedNames returns the sorted names for which FindName has a result, or else those for which it would once every node has answered.
+func (e *exclusions) ListQueriedNames(isExcluded bool) (names []string) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	for host := range e.hosts {
+	for _, host := range e.listHosts(isExcluded) {
 		if host.Name == "" {
 			continue
 		}
@@ -131,10 +160,10 @@ func (e *exclusions) ListQueriedNames() (names []string) {
 		}
 	}
 	slices.Sort(names)
-	return names
+	return slices.Compact(names)
 }
 
-// RecordAnswer takes the addresses of an excluded name. They replace older ones of the same IP version.
+// RecordAnswer takes the addresses of an excluded name that is not only a node's. They replace older ones of the same IP version.
 func (e *exclusions) RecordAnswer(name string, addresses []netip.Addr) (changed []netip.Addr) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
@@ -152,13 +181,18 @@ func (e *exclusions) RecordAnswer(name string, addresses []netip.Addr) (changed 
 		answeredAt[ip] = time.Now()
 	}
 	for older := range answeredAt {
-		hasSameVersion := func(ip netip.Addr) bool { return ip.Unmap().Is4() == older.Is4() }
-		if time.Since(answeredAt[older]) >= resolvedAddressLifetime && slices.ContainsFunc(addresses, hasSameVersion) {
+		if isSuperseded(older, answeredAt[older], addresses) {
 			delete(answeredAt, older)
 			changed = append(changed, older)
 		}
 	}
 	return changed
+}
+
+// isSuperseded reports whether a name's address that was last in an answer at answeredAt gives way to the addresses of a new one.
+func isSuperseded(older netip.Addr, answeredAt time.Time, addresses []netip.Addr) bool {
+	hasSameVersion := func(ip netip.Addr) bool { return ip.Unmap().Is4() == older.Is4() }
+	return time.Since(answeredAt) >= resolvedAddressLifetime && slices.ContainsFunc(addresses, hasSameVersion)
 }
 
 // ListNamesToResolve returns the excluded names that have no known address, or one in subnets.
@@ -177,7 +211,7 @@ func (e *exclusions) ListNamesToResolve(subnets []netip.Prefix) (names []string)
 func (e *exclusions) ListAddresses() (addresses []netip.Addr) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	for host := range e.hosts {
+	for _, host := range e.listHosts(true) {
 		if host.IP.IsValid() {
 			addresses = append(addresses, host.IP)
 		}
@@ -196,10 +230,16 @@ func (t *Tunnel) ExcludeWhile(text string, isNeeded func() bool) {
 	}
 }
 
-// excludeAnswer keeps the addresses of an excluded name from being intercepted. The routes have changed when it returns.
+// excludeAnswer keeps the addresses of an excluded name from being intercepted. The routes have changed when it returns,
+// unless the name is only a node's, whose new address must be verified first.
 func (t *Tunnel) excludeAnswer(name string, addresses []netip.Addr) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	for _, watch := range t.nodes {
+		if watch.host.Name == name && watch.recordAnswer(addresses) {
+			notify(watch.checkRequests)
+		}
+	}
 	if containsAnyAddress(t.subnets, t.exclusions.RecordAnswer(name, addresses)) {
 		t.reconcileRoutes()
 	}
@@ -210,8 +250,15 @@ func (t *Tunnel) loadOwnHosts() (isChanged bool) {
 	if t.options.ListOwnHosts == nil {
 		return false
 	}
-	hosts, err := t.options.ListOwnHosts()
-	return err == nil && t.exclusions.SetOwnHosts(hosts)
+	hosts, nodes, err := t.options.ListOwnHosts()
+	if err != nil {
+		return false
+	}
+	isChanged = t.exclusions.SetOwnHosts(hosts)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.setNodes(nodes)
+	return isChanged
 }
 
 // updateExclusions ends the exclusions whose reason has gone, and adds those of new hosts.

@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Bits of a packet's mark. Only packets for covered addresses and the tunnel's DNS queries get one.
+// Bits of a packet's mark. Only packets for covered addresses and the tunnel's own get one.
 const (
 	// replyMark exempts a packet of a connection that a covered address opened outside the tunnel.
 	replyMark = 1 << (24 + iota)
@@ -24,23 +24,35 @@ const (
 	forwardedQueryMark
 )
 
+// bypassMark is the whole mark of a tunnel's own connections. No other packet has both bits.
+const bypassMark = replyMark | outboundMark
+
 // Bits of a connection's mark.
 const (
 	// reversedMark is set if conntrack saw the server's packet first, and so has the directions swapped.
 	reversedMark = 1 << (24 + iota)
 	// redirectedMark is set on a DNS query that was redirected to the tunnel.
 	redirectedMark
+	// bypassingMark is set on a connection whose SYN had bypassMark, which another ruleset may overwrite.
+	bypassingMark
 )
 
 const (
 	// classifyPriority follows destination NAT, so the chains see where a packet really goes.
 	classifyPriority = -90
+	// bypassPriority follows conntrack, and precedes the chains that change marks.
+	bypassPriority = -190
 	// firstEphemeralPort is the start of Linux's default ip_local_port_range.
 	firstEphemeralPort = 32768
 	loopbackIndex      = 1
 	// tablePrefix starts the name of every tunnel's tables.
 	tablePrefix = "holdfast-"
 )
+
+// markBypassingSocket needs CAP_NET_ADMIN, without which there is no tunnel.
+func markBypassingSocket(descriptor uintptr) {
+	_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_MARK, bypassMark)
+}
 
 func newFirewallTable(interfaceName string) *nftables.Table {
 	return &nftables.Table{Family: nftables.TableFamilyINet, Name: tablePrefix + interfaceName}
@@ -115,6 +127,12 @@ func (f firewall) build(version string) ([]filledSet, []*ruleChain) {
 	}
 	sets := []filledSet{serverPorts}
 
+	bypass := newBaseChain("bypass_"+version, nftables.ChainTypeFilter, nftables.ChainHookOutput, bypassPriority)
+	isConnect := slices.Concat(matchProtocol(unix.IPPROTO_TCP), matchTransportBits(tcpFlagsOffset, tcpFlagSYN|tcpFlagACK, tcpFlagSYN))
+	// A socket can inherit the entry of an earlier one.
+	bypass.addRule(isConnect, replaceConnectionMark(bypassingMark, 0))
+	bypass.addRule(loadMeta(expr.MetaKeyMARK).equals(encodeNative(bypassMark)...), setConnectionMark(bypassingMark))
+
 	classify := newChain("classify")
 	classify.addRule(setPacketMark(replyMark|outboundMark, 0))
 	for _, deviceAddress := range []netip.Addr{f.deviceAddress, deviceIPv6Address} {
@@ -134,6 +152,7 @@ func (f firewall) build(version string) ([]filledSet, []*ruleChain) {
 	for _, chain := range []*ruleChain{output, postrouting} {
 		chain.addRule(matchDevice(expr.MetaKeyOIFGROUP), applyVerdict(expr.VerdictAccept))
 		chain.addRule(loadMeta(expr.MetaKeyOIF).equals(encodeNative(loopbackIndex)...), applyVerdict(expr.VerdictAccept))
+		chain.addRule(connectionMark.hasBits(bypassingMark, bypassingMark), applyVerdict(expr.VerdictAccept))
 	}
 	for _, family := range []ipVersion{ipVersion4, ipVersion6} {
 		covered := filledSet{&nftables.Set{Name: family.addressType.Name + "_" + version, KeyType: family.addressType, Interval: true}, listIntervals(family, f.prefixes)}
@@ -147,5 +166,5 @@ func (f firewall) build(version string) ([]filledSet, []*ruleChain) {
 		output.addRule(isCovered, isNotReply, setPacketMark(outboundMark, outboundMark))
 		postrouting.addRule(isCovered, isNotReply, applyVerdict(expr.VerdictDrop))
 	}
-	return sets, []*ruleChain{classify, prerouting, input, output, postrouting}
+	return sets, []*ruleChain{bypass, classify, prerouting, input, output, postrouting}
 }

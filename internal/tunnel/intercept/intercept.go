@@ -58,8 +58,9 @@ type Options struct {
 	ServicesFile string
 	// ClusterID identifies the log to which the index of a View refers.
 	ClusterID string
-	// ListOwnHosts, if set, returns the current names or addresses of the routers, controllers, HTTP proxy and OIDC provider, which are never intercepted.
-	ListOwnHosts func() ([]string, error)
+	// ListOwnHosts, if set, returns the current routers and controllers, and the names or addresses that
+	// no router can influence, such as the HTTP proxy's and the OIDC provider's. Those are never intercepted.
+	ListOwnHosts func() (hosts []string, nodes []Node, err error)
 	// RestoreCommand is a command line that calls RestoreResolver.
 	RestoreCommand []string
 	Logger         *slog.Logger
@@ -155,6 +156,10 @@ type Tunnel struct {
 	resolver     resolverSettings
 	coveredNames coveredNames
 	views        knownViews
+	// viewCount counts the views that SetView has adopted.
+	viewCount int
+	// nodes is keyed by Node.Address.
+	nodes map[string]*nodeWatch
 	// routeWarnings and resolverWarnings hold the problems that the last reconcile found, which are not logged again.
 	routeWarnings, resolverWarnings []string
 }
@@ -178,18 +183,20 @@ func newTunnel(options Options, device device, system system) *Tunnel {
 		names: loadNameTable(options.Range, options.NamesFile, options.Logger), rangeWarning: rate.Sometimes{Interval: time.Minute},
 		resolver: resolverSettings{domains: []string{address.Zone}}, orphans: system.ListConnections(),
 	}
-	if views, err := loadServices(options); err == nil {
-		t.adoptViews(views)
+	saved, err := loadServices(options)
+	if err == nil {
+		t.adoptViews(saved.knownViews)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		options.Logger.Warn("ignoring the saved services", "path", options.ServicesFile, "error", err)
 	}
-	// The last run's routes need no disk. They also spare the routers that other programs are connected to, until their names are resolved.
+	// The last run's routes need no disk. They also spare the routers that other programs are connected to, until those are verified.
 	blocked, _ := system.ListRoutes()
 	unsaved, excluded := compareRoutes(blocked, t.subnets)
 	t.subnets = append(t.subnets, unsaved...)
 	for _, ip := range excluded {
-		t.exclusions.AddHold(address.Host{IP: ip}, func() bool { return !t.hasResolvedNames.Load() })
+		t.exclusions.AddHold(address.Host{IP: ip}, func() bool { return !t.hasResolvedNames.Load() || !t.hasCheckedNodes(0) })
 	}
+	t.restoreNodes(saved.VerifiedNodes)
 	t.loadOwnHosts()
 	t.reconcileRoutes()
 	return t
@@ -212,7 +219,7 @@ func (t *Tunnel) Close() error {
 func (t *Tunnel) Serve(ctx context.Context, dial tunnel.DialFunc, onReady func()) error {
 	defer t.Close()
 	group, ctx := errgroup.WithContext(ctx)
-	stack, err := newPacketStack(ctx, t.device, t.findRoute, dial, t.options.Logger)
+	stack, err := newPacketStack(ctx, t.device, t.findRoute, t.exclusions.IsNodeAddress, dial, t.options.Logger)
 	if err != nil {
 		return err
 	}
@@ -232,7 +239,12 @@ func (t *Tunnel) Serve(ctx context.Context, dial tunnel.DialFunc, onReady func()
 	defer t.saveState()
 	defer tasks.Wait()
 	tasks.Go(func() { repeatTask(ctx, t.saveRequests, saveRetryInterval, t.saveState) })
-	tasks.Go(func() { repeatTask(ctx, nil, exclusionCheckInterval, t.updateExclusions) })
+	tasks.Go(func() {
+		repeatTask(ctx, nil, exclusionCheckInterval, func() {
+			t.updateExclusions()
+			t.watchNewNodes(ctx, &tasks)
+		})
+	})
 	if t.options.ListOwnHosts != nil {
 		tasks.Go(func() {
 			repeatTask(ctx, t.lookupRequests, resolvedAddressLifetime, func() { t.resolveExcludedNames(ctx) })
@@ -300,6 +312,14 @@ func (t *Tunnel) saveState() {
 	t.names.Save()
 }
 
+// requestSave requires t.mutex.
+func (t *Tunnel) requestSave() {
+	if t.table.Load() != nil {
+		t.servicesWriter.unsaved.Store(&servicesFile{servicesFileVersion, t.options.ClusterID, t.views, t.listVerifiedNodes()})
+		notify(t.saveRequests)
+	}
+}
+
 // SetView replaces the intercepted services, which Serve then saves. It returns false if a newer view is needed:
 // this run or an earlier one has had one, or view is unsigned and so uncovers nothing that a signed one covered.
 func (t *Tunnel) SetView(view View) (isCurrent bool) {
@@ -310,11 +330,14 @@ func (t *Tunnel) SetView(view View) (isCurrent bool) {
 		return false
 	}
 	t.adoptViews(views)
-	t.servicesWriter.unsaved.Store(&views)
-	notify(t.saveRequests)
+	t.requestSave()
 	t.reconcileRoutes()
 	t.reconcileResolver()
 	notify(t.lookupRequests)
+	t.viewCount++
+	for _, watch := range t.nodes {
+		notify(watch.checkRequests)
+	}
 	return views.LastSigned == nil
 }
 
@@ -366,7 +389,11 @@ func (t *Tunnel) reconcileResolver() {
 	// While the services are unknown, the last run's filter stays.
 	if table := t.coverage.Load(); table != nil {
 		names := t.coveredNames
-		names.excluded = slices.DeleteFunc(t.exclusions.ListQueriedNames(), func(name string) bool { return !table.HasHost(address.Host{Name: name}) })
+		isUncovered := func(name string) bool { return !table.HasHost(address.Host{Name: name}) }
+		names.excluded = slices.DeleteFunc(t.exclusions.ListQueriedNames(true), isUncovered)
+		if slices.ContainsFunc(t.nameServers.Load().forwarders, func(server netip.AddrPort) bool { return server.Addr().IsLoopback() }) {
+			names.unverified = slices.DeleteFunc(t.exclusions.ListQueriedNames(false), isUncovered)
+		}
 		problems = append(problems, t.system.FilterNames(names))
 	}
 	t.resolverWarnings = t.logNewProblems(t.resolverWarnings, problems...)

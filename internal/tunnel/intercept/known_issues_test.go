@@ -23,11 +23,3 @@ func TestKnownIssueStandbyGatewayLacksWildcardNames(t *testing.T) {
 	_, found := gateways[1].findRoute("tcp", netip.AddrPortFrom(gateways[0].names.AssignAddress(netip.Addr{}, "a.site.example"), 80))
 	expectFailure(t, !found, "a standby gateway refuses the address that the active one gave to a wildcard's name")
 }
-
-func TestKnownIssueAnnouncedRouterAddressIsUncovered(t *testing.T) {
-	// No router answers at this address.
-	server, system := netip.MustParseAddr("10.20.0.5"), &fakeSystem{}
-	started := newTunnel(Options{Range: DefaultRange, ListOwnHosts: func() ([]string, error) { return []string{server.String()}, nil }, Logger: discardLogger}, nil, system)
-	started.SetView(View{Services: []Service{{Name: "lan", Addresses: []string{"10.20.0.0/24"}}}})
-	expectFailure(t, !containsAddress(system.routes, server), "a server's address that a compromised router lists as a router's takes the default route")
-}

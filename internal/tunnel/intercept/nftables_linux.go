@@ -126,8 +126,11 @@ func (s statement) writePayload(base expr.PayloadBase, offset, length uint32) st
 	return append(slices.Clip(s), &expr.Payload{OperationType: expr.PayloadWrite, SourceRegister: register, Base: base, Offset: offset, Len: length})
 }
 
-func setConnectionMark(bit uint32) statement {
-	return append(loadConntrack(expr.CtKeyMARK).transform(encodeNative(^bit), encodeNative(bit)),
+func setConnectionMark(bit uint32) statement { return replaceConnectionMark(bit, bit) }
+
+// replaceConnectionMark replaces the bits of mask by those of value.
+func replaceConnectionMark(mask, value uint32) statement {
+	return append(loadConntrack(expr.CtKeyMARK).transform(encodeNative(^mask), encodeNative(value)),
 		&expr.Ct{Key: expr.CtKeyMARK, Register: register, SourceRegister: true})
 }
 

@@ -49,7 +49,7 @@ func TestExcludeAddressChangesRoutesBeforeItReturns(t *testing.T) {
 func TestExclusionEndsWithItsReason(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		system, ownHosts, isConnected := &fakeSystem{}, []string{"10.20.0.1", "edge"}, true
-		started := newTunnel(Options{Range: DefaultRange, ListOwnHosts: func() ([]string, error) { return ownHosts, nil }, Logger: discardLogger}, nil, system)
+		started := newTunnel(Options{Range: DefaultRange, ListOwnHosts: func() ([]string, []Node, error) { return ownHosts, nil, nil }, Logger: discardLogger}, nil, system)
 		started.SetView(View{Services: []Service{{Name: "lan", Addresses: []string{"10.20.0.0/24", "*.site.example"}}}})
 		requireExcluded := func(expected ...string) {
 			t.Helper()

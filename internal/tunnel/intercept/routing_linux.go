@@ -136,9 +136,9 @@ func reconcileRules(deviceAddresses []netip.Addr, hasFirewall bool) (err error) 
 		var anySource netip.Prefix
 		rules := []*netlink.Rule{
 			newRule(lookupPriority, anySource, 0), newRule(lastResortPriority, anySource, 0), newRule(skipTargetPriority, anySource, 0),
-			newRule(outboundPriority, anySource, outboundMark), newRule(sourcePriority, toHostPrefix(deviceAddress), 0),
+			newRule(replyPriority, anySource, replyMark), newRule(outboundPriority, anySource, outboundMark), newRule(sourcePriority, toHostPrefix(deviceAddress), 0),
 		}
-		exceptions := []*netlink.Rule{newRule(replyPriority, anySource, replyMark), newRule(udpServerPriority, anySource, 0)}
+		exceptions := []*netlink.Rule{newRule(udpServerPriority, anySource, 0)}
 		if deviceAddress.Is4() {
 			// An IPv4 socket that has no address yet has the source 0.0.0.0.
 			rules = append(rules, newRule(sourcePriority, toHostPrefix(netip.IPv4Unspecified()), 0))

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"net/netip"
 	"os"
 	"slices"
 	"strings"
@@ -68,31 +69,33 @@ type servicesFile struct {
 	// ClusterID says whose log Index refers to.
 	ClusterID string `json:"cluster_id,omitempty"`
 	knownViews
+	// VerifiedNodes holds for a Node.Address the IP addresses at which a node has answered.
+	VerifiedNodes map[string][]netip.Addr `json:"verified_nodes,omitempty"`
 }
 
-// loadServices returns a zero Index for another cluster's view.
-func loadServices(options Options) (knownViews, error) {
+// loadServices returns only the services of another cluster's file.
+func loadServices(options Options) (servicesFile, error) {
 	content, err := os.ReadFile(options.ServicesFile)
 	if err != nil {
-		return knownViews{}, err
+		return servicesFile{}, err
 	}
 	var saved servicesFile
 	if err := json.Unmarshal(content, &saved); err != nil {
-		return knownViews{}, err
+		return servicesFile{}, err
 	}
 	if saved.Version != servicesFileVersion {
-		return knownViews{}, fmt.Errorf("version=%d, expected %d", saved.Version, servicesFileVersion)
+		return servicesFile{}, fmt.Errorf("version=%d, expected %d", saved.Version, servicesFileVersion)
 	}
 	if saved.ClusterID != options.ClusterID {
-		saved.Index, saved.IsSigned, saved.LastSigned = 0, false, nil
+		saved = servicesFile{knownViews: knownViews{View: View{Services: saved.Services}}}
 	}
-	return saved.knownViews, nil
+	return saved, nil
 }
 
 // servicesWriter keeps Options.ServicesFile current. It is safe for concurrent use.
 type servicesWriter struct {
-	// unsaved is nil while the file has the newest view.
-	unsaved atomic.Pointer[knownViews]
+	// unsaved is nil while the file is current.
+	unsaved atomic.Pointer[servicesFile]
 	// mutex guards the file and hasFailed.
 	mutex     sync.Mutex
 	hasFailed bool
@@ -102,16 +105,16 @@ type servicesWriter struct {
 func (w *servicesWriter) Save(options Options) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	view := w.unsaved.Load()
-	if view == nil {
+	file := w.unsaved.Load()
+	if file == nil {
 		return
 	}
-	content, err := json.Marshal(servicesFile{servicesFileVersion, options.ClusterID, *view})
+	content, err := json.Marshal(file)
 	if err == nil {
 		err = atomicfile.Write(options.ServicesFile, content, atomicfile.Private)
 	}
 	if err == nil {
-		w.unsaved.CompareAndSwap(view, nil)
+		w.unsaved.CompareAndSwap(file, nil)
 	} else if !w.hasFailed {
 		options.Logger.Warn("the services are not saved, so after a reboot they are intercepted only once a router answers", "error", err)
 	}
@@ -142,6 +145,8 @@ type coveredNames struct {
 	exact, wildcardDomains []string
 	// excluded holds the names that match one of the others, and are not intercepted.
 	excluded []string
+	// unverified holds the covered names of nodes that have not answered yet, for which a forwarder on this machine must be able to ask its own servers.
+	unverified []string
 }
 
 func listCoveredNames(services []Service) coveredNames {

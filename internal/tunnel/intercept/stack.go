@@ -70,7 +70,8 @@ type packetStack struct {
 	isClosed      bool
 }
 
-func newPacketStack(ctx context.Context, device device, findRoute routeFunc, dial tunnel.DialFunc, logger *slog.Logger) (*packetStack, error) {
+// newPacketStack resets no unknown connection to an address for which isNodeAddress returns true: it may be another program's, which goes on once the node is verified.
+func newPacketStack(ctx context.Context, device device, findRoute routeFunc, isNodeAddress func(netip.Addr) bool, dial tunnel.DialFunc, logger *slog.Logger) (*packetStack, error) {
 	s := &packetStack{
 		ctx: ctx, findRoute: findRoute, dial: dial, logger: logger,
 		connections: tunnel.NewTaskTable(tunnel.MaxConnections), handshakes: tunnel.NewTaskTable(maxHandshakes),
@@ -105,7 +106,10 @@ func newPacketStack(ctx context.Context, device device, findRoute routeFunc, dia
 	}
 	s.stack.SetRouteTable([]tcpip.Route{{Destination: header.IPv4EmptySubnet, NIC: nicID}, {Destination: header.IPv6EmptySubnet, NIC: nicID}})
 	// The forwarder's own limit drops the newest SYN, so it is above that of s.connections.
-	s.stack.SetTransportProtocolHandler(tcp.ProtocolNumber, tcp.NewForwarder(s.stack, 2*minWindow, 2*tunnel.MaxConnections, s.handleConnect).HandlePacket)
+	forwarder := tcp.NewForwarder(s.stack, 2*minWindow, 2*tunnel.MaxConnections, s.handleConnect)
+	s.stack.SetTransportProtocolHandler(tcp.ProtocolNumber, func(id stack.TransportEndpointID, packet *stack.PacketBuffer) bool {
+		return forwarder.HandlePacket(id, packet) || isNodeAddress(toAddrPort(id.LocalAddress, 0).Addr())
+	})
 	s.stack.SetTransportProtocolHandler(udp.ProtocolNumber, s.handleDatagram)
 	return s, nil
 }

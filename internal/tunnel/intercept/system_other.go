@@ -21,3 +21,5 @@ func Remove(string) error { return errUnsupported }
 func markForwardedQuery(uintptr) {}
 
 func deleteUDPFlow(_, _ netip.AddrPort) {}
+
+func markBypassingSocket(uintptr) {}

@@ -15,6 +15,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"golang.org/x/net/http/httpproxy"
@@ -42,21 +43,33 @@ func DialDirect(ctx context.Context, address string) (net.Conn, error) {
 	return DialStaggered(ctx, &net.Dialer{KeepAlive: -1, Resolver: Resolver}, "tcp", address, nextAddressDelay)
 }
 
+// NewDirectDialer returns DialDirect with another source of addresses, and with control as net.Dialer.Control.
+func NewDirectDialer(lookUp LookupFunc, control func(network, address string, socket syscall.RawConn) error) DialFunc {
+	return func(ctx context.Context, address string) (net.Conn, error) {
+		return dialResolved(ctx, &net.Dialer{KeepAlive: -1, Control: control}, lookUp, "tcp", address, nextAddressDelay)
+	}
+}
+
 // Dial connects to a router or a controller, through the proxy that HTTPS_PROXY and NO_PROXY select.
 func Dial(ctx context.Context, address string) (net.Conn, error) {
+	return DialWith(ctx, DialDirect, address)
+}
+
+// DialWith is Dial with dialDirect for each TCP connection.
+func DialWith(ctx context.Context, dialDirect DialFunc, address string) (net.Conn, error) {
 	proxy, err := findEnvironmentProxy(address)
 	switch {
 	case err != nil:
 		return nil, err
 	case proxy == nil:
-		return DialDirect(ctx, address)
+		return dialDirect(ctx, address)
 	}
-	return dialWithFallback(ctx, proxy, address)
+	return dialWithFallback(ctx, dialDirect, proxy, address)
 }
 
 // dialWithFallback also tries a direct connection once the proxy has failed or
 // is slow, because a proxy rarely reaches a router on the site's own LAN.
-func dialWithFallback(ctx context.Context, proxy *url.URL, address string) (net.Conn, error) {
+func dialWithFallback(ctx context.Context, dialDirect DialFunc, proxy *url.URL, address string) (net.Conn, error) {
 	// The first attempt that succeeds cancels the other.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -64,12 +77,12 @@ func dialWithFallback(ctx context.Context, proxy *url.URL, address string) (net.
 	directResult := make(chan error, 1)
 	fallback := time.AfterFunc(directFallbackDelay, func() {
 		var err error
-		if direct, err = dialProbed(ctx, address); err == nil {
+		if direct, err = dialProbed(ctx, dialDirect, address); err == nil {
 			cancel()
 		}
 		directResult <- err
 	})
-	proxied, err := dialThroughProxy(ctx, proxy, address)
+	proxied, err := dialThroughProxy(ctx, dialDirect, proxy, address)
 	hasStarted := !fallback.Stop()
 	if err == nil {
 		if cancel(); hasStarted && <-directResult == nil {
@@ -117,8 +130,8 @@ func findEnvironmentProxy(address string) (*url.URL, error) {
 
 // dialProbed connects directly once a first connection has shown a node's certificate. A firewall may
 // accept TCP for any address, and then close, stay silent or answer itself. The caller verifies the node.
-func dialProbed(ctx context.Context, address string) (net.Conn, error) {
-	probe, err := DialDirect(ctx, address)
+func dialProbed(ctx context.Context, dialDirect DialFunc, address string) (net.Conn, error) {
+	probe, err := dialDirect(ctx, address)
 	if err != nil {
 		return nil, err
 	}
@@ -135,11 +148,11 @@ func dialProbed(ctx context.Context, address string) (net.Conn, error) {
 	if !isNode {
 		return nil, fmt.Errorf("direct connection to %s: %w", address, err)
 	}
-	return DialDirect(ctx, address)
+	return dialDirect(ctx, address)
 }
 
-func dialThroughProxy(ctx context.Context, proxy *url.URL, address string) (net.Conn, error) {
-	socket, err := DialDirect(ctx, net.JoinHostPort(proxy.Hostname(), cmp.Or(proxy.Port(), proxyPorts[proxy.Scheme])))
+func dialThroughProxy(ctx context.Context, dialDirect DialFunc, proxy *url.URL, address string) (net.Conn, error) {
+	socket, err := dialDirect(ctx, net.JoinHostPort(proxy.Hostname(), cmp.Or(proxy.Port(), proxyPorts[proxy.Scheme])))
 	if err != nil {
 		return nil, err
 	}

@@ -38,7 +38,7 @@ func startProxy(t *testing.T, user *url.Userinfo, delay time.Duration) DialFunc 
 
 func newProxiedDial(proxy *url.URL) DialFunc {
 	return func(ctx context.Context, address string) (net.Conn, error) {
-		return dialWithFallback(ctx, proxy, address)
+		return dialWithFallback(ctx, DialDirect, proxy, address)
 	}
 }
 

@@ -9,14 +9,21 @@ import (
 	"time"
 )
 
+// LookupFunc returns the addresses of a name.
+type LookupFunc func(ctx context.Context, host string) ([]net.IPAddr, error)
+
 // DialStaggered is dialer.DialContext, except that it also tries a name's next address whenever the earlier ones have
 // failed or been silent for delay (RFC 8305). Without a deadline, DialContext waits minutes for each address of a family.
 func DialStaggered(ctx context.Context, dialer *net.Dialer, network, address string, delay time.Duration) (net.Conn, error) {
+	return dialResolved(ctx, dialer, cmp.Or(dialer.Resolver, net.DefaultResolver).LookupIPAddr, network, address, delay)
+}
+
+func dialResolved(ctx context.Context, dialer *net.Dialer, lookUp LookupFunc, network, address string, delay time.Duration) (net.Conn, error) {
 	host, port, _ := net.SplitHostPort(address)
 	if _, err := netip.ParseAddr(host); err == nil || host == "" {
 		return dialer.DialContext(ctx, network, address)
 	}
-	remaining, err := cmp.Or(dialer.Resolver, net.DefaultResolver).LookupIPAddr(ctx, host)
+	remaining, err := lookUp(ctx, host)
 	if err != nil {
 		return nil, &net.OpError{Op: "dial", Net: network, Err: err}
 	}
