@@ -11,3 +11,6 @@
 **Test.** `TestListedNameKeepsItsAddress`.
 
 **Cost.** One `fsync` for the first query of each new name. If the file is deleted, two names with one hash can still exchange addresses: no assignment without state can prevent that.
+
+**Why a deleted file stays a limit.** A wildcard has more names than the range has addresses, so without state two of them have the same first choice, and the tunnel cannot know which of them an earlier run gave it to.
+A random choice does no better: it hits some kept address just as often, and changes all the others. `TestKnownIssueLostNamesFileExchangesAddresses` shows it.

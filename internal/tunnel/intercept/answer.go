@@ -42,7 +42,10 @@ func (t *Tunnel) listAddressRecords(client netip.Addr, owner, name string, recor
 	if recordType != dns.TypeA && recordType != dns.TypeANY {
 		return nil
 	}
-	return []dns.RR{&dns.A{Hdr: newRecordHeader(owner, dns.TypeA), A: t.names.AssignAddress(client, name).AsSlice()}}
+	isNew := !t.names.HasName(name)
+	ip := t.names.AssignAddress(client, name)
+	t.announcer.RecordAnswer(client, assignment{ip, name}, isNew)
+	return []dns.RR{&dns.A{Hdr: newRecordHeader(owner, dns.TypeA), A: ip.AsSlice()}}
 }
 
 func newRecordHeader(owner string, recordType uint16) dns.RR_Header {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"net"
 	"net/netip"
 	"slices"
 	"strings"
@@ -107,6 +108,8 @@ type system interface {
 	ListNameServers() nameServers
 	// ListSearchDomains returns the folded domains that the resolver appends to a name.
 	ListSearchDomains() []string
+	// ListenOnGateway returns a socket for the broadcasts to local, which other tunnels get too, or nil unless the machine forwards packets.
+	ListenOnGateway(local netip.AddrPort) net.PacketConn
 	// WatchChanges returns a channel that receives a value when something that the other methods read or set may have changed.
 	WatchChanges() <-chan struct{}
 	// Close undoes SetResolver.
@@ -122,9 +125,10 @@ type resolverSettings struct {
 
 // Tunnel intercepts the services of its current table. It is safe for concurrent use.
 type Tunnel struct {
-	options Options
-	device  device
-	names   *nameTable
+	options   Options
+	device    device
+	names     *nameTable
+	announcer *announcer
 	// orphans holds the connections that an earlier process left open.
 	orphans []tunnel.FlowKey
 	// table is nil until there are saved or current services.
@@ -178,7 +182,7 @@ func Open(options Options) (*Tunnel, error) {
 
 func newTunnel(options Options, device device, system system) *Tunnel {
 	t := &Tunnel{
-		options: options, device: device, system: system, exclusions: newExclusions(),
+		options: options, device: device, system: system, exclusions: newExclusions(), announcer: newAnnouncer(),
 		saveRequests: make(chan struct{}, 1), lookupRequests: make(chan struct{}, 1),
 		names: loadNameTable(options.Range, options.NamesFile, options.Logger), rangeWarning: rate.Sometimes{Interval: time.Minute},
 		resolver: resolverSettings{domains: []string{address.Zone}}, orphans: system.ListConnections(),
@@ -244,6 +248,9 @@ func (t *Tunnel) Serve(ctx context.Context, dial tunnel.DialFunc, onReady func()
 			t.updateExclusions()
 			t.watchNewNodes(ctx, &tasks)
 		})
+	})
+	tasks.Go(func() {
+		repeatTask(ctx, t.announcer.requests, announcementInterval, func() { t.announceNames(ctx, &tasks) })
 	})
 	if t.options.ListOwnHosts != nil {
 		tasks.Go(func() {

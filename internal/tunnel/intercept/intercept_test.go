@@ -55,9 +55,10 @@ func (*fakeSystem) WatchChanges() <-chan struct{}             { return nil }
 func (s *fakeSystem) ListNameServers() nameServers {
 	return nameServers{forwarders: s.nameServers}
 }
-func (*fakeSystem) ListConnections() []tunnel.FlowKey { return nil }
-func (*fakeSystem) ListSearchDomains() []string       { return []string{"site.example"} }
-func (*fakeSystem) Close() error                      { return nil }
+func (*fakeSystem) ListConnections() []tunnel.FlowKey             { return nil }
+func (*fakeSystem) ListSearchDomains() []string                   { return []string{"site.example"} }
+func (*fakeSystem) ListenOnGateway(netip.AddrPort) net.PacketConn { return nil }
+func (*fakeSystem) Close() error                                  { return nil }
 
 // fixture runs a Tunnel whose device leads to a second userspace stack instead of the kernel.
 type fixture struct {

@@ -1,7 +1,10 @@
 package intercept
 
 import (
+	"fmt"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"testing"
 )
 
@@ -14,12 +17,21 @@ func expectFailure(t *testing.T, hasFailed bool, description string) {
 	t.Error("the known issue no longer shows: " + description)
 }
 
-func TestKnownIssueStandbyGatewayLacksWildcardNames(t *testing.T) {
-	var gateways [2]*Tunnel
-	for index := range gateways {
-		gateways[index] = newTunnel(Options{Range: DefaultRange, Logger: discardLogger}, nil, &fakeSystem{})
-		gateways[index].SetView(View{Services: []Service{{Name: "site", Addresses: []string{"*.site.example"}}}})
+func TestKnownIssueLostNamesFileExchangesAddresses(t *testing.T) {
+	// More names than addresses have two with the same first choice.
+	byFirstChoice := map[netip.Addr]string{}
+	for index := 0; ; index++ {
+		name := fmt.Sprint(index, ".site.example")
+		ip := loadNameTable(smallRange, "", discardLogger).AssignAddress(netip.Addr{}, name)
+		if earlier, found := byFirstChoice[ip]; found {
+			path := filepath.Join(t.TempDir(), "names")
+			kept := loadNameTable(smallRange, path, discardLogger).AssignAddress(netip.Addr{}, earlier)
+			if err := os.Remove(path); err != nil {
+				t.Fatal(err)
+			}
+			expectFailure(t, loadNameTable(smallRange, path, discardLogger).AssignAddress(netip.Addr{}, name) == kept, "after the names file is deleted, an address can mean another name")
+			return
+		}
+		byFirstChoice[ip] = name
 	}
-	_, found := gateways[1].findRoute("tcp", netip.AddrPortFrom(gateways[0].names.AssignAddress(netip.Addr{}, "a.site.example"), 80))
-	expectFailure(t, !found, "a standby gateway refuses the address that the active one gave to a wildcard's name")
 }

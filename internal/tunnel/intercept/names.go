@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
 	"math"
 	"net/netip"
@@ -50,6 +51,8 @@ type nameTable struct {
 	byAddress map[netip.Addr]string
 	// unsaved holds the assignments that Save has not taken yet.
 	unsaved []assignment
+	// announced holds other gateways' assignments that no client has used here. It shares no name or address with the fields above.
+	announced announcedNames
 }
 
 type assignment struct {
@@ -59,9 +62,37 @@ type assignment struct {
 
 func (a assignment) String() string { return a.ip.String() + " " + a.name + "\n" }
 
+// parseAssignments yields the complete lines whose address is in addressRange.
+func parseAssignments(lines string, addressRange netip.Prefix) iter.Seq[assignment] {
+	return func(yield func(assignment) bool) {
+		for line := range strings.Lines(lines) {
+			line, isComplete := strings.CutSuffix(line, "\n")
+			addressText, name, _ := strings.Cut(line, " ")
+			if ip, err := netip.ParseAddr(addressText); err == nil && isComplete && name != "" && addressRange.Contains(ip) && !yield(assignment{ip, name}) {
+				return
+			}
+		}
+	}
+}
+
+// announcedNames is a one-to-one mapping.
+type announcedNames struct {
+	byName    map[string]netip.Addr
+	byAddress map[netip.Addr]string
+}
+
+// remove drops the entries that have the name or the address of entry.
+func (a announcedNames) remove(entry assignment) {
+	delete(a.byAddress, a.byName[entry.name])
+	delete(a.byName, a.byAddress[entry.ip])
+	delete(a.byAddress, entry.ip)
+	delete(a.byName, entry.name)
+}
+
 // loadNameTable starts empty if the file is missing or unreadable.
 func loadNameTable(addressRange netip.Prefix, path string, logger *slog.Logger) *nameTable {
 	table := &nameTable{addressRange: addressRange, logger: logger, path: path, byAddress: map[netip.Addr]string{}}
+	table.announced = announcedNames{map[string]netip.Addr{}, map[netip.Addr]string{}}
 	// Nothing is dropped before Reserve has said which names are listed.
 	table.unlisted = fairtable.New[netip.Addr, string, assignment](math.MaxInt)
 	content, err := os.ReadFile(path)
@@ -75,12 +106,8 @@ func loadNameTable(addressRange netip.Prefix, path string, logger *slog.Logger) 
 		}
 		return table
 	}
-	for line := range strings.Lines(lines) {
-		line, isComplete := strings.CutSuffix(line, "\n")
-		addressText, name, _ := strings.Cut(line, " ")
-		if ip, err := netip.ParseAddr(addressText); err == nil && isComplete && name != "" && addressRange.Contains(ip) {
-			table.insert(netip.Addr{}, assignment{ip, name})
-		}
+	for saved := range parseAssignments(lines, addressRange) {
+		table.insert(netip.Addr{}, saved)
 	}
 	return table
 }
@@ -147,30 +174,70 @@ func (t *nameTable) addName(client netip.Addr, name string) netip.Addr {
 		delete(t.byAddress, evicted.ip)
 	}
 	added := t.chooseAddress(name)
+	t.announced.remove(added)
 	t.insert(client, added)
 	t.unsaved = append(t.unsaved, added)
 	return added.ip
 }
 
 func (t *nameTable) chooseAddress(name string) assignment {
+	if ip, isAnnounced := t.announced.byName[name]; isAnnounced {
+		return assignment{ip, name}
+	}
 	digest := sha256.Sum256([]byte(name))
 	base := binary.BigEndian.Uint32(t.addressRange.Addr().AsSlice())
 	for offset := binary.BigEndian.Uint32(digest[:]); ; offset++ {
 		offset %= t.countAddresses()
 		var octets [4]byte
 		binary.BigEndian.PutUint32(octets[:], base+offset)
-		// Some old devices take x.x.x.0 and x.x.x.255 for broadcast addresses.
-		isUsable := offset >= reservedAddressCount && octets[3] != 0 && octets[3] != 255
-		if ip := netip.AddrFrom4(octets); isUsable && t.byAddress[ip] == "" {
+		if ip := netip.AddrFrom4(octets); t.isFree(ip) && t.announced.byAddress[ip] == "" {
 			return assignment{ip, name}
 		}
 	}
 }
 
-// FindName returns "" if ip is not assigned.
+// isFree takes an address of the range.
+func (t *nameTable) isFree(ip netip.Addr) bool {
+	octets := ip.As4()
+	// Some old devices take x.x.x.0 and x.x.x.255 for broadcast addresses.
+	return binary.BigEndian.Uint32(octets[:])%t.countAddresses() >= reservedAddressCount && octets[3] != 0 && octets[3] != 255 && t.byAddress[ip] == ""
+}
+
+// RecordAnnounced takes another gateway's assignment, unless it conflicts with one of this table. It replaces only other announced ones.
+func (t *nameTable) RecordAnnounced(entry assignment) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.announced.remove(entry)
+	if _, isAssigned := t.findAddress(entry.name); isAssigned || !t.isFree(entry.ip) {
+		return
+	}
+	// With the table's own 1.25 limits, that leaves chooseAddress a free address.
+	for name, ip := range t.announced.byName {
+		if len(t.announced.byName) < t.getLimit()/2 {
+			break
+		}
+		t.announced.remove(assignment{ip, name})
+	}
+	t.announced.byName[entry.name], t.announced.byAddress[entry.ip] = entry.ip, entry.name
+}
+
+// ListUnlisted returns the assignments that a standby gateway cannot derive from the services.
+func (t *nameTable) ListUnlisted() (entries []assignment) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, entry := range t.unlisted.All() {
+		entries = append(entries, entry)
+	}
+	return entries
+}
+
+// FindName returns "" if ip is neither assigned nor announced. An announced one becomes assigned.
 func (t *nameTable) FindName(ip netip.Addr) string {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if name := t.announced.byAddress[ip]; name != "" {
+		t.addName(netip.Addr{}, name)
+	}
 	name := t.byAddress[ip]
 	t.unlisted.Touch(name)
 	return name

@@ -83,3 +83,21 @@ func TestListedNameKeepsItsAddress(t *testing.T) {
 		t.Errorf("name = %q, expected listed.example; added.example has an address: %t", name, table.HasName("added.example"))
 	}
 }
+
+func TestAnnouncementsDisplaceNoAssignment(t *testing.T) {
+	standby := newTunnel(Options{Range: smallRange, Logger: discardLogger}, nil, &fakeSystem{})
+	standby.SetView(View{Services: []Service{{Name: "site", Addresses: []string{"*.site.example"}}}})
+	own := standby.names.AssignAddress(netip.Addr{}, "own.site.example")
+	for index := range 256 {
+		standby.applyAnnouncement(fmt.Sprintf("%s198.18.0.%d n%[2]d.site.example\n", namesFileHeader, index))
+	}
+	standby.applyAnnouncement(namesFileHeader + "198.18.0.9 old.site.example\n198.18.0.9 new.site.example\n198.18.0.9 uncovered.example\n198.18.0.10 own.site.example\n")
+	for ip, expected := range map[string]string{own.String(): "own.site.example", "198.18.0.9": "new.site.example", "198.18.0.10": "", "198.18.0.2": ""} {
+		if name := standby.names.FindName(netip.MustParseAddr(ip)); name != expected {
+			t.Errorf("FindName(%s) = %q, expected %q", ip, name, expected)
+		}
+	}
+	for index := range 1000 {
+		standby.names.AssignAddress(netip.Addr{}, fmt.Sprint(index, ".site.example"))
+	}
+}

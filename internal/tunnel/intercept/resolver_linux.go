@@ -90,7 +90,7 @@ func (r *resolver) redirectQueries(settings resolverSettings, servers []netip.Ad
 		return err
 	}
 	// Without forwarding, another machine's query is for a name server on this one, and could not reach the device.
-	if setting, _ := os.ReadFile("/proc/sys/net/ipv4/ip_forward"); strings.TrimSpace(string(setting)) == "0" {
+	if !isForwarding() {
 		for index := range redirects {
 			redirects[index].forwardedTarget = netip.AddrPort{}
 		}

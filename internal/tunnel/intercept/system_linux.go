@@ -1,12 +1,15 @@
 package intercept
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
 	"net/netip"
 	"os"
 	"slices"
+	"strings"
+	"syscall"
 
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netlink/nl"
@@ -171,6 +174,24 @@ func (s *linuxSystem) SetRoutes(prefixes []netip.Prefix) error {
 		firewallError = fmt.Errorf("connections that arrive from a service's subnet get no reply: nftables: %w", firewallError)
 	}
 	return errors.Join(linkError, routeError, firewallError, reconcileRules(sources, firewallError == nil))
+}
+
+func isForwarding() bool {
+	setting, _ := os.ReadFile("/proc/sys/net/ipv4/ip_forward")
+	return strings.TrimSpace(string(setting)) != "0"
+}
+
+func (*linuxSystem) ListenOnGateway(local netip.AddrPort) net.PacketConn {
+	if !isForwarding() {
+		return nil
+	}
+	config := net.ListenConfig{Control: func(_, _ string, socket syscall.RawConn) error {
+		return socket.Control(func(descriptor uintptr) {
+			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_REUSEADDR, 1)
+		})
+	}}
+	socket, _ := config.ListenPacket(context.Background(), "udp4", local.String())
+	return socket
 }
 
 func (s *linuxSystem) Close() error {
