@@ -14,6 +14,5 @@
 
 **Cost.** Two more chains for each packet that the machine sends; not measured. Where the kernel refuses payload writes, the table is built without them, and the bug remains.
 
-**Still open.** The same review found two more regressions. Both fail closed, and undoing their causes would give covered names or their aliases public answers again.
-A forward firewall that does not permit the tunnel's device drops a LAN's redirected queries, now under systemd-resolved too (`TestKnownIssueForwardFirewallDropsRedirectedQueries`).
-A local unbound that forwards asks again for an alias's covered target, and that query is refused (`TestKnownIssueLocalForwarderCannotResolveAliasTarget`).
+**Still open.** The same review found two more regressions. One is [fixed](bug-local-forwarder-cannot-resolve-alias.md).
+A forward firewall that does not permit the tunnel's device drops a LAN's redirected queries, now under systemd-resolved too (`TestKnownIssueForwardFirewallDropsRedirectedQueries`). It fails closed.

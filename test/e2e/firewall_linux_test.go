@@ -222,19 +222,37 @@ func TestKnownIssueForwardFirewallDropsRedirectedQueries(t *testing.T) {
 	t.Error("the known issue no longer shows")
 }
 
-func TestKnownIssueLocalForwarderCannotResolveAliasTarget(t *testing.T) {
+func TestLocalForwarderResolvesAliasTarget(t *testing.T) {
 	if !enterNamespaces(t) {
 		return
 	}
 	s := startSite(t)
 	serveDNS(t, s.laptop.listenPacket("127.0.0.2:53"), "192.0.2.81")
 	requireNoError(t, os.WriteFile(s.laptop.resolvConfPath, []byte("nameserver 127.0.0.2\n"), 0))
-	s.startTunnel("tunnel")
+	s.laptop.require("ip address add fd99::2/64 dev eth0 nodad")
+	tunnel := s.startTunnel("tunnel")
 	// The test sends the queries that unbound at 127.0.0.2 would, for an alias and then for its target.
 	upstream := route{s.laptop, "", "10.99.1.1"}
-	waitForAnswer(t, upstream, "portal.example.", "192.0.2.80")
-	if _, err := queryAddress(upstream, "wms.corp.example."); err != nil {
-		t.Skip("expected failure: a local name server gets no answer for an alias's covered target from a server that resolv.conf does not list")
+	conn, err := upstream.dial("udp", "53")
+	requireNoError(t, err)
+	defer conn.Close()
+	for _, name := range []string{"wms.corp.example.", "portal.example.", "wms.corp.example.", "portal.example."} {
+		reply, _, err := (&dns.Client{Timeout: convergenceTimeout}).ExchangeWithConn(new(dns.Msg).SetQuestion(name, dns.TypeA), &dns.Conn{Conn: conn})
+		requireNoError(t, err)
+		if ip := dns.Field(reply.Answer[0], 1); strings.HasPrefix(ip, "198.1") != (name == "wms.corp.example.") {
+			t.Errorf("%s has address=%s", name, ip)
+		}
 	}
-	t.Error("the known issue no longer shows")
+	waitForAnswer(t, route{s.laptop, "", "fd99::1"}, "wms.corp.example.", "198.1")
+	for stage, fault := range []func(){
+		func() {
+			s.laptop.require("! command -v nft || nft 'table inet own { chain sent { type route hook output priority 0; meta mark set 1; }; }'")
+		},
+		func() { tunnel.Stop() },
+	} {
+		fault()
+		if ip, _ := queryAddress(upstream, "wms.corp.example."); ip == "192.0.2.80" {
+			t.Errorf("stage=%d: the covered name has its public address", stage)
+		}
+	}
 }

@@ -47,6 +47,7 @@ func startDNS(t *Tunnel, stack *packetStack) (*dnsService, error) {
 		tunnel: t, stack: stack, queries: tunnel.NewTaskTable(maxForwardedQueries), connections: tunnel.NewTaskTable(maxDNSConnections),
 		listeners: map[netip.AddrPort][]io.Closer{}, redirects: map[netip.AddrPort]redirect{},
 	}
+	stack.takeDatagram = s.answerDiverted
 	if err := stack.AddAddress(t.options.getDNSAddress()); err != nil {
 		return nil, err
 	}
@@ -65,6 +66,20 @@ func startDNS(t *Tunnel, stack *packetStack) (*dnsService, error) {
 		return nil, fmt.Errorf("serve DNS: %w", err)
 	}
 	return s, nil
+}
+
+// answerDiverted takes a query for a covered name that was addressed to a server outside the routes, and answers in that server's place.
+func (s *dnsService) answerDiverted(key tunnel.FlowKey, payload []byte) (isDiverted bool) {
+	if routes := s.tunnel.routes.Load(); key.Destination.Port() != dnsPort || routes == nil || containsAddress(*routes, key.Destination.Addr()) {
+		return false
+	}
+	query := dnsQuery{encoded: slices.Clone(payload), network: address.UDP, client: key.Source.Addr()}
+	go func() {
+		if reply, _ := s.parseQuery(&query); reply != nil {
+			s.stack.writeDatagram(key, reply)
+		}
+	}()
+	return true
 }
 
 // servePackets serves the queries for server at a new socket, and returns its address.

@@ -137,6 +137,8 @@ type Tunnel struct {
 	coverage atomic.Pointer[address.Table]
 	// subnetsInRange holds the services' subnets that are a part of options.Range. It is set before table.
 	subnetsInRange atomic.Pointer[[]netip.Prefix]
+	// routes holds the argument of the last system.SetRoutes.
+	routes atomic.Pointer[[]netip.Prefix]
 	// nameServers holds the last result of system.ListNameServers.
 	nameServers atomic.Pointer[nameServers]
 	exclusions  *exclusions
@@ -383,6 +385,7 @@ func (t *Tunnel) reconcileRoutes() {
 	if err == nil {
 		var routes []netip.Prefix
 		routes, problems = planRoutes(t.options.Range, t.subnets, localSubnets, excluded)
+		t.routes.Store(&routes)
 		problems = append(problems, t.system.SetRoutes(routes))
 	}
 	t.routeWarnings = t.logNewProblems(t.routeWarnings, problems...)

@@ -23,6 +23,11 @@ const (
 	maxWildcardOffset = 96
 	maxWildcardRules  = 8192
 
+	// undivertedPriority precedes the other chains of its hook.
+	undivertedPriority = -1000
+	// refusedClass is the traffic class of a refused query, which identifies it even if another ruleset overwrites its mark.
+	refusedClass = deviceGroup<<16 | dnsPort
+
 	multicastDNSPort, llmnrPort = 5353, 5355
 )
 
@@ -75,7 +80,7 @@ func (f nameFilter) String() string { return fmt.Sprint(f.names, f.servers, f.ra
 func (f nameFilter) build(version string) ([]filledSet, []*ruleChain) {
 	// A recursive server on this machine asks authoritative ones without this flag, also to resolve other names.
 	const recursionDesired = 0x01
-	refusals, wildcards, entry := newRefusalChains(), newChain("match"), f.newEntryChain()
+	refusals, wildcards, entry := newRefusalChains(f.rank), newChain("match"), f.newEntryChain()
 	chains, wildcardOffsets := []*ruleChain{wildcards}, map[int]bool{}
 	for _, layout := range queryLayouts {
 		nameOffset := layout.getMessageOffset() + dnsHeaderSize
@@ -107,12 +112,21 @@ func (f nameFilter) build(version string) ([]filledSet, []*ruleChain) {
 	chains = append(chains, entry)
 	for name, hook := range map[string]*nftables.ChainHook{"output_": nftables.ChainHookOutput, "forward_": nftables.ChainHookForward} {
 		base := newBaseChain(name+version, nftables.ChainTypeFilter, hook, f.rank.addTo(nameFilterPriority))
+		if hook == nftables.ChainHookOutput {
+			base.Type = nftables.ChainTypeRoute
+		}
 		for _, port := range f.listPorts() {
 			base.addRule(loadTransportBytes(destinationPortOffset, 2).equals(encodeBigEndian(port)...), jumpTo(entry))
 		}
 		chains = append(chains, base)
 	}
-	return nil, append(refusals.list(), chains...)
+	undiverted := newBaseChain("postrouting_"+version, nftables.ChainTypeFilter, nftables.ChainHookPostrouting, undivertedPriority)
+	undiverted.addRule(matchDevice(expr.MetaKeyOIFGROUP), applyVerdict(expr.VerdictAccept))
+	mark, mask := f.rank.getDiversionMark()
+	for _, isRefused := range []statement{loadMeta(expr.MetaKeyMARK).hasBits(mask, mark), loadMeta(expr.MetaKeyPRIORITY).equals(encodeNative(refusedClass)...)} {
+		undiverted.addRule(isRefused, applyVerdict(expr.VerdictDrop))
+	}
+	return nil, append(refusals.list(), append(chains, undiverted)...)
 }
 
 func (f nameFilter) listPorts() []uint16 {
@@ -159,10 +173,14 @@ type refusalChains struct {
 	byOffset map[int]*ruleChain
 }
 
-func newRefusalChains() refusalChains {
+func newRefusalChains(owner rank) refusalChains {
 	refuse := newChain("refuse")
 	// A dropped segment would hold up the connection's later queries.
 	refuse.addRule(matchProtocol(unix.IPPROTO_TCP), statement{&expr.Reject{Type: unix.NFT_REJECT_TCP_RST}})
+	// A running tunnel answers a local query, such as a forwarder's for the target of an alias. Any other is dropped after routing.
+	mark, mask := owner.getDiversionMark()
+	refuse.addRule(matchPort(unix.IPPROTO_UDP, dnsPort), setPacketMark(mask, mark), loadConstant(encodeNative(refusedClass)),
+		statement{&expr.Meta{Key: expr.MetaKeyPRIORITY, Register: register, SourceRegister: true}}, applyVerdict(expr.VerdictAccept))
 	refuse.addRule(applyVerdict(expr.VerdictDrop))
 	return refusalChains{refuse, map[int]*ruleChain{}}
 }

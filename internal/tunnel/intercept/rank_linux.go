@@ -49,3 +49,8 @@ func (r rank) markSocket(descriptor uintptr) {
 func (r rank) matchMark() statement {
 	return loadMeta(expr.MetaKeyMARK).hasBits(rank(rankCount-1).getMark(), r.getMark())
 }
+
+// getDiversionMark returns the mark of a query that the name filter sends to the device. The tunnel's own queries are never replies.
+func (r rank) getDiversionMark() (mark, mask uint32) {
+	return r.getMark() | replyMark, rank(rankCount-1).getMark() | replyMark
+}

@@ -72,6 +72,7 @@ func (r *resolver) FilterNames(names coveredNames) error {
 	if r.options.DNSListen.IsValid() {
 		return nil
 	}
+	reconcileDiversion(r.rank, int(r.resolved.linkIndex))
 	filter := nameFilter{names, appendMissing(r.file.ListNameServers(), r.upstreams.all...), r.rank}
 	isRebuilt, err := r.nameFilter.Reconcile(filter.String(), filter.build)
 	if err != nil {

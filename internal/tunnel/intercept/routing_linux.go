@@ -25,6 +25,7 @@ const (
 	boundSocketPriority
 	lookupPriority
 	skipTargetPriority
+	diversionPriority = replyPriority - 1
 	// lastResortPriority follows the main table.
 	lastResortPriority = 32770
 )
@@ -166,6 +167,19 @@ func reconcileRules(deviceAddresses []netip.Addr, hasFirewall bool) (err error) 
 	return nil
 }
 
+// reconcileDiversion routes the queries with the diversion mark of owner to the device, in a table that follows routingTable.
+// It ignores errors, because the name filter drops a query that takes another route.
+func reconcileDiversion(owner rank, linkIndex int) {
+	mark, mask := owner.getDiversionMark()
+	for _, anyAddress := range []netip.Addr{netip.IPv4Unspecified(), netip.IPv6Unspecified()} {
+		rule := netlink.NewRule()
+		rule.Priority, rule.Family, rule.Table = diversionPriority, nl.GetIPFamily(anyAddress.AsSlice()), routingTable+1+int(owner)
+		rule.Mark, rule.Mask = mark, &mask
+		_ = netlink.RuleAdd(rule)
+		_ = netlink.RouteAdd(&netlink.Route{Table: rule.Table, Dst: toIPNet(netip.PrefixFrom(anyAddress, 0)), LinkIndex: linkIndex})
+	}
+}
+
 // removeRoutes also removes the rules, unless another tunnel has routes.
 func removeRoutes(interfaceName string) error {
 	if err := reconcileRoutes(interfaceName, 0, nil); err != nil {
@@ -181,7 +195,7 @@ func removeRoutes(interfaceName string) error {
 		}
 		for _, rule := range rules {
 			isSkipTarget := rule.Priority == skipTargetPriority && rule.Table == 0
-			if rule.Table != routingTable && rule.Goto != skipTargetPriority && !isSkipTarget {
+			if (rule.Table < routingTable || rule.Table > routingTable+rankCount) && rule.Goto != skipTargetPriority && !isSkipTarget {
 				continue
 			}
 			if err := netlink.RuleDel(&rule); err != nil {

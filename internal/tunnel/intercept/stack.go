@@ -57,6 +57,8 @@ type packetStack struct {
 	dial      tunnel.DialFunc
 	flows     *tunnel.Flows
 	logger    *slog.Logger
+	// takeDatagram returns true for a datagram that belongs to no flow. It may be replaced before ReadPackets, and must not keep payload.
+	takeDatagram func(key tunnel.FlowKey, payload []byte) bool
 	// connections holds each TCP connection that is being dialed or relayed, and handshakes those that await an ACK.
 	connections, handshakes *tunnel.TaskTable
 	windows                 windowBudget
@@ -73,7 +75,7 @@ type packetStack struct {
 // newPacketStack resets no unknown connection to an address for which isNodeAddress returns true: it may be another program's, which goes on once the node is verified.
 func newPacketStack(ctx context.Context, device device, findRoute routeFunc, isNodeAddress func(netip.Addr) bool, dial tunnel.DialFunc, logger *slog.Logger) (*packetStack, error) {
 	s := &packetStack{
-		ctx: ctx, findRoute: findRoute, dial: dial, logger: logger,
+		ctx: ctx, findRoute: findRoute, dial: dial, logger: logger, takeDatagram: func(tunnel.FlowKey, []byte) bool { return false },
 		connections: tunnel.NewTaskTable(tunnel.MaxConnections), handshakes: tunnel.NewTaskTable(maxHandshakes),
 		link: &deviceLink{Endpoint: channel.New(0, deviceMTU, ""), device: device},
 		stack: stack.New(stack.Options{

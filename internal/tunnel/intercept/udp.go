@@ -35,7 +35,8 @@ func (s *packetStack) handleDatagram(id stack.TransportEndpointID, packet *stack
 		return true
 	}
 	key := tunnel.FlowKey{Source: toAddrPort(id.RemoteAddress, id.RemotePort), Destination: toAddrPort(id.LocalAddress, id.LocalPort)}
-	return s.flows.Send(s.ctx, key, payload[:udpHeader.Length()-header.UDPMinimumSize])
+	payload = payload[:udpHeader.Length()-header.UDPMinimumSize]
+	return s.takeDatagram(key, payload) || s.flows.Send(s.ctx, key, payload)
 }
 
 // writeDatagram sends a flow's reply to the device.
