@@ -42,7 +42,7 @@ func (c *Client) Block(ctx context.Context, identity string) (*apiv1.BlockRespon
 func (c *Client) sendBlock(ctx context.Context, request *apiv1.BlockRequest) (*apiv1.BlockResponse, error) {
 	var mutex sync.Mutex
 	refusals := map[*endpoint]error{}
-	responses, err := gatherResponses(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.BlockResponse, error) {
+	responses, err := gatherResponses(ctx, c.pool, completePolicy, func(ctx context.Context, e *endpoint) (*apiv1.BlockResponse, error) {
 		response, err := e.config.Block(ctx, request)
 		mutex.Lock()
 		defer mutex.Unlock()

@@ -167,7 +167,7 @@ func (c *Client) Backup(ctx context.Context, output io.Writer) error {
 		endpoint *endpoint
 		status   *apiv1.ClusterStatus
 	}
-	candidates, err := gatherResponses(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*candidate, error) {
+	candidates, err := gatherResponses(ctx, c.pool, completePolicy, func(ctx context.Context, e *endpoint) (*candidate, error) {
 		status, err := e.cluster.GetStatus(ctx, &apiv1.GetStatusRequest{})
 		return &candidate{e, status}, err
 	})

@@ -45,9 +45,9 @@ type endpoint struct {
 	identity  identityTransport
 	// cloneTransport returns an unused copy of the first transport.
 	cloneTransport func() *http.Transport
-	// lastReceived and lastCommitted are clock.ReadProcessClock readings, or 0.
-	lastReceived, lastCommitted atomic.Int64
-	probes                      singleflight.Group
+	// lastDialed, lastReceived and lastCommitted are clock.ReadProcessClock readings, or 0.
+	lastDialed, lastReceived, lastCommitted atomic.Int64
+	probes                                  singleflight.Group
 	// quorumProbes paces the probes of all silenceMonitor.probeQuorum calls.
 	quorumProbes rate.Sometimes
 	// lastAnswer is nil until a probe has been answered.
@@ -239,6 +239,7 @@ func (n observedNetwork) Dial(ctx context.Context, address string) (net.Conn, er
 	if err != nil {
 		return nil, err
 	}
+	n.endpoint.lastDialed.Store(int64(clock.ReadProcessClock()))
 	stopClosing := context.AfterFunc(n.endpoint.lifetime, func() { _ = conn.Close() })
 	return &observedConn{conn, n.endpoint, stopClosing}, nil
 }

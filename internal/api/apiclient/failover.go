@@ -6,7 +6,6 @@ import (
 	"errors"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,8 +20,6 @@ const (
 	quorumTimeout = 875 * time.Millisecond
 	// refusalTimeout is the time from the start of a request at which its first refusal is due. It leaves time for the controller's timer and the start of a process.
 	refusalTimeout = 850 * time.Millisecond
-	// gatherWindow is how long gatherResponses waits for others after one has answered a probe.
-	gatherWindow = 500 * time.Millisecond
 	// maxPromptRoundTrip is the round trip above which a new client cannot get any answer within the promised second.
 	maxPromptRoundTrip = time.Second / 3
 )
@@ -33,6 +30,8 @@ type retryPolicy struct {
 	hasEffect bool
 	// needsQuorum means that the request ends at failover.deadline.
 	needsQuorum bool
+	// awaitsEveryProbe means that gatherOutcomes omits a controller only once its probe has failed.
+	awaitsEveryProbe bool
 }
 
 const (
@@ -46,6 +45,8 @@ const (
 var (
 	readPolicy  = retryPolicy{}
 	writePolicy = retryPolicy{hasEffect: true, needsQuorum: true}
+	// completePolicy is for a request whose success speaks for every reachable controller.
+	completePolicy = retryPolicy{awaitsEveryProbe: true}
 )
 
 func selectReadPolicy(linearizable bool) retryPolicy { return retryPolicy{needsQuorum: linearizable} }
@@ -362,56 +363,6 @@ func describeUnreachable(causes []error) error {
 		}
 	}
 	return apierror.New(code, "no controller answered: %s", strings.Join(messages, "; "))
-}
-
-// gatherResponses sends a request to every responsive controller. It fails only if none serves it.
-func gatherResponses[Response any](ctx context.Context, p *pool, policy retryPolicy, attempt attemptFunc[Response]) ([]*Response, error) {
-	responses, failures := gatherOutcomes(ctx, p, policy, attempt)
-	if len(responses) == 0 {
-		return nil, selectFailure(failures)
-	}
-	return responses, nil
-}
-
-// gatherOutcomes returns the response or the failure of each responsive controller, and at least one of either.
-func gatherOutcomes[Response any](ctx context.Context, p *pool, policy retryPolicy, attempt attemptFunc[Response]) ([]*Response, []error) {
-	endpoints := p.listEndpoints()
-	probes := make(chan probeResult, len(endpoints))
-	probeExcept(endpoints, nil, probes)
-	var (
-		attempts    sync.WaitGroup
-		responses   = make([]*Response, len(endpoints))
-		failures    = make([]error, len(endpoints))
-		probeErrors []error
-		windowEnd   <-chan time.Time
-	)
-collect:
-	for index := range endpoints {
-		select {
-		case probe := <-probes:
-			if probe.err != nil {
-				probeErrors = append(probeErrors, probe.err)
-				continue
-			}
-			if windowEnd == nil {
-				windowEnd = time.After(gatherWindow + probe.endpoint.getRoundTrip())
-			}
-			attempts.Go(func() {
-				responses[index], failures[index] = callWithFailover(ctx, newSinglePool(probe.endpoint), policy, attempt)
-			})
-		case <-windowEnd:
-			break collect
-		case <-ctx.Done():
-			probeErrors = append(probeErrors, ctx.Err())
-			break collect
-		}
-	}
-	attempts.Wait()
-	responses = slices.DeleteFunc(responses, func(response *Response) bool { return response == nil })
-	if failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil }); len(responses)+len(failures) == 0 {
-		return nil, []error{describeUnreachable(probeErrors)}
-	}
-	return responses, failures
 }
 
 // selectFailure returns the most informative of failures.

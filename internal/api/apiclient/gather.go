@@ -1,0 +1,81 @@
+package apiclient
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+)
+
+// gatherWindow is the silence after which gatherOutcomes omits a controller, once another has answered a probe.
+const gatherWindow = 500 * time.Millisecond
+
+// gatherResponses sends a request to every responsive controller. It fails only if none serves it.
+func gatherResponses[Response any](ctx context.Context, p *pool, policy retryPolicy, attempt attemptFunc[Response]) ([]*Response, error) {
+	responses, failures := gatherOutcomes(ctx, p, policy, attempt)
+	if len(responses) == 0 {
+		return nil, selectFailure(failures)
+	}
+	return responses, nil
+}
+
+// gatherOutcomes returns the response or the failure of each responsive controller, and at least one of either.
+func gatherOutcomes[Response any](ctx context.Context, p *pool, policy retryPolicy, attempt attemptFunc[Response]) ([]*Response, []error) {
+	endpoints := p.listEndpoints()
+	probes := make(chan probeResult, len(endpoints))
+	probeExcept(endpoints, nil, probes)
+	var (
+		attempts    sync.WaitGroup
+		responses   = make([]*Response, len(endpoints))
+		failures    = make([]error, len(endpoints))
+		probeErrors []error
+		windowEnd   <-chan time.Time
+	)
+collect:
+	for pending := slices.Clone(endpoints); len(pending) > 0; {
+		select {
+		case probe := <-probes:
+			index := slices.Index(pending, probe.endpoint)
+			pending = slices.Delete(pending, index, index+1)
+			if probe.err != nil {
+				probeErrors = append(probeErrors, probe.err)
+				continue
+			}
+			if windowEnd == nil && !policy.awaitsEveryProbe {
+				windowEnd = time.After(gatherWindow + probe.endpoint.getRoundTrip())
+			}
+			order := len(endpoints) - len(pending) - 1
+			attempts.Go(func() {
+				responses[order], failures[order] = callWithFailover(ctx, newSinglePool(probe.endpoint), policy, attempt)
+			})
+		case <-windowEnd:
+			remaining := gatherWindow - measureLeastSilence(pending)
+			if policy.needsQuorum || remaining <= 0 {
+				break collect
+			}
+			windowEnd = time.After(remaining)
+		case <-ctx.Done():
+			probeErrors = append(probeErrors, ctx.Err())
+			break collect
+		}
+	}
+	attempts.Wait()
+	responses = slices.DeleteFunc(responses, func(response *Response) bool { return response == nil })
+	if failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil }); len(responses)+len(failures) == 0 {
+		return nil, []error{describeUnreachable(probeErrors)}
+	}
+	return responses, failures
+}
+
+// measureLeastSilence returns the time since any of endpoints accepted a TCP connection or sent a byte, up to gatherWindow.
+func measureLeastSilence(endpoints []*endpoint) time.Duration {
+	now, silence := clock.ReadProcessClock(), gatherWindow
+	for _, e := range endpoints {
+		if heardAt := clock.Instant(max(e.lastDialed.Load(), e.lastReceived.Load())); heardAt != 0 {
+			silence = min(silence, now.Sub(heardAt))
+		}
+	}
+	return silence
+}

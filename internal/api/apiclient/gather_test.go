@@ -1,0 +1,74 @@
+package apiclient
+
+import (
+	"context"
+	"net"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+func (f *fakeController) Block(context.Context, *apiv1.BlockRequest) (*apiv1.BlockResponse, error) {
+	return &apiv1.BlockResponse{Controllers: []string{f.address}}, nil
+}
+
+// distantNetwork delays the TCP connect to address by dialDelay, and then delivers single bytes for readDelay.
+type distantNetwork struct {
+	transport.TCP
+	address              string
+	dialDelay, readDelay time.Duration
+}
+
+func (n distantNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	if address != n.address {
+		return n.TCP.Dial(ctx, address)
+	}
+	time.Sleep(n.dialDelay)
+	conn, err := n.TCP.Dial(ctx, address)
+	return throttledReadConn{conn, time.Now().Add(n.readDelay)}, err
+}
+
+type throttledReadConn struct {
+	net.Conn
+	throttledUntil time.Time
+}
+
+func (c throttledReadConn) Read(buffer []byte) (int, error) {
+	if time.Now().Before(c.throttledUntil) {
+		time.Sleep(5 * time.Millisecond)
+		buffer = buffer[:1]
+	}
+	return c.Conn.Read(buffer)
+}
+
+// A lost SYN delays a connect by 1 s.
+func TestBlockAndBackupReachAControllerAfterALostSYN(t *testing.T) {
+	fakes, identityFile := startFakes(t, 2)
+	fakes[0].status.Index, fakes[1].status.PendingBlocks = 1, []string{"block,"}
+	openDistantClient := func() *Client {
+		c := must(Open(identityFile, Options{Network: distantNetwork{address: fakes[1].address, dialDelay: time.Second}}))
+		t.Cleanup(func() { _ = c.Close() })
+		return c
+	}
+	if response := must(openDistantClient().Block(t.Context(), "scanner")); !slices.Contains(response.Controllers, fakes[1].address) {
+		t.Errorf("controllers=%v, expected %s among them", response.Controllers, fakes[1].address)
+	}
+	var backup strings.Builder
+	if err := openDistantClient().Backup(t.Context(), &backup); err != nil || backup.String() != "block,snapshot" {
+		t.Errorf("backup=%q error=%v, expected the distant controller's block and the other's snapshot", backup.String(), err)
+	}
+}
+
+func TestCircuitsIncludeAControllerWhoseHandshakeMakesProgress(t *testing.T) {
+	fakes, identityFile := startFakes(t, 2)
+	fakes[1].circuits = []*apiv1.CircuitStatus{{Id: "distant"}}
+	c := must(Open(identityFile, Options{Network: distantNetwork{address: fakes[1].address, readDelay: 2 * gatherWindow}}))
+	defer c.Close()
+	if response := must(c.ListCircuits(t.Context(), &apiv1.ListRuntimeRequest{})); len(response.Circuits) != 1 {
+		t.Errorf("circuits=%v, expected that of the distant controller", response.Circuits)
+	}
+}
