@@ -17,4 +17,6 @@ A router that finds an untrusted certificate at a former controller's address di
 **Cost.** One more signature verification for each peer connection. A removed controller can still read the signed epoch and the members' public keys after `retire-ca`, as it could before.
 After a recovery, it can also read the signed epochs and a router's certificate, address and version.
 
-**What remains.** By the code, not by a test: after a second rotation the old controllers cannot verify a router, so only a survivor fences them.
+**Two rotations.** After a second rotation the old controllers could not verify a router, and ended its handshake. The second case of `TestRouterFencesMajorityOfRetiredRoot` showed that.
+A signed epoch needs no trusted sender, so the router now posts it to the HTTPS API without a certificate. An anonymous request can so cost a controller nine signature verifications.
+Controllers of v0.4.0 lack that path, and are fenced only by a survivor.

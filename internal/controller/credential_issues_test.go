@@ -6,11 +6,8 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"sync"
 	"testing"
 
-	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
-	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/config/bootstrap"
 	"github.com/wirrin-logistics/holdfast/internal/controller"
@@ -51,31 +48,6 @@ func (c *testCluster) prepareRestore() (restore func()) {
 		must(bootstrap.Restore(c.LoadConfig(0), &backup, 0))
 		c.StartController(0, controller.Options{})
 	}
-}
-
-func TestKnownIssueSecondRotationVoidsTokens(t *testing.T) {
-	c := startCluster(t, 1)
-	c.PutObjects(&apiv1.Identity{Name: "scanner"})
-	token := c.createToken(&apiv1.CreateEnrollmentRequest{Target: &apiv1.CreateEnrollmentRequest_Name{Name: "scanner"}})
-	c.rotateRoot(c.replaceRoot(), filepath.Join(t.TempDir(), "root-key.pem"))
-	_, err := apiclient.Enroll(t.Context(), apiclient.Enrollment{Token: token}, apiclient.Options{})
-	expectCredentialFailure(t, err != nil, "an unexpired token fails after the second rotation")
-}
-
-func TestKnownIssueAdditionRacesRotation(t *testing.T) {
-	c, directory, rootKeyFile := startCluster(t, 1), t.TempDir(), filepath.Join(t.TempDir(), "root-key.pem")
-	rotateOnce := sync.OnceValue(func() error { return bootstrap.RotateRoot(t.Context(), c.Admin, c.Files.RootKeyFile, rootKeyFile) })
-	// ReadIDToken precedes each request. The first one after the member's files are saved is the write.
-	admin := must(apiclient.New(c.Plan.Admin, apiclient.Options{ReadIDToken: func() string {
-		if len(must(os.ReadDir(directory))) > 0 {
-			_ = rotateOnce()
-		}
-		return ""
-	}}))
-	defer admin.Close()
-	_, err := bootstrap.AddController(t.Context(), admin, c.Files.RootKeyFile, c.DescribeMember(1), directory)
-	isRefused := errors.Is(err, apierror.Conflict) || errors.Is(err, apierror.InvalidArgument) || errors.Is(rotateOnce(), apierror.Conflict)
-	expectCredentialFailure(t, !isRefused, "a controller is added under the root that a concurrent rotation supersedes")
 }
 
 func TestKnownIssueRestoreUnderRetiredRootStrandsRouters(t *testing.T) {

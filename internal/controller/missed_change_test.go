@@ -3,6 +3,7 @@ package controller_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -142,6 +143,7 @@ func (c *routedCluster) replaceRoot(renew func()) {
 	testcluster.RetryTransient(c, func(ctx context.Context) (*pki.Credentials, error) {
 		return bootstrap.RetireRoots(ctx, c.Admin, newRootKeyFile)
 	})
+	c.Files.RootKeyFile = newRootKeyFile
 }
 
 func TestSurvivorFencesMajorityOfRetiredRoot(t *testing.T) {
@@ -155,16 +157,22 @@ func TestSurvivorFencesMajorityOfRetiredRoot(t *testing.T) {
 }
 
 func TestRouterFencesMajorityOfRetiredRoot(t *testing.T) {
-	c := startRoutedCluster(t, 3)
-	c.startRouter(3)
-	c.removeMajority()
-	oldRootID := must(pki.LoadCredentials(c.credentialsFile)).ReadRootID()
-	c.replaceRoot(func() {
-		c.WaitUntil("the router has renewed", func() bool { return must(pki.LoadCredentials(c.credentialsFile)).ReadRootID() != oldRootID })
-	})
-	c.WaitUntil("the router trusts one root", func() bool { return len(must(pki.LoadCredentials(c.credentialsFile)).Roots) == 1 })
-	c.StopControllers(2)
-	c.expectRestartedMajorityFenced()
+	for rotationCount := 1; rotationCount <= 2; rotationCount++ {
+		t.Run(fmt.Sprint(rotationCount), func(t *testing.T) {
+			c := startRoutedCluster(t, 3)
+			c.startRouter(3)
+			c.removeMajority()
+			for range rotationCount {
+				oldRootID := must(pki.LoadCredentials(c.credentialsFile)).ReadRootID()
+				c.replaceRoot(func() {
+					c.WaitUntil("the router has renewed", func() bool { return must(pki.LoadCredentials(c.credentialsFile)).ReadRootID() != oldRootID })
+				})
+				c.WaitUntil("the router trusts one root", func() bool { return len(must(pki.LoadCredentials(c.credentialsFile)).Roots) == 1 })
+			}
+			c.StopControllers(2)
+			c.expectRestartedMajorityFenced()
+		})
+	}
 }
 
 func TestOldEpochRefusesAWriterThatHasSeenARecovery(t *testing.T) {

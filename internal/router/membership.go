@@ -1,10 +1,14 @@
 package router
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
+	"net/url"
 	"slices"
 	"time"
 
@@ -85,9 +89,37 @@ func (r *Router) sendEpochToFormerController(ctx context.Context, address string
 	if request == nil {
 		return
 	}
-	if secured, err := transport.DialTLS(ctx, redialer{r.network}, address, r.credentials.Load().FormerControllerTLS(protocol.Control, issuerKeys)); err == nil {
-		_, _ = requestMembershipProof(ctx, secured, request)
+	secured, err := transport.DialTLS(ctx, redialer{r.network}, address, r.credentials.Load().FormerControllerTLS(protocol.Control, issuerKeys))
+	if err != nil {
+		return
 	}
+	if _, err := requestMembershipProof(ctx, secured, request); err == nil {
+		return
+	}
+	// A controller that has missed two rotations refuses this router's certificate.
+	anonymous := r.credentials.Load().FormerControllerTLS(pki.ProtocolHTTP1, issuerKeys)
+	anonymous.GetClientCertificate = nil
+	if secured, err := transport.DialTLS(ctx, redialer{r.network}, address, anonymous); err == nil {
+		_ = postEpochs(secured, address, request.GetHello().GetWitness())
+	}
+}
+
+// postEpochs sends report to protocol.EpochPath, waits for the start of the answer, and closes secured.
+func postEpochs(secured *tls.Conn, address string, report *wirev1.WitnessReport) error {
+	defer secured.Close()
+	body, err := report.MarshalVT()
+	if err != nil {
+		return err
+	}
+	request := http.Request{
+		Method: http.MethodPost, URL: &url.URL{Host: address, Path: protocol.EpochPath},
+		Body: io.NopCloser(bytes.NewReader(body)), ContentLength: int64(len(body)),
+	}
+	if err := errors.Join(secured.SetDeadline(time.Now().Add(protocol.CloseTimeout)), request.Write(secured)); err != nil {
+		return err
+	}
+	_, err = secured.Read(make([]byte, 1))
+	return err
 }
 
 // requestMembershipProof closes secured.

@@ -95,6 +95,8 @@ func TestHandshakeAcceptance(t *testing.T) {
 	retired.Roots = rotated.Roots[:1]
 	pins := []Fingerprint{must(FingerprintRoot(root.Certificate))}
 
+	issuerPins, forger := []Fingerprint{FingerprintKey(rotated.Issuer.PublicKey())}, *rivalController
+	forger.Chain = append([][]byte{rivalController.Chain[0]}, rotated.Chain[1:]...)
 	for _, testCase := range []struct {
 		name     string
 		client   *tls.Config
@@ -111,6 +113,9 @@ func TestHandshakeAcceptance(t *testing.T) {
 		{"rejects a node protocol without a certificate", PinnedClientTLS(testProtocol, pins), controller, false},
 		{"accepts HTTP without a certificate", PinnedClientTLS(ProtocolHTTP2, pins), controller, true},
 		{"rejects a server outside the pins", PinnedClientTLS(ProtocolHTTP2, pins), rivalController, false},
+		{"accepts a pinned intermediate", PinnedClientTLS(ProtocolHTTP2, issuerPins), rotated, true},
+		{"rejects another intermediate", PinnedClientTLS(ProtocolHTTP2, issuerPins), rivalController, false},
+		{"rejects a leaf that the pinned intermediate has not signed", PinnedClientTLS(ProtocolHTTP2, issuerPins), &forger, false},
 		{"accepts a device that missed a rotation", device.ClientTLS(testProtocol, RoleController), rotated, true},
 		{"rejects a chain of a retired root", device.ClientTLS(testProtocol, RoleController), &retired, false},
 	} {

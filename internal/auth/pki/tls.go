@@ -107,17 +107,19 @@ func isHTTP(state tls.ConnectionState) bool {
 }
 
 // PinnedClientTLS returns a configuration with no client certificate that
-// accepts only a controller whose chain leads to one of pins.
+// accepts only a controller whose chain leads to one of pins, which may be its intermediate CA.
 func PinnedClientTLS(protocol string, pins []Fingerprint) *tls.Config {
 	return newClientConfig(protocol, func(state tls.ConnectionState) error {
 		peer, err := parsePeer(state)
 		if err != nil {
 			return err
 		}
-		if err := verifyChain(state.PeerCertificates, selectPinnedRoots(state.PeerCertificates, pins)); err != nil {
-			return err
+		if slices.Contains(pins, FingerprintKey(peer.IssuerKey)) {
+			err = verifyLeaf(state.PeerCertificates)
+		} else {
+			err = verifyChain(state.PeerCertificates, selectPinnedRoots(state.PeerCertificates, pins))
 		}
-		return checkRole(peer, RoleController)
+		return cmp.Or(err, checkRole(peer, RoleController))
 	})
 }
 

@@ -103,9 +103,12 @@ func containsDER(list [][]byte, der []byte) bool {
 	return slices.ContainsFunc(list, func(other []byte) bool { return slices.Equal(der, other) })
 }
 
-// Fingerprint is the SHA-256 digest of a root's DER SubjectPublicKeyInfo. A
+// Fingerprint is the SHA-256 digest of a CA's DER SubjectPublicKeyInfo. A
 // cross-signed copy of a root has the same one.
 type Fingerprint [sha256.Size]byte
+
+// FingerprintKey returns the Fingerprint of a DER SubjectPublicKeyInfo.
+func FingerprintKey(publicKey []byte) Fingerprint { return sha256.Sum256(publicKey) }
 
 // FingerprintRoot returns the Fingerprint of a DER root certificate.
 func FingerprintRoot(root []byte) (Fingerprint, error) {
@@ -113,14 +116,14 @@ func FingerprintRoot(root []byte) (Fingerprint, error) {
 	if err != nil {
 		return Fingerprint{}, fmt.Errorf("parse root certificate: %w", err)
 	}
-	return sha256.Sum256(certificate.RawSubjectPublicKeyInfo), nil
+	return FingerprintKey(certificate.RawSubjectPublicKeyInfo), nil
 }
 
 // selectPinnedRoots returns the certificates of chain whose key is pinned.
 func selectPinnedRoots(chain []*x509.Certificate, pins []Fingerprint) [][]byte {
 	var roots [][]byte
 	for _, certificate := range chain {
-		if slices.Contains(pins, sha256.Sum256(certificate.RawSubjectPublicKeyInfo)) {
+		if slices.Contains(pins, FingerprintKey(certificate.RawSubjectPublicKeyInfo)) {
 			roots = append(roots, certificate.Raw)
 		}
 	}

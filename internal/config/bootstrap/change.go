@@ -39,13 +39,12 @@ func AddController(ctx context.Context, admin *apiclient.Client, rootKeyFile str
 		}
 	}
 	// The status can still list a member whose removal is committed.
-	members, err := admin.List(ctx, &apiv1.ListRequest{Kinds: []apiv1.Kind{apiv1.Kind_KIND_CONTROLLER}, Linearizable: true})
+	members, err := listControllers(ctx, admin, true)
 	if err != nil {
 		return ControllerFiles{}, err
 	}
 	var addresses []string
-	for _, object := range members.Objects {
-		existing := object.GetController()
+	for _, existing := range members {
 		hasEarlierKey := earlier != nil && bytes.Equal(existing.NodeKey, earlier.PublicKey())
 		if hasEarlierKey && existing.Region == member.Region && existing.Address == member.Address {
 			return files, nil
@@ -67,8 +66,8 @@ func AddController(ctx context.Context, admin *apiclient.Client, rootKeyFile str
 		return ControllerFiles{}, err
 	}
 	credentials.Roots = pki.MergeDER(credentials.Roots, settings.Roots)
-	for _, existing := range members.Objects {
-		credentials.MemberIssuers = append(credentials.MemberIssuers, existing.GetController().GetIssuerKey())
+	for _, existing := range members {
+		credentials.MemberIssuers = append(credentials.MemberIssuers, existing.IssuerKey)
 	}
 	if root.CrossCertificate != nil {
 		object.IssuerChain = credentials.Chain[1:]
@@ -85,7 +84,41 @@ func AddController(ctx context.Context, admin *apiclient.Client, rootKeyFile str
 	if err != nil {
 		return ControllerFiles{}, errors.Join(err, os.RemoveAll(files.Directory))
 	}
-	return files, nil
+	return files, undoSupersededAddition(ctx, admin, root, object, files)
+}
+
+// undoSupersededAddition removes the committed member added, and returns CONFLICT, if a rotation has superseded root without it.
+func undoSupersededAddition(ctx context.Context, admin *apiclient.Client, root *pki.Root, added *apiv1.Controller, files ControllerFiles) error {
+	// This read includes the addition, and so every rotation that preceded it. RotateRoot covers the member in a later one.
+	listed, err := admin.List(ctx, &apiv1.ListRequest{Kinds: []apiv1.Kind{apiv1.Kind_KIND_CLUSTER_SETTINGS, apiv1.Kind_KIND_CONTROLLER}})
+	if err != nil {
+		return apierror.New(apierror.OutcomeUnknown, "controller %q was added, but the check for a concurrent rotate-ca failed: %v; repeat the command to finish it", added.Name, err)
+	}
+	newest, stored := root.Certificate, added
+	for _, object := range listed.Objects {
+		if roots := object.GetClusterSettings().GetRoots(); len(roots) > 0 {
+			newest = roots[0]
+		} else if object.GetController().GetId() == added.Id {
+			stored = object.GetController()
+		}
+	}
+	if bytes.Equal(newest, root.Certificate) || pki.IdentifyIssuerRoot(stored.IssuerChain) == pki.IdentifyRoot(newest) {
+		return nil
+	}
+	removal := &apiv1.Transaction{Deletes: []*apiv1.Reference{{Kind: apiv1.Kind_KIND_CONTROLLER, Name: added.Name}}}
+	if _, err := admin.Apply(ctx, &apiv1.ApplyRequest{Transaction: removal}); err != nil {
+		return apierror.New(apierror.OutcomeUnknown, "controller %q was added under a root that a concurrent rotate-ca superseded, and its removal failed: %v; repeat rotate-ca", added.Name, err)
+	}
+	return errors.Join(apierror.New(apierror.Conflict, "a concurrent rotate-ca superseded the root, so controller %q is not added: pass the file that rotate-ca wrote", added.Name),
+		os.RemoveAll(files.Directory))
+}
+
+func listControllers(ctx context.Context, admin *apiclient.Client, isLinearizable bool) (members []*apiv1.Controller, err error) {
+	listed, err := admin.List(ctx, &apiv1.ListRequest{Kinds: []apiv1.Kind{apiv1.Kind_KIND_CONTROLLER}, Linearizable: isLinearizable})
+	for _, object := range listed.GetObjects() {
+		members = append(members, object.GetController())
+	}
+	return members, err
 }
 
 // formatAddRequestID derives the ID from the saved key, so that a later process can resolve the write.

@@ -33,26 +33,34 @@ func RotateRoot(ctx context.Context, admin *apiclient.Client, rootKeyFile, newRo
 	if err != nil {
 		return err
 	}
-	members, err := admin.List(ctx, &apiv1.ListRequest{Kinds: []apiv1.Kind{apiv1.Kind_KIND_CONTROLLER}, Linearizable: true})
+	now := time.UnixMilli(status.ClusterTimeMs)
+	members, err := listControllers(ctx, admin, true)
 	if err != nil {
 		return err
 	}
-	now := time.UnixMilli(status.ClusterTimeMs)
-	transaction := store.Put(&apiv1.ClusterSettings{
-		Roots: pki.MergeDER([][]byte{successor.Certificate}, settings.Roots), RenewBeforeMs: now.Add(adoptionDelay).UnixMilli(),
-	})
-	for _, object := range members.Objects {
-		member := object.GetController()
-		chain, err := successor.CertifyIssuer(member.Name, member.IssuerKey, now)
-		if err != nil {
+	rotated := &apiv1.ClusterSettings{Roots: pki.MergeDER([][]byte{successor.Certificate}, settings.Roots), RenewBeforeMs: now.Add(adoptionDelay).UnixMilli()}
+	isCertified := map[uint32]bool{}
+	for transaction := store.Put(rotated); len(members) > 0; transaction = new(apiv1.Transaction) {
+		for _, member := range members {
+			chain, err := successor.CertifyIssuer(member.Name, member.IssuerKey, now)
+			if err != nil {
+				return err
+			}
+			transaction.Puts = append(transaction.Puts, store.NewObject(&apiv1.Controller{
+				Id: member.Id, Name: member.Name, Region: member.Region, Address: member.Address, IssuerChain: chain,
+			}))
+			isCertified[member.Id] = true
+		}
+		if _, err := admin.Apply(ctx, &apiv1.ApplyRequest{Transaction: transaction}); err != nil {
 			return err
 		}
-		transaction.Puts = append(transaction.Puts, store.NewObject(&apiv1.Controller{
-			Id: member.Id, Name: member.Name, Region: member.Region, Address: member.Address, IssuerChain: chain,
-		}))
+		// This read includes the write, and so every addition that preceded it. AddController undoes a later one.
+		if members, err = listControllers(ctx, admin, false); err != nil {
+			return fmt.Errorf("the rotation is committed; repeat the command to check for controllers that were added meanwhile: %w", err)
+		}
+		members = slices.DeleteFunc(members, func(member *apiv1.Controller) bool { return isCertified[member.Id] })
 	}
-	_, err = admin.Apply(ctx, &apiv1.ApplyRequest{Transaction: transaction})
-	return err
+	return nil
 }
 
 // adoptionDelay exceeds the time in which a controller may still issue under the previous root.

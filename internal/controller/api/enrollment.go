@@ -89,6 +89,10 @@ func newGrant(snapshot *store.Snapshot) (*apiv1.EnrollmentGrant, error) {
 		}
 		grant.RootFingerprints = append(grant.RootFingerprints, fingerprint[:])
 	}
+	for member := range snapshot.Controllers() {
+		fingerprint := pki.FingerprintKey(member.IssuerKey)
+		grant.RootFingerprints = append(grant.RootFingerprints, fingerprint[:])
+	}
 	return grant, nil
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/console"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	"github.com/wirrin-logistics/holdfast/proto/holdfast/v1/apiv1connect"
 )
 
@@ -75,6 +76,7 @@ var rules = map[string]rule{
 	apiv1connect.LocalServiceRecoverProcedure:   {store.PermissionNone, onLocalSocket},
 	apiv1connect.LocalServiceTrustDiskProcedure: {store.PermissionNone, onLocalSocket},
 
+	protocol.EpochPath:       {store.PermissionNone, onNetwork},
 	"/healthz":               {store.PermissionNone, onBoth},
 	"/.well-known/jwks.json": {store.PermissionNone, onNetwork},
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/gateway"
 	"github.com/wirrin-logistics/holdfast/internal/controller/presence"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	"github.com/wirrin-logistics/holdfast/proto/holdfast/v1/apiv1connect"
 )
 
@@ -93,6 +94,7 @@ func (s *Server) newRoutes() *http.ServeMux {
 	sharePath, shareHandler := apiv1connect.NewBlockServiceHandler(s, s.buildOptions(maxShareRequestSize))
 	mux.Handle(sharePath, checkBeforeBody(limitBody(encodeRefusals(shareHandler), maxShareRequestSize), s.authorizeController))
 
+	mux.Handle("POST "+protocol.EpochPath, s.limitConcurrency(limitBody(http.HandlerFunc(s.receiveEpochs), maxEpochReportSize)))
 	mux.HandleFunc("GET /healthz", s.serveHealth)
 	mux.HandleFunc("GET /.well-known/jwks.json", s.serveJWKS)
 	return mux

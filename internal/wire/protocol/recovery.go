@@ -12,6 +12,9 @@ import (
 // survivor. The signature so covers who may follow the epoch.
 const epochRandomSize = 16
 
+// EpochPath is where a controller takes a POST of a WitnessReport's signed epochs, from a sender that it need not know.
+const EpochPath = "/cluster-epoch"
+
 // IsSurvivor reports whether the forced recovery that started epoch has named controller.
 func IsSurvivor(epoch *wirev1.ClusterEpoch, controller ids.Controller) bool {
 	for survivor := range slices.Chunk(epoch.Id[min(epochRandomSize, len(epoch.Id)):], 4) {

@@ -1,0 +1,17 @@
+# `cluster add` beside `rotate-ca` left a controller under the old root
+
+**Found by:** the model that fixed CA rotation. A reviewing model reproduced it with real processes.
+
+**Symptom:** Both commands succeeded, and `retire-ca` then named the new controller.
+
+**Cause:** Each command read the roots and the members, and wrote later. Either write could land between the other's read and write.
+
+**Fix:** Each command reads again after its write. A rotation certifies the controllers that were added before it. An addition that followed a rotation removes its controller, and returns `CONFLICT`.
+
+**Rejected:** `expected_index` would conflict with every enrollment. A narrower condition in the log would need every member upgraded.
+
+**What remains:** A command that is killed between its write and that read leaves the earlier state, which `retire-ca` reports.
+
+**Tests:** `TestAdditionThatFollowsAConcurrentRotationIsUndone`, `TestRotationCoversAControllerThatIsAddedBeforeItsWrite`.
+
+**Cost:** One more read for each command.
