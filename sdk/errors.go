@@ -38,6 +38,7 @@ var (
 	// ErrRejected means that the host refused the connection.
 	ErrRejected error = apierror.Rejected
 	// ErrOverloaded means that a router, host or controller shed the request.
+	// If a router or every host keeps refusing, it ends a dial within about 2 s.
 	ErrOverloaded error = apierror.Overloaded
 	// ErrUnavailable means that no router or no controller answered.
 	ErrUnavailable error = apierror.Unavailable
