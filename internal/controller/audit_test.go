@@ -11,9 +11,14 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
 	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/oidc/oidctest"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
+	"github.com/wirrin-logistics/holdfast/internal/config/bootstrap"
 	"github.com/wirrin-logistics/holdfast/internal/controller"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/testcluster"
@@ -174,4 +179,26 @@ func TestOperationAtSeveralControllersIsListedOnce(t *testing.T) {
 			t.Errorf("event %v has no operation_id", event)
 		}
 	}
+}
+
+func TestWriteOfUnknownOutcomeGetsAnEventWhenItApplies(t *testing.T) {
+	c := newCluster(t, 1, bootstrap.Plan{})
+	var diskGate sync.RWMutex
+	c.StartController(0, controller.Options{FS: errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if strings.HasSuffix(operation.Path, "raft.log") {
+			diskGate.RLock()
+			defer diskGate.RUnlock()
+		}
+		return nil
+	}))})
+	c.StartControllers()
+	pruning := store.Put(&apiv1.Service{Name: "kept"})
+	pruning.Prune = true
+	c.WaitUntil("a write has an unknown outcome", func() bool {
+		c.PutObjects(&apiv1.Service{Name: "pruned"})
+		diskGate.Lock()
+		defer diskGate.Unlock()
+		return errors.Is(c.tryApply(pruning), apierror.OutcomeUnknown)
+	})
+	c.waitForEvent(&apiv1.AuditFilter{Subject: "pruned"}, "delete service pruned")
 }

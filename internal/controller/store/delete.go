@@ -169,7 +169,7 @@ func (e *edit) dropDeletedNames(kind apiv1.Kind, names []string) []string {
 // access. A policy whose selector loses its last name grants nothing, and is deleted.
 func (e *edit) removeDeletedSelectorNames() error {
 	affected := map[uint32]bool{}
-	for _, action := range []apiv1.Action{apiv1.Action_ACTION_DIAL, apiv1.Action_ACTION_BIND, apiv1.Action_ACTION_USE_ROUTER} {
+	for _, action := range allActions {
 		for side, kind := range [...]apiv1.Kind{policy.IdentitySide: apiv1.Kind_KIND_IDENTITY, policy.TargetSide: getTargetKind(action)} {
 			for id := range e.deleted[kind] {
 				for _, policyID := range e.rules.FindRulesNaming(action, policy.Side(side), id) {

@@ -6,14 +6,22 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/policy"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 const (
 	// maxRemovedSubjects and maxRemovedPermissions bound RemovalsSince. Together they fit a router's table of denials.
 	maxRemovedSubjects    = 100_000
 	maxRemovedPermissions = 1 << 14
-	// maxPermissionSteps bounds the time that one transaction spends in looking for removed permissions.
+	// maxPermissionSteps and maxSetSteps bound the time of the searches for single permissions and for sets.
 	maxPermissionSteps = 1 << 20
+	maxSetSteps        = 1 << 23
+	// maxSetPairs bounds the pairs of classes that the search for sets holds.
+	maxSetPairs = 1 << 20
+	// maxListedPermissions is the number of permissions from which a transaction records sets.
+	maxListedPermissions = 1 << 10
+	// maxRemovedSetBytes bounds the sets of RemovalsSince.
+	maxRemovedSetBytes = 2 << 20
 )
 
 // Removal is something that a transaction took away. With one ID, that subject was deleted, blocked
@@ -24,20 +32,28 @@ type Removal struct {
 	Router   ids.Router
 	// IsHost says that the permission was to bind Service. Otherwise it was to dial.
 	IsHost bool
+	// If Set is not nil, the other fields are zero.
+	Set *wirev1.PermissionSet
 }
 
 // RemovalsSince returns the subjects and then the permissions that were removed after index, each with the
-// newest transaction first. A later one may have restored them. The inner slices are shared and immutable.
+// newest transaction first, and then the sets, each in a slice of its own. A later one may have restored them. The inner slices are shared and immutable.
 func (s *Snapshot) RemovalsSince(index uint64) [][]Removal {
 	if index < s.EpochStartIndex() {
 		index = min(index, s.history.commonIndex)
 	}
 	subjects, permissions := removalList{capacity: maxRemovedSubjects}, removalList{capacity: maxRemovedPermissions}
+	var sets [][]Removal
+	var setBytes int
 	for entry := range s.history.listSince(index) {
+		for position := 0; position < len(entry.sets) && setBytes < maxRemovedSetBytes; position++ {
+			sets = append(sets, entry.sets[position:position+1])
+			setBytes += entry.sets[position].Set.SizeVT()
+		}
 		subjects.addRemovals(entry.subjects)
 		permissions.addRemovals(entry.permissions)
 	}
-	return append(subjects.batches, permissions.batches...)
+	return slices.Concat(subjects.batches, permissions.batches, sets)
 }
 
 type removalList struct {
@@ -57,30 +73,43 @@ func (l *removalList) addRemovals(removals []Removal) {
 type permissionSearch struct {
 	old, current *Snapshot
 	// narrowed holds, by kind, the objects that have lost an attribute.
-	narrowed  map[apiv1.Kind][]uint32
-	removals  []Removal
-	stepCount int
+	narrowed map[apiv1.Kind][]uint32
+	// If classes is not nil, the search considers only their representatives.
+	classes map[apiv1.Kind]objectClasses
+	removals        []Removal
+	maxRemovalCount int
+	// stepsLeft is negative once the search has been cut short.
+	stepsLeft int
 }
 
-func listRemovedPermissions(old, current *Snapshot, narrowed map[apiv1.Kind][]uint32) []Removal {
-	search := permissionSearch{old: old, current: current, narrowed: narrowed}
-	policies := old.policies.rows.All()
-	if len(narrowed) == 0 {
-		policies = old.policies.rows.NotSharedWith(&current.policies.rows)
+// listRemovedPermissions returns single permissions if they are few, and otherwise sets.
+func listRemovedPermissions(old, current *Snapshot, narrowed map[apiv1.Kind][]uint32) (permissions, sets []Removal) {
+	search := permissionSearch{old: old, current: current, narrowed: narrowed, maxRemovalCount: maxListedPermissions, stepsLeft: maxPermissionSteps}
+	if search.comparePolicies() {
+		return search.removals, nil
+	}
+	return nil, listRemovedSets(old, current, narrowed)
+}
+
+// comparePolicies reports whether it has found every removal.
+func (s *permissionSearch) comparePolicies() bool {
+	policies := s.old.policies.rows.All()
+	if len(s.narrowed) == 0 {
+		policies = s.old.policies.rows.NotSharedWith(&s.current.policies.rows)
 	}
 	for before := range policies {
-		if !search.addSteps(1) {
+		if !s.addSteps(1) {
 			break
 		}
-		search.compareRules(old.rules.Rule(before.Id), current.rules.Rule(before.Id))
+		s.compareRules(s.old.rules.Rule(before.Id), s.current.rules.Rule(before.Id))
 	}
-	return search.removals
+	return s.addSteps(0)
 }
 
 // addSteps reports whether the search may continue.
 func (s *permissionSearch) addSteps(count int) bool {
-	s.stepCount += count
-	return s.stepCount <= maxPermissionSteps && len(s.removals) < maxRemovedPermissions
+	s.stepsLeft -= count
+	return s.stepsLeft >= 0 && len(s.removals) < s.maxRemovalCount
 }
 
 // compareRules takes nil for a rule that was deleted.
@@ -98,6 +127,9 @@ func (s *permissionSearch) compareRules(before, after *policy.Rule) {
 }
 
 func (s *permissionSearch) selectOld(kind apiv1.Kind, selector *policy.Selector) []uint32 {
+	if s.classes != nil {
+		return s.selectRepresentatives(kind, selector)
+	}
 	if len(selector.IDs) == 0 && !s.addSteps(s.old.Count(kind)) {
 		return nil
 	}

@@ -51,8 +51,8 @@ type revocationHistory struct {
 	entries persistent.Vector[*historyEntry]
 	// count is the number of entries ever added.
 	count uint64
-	// permissionCount is at least the number of permissions in entries.
-	permissionCount int
+	// permissionCount and setBytes are at least the number of permissions, and the size of the sets, in entries.
+	permissionCount, setBytes int
 	// loadedIndex is the last index that revoked anything in the state that the store was loaded from, or 0.
 	loadedIndex uint64
 	// completeAfter is an index after which no entry is missing.
@@ -67,8 +67,8 @@ type revocationHistory struct {
 type historyEntry struct {
 	index       uint64
 	revocations Revocations
-	// subjects and permissions hold the two kinds of Removal.
-	subjects, permissions []Removal
+	// subjects, permissions and sets hold the kinds of Removal.
+	subjects, permissions, sets []Removal
 }
 
 func (h *revocationHistory) add(owner persistent.Owner, entry *historyEntry) {
@@ -78,21 +78,27 @@ func (h *revocationHistory) add(owner persistent.Owner, entry *historyEntry) {
 	}
 	h.entries.Set(owner, slot, entry)
 	h.count++
-	if h.permissionCount += len(entry.permissions); h.permissionCount > 3*maxRemovedPermissions {
+	h.permissionCount += len(entry.permissions)
+	if h.setBytes += measureSets(entry.sets); h.permissionCount > 3*maxRemovedPermissions || entry.sets != nil && h.setBytes > 3*maxRemovedSetBytes {
 		h.dropOldPermissions(owner)
 	}
 }
 
-// dropOldPermissions releases the permissions that RemovalsSince no longer returns.
+// dropOldPermissions releases the permissions and sets that RemovalsSince no longer returns.
 func (h *revocationHistory) dropOldPermissions(owner persistent.Owner) {
-	h.permissionCount = 0
+	h.permissionCount, h.setBytes = 0, 0
 	for age := uint64(1); age <= min(h.count, historyLength); age++ {
 		slot := uint32((h.count - age) % historyLength)
-		if entry := h.entries.Get(slot); h.permissionCount < maxRemovedPermissions {
-			h.permissionCount += len(entry.permissions)
-		} else if entry.permissions != nil {
-			h.entries.Set(owner, slot, &historyEntry{index: entry.index, revocations: entry.revocations, subjects: entry.subjects})
+		entry := *h.entries.Get(slot)
+		if h.permissionCount >= maxRemovedPermissions {
+			entry.permissions = nil
 		}
+		if h.setBytes >= maxRemovedSetBytes {
+			entry.sets = nil
+		}
+		h.permissionCount += len(entry.permissions)
+		h.setBytes += measureSets(entry.sets)
+		h.entries.Set(owner, slot, &entry)
 	}
 }
 
@@ -176,7 +182,7 @@ func (e *edit) recordRevocations() {
 	e.recordIdentityLosses(entry, narrowed)
 	if revocations.normalize(); !revocations.IsEmpty() {
 		e.accessVersion = e.index
-		entry.permissions = listRemovedPermissions(old, current, narrowed)
+		entry.permissions, entry.sets = listRemovedPermissions(old, current, narrowed)
 		e.history.add(e.owner, entry)
 	}
 }

@@ -61,7 +61,7 @@ func (t *Ingress) enforceDenials(now clock.Instant, denials []*wirev1.Denial) {
 	isNamed := make(map[ids.Identity]bool, len(denials))
 	for _, denial := range denials {
 		// The circuits of a removed permission are left to their owner.
-		if isSubject := denial.IdentityId == 0 || denial.ServiceId == 0 && denial.RouterId == 0; isSubject {
+		if isSubject := denial.IdentityId == 0 || denial.ServiceId == 0 && denial.RouterId == 0; isSubject && denial.Permissions == nil {
 			isNamed[ids.Identity(denial.IdentityId)] = true
 		}
 	}

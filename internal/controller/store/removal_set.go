@@ -1,0 +1,168 @@
+package store
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/wirrin-logistics/holdfast/internal/controller/policy"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// maxSetRangeCount bounds each list of a PermissionSet, so that a status can carry a part of a large removal.
+const maxSetRangeCount = 1024
+
+var allActions = [...]apiv1.Action{apiv1.Action_ACTION_DIAL, apiv1.Action_ACTION_BIND, apiv1.Action_ACTION_USE_ROUTER}
+
+// objectClasses groups the objects of one kind that both states hold. Those of a class have
+// equal attributes and the same rules name them, so their permissions are equal.
+type objectClasses struct {
+	// representatives has the first ID of each class, and keys members. All lists are ascending.
+	representatives []uint32
+	members         map[uint32][]uint32
+}
+
+func classifyObjects(old, current *Snapshot, kind apiv1.Kind) objectClasses {
+	classes, firstIDs := objectClasses{members: map[uint32][]uint32{}}, map[string]uint32{}
+	var key []byte
+	for id := range old.findTable(kind).allIDs() {
+		if current.findEntity(kind, id).ID == 0 {
+			continue
+		}
+		key = current.appendClassKey(old.appendClassKey(key[:0], kind, id), kind, id)
+		firstID, isKnown := firstIDs[string(key)]
+		if !isKnown {
+			firstID, firstIDs[string(key)] = id, id
+			classes.representatives = append(classes.representatives, id)
+		}
+		classes.members[firstID] = append(classes.members[firstID], id)
+	}
+	return classes
+}
+
+// appendClassKey appends everything that decides the permissions of an object. No attribute has a zero byte, and no rule has ID 0.
+func (s *Snapshot) appendClassKey(key []byte, kind apiv1.Kind, id uint32) []byte {
+	side := policy.TargetSide
+	if kind == apiv1.Kind_KIND_IDENTITY {
+		_, row := s.identities.findRow(id)
+		side, key = policy.IdentitySide, append(key, byte(row.flags&flagBlocked))
+	}
+	for _, attribute := range s.findEntity(kind, id).Attributes {
+		key = append(append(key, attribute...), 0)
+	}
+	key = append(key, 0)
+	for _, action := range allActions {
+		if side == policy.IdentitySide || getTargetKind(action) == kind {
+			for _, ruleID := range s.rules.FindRulesNaming(action, side, id) {
+				key = binary.AppendUvarint(key, uint64(ruleID))
+			}
+		}
+	}
+	return append(key, 0)
+}
+
+// expandRepresentatives returns the members of their classes, in ascending order.
+func (c objectClasses) expandRepresentatives(representatives []uint32) (members []uint32) {
+	for _, id := range representatives {
+		members = append(members, c.members[id]...)
+	}
+	slices.Sort(members)
+	return members
+}
+
+func (s *permissionSearch) selectRepresentatives(kind apiv1.Kind, selector *policy.Selector) (selected []uint32) {
+	classes := s.classes[kind]
+	candidates := classes.representatives
+	if len(selector.IDs) > 0 {
+		candidates = selector.IDs
+	}
+	if !s.addSteps(len(candidates)) {
+		return nil
+	}
+	for _, id := range candidates {
+		if selector.Matches(s.old.findEntity(kind, id)) && classes.members[id] != nil {
+			selected = append(selected, id)
+		}
+	}
+	return selected
+}
+
+// listRemovedSets searches with one object of each class, so its cost does not grow with the size of the classes.
+func listRemovedSets(old, current *Snapshot, narrowed map[apiv1.Kind][]uint32) (sets []Removal) {
+	search := permissionSearch{
+		old: old, current: current, narrowed: map[apiv1.Kind][]uint32{}, classes: map[apiv1.Kind]objectClasses{}, maxRemovalCount: maxSetPairs, stepsLeft: maxSetSteps,
+	}
+	for _, kind := range []apiv1.Kind{apiv1.Kind_KIND_IDENTITY, apiv1.Kind_KIND_SERVICE, apiv1.Kind_KIND_ROUTER} {
+		search.classes[kind] = classifyObjects(old, current, kind)
+		if narrowed[kind] != nil {
+			search.narrowed[kind] = slices.DeleteFunc(slices.Clone(narrowed[kind]), func(id uint32) bool { return search.classes[kind].members[id] == nil })
+		}
+	}
+	search.comparePolicies()
+	for _, action := range allActions {
+		for _, loss := range groupRemovals(search.removals, action) {
+			sets = appendSets(sets, current.index, action, search.classes[apiv1.Kind_KIND_IDENTITY].expandRepresentatives(loss.identities),
+				search.classes[getTargetKind(action)].expandRepresentatives(loss.targets))
+		}
+	}
+	return sets
+}
+
+// sharedLoss says that each of identities has lost each of targets.
+type sharedLoss struct{ identities, targets []uint32 }
+
+// groupRemovals joins the identities that have lost action on the same targets.
+func groupRemovals(removals []Removal, action apiv1.Action) (losses []*sharedLoss) {
+	targets := map[uint32][]uint32{}
+	for _, removal := range removals {
+		if removal.getAction() == action {
+			targets[uint32(removal.Identity)] = append(targets[uint32(removal.Identity)], uint32(removal.Service)|uint32(removal.Router))
+		}
+	}
+	byTargets := map[string]*sharedLoss{}
+	for _, identity := range slices.Sorted(maps.Keys(targets)) {
+		lost := sortUnique(targets[identity])
+		key := fmt.Sprint(lost)
+		if byTargets[key] == nil {
+			byTargets[key] = &sharedLoss{targets: lost}
+			losses = append(losses, byTargets[key])
+		}
+		byTargets[key].identities = append(byTargets[key].identities, identity)
+	}
+	return losses
+}
+
+// getAction requires the removal of one permission.
+func (r Removal) getAction() apiv1.Action {
+	switch {
+	case r.Router != 0:
+		return apiv1.Action_ACTION_USE_ROUTER
+	case r.IsHost:
+		return apiv1.Action_ACTION_BIND
+	}
+	return apiv1.Action_ACTION_DIAL
+}
+
+func appendSets(sets []Removal, index uint64, action apiv1.Action, identities, targets []uint32) []Removal {
+	targetParts := protocol.EncodeIDRanges(targets, maxSetRangeCount)
+	for _, identityRanges := range protocol.EncodeIDRanges(identities, maxSetRangeCount) {
+		for _, targetRanges := range targetParts {
+			set := &wirev1.PermissionSet{Index: index, IdentityRanges: identityRanges, ServiceRanges: targetRanges, IsHost: action == apiv1.Action_ACTION_BIND}
+			if action == apiv1.Action_ACTION_USE_ROUTER {
+				set.ServiceRanges, set.RouterRanges = nil, targetRanges
+			}
+			sets = append(sets, Removal{Set: set})
+		}
+	}
+	return sets
+}
+
+func measureSets(sets []Removal) (byteCount int) {
+	for _, removal := range sets {
+		byteCount += removal.Set.SizeVT()
+	}
+	return byteCount
+}

@@ -1,0 +1,92 @@
+package store
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+func isInSets(sets []Removal, action apiv1.Action, identity, target uint32) bool {
+	return slices.ContainsFunc(sets, func(removal Removal) bool {
+		targets := removal.Set.GetServiceRanges()
+		if action == useRouter {
+			targets = removal.Set.GetRouterRanges()
+		}
+		return removal.Set.GetIsHost() == (action == bind) && protocol.DecodeIDRanges(targets).Contains(target) &&
+			protocol.DecodeIDRanges(removal.Set.GetIdentityRanges()).Contains(identity)
+	})
+}
+
+func TestSetsHoldExactlyTheRemovedPermissions(t *testing.T) {
+	const objectCount = 40
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		drawNames := func(prefix string, count int) []string {
+			return []string{fmt.Sprint(prefix, random.IntN(count)), fmt.Sprint(prefix, random.IntN(count))}
+		}
+		drawSelector := func() *apiv1.Selector {
+			return []*apiv1.Selector{selectAll(), selectAny(drawNames("a", 4)...), {AllOf: drawNames("a", 4)}, selectNames(drawNames("n", objectCount)...)}[random.IntN(4)]
+		}
+		drawState := func(omissionCount int) *apiv1.Transaction {
+			transaction := &apiv1.Transaction{}
+			for number := range objectCount {
+				name := fmt.Sprint("n", number)
+				transaction.Puts = append(transaction.Puts, Put(&apiv1.Identity{Name: name, Attributes: drawNames("a", 4)},
+					&apiv1.Service{Name: name, Attributes: drawNames("a", 4)}, &apiv1.Router{Name: name, Attributes: drawNames("a", 4)}).Puts...)
+				if number < 9 {
+					transaction.Puts = append(transaction.Puts, NewObject(newPolicy(name, allActions[random.IntN(3)], drawSelector(), drawSelector())))
+				}
+			}
+			transaction.Puts = slices.DeleteFunc(transaction.Puts, func(*apiv1.Object) bool { return random.IntN(4) < omissionCount })
+			return transaction
+		}
+		f := &fixture{Empty(), t}
+		f.apply(drawState(0))
+		old := f.Snapshot
+		f.apply(drawState(2))
+		narrowed := map[apiv1.Kind][]uint32{}
+		for _, kind := range []apiv1.Kind{identityKind, serviceKind, routerKind} {
+			narrowed[kind] = slices.Collect(old.findTable(kind).allIDs())
+		}
+		sets := listRemovedSets(old, f.Snapshot, narrowed)
+		for _, action := range allActions {
+			for pair := range uint32(objectCount * objectCount) {
+				identity, target := 1+pair/objectCount, 1+pair%objectCount
+				if isRemoved := old.allows(action, identity, target) && !f.allows(action, identity, target); isInSets(sets, action, identity, target) != isRemoved {
+					t.Fatalf("seed=%d action=%v identity=%d target=%d: is_removed=%t, but the sets disagree", seed, action, identity, target, isRemoved)
+				}
+			}
+		}
+	}
+}
+
+// listBroadRemoval deletes a policy that grants 1,000 services of serviceClassCount classes to 20,000 identities of 4,000 classes.
+func listBroadRemoval(t *testing.T, serviceClassCount int) []Removal {
+	f, transaction := &fixture{Empty(), t}, Put(newPolicy("broad", dial, selectAll(), selectAll()))
+	for number := range 20_000 {
+		transaction.Puts = append(transaction.Puts, NewObject(&apiv1.Identity{Name: fmt.Sprint("n", number), Attributes: []string{fmt.Sprint("site-", number%4000)}}))
+	}
+	for number := range 1000 {
+		transaction.Puts = append(transaction.Puts, NewObject(&apiv1.Service{Name: fmt.Sprint("n", number), Attributes: []string{fmt.Sprint("group-", number%serviceClassCount)}}))
+	}
+	f.apply(transaction)
+	f.apply(newDelete(policyKind, "broad"))
+	return slices.Concat(f.RemovalsSince(1)...)
+}
+
+func TestBroadRemovalIsOneSet(t *testing.T) {
+	if removals := listBroadRemoval(t, 20); len(removals) != 1 || !isInSets(removals, dial, 20_000, 1000) {
+		t.Errorf("removal_count=%d, expected one set with the last identity and service", len(removals))
+	}
+}
+
+func TestKnownIssueRemovalOfAMillionClassPairsIsTruncated(t *testing.T) {
+	if isInSets(listBroadRemoval(t, 1000), dial, 20_000, 1000) {
+		t.Fatal("the known issue is fixed, so make this a regular test")
+	}
+	t.Skip("expected failure: routers hear of only part of an edit that separates over a million pairs of classes")
+}
