@@ -185,7 +185,7 @@ func TestWriteOfUnknownOutcomeGetsAnEventWhenItApplies(t *testing.T) {
 	c := newCluster(t, 1, bootstrap.Plan{})
 	var diskGate sync.RWMutex
 	c.StartController(0, controller.Options{FS: errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if strings.HasSuffix(operation.Path, "raft.log") {
+		if operation.Kind == errorfs.OpFileWrite {
 			diskGate.RLock()
 			defer diskGate.RUnlock()
 		}

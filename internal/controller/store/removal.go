@@ -75,7 +75,7 @@ type permissionSearch struct {
 	// narrowed holds, by kind, the objects that have lost an attribute.
 	narrowed map[apiv1.Kind][]uint32
 	// If classes is not nil, the search considers only their representatives.
-	classes map[apiv1.Kind]objectClasses
+	classes         map[apiv1.Kind]objectClasses
 	removals        []Removal
 	maxRemovalCount int
 	// stepsLeft is negative once the search has been cut short.

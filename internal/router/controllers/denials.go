@@ -97,6 +97,7 @@ type denialEntry struct {
 type DenialTable struct {
 	// entries has the source of Access.getSource.
 	entries *fairtable.Table[ids.Identity, Access, denialEntry]
+	sets    denialSets
 	// latestIndex is the greatest index of any entry.
 	latestIndex uint64
 	nextSweepAt clock.Instant
@@ -128,6 +129,9 @@ func newDenialTable(now clock.Instant, saved []*wirev1.SavedDenial) *DenialTable
 
 func (t *DenialTable) restore(now clock.Instant, saved *wirev1.SavedDenial) (isNew bool) {
 	subject := saved.Denial
+	if subject.Permissions != nil {
+		return t.sets.add(now, subject.Permissions)
+	}
 	return t.put(Access{
 		Party: Party{ids.Identity(subject.IdentityId), saved.KeyPrefix}, IsHost: saved.IsHost, Service: ids.Service(subject.ServiceId),
 		ServiceName: saved.ServiceName, Router: ids.Router(subject.RouterId), Binding: ids.Binding(saved.Binding),
@@ -136,6 +140,7 @@ func (t *DenialTable) restore(now clock.Instant, saved *wirev1.SavedDenial) (isN
 
 // listSaved returns what the next start restores.
 func (t *DenialTable) listSaved() (saved []*wirev1.SavedDenial) {
+	saved = t.sets.listSaved()
 	counts := map[ids.Identity]int{}
 	for key, entry := range t.entries.All() {
 		if counts[key.getSource()]++; key.getSource() == 0 || key.getSource() == permissionSource || counts[key.Identity] <= maxSavedRefusalCount {
@@ -173,7 +178,7 @@ func (t *DenialTable) put(key Access, entry denialEntry) (isNew bool) {
 // Find returns the denial that overrides an allow of access from allowedIndex, if there is one.
 func (t *DenialTable) Find(access Access, allowedIndex uint64) (denial Denial, isDenied bool) {
 	if allowedIndex >= t.latestIndex {
-		return Denial{}, false
+		return t.sets.find(&access, allowedIndex)
 	}
 	for _, key := range access.listKeys() {
 		entry, _ := t.entries.Get(key)
@@ -181,11 +186,12 @@ func (t *DenialTable) Find(access Access, allowedIndex uint64) (denial Denial, i
 			return entry.Denial, true
 		}
 	}
-	return Denial{}, false
+	return t.sets.find(&access, allowedIndex)
 }
 
 // Lift ends the denials of access that a controller's allow at index has followed.
 func (t *DenialTable) Lift(access Access, index uint64) {
+	t.sets.lift(&access, index)
 	if t.entries.Len() == 0 {
 		return
 	}
@@ -230,6 +236,7 @@ func (t *DenialTable) removeExpired(now clock.Instant, heardIndex uint64) {
 		return
 	}
 	t.nextSweepAt = now.Add(denialSweepInterval)
+	t.sets.removeSets(func(set *denialSet) bool { return now >= set.expiresAt })
 	t.latestIndex = 0
 	for key, entry := range t.entries.All() {
 		if now >= entry.expiresAt && (!key.isRouterDeletion() || protocol.IsInEarlierEpoch(entry.Index, heardIndex)) {
@@ -244,7 +251,7 @@ func (t *DenialTable) removeExpired(now clock.Instant, heardIndex uint64) {
 func (p *Pool) recordAnnouncedDenials(now clock.Instant, index uint64, denials []*wirev1.Denial) (hasNew bool) {
 	t := p.Denials
 	if hasNew = t.recordSubjects(now, index, denials); hasNew && now >= t.nextSaveAt {
-		t.nextSaveAt = now.Add(time.Duration(t.entries.Len()) * savePausePerDenial)
+		t.nextSaveAt = now.Add(time.Duration(t.entries.Len()+len(t.sets.sets)) * savePausePerDenial)
 		p.requestSave()
 	}
 	return hasNew

@@ -13,6 +13,25 @@ import (
 func TestStaleControllerAdmitsNoDeviceThatWasOffline(t *testing.T) {
 	for name, revoke := range map[string]func(s *script){
 		"dial policy": definiteRevocations["dial policy"],
+		"dial policy after 22,500 other permissions": func(s *script) {
+			bulk := &apiv1.Selector{AnyOf: []string{"bulk"}}
+			creation := store.Put(&apiv1.Policy{Name: "bulk", Action: apiv1.Action_ACTION_DIAL, Identities: bulk, Services: bulk})
+			for index := range 150 {
+				name := fmt.Sprint("bulk-", index)
+				creation.Puts = append(creation.Puts, store.Put(&apiv1.Identity{Name: name, Attributes: bulk.AnyOf}, &apiv1.Service{Name: name, Attributes: bulk.AnyOf}).Puts...)
+			}
+			// The policy with the greatest ID takes the place of the client's.
+			held := s.getDialPermission()
+			creation.Deletes = newDeletion(apiv1.Kind_KIND_POLICY, held.String()).Deletes
+			creation.Puts = append(creation.Puts, store.NewObject(&apiv1.Policy{
+				Name: "last", Action: held.action, Identities: &apiv1.Selector{Names: []string{s.client.name}}, Services: &apiv1.Selector{Names: []string{held.target}},
+			}))
+			s.commit(creation)
+			s.runFor(3 * time.Second)
+			deletion := newDeletion(apiv1.Kind_KIND_POLICY, "bulk")
+			deletion.Deletes = append(deletion.Deletes, newDeletion(apiv1.Kind_KIND_POLICY, "last").Deletes...)
+			s.recordRevocation(held, s.commit(deletion))
+		},
 		"deleted before 20,000 others": func(s *script) {
 			definiteRevocations["deleted client"](s)
 			creation, deletion := new(apiv1.Transaction), new(apiv1.Transaction)
