@@ -18,5 +18,9 @@ It also took the new refusal for a repetition if the same router had refused it 
 ## A refusal of the last 2 s
 
 A model testing access with real processes made the two edits 1 s apart, and the stream was still reset. The age of a refusal says nothing about whether it holds, but its log index does.
-When the last router refuses, the client now tries again at once each router that refused at a lesser index. A second refusal by the same router stays final, so continuous writes cause no loop.
+When the last router refuses, the client now tries again at once each router that refused at a lesser index.
 `TestStreamReturnsToRouterThatHasJustRefused` fails without that.
+
+To keep continuous writes from causing a loop, the first version left a router's second refusal final. A model testing access and credentials alternated the permission between the first and the last of three routers.
+The middle one never carried a circuit, so its refusal always counted as a repetition, and the third edit reset the stream.
+The client now makes one such pass until a circuit is answered or a refusal has been final for 2 s. `TestStreamFollowsAlternatingRouterPermissions` shows that, and that a real revocation under continuous writes still resets the stream within 1 s.

@@ -186,13 +186,8 @@ func (s *routerSelector) forbidRouter(now clock.Instant, r *router, cause error)
 	if coded, isCoded := errors.AsType[*apierror.Error](cause); isCoded {
 		r.forbiddenIndex = coded.Index
 	}
-	if !isRepeated && s.isEveryRouterForbidden() {
-		// The write that forbids r may have permitted the routers that refused before it.
-		for _, other := range s.routers {
-			if other.forbiddenIndex < r.forbiddenIndex {
-				other.endProhibition()
-			}
-		}
+	if now >= s.recheckAt && s.isEveryRouterForbidden() {
+		s.endOutdatedProhibitions()
 	}
 	// The credentials may lack a router that was permitted within the last minute.
 	nameCount := len(s.machine.config.Routers)
@@ -203,7 +198,28 @@ func (s *routerSelector) forbidRouter(now clock.Instant, r *router, cause error)
 		s.deferredDenial, s.denialDeadline = cause, now.Add(denialDirectoryTimeout)
 		s.machine.directory.fetch.reset()
 	}
+	if s.deferredDenial == nil && s.isEveryRouterForbidden() {
+		s.recordFinalRefusal(now)
+	}
 	return s.deferredDenial != nil || slices.ContainsFunc(s.routers, (*router).isCandidate)
+}
+
+// endOutdatedProhibitions ends those from before the newest refusal, since the write that caused it may have permitted their routers.
+func (s *routerSelector) endOutdatedProhibitions() {
+	var newestIndex uint64
+	for _, r := range s.routers {
+		newestIndex = max(newestIndex, r.forbiddenIndex)
+	}
+	for _, r := range s.routers {
+		if r.forbiddenIndex < newestIndex {
+			r.endProhibition()
+			s.recheckAt = clock.Never
+		}
+	}
+}
+
+func (s *routerSelector) recordFinalRefusal(now clock.Instant) {
+	s.recheckAt = min(s.recheckAt, now.Add(holdDownInterval))
 }
 
 // isEveryRouterForbidden is false if a router is only failing, since that may still return.
@@ -215,6 +231,7 @@ func (s *routerSelector) isEveryRouterForbidden() bool {
 func (s *routerSelector) applyDeferredDenial(now clock.Instant) {
 	cause := s.deferredDenial
 	if s.deferredDenial = nil; cause != nil && s.isEveryRouterForbidden() {
+		s.recordFinalRefusal(now)
 		s.machine.failCalls(now, cause)
 	}
 }

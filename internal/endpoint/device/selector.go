@@ -41,6 +41,9 @@ type routerSelector struct {
 	// deferredDenial is the refusal of the last known router, or nil. It takes effect with the next directory, or at denialDeadline.
 	deferredDenial error
 	denialDeadline clock.Instant
+	// recheckAt is the earliest time of endOutdatedProhibitions. It is clock.Never from then until a circuit
+	// is answered or a refusal is final, so that continuous writes cause no loop.
+	recheckAt clock.Instant
 	// attemptAt is the earliest time at which an idle client replaces a lost ingress, or surveys the next router.
 	attemptAt clock.Instant
 	// returnAt follows a move from an avoided ingress, and is the earliest return to a better router.

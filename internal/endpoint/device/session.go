@@ -252,6 +252,9 @@ func (s *session) acceptLogin(m *Machine, ingress *Attachment, challenge secure.
 		}
 		return apierror.New(apierror.Unavailable, "router %q answered a login with an invalid token: %v", ingress.router.Name, err)
 	}
+	if m.endpoint.Trust().IsRevoked(verified.KeyID, reply.Index) {
+		return apierror.New(apierror.Unavailable, "router %q answered a login from index=%d with a token whose signing key was removed since", ingress.router.Name, reply.Index)
+	}
 	lifetime := time.Duration(reply.LifetimeMs) * time.Millisecond
 	receivedAt := m.config.Clock.Now()
 	issued := &issuedToken{

@@ -145,13 +145,27 @@ func (s *StateStore) AcceptConfig(config *wirev1.RouterConfig) (isCurrent bool) 
 			peer.Address = addresses[peer.Id]
 		}
 	}
-	if isCurrent && !config.EqualVT(s.state.Config) {
+	if !isCurrent {
+		s.addMissingAddresses(config)
+	} else if !config.EqualVT(s.state.Config) {
 		s.recordFormerAddresses(config)
 		s.recordFormerIssuerKeys(config)
 		s.state.Config = config
 		s.requestSave()
 	}
 	return isCurrent
+}
+
+// addMissingAddresses saves the neighbors' addresses that only the controller of an older configuration knows.
+func (s *StateStore) addMissingAddresses(older *wirev1.RouterConfig) {
+	for _, known := range older.Peers {
+		index := slices.IndexFunc(s.state.Config.Peers, func(peer *wirev1.LinkPeer) bool { return peer.Id == known.Id && peer.Dial && peer.Address == "" })
+		if index >= 0 && known.Address != "" {
+			s.state.Config = s.state.Config.CloneVT()
+			s.state.Config.Peers[index].Address = known.Address
+			s.requestSave()
+		}
+	}
 }
 
 // acceptClusterEpoch refuses an older or rival epoch, and adopts a newer one.

@@ -24,3 +24,12 @@ func TestKnownIssueRestartedRouterForgetsSessions(t *testing.T) {
 	}
 	s.skipOnFailedDial("with no controller, a client loses its access once both of its routers have restarted")
 }
+
+// See journal/bug-stream-stalls-at-cut-off-site.md.
+func TestKnownIssueSiteWithoutControllerServesNoNewClient(t *testing.T) {
+	const cutDuration = 10 * time.Second
+	s, opened, _ := openStreamToLastSite(t)
+	s.schedule(cutDuration, s.partition(s.listRouters(3, 4)...))
+	stall := s.expectDelivery(opened.client, 2*cutDuration)
+	s.expectFailure(stall >= cutDuration, "the stream stalled for %s, although its client reaches the host's routers", stall)
+}

@@ -72,18 +72,21 @@ func TestStreamLeavesMinorityThatReachesAnotherHost(t *testing.T) {
 	}
 }
 
-// The host's routers are the last of the client's six, and only one controller is cut off with them.
+// openStreamToLastSite gives the client six routers, of which the stream's host has the last two. Another host is at the ingress.
+func openStreamToLastSite(t *testing.T) (s *script, opened *transfer, local *device) {
+	s = newScript(t, func(s *script) {
+		for id := lastTransitID; id <= maxRouterCount; id++ {
+			s.addRouter(id)
+		}
+		s.client, local = s.addDevice("", 1, 2, 9, 10, 3, 4), s.addDevice("alpha", 1)
+	})
+	return s, s.openStreamToRemoteHost(local), local
+}
+
 func TestStreamFindsCutOffSiteAmongManyRouters(t *testing.T) {
 	for _, hasOtherHost := range []bool{false, true} {
 		t.Run(fmt.Sprint("has_other_host=", hasOtherHost), func(t *testing.T) {
-			var local *device
-			s := newScript(t, func(s *script) {
-				for id := lastTransitID; id <= maxRouterCount; id++ {
-					s.addRouter(id)
-				}
-				s.client, local = s.addDevice("", 1, 2, 9, 10, 3, 4), s.addDevice("alpha", 1)
-			})
-			opened := s.openStreamToRemoteHost(local)
+			s, opened, local := openStreamToLastSite(t)
 			if !hasOtherHost {
 				local.crash(stateExited)
 				s.runFor(10 * time.Second)
@@ -106,4 +109,22 @@ func TestSiteReachesHostThatRestartedJustBeforeCut(t *testing.T) {
 	s.partition(s.listRouters(1, 2)...)
 	s.runFor(5 * time.Second)
 	s.expectRequest(time.Second)
+}
+
+// The host learns of the removal through router 3, and logs in through router 1, which reaches only the removed controller.
+func TestTokenOfRemovedControllerCausesNoLoginLoop(t *testing.T) {
+	var host *device
+	s := newScript(t, func(s *script) { host = s.addDevice("beta", 1, 3) })
+	s.partition(append(s.listRouters(1, 2, 5, 6), s.controllers[1].process)...)
+	s.runFor(5 * time.Second)
+	host.crash(stateExited)
+	host.restart()
+	s.runFor(5 * time.Second)
+	s.removeController(s.controllers[1])
+	s.runFor(time.Second)
+	before := s.countWork()
+	s.runFor(20 * time.Second)
+	if requestCount := s.countWork().deviceRequests - before.deviceRequests; requestCount > 40 {
+		t.Errorf("devices sent request_count=%d, expected at most 40", requestCount)
+	}
 }

@@ -1,6 +1,7 @@
 package dataplane
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -328,5 +329,32 @@ func TestStreamReturnsToRouterThatHasJustRefused(t *testing.T) {
 		s.expectDelivery(opened.client, time.Second)
 		s.revoke(first)
 		s.expectReset(2*time.Second, opened.client)
+	}
+}
+
+// Router 2 refuses again and again, and never carries a circuit.
+func TestStreamFollowsAlternatingRouterPermissions(t *testing.T) {
+	for _, interval := range []time.Duration{time.Second, 8 * time.Second, 15 * time.Second} {
+		s := newScript(t, func(s *script) { s.client = s.addDevice("", 1, 2, 3) })
+		opened := s.openStream(idlePattern)
+		useRouter := func(name string) permission { return permission{apiv1.Action_ACTION_USE_ROUTER, s.client, name} }
+		permitted, forbidden := useRouter("router-1"), useRouter("router-3")
+		s.revoke(useRouter("router-2"))
+		s.revoke(forbidden)
+		for edit := range 6 {
+			permitted, forbidden = forbidden, permitted
+			s.grant(permitted)
+			s.revoke(forbidden)
+			if s.runFor(interval); opened.client.err != nil {
+				t.Fatalf("interval=%s edit=%d: the stream ended with error=%v", interval, edit, opened.client.err)
+			}
+			s.expectDelivery(opened.client, 2*time.Second)
+		}
+		// Each refusal now has a greater index than the last.
+		s.revoke(permitted)
+		for count := range 400 {
+			s.schedule(time.Duration(count)*5*time.Millisecond, func() { s.commit(store.Put(&apiv1.Service{Name: fmt.Sprint("unused-", count)})) })
+		}
+		s.expectReset(time.Second, opened.client)
 	}
 }
