@@ -6,4 +6,3 @@
 |---|---|---|---|
 | Routers refuse a cluster whose backup and controller credentials all predate a finished rotation. | Accepting it would undo the retirement. | Repeat `rotate-ca`. | `TestKnownIssueRestoreUnderRetiredRootStrandsRouters` |
 | A device that saw all of a backup's controllers removed refuses the restored cluster. | It cannot tell them from stolen controllers. | Enroll it again. | `TestKnownIssueRestoreOfRemovedControllersLocksOut` |
-| A running client keeps its key after `enroll --overwrite`, and fails every dial. | The SDK reads its key once. | Restart it. | `TestKnownIssueRunningClientKeepsReplacedKey` |

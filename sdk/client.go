@@ -33,6 +33,8 @@ const shutdownPollInterval = 5 * time.Millisecond
 // concurrent use. While idle it has one goroutine for each router connection.
 type Client struct {
 	options clientOptions
+	// identityFile is empty for a Client from New.
+	identityFile string
 	// driver is the lock of machine, observed, watchers and deliveredIndex.
 	driver  *driver.Driver
 	machine *device.Machine
@@ -88,7 +90,7 @@ func newClient(credentials *pki.Credentials, identityFile string, options []Opti
 	if credentials.Role != pki.RoleIdentity {
 		return nil, fmt.Errorf("%w: %s has role=%s, expected %s", ErrInvalidArgument, cmp.Or(identityFile, credentials.Name), credentials.Role, pki.RoleIdentity)
 	}
-	c := &Client{driver: driver.New(driver.Config{}), options: clientOptions{network: transport.TCP{}}}
+	c := &Client{identityFile: identityFile, driver: driver.New(driver.Config{}), options: clientOptions{network: transport.TCP{}}}
 	c.options.Config = device.Config{
 		IsSaved: identityFile != "", Logger: slog.New(slog.DiscardHandler),
 		Config: endpoint.Config{
@@ -111,9 +113,19 @@ func newClient(credentials *pki.Credentials, identityFile string, options []Opti
 	return c, nil
 }
 
-// await starts an operation with the lock held, and returns the error that it passes to done.
-// If ctx ends first, the operation is canceled.
+// await is runOperation, which it repeats with the key of a new enrollment after UNAUTHENTICATED.
 func (c *Client) await(ctx context.Context, start func(now clock.Instant, done func(error)) device.Cancel) error {
+	used := c.machine.Credentials()
+	err := c.runOperation(ctx, start)
+	if err != nil && c.adoptReplacedKey(used, err) {
+		return c.runOperation(ctx, start)
+	}
+	return err
+}
+
+// runOperation starts an operation with the lock held, and returns the error that it passes to done.
+// If ctx ends first, the operation is canceled.
+func (c *Client) runOperation(ctx context.Context, start func(now clock.Instant, done func(error)) device.Cancel) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}

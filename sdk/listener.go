@@ -36,13 +36,16 @@ func (c *Client) listen(ctx context.Context, request device.ListenOptions, queue
 	// A host pings its routers every second.
 	c.driver.UseKernelTimer()
 	listener := &Listener{service: request.Service, driver: c.driver, queue: queue, closeQueue: request.OnFinish}
-	err := c.await(ctx, func(now clock.Instant, done func(error)) device.Cancel {
+	used := c.machine.Credentials()
+	err := c.runOperation(ctx, func(now clock.Instant, done func(error)) device.Cancel {
 		return c.machine.Listen(now, request, func(started *device.Listener, err error) {
 			listener.listener = started
 			done(err)
 		})
 	})
 	if err != nil {
+		// The failure may have closed queue, so only the next call can use a new key.
+		c.adoptReplacedKey(used, err)
 		return nil, fmt.Errorf("listen on %.1024q: %w", request.Service, err)
 	}
 	return listener, nil

@@ -15,7 +15,6 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
-	"github.com/wirrin-logistics/holdfast/sdk"
 )
 
 func expectCredentialFailure(t *testing.T, hasFailed bool, description string) {
@@ -68,15 +67,4 @@ func TestKnownIssueRestoreOfRemovedControllersLocksOut(t *testing.T) {
 	restore()
 	_, err := c.connect(device).RefreshDirectory(t.Context())
 	expectCredentialFailure(t, err != nil, "a device that saw all of a backup's controllers removed refuses the restored cluster")
-}
-
-func TestKnownIssueRunningClientKeepsReplacedKey(t *testing.T) {
-	c := startCluster(t, 1)
-	c.startNetwork()
-	path := c.saveIdentity(c.enroll(&apiv1.Identity{Name: "scanner"}))
-	device := must(sdk.Open(t.Context(), path))
-	defer device.Close()
-	c.WaitUntil("the device logs in", func() bool { return device.Reauthenticate(t.Context()) == nil })
-	requireCode(t, "replace the identity file", c.enroll(&apiv1.Identity{Name: "scanner"}).Save(path), 0)
-	expectCredentialFailure(t, device.Reauthenticate(t.Context()) != nil, "a running client does not load the key of a new enrollment")
 }

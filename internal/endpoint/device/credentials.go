@@ -50,6 +50,23 @@ type directory struct {
 	fetchedNames []string
 }
 
+// ReplaceKey takes the credentials of a new enrollment of the same identity. It ends the session and the connections of the former key.
+func (m *Machine) ReplaceKey(now clock.Instant, enrolled *pki.Credentials) {
+	if m.isClosed {
+		return
+	}
+	m.config.Logger.Info("loaded the key of a new enrollment from the identity file")
+	m.replaceCredentials(enrolled)
+	m.renewal = renewal{savedRootID: enrolled.ReadRootID(), retry: retry{isPending: m.renewal.retry.isPending}}
+	m.renewal.adoptCertificate(enrolled)
+	m.session.discardToken(m, now, m.session.serial)
+	for _, a := range slices.Clone(m.selection.attachments) {
+		a.disconnect(now, nil)
+	}
+	m.session.retry.reset()
+	m.reconcile(now)
+}
+
 func (m *Machine) replaceCredentials(updated *pki.Credentials) {
 	m.credentials.Store(updated)
 	m.output.SaveCredentials(updated)

@@ -1,0 +1,25 @@
+package controller_test
+
+import (
+	"errors"
+	"testing"
+
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	"github.com/wirrin-logistics/holdfast/sdk"
+)
+
+func TestRunningClientLoadsOnlyTheNewKeyOfItsOwnIdentity(t *testing.T) {
+	c := startCluster(t, 1)
+	c.startNetwork()
+	path := c.saveIdentity(c.enroll(&apiv1.Identity{Name: "scanner"}))
+	device := must(sdk.Open(t.Context(), path))
+	defer device.Close()
+	c.WaitUntil("the device logs in", func() bool { return device.Reauthenticate(t.Context()) == nil })
+	enrolled := c.enroll(&apiv1.Identity{Name: "scanner"})
+	requireCode(t, "save another identity", c.enroll(&apiv1.Identity{Name: "other"}).Save(path), 0)
+	if err := device.Reauthenticate(t.Context()); !errors.Is(err, sdk.ErrUnauthenticated) || device.Name() != "scanner" {
+		t.Fatalf("error = %v, name = %q, expected UNAUTHENTICATED for scanner", err, device.Name())
+	}
+	requireCode(t, "save the new key", enrolled.Save(path), 0)
+	requireCode(t, "log in with the new key", device.Reauthenticate(t.Context()), 0)
+}
