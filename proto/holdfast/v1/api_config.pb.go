@@ -1017,7 +1017,9 @@ type BlockRequest struct {
 	// to a later identity of the same name.
 	IdentityId uint32 `protobuf:"varint,3,opt,name=identity_id,json=identityId,proto3" json:"identity_id,omitempty"`
 	// Random, and equal in the requests that one command sends to each controller. See AuditEvent.operation_id.
-	OperationId   uint64 `protobuf:"fixed64,70,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	OperationId uint64 `protobuf:"fixed64,70,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	// Optional. Without it, a pending block that only routers hold ends when its controller is removed.
+	Proof         *BlockProof `protobuf:"bytes,71,opt,name=proof,proto3" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1078,6 +1080,13 @@ func (x *BlockRequest) GetOperationId() uint64 {
 		return x.OperationId
 	}
 	return 0
+}
+
+func (x *BlockRequest) GetProof() *BlockProof {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
 }
 
 type BlockResponse struct {
@@ -1176,7 +1185,7 @@ var File_holdfast_v1_api_config_proto protoreflect.FileDescriptor
 
 const file_holdfast_v1_api_config_proto_rawDesc = "" +
 	"\n" +
-	"\x1choldfast/v1/api_config.proto\x12\vholdfast.v1\x1a\x1choldfast/v1/api_device.proto\x1a\x1dholdfast/v1/api_runtime.proto\x1a\x18holdfast/v1/config.proto\x1a\x17holdfast/v1/error.proto\"\x9f\x01\n" +
+	"\x1choldfast/v1/api_config.proto\x12\vholdfast.v1\x1a\x1choldfast/v1/api_device.proto\x1a\x1dholdfast/v1/api_runtime.proto\x1a\x17holdfast/v1/block.proto\x1a\x18holdfast/v1/config.proto\x1a\x17holdfast/v1/error.proto\"\x9f\x01\n" +
 	"\fApplyRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12:\n" +
@@ -1254,13 +1263,14 @@ const file_holdfast_v1_api_config_proto_rawDesc = "" +
 	"\x06passed\x18\x02 \x01(\bR\x06passed\x12\x16\n" +
 	"\x06detail\x18\x03 \x01(\tR\x06detail\x12\x14\n" +
 	"\x05cause\x18\x04 \x01(\tR\x05cause\x12\x1b\n" +
-	"\tnext_step\x18\x05 \x01(\tR\bnextStep\"\x8b\x01\n" +
+	"\tnext_step\x18\x05 \x01(\tR\bnextStep\"\xba\x01\n" +
 	"\fBlockRequest\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x1b\n" +
 	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\x12\x1f\n" +
 	"\videntity_id\x18\x03 \x01(\rR\n" +
 	"identityId\x12!\n" +
-	"\foperation_id\x18F \x01(\x06R\voperationId\"\xc6\x01\n" +
+	"\foperation_id\x18F \x01(\x06R\voperationId\x12-\n" +
+	"\x05proof\x18G \x01(\v2\x17.holdfast.v1.BlockProofR\x05proof\"\xc6\x01\n" +
 	"\rBlockResponse\x12\x1c\n" +
 	"\tcommitted\x18\x01 \x01(\bR\tcommitted\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12 \n" +
@@ -1316,6 +1326,7 @@ var file_holdfast_v1_api_config_proto_goTypes = []any{
 	(*OidcClient)(nil),               // 21: holdfast.v1.OidcClient
 	(*DeviceStatus)(nil),             // 22: holdfast.v1.DeviceStatus
 	(*Verdict)(nil),                  // 23: holdfast.v1.Verdict
+	(*BlockProof)(nil),               // 24: holdfast.v1.BlockProof
 }
 var file_holdfast_v1_api_config_proto_depIdxs = []int32{
 	14, // 0: holdfast.v1.ApplyRequest.transaction:type_name -> holdfast.v1.Transaction
@@ -1329,23 +1340,24 @@ var file_holdfast_v1_api_config_proto_depIdxs = []int32{
 	11, // 8: holdfast.v1.ExplainResponse.steps:type_name -> holdfast.v1.ExplainStep
 	22, // 9: holdfast.v1.ExplainResponse.device:type_name -> holdfast.v1.DeviceStatus
 	23, // 10: holdfast.v1.ExplainResponse.verdict:type_name -> holdfast.v1.Verdict
-	0,  // 11: holdfast.v1.ConfigService.Apply:input_type -> holdfast.v1.ApplyRequest
-	2,  // 12: holdfast.v1.ConfigService.ResolveRequest:input_type -> holdfast.v1.ResolveRequestRequest
-	4,  // 13: holdfast.v1.ConfigService.List:input_type -> holdfast.v1.ListRequest
-	6,  // 14: holdfast.v1.ConfigService.CreateEnrollment:input_type -> holdfast.v1.CreateEnrollmentRequest
-	9,  // 15: holdfast.v1.ConfigService.Explain:input_type -> holdfast.v1.ExplainRequest
-	12, // 16: holdfast.v1.ConfigService.Block:input_type -> holdfast.v1.BlockRequest
-	1,  // 17: holdfast.v1.ConfigService.Apply:output_type -> holdfast.v1.ApplyResponse
-	3,  // 18: holdfast.v1.ConfigService.ResolveRequest:output_type -> holdfast.v1.ResolveRequestResponse
-	5,  // 19: holdfast.v1.ConfigService.List:output_type -> holdfast.v1.ListResponse
-	7,  // 20: holdfast.v1.ConfigService.CreateEnrollment:output_type -> holdfast.v1.CreateEnrollmentResponse
-	10, // 21: holdfast.v1.ConfigService.Explain:output_type -> holdfast.v1.ExplainResponse
-	13, // 22: holdfast.v1.ConfigService.Block:output_type -> holdfast.v1.BlockResponse
-	17, // [17:23] is the sub-list for method output_type
-	11, // [11:17] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	24, // 11: holdfast.v1.BlockRequest.proof:type_name -> holdfast.v1.BlockProof
+	0,  // 12: holdfast.v1.ConfigService.Apply:input_type -> holdfast.v1.ApplyRequest
+	2,  // 13: holdfast.v1.ConfigService.ResolveRequest:input_type -> holdfast.v1.ResolveRequestRequest
+	4,  // 14: holdfast.v1.ConfigService.List:input_type -> holdfast.v1.ListRequest
+	6,  // 15: holdfast.v1.ConfigService.CreateEnrollment:input_type -> holdfast.v1.CreateEnrollmentRequest
+	9,  // 16: holdfast.v1.ConfigService.Explain:input_type -> holdfast.v1.ExplainRequest
+	12, // 17: holdfast.v1.ConfigService.Block:input_type -> holdfast.v1.BlockRequest
+	1,  // 18: holdfast.v1.ConfigService.Apply:output_type -> holdfast.v1.ApplyResponse
+	3,  // 19: holdfast.v1.ConfigService.ResolveRequest:output_type -> holdfast.v1.ResolveRequestResponse
+	5,  // 20: holdfast.v1.ConfigService.List:output_type -> holdfast.v1.ListResponse
+	7,  // 21: holdfast.v1.ConfigService.CreateEnrollment:output_type -> holdfast.v1.CreateEnrollmentResponse
+	10, // 22: holdfast.v1.ConfigService.Explain:output_type -> holdfast.v1.ExplainResponse
+	13, // 23: holdfast.v1.ConfigService.Block:output_type -> holdfast.v1.BlockResponse
+	18, // [18:24] is the sub-list for method output_type
+	12, // [12:18] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_v1_api_config_proto_init() }
@@ -1355,6 +1367,7 @@ func file_holdfast_v1_api_config_proto_init() {
 	}
 	file_holdfast_v1_api_device_proto_init()
 	file_holdfast_v1_api_runtime_proto_init()
+	file_holdfast_v1_block_proto_init()
 	file_holdfast_v1_config_proto_init()
 	file_holdfast_v1_error_proto_init()
 	file_holdfast_v1_api_config_proto_msgTypes[2].OneofWrappers = []any{}

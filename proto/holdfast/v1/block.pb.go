@@ -94,7 +94,9 @@ type PendingBlock struct {
 	SignerId  uint32 `protobuf:"varint,6,opt,name=signer_id,json=signerId,proto3" json:"signer_id,omitempty"`
 	Signature []byte `protobuf:"bytes,7,opt,name=signature,proto3" json:"signature,omitempty"`
 	// Set while decided_ms is 0.
-	DecidedAt     *LocalTime `protobuf:"bytes,8,opt,name=decided_at,json=decidedAt,proto3" json:"decided_at,omitempty"`
+	DecidedAt *LocalTime `protobuf:"bytes,8,opt,name=decided_at,json=decidedAt,proto3" json:"decided_at,omitempty"`
+	// Lets a router deliver the block after signer_id has been removed. signature does not cover it.
+	Proof         *BlockProof `protobuf:"bytes,9,opt,name=proof,proto3" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -185,6 +187,75 @@ func (x *PendingBlock) GetDecidedAt() *LocalTime {
 	return nil
 }
 
+func (x *PendingBlock) GetProof() *BlockProof {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
+// BlockProof is an actor's own signature of a request to block a name.
+type BlockProof struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Identity string                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	// The actor's wall clock. The proof does not count after an unblock or a deletion at a later cluster time.
+	TimeMs        int64  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Signature     []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BlockProof) Reset() {
+	*x = BlockProof{}
+	mi := &file_holdfast_v1_block_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BlockProof) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BlockProof) ProtoMessage() {}
+
+func (x *BlockProof) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_block_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BlockProof.ProtoReflect.Descriptor instead.
+func (*BlockProof) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_block_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *BlockProof) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
+}
+
+func (x *BlockProof) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *BlockProof) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 // LocalTime is a time on a controller's monotonic clock.
 type LocalTime struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -197,7 +268,7 @@ type LocalTime struct {
 
 func (x *LocalTime) Reset() {
 	*x = LocalTime{}
-	mi := &file_holdfast_v1_block_proto_msgTypes[2]
+	mi := &file_holdfast_v1_block_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -209,7 +280,7 @@ func (x *LocalTime) String() string {
 func (*LocalTime) ProtoMessage() {}
 
 func (x *LocalTime) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_block_proto_msgTypes[2]
+	mi := &file_holdfast_v1_block_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -222,7 +293,7 @@ func (x *LocalTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocalTime.ProtoReflect.Descriptor instead.
 func (*LocalTime) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_block_proto_rawDescGZIP(), []int{2}
+	return file_holdfast_v1_block_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LocalTime) GetBootId() string {
@@ -246,7 +317,7 @@ const file_holdfast_v1_block_proto_rawDesc = "" +
 	"\x17holdfast/v1/block.proto\x12\vholdfast.v1\x1a\x18holdfast/v1/config.proto\"\\\n" +
 	"\rPendingBlocks\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x121\n" +
-	"\x06blocks\x18\x02 \x03(\v2\x19.holdfast.v1.PendingBlockR\x06blocks\"\x9c\x02\n" +
+	"\x06blocks\x18\x02 \x03(\v2\x19.holdfast.v1.PendingBlockR\x06blocks\"\xcb\x02\n" +
 	"\fPendingBlock\x12\x1f\n" +
 	"\videntity_id\x18\x01 \x01(\rR\n" +
 	"identityId\x12\x1a\n" +
@@ -258,7 +329,13 @@ const file_holdfast_v1_block_proto_rawDesc = "" +
 	"\tsigner_id\x18\x06 \x01(\rR\bsignerId\x12\x1c\n" +
 	"\tsignature\x18\a \x01(\fR\tsignature\x125\n" +
 	"\n" +
-	"decided_at\x18\b \x01(\v2\x16.holdfast.v1.LocalTimeR\tdecidedAt\"=\n" +
+	"decided_at\x18\b \x01(\v2\x16.holdfast.v1.LocalTimeR\tdecidedAt\x12-\n" +
+	"\x05proof\x18\t \x01(\v2\x17.holdfast.v1.BlockProofR\x05proof\"_\n" +
+	"\n" +
+	"BlockProof\x12\x1a\n" +
+	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x17\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1c\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"=\n" +
 	"\tLocalTime\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\tR\x06bootId\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMsB>Z<github.com/wirrin-logistics/holdfast/proto/holdfast/v1;apiv1b\x06proto3"
@@ -275,22 +352,24 @@ func file_holdfast_v1_block_proto_rawDescGZIP() []byte {
 	return file_holdfast_v1_block_proto_rawDescData
 }
 
-var file_holdfast_v1_block_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_holdfast_v1_block_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_holdfast_v1_block_proto_goTypes = []any{
 	(*PendingBlocks)(nil), // 0: holdfast.v1.PendingBlocks
 	(*PendingBlock)(nil),  // 1: holdfast.v1.PendingBlock
-	(*LocalTime)(nil),     // 2: holdfast.v1.LocalTime
-	(*Actor)(nil),         // 3: holdfast.v1.Actor
+	(*BlockProof)(nil),    // 2: holdfast.v1.BlockProof
+	(*LocalTime)(nil),     // 3: holdfast.v1.LocalTime
+	(*Actor)(nil),         // 4: holdfast.v1.Actor
 }
 var file_holdfast_v1_block_proto_depIdxs = []int32{
 	1, // 0: holdfast.v1.PendingBlocks.blocks:type_name -> holdfast.v1.PendingBlock
-	3, // 1: holdfast.v1.PendingBlock.actor:type_name -> holdfast.v1.Actor
-	2, // 2: holdfast.v1.PendingBlock.decided_at:type_name -> holdfast.v1.LocalTime
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 1: holdfast.v1.PendingBlock.actor:type_name -> holdfast.v1.Actor
+	3, // 2: holdfast.v1.PendingBlock.decided_at:type_name -> holdfast.v1.LocalTime
+	2, // 3: holdfast.v1.PendingBlock.proof:type_name -> holdfast.v1.BlockProof
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_v1_block_proto_init() }
@@ -305,7 +384,7 @@ func file_holdfast_v1_block_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_v1_block_proto_rawDesc), len(file_holdfast_v1_block_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
