@@ -30,11 +30,18 @@ func (m *silenceMeter) hasTimedOut(now time.Time, stats *tcp.Stats) bool {
 
 // GetOutputState counts output as pending until its FIN is acknowledged, because the stack does not report its send queue.
 func (c *streamConn) GetOutputState() relay.OutputState {
+	hasReceivedFin := c.hasReceivedFin()
 	switch state := tcp.EndpointState(c.endpoint.State()); {
 	case state == tcp.StateFinWait2 || state == tcp.StateTimeWait || c.hasEnded():
 		return relay.OutputIdle
 	case c.silence.hasTimedOut(time.Now(), c.endpoint.Stats().(*tcp.Stats)):
-		return relay.OutputTimedOut
+		if !hasReceivedFin {
+			return relay.OutputTimedOut
+		}
+		// The relay would abort the connection, and so drop a complete upload. The deadline ends a blocked Write.
+		c.isAbandoned.Store(true)
+		_ = c.SetWriteDeadline(time.Now())
+		return relay.OutputIdle
 	}
 	return relay.OutputPending
 }
@@ -47,5 +54,5 @@ func (c *streamConn) IsFinAcknowledged() bool {
 
 func (c *streamConn) hasEnded() bool {
 	state := tcp.EndpointState(c.endpoint.State())
-	return state == tcp.StateClose || state == tcp.StateError
+	return state == tcp.StateClose || state == tcp.StateError || c.isAbandoned.Load()
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"os"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -133,28 +134,57 @@ type streamConn struct {
 	events   waiter.Queue
 	isClosed atomic.Bool
 	silence  silenceMeter
+	// hadFin is set once hasReceivedFin has returned true.
+	hadFin atomic.Bool
+	// isAbandoned is set once the client has stopped acknowledging after its FIN. Its data is still read.
+	isAbandoned atomic.Bool
 }
 
-// Read returns io.EOF only after a FIN. The stack reports a reset to one call, and then an end of data.
+// hasReceivedFin reports whether the client's data is complete, also after a reset or a timeout.
+// The stack tells that only until it sends its own FIN, and then by the state until the connection fails.
+func (c *streamConn) hasReceivedFin() bool {
+	state := tcp.EndpointState(c.endpoint.State())
+	if state == tcp.StateClosing || state == tcp.StateLastAck || c.endpoint.Readiness(0)&waiter.EventRdHUp != 0 {
+		c.hadFin.Store(true)
+	}
+	// Close and Abort drop the unread data.
+	return c.hadFin.Load() && !c.isClosed.Load()
+}
+
+// Read returns io.EOF exactly after a FIN. The stack reports a reset or a timeout to one call, and then an end of data.
 func (c *streamConn) Read(buffer []byte) (int, error) {
 	byteCount, err := c.TCPConn.Read(buffer)
 	c.window.addProgress(byteCount)
-	if errors.Is(err, io.EOF) && c.isClosed.Load() {
+	hasFailed := err != nil && !os.IsTimeout(err) && tcp.EndpointState(c.endpoint.State()) == tcp.StateError
+	switch {
+	case errors.Is(err, io.EOF) && c.isClosed.Load():
 		err = net.ErrClosed
-	} else if errors.Is(err, io.EOF) && tcp.EndpointState(c.endpoint.State()) == tcp.StateError {
+	case hasFailed && c.hasReceivedFin():
+		err = io.EOF
+	case hasFailed && errors.Is(err, io.EOF):
 		err = syscall.ECONNRESET
 	}
 	return byteCount, err
 }
 
-// Write fails on a connection that has ended even if data is empty, as it does on a socket.
-func (c *streamConn) Write(data []byte) (int, error) {
-	if len(data) == 0 && c.hasEnded() {
-		return 0, syscall.ECONNRESET
+// Write fails on a connection that has ended even if data is empty, and with EPIPE after the client's FIN, as it does on a socket.
+func (c *streamConn) Write(data []byte) (byteCount int, err error) {
+	if c.hasEnded() {
+		err = syscall.ECONNRESET
+	} else {
+		byteCount, err = c.TCPConn.Write(data)
+		c.window.addProgress(byteCount)
 	}
-	byteCount, err := c.TCPConn.Write(data)
-	c.window.addProgress(byteCount)
+	if err != nil && c.hasEnded() && c.hasReceivedFin() {
+		err = syscall.EPIPE
+	}
 	return byteCount, err
+}
+
+// CloseWrite sends FIN after the queued data.
+func (c *streamConn) CloseWrite() error {
+	c.hasReceivedFin()
+	return c.TCPConn.CloseWrite()
 }
 
 // WaitReadable returns when Read would not block.
@@ -172,19 +202,19 @@ func (c *streamConn) WaitReadable() error {
 	return nil
 }
 
-// Close delivers the queued data.
-func (c *streamConn) Close() error {
+// Close delivers the queued data, unless the client has vanished.
+func (c *streamConn) Close() error { return c.close(c.isAbandoned.Load()) }
+
+// Abort sends RST, unless the connection is already closed.
+func (c *streamConn) Abort() error { return c.close(true) }
+
+func (c *streamConn) close(shouldReset bool) error {
 	if !c.isClosed.Swap(true) {
+		if shouldReset {
+			c.endpoint.Abort()
+		}
 		c.endpoint.Close()
 		c.events.Notify(waiter.EventHUp)
 	}
 	return nil
-}
-
-// Abort sends RST, unless the connection is already closed.
-func (c *streamConn) Abort() error {
-	if !c.isClosed.Load() {
-		c.endpoint.Abort()
-	}
-	return c.Close()
 }

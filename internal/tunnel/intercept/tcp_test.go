@@ -8,10 +8,15 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	"gvisor.dev/gvisor/pkg/tcpip"
+	"gvisor.dev/gvisor/pkg/tcpip/adapters/gonet"
+	"gvisor.dev/gvisor/pkg/tcpip/checksum"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"gvisor.dev/gvisor/pkg/tcpip/network/ipv4"
 	"gvisor.dev/gvisor/pkg/tcpip/stack"
@@ -19,6 +24,7 @@ import (
 	"gvisor.dev/gvisor/pkg/waiter"
 
 	"github.com/wirrin-logistics/holdfast/internal/config/address"
+	"github.com/wirrin-logistics/holdfast/internal/tunnel/relay"
 )
 
 func encodeSYN(source, destination netip.AddrPort) []byte {
@@ -181,5 +187,84 @@ func TestFragmentsAfterCloseDoNotBlock(t *testing.T) {
 	case <-delivered:
 	case <-time.After(testTimeout):
 		t.Error("the reader of packets is blocked")
+	}
+}
+
+func waitForState(t *testing.T, conn *streamConn, expected ...tcp.EndpointState) {
+	t.Helper()
+	for deadline := time.Now().Add(testTimeout); !slices.Contains(expected, tcp.EndpointState(conn.endpoint.State())); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("state=%s, expected one of %s", tcp.EndpointState(conn.endpoint.State()), expected)
+		}
+	}
+}
+
+// openEndedUpload returns a connection whose client has sent "job" and FIN, and a function that sends the client's RST.
+func openEndedUpload(t *testing.T) (conn *streamConn, reset func()) {
+	client, server := netip.MustParseAddrPort("192.0.2.1:721"), netip.MustParseAddrPort("10.20.0.7:515")
+	device := &queuedDevice{outbound: make(chan []byte, 64)}
+	s := mustSucceed(newPacketStack(t.Context(), device, routeEverything, netip.Addr.IsUnspecified, nil, discardLogger))
+	t.Cleanup(s.Close)
+	conn, accepted := &streamConn{}, make(chan struct{})
+	s.stack.SetTransportProtocolHandler(tcp.ProtocolNumber, tcp.NewForwarder(s.stack, minWindow, 1, func(request *tcp.ForwarderRequest) {
+		conn.endpoint, _ = request.CreateEndpoint(&conn.events)
+		request.Complete(false)
+		close(accepted)
+	}).HandlePacket)
+	s.deliverPacket(encodeSYN(client, server))
+	fields := header.TCPFields{SeqNum: 1, AckNum: header.TCP(header.IPv4(<-device.outbound).Payload()).SequenceNumber() + 1, Flags: header.TCPFlagAck, WindowSize: 1000}
+	s.deliverPacket(encodeSegment(client, server, fields))
+	<-accepted
+	conn.TCPConn, conn.window = gonet.NewTCPConn(&conn.events, conn.endpoint), s.windows.open(conn.endpoint.SocketOptions(), 1)
+	fields.Flags |= header.TCPFlagFin
+	segment := header.TCP(append(header.IPv4(encodeSegment(client, server, fields)).Payload(), "job"...))
+	segment.SetChecksum(0)
+	segment.SetChecksum(^checksum.Checksum(segment, header.PseudoHeaderChecksum(header.TCPProtocolNumber, toStackAddress(client.Addr()), toStackAddress(server.Addr()), uint16(len(segment)))))
+	s.deliverPacket(append(encodeIPHeader(client.Addr(), server.Addr(), header.TCPProtocolNumber, len(segment), 0), segment...))
+	waitForState(t, conn, tcp.StateCloseWait)
+	return conn, func() {
+		s.deliverPacket(encodeSegment(client, server, header.TCPFields{SeqNum: 5, Flags: header.TCPFlagRst}))
+		waitForState(t, conn, tcp.StateClose, tcp.StateError)
+	}
+}
+
+func TestUploadWithFinOutlivesItsSender(t *testing.T) {
+	for name, fault := range map[string]func(t *testing.T, conn *streamConn, reset func()){
+		"reset": func(_ *testing.T, _ *streamConn, reset func()) { reset() },
+		"reset after the server's FIN": func(_ *testing.T, conn *streamConn, reset func()) {
+			_ = conn.CloseWrite()
+			reset()
+		},
+		"unanswered keepalives": func(t *testing.T, conn *streamConn, _ func()) {
+			_ = conn.endpoint.SetSockOpt(new(tcpip.KeepaliveIdleOption(time.Millisecond)))
+			_ = conn.endpoint.SetSockOpt(new(tcpip.KeepaliveIntervalOption(time.Millisecond)))
+			conn.endpoint.SocketOptions().SetKeepAlive(true)
+			waitForState(t, conn, tcp.StateError)
+		},
+		"unacknowledged output": func(_ *testing.T, conn *streamConn, _ func()) {
+			_, _ = conn.Write([]byte("status"))
+			for conn.GetOutputState() == relay.OutputPending {
+				conn.silence.heardAt = time.Now().Add(-relay.PeerTimeout)
+				time.Sleep(10 * time.Millisecond)
+			}
+			// The relay does this.
+			if conn.GetOutputState() == relay.OutputTimedOut {
+				_ = conn.Abort()
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			conn, reset := openEndedUpload(t)
+			defer conn.Close()
+			fault(t, conn, reset)
+			for _, data := range [][]byte{nil, []byte("status")} {
+				if _, err := conn.Write(data); !errors.Is(err, syscall.EPIPE) {
+					t.Errorf("Write(%q) = %v, expected EPIPE", data, err)
+				}
+			}
+			if job, err := io.ReadAll(conn); string(job) != "job" || err != nil {
+				t.Errorf("ReadAll = %q, %v; expected the job and EOF", job, err)
+			}
+		})
 	}
 }
