@@ -1,7 +1,6 @@
 package intercept
 
 import (
-	"fmt"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -18,20 +17,23 @@ func expectFailure(t *testing.T, hasFailed bool, description string) {
 }
 
 func TestKnownIssueLostNamesFileExchangesAddresses(t *testing.T) {
-	// More names than addresses have two with the same first choice.
-	byFirstChoice := map[netip.Addr]string{}
-	for index := 0; ; index++ {
-		name := fmt.Sprint(index, ".site.example")
-		ip := loadNameTable(smallRange, "", discardLogger).AssignAddress(netip.Addr{}, name)
-		if earlier, found := byFirstChoice[ip]; found {
-			path := filepath.Join(t.TempDir(), "names")
-			kept := loadNameTable(smallRange, path, discardLogger).AssignAddress(netip.Addr{}, earlier)
-			if err := os.Remove(path); err != nil {
-				t.Fatal(err)
-			}
-			expectFailure(t, loadNameTable(smallRange, path, discardLogger).AssignAddress(netip.Addr{}, name) == kept, "after the names file is deleted, an address can mean another name")
-			return
-		}
-		byFirstChoice[ip] = name
+	first, second := findCollidingNames()
+	path := filepath.Join(t.TempDir(), "names")
+	kept := loadNameTable(smallRange, path, discardLogger).AssignAddress(netip.Addr{}, first)
+	if err := os.Remove(path); err != nil {
+		t.Fatal(err)
 	}
+	expectFailure(t, loadNameTable(smallRange, path, discardLogger).AssignAddress(netip.Addr{}, second) == kept, "after the names file is deleted, an address can mean another name")
+}
+
+func TestKnownIssueLateStandbyGivesWildcardNamesAddressToListedName(t *testing.T) {
+	queried, listed := findCollidingNames()
+	active, standby := loadNameTable(smallRange, "", discardLogger), loadNameTable(smallRange, "", discardLogger)
+	kept := active.AssignAddress(netip.Addr{}, queried)
+	active.Reserve([]string{listed})
+	standby.Reserve([]string{listed})
+	for _, entry := range active.ListAnnounced() {
+		standby.RecordAnnounced(entry)
+	}
+	expectFailure(t, standby.FindName(kept) == listed, "a standby that starts after a name was listed gives it the address that an older, unlisted name has at the active gateway")
 }

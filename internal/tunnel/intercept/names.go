@@ -1,6 +1,7 @@
 package intercept
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -23,6 +24,8 @@ const (
 	maxNames = 65536
 	// reservedAddressCount covers the start of the range, which holds the device and the DNS server.
 	reservedAddressCount = 4
+	// choiceCount is how many addresses a name's hash yields.
+	choiceCount = sha256.Size / 4
 )
 
 // nameTable gives each name an address in a range. It is safe for concurrent use.
@@ -30,6 +33,7 @@ const (
 // Programs keep an address long after its TTL, so it must not come to mean another name:
 // a name's first choice is its hash, assignments are saved, and one is dropped only when
 // the table is full and no service lists it: the idlest of the client that has caused the most.
+// Listed names with the same choice both take their next one, so that every gateway agrees. An address that a name leaves still means it.
 type nameTable struct {
 	addressRange netip.Prefix
 	logger       *slog.Logger
@@ -49,6 +53,8 @@ type nameTable struct {
 	listed    map[string]netip.Addr
 	unlisted  *fairtable.Table[netip.Addr, string, assignment]
 	byAddress map[netip.Addr]string
+	// former holds the addresses of byAddress that their name has left.
+	former map[netip.Addr]bool
 	// unsaved holds the assignments that Save has not taken yet.
 	unsaved []assignment
 	// announced holds other gateways' assignments that no client has used here. It shares no name or address with the fields above.
@@ -91,7 +97,7 @@ func (a announcedNames) remove(entry assignment) {
 
 // loadNameTable starts empty if the file is missing or unreadable.
 func loadNameTable(addressRange netip.Prefix, path string, logger *slog.Logger) *nameTable {
-	table := &nameTable{addressRange: addressRange, logger: logger, path: path, byAddress: map[netip.Addr]string{}}
+	table := &nameTable{addressRange: addressRange, logger: logger, path: path, byAddress: map[netip.Addr]string{}, former: map[netip.Addr]bool{}}
 	table.announced = announcedNames{map[string]netip.Addr{}, map[netip.Addr]string{}}
 	// Nothing is dropped before Reserve has said which names are listed.
 	table.unlisted = fairtable.New[netip.Addr, string, assignment](math.MaxInt)
@@ -141,22 +147,77 @@ func (t *nameTable) Reserve(names []string) {
 		t.unlisted.Add(netip.Addr{}, name, assignment{ip, name})
 	}
 	t.listed = map[string]netip.Addr{}
-	// The first pass protects the existing assignments from the second.
-	for _, shouldAdd := range []bool{false, true} {
+	// Existing assignments are protected first.
+	for _, name := range names {
+		if ip, found := t.findAddress(name); found && len(t.listed) < t.getLimit() {
+			t.unlisted.Remove(name)
+			t.listed[name] = ip
+		}
+	}
+	t.trimFormer()
+	planned := t.planAddresses(names)
+	// A name whose planned address is taken chooses last, so that it takes no other's.
+	for _, isLastPass := range []bool{false, true} {
 		for _, name := range names {
-			if len(t.listed) == t.getLimit() {
-				return
-			}
-			ip, found := t.findAddress(name)
-			if !found && shouldAdd {
-				ip = t.addName(netip.Addr{}, name)
-			}
-			if ip.IsValid() {
-				t.unlisted.Remove(name)
-				t.listed[name] = ip
+			held, isListed := t.listed[name]
+			ip, isPlanned := planned[name]
+			isAvailable := isPlanned && (t.byAddress[ip] == name || t.isFree(ip) && cmp.Or(t.announced.byAddress[ip], name) == name)
+			switch {
+			case isListed && (!isAvailable || ip == held || len(t.former) >= t.getFormerLimit()):
+			case isListed:
+				t.former[held] = true
+				t.listAssignment(assignment{ip, name})
+			case len(t.listed) < t.getLimit() && (isAvailable || isLastPass):
+				if t.makeRoom(); !isAvailable {
+					ip = t.chooseAddress(name).ip
+				}
+				t.listAssignment(assignment{ip, name})
 			}
 		}
 	}
+}
+
+func (t *nameTable) listAssignment(added assignment) {
+	t.announced.remove(added)
+	delete(t.former, added.ip)
+	t.listed[added.name], t.byAddress[added.ip] = added.ip, added.name
+	t.unsaved = append(t.unsaved, added)
+}
+
+func (t *nameTable) getFormerLimit() int { return t.getLimit() / 8 }
+
+// trimFormer frees former addresses beyond their limit, those of listed names last.
+func (t *nameTable) trimFormer() {
+	for _, includesListed := range []bool{false, true} {
+		for ip := range t.former {
+			if _, isListed := t.listed[t.byAddress[ip]]; len(t.former) > t.getFormerLimit() && (includesListed || !isListed) {
+				delete(t.former, ip)
+				delete(t.byAddress, ip)
+			}
+		}
+	}
+}
+
+// planAddresses depends only on the set of names. An address that two of them choose in one round goes to neither.
+// A name that is left after choiceCount rounds is missing.
+func (t *nameTable) planAddresses(names []string) map[string]netip.Addr {
+	planned, isChosen := map[string]netip.Addr{}, map[netip.Addr]bool{}
+	for round := range choiceCount {
+		choosers := map[netip.Addr][]string{}
+		for _, name := range names {
+			if _, isPlanned := planned[name]; !isPlanned {
+				ip := t.probeAddress(name, round, t.isUsable)
+				choosers[ip] = append(choosers[ip], name)
+			}
+		}
+		for ip, rivals := range choosers {
+			if len(rivals) == 1 && !isChosen[ip] {
+				planned[rivals[0]] = ip
+			}
+			isChosen[ip] = true
+		}
+	}
+	return planned
 }
 
 func (t *nameTable) findAddress(name string) (netip.Addr, bool) {
@@ -167,12 +228,16 @@ func (t *nameTable) findAddress(name string) (netip.Addr, bool) {
 	return ip, found
 }
 
-// addName makes room first. Unlisted names keep a quarter of the limit, however many are listed.
-func (t *nameTable) addName(client netip.Addr, name string) netip.Addr {
+// makeRoom precedes a new name. Unlisted names keep a quarter of the limit, however many are listed.
+func (t *nameTable) makeRoom() {
 	for t.unlisted.Len() >= max(t.getLimit()-len(t.listed), t.getLimit()/4) {
 		evicted, _ := t.unlisted.Evict()
 		delete(t.byAddress, evicted.ip)
 	}
+}
+
+func (t *nameTable) addName(client netip.Addr, name string) netip.Addr {
+	t.makeRoom()
 	added := t.chooseAddress(name)
 	t.announced.remove(added)
 	t.insert(client, added)
@@ -184,34 +249,46 @@ func (t *nameTable) chooseAddress(name string) assignment {
 	if ip, isAnnounced := t.announced.byName[name]; isAnnounced {
 		return assignment{ip, name}
 	}
+	return assignment{t.probeAddress(name, 0, func(ip netip.Addr) bool { return t.isFree(ip) && t.announced.byAddress[ip] == "" }), name}
+}
+
+// probeAddress returns the first acceptable address from one of a name's choices on.
+func (t *nameTable) probeAddress(name string, choice int, isAcceptable func(netip.Addr) bool) netip.Addr {
 	digest := sha256.Sum256([]byte(name))
 	base := binary.BigEndian.Uint32(t.addressRange.Addr().AsSlice())
-	for offset := binary.BigEndian.Uint32(digest[:]); ; offset++ {
-		offset %= t.countAddresses()
+	for offset := binary.BigEndian.Uint32(digest[4*choice:]); ; offset++ {
 		var octets [4]byte
-		binary.BigEndian.PutUint32(octets[:], base+offset)
-		if ip := netip.AddrFrom4(octets); t.isFree(ip) && t.announced.byAddress[ip] == "" {
-			return assignment{ip, name}
+		binary.BigEndian.PutUint32(octets[:], base+offset%t.countAddresses())
+		if ip := netip.AddrFrom4(octets); isAcceptable(ip) {
+			return ip
 		}
 	}
 }
 
-// isFree takes an address of the range.
-func (t *nameTable) isFree(ip netip.Addr) bool {
+// isUsable takes an address of the range.
+func (t *nameTable) isUsable(ip netip.Addr) bool {
 	octets := ip.As4()
 	// Some old devices take x.x.x.0 and x.x.x.255 for broadcast addresses.
-	return binary.BigEndian.Uint32(octets[:])%t.countAddresses() >= reservedAddressCount && octets[3] != 0 && octets[3] != 255 && t.byAddress[ip] == ""
+	return binary.BigEndian.Uint32(octets[:])%t.countAddresses() >= reservedAddressCount && octets[3] != 0 && octets[3] != 255
 }
+
+func (t *nameTable) isFree(ip netip.Addr) bool { return t.isUsable(ip) && t.byAddress[ip] == "" }
 
 // RecordAnnounced takes another gateway's assignment, unless it conflicts with one of this table. It replaces only other announced ones.
 func (t *nameTable) RecordAnnounced(entry assignment) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.announced.remove(entry)
-	if _, isAssigned := t.findAddress(entry.name); isAssigned || !t.isFree(entry.ip) {
+	if !t.isFree(entry.ip) {
 		return
 	}
-	// With the table's own 1.25 limits, that leaves chooseAddress a free address.
+	if _, isAssigned := t.findAddress(entry.name); isAssigned {
+		if len(t.former) < t.getFormerLimit() && entry.ip == t.probeAddress(entry.name, 0, t.isUsable) {
+			t.former[entry.ip], t.byAddress[entry.ip] = true, entry.name
+		}
+		return
+	}
+	// With the table's own 1.375 limits, that leaves chooseAddress a free address.
 	for name, ip := range t.announced.byName {
 		if len(t.announced.byName) < t.getLimit()/2 {
 			break
@@ -221,12 +298,19 @@ func (t *nameTable) RecordAnnounced(entry assignment) {
 	t.announced.byName[entry.name], t.announced.byAddress[entry.ip] = entry.ip, entry.name
 }
 
-// ListUnlisted returns the assignments that a standby gateway cannot derive from the services.
-func (t *nameTable) ListUnlisted() (entries []assignment) {
+// ListAnnounced returns the assignments that a standby gateway cannot derive from the services.
+func (t *nameTable) ListAnnounced() (entries []assignment) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, entry := range t.unlisted.All() {
 		entries = append(entries, entry)
+	}
+	return append(entries, t.listFormer()...)
+}
+
+func (t *nameTable) listFormer() (entries []assignment) {
+	for ip := range t.former {
+		entries = append(entries, assignment{ip, t.byAddress[ip]})
 	}
 	return entries
 }
@@ -253,9 +337,13 @@ func (t *nameTable) HasName(name string) bool {
 
 func (t *nameTable) insert(client netip.Addr, added assignment) {
 	if replaced, found := t.unlisted.Get(added.name); found {
-		delete(t.byAddress, replaced.ip)
+		t.former[replaced.ip] = true
 	}
-	t.unlisted.Remove(t.byAddress[added.ip])
+	if !t.former[added.ip] {
+		t.unlisted.Remove(t.byAddress[added.ip])
+	}
+	delete(t.former, added.ip)
+	t.unlisted.Remove(added.name)
 	t.unlisted.Add(client, added.name, added)
 	t.byAddress[added.ip] = added.name
 }
@@ -272,9 +360,12 @@ func (t *nameTable) Save() {
 		return
 	}
 	if mustRewrite {
-		entries, t.lineCount = nil, 0
+		// A name's last line has its present address.
+		entries, t.lineCount = t.listFormer(), 0
 		for ip, name := range t.byAddress {
-			entries = append(entries, assignment{ip, name})
+			if !t.former[ip] {
+				entries = append(entries, assignment{ip, name})
+			}
 		}
 	}
 	t.mutex.Unlock()

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 )
 
@@ -114,6 +115,51 @@ func TestUnsignedViewUncoversNothing(t *testing.T) {
 		hasAddress, hasName := containsAddress(system.routes, server), restarted.isCoveredName("wms.example")
 		if isCurrent != step.isCurrent || hasAddress != step.isCovered || hasName != step.isCovered || isRouted != step.isRouted {
 			t.Errorf("%+v: is_current=%t address_is_covered=%t name_is_covered=%t is_routed=%t", step, isCurrent, hasAddress, hasName, isRouted)
+		}
+	}
+}
+
+// findCollidingNames returns two names with the same first choice in smallRange.
+func findCollidingNames() (first, second string) {
+	byAddress := map[netip.Addr]string{}
+	for index := 0; ; index++ {
+		name := fmt.Sprint("printer-", index, ".site.example")
+		ip := loadNameTable(smallRange, "", discardLogger).AssignAddress(netip.Addr{}, name)
+		if earlier, found := byAddress[ip]; found {
+			return earlier, name
+		}
+		byAddress[ip] = name
+	}
+}
+
+func TestListedNamesGetSameAddressesInAnyOrder(t *testing.T) {
+	first, second := findCollidingNames()
+	for _, names := range [][]string{{first, second}, {second, first}} {
+		path, sorted := filepath.Join(t.TempDir(), "names"), slices.Sorted(slices.Values(names))
+		active, standby := loadNameTable(smallRange, path, discardLogger), loadNameTable(smallRange, "", discardLogger)
+		active.Reserve(names[:1])
+		kept := active.AssignAddress(netip.Addr{}, names[0])
+		active.Save()
+		active.Reserve(sorted)
+		active.Save()
+		standby.Reserve(sorted)
+		if name := standby.FindName(kept); name == names[1] {
+			t.Errorf("the former address of %s means %s at the standby", names[0], name)
+		}
+		for _, entry := range active.ListAnnounced() {
+			standby.RecordAnnounced(entry)
+		}
+		restarted := loadNameTable(smallRange, path, discardLogger)
+		restarted.Reserve(sorted)
+		for role, table := range map[string]*nameTable{"active": active, "standby": standby, "restarted": restarted} {
+			for _, name := range names {
+				if actual, expected := table.AssignAddress(netip.Addr{}, name), active.AssignAddress(netip.Addr{}, name); actual != expected {
+					t.Errorf("%s: %s has address=%s, expected %s", role, name, actual, expected)
+				}
+			}
+			if name := table.FindName(kept); name != names[0] {
+				t.Errorf("%s: the former address of %s means %q", role, names[0], name)
+			}
 		}
 	}
 }

@@ -90,7 +90,7 @@ func (t *Tunnel) announceNames(ctx context.Context, tasks *sync.WaitGroup) {
 	}
 	if len(entries) == 0 {
 		if len(a.remaining) == 0 {
-			a.remaining = t.names.ListUnlisted()
+			a.remaining = t.names.ListAnnounced()
 		}
 		a.remaining = a.broadcast(a.remaining)
 	}
