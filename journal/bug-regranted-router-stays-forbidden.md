@@ -24,3 +24,6 @@ When the last router refuses, the client now tries again at once each router tha
 To keep continuous writes from causing a loop, the first version left a router's second refusal final. A model testing access and credentials alternated the permission between the first and the last of three routers.
 The middle one never carried a circuit, so its refusal always counted as a repetition, and the third edit reset the stream.
 The client now makes one such pass until a circuit is answered or a refusal has been final for 2 s. `TestStreamFollowsAlternatingRouterPermissions` shows that, and that a real revocation under continuous writes still resets the stream within 1 s.
+
+One of that test's ten real clients was still reset. It named no routers, its directory no longer had the permitted one, and a repeated refusal did not wait for a new directory.
+The first refusal of every known router since an answered circuit now does (`TestRepeatedRefusalWaitsForDirectory`).

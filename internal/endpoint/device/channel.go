@@ -257,8 +257,7 @@ func (c *Channel) handleSegment(now clock.Instant, route protocol.Route, flags p
 		c.route.RoundTrip = max(now.Sub(c.attachedAt)-c.attachment.detector.Latency.Minimum(), time.Microsecond)
 		c.remote.retry.reset()
 		c.remote.absentAt = 0
-		c.attachment.router.forgetRefusal()
-		c.machine().selection.recheckAt = 0
+		c.machine().selection.forgetRefusals(c.attachment.router)
 	} else if pause := now.Sub(c.receivedAt); pause >= overdueMargin && flags&protocol.FlagUrgent == 0 {
 		c.period = pause
 		c.burstLength = 0

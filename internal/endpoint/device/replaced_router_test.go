@@ -80,3 +80,23 @@ func TestStreamReturnsToRouterThatIsPermittedAgain(t *testing.T) {
 		})
 	}
 }
+
+// The second refusal makes the client try edge-1 again, and only the directory has edge-3.
+func TestRepeatedRefusalWaitsForDirectory(t *testing.T) {
+	n := newTestNetwork(t, lan, lan, lan)
+	host := n.startHost("edge-3")
+	credentials := n.issueCredentials()
+	credentials.Routers = credentials.Routers[:2]
+	device := n.startDevice(credentials, nil)
+	channel := device.dial()
+	device.output = directoryOutput{device, 300 * time.Millisecond}
+	for range 2 {
+		n.index++
+		conn := channel.attachment.conn.(*testConn)
+		conn.router.isForbidden = true
+		conn.closeChannel(channel.number, &apierror.Error{Code: apierror.PermissionDenied, Reason: apiv1.ErrorReason_ERROR_REASON_ROUTER_FORBIDDEN, Index: n.index}, false)
+		n.runFor(5 * time.Second)
+		n.requireNoError(channel.Stream().Err())
+	}
+	n.transfer(channel.Stream(), host.accepted[0])
+}

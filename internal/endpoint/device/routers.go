@@ -63,8 +63,9 @@ func (r *router) endProhibition() {
 	r.retry.reset()
 }
 
-// forgetRefusal follows a new circuit through r, after which a refusal is no repetition.
-func (r *router) forgetRefusal() {
+// forgetRefusals follows a new circuit through r, after which a refusal is no repetition.
+func (s *routerSelector) forgetRefusals(r *router) {
+	s.recheckAt, s.hasDeferredDenial = 0, false
 	if !r.isForbidden() {
 		r.forbiddenUntil = 0
 	}
@@ -194,7 +195,8 @@ func (s *routerSelector) forbidRouter(now clock.Instant, r *router, cause error)
 	mayLackRouter := nameCount == 0 || len(s.routers) < nameCount
 	// An old refusal may no longer hold. expireProhibitions ends it while a call waits.
 	hasOldRefusal := slices.ContainsFunc(s.routers, func(other *router) bool { return now.Sub(other.forbiddenAt) >= holdDownInterval })
-	if !isRepeated && (mayLackRouter || hasOldRefusal) && s.isEveryRouterForbidden() {
+	if (!isRepeated || !s.hasDeferredDenial) && (mayLackRouter || hasOldRefusal) && s.isEveryRouterForbidden() {
+		s.hasDeferredDenial = true
 		s.deferredDenial, s.denialDeadline = cause, now.Add(denialDirectoryTimeout)
 		s.machine.directory.fetch.reset()
 	}

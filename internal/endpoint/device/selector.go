@@ -41,6 +41,8 @@ type routerSelector struct {
 	// deferredDenial is the refusal of the last known router, or nil. It takes effect with the next directory, or at denialDeadline.
 	deferredDenial error
 	denialDeadline clock.Instant
+	// hasDeferredDenial says that deferredDenial has been set since a circuit was last answered.
+	hasDeferredDenial bool
 	// recheckAt is the earliest time of endOutdatedProhibitions. It is clock.Never from then until a circuit
 	// is answered or a refusal is final, so that continuous writes cause no loop.
 	recheckAt clock.Instant
