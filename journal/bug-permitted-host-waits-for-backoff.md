@@ -11,3 +11,8 @@
 **Test.** `TestDeniedHostBindsJustAfterItsGrant`.
 
 **Cost.** A denied host repeats its binds after every write to a service, a policy or an existing identity. The service still returns only when its host has bound, up to about 2 s after the write.
+
+## Staff hosts
+
+A model testing access and credentials found that a staff host still needed 8 to 15 s after `unblock`. Its binds need a session, and its denied login kept its own backoff.
+That now starts anew too, at the cost of one login for each such write while the host is denied. `TestStaffHostLogsInJustAfterUnblock` fails without it.

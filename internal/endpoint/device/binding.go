@@ -62,11 +62,15 @@ func (l *Listener) maintainBinding(now clock.Instant, a *Attachment) *binding {
 	return b
 }
 
-// retryDeniedBinds follows a change of configuration. The backoff starts anew, since the first controller to be asked may lack that change.
+// retryDeniedBinds follows a change of configuration, and also repeats the denied login that a staff host's binds need.
+// The backoff starts anew, since the first controller to be asked may lack that change.
 func (a *Attachment) retryDeniedBinds(now clock.Instant) {
+	if login := &a.machine.session.retry; a.machine.config.NeedsIDToken && isDenial(login.err) {
+		login.restartBackoff()
+	}
 	for _, l := range a.machine.listeners.Values() {
 		if b := l.bindings.Get(a); b != nil && isDenial(b.retry.err) {
-			b.retry = retry{isPending: b.retry.isPending, err: b.retry.err}
+			b.retry.restartBackoff()
 			l.invalidate(now)
 		}
 	}

@@ -51,6 +51,8 @@ func (r *retry) isDue(m *Machine, now clock.Instant, isForeground bool) bool {
 
 func (r *retry) reset() { *r = retry{isPending: r.isPending} }
 
+func (r *retry) restartBackoff() { *r = retry{isPending: r.isPending, err: r.err} }
+
 // record takes the outcome of an attempt. A waiting caller repeats the first failure at once, unless the server names a delay.
 func (r *retry) record(m *Machine, now clock.Instant, err error) {
 	if err == nil {
