@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -25,6 +26,7 @@ const (
 	timeDomain              = "holdfast time v1\x00"
 	viewDomain              = "holdfast view v1\x00"
 	keySetDomain            = "holdfast key set v1\x00"
+	blockRequestDomain      = "holdfast block request v1\x00"
 	handshakeDomain         = "holdfast handshake v1\x00"
 )
 
@@ -54,6 +56,22 @@ func VerifyBeacon(publicKey ed25519.PublicKey, clusterID string, beacon *wirev1.
 func encodeBeacon(clusterID string, beacon *wirev1.Beacon) []byte {
 	return encodeStatement(beaconDomain, clusterID, nil,
 		uint64(beacon.GetTimeMs()), uint64(beacon.GetControllerId()), uint64(beacon.GetKeyId()))
+}
+
+// SignBlockRequest returns an operator's proof that it has asked to block the identity with name.
+func SignBlockRequest(key ed25519.PrivateKey, clusterID, name string, now time.Time) *apiv1.BlockProof {
+	proof := &apiv1.BlockProof{Identity: name, TimeMs: now.UnixMilli()}
+	proof.Signature = ed25519.Sign(key, encodeBlockRequest(clusterID, proof))
+	return proof
+}
+
+// VerifyBlockRequest reports whether publicKey signed proof.
+func VerifyBlockRequest(publicKey ed25519.PublicKey, clusterID string, proof *apiv1.BlockProof) bool {
+	return verifySignature(publicKey, encodeBlockRequest(clusterID, proof), proof.GetSignature())
+}
+
+func encodeBlockRequest(clusterID string, proof *apiv1.BlockProof) []byte {
+	return encodeStatement(blockRequestDomain, clusterID, []byte(proof.GetIdentity()), uint64(proof.GetTimeMs()))
 }
 
 // SignLogin returns a device's proof that it was attached to routerID at or

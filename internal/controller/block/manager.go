@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
+	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
@@ -206,12 +207,18 @@ func (m *Manager) commitBlock(ctx context.Context, block *apiv1.PendingBlock) (*
 
 // Block denies target, and for staff every identity of its subject, on the authority
 // of actor. It then commits the block or, failing that, shares it with the reachable peers.
-// Without quorum this controller may be behind, so unless isConfirmed, it blocks target's name too. target.ID may then be 0.
-func (m *Manager) Block(ctx context.Context, actor *apiv1.Actor, target store.Identity, isConfirmed bool) (*apiv1.BlockResponse, error) {
+// A proof that is nil or invalid is omitted. Without quorum this controller may be behind, so unless isConfirmed, it blocks target's name too. target.ID may then be 0.
+func (m *Manager) Block(ctx context.Context, actor *apiv1.Actor, proof *apiv1.BlockProof, target store.Identity, isConfirmed bool) (*apiv1.BlockResponse, error) {
+	if proof.GetIdentity() != target.Name || !token.VerifyBlockRequest(actor.GetKey(), m.options.Credentials.ClusterID, proof) {
+		proof = nil
+	} else {
+		// Routers hold the block, so it keeps no unknown field of any size.
+		proof = &apiv1.BlockProof{Identity: proof.Identity, TimeMs: proof.TimeMs, Signature: proof.Signature}
+	}
 	status, snapshot := m.options.ReadStatus(), m.options.Store.Current()
 	newBlock := func(id ids.Identity, name string) *apiv1.PendingBlock {
 		block := &apiv1.PendingBlock{
-			IdentityId: uint32(cmp.Or(id, ids.UnresolvedIdentity)), Identity: name, Actor: actor,
+			IdentityId: uint32(cmp.Or(id, ids.UnresolvedIdentity)), Identity: name, Actor: actor, Proof: proof,
 			DecidedMs: selectDecisionTime(snapshot, cmp.Or(id, target.ID), status), Index: snapshot.Index(),
 		}
 		if block.DecidedMs == 0 {

@@ -43,11 +43,16 @@ func (m *Manager) AcceptRelayed(block *apiv1.PendingBlock) (Settlement, error) {
 	if m.pending.containsBlock(block) {
 		return m.settle(block), nil
 	}
-	if block.DecidedMs == 0 || !m.hasValidSignature(block) {
+	isSigned := m.hasValidSignature(block)
+	if block.DecidedMs == 0 || !isSigned && !m.isProvenByActor(snapshot, block) {
 		if snapshot.Index() < block.Index {
 			return Pending, apierror.New(apierror.StaleReplica, "cannot verify signer_id=%d: index=%d block_index=%d", block.SignerId, snapshot.Index(), block.Index)
 		}
 		return Refused, nil
+	}
+	// No unblock could lift a block whose unsigned time is in the future.
+	if now := m.options.ReadStatus().ClusterTime; !isSigned && block.DecidedMs > now.UnixMilli() {
+		return Pending, apierror.New(apierror.NotReady, "decided_ms=%d is after cluster time %d", block.DecidedMs, now.UnixMilli())
 	}
 	if settlement := m.settle(block); settlement != Pending {
 		return settlement, nil

@@ -3,8 +3,11 @@ package block
 import (
 	"crypto/ed25519"
 	"encoding/binary"
+	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
+	"github.com/wirrin-logistics/holdfast/internal/auth/token"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
@@ -34,4 +37,23 @@ func signBlock(signer *pki.Credentials, block *apiv1.PendingBlock) *apiv1.Pendin
 func (m *Manager) hasValidSignature(block *apiv1.PendingBlock) bool {
 	nodeKey := m.options.Store.Current().Controller(ids.Controller(block.SignerId)).GetNodeKey()
 	return len(nodeKey) == ed25519.PublicKeySize && ed25519.Verify(nodeKey, encodeStatement(m.options.Credentials.ClusterID, block), block.Signature)
+}
+
+// isProvenByActor reports whether the actor's own signature vouches for the block of a removed controller. That
+// controller's key may be stolen, so the fields that the actor has not signed must agree with snapshot.
+func (m *Manager) isProvenByActor(snapshot *store.Snapshot, block *apiv1.PendingBlock) bool {
+	proof := block.Proof
+	if snapshot.Controller(ids.Controller(block.SignerId)) != nil || !token.VerifyBlockRequest(block.Actor.GetKey(), m.options.Credentials.ClusterID, proof) {
+		return false
+	}
+	covered := snapshot.ListNamedIdentities(proof.Identity)
+	isTarget := func(identity store.Identity) bool {
+		return isByName(block) && block.Identity == proof.Identity || identity.ID == getTargetID(block) && identity.Name == block.Identity
+	}
+	isLifted := func(identity store.Identity) bool { return identity.UnblockedMs >= proof.TimeMs }
+	if !slices.ContainsFunc(covered, isTarget) || slices.ContainsFunc(covered, isLifted) || snapshot.FindDeletionTime(proof.Identity) >= proof.TimeMs {
+		return false
+	}
+	return snapshot.ResolveRecordedPermission(block.Actor) >= store.PermissionSupport &&
+		!snapshot.IsSameSubject(covered[0].ID, ids.Identity(block.Actor.Id)) && snapshot.CheckBlockAuthority(block.Actor, covered[0].ID) == nil
 }

@@ -85,7 +85,7 @@ func TestNoBlockHasTheHostIDOfARouter(t *testing.T) {
 func TestOnlyCurrentStateRefusesAnUnknownName(t *testing.T) {
 	stale, other := newReplicas(t)
 	admin := stale.findIdentity("admin")
-	response, err := stale.Block(t.Context(), &apiv1.Actor{Id: uint32(admin.ID), Key: admin.PublicKey[:]}, store.Identity{Name: "newer"}, false)
+	response, err := stale.Block(t.Context(), &apiv1.Actor{Id: uint32(admin.ID), Key: admin.PublicKey[:]}, nil, store.Identity{Name: "newer"}, false)
 	if err != nil || len(response.Identities) > 0 {
 		t.Fatalf("response = %v, error = %v, expected a block with no known identity", response, err)
 	}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
@@ -105,4 +106,23 @@ func TestVoidSecretsStayVoid(t *testing.T) {
 func TestKeyFromBeforeTheActivationHasAnUnknownOrigin(t *testing.T) {
 	promotion := Put(&apiv1.Identity{Name: "scanner", Admin: new(true)})
 	newActivatedFixture(t).expectRefusal(promotion, apierror.Conflict, "helpdesk")
+}
+
+func TestDeletionTimesSurviveASnapshotAndOtherDeletions(t *testing.T) {
+	f, creation, deletion := newWarehouse(t), &apiv1.Transaction{}, &apiv1.Transaction{TimeMs: 7}
+	for number := range 2000 {
+		name := fmt.Sprintf("%x", deriveKey(fmt.Sprint(number)))
+		creation.Puts = append(creation.Puts, NewObject(&apiv1.Identity{Name: name}))
+		deletion.Deletes = append(deletion.Deletes, &apiv1.Reference{Kind: identityKind, Name: name})
+	}
+	for ; deletion.TimeMs < 9; deletion.TimeMs++ {
+		f.apply(creation)
+		f.apply(deletion)
+		f.loadFromStream()
+		for _, reference := range deletion.Deletes {
+			if timeMs := f.FindDeletionTime(reference.Name); timeMs != deletion.TimeMs {
+				t.Fatalf("time_ms = %d for %s, expected %d", timeMs, reference.Name, deletion.TimeMs)
+			}
+		}
+	}
 }

@@ -1,26 +1,28 @@
 package store
 
 import (
-	"hash/crc32"
 	"strings"
+
+	"github.com/wirrin-logistics/holdfast/internal/controller/store/persistent"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
-// deletionSlotCount bounds the deletions that are remembered. A later one replaces that in its slot.
-const deletionSlotCount = 1 << 16
+// maxDeletionCount is the number of latest deletions of identities that are remembered.
+const maxDeletionCount = 1 << 16
 
-type deletion struct {
-	name   string
-	timeMs int64
+func (s *Snapshot) recordDeletion(owner persistent.Owner, deletion *apiv1.IdentityDeletion) {
+	for _, id := range [...]uint32{s.deletions.findID(deletion.Name), deletion.Id - maxDeletionCount} {
+		if s.deletions.rows.Get(id) != nil {
+			s.deletions.remove(owner, id)
+		}
+	}
+	s.deletions.putBody(owner, deletion)
+	s.lastDeletionID = deletion.Id
 }
-
-func getDeletionSlot(name string) uint32 { return crc32.ChecksumIEEE([]byte(name)) % deletionSlotCount }
 
 // FindDeletionTime returns the log's time of the last deletion of an identity with name, or 0 if it is not remembered.
 func (s *Snapshot) FindDeletionTime(name string) int64 {
-	if last := s.deletions.Get(getDeletionSlot(name)); last.name == name {
-		return last.timeMs
-	}
-	return 0
+	return s.deletions.findByName(name).GetTimeMs()
 }
 
 // TrimDeviceName returns a staff identity's name without "+" and the device's name. An email address may have a "+" of its own.

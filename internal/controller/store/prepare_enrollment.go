@@ -31,11 +31,11 @@ func (s *Snapshot) checkSecretAuthority(secretHash []byte, hasChanges bool) erro
 		// The first use of an admin's token for itself has replaced the creator's key.
 		return nil
 	}
-	return s.checkTokenCreator(token, s.resolveCreatorPermission(token.Creator))
+	return s.checkTokenCreator(token, s.ResolveRecordedPermission(token.Creator))
 }
 
-// resolveCreatorPermission limits the claim that was stored with a secret by the role of the creator's latest ID token.
-func (s *Snapshot) resolveCreatorPermission(creator *apiv1.Actor) Permission {
+// ResolveRecordedPermission limits a stored claim by the role of the creator's latest ID token.
+func (s *Snapshot) ResolveRecordedPermission(creator *apiv1.Actor) Permission {
 	permission := s.ResolvePermission(creator)
 	if identity, _ := s.identities.findIdentity(creator.Id); !identity.Admin {
 		return min(permission, rolePermissions[max(identity.Role, identity.MappedRole)])

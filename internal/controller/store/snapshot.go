@@ -53,8 +53,9 @@ type Snapshot struct {
 	// identityTokens and routerTokens map a target's ID to that of its token that has
 	// a creator, of which there is at most one. An entry may outlive its token.
 	identityTokens, routerTokens persistent.Vector[uint32]
-	// deletions holds recent deletions of identities, by getDeletionSlot. It is not stored, and no outcome depends on it.
-	deletions persistent.Vector[deletion]
+	// deletions holds recent deletions of identities, at most one for each name. No outcome depends on it.
+	deletions      table[*apiv1.IdentityDeletion]
+	lastDeletionID uint32
 	// roleTimesMs maps an identity's ID to the log's time of the last change of its MappedRole
 	// since any provider changed. It is not stored, and no outcome depends on it.
 	roleTimesMs persistent.Vector[int64]

@@ -44,6 +44,7 @@ func (s *Snapshot) WriteTo(writer io.Writer) (byteCount int64, err error) {
 	for _, kind := range dependencyOrder {
 		header.ObjectCount += uint64(s.Count(kind))
 	}
+	header.IdentityDeletions = slices.Collect(s.deletions.rows.All())
 	magic := streamMagic
 	if s.authority == nil {
 		magic = streamMagicV1
@@ -134,6 +135,9 @@ func ReadSnapshot(reader io.Reader) (*Snapshot, error) {
 	snapshot, owner := Empty(), persistent.NewOwner()
 	snapshot.index, snapshot.accessVersion = header.Index, header.AccessVersion
 	snapshot.authority = header.AuthorityHistory
+	for _, deletion := range header.IdentityDeletions {
+		snapshot.recordDeletion(owner, deletion)
+	}
 	copy(snapshot.lastIDs[:], header.LastIds)
 	copy(snapshot.versions[:], header.Versions)
 	// Decoding and validation overlap with insertion.

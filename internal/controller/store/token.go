@@ -91,7 +91,7 @@ func (e *edit) voidRevivedSecrets() error {
 		return nil
 	}
 	isValid := func(s *Snapshot, token *apiv1.EnrollmentToken) bool {
-		return s.checkTokenCreator(token, s.resolveCreatorPermission(token.Creator)) == nil
+		return s.checkTokenCreator(token, s.ResolveRecordedPermission(token.Creator)) == nil
 	}
 	for token := range e.base.tokens.rows.All() {
 		isUnused := len(token.Creator.GetKey()) > 0 && len(token.RedeemedKey) == 0 && e.tokens.rows.Get(token.Id) == token

@@ -172,7 +172,7 @@ func (e *edit) recordChanges() {
 			e.result.DeletedCount++
 			if object.kind == apiv1.Kind_KIND_IDENTITY {
 				name := e.base.identities.findName(object.id)
-				e.deletions.Set(e.owner, getDeletionSlot(name), deletion{name, e.transaction.TimeMs})
+				e.recordDeletion(e.owner, &apiv1.IdentityDeletion{Id: e.lastDeletionID + 1, Name: name, TimeMs: e.transaction.TimeMs})
 			}
 		case object.id > e.base.lastIDs[object.kind]:
 			e.result.CreatedCount++

@@ -3337,8 +3337,10 @@ type SnapshotHeader struct {
 	AccessVersion uint64   `protobuf:"varint,5,opt,name=access_version,json=accessVersion,proto3" json:"access_version,omitempty"`
 	// Present from revision 2 of the store's rules.
 	AuthorityHistory *AuthorityHistory `protobuf:"bytes,6,opt,name=authority_history,json=authorityHistory,proto3" json:"authority_history,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Oldest first. No outcome depends on them, and v0.4.0 drops them.
+	IdentityDeletions []*IdentityDeletion `protobuf:"bytes,7,rep,name=identity_deletions,json=identityDeletions,proto3" json:"identity_deletions,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SnapshotHeader) Reset() {
@@ -3413,6 +3415,75 @@ func (x *SnapshotHeader) GetAuthorityHistory() *AuthorityHistory {
 	return nil
 }
 
+func (x *SnapshotHeader) GetIdentityDeletions() []*IdentityDeletion {
+	if x != nil {
+		return x.IdentityDeletions
+	}
+	return nil
+}
+
+// IdentityDeletion keeps a pending block of a name from applying to a later identity of that name.
+type IdentityDeletion struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ordinal of the deletion.
+	Id            uint32 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	TimeMs        int64  `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IdentityDeletion) Reset() {
+	*x = IdentityDeletion{}
+	mi := &file_holdfast_v1_config_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IdentityDeletion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IdentityDeletion) ProtoMessage() {}
+
+func (x *IdentityDeletion) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_config_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IdentityDeletion.ProtoReflect.Descriptor instead.
+func (*IdentityDeletion) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *IdentityDeletion) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *IdentityDeletion) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *IdentityDeletion) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
 // AuthorityHistory is what the store remembers of objects that were deleted or replaced.
 type AuthorityHistory struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -3427,7 +3498,7 @@ type AuthorityHistory struct {
 
 func (x *AuthorityHistory) Reset() {
 	*x = AuthorityHistory{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[32]
+	mi := &file_holdfast_v1_config_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3439,7 +3510,7 @@ func (x *AuthorityHistory) String() string {
 func (*AuthorityHistory) ProtoMessage() {}
 
 func (x *AuthorityHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[32]
+	mi := &file_holdfast_v1_config_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3452,7 +3523,7 @@ func (x *AuthorityHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthorityHistory.ProtoReflect.Descriptor instead.
 func (*AuthorityHistory) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{32}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AuthorityHistory) GetRetainedBlocks() []*RetainedBlock {
@@ -3489,7 +3560,7 @@ type RetainedBlock struct {
 
 func (x *RetainedBlock) Reset() {
 	*x = RetainedBlock{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[33]
+	mi := &file_holdfast_v1_config_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3501,7 +3572,7 @@ func (x *RetainedBlock) String() string {
 func (*RetainedBlock) ProtoMessage() {}
 
 func (x *RetainedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[33]
+	mi := &file_holdfast_v1_config_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3514,7 +3585,7 @@ func (x *RetainedBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedBlock.ProtoReflect.Descriptor instead.
 func (*RetainedBlock) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{33}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RetainedBlock) GetIssuer() string {
@@ -3853,14 +3924,19 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\x0e2\x11.holdfast.v1.KindR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12+\n" +
 	"\x06before\x18\x03 \x01(\v2\x13.holdfast.v1.ObjectR\x06before\x12)\n" +
-	"\x05after\x18\x04 \x01(\v2\x13.holdfast.v1.ObjectR\x05after\"\xf3\x01\n" +
+	"\x05after\x18\x04 \x01(\v2\x13.holdfast.v1.ObjectR\x05after\"\xc1\x02\n" +
 	"\x0eSnapshotHeader\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12!\n" +
 	"\fobject_count\x18\x02 \x01(\x04R\vobjectCount\x12\x19\n" +
 	"\blast_ids\x18\x03 \x03(\rR\alastIds\x12\x1a\n" +
 	"\bversions\x18\x04 \x03(\x04R\bversions\x12%\n" +
 	"\x0eaccess_version\x18\x05 \x01(\x04R\raccessVersion\x12J\n" +
-	"\x11authority_history\x18\x06 \x01(\v2\x1d.holdfast.v1.AuthorityHistoryR\x10authorityHistory\"\xb3\x01\n" +
+	"\x11authority_history\x18\x06 \x01(\v2\x1d.holdfast.v1.AuthorityHistoryR\x10authorityHistory\x12L\n" +
+	"\x12identity_deletions\x18\a \x03(\v2\x1d.holdfast.v1.IdentityDeletionR\x11identityDeletions\"O\n" +
+	"\x10IdentityDeletion\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x17\n" +
+	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\"\xb3\x01\n" +
 	"\x10AuthorityHistory\x12C\n" +
 	"\x0fretained_blocks\x18\x01 \x03(\v2\x1a.holdfast.v1.RetainedBlockR\x0eretainedBlocks\x12.\n" +
 	"\x13last_helpdesk_index\x18\x02 \x01(\x04R\x11lastHelpdeskIndex\x12*\n" +
@@ -3912,7 +3988,7 @@ func file_holdfast_v1_config_proto_rawDescGZIP() []byte {
 }
 
 var file_holdfast_v1_config_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_holdfast_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_holdfast_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_holdfast_v1_config_proto_goTypes = []any{
 	(Kind)(0),                 // 0: holdfast.v1.Kind
 	(Role)(0),                 // 1: holdfast.v1.Role
@@ -3950,8 +4026,9 @@ var file_holdfast_v1_config_proto_goTypes = []any{
 	(*TransactionResult)(nil), // 33: holdfast.v1.TransactionResult
 	(*Change)(nil),            // 34: holdfast.v1.Change
 	(*SnapshotHeader)(nil),    // 35: holdfast.v1.SnapshotHeader
-	(*AuthorityHistory)(nil),  // 36: holdfast.v1.AuthorityHistory
-	(*RetainedBlock)(nil),     // 37: holdfast.v1.RetainedBlock
+	(*IdentityDeletion)(nil),  // 36: holdfast.v1.IdentityDeletion
+	(*AuthorityHistory)(nil),  // 37: holdfast.v1.AuthorityHistory
+	(*RetainedBlock)(nil),     // 38: holdfast.v1.RetainedBlock
 }
 var file_holdfast_v1_config_proto_depIdxs = []int32{
 	5,  // 0: holdfast.v1.Object.identity:type_name -> holdfast.v1.Identity
@@ -4009,13 +4086,14 @@ var file_holdfast_v1_config_proto_depIdxs = []int32{
 	0,  // 52: holdfast.v1.Change.kind:type_name -> holdfast.v1.Kind
 	4,  // 53: holdfast.v1.Change.before:type_name -> holdfast.v1.Object
 	4,  // 54: holdfast.v1.Change.after:type_name -> holdfast.v1.Object
-	36, // 55: holdfast.v1.SnapshotHeader.authority_history:type_name -> holdfast.v1.AuthorityHistory
-	37, // 56: holdfast.v1.AuthorityHistory.retained_blocks:type_name -> holdfast.v1.RetainedBlock
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	37, // 55: holdfast.v1.SnapshotHeader.authority_history:type_name -> holdfast.v1.AuthorityHistory
+	36, // 56: holdfast.v1.SnapshotHeader.identity_deletions:type_name -> holdfast.v1.IdentityDeletion
+	38, // 57: holdfast.v1.AuthorityHistory.retained_blocks:type_name -> holdfast.v1.RetainedBlock
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_v1_config_proto_init() }
@@ -4054,7 +4132,7 @@ func file_holdfast_v1_config_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_v1_config_proto_rawDesc), len(file_holdfast_v1_config_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

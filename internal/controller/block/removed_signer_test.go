@@ -1,0 +1,51 @@
+package block
+
+import (
+	"testing"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
+	"github.com/wirrin-logistics/holdfast/internal/auth/token"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+func TestOnlyTheActorVouchesForTheBlockOfARemovedController(t *testing.T) {
+	removed, majority := newReplicas(t)
+	key := pki.GenerateKey()
+	for _, r := range []*replica{removed, majority} {
+		r.apply(store.Put(&apiv1.Identity{Name: "admin", PublicKey: key[32:]}))
+	}
+	actor := &apiv1.Actor{Id: uint32(removed.findIdentity("admin").ID), Key: key[32:]}
+	proof := token.SignBlockRequest(key, "test", "scanner", removed.status.ClusterTime)
+	if _, err := removed.Block(t.Context(), actor, proof, removed.findIdentity("scanner"), true); err != nil {
+		t.Fatal(err)
+	}
+	block, other := removed.ListSigned()[0], majority.findIdentity("other-admin")
+	majority.apply(&apiv1.Transaction{Deletes: []*apiv1.Reference{{Kind: apiv1.Kind_KIND_CONTROLLER, Name: "c1"}}})
+	forgeBlock := func(alter func(*apiv1.PendingBlock)) *apiv1.PendingBlock {
+		altered := block.CloneVT()
+		alter(altered)
+		return signBlock(removed.options.Credentials, altered)
+	}
+	for name, alter := range map[string]func(*apiv1.PendingBlock){
+		"no proof":       func(b *apiv1.PendingBlock) { b.Proof = nil },
+		"another target": func(b *apiv1.PendingBlock) { b.IdentityId, b.Identity = uint32(other.ID), other.Name },
+		"another name": func(b *apiv1.PendingBlock) {
+			b.IdentityId, b.Identity, b.Proof.Identity = uint32(other.ID), other.Name, other.Name
+		},
+		"another actor": func(b *apiv1.PendingBlock) { b.Actor.Id = uint32(other.ID) },
+	} {
+		majority.expectSettlement(name, forgeBlock(alter), Refused)
+	}
+	if _, err := majority.AcceptRelayed(forgeBlock(func(b *apiv1.PendingBlock) { b.DecidedMs += 1000 })); err == nil || len(majority.ListPending()) > 0 {
+		t.Errorf("error=%v pending=%q, expected no block from the future", err, majority.ListPending())
+	}
+	majority.expectSettlement("the actor's block", block, Pending)
+	if majority.regainQuorum(); !majority.findIdentity("scanner").Blocked {
+		t.Error("the block was not committed")
+	}
+	majority.apply(newUnblock("scanner"))
+	majority.status.ClusterTime = majority.status.ClusterTime.Add(time.Minute)
+	majority.expectSettlement("a replay with a later time", forgeBlock(func(b *apiv1.PendingBlock) { b.DecidedMs += 1000 }), Refused)
+}
