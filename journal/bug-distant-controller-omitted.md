@@ -10,4 +10,14 @@ Other local reads wait while a handshake makes progress. A linearizable read kee
 
 **Tests.** `TestBlockAndBackupReachAControllerAfterALostSYN`, `TestCircuitsIncludeAControllerWhoseHandshakeMakesProgress`.
 
+## Two more omissions
+
+**Found by** a model checking a record of clients' requests. `block` exited 0 without a controller that had just started, and without one that the identity file did not list. Both were cut off from their peers, and went on issuing sessions.
+
+**Cause.** `NOT_READY` was ignored, on the theory that such a controller asks its peers before it serves. It does, once, and need not get an answer. And only the file's addresses were asked.
+
+**Fix.** `block` repeats the request at a starting controller for 5 s, and then names it and exits 1. `block` and `backup` also ask each member that a reached controller lists.
+
+**Tests.** `TestBlockReachesAControllerThatIsStarting`, `TestBlockNamesAControllerThatStaysUnready`, `TestBlockAndBackupReachAMemberThatTheIdentityFileOmits`.
+
 **Cost.** Beside a silent controller those three commands end after 5 s, not 0.5 s. The block is in force as early as before.

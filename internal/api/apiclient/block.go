@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -42,18 +43,24 @@ func (c *Client) Block(ctx context.Context, identity string) (*apiv1.BlockRespon
 func (c *Client) sendBlock(ctx context.Context, request *apiv1.BlockRequest) (*apiv1.BlockResponse, error) {
 	var mutex sync.Mutex
 	refusals := map[*endpoint]error{}
-	responses, err := gatherResponses(ctx, c.pool, completePolicy, func(ctx context.Context, e *endpoint) (*apiv1.BlockResponse, error) {
-		response, err := e.config.Block(ctx, request)
-		mutex.Lock()
-		defer mutex.Unlock()
-		refusals[e] = err
-		return response, err
+	answers, err := c.gatherFromMembers(ctx, func(ctx context.Context, e *endpoint) (*memberAnswer, error) {
+		response, err := e.blockWhenReady(ctx, request)
+		if err != nil {
+			mutex.Lock()
+			defer mutex.Unlock()
+			refusals[e] = err
+			return nil, err
+		}
+		// The block is in force even if the status is refused.
+		status, _ := e.cluster.GetStatus(ctx, &apiv1.GetStatusRequest{})
+		return &memberAnswer{endpoint: e, status: status, block: response}, nil
 	})
 	if err != nil {
 		return nil, err
 	}
 	merged := &apiv1.BlockResponse{}
-	for _, response := range responses {
+	for _, answer := range answers {
+		response := answer.block
 		merged.Committed = merged.Committed || response.Committed
 		merged.RegionDurable = merged.RegionDurable || response.RegionDurable
 		merged.Identities = mergeNames(merged.Identities, response.Identities)
@@ -65,6 +72,16 @@ func (c *Client) sendBlock(ctx context.Context, request *apiv1.BlockRequest) (*a
 	mutex.Lock()
 	defer mutex.Unlock()
 	return merged, describeBlockRefusals(merged, refusals)
+}
+
+// blockWhenReady repeats request for up to connectionTimeout while the controller is starting.
+func (e *endpoint) blockWhenReady(ctx context.Context, request *apiv1.BlockRequest) (*apiv1.BlockResponse, error) {
+	for startedAt := clock.ReadProcessClock(); ; time.Sleep(quorumProbeInterval) {
+		response, err := e.config.Block(ctx, request)
+		if answer := decodeAnswer(err); answer == nil || answer.Code != apierror.NotReady || clock.ReadProcessClock().Sub(startedAt) >= connectionTimeout {
+			return response, err
+		}
+	}
 }
 
 // buildBlockRequest binds the block to an ID if a majority can say which identity has the name.
@@ -86,11 +103,10 @@ func (c *Client) buildBlockRequest(ctx context.Context, identity string) (*apiv1
 }
 
 // describeBlockRefusals returns nil unless a controller answered with an error and got the block from no peer.
-// One that is not ready asks its peers before it serves.
 func describeBlockRefusals(merged *apiv1.BlockResponse, refusals map[*endpoint]error) error {
 	var answers []string
 	for e, err := range refusals {
-		if answer := decodeAnswer(err); answer != nil && answer.Code != apierror.NotReady && !slices.Contains(merged.Controllers, e.getName()) {
+		if answer := decodeAnswer(err); answer != nil && !slices.Contains(merged.Controllers, e.getName()) {
 			answers = append(answers, fmt.Sprintf("%s (%s): %v", e.getName(), e.address, answer))
 		}
 	}

@@ -163,19 +163,15 @@ func (c *Client) RotateSigningKey(ctx context.Context, request *apiv1.RotateSign
 // Backup writes the state of the most up-to-date controller that serves it to output,
 // after the pending blocks of all the others.
 func (c *Client) Backup(ctx context.Context, output io.Writer) error {
-	type candidate struct {
-		endpoint *endpoint
-		status   *apiv1.ClusterStatus
-	}
-	candidates, err := gatherResponses(ctx, c.pool, completePolicy, func(ctx context.Context, e *endpoint) (*candidate, error) {
+	candidates, err := c.gatherFromMembers(ctx, func(ctx context.Context, e *endpoint) (*memberAnswer, error) {
 		status, err := e.cluster.GetStatus(ctx, &apiv1.GetStatusRequest{})
-		return &candidate{e, status}, err
+		return &memberAnswer{endpoint: e, status: status}, err
 	})
 	if err != nil {
 		return err
 	}
-	slices.SortStableFunc(candidates, func(a, b *candidate) int { return cmp.Compare(b.status.Index, a.status.Index) })
-	receiveBlocks := func(others ...*candidate) error {
+	slices.SortStableFunc(candidates, func(a, b *memberAnswer) int { return cmp.Compare(b.status.Index, a.status.Index) })
+	receiveBlocks := func(others ...*memberAnswer) error {
 		for _, other := range others {
 			if len(other.status.PendingBlocks) == 0 {
 				continue

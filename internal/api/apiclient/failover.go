@@ -388,9 +388,14 @@ func rankFailure(err error) int {
 	return len(apicodec.Refusals)
 }
 
+func newPool(endpoints []*endpoint) *pool {
+	p := &pool{}
+	p.endpoints.Store(&endpoints)
+	return p
+}
+
 func newSinglePool(e *endpoint) *pool {
-	single := &pool{}
-	single.endpoints.Store(&[]*endpoint{e})
+	single := newPool([]*endpoint{e})
 	single.preferred.Store(e)
 	return single
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
 // gatherWindow is the silence after which gatherOutcomes omits a controller, once another has answered a probe.
@@ -19,6 +20,39 @@ func gatherResponses[Response any](ctx context.Context, p *pool, policy retryPol
 		return nil, selectFailure(failures)
 	}
 	return responses, nil
+}
+
+// memberAnswer is one controller's status and, for a block, its response.
+type memberAnswer struct {
+	endpoint *endpoint
+	status   *apiv1.ClusterStatus
+	block    *apiv1.BlockResponse
+}
+
+// gatherFromMembers is gatherResponses for every reachable member, also one that only another controller's status lists.
+func (c *Client) gatherFromMembers(ctx context.Context, attempt attemptFunc[memberAnswer]) (answers []*memberAnswer, _ error) {
+	var (
+		asked    []*endpoint
+		failures []error
+	)
+	for unasked := c.pool.listEndpoints(); len(unasked) > 0; {
+		roundAnswers, roundFailures := gatherOutcomes(ctx, newPool(unasked), completePolicy, attempt)
+		answers, failures = append(answers, roundAnswers...), append(failures, roundFailures...)
+		asked, unasked = append(asked, unasked...), nil
+		for _, answer := range roundAnswers {
+			for _, member := range answer.status.GetMembers() {
+				// An address of the identity file may be this machine's alias of a member.
+				isMember := func(e *endpoint) bool { return e.address == member.Address || e.getName() == member.Name }
+				if !c.isPinned && !slices.ContainsFunc(asked, isMember) && !slices.ContainsFunc(unasked, isMember) {
+					unasked = append(unasked, c.addEndpoint(member.Address))
+				}
+			}
+		}
+	}
+	if len(answers) == 0 {
+		return nil, selectFailure(failures)
+	}
+	return answers, nil
 }
 
 // gatherOutcomes returns the response or the failure of each responsive controller, and at least one of either.

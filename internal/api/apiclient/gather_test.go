@@ -8,12 +8,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
 func (f *fakeController) Block(context.Context, *apiv1.BlockRequest) (*apiv1.BlockResponse, error) {
-	return &apiv1.BlockResponse{Controllers: []string{f.address}}, nil
+	_, err := f.handleRequest("block", 0)
+	return &apiv1.BlockResponse{Controllers: []string{f.address}}, err
 }
 
 // distantNetwork delays the TCP connect to address by dialDelay, and then delivers single bytes for readDelay.
@@ -70,5 +73,47 @@ func TestCircuitsIncludeAControllerWhoseHandshakeMakesProgress(t *testing.T) {
 	defer c.Close()
 	if response := must(c.ListCircuits(t.Context(), &apiv1.ListRuntimeRequest{})); len(response.Circuits) != 1 {
 		t.Errorf("circuits=%v, expected that of the distant controller", response.Circuits)
+	}
+}
+
+func TestBlockReachesAControllerThatIsStarting(t *testing.T) {
+	fakes, identityFile := startFakes(t, 2)
+	fakes[1].setAnswer(func() (uint64, error) {
+		if requestIDs, _ := fakes[1].listRequests(); countMatchingIDs(requestIDs, "block") < 3 {
+			return 0, apierror.New(apierror.NotReady, "starting")
+		}
+		return 1, nil
+	})
+	if response := must(openClient(t, identityFile).Block(t.Context(), "scanner")); !slices.Contains(response.Controllers, fakes[1].address) {
+		t.Errorf("controllers=%v, expected %s among them", response.Controllers, fakes[1].address)
+	}
+}
+
+func countMatchingIDs(requestIDs []string, expected string) int {
+	return len(slices.DeleteFunc(requestIDs, func(id string) bool { return id != expected }))
+}
+
+func TestBlockNamesAControllerThatStaysUnready(t *testing.T) {
+	fakes, identityFile := startFakes(t, 2)
+	fakes[1].setResult(0, apierror.New(apierror.NotReady, "starting"))
+	if _, err := openClient(t, identityFile).Block(t.Context(), "scanner"); err == nil || !strings.Contains(err.Error(), "("+fakes[1].address+"): NOT_READY") {
+		t.Errorf("error=%v, expected the refusal of %s", err, fakes[1].address)
+	}
+}
+
+func TestBlockAndBackupReachAMemberThatTheIdentityFileOmits(t *testing.T) {
+	fakes, identityFile := startFakes(t, 2)
+	credentials := must(pki.LoadCredentials(identityFile))
+	credentials.Controllers = []string{fakes[0].address}
+	fakes[0].status.Index, fakes[0].status.Members = 1, []*apiv1.MemberStatus{{Name: "added", Address: fakes[1].address}}
+	fakes[1].status.PendingBlocks = []string{"block,"}
+	c := must(New(credentials, Options{}))
+	defer c.Close()
+	if response := must(c.Block(t.Context(), "scanner")); !slices.Contains(response.Controllers, fakes[1].address) {
+		t.Errorf("controllers=%v, expected %s among them", response.Controllers, fakes[1].address)
+	}
+	var backup strings.Builder
+	if err := c.Backup(t.Context(), &backup); err != nil || backup.String() != "block,snapshot" {
+		t.Errorf("backup=%q error=%v, expected the added controller's block and the other's snapshot", backup.String(), err)
 	}
 }

@@ -70,9 +70,7 @@ func (c *Client) ListUnrenewed(ctx context.Context) (*apiv1.ListUnrenewedRespons
 			endpoints = append(endpoints, c.addEndpoint(address))
 		}
 	}
-	everyone := &pool{}
-	everyone.endpoints.Store(&endpoints)
-	responses, err := gatherResponses(ctx, everyone, completePolicy, func(ctx context.Context, e *endpoint) (*apiv1.ListUnrenewedResponse, error) {
+	responses, err := gatherResponses(ctx, newPool(endpoints), completePolicy, func(ctx context.Context, e *endpoint) (*apiv1.ListUnrenewedResponse, error) {
 		return e.runtime.ListUnrenewed(ctx, &apiv1.ListUnrenewedRequest{MinIndex: members.Index})
 	})
 	if err != nil {
