@@ -24,19 +24,25 @@ func TestClaimsAsProvidersSendThem(t *testing.T) {
 		claims   claimSet
 		expected string
 	}{
-		"required claim":         {claimSet{}, "{1 ada@example.com []} <nil>"},
-		"alternative value":      {claimSet{"hd": "example.org"}, "} <nil>"},
-		"personal account":       {claimSet{"hd": nil}, `claim "hd"`},
-		"another organization":   {claimSet{"hd": "example.net"}, `claim "hd"`},
-		"issuer without scheme":  {claimSet{"iss": "accounts.google.com"}, "} <nil>"},
-		"verified domain":        {claimSet{"email": "boss@example.com", "xms_edov": "1"}, "{1 boss@example.com [boss]}"},
-		"unverified domain":      {claimSet{"email": "boss@example.com", "xms_edov": false}, "{1  []}"},
-		"unverified as a number": {claimSet{"xms_edov": 0}, "{1  []}"},
-		"unverified as a string": {claimSet{"email_verified": "False"}, "{1  []}"},
-		"group overage":          {claimSet{"_claim_names": claimSet{"groups": "src1"}}, `left claim "groups" out`},
-		"short group overage":    {claimSet{"hasgroups": true}, `left claim "groups" out`},
-		"unused claim omitted":   {claimSet{"_claim_names": claimSet{"address": "src1"}}, "} <nil>"},
-		"logout token":           {claimSet{"events": claimSet{"logout": claimSet{}}}, "not an ID token"},
+		"required claim":             {claimSet{}, "{1 ada@example.com []} <nil>"},
+		"alternative value":          {claimSet{"hd": "example.org"}, "} <nil>"},
+		"personal account":           {claimSet{"hd": nil}, `claim "hd"`},
+		"another organization":       {claimSet{"hd": "example.net"}, `claim "hd"`},
+		"issuer without scheme":      {claimSet{"iss": "accounts.google.com"}, "} <nil>"},
+		"verified domain":            {claimSet{"email": "boss@example.com", "xms_edov": "1"}, "{1 boss@example.com [boss]}"},
+		"unverified domain":          {claimSet{"email": "boss@example.com", "xms_edov": false}, "{1  []}"},
+		"unverified as a number":     {claimSet{"xms_edov": 0}, "{1  []}"},
+		"unverified as a string":     {claimSet{"email_verified": "False"}, "{1  []}"},
+		"group overage":              {claimSet{"_claim_names": claimSet{"groups": "src1"}}, `left claim "groups" out`},
+		"short group overage":        {claimSet{"hasgroups": true}, `left claim "groups" out`},
+		"unused claim omitted":       {claimSet{"_claim_names": claimSet{"address": "src1"}}, "} <nil>"},
+		"Keycloak ID token":          {claimSet{"typ": "ID"}, "} <nil>"},
+		"Cognito ID token":           {claimSet{"token_use": "id"}, "} <nil>"},
+		"Keycloak access token":      {claimSet{"typ": "Bearer"}, "not an ID token"},
+		"Cognito access token":       {claimSet{"token_use": "access"}, "not an ID token"},
+		"Entra or Okta access token": {claimSet{"scp": "read"}, "not an ID token"},
+		"Entra application token":    {claimSet{"azpacr": "1"}, "not an ID token"},
+		"logout token":               {claimSet{"events": claimSet{"logout": claimSet{}}}, "not an ID token"},
 	} {
 		claims := claimSet{"iss": googleIssuer, "hd": "example.com"}
 		maps.Copy(claims, testCase.claims)

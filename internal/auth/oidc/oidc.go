@@ -85,11 +85,11 @@ func (t *Token) Verify(provider *apiv1.OidcProvider, clusterTime time.Time) (*Us
 		return nil, err
 	}
 	tokenType, _ := t.signed.Headers[0].ExtraHeaders[jose.HeaderType].(string)
+	if marker := findOtherPurpose(tokenType, claims); marker != "" {
+		return nil, fmt.Errorf("the token with %s is an access token or an event, not an ID token", marker)
+	}
 	latestStart := clusterTime.Add(maxClockSkew)
 	switch {
-	case strings.HasSuffix(strings.ToLower(tokenType), "+jwt") || claims["events"] != nil:
-		// Access tokens and logout tokens have the same issuer, audience and key.
-		return nil, fmt.Errorf("the token with typ=%.64q is an access token or an event, not an ID token", tokenType)
 	case t.claims.Subject == "" || t.claims.Expiry == nil:
 		return nil, errors.New("ID token lacks sub or exp")
 	case !clusterTime.Before(t.claims.Expiry.Time()):
@@ -145,4 +145,25 @@ func DescribeClient(provider *apiv1.OidcProvider) *apiv1.OidcClient {
 	}
 	slices.Sort(claims)
 	return &apiv1.OidcClient{Issuer: provider.Issuer, ClientId: provider.Audience, ClientSecret: provider.ClientSecret, Scopes: provider.Scopes, Claims: slices.Compact(claims)}
+}
+
+// findOtherPurpose names the header or claim that marks an access token or an event, or returns "".
+// Those can have the issuer, audience and key of an ID token.
+func findOtherPurpose(tokenType string, claims claimSet) string {
+	if strings.HasSuffix(strings.ToLower(tokenType), "+jwt") {
+		return fmt.Sprintf("typ=%.64q", tokenType)
+	}
+	// Keycloak and Cognito state the purpose. A value of "JWT" only repeats the header.
+	for _, name := range []string{"typ", "token_use"} {
+		if purpose, _ := claims[name].(string); !slices.Contains([]string{"", "id", "jwt"}, strings.ToLower(purpose)) {
+			return fmt.Sprintf("claim %s=%.64q", name, purpose)
+		}
+	}
+	// After the first, these are claims of the access tokens of Entra and Okta.
+	for _, name := range []string{"events", "scp", "azpacr", "appidacr"} {
+		if claims[name] != nil {
+			return fmt.Sprintf("claim %q", name)
+		}
+	}
+	return ""
 }
