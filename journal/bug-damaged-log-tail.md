@@ -7,13 +7,17 @@
 **Cause.** Damage counted as corruption only if the start of a later record survived it.
 
 **Fix.** Before each append, the controller writes the number of durable records to `raft.count`. A log with fewer readable records stops the start.
-That also finds a log that was cut short. The file is never synced, which is safe because any value in it was true when it was written.
+That also finds a log that was cut short. Any value in the file was true when it was written, so its sync can run beside the log's.
 
 **Rejected.** The length in the first damaged record's header proves nothing when the header is erased too. Announcing the next record's size
 needs a second sync whenever a record is larger than announced. A counter inside the log changes its format, and adds a block to every sync.
 
-**What remains.** After a power loss the count is as old as the kernel's last writeback. Damage that erases only records younger than that still looks torn.
+**Wrong guess.** The first version never synced the count. After a power loss, damage to every record since the kernel's last writeback still looked torn.
 
-**Test.** `TestLossOfSeveralLastRecordsIsRefused`.
+**What remains.** Damage to the last record alone looks like a write that a power loss interrupted. If that record holds an entry, its commit was not yet stored.
+
+**Tests.** `TestLossOfSeveralLastRecordsIsRefused`, `TestLossOfSeveralLastRecordsIsRefusedAfterPowerLoss`.
 
 **Cost.** One `pwrite` of 17 bytes for each batch, and one more file.
+A second, concurrent sync after each batch with entries. On a loaded machine, three alternating runs of `BenchmarkWrite` with one writer took 6.4 to 7.6 ms without it and 6.0 to 8.3 ms with it.
+A sync after every batch had taken 6.9 and 9.0 ms in place of 4.2 and 4.6.

@@ -11,3 +11,6 @@
 **Tests.** `TestMovedMembersFindEachOtherThroughAPeer`, `TestDirectoryListsAControllerWhoseCommittedAddressIsOld`, `TestControllerSavesAddressesOfItsPeers`.
 
 **Cost.** One protobuf field. A controller rewrites its credentials file when a peer is added or moves.
+
+**What remains.** A router that was off while every controller moved finds none (`TestKnownIssueStoppedRouterMissesMovedControllers`). If it accepts no connections and has no neighbor, no message can reach it.
+Otherwise a neighbor or a controller could tell it. That was not attempted.

@@ -13,6 +13,8 @@
 - Two old disks. A, B and C acknowledge a write that D and E miss. All lose power, C stays off, and A and B return with copies from before the write. The four hold exactly what a power loss before the write would have left, and four of five must resume then.
 - A copy of a cluster of one, whose later members and routers cannot reach it. It holds exactly what a restart before the growth would have left. A restored directory that had never been started is the same case.
 
+**Rejected.** Recording the log file's inode would expose a copy made with `cp`, but no snapshot of a disk or a virtual machine. It would also stop a single controller whose directory was only moved.
+
 **Tests.** `TestOldDiskInABareMajorityLosesNoWrite`, `TestSeeds`. `TestSurvivorsRestartWithoutTheExcludedControllers` covers the restart after a recovery.
 Four tests, and an episode of `TestPromises`, had expected a restarted bare majority to resume by itself. They now run `trust-disk`.
 

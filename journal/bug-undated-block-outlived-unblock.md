@@ -13,5 +13,8 @@ It is committed only once it has a date. It no longer replaces a dated block of 
 
 **What remains.** A second reboot before the controller has cluster time dates the block at that start, which errs toward denial.
 A block and an unblock on two sides of a partition are ordered only as well as the sides' cluster times agree, which is 0.1% of the partition's length.
+Neither can be removed. No message crosses the partition, so only clocks order the two decisions. A margin in favor of the block lets it undo a later unblock instead.
+Across a reboot only the wall clock counts time, and one that steps forward would date a block before an unblock that it followed.
+`TestKnownIssueSecondRebootLetsABlockOutliveAnUnblock` and `TestKnownIssueDriftLetsAnUnblockLiftALaterBlock` show them.
 
 **Test.** `TestUndatedBlockIsOrderedByItsDecision`. **Cost.** One field in `blocks.json`, present only in an undated block.

@@ -109,6 +109,7 @@ func newClient(credentials *pki.Credentials, identityFile string, options []Opti
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.saver = pki.NewSaver(identityFile, credentials, config.Logger)
 	config.ReadSavedRootID = c.saver.ReadSavedRootID
+	config.ReportFailure = func(err error) { go c.adoptReplacedKey(c.machine.Credentials(), err) }
 	c.machine = device.NewMachine(credentials, config, output{c})
 	return c, nil
 }

@@ -23,3 +23,16 @@ func TestRunningClientLoadsOnlyTheNewKeyOfItsOwnIdentity(t *testing.T) {
 	requireCode(t, "save the new key", enrolled.Save(path), 0)
 	requireCode(t, "log in with the new key", device.Reauthenticate(t.Context()), 0)
 }
+
+func TestRunningHostBindsWithTheKeyOfANewEnrollment(t *testing.T) {
+	c := startCluster(t, 1)
+	c.startNetwork()
+	path := c.saveIdentity(c.enroll(&apiv1.Identity{Name: "server"}))
+	host := must(sdk.Open(t.Context(), path))
+	defer host.Close()
+	listener := must(host.Listen(t.Context(), "echo"))
+	enrolled := c.enroll(&apiv1.Identity{Name: "server"})
+	c.WaitUntil("the old key is unbound", func() bool { return len(listener.Routers()) == 0 })
+	requireCode(t, "save the new key", enrolled.Save(path), 0)
+	c.WaitUntil("the new key is bound", func() bool { return len(listener.Routers()) == 1 })
+}

@@ -124,6 +124,9 @@ func (b *binding) handleReply(now clock.Instant, reply *wirev1.BindReply, serial
 		if apierror.CodeOf(err) != apierror.CodeOf(previous) {
 			m.config.Logger.Warn("cannot bind service", "service", l.options.Service, "router", a.router.Name, "error", err)
 		}
+		if m.config.ReportFailure != nil {
+			m.config.ReportFailure(err)
+		}
 		l.err = err
 		b.refreshAt = now
 		if !b.isBound {
@@ -191,12 +194,7 @@ func (b *binding) handleNotice(now clock.Instant, message *wirev1.EdgeMessage) {
 	if !isDenial(err) || apierror.HasReason(err, apiv1.ErrorReason_ERROR_REASON_ROUTER_FORBIDDEN) {
 		return
 	}
-	if l.state == listenerDraining {
-		l.finish(now, err)
-	} else {
-		l.closeEndpoint(now, err)
-		l.createEndpoint()
-	}
+	l.replaceEndpoint(now, err)
 }
 
 // sendUnbind completes unbind and sends it.

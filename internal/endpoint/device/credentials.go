@@ -50,7 +50,7 @@ type directory struct {
 	fetchedNames []string
 }
 
-// ReplaceKey takes the credentials of a new enrollment of the same identity. It ends the session and the connections of the former key.
+// ReplaceKey takes the credentials of a new enrollment of the same identity. It ends the session, the bindings and the connections of the former key.
 func (m *Machine) ReplaceKey(now clock.Instant, enrolled *pki.Credentials) {
 	if m.isClosed {
 		return
@@ -60,6 +60,9 @@ func (m *Machine) ReplaceKey(now clock.Instant, enrolled *pki.Credentials) {
 	m.renewal = renewal{savedRootID: enrolled.ReadRootID(), retry: retry{isPending: m.renewal.retry.isPending}}
 	m.renewal.adoptCertificate(enrolled)
 	m.session.discardToken(m, now, m.session.serial)
+	for _, l := range m.listeners.CloneValues() {
+		l.replaceEndpoint(now, apierror.New(apierror.Unauthenticated, "a new enrollment has replaced the identity's key"))
+	}
 	for _, a := range slices.Clone(m.selection.attachments) {
 		a.disconnect(now, nil)
 	}

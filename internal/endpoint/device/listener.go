@@ -256,6 +256,16 @@ func (l *Listener) closeEndpoint(now clock.Instant, cause error) {
 	}
 }
 
+// replaceEndpoint resets the streams with cause, and continues under a new binding unless the listener is draining.
+func (l *Listener) replaceEndpoint(now clock.Instant, cause error) {
+	if l.state == listenerDraining {
+		l.finish(now, cause)
+	} else {
+		l.closeEndpoint(now, cause)
+		l.createEndpoint()
+	}
+}
+
 // finish ends a listener that is not yet finished.
 func (l *Listener) finish(now clock.Instant, cause error) {
 	m := l.machine

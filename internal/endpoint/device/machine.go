@@ -38,6 +38,8 @@ type Config struct {
 	IsSaved bool
 	// ReadSavedRootID, if set, names the root of the last certificate that is durably saved. It must not block.
 	ReadSavedRootID func() pki.RootID
+	// ReportFailure, if set, takes the error of each failed bind, which ReplaceKey may cure. It must not block.
+	ReportFailure func(err error)
 
 	// IngressCheckInterval, if positive, is the longest silence of a router with streams that causes no ping.
 	IngressCheckInterval time.Duration

@@ -12,7 +12,7 @@ import (
 
 // The count file is the log's marker, countVersion and the number of records before the last one. Damage
 // at the log's end can erase every trace of several records, and only this file then tells it from one torn
-// record. It is never synced: any value that reaches the disk counts only records that were synced before.
+// record. Its sync needs no order: any value that reaches the disk counts only records that were synced before.
 const (
 	countName     = "raft.count"
 	countVersion  = 1
@@ -28,6 +28,9 @@ func (d *Directory) writeCount() error {
 			return err
 		}
 		w.countFile = file
+		if err := syncDirectory(d.fs, d.path); err != nil {
+			return err
+		}
 	}
 	content := append(append(make([]byte, 0, countFileSize), w.marker[:]...), countVersion)
 	_, err := w.countFile.WriteAt(binary.BigEndian.AppendUint64(content, w.sequence), 0)

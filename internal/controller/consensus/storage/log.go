@@ -35,6 +35,18 @@ type logWriter struct {
 	records         *record.Writer
 	marker          [markerSize]byte
 	sequence        uint64
+	// endsWithEntries means that the last synced record was appended with entries, so the next count must be durable.
+	endsWithEntries bool
+}
+
+func (w *logWriter) syncFiles() error {
+	if !w.endsWithEntries {
+		return w.file.SyncData()
+	}
+	// Neither file depends on the other's sync, so the disk can take both at once.
+	countSynced := make(chan error, 1)
+	go func() { countSynced <- w.countFile.SyncData() }()
+	return errors.Join(w.file.SyncData(), <-countSynced)
 }
 
 func (w *logWriter) writeRecord(batch *peerv1.LogBatch) error {
@@ -67,7 +79,8 @@ func (d *Directory) WriteBatch(batch *peerv1.LogBatch) error {
 		err = d.log.writeRecord(batch)
 	}
 	if err == nil {
-		err = d.log.file.SyncData()
+		err = d.log.syncFiles()
+		d.log.endsWithEntries = len(batch.Entries)+len(batch.Overlay) > 0
 	}
 	if err != nil {
 		d.closeLog()

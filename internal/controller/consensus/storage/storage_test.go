@@ -187,3 +187,19 @@ func TestLossOfSeveralLastRecordsIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestLossOfSeveralLastRecordsIsRefusedAfterPowerLoss(t *testing.T) {
+	_, ends := encodeLog(t, 100, 100, 100, 100, 100)
+	fs := vfs.NewCrashableMem()
+	directory := openDirectory(t, fs)
+	for index := range uint64(5) {
+		requireNoError(t, directory.WriteBatch(buildBatch(index+1, 100)))
+	}
+	crashed := fs.CrashClone(vfs.CrashCloneCfg{})
+	content, err := crashed.UnsafeGetFileDataBuffer(testPath + "/" + logName)
+	requireNoError(t, err)
+	clear(content[ends[2]:])
+	if _, err := openDirectory(t, crashed).ReadLog(); !errors.Is(err, ErrCorruptLog) {
+		t.Errorf("error = %v, expected %v", err, ErrCorruptLog)
+	}
+}
