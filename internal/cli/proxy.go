@@ -16,12 +16,16 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/config/address"
 	"github.com/wirrin-logistics/holdfast/internal/resources"
 	"github.com/wirrin-logistics/holdfast/internal/tunnel"
+	"github.com/wirrin-logistics/holdfast/internal/tunnel/intercept"
 	"github.com/wirrin-logistics/holdfast/internal/tunnel/relay"
 	"github.com/wirrin-logistics/holdfast/sdk"
 )
 
 // firstTableTimeout bounds how long a SOCKS5 request waits for the first list of services.
 const firstTableTimeout = tunnel.DialTimeout / 2
+
+// freshTableTimeout bounds how long a SOCKS5 request for an unknown host waits for a newer list.
+const freshTableTimeout = 2 * time.Second
 
 // proxyEntry is one --listen flag.
 type proxyEntry struct {
@@ -97,15 +101,16 @@ func parseProxyEntries(services, addresses []string, isSOCKS5 bool) ([]proxyEntr
 
 // proxyServer serves the entries of one proxy command.
 type proxyServer struct {
-	dial   tunnel.DialFunc
-	logger *slog.Logger
-	table  atomic.Pointer[address.Table]
+	overlay *sdk.Client
+	dial    tunnel.DialFunc
+	logger  *slog.Logger
+	table   atomic.Pointer[address.Table]
 	// hasTable is closed once table holds the identity's services instead of none.
 	hasTable chan struct{}
 }
 
 func serveProxy(ctx context.Context, overlay *sdk.Client, entries []proxyEntry, logger *slog.Logger) error {
-	p := &proxyServer{dial: newDialFunc(overlay), logger: logger, hasTable: make(chan struct{})}
+	p := &proxyServer{overlay: overlay, dial: newDialFunc(overlay), logger: logger, hasTable: make(chan struct{})}
 	p.table.Store(address.NewTable(nil))
 	// Every socket is bound before any is announced, so that a conflict serves nothing.
 	sockets := make([]io.Closer, len(entries))
@@ -163,7 +168,16 @@ func (p *proxyServer) followServices(ctx context.Context, overlay *sdk.Client, e
 	})
 }
 
-func (p *proxyServer) getTable(ctx context.Context) *address.Table {
+func (p *proxyServer) getTable(ctx context.Context, mustRefresh bool) *address.Table {
+	if mustRefresh {
+		ctx, cancel := context.WithTimeout(ctx, freshTableTimeout)
+		defer cancel()
+		if view, err := p.overlay.Services(ctx); err == nil {
+			// The watch stores the same table, and logs its problems.
+			return intercept.BuildTable(convertView(view).Services, slog.New(slog.DiscardHandler))
+		}
+		return p.table.Load()
+	}
 	select {
 	case <-p.hasTable:
 	case <-ctx.Done():

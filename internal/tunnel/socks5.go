@@ -41,7 +41,8 @@ const (
 const socksHandshakeTimeout = 10 * time.Second
 
 // TableFunc returns the services that the identity may dial. It may wait for them until ctx ends.
-type TableFunc func(ctx context.Context) *address.Table
+// With mustRefresh it asks a controller, because the held ones may not yet show a new grant.
+type TableFunc func(ctx context.Context, mustRefresh bool) *address.Table
 
 // ServeSOCKS5 serves SOCKS5 CONNECT requests for a service's name, or for one of its
 // addresses and ports. It returns under the same conditions as Forward.
@@ -69,8 +70,11 @@ func connectSOCKS5(ctx context.Context, incoming net.Conn, getTable TableFunc, d
 	_ = incoming.SetDeadline(time.Time{})
 	ctx, cancel := context.WithTimeout(ctx, DialTimeout)
 	defer cancel()
-	route, found := request.findRoute(getTable(ctx))
+	route, found := request.findRoute(getTable(ctx, false))
 	if !found {
+		route, found = request.findRoute(getTable(ctx, true))
+	}
+	if !found && request.ip.IsValid() {
 		_ = writeReply(incoming, replyAddressTypeNotSupported)
 		return nil, fmt.Errorf("no service covers address=%s port=%d; use socks5h:// so that the client sends the service name", request.ip, request.port)
 	}
@@ -97,8 +101,8 @@ type connectRequest struct {
 	port uint16
 }
 
-// findRoute prefers a service's name to its addresses. It passes an unknown name on as
-// a service's, because the table may not yet show a new grant.
+// findRoute prefers a service's name to its addresses. For an unknown name it returns false
+// with a route to a service of that name, on which the dial has the last word.
 func (r connectRequest) findRoute(table *address.Table) (address.Route, bool) {
 	destination := address.Destination{Host: address.Host{IP: r.ip}, Port: r.port}
 	if r.ip.IsValid() {
@@ -112,7 +116,7 @@ func (r connectRequest) findRoute(table *address.Table) (address.Route, bool) {
 			return route, true
 		}
 	}
-	return address.Route{Service: strings.TrimSuffix(r.name, "."), Destination: destination}, true
+	return address.Route{Service: strings.TrimSuffix(r.name, "."), Destination: destination}, false
 }
 
 func negotiateMethod(conn net.Conn) error {

@@ -84,9 +84,14 @@ func TestServeSOCKS5(t *testing.T) {
 		dialed <- route.Service + " " + route.Destination.String()
 		return net.Dial("tcp", echoServer.Addr().String())
 	}
-	go func() {
-		_ = ServeSOCKS5(t.Context(), listener, func(context.Context) *address.Table { return table }, dial, discardLogger)
-	}()
+	refreshed := address.NewTable([]address.Service{{Name: "new", Ranges: mustSucceed(address.ParseRanges([]string{"new.example", "10.30.0.1"}, nil))}})
+	getTable := func(_ context.Context, mustRefresh bool) *address.Table {
+		if mustRefresh {
+			return refreshed
+		}
+		return table
+	}
+	go func() { _ = ServeSOCKS5(t.Context(), listener, getTable, dial, discardLogger) }()
 	connectTo := func(name string) string { return "\x01\x00\x03" + string(byte(len(name))) + name }
 	for _, testCase := range []struct {
 		name, request string
@@ -100,6 +105,8 @@ func TestServeSOCKS5(t *testing.T) {
 		{"connects by a service's host name", connectTo("A.site.example"), replySucceeded, "printers a.site.example:80"},
 		{"connects by a service's address", "\x01\x00\x01\x0a\x14\x00\x07", replySucceeded, "printers 10.20.0.7:80"},
 		{"tries a name that the table lacks", connectTo("granted."), replySucceeded, "granted :80"},
+		{"finds a newly granted host name", connectTo("new.example"), replySucceeded, "new new.example:80"},
+		{"finds a newly granted address", "\x01\x00\x01\x0a\x1e\x00\x01", replySucceeded, "new 10.30.0.1:80"},
 		{"reports a denial", connectTo("erp"), replyNotAllowed, ""},
 		{"prefers the exact name, which is offline", connectTo("crm"), replyHostUnreachable, ""},
 		{"refuses another IP address", "\x01\x00\x01\x7f\x00\x00\x01", replyAddressTypeNotSupported, ""},
