@@ -13,3 +13,5 @@
 **Test.** `TestRestartResetsConnectionsOfCrashedTunnel`, for local, bound and forwarded clients over IPv4 and IPv6.
 
 **Cost.** One listing of conntrack at the start. The reset comes with the restart, not with the crash.
+
+**Still open.** Until then no process has the device, which alone reaches both local programs and a gateway's clients. The guard process could create it again, but would then race the restart for its name; that was not built (`TestKnownIssueCrashedTunnelResetsNothingBeforeRestart`).

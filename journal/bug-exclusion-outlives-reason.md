@@ -11,3 +11,8 @@
 **Test.** `TestExclusionEndsWithItsReason`, and `TestStartWithoutRouterCoversSavedServices`, one of whose cases had required the old LAN's hole.
 
 **Cost.** The identity file is read every 5 s. A router's name with a covered address, or with none, is looked up once a minute.
+
+**While no tunnel runs.** The hole for a LAN still took the default route once the machine had left it. Such a subnet now has an unreachable route in a table that precedes only the default route, so the kernel follows the link by itself
+(`TestFormerLANOfStoppedTunnelIsUnreachable`). A copy of the connected route was rejected: it would not return with the link. The cost is two rules, and that a stopped tunnel also blocks replies to a former LAN's subnet.
+
+**No fix.** A local forwarder's upstream server is known only to that program. Its queries look like any other datagram for a covered address, which must not leave in clear (`TestKnownIssueUpstreamOfLocalForwarderIsIntercepted`).

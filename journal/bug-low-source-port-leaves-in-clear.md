@@ -10,4 +10,4 @@
 
 **Test.** `TestClientThatIsOlderThanTunnelSendsNothingInClear`.
 
-**Cost.** The ports are read at each check of the system, at least every 2 minutes. A flush of conntrack ends the connections from covered subnets to a newer listener. After `nft flush ruleset` with the tunnel stopped, bound sockets are still not caught: routing rules alone cannot tell them from replies.
+**Cost.** The ports are read at each check of the system, at least every 2 minutes. A flush of conntrack ends the connections from covered subnets to a newer listener. After `nft flush ruleset` with the tunnel stopped, bound sockets are still not caught: routing rules alone cannot tell them from replies (`TestKnownIssueStoppedTunnelMissesFlushedRuleset`).

@@ -16,3 +16,5 @@
 
 **Still open.** The same review found two more regressions. One is [fixed](bug-local-forwarder-cannot-resolve-alias.md).
 A forward firewall that does not permit the tunnel's device drops a LAN's redirected queries, now under systemd-resolved too (`TestKnownIssueForwardFirewallDropsRedirectedQueries`). It fails closed.
+The forward hook reports the real route, so the two enclosing chains cannot hide the device there. Copying the query after the firewall would not do either: the answer enters by the device, and a rule for replies usually names the WAN interface.
+Rewriting replies in place with a netfilter queue might. None of these was built.

@@ -13,3 +13,6 @@
 **Test.** `TestUpstreamQueriesOfResolvedFailClosed` and `TestUncoveredNameBelowRoutingDomainKeepsItsLinksServer`. With systemd-resolved 252, a stopped tunnel and 16 parallel clients, 0 of 150 covered names got a public address (150 before), and 150 of 150 others resolved.
 
 **Cost.** A start with 200 wildcards took 1.6 s instead of 0.8 s, and with 1,000 4.2 s and 167 MB instead of 2.4 s and 96 MB (single runs on a busy machine). Two gaps remain. Queries over TLS cannot be redirected or matched. While the tunnel is stopped, an uncovered alias gets its covered target's public address, which systemd-resolved then caches for the target too: a reply's names are compressed, and nftables cannot follow a pointer.
+
+**Why both stay.** A query over TLS can only be passed or dropped whole, and a resolver that insists on TLS has no other server, so either a covered name resolves or no name does (`TestKnownIssueQueryOverTLSGetsPublicAddress`).
+For an alias, no process runs, and the query names nothing covered. In the reply the target can be a pointer to any part of the question, and dropping every reply with an alias would break uncovered names (`TestKnownIssueStoppedTunnelLetsAliasResolve`).

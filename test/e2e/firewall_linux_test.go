@@ -1,8 +1,10 @@
 package e2e
 
 import (
+	"crypto/tls"
 	"errors"
 	"net"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"strconv"
@@ -135,23 +137,52 @@ func TestKnownIssueStoppedTunnelLetsAliasResolve(t *testing.T) {
 	t.Error("the known issue no longer shows")
 }
 
-func TestKnownIssueStoppedTunnelMissesChangesOfSystem(t *testing.T) {
+func TestFormerLANOfStoppedTunnelIsUnreachable(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startSite(t)
+	s.applyManifest(dualStackManifest).requireExit(0)
+	s.laptop.require("ip address add fd99::2/64 dev eth0 nodad; ip route add default via fd99::1")
+	original := s.describeNetwork()
+	const attach = `ip link add wired type veth peer name switch; ip link set switch up; ip link set wired up
+		ip address add 10.20.0.66/26 dev wired; ip address add fd20::66/112 dev wired nodad`
+	requireRoutes := func(script, expected string) {
+		t.Helper()
+		for _, neighbor := range []string{"10.20.0.70", "10.20.0.70 from 10.99.1.2", "fd20::70"} {
+			waitUntil(t, convergenceTimeout, "the route is "+expected, func() error { return s.laptop.checkOutput(script+neighbor, expected) })
+		}
+	}
+	s.laptop.require(attach)
+	tunnel := s.startTunnel("tunnel")
+	waitUntil(t, convergenceTimeout, "the IPv6 LAN is guarded", func() error { return s.laptop.checkOutput("ip -6 route show table 18501", "fd20::/112") })
+	requireRoutes("ip route get ", "dev wired")
+	tunnel.Stop()
+	s.laptop.require("ip link delete wired")
+	requireRoutes("! ip route get ", "No route to host")
+	s.laptop.require(attach)
+	requireRoutes("ip route get ", "dev wired")
+	s.laptop.require("ip link delete wired")
+	s.removeTunnel()
+	if actual := s.describeNetwork(); actual != original {
+		t.Errorf("network = %s\nexpected %s", actual, original)
+	}
+}
+
+func TestKnownIssueStoppedTunnelMissesFlushedRuleset(t *testing.T) {
 	skipWithoutNft(t)
 	if !enterNamespaces(t) {
 		return
 	}
 	s := startSite(t)
-	s.laptop.require("ip link add wired type veth peer name switch; ip address add 10.20.0.66/26 dev wired; ip link set switch up; ip link set wired up")
 	s.startTunnel("tunnel").Stop()
-	s.laptop.require("ip link delete wired")
-	requireNoError(t, s.laptop.checkOutput("ip route get 10.20.0.70", "dev eth0"))
 	s.laptop.require("nft flush ruleset")
 	conn, err := route{s.laptop, "10.99.1.2", coveredIPv4}.dial("udp", "9")
 	requireNoError(t, err)
 	defer conn.Close()
 	_, err = conn.Write([]byte("payload"))
 	requireNoError(t, err)
-	t.Skip("expected failure: while the tunnel is stopped, a former LAN's subnet takes the default route, as does a bound socket after nft flush ruleset")
+	t.Skip("expected failure: while the tunnel is stopped, a bound socket takes the default route after nft flush ruleset")
 }
 
 func TestOutputFirewallJudgesQueriesAsTheyWereSent(t *testing.T) {
@@ -255,4 +286,57 @@ func TestLocalForwarderResolvesAliasTarget(t *testing.T) {
 			t.Errorf("stage=%d: the covered name has its public address", stage)
 		}
 	}
+}
+
+func TestKnownIssueQueryOverTLSGetsPublicAddress(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startSite(t)
+	certified := httptest.NewTLSServer(nil)
+	defer certified.Close()
+	listener, err := tls.Listen("tcp", "10.99.1.1:853", certified.TLS)
+	requireNoError(t, err)
+	defer listener.Close()
+	go func() { _ = dns.ActivateAndServe(listener, nil, newDNSHandler("192.0.2.80")) }()
+	s.startTunnel("tunnel")
+	conn, err := route{s.laptop, "", "10.99.1.1"}.dial("tcp", "853")
+	requireNoError(t, err)
+	if ip, _ := exchangeQuery(tls.Client(conn, &tls.Config{InsecureSkipVerify: true}), "wms.corp.example."); ip == "192.0.2.80" {
+		t.Skip("expected failure: a query over TLS gets a covered name's public address")
+	}
+	t.Error("the known issue no longer shows")
+}
+
+func TestKnownIssueUpstreamOfLocalForwarderIsIntercepted(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startSite(t)
+	requireNoError(t, os.WriteFile(s.laptop.resolvConfPath, []byte("nameserver 127.0.0.2\n"), 0))
+	s.startTunnel("tunnel")
+	// A dnsmasq at 127.0.0.2 forwards to this address.
+	requireNoError(t, s.laptop.checkOutput("ip route get 10.20.0.53", "dev holdfast0"))
+	t.Skip("expected failure: a local forwarder's upstream server is intercepted if a service covers it and resolv.conf does not list it")
+}
+
+func TestKnownIssueCrashedTunnelResetsNothingBeforeRestart(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startGatewaySite(t)
+	tunnel := s.startTunnel("tunnel")
+	var conn net.Conn
+	waitUntil(t, convergenceTimeout, "a connection is open", func() (err error) {
+		conn, err = route{s.laptop, "", coveredIPv4}.dial("tcp", echoPort)
+		return err
+	})
+	defer conn.Close()
+	requireNoError(t, conn.(*net.TCPConn).SetKeepAlive(false))
+	tunnel.Kill()
+	_ = conn.SetDeadline(time.Now().Add(exchangeTimeout))
+	if _, err := conn.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Skip("expected failure: a program that only reads hangs from the tunnel's crash until its restart")
+	}
+	t.Error("the known issue no longer shows")
 }

@@ -94,6 +94,8 @@ func (o Options) getDNSAddress() netip.Addr { return o.getDeviceAddress().Next()
 type system interface {
 	// SetRoutes routes sorted, disjoint prefixes to the device. They stay blocked once it has gone.
 	SetRoutes(prefixes []netip.Prefix) error
+	// GuardLANs keeps prefixes of attached subnets from the default route, which they would take if the machine left them while no tunnel runs.
+	GuardLANs(prefixes []netip.Prefix) error
 	// ListRoutes returns the prefixes of the last SetRoutes, which an earlier process may have called.
 	ListRoutes() ([]netip.Prefix, error)
 	// ListConnections returns the TCP connections to the prefixes of ListRoutes, as far as the system tracks them.
@@ -386,7 +388,7 @@ func (t *Tunnel) reconcileRoutes() {
 		var routes []netip.Prefix
 		routes, problems = planRoutes(t.options.Range, t.subnets, localSubnets, excluded)
 		t.routes.Store(&routes)
-		problems = append(problems, t.system.SetRoutes(routes))
+		problems = append(problems, t.system.SetRoutes(routes), t.system.GuardLANs(listCoveredLANs(t.subnets, localSubnets, excluded)))
 	}
 	t.routeWarnings = t.logNewProblems(t.routeWarnings, problems...)
 }

@@ -58,6 +58,7 @@ func (s *fakeSystem) ListNameServers() nameServers {
 func (*fakeSystem) ListConnections() []tunnel.FlowKey             { return nil }
 func (*fakeSystem) ListSearchDomains() []string                   { return []string{"site.example"} }
 func (*fakeSystem) ListenOnGateway(netip.AddrPort) net.PacketConn { return nil }
+func (*fakeSystem) GuardLANs([]netip.Prefix) error                { return nil }
 func (*fakeSystem) Close() error                                  { return nil }
 
 // fixture runs a Tunnel whose device leads to a second userspace stack instead of the kernel.

@@ -45,6 +45,24 @@ func planRoutes(addressRange netip.Prefix, subnets, localSubnets []netip.Prefix,
 	return disjoint, problems
 }
 
+// listCoveredLANs returns the local subnets that planRoutes cuts out of subnets, without the excluded addresses.
+func listCoveredLANs(subnets, localSubnets []netip.Prefix, excluded []netip.Addr) (pieces []netip.Prefix) {
+	var holes []netip.Prefix
+	for _, ip := range excluded {
+		holes = append(holes, toHostPrefix(ip))
+	}
+	for _, local := range localSubnets {
+		if lan := local.Masked(); containsPrefix(subnets, lan) && !containsPrefix(linkScopedPrefixes, lan) {
+			pieces = subtractPrefixes(pieces, lan, holes)
+		}
+	}
+	return pieces
+}
+
+func containsPrefix(prefixes []netip.Prefix, inner netip.Prefix) bool {
+	return slices.ContainsFunc(prefixes, func(prefix netip.Prefix) bool { return prefix.Bits() <= inner.Bits() && prefix.Contains(inner.Addr()) })
+}
+
 // compareRoutes returns the routes of an earlier run that subnets do not contain, and the addresses that it cut out of subnets singly.
 // A larger hole was a LAN, to which the machine may no longer be attached.
 func compareRoutes(routes, subnets []netip.Prefix) (unsaved []netip.Prefix, excluded []netip.Addr) {

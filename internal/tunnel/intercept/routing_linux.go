@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"net/netip"
+	"slices"
 
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netlink/nl"
@@ -15,6 +16,9 @@ import (
 // routingTable holds the routes of all tunnels on a machine. Each covered prefix has two: one to
 // the device, and behind it an unreachable route, which stays when the device is down or gone.
 const routingTable = 18502
+
+// lanTable holds an unreachable route for each attached subnet that a service covers. It precedes only the main table's default route.
+const lanTable = routingTable - 1
 
 // The priorities of the routing rules, which all tunnels share. See journal/tunnel-fail-closed.md.
 const (
@@ -26,6 +30,8 @@ const (
 	lookupPriority
 	skipTargetPriority
 	diversionPriority = replyPriority - 1
+	// These two precede the main table. The first takes its routes other than the default.
+	specificRoutePriority, lanPriority = 32763, 32764
 	// lastResortPriority follows the main table.
 	lastResortPriority = 32770
 )
@@ -42,23 +48,23 @@ type routeKey struct {
 	metric int
 }
 
-func listRoutes() (map[routeKey]netlink.Route, error) {
+func listRoutes(table int) (map[routeKey]netlink.Route, error) {
 	routes := map[routeKey]netlink.Route{}
-	err := netlink.RouteListFilteredIter(netlink.FAMILY_ALL, &netlink.Route{Table: routingTable}, netlink.RT_FILTER_TABLE, func(route netlink.Route) bool {
+	err := netlink.RouteListFilteredIter(netlink.FAMILY_ALL, &netlink.Route{Table: table}, netlink.RT_FILTER_TABLE, func(route netlink.Route) bool {
 		if prefix, err := netip.ParsePrefix(route.Dst.String()); err == nil {
 			routes[routeKey{prefix, route.Priority}] = route
 		}
 		return true
 	})
 	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
-		return nil, fmt.Errorf("list the routes of table=%d: %w", routingTable, err)
+		return nil, fmt.Errorf("list the routes of table=%d: %w", table, err)
 	}
 	return routes, nil
 }
 
 func listBlockedPrefixes(interfaceName string) (prefixes []netip.Prefix, err error) {
 	_, unreachableMetric := getMetrics(interfaceName)
-	routes, err := listRoutes()
+	routes, err := listRoutes(routingTable)
 	for key := range routes {
 		if key.metric == unreachableMetric {
 			prefixes = append(prefixes, key.prefix)
@@ -69,9 +75,10 @@ func listBlockedPrefixes(interfaceName string) (prefixes []netip.Prefix, err err
 
 // reconcileRoutes adds before it deletes, so that no packet of a remaining service takes the default route meanwhile.
 // The routes have universal scope, so the kernel never takes one for the link to another route's gateway.
-func reconcileRoutes(interfaceName string, linkIndex int, prefixes []netip.Prefix) error {
+// With a linkIndex of 0 it adds only the unreachable routes.
+func reconcileRoutes(table int, interfaceName string, linkIndex int, prefixes []netip.Prefix) error {
 	deviceMetric, unreachableMetric := getMetrics(interfaceName)
-	surplus, err := listRoutes()
+	surplus, err := listRoutes(table)
 	if err != nil {
 		return err
 	}
@@ -79,13 +86,16 @@ func reconcileRoutes(interfaceName string, linkIndex int, prefixes []netip.Prefi
 		for _, route := range []netlink.Route{
 			{Type: unix.RTN_UNICAST, Priority: deviceMetric, LinkIndex: linkIndex}, {Type: unix.RTN_UNREACHABLE, Priority: unreachableMetric},
 		} {
+			if route.Type == unix.RTN_UNICAST && linkIndex == 0 {
+				continue
+			}
 			key := routeKey{prefix, route.Priority}
 			actual := surplus[key]
 			delete(surplus, key)
 			if actual.Type == route.Type && (route.LinkIndex == 0 || actual.LinkIndex == route.LinkIndex) {
 				continue
 			}
-			route.Table, route.Dst = routingTable, toIPNet(prefix)
+			route.Table, route.Dst = table, toIPNet(prefix)
 			if addError := netlink.RouteReplace(&route); addError != nil {
 				err = cmp.Or(err, fmt.Errorf("add route=%s: %w", prefix, addError))
 			}
@@ -95,7 +105,7 @@ func reconcileRoutes(interfaceName string, linkIndex int, prefixes []netip.Prefi
 		if key.metric != deviceMetric && key.metric != unreachableMetric {
 			continue
 		}
-		deleted := &netlink.Route{Table: routingTable, Dst: route.Dst, Priority: key.metric, Type: route.Type, Scope: route.Scope}
+		deleted := &netlink.Route{Table: table, Dst: route.Dst, Priority: key.metric, Type: route.Type, Scope: route.Scope}
 		if deleteError := ignoreErrno(netlink.RouteDel(deleted), unix.ESRCH); deleteError != nil {
 			err = cmp.Or(err, fmt.Errorf("delete route=%s: %w", key.prefix, deleteError))
 		}
@@ -167,6 +177,38 @@ func reconcileRules(deviceAddresses []netip.Addr, hasFirewall bool) (err error) 
 	return nil
 }
 
+// reconcileLANGuard fills lanTable. It leaves out a prefix that takes the default route although the machine is attached to it.
+func reconcileLANGuard(interfaceName string, prefixes []netip.Prefix) error {
+	var specific []netip.Prefix
+	if len(prefixes) > 0 {
+		routes, err := listRoutes(unix.RT_TABLE_MAIN)
+		if err != nil {
+			return err
+		}
+		for key := range routes {
+			if key.prefix.Bits() > 0 {
+				specific = append(specific, key.prefix)
+			}
+		}
+	}
+	prefixes = slices.DeleteFunc(slices.Clone(prefixes), func(prefix netip.Prefix) bool { return !containsPrefix(specific, prefix) })
+	families := map[int]bool{}
+	for _, prefix := range prefixes {
+		families[nl.GetIPFamily(prefix.Addr().AsSlice())] = true
+	}
+	for family := range families {
+		specificRule, lanRule := netlink.NewRule(), netlink.NewRule()
+		specificRule.Family, specificRule.Priority, specificRule.Table, specificRule.SuppressPrefixlen = family, specificRoutePriority, unix.RT_TABLE_MAIN, 0
+		lanRule.Family, lanRule.Priority, lanRule.Table = family, lanPriority, lanTable
+		for _, rule := range []*netlink.Rule{specificRule, lanRule} {
+			if err := ignoreErrno(netlink.RuleAdd(rule), unix.EEXIST); err != nil {
+				return fmt.Errorf("add the routing rule with priority=%d: %w", rule.Priority, err)
+			}
+		}
+	}
+	return reconcileRoutes(lanTable, interfaceName, 0, prefixes)
+}
+
 // reconcileDiversion routes the queries with the diversion mark of owner to the device, in a table that follows routingTable.
 // It ignores errors, because the name filter drops a query that takes another route.
 func reconcileDiversion(owner rank, linkIndex int) {
@@ -182,10 +224,10 @@ func reconcileDiversion(owner rank, linkIndex int) {
 
 // removeRoutes also removes the rules, unless another tunnel has routes.
 func removeRoutes(interfaceName string) error {
-	if err := reconcileRoutes(interfaceName, 0, nil); err != nil {
+	if err := errors.Join(reconcileRoutes(routingTable, interfaceName, 0, nil), reconcileLANGuard(interfaceName, nil)); err != nil {
 		return err
 	}
-	if remaining, err := listRoutes(); err != nil || len(remaining) > 0 {
+	if remaining, err := listRoutes(routingTable); err != nil || len(remaining) > 0 {
 		return err
 	}
 	for _, family := range []int{netlink.FAMILY_V4, netlink.FAMILY_V6} {
@@ -194,8 +236,9 @@ func removeRoutes(interfaceName string) error {
 			return fmt.Errorf("list the routing rules: %w", err)
 		}
 		for _, rule := range rules {
+			isSpecificRoute := rule.Priority == specificRoutePriority && rule.Table == unix.RT_TABLE_MAIN && rule.SuppressPrefixlen == 0
 			isSkipTarget := rule.Priority == skipTargetPriority && rule.Table == 0
-			if (rule.Table < routingTable || rule.Table > routingTable+rankCount) && rule.Goto != skipTargetPriority && !isSkipTarget {
+			if (rule.Table < lanTable || rule.Table > routingTable+rankCount) && rule.Goto != skipTargetPriority && !isSkipTarget && !isSpecificRoute {
 				continue
 			}
 			if err := netlink.RuleDel(&rule); err != nil {

@@ -167,13 +167,17 @@ func (s *linuxSystem) SetRoutes(prefixes []netip.Prefix) error {
 		sources = append(sources, deviceIPv6Address)
 	}
 	linkError := s.reconcileLink(needsIPv6)
-	routeError := reconcileRoutes(s.options.Interface, s.linkIndex, prefixes)
+	routeError := reconcileRoutes(routingTable, s.options.Interface, s.linkIndex, prefixes)
 	expected := firewall{s.options.getDeviceAddress(), prefixes, listServerPorts()}
 	_, firewallError := s.firewall.Reconcile(expected.String(), expected.build)
 	if firewallError != nil {
 		firewallError = fmt.Errorf("connections that arrive from a service's subnet get no reply: nftables: %w", firewallError)
 	}
 	return errors.Join(linkError, routeError, firewallError, reconcileRules(sources, firewallError == nil))
+}
+
+func (s *linuxSystem) GuardLANs(prefixes []netip.Prefix) error {
+	return reconcileLANGuard(s.options.Interface, prefixes)
 }
 
 func isForwarding() bool {
