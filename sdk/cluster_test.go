@@ -46,6 +46,8 @@ type clusterOptions struct {
 	plainTCP   bool
 	sessionTTL time.Duration
 	roundTrip  time.Duration
+	// offlineRouter, if set, names one more router, which is enrolled and never started.
+	offlineRouter string
 }
 
 func requireNoError(t testing.TB, err error) {
@@ -80,6 +82,9 @@ func startCluster(t testing.TB, options clusterOptions) *cluster {
 	}
 	for _, name := range edgeNames {
 		enrolled = append(enrolled, &apiv1.Router{Name: name, Region: "east", Uplinks: transitNames})
+	}
+	if options.offlineRouter != "" {
+		enrolled = append(enrolled, &apiv1.Router{Name: options.offlineRouter, Region: "east"})
 	}
 	for _, name := range identityNames {
 		enrolled = append(enrolled, &apiv1.Identity{Name: name})

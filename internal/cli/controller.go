@@ -8,7 +8,6 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/config/nodeconfig"
 	"github.com/wirrin-logistics/holdfast/internal/controller"
-	"github.com/wirrin-logistics/holdfast/internal/resources"
 )
 
 func (a *application) newControllerCommand() *cobra.Command {
@@ -64,7 +63,7 @@ func (a *application) runController(ctx context.Context, path string) error {
 		return err
 	}
 	a.setDefaultLogLevel(config.Level())
-	resources.Reserve()
+	prepareServerProcess()
 	running, err := controller.Start(controller.Options{Config: config, Credentials: credentials, Logger: a.newQueuedLogger()})
 	if err != nil {
 		return err

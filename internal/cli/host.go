@@ -14,7 +14,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wirrin-logistics/holdfast/internal/config/address"
-	"github.com/wirrin-logistics/holdfast/internal/resources"
 	"github.com/wirrin-logistics/holdfast/internal/tunnel"
 	"github.com/wirrin-logistics/holdfast/internal/tunnel/relay"
 	"github.com/wirrin-logistics/holdfast/sdk"
@@ -92,7 +91,7 @@ func (a *application) newHostCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		resources.Reserve()
+		prepareServerProcess()
 		drainContext, cancel := context.WithCancel(context.Background())
 		defer cancel()
 		context.AfterFunc(ctx, func() { time.AfterFunc(drainTimeout, cancel) })

@@ -14,10 +14,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wirrin-logistics/holdfast/internal/config/address"
-	"github.com/wirrin-logistics/holdfast/internal/resources"
 	"github.com/wirrin-logistics/holdfast/internal/tunnel"
 	"github.com/wirrin-logistics/holdfast/internal/tunnel/intercept"
 	"github.com/wirrin-logistics/holdfast/internal/tunnel/relay"
+	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 	"github.com/wirrin-logistics/holdfast/sdk"
 )
 
@@ -51,7 +51,7 @@ func (a *application) newProxyCommand() *cobra.Command {
 	command.MarkFlagsOneRequired("service", "socks5")
 	command.MarkFlagsMutuallyExclusive("service", "socks5")
 	a.setOverlayRun(command, func(ctx context.Context, overlay *sdk.Client, _ []string) error {
-		resources.Reserve()
+		prepareServerProcess()
 		return serveProxy(ctx, overlay, entries, a.newQueuedLogger())
 	}, sdk.WithManualAcknowledgment())
 	prependCheck(command, func() (err error) {
@@ -139,7 +139,7 @@ func (p *proxyServer) serve(ctx context.Context, service string, socket io.Close
 		p.logger.Info("listening", "address", address.UDP+"://"+datagrams.LocalAddr().String(), "service", service)
 		return tunnel.ForwardDatagrams(ctx, datagrams, service, p.dial, p.logger)
 	}
-	listener := socket.(net.Listener)
+	listener := transport.LogAcceptErrors(socket.(net.Listener), p.logger)
 	if service == "" {
 		p.logger.Info("listening", "address", listener.Addr().String())
 		return tunnel.ServeSOCKS5(ctx, listener, p.getTable, p.dial, p.logger)

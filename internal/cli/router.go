@@ -12,7 +12,6 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/config/nodeconfig"
-	"github.com/wirrin-logistics/holdfast/internal/resources"
 	"github.com/wirrin-logistics/holdfast/internal/router"
 	"github.com/wirrin-logistics/holdfast/internal/router/metrics"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -46,7 +45,7 @@ func (a *application) runRouter(ctx context.Context, path string) (err error) {
 	}
 	a.setDefaultLogLevel(config.Level())
 	registry := new(metrics.Registry)
-	resources.Reserve()
+	prepareServerProcess()
 	running, err := router.Start(router.Options{
 		Credentials: credentials, CredentialsFile: config.CredentialsFile, DataDirectory: config.DataDirectory,
 		ListenAddress: config.ListenAddress, AdvertiseAddress: config.AdvertiseAddress,

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wirrin-logistics/holdfast/internal/tunnel"
 	"github.com/wirrin-logistics/holdfast/sdk"
 )
 
@@ -46,7 +47,11 @@ func (a *application) setOverlayRun(command *cobra.Command, run overlayRunFunc, 
 			}
 			idToken, err := source(ctx)
 			lastIDToken.Store(&idToken)
-			return idToken, err
+			if err != nil {
+				// The provider may return, and a new login needs no restart.
+				return "", &tunnel.TransientError{Cause: err}
+			}
+			return idToken, nil
 		}), sdk.WithLoginObserver(func(login sdk.Login) {
 			if errors.Is(login.Err, sdk.ErrUnauthenticated) && a.reportRefusedIDToken != nil {
 				a.reportRefusedIDToken(*lastIDToken.Load())

@@ -6,9 +6,11 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"time"
 
 	"golang.org/x/net/ipv4"
 	"golang.org/x/net/ipv6"
+	"golang.org/x/time/rate"
 
 	"github.com/wirrin-logistics/holdfast/internal/config/address"
 )
@@ -16,7 +18,7 @@ import (
 // socketBufferSize is requested for a UDP socket that many flows share.
 const socketBufferSize = 4 << 20
 
-// ForwardDatagrams gives each sender to socket its own flow to service, until ctx ends or the socket fails.
+// ForwardDatagrams gives each sender to socket its own flow to service, until ctx ends or the socket is closed.
 // A reply comes from the local address that its flow was sent to, which a connected client requires.
 func ForwardDatagrams(ctx context.Context, socket *net.UDPConn, service string, dial DialFunc, logger *slog.Logger) error {
 	ctx, cancel := context.WithCancel(ctx)
@@ -37,6 +39,7 @@ func ForwardDatagrams(ctx context.Context, socket *net.UDPConn, service string, 
 		},
 		Logger: logger,
 	}
+	limiter := rate.Sometimes{Interval: 10 * time.Second}
 	buffer, control := make([]byte, 64<<10), make([]byte, 256)
 	for {
 		byteCount, controlSize, _, source, err := socket.ReadMsgUDPAddrPort(buffer, control)
@@ -44,7 +47,9 @@ func ForwardDatagrams(ctx context.Context, socket *net.UDPConn, service string, 
 			return nil
 		}
 		if err != nil {
-			return err
+			limiter.Do(func() { logger.Error("cannot receive datagrams", "error", err) })
+			time.Sleep(socketRetryDelay)
+			continue
 		}
 		flows.Send(ctx, FlowKey{Source: source, Destination: netip.AddrPortFrom(parseDestination(control[:controlSize]), 0)}, buffer[:byteCount])
 	}

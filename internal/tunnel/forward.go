@@ -7,7 +7,6 @@ import (
 	"errors"
 	"log/slog"
 	"net"
-	"syscall"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/config/address"
@@ -17,12 +16,13 @@ import (
 
 const (
 	// MaxConnections bounds the TCP connections, and separately the UDP flows, that one entry point serves at a time.
-	MaxConnections   = 16384
-	acceptRetryDelay = 50 * time.Millisecond
+	MaxConnections = 16384
+	// socketRetryDelay follows a failed accept or read of a socket that is still open.
+	socketRetryDelay = 50 * time.Millisecond
 )
 
 // Forward joins each connection of listener to a new connection to service.
-// It returns after ctx ends or the listener fails, and its connections have ended.
+// It returns after ctx ends or the listener is closed, and its connections have ended.
 // The end of ctx aborts open connections; closing the listener does not.
 func Forward(ctx context.Context, listener net.Listener, service string, dial DialFunc, logger *slog.Logger) error {
 	return serveConnections(ctx, listener, computeConnectionLimit(), func(ctx context.Context, incoming net.Conn, touch func()) {
@@ -66,12 +66,11 @@ func serveConnections(ctx context.Context, listener net.Listener, limit int, han
 				defer context.AfterFunc(task.Context, func() { relay.Abort(conn) })()
 				handle(task.Context, conn, task.Touch)
 			}()
-		case errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE):
-			time.Sleep(acceptRetryDelay)
 		case ctx.Err() != nil, errors.Is(err, net.ErrClosed):
 			return nil
 		default:
-			return err
+			// The system lacks descriptors or memory, or Linux reports the network error of one pending connection.
+			time.Sleep(socketRetryDelay)
 		}
 	}
 }

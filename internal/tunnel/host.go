@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/config/address"
 	"github.com/wirrin-logistics/holdfast/internal/tunnel/relay"
 )
@@ -34,11 +35,23 @@ type HostedService struct {
 	Streams, Datagrams *relay.Backend
 }
 
+// TransientError marks a failure of HostedService.Listen that is no verdict on the bind.
+type TransientError struct{ Cause error }
+
+func (e *TransientError) Error() string { return e.Cause.Error() }
+func (e *TransientError) Unwrap() error { return e.Cause }
+
+// isFinalFailure reports whether err lasts until an operator acts. An expired lease ends when the controllers have a quorum.
+func isFinalFailure(err error) bool {
+	_, isTransient := errors.AsType[*TransientError](err)
+	return err != nil && !isTransient && !errors.Is(err, apierror.LeaseExpired)
+}
+
 // Host binds each service, and serves its connections while it is healthy.
 //
 // When ctx ends, Host withdraws the services, ends their UDP flows, and lets open streams
-// finish for up to drainTimeout. A service that cannot be bound is retried while another
-// one works. If none does, Host returns their errors. It returns relay.ErrUndelivered if drainTimeout cuts a complete upload.
+// finish for up to drainTimeout. A service that cannot be bound is retried, unless every
+// service has a final failure. Host then returns their errors. It returns relay.ErrUndelivered if drainTimeout cuts a complete upload.
 func Host(ctx context.Context, services []HostedService, drainTimeout time.Duration, logger *slog.Logger) error {
 	streamContext, abortStreams := context.WithCancel(context.WithoutCancel(ctx))
 	defer abortStreams()
@@ -71,7 +84,7 @@ type host struct {
 	mutex sync.Mutex
 	// failures holds, for each service, the error that ended its last bind, or nil.
 	failures []error
-	// result is set once every service has a failure.
+	// result is set once every service has a final failure.
 	result error
 }
 
@@ -138,14 +151,14 @@ func (h *host) bindUntilCanceled(ctx context.Context, health *healthFlag, index 
 	}
 }
 
-// setFailure stops the host if every service has failed. It reports whether err is new and not that last one.
+// setFailure stops the host if every service has a final failure. It reports whether err is new and not that last one.
 func (h *host) setFailure(index int, err error) (shouldLog bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	isNew := h.failures[index] == nil
 	h.failures[index] = err
 	for _, failure := range h.failures {
-		if failure == nil {
+		if !isFinalFailure(failure) {
 			return isNew
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -31,13 +32,20 @@ func (c *Client) ListServices(ctx context.Context, request *apiv1.ListServicesRe
 
 // RefreshDirectory returns a copy of the credentials with current addresses and
 // roots, and saves it if the client has an identity file. The addresses include
-// each of routers that the identity may use. It works without quorum.
+// each of routers that the identity may use. It works without quorum. It fails
+// with UNAVAILABLE if none of routers has an address, although one is permitted.
 func (c *Client) RefreshDirectory(ctx context.Context, routers ...string) (*pki.Credentials, error) {
 	directory, err := c.getDirectory(ctx, &apiv1.GetDirectoryRequest{Routers: routers})
 	if err != nil {
 		return nil, err
 	}
-	return c.saveCredentials(applyDirectory(c.Credentials(), directory, c.Index()))
+	updated := applyDirectory(c.Credentials(), directory, c.Index())
+	isRequested := func(name string) bool { return slices.Contains(routers, name) }
+	hasAddress := slices.ContainsFunc(updated.Routers, func(router pki.RouterAddress) bool { return isRequested(router.Name) })
+	if !hasAddress && slices.ContainsFunc(directory.UnknownRouters, isRequested) {
+		return nil, apierror.New(apierror.Unavailable, "the controller has heard from none of the routers %q", routers)
+	}
+	return c.saveCredentials(updated)
 }
 
 // RefreshControllers is RefreshDirectory, but rewrites the identity file only if

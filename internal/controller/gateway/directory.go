@@ -117,7 +117,7 @@ func (g *Gateway) BuildDirectory(state *decision.State, id ids.Identity, request
 	var best, named []*directoryEntry
 	for _, entry := range g.listUsableRouters(state, &identity) {
 		if entry.address.Address == "" {
-			if len(directory.UnknownRouters) < maxUnknownRouters {
+			if len(directory.UnknownRouters) < maxUnknownRouters || isRequested[entry.address.Name] {
 				directory.UnknownRouters = append(directory.UnknownRouters, entry.address.Name)
 			}
 			continue

@@ -2,6 +2,7 @@ package device
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -195,7 +196,7 @@ func (m *Machine) HandleIDToken(now clock.Instant, idToken string, err error) {
 	m.session.step = loginNeedsBeacon
 	m.session.idToken = idToken
 	if err != nil && !m.isClosed {
-		m.session.finishLogin(m, now, nil, apierror.New(apierror.Unauthenticated, "get an ID token: %v", err))
+		m.session.finishLogin(m, now, nil, fmt.Errorf("%w: %w", apierror.New(apierror.Unauthenticated, "get an ID token"), err))
 	}
 	m.reconcile(now)
 }

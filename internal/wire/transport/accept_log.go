@@ -15,7 +15,7 @@ type loggingListener struct {
 	limiter rate.Sometimes
 }
 
-// LogAcceptErrors returns a listener that logs the errors which ServeTLS retries, at most once in 10 s.
+// LogAcceptErrors returns a listener that logs the errors which an accept loop retries, at most once in 10 s.
 func LogAcceptErrors(listener net.Listener, logger *slog.Logger) net.Listener {
 	return &loggingListener{Listener: listener, logger: logger, limiter: rate.Sometimes{Interval: 10 * time.Second}}
 }
