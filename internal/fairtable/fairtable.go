@@ -116,6 +116,17 @@ func (t *Table[Source, Key, Value]) Remove(key Key) {
 // Len returns the number of entries.
 func (t *Table[Source, Key, Value]) Len() int { return len(t.byKey) }
 
+// CountSources returns the number of sources that have an entry.
+func (t *Table[Source, Key, Value]) CountSources() int { return len(t.bySource) }
+
+// CountEntries returns the number of entries that are charged to source.
+func (t *Table[Source, Key, Value]) CountEntries(source Source) int {
+	if owner := t.bySource[source]; owner != nil {
+		return owner.entries.Len()
+	}
+	return 0
+}
+
 // All yields the entries in no particular order.
 func (t *Table[Source, Key, Value]) All() iter.Seq2[Key, Value] {
 	return func(yield func(Key, Value) bool) {

@@ -3,17 +3,41 @@ package transport
 import (
 	"fmt"
 	"net"
-	"net/netip"
+	"slices"
 	"testing"
 )
 
-// fillLimiter starts handshakes from addresses until one is refused, and returns their number.
-func fillLimiter(limiter *handshakeLimiter, formatAddress func(index int) string) int {
-	count := 0
-	for limiter.tryAcquire(ParseSource(&net.TCPAddr{IP: net.ParseIP(formatAddress(count)), Port: count})) {
-		count++
+// pendingConn is a connection from remote whose handshake never ends.
+type pendingConn struct {
+	net.Conn
+	remote   net.Addr
+	isClosed bool
+}
+
+func (c *pendingConn) RemoteAddr() net.Addr { return c.remote }
+
+func (c *pendingConn) Close() error {
+	c.isClosed = true
+	return nil
+}
+
+// fillLimiter starts handshakes from addresses until one is refused, and returns their connections.
+func fillLimiter(limiter *handshakeLimiter, formatAddress func(index int) string) (admitted []*pendingConn) {
+	for {
+		conn := &pendingConn{remote: &net.TCPAddr{IP: net.ParseIP(formatAddress(len(admitted))), Port: len(admitted)}}
+		if !limiter.tryAcquire(conn) {
+			return admitted
+		}
+		admitted = append(admitted, conn)
 	}
-	return count
+}
+
+func formatDistinctAddress(index int) string {
+	return fmt.Sprintf("198.18.%d.%d", index/256, index%256)
+}
+
+func countOpen(conns []*pendingConn) int {
+	return len(slices.DeleteFunc(slices.Clone(conns), func(conn *pendingConn) bool { return conn.isClosed }))
 }
 
 func TestOneSourceCannotExcludeOthers(t *testing.T) {
@@ -22,17 +46,32 @@ func TestOneSourceCannotExcludeOthers(t *testing.T) {
 		"one IPv6 network": func(index int) string { return fmt.Sprintf("2001:db8::%x", index) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			limiter := handshakeLimiter{sourceCounts: map[netip.Prefix]int{}}
-			if count, expected := fillLimiter(&limiter, formatAddress), maxPendingHandshakes-reservedHandshakes; count != expected {
-				t.Errorf("one source started %d handshakes, expected %d", count, expected)
+			limiter := newHandshakeLimiter()
+			first := fillLimiter(limiter, formatAddress)
+			if expected := maxPendingHandshakes - reservedHandshakes; len(first) != expected {
+				t.Errorf("one source started %d handshakes, expected %d", len(first), expected)
 			}
-			if count := fillLimiter(&limiter, func(index int) string { return fmt.Sprintf("198.18.%d.%d", index/256, index%256) }); count != reservedHandshakes {
-				t.Errorf("other sources started %d handshakes, expected %d", count, reservedHandshakes)
+			others := fillLimiter(limiter, formatDistinctAddress)
+			if countOpen(first) != 1 || countOpen(others) != maxPendingHandshakes-1 || len(others) != maxPendingHandshakes-1 {
+				t.Errorf("the first source keeps %d handshakes and the others %d of %d, expected one for each of %d sources",
+					countOpen(first), countOpen(others), len(others), maxPendingHandshakes)
 			}
-			limiter.release(ParseSource(&net.TCPAddr{IP: net.ParseIP(formatAddress(0))}))
-			if count := fillLimiter(&limiter, func(int) string { return "192.0.2.2" }); count != 1 {
-				t.Errorf("%d handshakes started after one ended, expected 1", count)
+			limiter.release(first[0])
+			limiter.release(others[0])
+			if count := len(fillLimiter(limiter, func(int) string { return "192.0.2.2" })); count != 1 {
+				t.Errorf("%d handshakes started after one open one ended, expected 1", count)
 			}
 		})
+	}
+}
+
+func TestManySourcesWithSeveralHandshakesExcludeNoOther(t *testing.T) {
+	limiter := newHandshakeLimiter()
+	var conns []*pendingConn
+	for index := range 1 + reservedHandshakes/sourceHandshakeShare {
+		conns = append(conns, fillLimiter(limiter, func(int) string { return formatDistinctAddress(index) })...)
+	}
+	if count := len(fillLimiter(limiter, func(int) string { return "192.0.2.1" })); count != 1 || countOpen(conns) != maxPendingHandshakes-1 {
+		t.Errorf("a new source started %d handshakes beside %d, expected 1 beside %d", count, countOpen(conns), maxPendingHandshakes-1)
 	}
 }

@@ -35,7 +35,7 @@ func TestHandshakeInputIsBounded(t *testing.T) {
 			defer server.Close()
 			go func() { _, _ = io.Copy(io.Discard, tls.Client(client, clientConfig)) }()
 			counter := &readCountingConn{Conn: server}
-			if _, err := runHandshake(t.Context(), counter, serverConfig, tls.Server); !errors.Is(err, expectedError) || counter.readSize > maxHandshakeSize {
+			if _, err := runHandshake(t.Context(), &socket{Conn: counter}, serverConfig, tls.Server); !errors.Is(err, expectedError) || counter.readSize > maxHandshakeSize {
 				t.Errorf("chain_size=%d: read_size=%d error=%v, expected at most %d and %v", chainSize, counter.readSize, err, maxHandshakeSize, expectedError)
 			}
 		})

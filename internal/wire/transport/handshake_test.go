@@ -23,11 +23,13 @@ func checkNamesBothVersions(t *testing.T, text string) {
 	}
 }
 
-func TestOldServerIsRefused(t *testing.T) {
+func TestOldServerIsRefusedByName(t *testing.T) {
 	address, _ := startServer(t, newServerConfig(t, oldLink))
-	if _, err := DialTLS(t.Context(), TCP{}, address, newClientConfig(protocol.Link)); err == nil || !strings.Contains(err.Error(), "no application protocol") {
-		t.Fatalf("DialTLS returned %v, expected a failed ALPN negotiation", err)
+	_, err := DialTLS(t.Context(), TCP{}, address, newClientConfig(protocol.Link))
+	if !errors.Is(err, ErrProtocolVersion) {
+		t.Fatalf("DialTLS returned %v, expected %v", err, ErrProtocolVersion)
 	}
+	checkNamesBothVersions(t, err.Error())
 }
 
 // logLines receives each line of a log.

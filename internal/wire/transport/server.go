@@ -8,6 +8,8 @@ import (
 	"net/netip"
 	"sync"
 	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/fairtable"
 )
 
 const (
@@ -19,11 +21,14 @@ const (
 	sourceHandshakeShare = 4
 )
 
-// handshakeLimiter counts pending handshakes by source. It is safe for concurrent use.
+// handshakeLimiter holds the connections of pending handshakes by source. It is safe for concurrent use.
 type handshakeLimiter struct {
-	mutex        sync.Mutex
-	totalCount   int
-	sourceCounts map[netip.Prefix]int
+	mutex   sync.Mutex
+	pending *fairtable.Table[netip.Prefix, net.Conn, net.Conn]
+}
+
+func newHandshakeLimiter() *handshakeLimiter {
+	return &handshakeLimiter{pending: fairtable.New[netip.Prefix, net.Conn, net.Conn](maxPendingHandshakes)}
 }
 
 // ParseSource returns the IPv4 address or the IPv6 /64 network of address.
@@ -35,28 +40,29 @@ func ParseSource(address net.Addr) netip.Prefix {
 	return prefix
 }
 
-func (l *handshakeLimiter) tryAcquire(source netip.Prefix) bool {
+// tryAcquire admits a source's first handshake even at the limit, by closing one of the source that has the most.
+// It closes no source's only handshake, so that some finish however many sources connect.
+func (l *handshakeLimiter) tryAcquire(conn net.Conn) bool {
+	source := ParseSource(conn.RemoteAddr())
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	limit := maxPendingHandshakes
-	if l.sourceCounts[source] >= sourceHandshakeShare {
+	count, limit := l.pending.CountEntries(source), maxPendingHandshakes
+	if count >= sourceHandshakeShare {
 		limit -= reservedHandshakes
 	}
-	if l.totalCount >= limit {
+	if canEvict := count == 0 && l.pending.CountSources() < l.pending.Len(); l.pending.Len() >= limit && !canEvict {
 		return false
 	}
-	l.totalCount++
-	l.sourceCounts[source]++
+	if evicted, didEvict := l.pending.Add(source, conn, conn); didEvict {
+		_ = evicted.Close()
+	}
 	return true
 }
 
-func (l *handshakeLimiter) release(source netip.Prefix) {
+func (l *handshakeLimiter) release(conn net.Conn) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.totalCount--
-	if l.sourceCounts[source]--; l.sourceCounts[source] == 0 {
-		delete(l.sourceCounts, source)
-	}
+	l.pending.Remove(conn)
 }
 
 // ServeTLS accepts connections until listener is closed, and calls handle in a
@@ -64,7 +70,7 @@ func (l *handshakeLimiter) release(source netip.Prefix) {
 func ServeTLS(listener net.Listener, config *tls.Config, handle func(*tls.Conn)) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	pending := handshakeLimiter{sourceCounts: map[netip.Prefix]int{}}
+	pending := newHandshakeLimiter()
 	for {
 		conn, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -75,14 +81,14 @@ func ServeTLS(listener net.Listener, config *tls.Config, handle func(*tls.Conn))
 			time.Sleep(50 * time.Millisecond)
 			continue
 		}
-		source := ParseSource(conn.RemoteAddr())
-		if !pending.tryAcquire(source) {
+		accepted := &socket{Conn: conn, isServer: true}
+		if !pending.tryAcquire(accepted) {
 			_ = conn.Close()
 			continue
 		}
 		go func() {
-			defer pending.release(source)
-			if secured, err := runHandshake(ctx, conn, config, tls.Server); err == nil {
+			defer pending.release(accepted)
+			if secured, err := runHandshake(ctx, accepted, config, tls.Server); err == nil {
 				// A new goroutine does not inherit the handshake's large stack.
 				go handle(secured)
 			}

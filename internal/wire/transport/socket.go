@@ -23,7 +23,11 @@ const (
 	maxReadSize = 256 << 10
 	// maxUnflushedSize is above any one write. Only TLS's answers to a peer's key updates can reach it.
 	maxUnflushedSize = 4 * maxWriteSize
+	// maxTransferredSize is below the 362 GiB that RFC 8446, section 5.5, allows for one key of AES-GCM. A link is replaced at half of it.
+	maxTransferredSize = 256 << 30
 )
+
+var errKeyUsage = fmt.Errorf("the connection needs new TLS keys after limit=%d bytes", int64(maxTransferredSize))
 
 // tryWriter is a connection that can write without blocking. TryWrite returns the count of bytes that it took.
 type tryWriter interface {
@@ -34,6 +38,9 @@ type tryWriter interface {
 // block, and only there can a write stop halfway, or hold several records.
 type socket struct {
 	net.Conn
+	// isServer makes reads fail after maxTransferredSize, because crypto/tls never starts a key update.
+	// A client must not end the connection itself: a router takes that for the exit of a host.
+	isServer bool
 	// isInHandshake makes each read extend the deadline. roundTrip is the time from writtenAt, the first write, to the next read.
 	isInHandshake bool
 	writtenAt     clock.Instant
@@ -94,8 +101,14 @@ func (s *socket) Read(output []byte) (size int, err error) {
 	if s.isInHandshake {
 		return s.readHandshake(output)
 	}
+	// Every protocol has flow control, so a server that only sends reads too.
+	if s.isServer && s.transferredSize.Load() >= maxTransferredSize {
+		return 0, errKeyUsage
+	}
 	if s.owner == nil {
-		return s.Conn.Read(output)
+		size, err = s.Conn.Read(output)
+		s.transferredSize.Add(int64(size))
+		return size, err
 	}
 	if len(s.input.bytes) == 0 {
 		s.owner.prepareRead()
@@ -152,6 +165,9 @@ func (s *socket) Write(data []byte) (int, error) {
 	if s.owner == nil {
 		if s.isInHandshake && s.writtenAt == 0 {
 			s.writtenAt = clock.ReadProcessClock()
+		}
+		if !s.isInHandshake {
+			s.transferredSize.Add(int64(len(data)))
 		}
 		return s.Conn.Write(data)
 	}
