@@ -12,4 +12,19 @@
 
 **Test.** `TestPortOfEndedFlowGoesToNoOtherCaller` fails without the fix. `TestCallerAtItsShareReusesOwnPorts` and `TestPortLeaseExpiresAfterLastDatagram` cover the bounds.
 
-**Cost.** One more mutex and clock reading for each datagram (not measured). One identity holds at most 18,667 flows to one server, where it could hold 28,000. The leases are in memory, so a host that restarts within a server's reply time can still reuse a port.
+**Cost.** One more mutex and clock reading for each datagram (not measured). One identity holds at most 18,667 flows to one server, where it could hold 28,000.
+
+## After a restart
+
+The leases were in memory, so a host that restarted within a server's reply time still reused ports.
+
+**Fix.** `host` and a router also write each lease to a file with one record for each port and group of servers: before a flow's first datagram, and every 10 s while it carries any.
+A process takes no port that another has recorded for another identity. That also covers a kill, and a replacement that starts before the old process stops.
+
+**Rejected.** Refusing UDP for 2 minutes after a start. A list of the used ports without their callers: after a busy host's restart it would leave no port for anybody.
+A file in shared memory: a container loses it at a restart.
+
+**Test.** `TestPortOfEarlierProcessGoesToNoOtherCaller`, `TestPortRecordFollowsLastDatagram`, `TestPortFileRestrictsOnlyOtherCallersOfOtherProcesses`, `TestUnusablePortFileStopsNoFlow`.
+
+**Cost.** A read and a write without a sync for each new flow (not measured). A stalled disk delays a new flow by 1 s. Nothing is protected if the file cannot be written, which is logged,
+if the machine loses power or its clock steps by minutes during the restart, or between processes with different identity files.

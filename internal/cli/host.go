@@ -87,7 +87,7 @@ func (a *application) newHostCommand() *cobra.Command {
 	flags.DurationVar(&drainTimeout, "drain-timeout", defaultDrainTimeout, "time that open connections get to finish after SIGTERM")
 	a.setOverlayRun(command, func(ctx context.Context, overlay *sdk.Client, _ []string) error {
 		logger := a.newQueuedLogger()
-		services, err := newHostedServices(overlay, backends, instance, logger)
+		services, err := newHostedServices(overlay, backends, instance, relay.NewPortFile(a.identityFile+".ports", logger), logger)
 		if err != nil {
 			return err
 		}
@@ -201,12 +201,12 @@ func isUDPTarget(backend relay.Options) bool {
 }
 
 // newHostedServices joins the backends of each service.
-func newHostedServices(overlay *sdk.Client, backends []relay.Options, instance string, logger *slog.Logger) ([]tunnel.HostedService, error) {
+func newHostedServices(overlay *sdk.Client, backends []relay.Options, instance string, portFile *relay.PortFile, logger *slog.Logger) ([]tunnel.HostedService, error) {
 	var services []tunnel.HostedService
 	for _, options := range backends {
 		// listener is the service's latest. It is set before a connection is accepted.
 		var listener atomic.Pointer[sdk.Listener]
-		options.Logger = logger
+		options.Logger, options.PortFile = logger, portFile
 		options.GetRanges = func() (addresses, ports []string) {
 			service := listener.Load().Service()
 			return service.Addresses, service.Ports

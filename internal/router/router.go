@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/router/ingress"
 	"github.com/wirrin-logistics/holdfast/internal/router/machine"
 	"github.com/wirrin-logistics/holdfast/internal/router/node"
+	"github.com/wirrin-logistics/holdfast/internal/tunnel/relay"
 	"github.com/wirrin-logistics/holdfast/internal/wire/driver"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
@@ -128,8 +130,12 @@ func Start(options Options) (*Router, error) {
 	})
 	r.driver = driver.New(driver.Config{Timers: &r.node.Timers, Advance: r.node.Advance, BeforeUnlock: r.node.Links.DeliverLocalFrames})
 	r.driver.UseKernelTimer()
+	var portFile *relay.PortFile
+	if options.DataDirectory != "" {
+		portFile = relay.NewPortFile(filepath.Join(options.DataDirectory, "ports"), r.logger)
+	}
 	r.hosted = hosting.New(r.ctx, hosting.Options{
-		Credentials: r.credentials.Load, Clock: machineClock, Network: options.Network, Logger: r.logger,
+		Credentials: r.credentials.Load, Clock: machineClock, Network: options.Network, PortFile: portFile, Logger: r.logger,
 		RunStep: r.runStep, Egress: r.node.Egress, CallController: r.node.Pool.Call,
 	})
 	r.workers.Go(r.hosted.Run)

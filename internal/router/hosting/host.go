@@ -17,6 +17,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/endpoint"
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
 	"github.com/wirrin-logistics/holdfast/internal/router/egress"
+	"github.com/wirrin-logistics/holdfast/internal/tunnel/relay"
 	"github.com/wirrin-logistics/holdfast/internal/wire/driver"
 	"github.com/wirrin-logistics/holdfast/internal/wire/liveness"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
@@ -44,7 +45,9 @@ type Options struct {
 	Clock       clock.Clock
 	// Network reaches the targets. If it is nil, the operating system's sockets do.
 	Network transport.Network
-	Logger  *slog.Logger
+	// PortFile may be nil.
+	PortFile *relay.PortFile
+	Logger   *slog.Logger
 	// RunStep takes the router's lock, which Egress and CallController require.
 	RunStep        func(step func(now clock.Instant))
 	Egress         Egress

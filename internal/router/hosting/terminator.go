@@ -40,6 +40,7 @@ func (h *Host) startTerminator(now clock.Instant, config *wirev1.HostedTerminato
 		ProxyProtocol:  config.ProxyProtocol,
 		HealthInterval: relay.DefaultHealthInterval,
 		Logger:         h.options.Logger,
+		PortFile:       h.options.PortFile,
 		Dial:           adaptNetwork(h.options.Network),
 	})
 	if err != nil {

@@ -60,6 +60,8 @@ type Options struct {
 	HealthURL string
 	// Dial, if set, replaces the operating system's sockets.
 	Dial DialFunc
+	// PortFile, if set, keeps the local ports of UDP flows for their callers across a restart.
+	PortFile *PortFile
 	// Logger, if set, records where each forwarded connection goes, which no router or controller sees.
 	Logger *slog.Logger
 }
@@ -262,7 +264,7 @@ func (b *Backend) connect(ctx context.Context, client Conn, target address.Targe
 func (b *Backend) dialFor(ctx context.Context, caller string, target address.Target) (net.Conn, error) {
 	open := func() (net.Conn, error) { return b.dial(ctx, target, connectTimeout) }
 	if target.Network == address.UDP {
-		return b.flows.ports.dial(caller, open)
+		return b.flows.ports.dial(caller, b.options.PortFile, open)
 	}
 	return open()
 }

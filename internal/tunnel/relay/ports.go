@@ -42,6 +42,9 @@ type portLease struct {
 	local, server netip.AddrPort
 	element       *list.Element
 	usedAt        time.Time
+	// file got the lease at recordedAt.
+	file       *PortFile
+	recordedAt time.Time
 	// socket is set while the flow is open, and expiry afterwards.
 	socket net.Conn
 	expiry *time.Timer
@@ -52,14 +55,14 @@ func newPortLeases(limit int) *portLeases {
 }
 
 // dial returns a socket to the server that open connects to, on a port that caller may use. release must follow its Close.
-func (p *portLeases) dial(caller string, open func() (net.Conn, error)) (net.Conn, error) {
+func (p *portLeases) dial(caller string, file *PortFile, open func() (net.Conn, error)) (net.Conn, error) {
 	conn, err := open()
 	socket, isSocket := conn.(*net.UDPConn)
 	if !isSocket {
 		return conn, err
 	}
 	for attempt := 1; err == nil; attempt++ {
-		if leased := p.acquire(caller, socket, attempt == maxPortAttempts); leased != nil {
+		if leased := p.acquire(caller, socket, attempt == maxPortAttempts); leased != nil && p.recordLease(leased, file) {
 			return leased, nil
 		}
 		if attempt == maxPortAttempts {
@@ -95,6 +98,29 @@ func (p *portLeases) acquire(caller string, socket *net.UDPConn, mustReuse bool)
 	p.insert(&portLease{caller: caller, local: local, server: server, usedAt: time.Now(), socket: socket})
 	return socket
 }
+
+// recordLease claims the port of socket in file, or ends its lease and closes it.
+func (p *portLeases) recordLease(socket *net.UDPConn, file *PortFile) bool {
+	p.mutex.Lock()
+	lease := p.bySocket[socket]
+	if lease == nil {
+		// A later flow of the caller has taken the port, and closed socket.
+		p.mutex.Unlock()
+		return false
+	}
+	lease.file, lease.recordedAt = file, time.Now()
+	p.mutex.Unlock()
+	if lease.claimPort() {
+		return true
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.remove(lease)
+	socket.Close()
+	return false
+}
+
+func (l *portLease) claimPort() bool { return l.file.claimPort(l.caller, l.local.Port(), l.server) }
 
 // reopenSocket ends the flow of lease, and returns a new socket with its addresses, or nil.
 func reopenSocket(lease *portLease) *net.UDPConn {
@@ -144,6 +170,10 @@ func (p *portLeases) touch(socket net.Conn) {
 	if lease := p.bySocket[socket]; lease != nil {
 		lease.usedAt = time.Now()
 		p.byServer[lease.server].byCaller[lease.caller].MoveToBack(lease.element)
+		if lease.file != nil && lease.usedAt.Sub(lease.recordedAt) >= portRefreshInterval {
+			lease.recordedAt = lease.usedAt
+			go lease.claimPort()
+		}
 	}
 }
 

@@ -57,7 +57,7 @@ func TestCallerAtItsShareReusesOwnPorts(t *testing.T) {
 func TestPortLeaseExpiresAfterLastDatagram(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		leases := newPortLeases(maxPorts)
-		socket := mustSucceed(leases.dial("laptop", func() (net.Conn, error) { return net.Dial("udp", "127.0.0.1:9") }))
+		socket := mustSucceed(leases.dial("laptop", nil, func() (net.Conn, error) { return net.Dial("udp", "127.0.0.1:9") }))
 		time.Sleep(time.Hour)
 		leases.touch(socket)
 		time.Sleep(replyTimeout / 2)

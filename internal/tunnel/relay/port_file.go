@@ -1,0 +1,157 @@
+package relay
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	// portFileHeader takes the record of port 0 in the first group.
+	portFileHeader = "holdfast ports 1"
+	// serverGroupCount is the number of records for each port. A hash of the server's address selects one.
+	serverGroupCount = 16
+	portRecordSize   = 16
+	// portRefreshInterval separates the writes for a flow that carries datagrams.
+	portRefreshInterval = 10 * time.Second
+	// portRecordLifetime allows for a record that is one interval old, and for its rounding to seconds.
+	portRecordLifetime = replyTimeout + portRefreshInterval + time.Second
+	// portFileTimeout and maxPortFileCalls keep a stalled disk from stopping flows, and from taking a thread for each.
+	portFileTimeout  = time.Second
+	maxPortFileCalls = 16
+)
+
+// portRecord says who may still get replies at one local port from one group of servers.
+type portRecord struct {
+	// CallerHash is 0 if that is more than one identity.
+	CallerHash uint64
+	// WriterID names the PortFile whose portLeases knows the details.
+	WriterID uint32
+	// ExpiresAt is in seconds of Unix time, because no other clock outlasts a process.
+	ExpiresAt uint32
+}
+
+// isLive is false for a record that a step of the clock has put far into the future.
+func (r *portRecord) isLive(now time.Time) bool {
+	remaining := time.Unix(int64(r.ExpiresAt), 0).Sub(now)
+	return remaining > 0 && remaining <= 2*portRecordLifetime
+}
+
+// PortFile shows the UDP port leases of a process to the next one, and to others that run beside it. Only the process that has
+// bound a port writes its records, so they need no lock. A nil PortFile records nothing. It is safe for concurrent use.
+type PortFile struct {
+	path     string
+	logger   *slog.Logger
+	writerID uint32
+	// calls holds one element for each access in progress.
+	calls    chan struct{}
+	warnings rate.Sometimes
+	// mutex guards file, which is nil until the first flow. The file is closed when the PortFile is collected.
+	mutex sync.Mutex
+	file  *os.File
+}
+
+// NewPortFile returns a PortFile that creates path at the first flow.
+func NewPortFile(path string, logger *slog.Logger) *PortFile {
+	return &PortFile{
+		path: path, logger: logger, writerID: rand.Uint32(), calls: make(chan struct{}, maxPortFileCalls), warnings: rate.Sometimes{Interval: time.Hour},
+	}
+}
+
+// claimPort records or extends a lease of caller, unless another process has leased the port to another caller.
+// It returns true if the file fails.
+func (f *PortFile) claimPort(caller string, port uint16, server netip.AddrPort) (isClaimed bool) {
+	if f == nil {
+		return true
+	}
+	timeout := time.After(portFileTimeout)
+	result := make(chan bool, 1)
+	for calls := f.calls; ; calls = nil {
+		select {
+		case calls <- struct{}{}:
+			go func() {
+				defer func() { <-f.calls }()
+				isClaimed, err := f.updateRecord(caller, port, server)
+				f.logFailure(err)
+				result <- isClaimed || err != nil
+			}()
+		case isClaimed := <-result:
+			return isClaimed
+		case <-timeout:
+			f.logFailure(os.ErrDeadlineExceeded)
+			return true
+		}
+	}
+}
+
+func (f *PortFile) logFailure(err error) {
+	if err != nil {
+		f.warnings.Do(func() {
+			f.logger.Warn("cannot record UDP ports, so a restart may give a late reply to another identity", "path", f.path, "error", err)
+		})
+	}
+}
+
+func hashText(text string) uint64 {
+	digest := sha256.Sum256([]byte(text))
+	return binary.BigEndian.Uint64(digest[:])
+}
+
+func (f *PortFile) updateRecord(caller string, port uint16, server netip.AddrPort) (isClaimed bool, err error) {
+	file, err := f.openFile()
+	if err != nil {
+		return false, err
+	}
+	offset := int64(hashText(server.String())%serverGroupCount<<16|uint64(port)) * portRecordSize
+	var held portRecord
+	if err := binary.Read(io.NewSectionReader(file, offset, portRecordSize), binary.BigEndian, &held); err != nil && !errors.Is(err, io.EOF) {
+		return false, err
+	}
+	now := time.Now()
+	updated := portRecord{CallerHash: hashText(caller), WriterID: f.writerID, ExpiresAt: uint32(now.Add(portRecordLifetime).Unix())}
+	switch {
+	case !held.isLive(now):
+	case held.CallerHash == updated.CallerHash:
+		updated.WriterID = held.WriterID
+	case held.WriterID == f.writerID:
+		// The other caller's lease is for another server of the group, or has just ended.
+		updated.CallerHash = 0
+	default:
+		return false, nil
+	}
+	return true, binary.Write(io.NewOffsetWriter(file, offset), binary.BigEndian, &updated)
+}
+
+func (f *PortFile) openFile() (*os.File, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.file != nil {
+		return f.file, nil
+	}
+	file, err := os.OpenFile(f.path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	var header [portRecordSize]byte
+	// A power loss can leave zeros.
+	if _, err = file.ReadAt(header[:], 0); errors.Is(err, io.EOF) || err == nil && header == [portRecordSize]byte{} {
+		_, err = file.WriteAt([]byte(portFileHeader), 0)
+	} else if err == nil && string(header[:]) != portFileHeader {
+		err = fmt.Errorf("the file starts with %q, expected %q", header, portFileHeader)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	f.file = file
+	return file, nil
+}
