@@ -8,7 +8,7 @@ import (
 const (
 	// PeerTimeout is the silence after which a TCP peer has vanished, if it has also left KeepAlive.Count transmissions unanswered.
 	PeerTimeout = 25 * time.Second
-	// checkInterval separates the checks of a Pipe that has unacknowledged data or is half-closed.
+	// checkInterval separates the checks of a Pipe that has unacknowledged data, is blocked or is half-closed.
 	checkInterval = 2 * time.Second
 	// defaultMaxBackoff is the kernel's own bound on the time between two retransmissions or window probes.
 	defaultMaxBackoff = 2 * time.Minute
@@ -94,9 +94,19 @@ func getResetCause(conn net.Conn) error {
 
 // checkEndpoint requests another check for as long as checked needs one.
 func checkEndpoint(checked, other *endpoint) {
+	// After a timeout a socket no longer tells whether its FIN had arrived. That takes PeerTimeout, and so spans several checks.
+	if hasReceivedFin(checked.conn) {
+		checked.isInputComplete.Store(true)
+	}
 	state := getOutputState(checked.conn)
 	if state == OutputTimedOut {
-		Abort(checked.conn)
+		if checked.isInputComplete.Load() && !checked.hasEnded.Load() {
+			// A close would discard the unread input, so only the output ends until that is read.
+			_ = checked.conn.SetWriteDeadline(time.Now())
+			checked.requestCheck()
+		} else {
+			Abort(checked.conn)
+		}
 		propagateFailure(checked, other, net.ErrClosed)
 		return
 	}
@@ -109,7 +119,8 @@ func checkEndpoint(checked, other *endpoint) {
 	if isHalfClosed && checked.refusesWrites() {
 		other.startClosing()
 	}
-	if state == OutputPending || isHalfClosed || checked.isClosing.Load() {
+	mayHaveUnreadFin := other.hasUnwrittenData.Load() && !checked.isInputComplete.Load()
+	if state == OutputPending || mayHaveUnreadFin || isHalfClosed || checked.isClosing.Load() {
 		checked.requestCheck()
 	}
 }

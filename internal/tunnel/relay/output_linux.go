@@ -66,3 +66,12 @@ func isSocketOutputDelivered(socket *net.TCPConn, isFinQueued bool) (result bool
 	})
 	return result
 }
+
+// hasReceivedFin reports whether conn is a socket whose peer's data is complete. It returns false once the socket has failed.
+func hasReceivedFin(conn net.Conn) (result bool) {
+	controlSocket(conn, func(descriptor int) {
+		info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+		result = err == nil && (info.State == unix.BPF_TCP_CLOSE_WAIT || info.State == unix.BPF_TCP_LAST_ACK || info.State == unix.BPF_TCP_CLOSING)
+	})
+	return result
+}

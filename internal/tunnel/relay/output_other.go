@@ -14,3 +14,5 @@ func getSocketOutputState(*net.TCPConn) OutputState { return outputUnknown }
 func isFlushing(net.Conn) bool { return false }
 
 func isSocketOutputDelivered(*net.TCPConn, bool) bool { return true }
+
+func hasReceivedFin(net.Conn) bool { return false }

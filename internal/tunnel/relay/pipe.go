@@ -133,6 +133,8 @@ type endpoint struct {
 	completedAt time.Time
 	// hasUnwrittenData is set during each write, and stays set if that fails. isFinQueued is set once CloseWrite has succeeded.
 	hasUnwrittenData, isFinQueued atomic.Bool
+	// isInputComplete is set once the pipeMonitor has seen the peer's FIN, which may be behind unread data.
+	isInputComplete atomic.Bool
 	// hasEnded is set once conn has returned EOF.
 	hasEnded atomic.Bool
 	// closesFirst is set if conn was half-closed before hasEnded. It is valid once both directions have ended.
@@ -183,7 +185,7 @@ func copyUntilEOF(destination, source *endpoint) error {
 // isInputIntact reports whether the input of conn can still end in EOF after failure.
 // Linux and the overlay give EPIPE if the peer has closed, or if a reset follows its FIN.
 func (e *endpoint) isInputIntact(failure error) bool {
-	return e.hasEnded.Load() || errors.Is(failure, syscall.EPIPE)
+	return e.hasEnded.Load() || e.isInputComplete.Load() || errors.Is(failure, syscall.EPIPE)
 }
 
 func (e *endpoint) recordEOF() {
@@ -290,7 +292,7 @@ func (e *endpoint) close() {
 // checkEOF returns nil only if the peer has sent FIN. The kernel reports a reset, a timeout or an
 // ICMP error to one system call only; if that was a write, reads return EOF.
 func (e *endpoint) checkEOF() error {
-	if !isDisconnectedSocket(e.conn) {
+	if e.isInputComplete.Load() || !isDisconnectedSocket(e.conn) {
 		return nil
 	}
 	// A write on a disconnected socket does not block, so neither does this lock.
