@@ -18,7 +18,6 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/oidc/login"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
-	"github.com/wirrin-logistics/holdfast/internal/resources"
 	"github.com/wirrin-logistics/holdfast/internal/tunnel/intercept"
 	"github.com/wirrin-logistics/holdfast/internal/wire/netdial"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
@@ -115,7 +114,7 @@ func (a *application) newTunnelCommand() *cobra.Command {
 		options.ClusterID, options.ListOwnHosts = credentials.ClusterID, a.listOwnHosts
 		options.RestoreCommand = []string{executable, "tunnel", "--restore-dns", "--interface=" + options.Interface}
 		options.NamesFile, options.ServicesFile = a.identityFile+".names", a.identityFile+".services"
-		resources.Reserve()
+		prepareServerProcess()
 		options.Logger = a.newQueuedLogger()
 		if opened, err = intercept.Open(options); err != nil {
 			return err

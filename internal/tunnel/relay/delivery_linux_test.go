@@ -170,7 +170,8 @@ func TestUploadIsAcknowledgedOnlyOnceServerHasIt(t *testing.T) {
 				mustSucceed(io.Copy(io.Discard, server))
 			}
 			server.Close()
-			if <-result; upload.isAcknowledged.Load() != shouldRead {
+			t.Logf("Pipe = %v", <-result)
+			if upload.isAcknowledged.Load() != shouldRead {
 				t.Errorf("is_acknowledged=%t, expected %t", !shouldRead, shouldRead)
 			}
 		})

@@ -80,7 +80,8 @@ func TestCompleteUploadOutlivesVanishedSender(t *testing.T) {
 			waitAndSendStatus(socket, receiver)
 			time.Sleep(checkInterval + drainTimeout)
 			data := mustSucceed(io.ReadAll(receiver))
-			if <-result; string(data) != "irst and last" || !stream.isComplete.Load() {
+			t.Logf("Pipe = %v", <-result)
+			if string(data) != "irst and last" || !stream.isComplete.Load() {
 				t.Errorf("data=%q is_complete=%t, expected the whole upload and EOF", data, stream.isComplete.Load())
 			}
 		})
