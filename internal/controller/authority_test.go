@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"maps"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -254,4 +255,25 @@ func TestUnknownDeviceNameBypassesNoBlockCheck(t *testing.T) {
 	c.loseQuorum(1, 2)
 	requireCode(t, "block by a helpdesk", discard(c.connect(desk, 0).Block(t.Context(), "ana+absent")), apierror.PermissionDenied)
 	requireCode(t, "block by the same person", discard(c.connectStaff(admin, idToken).Block(t.Context(), "ana+absent")), apierror.InvalidArgument)
+}
+
+func TestDeviceLearnsOnlyTheNamesOfRoutersOnItsPaths(t *testing.T) {
+	c := startCluster(t, 1)
+	everything := &apiv1.Selector{All: true}
+	c.PutObjects(&apiv1.Router{Id: 1, Name: "own"}, &apiv1.Router{Id: 2, Name: "transit", Transit: true}, &apiv1.Router{Id: 3, Name: "other-site"},
+		&apiv1.Router{Id: 4, Name: "hosting"}, &apiv1.Service{Name: "wms"}, &apiv1.Terminator{Name: "wms", Service: "wms", Router: "hosting", Target: c.DescribeMember(0).Address},
+		&apiv1.Policy{Name: "routers", Action: apiv1.Action_ACTION_USE_ROUTER, Identities: everything, Routers: &apiv1.Selector{Names: []string{"own"}}})
+	c.StartRouter(c.enroll(&apiv1.Router{Name: "hosting"}))
+	c.WaitForOnlineTerminator()
+	device := c.connect(c.enroll(&apiv1.Identity{Name: "scanner"}))
+	expected := map[uint32]string{1: "own", 2: "transit"}
+	requireNames := func() {
+		if names := must(device.ResolveRouterNames(t.Context(), []uint32{1, 2, 3, 4})); !maps.Equal(names, expected) {
+			t.Errorf("names = %v, expected %v", names, expected)
+		}
+	}
+	requireNames()
+	device.ObserveIndex(c.PutObjects(&apiv1.Policy{Name: "dial", Action: apiv1.Action_ACTION_DIAL, Identities: everything, Services: everything}).Index)
+	expected[4] = "hosting"
+	requireNames()
 }

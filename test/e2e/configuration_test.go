@@ -133,6 +133,9 @@ func TestImportValidatesFirstAndResumes(t *testing.T) {
 	if count := len(c.listItems("identities")); count != initialCount+rowCount {
 		t.Errorf("identity count = %d, expected %d", count, initialCount+rowCount)
 	}
+	importRows(rows[0], "device-00012,scanner site-1").requireExit(exitInvalidArgument).requireOutput(`remove attribute "site-12"`)
+	importRows(rows[0], "device-00012,scanner site-12 added\nnew-device,scanner").requireExit(0)
+	importRows(rows[0], "device-00012,scanner site-1\n").requireExit(0)
 	if attributes := c.listItems("identity", "device-11999")[0].Attributes; !slices.Equal(attributes, []string{"scanner", "site-39"}) {
 		t.Errorf("attributes = %v, expected scanner and site-39", attributes)
 	}

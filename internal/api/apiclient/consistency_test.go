@@ -159,6 +159,21 @@ func TestLateNoQuorumYieldsOnlyToAProofOfQuorum(t *testing.T) {
 	}
 }
 
+func TestKnownIssueTwoDamagedStateFilesLoseTheIndex(t *testing.T) {
+	_, identityFile := startFakes(t, 1)
+	c := openClient(t, identityFile)
+	c.ObserveIndex(9)
+	for _, path := range []string{c.state.path, c.state.path + stateCopySuffix} {
+		if err := os.Truncate(path, 10); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if loadState(identityFile, c.Credentials().ClusterID).readIndex() == 9 {
+		t.Fatal("the known issue is fixed, so make this a regular test")
+	}
+	t.Skip("expected failure: a command whose state file and copy are both damaged starts at index 0")
+}
+
 func TestDamagedStateIsReadFromItsCopy(t *testing.T) {
 	fakes, identityFile := startFakes(t, 1)
 	fakes[0].setResult(0, apierror.OutcomeUnknown)

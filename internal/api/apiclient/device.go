@@ -68,7 +68,7 @@ func (c *Client) RefreshControllers(ctx context.Context) error {
 	return err
 }
 
-// ResolveRouterNames returns the names of at most 64 routers.
+// ResolveRouterNames returns the names of at most 64 routers. It omits those that no circuit of the caller can pass.
 func (c *Client) ResolveRouterNames(ctx context.Context, routerIDs []uint32) (map[uint32]string, error) {
 	directory, err := c.getDirectory(ctx, &apiv1.GetDirectoryRequest{RouterIds: routerIDs})
 	return directory.GetRouterNames(), err

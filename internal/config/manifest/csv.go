@@ -91,6 +91,12 @@ func ParseCSV(fileName string, data []byte) ([]*apiv1.Object, error) {
 	return objects, nil
 }
 
+// MayEndWithinCell reports whether the last cell of a CSV file has neither a line ending nor a closing quote, so that it may be truncated.
+func MayEndWithinCell(data []byte) bool {
+	file, err := decodeText("", data)
+	return err == nil && !bytes.HasSuffix(file.Text, []byte("\n")) && !bytes.HasSuffix(file.Text, []byte(`"`))
+}
+
 // checkRowLimits runs before the CSV reader, which takes 40 bytes for each cell of a row. rows ends file.Text.
 func checkRowLimits(file *textfile.File, rows []byte) error {
 	var start, rowCount int

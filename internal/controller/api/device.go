@@ -93,7 +93,9 @@ func (s *Server) GetDirectory(ctx context.Context, request *apiv1.GetDirectoryRe
 		directory := s.buildDirectory(peer.Role, peer.ID, request.Routers)
 		directory.RouterNames = map[uint32]string{}
 		for _, id := range request.RouterIds {
-			directory.RouterNames[id] = current.snapshot.FormatRouterName(ids.Router(id))
+			if peer.Role == pki.RoleIdentity && s.Gateway.MayBeOnPath(ids.Identity(peer.ID), ids.Router(id)) {
+				directory.RouterNames[id] = current.snapshot.FormatRouterName(ids.Router(id))
+			}
 		}
 		return directory, nil
 	})

@@ -26,6 +26,13 @@ func (g *Gateway) ListTerminators() []routing.TerminatorStatus {
 	return g.network.ListTerminators(&state)
 }
 
+// MayBeOnPath reports whether a circuit that identity dials can have router as its ingress, a transit router or its egress.
+func (g *Gateway) MayBeOnPath(identity ids.Identity, router ids.Router) bool {
+	snapshot := g.options.Store.Current()
+	return snapshot.Router(router).GetTransit() || snapshot.CanUseRouter(identity, router) ||
+		slices.ContainsFunc(g.network.ListHostedServices(router), func(service ids.Service) bool { return snapshot.CanDial(identity, service) })
+}
+
 // Circuits yields the circuits that this controller owns, by ingress and
 // sequence. It copies one ingress at a time and holds no lock while it yields.
 func (g *Gateway) Circuits() iter.Seq[circuit.Info] {

@@ -145,3 +145,17 @@ func (n *Network) ListTerminators(state *decision.State) (statuses []TerminatorS
 	}
 	return statuses
 }
+
+// ListHostedServices returns the service of each terminator that a router has announced.
+func (n *Network) ListHostedServices(id ids.Router) (services []ids.Service) {
+	router := (*n.routers.Load())[id]
+	if router == nil {
+		return nil
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for key := range router.terminators {
+		services = append(services, key.service)
+	}
+	return services
+}
