@@ -8,4 +8,4 @@
 
 **Test.** `TestExportRoundTripsValuesThatLookPasted`, `TestRequestSizeDoesNotDependOnTheFileName`.
 
-**Cost.** A new manifest field. For a large refused write, `resolve` may print `#1` for the file.
+**Cost.** A new manifest field. For a large refused write, `resolve` may print `#1` for the file, beside the line and the name of the object: `TestKnownIssueStoredRefusalOfALargeWriteNamesNoFile`.

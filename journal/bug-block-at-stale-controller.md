@@ -13,7 +13,7 @@ to the certificates of the identities whose IDs the controller cannot know. A co
 
 **Rejected.** A flag beside the signed fields would let a router turn an old block into the block of a name, and v0.4.0 could not verify a longer statement.
 Binding the name in every case blocks a device's replacement when a controller returns late. So the read comes first, and controllers remember when a name was last deleted.
-They forget that when they load a snapshot, and then err toward denial: `unblock` lifts such a block.
+At first they [forgot that](bug-lifted-block-hits-replacement.md) when they loaded a snapshot.
 
 **Tests.** `TestBlockBindsTheIdentityThatHadTheName`, `TestOnlyCurrentStateRefusesAnUnknownName`, `TestBlockCoversNewerIdentitiesByName`.
 

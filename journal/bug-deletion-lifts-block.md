@@ -8,4 +8,4 @@
 
 **Test.** `TestNoDeletionLiftsABlock`, `TestConcurrentDeletionsKeepABlock`.
 
-**Cost.** One more ReadIndex and pass for such writes. A deletion of a blocked staff identity carries `expected_index`, so a concurrent write can fail it with `CONFLICT`. That of an unblocked one does not, because a revocation must not fail under load: it still deletes a block that commits between its check and its write.
+**Cost.** One more ReadIndex and pass for such writes. A deletion of a blocked staff identity carries `expected_index`, so a concurrent write can fail it with `CONFLICT`. That of an unblocked one does not, because a revocation must not fail under load. From [revision 2](bug-rules-that-v0.4.0-cannot-apply.md) the log repeats the check, and neither needs the condition.

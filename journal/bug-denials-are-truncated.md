@@ -9,7 +9,7 @@
 **Fix.** Each transaction records its removed subjects, and the permissions that identities lost, apart from the hints. Statuses carry them in pages, also to a router that has restarted.
 Routers count the two kinds separately, and save them at once unless they have just done so.
 
-**What remains.** The lists end at 100,000 subjects and 16,384 permissions, and pages that are unsent when a router's connections all fail are lost.
+**What remains.** The list ends at 100,000 subjects, and pages that are unsent when a router's connections all fail are lost.
 Refusing every answer from before a hint would close that gap, but would stop all logins at a survivor that is one index behind.
 
 **Test.** `TestStaleControllerAdmitsNoDeviceThatWasOffline`, `TestRemovalsNameWhatWasLost`, `TestAnnouncedDenialIsSavedAtOnce`.
@@ -17,3 +17,17 @@ Refusing every answer from before a hint would close that gap, but would stop al
 **Cost.** A transaction that narrows a policy takes up to about a million more steps. Each router gets one denial for each removal. One new protobuf field.
 
 **Failed attempt.** An ingress that closed circuits for a removed permission obeyed the delayed status of a former owner, which `TestSurvivorTakesOverAndIgnoresPartitionedOwner` caught.
+
+## Broad edits
+
+**How it showed.** One deleted policy covered 200 identities and 100 services. Routers heard of 16,384 pairs, and a device among the rest connected through a stale survivor.
+
+**Fix.** A transaction that removes 1,024 permissions or more records sets: ranges of identities and of targets, with its index. The search uses one object of each class with equal attributes and naming rules.
+
+**Failed attempt.** With classes of identities alone, 4,000 sites and 1,000 services still passed the bound of the search. Denying whole services or identities would refuse valid devices at a survivor.
+
+**Test.** `TestSetsHoldExactlyTheRemovedPermissions`, `TestPermissionSetOverridesOnlyOlderAllowsOfItsMembers`, `TestStaleControllerAdmitsNoDeviceThatWasOffline`.
+
+**Cost.** Such a transaction visits every identity once more. A router searches the sets that are newer than an allow.
+
+**What remains.** The search stops after a million pairs of classes or 8 million steps, because it delays the log: `TestKnownIssueRemovalOfAMillionClassPairsIsTruncated`.

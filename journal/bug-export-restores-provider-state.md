@@ -8,4 +8,16 @@
 
 **Test.** `TestExportOmitsProviderKeysAndClaims`, `TestExportedStaffIdentityKeepsItsClaimedAttributes`.
 
-**Cost.** A new manifest field. A v0.4.0 controller ignores it and erases those attributes until the person enrolls again, so apply a new export only through an upgraded controller. A new cluster needs `oidc sync` after the export is applied. Exports of earlier releases still hold both. A staff identity that an export recreates never gets attributes from an ID token, because a put cannot set `self_enrolled` on a v0.4.0 member. Both have expected-failure tests.
+**Cost.** A new manifest field. A v0.4.0 controller ignores it and erases those attributes until the person enrolls again, so apply a new export only through an upgraded controller. A new cluster needs `oidc sync` after the export is applied. This fix left a recreated staff identity without claimed attributes, until [revision 2](bug-rules-that-v0.4.0-cannot-apply.md).
+
+## Exports of v0.4.0
+
+Those still hold `jwks`, always as a string. A put whose keys differ from the stored ones, or that the cluster has seen replaced, now gets `CONFLICT`, unless the manifest writes them as a mapping.
+`TestExportOfAnEarlierReleaseRestoresNoProviderKeys` shows it.
+
+**Rejected.** Ignoring the field would silently keep a key that an operator withdraws by editing a manifest. A list of replaced keys alone would miss those replaced before the upgrade.
+
+**Cost.** A manifest that replaces keys needs the mapping form, and an API client `replaces_jwks`. Such an export needs its `jwks` removed.
+
+**What remains.** A document that *creates* a provider or a staff identity is the same text whether v0.4.0 or an operator wrote it, so no rule can tell them apart.
+An old export gives a deleted provider the keys that were replaced before the upgrade, and a deleted person the attributes that it lists.

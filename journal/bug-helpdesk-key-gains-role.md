@@ -8,4 +8,4 @@
 
 **Test.** `TestKeyFromAHelpdeskGainsNoRole`.
 
-**Cost.** Some promotions need a new enrollment or `public_key`. A key is not detected once its token and every helpdesk are gone.
+**Cost.** Some promotions need a new enrollment or `public_key`. [Revision 2](bug-rules-that-v0.4.0-cannot-apply.md) extends the refusal to keys that predate the last former helpdesk.

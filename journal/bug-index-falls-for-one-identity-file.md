@@ -9,7 +9,7 @@
 **Fix.** The cluster's index in the status is at least the highest seen, and a warning names a controller that is behind it. Each member's row keeps its own. `export` prints its index on standard error.
 The state has a checksum and a second file, which replaces a damaged one.
 
-**What remains.** If both files are damaged, a command warns and starts afresh, because the commands for an outage must run.
+**What remains.** If both files are damaged, a command warns and starts afresh, because the commands for an outage must run. Nothing else holds what that identity file has seen: `TestKnownIssueTwoDamagedStateFilesLoseTheIndex`.
 
 **Test.** `TestStaleControllerRefusesClientThatHasSeenMore`, `TestDamagedStateIsReadFromItsCopy`.
 

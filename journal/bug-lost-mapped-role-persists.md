@@ -8,4 +8,11 @@
 
 **Test.** `TestLostMappedRoleVoidsTokensAndProtection`, `TestLoginRecordsAChangedMappedRole`.
 
-**Cost.** One write when a role changes. The cluster never calls the provider, so it cannot learn of a person who presents no new ID token. `TestKnownIssueMappedRoleNeedsANewIDTokenToEnd` shows that.
+**Cost.** One write when a role changes.
+
+## A person who presents no new ID token
+
+The cluster never calls the provider, so such a person's enrollment tokens lasted for up to 366 days. A token that rests on a mapped role now expires with the ID token of its request.
+Within that time the ID token itself still grants the role, so no earlier end is possible. `TestTokenOfAMappedRoleEndsWithTheIDToken` shows it.
+
+**Cost.** Those tokens last only as long as the provider's ID tokens. A `role: helpdesk` in the person's `Identity` gives the full lifetime. Tokens from before the upgrade keep their expiry.

@@ -4,7 +4,7 @@
 
 **Cause.** The check exempted every transaction that left no provider of the person's issuer.
 
-**Fix.** A prune has no such exemption. An explicit `delete` keeps it, so that a compromised provider can be removed without unblocking anybody first: see `TestKnownIssueDeletedProviderDropsBlocks`.
+**Fix.** A prune has no such exemption. An explicit `delete` keeps it, so that a compromised provider can be removed without unblocking anybody first. [Revision 2](bug-rules-that-v0.4.0-cannot-apply.md) retains those blocks.
 
 **Test.** `TestNoDeletionLiftsABlock`.
 

@@ -6,10 +6,8 @@
 
 **Cause.** The stored result counts the puts that guard against a concurrent removal. A repeat adds none, so it deducted none.
 
-**Fix.** The count is at most the number of the caller's puts.
+**Fix.** The command states its number of guards, and the stored result repeats it. A first fix only limited the count to the caller's puts, which still counted a created object as unchanged.
 
-**What remains.** The repeat of one transaction that both removes a voter and changes other objects can count those as unchanged too.
+**Test.** `TestRepeatedRemovalReturnsTheFirstResult`, `TestRepeatedRemovalCountsNoPutAsUnchanged`.
 
-**Test.** `TestRepeatedRemovalReturnsTheFirstResult`.
-
-**Cost.** None.
+**Cost.** One field in a command and in a result.

@@ -4,8 +4,8 @@
 
 **Cause.** An absent cell was read as an empty one, and the other checks matched one spelling each.
 
-**Fix.** Each form is refused with its line, and so is a short last row with no line ending. A cut inside the last column cannot be told from a complete file.
+**Fix.** Each form is refused with its line, and so is a short last row with no line ending. A cut inside the last column gives a valid file, and some spreadsheets write no final line ending. So `import` refuses such a last row only if it would remove a stored attribute. A new identity still gets the cut text.
 
-**Test.** `TestParseCSVNamesTheBadRow`. `TestParseCSV` had asserted that a short row is accepted.
+**Test.** `TestParseCSVNamesTheBadRow`. `TestParseCSV` had asserted that a short row is accepted. `TestImportValidatesFirstAndResumes` has the cut in the last column.
 
 **Cost.** A row with no attributes needs its delimiter.

@@ -11,3 +11,9 @@
 **Test:** `TestWriteEventNamesChangedObjects`, `TestTokenEventNamesItsIdentity`.
 
 **Cost:** No format change. A retry whose first attempt had already applied can name only the request. Its target starts with `requested:` if that includes unchanged objects.
+
+## A write that applies after `OUTCOME_UNKNOWN`
+
+The watch ended with the request, so no event named what such an `apply --prune` deleted. It now lasts for 24 hours, and the write gets a second event.
+It finds the command by a hash of the request ID, so another request with equal content is not taken for it. `TestWriteOfUnknownOutcomeGetsAnEventWhenItApplies` shows it.
+The watch is in memory: a controller that restarts first, or that gets the write within a snapshot, records no second event.

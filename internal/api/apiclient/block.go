@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
@@ -96,6 +97,8 @@ func (c *Client) buildBlockRequest(ctx context.Context, identity string) (*apiv1
 		return nil, err
 	}
 	request := &apiv1.BlockRequest{Identity: identity, OperationId: rand.Uint64(), MinIndex: c.Index()}
+	credentials := c.Credentials()
+	request.Proof = token.SignBlockRequest(credentials.Key, credentials.ClusterID, identity, time.Now())
 	for _, object := range listed.GetObjects() {
 		request.IdentityId = object.GetIdentity().GetId()
 	}

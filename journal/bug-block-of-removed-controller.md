@@ -1,0 +1,13 @@
+# A pending block ended with its controller's removal
+
+**Found by** a model testing access and credentials, and one checking a record of clients' requests. An admin blocked a device at a cut-off site, whose controller then died and was removed. The site's router offered the block, and was told that it was settled.
+
+**Cause.** Only the controller's signature authenticated the block, and its key left the state with it.
+
+**Fix.** The command signs its request too: the name and the time. For an absent signer a controller accepts that signature, if the block names that identity or person, the actor's recorded role permits it, and no unblock or deletion has followed.
+
+**Rejected.** Keeping the keys of removed controllers would let the thief of one block anybody.
+
+**Test.** `TestOnlyTheActorVouchesForTheBlockOfARemovedController`.
+
+**Cost.** About 90 bytes more in a pending block. A block from a v0.4.0 command has no such signature. The time is the operator's wall clock: one that is behind loses the protection for a block soon after an unblock, and one that is ahead lets a compromised router repeat that block for as long.
