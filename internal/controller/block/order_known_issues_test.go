@@ -33,8 +33,8 @@ func TestKnownIssueSecondRebootLetsABlockOutliveAnUnblock(t *testing.T) {
 
 func TestKnownIssueDriftLetsAnUnblockLiftALaterBlock(t *testing.T) {
 	cutOff, majority := newReplicas(t)
-	// The majority has slewed forward by 0.1% of a partition of 10 minutes. The block follows the unblock by 300 ms.
-	cutOff.status.ClusterTime = majority.status.ClusterTime.Add(-600*time.Millisecond + 300*time.Millisecond)
+	// The majority has slewed forward by 0.1% of a partition of 10 minutes. The block follows the unblock by 300 ms, and adds a second to the clock.
+	cutOff.status.ClusterTime = majority.status.ClusterTime.Add(-600*time.Millisecond + 300*time.Millisecond - time.Second)
 	majority.apply(newUnblock("scanner"))
 	cutOff.block("admin", "scanner")
 	cutOff.shareWith(majority)
