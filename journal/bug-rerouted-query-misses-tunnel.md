@@ -15,3 +15,5 @@
 **Cost.** One more output chain, and a route lookup for each redirected packet; not measured.
 
 **Still open.** A query to a link-local IPv6 server fails if such a chain marks it. It does with v0.4.0 too.
+A second attempt routed such a query again only if its route's segment size showed that it had left loopback. A connected socket's query then reached the tunnel, and still got no reply, probably because that chain reroutes the reply too.
+An unconnected socket's query fails inside the other chain, before any of the tunnel's can act. The attempt was dropped.

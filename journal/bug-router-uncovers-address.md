@@ -13,7 +13,9 @@ Until then their segments to it get no reset, so an older connection survives. C
 
 **Failed attempt.** Without saving the verified addresses, a tunnel that started while its routers were down kept them covered, which `TestTunnelFailsClosedUntilRemoved` showed.
 
-**Test.** `TestOnlyAnsweringRouterIsExcluded`, `TestAlteredViewLosesItsStatement` and `TestUnsignedViewUncoversNothing`.
+The first version passed every reply for a verified name. Its owner could then have made it an alias, and so put a covered name's public address into a resolver's cache.
+
+**Test.** `TestOnlyAnsweringRouterIsExcluded`, `TestNodeNameThatBecomesAliasExposesNoCoveredName`, `TestAlteredViewLosesItsStatement` and `TestUnsignedViewUncoversNothing`.
 
 **Cost.** One signature for each lookup. One handshake with each covered node, once, and an attempt every 5 s while it does not answer. Each node's name is looked up once a minute.
 In a rolling upgrade, a withdrawn address may stay blocked until 30 s after the device's lookups reach an upgraded controller.

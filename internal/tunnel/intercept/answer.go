@@ -108,9 +108,8 @@ func (t *Tunnel) rewriteReply(client netip.Addr, encoded []byte) *dns.Msg {
 		return nil
 	}
 	question := reply.Question[0]
-	if name := t.exclusions.FindName(foldName(question.Name)); name != "" {
-		// Another program, such as `holdfast login`, is about to connect there.
-		t.excludeAnswer(name, listAddresses(reply.Answer))
+	// Another program, such as `holdfast login`, is about to connect to an excluded name.
+	if name := t.exclusions.FindName(foldName(question.Name)); name != "" && t.excludeAnswer(name, listAddresses(reply.Answer)) {
 		return nil
 	}
 	isChanged := t.rewriteAnswer(client, question, reply)

@@ -88,6 +88,13 @@ func (e *exclusions) SetNodeHosts(hosts map[address.Host]bool) (isChanged bool) 
 	return isChanged
 }
 
+// IsOwnName reports whether name is excluded for a reason other than being a node's.
+func (e *exclusions) IsOwnName(name string) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.hosts[address.Host{Name: name}] > 0
+}
+
 // IsNodeAddress reports whether a node is listed at ip, whether or not it has answered.
 func (e *exclusions) IsNodeAddress(ip netip.Addr) bool {
 	e.mutex.Lock()
@@ -231,18 +238,24 @@ func (t *Tunnel) ExcludeWhile(text string, isNeeded func() bool) {
 }
 
 // excludeAnswer keeps the addresses of an excluded name from being intercepted. The routes have changed when it returns,
-// unless the name is only a node's, whose new address must be verified first.
-func (t *Tunnel) excludeAnswer(name string, addresses []netip.Addr) {
+// unless the name is only a node's, whose new address must be verified first. It returns false for such a name if none of addresses is verified.
+func (t *Tunnel) excludeAnswer(name string, addresses []netip.Addr) (isTrusted bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	isTrusted = t.exclusions.IsOwnName(name)
 	for _, watch := range t.nodes {
-		if watch.host.Name == name && watch.recordAnswer(addresses) {
+		if watch.host.Name != name {
+			continue
+		}
+		if watch.recordAnswer(addresses) {
 			notify(watch.checkRequests)
 		}
+		isTrusted = isTrusted || slices.ContainsFunc(addresses, func(ip netip.Addr) bool { return watch.addresses[ip].isVerified })
 	}
 	if containsAnyAddress(t.subnets, t.exclusions.RecordAnswer(name, addresses)) {
 		t.reconcileRoutes()
 	}
+	return isTrusted
 }
 
 // loadOwnHosts keeps the last result of options.ListOwnHosts if that fails.

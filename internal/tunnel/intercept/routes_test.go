@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/miekg/dns"
 )
 
 func parsePrefixes(text string) (prefixes []netip.Prefix) {
@@ -72,4 +74,21 @@ func TestExclusionEndsWithItsReason(t *testing.T) {
 		ownHosts, isConnected = nil, false
 		requireExcluded()
 	})
+}
+
+func TestNodeNameThatBecomesAliasExposesNoCoveredName(t *testing.T) {
+	const hostPort = "edge.example:443"
+	started := newTunnel(Options{Range: DefaultRange, Logger: discardLogger}, nil, &fakeSystem{})
+	started.SetView(View{Services: []Service{{Name: "site", Addresses: []string{"*.site.example"}}}})
+	started.restoreNodes(map[string][]netip.Addr{hostPort: {netip.MustParseAddr("192.0.2.1")}})
+	started.setNodes([]Node{{Address: hostPort}})
+	// A caching resolver keeps the target's address too.
+	for ip, isVerified := range map[string]bool{"192.0.2.2": false, "192.0.2.1": true} {
+		started.nodes[hostPort].addresses[netip.MustParseAddr("192.0.2.1")].answeredAt = time.Now()
+		reply := new(dns.Msg).SetQuestion("edge.example.", dns.TypeA)
+		reply.Answer = []dns.RR{mustSucceed(dns.NewRR("edge.example. CNAME a.site.example.")), mustSucceed(dns.NewRR("a.site.example. A " + ip))}
+		if rewritten := started.rewriteReply(netip.Addr{}, mustSucceed(reply.Pack())); (rewritten == nil) != isVerified {
+			t.Errorf("address=%s is_verified=%t: rewritten reply = %v", ip, isVerified, rewritten)
+		}
+	}
 }
