@@ -134,3 +134,22 @@ func TestMovedMembersFindEachOtherThroughAPeer(t *testing.T) {
 	}
 	cluster.waitForVoters(cluster.members...)
 }
+
+// A controller's deletion revokes its issuer at once, and Raft may still need its vote to remove it.
+func TestVoterWithRevokedIssuerIsDialedUntilRaftRemovesIt(t *testing.T) {
+	t.Parallel()
+	cluster := newCluster(t, nil, "east", "west")
+	remaining, leaving := cluster.members[0], cluster.members[1]
+	remaining.crash()
+	informed := *remaining.credentials
+	informed.RevokedIssuers = [][]byte{leaving.object.IssuerKey}
+	remaining.credentials = &informed
+	remaining.start()
+	_, err := remaining.commit("remove", encodeCommand(t, &apiv1.Transaction{Deletes: []*apiv1.Reference{{Kind: apiv1.Kind_KIND_CONTROLLER, Name: leaving.object.Name}}}))
+	requireNoError(t, err)
+	cluster.waitForVoters(remaining)
+	cluster.writeIdentities(remaining, 1)
+	if leaving.hasIdentity(cluster.acknowledged[0]) {
+		t.Error("the removed controller still receives writes")
+	}
+}

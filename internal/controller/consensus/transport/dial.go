@@ -19,8 +19,11 @@ import (
 // snapshotIdleTimeout bounds each read and write of a snapshot transfer.
 const snapshotIdleTimeout = 5 * time.Second
 
+// dialTLS leaves a revoked issuer to authenticate, which admits its controller only while it is a member of Raft. Its removal may need its vote.
 func (t *Transport) dialTLS(ctx context.Context, address string) (*tls.Conn, error) {
-	config := t.credentials.Load().ClientTLS(protocol.Peer, pki.RoleController)
+	credentials := *t.credentials.Load()
+	credentials.RevokedIssuers = nil
+	config := credentials.ClientTLS(protocol.Peer, pki.RoleController)
 	secured, _, err := transport.DialTimedTLS(ctx, t.options.Network, address, config, dialTimeout)
 	return secured, err
 }
