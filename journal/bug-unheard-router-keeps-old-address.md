@@ -11,3 +11,9 @@
 **Test.** `TestMovedRouterIsFoundBehindHalfConnectedController`.
 
 **Cost.** One wire field, and more lookups while controllers hear different routers.
+
+## The digest that changed last
+
+The real-process case failed once more, on a busy machine, and left no trace of why. One cause fits, and the simulation reproduces it: if the half-connected controller reconnects or ends its warm-up
+after the move, its old digest is the last to change, and a device that has not yet asked sees no change. A router now announces the sum of its controllers' different digests.
+`TestReconnectedControllerHidesNoMovedRouter` fails without that. While controllers disagree, the loss or return of one can cause a lookup by each device, spread over 32 s.

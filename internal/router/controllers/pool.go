@@ -103,8 +103,6 @@ type Pool struct {
 	// conflictAt holds when each controller last refused this process as a duplicate. isDuplicate is Hello.is_duplicate.
 	conflictAt  map[ids.Controller]clock.Instant
 	isDuplicate bool
-	// directoryDigest is the Status.directory_digest that changed last, since any one controller may have missed a change.
-	directoryDigest uint64
 }
 
 // NewPool returns a Pool with no connections.
@@ -297,7 +295,13 @@ func (p *Pool) ClusterTimeMs() int64 { return p.witness.ReadTimeMs(p.Clock.Now()
 // Summarize returns the best of the responsive controllers' statuses: what devices are told, and the expiry of a new ticket.
 func (p *Pool) Summarize() (summary *wirev1.Welcome, ticketExpiryMs int64) {
 	summary = &wirev1.Welcome{Beacon: p.beacon}
+	var digests []uint64
 	for _, session := range p.listResponsive() {
+		// Any one controller may have missed a change of address, so each different digest counts.
+		if digest := session.status.DirectoryDigest; !slices.Contains(digests, digest) {
+			digests = append(digests, digest)
+			summary.DirectoryDigest += digest
+		}
 		summary.ViewIndex = max(summary.ViewIndex, session.status.ViewIndex)
 		if session.status.KeySet.GetIndex() > summary.KeySet.GetIndex() {
 			summary.KeySet = session.status.KeySet
@@ -308,7 +312,6 @@ func (p *Pool) Summarize() (summary *wirev1.Welcome, ticketExpiryMs int64) {
 		summary.HasController = true
 		summary.IsLoginLeaseExpired = !p.hasResponsive(func(session *Session) bool { return session.status.CanLogin })
 		summary.IsDialLeaseExpired = !p.hasResponsive(func(session *Session) bool { return session.status.CanDial })
-		summary.DirectoryDigest = p.directoryDigest
 	}
 	return summary, ticketExpiryMs
 }

@@ -91,9 +91,6 @@ func (p *Pool) handleStatus(now clock.Instant, session *Session, status *wirev1.
 		p.Logger.Info("connected to controller", "controller_id", session.id, "log_index", status.Index)
 		p.handler.ReportPresence(now, session)
 	}
-	if digest := status.DirectoryDigest; digest != 0 && digest != session.status.GetDirectoryDigest() {
-		p.directoryDigest = digest
-	}
 	session.status = status
 	if status.Index >= p.settledIndex {
 		session.behindSince = 0

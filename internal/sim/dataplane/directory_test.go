@@ -57,3 +57,22 @@ func TestMovedRouterIsFoundBehindHalfConnectedController(t *testing.T) {
 		t.Errorf("routers=%v, expected the new address", s.client.machine.Credentials().Routers)
 	}
 }
+
+// The half-connected controller's old digest is the last that the client's ingress receives.
+func TestReconnectedControllerHidesNoMovedRouter(t *testing.T) {
+	s := newScript(t)
+	s.expectRequest(time.Second)
+	s.runFor(time.Minute)
+	stale, moved := s.getNearestController(), s.findRouter(2)
+	s.cutNearestController(2)
+	restartProcess(moved.process)
+	moved.node.Address = "moved"
+	s.runFor(1500 * time.Millisecond)
+	for _, conn := range slices.Clone(stale.connections) {
+		conn.peer.transmit(frame{kind: frameClose})
+		conn.transmit(frame{kind: frameClose})
+	}
+	s.waitUntil("the client learns the address", time.Minute, func() bool {
+		return slices.Contains(s.client.machine.Credentials().Routers, pki.RouterAddress{Name: moved.name, Address: "moved"})
+	})
+}
