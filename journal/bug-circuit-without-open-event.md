@@ -11,3 +11,13 @@
 **Test:** `TestLongCircuitThatEndedUnreportedHasOpenEvent`.
 
 **Cost:** One more event for each such circuit.
+
+## The rest of it
+
+**Found by** a model testing the access log: 11 of 300 circuits of 0.7 s had no `open` when the line to their owner was cut.
+
+**Cause.** The router decided at the close that an unanswered report would be applied. It never was. Nor was the open of an ended circuit repeated if its owner had acknowledged it and then failed.
+
+**Fix.** The router decides again for each new owner, by the rule that it uses for open circuits. The script then missed 0 of 300.
+
+**Tests.** `TestSuccessorGetsEveryOpenThatMayNotBeStored`, `TestRepeatedOpenOfAResetCircuitIsStored`.

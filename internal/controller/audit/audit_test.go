@@ -306,6 +306,17 @@ func TestResumedQueryFindsDeletion(t *testing.T) {
 	}
 }
 
+func TestRepeatedOpenOfAResetCircuitIsStored(t *testing.T) {
+	log := newLog()
+	subscription := subscribe(t, log)
+	log.RecordCircuits(buildSnapshot(t), 1, 1, &wirev1.CircuitReport{Ended: []*wirev1.EndedCircuit{
+		{Circuit: &wirev1.CircuitRecord{Sequence: 1, OpenedAtMs: nowMs - 800, IsOpenRepeated: true}, DurationMs: 600, Reason: apiv1.ErrorCode_ERROR_CODE_INTERNAL},
+	}})
+	if events := subscription.Receive(t.Context()); len(events) != 2 || events[0].Phase != PhaseOpen || events[1].Reason != "RESET" {
+		t.Errorf("events = %v, expected an open, and an end with reason RESET", events)
+	}
+}
+
 func TestLongCircuitThatEndedUnreportedHasOpenEvent(t *testing.T) {
 	log := newLog()
 	subscription := subscribe(t, log)

@@ -54,8 +54,8 @@ func (l *Log) RecordCircuits(snapshot *store.Snapshot, ingress ids.Router, incar
 		}
 	}
 	for _, ended := range report.Ended {
-		// No owner took the report that was due while the circuit was open.
-		if ended.IsOpenUnreported && ended.DurationMs > uint64(protocol.ReportInterval.Milliseconds()) {
+		// No owner took the report that was due while the circuit was open, or the one that did has failed.
+		if (ended.IsOpenUnreported || ended.Circuit.GetIsOpenRepeated()) && ended.DurationMs > uint64(protocol.ReportInterval.Milliseconds()) {
 			encoder.appendEvent(ended.Circuit, encoder.getCircuitID(ended), 0)
 		}
 	}
@@ -78,6 +78,8 @@ func (l *Log) RecordCircuits(snapshot *store.Snapshot, ingress ids.Router, incar
 	l.publish(encoder.records, l.accessWriter)
 }
 
+const reasonReset = "RESET"
+
 // isOpen is false for a circuit that is only delegated or rerouted.
 func isOpen(record *wirev1.CircuitRecord) bool { return record.SourceAddress != "" }
 
@@ -86,8 +88,13 @@ func (e *circuitEncoder) appendEnd(ended *wirev1.EndedCircuit) {
 	e.event.DurationMs = &ended.DurationMs
 	e.event.SentBytes = &ended.SentBytes
 	e.event.ReceivedBytes = &ended.ReceivedBytes
-	e.event.Reason = ReasonClosed
-	if ended.Reason != apiv1.ErrorCode_ERROR_CODE_UNSPECIFIED {
+	switch ended.Reason {
+	case apiv1.ErrorCode_ERROR_CODE_UNSPECIFIED:
+		e.event.Reason = ReasonClosed
+	case apiv1.ErrorCode_ERROR_CODE_INTERNAL:
+		// That is the code of an end's reset, whose cause is outside the network.
+		e.event.Reason = reasonReset
+	default:
 		e.event.Reason = apierror.Code(ended.Reason).Error()
 	}
 	e.appendEvent(ended.Circuit, e.getCircuitID(ended), int64(ended.DurationMs))

@@ -111,12 +111,17 @@ func (t *CircuitTable) remove(now clock.Instant, closed *circuit, reason *apiv1.
 	}
 	record := closed.newRecord(now, t.pool.ClusterTimeMs())
 	record.SourceAddress = closed.client.sourceAddress
-	t.ends.entries = append(t.ends.entries, endedCircuit{reportedEpoch: closed.reportedEpoch, EndedCircuit: &wirev1.EndedCircuit{
+	ended := &wirev1.EndedCircuit{
 		Circuit: record, DurationMs: uint64(now.Sub(closed.openedAt).Milliseconds()),
 		SentBytes: closed.sentBytes, ReceivedBytes: closed.receivedBytes, Reason: reason.GetCode(),
 		// A report that is still unanswered on the owner's connection will be applied first.
 		IsOpenUnreported: !closed.isOpenAcknowledged && (closed.reportedEpoch != t.epoch || !t.hasOwner()),
-	}})
+	}
+	// The circuit may end before its record, which repeats the open, reaches a new owner.
+	record.IsOpenRepeated = closed.isOpenAcknowledged && closed.reportedEpoch != t.epoch && closed.openedAt >= t.repeatFrom
+	t.ends.entries = append(t.ends.entries, endedCircuit{
+		EndedCircuit: ended, reportedEpoch: closed.reportedEpoch, openedAt: closed.openedAt, isOpenAcknowledged: closed.isOpenAcknowledged,
+	})
 }
 
 func (c *circuit) newRecord(now clock.Instant, nowMs int64) *wirev1.CircuitRecord {
@@ -164,7 +169,7 @@ func (t *CircuitTable) delegateCircuits(now clock.Instant, successor *controller
 	t.digest = 0
 	t.pendingCount = 0
 	t.rebalanceAt = 0
-	t.ends.sentCount = t.ends.acknowledgedCount
+	t.ends.rewind(t.repeatFrom)
 	for _, delegated := range t.bySequence.Values() {
 		delegated.isDelegated = true
 		t.recordChange(now, EventOwnerChanged, delegated)

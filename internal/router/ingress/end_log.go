@@ -14,9 +14,11 @@ const maxEndedCount = 1 << 17
 
 type endedCircuit struct {
 	*wirev1.EndedCircuit
-	// reportedEpoch is as in circuit.
-	reportedEpoch  ids.Epoch
-	acknowledgedAt clock.Instant
+	// reportedEpoch, openedAt and isOpenAcknowledged are as in circuit.
+	reportedEpoch      ids.Epoch
+	openedAt           clock.Instant
+	isOpenAcknowledged bool
+	acknowledgedAt     clock.Instant
 }
 
 // endLog holds the ends of circuits until the access log has stored them. A new owner is sent
@@ -40,7 +42,7 @@ func loadEndLog(state *controllers.StateStore) endLog {
 	saved := state.Backlog()
 	l := endLog{state: state, droppedCount: saved.GetDroppedCount(), hasCrashed: saved.GetHasCrashed()}
 	for _, entry := range saved.GetEnded() {
-		l.entries = append(l.entries, endedCircuit{EndedCircuit: entry})
+		l.entries = append(l.entries, endedCircuit{EndedCircuit: entry, isOpenAcknowledged: !entry.IsOpenUnreported})
 	}
 	l.isReplaying = len(l.entries) > 0 || l.droppedCount > 0
 	state.SetBacklog(&wirev1.CircuitReport{Ended: saved.GetEnded(), DroppedCount: l.droppedCount, HasCrashed: true})
@@ -51,8 +53,8 @@ func (l *endLog) hasGap() bool { return l.droppedCount > 0 || l.hasCrashed }
 
 // acknowledge follows the reply to report, which is the oldest unanswered one.
 func (l *endLog) acknowledge(now clock.Instant, report *wirev1.CircuitReport) {
-	for _, entry := range report.Ended {
-		entry.IsOpenUnreported = false
+	for range report.Ended {
+		l.entries[l.acknowledgedCount].isOpenAcknowledged = true
 		l.entries[l.acknowledgedCount].acknowledgedAt = now
 		l.acknowledgedCount++
 	}
@@ -61,6 +63,15 @@ func (l *endLog) acknowledge(now clock.Instant, report *wirev1.CircuitReport) {
 	if l.isReplaying && (l.acknowledgedCount == len(l.entries) || l.entries[l.acknowledgedCount].EarlierIncarnation == 0) {
 		l.isReplaying = false
 		l.state.SetBacklog(&wirev1.CircuitReport{HasCrashed: true})
+	}
+}
+
+// rewind makes the unacknowledged entries due for a new owner, with each open that is unacknowledged or not older than repeatFrom.
+func (l *endLog) rewind(repeatFrom clock.Instant) {
+	l.sentCount = l.acknowledgedCount
+	for _, entry := range l.entries[l.sentCount:] {
+		entry.IsOpenUnreported = !entry.isOpenAcknowledged
+		entry.Circuit.IsOpenRepeated = entry.Circuit.IsOpenRepeated || entry.isOpenAcknowledged && entry.openedAt >= repeatFrom
 	}
 }
 
@@ -81,6 +92,7 @@ func (t *CircuitTable) SaveBacklog() {
 	backlog := &wirev1.CircuitReport{DroppedCount: l.droppedCount + uint64(t.bySequence.Len()), HasCrashed: l.hasCrashed}
 	for _, entry := range l.entries[l.acknowledgedCount:] {
 		saved := entry.CloneVT()
+		saved.IsOpenUnreported = !entry.isOpenAcknowledged
 		if saved.EarlierIncarnation == 0 {
 			saved.EarlierIncarnation = uint64(t.Incarnation)
 			saved.EarlierSequence = saved.Circuit.Sequence

@@ -115,3 +115,21 @@ func TestSavedEndsStayUntilAcknowledged(t *testing.T) {
 		t.Errorf("backlog=%v after the acknowledgment, expected only has_crashed", saved)
 	}
 }
+
+func TestSuccessorGetsEveryOpenThatMayNotBeStored(t *testing.T) {
+	f := newFixture(t)
+	owner := newReportSink(t, f, 1)
+	for _, isAcknowledged := range []bool{true, false} {
+		f.openFlaggedCircuit(1_900_000_000_000)
+		f.ingress.HandleAvailability(f.now)
+		if isAcknowledged {
+			owner.acknowledgeReport(0)
+		}
+		f.client.CloseChannel(f.now, &wirev1.CloseChannel{Channel: 1})
+	}
+	f.ingress.pool.Remove(f.now, owner.session)
+	ended := newReportSink(t, f, 2).reports[0].GetCircuits().Ended
+	if len(ended) != 2 || !ended[0].Circuit.IsOpenRepeated || ended[0].IsOpenUnreported || !ended[1].IsOpenUnreported {
+		t.Errorf("ended=%v, expected is_open_repeated for the acknowledged open, and is_open_unreported for the unanswered one", ended)
+	}
+}
