@@ -102,7 +102,7 @@ func Start(options Options) (*Controller, error) {
 	c.savedCredentials = options.Credentials
 	c.saver = pki.NewSaver(options.Config.CredentialsFile, options.Credentials, options.Logger)
 	c.closers = append(c.closers, c.saver.Close)
-	for _, step := range []func() error{c.startListener, c.startConsensus, c.startRecorder, c.startAuditFile, c.startServices, c.finishStartup, c.startLocalSocket} {
+	for _, step := range []func() error{c.startListener, c.startConsensus, c.startRecorder, c.startServices, c.finishStartup, c.startLocalSocket} {
 		if err := step(); err != nil {
 			c.Close()
 			return nil, err

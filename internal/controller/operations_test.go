@@ -217,6 +217,40 @@ func TestAuditFile(t *testing.T) {
 	}
 }
 
+func TestAuditFileHasTheGapOfAStart(t *testing.T) {
+	c := startCluster(t, 1)
+	c.PutObjects(&apiv1.Service{Name: "before"})
+	c.StopControllers(0)
+	config := c.LoadConfig(0)
+	config.AuditFile = filepath.Join(t.TempDir(), "audit.jsonl")
+	if err := os.RemoveAll(filepath.Join(config.DataDirectory, "access-log")); err != nil {
+		t.Fatal(err)
+	}
+	c.StartController(0, controller.Options{Config: config})
+	c.StopControllers(0)
+	if content := must(os.ReadFile(config.AuditFile)); !bytes.Contains(content, []byte(`"type":"gap"`)) {
+		t.Errorf("audit_file = %q, expected an event of type gap", content)
+	}
+}
+
+func TestDenialsOfOneClientAreListedOnce(t *testing.T) {
+	c := startCluster(t, 3)
+	credentials := c.enroll(&apiv1.Identity{Name: "scanner"})
+	c.waitForReplication()
+	for range 2 {
+		requireCode(t, "status", discard(c.connect(credentials).GetStatus(t.Context())), apierror.PermissionDenied)
+	}
+	var events []*apiv1.AuditEvent
+	testcluster.WaitUntil(t, "the denials of both clients are stored", func() bool {
+		response, _ := c.Admin.ListEvents(t.Context(), &apiv1.AuditFilter{Types: []string{"denial"}})
+		events = response.GetEvents()
+		return len(events) >= 2
+	})
+	if len(events) != 2 || events[0].OperationId == events[1].OperationId {
+		t.Errorf("events = %v, expected one for each client", events)
+	}
+}
+
 func TestRollingRestartFailsNoConnect(t *testing.T) {
 	c := startCluster(t, 3)
 	c.startNetwork()

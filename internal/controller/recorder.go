@@ -42,6 +42,10 @@ func (c *Controller) startRecorder() error {
 	config, logger := c.options.Config, c.options.Logger
 	log := audit.New(c.options.Credentials.Name, c.node.Lease().Status)
 	c.recorder = &recorder{store: c.store, audit: log, devices: presence.NewTable(log.ReadTimeMs)}
+	// The file must get the gaps that the start records.
+	if err := c.startAuditFile(); err != nil {
+		return err
+	}
 	maxSize, err := config.ParseAccessLogSize()
 	if err != nil {
 		return fmt.Errorf("access_log_size: %w", err)

@@ -14,7 +14,7 @@ const (
 	// duplicateWindow is the least number of circuit events among which a duplicate is found:
 	// half a minute of 15,000 circuits a second.
 	duplicateWindow = 1 << 20
-	// maxBlockSpreadMs bounds the time between the events of one block. Its caller chooses the operation ID, and must not hide a later block with it.
+	// maxBlockSpreadMs bounds the time between the events of one block, or of one denial by the API. The caller chooses the operation ID, and must not hide a later event with it.
 	maxBlockSpreadMs = 5000
 )
 
@@ -45,7 +45,8 @@ func (f *duplicateFilter) isDuplicate(event *apiv1.AuditEvent) bool {
 	if !isSeen {
 		firstMs, isSeen = f.previous[key]
 	}
-	if !isSeen || event.Type == "block" && max(event.TimeMs-firstMs, firstMs-event.TimeMs) > maxBlockSpreadMs {
+	isCallerChosen := event.Type == "block" || event.Type == "denial" && event.Router == ""
+	if !isSeen || isCallerChosen && max(event.TimeMs-firstMs, firstMs-event.TimeMs) > maxBlockSpreadMs {
 		firstMs, isSeen = event.TimeMs, false
 	}
 	if len(f.current) >= duplicateWindow {

@@ -11,8 +11,10 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"math/rand/v2"
 	"net"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -95,7 +97,12 @@ func newClient(addresses []string, config *tls.Config, options Options) (*Client
 	}
 	lifetime, disconnect := context.WithCancel(context.Background())
 	c := &Client{state: &state{}, pool: &pool{}, isPinned: options.Controller != "", disconnect: disconnect}
-	c.addEndpoint = func(address string) *endpoint { return newEndpoint(lifetime, options, address, config) }
+	operationID := strconv.FormatUint(rand.Uint64(), 10)
+	c.addEndpoint = func(address string) *endpoint {
+		e := newEndpoint(lifetime, options, address, config)
+		e.operationID = operationID
+		return e
+	}
 	var endpoints []*endpoint
 	for _, address := range addresses {
 		endpoints = append(endpoints, c.addEndpoint(address))

@@ -39,10 +39,12 @@ func (e dialError) Unwrap() error { return e.error }
 
 // endpoint is the HTTP/2 connection to one controller.
 type endpoint struct {
-	address   string
-	lifetime  context.Context
-	transport atomic.Pointer[http.Transport]
-	identity  identityTransport
+	address  string
+	lifetime context.Context
+	// operationID is the value of apicodec.OperationHeader.
+	operationID string
+	transport   atomic.Pointer[http.Transport]
+	identity    identityTransport
 	// cloneTransport returns an unused copy of the first transport.
 	cloneTransport func() *http.Transport
 	// lastDialed, lastReceived and lastCommitted are clock.ReadProcessClock readings, or 0.
@@ -113,8 +115,9 @@ type quorumTimeoutKey struct{}
 
 // RoundTrip implements http.RoundTripper, and notes a request to renew the current certificate.
 func (e *endpoint) RoundTrip(request *http.Request) (*http.Response, error) {
+	request = request.Clone(request.Context())
+	request.Header.Set(apicodec.OperationHeader, e.operationID)
 	if timeout, isSet := request.Context().Value(quorumTimeoutKey{}).(time.Duration); isSet {
-		request = request.Clone(request.Context())
 		request.Header.Set(apicodec.QuorumTimeoutHeader, strconv.FormatInt(timeout.Milliseconds(), 10))
 	}
 	current := e.transport.Load()

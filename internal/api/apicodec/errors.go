@@ -29,6 +29,9 @@ const LeaseAgeHeader = "Holdfast-Lease-Age-Ms"
 // may wait for a proof of quorum, if its refusal is to reach the client within the promised second.
 const QuorumTimeoutHeader = "Holdfast-Quorum-Timeout-Ms"
 
+// OperationHeader holds a decimal number that is the same in all requests of one client, so that its denials at several controllers print as one.
+const OperationHeader = "Holdfast-Operation-Id"
+
 // maxMessageLength bounds, in characters, an error that quotes the request.
 const maxMessageLength = 8192
 

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
@@ -262,7 +263,11 @@ func (s *Server) authorizeController(request *http.Request) error {
 func (s *Server) recordDenial(ctx context.Context, err error) error {
 	if isDenial(err) {
 		peer, _ := readPeer(ctx)
-		s.Audit.Record(&apiv1.AuditEvent{Type: audit.TypeDenial, Actor: peer.Name}, err)
+		event := &apiv1.AuditEvent{Type: audit.TypeDenial, Actor: peer.Name}
+		if operationID := readAccess(ctx).operationID; operationID != 0 {
+			event.OperationId = strconv.FormatUint(operationID, 16)
+		}
+		s.Audit.Record(event, err)
 	}
 	return err
 }

@@ -3,8 +3,10 @@ package api
 import (
 	"context"
 	"net/http"
+	"strconv"
 	"strings"
 
+	"github.com/wirrin-logistics/holdfast/internal/api/apicodec"
 	"github.com/wirrin-logistics/holdfast/internal/controller/console"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
@@ -87,6 +89,8 @@ type access struct {
 	isLocal  bool
 	// idToken is the bearer token of the Authorization header, or empty.
 	idToken string
+	// operationID is the value of apicodec.OperationHeader, or 0.
+	operationID uint64
 }
 
 type accessKey struct{}
@@ -113,6 +117,7 @@ func applyRules(routes *http.ServeMux, listener listeners) http.Handler {
 			return
 		}
 		current := access{required: matched.permission, isLocal: listener == onLocalSocket}
+		current.operationID, _ = strconv.ParseUint(request.Header.Get(apicodec.OperationHeader), 10, 64)
 		if scheme, credential, _ := strings.Cut(request.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
 			current.idToken = credential
 		}
