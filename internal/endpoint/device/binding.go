@@ -132,7 +132,9 @@ func (b *binding) handleReply(now clock.Instant, reply *wirev1.BindReply, serial
 		if !b.isBound {
 			a.requireController(now, err)
 		}
-		if l.firstBoundAt == 0 {
+		// Controllers may refuse a token that has not expired, as after session_ttl was lowered.
+		isLoggingIn := m.config.NeedsIDToken && errors.Is(err, apierror.Unauthenticated) && b.retry.renewToken(m, now, serial, err)
+		if l.firstBoundAt == 0 && !isLoggingIn {
 			l.failStart(now, err)
 		}
 		return
