@@ -98,6 +98,60 @@ func TestClientThatIsOlderThanTunnelSendsNothingInClear(t *testing.T) {
 	}
 }
 
+// countLeaksOfOlderFlows opens a UDP flow from the laptop and one from the scanner, and then starts the tunnel. The server speaks first after that, and is then covered.
+func countLeaksOfOlderFlows(t *testing.T, serverPort string) (leakCount int) {
+	s := startGatewaySite(t)
+	server, err := net.ListenPacket("udp", coveredIPv4+":"+serverPort)
+	requireNoError(t, err)
+	defer server.Close()
+	var clients []net.Conn
+	for _, machine := range []*machine{s.laptop, s.scanner} {
+		client, err := route{machine, "", coveredIPv4}.dial("udp", serverPort)
+		requireNoError(t, err)
+		defer client.Close()
+		clients = append(clients, client)
+	}
+	s.laptop.require("echo 0 > /proc/sys/net/ipv4/conf/all/rp_filter")
+	s.applyManifest(`{"kind": "Service", "name": "lan", "attributes": ["warehouse"]}`).requireExit(0)
+	s.startTunnel("tunnel")
+	waitUntil(t, convergenceTimeout, "the server is not covered", func() error { return s.laptop.checkOutput("ip route get "+coveredIPv4, "dev eth0") })
+	for _, client := range clients {
+		_, _ = server.WriteTo([]byte("tick"), client.LocalAddr())
+		_ = client.SetDeadline(time.Now().Add(convergenceTimeout))
+		_, err := client.Read(make([]byte, 4))
+		requireNoError(t, err)
+	}
+	s.applyManifest(dualStackManifest).requireExit(0)
+	waitForEchoes(t, "covered", s.listOutboundRoutes()[1:2])
+	for _, client := range clients {
+		_, _ = client.Write([]byte("payload"))
+		_ = server.SetReadDeadline(time.Now().Add(exchangeTimeout))
+		if _, _, err := server.ReadFrom(make([]byte, 8)); err == nil {
+			leakCount++
+		}
+	}
+	return leakCount
+}
+
+func TestUDPFlowThatIsOlderThanTunnelSendsNothingInClear(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	if leakCount := countLeaksOfOlderFlows(t, "5000"); leakCount > 0 {
+		t.Errorf("%d flows went on in clear", leakCount)
+	}
+}
+
+func TestKnownIssueOlderUDPFlowToHighPortStaysInClear(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	if countLeaksOfOlderFlows(t, "65000") > 0 {
+		t.Skip("expected failure: an untracked UDP flow between two high ports passes for one that the server opened")
+	}
+	t.Error("the known issue no longer shows")
+}
+
 func TestTunnelLeavesLocalNameServerToLAN(t *testing.T) {
 	if !enterNamespaces(t) {
 		return

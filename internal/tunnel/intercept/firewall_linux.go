@@ -115,6 +115,12 @@ func getLastAddress(prefix netip.Prefix) netip.Addr {
 	return last
 }
 
+// matchClientPorts matches an ephemeral port at clientOffset and a lower one at serverOffset.
+func matchClientPorts(clientOffset, serverOffset uint32) statement {
+	return slices.Concat(loadTransportBytes(clientOffset, 2).compare(expr.CmpOpGte, encodeBigEndian(firstEphemeralPort)),
+		loadTransportBytes(serverOffset, 2).compare(expr.CmpOpLt, encodeBigEndian(firstEphemeralPort)))
+}
+
 func (f firewall) build(version string) ([]filledSet, []*ruleChain) {
 	direction, connectionMark, state := loadConntrack(expr.CtKeyDIRECTION), loadConntrack(expr.CtKeyMARK), loadConntrack(expr.CtKeySTATE)
 	isNew := state.hasBits(expr.CtStateBitNEW, expr.CtStateBitNEW)
@@ -138,6 +144,8 @@ func (f firewall) build(version string) ([]filledSet, []*ruleChain) {
 	for _, deviceAddress := range []netip.Addr{f.deviceAddress, deviceIPv6Address} {
 		classify.addRule(matchSource(deviceAddress), applyVerdict(expr.VerdictReturn))
 	}
+	// UDP has no handshake, so only the ports tell a client on a flow that is older than its entry.
+	classify.addRule(matchProtocol(unix.IPPROTO_UDP), matchClientPorts(sourcePortOffset, destinationPortOffset), applyVerdict(expr.VerdictReturn))
 	classify.addRule(direction.equals(replyDirection), connectionMark.hasBits(reversedMark, 0), markReply)
 	classify.addRule(direction.equals(originalDirection), connectionMark.hasBits(reversedMark, reversedMark), markReply)
 	// This is neighbor discovery.
@@ -154,17 +162,20 @@ func (f firewall) build(version string) ([]filledSet, []*ruleChain) {
 		chain.addRule(loadMeta(expr.MetaKeyOIF).equals(encodeNative(loopbackIndex)...), applyVerdict(expr.VerdictAccept))
 		chain.addRule(connectionMark.hasBits(bypassingMark, bypassingMark), applyVerdict(expr.VerdictAccept))
 	}
+	// Conntrack takes whoever speaks first for the client of a connection that is older than its entry, such as the SSH session that starts the tunnel.
+	// Its address may be covered only later.
+	forward := newBaseChain("forward_"+version, nftables.ChainTypeFilter, nftables.ChainHookForward, classifyPriority)
+	output.addRule(isUntrackedSegment, loadTransportBytes(sourcePortOffset, 2).isIn(serverPorts), setConnectionMark(reversedMark))
+	input.addRule(isUntrackedSegment, loadTransportBytes(destinationPortOffset, 2).isNotIn(serverPorts), setConnectionMark(reversedMark))
+	forward.addRule(isUntrackedSegment, matchClientPorts(destinationPortOffset, sourcePortOffset), setConnectionMark(reversedMark))
 	for _, family := range []ipVersion{ipVersion4, ipVersion6} {
 		covered := filledSet{&nftables.Set{Name: family.addressType.Name + "_" + version, KeyType: family.addressType, Interval: true}, listIntervals(family, f.prefixes)}
 		sets = append(sets, covered)
 		isCovered := family.loadAddress(family.destinationOffset).isIn(covered)
 		prerouting.addRule(isCovered, jumpTo(classify))
-		// Conntrack takes whoever speaks first for the client of a connection that is older than its entry, such as the SSH session that starts the tunnel.
-		output.addRule(isCovered, isUntrackedSegment, loadTransportBytes(sourcePortOffset, 2).isIn(serverPorts), setConnectionMark(reversedMark))
-		input.addRule(isUntrackedSegment, loadTransportBytes(destinationPortOffset, 2).isNotIn(serverPorts), family.loadAddress(family.sourceOffset).isIn(covered), setConnectionMark(reversedMark))
 		output.addRule(isCovered, jumpTo(classify))
 		output.addRule(isCovered, isNotReply, setPacketMark(outboundMark, outboundMark))
 		postrouting.addRule(isCovered, isNotReply, applyVerdict(expr.VerdictDrop))
 	}
-	return sets, []*ruleChain{bypass, classify, prerouting, input, output, postrouting}
+	return sets, []*ruleChain{bypass, classify, prerouting, input, forward, output, postrouting}
 }
