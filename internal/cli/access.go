@@ -40,6 +40,8 @@ func writeExplanation(text *output.Text, response *apiv1.ExplainResponse, identi
 	switch {
 	case service == "" && response.Connectable:
 		text.WriteLine("%s is online.", identity)
+	case !response.Connectable && response.Verdict.GetSeverity() == apiv1.Severity_SEVERITY_WARNING:
+		text.WriteLine("Allowed by policy, but no controller can confirm that %s can connect now. Cause: %s.", identity, cause)
 	case service == "":
 		text.WriteLine("%s cannot connect now. Cause: %s.", identity, cause)
 	case response.Connectable:

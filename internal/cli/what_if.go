@@ -43,6 +43,7 @@ func writePredictions(text *output.Text, response *apiv1.PredictLossResponse) {
 		}
 		writeNames("cut off", item.CutOffRouters)
 		writeNames("lost", item.LostServices)
+		writeNames("lost if their hosts are there", item.PossiblyLostServices)
 		writeNames("saturated (an estimate)", item.SaturatedRouters)
 	}
 	text.WriteLine("(controller %s, index %d)", response.Controller, response.Index)

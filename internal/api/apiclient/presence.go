@@ -61,7 +61,7 @@ func hasCause(response *apiv1.ExplainResponse, cause string) bool {
 // hasSameVerdicts reports whether older differs from newest in presence only.
 func hasSameVerdicts(newest, older *apiv1.ExplainResponse) bool {
 	lacksHost := func(response *apiv1.ExplainResponse) bool {
-		return hasCause(response, "host_down") || hasCause(response, "never_hosted")
+		return hasCause(response, "host_down") || hasCause(response, "never_hosted") || hasCause(response, "host_unconfirmed")
 	}
 	// A host that only older has may have lost its permission.
 	return (lacksHost(older) || !lacksHost(newest)) && newest.GetService() == older.GetService() &&

@@ -131,7 +131,7 @@ func (s *Server) listTerminators(view *diagnosis.View) []*apiv1.TerminatorStatus
 			addTerminator(k).Provisional = true
 		}
 		if status := byKey[k]; status != nil {
-			status.Online = status.Online || presence.Online && presence.Allowed
+			status.Online = status.Online || view.IsOnline(presence)
 			status.CutOff = status.Online && view.Topology().Routers[k.router].GetHealth() == apiv1.RouterHealth_ROUTER_HEALTH_ISOLATED
 		}
 	}

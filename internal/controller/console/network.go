@@ -138,6 +138,9 @@ func addServices(summary *apiv1.NetworkSummary, view *diagnosis.View, offsets ma
 	for service := range view.Snapshot.Services() {
 		state := view.ReadServiceState(ids.Service(service.Id))
 		byState[state] = append(byState[state], service.Name)
+		if view.IsUnconfirmed(ids.Service(service.Id)) {
+			summary.UnconfirmedServiceCount++
+		}
 	}
 	summary.UnhostedServices, summary.UnhostedServiceCount = selectPage(byState[apiv1.ServiceState_SERVICE_STATE_NEVER_HOSTED], offsets["unhostedServices"])
 	var offline []string

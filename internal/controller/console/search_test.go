@@ -29,7 +29,7 @@ func TestSearch(t *testing.T) {
 		&apiv1.Service{Id: 1, Name: "dock-api"}, &apiv1.Service{Id: 2, Name: "wms", Attributes: []string{"site-1"}, Addresses: []string{"stock.example"}},
 		&apiv1.Router{Name: "edge-dock"}, newRouter(9, "gate", "east", false), newRouter(10, "hub", "west", false))
 	network := fakeNetwork{
-		routers: []routing.RouterStatus{{ID: 10, Alive: true}}, terminators: []routing.TerminatorStatus{{Service: 2, Host: 1 << 20, Router: 10, Online: true, Allowed: true}},
+		routers: []routing.RouterStatus{{ID: 10, Alive: true, Connected: true}}, terminators: []routing.TerminatorStatus{{Service: 2, Host: 1 << 20, Router: 10, Online: true, Allowed: true}},
 	}
 	for query, expected := range map[string][]string{
 		"DOCK":         {"printer[not enrolled]", "Dock-Scanner[blocked,not enrolled]", "dock-api[never hosted]", "edge-dock[not enrolled]"},

@@ -1,9 +1,13 @@
 package diagnosis
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
+	"github.com/wirrin-logistics/holdfast/internal/controller/routing"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -59,10 +63,10 @@ func TestLossOfEveryUsableRouterIsOutage(t *testing.T) {
 
 func TestSilentRouterNeedsHeardNeighbor(t *testing.T) {
 	f := newSiteFleet(t)
-	f.findStatus("site").Silence = maxRouterSilence
+	f.findStatus("site").Silence = protocol.CloseTimeout
 	f.checkSiteCause("app", "")
 	for index := range f.routers {
-		f.routers[index].Silence = maxRouterSilence
+		f.routers[index].Silence = protocol.CloseTimeout
 	}
 	f.checkSiteCause("app", "network_down")
 }
@@ -86,5 +90,83 @@ func TestProposedDirectLinkIsNoPath(t *testing.T) {
 	view := NewView("c1", f.newView().State, directFleet{f}, f.devices, fleetTimeMs)
 	if response := view.Explain("site-device-0", "app"); response.Cause != "direct_link_only" {
 		t.Errorf("cause=%q, expected direct_link_only", response.Cause)
+	}
+}
+
+func TestLinkThatHasNotTimedOutIsNoEvidence(t *testing.T) {
+	f := newSiteFleet(t)
+	f.findStatus("site").Silence = maxRouterSilence
+	f.checkSiteCause("app", "site_cut_off")
+	if outage, _ := f.newView().DescribeOutage(); outage == "" {
+		t.Error("outage is empty, although the only usable router is silent")
+	}
+}
+
+func TestIsolationOfEveryUsableRouterIsOutage(t *testing.T) {
+	f := newSiteFleet(t)
+	f.cutLinks("site")
+	if outage, _ := f.newView().DescribeOutage(); outage == "" {
+		t.Error("outage is empty, although the only usable router has no link")
+	}
+}
+
+// forbidRouter lets the devices at router site use only router depot.
+func (f *fleet) forbidRouter() {
+	f.put(&apiv1.Policy{Name: "use-site", Action: apiv1.Action_ACTION_USE_ROUTER, Identities: &apiv1.Selector{All: true}, Routers: &apiv1.Selector{Names: []string{"depot"}}})
+}
+
+func TestDeviceAtForbiddenRouterCannotConnect(t *testing.T) {
+	f := newSiteFleet(t)
+	f.forbidRouter()
+	f.checkSiteCause("app", "forbidden_router")
+	f.checkSiteCause("", "forbidden_router")
+}
+
+// addIdentityHost has site-device-0 host the new service printer through routers.
+func (f *fleet) addIdentityHost(routers ...string) ids.Service {
+	f.put(&apiv1.Service{Name: "printer"})
+	f.put(&apiv1.Policy{Name: "bind", Action: apiv1.Action_ACTION_BIND, Identities: &apiv1.Selector{All: true}, Services: &apiv1.Selector{All: true}})
+	identity, _ := f.snapshot.IdentityByName("site-device-0")
+	service := ids.Service(f.snapshot.ServiceByName("printer").Id)
+	for _, router := range routers {
+		f.terminators = append(f.terminators, routing.TerminatorStatus{Service: service, Host: identity.ID, Router: f.findRouter(router), Online: true, Allowed: true})
+	}
+	return service
+}
+
+func TestHostAtForbiddenRouterHasNotWithdrawn(t *testing.T) {
+	f := newSiteFleet(t)
+	service := f.addIdentityHost("site")
+	f.terminators[len(f.terminators)-1].Online = false
+	f.forbidRouter()
+	if detail := f.newView().DescribeHosts(service, 0, 1)[0].Detail; !strings.Contains(detail, "use_router") {
+		t.Errorf("detail=%q, expected the missing use_router policy", detail)
+	}
+}
+
+func TestHostWithRoutersInTwoRegionsIsInOne(t *testing.T) {
+	f := newSiteFleet(t)
+	f.addIdentityHost("site", "west-1")
+	if warnings := f.newView().ListWarnings(); !slices.ContainsFunc(warnings, func(warning string) bool { return strings.Contains(warning, "service printer") }) {
+		t.Errorf("warnings=%q, expected one of service printer", warnings)
+	}
+	for region, expected := range map[string][]string{"east": {"printer"}, "west": {"printer"}, "central": nil} {
+		response, err := f.newView().PredictLoss(&apiv1.PredictLossRequest{Regions: []string{region}}, nil)
+		if err != nil || !slices.Equal(response.Items[0].PossiblyLostServices, expected) {
+			t.Errorf("PredictLoss(%s) = %v, %v; expected possibly_lost_services=%q", region, response, err, expected)
+		}
+	}
+}
+
+func TestHostAtRouterWithoutControllerIsUnconfirmed(t *testing.T) {
+	f := newSiteFleet(t)
+	f.findStatus("depot").Connected = false
+	f.checkSiteCause("app", "host_unconfirmed")
+	view := f.newView()
+	if verdict := view.Explain("site-device-0", "app").Verdict; verdict.Severity != warning {
+		t.Errorf("verdict = %v, expected a warning, because a dial may work", verdict)
+	}
+	if counts := view.CountHosts(f.terminators[0].Service); counts.Reachable != 0 {
+		t.Errorf("counts = %+v, expected no reachable host", counts)
 	}
 }

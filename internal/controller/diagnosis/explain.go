@@ -141,6 +141,8 @@ func (e *explainer) checkRouters() {
 	e.routers = slices.DeleteFunc(slices.Clone(allowed), func(router ids.Router) bool { return !e.isAlive(router) })
 	detail := fmt.Sprintf("use_router policies allow %s; online: %d", formatCount(len(allowed), "router"), len(e.routers))
 	switch {
+	case len(e.routers) > 0 && e.usesForbiddenRouters(e.identity.ID, &e.device):
+		e.fail("router", "forbidden_router", fmt.Sprintf("it is connected only to %s, which it may not use: %s", e.formatRouters(e.device.Routers), detail), forbiddenRouterStep)
 	case len(e.routers) > 0:
 		e.pass("router", detail)
 	case len(allowed) == 0:

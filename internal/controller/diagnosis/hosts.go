@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
+	"github.com/wirrin-logistics/holdfast/internal/controller/routing"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/ordered"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -23,12 +24,30 @@ type host struct {
 	hostKey
 	// routers are those through which it has ever been announced, and onlineRouters those that can reach it now.
 	routers, onlineRouters []ids.Router
+	// unheardRouters have links, and last announced it as online. This controller would not hear of its exit there.
+	unheardRouters []ids.Router
 	// terminatorCount is the number of its rows in ListTerminators.
 	terminatorCount int
 	isDisabled      bool
 }
 
 func (h *host) isOnline() bool { return len(h.onlineRouters) > 0 && !h.isDisabled }
+
+// isUnconfirmed holds for a host that may be online, but only at routers that this controller does not hear.
+func (h *host) isUnconfirmed() bool {
+	return !h.isOnline() && len(h.unheardRouters) > 0 && !h.isDisabled
+}
+
+// IsUnconfirmed reports whether service has no online host, and one that may be online at a router that this controller does not hear.
+func (v *View) IsUnconfirmed(service ids.Service) bool {
+	hosts := v.listHosts(service)
+	return !slices.ContainsFunc(hosts, (*host).isOnline) && slices.ContainsFunc(hosts, (*host).isUnconfirmed)
+}
+
+// IsOnline reports whether a router that this controller hears announces terminator as usable.
+func (v *View) IsOnline(terminator routing.TerminatorStatus) bool {
+	return terminator.Online && terminator.Allowed && v.isAlive(terminator.Router) && v.isHeard(terminator.Router)
+}
 
 // isReachable holds for an online host that other sites have a path to.
 func (v *View) isReachable(found *host) bool {
@@ -91,8 +110,10 @@ func (v *View) indexHosts() {
 		if announced.Provisional {
 			found.terminatorCount++
 		}
-		if announced.Online && v.isAlive(announced.Router) {
+		if v.IsOnline(announced) {
 			found.onlineRouters = appendUnique(found.onlineRouters, announced.Router)
+		} else if announced.Online && v.isAlive(announced.Router) {
+			found.unheardRouters = appendUnique(found.unheardRouters, announced.Router)
 		}
 	}
 	for _, uncommitted := range v.devices.ListHosts() {
@@ -174,6 +195,8 @@ func (v *View) judgeHost(found *host) (condition, nextStep string) {
 		return "is online through " + v.formatRouters(found.onlineRouters), ""
 	case found.isDisabled:
 		return "is disabled", "An admin can remove `disabled` from its Terminator or HostSettings."
+	case found.isUnconfirmed():
+		return fmt.Sprintf("was online when last reported, but %s not connected to controller %s", v.formatRoutersAre(found.unheardRouters), v.controller), noControllerStep
 	case found.terminator == nil:
 		return v.judgeIdentityHost(found)
 	case !v.isAlive(found.routers[0]):
@@ -196,6 +219,8 @@ func (v *View) judgeIdentityHost(found *host) (condition, nextStep string) {
 	}
 	device := v.ReadDevice(&identity)
 	switch {
+	case v.usesForbiddenRouters(identity.ID, &device):
+		return fmt.Sprintf("is connected only to %s, which no use_router policy lets it use", v.formatRouters(device.Routers)), forbiddenRouterStep
 	case device.IsOnline:
 		return fmt.Sprintf("is connected to %s, but has withdrawn the service", v.formatRouters(device.Routers)),
 			fmt.Sprintf("On %s, check that the server behind the service is up, and that the program which hosts it runs.", identity.Name)

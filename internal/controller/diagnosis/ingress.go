@@ -13,11 +13,14 @@ const maxRouterSilence = 2 * protocol.HeartbeatInterval
 
 const noControllerStep = "Check the network between the router and the controllers."
 
+const forbiddenRouterStep = "An admin can apply a use_router policy that selects the identity and that router. Otherwise the device must reach a permitted router: check its `--router` flags and its network."
+
 func (v *View) isHeard(router ids.Router) bool {
 	return v.Routers[router].Connected && v.Routers[router].Silence < maxRouterSilence
 }
 
-// discountSilentRouters leaves a router alive only if it is heard, or has a link to one that is.
+// discountSilentRouters leaves a router alive only if it is heard, or has a link to one that is. The link
+// is evidence only once the router's silence would have closed it.
 func (v *View) discountSilentRouters() {
 	hasSilent := false
 	for _, router := range v.Routers {
@@ -32,7 +35,8 @@ func (v *View) discountSilentRouters() {
 		hasHeardNeighbor[link.To] = hasHeardNeighbor[link.To] || link.Up && v.isHeard(link.From)
 	}
 	for id, router := range v.Routers {
-		router.Alive = router.Alive && (v.isHeard(id) || hasHeardNeighbor[id])
+		hasLinkEvidence := hasHeardNeighbor[id] && (!router.Connected || router.Silence >= protocol.CloseTimeout)
+		router.Alive = router.Alive && (v.isHeard(id) || hasLinkEvidence)
 		v.Routers[id] = router
 	}
 }
@@ -43,11 +47,23 @@ func (v *View) lacksController(device *presence.Device) bool {
 	return device.IsOnline && device.SessionExpiryMs <= v.nowMs && !slices.ContainsFunc(device.Routers, isConnected)
 }
 
+// usesForbiddenRouters reports whether device is online, but only at routers that identity may not use.
+func (v *View) usesForbiddenRouters(identity ids.Identity, device *presence.Device) bool {
+	return device.IsOnline && !slices.ContainsFunc(device.Routers, func(router ids.Router) bool { return v.Snapshot.CanUseRouter(identity, router) })
+}
+
 // listLostIngresses returns the routers that use_router policies select, or nil if one of them is online.
-func (v *View) listLostIngresses() (routers []ids.Router) {
+func (v *View) listLostIngresses() []ids.Router { return v.listIngressesUnless(v.isAlive) }
+
+// listUnlinkedIngresses returns the routers that use_router policies select, or nil if one of them has a link.
+func (v *View) listUnlinkedIngresses() []ids.Router {
+	return v.listIngressesUnless(func(router ids.Router) bool { return len(v.Topology().neighbors[router]) > 0 })
+}
+
+func (v *View) listIngressesUnless(isWorking func(ids.Router) bool) (routers []ids.Router) {
 	for router := range v.Snapshot.Routers() {
 		if id := ids.Router(router.Id); v.Snapshot.HasRouterPolicy(id) {
-			if v.isAlive(id) {
+			if isWorking(id) {
 				return nil
 			}
 			routers = append(routers, id)

@@ -21,6 +21,8 @@ type loss struct {
 	// regions lose their controllers.
 	regions []string
 	routers map[ids.Router]bool
+	// includesHosts means that regions also lose their hosts.
+	includesHosts bool
 }
 
 // deviceGroup counts the online devices that have the same routers and the same use_router policies.
@@ -48,14 +50,28 @@ func (v *View) PredictLoss(request *apiv1.PredictLossRequest, members []*apiv1.M
 			}
 		}
 		for service := range v.Snapshot.Services() {
-			if routers := v.listHostingRouters(ids.Service(service.Id)); len(routers) > 0 && !containsAny(core, routers) {
+			isSurvivor := func(found *host) bool { return v.survivesLoss(found, lost, core) }
+			switch routers := v.listHostingRouters(ids.Service(service.Id)); {
+			case len(routers) == 0:
+			case !containsAny(core, routers):
 				prediction.LostServices = append(prediction.LostServices, service.Name)
+			case !slices.ContainsFunc(v.listHosts(ids.Service(service.Id)), isSurvivor):
+				prediction.PossiblyLostServices = append(prediction.PossiblyLostServices, service.Name)
 			}
 		}
 		v.predictLoad(prediction, groups, core)
 		response.Items = append(response.Items, prediction)
 	}
 	return response, nil
+}
+
+// survivesLoss reports whether found keeps a router of core, and cannot be in a lost region. No controller
+// knows a host's region, so it may be that of any of its routers.
+func (v *View) survivesLoss(found *host, lost loss, core map[ids.Router]bool) bool {
+	isInLostRegion := func(router ids.Router) bool {
+		return lost.includesHosts && slices.Contains(lost.regions, v.topology.Routers[router].GetRegion())
+	}
+	return v.isReachable(found) && containsAny(core, found.onlineRouters) && !slices.ContainsFunc(found.onlineRouters, isInLostRegion)
 }
 
 func containsAny(set map[ids.Router]bool, routers []ids.Router) bool {
@@ -117,7 +133,7 @@ func (v *View) listLosses(request *apiv1.PredictLossRequest, members []*apiv1.Me
 
 // newLoss takes the routers of regions for which isSelected holds, or all of them if that is nil.
 func (v *View) newLoss(name string, regions []string, isSelected func(*apiv1.Router) bool) loss {
-	lost := loss{name: name, regions: regions, routers: map[ids.Router]bool{}}
+	lost := loss{name: name, regions: regions, routers: map[ids.Router]bool{}, includesHosts: isSelected == nil}
 	for router := range v.Snapshot.Routers() {
 		if slices.Contains(regions, router.Region) && (isSelected == nil || isSelected(router)) {
 			lost.routers[ids.Router(router.Id)] = true

@@ -34,6 +34,8 @@ func (e *explainer) checkHosts() *apiv1.ExplainStep {
 			"A Terminator's target is HOST:PORT for TCP, or udp://HOST:PORT for UDP. An admin can correct it, or apply one service for each protocol.")
 	case counts.Online > 0:
 		e.pass("terminator", detail)
+	case e.IsUnconfirmed(e.service):
+		e.fail("terminator", "host_unconfirmed", "no terminator is known to be online: "+strings.Join(details[1:], "; "), noControllerStep)
 	case counts.Total == 0:
 		e.fail("terminator", "never_hosted", "no terminator is online, and the service has never had a host", neverHostedStep)
 	default:
@@ -49,10 +51,10 @@ func (e *explainer) acceptsProtocol(found *host) bool {
 	return found.isOnline() && (e.protocol == "" || target == "" || protocol == e.protocol)
 }
 
-// listIngresses returns the device's own routers. If it has none that it may use, it returns those that it could use.
+// listIngresses returns the device's own routers. If it is offline, and its last router is unusable, it returns those that it could use.
 func (e *explainer) listIngresses() []ids.Router {
 	own := slices.DeleteFunc(slices.Clone(e.device.Routers), func(router ids.Router) bool { return !slices.Contains(e.routers, router) })
-	if len(own) > 0 {
+	if len(own) > 0 || e.device.IsOnline {
 		return own
 	}
 	return e.routers[:min(len(e.routers), maxIngressCount)]

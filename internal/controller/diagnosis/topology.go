@@ -61,7 +61,9 @@ func (v *View) Topology() *Topology {
 		}
 	}
 	t.Links = slices.DeleteFunc(v.network.ListLinks(), func(link routing.LinkStatus) bool { return t.Routers[link.From] == nil || t.Routers[link.To] == nil })
-	for _, link := range t.Links {
+	for index := range t.Links {
+		link := &t.Links[index]
+		link.Up = link.Up && v.isAlive(link.From) && v.isAlive(link.To)
 		countUplink(t.Routers[link.From], t.Routers[link.To], link.Up)
 		countUplink(t.Routers[link.To], t.Routers[link.From], link.Up)
 		if link.Up {
@@ -186,6 +188,10 @@ func (v *View) DescribeOutage() (summary, nextStep string) {
 		return "no transit router is online: a device reaches only the services at its own router", transitDownStep
 	case t.TransitCount > 0 && t.OnlineCount > 1 && t.UpLinkCount == 0:
 		return "no link between routers is up: a device reaches only the services at its own router", transitDownStep
+	case t.TransitCount > 0 && t.OnlineCount > 1:
+		if unlinked := v.listUnlinkedIngresses(); len(unlinked) > 0 {
+			return "no router that a use_router policy selects has a link: a device reaches only the services at its own router", v.formatSiteStep(unlinked)
+		}
 	}
 	return "", ""
 }

@@ -24,6 +24,7 @@ var causeHeadlines = map[string]string{
 	"blocked":          "it is blocked",
 	"no_policy":        "no policy allows it",
 	"no_router_policy": "no policy lets it use a router",
+	"forbidden_router": "no policy lets it use its router",
 	"site_cut_off":     "its site is cut off",
 	"offline":          "it is offline",
 	"no_controller":    "its router reaches no controller",
@@ -37,14 +38,20 @@ var causeHeadlines = map[string]string{
 	"lease_expired":    "the controllers have been without quorum too long",
 }
 
+// uncertainHeadlines has the causes under which a dial may work, although no controller has evidence of that.
+var uncertainHeadlines = map[string]string{
+	"direct_link_only": "Cannot connect, unless the two sites reach each other directly",
+	"host_unconfirmed": "Can connect only if the host still runs, which its router cannot report",
+}
+
 // judgeExplanation requires all steps.
 func (e *explainer) judgeExplanation() *apiv1.Verdict {
 	response := e.response
 	switch {
 	case !response.Connectable:
 		failed := response.Steps[slices.IndexFunc(response.Steps, func(step *apiv1.ExplainStep) bool { return !step.Passed })]
-		if failed.Cause == "direct_link_only" {
-			return &apiv1.Verdict{Severity: warning, Headline: "Cannot connect, unless the two sites reach each other directly", Detail: failed.Detail, NextStep: failed.NextStep}
+		if headline := uncertainHeadlines[failed.Cause]; headline != "" {
+			return &apiv1.Verdict{Severity: warning, Headline: headline, Detail: failed.Detail, NextStep: failed.NextStep}
 		}
 		return &apiv1.Verdict{Severity: critical, Headline: "Cannot connect: " + causeHeadlines[failed.Cause], Detail: failed.Detail, NextStep: failed.NextStep}
 	case e.service != 0:
@@ -83,6 +90,8 @@ func (v *View) JudgeService(service ids.Service, clientCount uint32) *apiv1.Verd
 		condition, clients := "Offline", fmt.Sprintf("%d identities", clientCount)
 		if counts.Online > 0 {
 			condition = "Cut off from other sites"
+		} else if v.IsUnconfirmed(service) {
+			condition = "Possibly offline"
 		}
 		if clientCount == 1 {
 			clients = "1 identity"
@@ -157,6 +166,9 @@ func JudgeNetwork(summary *apiv1.NetworkSummary) *apiv1.Verdict {
 	switch {
 	case summary.OfflineServiceCount > 0:
 		verdict.Headline += conjunction + formatCountIs(summary.OfflineServiceCount, "service") + " offline"
+		if summary.UnconfirmedServiceCount > 0 {
+			verdict.Headline += " or unconfirmed"
+		}
 		verdict.NextStep = cmp.Or(verdict.NextStep, FormatCommand("get terminators")+" shows their hosts.")
 	case connectivity.AffectedDeviceCount > 0:
 	case summary.FaultyRouterCount > 0:

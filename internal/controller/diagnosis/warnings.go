@@ -35,15 +35,29 @@ func (v *View) ListWarnings() []string {
 			dependent[region] = append(dependent[region], id)
 		}
 	}
+	var singleHosted []string
 	for service := range v.Snapshot.Services() {
-		if region := t.findCommonRegion(v.listHostingRouters(ids.Service(service.Id))); region != "" && !slices.Contains(service.Attributes, singleRegionAttribute) {
-			services[region] = append(services[region], service.Name)
+		if slices.Contains(service.Attributes, singleRegionAttribute) {
+			continue
 		}
+		routers := v.listHostingRouters(ids.Service(service.Id))
+		hasRegion := slices.ContainsFunc(routers, func(router ids.Router) bool { return t.Routers[router].Region != "" })
+		if region := t.findCommonRegion(routers); region != "" {
+			services[region] = append(services[region], service.Name)
+		} else if hasRegion && v.CountHosts(ids.Service(service.Id)).Reachable == 1 {
+			singleHosted = append(singleHosted, service.Name)
+		}
+	}
+	var hostWarnings []string
+	if len(singleHosted) > 0 {
+		hostWarnings = []string{fmt.Sprintf("only one identity hosts %s, and a host is lost with its region whichever routers it uses: %s shows the regions",
+			formatNames("service", singleHosted), FormatCommand("cluster what-if"))}
 	}
 	return slices.Concat(
 		describeDependencies(restricted, v.formatRouters, "the `uplinks` setting of %s names transit routers of one region only, %s"),
 		describeDependencies(dependent, v.formatRouters, "the working uplinks of %s are all in one region, %s"),
-		describeDependencies(services, func(names []string) string { return formatNames("service", names) }, "the hosts of %s are all in one region, %s"))
+		describeDependencies(services, func(names []string) string { return formatNames("service", names) }, "the hosts of %s are all in one region, %s"),
+		hostWarnings)
 }
 
 // describeDependencies passes the formatted items and their region to format.

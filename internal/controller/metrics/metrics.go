@@ -225,7 +225,7 @@ func (e emitter) emitRouters(view *diagnosis.View) {
 func (e emitter) emitServices(view *diagnosis.View, network *gateway.Gateway) {
 	onlineTerminators := map[ids.Service]int{}
 	for _, terminator := range network.ListTerminators() {
-		if terminator.Online && terminator.Allowed {
+		if view.IsOnline(terminator) {
 			onlineTerminators[terminator.Service]++
 		}
 	}

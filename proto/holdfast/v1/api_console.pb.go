@@ -568,9 +568,11 @@ type NetworkSummary struct {
 	UnenrolledRouters     []string `protobuf:"bytes,14,rep,name=unenrolled_routers,json=unenrolledRouters,proto3" json:"unenrolled_routers,omitempty"`
 	UnenrolledRouterCount uint32   `protobuf:"varint,15,opt,name=unenrolled_router_count,json=unenrolledRouterCount,proto3" json:"unenrolled_router_count,omitempty"`
 	// Judges routers and services. ClusterStatus has the controllers.
-	Verdict       *Verdict `protobuf:"bytes,16,opt,name=verdict,proto3" json:"verdict,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Verdict *Verdict `protobuf:"bytes,16,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	// Those of the offline services that may be online, at a router with no connection to this controller.
+	UnconfirmedServiceCount uint32 `protobuf:"varint,17,opt,name=unconfirmed_service_count,json=unconfirmedServiceCount,proto3" json:"unconfirmed_service_count,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *NetworkSummary) Reset() {
@@ -713,6 +715,13 @@ func (x *NetworkSummary) GetVerdict() *Verdict {
 		return x.Verdict
 	}
 	return nil
+}
+
+func (x *NetworkSummary) GetUnconfirmedServiceCount() uint32 {
+	if x != nil {
+		return x.UnconfirmedServiceCount
+	}
+	return 0
 }
 
 // Connectivity says whether routers and links let devices connect. ClusterStatus has the lease.
@@ -2401,7 +2410,7 @@ const file_holdfast_v1_api_console_proto_rawDesc = "" +
 	"\aoffsets\x18\x02 \x03(\v2+.holdfast.v1.GetNetworkRequest.OffsetsEntryR\aoffsets\x1a:\n" +
 	"\fOffsetsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x9f\x06\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xdb\x06\n" +
 	"\x0eNetworkSummary\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1e\n" +
 	"\n" +
@@ -2421,7 +2430,8 @@ const file_holdfast_v1_api_console_proto_rawDesc = "" +
 	"\x16unhosted_service_count\x18\r \x01(\rR\x14unhostedServiceCount\x12-\n" +
 	"\x12unenrolled_routers\x18\x0e \x03(\tR\x11unenrolledRouters\x126\n" +
 	"\x17unenrolled_router_count\x18\x0f \x01(\rR\x15unenrolledRouterCount\x12.\n" +
-	"\averdict\x18\x10 \x01(\v2\x14.holdfast.v1.VerdictR\averdict\"\xe3\x03\n" +
+	"\averdict\x18\x10 \x01(\v2\x14.holdfast.v1.VerdictR\averdict\x12:\n" +
+	"\x19unconfirmed_service_count\x18\x11 \x01(\rR\x17unconfirmedServiceCount\"\xe3\x03\n" +
 	"\fConnectivity\x124\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1e.holdfast.v1.ConnectivityStateR\x05state\x12\x18\n" +
 	"\asummary\x18\x02 \x01(\tR\asummary\x12\x1b\n" +

@@ -172,6 +172,7 @@ func (m *NetworkSummary) CloneVT() *NetworkSummary {
 	r.UnhostedServiceCount = m.UnhostedServiceCount
 	r.UnenrolledRouterCount = m.UnenrolledRouterCount
 	r.Verdict = m.Verdict.CloneVT()
+	r.UnconfirmedServiceCount = m.UnconfirmedServiceCount
 	if rhs := m.Regions; rhs != nil {
 		tmpContainer := make([]*RegionSummary, len(rhs))
 		for k, v := range rhs {
@@ -1103,6 +1104,9 @@ func (this *NetworkSummary) EqualVT(that *NetworkSummary) bool {
 		return false
 	}
 	if !this.Verdict.EqualVT(that.Verdict) {
+		return false
+	}
+	if this.UnconfirmedServiceCount != that.UnconfirmedServiceCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2409,6 +2413,13 @@ func (m *NetworkSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnconfirmedServiceCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnconfirmedServiceCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.Verdict != nil {
 		size, err := m.Verdict.MarshalToSizedBufferVT(dAtA[:i])
@@ -4254,6 +4265,9 @@ func (m *NetworkSummary) SizeVT() (n int) {
 	if m.Verdict != nil {
 		l = m.Verdict.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UnconfirmedServiceCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnconfirmedServiceCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6274,6 +6288,25 @@ func (m *NetworkSummary) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedServiceCount", wireType)
+			}
+			m.UnconfirmedServiceCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnconfirmedServiceCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

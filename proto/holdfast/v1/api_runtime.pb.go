@@ -562,8 +562,10 @@ type LossPrediction struct {
 	SaturatedRouters []string `protobuf:"bytes,6,rep,name=saturated_routers,json=saturatedRouters,proto3" json:"saturated_routers,omitempty"`
 	// Those displaced devices that may use no other router.
 	StrandedDeviceCount uint32 `protobuf:"varint,7,opt,name=stranded_device_count,json=strandedDeviceCount,proto3" json:"stranded_device_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Other services whose every surviving host also uses a router of a lost region, and so may be in that region.
+	PossiblyLostServices []string `protobuf:"bytes,8,rep,name=possibly_lost_services,json=possiblyLostServices,proto3" json:"possibly_lost_services,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *LossPrediction) Reset() {
@@ -643,6 +645,13 @@ func (x *LossPrediction) GetStrandedDeviceCount() uint32 {
 		return x.StrandedDeviceCount
 	}
 	return 0
+}
+
+func (x *LossPrediction) GetPossiblyLostServices() []string {
+	if x != nil {
+		return x.PossiblyLostServices
+	}
+	return nil
 }
 
 type ListUnrenewedRequest struct {
@@ -1576,7 +1585,7 @@ const file_holdfast_v1_api_runtime_proto_rawDesc = "" +
 	"controller\x18\x02 \x01(\tR\n" +
 	"controller\x121\n" +
 	"\x05items\x18\x03 \x03(\v2\x1b.holdfast.v1.LossPredictionR\x05items\x12.\n" +
-	"\x13online_router_count\x18\x04 \x01(\rR\x11onlineRouterCount\"\xab\x02\n" +
+	"\x13online_router_count\x18\x04 \x01(\rR\x11onlineRouterCount\"\xe1\x02\n" +
 	"\x0eLossPrediction\x12\x12\n" +
 	"\x04loss\x18\x01 \x01(\tR\x04loss\x12!\n" +
 	"\fkeeps_quorum\x18\x02 \x01(\bR\vkeepsQuorum\x12&\n" +
@@ -1584,7 +1593,8 @@ const file_holdfast_v1_api_runtime_proto_rawDesc = "" +
 	"\rlost_services\x18\x04 \x03(\tR\flostServices\x124\n" +
 	"\x16displaced_device_count\x18\x05 \x01(\rR\x14displacedDeviceCount\x12+\n" +
 	"\x11saturated_routers\x18\x06 \x03(\tR\x10saturatedRouters\x122\n" +
-	"\x15stranded_device_count\x18\a \x01(\rR\x13strandedDeviceCount\"3\n" +
+	"\x15stranded_device_count\x18\a \x01(\rR\x13strandedDeviceCount\x124\n" +
+	"\x16possibly_lost_services\x18\b \x03(\tR\x14possiblyLostServices\"3\n" +
 	"\x14ListUnrenewedRequest\x12\x1b\n" +
 	"\tmin_index\x18\x01 \x01(\x04R\bminIndex\"\xbc\x01\n" +
 	"\x15ListUnrenewedResponse\x12\x14\n" +

@@ -190,6 +190,11 @@ func (m *LossPrediction) CloneVT() *LossPrediction {
 		copy(tmpContainer, rhs)
 		r.SaturatedRouters = tmpContainer
 	}
+	if rhs := m.PossiblyLostServices; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.PossiblyLostServices = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -753,6 +758,15 @@ func (this *LossPrediction) EqualVT(that *LossPrediction) bool {
 	}
 	if this.StrandedDeviceCount != that.StrandedDeviceCount {
 		return false
+	}
+	if len(this.PossiblyLostServices) != len(that.PossiblyLostServices) {
+		return false
+	}
+	for i, vx := range this.PossiblyLostServices {
+		vy := that.PossiblyLostServices[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1648,6 +1662,15 @@ func (m *LossPrediction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.PossiblyLostServices) > 0 {
+		for iNdEx := len(m.PossiblyLostServices) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.PossiblyLostServices[iNdEx])
+			copy(dAtA[i:], m.PossiblyLostServices[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PossiblyLostServices[iNdEx])))
+			i--
+			dAtA[i] = 0x42
+		}
 	}
 	if m.StrandedDeviceCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StrandedDeviceCount))
@@ -2722,6 +2745,12 @@ func (m *LossPrediction) SizeVT() (n int) {
 	}
 	if m.StrandedDeviceCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StrandedDeviceCount))
+	}
+	if len(m.PossiblyLostServices) > 0 {
+		for _, s := range m.PossiblyLostServices {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4402,6 +4431,38 @@ func (m *LossPrediction) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PossiblyLostServices", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PossiblyLostServices = append(m.PossiblyLostServices, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
