@@ -10,4 +10,13 @@
 
 **Cost.** None.
 
-**Still open.** The 50 s count from a timely report of the failure, and so end a few seconds late. `TestKnownIssueStreamOutlastsAuditTimeout` shows that as an expected failure.
+## The time to learn of the failure
+
+The 50 s still counted from a timely report, and so ended about 5 s late.
+
+**Fix.** The report has `silence_ms`, the time since the controller last heard the router, and the host counts from then. It never counts from before its own last contact.
+A controller that lost its connection over 10 s earlier, or one of v0.4.0, gives no time, and the host counts from the report.
+
+**Test.** `TestStreamEndsAuditTimeoutAfterFailureOfIngress`, `TestReportOfLostRouterDatesItsFailure`.
+
+**Cost.** A client has 50 s from the failure to resume, where it had up to about 55. The report's own travel time is still added.

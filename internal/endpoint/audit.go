@@ -198,7 +198,7 @@ func (l *Listener) handleDenied(now clock.Instant, source associationKey, denied
 }
 
 // HandleLostRouters gives the streams through ingresses that have failed protocol.AuditTimeout to resume.
-// That time counts from the first unanswered audit if the report comes later.
+// That time counts from when the controller last heard the ingress, or from an earlier unanswered audit, but not from before the last contact.
 func (e *Endpoint) HandleLostRouters(now clock.Instant, lost *wirev1.LostRouters) {
 	for _, listener := range e.listeners.CloneValues() {
 		for _, router := range lost.GetRouters() {
@@ -206,7 +206,8 @@ func (e *Endpoint) HandleLostRouters(now clock.Instant, lost *wirev1.LostRouters
 			if found := listener.associations.Get(key); found != nil && !found.isLost {
 				// Audits go on, so that an ingress that is alive after all keeps its streams.
 				found.isLost = true
-				found.expiresAt = min(now, found.audit.unansweredAt).Add(protocol.AuditTimeout)
+				failedAt := min(now.Add(-time.Duration(router.SilenceMs)*time.Millisecond), found.audit.unansweredAt)
+				found.expiresAt = max(found.expiresAt, failedAt.Add(protocol.AuditTimeout))
 				found.scheduleTimer()
 			}
 		}

@@ -114,6 +114,30 @@ func TestLateReportOfLostIngressDoesNotRestartTimeout(t *testing.T) {
 	}
 }
 
+func TestStreamEndsAuditTimeoutAfterFailureOfIngress(t *testing.T) {
+	const reportDelay = 5 * time.Second
+	for name, test := range map[string]struct{ silence, expected time.Duration }{
+		"the controller dates the failure":     {reportDelay, protocol.AuditTimeout},
+		"the controller gives no date":         {0, protocol.AuditTimeout + reportDelay},
+		"the host has heard the ingress later": {time.Minute, protocol.AuditTimeout - time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 1, Config{})
+			client, host := n.connect(DialOptions{})
+			n.run(host.Side.(*hostEnd).association.expiresAt.Sub(n.now) - protocol.AuditTimeout + time.Second)
+			n.intercept = func(*testFrame) bool { return false }
+			client.vanish()
+			n.schedule(reportDelay, func() {
+				lost := &wirev1.RouterIncarnation{RouterId: testIngress, SilenceMs: uint32(test.silence.Milliseconds())}
+				n.host.HandleLostRouters(n.now, &wirev1.LostRouters{Routers: []*wirev1.RouterIncarnation{lost}})
+			})
+			if elapsed := n.runUntil(time.Hour, host.HasEnded); elapsed != test.expected {
+				t.Errorf("the stream ended %s after the failure, expected %s", elapsed, test.expected)
+			}
+		})
+	}
+}
+
 // scheduleLossReport gives the host a controller's report of the ingress's failure after delay.
 func (n *network) scheduleLossReport(delay time.Duration) {
 	n.schedule(delay, func() {

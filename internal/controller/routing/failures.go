@@ -59,13 +59,18 @@ func (n *Network) listEdgePeers(router *routerState) []*routerState {
 	return slices.DeleteFunc(slices.Clone(n.listPossiblePeers(router)), func(peer *routerState) bool { return peer.isTransit || !hasKey(router.links, peer.id) })
 }
 
-// noteLoss announces the end of router's current incarnation, once.
-func (n *Network) noteLoss(router *routerState) {
+// noteLoss announces the end of router's current incarnation, once. lastHeardAt is 0 if the controller does not know when it failed.
+func (n *Network) noteLoss(router *routerState, lastHeardAt clock.Instant) {
 	if router.failure.isLossAnnounced || router.incarnation == 0 {
 		return
 	}
 	router.failure.isLossAnnounced = true
-	n.notices.LostRouters = append(n.notices.LostRouters, &wirev1.RouterIncarnation{RouterId: uint32(router.id), Incarnation: uint64(router.incarnation)})
+	lost := &wirev1.RouterIncarnation{RouterId: uint32(router.id), Incarnation: uint64(router.incarnation)}
+	// A longer silence began with a failure of the control connection, and not of the router.
+	if silence := n.readClock().Sub(lastHeardAt); lastHeardAt != 0 && silence <= suspicionTimeout {
+		lost.SilenceMs = uint32(max(0, silence.Milliseconds()))
+	}
+	n.notices.LostRouters = append(n.notices.LostRouters, lost)
 	if router.isTransit {
 		n.notices.AvoidedRouters = append(n.notices.AvoidedRouters, uint32(router.id))
 	}
@@ -76,7 +81,7 @@ func (n *Network) setIncarnation(router *routerState, incarnation ids.Incarnatio
 	if router.incarnation == incarnation {
 		return
 	}
-	n.noteLoss(router)
+	n.noteLoss(router, router.failure.lastHeardAt)
 	router.incarnation = incarnation
 	router.failure.isLossAnnounced = false
 	if router.view.Load().isAlive {
@@ -142,7 +147,7 @@ func (n *Network) checkRouterTimeouts(router *routerState, now clock.Instant) {
 		n.refreshRouter(router)
 	}
 	if evidence.isSuspect && !router.view.Load().isAlive {
-		n.noteLoss(router)
+		n.noteLoss(router, lastHeardAt)
 	}
 	if evidence.isSuspect && !wasSuspect {
 		// If its edge routers failed with it, nobody else can report that.

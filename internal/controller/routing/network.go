@@ -153,7 +153,7 @@ func (n *Network) SetRouters(configuration *store.Store) {
 	for _, router := range n.sortedRouters {
 		if snapshot.Router(router.id) == nil {
 			n.removeTerminators(router, func(*terminator) bool { return true })
-			n.noteLoss(router)
+			n.noteLoss(router, 0)
 			router.reporter = nil
 		}
 	}
@@ -223,6 +223,9 @@ func (n *Network) Connect(id ids.Router, hello *wirev1.Hello, readLastHeard func
 	}
 	addressChanged = router.isTransit && router.address != hello.Address
 	router.address, router.version = hello.Address, hello.Version
+	if router.reporter != nil {
+		router.failure.lastHeardAt = router.reporter.readLastHeard()
+	}
 	router.reporter = &Reporter{network: n, router: router, readLastHeard: readLastHeard}
 	router.failure.clearSuspicion()
 	n.setIncarnation(router, ids.Incarnation(hello.Incarnation))

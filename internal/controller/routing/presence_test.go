@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -262,4 +263,34 @@ func TestHostsOfASilentRegionAreOfflineBeforeItsConnectionsClose(t *testing.T) {
 
 func listsBinding(ticket *wirev1.Ticket, binding ids.Binding) bool {
 	return slices.ContainsFunc(ticket.Listeners, func(listed *wirev1.TicketListener) bool { return listed.Binding == uint64(binding) })
+}
+
+func TestReportOfLostRouterDatesItsFailure(t *testing.T) {
+	restart := func(n *testNetwork) {
+		n.Connect(2, &wirev1.Hello{Incarnation: testIncarnation + 1}, func() clock.Instant { return n.now })
+	}
+	loseLink := func(n *testNetwork) {
+		n.reporters[2].Disconnect()
+		n.reportLink(1, &wirev1.LinkState{PeerId: 2})
+	}
+	for name, test := range map[string]struct {
+		silence    time.Duration
+		reveal     func(n *testNetwork)
+		expectedMs uint32
+	}{
+		"lost link":       {5 * time.Second, loseLink, 5000},
+		"restart":         {3 * time.Second, restart, 3000},
+		"earlier cut-off": {time.Minute, loseLink, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newTestNetwork(t, 1, "east", "east")
+			n.addLinks(1, 1000, 2)
+			n.lastHeard[2] = n.now
+			n.collectAfter(test.silence)
+			test.reveal(n)
+			if lost := n.collectAfter(0).GetLostRouters(); len(lost) != 1 || lost[0].SilenceMs != test.expectedMs {
+				t.Errorf("lost = %v, expected one router with silence_ms=%d", lost, test.expectedMs)
+			}
+		})
+	}
 }

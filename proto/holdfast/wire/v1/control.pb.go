@@ -1813,7 +1813,9 @@ type RouterIncarnation struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	RouterId uint32                 `protobuf:"varint,1,opt,name=router_id,json=routerId,proto3" json:"router_id,omitempty"`
 	// The incarnation that ended.
-	Incarnation   uint64 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Incarnation uint64 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// How long before this report the controller last heard that incarnation, or 0 if it had no recent contact.
+	SilenceMs     uint32 `protobuf:"varint,3,opt,name=silence_ms,json=silenceMs,proto3" json:"silence_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1858,6 +1860,13 @@ func (x *RouterIncarnation) GetRouterId() uint32 {
 func (x *RouterIncarnation) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *RouterIncarnation) GetSilenceMs() uint32 {
+	if x != nil {
+		return x.SilenceMs
 	}
 	return 0
 }
@@ -5804,10 +5813,12 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12'\n" +
 	"\x0fpresence_digest\x18\x02 \x01(\x06R\x0epresenceDigest\x12\x1b\n" +
 	"\tlive_tags\x18< \x03(\x06R\bliveTags\x12)\n" +
-	"\x10lost_terminators\x18= \x03(\x06R\x0flostTerminators\"R\n" +
+	"\x10lost_terminators\x18= \x03(\x06R\x0flostTerminators\"q\n" +
 	"\x11RouterIncarnation\x12\x1b\n" +
 	"\trouter_id\x18\x01 \x01(\rR\brouterId\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"\x8d\x01\n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1d\n" +
+	"\n" +
+	"silence_ms\x18\x03 \x01(\rR\tsilenceMs\"\x8d\x01\n" +
 	"\tBlockList\x126\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x1e.holdfast.wire.v1.RelayedBlockR\x06blocks\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x122\n" +

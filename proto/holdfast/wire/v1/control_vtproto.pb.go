@@ -726,6 +726,7 @@ func (m *RouterIncarnation) CloneVT() *RouterIncarnation {
 	r := new(RouterIncarnation)
 	r.RouterId = m.RouterId
 	r.Incarnation = m.Incarnation
+	r.SilenceMs = m.SilenceMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3675,6 +3676,9 @@ func (this *RouterIncarnation) EqualVT(that *RouterIncarnation) bool {
 		return false
 	}
 	if this.Incarnation != that.Incarnation {
+		return false
+	}
+	if this.SilenceMs != that.SilenceMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7770,6 +7774,11 @@ func (m *RouterIncarnation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SilenceMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SilenceMs))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Incarnation != 0 {
 		i -= 8
@@ -12405,6 +12414,9 @@ func (m *RouterIncarnation) SizeVT() (n int) {
 	}
 	if m.Incarnation != 0 {
 		n += 9
+	}
+	if m.SilenceMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SilenceMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -18325,6 +18337,25 @@ func (m *RouterIncarnation) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Incarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SilenceMs", wireType)
+			}
+			m.SilenceMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SilenceMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
