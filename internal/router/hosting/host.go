@@ -152,11 +152,14 @@ func (h *Host) Configure(config *wirev1.RouterConfig) {
 func (h *Host) applyConfiguration(now clock.Instant) {
 	added := slices.Clone(h.configured.GetHosted())
 	for _, existing := range slices.Clone(h.terminators) {
+		// The streams of a terminator that an edit has replaced must follow the service's ranges too.
+		if index := slices.IndexFunc(h.configured.GetHosted(), existing.hasSameService); index >= 0 {
+			existing.adoptRanges(h.configured.Hosted[index])
+		}
 		if existing.ctx.Err() != nil {
 			continue
 		}
 		if index := slices.IndexFunc(added, existing.hasSameTarget); index >= 0 {
-			existing.adoptRanges(added[index])
 			added = slices.Delete(added, index, index+1)
 		} else {
 			existing.remove(now)

@@ -263,3 +263,26 @@ func TestWithdrawnTerminatorResetsStreamsAndReturns(t *testing.T) {
 	}
 	expectEcho(t, f.dial(<-f.presences, "again"), "again")
 }
+
+func TestEditedTerminatorFollowsItsServicesAddresses(t *testing.T) {
+	f := newFixture(t)
+	_, port, _ := net.SplitHostPort(startEchoServer(t, "127.0.0.1:0").Addr().String())
+	configure := func(index uint64, hasProxyProtocol bool, address string) {
+		f.host.Configure(&wirev1.RouterConfig{Index: index, Hosted: []*wirev1.HostedTerminator{{
+			Id: 1, ServiceId: testServiceID, ServiceName: "wms", Name: "site", Forward: true, ProxyProtocol: hasProxyProtocol,
+			Addresses: []string{address}, Ports: []string{"tcp/" + port},
+		}}})
+	}
+	configure(1, false, "127.0.0.1")
+	conn := f.dial(<-f.presences, "early")
+	expectEcho(t, conn, "early")
+	configure(2, true, "127.0.0.1")
+	<-f.presences
+	must(conn.Write([]byte("later")))
+	expectEcho(t, conn, "later")
+	configure(3, true, "127.0.0.2")
+	_ = conn.SetReadDeadline(time.Now().Add(20 * time.Second))
+	if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, stream.ErrReset) {
+		t.Errorf("Read after the removal of the address: error=%v, expected a reset", err)
+	}
+}

@@ -81,6 +81,10 @@ func (t *terminator) adoptRanges(config *wirev1.HostedTerminator) {
 	t.listener.AdoptRanges(&wirev1.ServiceStatement{Index: t.host.configured.GetIndex(), ExpiryMs: math.MaxInt64 / 2, Addresses: config.Addresses, Ports: config.Ports})
 }
 
+func (t *terminator) hasSameService(other *wirev1.HostedTerminator) bool {
+	return t.config.ServiceId == other.ServiceId
+}
+
 // hasSameTarget reports whether other differs at most in its service's addresses and ports.
 func (t *terminator) hasSameTarget(other *wirev1.HostedTerminator) bool {
 	if t.config.Id != other.Id {

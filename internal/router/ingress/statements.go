@@ -2,6 +2,8 @@ package ingress
 
 import (
 	"bytes"
+	"cmp"
+	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
@@ -39,17 +41,34 @@ func (s *service) storeStatement(now clock.Instant, index uint64, encoded []byte
 		return
 	}
 	held, destinations := &s.statement, token.HashDestinations(content.Addresses, content.Ports)
-	isChanged := held.requestID == 0 || !bytes.Equal(destinations, held.destinations)
+	isFirst := held.requestID == 0
+	isChanged := isFirst || !bytes.Equal(destinations, held.destinations)
 	held.encoded, held.index, held.destinations = encoded, index, destinations
 	// Every answer may bring a new signature. One that only extends the same ranges travels with the next open or audit.
 	if isChanged || len(content.Addresses)+len(content.Ports) > 0 {
 		held.requestID = s.cache.newRequestID()
 	}
-	if isChanged {
-		for _, target := range s.listeners {
-			target.announceStatements(now, nil)
+	if !isChanged {
+		return
+	}
+	targets := s.listeners
+	if !isFirst {
+		targets = s.listKnownListeners()
+	}
+	for _, target := range targets {
+		target.announceStatements(now, nil)
+	}
+}
+
+// listKnownListeners includes those that have circuits and that the ticket omits. It visits every listener of the cache.
+func (s *service) listKnownListeners() (known []*listener) {
+	for _, each := range s.cache.listeners {
+		if each.service == s {
+			known = append(known, each)
 		}
 	}
+	slices.SortFunc(known, func(a, b *listener) int { return cmp.Compare(a.binding, b.binding) })
+	return known
 }
 
 // storeAttributeStatement tells the listeners that the identity has circuits to. Absence removes nothing.

@@ -154,13 +154,10 @@ func (s *service) store(now clock.Instant, answer *ticketAnswer) {
 
 // discard ends the circuits and forgets the listeners and the name of a service that does not exist at index.
 func (s *service) discard(now clock.Instant, index uint64) {
-	c := s.cache
 	reason := apierror.ToProto(apierror.New(apierror.PermissionDenied, "service %q belongs to a discarded history", s.name).WithIndex(index))
-	for _, binding := range slices.Sorted(maps.Keys(c.listeners)) {
-		if known := c.listeners[binding]; known.service == s {
-			for _, each := range slices.Clone(known.circuits) {
-				each.abort(now, reason)
-			}
+	for _, known := range s.listKnownListeners() {
+		for _, each := range slices.Clone(known.circuits) {
+			each.abort(now, reason)
 		}
 	}
 	s.clearListing(now)
