@@ -94,9 +94,7 @@ func (a *application) newBlockCommand() *cobra.Command {
 					if !response.RegionDurable {
 						text.WriteLine(regionWarning)
 					}
-					return
-				}
-				if controllers := strings.Join(response.Controllers, ", "); names == "" {
+				} else if controllers := strings.Join(response.Controllers, ", "); names == "" {
 					text.WriteLine("Warning: no reachable controller knows an identity %q. Check the spelling.", arguments[0])
 					text.WriteLine("The name is blocked at %s, whose state is behind. The block takes effect only if a newer identity has this name.", controllers)
 				} else {

@@ -3,6 +3,7 @@ package controller_test
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/rand"
 	"crypto/sha256"
 	"maps"
 	"net/http"
@@ -276,4 +277,17 @@ func TestDeviceLearnsOnlyTheNamesOfRoutersOnItsPaths(t *testing.T) {
 	device.ObserveIndex(c.PutObjects(&apiv1.Policy{Name: "dial", Action: apiv1.Action_ACTION_DIAL, Identities: everything, Services: everything}).Index)
 	expected[4] = "hosting"
 	requireNames()
+}
+
+func TestDryRunNeedsNoQuorum(t *testing.T) {
+	c := startCluster(t, 3)
+	c.loseQuorum(1, 2)
+	survivor, transaction := c.connect(c.Plan.Admin, 0), &apiv1.Transaction{}
+	for _, objectCount := range []int{1, 5000} {
+		for len(transaction.Puts) < objectCount {
+			transaction.Puts = append(transaction.Puts, store.NewObject(&apiv1.Service{Name: rand.Text()}))
+		}
+		requireCode(t, "dry run", discard(survivor.Apply(t.Context(), &apiv1.ApplyRequest{Transaction: transaction, DryRun: true})), 0)
+	}
+	requireCode(t, "write", discard(survivor.Apply(t.Context(), &apiv1.ApplyRequest{Transaction: transaction})), apierror.NoQuorum)
 }

@@ -45,7 +45,7 @@ func (c *Client) sendBlock(ctx context.Context, request *apiv1.BlockRequest) (*a
 	var mutex sync.Mutex
 	refusals := map[*endpoint]error{}
 	answers, err := c.gatherFromMembers(ctx, func(ctx context.Context, e *endpoint) (*memberAnswer, error) {
-		response, err := e.blockWhenReady(ctx, request)
+		response, err := e.prepareAndBlock(ctx, request)
 		if err != nil {
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -73,6 +73,19 @@ func (c *Client) sendBlock(ctx context.Context, request *apiv1.BlockRequest) (*a
 	mutex.Lock()
 	defer mutex.Unlock()
 	return merged, describeBlockRefusals(merged, refusals)
+}
+
+// prepareAndBlock first asks the controller for the block's time, so that the request undoes no later unblock if it is delayed.
+func (e *endpoint) prepareAndBlock(ctx context.Context, request *apiv1.BlockRequest) (*apiv1.BlockResponse, error) {
+	request = request.CloneVT()
+	request.Prepare = true
+	response, err := e.blockWhenReady(ctx, request)
+	if err != nil || response.DecidedMs == 0 {
+		return response, err
+	}
+	request = request.CloneVT()
+	request.Prepare, request.DecidedMs = false, response.DecidedMs
+	return e.blockWhenReady(ctx, request)
 }
 
 // blockWhenReady repeats request for up to connectionTimeout while the controller is starting.

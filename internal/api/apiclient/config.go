@@ -8,6 +8,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"connectrpc.com/connect"
+
 	"github.com/wirrin-logistics/holdfast/internal/api/apicodec"
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -29,6 +31,11 @@ func (c *Client) Apply(ctx context.Context, request *apiv1.ApplyRequest) (*apiv1
 		return nil, c.reportUnsettled(request.RequestId, time.Time{}, err)
 	}
 	attempt := func(ctx context.Context, e *endpoint) (*apiv1.ApplyResponse, error) {
+		if request.DryRun {
+			var call connect.CallInfo
+			ctx, call = connect.NewClientContext(ctx)
+			call.RequestHeader().Set(apicodec.DryRunHeader, "true")
+		}
 		return e.config.Apply(ctx, request)
 	}
 	if request.DryRun {

@@ -20,5 +20,8 @@ const (
 	MaxCallerLimit     = 20_000
 )
 
+// DryRunHeader tells a controller without quorum to read a large Apply request, because it is a dry run.
+const DryRunHeader = "Holdfast-Dry-Run"
+
 // RenewHeader is set in a response to a caller whose certificate is due for renewal.
 const RenewHeader = "Holdfast-Renew-Certificate"

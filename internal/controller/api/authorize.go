@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/api/apicodec"
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/oidc"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
@@ -179,6 +180,17 @@ func (s *Server) authorizeWrite(ctx context.Context) (store.Identity, error) {
 		return caller.Identity, s.recordDenial(ctx, replaceIndex(err, 0))
 	}
 	return caller.Identity, nil
+}
+
+// authorizeApplyBody decides whether to read an Apply request. A dry run needs no quorum, but a large write must be refused before its upload.
+func (s *Server) authorizeApplyBody(request *http.Request) error {
+	if request.ContentLength <= maxRequestSize || request.Header.Get(apicodec.DryRunHeader) != "" {
+		if _, err := s.authenticateOperator(request.Context()); err == nil {
+			return nil
+		}
+	}
+	_, err := s.authorizeWrite(request.Context())
+	return err
 }
 
 // setActor makes the log check transaction against the caller's rights. It refuses

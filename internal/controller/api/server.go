@@ -87,10 +87,7 @@ func (s *Server) newRoutes() *http.ServeMux {
 	mux.Handle(console.Path, s.limitConcurrency(limitBody(s.newConsoleHandler(), maxRequestSize)))
 
 	_, applyHandler := apiv1connect.NewConfigServiceHandler(s, s.buildOptions(maxApplyRequestSize))
-	mux.Handle(apiv1connect.ConfigServiceApplyProcedure, checkBeforeBody(limitBody(encodeRefusals(applyHandler), maxApplyRequestSize), func(request *http.Request) error {
-		_, err := s.authorizeWrite(request.Context())
-		return err
-	}))
+	mux.Handle(apiv1connect.ConfigServiceApplyProcedure, checkBeforeBody(limitBody(encodeRefusals(applyHandler), maxApplyRequestSize), s.authorizeApplyBody))
 	sharePath, shareHandler := apiv1connect.NewBlockServiceHandler(s, s.buildOptions(maxShareRequestSize))
 	mux.Handle(sharePath, checkBeforeBody(limitBody(encodeRefusals(shareHandler), maxShareRequestSize), s.authorizeController))
 

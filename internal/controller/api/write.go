@@ -286,7 +286,10 @@ func (s *Server) Block(ctx context.Context, request *apiv1.BlockRequest) (*apiv1
 	}
 	var response *apiv1.BlockResponse
 	if err = snapshot.CheckBlockAuthority(admin.actor, coveredID); err == nil {
-		response, err = s.Blocks.Block(ctx, admin.actor, request.Proof, identity, request.IdentityId != 0)
+		response, err = s.Blocks.Block(ctx, admin.actor, request, identity)
+	}
+	if response.GetDecidedMs() != 0 {
+		return response, nil
 	}
 	names := append([]string{identity.Name}, response.GetIdentities()...)
 	slices.Sort(names)

@@ -16,12 +16,14 @@ import (
 const (
 	// shareTimeout covers a handshake across regions and the peer's saveTimeout.
 	shareTimeout = 900 * time.Millisecond
+	// maxCommittedCount bounds the committed blocks that a starting peer receives.
+	maxCommittedCount = 4096
 	// maxObservationGap is the longest time between two observations of quorum that counts as continuous.
 	maxObservationGap = 4 * reconcileInterval
 )
 
 // exchangeBlocks offers blocks to every peer and adopts those that the peers hold.
-// It returns the names of the peers that answered, and whether each has saved blocks.
+// It returns the names of the peers that did not refuse them, and whether each has saved blocks.
 func (m *Manager) exchangeBlocks(ctx context.Context, blocks []*apiv1.PendingBlock) (savedByPeer map[string]bool) {
 	ctx, cancel := context.WithTimeout(ctx, shareTimeout)
 	defer cancel()
@@ -42,7 +44,11 @@ func (m *Manager) exchangeAfterLookup(ctx context.Context, blocks []*apiv1.Pendi
 		calls.Go(func() {
 			ctx, cancel := netdial.WithTimeoutAfterLookup(ctx, shareTimeout)
 			defer cancel()
-			reply, err := m.options.Share(ctx, peer, &apiv1.PendingBlocks{Version: formatVersion, Blocks: m.exportBlocks(blocks)})
+			offer := &apiv1.PendingBlocks{Version: formatVersion, Blocks: m.exportBlocks(blocks)}
+			if !m.hasAskedPeers.Load() {
+				offer.StartingIndex = m.options.Store.Current().Index()
+			}
+			reply, err := m.options.Share(ctx, peer, offer)
 			if err != nil {
 				return
 			}
@@ -51,7 +57,9 @@ func (m *Manager) exchangeAfterLookup(ctx context.Context, blocks []*apiv1.Pendi
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			savedByPeer[peer.Name] = reply.Saved
+			if !reply.Refused {
+				savedByPeer[peer.Name] = reply.Saved
+			}
 		})
 	}
 	calls.Wait()
@@ -85,7 +93,30 @@ func (m *Manager) Receive(shared *apiv1.PendingBlocks) (*apiv1.ShareBlocksRespon
 		offered[newBlockKey(block)] = block
 	}
 	others := slices.DeleteFunc(m.pending.listBlocks(), func(block *apiv1.PendingBlock) bool { return block.EqualVT(offered[newBlockKey(block)]) })
-	return &apiv1.ShareBlocksResponse{Saved: len(shared.Blocks) == 0 || m.pending.waitUntilSaved(), Blocks: m.exportBlocks(others)}, nil
+	isEnforced := func(block *apiv1.PendingBlock) bool {
+		settlement := m.settle(block)
+		return settlement == Pending || settlement == Committed
+	}
+	return &apiv1.ShareBlocksResponse{
+		Saved: len(shared.Blocks) == 0 || m.pending.waitUntilSaved(), Refused: len(shared.Blocks) > 0 && !slices.ContainsFunc(shared.Blocks, isEnforced),
+		Blocks: append(m.exportBlocks(others), m.listCommitted(shared.StartingIndex)...),
+	}, nil
+}
+
+// listCommitted returns the latest committed blocks, as pending ones, if a starting peer at index may lack them.
+// That peer may be unable to apply the log, and may have lost its own copy with a full disk.
+func (m *Manager) listCommitted(index uint64) (blocks []*apiv1.PendingBlock) {
+	snapshot := m.options.Store.Current()
+	if index == 0 || index >= snapshot.AccessVersion() {
+		return nil
+	}
+	for identity := range snapshot.Identities() {
+		if identity.BlockedMs != 0 {
+			blocks = append(blocks, &apiv1.PendingBlock{IdentityId: uint32(identity.ID), Identity: identity.Name, DecidedMs: identity.BlockedMs, Index: snapshot.AccessVersion()})
+		}
+	}
+	slices.SortFunc(blocks, compareDecisions)
+	return blocks[max(0, len(blocks)-maxCommittedCount):]
 }
 
 // Status is the lease's status, except that a controller which has just started is

@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
@@ -28,7 +29,11 @@ import (
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
-const reconcileInterval = 500 * time.Millisecond
+const (
+	reconcileInterval = 500 * time.Millisecond
+	// maxRequestAge is how long a command waits for a controller. It bounds how far a caller can backdate a block.
+	maxRequestAge = 5 * time.Second
+)
 
 // Options holds the dependencies of a Manager. All but Clock are required.
 type Options struct {
@@ -122,7 +127,9 @@ func (m *Manager) reconcile(ctx context.Context) {
 	}
 	// Oldest first, so that a block of an actor precedes the blocks that the actor made after it.
 	for _, block := range m.pending.listBlocks() {
-		if block.DecidedMs == 0 || m.settle(block) != Pending {
+		// A block with neither actor nor signer is a peer's copy of a committed one, if this state is behind it.
+		isCommitted := block.Actor == nil && block.SignerId == 0 && m.options.Store.Current().Index() < block.Index
+		if block.DecidedMs == 0 || isCommitted || m.settle(block) != Pending {
 			continue
 		}
 		if _, err := m.commitBlock(ctx, block); err != nil && !isRejection(err) {
@@ -185,8 +192,11 @@ func selectDecisionTime(snapshot *store.Snapshot, id ids.Identity, status lease.
 		return 0
 	}
 	// An applied unblock precedes this block, even if its proposer's cluster time was ahead.
-	identity, _ := snapshot.Identity(id)
-	return max(status.ClusterTime.UnixMilli(), identity.UnblockedMs+1)
+	decidedMs := status.ClusterTime.UnixMilli()
+	for _, identity := range snapshot.ListSubjectIdentities(id) {
+		decidedMs = max(decidedMs, identity.UnblockedMs+1)
+	}
+	return decidedMs
 }
 
 // commitBlock ends the pending block if the log accepts or rejects it.
@@ -207,8 +217,9 @@ func (m *Manager) commitBlock(ctx context.Context, block *apiv1.PendingBlock) (*
 
 // Block denies target, and for staff every identity of its subject, on the authority
 // of actor. It then commits the block or, failing that, shares it with the reachable peers.
-// A proof that is nil or invalid is omitted. Without quorum this controller may be behind, so unless isConfirmed, it blocks target's name too. target.ID may then be 0.
-func (m *Manager) Block(ctx context.Context, actor *apiv1.Actor, proof *apiv1.BlockProof, target store.Identity, isConfirmed bool) (*apiv1.BlockResponse, error) {
+// An invalid request.Proof is omitted. Without quorum this controller may be behind, so unless request has an ID, it blocks target's name too. target.ID may then be 0.
+func (m *Manager) Block(ctx context.Context, actor *apiv1.Actor, request *apiv1.BlockRequest, target store.Identity) (*apiv1.BlockResponse, error) {
+	proof, isConfirmed := request.Proof, request.IdentityId != 0
 	if proof.GetIdentity() != target.Name || !token.VerifyBlockRequest(actor.GetKey(), m.options.Credentials.ClusterID, proof) {
 		proof = nil
 	} else {
@@ -216,10 +227,20 @@ func (m *Manager) Block(ctx context.Context, actor *apiv1.Actor, proof *apiv1.Bl
 		proof = &apiv1.BlockProof{Identity: proof.Identity, TimeMs: proof.TimeMs, Signature: proof.Signature}
 	}
 	status, snapshot := m.options.ReadStatus(), m.options.Store.Current()
+	decidedMs := selectDecisionTime(snapshot, target.ID, status)
+	if decidedMs != 0 && request.Prepare {
+		return &apiv1.BlockResponse{DecidedMs: decidedMs}, nil
+	}
+	if decidedMs != 0 && request.DecidedMs != 0 {
+		if ageMs := status.ClusterTime.UnixMilli() - request.DecidedMs; ageMs > maxRequestAge.Milliseconds() || request.DecidedMs < 0 {
+			return nil, apierror.New(apierror.Conflict, "the request arrived after age_ms=%d, so an unblock may have followed it; repeat the command", ageMs)
+		}
+		decidedMs = min(decidedMs, request.DecidedMs)
+	}
 	newBlock := func(id ids.Identity, name string) *apiv1.PendingBlock {
 		block := &apiv1.PendingBlock{
 			IdentityId: uint32(cmp.Or(id, ids.UnresolvedIdentity)), Identity: name, Actor: actor, Proof: proof,
-			DecidedMs: selectDecisionTime(snapshot, cmp.Or(id, target.ID), status), Index: snapshot.Index(),
+			DecidedMs: decidedMs, Index: snapshot.Index(),
 		}
 		if block.DecidedMs == 0 {
 			block.DecidedAt = m.readLocalTime()
@@ -229,6 +250,9 @@ func (m *Manager) Block(ctx context.Context, actor *apiv1.Actor, proof *apiv1.Bl
 	blocks, response := []*apiv1.PendingBlock{newBlock(target.ID, target.Name)}, &apiv1.BlockResponse{}
 	if err := checkBlock(snapshot, blocks[0]); err != nil && !mayExistLater(snapshot, blocks[0], err) {
 		return nil, err
+	}
+	if m.settle(blocks[0]) == Lifted {
+		return nil, apierror.New(apierror.Conflict, "an unblock of %q has followed this request", target.Name)
 	}
 	for _, identity := range snapshot.ListSubjectIdentities(target.ID) {
 		response.Identities = append(response.Identities, identity.Name)

@@ -88,7 +88,7 @@ func (r *replica) block(actorName, targetName string) *apiv1.PendingBlock {
 	r.t.Helper()
 	r.status.ClusterTime = r.status.ClusterTime.Add(time.Second)
 	actor := r.findIdentity(actorName)
-	if _, err := r.Block(r.t.Context(), &apiv1.Actor{Id: uint32(actor.ID), Key: actor.PublicKey[:]}, nil, r.findIdentity(targetName), false); err != nil {
+	if _, err := r.Block(r.t.Context(), &apiv1.Actor{Id: uint32(actor.ID), Key: actor.PublicKey[:]}, &apiv1.BlockRequest{}, r.findIdentity(targetName)); err != nil {
 		r.t.Fatal(err)
 	}
 	if signed := r.ListSigned(); len(signed) > 0 {

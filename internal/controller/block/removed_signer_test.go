@@ -18,7 +18,7 @@ func TestOnlyTheActorVouchesForTheBlockOfARemovedController(t *testing.T) {
 	}
 	actor := &apiv1.Actor{Id: uint32(removed.findIdentity("admin").ID), Key: key[32:]}
 	proof := token.SignBlockRequest(key, "test", "scanner", removed.status.ClusterTime)
-	if _, err := removed.Block(t.Context(), actor, proof, removed.findIdentity("scanner"), true); err != nil {
+	if _, err := removed.Block(t.Context(), actor, &apiv1.BlockRequest{Proof: proof, IdentityId: 1}, removed.findIdentity("scanner")); err != nil {
 		t.Fatal(err)
 	}
 	block, other := removed.ListSigned()[0], majority.findIdentity("other-admin")

@@ -85,7 +85,7 @@ func TestNoBlockHasTheHostIDOfARouter(t *testing.T) {
 func TestOnlyCurrentStateRefusesAnUnknownName(t *testing.T) {
 	stale, other := newReplicas(t)
 	admin := stale.findIdentity("admin")
-	response, err := stale.Block(t.Context(), &apiv1.Actor{Id: uint32(admin.ID), Key: admin.PublicKey[:]}, nil, store.Identity{Name: "newer"}, false)
+	response, err := stale.Block(t.Context(), &apiv1.Actor{Id: uint32(admin.ID), Key: admin.PublicKey[:]}, &apiv1.BlockRequest{}, store.Identity{Name: "newer"})
 	if err != nil || len(response.Identities) > 0 {
 		t.Fatalf("response = %v, error = %v, expected a block with no known identity", response, err)
 	}
@@ -141,4 +141,65 @@ func TestStartOutwaitsASlowLookup(t *testing.T) {
 			t.Errorf("pending = %q once ready, expected the peer's block", starting.ListPending())
 		}
 	})
+}
+
+func TestDelayedRequestUndoesNoUnblock(t *testing.T) {
+	for _, delay := range []time.Duration{2 * time.Second, time.Minute} {
+		for _, knowsUnblock := range []bool{true, false} {
+			r, majority := newReplicas(t)
+			admin := r.findIdentity("admin")
+			sendRequest := func(request *apiv1.BlockRequest) (*apiv1.BlockResponse, error) {
+				return r.Block(t.Context(), &apiv1.Actor{Id: uint32(admin.ID), Key: admin.PublicKey[:]}, request, r.findIdentity("scanner"))
+			}
+			prepared, err := sendRequest(&apiv1.BlockRequest{Prepare: true})
+			if err != nil || len(r.ListPending()) > 0 {
+				t.Fatalf("error=%v pending=%q after the preparation, expected neither", err, r.ListPending())
+			}
+			if knowsUnblock {
+				majority = r
+			}
+			majority.logLead = time.Second
+			majority.apply(newUnblock("scanner"))
+			r.status.ClusterTime = r.status.ClusterTime.Add(delay)
+			_, _ = sendRequest(&apiv1.BlockRequest{DecidedMs: prepared.DecidedMs})
+			if r.shareWith(majority); len(majority.ListPending()) > 0 {
+				t.Errorf("delay=%s knows_unblock=%t: pending=%q, expected none", delay, knowsUnblock, majority.ListPending())
+			}
+		}
+	}
+}
+
+func (r *replica) connectTo(peer *replica) {
+	r.options.Share = func(_ context.Context, _ *apiv1.Controller, blocks *apiv1.PendingBlocks) (*apiv1.ShareBlocksResponse, error) {
+		return peer.Receive(blocks)
+	}
+}
+
+func TestPeerThatRefusesABlockIsNotReported(t *testing.T) {
+	stale, majority := newReplicas(t)
+	stale.connectTo(majority)
+	majority.apply(newDelete("other-admin"))
+	for name, expected := range map[string]int{"other-admin": 1, "admin": 2} {
+		actor := stale.findIdentity(name)
+		response, err := stale.Block(t.Context(), &apiv1.Actor{Id: uint32(actor.ID), Key: actor.PublicKey[:]}, &apiv1.BlockRequest{}, stale.findIdentity("scanner"))
+		if len(response.GetControllers()) != expected {
+			t.Errorf("%s: response=%v error=%v, expected %d controllers", name, response, err, expected)
+		}
+	}
+}
+
+func TestStartingControllerEnforcesACommittedBlockThatItLacks(t *testing.T) {
+	majority, starting := newReplicas(t)
+	majority.status.Quorum = true
+	majority.block("admin", "scanner")
+	starting.connectTo(majority)
+	starting.askPeersAtStart(t.Context())
+	scanner := majority.findIdentity("scanner")
+	if starting.regainQuorum(); !starting.pending.containsIdentity(scanner.ID) || starting.findIdentity("scanner").Blocked {
+		t.Fatalf("pending=%q, expected the block to be enforced and not committed again", starting.ListPending())
+	}
+	starting.apply(buildTransaction(&apiv1.PendingBlock{Identity: "scanner", DecidedMs: scanner.BlockedMs}))
+	if starting.reconcile(t.Context()); len(starting.ListPending()) > 0 {
+		t.Errorf("pending=%q once the state has the block, expected none", starting.ListPending())
+	}
 }

@@ -27,8 +27,10 @@ type ShareBlocksResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Whether the blocks are on the receiver's disk.
 	Saved bool `protobuf:"varint,1,opt,name=saved,proto3" json:"saved,omitempty"`
-	// The receiver's other pending blocks.
-	Blocks        []*PendingBlock `protobuf:"bytes,2,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	// The receiver's other pending blocks, and the committed ones that starting_index asks for.
+	Blocks []*PendingBlock `protobuf:"bytes,2,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	// Blocks were shared, and the receiver enforces none of them.
+	Refused       bool `protobuf:"varint,3,opt,name=refused,proto3" json:"refused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -75,6 +77,13 @@ func (x *ShareBlocksResponse) GetBlocks() []*PendingBlock {
 		return x.Blocks
 	}
 	return nil
+}
+
+func (x *ShareBlocksResponse) GetRefused() bool {
+	if x != nil {
+		return x.Refused
+	}
+	return false
 }
 
 type GetStatusRequest struct {
@@ -1828,10 +1837,11 @@ var File_holdfast_v1_api_cluster_proto protoreflect.FileDescriptor
 
 const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1dholdfast/v1/api_cluster.proto\x12\vholdfast.v1\x1a\x1dholdfast/v1/api_runtime.proto\x1a\x17holdfast/v1/block.proto\"^\n" +
+	"\x1dholdfast/v1/api_cluster.proto\x12\vholdfast.v1\x1a\x1dholdfast/v1/api_runtime.proto\x1a\x17holdfast/v1/block.proto\"x\n" +
 	"\x13ShareBlocksResponse\x12\x14\n" +
 	"\x05saved\x18\x01 \x01(\bR\x05saved\x121\n" +
-	"\x06blocks\x18\x02 \x03(\v2\x19.holdfast.v1.PendingBlockR\x06blocks\"\x12\n" +
+	"\x06blocks\x18\x02 \x03(\v2\x19.holdfast.v1.PendingBlockR\x06blocks\x12\x18\n" +
+	"\arefused\x18\x03 \x01(\bR\arefused\"\x12\n" +
 	"\x10GetStatusRequest\"\x97\x06\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +

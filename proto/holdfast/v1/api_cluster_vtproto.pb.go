@@ -25,6 +25,7 @@ func (m *ShareBlocksResponse) CloneVT() *ShareBlocksResponse {
 	}
 	r := new(ShareBlocksResponse)
 	r.Saved = m.Saved
+	r.Refused = m.Refused
 	if rhs := m.Blocks; rhs != nil {
 		tmpContainer := make([]*PendingBlock, len(rhs))
 		for k, v := range rhs {
@@ -591,6 +592,9 @@ func (this *ShareBlocksResponse) EqualVT(that *ShareBlocksResponse) bool {
 				return false
 			}
 		}
+	}
+	if this.Refused != that.Refused {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1395,6 +1399,16 @@ func (m *ShareBlocksResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Refused {
+		i--
+		if m.Refused {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.Blocks) > 0 {
 		for iNdEx := len(m.Blocks) - 1; iNdEx >= 0; iNdEx-- {
@@ -2976,6 +2990,9 @@ func (m *ShareBlocksResponse) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Refused {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3697,6 +3714,26 @@ func (m *ShareBlocksResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Refused", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Refused = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

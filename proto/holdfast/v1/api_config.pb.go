@@ -1019,7 +1019,11 @@ type BlockRequest struct {
 	// Random, and equal in the requests that one command sends to each controller. See AuditEvent.operation_id.
 	OperationId uint64 `protobuf:"fixed64,70,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
 	// Optional. Without it, a pending block that only routers hold ends when its controller is removed.
-	Proof         *BlockProof `protobuf:"bytes,71,opt,name=proof,proto3" json:"proof,omitempty"`
+	Proof *BlockProof `protobuf:"bytes,71,opt,name=proof,proto3" json:"proof,omitempty"`
+	// Asks only for BlockResponse.decided_ms. A controller that has no cluster time blocks at once.
+	Prepare bool `protobuf:"varint,72,opt,name=prepare,proto3" json:"prepare,omitempty"`
+	// The answer of this controller to prepare, at most 5 s ago. It keeps a delayed request from undoing a later unblock.
+	DecidedMs     int64 `protobuf:"varint,73,opt,name=decided_ms,json=decidedMs,proto3" json:"decided_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1089,6 +1093,20 @@ func (x *BlockRequest) GetProof() *BlockProof {
 	return nil
 }
 
+func (x *BlockRequest) GetPrepare() bool {
+	if x != nil {
+		return x.Prepare
+	}
+	return false
+}
+
+func (x *BlockRequest) GetDecidedMs() int64 {
+	if x != nil {
+		return x.DecidedMs
+	}
+	return 0
+}
+
 type BlockResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If false, the block is in force at controllers only, and is committed when
@@ -1104,7 +1122,9 @@ type BlockResponse struct {
 	// Whether the block is committed, and a controller in a second region has applied it.
 	RegionDurable bool `protobuf:"varint,5,opt,name=region_durable,json=regionDurable,proto3" json:"region_durable,omitempty"`
 	// The identity and, for staff, the other identities of its subject.
-	Identities    []string `protobuf:"bytes,6,rep,name=identities,proto3" json:"identities,omitempty"`
+	Identities []string `protobuf:"bytes,6,rep,name=identities,proto3" json:"identities,omitempty"`
+	// If nonzero, nothing was blocked yet: send the request again with this value, and without prepare.
+	DecidedMs     int64 `protobuf:"varint,7,opt,name=decided_ms,json=decidedMs,proto3" json:"decided_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1179,6 +1199,13 @@ func (x *BlockResponse) GetIdentities() []string {
 		return x.Identities
 	}
 	return nil
+}
+
+func (x *BlockResponse) GetDecidedMs() int64 {
+	if x != nil {
+		return x.DecidedMs
+	}
+	return 0
 }
 
 var File_holdfast_v1_api_config_proto protoreflect.FileDescriptor
@@ -1263,14 +1290,17 @@ const file_holdfast_v1_api_config_proto_rawDesc = "" +
 	"\x06passed\x18\x02 \x01(\bR\x06passed\x12\x16\n" +
 	"\x06detail\x18\x03 \x01(\tR\x06detail\x12\x14\n" +
 	"\x05cause\x18\x04 \x01(\tR\x05cause\x12\x1b\n" +
-	"\tnext_step\x18\x05 \x01(\tR\bnextStep\"\xba\x01\n" +
+	"\tnext_step\x18\x05 \x01(\tR\bnextStep\"\xf3\x01\n" +
 	"\fBlockRequest\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x1b\n" +
 	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\x12\x1f\n" +
 	"\videntity_id\x18\x03 \x01(\rR\n" +
 	"identityId\x12!\n" +
 	"\foperation_id\x18F \x01(\x06R\voperationId\x12-\n" +
-	"\x05proof\x18G \x01(\v2\x17.holdfast.v1.BlockProofR\x05proof\"\xc6\x01\n" +
+	"\x05proof\x18G \x01(\v2\x17.holdfast.v1.BlockProofR\x05proof\x12\x18\n" +
+	"\aprepare\x18H \x01(\bR\aprepare\x12\x1d\n" +
+	"\n" +
+	"decided_ms\x18I \x01(\x03R\tdecidedMs\"\xe5\x01\n" +
 	"\rBlockResponse\x12\x1c\n" +
 	"\tcommitted\x18\x01 \x01(\bR\tcommitted\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12 \n" +
@@ -1279,7 +1309,9 @@ const file_holdfast_v1_api_config_proto_rawDesc = "" +
 	"\x0eregion_durable\x18\x05 \x01(\bR\rregionDurable\x12\x1e\n" +
 	"\n" +
 	"identities\x18\x06 \x03(\tR\n" +
-	"identities2\xce\x03\n" +
+	"identities\x12\x1d\n" +
+	"\n" +
+	"decided_ms\x18\a \x01(\x03R\tdecidedMs2\xce\x03\n" +
 	"\rConfigService\x12>\n" +
 	"\x05Apply\x12\x19.holdfast.v1.ApplyRequest\x1a\x1a.holdfast.v1.ApplyResponse\x12Y\n" +
 	"\x0eResolveRequest\x12\".holdfast.v1.ResolveRequestRequest\x1a#.holdfast.v1.ResolveRequestResponse\x12;\n" +

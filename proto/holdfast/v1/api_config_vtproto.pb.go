@@ -368,6 +368,8 @@ func (m *BlockRequest) CloneVT() *BlockRequest {
 	r.IdentityId = m.IdentityId
 	r.OperationId = m.OperationId
 	r.Proof = m.Proof.CloneVT()
+	r.Prepare = m.Prepare
+	r.DecidedMs = m.DecidedMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -387,6 +389,7 @@ func (m *BlockResponse) CloneVT() *BlockResponse {
 	r.Committed = m.Committed
 	r.Index = m.Index
 	r.RegionDurable = m.RegionDurable
+	r.DecidedMs = m.DecidedMs
 	if rhs := m.Controllers; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -948,6 +951,12 @@ func (this *BlockRequest) EqualVT(that *BlockRequest) bool {
 	if !this.Proof.EqualVT(that.Proof) {
 		return false
 	}
+	if this.Prepare != that.Prepare {
+		return false
+	}
+	if this.DecidedMs != that.DecidedMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -999,6 +1008,9 @@ func (this *BlockResponse) EqualVT(that *BlockResponse) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.DecidedMs != that.DecidedMs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1952,6 +1964,25 @@ func (m *BlockRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DecidedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DecidedMs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.Prepare {
+		i--
+		if m.Prepare {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Proof != nil {
 		size, err := m.Proof.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2021,6 +2052,11 @@ func (m *BlockResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DecidedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DecidedMs))
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.Identities) > 0 {
 		for iNdEx := len(m.Identities) - 1; iNdEx >= 0; iNdEx-- {
@@ -2483,6 +2519,12 @@ func (m *BlockRequest) SizeVT() (n int) {
 		l = m.Proof.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Prepare {
+		n += 3
+	}
+	if m.DecidedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DecidedMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2519,6 +2561,9 @@ func (m *BlockResponse) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.DecidedMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DecidedMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5065,6 +5110,45 @@ func (m *BlockRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Prepare", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Prepare = bool(v != 0)
+		case 73:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DecidedMs", wireType)
+			}
+			m.DecidedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DecidedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5279,6 +5363,25 @@ func (m *BlockResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Identities = append(m.Identities, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DecidedMs", wireType)
+			}
+			m.DecidedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DecidedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

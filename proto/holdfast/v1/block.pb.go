@@ -26,8 +26,10 @@ const (
 type PendingBlocks struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The format version, which is 1.
-	Version       uint32          `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Blocks        []*PendingBlock `protobuf:"bytes,2,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	Version uint32          `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Blocks  []*PendingBlock `protobuf:"bytes,2,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	// The index of a controller that is starting. A peer that is ahead of it also returns its latest committed blocks.
+	StartingIndex uint64 `protobuf:"varint,3,opt,name=starting_index,json=startingIndex,proto3" json:"starting_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -74,6 +76,13 @@ func (x *PendingBlocks) GetBlocks() []*PendingBlock {
 		return x.Blocks
 	}
 	return nil
+}
+
+func (x *PendingBlocks) GetStartingIndex() uint64 {
+	if x != nil {
+		return x.StartingIndex
+	}
+	return 0
 }
 
 // PendingBlock is a write that denies an identity before it commits. It is
@@ -314,10 +323,11 @@ var File_holdfast_v1_block_proto protoreflect.FileDescriptor
 
 const file_holdfast_v1_block_proto_rawDesc = "" +
 	"\n" +
-	"\x17holdfast/v1/block.proto\x12\vholdfast.v1\x1a\x18holdfast/v1/config.proto\"\\\n" +
+	"\x17holdfast/v1/block.proto\x12\vholdfast.v1\x1a\x18holdfast/v1/config.proto\"\x83\x01\n" +
 	"\rPendingBlocks\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x121\n" +
-	"\x06blocks\x18\x02 \x03(\v2\x19.holdfast.v1.PendingBlockR\x06blocks\"\xcb\x02\n" +
+	"\x06blocks\x18\x02 \x03(\v2\x19.holdfast.v1.PendingBlockR\x06blocks\x12%\n" +
+	"\x0estarting_index\x18\x03 \x01(\x04R\rstartingIndex\"\xcb\x02\n" +
 	"\fPendingBlock\x12\x1f\n" +
 	"\videntity_id\x18\x01 \x01(\rR\n" +
 	"identityId\x12\x1a\n" +

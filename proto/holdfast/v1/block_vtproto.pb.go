@@ -25,6 +25,7 @@ func (m *PendingBlocks) CloneVT() *PendingBlocks {
 	}
 	r := new(PendingBlocks)
 	r.Version = m.Version
+	r.StartingIndex = m.StartingIndex
 	if rhs := m.Blocks; rhs != nil {
 		tmpContainer := make([]*PendingBlock, len(rhs))
 		for k, v := range rhs {
@@ -138,6 +139,9 @@ func (this *PendingBlocks) EqualVT(that *PendingBlocks) bool {
 				return false
 			}
 		}
+	}
+	if this.StartingIndex != that.StartingIndex {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -268,6 +272,11 @@ func (m *PendingBlocks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StartingIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartingIndex))
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.Blocks) > 0 {
 		for iNdEx := len(m.Blocks) - 1; iNdEx >= 0; iNdEx-- {
@@ -498,6 +507,9 @@ func (m *PendingBlocks) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.StartingIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartingIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -672,6 +684,25 @@ func (m *PendingBlocks) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartingIndex", wireType)
+			}
+			m.StartingIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartingIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
