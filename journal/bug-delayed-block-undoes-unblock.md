@@ -1,0 +1,13 @@
+# A delayed block request undid a later unblock
+
+**Found by** a model checking a record of clients' requests, and one testing access and credentials. A request reached one controller after `block` and `unblock` had both exited 0, and the identity was blocked again.
+
+**Cause.** A controller dated a block when it handled the request.
+
+**Fix.** The command first asks each controller for the time of the block, and sends that with the request. So the time precedes the command's exit. A controller refuses a time that is over 5 s old.
+
+**Rejected.** Comparing `min_index` with the unblock needs a linearizable read, which a block without quorum lacks. The operator's wall clock is not trusted.
+
+**Test.** `TestDelayedRequestUndoesNoUnblock`.
+
+**Cost.** One more round trip to each controller. A caller can backdate a block by 5 s, which matters if two admins block each other. A request without the first step, as from v0.4.0, is dated on arrival, and so is one at a controller without cluster time.
