@@ -110,8 +110,10 @@ func (c *Client) buildBlockRequest(ctx context.Context, identity string) (*apiv1
 		return nil, err
 	}
 	request := &apiv1.BlockRequest{Identity: identity, OperationId: rand.Uint64(), MinIndex: c.Index()}
-	credentials := c.Credentials()
-	request.Proof = token.SignBlockRequest(credentials.Key, credentials.ClusterID, identity, time.Now())
+	// A client of the local socket has no credentials.
+	if credentials := c.Credentials(); credentials != nil {
+		request.Proof = token.SignBlockRequest(credentials.Key, credentials.ClusterID, identity, time.Now())
+	}
 	for _, object := range listed.GetObjects() {
 		request.IdentityId = object.GetIdentity().GetId()
 	}
