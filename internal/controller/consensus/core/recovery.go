@@ -21,9 +21,11 @@ const (
 	// leaderGracePeriod covers the two election timeouts after which a surviving leader
 	// steps down, and the two more after which its followers forget it.
 	leaderGracePeriod = 5 * electionTimeout
-	// recoveryTimeout bounds collecting the survivors' logs, unless a snapshot is being copied, and then storing the epoch.
+	// recoveryTimeout bounds collecting the survivors' logs, unless a snapshot or entries are in transit, and then storing the epoch.
 	recoveryTimeout = 10 * time.Second
 	tailRetryDelay  = time.Second
+	// maxTransferDuration bounds the wait for entries in transit. It covers the largest write at 1 Mbit/s.
+	maxTransferDuration = 10 * time.Minute
 	// liveLeaseAge is the lease age below which a router's report shows a live leader.
 	liveLeaseAge = 2 * time.Second
 	// routerRetryDelay spaces the questions while routers still report a leader.
@@ -82,6 +84,11 @@ type recoveryState struct {
 	askedAt clock.Instant
 	after   position
 	replies map[ids.Controller]*peerv1.TailReply
+
+	// polledPeer's lane has not answered pollMark since polledAt.
+	polledPeer *peer
+	pollMark   laneMark
+	polledAt   clock.Instant
 }
 
 // Recover starts a new cluster epoch from the most up-to-date log among the
@@ -256,6 +263,9 @@ func (c *Core) advanceRecovery() {
 		return
 	}
 	missing := c.collectTails()
+	if c.isLaneBusy(c.findPeer(missing)) && c.now.Sub(recovery.startedAt) < maxTransferDuration {
+		recovery.deadline = c.now.Add(recoveryTimeout)
+	}
 	// A process that has just started cannot yet tell whether a leader exists, and routers may not have connected.
 	hasWaited := c.uptime >= witnessWait
 	// The renewals that routers hear are then those of this leader, beside which no other majority exists.
@@ -274,6 +284,18 @@ func (c *Core) advanceRecovery() {
 	default:
 		c.failRecovery(apierror.New(apierror.Unavailable, "this controller's disk is full or stalled, and nothing has changed; repair it, or recover on another survivor"))
 	}
+}
+
+// isLaneBusy reports whether source, which may be nil, is reachable while a barrier has waited for tailRetryDelay behind its entries.
+func (c *Core) isLaneBusy(source *peer) bool {
+	recovery := c.recovery
+	if !c.isReachable(source) {
+		return false
+	}
+	if source != recovery.polledPeer || c.pollLane(source, recovery.pollMark) {
+		recovery.polledPeer, recovery.pollMark, recovery.polledAt = source, source.lane.getMark(), c.now
+	}
+	return c.now.Sub(recovery.polledAt) >= tailRetryDelay
 }
 
 func (c *Core) failRecovery(err error) {

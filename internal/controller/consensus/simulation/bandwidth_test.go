@@ -69,3 +69,21 @@ func TestLargeEntryCrossesSlowLineOnce(t *testing.T) {
 		})
 	}
 }
+
+func TestRecoveryWaitsForALogOnASlowLine(t *testing.T) {
+	w := startMembers(5)
+	holder, survivor := w.machines[0], w.machines[4]
+	for _, m := range w.machines[1:] {
+		w.network.lines[m.id].bytesPerSecond = largeCommandSize / 25
+	}
+	w.submitLargeWrite(holder)
+	w.advance(200 * time.Millisecond)
+	for _, m := range w.machines[1:4] {
+		m.crash()
+	}
+	w.advance(30 * time.Second)
+	result := survivor.startRecovery(core.RecoveryOptions{Survivors: []string{"1", "5"}})
+	if w.advance(time.Minute); *result != nil {
+		t.Errorf("error = %v, expected a recovery", *result)
+	}
+}
