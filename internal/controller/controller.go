@@ -118,7 +118,7 @@ func (c *Controller) startConsensus() (err error) {
 	c.node, err = consensus.Start(consensus.Options{
 		DataDirectory: c.options.Config.DataDirectory, Credentials: c.options.Credentials, AdvertiseAddress: c.options.Config.AdvertiseAddress,
 		StateMachine: c.store, Network: c.options.Network, Clock: c.options.Clock, FS: c.options.FS, Logger: c.options.Logger,
-		ReadExpectedIndex: store.ReadExpectedIndex, MaxRevision: store.MaxRevision,
+		ReadExpectedIndex: store.ReadExpectedIndex, MaxRevision: store.MaxRevision, DeletesController: store.DeletesController,
 		QueryRouters: func(ctx context.Context) map[ids.Router]*wirev1.WitnessReport {
 			if started := c.gateway.Load(); started != nil {
 				return started.QueryWitnesses(ctx)

@@ -67,6 +67,8 @@ type Options struct {
 	AdvertiseAddress string
 	// StateMachine is empty.
 	StateMachine StateMachine
+	// DeletesController is as in core.Config.
+	DeletesController func(command []byte, name string) bool
 	// ReadExpectedIndex returns the index on which a command is conditional, or 0. It may be nil.
 	ReadExpectedIndex func(command []byte) uint64
 	// MaxRevision is the greatest revision of commands that StateMachine can apply. Peers report it in their Status.
@@ -179,6 +181,7 @@ func (n *Node) replay() error {
 		MinCheckpointSize: cmp.Or(n.options.MinCheckpointSize, defaultCheckpointSize),
 		SignEpoch:         func(epoch *wirev1.ClusterEpoch) { signEpoch(credentials, epoch) },
 		MaxRevision:       n.options.MaxRevision,
+		DeletesController: n.options.DeletesController,
 	}, state)
 	if err != nil {
 		return err

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"slices"
+
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
@@ -46,6 +48,14 @@ func ReadExpectedIndex(command []byte) uint64 {
 		return 0
 	}
 	return transaction.ExpectedIndex
+}
+
+// DeletesController reports whether command asks to delete the named controller.
+func DeletesController(command []byte, name string) bool {
+	transaction := &apiv1.Transaction{}
+	return decodeMessage(command, transaction) == nil && slices.ContainsFunc(transaction.Deletes, func(reference *apiv1.Reference) bool {
+		return reference.Kind == apiv1.Kind_KIND_CONTROLLER && reference.Name == name
+	})
 }
 
 // SetExpectedIndex replaces the nonzero expected_index of a command, and may modify command. Concatenated messages merge.

@@ -35,6 +35,8 @@ type Config struct {
 	Logger *slog.Logger
 	// MinCheckpointSize is the least log growth, in bytes, between two snapshots.
 	MinCheckpointSize int
+	// DeletesController reports whether command asks to delete the named controller. It may be nil.
+	DeletesController func(command []byte, name string) bool
 	// SignEpoch sets the signature of a new cluster epoch.
 	SignEpoch func(*wirev1.ClusterEpoch)
 	// MaxRevision is the greatest revision of commands that the state machine can apply.

@@ -376,9 +376,20 @@ func (c *Core) selectTail() (tail []*peerv1.Entry, source ids.Controller, end po
 	return tail, source, end
 }
 
+// deletesSelf reports whether entry asks to delete the controller that runs the recovery.
+func (c *Core) deletesSelf(entry *peerv1.Entry) bool {
+	proposal, err := replica.DecodeProposal(entry)
+	return err == nil && len(proposal.GetCommand()) > 0 && c.config.DeletesController != nil && c.config.DeletesController(proposal.Command, c.recovery.self.Name)
+}
+
 func (c *Core) finishRecovery() {
 	recovery := c.recovery
 	tail, source, end := c.selectTail()
+	if slices.ContainsFunc(tail, c.deletesSelf) {
+		c.failRecovery(apierror.New(apierror.Conflict, "a write in flight removes this controller, which would be the only voter; run the recovery on another survivor. "+
+			"If there is none, back up this controller and restore that backup, which drops the writes in flight"))
+		return
+	}
 	report := c.describeRecovery(tail, source, end)
 	if recovery.dryRun {
 		c.recovery = nil

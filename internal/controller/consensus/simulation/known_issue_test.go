@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
-	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/core"
 )
 
 // expectViolation skips t if the simulation's checker reports a violation during action.
@@ -55,25 +54,4 @@ func TestKnownIssueLongPauseOfTheLeaderRefusesARead(t *testing.T) {
 		t.Skip("expected failure: no election replaces a silent leader within the second that a request may take")
 	}
 	t.Error("the known issue no longer shows")
-}
-
-func TestKnownIssueSoleSurvivorAdoptsItsOwnRemoval(t *testing.T) {
-	w := startThreeMembers()
-	survivor := w.machines[2]
-	w.transferLeaderTo(survivor)
-	for _, m := range w.machines[:2] {
-		m.stalledUntil = w.now + time.Minute
-	}
-	w.submit(survivor.process, core.KindWrite, "removal", commandRemoveLast)
-	w.advance(500 * time.Millisecond)
-	for _, m := range w.machines[:2] {
-		m.crash()
-	}
-	w.advance(5 * time.Second)
-	result := survivor.startRecovery(core.RecoveryOptions{Survivors: []string{"3"}})
-	w.advance(5 * time.Second)
-	if *result == nil && survivor.process.state.memberCount == 2 {
-		t.Skip("expected failure: the recovery applies the deletion of its only voter")
-	}
-	t.Errorf("the known issue no longer shows: error = %v", *result)
 }

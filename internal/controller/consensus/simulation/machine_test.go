@@ -123,7 +123,10 @@ func (m *machine) start() {
 		ClusterID: clusterID, Self: m.id, Clock: m, Logger: w.newLogger(m.id),
 		Random:            rand.New(rand.NewPCG(w.random.Uint64(), 0)),
 		MinCheckpointSize: w.profile.checkpointSize,
-		SignEpoch:         func(*wirev1.ClusterEpoch) { w.degradeOthers(m) },
+		DeletesController: func(command []byte, name string) bool {
+			return commandKind(command[0]) == commandRemoveLast && name == strconv.Itoa(len(w.machines))
+		},
+		SignEpoch: func(*wirev1.ClusterEpoch) { w.degradeOthers(m) },
 	}, m.disk.clone().log)
 	requireNoError(err)
 	w.writeTrace("start %d", m.id)

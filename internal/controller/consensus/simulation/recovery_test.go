@@ -138,3 +138,23 @@ func TestRecoveryBesideAFullDiskNeedsALeaderThatCannotCommit(t *testing.T) {
 		w.requireWrite(t, w.machines[0])
 	}
 }
+
+func TestRecoveryRefusesToAdoptItsOwnRemoval(t *testing.T) {
+	w := startThreeMembers()
+	survivor := w.machines[2]
+	w.transferLeaderTo(survivor)
+	for _, m := range w.machines[:2] {
+		m.stalledUntil = w.now + time.Minute
+	}
+	w.submit(survivor.process, core.KindWrite, "removal", commandRemoveLast)
+	w.advance(500 * time.Millisecond)
+	for _, m := range w.machines[:2] {
+		m.crash()
+	}
+	w.advance(5 * time.Second)
+	result := survivor.startRecovery(core.RecoveryOptions{Survivors: []string{"3"}})
+	w.advance(5 * time.Second)
+	if !errors.Is(*result, apierror.Conflict) || survivor.process.state.memberCount != 3 {
+		t.Errorf("error = %v, memberCount = %d, expected CONFLICT and 3", *result, survivor.process.state.memberCount)
+	}
+}
