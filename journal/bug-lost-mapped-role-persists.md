@@ -16,3 +16,8 @@ The cluster never calls the provider, so such a person's enrollment tokens laste
 Within that time the ID token itself still grants the role, so no earlier end is possible. `TestTokenOfAMappedRoleEndsWithTheIDToken` shows it.
 
 **Cost.** Those tokens last only as long as the provider's ID tokens. A `role: helpdesk` in the person's `Identity` gives the full lifetime. Tokens from before the upgrade keep their expiry.
+
+## An ID token without a required claim
+
+**Found by** a model testing access and credentials. An offboarded helpdesk's login was refused before any role was computed, so their enrollment token still worked.
+Such a token now queues the end of the role, at a login, an admin API call or an enrollment. The next background write commits it. `TestIDTokenWithoutARequiredClaimEndsTheMappedRole` shows it.

@@ -4,7 +4,7 @@
 
 | How it showed | Fix | Test |
 |---|---|---|
-| A blocked person enrolled after their provider was deleted and added again | The store retains the issuer and subject, and creates a blocked identity when that issuer returns | `TestBlockOutlivesItsProvider`, `TestBlockReturnsWithItsIssuer` |
+| A blocked person enrolled after their provider was deleted and added again, or after it changed its issuer | The store retains the issuer and subject, and creates a blocked identity when that issuer returns | `TestBlockOutlivesItsProvider`, `TestBlockReturnsWithItsIssuer` |
 | A deletion removed a block that committed between its check and its write | The log repeats the checks of deletions and promotions | `TestDeletionKeepsAConcurrentBlock` |
 | A void token worked again once its creator was unblocked | A write that would revive a token or key erases its creator's key | `TestUnblockRestoresNoVoidToken`, `TestVoidSecretsStayVoid` |
 | A key from a helpdesk gained a role once its token and every helpdesk were deleted | The store keeps the index at which a helpdesk last ceased to be one | `TestKeyFromADeletedHelpdeskGainsNoRole` |

@@ -291,3 +291,20 @@ func TestDryRunNeedsNoQuorum(t *testing.T) {
 	}
 	requireCode(t, "write", discard(survivor.Apply(t.Context(), &apiv1.ApplyRequest{Transaction: transaction})), apierror.NoQuorum)
 }
+
+func TestIDTokenWithoutARequiredClaimEndsTheMappedRole(t *testing.T) {
+	c := startCluster(t, 1)
+	provider := c.startProvider()
+	restricted := c.getObject(apiv1.Kind_KIND_OIDC_PROVIDER, "corp").GetOidcProvider()
+	restricted.RequiredClaims = []*apiv1.Claim{{Claim: "groups", Value: "employees"}}
+	c.PutObjects(restricted, &apiv1.Identity{Name: "scanner"})
+	member := provider.IssueIDToken(oidctest.NewClaims("bob", "employees", "support"))
+	laptop := c.enrollStaff(member, "")
+	token := must(c.connectStaff(laptop, member).CreateEnrollment(t.Context(), newTokenRequest("scanner"))).Token
+	staff, formerMember := c.connect(laptop), provider.IssueIDToken(oidctest.NewClaims("bob"))
+	c.WaitUntil("a refused login has ended the role", func() bool {
+		_, err := staff.Login(t.Context(), formerMember)
+		return err != nil && c.getObject(apiv1.Kind_KIND_IDENTITY, "bob").GetIdentity().MappedRole == apiv1.Role_ROLE_UNSPECIFIED
+	})
+	requireCode(t, "token of the former helpdesk", c.tryEnroll(apiclient.Enrollment{Token: token}), apierror.Unauthenticated)
+}

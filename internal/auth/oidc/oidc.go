@@ -100,11 +100,18 @@ func (t *Token) Verify(provider *apiv1.OidcProvider, clusterTime time.Time) (*Us
 		return nil, fmt.Errorf("ID token is also for another client, and its azp is not %q", provider.Audience)
 	}
 	if err := checkRequiredClaims(provider, claims); err != nil {
-		return nil, err
+		return nil, ExclusionError{err, &User{Subject: t.claims.Subject, issuedAt: t.claims.IssuedAt.Time()}}
 	}
 	user := newUser(provider, t.claims.Subject, claims)
 	user.issuedAt, user.ExpiresAt = t.claims.IssuedAt.Time(), t.claims.Expiry.Time()
 	return user, nil
+}
+
+// ExclusionError refuses an authentic ID token that lacks a required claim.
+type ExclusionError struct {
+	error
+	// User has no role and no attributes.
+	User *User
 }
 
 // IsIssuedBefore reports whether the token's iat precedes clusterTimeMs by more than maxClockSkew.

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"errors"
+
 	"github.com/wirrin-logistics/holdfast/internal/auth/oidc"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -35,6 +37,15 @@ func (s *Snapshot) queueRoleChange(identity *Identity, user *oidc.User) {
 		select {
 		case s.roleChanges <- roleChange{identity.ID, identity.MappedRole, user}:
 		default:
+		}
+	}
+}
+
+// queueExclusion ends the mapped role of a subject whose ID token was refused for lack of a required claim.
+func (s *Snapshot) queueExclusion(provider *apiv1.OidcProvider, refusal error) {
+	if exclusion, isExcluded := errors.AsType[oidc.ExclusionError](refusal); isExcluded {
+		for _, identity := range s.listStaffIdentities(&apiv1.Staff{Provider: provider.Name, Subject: exclusion.User.Subject}) {
+			s.queueRoleChange(&identity, exclusion.User)
 		}
 	}
 }

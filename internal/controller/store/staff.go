@@ -31,6 +31,7 @@ func (s *Snapshot) BuildStaffEnrollment(providerName, idToken, deviceName string
 		if verifyError == nil {
 			return buildEnrollStaff(provider, user, deviceName, publicKey)
 		}
+		s.queueExclusion(provider, verifyError)
 		err = newUnauthenticated(verifyError)
 	}
 	return nil, err
@@ -74,6 +75,7 @@ func (s *Snapshot) VerifyIDToken(identity *Identity, idToken string, clusterTime
 		s.unknownKeys.RecordRefusal(provider.Name, clusterTime)
 	}
 	if err != nil {
+		s.queueExclusion(provider, err)
 		return nil, newUnauthenticated(err)
 	}
 	if user.Subject != identity.Staff.Subject {
