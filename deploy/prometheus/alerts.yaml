@@ -13,6 +13,17 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Logins stop in {{ $value | humanizeDuration }}. Restore quorum or follow the runbook for a lost region.
+      - alert: HoldfastRoutersWithoutQuorum
+        # A device gets only the leases of the controllers that its router reaches.
+        expr: |
+          count(
+            max by (router) (holdfast_router_reachable) == 1
+            unless max by (router) (holdfast_router_reachable and on (instance) holdfast_quorum == 1) == 1
+          ) and max(holdfast_quorum) == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: Routers reach only controllers without quorum ({{ $value }} of them), so their logins stop when that lease ends. `holdfast cluster status` names them.
       - alert: HoldfastNoController
         expr: absent(holdfast_ready == 1)
         for: 30s

@@ -94,3 +94,26 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: "The certificates of 3 identities end within 30 days. They renew when they connect, and `holdfast get devices` shows when each was last seen."}
+  - name: c4 loses quorum at minute 1, and the majority loses edge-1 at minute 3 and edge-2 at minute 6
+    interval: 1m
+    input_series:
+      - {series: 'holdfast_quorum{instance="c1"}', values: 1x9}
+      - {series: 'holdfast_quorum{instance="c4"}', values: 1 0x8}
+      - {series: 'holdfast_router_reachable{instance="c1", router="edge-1"}', values: 1x2 0x6}
+      - {series: 'holdfast_router_reachable{instance="c1", router="edge-2"}', values: 1x5 0x3}
+      - {series: 'holdfast_router_reachable{instance="c1", router="dead"}', values: 0x9}
+      - {series: 'holdfast_router_reachable{instance="c4", router="edge-1"}', values: 1x9}
+      - {series: 'holdfast_router_reachable{instance="c4", router="edge-2"}', values: 1x9}
+      - {series: 'holdfast_router_reachable{instance="c4", router="dead"}', values: 0x9}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: HoldfastRoutersWithoutQuorum}
+      - eval_time: 5m
+        alertname: HoldfastRoutersWithoutQuorum
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Routers reach only controllers without quorum (1 of them), so their logins stop when that lease ends. `holdfast cluster status` names them."}
+      - eval_time: 8m
+        alertname: HoldfastRoutersWithoutQuorum
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Routers reach only controllers without quorum (2 of them), so their logins stop when that lease ends. `holdfast cluster status` names them."}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -30,7 +31,7 @@ func (a *application) newStatusCommand() *cobra.Command {
 				return err
 			}
 			defer a.refreshControllers(ctx, api)
-			status.Network = <-verdicts
+			status.Network = judgeStranded(status, <-verdicts)
 			// The status must work when every reachable controller is behind. Each member's row has its own index.
 			if status.Index < seenIndex {
 				status.Warnings = append(status.Warnings, fmt.Sprintf("controller %s is at index=%d, behind index=%d, which this identity file has seen", status.Controller, status.Index, seenIndex))
@@ -51,12 +52,15 @@ func writeStatus(text *output.Text, status *apiv1.ClusterStatus) {
 		text.WriteLine("Writes:             REFUSED (no quorum)")
 	}
 	text.WriteLine("Failure tolerance:  %d", status.FailureTolerance)
-	isLeaseRenewed := status.Quorum || status.Leader != ""
-	text.WriteLine("Logins:             %s", describeCountdown(status.Lease.GetLoginsStopInMs(), isLeaseRenewed))
+	if hasRouter := slices.ContainsFunc(status.Members, func(member *apiv1.MemberStatus) bool { return member.RouterCount > 0 }); status.Outage != "" && !hasRouter {
+		text.WriteLine("Logins:             FAILING (no router is connected)")
+	} else {
+		text.WriteLine("Logins:             %s", describeLease(status, (*apiv1.Lease).GetLoginsStopInMs))
+	}
 	if status.Outage != "" {
 		text.WriteLine("New circuits:       FAILING (%s)", status.Outage)
 	} else {
-		text.WriteLine("New circuits:       %s", describeCountdown(status.Lease.GetDialsStopInMs(), isLeaseRenewed))
+		text.WriteLine("New circuits:       %s", describeLease(status, (*apiv1.Lease).GetDialsStopInMs))
 	}
 	if verdict := status.Network; verdict != nil {
 		text.WriteLine("Network:            %s", strings.TrimSpace(verdict.Headline+". "+verdict.Detail))
@@ -99,6 +103,28 @@ func writeStatus(text *output.Text, status *apiv1.ClusterStatus) {
 		if nextStep != "" {
 			text.WriteLine("Next: %s", nextStep)
 		}
+	}
+}
+
+// describeLease returns the state of the operation whose countdown getRemainingMs selects.
+func describeLease(status *apiv1.ClusterStatus, getRemainingMs func(*apiv1.Lease) int64) string {
+	stranded := status.Stranded
+	state := describeCountdown(getRemainingMs(status.Lease), (status.Quorum || status.Leader != "") && !stranded.GetIsEveryRouter())
+	if stranded == nil || stranded.IsEveryRouter && (getRemainingMs(stranded.Lease) > 0) == (getRemainingMs(status.Lease) > 0) {
+		return state
+	}
+	return fmt.Sprintf("%s at routers that reach only %s; elsewhere %s", describeCountdown(getRemainingMs(stranded.Lease), false), strings.Join(stranded.Controllers, ", "), state)
+}
+
+// judgeStranded returns the verdict on the network, unless the controller that gave it cannot know of routers whose logins have stopped.
+func judgeStranded(status *apiv1.ClusterStatus, network *apiv1.Verdict) *apiv1.Verdict {
+	stranded := status.Stranded
+	if stranded == nil || stranded.Lease.GetLoginsStopInMs() > 0 || !stranded.IsEveryRouter && network.GetSeverity() != apiv1.Severity_SEVERITY_GOOD {
+		return network
+	}
+	return &apiv1.Verdict{
+		Severity: apiv1.Severity_SEVERITY_CRITICAL, Headline: "Devices cannot log in at routers that reach only " + strings.Join(stranded.Controllers, ", "),
+		NextStep: "Restore the network between the controllers, or between those routers and the majority.",
 	}
 }
 

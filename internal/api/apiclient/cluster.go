@@ -72,6 +72,7 @@ func (c *Client) GetStatus(ctx context.Context) (*apiv1.ClusterStatus, error) {
 			}
 		}
 	}
+	mergeRouterLeases(best, views)
 	if hasUnheard {
 		best.NextStep = selectNextStep(best, views)
 	}

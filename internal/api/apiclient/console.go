@@ -42,7 +42,7 @@ func (c *Client) GetNetwork(ctx context.Context, request *apiv1.GetNetworkReques
 // DescribeIdentity selects an answer as Explain does.
 func (c *Client) DescribeIdentity(ctx context.Context, request *apiv1.DescribeIdentityRequest) (*apiv1.IdentityDescription, error) {
 	request = &apiv1.DescribeIdentityRequest{Name: request.Name, Service: request.Service, Offsets: request.Offsets, MinIndex: max(request.MinIndex, c.Index())}
-	return callBestInformed(ctx, c, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.IdentityDescription, error) {
+	description, err := callBestInformed(ctx, c, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.IdentityDescription, error) {
 		return e.console.DescribeIdentity(ctx, request)
 	}, func(a, b *apiv1.IdentityDescription) int {
 		return compareExplanations(a.Explanation, b.Explanation)
@@ -50,6 +50,8 @@ func (c *Client) DescribeIdentity(ctx context.Context, request *apiv1.DescribeId
 		return proto.Equal(newest.Identity, older.Identity) && hasSameVerdicts(newest.Explanation, older.Explanation) &&
 			slices.EqualFunc(newest.DialGrants, older.DialGrants, isSameGrant) && slices.EqualFunc(newest.BindGrants, older.BindGrants, isSameGrant)
 	})
+	c.correctStrandedExplanation(ctx, description.GetExplanation())
+	return description, err
 }
 
 func isSameGrant(a, b *apiv1.Grant) bool {

@@ -30,9 +30,11 @@ func callBestInformed[Response any, Pointer indexed[Response]](ctx context.Conte
 // Explain tells why identity can or cannot connect to service, which may be empty.
 func (c *Client) Explain(ctx context.Context, identity, service string) (*apiv1.ExplainResponse, error) {
 	request := &apiv1.ExplainRequest{Identity: identity, Service: service, MinIndex: c.Index()}
-	return callBestInformed(ctx, c, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.ExplainResponse, error) {
+	response, err := callBestInformed(ctx, c, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.ExplainResponse, error) {
 		return e.config.Explain(ctx, request)
 	}, compareExplanations, hasSameVerdicts)
+	c.correctStrandedExplanation(ctx, response)
+	return response, err
 }
 
 // PredictLoss returns the prediction of the reachable controller that hears the most routers.

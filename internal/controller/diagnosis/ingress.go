@@ -71,3 +71,13 @@ func (v *View) listIngressesUnless(isWorking func(ids.Router) bool) (routers []i
 	}
 	return routers
 }
+
+// ListHeardIngresses returns the names of the routers that use_router policies select, and that this controller hears.
+func (v *View) ListHeardIngresses() (names []string) {
+	for router := range v.Snapshot.Routers() {
+		if id := ids.Router(router.Id); v.isHeard(id) && v.Snapshot.HasRouterPolicy(id) {
+			names = append(names, router.Name)
+		}
+	}
+	return names
+}

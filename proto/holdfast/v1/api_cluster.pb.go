@@ -160,7 +160,11 @@ type ClusterStatus struct {
 	Caller     string `protobuf:"bytes,23,opt,name=caller,proto3" json:"caller,omitempty"`
 	CallerRole string `protobuf:"bytes,24,opt,name=caller_role,json=callerRole,proto3" json:"caller_role,omitempty"`
 	// NetworkSummary.verdict. Only `cluster status` sets it.
-	Network       *Verdict `protobuf:"bytes,25,opt,name=network,proto3" json:"network,omitempty"`
+	Network *Verdict `protobuf:"bytes,25,opt,name=network,proto3" json:"network,omitempty"`
+	// The routers that this controller hears, among those that a use_router policy selects. The Go client consumes it.
+	Ingresses *RouterNames `protobuf:"bytes,90,opt,name=ingresses,proto3" json:"ingresses,omitempty"`
+	// Set by the Go client if routers reach only controllers whose lease serves less than that of controller.
+	Stranded      *StrandedRouters `protobuf:"bytes,91,opt,name=stranded,proto3" json:"stranded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -349,6 +353,136 @@ func (x *ClusterStatus) GetNetwork() *Verdict {
 	return nil
 }
 
+func (x *ClusterStatus) GetIngresses() *RouterNames {
+	if x != nil {
+		return x.Ingresses
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetStranded() *StrandedRouters {
+	if x != nil {
+		return x.Stranded
+	}
+	return nil
+}
+
+type RouterNames struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RouterNames) Reset() {
+	*x = RouterNames{}
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RouterNames) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RouterNames) ProtoMessage() {}
+
+func (x *RouterNames) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RouterNames.ProtoReflect.Descriptor instead.
+func (*RouterNames) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RouterNames) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+type StrandedRouters struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In name order.
+	Routers []string `protobuf:"bytes,1,rep,name=routers,proto3" json:"routers,omitempty"`
+	// The controllers that hear them.
+	Controllers []string `protobuf:"bytes,2,rep,name=controllers,proto3" json:"controllers,omitempty"`
+	// The lease of the router that is worst off.
+	Lease *Lease `protobuf:"bytes,3,opt,name=lease,proto3" json:"lease,omitempty"`
+	// Whether no other router serves devices. ClusterStatus.lease is then that of the router that is best off.
+	IsEveryRouter bool `protobuf:"varint,4,opt,name=is_every_router,json=isEveryRouter,proto3" json:"is_every_router,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StrandedRouters) Reset() {
+	*x = StrandedRouters{}
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StrandedRouters) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StrandedRouters) ProtoMessage() {}
+
+func (x *StrandedRouters) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StrandedRouters.ProtoReflect.Descriptor instead.
+func (*StrandedRouters) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *StrandedRouters) GetRouters() []string {
+	if x != nil {
+		return x.Routers
+	}
+	return nil
+}
+
+func (x *StrandedRouters) GetControllers() []string {
+	if x != nil {
+		return x.Controllers
+	}
+	return nil
+}
+
+func (x *StrandedRouters) GetLease() *Lease {
+	if x != nil {
+		return x.Lease
+	}
+	return nil
+}
+
+func (x *StrandedRouters) GetIsEveryRouter() bool {
+	if x != nil {
+		return x.IsEveryRouter
+	}
+	return false
+}
+
 type Lease struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// -1 if unknown.
@@ -362,7 +496,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[3]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -374,7 +508,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[3]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -387,7 +521,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{3}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Lease) GetAgeMs() int64 {
@@ -442,7 +576,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[4]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -454,7 +588,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[4]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -467,7 +601,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{4}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MemberStatus) GetId() uint32 {
@@ -592,7 +726,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[5]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +738,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[5]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +751,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{5}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TransferLeaderRequest) GetTarget() string {
@@ -636,7 +770,7 @@ type TransferLeaderResponse struct {
 
 func (x *TransferLeaderResponse) Reset() {
 	*x = TransferLeaderResponse{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[6]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +782,7 @@ func (x *TransferLeaderResponse) String() string {
 func (*TransferLeaderResponse) ProtoMessage() {}
 
 func (x *TransferLeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[6]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +795,7 @@ func (x *TransferLeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeaderResponse) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{6}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TransferLeaderResponse) GetLeader() string {
@@ -683,7 +817,7 @@ type RotateSigningKeyRequest struct {
 
 func (x *RotateSigningKeyRequest) Reset() {
 	*x = RotateSigningKeyRequest{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[7]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +829,7 @@ func (x *RotateSigningKeyRequest) String() string {
 func (*RotateSigningKeyRequest) ProtoMessage() {}
 
 func (x *RotateSigningKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[7]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +842,7 @@ func (x *RotateSigningKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateSigningKeyRequest.ProtoReflect.Descriptor instead.
 func (*RotateSigningKeyRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{7}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RotateSigningKeyRequest) GetController() string {
@@ -736,7 +870,7 @@ type RotateSigningKeyResponse struct {
 
 func (x *RotateSigningKeyResponse) Reset() {
 	*x = RotateSigningKeyResponse{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[8]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +882,7 @@ func (x *RotateSigningKeyResponse) String() string {
 func (*RotateSigningKeyResponse) ProtoMessage() {}
 
 func (x *RotateSigningKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[8]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +895,7 @@ func (x *RotateSigningKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateSigningKeyResponse.ProtoReflect.Descriptor instead.
 func (*RotateSigningKeyResponse) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{8}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RotateSigningKeyResponse) GetIndex() uint64 {
@@ -789,7 +923,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[9]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +935,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[9]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +948,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{9}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BackupRequest) GetMinIndex() uint64 {
@@ -840,7 +974,7 @@ type BackupChunk struct {
 
 func (x *BackupChunk) Reset() {
 	*x = BackupChunk{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[10]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +986,7 @@ func (x *BackupChunk) String() string {
 func (*BackupChunk) ProtoMessage() {}
 
 func (x *BackupChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[10]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +999,7 @@ func (x *BackupChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupChunk.ProtoReflect.Descriptor instead.
 func (*BackupChunk) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{10}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BackupChunk) GetData() []byte {
@@ -883,7 +1017,7 @@ type WatchAuditRequest struct {
 
 func (x *WatchAuditRequest) Reset() {
 	*x = WatchAuditRequest{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[11]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +1029,7 @@ func (x *WatchAuditRequest) String() string {
 func (*WatchAuditRequest) ProtoMessage() {}
 
 func (x *WatchAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[11]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -908,7 +1042,7 @@ func (x *WatchAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchAuditRequest.ProtoReflect.Descriptor instead.
 func (*WatchAuditRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{11}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 // AuditFilter selects events. One of type dropped matches any types and subject.
@@ -932,7 +1066,7 @@ type AuditFilter struct {
 
 func (x *AuditFilter) Reset() {
 	*x = AuditFilter{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[12]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +1078,7 @@ func (x *AuditFilter) String() string {
 func (*AuditFilter) ProtoMessage() {}
 
 func (x *AuditFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[12]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1091,7 @@ func (x *AuditFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditFilter.ProtoReflect.Descriptor instead.
 func (*AuditFilter) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{12}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AuditFilter) GetTypes() []string {
@@ -1014,7 +1148,7 @@ type EventCursor struct {
 
 func (x *EventCursor) Reset() {
 	*x = EventCursor{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[13]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1160,7 @@ func (x *EventCursor) String() string {
 func (*EventCursor) ProtoMessage() {}
 
 func (x *EventCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[13]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1173,7 @@ func (x *EventCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventCursor.ProtoReflect.Descriptor instead.
 func (*EventCursor) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{13}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *EventCursor) GetTimeMs() int64 {
@@ -1078,7 +1212,7 @@ type ReadAuditRequest struct {
 
 func (x *ReadAuditRequest) Reset() {
 	*x = ReadAuditRequest{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[14]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1224,7 @@ func (x *ReadAuditRequest) String() string {
 func (*ReadAuditRequest) ProtoMessage() {}
 
 func (x *ReadAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[14]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1237,7 @@ func (x *ReadAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAuditRequest.ProtoReflect.Descriptor instead.
 func (*ReadAuditRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{14}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadAuditRequest) GetFilter() *AuditFilter {
@@ -1156,7 +1290,7 @@ type AuditBatch struct {
 
 func (x *AuditBatch) Reset() {
 	*x = AuditBatch{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[15]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1302,7 @@ func (x *AuditBatch) String() string {
 func (*AuditBatch) ProtoMessage() {}
 
 func (x *AuditBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[15]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1315,7 @@ func (x *AuditBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditBatch.ProtoReflect.Descriptor instead.
 func (*AuditBatch) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{15}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AuditBatch) GetEvents() []*AuditEvent {
@@ -1277,7 +1411,7 @@ type AuditEvent struct {
 
 func (x *AuditEvent) Reset() {
 	*x = AuditEvent{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[16]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1289,7 +1423,7 @@ func (x *AuditEvent) String() string {
 func (*AuditEvent) ProtoMessage() {}
 
 func (x *AuditEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[16]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1302,7 +1436,7 @@ func (x *AuditEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEvent.ProtoReflect.Descriptor instead.
 func (*AuditEvent) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{16}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AuditEvent) GetTimeMs() int64 {
@@ -1472,7 +1606,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[17]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1484,7 +1618,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[17]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1497,7 +1631,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{17}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RecoverRequest) GetSurvivors() []string {
@@ -1529,7 +1663,7 @@ type TrustDiskRequest struct {
 
 func (x *TrustDiskRequest) Reset() {
 	*x = TrustDiskRequest{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[18]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1541,7 +1675,7 @@ func (x *TrustDiskRequest) String() string {
 func (*TrustDiskRequest) ProtoMessage() {}
 
 func (x *TrustDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[18]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1554,7 +1688,7 @@ func (x *TrustDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDiskRequest.ProtoReflect.Descriptor instead.
 func (*TrustDiskRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{18}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 type TrustDiskResponse struct {
@@ -1567,7 +1701,7 @@ type TrustDiskResponse struct {
 
 func (x *TrustDiskResponse) Reset() {
 	*x = TrustDiskResponse{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[19]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1713,7 @@ func (x *TrustDiskResponse) String() string {
 func (*TrustDiskResponse) ProtoMessage() {}
 
 func (x *TrustDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[19]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1726,7 @@ func (x *TrustDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDiskResponse.ProtoReflect.Descriptor instead.
 func (*TrustDiskResponse) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{19}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TrustDiskResponse) GetChanged() bool {
@@ -1613,7 +1747,7 @@ type StepTimeRequest struct {
 
 func (x *StepTimeRequest) Reset() {
 	*x = StepTimeRequest{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[20]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1625,7 +1759,7 @@ func (x *StepTimeRequest) String() string {
 func (*StepTimeRequest) ProtoMessage() {}
 
 func (x *StepTimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[20]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1638,7 +1772,7 @@ func (x *StepTimeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepTimeRequest.ProtoReflect.Descriptor instead.
 func (*StepTimeRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{20}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StepTimeRequest) GetWallMs() int64 {
@@ -1667,7 +1801,7 @@ type StepTimeResponse struct {
 
 func (x *StepTimeResponse) Reset() {
 	*x = StepTimeResponse{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[21]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1679,7 +1813,7 @@ func (x *StepTimeResponse) String() string {
 func (*StepTimeResponse) ProtoMessage() {}
 
 func (x *StepTimeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[21]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1692,7 +1826,7 @@ func (x *StepTimeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepTimeResponse.ProtoReflect.Descriptor instead.
 func (*StepTimeResponse) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{21}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StepTimeResponse) GetStepMs() int64 {
@@ -1735,7 +1869,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[22]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1747,7 +1881,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[22]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1760,7 +1894,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{22}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RecoverResponse) GetClusterEpoch() uint64 {
@@ -1842,7 +1976,7 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\x05saved\x18\x01 \x01(\bR\x05saved\x121\n" +
 	"\x06blocks\x18\x02 \x03(\v2\x19.holdfast.v1.PendingBlockR\x06blocks\x12\x18\n" +
 	"\arefused\x18\x03 \x01(\bR\arefused\"\x12\n" +
-	"\x10GetStatusRequest\"\x97\x06\n" +
+	"\x10GetStatusRequest\"\x89\a\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12#\n" +
@@ -1870,7 +2004,16 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\x06caller\x18\x17 \x01(\tR\x06caller\x12\x1f\n" +
 	"\vcaller_role\x18\x18 \x01(\tR\n" +
 	"callerRole\x12.\n" +
-	"\anetwork\x18\x19 \x01(\v2\x14.holdfast.v1.VerdictR\anetwork\"r\n" +
+	"\anetwork\x18\x19 \x01(\v2\x14.holdfast.v1.VerdictR\anetwork\x126\n" +
+	"\tingresses\x18Z \x01(\v2\x18.holdfast.v1.RouterNamesR\tingresses\x128\n" +
+	"\bstranded\x18[ \x01(\v2\x1c.holdfast.v1.StrandedRoutersR\bstranded\"#\n" +
+	"\vRouterNames\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"\x9f\x01\n" +
+	"\x0fStrandedRouters\x12\x18\n" +
+	"\arouters\x18\x01 \x03(\tR\arouters\x12 \n" +
+	"\vcontrollers\x18\x02 \x03(\tR\vcontrollers\x12(\n" +
+	"\x05lease\x18\x03 \x01(\v2\x12.holdfast.v1.LeaseR\x05lease\x12&\n" +
+	"\x0fis_every_router\x18\x04 \x01(\bR\risEveryRouter\"r\n" +
 	"\x05Lease\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x03R\x05ageMs\x12)\n" +
 	"\x11logins_stop_in_ms\x18\x02 \x01(\x03R\x0eloginsStopInMs\x12'\n" +
@@ -2028,69 +2171,74 @@ func file_holdfast_v1_api_cluster_proto_rawDescGZIP() []byte {
 	return file_holdfast_v1_api_cluster_proto_rawDescData
 }
 
-var file_holdfast_v1_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_holdfast_v1_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_holdfast_v1_api_cluster_proto_goTypes = []any{
 	(*ShareBlocksResponse)(nil),      // 0: holdfast.v1.ShareBlocksResponse
 	(*GetStatusRequest)(nil),         // 1: holdfast.v1.GetStatusRequest
 	(*ClusterStatus)(nil),            // 2: holdfast.v1.ClusterStatus
-	(*Lease)(nil),                    // 3: holdfast.v1.Lease
-	(*MemberStatus)(nil),             // 4: holdfast.v1.MemberStatus
-	(*TransferLeaderRequest)(nil),    // 5: holdfast.v1.TransferLeaderRequest
-	(*TransferLeaderResponse)(nil),   // 6: holdfast.v1.TransferLeaderResponse
-	(*RotateSigningKeyRequest)(nil),  // 7: holdfast.v1.RotateSigningKeyRequest
-	(*RotateSigningKeyResponse)(nil), // 8: holdfast.v1.RotateSigningKeyResponse
-	(*BackupRequest)(nil),            // 9: holdfast.v1.BackupRequest
-	(*BackupChunk)(nil),              // 10: holdfast.v1.BackupChunk
-	(*WatchAuditRequest)(nil),        // 11: holdfast.v1.WatchAuditRequest
-	(*AuditFilter)(nil),              // 12: holdfast.v1.AuditFilter
-	(*EventCursor)(nil),              // 13: holdfast.v1.EventCursor
-	(*ReadAuditRequest)(nil),         // 14: holdfast.v1.ReadAuditRequest
-	(*AuditBatch)(nil),               // 15: holdfast.v1.AuditBatch
-	(*AuditEvent)(nil),               // 16: holdfast.v1.AuditEvent
-	(*RecoverRequest)(nil),           // 17: holdfast.v1.RecoverRequest
-	(*TrustDiskRequest)(nil),         // 18: holdfast.v1.TrustDiskRequest
-	(*TrustDiskResponse)(nil),        // 19: holdfast.v1.TrustDiskResponse
-	(*StepTimeRequest)(nil),          // 20: holdfast.v1.StepTimeRequest
-	(*StepTimeResponse)(nil),         // 21: holdfast.v1.StepTimeResponse
-	(*RecoverResponse)(nil),          // 22: holdfast.v1.RecoverResponse
-	(*PendingBlock)(nil),             // 23: holdfast.v1.PendingBlock
-	(*Verdict)(nil),                  // 24: holdfast.v1.Verdict
-	(*PendingBlocks)(nil),            // 25: holdfast.v1.PendingBlocks
+	(*RouterNames)(nil),              // 3: holdfast.v1.RouterNames
+	(*StrandedRouters)(nil),          // 4: holdfast.v1.StrandedRouters
+	(*Lease)(nil),                    // 5: holdfast.v1.Lease
+	(*MemberStatus)(nil),             // 6: holdfast.v1.MemberStatus
+	(*TransferLeaderRequest)(nil),    // 7: holdfast.v1.TransferLeaderRequest
+	(*TransferLeaderResponse)(nil),   // 8: holdfast.v1.TransferLeaderResponse
+	(*RotateSigningKeyRequest)(nil),  // 9: holdfast.v1.RotateSigningKeyRequest
+	(*RotateSigningKeyResponse)(nil), // 10: holdfast.v1.RotateSigningKeyResponse
+	(*BackupRequest)(nil),            // 11: holdfast.v1.BackupRequest
+	(*BackupChunk)(nil),              // 12: holdfast.v1.BackupChunk
+	(*WatchAuditRequest)(nil),        // 13: holdfast.v1.WatchAuditRequest
+	(*AuditFilter)(nil),              // 14: holdfast.v1.AuditFilter
+	(*EventCursor)(nil),              // 15: holdfast.v1.EventCursor
+	(*ReadAuditRequest)(nil),         // 16: holdfast.v1.ReadAuditRequest
+	(*AuditBatch)(nil),               // 17: holdfast.v1.AuditBatch
+	(*AuditEvent)(nil),               // 18: holdfast.v1.AuditEvent
+	(*RecoverRequest)(nil),           // 19: holdfast.v1.RecoverRequest
+	(*TrustDiskRequest)(nil),         // 20: holdfast.v1.TrustDiskRequest
+	(*TrustDiskResponse)(nil),        // 21: holdfast.v1.TrustDiskResponse
+	(*StepTimeRequest)(nil),          // 22: holdfast.v1.StepTimeRequest
+	(*StepTimeResponse)(nil),         // 23: holdfast.v1.StepTimeResponse
+	(*RecoverResponse)(nil),          // 24: holdfast.v1.RecoverResponse
+	(*PendingBlock)(nil),             // 25: holdfast.v1.PendingBlock
+	(*Verdict)(nil),                  // 26: holdfast.v1.Verdict
+	(*PendingBlocks)(nil),            // 27: holdfast.v1.PendingBlocks
 }
 var file_holdfast_v1_api_cluster_proto_depIdxs = []int32{
-	23, // 0: holdfast.v1.ShareBlocksResponse.blocks:type_name -> holdfast.v1.PendingBlock
-	3,  // 1: holdfast.v1.ClusterStatus.lease:type_name -> holdfast.v1.Lease
-	4,  // 2: holdfast.v1.ClusterStatus.members:type_name -> holdfast.v1.MemberStatus
-	24, // 3: holdfast.v1.ClusterStatus.network:type_name -> holdfast.v1.Verdict
-	3,  // 4: holdfast.v1.MemberStatus.lease:type_name -> holdfast.v1.Lease
-	13, // 5: holdfast.v1.AuditFilter.before:type_name -> holdfast.v1.EventCursor
-	12, // 6: holdfast.v1.ReadAuditRequest.filter:type_name -> holdfast.v1.AuditFilter
-	16, // 7: holdfast.v1.AuditBatch.events:type_name -> holdfast.v1.AuditEvent
-	1,  // 8: holdfast.v1.ClusterService.GetStatus:input_type -> holdfast.v1.GetStatusRequest
-	5,  // 9: holdfast.v1.ClusterService.TransferLeader:input_type -> holdfast.v1.TransferLeaderRequest
-	20, // 10: holdfast.v1.ClusterService.StepTime:input_type -> holdfast.v1.StepTimeRequest
-	7,  // 11: holdfast.v1.ClusterService.RotateSigningKey:input_type -> holdfast.v1.RotateSigningKeyRequest
-	9,  // 12: holdfast.v1.ClusterService.Backup:input_type -> holdfast.v1.BackupRequest
-	11, // 13: holdfast.v1.ClusterService.WatchAudit:input_type -> holdfast.v1.WatchAuditRequest
-	14, // 14: holdfast.v1.ClusterService.ReadAudit:input_type -> holdfast.v1.ReadAuditRequest
-	17, // 15: holdfast.v1.LocalService.Recover:input_type -> holdfast.v1.RecoverRequest
-	18, // 16: holdfast.v1.LocalService.TrustDisk:input_type -> holdfast.v1.TrustDiskRequest
-	25, // 17: holdfast.v1.BlockService.ShareBlocks:input_type -> holdfast.v1.PendingBlocks
-	2,  // 18: holdfast.v1.ClusterService.GetStatus:output_type -> holdfast.v1.ClusterStatus
-	6,  // 19: holdfast.v1.ClusterService.TransferLeader:output_type -> holdfast.v1.TransferLeaderResponse
-	21, // 20: holdfast.v1.ClusterService.StepTime:output_type -> holdfast.v1.StepTimeResponse
-	8,  // 21: holdfast.v1.ClusterService.RotateSigningKey:output_type -> holdfast.v1.RotateSigningKeyResponse
-	10, // 22: holdfast.v1.ClusterService.Backup:output_type -> holdfast.v1.BackupChunk
-	16, // 23: holdfast.v1.ClusterService.WatchAudit:output_type -> holdfast.v1.AuditEvent
-	15, // 24: holdfast.v1.ClusterService.ReadAudit:output_type -> holdfast.v1.AuditBatch
-	22, // 25: holdfast.v1.LocalService.Recover:output_type -> holdfast.v1.RecoverResponse
-	19, // 26: holdfast.v1.LocalService.TrustDisk:output_type -> holdfast.v1.TrustDiskResponse
-	0,  // 27: holdfast.v1.BlockService.ShareBlocks:output_type -> holdfast.v1.ShareBlocksResponse
-	18, // [18:28] is the sub-list for method output_type
-	8,  // [8:18] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	25, // 0: holdfast.v1.ShareBlocksResponse.blocks:type_name -> holdfast.v1.PendingBlock
+	5,  // 1: holdfast.v1.ClusterStatus.lease:type_name -> holdfast.v1.Lease
+	6,  // 2: holdfast.v1.ClusterStatus.members:type_name -> holdfast.v1.MemberStatus
+	26, // 3: holdfast.v1.ClusterStatus.network:type_name -> holdfast.v1.Verdict
+	3,  // 4: holdfast.v1.ClusterStatus.ingresses:type_name -> holdfast.v1.RouterNames
+	4,  // 5: holdfast.v1.ClusterStatus.stranded:type_name -> holdfast.v1.StrandedRouters
+	5,  // 6: holdfast.v1.StrandedRouters.lease:type_name -> holdfast.v1.Lease
+	5,  // 7: holdfast.v1.MemberStatus.lease:type_name -> holdfast.v1.Lease
+	15, // 8: holdfast.v1.AuditFilter.before:type_name -> holdfast.v1.EventCursor
+	14, // 9: holdfast.v1.ReadAuditRequest.filter:type_name -> holdfast.v1.AuditFilter
+	18, // 10: holdfast.v1.AuditBatch.events:type_name -> holdfast.v1.AuditEvent
+	1,  // 11: holdfast.v1.ClusterService.GetStatus:input_type -> holdfast.v1.GetStatusRequest
+	7,  // 12: holdfast.v1.ClusterService.TransferLeader:input_type -> holdfast.v1.TransferLeaderRequest
+	22, // 13: holdfast.v1.ClusterService.StepTime:input_type -> holdfast.v1.StepTimeRequest
+	9,  // 14: holdfast.v1.ClusterService.RotateSigningKey:input_type -> holdfast.v1.RotateSigningKeyRequest
+	11, // 15: holdfast.v1.ClusterService.Backup:input_type -> holdfast.v1.BackupRequest
+	13, // 16: holdfast.v1.ClusterService.WatchAudit:input_type -> holdfast.v1.WatchAuditRequest
+	16, // 17: holdfast.v1.ClusterService.ReadAudit:input_type -> holdfast.v1.ReadAuditRequest
+	19, // 18: holdfast.v1.LocalService.Recover:input_type -> holdfast.v1.RecoverRequest
+	20, // 19: holdfast.v1.LocalService.TrustDisk:input_type -> holdfast.v1.TrustDiskRequest
+	27, // 20: holdfast.v1.BlockService.ShareBlocks:input_type -> holdfast.v1.PendingBlocks
+	2,  // 21: holdfast.v1.ClusterService.GetStatus:output_type -> holdfast.v1.ClusterStatus
+	8,  // 22: holdfast.v1.ClusterService.TransferLeader:output_type -> holdfast.v1.TransferLeaderResponse
+	23, // 23: holdfast.v1.ClusterService.StepTime:output_type -> holdfast.v1.StepTimeResponse
+	10, // 24: holdfast.v1.ClusterService.RotateSigningKey:output_type -> holdfast.v1.RotateSigningKeyResponse
+	12, // 25: holdfast.v1.ClusterService.Backup:output_type -> holdfast.v1.BackupChunk
+	18, // 26: holdfast.v1.ClusterService.WatchAudit:output_type -> holdfast.v1.AuditEvent
+	17, // 27: holdfast.v1.ClusterService.ReadAudit:output_type -> holdfast.v1.AuditBatch
+	24, // 28: holdfast.v1.LocalService.Recover:output_type -> holdfast.v1.RecoverResponse
+	21, // 29: holdfast.v1.LocalService.TrustDisk:output_type -> holdfast.v1.TrustDiskResponse
+	0,  // 30: holdfast.v1.BlockService.ShareBlocks:output_type -> holdfast.v1.ShareBlocksResponse
+	21, // [21:31] is the sub-list for method output_type
+	11, // [11:21] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_v1_api_cluster_proto_init() }
@@ -2100,14 +2248,14 @@ func file_holdfast_v1_api_cluster_proto_init() {
 	}
 	file_holdfast_v1_api_runtime_proto_init()
 	file_holdfast_v1_block_proto_init()
-	file_holdfast_v1_api_cluster_proto_msgTypes[16].OneofWrappers = []any{}
+	file_holdfast_v1_api_cluster_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_v1_api_cluster_proto_rawDesc), len(file_holdfast_v1_api_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

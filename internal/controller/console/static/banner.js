@@ -8,8 +8,10 @@ const runbookReference = "The runbook is `docs/runbook-lost-region.md`.";
 
 // assessCluster combines status, whose age is elapsedMs, with network, which is undefined unless it is current.
 export function assessCluster(status, network, elapsedMs) {
-  // An operation works while any controller serves it, so the longest lease counts.
-  const findRemainingMs = (field) => Math.max(0, ...status.members.map((member) => Number(member.lease?.[field] ?? 0))) - (status.quorum ? 0 : elapsedMs);
+  // An operation works while any controller that a router reaches serves it, so the longest of those leases counts.
+  const isLeaseRenewed = status.quorum && !status.stranded?.isEveryRouter;
+  const leases = status.stranded?.isEveryRouter ? [status.lease] : status.members.map((member) => member.lease);
+  const findRemainingMs = (field) => Math.max(0, ...leases.map((lease) => Number(lease?.[field] ?? 0))) - (isLeaseRenewed ? 0 : elapsedMs);
   const voters = status.members.filter((member) => member.voter);
   const reachableCount = voters.filter((member) => member.reachable).length;
   const majorityCount = Math.floor(voters.length / 2) + 1;
@@ -17,7 +19,7 @@ export function assessCluster(status, network, elapsedMs) {
   const hasNoRouters = network?.connectivity.state === "CONNECTIVITY_STATE_NO_ROUTERS";
   const outage = hasNoRouters ? network.connectivity.summary : status.outage && `${status.outage}.`;
   return {
-    status, network, outage, isMinority, majorityCount,
+    status, network, outage, isMinority, majorityCount, isLeaseRenewed,
     // isCutOff means that the outage may be only in the view of these controllers, behind a partition.
     isCutOff: isMinority && Boolean(status.outage),
     reachability: `${reachableCount} of ${formatQuantity(voters.length, "voter")} ${reachableCount === 1 ? "is" : "are"} reachable`,
@@ -70,6 +72,10 @@ function describeHeadline({ status, network, outage, isMinority, isCutOff, login
   if (outage) return createCritical(network?.verdict?.severity === "SEVERITY_CRITICAL" ? network.verdict.headline : "Devices cannot connect");
   if (dialsMs <= 0) return createCritical("Devices cannot connect: logins and new circuits have stopped. Open circuits continue.");
   if (loginsMs <= 0) return createCritical("Logins have stopped. Only devices with a session can connect.");
+  if (status.stranded) {
+    const subject = `Routers reach only controllers without quorum: ${formatQuantity(status.stranded.routers.length, "router")}`;
+    return Number(status.stranded.lease?.loginsStopInMs ?? 0) > 0 ? { severity: "warning", headline: `${subject}, where logins will stop` } : createCritical(`${subject}, where logins have stopped`);
+  }
   const quorumPrefix = status.quorum ? "" : isMinority ? "Quorum is lost. " : "Waiting for quorum. ";
   if (!network?.verdict) return { severity: status.quorum ? "neutral" : "warning", headline: `${quorumPrefix}The state of routers and services is not known yet.` };
 
@@ -79,8 +85,8 @@ function describeHeadline({ status, network, outage, isMinority, isCutOff, login
   return hasFaultyController ? { severity: "warning", headline: `${headline}, but a controller is down or not ready` } : { severity, headline };
 }
 
-function describeCountdown({ status, loginsMs, dialsMs }) {
-  if (status.quorum || dialsMs <= 0) return undefined;
+function describeCountdown({ isLeaseRenewed, loginsMs, dialsMs }) {
+  if (isLeaseRenewed || dialsMs <= 0) return undefined;
   return loginsMs > 0 ? { label: "Logins stop in", valueMs: loginsMs } : { label: "New circuits stop within", valueMs: dialsMs };
 }
 

@@ -7,8 +7,9 @@ function createCapability(name, severity, state, detail) {
 }
 
 function createLeasedCapability(name, status, remainingMs, degradedDetail) {
-  if (remainingMs <= 0) return createCapability(name, "critical", "Stopped", "No reachable controller has a lease");
-  if (status.quorum) return createCapability(name, "good", "Working", `Would continue for ${Math.round(remainingMs / 60000) || "under 1"} min without quorum`);
+  if (remainingMs <= 0) return createCapability(name, "critical", "Stopped", "No controller that routers reach has a lease");
+  if (status.stranded && !status.stranded.isEveryRouter) return createCapability(name, "warning", "Not at every router", "Some reach only controllers without quorum");
+  if (status.quorum && !status.stranded) return createCapability(name, "good", "Working", `Would continue for ${Math.round(remainingMs / 60000) || "under 1"} min without quorum`);
   return createCapability(name, "warning", `Working for ${formatDuration(remainingMs)}`, degradedDetail);
 }
 

@@ -1,0 +1,78 @@
+package apiclient
+
+import (
+	"slices"
+	"testing"
+
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+// openSplitCluster returns a client of c1, which leads and hears leaderRouters, and of c4, which has minorityLease and hears edge-1 and edge-2.
+func openSplitCluster(t *testing.T, minorityLease *apiv1.Lease, leaderRouters ...string) *Client {
+	fakes, identityFile := startFakes(t, 2)
+	leader, minority := &fakes[0].status, &fakes[1].status
+	leader.Controller, leader.Leader, leader.Quorum = "c1", "c1", true
+	leader.Lease, leader.Ingresses = &apiv1.Lease{LoginsStopInMs: 597_000, DialsStopInMs: 1_194_000}, &apiv1.RouterNames{Names: leaderRouters}
+	minority.Controller, minority.Lease, minority.Ingresses = "c4", minorityLease, &apiv1.RouterNames{Names: []string{"edge-1", "edge-2"}}
+	for _, fake := range fakes {
+		fake.status.Members = []*apiv1.MemberStatus{{Name: "c1"}, {Name: "c4"}}
+		fake.explanation = &apiv1.ExplainResponse{Controller: "c1", Cause: "no_controller", Device: &apiv1.DeviceStatus{Routers: []string{"edge-1"}}}
+	}
+	c := must(Open(identityFile, Options{}))
+	t.Cleanup(func() { c.Close() })
+	return c
+}
+
+// getCompleteStatus repeats the request, because a busy machine may miss one answer.
+func getCompleteStatus(t *testing.T, c *Client) *apiv1.ClusterStatus {
+	for range 100 {
+		if status, err := c.GetStatus(t.Context()); err == nil && len(listUnreachable(status)) == 0 {
+			return status
+		}
+	}
+	t.Fatal("no status had the answers of both controllers")
+	return nil
+}
+
+func TestStatusTakesLeaseOfControllersThatRoutersReach(t *testing.T) {
+	for name, test := range map[string]struct {
+		leaderRouters, expectedRouters []string
+		expectedLoginsMs               int64
+	}{
+		"all":  {nil, []string{"edge-1", "edge-2"}, 0},
+		"some": {[]string{"edge-2"}, []string{"edge-1"}, 597_000},
+		"none": {[]string{"edge-1", "edge-2"}, nil, 597_000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			status := getCompleteStatus(t, openSplitCluster(t, &apiv1.Lease{}, test.leaderRouters...))
+			if !slices.Equal(status.Stranded.GetRouters(), test.expectedRouters) || status.Lease.LoginsStopInMs != test.expectedLoginsMs ||
+				status.Stranded.GetIsEveryRouter() != (test.leaderRouters == nil) {
+				t.Errorf("stranded=%v lease=%v, expected routers=%q logins_stop_in_ms=%d", status.Stranded, status.Lease, test.expectedRouters, test.expectedLoginsMs)
+			}
+		})
+	}
+}
+
+func TestExplainNamesLeaseOfControllersThatRouterReaches(t *testing.T) {
+	for expected, test := range map[string]struct {
+		minorityLease *apiv1.Lease
+		leaderRouters []string
+	}{
+		"lease_expired": {&apiv1.Lease{}, []string{"edge-2"}},
+		"minority_only": {&apiv1.Lease{LoginsStopInMs: 1000, DialsStopInMs: 2000}, nil},
+		"no_controller": {&apiv1.Lease{}, []string{"edge-1"}},
+	} {
+		t.Run(expected, func(t *testing.T) {
+			c := openSplitCluster(t, test.minorityLease, test.leaderRouters...)
+			var cause string
+			// A busy machine may miss one answer.
+			for attempt := 0; attempt < 100 && cause != expected; attempt++ {
+				response, _ := c.Explain(t.Context(), "device", "app")
+				cause = response.GetCause()
+			}
+			if cause != expected {
+				t.Errorf("cause=%q, expected %q", cause, expected)
+			}
+		})
+	}
+}
