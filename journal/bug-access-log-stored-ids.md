@@ -8,6 +8,8 @@
 
 **Fix:** An unresolved object is stored with the name hash that the router reports. A search matches that hash, and each read resolves the name again. Refusing the report was rejected, because a lone survivor must take over circuits that it is behind. Holding the events in memory was rejected, because a crash would lose them.
 
-**Test:** `TestCircuitOfLaterStateIsFoundAndNamed`.
+That left `#ID` in `get circuits` and in a following `audit` while the owner was behind. The Go client now asks the other controllers with `ListNames`. An event passes the hash too, so that it gets no name of another history.
 
-**Cost:** A stream or an `audit_file` that receives the event before the controller catches up still shows `#ID`. So does the `host` of a circuit that a new router hosts, for which no hash is reported.
+**Test:** `TestCircuitOfLaterStateIsFoundAndNamed`, `TestCircuitOfLaggingOwnerGetsNamesFromOtherController`, `TestEventGetsOnlyNamesThatMatchItsHashes`.
+
+**Cost:** One more request for each batch with an unknown ID. An `audit_file` that receives the event before the controller catches up still shows `#ID`, with the name's hash.

@@ -6,8 +6,8 @@
 
 **Cause:** A ticket proposes a direct route within a region, and `explain` took that for a path, although routers report no direct link. The protocol was dropped once the service was selected.
 
-**Fix:** Such a route fails the path check with the cause `direct_link_only`, whose verdict states the condition. The host check compares the protocol with each Terminator's target.
+**Fix:** Such a route fails the path check with the cause `direct_link_only`, whose verdict states the condition. The host check compares the protocol with each Terminator's target. That left out `holdfast host`, whose target no controller knew: a bind now carries the protocol if the host serves only one.
 
-**Test:** `TestProposedDirectLinkIsNoPath`, `TestDestinationNeedsTargetOfItsProtocol`.
+**Test:** `TestProposedDirectLinkIsNoPath`, `TestDestinationNeedsTargetOfItsProtocol`, `TestExplainChecksProtocolOfHost`.
 
-**Cost:** `connectable` is false even if the direct link works. A controller does not know the target of `holdfast host`, so its protocol is not checked.
+**Cost:** `connectable` is false even if the direct link works. New field `target_protocol` in binds and presence. The protocol of a host or behind a router of v0.4.0 is not checked.

@@ -200,6 +200,16 @@ func isUDPTarget(backend relay.Options) bool {
 	return network == address.UDP
 }
 
+// findOnlyProtocol returns "" if the backends of service take both protocols.
+func findOnlyProtocol(backends []relay.Options, service string) string {
+	own := slices.DeleteFunc(slices.Clone(backends), func(backend relay.Options) bool { return backend.Service != service })
+	if len(own) != 1 || own[0].Forward {
+		return ""
+	}
+	protocol, _, _ := address.SplitScheme(own[0].Target)
+	return protocol
+}
+
 // newHostedServices joins the backends of each service.
 func newHostedServices(overlay *sdk.Client, backends []relay.Options, instance string, portFile *relay.PortFile, logger *slog.Logger) ([]tunnel.HostedService, error) {
 	var services []tunnel.HostedService
@@ -223,7 +233,8 @@ func newHostedServices(overlay *sdk.Client, backends []relay.Options, instance s
 			services[index].Streams = backend
 		default:
 			listen := func(ctx context.Context, isHealthy bool) (tunnel.Listener, error) {
-				bound, err := overlay.Listen(ctx, options.Service, sdk.WithInstance(instance), sdk.WithManualAccept(), sdk.WithDatagrams(), sdk.WithHealth(isHealthy))
+				bound, err := overlay.Listen(ctx, options.Service, sdk.WithInstance(instance), sdk.WithManualAccept(), sdk.WithDatagrams(), sdk.WithHealth(isHealthy),
+					sdk.WithTargetProtocol(findOnlyProtocol(backends, options.Service)))
 				if err != nil {
 					return nil, err
 				}

@@ -328,3 +328,17 @@ func TestBackupWithoutQuorumRestores(t *testing.T) {
 		t.Error("the restored cluster lacks the write")
 	}
 }
+
+func TestExplainChecksProtocolOfHost(t *testing.T) {
+	c, ctx := startCluster(t, 1), t.Context()
+	c.startNetwork()
+	c.PutObjects(&apiv1.Service{Name: "echo", Addresses: []string{"10.20.0.7"}, Ports: []string{"tcp/53", "udp/53"}})
+	c.enroll(&apiv1.Identity{Name: "scanner"})
+	must(c.openSDK(c.enroll(&apiv1.Identity{Name: "host"})).Listen(ctx, "echo", sdk.WithDatagrams(), sdk.WithTargetProtocol("udp")))
+	for destination, expected := range map[string]string{"udp://10.20.0.7:53": "", "10.20.0.7:53": "wrong_protocol"} {
+		c.WaitUntil("the terminator check of "+destination+" has cause="+expected, func() bool {
+			explanation, _ := c.Admin.Explain(ctx, "scanner", destination)
+			return slices.ContainsFunc(explanation.GetSteps(), func(step *apiv1.ExplainStep) bool { return step.Name == "terminator" && step.Cause == expected })
+		})
+	}
+}

@@ -168,7 +168,7 @@ func (r *recorder) recordEvent(event gateway.AuditEvent) {
 		return
 	}
 	if event.Identity == "" {
-		event.Identity = r.audit.FindName(r.store.Current(), apiv1.Kind_KIND_IDENTITY, uint32(event.IdentityID))
+		event.Identity = cmp.Or(event.CertificateName, r.audit.FindName(r.store.Current(), apiv1.Kind_KIND_IDENTITY, uint32(event.IdentityID)))
 	}
 	detail := event.Operation
 	if event.Identity != "" && event.Router != "" {

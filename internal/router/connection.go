@@ -53,7 +53,7 @@ func (r *Router) serveConnection(secured *tls.Conn) {
 // serveDevice returns when the connection ends, with an error if it refuses the device.
 func (r *Router) serveDevice(secured *tls.Conn) error {
 	device, conn, err := addPeer(r, secured, pki.RoleIdentity, dataLimits, func(now clock.Instant, peer pki.Peer, conn *driver.Conn) (*edge.Device, error) {
-		identity := &wirev1.Device{IdentityId: peer.ID, PublicKey: peer.PublicKey, CertificateExpiryMs: peer.NotAfter.UnixMilli()}
+		identity := &wirev1.Device{IdentityId: peer.ID, Name: peer.Name, PublicKey: peer.PublicKey, CertificateExpiryMs: peer.NotAfter.UnixMilli()}
 		device, err := r.node.Devices.Add(now, identity, peer.Name, secured.RemoteAddr().String(), conn)
 		if err == nil {
 			device.SetRootID(now, peer.RootID)

@@ -81,6 +81,7 @@ func (c *Client) ListEvents(ctx context.Context, filter *apiv1.AuditFilter) (*ap
 	if limit := int(cmp.Or(filter.Limit, apicodec.DefaultEventLimit)); len(merged.Events) > limit {
 		merged.Events, merged.Truncated = merged.Events[:limit], true
 	}
+	c.newNameResolver().resolveEvents(ctx, merged.Events)
 	return merged, nil
 }
 
@@ -104,6 +105,7 @@ func (c *Client) ListCallers(ctx context.Context, request *apiv1.ListCallersRequ
 		merged.UnreachedControllers = mergeNames(merged.UnreachedControllers, response.UnreachedControllers)
 	}
 	merged.UnreachedControllers = subtractNames(merged.UnreachedControllers, merged.Controllers)
+	c.newNameResolver().resolveEvents(ctx, merged.Events)
 	slices.SortFunc(merged.Events, func(a, b *apiv1.AuditEvent) int {
 		return cmp.Or(cmp.Compare(a.Identity, b.Identity), cmp.Compare(b.TimeMs, a.TimeMs))
 	})

@@ -78,6 +78,11 @@ type auditMerge struct {
 func (c *Client) ReadAudit(ctx context.Context, request *apiv1.ReadAuditRequest, handlers AuditHandlers) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	names, handleEvents := c.newNameResolver(), handlers.HandleEvents
+	handlers.HandleEvents = func(events []*apiv1.AuditEvent) error {
+		names.resolveEvents(ctx, events)
+		return handleEvents(events)
+	}
 	merge := &auditMerge{query: &auditQuery{ReadAuditRequest: request, startedAt: time.Now()}, pool: c.pool, handlers: handlers, duplicates: newDuplicateFilter()}
 	endpoints := c.pool.listEndpoints()
 	opened := make(chan sourceUpdate, len(endpoints))

@@ -100,6 +100,7 @@ func (c *Client) ListCircuits(ctx context.Context, request *apiv1.ListRuntimeReq
 	if limit := int(request.Limit); limit > 0 && len(merged.Circuits) > limit {
 		merged.Circuits, merged.Truncated = merged.Circuits[:limit], true
 	}
+	c.newNameResolver().resolveCircuits(ctx, merged.Circuits)
 	c.ObserveIndex(merged.Index)
 	return merged, nil
 }

@@ -47,6 +47,7 @@ var rules = map[string]rule{
 	apiv1connect.RuntimeServiceListDevicesProcedure:     {store.PermissionRead, onBoth},
 	apiv1connect.RuntimeServicePredictLossProcedure:     {store.PermissionRead, onBoth},
 	apiv1connect.RuntimeServiceListUnrenewedProcedure:   {store.PermissionRead, onBoth},
+	apiv1connect.RuntimeServiceListNamesProcedure:       {store.PermissionRead, onBoth},
 
 	apiv1connect.ClusterServiceGetStatusProcedure:        {store.PermissionRead, onBoth},
 	apiv1connect.ClusterServiceWatchAuditProcedure:       {store.PermissionRead, onBoth},

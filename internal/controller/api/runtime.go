@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/diagnosis"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -172,6 +173,22 @@ func (s *Server) ListCircuits(ctx context.Context, request *apiv1.ListRuntimeReq
 			Id: id, Service: snapshot.FormatServiceName(circuit.Service), Owner: owner, Epoch: uint64(circuit.Epoch),
 			Path: snapshot.FormatRouterNames(circuit.Path), Identity: snapshot.FormatIdentityName(circuit.Identity), Host: snapshot.FormatIdentityName(circuit.Host),
 		})
+	}
+	return response, nil
+}
+
+// ListNames implements RuntimeService.
+func (s *Server) ListNames(ctx context.Context, request *apiv1.ListNamesRequest) (*apiv1.ListNamesResponse, error) {
+	snapshot, err := s.authorizeRead(ctx, 0, false)
+	if err != nil {
+		return nil, err
+	}
+	response := &apiv1.ListNamesResponse{Names: make([]string, len(request.References))}
+	for index, reference := range request.References {
+		if kind := reference.Kind; kind != apiv1.Kind_KIND_IDENTITY && kind != apiv1.Kind_KIND_SERVICE && kind != apiv1.Kind_KIND_ROUTER {
+			return nil, apierror.New(apierror.InvalidArgument, "references[%d].kind=%s, expected an identity, a service or a router", index, kind)
+		}
+		response.Names[index] = s.Audit.FindMatchingName(snapshot, reference.Kind, reference.Id, reference.NameHash)
 	}
 	return response, nil
 }

@@ -123,7 +123,7 @@ func (e *circuitEncoder) appendEvent(record *wirev1.CircuitRecord, circuit ids.C
 	e.event.Service = e.findName(apiv1.Kind_KIND_SERVICE, access.GetServiceId(), record.GetServiceNameHash())
 	e.event.Host = e.findName(apiv1.Kind_KIND_IDENTITY, access.GetHostId(), record.GetHostNameHash())
 	if path := record.GetPath(); access.GetHostId() == 0 && len(path) > 0 {
-		e.event.Host = e.log.FindName(e.snapshot, apiv1.Kind_KIND_ROUTER, path[len(path)-1])
+		e.event.Host = e.findName(apiv1.Kind_KIND_ROUTER, path[len(path)-1], record.GetHostNameHash())
 	}
 	e.event.SourceAddress = sanitizeText(address[:min(len(address), maxAddressLength)])
 	e.records = accesslog.AppendRecord(e.records, &e.event)

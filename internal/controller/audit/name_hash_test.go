@@ -51,15 +51,21 @@ func TestCircuitOfLaterStateIsFoundAndNamed(t *testing.T) {
 	checkSearch("payroll", "scanner", "payroll")
 }
 
-func TestKnownIssueHostingRouterOfLaterStateStaysUnnamed(t *testing.T) {
+func TestHostingRouterOfLaterStateIsFoundAndNamed(t *testing.T) {
 	log := startLog(t, vfs.NewMem(), "log", 16<<20)
-	log.RecordCircuits(buildSnapshot(t), 1, 1, &wirev1.CircuitReport{Circuits: []*wirev1.CircuitRecord{{Sequence: 1, Path: []uint32{1}, SourceAddress: "10.0.0.1:1"}}})
-	if err := log.LoadNames(filepath.Join(t.TempDir(), "names"), buildSnapshot(t, &apiv1.Router{Id: 1, Name: "edge-1"})); err != nil {
+	log.RecordCircuits(buildSnapshot(t), 1, 1, &wirev1.CircuitReport{Circuits: []*wirev1.CircuitRecord{{
+		Sequence: 1, Path: []uint32{1, 2}, SourceAddress: "10.0.0.1:1", HostNameHash: protocol.HashName("edge-2"),
+	}}})
+	checkSearch := func(host string, nameHash uint32) {
+		t.Helper()
+		flush(t, log)
+		if found := runQuery(t, log.NewQuery(&apiv1.AuditFilter{Subject: "edge-2"}, 0, nil)); len(found) != 1 || found[0].Host != host || found[0].HostNameHash != nameHash {
+			t.Errorf("events = %v, expected one with host=%s host_name_hash=%d", found, host, nameHash)
+		}
+	}
+	checkSearch("#2", protocol.HashName("edge-2"))
+	if err := log.LoadNames(filepath.Join(t.TempDir(), "names"), buildSnapshot(t, &apiv1.Router{Id: 2, Name: "edge-2"})); err != nil {
 		t.Fatal(err)
 	}
-	flush(t, log)
-	if found := runQuery(t, log.NewQuery(&apiv1.AuditFilter{}, 0, nil)); len(found) != 1 || found[0].Host != "#1" {
-		t.Fatalf("events = %v, expected one with the known issue's host=#1", found)
-	}
-	t.Skip("expected failure: an event keeps the ID of a hosting router that its controller did not know yet")
+	checkSearch("edge-2", 0)
 }

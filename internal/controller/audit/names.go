@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -95,21 +96,32 @@ func (l *Log) FindName(snapshot *store.Snapshot, kind apiv1.Kind, id uint32) str
 	return cmp.Or(l.names.byID[objectID{kind, id}], fmt.Sprintf("#%d", id))
 }
 
-// resolveName returns stored unless that is unresolved. It then returns the name if the controller has learned it since, or #ID.
-func (l *Log) resolveName(kind apiv1.Kind, stored string) string {
+// FindMatchingName is FindName, but returns "" if the object is unknown, or if nameHash is neither 0 nor the hash of its name.
+func (l *Log) FindMatchingName(snapshot *store.Snapshot, kind apiv1.Kind, id, nameHash uint32) string {
+	if name := l.FindName(snapshot, kind, id); !strings.HasPrefix(name, "#") && (nameHash == 0 || nameHash == protocol.HashName(name)) {
+		return name
+	}
+	return ""
+}
+
+// resolveName returns stored unless that is unresolved. It then returns the name if the controller has
+// learned it since, as an object of one of kinds. Otherwise it returns #ID, and the hash of the name.
+func (l *Log) resolveName(stored string, kinds ...apiv1.Kind) (name string, unresolvedHash uint32) {
 	id, nameHash, isUnresolved := accesslog.ParseUnresolved(stored)
 	if !isUnresolved {
-		return stored
+		return stored, 0
 	}
 	l.names.mutex.Lock()
 	snapshot := l.names.observed
 	l.names.mutex.Unlock()
 	if snapshot != nil {
-		if name := l.FindName(snapshot, kind, id); protocol.HashName(name) == nameHash {
-			return name
+		for _, kind := range kinds {
+			if name := l.FindMatchingName(snapshot, kind, id, nameHash); name != "" {
+				return name, 0
+			}
 		}
 	}
-	return fmt.Sprintf("#%d", id)
+	return fmt.Sprintf("#%d", id), nameHash
 }
 
 // LoadNames reads the file that FollowDeletions writes, if it exists, and takes snapshot as the state so far.

@@ -96,8 +96,9 @@ func (l *Log) decodeRecords(records []accesslog.Record) (events []*apiv1.AuditEv
 		}
 		event.Controller = l.controller
 		if event.Type == TypeCircuit {
-			event.Identity, event.Host = l.resolveName(apiv1.Kind_KIND_IDENTITY, event.Identity), l.resolveName(apiv1.Kind_KIND_IDENTITY, event.Host)
-			event.Service = l.resolveName(apiv1.Kind_KIND_SERVICE, event.Service)
+			event.Identity, event.IdentityNameHash = l.resolveName(event.Identity, apiv1.Kind_KIND_IDENTITY)
+			event.Service, event.ServiceNameHash = l.resolveName(event.Service, apiv1.Kind_KIND_SERVICE)
+			event.Host, event.HostNameHash = l.resolveName(event.Host, apiv1.Kind_KIND_IDENTITY, apiv1.Kind_KIND_ROUTER)
 		}
 		events = append(events, event)
 	}

@@ -84,7 +84,7 @@ func NewDevice(peer pki.Peer) (*wirev1.Device, error) {
 	if peer.Role != pki.RoleIdentity {
 		return nil, apierror.New(apierror.Unauthenticated, "certificate role is %q, expected %q", peer.Role, pki.RoleIdentity)
 	}
-	return &wirev1.Device{IdentityId: peer.ID, PublicKey: peer.PublicKey, CertificateExpiryMs: peer.NotAfter.UnixMilli()}, nil
+	return &wirev1.Device{IdentityId: peer.ID, Name: peer.Name, PublicKey: peer.PublicKey, CertificateExpiryMs: peer.NotAfter.UnixMilli()}, nil
 }
 
 // AuthenticateDevice checks a presented key against committed state and blocks.

@@ -26,6 +26,8 @@ type host struct {
 	routers, onlineRouters []ids.Router
 	// unheardRouters have links, and last announced it as online. This controller would not hear of its exit there.
 	unheardRouters []ids.Router
+	// protocols holds the TargetProtocol of each of its online listeners.
+	protocols []string
 	// terminatorCount is the number of its rows in ListTerminators.
 	terminatorCount int
 	isDisabled      bool
@@ -112,6 +114,7 @@ func (v *View) indexHosts() {
 		}
 		if v.IsOnline(announced) {
 			found.onlineRouters = appendUnique(found.onlineRouters, announced.Router)
+			found.protocols = append(found.protocols, announced.TargetProtocol)
 		} else if announced.Online && v.isAlive(announced.Router) {
 			found.unheardRouters = appendUnique(found.unheardRouters, announced.Router)
 		}

@@ -31,7 +31,7 @@ func (e *explainer) checkHosts() *apiv1.ExplainStep {
 	switch detail := strings.Join(details, "; "); {
 	case counts.Online > 0 && !slices.ContainsFunc(e.listHosts(e.service), e.acceptsProtocol):
 		e.fail("terminator", "wrong_protocol", fmt.Sprintf("no online terminator has a %s target: %s", e.protocol, detail),
-			"A Terminator's target is HOST:PORT for TCP, or udp://HOST:PORT for UDP. An admin can correct it, or apply one service for each protocol.")
+			"A target is HOST:PORT for TCP, or udp://HOST:PORT for UDP. Correct it in the Terminator or at the host, or apply one service for each protocol.")
 	case counts.Online > 0:
 		e.pass("terminator", detail)
 	case e.IsUnconfirmed(e.service):
@@ -44,11 +44,14 @@ func (e *explainer) checkHosts() *apiv1.ExplainStep {
 	return e.response.Steps[len(e.response.Steps)-1]
 }
 
-// acceptsProtocol holds for an online host unless its configured target is of another protocol than the destination.
+// acceptsProtocol holds for an online host unless its target is of another protocol than the destination.
 func (e *explainer) acceptsProtocol(found *host) bool {
-	target := found.terminator.GetTarget()
-	protocol, _, _ := address.SplitScheme(target) // The store has validated it.
-	return found.isOnline() && (e.protocol == "" || target == "" || protocol == e.protocol)
+	protocols := found.protocols
+	if target := found.terminator.GetTarget(); target != "" {
+		protocol, _, _ := address.SplitScheme(target) // The store has validated it.
+		protocols = []string{protocol}
+	}
+	return found.isOnline() && (e.protocol == "" || slices.Contains(protocols, "") || slices.Contains(protocols, e.protocol))
 }
 
 // listIngresses returns the device's own routers. If it is offline, and its last router is unusable, it returns those that it could use.

@@ -37,7 +37,9 @@ type AuditEvent struct {
 	Identity  string
 	// IdentityID is also set if the identity no longer exists.
 	IdentityID ids.Identity
-	Router     string
+	// CertificateName is the name of IdentityID that the router has verified, if the identity does not exist.
+	CertificateName string
+	Router          string
 	// Service is as the device wrote it, and may not exist.
 	Service string
 	// Count is the number of circuits of a takeover or a revocation.
@@ -74,6 +76,9 @@ func (g *Gateway) auditDecision(state *decision.State, operation string, device 
 	event.IdentityID = ids.Identity(device.GetIdentityId())
 	identity, _ := state.Snapshot.Identity(event.IdentityID)
 	event.Identity, event.Service = identity.Name, strings.Clone(service[:min(len(service), maxAuditedNameLength)])
+	if name := device.GetName(); identity.Name == "" {
+		event.CertificateName = strings.Clone(name[:min(len(name), maxAuditedNameLength)])
+	}
 	event.HasBadCredentials = err != nil && operation == "login" && identity.HasKey(device.GetPublicKey()) &&
 		state.Allows(&decision.Access{Client: decision.NewParty(&identity), Ingress: ids.Router(state.Snapshot.RouterByName(origin.routerName).GetId())})
 	g.options.Audit(event)

@@ -18,6 +18,7 @@ const (
 	// maxTerminatorCount bounds the memory that one router can hold. It exceeds a router's own limit.
 	maxTerminatorCount = 1 << 20
 	maxInstanceLength  = 256
+	maxProtocolLength  = 16
 )
 
 type terminatorKey struct {
@@ -38,6 +39,8 @@ type terminator struct {
 	isDraining bool
 	// isUnhealthy means that the listener refuses opens until its target recovers.
 	isUnhealthy bool
+	// targetProtocol is Presence.target_protocol.
+	targetProtocol string
 }
 
 // listener is shared by the terminators that make the same claim.
@@ -130,6 +133,8 @@ func checkPresence(presence *wirev1.Presence, terminatorCount int) error {
 		return apierror.New(apierror.InvalidArgument, "terminator ignored: instance=%.64q must be UTF-8 of at most %d bytes", presence.Instance, maxInstanceLength)
 	case hasOversizedKey || presence.ServiceId == 0 || presence.HostId == 0 && presence.TerminatorId == 0:
 		return apierror.New(apierror.InvalidArgument, "terminator ignored: instance=%q lacks an ID or has an oversized key", presence.Instance)
+	case len(presence.TargetProtocol) > maxProtocolLength:
+		return apierror.New(apierror.InvalidArgument, "terminator ignored: instance=%q has target_protocol=%.16q", presence.Instance, presence.TargetProtocol)
 	case terminatorCount >= maxTerminatorCount:
 		return apierror.New(apierror.InvalidArgument, "terminator ignored: terminator_count=%d limit=%d", terminatorCount, maxTerminatorCount)
 	}
@@ -146,6 +151,7 @@ func (n *Network) putTerminator(router *routerState, key terminatorKey, presence
 	}
 	added := &terminator{
 		key: key, listener: service.listeners[claim], router: router, instance: presence.Instance, isDraining: presence.IsDraining, isUnhealthy: presence.IsUnhealthy,
+		targetProtocol: presence.TargetProtocol,
 	}
 	switch existing := router.terminators[key]; {
 	case existing == nil:

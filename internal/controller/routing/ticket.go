@@ -175,6 +175,9 @@ func (b *TicketBatch) describeListener(member rankedCandidate, egresses []egress
 		TerminatorId:  claim.Terminator,
 		HostKeyPrefix: token.KeyPrefix([]byte(claim.HostKey)),
 	}
+	if claim.Host == 0 {
+		listed.HostNameHash = protocol.HashName(b.state.Snapshot.FormatRouterName(claim.Router))
+	}
 	if !member.isDisabled() {
 		listed.Weight = 1
 	}

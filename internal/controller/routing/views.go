@@ -55,6 +55,8 @@ type TerminatorStatus struct {
 	Allowed bool
 	// Provisional means that the log has no record of it.
 	Provisional bool
+	// TargetProtocol is the only protocol that an identity's listener serves, or "".
+	TargetProtocol string
 }
 
 // ListRouters is sorted by ID.
@@ -131,13 +133,14 @@ func (n *Network) ListTerminators(state *decision.State) (statuses []TerminatorS
 			claim := &announced.listener.ListenerClaim
 			if access := claim.NewAccess(id); !announced.isDraining {
 				statuses = append(statuses, TerminatorStatus{
-					Service:     claim.Service,
-					Host:        claim.Host,
-					Router:      id,
-					Instance:    announced.instance,
-					Online:      router.view.Load().isAlive && !announced.isOrphaned && !announced.isUnhealthy,
-					Allowed:     state.Allows(&access),
-					Provisional: claim.Host != 0 && !state.Snapshot.HasTerminatorRecord(claim.Service, claim.Host, id, announced.instance),
+					Service:        claim.Service,
+					Host:           claim.Host,
+					Router:         id,
+					Instance:       announced.instance,
+					Online:         router.view.Load().isAlive && !announced.isOrphaned && !announced.isUnhealthy,
+					Allowed:        state.Allows(&access),
+					Provisional:    claim.Host != 0 && !state.Snapshot.HasTerminatorRecord(claim.Service, claim.Host, id, announced.instance),
+					TargetProtocol: announced.targetProtocol,
 				})
 			}
 		}

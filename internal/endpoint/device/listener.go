@@ -29,6 +29,8 @@ type ListenOptions struct {
 	// Network and Accept are as in endpoint.ListenerConfig.
 	Network string
 	Accept  func(now clock.Instant, stream *endpoint.Stream)
+	// TargetProtocol is BindRequest.target_protocol if Network is empty.
+	TargetProtocol string
 	// OnFinish, if set, is called when the listener has ended for good.
 	OnFinish func()
 }

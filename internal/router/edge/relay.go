@@ -7,6 +7,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/config/address"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/overload"
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
@@ -96,6 +97,9 @@ func (d *Device) relayBind(now clock.Instant, requestID uint64, request *wirev1.
 	if len(request.Instance) > maxNameLength || !utf8.ValidString(request.Instance) {
 		return apierror.New(apierror.InvalidArgument, "instance must be UTF-8 with length=%d at most %d", len(request.Instance), maxNameLength)
 	}
+	if name := request.TargetProtocol; name != "" && name != address.TCP && name != address.UDP {
+		return apierror.New(apierror.InvalidArgument, "target_protocol=%.16q, expected tcp, udp or none", name)
+	}
 	if expected := protocol.DeriveBinding(d.identity.PublicKey, request.HandshakeKey); ids.Binding(request.Binding) != expected {
 		return apierror.New(apierror.InvalidArgument, "binding=%x does not follow from the keys: expected=%x", request.Binding, expected)
 	}
@@ -113,6 +117,7 @@ func (d *Device) relayBind(now clock.Instant, requestID uint64, request *wirev1.
 			failure = apierror.ToProto(d.server.egress.Bind(now, host, &wirev1.Presence{
 				ServiceId: grant.ServiceId, HostId: d.identity.IdentityId, HostKey: d.identity.PublicKey, Instance: request.Instance,
 				Binding: request.Binding, Online: true, IsUnhealthy: request.IsUnhealthy, HandshakeKey: request.HandshakeKey, Proof: request.Proof,
+				TargetProtocol: request.TargetProtocol,
 			}, grant))
 		} else if failure != nil {
 			d.server.egress.HandleBindRefusal(now, host, ids.Binding(request.Binding), failure)

@@ -1404,9 +1404,13 @@ type AuditEvent struct {
 	// CLOSED if the client ended the circuit, and otherwise an error code's name.
 	Reason string `protobuf:"bytes,21,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Equal in the events that several controllers, or several attempts, record for one operation. Empty for a circuit.
-	OperationId   string `protobuf:"bytes,22,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OperationId string `protobuf:"bytes,22,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	// Each is set only if its field is #ID, to the hash of the name. RuntimeService.ListNames takes it.
+	IdentityNameHash uint32 `protobuf:"fixed32,90,opt,name=identity_name_hash,json=identityNameHash,proto3" json:"identity_name_hash,omitempty"`
+	ServiceNameHash  uint32 `protobuf:"fixed32,91,opt,name=service_name_hash,json=serviceNameHash,proto3" json:"service_name_hash,omitempty"`
+	HostNameHash     uint32 `protobuf:"fixed32,92,opt,name=host_name_hash,json=hostNameHash,proto3" json:"host_name_hash,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AuditEvent) Reset() {
@@ -1591,6 +1595,27 @@ func (x *AuditEvent) GetOperationId() string {
 		return x.OperationId
 	}
 	return ""
+}
+
+func (x *AuditEvent) GetIdentityNameHash() uint32 {
+	if x != nil {
+		return x.IdentityNameHash
+	}
+	return 0
+}
+
+func (x *AuditEvent) GetServiceNameHash() uint32 {
+	if x != nil {
+		return x.ServiceNameHash
+	}
+	return 0
+}
+
+func (x *AuditEvent) GetHostNameHash() uint32 {
+	if x != nil {
+		return x.HostNameHash
+	}
+	return 0
 }
 
 type RecoverRequest struct {
@@ -2085,7 +2110,7 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\x10deleted_until_ms\x18\x03 \x01(\x03R\x0edeletedUntilMs\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04gaps\x18\x06 \x03(\tR\x04gaps\x12\x17\n" +
-	"\atime_ms\x18\a \x01(\x03R\x06timeMs\"\xa2\x05\n" +
+	"\atime_ms\x18\a \x01(\x03R\x06timeMs\"\xa2\x06\n" +
 	"\n" +
 	"AuditEvent\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1e\n" +
@@ -2115,7 +2140,10 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"sent_bytes\x18\x13 \x01(\x04H\x01R\tsentBytes\x88\x01\x01\x12*\n" +
 	"\x0ereceived_bytes\x18\x14 \x01(\x04H\x02R\rreceivedBytes\x88\x01\x01\x12\x16\n" +
 	"\x06reason\x18\x15 \x01(\tR\x06reason\x12!\n" +
-	"\foperation_id\x18\x16 \x01(\tR\voperationIdB\x0e\n" +
+	"\foperation_id\x18\x16 \x01(\tR\voperationId\x12,\n" +
+	"\x12identity_name_hash\x18Z \x01(\aR\x10identityNameHash\x12*\n" +
+	"\x11service_name_hash\x18[ \x01(\aR\x0fserviceNameHash\x12$\n" +
+	"\x0ehost_name_hash\x18\\ \x01(\aR\fhostNameHashB\x0e\n" +
 	"\f_duration_msB\r\n" +
 	"\v_sent_bytesB\x11\n" +
 	"\x0f_received_bytes\"n\n" +

@@ -5,6 +5,7 @@
 package apiv1
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -469,6 +470,9 @@ func (m *AuditEvent) CloneVT() *AuditEvent {
 	r.SourceAddress = m.SourceAddress
 	r.Reason = m.Reason
 	r.OperationId = m.OperationId
+	r.IdentityNameHash = m.IdentityNameHash
+	r.ServiceNameHash = m.ServiceNameHash
+	r.HostNameHash = m.HostNameHash
 	if rhs := m.DurationMs; rhs != nil {
 		tmpVal := *rhs
 		r.DurationMs = &tmpVal
@@ -1312,6 +1316,15 @@ func (this *AuditEvent) EqualVT(that *AuditEvent) bool {
 		return false
 	}
 	if this.OperationId != that.OperationId {
+		return false
+	}
+	if this.IdentityNameHash != that.IdentityNameHash {
+		return false
+	}
+	if this.ServiceNameHash != that.ServiceNameHash {
+		return false
+	}
+	if this.HostNameHash != that.HostNameHash {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2753,6 +2766,30 @@ func (m *AuditEvent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HostNameHash != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.HostNameHash))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xe5
+	}
+	if m.ServiceNameHash != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.ServiceNameHash))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xdd
+	}
+	if m.IdentityNameHash != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.IdentityNameHash))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd5
+	}
 	if len(m.OperationId) > 0 {
 		i -= len(m.OperationId)
 		copy(dAtA[i:], m.OperationId)
@@ -3805,6 +3842,15 @@ func (m *AuditEvent) SizeVT() (n int) {
 	l = len(m.OperationId)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IdentityNameHash != 0 {
+		n += 6
+	}
+	if m.ServiceNameHash != 0 {
+		n += 6
+	}
+	if m.HostNameHash != 0 {
+		n += 6
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7757,6 +7803,36 @@ func (m *AuditEvent) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.OperationId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 90:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IdentityNameHash", wireType)
+			}
+			m.IdentityNameHash = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IdentityNameHash = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+		case 91:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServiceNameHash", wireType)
+			}
+			m.ServiceNameHash = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ServiceNameHash = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+		case 92:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HostNameHash", wireType)
+			}
+			m.HostNameHash = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HostNameHash = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

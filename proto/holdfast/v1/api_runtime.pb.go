@@ -1540,6 +1540,157 @@ func (x *CircuitStatus) GetHost() string {
 	return ""
 }
 
+type ListNamesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	References    []*ObjectReference     `protobuf:"bytes,1,rep,name=references,proto3" json:"references,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListNamesRequest) Reset() {
+	*x = ListNamesRequest{}
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListNamesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListNamesRequest) ProtoMessage() {}
+
+func (x *ListNamesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListNamesRequest.ProtoReflect.Descriptor instead.
+func (*ListNamesRequest) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ListNamesRequest) GetReferences() []*ObjectReference {
+	if x != nil {
+		return x.References
+	}
+	return nil
+}
+
+type ObjectReference struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An identity, a service or a router.
+	Kind Kind   `protobuf:"varint,1,opt,name=kind,proto3,enum=holdfast.v1.Kind" json:"kind,omitempty"`
+	Id   uint32 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	// If not 0, only a name with this hash matches. Diverged histories may have given one ID to two objects.
+	NameHash      uint32 `protobuf:"fixed32,3,opt,name=name_hash,json=nameHash,proto3" json:"name_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ObjectReference) Reset() {
+	*x = ObjectReference{}
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ObjectReference) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ObjectReference) ProtoMessage() {}
+
+func (x *ObjectReference) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ObjectReference.ProtoReflect.Descriptor instead.
+func (*ObjectReference) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ObjectReference) GetKind() Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Kind_KIND_UNSPECIFIED
+}
+
+func (x *ObjectReference) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ObjectReference) GetNameHash() uint32 {
+	if x != nil {
+		return x.NameHash
+	}
+	return 0
+}
+
+type ListNamesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each reference. It is empty if the controller does not know the object.
+	Names         []string `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListNamesResponse) Reset() {
+	*x = ListNamesResponse{}
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListNamesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListNamesResponse) ProtoMessage() {}
+
+func (x *ListNamesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListNamesResponse.ProtoReflect.Descriptor instead.
+func (*ListNamesResponse) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ListNamesResponse) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
 var File_holdfast_v1_api_runtime_proto protoreflect.FileDescriptor
 
 const file_holdfast_v1_api_runtime_proto_rawDesc = "" +
@@ -1672,12 +1823,22 @@ const file_holdfast_v1_api_runtime_proto_rawDesc = "" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04path\x18\x05 \x03(\tR\x04path\x12\x1a\n" +
 	"\bidentity\x18\x06 \x01(\tR\bidentity\x12\x12\n" +
-	"\x04host\x18\a \x01(\tR\x04host*d\n" +
+	"\x04host\x18\a \x01(\tR\x04host\"P\n" +
+	"\x10ListNamesRequest\x12<\n" +
+	"\n" +
+	"references\x18\x01 \x03(\v2\x1c.holdfast.v1.ObjectReferenceR\n" +
+	"references\"e\n" +
+	"\x0fObjectReference\x12%\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x11.holdfast.v1.KindR\x04kind\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\rR\x02id\x12\x1b\n" +
+	"\tname_hash\x18\x03 \x01(\aR\bnameHash\")\n" +
+	"\x11ListNamesResponse\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names*d\n" +
 	"\bSeverity\x12\x18\n" +
 	"\x14SEVERITY_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSEVERITY_GOOD\x10\x01\x12\x14\n" +
 	"\x10SEVERITY_WARNING\x10\x02\x12\x15\n" +
-	"\x11SEVERITY_CRITICAL\x10\x032\xda\x04\n" +
+	"\x11SEVERITY_CRITICAL\x10\x032\xa6\x05\n" +
 	"\x0eRuntimeService\x12P\n" +
 	"\vListRouters\x12\x1f.holdfast.v1.ListRuntimeRequest\x1a .holdfast.v1.ListRoutersResponse\x12X\n" +
 	"\x0fListTerminators\x12\x1f.holdfast.v1.ListRuntimeRequest\x1a$.holdfast.v1.ListTerminatorsResponse\x12L\n" +
@@ -1685,7 +1846,8 @@ const file_holdfast_v1_api_runtime_proto_rawDesc = "" +
 	"\fListCircuits\x12\x1f.holdfast.v1.ListRuntimeRequest\x1a!.holdfast.v1.ListCircuitsResponse\x12P\n" +
 	"\vListDevices\x12\x1f.holdfast.v1.ListDevicesRequest\x1a .holdfast.v1.ListDevicesResponse\x12P\n" +
 	"\vPredictLoss\x12\x1f.holdfast.v1.PredictLossRequest\x1a .holdfast.v1.PredictLossResponse\x12V\n" +
-	"\rListUnrenewed\x12!.holdfast.v1.ListUnrenewedRequest\x1a\".holdfast.v1.ListUnrenewedResponseB>Z<github.com/wirrin-logistics/holdfast/proto/holdfast/v1;apiv1b\x06proto3"
+	"\rListUnrenewed\x12!.holdfast.v1.ListUnrenewedRequest\x1a\".holdfast.v1.ListUnrenewedResponse\x12J\n" +
+	"\tListNames\x12\x1d.holdfast.v1.ListNamesRequest\x1a\x1e.holdfast.v1.ListNamesResponseB>Z<github.com/wirrin-logistics/holdfast/proto/holdfast/v1;apiv1b\x06proto3"
 
 var (
 	file_holdfast_v1_api_runtime_proto_rawDescOnce sync.Once
@@ -1700,7 +1862,7 @@ func file_holdfast_v1_api_runtime_proto_rawDescGZIP() []byte {
 }
 
 var file_holdfast_v1_api_runtime_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_holdfast_v1_api_runtime_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_holdfast_v1_api_runtime_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_holdfast_v1_api_runtime_proto_goTypes = []any{
 	(Severity)(0),                   // 0: holdfast.v1.Severity
 	(*ListRuntimeRequest)(nil),      // 1: holdfast.v1.ListRuntimeRequest
@@ -1721,38 +1883,46 @@ var file_holdfast_v1_api_runtime_proto_goTypes = []any{
 	(*LinkStatus)(nil),              // 16: holdfast.v1.LinkStatus
 	(*ListCircuitsResponse)(nil),    // 17: holdfast.v1.ListCircuitsResponse
 	(*CircuitStatus)(nil),           // 18: holdfast.v1.CircuitStatus
-	(*Router)(nil),                  // 19: holdfast.v1.Router
-	(Precedence)(0),                 // 20: holdfast.v1.Precedence
+	(*ListNamesRequest)(nil),        // 19: holdfast.v1.ListNamesRequest
+	(*ObjectReference)(nil),         // 20: holdfast.v1.ObjectReference
+	(*ListNamesResponse)(nil),       // 21: holdfast.v1.ListNamesResponse
+	(*Router)(nil),                  // 22: holdfast.v1.Router
+	(Precedence)(0),                 // 23: holdfast.v1.Precedence
+	(Kind)(0),                       // 24: holdfast.v1.Kind
 }
 var file_holdfast_v1_api_runtime_proto_depIdxs = []int32{
 	3,  // 0: holdfast.v1.ListRoutersResponse.routers:type_name -> holdfast.v1.RouterStatus
-	19, // 1: holdfast.v1.RouterStatus.router:type_name -> holdfast.v1.Router
+	22, // 1: holdfast.v1.RouterStatus.router:type_name -> holdfast.v1.Router
 	0,  // 2: holdfast.v1.Verdict.severity:type_name -> holdfast.v1.Severity
 	7,  // 3: holdfast.v1.PredictLossResponse.items:type_name -> holdfast.v1.LossPrediction
 	12, // 4: holdfast.v1.ListDevicesResponse.devices:type_name -> holdfast.v1.DeviceStatus
 	14, // 5: holdfast.v1.ListTerminatorsResponse.terminators:type_name -> holdfast.v1.TerminatorStatus
-	20, // 6: holdfast.v1.TerminatorStatus.precedence:type_name -> holdfast.v1.Precedence
+	23, // 6: holdfast.v1.TerminatorStatus.precedence:type_name -> holdfast.v1.Precedence
 	16, // 7: holdfast.v1.ListLinksResponse.links:type_name -> holdfast.v1.LinkStatus
 	18, // 8: holdfast.v1.ListCircuitsResponse.circuits:type_name -> holdfast.v1.CircuitStatus
-	1,  // 9: holdfast.v1.RuntimeService.ListRouters:input_type -> holdfast.v1.ListRuntimeRequest
-	1,  // 10: holdfast.v1.RuntimeService.ListTerminators:input_type -> holdfast.v1.ListRuntimeRequest
-	1,  // 11: holdfast.v1.RuntimeService.ListLinks:input_type -> holdfast.v1.ListRuntimeRequest
-	1,  // 12: holdfast.v1.RuntimeService.ListCircuits:input_type -> holdfast.v1.ListRuntimeRequest
-	10, // 13: holdfast.v1.RuntimeService.ListDevices:input_type -> holdfast.v1.ListDevicesRequest
-	5,  // 14: holdfast.v1.RuntimeService.PredictLoss:input_type -> holdfast.v1.PredictLossRequest
-	8,  // 15: holdfast.v1.RuntimeService.ListUnrenewed:input_type -> holdfast.v1.ListUnrenewedRequest
-	2,  // 16: holdfast.v1.RuntimeService.ListRouters:output_type -> holdfast.v1.ListRoutersResponse
-	13, // 17: holdfast.v1.RuntimeService.ListTerminators:output_type -> holdfast.v1.ListTerminatorsResponse
-	15, // 18: holdfast.v1.RuntimeService.ListLinks:output_type -> holdfast.v1.ListLinksResponse
-	17, // 19: holdfast.v1.RuntimeService.ListCircuits:output_type -> holdfast.v1.ListCircuitsResponse
-	11, // 20: holdfast.v1.RuntimeService.ListDevices:output_type -> holdfast.v1.ListDevicesResponse
-	6,  // 21: holdfast.v1.RuntimeService.PredictLoss:output_type -> holdfast.v1.PredictLossResponse
-	9,  // 22: holdfast.v1.RuntimeService.ListUnrenewed:output_type -> holdfast.v1.ListUnrenewedResponse
-	16, // [16:23] is the sub-list for method output_type
-	9,  // [9:16] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	20, // 9: holdfast.v1.ListNamesRequest.references:type_name -> holdfast.v1.ObjectReference
+	24, // 10: holdfast.v1.ObjectReference.kind:type_name -> holdfast.v1.Kind
+	1,  // 11: holdfast.v1.RuntimeService.ListRouters:input_type -> holdfast.v1.ListRuntimeRequest
+	1,  // 12: holdfast.v1.RuntimeService.ListTerminators:input_type -> holdfast.v1.ListRuntimeRequest
+	1,  // 13: holdfast.v1.RuntimeService.ListLinks:input_type -> holdfast.v1.ListRuntimeRequest
+	1,  // 14: holdfast.v1.RuntimeService.ListCircuits:input_type -> holdfast.v1.ListRuntimeRequest
+	10, // 15: holdfast.v1.RuntimeService.ListDevices:input_type -> holdfast.v1.ListDevicesRequest
+	5,  // 16: holdfast.v1.RuntimeService.PredictLoss:input_type -> holdfast.v1.PredictLossRequest
+	8,  // 17: holdfast.v1.RuntimeService.ListUnrenewed:input_type -> holdfast.v1.ListUnrenewedRequest
+	19, // 18: holdfast.v1.RuntimeService.ListNames:input_type -> holdfast.v1.ListNamesRequest
+	2,  // 19: holdfast.v1.RuntimeService.ListRouters:output_type -> holdfast.v1.ListRoutersResponse
+	13, // 20: holdfast.v1.RuntimeService.ListTerminators:output_type -> holdfast.v1.ListTerminatorsResponse
+	15, // 21: holdfast.v1.RuntimeService.ListLinks:output_type -> holdfast.v1.ListLinksResponse
+	17, // 22: holdfast.v1.RuntimeService.ListCircuits:output_type -> holdfast.v1.ListCircuitsResponse
+	11, // 23: holdfast.v1.RuntimeService.ListDevices:output_type -> holdfast.v1.ListDevicesResponse
+	6,  // 24: holdfast.v1.RuntimeService.PredictLoss:output_type -> holdfast.v1.PredictLossResponse
+	9,  // 25: holdfast.v1.RuntimeService.ListUnrenewed:output_type -> holdfast.v1.ListUnrenewedResponse
+	21, // 26: holdfast.v1.RuntimeService.ListNames:output_type -> holdfast.v1.ListNamesResponse
+	19, // [19:27] is the sub-list for method output_type
+	11, // [11:19] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_v1_api_runtime_proto_init() }
@@ -1767,7 +1937,7 @@ func file_holdfast_v1_api_runtime_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_v1_api_runtime_proto_rawDesc), len(file_holdfast_v1_api_runtime_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

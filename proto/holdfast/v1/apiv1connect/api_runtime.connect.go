@@ -56,6 +56,9 @@ const (
 	// RuntimeServiceListUnrenewedProcedure is the fully-qualified name of the RuntimeService's
 	// ListUnrenewed RPC.
 	RuntimeServiceListUnrenewedProcedure = "/holdfast.v1.RuntimeService/ListUnrenewed"
+	// RuntimeServiceListNamesProcedure is the fully-qualified name of the RuntimeService's ListNames
+	// RPC.
+	RuntimeServiceListNamesProcedure = "/holdfast.v1.RuntimeService/ListNames"
 )
 
 // RuntimeServiceClient is a client for the holdfast.v1.RuntimeService service.
@@ -71,6 +74,8 @@ type RuntimeServiceClient interface {
 	PredictLoss(context.Context, *v1.PredictLossRequest) (*v1.PredictLossResponse, error)
 	// Lists the enrolled identities and routers that this controller does not know to have renewed since rotate-ca.
 	ListUnrenewed(context.Context, *v1.ListUnrenewedRequest) (*v1.ListUnrenewedResponse, error)
+	// Returns the names of objects that another controller shows as #ID, because it is behind or never knew them. A local read.
+	ListNames(context.Context, *v1.ListNamesRequest) (*v1.ListNamesResponse, error)
 }
 
 // NewRuntimeServiceClient constructs a client for the holdfast.v1.RuntimeService service. By
@@ -126,6 +131,12 @@ func NewRuntimeServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(runtimeServiceMethods.ByName("ListUnrenewed")),
 			connect.WithClientOptions(opts...),
 		),
+		listNames: connect.NewClient[v1.ListNamesRequest, v1.ListNamesResponse](
+			httpClient,
+			baseURL+RuntimeServiceListNamesProcedure,
+			connect.WithSchema(runtimeServiceMethods.ByName("ListNames")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -138,6 +149,7 @@ type runtimeServiceClient struct {
 	listDevices     *connect.Client[v1.ListDevicesRequest, v1.ListDevicesResponse]
 	predictLoss     *connect.Client[v1.PredictLossRequest, v1.PredictLossResponse]
 	listUnrenewed   *connect.Client[v1.ListUnrenewedRequest, v1.ListUnrenewedResponse]
+	listNames       *connect.Client[v1.ListNamesRequest, v1.ListNamesResponse]
 }
 
 // ListRouters calls holdfast.v1.RuntimeService.ListRouters.
@@ -203,6 +215,15 @@ func (c *runtimeServiceClient) ListUnrenewed(ctx context.Context, req *v1.ListUn
 	return nil, err
 }
 
+// ListNames calls holdfast.v1.RuntimeService.ListNames.
+func (c *runtimeServiceClient) ListNames(ctx context.Context, req *v1.ListNamesRequest) (*v1.ListNamesResponse, error) {
+	response, err := c.listNames.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // RuntimeServiceHandler is an implementation of the holdfast.v1.RuntimeService service.
 type RuntimeServiceHandler interface {
 	ListRouters(context.Context, *v1.ListRuntimeRequest) (*v1.ListRoutersResponse, error)
@@ -216,6 +237,8 @@ type RuntimeServiceHandler interface {
 	PredictLoss(context.Context, *v1.PredictLossRequest) (*v1.PredictLossResponse, error)
 	// Lists the enrolled identities and routers that this controller does not know to have renewed since rotate-ca.
 	ListUnrenewed(context.Context, *v1.ListUnrenewedRequest) (*v1.ListUnrenewedResponse, error)
+	// Returns the names of objects that another controller shows as #ID, because it is behind or never knew them. A local read.
+	ListNames(context.Context, *v1.ListNamesRequest) (*v1.ListNamesResponse, error)
 }
 
 // NewRuntimeServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -267,6 +290,12 @@ func NewRuntimeServiceHandler(svc RuntimeServiceHandler, opts ...connect.Handler
 		connect.WithSchema(runtimeServiceMethods.ByName("ListUnrenewed")),
 		connect.WithHandlerOptions(opts...),
 	)
+	runtimeServiceListNamesHandler := connect.NewUnaryHandlerSimple(
+		RuntimeServiceListNamesProcedure,
+		svc.ListNames,
+		connect.WithSchema(runtimeServiceMethods.ByName("ListNames")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/holdfast.v1.RuntimeService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case RuntimeServiceListRoutersProcedure:
@@ -283,6 +312,8 @@ func NewRuntimeServiceHandler(svc RuntimeServiceHandler, opts ...connect.Handler
 			runtimeServicePredictLossHandler.ServeHTTP(w, r)
 		case RuntimeServiceListUnrenewedProcedure:
 			runtimeServiceListUnrenewedHandler.ServeHTTP(w, r)
+		case RuntimeServiceListNamesProcedure:
+			runtimeServiceListNamesHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -318,4 +349,8 @@ func (UnimplementedRuntimeServiceHandler) PredictLoss(context.Context, *v1.Predi
 
 func (UnimplementedRuntimeServiceHandler) ListUnrenewed(context.Context, *v1.ListUnrenewedRequest) (*v1.ListUnrenewedResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.RuntimeService.ListUnrenewed is not implemented"))
+}
+
+func (UnimplementedRuntimeServiceHandler) ListNames(context.Context, *v1.ListNamesRequest) (*v1.ListNamesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.RuntimeService.ListNames is not implemented"))
 }

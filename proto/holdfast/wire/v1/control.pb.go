@@ -2629,9 +2629,11 @@ type Presence struct {
 	// As in Unbind. It holds for the listener if any of its routers reports it.
 	IsDraining bool `protobuf:"varint,10,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
 	// As in BindRequest.
-	IsUnhealthy   bool `protobuf:"varint,60,opt,name=is_unhealthy,json=isUnhealthy,proto3" json:"is_unhealthy,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsUnhealthy bool `protobuf:"varint,60,opt,name=is_unhealthy,json=isUnhealthy,proto3" json:"is_unhealthy,omitempty"`
+	// As in BindRequest.
+	TargetProtocol string `protobuf:"bytes,90,opt,name=target_protocol,json=targetProtocol,proto3" json:"target_protocol,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Presence) Reset() {
@@ -2739,6 +2741,13 @@ func (x *Presence) GetIsUnhealthy() bool {
 		return x.IsUnhealthy
 	}
 	return false
+}
+
+func (x *Presence) GetTargetProtocol() string {
+	if x != nil {
+		return x.TargetProtocol
+	}
+	return ""
 }
 
 // DeviceReport says which devices are connected to the router.
@@ -2914,8 +2923,10 @@ type Device struct {
 	IdentityId          uint32                 `protobuf:"varint,1,opt,name=identity_id,json=identityId,proto3" json:"identity_id,omitempty"`
 	PublicKey           []byte                 `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	CertificateExpiryMs int64                  `protobuf:"varint,3,opt,name=certificate_expiry_ms,json=certificateExpiryMs,proto3" json:"certificate_expiry_ms,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The name in the certificate. The access log uses it if the controller does not know identity_id.
+	Name          string `protobuf:"bytes,90,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Device) Reset() {
@@ -2967,6 +2978,13 @@ func (x *Device) GetCertificateExpiryMs() int64 {
 		return x.CertificateExpiryMs
 	}
 	return 0
+}
+
+func (x *Device) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
 }
 
 type LoginRequest struct {
@@ -4666,9 +4684,11 @@ type BindRequest struct {
 	Token    string `protobuf:"bytes,7,opt,name=token,proto3" json:"token,omitempty"`
 	MinIndex uint64 `protobuf:"varint,8,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
 	// The listener's target fails its health check, so the listener refuses opens. It stays in tickets, and comes last.
-	IsUnhealthy   bool `protobuf:"varint,60,opt,name=is_unhealthy,json=isUnhealthy,proto3" json:"is_unhealthy,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsUnhealthy bool `protobuf:"varint,60,opt,name=is_unhealthy,json=isUnhealthy,proto3" json:"is_unhealthy,omitempty"`
+	// tcp or udp if the host serves only that protocol. It is for diagnosis, and does not affect routing.
+	TargetProtocol string `protobuf:"bytes,90,opt,name=target_protocol,json=targetProtocol,proto3" json:"target_protocol,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BindRequest) Reset() {
@@ -4762,6 +4782,13 @@ func (x *BindRequest) GetIsUnhealthy() bool {
 		return x.IsUnhealthy
 	}
 	return false
+}
+
+func (x *BindRequest) GetTargetProtocol() string {
+	if x != nil {
+		return x.TargetProtocol
+	}
+	return ""
 }
 
 type BindReply struct {
@@ -4979,6 +5006,7 @@ type CircuitRecord struct {
 	// With a source_address: an earlier owner has acknowledged the open, but may have failed before it stored it.
 	IsOpenRepeated bool `protobuf:"varint,7,opt,name=is_open_repeated,json=isOpenRepeated,proto3" json:"is_open_repeated,omitempty"`
 	// protocol.HashName of the objects of access, or 0. Diverged histories may have given one ID to two objects.
+	// The host of a HostedTerminator is its router.
 	IdentityNameHash uint32 `protobuf:"fixed32,13,opt,name=identity_name_hash,json=identityNameHash,proto3" json:"identity_name_hash,omitempty"`
 	HostNameHash     uint32 `protobuf:"fixed32,14,opt,name=host_name_hash,json=hostNameHash,proto3" json:"host_name_hash,omitempty"`
 	ServiceNameHash  uint32 `protobuf:"fixed32,15,opt,name=service_name_hash,json=serviceNameHash,proto3" json:"service_name_hash,omitempty"`
@@ -5883,7 +5911,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x10peer_incarnation\x18\x04 \x01(\x06R\x0fpeerIncarnation\"b\n" +
 	"\x0ePresenceReport\x12\x12\n" +
 	"\x04full\x18\x01 \x01(\bR\x04full\x12<\n" +
-	"\vterminators\x18\x02 \x03(\v2\x1a.holdfast.wire.v1.PresenceR\vterminators\"\xcf\x02\n" +
+	"\vterminators\x18\x02 \x03(\v2\x1a.holdfast.wire.v1.PresenceR\vterminators\"\xf8\x02\n" +
 	"\bPresence\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12\x17\n" +
@@ -5898,7 +5926,8 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\vis_draining\x18\n" +
 	" \x01(\bR\n" +
 	"isDraining\x12!\n" +
-	"\fis_unhealthy\x18< \x01(\bR\visUnhealthy\"[\n" +
+	"\fis_unhealthy\x18< \x01(\bR\visUnhealthy\x12'\n" +
+	"\x0ftarget_protocol\x18Z \x01(\tR\x0etargetProtocol\"[\n" +
 	"\fDeviceReport\x12\x12\n" +
 	"\x04full\x18\x01 \x01(\bR\x04full\x127\n" +
 	"\adevices\x18\x02 \x03(\v2\x1d.holdfast.wire.v1.DeviceStateR\adevices\"\xc1\x02\n" +
@@ -5914,13 +5943,14 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\flast_seen_ms\x18\a \x01(\x03R\n" +
 	"lastSeenMs\x122\n" +
 	"\x15certificate_expiry_ms\x18\b \x01(\x03R\x13certificateExpiryMs\x12\x17\n" +
-	"\aroot_id\x18F \x01(\x06R\x06rootId\"|\n" +
+	"\aroot_id\x18F \x01(\x06R\x06rootId\"\x90\x01\n" +
 	"\x06Device\x12\x1f\n" +
 	"\videntity_id\x18\x01 \x01(\rR\n" +
 	"identityId\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x122\n" +
-	"\x15certificate_expiry_ms\x18\x03 \x01(\x03R\x13certificateExpiryMs\"\x9d\x02\n" +
+	"\x15certificate_expiry_ms\x18\x03 \x01(\x03R\x13certificateExpiryMs\x12\x12\n" +
+	"\x04name\x18Z \x01(\tR\x04name\"\x9d\x02\n" +
 	"\fLoginRequest\x120\n" +
 	"\x06device\x18\x01 \x01(\v2\x18.holdfast.wire.v1.DeviceR\x06device\x120\n" +
 	"\x06beacon\x18\x02 \x01(\v2\x18.holdfast.wire.v1.BeaconR\x06beacon\x12\x1c\n" +
@@ -6054,7 +6084,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"*\n" +
 	"\x04Link\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\rR\x02to\"\xa0\x02\n" +
+	"\x02to\x18\x02 \x01(\rR\x02to\"\xc9\x02\n" +
 	"\vBindRequest\x120\n" +
 	"\x06device\x18\x01 \x01(\v2\x18.holdfast.wire.v1.DeviceR\x06device\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x1a\n" +
@@ -6064,7 +6094,8 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x05proof\x18\x06 \x01(\fR\x05proof\x12\x14\n" +
 	"\x05token\x18\a \x01(\tR\x05token\x12\x1b\n" +
 	"\tmin_index\x18\b \x01(\x04R\bminIndex\x12!\n" +
-	"\fis_unhealthy\x18< \x01(\bR\visUnhealthy\"\xe9\x01\n" +
+	"\fis_unhealthy\x18< \x01(\bR\visUnhealthy\x12'\n" +
+	"\x0ftarget_protocol\x18Z \x01(\tR\x0etargetProtocol\"\xe9\x01\n" +
 	"\tBindReply\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12\x14\n" +

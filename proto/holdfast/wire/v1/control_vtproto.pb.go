@@ -1026,6 +1026,7 @@ func (m *Presence) CloneVT() *Presence {
 	r.TerminatorId = m.TerminatorId
 	r.IsDraining = m.IsDraining
 	r.IsUnhealthy = m.IsUnhealthy
+	r.TargetProtocol = m.TargetProtocol
 	if rhs := m.HostKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1108,6 +1109,7 @@ func (m *Device) CloneVT() *Device {
 	r := new(Device)
 	r.IdentityId = m.IdentityId
 	r.CertificateExpiryMs = m.CertificateExpiryMs
+	r.Name = m.Name
 	if rhs := m.PublicKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1792,6 +1794,7 @@ func (m *BindRequest) CloneVT() *BindRequest {
 	r.Token = m.Token
 	r.MinIndex = m.MinIndex
 	r.IsUnhealthy = m.IsUnhealthy
+	r.TargetProtocol = m.TargetProtocol
 	if rhs := m.HandshakeKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -4143,6 +4146,9 @@ func (this *Presence) EqualVT(that *Presence) bool {
 	if this.IsUnhealthy != that.IsUnhealthy {
 		return false
 	}
+	if this.TargetProtocol != that.TargetProtocol {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -4245,6 +4251,9 @@ func (this *Device) EqualVT(that *Device) bool {
 		return false
 	}
 	if this.CertificateExpiryMs != that.CertificateExpiryMs {
+		return false
+	}
+	if this.Name != that.Name {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5188,6 +5197,9 @@ func (this *BindRequest) EqualVT(that *BindRequest) bool {
 		return false
 	}
 	if this.IsUnhealthy != that.IsUnhealthy {
+		return false
+	}
+	if this.TargetProtocol != that.TargetProtocol {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -8526,6 +8538,15 @@ func (m *Presence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.TargetProtocol) > 0 {
+		i -= len(m.TargetProtocol)
+		copy(dAtA[i:], m.TargetProtocol)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TargetProtocol)))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd2
+	}
 	if m.IsUnhealthy {
 		i--
 		if m.IsUnhealthy {
@@ -8785,6 +8806,15 @@ func (m *Device) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Name) > 0 {
+		i -= len(m.Name)
+		copy(dAtA[i:], m.Name)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Name)))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd2
 	}
 	if m.CertificateExpiryMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CertificateExpiryMs))
@@ -10506,6 +10536,15 @@ func (m *BindRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.TargetProtocol) > 0 {
+		i -= len(m.TargetProtocol)
+		copy(dAtA[i:], m.TargetProtocol)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TargetProtocol)))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd2
 	}
 	if m.IsUnhealthy {
 		i--
@@ -12753,6 +12792,10 @@ func (m *Presence) SizeVT() (n int) {
 	if m.IsUnhealthy {
 		n += 3
 	}
+	l = len(m.TargetProtocol)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -12830,6 +12873,10 @@ func (m *Device) SizeVT() (n int) {
 	}
 	if m.CertificateExpiryMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CertificateExpiryMs))
+	}
+	l = len(m.Name)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13513,6 +13560,10 @@ func (m *BindRequest) SizeVT() (n int) {
 	}
 	if m.IsUnhealthy {
 		n += 3
+	}
+	l = len(m.TargetProtocol)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -20570,6 +20621,38 @@ func (m *Presence) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsUnhealthy = bool(v != 0)
+		case 90:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TargetProtocol", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TargetProtocol = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21053,6 +21136,38 @@ func (m *Device) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 90:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Name", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Name = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -25782,6 +25897,38 @@ func (m *BindRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsUnhealthy = bool(v != 0)
+		case 90:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TargetProtocol", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TargetProtocol = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
