@@ -16,3 +16,15 @@ If three round trips and one round exceed the second, no controller can both ser
 **Tests.** `TestLinearizableRuntimeReadHasADeadline`, `TestFirstAttemptNamesTheTimeThatItsPathLeaves`, `TestQuorumTimeoutOfRequestShortensOnlyAnUnusualWait`.
 
 **Cost.** One request header. A new process at a round trip of over 130 ms is refused after a shorter pause of the leader than before: 130 ms at 240 ms.
+
+## Again, for a distant client beside silent controllers
+
+**Found by** a model timing every command that needs quorum. At a round trip of 250 ms, these reads were refused after 1.3 s.
+
+**Cause.** They ask every controller, and waited for the silent ones for 500 ms and a round trip after the first handshake. Nor did their attempts count that handshake in the time that they allow a controller.
+
+**Fix.** If no controller has served the read when its refusal is due, it waits for no other. Each attempt counts from the start of the read.
+
+**Test.** `TestDistantGatherWithoutQuorumDoesNotOutwaitASilentController`.
+
+**Cost.** Such a client, as for any other linearizable read, is refused after a shorter pause of the leader.

@@ -183,6 +183,20 @@ func TestOldEpochRefusesAWriterThatHasSeenARecovery(t *testing.T) {
 	requireCode(t, "write", err, apierror.StaleReplica)
 }
 
+func TestOldEpochRefusesEveryOtherWriteProcedure(t *testing.T) {
+	c, ctx := startCluster(t, 1), t.Context()
+	writer := c.connect(c.Plan.Admin)
+	writer.ObserveIndex(1 << 40)
+	for name, err := range map[string]error{
+		"resolve":    discard(writer.ResolveRequest(ctx, "applied-after-the-recovery")),
+		"enrollment": discard(writer.CreateEnrollment(ctx, &apiv1.CreateEnrollmentRequest{Target: &apiv1.CreateEnrollmentRequest_Name{Name: "admin"}})),
+		"transfer":   discard(writer.TransferLeader(ctx, "c1")),
+		"step":       discard(writer.StepTime(ctx, true)),
+	} {
+		requireCode(t, name, err, apierror.StaleReplica)
+	}
+}
+
 // A restore publishes the addresses in its backup, as the first write here does.
 func TestDirectoryListsAControllerWhoseCommittedAddressIsOld(t *testing.T) {
 	c := startCluster(t, 1)

@@ -226,3 +226,13 @@ func TestStalledRequestsStarveNoOtherCaller(t *testing.T) {
 	_ = bodyWriter.Close()
 	testcluster.WaitUntil(t, "the overloading identity is served again", func() bool { return loginAsOverloading() == nil })
 }
+
+func TestSigningKeyRotationWithoutQuorumGetsNoQuorum(t *testing.T) {
+	c := startCluster(t, 3)
+	c.waitForReplication()
+	c.StopControllers(0, 1)
+	c.WaitUntil("the rotation of a stopped controller's key gets NO_QUORUM", func() bool {
+		_, err := c.connect(c.Plan.Admin).RotateSigningKey(t.Context(), &apiv1.RotateSigningKeyRequest{Controller: "c1"})
+		return errors.Is(err, apierror.NoQuorum)
+	})
+}

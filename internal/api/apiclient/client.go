@@ -77,6 +77,7 @@ func newAuthenticatedClient(credentials *pki.Credentials, identityFile string, o
 	config.VerifyConnection = func(state tls.ConnectionState) error { return buildCurrent().VerifyConnection(state) }
 	c.credentials.Store(credentials)
 	c.identityFile, c.state = identityFile, loadState(identityFile, credentials.ClusterID)
+	c.state.identityID = credentials.ID
 	return c, nil
 }
 
@@ -137,6 +138,11 @@ func (c *Client) Index() uint64 { return c.state.readIndex() }
 // ObserveIndex records an index that the caller learned elsewhere.
 func (c *Client) ObserveIndex(index uint64) { c.state.raiseIndex(index) }
 
+// withMinIndex returns a context whose writes are refused by a controller of an earlier cluster epoch than that of Index.
+func (c *Client) withMinIndex(ctx context.Context) context.Context {
+	return context.WithValue(ctx, minIndexKey{}, c.Index())
+}
+
 // indexed is a response that reports a log index.
 type indexed[Response any] interface {
 	*Response
@@ -145,6 +151,9 @@ type indexed[Response any] interface {
 
 // callIndexed is callWithFailover, and raises the client's index to that of the answer.
 func callIndexed[Response any, Pointer indexed[Response]](ctx context.Context, c *Client, policy retryPolicy, attempt attemptFunc[Response]) (*Response, error) {
+	if policy.hasEffect {
+		ctx = c.withMinIndex(ctx)
+	}
 	response, err := callWithFailover(ctx, c.pool, policy, attempt)
 	isDenial := errors.Is(err, apierror.PermissionDenied) || errors.Is(err, apierror.Unauthenticated)
 	if isDenial && policy == readPolicy && getOutcomeIndex(err) != 0 && len(c.pool.listEndpoints()) > 1 {

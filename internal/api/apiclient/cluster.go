@@ -118,7 +118,7 @@ func findMember(view *apiv1.ClusterStatus, name string) *apiv1.MemberStatus {
 
 // TransferLeader returns once the controller named target leads.
 func (c *Client) TransferLeader(ctx context.Context, target string) (*apiv1.TransferLeaderResponse, error) {
-	return callWithFailover(ctx, c.pool, retryPolicy{needsQuorum: true}, func(ctx context.Context, e *endpoint) (*apiv1.TransferLeaderResponse, error) {
+	return callWithFailover(c.withMinIndex(ctx), c.pool, retryPolicy{needsQuorum: true}, func(ctx context.Context, e *endpoint) (*apiv1.TransferLeaderResponse, error) {
 		return e.cluster.TransferLeader(ctx, &apiv1.TransferLeaderRequest{Target: target})
 	})
 }
@@ -139,14 +139,14 @@ func (c *Client) WaitForRemoval(ctx context.Context, name string, index uint64) 
 
 // StepTime moves cluster time forward to the controllers' wall clocks, which this machine's must confirm.
 func (c *Client) StepTime(ctx context.Context, dryRun bool) (*apiv1.StepTimeResponse, error) {
-	return callWithFailover(ctx, c.pool, retryPolicy{hasEffect: !dryRun, needsQuorum: true}, func(ctx context.Context, e *endpoint) (*apiv1.StepTimeResponse, error) {
+	return callWithFailover(c.withMinIndex(ctx), c.pool, retryPolicy{hasEffect: !dryRun, needsQuorum: true}, func(ctx context.Context, e *endpoint) (*apiv1.StepTimeResponse, error) {
 		return e.cluster.StepTime(ctx, &apiv1.StepTimeRequest{WallMs: time.Now().UnixMilli(), DryRun: dryRun})
 	})
 }
 
 // RotateSigningKey rotates the key of the controller that request names.
 func (c *Client) RotateSigningKey(ctx context.Context, request *apiv1.RotateSigningKeyRequest) (*apiv1.RotateSigningKeyResponse, error) {
-	listed, err := c.List(ctx, &apiv1.ListRequest{Kinds: []apiv1.Kind{apiv1.Kind_KIND_CONTROLLER}, Name: request.Controller})
+	listed, err := c.List(ctx, &apiv1.ListRequest{Kinds: []apiv1.Kind{apiv1.Kind_KIND_CONTROLLER}, Name: request.Controller, Linearizable: true})
 	if err != nil {
 		return nil, err
 	}
@@ -154,7 +154,7 @@ func (c *Client) RotateSigningKey(ctx context.Context, request *apiv1.RotateSign
 		return nil, apierror.New(apierror.InvalidArgument, "controller=%q does not name one controller", request.Controller)
 	}
 	target := newSinglePool(c.addEndpoint(listed.Objects[0].GetController().GetAddress()))
-	response, err := callWithFailover(ctx, target, writePolicy, func(ctx context.Context, e *endpoint) (*apiv1.RotateSigningKeyResponse, error) {
+	response, err := callWithFailover(c.withMinIndex(ctx), target, writePolicy, func(ctx context.Context, e *endpoint) (*apiv1.RotateSigningKeyResponse, error) {
 		return e.cluster.RotateSigningKey(ctx, request)
 	})
 	c.ObserveIndex(response.GetIndex())

@@ -113,12 +113,18 @@ func newEndpoint(lifetime context.Context, options Options, address string, conf
 // quorumTimeoutKey is the context key of the time.Duration for apicodec.QuorumTimeoutHeader.
 type quorumTimeoutKey struct{}
 
+// minIndexKey is the context key of the uint64 for apicodec.MinIndexHeader.
+type minIndexKey struct{}
+
 // RoundTrip implements http.RoundTripper, and notes a request to renew the current certificate.
 func (e *endpoint) RoundTrip(request *http.Request) (*http.Response, error) {
 	request = request.Clone(request.Context())
 	request.Header.Set(apicodec.OperationHeader, e.operationID)
 	if timeout, isSet := request.Context().Value(quorumTimeoutKey{}).(time.Duration); isSet {
 		request.Header.Set(apicodec.QuorumTimeoutHeader, strconv.FormatInt(timeout.Milliseconds(), 10))
+	}
+	if index, isSet := request.Context().Value(minIndexKey{}).(uint64); isSet {
+		request.Header.Set(apicodec.MinIndexHeader, strconv.FormatUint(index, 10))
 	}
 	current := e.transport.Load()
 	response, err := current.RoundTrip(request)

@@ -113,6 +113,9 @@ type failover[Response any] struct {
 	retryable []*endpoint
 }
 
+// startedAtKey is the context key of failover.startedAt, for a request whose caller has already waited for the connection.
+type startedAtKey struct{}
+
 // callWithFailover sends a request to one responsive controller at a time, until one serves
 // it. A silent controller receives the request only if it falls silent within
 // responsiveWindow of the send.
@@ -127,6 +130,9 @@ func callWithFailover[Response any](ctx context.Context, p *pool, policy retryPo
 	}
 	f.startedAt = clock.ReadProcessClock()
 	f.probedAt = f.startedAt
+	if startedAt, isSet := ctx.Value(startedAtKey{}).(clock.Instant); isSet {
+		f.startedAt = startedAt
+	}
 	if preferred := p.preferred.Load(); slices.Contains(endpoints, preferred) && preferred.canSkipProbe(policy) {
 		f.first = preferred
 		f.pendingProbes--

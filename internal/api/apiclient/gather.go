@@ -66,7 +66,12 @@ func gatherOutcomes[Response any](ctx context.Context, p *pool, policy retryPoli
 		failures    = make([]error, len(endpoints))
 		probeErrors []error
 		windowEnd   <-chan time.Time
+		// refusalDue is set if a refusal at windowEnd would miss the promised second.
+		refusalDue <-chan time.Time
 	)
+	if policy.needsQuorum {
+		ctx = context.WithValue(ctx, startedAtKey{}, clock.ReadProcessClock())
+	}
 collect:
 	for pending := slices.Clone(endpoints); len(pending) > 0; {
 		select {
@@ -78,12 +83,22 @@ collect:
 				continue
 			}
 			if windowEnd == nil && !policy.awaitsEveryProbe {
-				windowEnd = time.After(gatherWindow + probe.endpoint.getRoundTrip())
+				roundTrip := probe.endpoint.getRoundTrip()
+				windowEnd = time.After(gatherWindow + roundTrip)
+				// The connection has taken two round trips.
+				if remaining := refusalTimeout - 2*roundTrip; policy.needsQuorum && roundTrip <= maxPromptRoundTrip && remaining < gatherWindow+roundTrip {
+					refusalDue = time.After(remaining)
+				}
 			}
 			order := len(endpoints) - len(pending) - 1
 			attempts.Go(func() {
 				responses[order], failures[order] = callWithFailover(ctx, newSinglePool(probe.endpoint), policy, attempt)
 			})
+		case <-refusalDue:
+			attempts.Wait()
+			if !slices.ContainsFunc(responses, func(response *Response) bool { return response != nil }) {
+				break collect
+			}
 		case <-windowEnd:
 			remaining := gatherWindow - measureLeastSilence(pending)
 			if policy.needsQuorum || remaining <= 0 {

@@ -117,3 +117,29 @@ func TestBlockAndBackupReachAMemberThatTheIdentityFileOmits(t *testing.T) {
 		t.Errorf("backup=%q error=%v, expected the added controller's block and the other's snapshot", backup.String(), err)
 	}
 }
+
+// A busy machine only lengthens a read, so the fastest one counts. Waiting for gatherWindow takes at least 1.25 s.
+func TestDistantGatherWithoutQuorumDoesNotOutwaitASilentController(t *testing.T) {
+	const roundTrip = 250 * time.Millisecond
+	fakes, identityFile := startFakes(t, 2)
+	fakes[1].silent.Store(true)
+	refuseAfterTimeout := func(ctx context.Context, _ *endpoint) (*apiv1.ListRoutersResponse, error) {
+		timeout, isSet := ctx.Value(quorumTimeoutKey{}).(time.Duration)
+		if !isSet {
+			timeout = refusalTimeout
+		}
+		time.Sleep(timeout + roundTrip)
+		return nil, apierror.New(apierror.NoQuorum, "no majority")
+	}
+	var durations []time.Duration
+	for range 30 {
+		c, start := must(Open(identityFile, Options{Network: slowNetwork{roundTrip: roundTrip}})), time.Now()
+		_, err := gatherResponses(t.Context(), c.pool, selectReadPolicy(true), refuseAfterTimeout)
+		durations = append(durations, time.Since(start))
+		_ = c.Close()
+		if apierror.CodeOf(err) == apierror.NoQuorum && durations[len(durations)-1] < gatherWindow+3*roundTrip {
+			return
+		}
+	}
+	t.Errorf("durations=%v, expected NO_QUORUM before the end of gatherWindow", durations)
+}

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -78,6 +79,19 @@ func TestResolveSendsTheAgeOfAnUnknownRequest(t *testing.T) {
 		if response := must(openClient(t, identityFile).ResolveRequest(t.Context(), requestID)); (response.UnknownReason == "") != expectedAge {
 			t.Errorf("request %q: response = %v, expected an age: %t", requestID, response, expectedAge)
 		}
+	}
+}
+
+func TestResolveSendsNoAgeForTheRequestOfAnotherIdentity(t *testing.T) {
+	fakes, identityFile := startFakes(t, 1)
+	fakes[0].setResult(0, apierror.OutcomeUnknown)
+	requireWriteCode(t, openClient(t, identityFile), "sent", apierror.OutcomeUnknown)
+	replacement := must(pki.LoadCredentials(identityFile))
+	replacement.ID++
+	c := must(newAuthenticatedClient(replacement, identityFile, Options{}))
+	defer c.Close()
+	if response := must(c.ResolveRequest(t.Context(), "sent")); response.UnknownReason == "" {
+		t.Errorf("response = %v, expected a request with no age_ms", response)
 	}
 }
 

@@ -32,6 +32,8 @@ type stateRecord struct {
 	UnknownRequests []string `json:"unknown_requests,omitempty"`
 	// UnknownSinceMs holds this machine's wall clock when each of them was first sent. v0.2.0 wrote none.
 	UnknownSinceMs map[string]int64 `json:"unknown_since_ms,omitempty"`
+	// UnknownSenderIDs holds the identity that sent each of them, because another may replace it in the identity file. v0.4.0 wrote none.
+	UnknownSenderIDs map[string]uint32 `json:"unknown_sender_ids,omitempty"`
 	// Checksum detects damage that leaves valid JSON. v0.4.0 wrote none.
 	Checksum uint32 `json:"checksum,omitempty"`
 }
@@ -52,6 +54,8 @@ func (r *stateRecord) hasValidChecksum() bool {
 type state struct {
 	// path is empty if identityFile is.
 	path, identityFile string
+	// identityID is that of the client's credentials.
+	identityID uint32
 	// loadError says why the file was ignored at the start, if it was.
 	loadError error
 
@@ -175,10 +179,13 @@ func (s *state) isUnknown(requestID string) bool {
 	return slices.Contains(s.record.UnknownRequests, requestID)
 }
 
-// measureUnknownAge returns the time since a request of unknown outcome was first sent, or nil.
+// measureUnknownAge returns the time since this identity first sent a request of unknown outcome, or nil.
 func (s *state) measureUnknownAge(requestID string) (ageMs *int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if senderID, found := s.record.UnknownSenderIDs[requestID]; found && senderID != s.identityID {
+		return nil
+	}
 	if sentMs, found := s.record.UnknownSinceMs[requestID]; found {
 		return new(time.Now().UnixMilli() - sentMs)
 	}
@@ -200,6 +207,10 @@ func (s *state) addUnknown(requestID string, sentAt time.Time) {
 				record.UnknownSinceMs = make(map[string]int64)
 			}
 			record.UnknownSinceMs[requestID] = sentAt.UnixMilli()
+			if record.UnknownSenderIDs == nil {
+				record.UnknownSenderIDs = make(map[string]uint32)
+			}
+			record.UnknownSenderIDs[requestID] = s.identityID
 		}
 		return true
 	})
@@ -216,5 +227,6 @@ func (r *stateRecord) removeUnknown(requestID string) (changed bool) {
 	}
 	r.UnknownRequests = slices.Delete(r.UnknownRequests, index, index+1)
 	delete(r.UnknownSinceMs, requestID)
+	delete(r.UnknownSenderIDs, requestID)
 	return true
 }

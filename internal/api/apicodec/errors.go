@@ -29,6 +29,9 @@ const LeaseAgeHeader = "Holdfast-Lease-Age-Ms"
 // may wait for a proof of quorum, if its refusal is to reach the client within the promised second.
 const QuorumTimeoutHeader = "Holdfast-Quorum-Timeout-Ms"
 
+// MinIndexHeader holds the highest index that the client has seen. A controller of an earlier cluster epoch refuses a write that carries it.
+const MinIndexHeader = "Holdfast-Min-Index"
+
 // OperationHeader holds a decimal number that is the same in all requests of one client, so that its denials at several controllers print as one.
 const OperationHeader = "Holdfast-Operation-Id"
 

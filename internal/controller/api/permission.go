@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apicodec"
+	"github.com/wirrin-logistics/holdfast/internal/controller/consensus"
 	"github.com/wirrin-logistics/holdfast/internal/controller/console"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
@@ -122,6 +123,8 @@ func applyRules(routes *http.ServeMux, listener listeners) http.Handler {
 		if scheme, credential, _ := strings.Cut(request.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
 			current.idToken = credential
 		}
-		routes.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), accessKey{}, current)))
+		minIndex, _ := strconv.ParseUint(request.Header.Get(apicodec.MinIndexHeader), 10, 64)
+		ctx := consensus.WithMinIndex(request.Context(), minIndex)
+		routes.ServeHTTP(writer, request.WithContext(context.WithValue(ctx, accessKey{}, current)))
 	})
 }

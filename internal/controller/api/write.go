@@ -207,11 +207,8 @@ func (s *Server) Apply(ctx context.Context, request *apiv1.ApplyRequest) (*apiv1
 	if err != nil {
 		return nil, err
 	}
-	// An old majority that has not heard of a recovery would acknowledge a write that is lost.
-	if consensus.GetEpochNumber(request.MinIndex) > consensus.GetEpochNumber(s.Store.Current().Index()) {
-		if err := s.Node.WaitForIndex(ctx, request.MinIndex); err != nil {
-			return nil, err
-		}
+	if err := s.Node.WaitForEpoch(ctx, request.MinIndex); err != nil {
+		return nil, err
 	}
 	if err := checkSecretLifetimes(request.Transaction, s.readState().status.ClusterTime); err != nil {
 		return nil, err

@@ -50,7 +50,28 @@ func WithQuorumTimeout(ctx context.Context, timeout time.Duration) context.Conte
 	return context.WithValue(ctx, quorumTimeoutKey{}, timeout)
 }
 
+type minIndexKey struct{}
+
+// WithMinIndex returns a context whose requests get STALE_REPLICA from a node of an earlier cluster epoch than that of minIndex.
+func WithMinIndex(ctx context.Context, minIndex uint64) context.Context {
+	return context.WithValue(ctx, minIndexKey{}, minIndex)
+}
+
+// WaitForEpoch is WaitForIndex if minIndex is of a later cluster epoch.
+// An old majority that has not heard of a recovery would acknowledge a write that is lost.
+func (n *Node) WaitForEpoch(ctx context.Context, minIndex uint64) error {
+	if GetEpochNumber(minIndex) <= GetEpochNumber(n.served.Load().index) {
+		return nil
+	}
+	return n.WaitForIndex(ctx, minIndex)
+}
+
 func (n *Node) submit(ctx context.Context, request core.Request) core.Response {
+	if minIndex, isSet := ctx.Value(minIndexKey{}).(uint64); isSet {
+		if err := n.WaitForEpoch(ctx, minIndex); err != nil {
+			return core.Response{Err: err}
+		}
+	}
 	request.QuorumTimeout, _ = ctx.Value(quorumTimeoutKey{}).(time.Duration)
 	response, err := callCore(ctx, n, func(done func(core.Response)) {
 		request.Done = done
