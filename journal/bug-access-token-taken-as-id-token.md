@@ -10,3 +10,13 @@ Requiring `azp` to be the audience was rejected: Google's ID tokens for a mobile
 **Test.** The cases named "access token" and "application token" in `internal/auth/oidc/claims_test.go`.
 
 **Cost.** A provider that puts `scp` into its ID tokens must stop doing so.
+
+## The fix refused the ID tokens of AD FS
+
+**Found by** a model reviewing the fix, from a published example of such a token, and shown with a mock issuer. No release had it.
+
+**Cause.** The scope `allatclaims` makes AD FS copy the access token's claims to the ID token, `scp` included.
+
+**Fix.** An `scp` that lists `allatclaims` marks nothing. An AD FS access token with that scope and the configured audience therefore passes, as it did in v0.4.0.
+
+**Test.** The case "AD FS ID token".

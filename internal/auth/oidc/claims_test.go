@@ -38,6 +38,7 @@ func TestClaimsAsProvidersSendThem(t *testing.T) {
 		"unused claim omitted":       {claimSet{"_claim_names": claimSet{"address": "src1"}}, "} <nil>"},
 		"Keycloak ID token":          {claimSet{"typ": "ID"}, "} <nil>"},
 		"Cognito ID token":           {claimSet{"token_use": "id"}, "} <nil>"},
+		"AD FS ID token":             {claimSet{"scp": "openid allatclaims"}, "} <nil>"},
 		"Keycloak access token":      {claimSet{"typ": "Bearer"}, "not an ID token"},
 		"Cognito access token":       {claimSet{"token_use": "access"}, "not an ID token"},
 		"Entra or Okta access token": {claimSet{"scp": "read"}, "not an ID token"},

@@ -166,8 +166,12 @@ func findOtherPurpose(tokenType string, claims claimSet) string {
 			return fmt.Sprintf("claim %s=%.64q", name, purpose)
 		}
 	}
-	// After the first, these are claims of the access tokens of Entra and Okta.
-	for _, name := range []string{"events", "scp", "azpacr", "appidacr"} {
+	// Entra and Okta put scp in access tokens alone. Under the scope allatclaims, AD FS copies it to the ID token.
+	if scopes, _ := claims["scp"].(string); claims["scp"] != nil && !slices.Contains(strings.Fields(scopes), "allatclaims") {
+		return `claim "scp"`
+	}
+	// After the first, these are claims of Entra's access tokens.
+	for _, name := range []string{"events", "azpacr", "appidacr"} {
 		if claims[name] != nil {
 			return fmt.Sprintf("claim %q", name)
 		}
