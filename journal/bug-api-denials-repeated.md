@@ -10,3 +10,11 @@ An ID made from the caller's name was rejected: it would print two commands as o
 **Test.** `TestDenialsOfOneClientAreListedOnce`.
 
 **Cost.** One request header.
+
+## The fix hid separate calls
+
+**Found by** a model reviewing the fix: `TestEventsOfAllControllersArePagedOnce` listed 3 of its 12 denials. No release had it.
+
+**Cause.** The number was the client's, so all denied calls of a long-lived client within 5 s printed as one.
+
+**Fix.** Each call draws a number, unless its context has one. The CLI gives a command's context one.

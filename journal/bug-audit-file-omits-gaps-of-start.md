@@ -7,3 +7,11 @@
 **Fix.** It subscribes first.
 
 **Test.** `TestAuditFileHasTheGapOfAStart`.
+
+## The fix had a data race
+
+**Found by** a model reviewing the fix, with the race detector, in that test and `TestAuditFile`. No release had it.
+
+**Cause.** The file's writer read the log's sequence while the stores set it.
+
+**Fix.** The subscription still comes first, and the writer starts once the log is loaded.

@@ -69,7 +69,7 @@ func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	a.log = logQueue{output: stderr, newLogger: a.newLoggerFor}
 	root := a.newRootCommand()
 	root.SetArgs(arguments)
-	command, err := root.ExecuteContextC(ctx)
+	command, err := root.ExecuteContextC(apiclient.WithOperationID(ctx))
 	a.log.flush()
 	if err == nil {
 		return 0

@@ -42,13 +42,16 @@ func (c *Controller) startRecorder() error {
 	config, logger := c.options.Config, c.options.Logger
 	log := audit.New(c.options.Credentials.Name, c.node.Lease().Status)
 	c.recorder = &recorder{store: c.store, audit: log, devices: presence.NewTable(log.ReadTimeMs)}
-	// The file must get the gaps that the start records.
-	if err := c.startAuditFile(); err != nil {
-		return err
-	}
 	maxSize, err := config.ParseAccessLogSize()
 	if err != nil {
 		return fmt.Errorf("access_log_size: %w", err)
+	}
+	// The file must get the gaps that the start records, but its writer may read log only once that is loaded.
+	var fileSubscription *audit.Subscription
+	if config.AuditFile != "" {
+		if fileSubscription, err = log.Subscribe(nil); err != nil {
+			return err
+		}
 	}
 	if maxSize > 0 {
 		directory := filepath.Join(config.DataDirectory, accessLogName)
@@ -66,6 +69,9 @@ func (c *Controller) startRecorder() error {
 	namesPath := filepath.Join(config.DataDirectory, deletedNamesName)
 	if err := log.LoadNames(namesPath, c.store.Current()); err != nil {
 		logger.Error("the access log will name objects that were deleted before this start by their IDs", "error", err)
+	}
+	if err := c.startAuditFile(fileSubscription); err != nil {
+		return err
 	}
 	c.startDiskWorkers(log.RunWriters, func(ctx context.Context) { c.recorder.devices.Run(ctx, file) },
 		func(ctx context.Context) { log.FollowDeletions(ctx, c.store, namesPath, logger) })
@@ -87,17 +93,13 @@ func (c *Controller) recordDiskRollback(ctx context.Context) {
 	c.recorder.audit.RecordGap(c.options.Credentials.Name, "started on an old copy of its disk, so its records since that copy are missing")
 }
 
-func (c *Controller) startAuditFile() error {
-	if c.options.Config.AuditFile == "" {
+func (c *Controller) startAuditFile(subscription *audit.Subscription) error {
+	if subscription == nil {
 		return nil
 	}
 	file, err := os.OpenFile(c.options.Config.AuditFile, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 	if err != nil {
 		return fmt.Errorf("open audit_file: %w", err)
-	}
-	subscription, err := c.recorder.audit.Subscribe(nil)
-	if err != nil {
-		return errors.Join(err, file.Close())
 	}
 	c.startDiskWorkers(func(ctx context.Context) {
 		defer file.Close()

@@ -98,12 +98,7 @@ func newClient(addresses []string, config *tls.Config, options Options) (*Client
 	}
 	lifetime, disconnect := context.WithCancel(context.Background())
 	c := &Client{state: &state{}, pool: &pool{}, isPinned: options.Controller != "", disconnect: disconnect}
-	operationID := strconv.FormatUint(rand.Uint64(), 10)
-	c.addEndpoint = func(address string) *endpoint {
-		e := newEndpoint(lifetime, options, address, config)
-		e.operationID = operationID
-		return e
-	}
+	c.addEndpoint = func(address string) *endpoint { return newEndpoint(lifetime, options, address, config) }
 	var endpoints []*endpoint
 	for _, address := range addresses {
 		endpoints = append(endpoints, c.addEndpoint(address))
@@ -138,6 +133,14 @@ func (c *Client) Index() uint64 { return c.state.readIndex() }
 // ObserveIndex records an index that the caller learned elsewhere.
 func (c *Client) ObserveIndex(index uint64) { c.state.raiseIndex(index) }
 
+// WithOperationID returns a context whose denials print as one in the audit log. It keeps the ID that ctx has.
+func WithOperationID(ctx context.Context) context.Context {
+	if ctx.Value(operationIDKey{}) != nil {
+		return ctx
+	}
+	return context.WithValue(ctx, operationIDKey{}, strconv.FormatUint(rand.Uint64(), 10))
+}
+
 // withMinIndex returns a context whose writes are refused by a controller of an earlier cluster epoch than that of Index.
 func (c *Client) withMinIndex(ctx context.Context) context.Context {
 	return context.WithValue(ctx, minIndexKey{}, c.Index())
@@ -151,6 +154,7 @@ type indexed[Response any] interface {
 
 // callIndexed is callWithFailover, and raises the client's index to that of the answer.
 func callIndexed[Response any, Pointer indexed[Response]](ctx context.Context, c *Client, policy retryPolicy, attempt attemptFunc[Response]) (*Response, error) {
+	ctx = WithOperationID(ctx)
 	if policy.hasEffect {
 		ctx = c.withMinIndex(ctx)
 	}

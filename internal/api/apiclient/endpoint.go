@@ -39,12 +39,10 @@ func (e dialError) Unwrap() error { return e.error }
 
 // endpoint is the HTTP/2 connection to one controller.
 type endpoint struct {
-	address  string
-	lifetime context.Context
-	// operationID is the value of apicodec.OperationHeader.
-	operationID string
-	transport   atomic.Pointer[http.Transport]
-	identity    identityTransport
+	address   string
+	lifetime  context.Context
+	transport atomic.Pointer[http.Transport]
+	identity  identityTransport
 	// cloneTransport returns an unused copy of the first transport.
 	cloneTransport func() *http.Transport
 	// lastDialed, lastReceived and lastCommitted are clock.ReadProcessClock readings, or 0.
@@ -113,13 +111,18 @@ func newEndpoint(lifetime context.Context, options Options, address string, conf
 // quorumTimeoutKey is the context key of the time.Duration for apicodec.QuorumTimeoutHeader.
 type quorumTimeoutKey struct{}
 
+// operationIDKey is the context key of the string for apicodec.OperationHeader.
+type operationIDKey struct{}
+
 // minIndexKey is the context key of the uint64 for apicodec.MinIndexHeader.
 type minIndexKey struct{}
 
 // RoundTrip implements http.RoundTripper, and notes a request to renew the current certificate.
 func (e *endpoint) RoundTrip(request *http.Request) (*http.Response, error) {
 	request = request.Clone(request.Context())
-	request.Header.Set(apicodec.OperationHeader, e.operationID)
+	if operationID, isSet := request.Context().Value(operationIDKey{}).(string); isSet {
+		request.Header.Set(apicodec.OperationHeader, operationID)
+	}
 	if timeout, isSet := request.Context().Value(quorumTimeoutKey{}).(time.Duration); isSet {
 		request.Header.Set(apicodec.QuorumTimeoutHeader, strconv.FormatInt(timeout.Milliseconds(), 10))
 	}

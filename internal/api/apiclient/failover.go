@@ -120,7 +120,7 @@ type startedAtKey struct{}
 // it. A silent controller receives the request only if it falls silent within
 // responsiveWindow of the send.
 func callWithFailover[Response any](ctx context.Context, p *pool, policy retryPolicy, attempt attemptFunc[Response]) (*Response, error) {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(WithOperationID(ctx))
 	defer cancel()
 	endpoints := p.listEndpoints()
 	f := &failover[Response]{

@@ -57,6 +57,7 @@ func (c *Client) gatherFromMembers(ctx context.Context, attempt attemptFunc[memb
 
 // gatherOutcomes returns the response or the failure of each responsive controller, and at least one of either.
 func gatherOutcomes[Response any](ctx context.Context, p *pool, policy retryPolicy, attempt attemptFunc[Response]) ([]*Response, []error) {
+	ctx = WithOperationID(ctx)
 	endpoints := p.listEndpoints()
 	probes := make(chan probeResult, len(endpoints))
 	probeExcept(endpoints, nil, probes)

@@ -32,7 +32,7 @@ const QuorumTimeoutHeader = "Holdfast-Quorum-Timeout-Ms"
 // MinIndexHeader holds the highest index that the client has seen. A controller of an earlier cluster epoch refuses a write that carries it.
 const MinIndexHeader = "Holdfast-Min-Index"
 
-// OperationHeader holds a decimal number that is the same in all requests of one client, so that its denials at several controllers print as one.
+// OperationHeader holds a decimal number that is the same in all requests of one call or command, so that its denials at several controllers print as one.
 const OperationHeader = "Holdfast-Operation-Id"
 
 // maxMessageLength bounds, in characters, an error that quotes the request.

@@ -37,7 +37,7 @@ type writer struct {
 	sequence atomic.Uint64
 }
 
-// OpenStores must precede every other call. Events reach the disk while RunWriters runs.
+// OpenStores must precede every other call but Subscribe. Events reach the disk while RunWriters runs.
 func (l *Log) OpenStores(options accesslog.Options) error {
 	var writers []*writer
 	for _, part := range []struct {
