@@ -14,6 +14,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 // readUntilClosed returns the number of bytes that the router sent before it closed conn.
@@ -163,8 +164,15 @@ func TestConnectionsOfOneIdentityAreLimited(t *testing.T) {
 	const connectionLimit = 256
 	f := startFixture(t, 0)
 	credentials := f.IssueCredentials(pki.RoleIdentity, "other")
+	var devices []*device
 	for range connectionLimit {
-		f.connectDevice(credentials)
+		devices = append(devices, f.connectDevice(credentials))
+		// The router disconnects a silent device, which would free its entry on a slow machine.
+		if len(devices)%64 == 0 {
+			for _, connected := range devices {
+				connected.sendMessage(&wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Ping{Ping: &wirev1.Ping{}}})
+			}
+		}
 	}
 	readUntilClosed(t, "connection above the limit", f.dialRouter(credentials, protocol.Edge), refusalTimeout)
 	f.connectDevice(f.IssueCredentials(pki.RoleIdentity, "device")).fetchToken()
