@@ -20,4 +20,12 @@ Other local reads wait while a handshake makes progress. A linearizable read kee
 
 **Tests.** `TestBlockReachesAControllerThatIsStarting`, `TestBlockNamesAControllerThatStaysUnready`, `TestBlockAndBackupReachAMemberThatTheIdentityFileOmits`.
 
+## A regression of that fix
+
+**Found by** a model reviewing it, by reading. Beside a silent controller, the block of an unknown name, and any block at an omitted member, took effect only after the first round's 5 s.
+
+**Fix.** Each controller has its own request, and a member is asked within 0.5 s of being listed. A name that no majority has confirmed is bound by the first request, not by a second round.
+
+**Test.** `TestSilentControllerDelaysNoBlockOfAnUnknownNameAtAnOmittedMember`.
+
 **Cost.** Beside a silent controller those three commands end after 5 s, not 0.5 s. The block is in force as early as before.

@@ -27,13 +27,12 @@ func (c *Client) Block(ctx context.Context, identity string) (*apiv1.BlockRespon
 	if err != nil {
 		return nil, err
 	}
-	response, err := c.sendBlock(ctx, request)
-	if request.IdentityId != 0 || !errors.Is(err, apierror.NotFound) {
-		return response, err
+	if request.IdentityId == 0 {
+		// No majority has answered, so the caller and the controllers may all have missed the identity's creation.
+		request.MinIndex = math.MaxUint64
 	}
-	// No majority has confirmed the absence, so the caller and the controllers may all have missed the identity's creation.
-	request.MinIndex = math.MaxUint64
-	if response, err = c.sendBlock(ctx, request); err == nil && !response.Committed && len(response.Identities) == 0 {
+	response, err := c.sendBlock(ctx, request)
+	if err == nil && !response.Committed && len(response.Identities) == 0 {
 		return nil, apierror.New(apierror.OutcomeUnknown, "no reachable controller knows an identity %q: check the spelling. "+
 			"The name is blocked at %s, in case it was created by a write that they have missed", identity, strings.Join(response.Controllers, ", "))
 	}

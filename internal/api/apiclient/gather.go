@@ -30,21 +30,43 @@ type memberAnswer struct {
 }
 
 // gatherFromMembers is gatherResponses for every reachable member, also one that only another controller's status lists.
+// It omits a controller only once its probe has failed, and no request waits for that.
 func (c *Client) gatherFromMembers(ctx context.Context, attempt attemptFunc[memberAnswer]) (answers []*memberAnswer, _ error) {
 	var (
 		asked    []*endpoint
 		failures []error
 	)
-	for unasked := c.pool.listEndpoints(); len(unasked) > 0; {
-		roundAnswers, roundFailures := gatherOutcomes(ctx, newPool(unasked), completePolicy, attempt)
-		answers, failures = append(answers, roundAnswers...), append(failures, roundFailures...)
-		asked, unasked = append(asked, unasked...), nil
-		for _, answer := range roundAnswers {
+	results := make(chan attemptResult[memberAnswer])
+	ask := func(e *endpoint) {
+		asked = append(asked, e)
+		go func() {
+			answer, err := callWithFailover(ctx, newPool([]*endpoint{e}), readPolicy, attempt)
+			results <- attemptResult[memberAnswer]{response: answer, err: err}
+		}()
+	}
+	for _, e := range c.pool.listEndpoints() {
+		ask(e)
+	}
+	// An address of the identity file may be this machine's alias of a member, which only its handshake shows.
+	aliasWindow := time.After(gatherWindow)
+	for len(answers)+len(failures) < len(asked) {
+		select {
+		case <-aliasWindow:
+			aliasWindow = nil
+		case result := <-results:
+			if result.err != nil {
+				failures = append(failures, result.err)
+			} else {
+				answers = append(answers, result.response)
+			}
+		}
+		if c.isPinned || aliasWindow != nil && len(answers)+len(failures) < len(asked) {
+			continue
+		}
+		for _, answer := range answers {
 			for _, member := range answer.status.GetMembers() {
-				// An address of the identity file may be this machine's alias of a member.
-				isMember := func(e *endpoint) bool { return e.address == member.Address || e.getName() == member.Name }
-				if !c.isPinned && !slices.ContainsFunc(asked, isMember) && !slices.ContainsFunc(unasked, isMember) {
-					unasked = append(unasked, c.addEndpoint(member.Address))
+				if !slices.ContainsFunc(asked, func(e *endpoint) bool { return e.address == member.Address || e.getName() == member.Name }) {
+					ask(c.addEndpoint(member.Address))
 				}
 			}
 		}

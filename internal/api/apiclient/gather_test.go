@@ -2,6 +2,7 @@ package apiclient
 
 import (
 	"context"
+	"math"
 	"net"
 	"slices"
 	"strings"
@@ -14,9 +15,9 @@ import (
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
-func (f *fakeController) Block(context.Context, *apiv1.BlockRequest) (*apiv1.BlockResponse, error) {
-	_, err := f.handleRequest("block", 0)
-	return &apiv1.BlockResponse{Controllers: []string{f.address}}, err
+func (f *fakeController) Block(_ context.Context, request *apiv1.BlockRequest) (*apiv1.BlockResponse, error) {
+	_, err := f.handleRequest("block", request.MinIndex)
+	return &apiv1.BlockResponse{Controllers: []string{f.address}, Identities: []string{request.Identity}}, err
 }
 
 // distantNetwork delays the TCP connect to address by dialDelay, and then delivers single bytes for readDelay.
@@ -142,4 +143,44 @@ func TestDistantGatherWithoutQuorumDoesNotOutwaitASilentController(t *testing.T)
 		}
 	}
 	t.Errorf("durations=%v, expected NO_QUORUM before the end of gatherWindow", durations)
+}
+
+// stalledNetwork holds the TCP connect to address until release is closed.
+type stalledNetwork struct {
+	transport.TCP
+	address string
+	release <-chan struct{}
+}
+
+func (n stalledNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	if address == n.address {
+		select {
+		case <-n.release:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return n.TCP.Dial(ctx, address)
+}
+
+// The silent controller answers only once the omitted one has the block, so it gets it only if nothing waited for its timeout.
+func TestSilentControllerDelaysNoBlockOfAnUnknownNameAtAnOmittedMember(t *testing.T) {
+	fakes, identityFile := startFakes(t, 3)
+	credentials := must(pki.LoadCredentials(identityFile))
+	credentials.Controllers = []string{fakes[0].address, fakes[1].address}
+	fakes[0].status.Members = []*apiv1.MemberStatus{{Name: "added", Address: fakes[2].address}}
+	isBlocked, release := context.WithCancel(t.Context())
+	defer release()
+	fakes[2].setAnswer(func() (uint64, error) {
+		release()
+		return 1, nil
+	})
+	c := must(New(credentials, Options{Network: stalledNetwork{address: fakes[1].address, release: isBlocked.Done()}}))
+	defer c.Close()
+	if response := must(c.Block(t.Context(), "scanner")); len(response.Controllers) != 3 {
+		t.Errorf("controllers=%v, expected all 3", response.Controllers)
+	}
+	if requestIDs, minIndexes := fakes[0].listRequests(); minIndexes[slices.Index(requestIDs, "block")] != math.MaxUint64 {
+		t.Errorf("min_indexes=%v, expected the first block to bind an unknown name", minIndexes)
+	}
 }
