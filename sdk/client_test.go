@@ -12,9 +12,12 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/sdkhook"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	"github.com/wirrin-logistics/holdfast/sdk"
 )
+
+var isViewSigned = sdkhook.IsViewSigned.(func(sdk.View) bool)
 
 func TestServicesFollowPolicy(t *testing.T) {
 	t.Parallel()
@@ -25,7 +28,7 @@ func TestServicesFollowPolicy(t *testing.T) {
 		// The second call is answered by digest.
 		for range 2 {
 			view, err := device.Services(c.newContext())
-			if err != nil || !view.IsSigned || view.Index < minIndex || len(view.Services) != len(expected) || (expected != nil && !reflect.DeepEqual(view.Services, expected)) {
+			if err != nil || !isViewSigned(view) || view.Index < minIndex || len(view.Services) != len(expected) || (expected != nil && !reflect.DeepEqual(view.Services, expected)) {
 				t.Fatalf("view=%+v error=%v, expected %+v at index %d or later", view, err, expected, minIndex)
 			}
 		}
@@ -47,7 +50,7 @@ func TestFirstViewComesWithTheLogin(t *testing.T) {
 			c.StopControllers(0)
 		}
 	}))
-	if view, err := device.Services(c.newContext()); err != nil || len(view.Services) != 1 || !view.IsSigned {
+	if view, err := device.Services(c.newContext()); err != nil || len(view.Services) != 1 || !isViewSigned(view) {
 		t.Errorf("view=%+v error=%v, expected one service and a signature", view, err)
 	}
 }

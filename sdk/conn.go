@@ -64,10 +64,6 @@ func (c *Conn) Close() error { return c.conn.Close() }
 // Abort discards queued data, and makes the peer read ErrReset instead of io.EOF.
 func (c *Conn) Abort() error { return c.conn.Abort() }
 
-// Acknowledge declares, under WithManualAcknowledgment, that everything read has reached
-// its destination. Call it after io.EOF, or before Close. It does nothing while data is unread.
-func (c *Conn) Acknowledge() { c.conn.Acknowledge() }
-
 // Confirm completes the client's dial of a connection that was accepted under
 // WithManualAccept. The first Read or Write implies it.
 func (c *Conn) Confirm() error { return c.conn.Confirm() }

@@ -46,12 +46,6 @@ func WithNetwork(network Network) Option {
 	return func(o *clientOptions) { o.network = network }
 }
 
-// WithManualAcknowledgment is for a program that passes its streams on. A peer's Shutdown
-// then waits for Conn.Acknowledge, and fails if the connection is closed or reset without it.
-func WithManualAcknowledgment() Option {
-	return func(o *clientOptions) { o.IsAckManual = true }
-}
-
 // WithLogger reports connections, bindings and background failures to logger.
 func WithLogger(logger *slog.Logger) Option {
 	return func(o *clientOptions) { o.Logger = logger }

@@ -25,8 +25,8 @@ type View struct {
 	Index uint64
 	// Services is sorted by name.
 	Services []Service
-	// IsSigned reports whether a controller's signature shows that no router has altered the view. Controllers of v0.4.0 sign none.
-	IsSigned bool
+	// isSigned is as in sdkhook.IsViewSigned.
+	isSigned bool
 }
 
 // Services returns what the identity may dial. An unchanged view is revalidated
@@ -52,7 +52,7 @@ func decodeView(reply *wirev1.LookupReply) (View, error) {
 	if err := decoded.UnmarshalVT(reply.View); err != nil {
 		return View{}, fmt.Errorf("decode the service view at index=%d: %w", reply.Index, err)
 	}
-	view := View{Index: reply.Index, IsSigned: len(reply.Statement) > 0, Services: make([]Service, len(decoded.Services))}
+	view := View{Index: reply.Index, isSigned: len(reply.Statement) > 0, Services: make([]Service, len(decoded.Services))}
 	for index, entry := range decoded.Services {
 		view.Services[index] = Service{Name: entry.Name, Attributes: entry.Attributes, Addresses: entry.Addresses, Ports: entry.Ports}
 	}

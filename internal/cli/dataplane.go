@@ -5,10 +5,23 @@ import (
 	"net"
 
 	"github.com/wirrin-logistics/holdfast/internal/config/address"
+	"github.com/wirrin-logistics/holdfast/internal/sdkhook"
 	"github.com/wirrin-logistics/holdfast/internal/tunnel"
 	"github.com/wirrin-logistics/holdfast/internal/tunnel/relay"
 	"github.com/wirrin-logistics/holdfast/sdk"
 )
+
+var (
+	manualAckOption = sdkhook.ManualAckOption.(sdk.Option)
+	acknowledgeData = sdkhook.AcknowledgeData.(func(*sdk.Conn))
+	isViewSigned    = sdkhook.IsViewSigned.(func(sdk.View) bool)
+)
+
+// relayedConn is a connection of a client with manualAckOption.
+type relayedConn struct{ *sdk.Conn }
+
+// Acknowledge is called by relay.Pipe.
+func (c relayedConn) Acknowledge() { acknowledgeData(c.Conn) }
 
 // newDialFunc adapts the SDK to package tunnel, which does not import it.
 func newDialFunc(overlay *sdk.Client) tunnel.DialFunc {
@@ -17,7 +30,7 @@ func newDialFunc(overlay *sdk.Client) tunnel.DialFunc {
 		if err != nil {
 			return nil, err
 		}
-		return conn, nil
+		return relayedConn{conn}, nil
 	}
 }
 
@@ -29,5 +42,5 @@ func (l hostListener) Accept() (relay.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return conn.(*sdk.Conn), nil
+	return relayedConn{conn.(*sdk.Conn)}, nil
 }

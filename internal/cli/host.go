@@ -103,7 +103,7 @@ func (a *application) newHostCommand() *cobra.Command {
 			logger.Warn("clients did not receive all data", "error", err)
 		}
 		return nil
-	}, sdk.WithManualAcknowledgment())
+	}, manualAckOption)
 	prependCheck(command, func() (err error) {
 		if healthInterval < 0 || drainTimeout < 0 {
 			return fmt.Errorf("--health-interval=%s or --drain-timeout=%s is negative", healthInterval, drainTimeout)

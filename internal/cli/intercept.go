@@ -85,7 +85,7 @@ func (a *application) newTunnelCommand() *cobra.Command {
 	command.MarkFlagsMutuallyExclusive("restore-dns", "remove", "dns-listen")
 	a.setOverlayRun(command, func(ctx context.Context, overlay *sdk.Client, _ []string) error {
 		return serveTunnel(ctx, opened, overlay, options)
-	}, sdk.WithNetwork(&network), sdk.WithManualAcknowledgment()).prepareProviderCall = network.traceRequests
+	}, sdk.WithNetwork(&network), manualAckOption).prepareProviderCall = network.traceRequests
 
 	runWithOverlay := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {

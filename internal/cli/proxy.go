@@ -53,7 +53,7 @@ func (a *application) newProxyCommand() *cobra.Command {
 	a.setOverlayRun(command, func(ctx context.Context, overlay *sdk.Client, _ []string) error {
 		prepareServerProcess()
 		return serveProxy(ctx, overlay, entries, a.newQueuedLogger())
-	}, sdk.WithManualAcknowledgment())
+	}, manualAckOption)
 	prependCheck(command, func() (err error) {
 		entries, err = parseProxyEntries(services, addresses, *socks5)
 		return err

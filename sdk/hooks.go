@@ -1,0 +1,9 @@
+package sdk
+
+import "github.com/wirrin-logistics/holdfast/internal/sdkhook"
+
+func init() {
+	sdkhook.ManualAckOption = Option(func(o *clientOptions) { o.IsAckManual = true })
+	sdkhook.AcknowledgeData = func(c *Conn) { c.conn.Acknowledge() }
+	sdkhook.IsViewSigned = func(view View) bool { return view.isSigned }
+}
