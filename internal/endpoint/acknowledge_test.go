@@ -2,9 +2,12 @@ package endpoint
 
 import (
 	"errors"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
 
 func TestManualAckWithholdsConfirmation(t *testing.T) {
@@ -59,6 +62,56 @@ func TestAcknowledgeCoversOnlyEarlierData(t *testing.T) {
 			host.Close(n.now)
 			if n.run(time.Minute); !client.HasEnded() || (client.Err() != nil) != writesAgain {
 				t.Errorf("has_ended=%t error=%v, expected the end and has_error=%t", client.HasEnded(), client.Err(), writesAgain)
+			}
+		})
+	}
+}
+
+// startWithheldUpload returns the ends of a stream whose host has read all data, and has not acknowledged it.
+func (n *network) startWithheldUpload() (client *dial, host *Stream) {
+	client, host = n.connect(DialOptions{})
+	must(client.Write(n.now, []byte("upload")))
+	client.CloseWrite(n.now)
+	n.run(testRoundTrip)
+	n.readAll(host)
+	return client, host
+}
+
+func TestWithheldAcksLeaveProbesForFailover(t *testing.T) {
+	n := newNetwork(t, 1, Config{IsAckManual: true})
+	for range 300 {
+		n.startWithheldUpload()
+	}
+	client, host := n.connect(DialOptions{})
+	n.run(time.Minute)
+	frames := n.capture()
+	n.run(time.Minute)
+	if index := slices.IndexFunc(*frames, func(frame testFrame) bool { return frame.flags&protocol.FlagPing != 0 }); index >= 0 {
+		t.Errorf("frame %d of %d is a ping, expected none while the routes work", index, len(*frames))
+	}
+	n.setRouteDown(protocol.Route(client.Route()), true)
+	must(client.Write(n.now, []byte("request")))
+	if elapsed := n.runUntil(time.Minute, host.IsReadable); elapsed > 3*testRoundTrip {
+		t.Errorf("the request took %s, expected at most %s", elapsed, 3*testRoundTrip)
+	}
+}
+
+func TestWithheldAckOutlastsLoss(t *testing.T) {
+	for name, loseSegment := range map[string]func(n *network, client *dial, host *Stream){
+		"acknowledgment": func(n *network, _ *dial, host *Stream) { host.Acknowledge(n.now) },
+		"close":          func(n *network, client *dial, _ *Stream) { client.Close(n.now) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 1, Config{IsAckManual: true})
+			client, host := n.startWithheldUpload()
+			n.run(time.Minute)
+			n.setRouteDown(protocol.Route(client.Route()), true)
+			loseSegment(n, client, host)
+			n.run(5 * time.Second)
+			host.Acknowledge(n.now)
+			client.Close(n.now)
+			if n.run(5 * time.Second); !client.HasEnded() || !host.HasEnded() || errors.Join(client.Err(), host.Err()) != nil {
+				t.Errorf("client: has_ended=%t error=%v; host: has_ended=%t error=%v", client.HasEnded(), client.Err(), host.HasEnded(), host.Err())
 			}
 		})
 	}

@@ -370,7 +370,7 @@ func (m *Machine) transmit(now clock.Instant, route Route, flags protocol.Flags,
 	}
 	m.receiver.fillAck(m.account, &outgoing)
 	if m.isEndAckWithheld() {
-		outgoing.Ack = m.receiver.received
+		outgoing.Ack, outgoing.Window = m.receiver.received, 0
 	}
 	m.Side.Transmit(now, route, flags, outgoing)
 }

@@ -105,14 +105,14 @@ func (m *Machine) isAwaitingAnswer() bool {
 	if m.HasEnded() {
 		return m.recovery.request != 0
 	}
-	return m.link == linkOpening || m.sender.flightSize() > 0 || m.recovery.request != 0
+	return m.link == linkOpening || (m.sender.flightSize() > 0 && !m.sender.isEndBlocked()) || m.recovery.request != 0
 }
 
 // updateTimeout starts or ends the wait for the peer.
 func (m *Machine) updateTimeout(now clock.Instant) {
 	r := &m.recovery
 	isAwaitingAnswer := m.isAwaitingAnswer()
-	isAwaitingWindow := m.sender.isBlocked() && !m.HasEnded()
+	isAwaitingWindow := (m.sender.isBlocked() || m.sender.isEndBlocked()) && !m.HasEnded()
 	if m.link == linkDetached || (!isAwaitingAnswer && !isAwaitingWindow) {
 		r.recordProgress()
 		r.silentSince = 0

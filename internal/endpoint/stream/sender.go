@@ -49,6 +49,12 @@ func (s *sender) isRepairable() bool { return s.flightSize() > 0 && s.flightSize
 // isBlocked reports whether data waits for the peer's window.
 func (s *sender) isBlocked() bool { return s.next < s.written && s.next >= s.limit }
 
+// isEndBlocked reports whether only the end is in flight and the peer's window is closed, as it is while the peer
+// withholds the acknowledgment of the end. If the end was lost instead, a probe of the window draws FlagGap.
+func (s *sender) isEndBlocked() bool {
+	return s.acked == s.written && s.next > s.written && s.limit <= s.written
+}
+
 // canSend reports whether there is something to send that both windows allow.
 func (s *sender) canSend() bool {
 	return s.next < s.endOffset() && !s.isBlocked() && s.flightSize() < int(s.congestion.window)
