@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"gvisor.dev/gvisor/pkg/tcpip"
 	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
 
 	"github.com/wirrin-logistics/holdfast/internal/tunnel/relay"
@@ -46,10 +47,15 @@ func (c *streamConn) GetOutputState() relay.OutputState {
 	return relay.OutputPending
 }
 
-// IsFinAcknowledged requires that CloseWrite has succeeded. A reset after that leaves StateError.
+// IsFinAcknowledged requires that CloseWrite has succeeded.
 func (c *streamConn) IsFinAcknowledged() bool {
 	state := tcp.EndpointState(c.endpoint.State())
-	return state == tcp.StateFinWait2 || state == tcp.StateTimeWait || state == tcp.StateClose
+	if state == tcp.StateClose {
+		// A reset in CLOSE-WAIT also leads here. Only its error tells, and the stack returns that once.
+		c.resetCheck.Do(func() { _, c.wasReset = c.endpoint.LastError().(*tcpip.ErrAborted) })
+		return !c.wasReset
+	}
+	return state == tcp.StateFinWait2 || state == tcp.StateTimeWait
 }
 
 func (c *streamConn) hasEnded() bool {

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -138,6 +139,9 @@ type streamConn struct {
 	hadFin atomic.Bool
 	// isAbandoned is set once the client has stopped acknowledging after its FIN. Its data is still read.
 	isAbandoned atomic.Bool
+	// resetCheck sets wasReset in StateClose.
+	resetCheck sync.Once
+	wasReset   bool
 }
 
 // hasReceivedFin reports whether the client's data is complete, also after a reset or a timeout.

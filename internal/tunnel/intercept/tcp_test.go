@@ -268,3 +268,19 @@ func TestUploadWithFinOutlivesItsSender(t *testing.T) {
 		})
 	}
 }
+
+func TestResetOfHalfClosedClientAcknowledgesNoFin(t *testing.T) {
+	conn, reset := openEndedUpload(t)
+	defer conn.Close()
+	// The client's window has no room for all of this, so the FIN stays queued.
+	mustSucceed(conn.Write(make([]byte, 2000)))
+	if err := conn.CloseWrite(); err != nil {
+		t.Fatal(err)
+	}
+	reset()
+	for call := range 2 {
+		if conn.IsFinAcknowledged() {
+			t.Errorf("call %d: IsFinAcknowledged = true in state=%s, expected false", call, tcp.EndpointState(conn.endpoint.State()))
+		}
+	}
+}
