@@ -87,7 +87,7 @@ func (a *application) newHostCommand() *cobra.Command {
 	flags.DurationVar(&drainTimeout, "drain-timeout", defaultDrainTimeout, "time that open connections get to finish after SIGTERM")
 	a.setOverlayRun(command, func(ctx context.Context, overlay *sdk.Client, _ []string) error {
 		logger := a.newQueuedLogger()
-		services, err := newHostedServices(overlay, backends, instance, relay.NewPortFile(a.identityFile+".ports", logger), logger)
+		services, err := newHostedServices(overlay, backends, instance, relay.NewPortFile(a.identityFile+".ports", a.identityFile, logger), logger)
 		if err != nil {
 			return err
 		}

@@ -132,7 +132,7 @@ func Start(options Options) (*Router, error) {
 	r.driver.UseKernelTimer()
 	var portFile *relay.PortFile
 	if options.DataDirectory != "" {
-		portFile = relay.NewPortFile(filepath.Join(options.DataDirectory, "ports"), r.logger)
+		portFile = relay.NewPortFile(filepath.Join(options.DataDirectory, "ports"), options.CredentialsFile, r.logger)
 	}
 	r.hosted = hosting.New(r.ctx, hosting.Options{
 		Credentials: r.credentials.Load, Clock: machineClock, Network: options.Network, PortFile: portFile, Logger: r.logger,

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/wirrin-logistics/holdfast/internal/atomicfile"
 )
 
 const (
@@ -50,9 +52,9 @@ func (r *portRecord) isLive(now time.Time) bool {
 // PortFile shows the UDP port leases of a process to the next one, and to others that run beside it. Only the process that has
 // bound a port writes its records, so they need no lock. A nil PortFile records nothing. It is safe for concurrent use.
 type PortFile struct {
-	path     string
-	logger   *slog.Logger
-	writerID uint32
+	path, identityFile string
+	logger             *slog.Logger
+	writerID           uint32
 	// calls holds one element for each access in progress.
 	calls    chan struct{}
 	warnings rate.Sometimes
@@ -61,10 +63,11 @@ type PortFile struct {
 	file  *os.File
 }
 
-// NewPortFile returns a PortFile that creates path at the first flow.
-func NewPortFile(path string, logger *slog.Logger) *PortFile {
+// NewPortFile returns a PortFile that creates path at the first flow, with the owner of identityFile if that exists.
+func NewPortFile(path, identityFile string, logger *slog.Logger) *PortFile {
 	return &PortFile{
-		path: path, logger: logger, writerID: rand.Uint32(), calls: make(chan struct{}, maxPortFileCalls), warnings: rate.Sometimes{Interval: time.Hour},
+		path: path, identityFile: identityFile, logger: logger, writerID: rand.Uint32(),
+		calls: make(chan struct{}, maxPortFileCalls), warnings: rate.Sometimes{Interval: time.Hour},
 	}
 }
 
@@ -138,6 +141,8 @@ func (f *PortFile) openFile() (*os.File, error) {
 	if f.file != nil {
 		return f.file, nil
 	}
+	// A process that cannot set the owner keeps the file for itself.
+	_ = atomicfile.CreateCompanion(f.path, f.identityFile)
 	file, err := os.OpenFile(f.path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err

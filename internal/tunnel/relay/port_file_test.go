@@ -16,7 +16,7 @@ func TestPortOfEarlierProcessGoesToNoOtherCaller(t *testing.T) {
 	defer server.Close()
 	path := filepath.Join(t.TempDir(), "ports")
 	startProcess := func() *Backend {
-		backend := mustSucceed(NewBackend(Options{Target: "udp://" + server.LocalAddr().String(), PortFile: NewPortFile(path, slog.Default())}))
+		backend := mustSucceed(NewBackend(Options{Target: "udp://" + server.LocalAddr().String(), PortFile: NewPortFile(path, "", slog.Default())}))
 		backend.flows = newFlowTable(maxPorts)
 		return backend
 	}
@@ -33,14 +33,14 @@ func TestPortRecordFollowsLastDatagram(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "ports")
 	synctest.Test(t, func(t *testing.T) {
 		leases := newPortLeases(maxPorts)
-		socket := mustSucceed(leases.dial("first", NewPortFile(path, slog.Default()), func() (net.Conn, error) { return net.Dial("udp", "127.0.0.1:9") }))
+		socket := mustSucceed(leases.dial("first", NewPortFile(path, "", slog.Default()), func() (net.Conn, error) { return net.Dial("udp", "127.0.0.1:9") }))
 		defer socket.Close()
 		for range 1000 {
 			time.Sleep(time.Second)
 			leases.touch(socket)
 		}
 		port, server := socket.LocalAddr().(*net.UDPAddr).AddrPort().Port(), netip.MustParseAddrPort("127.0.0.1:9")
-		next := NewPortFile(path, slog.Default())
+		next := NewPortFile(path, "", slog.Default())
 		if time.Sleep(replyTimeout); next.claimPort("second", port, server) {
 			t.Error("another caller got the port within replyTimeout of the last datagram")
 		}
@@ -53,7 +53,7 @@ func TestPortRecordFollowsLastDatagram(t *testing.T) {
 func TestPortFileRestrictsOnlyOtherCallersOfOtherProcesses(t *testing.T) {
 	path, server := filepath.Join(t.TempDir(), "ports"), netip.MustParseAddrPort("192.0.2.1:53")
 	synctest.Test(t, func(t *testing.T) {
-		first, second := NewPortFile(path, slog.Default()), NewPortFile(path, slog.Default())
+		first, second := NewPortFile(path, "", slog.Default()), NewPortFile(path, "", slog.Default())
 		for index, step := range []struct {
 			file     *PortFile
 			caller   string
@@ -77,11 +77,11 @@ func TestUnusablePortFileStopsNoFlow(t *testing.T) {
 		t.Fatal(err)
 	}
 	synctest.Test(t, func(t *testing.T) {
-		stalled := NewPortFile(path, logger)
+		stalled := NewPortFile(path, "", logger)
 		for range maxPortFileCalls {
 			stalled.calls <- struct{}{}
 		}
-		for name, file := range map[string]*PortFile{"newer": NewPortFile(path, logger), "unwritable": NewPortFile(filepath.Join(path, "child"), logger), "stalled": stalled} {
+		for name, file := range map[string]*PortFile{"newer": NewPortFile(path, "", logger), "unwritable": NewPortFile(filepath.Join(path, "child"), "", logger), "stalled": stalled} {
 			if !file.claimPort("a", 1, server) {
 				t.Errorf("%s file: the port was refused", name)
 			}
