@@ -121,12 +121,6 @@ func WithDatagrams() ListenOption {
 	return func(o *listenOptions) { o.Network = "" }
 }
 
-// WithTargetProtocol declares that a listener with WithDatagrams serves only protocol, "tcp" or "udp", and
-// rejects the other. Only `holdfast explain` uses it.
-func WithTargetProtocol(protocol string) ListenOption {
-	return func(o *listenOptions) { o.TargetProtocol = protocol }
-}
-
 // WithManualAccept makes each client's dial wait for Conn.Confirm or Conn.Reject,
 // so that a relay can first connect to its target.
 func WithManualAccept() ListenOption {

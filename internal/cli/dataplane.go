@@ -12,9 +12,10 @@ import (
 )
 
 var (
-	manualAckOption = sdkhook.ManualAckOption.(sdk.Option)
-	acknowledgeData = sdkhook.AcknowledgeData.(func(*sdk.Conn))
-	isViewSigned    = sdkhook.IsViewSigned.(func(sdk.View) bool)
+	manualAckOption    = sdkhook.ManualAckOption.(sdk.Option)
+	acknowledgeData    = sdkhook.AcknowledgeData.(func(*sdk.Conn))
+	isViewSigned       = sdkhook.IsViewSigned.(func(sdk.View) bool)
+	withTargetProtocol = sdkhook.WithTargetProtocol.(func(string) sdk.ListenOption)
 )
 
 // relayedConn is a connection of a client with manualAckOption.

@@ -234,7 +234,7 @@ func newHostedServices(overlay *sdk.Client, backends []relay.Options, instance s
 		default:
 			listen := func(ctx context.Context, isHealthy bool) (tunnel.Listener, error) {
 				bound, err := overlay.Listen(ctx, options.Service, sdk.WithInstance(instance), sdk.WithManualAccept(), sdk.WithDatagrams(), sdk.WithHealth(isHealthy),
-					sdk.WithTargetProtocol(findOnlyProtocol(backends, options.Service)))
+					withTargetProtocol(findOnlyProtocol(backends, options.Service)))
 				if err != nil {
 					return nil, err
 				}

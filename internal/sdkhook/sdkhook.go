@@ -12,4 +12,7 @@ var (
 	// IsViewSigned is a func(sdk.View) bool. It reports whether a controller's signature shows
 	// that no router has altered the view. Controllers of v0.4.0 sign none.
 	IsViewSigned any
+	// WithTargetProtocol is a func(protocol string) sdk.ListenOption. It tells `holdfast explain` that a
+	// listener with sdk.WithDatagrams serves only protocol, "tcp" or "udp", and rejects the other.
+	WithTargetProtocol any
 )
