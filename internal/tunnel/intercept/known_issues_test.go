@@ -33,7 +33,7 @@ func TestKnownIssueLateStandbyGivesWildcardNamesAddressToListedName(t *testing.T
 	active.Reserve([]string{listed})
 	standby.Reserve([]string{listed})
 	for _, entry := range active.ListAnnounced() {
-		standby.RecordAnnounced(entry)
+		standby.RecordAnnounced(activeGateway, entry)
 	}
 	expectFailure(t, standby.FindName(kept) == listed, "a standby that starts after a name was listed gives it the address that an older, unlisted name has at the active gateway")
 }

@@ -11,6 +11,7 @@ import (
 	"math"
 	"net/netip"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 
@@ -81,24 +82,41 @@ func parseAssignments(lines string, addressRange netip.Prefix) iter.Seq[assignme
 	}
 }
 
-// announcedNames is a one-to-one mapping.
+// announcement is an assignment with the source address of its datagram.
+type announcement struct {
+	assignment
+	sender netip.Addr
+}
+
+// announcedNames is a one-to-one mapping. Each entry is charged to its sender.
 type announcedNames struct {
-	byName    map[string]netip.Addr
+	byName    *fairtable.Table[netip.Addr, string, announcement]
 	byAddress map[netip.Addr]string
 }
 
 // remove drops the entries that have the name or the address of entry.
 func (a announcedNames) remove(entry assignment) {
-	delete(a.byAddress, a.byName[entry.name])
-	delete(a.byName, a.byAddress[entry.ip])
-	delete(a.byAddress, entry.ip)
-	delete(a.byName, entry.name)
+	for _, name := range []string{entry.name, a.byAddress[entry.ip]} {
+		if existing, found := a.byName.Get(name); found {
+			a.byName.Remove(name)
+			delete(a.byAddress, existing.ip)
+		}
+	}
+}
+
+// hasOtherSender reports whether another sender has announced the name or the address of entry.
+func (a announcedNames) hasOtherSender(entry announcement) bool {
+	return slices.ContainsFunc([]string{entry.name, a.byAddress[entry.ip]}, func(name string) bool {
+		existing, found := a.byName.Get(name)
+		return found && existing.sender != entry.sender
+	})
 }
 
 // loadNameTable starts empty if the file is missing or unreadable.
 func loadNameTable(addressRange netip.Prefix, path string, logger *slog.Logger) *nameTable {
 	table := &nameTable{addressRange: addressRange, logger: logger, path: path, byAddress: map[netip.Addr]string{}, former: map[netip.Addr]bool{}}
-	table.announced = announcedNames{map[string]netip.Addr{}, map[netip.Addr]string{}}
+	// With the table's own 1.375 limits, half a limit leaves chooseAddress a free address.
+	table.announced = announcedNames{fairtable.New[netip.Addr, string, announcement](table.getLimit() / 2), map[netip.Addr]string{}}
 	// Nothing is dropped before Reserve has said which names are listed.
 	table.unlisted = fairtable.New[netip.Addr, string, assignment](math.MaxInt)
 	content, err := os.ReadFile(path)
@@ -246,8 +264,8 @@ func (t *nameTable) addName(client netip.Addr, name string) netip.Addr {
 }
 
 func (t *nameTable) chooseAddress(name string) assignment {
-	if ip, isAnnounced := t.announced.byName[name]; isAnnounced {
-		return assignment{ip, name}
+	if announced, found := t.announced.byName.Get(name); found {
+		return announced.assignment
 	}
 	return assignment{t.probeAddress(name, 0, func(ip netip.Addr) bool { return t.isFree(ip) && t.announced.byAddress[ip] == "" }), name}
 }
@@ -274,10 +292,13 @@ func (t *nameTable) isUsable(ip netip.Addr) bool {
 
 func (t *nameTable) isFree(ip netip.Addr) bool { return t.isUsable(ip) && t.byAddress[ip] == "" }
 
-// RecordAnnounced takes another gateway's assignment, unless it conflicts with one of this table. It replaces only other announced ones.
-func (t *nameTable) RecordAnnounced(entry assignment) {
+// RecordAnnounced takes another gateway's assignment, unless it conflicts with one of this table or of another sender.
+func (t *nameTable) RecordAnnounced(sender netip.Addr, entry assignment) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if t.announced.hasOtherSender(announcement{entry, sender}) {
+		return
+	}
 	t.announced.remove(entry)
 	if !t.isFree(entry.ip) {
 		return
@@ -288,14 +309,10 @@ func (t *nameTable) RecordAnnounced(entry assignment) {
 		}
 		return
 	}
-	// With the table's own 1.375 limits, that leaves chooseAddress a free address.
-	for name, ip := range t.announced.byName {
-		if len(t.announced.byName) < t.getLimit()/2 {
-			break
-		}
-		t.announced.remove(assignment{ip, name})
+	t.announced.byAddress[entry.ip] = entry.name
+	if evicted, didEvict := t.announced.byName.Add(sender, entry.name, announcement{entry, sender}); didEvict {
+		delete(t.announced.byAddress, evicted.ip)
 	}
-	t.announced.byName[entry.name], t.announced.byAddress[entry.ip] = entry.ip, entry.name
 }
 
 // ListAnnounced returns the assignments that a standby gateway cannot derive from the services.
@@ -315,12 +332,12 @@ func (t *nameTable) listFormer() (entries []assignment) {
 	return entries
 }
 
-// FindName returns "" if ip is neither assigned nor announced. An announced one becomes assigned.
+// FindName returns "" if ip is neither assigned nor announced. An announced one becomes assigned, and is charged to its sender.
 func (t *nameTable) FindName(ip netip.Addr) string {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if name := t.announced.byAddress[ip]; name != "" {
-		t.addName(netip.Addr{}, name)
+	if announced, found := t.announced.byName.Get(t.announced.byAddress[ip]); found {
+		t.addName(announced.sender, announced.name)
 	}
 	name := t.byAddress[ip]
 	t.unlisted.Touch(name)

@@ -9,7 +9,10 @@ import (
 	"testing"
 )
 
-var smallRange = netip.MustParsePrefix("198.18.0.0/24")
+var (
+	smallRange    = netip.MustParsePrefix("198.18.0.0/24")
+	activeGateway = netip.MustParseAddr("192.168.7.1")
+)
 
 func TestNamesKeepTheirAddressesAcrossRestarts(t *testing.T) {
 	// 100 names in 256 addresses collide often, so their order matters.
@@ -89,9 +92,9 @@ func TestAnnouncementsDisplaceNoAssignment(t *testing.T) {
 	standby.SetView(View{Services: []Service{{Name: "site", Addresses: []string{"*.site.example"}}}})
 	own := standby.names.AssignAddress(netip.Addr{}, "own.site.example")
 	for index := range 256 {
-		standby.applyAnnouncement(fmt.Sprintf("%s198.18.0.%d n%[2]d.site.example\n", namesFileHeader, index))
+		standby.applyAnnouncement(activeGateway, fmt.Sprintf("%s198.18.0.%d n%[2]d.site.example\n", namesFileHeader, index))
 	}
-	standby.applyAnnouncement(namesFileHeader + "198.18.0.9 old.site.example\n198.18.0.9 new.site.example\n198.18.0.9 uncovered.example\n198.18.0.10 own.site.example\n")
+	standby.applyAnnouncement(activeGateway, namesFileHeader + "198.18.0.9 old.site.example\n198.18.0.9 new.site.example\n198.18.0.9 uncovered.example\n198.18.0.10 own.site.example\n")
 	for ip, expected := range map[string]string{own.String(): "own.site.example", "198.18.0.9": "new.site.example", "198.18.0.10": "", "198.18.0.2": ""} {
 		if name := standby.names.FindName(netip.MustParseAddr(ip)); name != expected {
 			t.Errorf("FindName(%s) = %q, expected %q", ip, name, expected)
@@ -99,5 +102,29 @@ func TestAnnouncementsDisplaceNoAssignment(t *testing.T) {
 	}
 	for index := range 1000 {
 		standby.names.AssignAddress(netip.Addr{}, fmt.Sprint(index, ".site.example"))
+	}
+}
+
+func TestSenderOfAnnouncementsDisplacesOnlyItsOwn(t *testing.T) {
+	path, otherDevice := filepath.Join(t.TempDir(), "names"), netip.MustParseAddr("192.168.7.66")
+	saved := assignment{loadNameTable(smallRange, path, discardLogger).AssignAddress(netip.Addr{}, "saved.example"), "saved.example"}
+	announced := assignment{netip.MustParseAddr("198.18.0.9"), "announced.example"}
+	for _, isUsed := range []bool{false, true} {
+		table := loadNameTable(smallRange, path, discardLogger)
+		table.RecordAnnounced(activeGateway, announced)
+		table.RecordAnnounced(otherDevice, assignment{announced.ip.Next(), announced.name})
+		for round := range 2 {
+			for ip := smallRange.Addr(); smallRange.Contains(ip); ip = ip.Next() {
+				table.RecordAnnounced(otherDevice, assignment{ip, fmt.Sprint(ip, ".", round, ".example")})
+				if isUsed && ip != saved.ip && ip != announced.ip {
+					table.FindName(ip)
+				}
+			}
+		}
+		for _, expected := range []assignment{saved, announced} {
+			if name := table.FindName(expected.ip); name != expected.name {
+				t.Errorf("is_used=%t: FindName(%s) = %q, expected %q", isUsed, expected.ip, name, expected.name)
+			}
+		}
 	}
 }

@@ -147,7 +147,7 @@ func TestListedNamesGetSameAddressesInAnyOrder(t *testing.T) {
 			t.Errorf("the former address of %s means %s at the standby", names[0], name)
 		}
 		for _, entry := range active.ListAnnounced() {
-			standby.RecordAnnounced(entry)
+			standby.RecordAnnounced(activeGateway, entry)
 		}
 		restarted := loadNameTable(smallRange, path, discardLogger)
 		restarted.Reserve(sorted)

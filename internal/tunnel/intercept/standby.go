@@ -26,7 +26,7 @@ const (
 var announcementAddress = netip.MustParseAddrPort("255.255.255.255:18502")
 
 // announcer tells the other gateways of a LAN which address a wildcard's name has, because an address cannot be turned back into a name.
-// A datagram has the format of Options.NamesFile. It needs no authentication, because a device of the LAN can add a name by a query as well.
+// A datagram has the format of Options.NamesFile. It is not authenticated, so a sender displaces only its own entries, as a client does by queries.
 type announcer struct {
 	requests chan struct{}
 	// mutex guards pending and clients, and is a leaf.
@@ -143,19 +143,19 @@ func (a *announcer) broadcast(entries []assignment) []assignment {
 // readAnnouncements returns when socket is closed.
 func (t *Tunnel) readAnnouncements(socket net.PacketConn) {
 	buffer := make([]byte, maxAnnouncementSize)
-	for size, _, err := socket.ReadFrom(buffer); err == nil; size, _, err = socket.ReadFrom(buffer) {
-		t.applyAnnouncement(string(buffer[:size]))
+	for size, sender, err := socket.ReadFrom(buffer); err == nil; size, sender, err = socket.ReadFrom(buffer) {
+		t.applyAnnouncement(toClientAddress(sender).Addr(), string(buffer[:size]))
 	}
 }
 
-func (t *Tunnel) applyAnnouncement(datagram string) {
+func (t *Tunnel) applyAnnouncement(sender netip.Addr, datagram string) {
 	lines, hasHeader := strings.CutPrefix(datagram, namesFileHeader)
 	if !hasHeader {
 		return
 	}
 	for entry := range parseAssignments(lines, t.options.Range) {
 		if host, err := address.ParseHost(entry.name); err == nil && host.Name == entry.name && t.isCoveredName(entry.name) {
-			t.names.RecordAnnounced(entry)
+			t.names.RecordAnnounced(sender, entry)
 		}
 	}
 }
