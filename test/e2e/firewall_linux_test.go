@@ -142,6 +142,52 @@ func TestUDPFlowThatIsOlderThanTunnelSendsNothingInClear(t *testing.T) {
 	}
 }
 
+// countRepliesToLowPort has a client on a low port of a covered address ask a server on a high port of the laptop, and one of the scanner.
+func (s *gatewaySite) countRepliesToLowPort(timeout time.Duration) (replyCount int) {
+	s.laptop.require("echo 0 | tee /proc/sys/net/ipv4/conf/*/rp_filter")
+	client, err := net.ListenPacket("udp", coveredIPv4+":20000")
+	requireNoError(s.t, err)
+	defer client.Close()
+	for hostPort, machine := range map[string]*machine{"10.99.1.2:65000": s.laptop, "192.168.50.2:65000": s.scanner} {
+		server := machine.listenPacket(hostPort)
+		_, _ = client.WriteTo([]byte("ask"), server.LocalAddr())
+		_ = server.SetReadDeadline(time.Now().Add(convergenceTimeout))
+		_, peer, err := server.ReadFrom(make([]byte, 8))
+		requireNoError(s.t, err)
+		_, _ = server.WriteTo([]byte("reply"), peer)
+		_ = client.SetReadDeadline(time.Now().Add(timeout))
+		if _, _, err := client.ReadFrom(make([]byte, 8)); err == nil {
+			replyCount++
+		}
+	}
+	return replyCount
+}
+
+func TestUDPServerOnHighPortAnswersLowPort(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startGatewaySite(t)
+	s.startTunnel("first").Stop()
+	s.startTunnel("restarted")
+	if replyCount := s.countRepliesToLowPort(convergenceTimeout); replyCount != 2 {
+		t.Errorf("reply_count=%d, expected 2", replyCount)
+	}
+}
+
+func TestKnownIssueFirstStartDivertsRepliesToLowPort(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startGatewaySite(t)
+	startedAt := time.Now()
+	s.startTunnel("tunnel")
+	if s.countRepliesToLowPort(exchangeTimeout) < 2 || time.Since(startedAt) > 2*time.Minute {
+		t.Skip("expected failure: for 2 minutes after a first start, a UDP flow from a low port to a high one passes for an older flow's reply")
+	}
+	t.Error("the known issue no longer shows")
+}
+
 func TestKnownIssueOlderUDPFlowToHighPortStaysInClear(t *testing.T) {
 	if !enterNamespaces(t) {
 		return

@@ -35,6 +35,8 @@ const (
 	redirectedMark
 	// bypassingMark is set on a connection whose SYN had bypassMark, which another ruleset may overwrite.
 	bypassingMark
+	// olderFlowMark is set on a UDP flow that may be older than its entry.
+	olderFlowMark
 )
 
 const (
@@ -66,9 +68,13 @@ type firewall struct {
 	prefixes []netip.Prefix
 	// serverPorts are the machine's listening TCP ports.
 	serverPorts []uint16
+	// hasUntrackedFlows is set while a packet without an entry may belong to a flow that is older than conntrack.
+	hasUntrackedFlows bool
 }
 
-func (f firewall) String() string { return fmt.Sprint(f.deviceAddress, f.prefixes, f.serverPorts) }
+func (f firewall) String() string {
+	return fmt.Sprint(f.deviceAddress, f.prefixes, f.serverPorts, f.hasUntrackedFlows)
+}
 
 // listServerPorts returns the sorted ports of the listening TCP sockets, which the kernel lists before the others.
 func listServerPorts() (ports []uint16) {
@@ -145,7 +151,7 @@ func (f firewall) build(version string) ([]filledSet, []*ruleChain) {
 		classify.addRule(matchSource(deviceAddress), applyVerdict(expr.VerdictReturn))
 	}
 	// UDP has no handshake, so only the ports tell a client on a flow that is older than its entry.
-	classify.addRule(matchProtocol(unix.IPPROTO_UDP), matchClientPorts(sourcePortOffset, destinationPortOffset), applyVerdict(expr.VerdictReturn))
+	classify.addRule(connectionMark.hasBits(olderFlowMark, olderFlowMark), matchProtocol(unix.IPPROTO_UDP), matchClientPorts(sourcePortOffset, destinationPortOffset), applyVerdict(expr.VerdictReturn))
 	classify.addRule(direction.equals(replyDirection), connectionMark.hasBits(reversedMark, 0), markReply)
 	classify.addRule(direction.equals(originalDirection), connectionMark.hasBits(reversedMark, reversedMark), markReply)
 	// This is neighbor discovery.
@@ -154,6 +160,9 @@ func (f firewall) build(version string) ([]filledSet, []*ruleChain) {
 	prerouting := newBaseChain("prerouting_"+version, nftables.ChainTypeFilter, nftables.ChainHookPrerouting, classifyPriority)
 	// No connection starts in the tunnel, so conntrack had forgotten this one.
 	prerouting.addRule(matchDevice(expr.MetaKeyIIFGROUP), isNew, setConnectionMark(reversedMark))
+	if f.hasUntrackedFlows {
+		prerouting.addRule(isNew, matchProtocol(unix.IPPROTO_UDP), setConnectionMark(olderFlowMark))
+	}
 	input := newBaseChain("input_"+version, nftables.ChainTypeFilter, nftables.ChainHookInput, classifyPriority)
 	output := newBaseChain("output_"+version, nftables.ChainTypeRoute, nftables.ChainHookOutput, classifyPriority)
 	postrouting := newBaseChain("postrouting_"+version, nftables.ChainTypeFilter, nftables.ChainHookPostrouting, classifyPriority)

@@ -94,7 +94,7 @@ func TestAnnouncementsDisplaceNoAssignment(t *testing.T) {
 	for index := range 256 {
 		standby.applyAnnouncement(activeGateway, fmt.Sprintf("%s198.18.0.%d n%[2]d.site.example\n", namesFileHeader, index))
 	}
-	standby.applyAnnouncement(activeGateway, namesFileHeader + "198.18.0.9 old.site.example\n198.18.0.9 new.site.example\n198.18.0.9 uncovered.example\n198.18.0.10 own.site.example\n")
+	standby.applyAnnouncement(activeGateway, namesFileHeader+"198.18.0.9 old.site.example\n198.18.0.9 new.site.example\n198.18.0.9 uncovered.example\n198.18.0.10 own.site.example\n")
 	for ip, expected := range map[string]string{own.String(): "own.site.example", "198.18.0.9": "new.site.example", "198.18.0.10": "", "198.18.0.2": ""} {
 		if name := standby.names.FindName(netip.MustParseAddr(ip)); name != expected {
 			t.Errorf("FindName(%s) = %q, expected %q", ip, name, expected)

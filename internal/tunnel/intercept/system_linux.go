@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netlink/nl"
@@ -21,6 +22,8 @@ const (
 	deviceQueueLength = 16384
 	// deviceGroup is the interface group of every tunnel's device.
 	deviceGroup = 0x4846
+	// udpFlowTimeout is the default of nf_conntrack_udp_timeout_stream. After that much silence, a datagram starts a new flow.
+	udpFlowTimeout = 2 * time.Minute
 )
 
 // linuxSystem compares the kernel's state with the expected one in each call.
@@ -30,6 +33,8 @@ type linuxSystem struct {
 	options   Options
 	linkIndex int
 	firewall  *managedTable
+	// untrackedUntil ends firewall.hasUntrackedFlows, at the next SetRoutes.
+	untrackedUntil time.Time
 }
 
 func openSystem(options Options) (device, system, error) {
@@ -57,7 +62,17 @@ func openSystem(options Options) (device, system, error) {
 	}
 	s.resolver = newResolver(options, s.linkIndex, s.watcher)
 	s.firewall = s.manageTable(newFirewallTable(options.Interface))
+	if s.mayHaveUntrackedFlows() {
+		s.untrackedUntil = time.Now().Add(udpFlowTimeout)
+	}
 	return device, s, nil
+}
+
+// mayHaveUntrackedFlows returns false if an earlier run's table has kept conntrack active, or the network has not started yet.
+func (s *linuxSystem) mayHaveUntrackedFlows() bool {
+	subnets, err := s.ListLocalSubnets()
+	hasNetwork := err != nil || slices.ContainsFunc(subnets, func(subnet netip.Prefix) bool { return subnet.Addr().IsGlobalUnicast() })
+	return hasNetwork && readContent(s.firewall.table).ruleCount == 0
 }
 
 func requireNoInterface(name string) error {
@@ -168,7 +183,7 @@ func (s *linuxSystem) SetRoutes(prefixes []netip.Prefix) error {
 	}
 	linkError := s.reconcileLink(needsIPv6)
 	routeError := reconcileRoutes(routingTable, s.options.Interface, s.linkIndex, prefixes)
-	expected := firewall{s.options.getDeviceAddress(), prefixes, listServerPorts()}
+	expected := firewall{s.options.getDeviceAddress(), prefixes, listServerPorts(), time.Now().Before(s.untrackedUntil)}
 	_, firewallError := s.firewall.Reconcile(expected.String(), expected.build)
 	if firewallError != nil {
 		firewallError = fmt.Errorf("connections that arrive from a service's subnet get no reply: nftables: %w", firewallError)
