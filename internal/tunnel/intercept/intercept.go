@@ -349,7 +349,7 @@ func (t *Tunnel) SetView(view View) (isCurrent bool) {
 	for _, watch := range t.nodes {
 		notify(watch.checkRequests)
 	}
-	return views.LastSigned == nil
+	return views.LastSigned == nil && views.NewerUnsigned == nil
 }
 
 func (t *Tunnel) adoptViews(views knownViews) {

@@ -38,6 +38,9 @@ type knownViews struct {
 	View
 	// LastSigned is nil if the newest view is signed, or none was.
 	LastSigned *View `json:"last_signed,omitempty"`
+	// NewerUnsigned is an unsigned view with a higher index than the signed one, whose controller may lag.
+	// A router may have made it up, so it stays only until the signed index rises.
+	NewerUnsigned *View `json:"newer_unsigned,omitempty"`
 }
 
 // addView returns false if view is outdated. An unsigned view's index outdates no signed one.
@@ -47,19 +50,31 @@ func (k knownViews) addView(view View) (knownViews, bool) {
 		signed = &k.View
 	}
 	if !view.IsSigned {
-		return knownViews{view, signed}, view.Index >= k.Index
+		added := knownViews{View: view, LastSigned: signed}
+		if k.NewerUnsigned != nil && view.Index < k.NewerUnsigned.Index {
+			added.NewerUnsigned = k.NewerUnsigned
+		}
+		return added, view.Index >= k.Index
 	}
-	return knownViews{View: view}, signed == nil || view.Index >= signed.Index
+	added := knownViews{View: view}
+	if k.NewerUnsigned != nil && signed != nil && view.Index == signed.Index {
+		added.NewerUnsigned = k.NewerUnsigned
+	} else if !k.IsSigned && view.Index < k.Index {
+		added.NewerUnsigned = &k.View
+	}
+	return added, signed == nil || view.Index >= signed.Index
 }
 
-// listCoveredServices returns the newest services, and those of LastSigned without their names.
+// listCoveredServices returns the newest services, and those of LastSigned and NewerUnsigned without their names.
 func (k knownViews) listCoveredServices() []Service {
-	if k.LastSigned == nil {
-		return k.Services
-	}
 	services := slices.Clone(k.Services)
-	for _, service := range k.LastSigned.Services {
-		services = append(services, Service{Addresses: service.Addresses})
+	for _, view := range []*View{k.LastSigned, k.NewerUnsigned} {
+		if view == nil {
+			continue
+		}
+		for _, service := range view.Services {
+			services = append(services, Service{Addresses: service.Addresses})
+		}
 	}
 	return services
 }

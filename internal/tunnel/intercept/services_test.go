@@ -93,6 +93,29 @@ func TestServicesAddressInRangeReachesNoOtherService(t *testing.T) {
 	}
 }
 
+func TestOlderSignedViewUncoversNothing(t *testing.T) {
+	options := Options{Range: DefaultRange, ServicesFile: filepath.Join(t.TempDir(), "services"), Logger: discardLogger}
+	for index, step := range []struct {
+		view                 View
+		isCurrent, isCovered bool
+	}{
+		{View{20, []Service{{Name: "lan", Addresses: []string{"10.20.0.0/24"}}}, false}, true, true},
+		{View{10, nil, true}, false, true},
+		{View{10, nil, true}, false, true},
+		{View{10, nil, false}, false, true},
+		{View{10, nil, true}, false, true},
+		{View{11, nil, true}, true, false},
+	} {
+		system := &fakeSystem{}
+		restarted := newTunnel(options, nil, system)
+		isCurrent := restarted.SetView(step.view)
+		restarted.saveState()
+		if isCovered := containsAddress(system.routes, netip.MustParseAddr("10.20.0.5")); isCurrent != step.isCurrent || isCovered != step.isCovered {
+			t.Errorf("step %d: is_current=%t is_covered=%t, expected %+v", index, isCurrent, isCovered, step)
+		}
+	}
+}
+
 func TestUnsignedViewUncoversNothing(t *testing.T) {
 	options := Options{Range: DefaultRange, ServicesFile: filepath.Join(t.TempDir(), "services"), Logger: discardLogger}
 	server, added := netip.MustParseAddr("10.20.0.5"), netip.MustParseAddrPort("10.30.0.5:80")
@@ -105,7 +128,8 @@ func TestUnsignedViewUncoversNothing(t *testing.T) {
 		{View{900, nil, false}, false, true, false},
 		{View{901, other, false}, false, true, true},
 		{View{4, nil, true}, false, true, true},
-		{View{6, nil, true}, true, false, false},
+		{View{6, nil, true}, false, false, false},
+		{View{7, nil, true}, true, false, false},
 	} {
 		system := &fakeSystem{}
 		restarted := newTunnel(options, nil, system)
