@@ -26,14 +26,16 @@ func TestKnownIssueLostNamesFileExchangesAddresses(t *testing.T) {
 	expectFailure(t, loadNameTable(smallRange, path, discardLogger).AssignAddress(netip.Addr{}, second) == kept, "after the names file is deleted, an address can mean another name")
 }
 
-func TestKnownIssueLateStandbyGivesWildcardNamesAddressToListedName(t *testing.T) {
-	queried, listed := findCollidingNames()
-	active, standby := loadNameTable(smallRange, "", discardLogger), loadNameTable(smallRange, "", discardLogger)
-	kept := active.AssignAddress(netip.Addr{}, queried)
-	active.Reserve([]string{listed})
-	standby.Reserve([]string{listed})
+func TestKnownIssueLateStandbyRefusesWildcardNamesAddress(t *testing.T) {
+	active, standby, kept := startLateStandby("")
 	for _, entry := range active.ListAnnounced() {
 		standby.RecordAnnounced(activeGateway, entry)
 	}
-	expectFailure(t, standby.FindName(kept) == listed, "a standby that starts after a name was listed gives it the address that an older, unlisted name has at the active gateway")
+	expectFailure(t, standby.FindName(kept.ip) != kept.name, "a standby that starts after a name was listed refuses the colliding address of an older, unlisted name")
+}
+
+func TestKnownIssueStandbyWithoutAnnouncementGivesWildcardNamesAddressToListedName(t *testing.T) {
+	_, standby, kept := startLateStandby("")
+	name := standby.FindName(kept.ip)
+	expectFailure(t, name != "" && name != kept.name, "a standby that has heard no announcement gives a listed name the address that an older, unlisted name has at the active gateway")
 }

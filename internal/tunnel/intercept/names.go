@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"iter"
 	"log/slog"
+	"maps"
 	"math"
 	"net/netip"
 	"os"
@@ -27,6 +28,8 @@ const (
 	reservedAddressCount = 4
 	// choiceCount is how many addresses a name's hash yields.
 	choiceCount = sha256.Size / 4
+	// ambiguousName holds an address that two gateways have given different names. No service can cover it.
+	ambiguousName = "?"
 )
 
 // nameTable gives each name an address in a range. It is safe for concurrent use.
@@ -56,6 +59,8 @@ type nameTable struct {
 	byAddress map[netip.Addr]string
 	// former holds the addresses of byAddress that their name has left.
 	former map[netip.Addr]bool
+	// unused holds the listed names whose address is new in this run, and which no client has asked for or connected to.
+	unused map[string]bool
 	// unsaved holds the assignments that Save has not taken yet.
 	unsaved []assignment
 	// announced holds other gateways' assignments that no client has used here. It shares no name or address with the fields above.
@@ -114,7 +119,7 @@ func (a announcedNames) hasOtherSender(entry announcement) bool {
 
 // loadNameTable starts empty if the file is missing or unreadable.
 func loadNameTable(addressRange netip.Prefix, path string, logger *slog.Logger) *nameTable {
-	table := &nameTable{addressRange: addressRange, logger: logger, path: path, byAddress: map[netip.Addr]string{}, former: map[netip.Addr]bool{}}
+	table := &nameTable{addressRange: addressRange, logger: logger, path: path, byAddress: map[netip.Addr]string{}, former: map[netip.Addr]bool{}, unused: map[string]bool{}}
 	// With the table's own 1.375 limits, half a limit leaves chooseAddress a free address.
 	table.announced = announcedNames{fairtable.New[netip.Addr, string, announcement](table.getLimit() / 2), map[netip.Addr]string{}}
 	// Nothing is dropped before Reserve has said which names are listed.
@@ -148,7 +153,7 @@ func (t *nameTable) AssignAddress(client netip.Addr, name string) netip.Addr {
 	if !found {
 		ip = t.addName(client, name)
 	}
-	t.unlisted.Touch(name)
+	t.recordUse(name)
 	t.mutex.Unlock()
 	if !found {
 		t.Save()
@@ -172,6 +177,7 @@ func (t *nameTable) Reserve(names []string) {
 			t.listed[name] = ip
 		}
 	}
+	maps.DeleteFunc(t.unused, func(name string, _ bool) bool { return !t.listed[name].IsValid() })
 	t.trimFormer()
 	planned := t.planAddresses(names)
 	// A name whose planned address is taken chooses last, so that it takes no other's.
@@ -198,7 +204,7 @@ func (t *nameTable) Reserve(names []string) {
 func (t *nameTable) listAssignment(added assignment) {
 	t.announced.remove(added)
 	delete(t.former, added.ip)
-	t.listed[added.name], t.byAddress[added.ip] = added.ip, added.name
+	t.listed[added.name], t.byAddress[added.ip], t.unused[added.name] = added.ip, added.name, true
 	t.unsaved = append(t.unsaved, added)
 }
 
@@ -293,6 +299,7 @@ func (t *nameTable) isUsable(ip netip.Addr) bool {
 func (t *nameTable) isFree(ip netip.Addr) bool { return t.isUsable(ip) && t.byAddress[ip] == "" }
 
 // RecordAnnounced takes another gateway's assignment, unless it conflicts with one of this table or of another sender.
+// If it has the address of an unused listed name, that name moves and the address means neither.
 func (t *nameTable) RecordAnnounced(sender netip.Addr, entry assignment) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -300,6 +307,12 @@ func (t *nameTable) RecordAnnounced(sender netip.Addr, entry assignment) {
 		return
 	}
 	t.announced.remove(entry)
+	if holder := t.byAddress[entry.ip]; holder != entry.name && t.unused[holder] && t.listed[holder] == entry.ip && len(t.former) < t.getFormerLimit() {
+		// The other gateway had the address in use before holder was listed, and chose as below. The announcement may be forged, so it redirects nothing.
+		t.former[entry.ip], t.byAddress[entry.ip] = true, ambiguousName
+		t.unsaved = append(t.unsaved, assignment{entry.ip, ambiguousName})
+		t.listAssignment(t.chooseAddress(holder))
+	}
 	if !t.isFree(entry.ip) {
 		return
 	}
@@ -340,8 +353,16 @@ func (t *nameTable) FindName(ip netip.Addr) string {
 		t.addName(announced.sender, announced.name)
 	}
 	name := t.byAddress[ip]
-	t.unlisted.Touch(name)
+	if name == ambiguousName {
+		return ""
+	}
+	t.recordUse(name)
 	return name
+}
+
+func (t *nameTable) recordUse(name string) {
+	t.unlisted.Touch(name)
+	delete(t.unused, name)
 }
 
 // HasName reports whether a folded name has an address.

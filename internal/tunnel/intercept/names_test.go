@@ -128,3 +128,34 @@ func TestSenderOfAnnouncementsDisplacesOnlyItsOwn(t *testing.T) {
 		}
 	}
 }
+
+// startLateStandby lists a name that collides with kept, which only the active gateway has. The standby saves its names at path.
+func startLateStandby(path string) (active, standby *nameTable, kept assignment) {
+	queried, listed := findCollidingNames()
+	active, standby = loadNameTable(smallRange, "", discardLogger), loadNameTable(smallRange, path, discardLogger)
+	kept = assignment{active.AssignAddress(netip.Addr{}, queried), queried}
+	active.Reserve([]string{listed})
+	standby.Reserve([]string{listed})
+	standby.Save()
+	return active, standby, kept
+}
+
+func TestLateStandbyMovesListedNameFromAnnouncedAddress(t *testing.T) {
+	_, listed := findCollidingNames()
+	path := filepath.Join(t.TempDir(), "names")
+	active, standby, kept := startLateStandby(path)
+	standby.RecordAnnounced(activeGateway, kept)
+	standby.Save()
+	expected := active.AssignAddress(netip.Addr{}, listed)
+	// The active gateway has given the address out, so no announcement takes it.
+	active.RecordAnnounced(activeGateway, assignment{expected, "forged.example"})
+	for role, table := range map[string]*nameTable{"active": active, "standby": standby, "restarted": loadNameTable(smallRange, path, discardLogger)} {
+		table.Reserve([]string{listed})
+		if name := table.FindName(kept.ip); name != "" && name != kept.name {
+			t.Errorf("%s: the address of %s means %s", role, kept.name, name)
+		}
+		if name := table.FindName(expected); name != listed {
+			t.Errorf("%s: the address of %s means %q", role, listed, name)
+		}
+	}
+}
