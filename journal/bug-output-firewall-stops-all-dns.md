@@ -18,3 +18,6 @@
 A forward firewall that does not permit the tunnel's device drops a LAN's redirected queries, now under systemd-resolved too (`TestKnownIssueForwardFirewallDropsRedirectedQueries`). It fails closed.
 The forward hook reports the real route, so the two enclosing chains cannot hide the device there. Copying the query after the firewall would not do either: the answer enters by the device, and a rule for replies usually names the WAN interface.
 Rewriting replies in place with a netfilter queue might. None of these was built.
+
+**Failed attempt for the forward firewall.** Two sets recorded the clients that had sent a query, and those whose packets had reached the device. For 30 s, a client in only the first set was not redirected.
+Its first query was still lost, and the next ones resolved. But a firewall that dropped one query and was then opened left that client unredirected: an alias got its covered target's public address. That is worse than failing closed, so it was not kept.
