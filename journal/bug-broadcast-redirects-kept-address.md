@@ -11,4 +11,4 @@ The scanner's job reached another server. At a standby, one datagram sufficed.
 
 **Test.** `TestSenderOfAnnouncementsDisplacesOnlyItsOwn`.
 
-**Limit.** Announcements are not authenticated. A device that forges the active gateway's source address, or whose datagram is the first that a standby hears about an address, still chooses that address's name at the standby.
+**Still open.** Announcements are not authenticated. A device that forges the active gateway's source address, or whose datagram is the first that a standby hears about an address, still chooses that address's name at the standby (`TestKnownIssueEarlierForgedAnnouncementRedirectsAddress`).

@@ -39,3 +39,10 @@ func TestKnownIssueStandbyWithoutAnnouncementGivesWildcardNamesAddressToListedNa
 	name := standby.FindName(kept.ip)
 	expectFailure(t, name != "" && name != kept.name, "a standby that has heard no announcement gives a listed name the address that an older, unlisted name has at the active gateway")
 }
+
+func TestKnownIssueEarlierForgedAnnouncementRedirectsAddress(t *testing.T) {
+	standby, kept := loadNameTable(smallRange, "", discardLogger), netip.MustParseAddr("198.18.0.9")
+	standby.RecordAnnounced(activeGateway.Next(), assignment{kept, "forged.example"})
+	standby.RecordAnnounced(activeGateway, assignment{kept, "wms.example"})
+	expectFailure(t, standby.FindName(kept) == "forged.example", "a device whose broadcast precedes the active gateway's chooses the name of an address at a standby")
+}
