@@ -122,7 +122,8 @@ func (c *Core) suggestRetry(timeout *apierror.Error) *apierror.Error {
 func (c *Core) checkDeadline(request *openRequest, unsentLimit, inFlightLimit time.Duration, isBlockedByDisk bool) {
 	elapsed := c.now.Sub(request.arrivedAt)
 	unprovedFor := c.now.Sub(max(request.arrivedAt, c.renewal.quorumAt))
-	if request.QuorumTimeout > 0 {
+	// A proved read that waits for the log gets a proof only every busyRoundInterval.
+	if request.QuorumTimeout > 0 && request.phase == awaitingQuorum {
 		unsentLimit = min(unsentLimit, max(request.QuorumTimeout, lostQuorumTimeout, c.renewal.roundDuration*3/2))
 	}
 	var err *apierror.Error

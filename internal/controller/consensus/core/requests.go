@@ -54,7 +54,7 @@ type Request struct {
 	ContentHash uint64
 	// TargetTime is for KindStepTime.
 	TargetTime time.Time
-	// QuorumTimeout, if positive, shortens the wait for a proof of quorum, but not below what a round needs in this cluster.
+	// QuorumTimeout, if positive, shortens the wait for the first proof of quorum, but not below what a round needs in this cluster.
 	QuorumTimeout time.Duration
 	// Done is called exactly once, during an input or Flush. It must not block or call the Core.
 	Done func(Response)

@@ -58,3 +58,20 @@ func TestQuorumTimeoutOfRequestShortensOnlyAnUnusualWait(t *testing.T) {
 		}
 	}
 }
+
+func TestQuorumTimeoutOfRequestEndsWithItsProof(t *testing.T) {
+	w := startThreeMembers()
+	follower := w.machines[2]
+	follower.stalledUntil = w.now + 600*time.Millisecond
+	w.submit(w.machines[0].process, core.KindWrite, "write", commandPut)
+	w.advance(50 * time.Millisecond)
+	result := errors.New("no response")
+	follower.process.deliver(func() {
+		follower.process.core.Submit(core.Request{
+			Kind: core.KindRead, QuorumTimeout: 100 * time.Millisecond, Done: func(response core.Response) { result = response.Err },
+		})
+	})
+	if w.advance(time.Second); result != nil {
+		t.Errorf("error = %v, expected the read to wait for the follower's disk", result)
+	}
+}
