@@ -6,6 +6,8 @@
 
 **Fix.** Each form is refused with its line, and so is a short last row with no line ending. A cut inside the last column gives a valid file, and some spreadsheets write no final line ending. So `import` refuses such a last row only if it would remove a stored attribute. A new identity still gets the cut text.
 
-**Test.** `TestParseCSVNamesTheBadRow`. `TestParseCSV` had asserted that a short row is accepted. `TestImportValidatesFirstAndResumes` has the cut in the last column.
+That check first refused every unterminated file whose last identity lost an attribute, also if another column or an empty row followed the attributes. A model reviewing the fix found it.
+
+**Test.** `TestOnlyAnImportedCellOfTheLastRowMayBeTruncated`. `TestParseCSVNamesTheBadRow`. `TestParseCSV` had asserted that a short row is accepted. `TestImportValidatesFirstAndResumes` has the cut in the last column.
 
 **Cost.** A row with no attributes needs its delimiter.

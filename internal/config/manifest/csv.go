@@ -91,10 +91,22 @@ func ParseCSV(fileName string, data []byte) ([]*apiv1.Object, error) {
 	return objects, nil
 }
 
-// MayEndWithinCell reports whether the last cell of a CSV file has neither a line ending nor a closing quote, so that it may be truncated.
+// MayEndWithinCell reports whether a file that ParseCSV accepts ends in a name or attributes
+// with neither a line ending nor a closing quote, so that this cell may be truncated.
 func MayEndWithinCell(data []byte) bool {
 	file, err := decodeText("", data)
-	return err == nil && !bytes.HasSuffix(file.Text, []byte("\n")) && !bytes.HasSuffix(file.Text, []byte(`"`))
+	if err != nil || bytes.HasSuffix(file.Text, []byte("\n")) || bytes.HasSuffix(file.Text, []byte(`"`)) {
+		return false
+	}
+	header, rows, err := findHeader(file)
+	if err != nil {
+		return false
+	}
+	for reader := newCSVReader(rows, header.delimiter); ; {
+		if cells, err := reader.Read(); err != nil || reader.InputOffset() == int64(len(rows)) {
+			return len(cells)-1 == max(header.nameColumn, header.attributesColumn) && slices.ContainsFunc(cells, hasText)
+		}
+	}
 }
 
 // checkRowLimits runs before the CSV reader, which takes 40 bytes for each cell of a row. rows ends file.Text.

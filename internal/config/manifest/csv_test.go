@@ -96,3 +96,20 @@ func BenchmarkParseCSV300000(b *testing.B) {
 		}
 	}
 }
+
+func TestOnlyAnImportedCellOfTheLastRowMayBeTruncated(t *testing.T) {
+	for text, expected := range map[string]bool{
+		"name,attributes\na,x":           true,
+		"name,attributes\na,":            true,
+		"attributes,name\nx,a":           true,
+		"name,attributes\na,x\n":         false,
+		"name,attributes\na,\"x\"":       false,
+		"name,attributes,notes\na,x,new": false,
+		"name,attributes\na,x\n,":        false,
+		"name,attributes\na,x\n  ":       false,
+	} {
+		if actual := MayEndWithinCell([]byte(text)); actual != expected {
+			t.Errorf("MayEndWithinCell(%q) = %t, expected %t", text, actual, expected)
+		}
+	}
+}
