@@ -18,6 +18,7 @@ Those still hold `jwks`, always as a string. A put whose keys differ from the st
 **Rejected.** Ignoring the field would silently keep a key that an operator withdraws by editing a manifest. A list of replaced keys alone would miss those replaced before the upgrade.
 
 **Cost.** A manifest that replaces keys needs the mapping form, and an API client `replaces_jwks`. Such an export needs its `jwks` removed.
+A v0.4.0 command sends a mapping as a string, so it can replace keys only with `oidc sync`. A v0.4.0 controller refuses `replaces_jwks`, and so the mapping form from a newer command.
 
 **What remains.** A document that *creates* a provider or a staff identity is the same text whether v0.4.0 or an operator wrote it, so no rule can tell them apart.
 An old export gives a deleted provider the keys that were replaced before the upgrade, and a deleted person the attributes that it lists.

@@ -112,7 +112,7 @@ func (e *edit) prepareProviderKeys(object *apiv1.Object) error {
 		// The put then keeps the keys of a concurrent replacement.
 		provider.Jwks = ""
 	} else if hasKeys || slices.Contains(e.authority.GetReplacedKeySets(), hashKeySet(provider.Jwks)) {
-		return apierror.New(apierror.Conflict, "jwks is not the current key set, and may be from an old export; remove that field, or write it as a mapping and not as a string to replace the keys")
+		return apierror.New(apierror.Conflict, "jwks is not the current key set, and may be from an old export; remove that field, or to replace the keys, write it as a mapping and use a command newer than v0.4.0")
 	}
 	return nil
 }
