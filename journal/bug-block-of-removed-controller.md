@@ -11,3 +11,13 @@
 **Test.** `TestOnlyTheActorVouchesForTheBlockOfARemovedController`.
 
 **Cost.** About 90 bytes more in a pending block. A block from a v0.4.0 command has no such signature. The time is the operator's wall clock: one that is behind loses the protection for a block soon after an unblock, and one that is ahead lets a compromised router repeat that block for as long.
+
+## The signature prevented a return to v0.4.0
+
+**Found by** a model reviewing the fix. During a rolling upgrade, a controller with a pending block was returned to v0.4.0, and exited with `unknown field "proof"`.
+
+**Cause.** v0.4.0 reads `blocks.json` strictly, although it ignores unknown fields on the wire.
+
+**Fix.** A block gets its proof only once revision 2 is active. Before that, any v0.4.0 controller would tell the router that the block is settled anyway.
+
+**Test.** `TestBlockHasNoProofWhileAControllerCanReturnToAnEarlierRelease`.

@@ -220,13 +220,14 @@ func (m *Manager) commitBlock(ctx context.Context, block *apiv1.PendingBlock) (*
 // An invalid request.Proof is omitted. Without quorum this controller may be behind, so unless request has an ID, it blocks target's name too. target.ID may then be 0.
 func (m *Manager) Block(ctx context.Context, actor *apiv1.Actor, request *apiv1.BlockRequest, target store.Identity) (*apiv1.BlockResponse, error) {
 	proof, isConfirmed := request.Proof, request.IdentityId != 0
-	if proof.GetIdentity() != target.Name || !token.VerifyBlockRequest(actor.GetKey(), m.options.Credentials.ClusterID, proof) {
+	status, snapshot := m.options.ReadStatus(), m.options.Store.Current()
+	// Until a revision is active, a controller may return to v0.4.0, which cannot read a saved proof.
+	if snapshot.ActiveRevision() == 0 || proof.GetIdentity() != target.Name || !token.VerifyBlockRequest(actor.GetKey(), m.options.Credentials.ClusterID, proof) {
 		proof = nil
 	} else {
 		// Routers hold the block, so it keeps no unknown field of any size.
 		proof = &apiv1.BlockProof{Identity: proof.Identity, TimeMs: proof.TimeMs, Signature: proof.Signature}
 	}
-	status, snapshot := m.options.ReadStatus(), m.options.Store.Current()
 	decidedMs := selectDecisionTime(snapshot, target.ID, status)
 	if decidedMs != 0 && request.Prepare {
 		return &apiv1.BlockResponse{DecidedMs: decidedMs}, nil

@@ -15,6 +15,7 @@ func TestOnlyTheActorVouchesForTheBlockOfARemovedController(t *testing.T) {
 	key := pki.GenerateKey()
 	for _, r := range []*replica{removed, majority} {
 		r.apply(store.Put(&apiv1.Identity{Name: "admin", PublicKey: key[32:]}))
+		r.apply(store.BuildActivation())
 	}
 	actor := &apiv1.Actor{Id: uint32(removed.findIdentity("admin").ID), Key: key[32:]}
 	proof := token.SignBlockRequest(key, "test", "scanner", removed.status.ClusterTime)
@@ -48,4 +49,19 @@ func TestOnlyTheActorVouchesForTheBlockOfARemovedController(t *testing.T) {
 	majority.apply(newUnblock("scanner"))
 	majority.status.ClusterTime = majority.status.ClusterTime.Add(time.Minute)
 	majority.expectSettlement("a replay with a later time", forgeBlock(func(b *apiv1.PendingBlock) { b.DecidedMs += 1000 }), Refused)
+}
+
+// v0.4.0 does not start with an unknown field in blocks.json.
+func TestBlockHasNoProofWhileAControllerCanReturnToAnEarlierRelease(t *testing.T) {
+	r, _ := newReplicas(t)
+	key := pki.GenerateKey()
+	r.apply(store.Put(&apiv1.Identity{Name: "admin", PublicKey: key[32:]}))
+	actor := &apiv1.Actor{Id: uint32(r.findIdentity("admin").ID), Key: key[32:]}
+	request := &apiv1.BlockRequest{Proof: token.SignBlockRequest(key, "test", "scanner", r.status.ClusterTime), IdentityId: 1}
+	if _, err := r.Block(t.Context(), actor, request, r.findIdentity("scanner")); err != nil {
+		t.Fatal(err)
+	}
+	if proof := r.ListSigned()[0].Proof; proof != nil {
+		t.Errorf("proof=%v, expected none before the activation", proof)
+	}
 }
