@@ -10,7 +10,7 @@
 
 **Test.** `TestOnlyTheActorVouchesForTheBlockOfARemovedController`.
 
-**Cost.** About 90 bytes more in a pending block. A block from a v0.4.0 command has no such signature. The time is the operator's wall clock: one that is behind loses the protection for a block soon after an unblock, and one that is ahead lets a compromised router repeat that block for as long.
+**Cost.** About 90 bytes more in a pending block. A block from a v0.4.0 command has no such signature.
 
 ## The signature prevented a return to v0.4.0
 
@@ -21,3 +21,15 @@
 **Fix.** A block gets its proof only once revision 2 is active. Before that, any v0.4.0 controller would tell the router that the block is settled anyway.
 
 **Test.** `TestBlockHasNoProofWhileAControllerCanReturnToAnEarlierRelease`.
+
+## A slow clock voided the signature
+
+**Found by** the same review. An admin whose clock was 2 minutes behind blocked a device that had just been unblocked. The block still ended with its controller's removal.
+
+**Cause.** The command signed its wall clock's time, which controllers compare with the cluster time of the last unblock or deletion.
+
+**Fix.** It signs the cluster time that the block's first step returns. The wall clock remains only for a controller that has no cluster time.
+
+**Test.** `TestBlockIsSignedWithClusterTime`.
+
+**Cost.** A compromised controller chooses that time. After its removal, a compromised router could repeat that one block until then. While it is a member, it can block anybody.

@@ -44,7 +44,7 @@ func (c *Client) sendBlock(ctx context.Context, request *apiv1.BlockRequest) (*a
 	var mutex sync.Mutex
 	refusals := map[*endpoint]error{}
 	answers, err := c.gatherFromMembers(ctx, func(ctx context.Context, e *endpoint) (*memberAnswer, error) {
-		response, err := e.prepareAndBlock(ctx, request)
+		response, err := c.prepareAndBlock(ctx, e, request)
 		if err != nil {
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -75,16 +75,27 @@ func (c *Client) sendBlock(ctx context.Context, request *apiv1.BlockRequest) (*a
 }
 
 // prepareAndBlock first asks the controller for the block's time, so that the request undoes no later unblock if it is delayed.
-func (e *endpoint) prepareAndBlock(ctx context.Context, request *apiv1.BlockRequest) (*apiv1.BlockResponse, error) {
+func (c *Client) prepareAndBlock(ctx context.Context, e *endpoint, request *apiv1.BlockRequest) (*apiv1.BlockResponse, error) {
 	request = request.CloneVT()
-	request.Prepare = true
+	request.Prepare, request.Proof = true, c.signBlockRequest(request.Identity, time.Now())
 	response, err := e.blockWhenReady(ctx, request)
 	if err != nil || response.DecidedMs == 0 {
 		return response, err
 	}
 	request = request.CloneVT()
 	request.Prepare, request.DecidedMs = false, response.DecidedMs
+	// The proof is compared with the cluster times of unblocks and deletions, and this machine's clock may be wrong.
+	request.Proof = c.signBlockRequest(request.Identity, time.UnixMilli(response.DecidedMs))
 	return e.blockWhenReady(ctx, request)
+}
+
+// signBlockRequest returns nil for a client of the local socket, which has no credentials.
+func (c *Client) signBlockRequest(identity string, decidedAt time.Time) *apiv1.BlockProof {
+	credentials := c.Credentials()
+	if credentials == nil {
+		return nil
+	}
+	return token.SignBlockRequest(credentials.Key, credentials.ClusterID, identity, decidedAt)
 }
 
 // blockWhenReady repeats request for up to connectionTimeout while the controller is starting.
@@ -109,10 +120,6 @@ func (c *Client) buildBlockRequest(ctx context.Context, identity string) (*apiv1
 		return nil, err
 	}
 	request := &apiv1.BlockRequest{Identity: identity, OperationId: rand.Uint64(), MinIndex: c.Index()}
-	// A client of the local socket has no credentials.
-	if credentials := c.Credentials(); credentials != nil {
-		request.Proof = token.SignBlockRequest(credentials.Key, credentials.ClusterID, identity, time.Now())
-	}
 	for _, object := range listed.GetObjects() {
 		request.IdentityId = object.GetIdentity().GetId()
 	}

@@ -50,6 +50,9 @@ type fakeController struct {
 	withholdsProbes atomic.Bool
 	// quorumLostAt is nil while probes report quorum.
 	quorumLostAt atomic.Pointer[time.Time]
+	// clusterTimeMs answers the first step of a block, unless it is 0.
+	clusterTimeMs atomic.Int64
+	lastBlock     atomic.Pointer[apiv1.BlockRequest]
 
 	mutex      sync.Mutex
 	answer     func() (index uint64, err error)

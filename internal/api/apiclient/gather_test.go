@@ -11,11 +11,16 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
+	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
 func (f *fakeController) Block(_ context.Context, request *apiv1.BlockRequest) (*apiv1.BlockResponse, error) {
+	if timeMs := f.clusterTimeMs.Load(); request.Prepare && timeMs != 0 {
+		return &apiv1.BlockResponse{DecidedMs: timeMs}, nil
+	}
+	f.lastBlock.Store(request)
 	_, err := f.handleRequest("block", request.MinIndex)
 	return &apiv1.BlockResponse{Controllers: []string{f.address}, Identities: []string{request.Identity}}, err
 }
@@ -182,5 +187,17 @@ func TestSilentControllerDelaysNoBlockOfAnUnknownNameAtAnOmittedMember(t *testin
 	}
 	if requestIDs, minIndexes := fakes[0].listRequests(); minIndexes[slices.Index(requestIDs, "block")] != math.MaxUint64 {
 		t.Errorf("min_indexes=%v, expected the first block to bind an unknown name", minIndexes)
+	}
+}
+
+func TestBlockIsSignedWithClusterTime(t *testing.T) {
+	fakes, identityFile := startFakes(t, 1)
+	clusterTimeMs := time.Now().Add(time.Hour).UnixMilli()
+	fakes[0].clusterTimeMs.Store(clusterTimeMs)
+	c := openClient(t, identityFile)
+	must(c.Block(t.Context(), "scanner"))
+	proof, credentials := fakes[0].lastBlock.Load().Proof, c.Credentials()
+	if proof.GetTimeMs() != clusterTimeMs || !token.VerifyBlockRequest(credentials.PublicKey(), credentials.ClusterID, proof) {
+		t.Errorf("proof=%v, expected a valid one with time_ms=%d", proof, clusterTimeMs)
 	}
 }

@@ -207,7 +207,7 @@ func (x *PendingBlock) GetProof() *BlockProof {
 type BlockProof struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Identity string                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
-	// The actor's wall clock. The proof does not count after an unblock or a deletion at a later cluster time.
+	// BlockRequest.decided_ms, or without it the actor's wall clock. The proof does not count after an unblock or a deletion at a later cluster time.
 	TimeMs        int64  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	Signature     []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
