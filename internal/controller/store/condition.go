@@ -28,8 +28,9 @@ func isConditionalKind(kind apiv1.Kind) bool { return kind != apiv1.Kind_KIND_TE
 
 // NormalizeExpectedIndex returns the least index that states the same condition as expectedIndex
 // for every later entry. That is the index of a change, which a v0.4.0 member judges alike in any batch.
+// Once no member can be of v0.4.0 it returns expectedIndex, because that release may have left different versions at the members.
 func (s *Snapshot) NormalizeExpectedIndex(expectedIndex uint64) uint64 {
-	if expectedIndex > s.index {
+	if expectedIndex > s.index || s.ActiveRevision() >= revisionAuthorityHistory {
 		return expectedIndex
 	}
 	lastChange := uint64(1)

@@ -16,7 +16,7 @@ func BuildActivation() *apiv1.Transaction { return &apiv1.Transaction{Revision: 
 
 func (e *edit) activateRevision() {
 	if e.revision >= revisionAuthorityHistory && e.authority == nil {
-		// No earlier deletion of a helpdesk was recorded.
-		e.authority = &apiv1.AuthorityHistory{LastHelpdeskIndex: e.base.Version(apiv1.Kind_KIND_IDENTITY)}
+		// No earlier deletion of a helpdesk was recorded. Members with equal objects may have different versions from v0.4.0.
+		e.authority = &apiv1.AuthorityHistory{LastHelpdeskIndex: e.index - 1}
 	}
 }
