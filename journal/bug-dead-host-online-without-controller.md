@@ -11,3 +11,17 @@
 **Test:** `TestHostAtRouterWithoutControllerIsUnconfirmed`.
 
 **Cost:** `connectable`, `online` and `service_reachable` are false for such a host even if it runs. Routing still offers it.
+
+## The first fix hid hosts that other controllers heard
+
+**Found by:** A model reviewing the fix, which cut a host's router from some controllers only.
+
+**How it showed:** With one controller of five cut from that router, `cluster what-if` omitted the lost service in 2 to 7 of 12 calls, and status dropped its warning. When no controller heard both of two hosting routers, `get terminators` showed one as offline and `explain DEVICE` said "cannot reach", while dials worked.
+
+**Cause:** The fix took "this controller does not hear the router" for "no controller does", and each command printed one controller's answer.
+
+**Fix:** Predictions and warnings count the last announcement of a router that has links. `get terminators` merges the answers. The summary comes from the controller with the fewest unconfirmed services, and the verdict on a device states the condition.
+
+**Tests:** `TestPredictionIncludesHostAtUnheardRouter`, `TestTerminatorIsOnlineIfAnyControllerHearsIt`, `TestIdentityVerdictStatesThatHostIsUnconfirmed`.
+
+**Cost:** If no single controller hears every hosting router, status and `explain DEVICE` still report an unconfirmed service. `explain DEVICE SERVICE` asks for the one service, and is right. `TestKnownIssueDeviceVerdictRestsOnOneController` shows the rest, which needs an answer for each service from each controller.

@@ -11,3 +11,15 @@
 **Test:** `TestHostWithRoutersInTwoRegionsIsInOne`.
 
 **Cost:** Two hosts in one region that both use routers of two regions appear in `what-if`, and cause no warning in status.
+
+## The first fix took two instances for one host
+
+**Found by:** A model reviewing the fix.
+
+**How it showed:** One identity ran `host --instance a` and `host --instance b` in two regions. Status warned of a single host, and `what-if` listed the service for both regions, although it survived the loss of one.
+
+**Cause:** Hosts were counted by identity.
+
+**Fix:** Warnings and predictions count instances. Two processes with the same identity and instance name still count as one.
+
+**Test:** `TestInstancesOfOneIdentityAreSeparateHosts`.

@@ -36,7 +36,8 @@ func (c *Client) GetStatus(ctx context.Context) (*apiv1.ClusterStatus, error) {
 	}
 	best := slices.MaxFunc(views, func(a, b *apiv1.ClusterStatus) int {
 		return cmp.Or(cmp.Compare(a.ClusterEpoch, b.ClusterEpoch), cmp.Compare(rankView(a), rankView(b)),
-			cmp.Compare(a.Index, b.Index), cmp.Compare(a.Lease.GetLoginsStopInMs(), b.Lease.GetLoginsStopInMs()))
+			cmp.Compare(a.Index, b.Index), cmp.Compare(a.Lease.GetLoginsStopInMs(), b.Lease.GetLoginsStopInMs()),
+			cmp.Compare(a.Lease.GetDialsStopInMs(), b.Lease.GetDialsStopInMs()))
 	})
 	// A member that has only lost its link to the leader needs no replacement.
 	for _, view := range views {

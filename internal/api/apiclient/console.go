@@ -32,7 +32,8 @@ func (c *Client) GetNetwork(ctx context.Context, request *apiv1.GetNetworkReques
 	return callBestInformed(ctx, c, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.NetworkSummary, error) {
 		return e.console.GetNetwork(ctx, request)
 	}, func(a, b *apiv1.NetworkSummary) int {
-		return cmp.Or(cmp.Compare(a.Connectivity.GetOnlineRouterCount(), b.Connectivity.GetOnlineRouterCount()), cmp.Compare(b.FaultyRouterCount, a.FaultyRouterCount))
+		return cmp.Or(cmp.Compare(a.Connectivity.GetOnlineRouterCount(), b.Connectivity.GetOnlineRouterCount()),
+			cmp.Compare(b.UnconfirmedServiceCount, a.UnconfirmedServiceCount), cmp.Compare(b.FaultyRouterCount, a.FaultyRouterCount))
 	}, func(newest, older *apiv1.NetworkSummary) bool {
 		return newest.ServiceCount == older.ServiceCount && newest.IdentityCount == older.IdentityCount &&
 			newest.Connectivity.GetRouterCount() == older.Connectivity.GetRouterCount() && newest.UnenrolledRouterCount == older.UnenrolledRouterCount

@@ -9,22 +9,35 @@ import (
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
-// callBestInformed asks every responsive controller and returns the greatest answer by compare. Presence is not
-// replicated, so controllers differ after a restart or in a partition. An answer from behind the newest
-// counts only if hasSameConfiguration finds that it shows the same objects and verdicts.
+// callBestInformed returns the first answer of gatherRanked.
 func callBestInformed[Response any, Pointer indexed[Response]](ctx context.Context, c *Client, policy retryPolicy, attempt attemptFunc[Response],
 	compare func(a, b *Response) int, hasSameConfiguration func(newest, older *Response) bool,
 ) (*Response, error) {
+	responses, err := gatherRanked[Response, Pointer](ctx, c, policy, attempt, compare, hasSameConfiguration)
+	if err != nil {
+		return nil, err
+	}
+	return responses[0], nil
+}
+
+// gatherRanked asks every responsive controller and returns the answers, the greatest by compare first. Presence is not
+// replicated, so controllers differ after a restart or in a partition. An answer from behind the newest
+// counts only if hasSameConfiguration finds that it shows the same objects and verdicts.
+func gatherRanked[Response any, Pointer indexed[Response]](ctx context.Context, c *Client, policy retryPolicy, attempt attemptFunc[Response],
+	compare func(a, b *Response) int, hasSameConfiguration func(newest, older *Response) bool,
+) ([]*Response, error) {
 	responses, err := gatherIndexed[Response, Pointer](ctx, c, policy, attempt)
 	if err != nil {
 		return nil, err
 	}
 	newest := responses[0]
-	best := slices.MaxFunc(slices.DeleteFunc(responses, func(other *Response) bool {
+	responses = slices.DeleteFunc(responses, func(other *Response) bool {
 		return Pointer(other).GetIndex() < Pointer(newest).GetIndex() && !hasSameConfiguration(newest, other)
-	}), compare)
-	c.ObserveIndex(Pointer(best).GetIndex())
-	return best, nil
+	})
+	bestIndex := slices.Index(responses, slices.MaxFunc(responses, compare))
+	responses[0], responses[bestIndex] = responses[bestIndex], responses[0]
+	c.ObserveIndex(Pointer(responses[0]).GetIndex())
+	return responses, nil
 }
 
 // Explain tells why identity can or cannot connect to service, which may be empty.

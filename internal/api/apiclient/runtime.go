@@ -37,15 +37,31 @@ func (c *Client) ListRouters(ctx context.Context, request *apiv1.ListRuntimeRequ
 }
 
 // ListTerminators returns committed and provisional terminators. It selects a controller as ListRouters does.
+// A terminator is online if any controller reports that, because none of them need hear every router.
 func (c *Client) ListTerminators(ctx context.Context, request *apiv1.ListRuntimeRequest) (*apiv1.ListTerminatorsResponse, error) {
 	request = c.addMinIndex(request)
-	return callBestInformed(ctx, c, selectReadPolicy(request.Linearizable), func(ctx context.Context, e *endpoint) (*apiv1.ListTerminatorsResponse, error) {
+	responses, err := gatherRanked(ctx, c, selectReadPolicy(request.Linearizable), func(ctx context.Context, e *endpoint) (*apiv1.ListTerminatorsResponse, error) {
 		return e.runtime.ListTerminators(ctx, request)
 	}, func(a, b *apiv1.ListTerminatorsResponse) int {
 		return countMatches(a.Terminators, (*apiv1.TerminatorStatus).GetOnline) - countMatches(b.Terminators, (*apiv1.TerminatorStatus).GetOnline)
 	}, func(newest, older *apiv1.ListTerminatorsResponse) bool {
 		return areEqual(listCommittedTerminators(newest), listCommittedTerminators(older))
 	})
+	if err != nil {
+		return nil, err
+	}
+	byName := map[string]*apiv1.TerminatorStatus{}
+	for _, status := range responses[0].Terminators {
+		byName[status.Name] = status
+	}
+	for _, response := range responses[1:] {
+		for _, other := range response.Terminators {
+			if status := byName[other.Name]; status != nil && !status.Online && other.Online {
+				status.Online, status.CutOff = true, other.CutOff
+			}
+		}
+	}
+	return responses[0], nil
 }
 
 // listCommittedTerminators omits all presence.

@@ -170,3 +170,35 @@ func TestHostAtRouterWithoutControllerIsUnconfirmed(t *testing.T) {
 		t.Errorf("counts = %+v, expected no reachable host", counts)
 	}
 }
+
+func TestPredictionIncludesHostAtUnheardRouter(t *testing.T) {
+	f := newSiteFleet(t)
+	f.findStatus("depot").Connected = false
+	if response, err := f.newView().PredictLoss(&apiv1.PredictLossRequest{Regions: []string{"east"}}, nil); err != nil || !slices.Contains(response.Items[0].LostServices, "app") {
+		t.Errorf("PredictLoss(east) = %v, %v; expected app in lost_services", response, err)
+	}
+	if warnings := f.newView().ListWarnings(); !slices.ContainsFunc(warnings, func(warning string) bool { return strings.Contains(warning, "service app") }) {
+		t.Errorf("warnings=%q, expected one of service app", warnings)
+	}
+}
+
+func TestIdentityVerdictStatesThatHostIsUnconfirmed(t *testing.T) {
+	f := newSiteFleet(t)
+	f.addIdentityHost("site")
+	f.findStatus("depot").Connected = false
+	if verdict := f.newView().Explain("site-device-0", "").Verdict; !strings.Contains(verdict.Headline, "cannot confirm") {
+		t.Errorf("verdict = %v, expected the condition that a host is unconfirmed", verdict)
+	}
+}
+
+func TestInstancesOfOneIdentityAreSeparateHosts(t *testing.T) {
+	f := newSiteFleet(t)
+	f.addIdentityHost("site", "west-1")
+	f.terminators[len(f.terminators)-1].Instance = "second"
+	if warnings := f.newView().ListWarnings(); slices.ContainsFunc(warnings, func(warning string) bool { return strings.Contains(warning, "printer") }) {
+		t.Errorf("warnings=%q, expected none of service printer", warnings)
+	}
+	if response, err := f.newView().PredictLoss(&apiv1.PredictLossRequest{Regions: []string{"west"}}, nil); err != nil || len(response.Items[0].PossiblyLostServices) > 0 {
+		t.Errorf("PredictLoss(west) = %v, %v; expected no possibly_lost_services", response, err)
+	}
+}

@@ -26,6 +26,8 @@ type host struct {
 	routers, onlineRouters []ids.Router
 	// unheardRouters have links, and last announced it as online. This controller would not hear of its exit there.
 	unheardRouters []ids.Router
+	// routersByInstance divides onlineRouters and unheardRouters among its instances.
+	routersByInstance map[string][]ids.Router
 	// protocols holds the TargetProtocol of each of its online listeners.
 	protocols []string
 	// terminatorCount is the number of its rows in ListTerminators.
@@ -56,14 +58,18 @@ func (v *View) isReachable(found *host) bool {
 	return found.isOnline() && containsAny(v.Topology().core, found.onlineRouters)
 }
 
-// listHostingRouters returns the routers through which other sites reach service now, perhaps with duplicates.
-func (v *View) listHostingRouters(service ids.Service) (routers []ids.Router) {
+// listInstanceRouters returns, for each instance of each host of service, the routers through which other sites reach it.
+// The last announcement of an unheard router counts, because other controllers may hear it.
+func (v *View) listInstanceRouters(service ids.Service) (instances [][]ids.Router) {
+	isCutOff := func(router ids.Router) bool { return !v.Topology().core[router] }
 	for _, found := range v.listHosts(service) {
-		if found.isOnline() {
-			routers = append(routers, found.onlineRouters...)
+		for _, announced := range found.routersByInstance {
+			if routers := slices.DeleteFunc(slices.Clone(announced), isCutOff); len(routers) > 0 && !found.isDisabled {
+				instances = append(instances, routers)
+			}
 		}
 	}
-	return slices.DeleteFunc(routers, func(router ids.Router) bool { return !v.Topology().core[router] })
+	return instances
 }
 
 func appendUnique(routers []ids.Router, router ids.Router) []ids.Router {
@@ -112,10 +118,17 @@ func (v *View) indexHosts() {
 		if announced.Provisional {
 			found.terminatorCount++
 		}
+		if !announced.Online || !v.isAlive(announced.Router) {
+			continue
+		}
+		if found.routersByInstance == nil {
+			found.routersByInstance = map[string][]ids.Router{}
+		}
+		found.routersByInstance[announced.Instance] = appendUnique(found.routersByInstance[announced.Instance], announced.Router)
 		if v.IsOnline(announced) {
 			found.onlineRouters = appendUnique(found.onlineRouters, announced.Router)
 			found.protocols = append(found.protocols, announced.TargetProtocol)
-		} else if announced.Online && v.isAlive(announced.Router) {
+		} else {
 			found.unheardRouters = appendUnique(found.unheardRouters, announced.Router)
 		}
 	}

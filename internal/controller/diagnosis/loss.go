@@ -50,12 +50,12 @@ func (v *View) PredictLoss(request *apiv1.PredictLossRequest, members []*apiv1.M
 			}
 		}
 		for service := range v.Snapshot.Services() {
-			isSurvivor := func(found *host) bool { return v.survivesLoss(found, lost, core) }
-			switch routers := v.listHostingRouters(ids.Service(service.Id)); {
-			case len(routers) == 0:
-			case !containsAny(core, routers):
+			isSurvivor := func(routers []ids.Router) bool { return v.survivesLoss(routers, lost, core) }
+			switch instances := v.listInstanceRouters(ids.Service(service.Id)); {
+			case len(instances) == 0:
+			case !containsAny(core, slices.Concat(instances...)):
 				prediction.LostServices = append(prediction.LostServices, service.Name)
-			case !slices.ContainsFunc(v.listHosts(ids.Service(service.Id)), isSurvivor):
+			case !slices.ContainsFunc(instances, isSurvivor):
 				prediction.PossiblyLostServices = append(prediction.PossiblyLostServices, service.Name)
 			}
 		}
@@ -65,13 +65,13 @@ func (v *View) PredictLoss(request *apiv1.PredictLossRequest, members []*apiv1.M
 	return response, nil
 }
 
-// survivesLoss reports whether found keeps a router of core, and cannot be in a lost region. No controller
+// survivesLoss reports whether a host at routers keeps one of core, and cannot be in a lost region. No controller
 // knows a host's region, so it may be that of any of its routers.
-func (v *View) survivesLoss(found *host, lost loss, core map[ids.Router]bool) bool {
+func (v *View) survivesLoss(routers []ids.Router, lost loss, core map[ids.Router]bool) bool {
 	isInLostRegion := func(router ids.Router) bool {
 		return lost.includesHosts && slices.Contains(lost.regions, v.topology.Routers[router].GetRegion())
 	}
-	return v.isReachable(found) && containsAny(core, found.onlineRouters) && !slices.ContainsFunc(found.onlineRouters, isInLostRegion)
+	return containsAny(core, routers) && !slices.ContainsFunc(routers, isInLostRegion)
 }
 
 func containsAny(set map[ids.Router]bool, routers []ids.Router) bool {

@@ -57,10 +57,12 @@ func (e *explainer) judgeExplanation() *apiv1.Verdict {
 	case e.service != 0:
 		return &apiv1.Verdict{Severity: good, Headline: "Can connect to this service"}
 	case len(response.UnreachableServices) > 0:
-		return &apiv1.Verdict{
-			Severity: warning, Headline: fmt.Sprintf("Online, but it cannot reach %d of its %s", len(response.UnreachableServices), formatCount(e.grantCount, "service")),
-			NextStep: e.formatExplainStep(response.UnreachableServices[0]),
+		headline := fmt.Sprintf("Online, but it cannot reach %d of its %s", len(response.UnreachableServices), formatCount(e.grantCount, "service"))
+		isUnconfirmed := func(name string) bool { return e.IsUnconfirmed(ids.Service(e.Snapshot.ServiceByName(name).GetId())) }
+		if slices.ContainsFunc(response.UnreachableServices, isUnconfirmed) {
+			headline += fmt.Sprintf(", or controller %s cannot confirm their hosts", e.controller)
 		}
+		return &apiv1.Verdict{Severity: warning, Headline: headline, NextStep: e.formatExplainStep(response.UnreachableServices[0])}
 	case e.grantCount == 0 && !e.mayHost():
 		return &apiv1.Verdict{Severity: warning, Headline: "Online, but no policy lets it reach any service", NextStep: noPolicyStep}
 	case len(response.DeniedServices) > 0:

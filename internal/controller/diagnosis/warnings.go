@@ -40,11 +40,12 @@ func (v *View) ListWarnings() []string {
 		if slices.Contains(service.Attributes, singleRegionAttribute) {
 			continue
 		}
-		routers := v.listHostingRouters(ids.Service(service.Id))
+		instances := v.listInstanceRouters(ids.Service(service.Id))
+		routers := slices.Concat(instances...)
 		hasRegion := slices.ContainsFunc(routers, func(router ids.Router) bool { return t.Routers[router].Region != "" })
 		if region := t.findCommonRegion(routers); region != "" {
 			services[region] = append(services[region], service.Name)
-		} else if hasRegion && v.CountHosts(ids.Service(service.Id)).Reachable == 1 {
+		} else if hasRegion && len(instances) == 1 {
 			singleHosted = append(singleHosted, service.Name)
 		}
 	}

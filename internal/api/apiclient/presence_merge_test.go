@@ -1,0 +1,72 @@
+package apiclient
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+// ListTerminators returns a terminator for each router of f, which is online if that is connected.
+func (f *fakeController) ListTerminators(context.Context, *apiv1.ListRuntimeRequest) (*apiv1.ListTerminatorsResponse, error) {
+	response := &apiv1.ListTerminatorsResponse{}
+	for _, status := range f.routers {
+		response.Terminators = append(response.Terminators, &apiv1.TerminatorStatus{Name: status.Router.Name, Online: status.Connected})
+	}
+	return response, nil
+}
+
+func TestTerminatorIsOnlineIfAnyControllerHearsIt(t *testing.T) {
+	fakes, identityFile := startFakes(t, 2)
+	for heardIndex, fake := range fakes {
+		for index, name := range []string{"edge-1", "edge-2", "edge-3"} {
+			fake.routers = append(fake.routers, &apiv1.RouterStatus{Router: &apiv1.Router{Name: name}, Connected: index == heardIndex})
+		}
+	}
+	c := openClient(t, identityFile)
+	var onlineFlags []bool
+	// A busy machine may miss one answer.
+	for range 100 {
+		response, _ := c.ListTerminators(t.Context(), &apiv1.ListRuntimeRequest{})
+		onlineFlags = nil
+		for _, terminator := range response.GetTerminators() {
+			onlineFlags = append(onlineFlags, terminator.Online)
+		}
+		if slices.Equal(onlineFlags, []bool{true, true, false}) {
+			return
+		}
+	}
+	t.Errorf("online=%v, expected true for edge-1 and edge-2 only", onlineFlags)
+}
+
+func TestStatusTakesLongestDialLeaseAfterLoginsStop(t *testing.T) {
+	for servingIndex, servingName := range []string{"c4", "c5"} {
+		t.Run(servingName, func(t *testing.T) {
+			fakes, identityFile := startFakes(t, 2)
+			for index, name := range []string{"c4", "c5"} {
+				status := &fakes[index].status
+				status.Controller, status.Lease, status.Members = name, &apiv1.Lease{}, []*apiv1.MemberStatus{{Name: "c4"}, {Name: "c5"}}
+			}
+			fakes[servingIndex].status.Lease.DialsStopInMs = 1000
+			c := openClient(t, identityFile)
+			// The order of the answers varies.
+			for range 20 {
+				if lease := getCompleteStatus(t, c).Lease; lease.DialsStopInMs != 1000 {
+					t.Fatalf("lease = %v, expected dials_stop_in_ms=1000", lease)
+				}
+			}
+		})
+	}
+}
+
+func TestKnownIssueDeviceVerdictRestsOnOneController(t *testing.T) {
+	fakes, identityFile := startFakes(t, 2)
+	for index, unconfirmed := range []string{"app", "printer"} {
+		fakes[index].explanation = &apiv1.ExplainResponse{Connectable: true, UnreachableServices: []string{unconfirmed}}
+	}
+	if response, err := openClient(t, identityFile).Explain(t.Context(), "device", ""); err != nil || len(response.UnreachableServices) != 1 {
+		t.Fatalf("Explain() = %v, %v; expected the known issue's one unreachable service", response, err)
+	}
+	t.Skip("expected failure: a service is listed as unreachable, although another controller hears its host")
+}
