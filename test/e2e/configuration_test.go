@@ -140,3 +140,14 @@ func TestImportValidatesFirstAndResumes(t *testing.T) {
 		t.Errorf("attributes = %v, expected scanner and site-39", attributes)
 	}
 }
+
+func TestKnownIssueTruncatedCSVCellReachesNewIdentity(t *testing.T) {
+	t.Parallel()
+	c := startDevCluster(t)
+	const content = "name,attributes\nnew-device,site-12\n"
+	c.runAsAdmin("import", "-f", c.writeFile("*.csv", strings.TrimSuffix(content, "2\n"))).requireExit(0)
+	if attributes := c.listItems("identity", "new-device")[0].Attributes; slices.Equal(attributes, []string{"site-1"}) {
+		t.Skipf("expected failure: a file that is truncated within site-12 gives attributes=%v", attributes)
+	}
+	t.Error("the known issue no longer shows")
+}

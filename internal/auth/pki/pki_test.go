@@ -135,6 +135,10 @@ func TestRetiredRootCompletesOnlyPeerHandshakeOfRemovedController(t *testing.T) 
 	router := must(removed.IssueCredentials(RoleRouter, 1, "edge", GenerateKey(), issueTime))
 	spliced := *unknown
 	spliced.Chain = [][]byte{unknown.Chain[0], removed.Chain[1]}
+	renamed := *removed
+	renamed.ClusterID = "0123456789abcdef"
+	foreign := *removed
+	foreign.Chain = must(renamed.issueControllerLeaf(nil, issueTime)).Chain
 	server := *rotateRoot(root, controller)
 	server.Roots, server.RevokedIssuers = server.Roots[:1], [][]byte{removed.Issuer.PublicKey()}
 
@@ -148,6 +152,7 @@ func TestRetiredRootCompletesOnlyPeerHandshakeOfRemovedController(t *testing.T) 
 		{"another role", peerProtocol, router, false},
 		{"root key alone", peerProtocol, unknown, false},
 		{"leaf that the removed intermediate did not sign", peerProtocol, &spliced, false},
+		{"leaf with another cluster ID", peerProtocol, &foreign, false},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			state, err := runHandshake(t, testCase.client.ClientTLS(testCase.protocol, RoleController), server.ControllerServerTLS(peerProtocol, []string{peerProtocol, testProtocol}))

@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"bytes"
+	"encoding/json"
 	"path/filepath"
 	"testing"
 
@@ -68,4 +70,23 @@ func TestHostingRouterOfLaterStateIsFoundAndNamed(t *testing.T) {
 		t.Fatal(err)
 	}
 	checkSearch("edge-2", 0)
+}
+
+func TestKnownIssueAuditFileOfLaggingControllerShowsIDs(t *testing.T) {
+	log := newLog()
+	subscription := subscribe(t, log)
+	log.RecordCircuits(buildSnapshot(t), 1, 1, &wirev1.CircuitReport{Circuits: []*wirev1.CircuitRecord{{
+		Sequence: 1, Access: &wirev1.Access{IdentityId: 1, ServiceId: 1}, SourceAddress: "10.0.0.1:1",
+		IdentityNameHash: protocol.HashName("scanner"), ServiceNameHash: protocol.HashName("payroll"),
+	}}})
+	var file bytes.Buffer
+	subscription.WriteLines(newEndedContext(), &file, discardLogger)
+	var event apiv1.AuditEvent
+	if err := json.Unmarshal(file.Bytes(), &event); err != nil {
+		t.Fatalf("line %q: %v", file.String(), err)
+	}
+	if event.Identity == "#1" && event.Service == "#1" {
+		t.Skip("expected failure: audit_file gets identity=#1 service=#1 from a controller that has not yet applied their creation")
+	}
+	t.Errorf("the known issue no longer shows: %s", file.String())
 }

@@ -3,6 +3,9 @@ package dataplane
 import (
 	"testing"
 	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
 
 // skipOnFailedDial requires that a known issue makes a dial fail.
@@ -32,4 +35,58 @@ func TestKnownIssueSiteWithoutControllerServesNoNewClient(t *testing.T) {
 	s.schedule(cutDuration, s.partition(s.listRouters(3, 4)...))
 	stall := s.expectDelivery(opened.client, 2*cutDuration)
 	s.expectFailure(stall >= cutDuration, "the stream stalled for %s, although its client reaches the host's routers", stall)
+}
+
+// The ingress keeps its controllers, so none reports its loss. See journal/bug-healed-cut-delays-reset.md.
+func TestKnownIssueHealedCutDelaysResetAtHost(t *testing.T) {
+	const cutDuration, bound = 45 * time.Second, protocol.AuditTimeout + 2*time.Second
+	measureResetDelay := func(s *script, isHealed bool) time.Duration {
+		opened := s.openStream(idlePattern)
+		s.runFor(time.Second)
+		cutAt, heal := s.now, s.cut(s.listRouters(1), s.listRouters(2, 3, 4, 5, 6, 7), false)
+		if isHealed {
+			s.schedule(cutDuration, heal)
+		}
+		s.client.crash(stateExited)
+		s.expectReset(2*bound, opened.hosts[0])
+		return s.now.Sub(cutAt)
+	}
+	if delay := measureResetDelay(newScript(t), false); delay > bound {
+		t.Fatalf("delay=%s during a permanent cut, expected at most %s", delay, bound)
+	}
+	s := newScript(t)
+	delay := measureResetDelay(s, true)
+	s.expectFailure(delay > bound, "the host reset the stream %s after its client exited and its ingress lost every link for %s", delay, cutDuration)
+}
+
+// TestFirstDialReachesHostThroughDistantRouter has the same faults with a smaller partition.
+func TestKnownIssueIngressWithHalfOfItsLinksMissesDistantRouter(t *testing.T) {
+	s := newScript(t, addDistantClient, func(s *script) { s.regionLatency = 125 * time.Millisecond })
+	s.host.crash(stateExited)
+	s.runFor(20 * time.Second)
+	s.expectRefusal(apierror.NoTerminator)
+	s.runFor(10 * time.Second)
+	s.partition(append(s.listRouters(1, 5, 6), s.controllers[1].process)...)
+	s.host.restart()
+	s.runFor(2 * time.Minute)
+	first := s.dialAndWait(s.client, requestPattern)
+	s.runFor(2 * time.Second)
+	s.expectRequest(2 * time.Second)
+	s.expectFailure(first.dialError != nil, "first dial: error = %v, although the client's second router reaches the host", first.dialError)
+}
+
+// TestSiteReachesHostThatRestartedJustBeforeCut has the same faults with a later cut.
+func TestKnownIssueSiteMissesHostThatRestartedAtCut(t *testing.T) {
+	var local *device
+	s := newScript(t, func(s *script) { local = s.addDevice("alpha", 1, 2) })
+	s.expectRequest(time.Second)
+	s.runFor(90 * time.Second)
+	local.crash(stateExited)
+	s.runFor(time.Second)
+	local.restart()
+	s.waitUntil("the host has bound", time.Second, func() bool { return local.listener != nil })
+	s.partition(s.listRouters(1, 2)...)
+	s.runFor(5 * time.Second)
+	dialed := s.dialAndWait(s.client, requestPattern)
+	s.expectFailure(dialed.dialError != nil, "dial: error = %v, although a host bound at the client's router before the cut", dialed.dialError)
 }

@@ -90,6 +90,18 @@ func TestIdleStreamsMoveAtOnceToRouterWithSpareCapacity(t *testing.T) {
 	}
 }
 
+func TestIdleStreamsWaitOnlyForBackgroundDelay(t *testing.T) {
+	s, streams := newIdleScript(t)
+	for _, p := range s.processes {
+		p.filter = func(conn *connection, sent frame) {
+			conn.queue(sent)
+			conn.flushBackground()
+		}
+	}
+	s.findRouter(1).crash(stateExited)
+	s.waitUntil("every stream has moved", 100*time.Millisecond, func() bool { return countStreamsAt(s.findRouter(2), streams) == len(streams) })
+}
+
 // The fallback needs about 6 s for the idle streams, and serves a stream with data and new dials meanwhile.
 func TestIdleStreamsYieldAtSaturatedRouter(t *testing.T) {
 	s := newScript(t, addClients(19))

@@ -46,3 +46,14 @@ func TestKnownIssueEarlierForgedAnnouncementRedirectsAddress(t *testing.T) {
 	standby.RecordAnnounced(activeGateway, assignment{kept, "wms.example"})
 	expectFailure(t, standby.FindName(kept) == "forged.example", "a device whose broadcast precedes the active gateway's chooses the name of an address at a standby")
 }
+
+func TestKnownIssueIngressWithdrawsServiceOfTunnelWithoutSignedView(t *testing.T) {
+	server, system := netip.MustParseAddr("10.20.0.5"), &fakeSystem{}
+	tunnel := newTunnel(Options{Range: DefaultRange, ServicesFile: filepath.Join(t.TempDir(), "services"), Logger: discardLogger}, nil, system)
+	tunnel.SetView(View{Index: 5, Services: []Service{{Name: "lan", Addresses: []string{"10.20.0.0/24"}}}})
+	if !containsAddress(system.routes, server) {
+		t.Fatalf("routes=%v, expected one to %s", system.routes, server)
+	}
+	tunnel.SetView(View{Index: 900})
+	expectFailure(t, !containsAddress(system.routes, server), "an unsigned, empty view uncovers an address if the tunnel never had a signed view")
+}

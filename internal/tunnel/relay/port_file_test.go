@@ -91,3 +91,23 @@ func TestUnusablePortFileStopsNoFlow(t *testing.T) {
 		t.Errorf("the file of a newer version has size=%d, expected it unchanged", len(actual))
 	}
 }
+
+func TestKnownIssueUnwritablePortFileLetsOtherCallerReusePort(t *testing.T) {
+	server := mustSucceed(net.ListenPacket("udp", "127.0.0.1:0"))
+	defer server.Close()
+	// Not even root can open a directory for writing.
+	path := t.TempDir()
+	startProcess := func() *Backend {
+		backend := mustSucceed(NewBackend(Options{Target: "udp://" + server.LocalAddr().String(), PortFile: NewPortFile(path, "", slog.New(slog.DiscardHandler))}))
+		backend.flows = newFlowTable(maxPorts)
+		return backend
+	}
+	// Two random sets of 1,000 among 28,232 ports are disjoint with a probability below 1e-15.
+	firstPorts := collectSourcePorts(t, startProcess(), server, "first", 1000)
+	for port := range collectSourcePorts(t, startProcess(), server, "second", 1000) {
+		if firstPorts[port] {
+			t.Skipf("expected failure: both callers sent from port=%d, so a late reply to the first would reach the second", port)
+		}
+	}
+	t.Error("the known issue no longer shows")
+}
