@@ -12,4 +12,4 @@ That left `#ID` in `get circuits` and in a following `audit` while the owner was
 
 **Test:** `TestCircuitOfLaterStateIsFoundAndNamed`, `TestCircuitOfLaggingOwnerGetsNamesFromOtherController`, `TestEventGetsOnlyNamesThatMatchItsHashes`.
 
-**Cost:** One more request for each batch with an unknown ID. An `audit_file` that receives the event before the controller catches up still shows `#ID`, with the name's hash.
+**Cost:** One more request for each batch with an unknown ID. An `audit_file` that receives the event before the controller catches up still shows `#ID`, with the name's hash. `TestKnownIssueAuditFileOfLaggingControllerShowsIDs` shows it.

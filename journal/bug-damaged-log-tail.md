@@ -14,7 +14,7 @@ needs a second sync whenever a record is larger than announced. A counter inside
 
 **Wrong guess.** The first version never synced the count. After a power loss, damage to every record since the kernel's last writeback still looked torn.
 
-**What remains.** Damage to the last record alone looks like a write that a power loss interrupted. If that record holds an entry, its commit was not yet stored.
+**What remains.** Damage to the last record alone looks like a write that a power loss interrupted. If that record holds an entry, its commit was not yet stored. `TestKnownIssueDamageToLastRecordDropsDurableEntry` shows it.
 
 **Tests.** `TestLossOfSeveralLastRecordsIsRefused`, `TestLossOfSeveralLastRecordsIsRefusedAfterPowerLoss`.
 

@@ -37,5 +37,6 @@ So a `Welcome` says when fewer than half of the router's links are up. A stream 
 
 **Still open.** A distant router is still too late for a dial in those first 10 s, or if the ingress has half of its links. A stream still waits 14 s if its ingress has half of its links
 and reaches another host, and the client may use none of its host's routers. That ingress observes exactly what it would after a fire.
+`TestKnownIssueIngressWithHalfOfItsLinksMissesDistantRouter` and `TestKnownIssueIngressWithHalfOfItsLinksStallsStream` show them.
 
 `TestNothingIsSentTowardDeadListener` fails with `HOLDFAST_SEED=6`, and searches are not the cause. The requests that it counts there are the surviving host's periodic lookup of its routers' addresses.

@@ -14,5 +14,5 @@
 
 **Cost.** 4 bytes for each service in a confirmation, at most 16 KiB, and in each view that a controller caches.
 
-**What remains.** A router or controller of v0.4.0 still matches by ID. So does the revalidation of an open circuit, until the recovery ends the discarded service's circuits.
+**What remains.** A router or controller of v0.4.0 still matches by ID. So does the revalidation of an open circuit, until the recovery ends the discarded service's circuits. `TestKnownIssueDivergedPermissionKeepsStreamOfOtherService` shows that.
 The hash has 32 bits: it separates accidents, not names that an admin chose to collide.

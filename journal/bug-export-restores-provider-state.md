@@ -22,3 +22,4 @@ A v0.4.0 command sends a mapping as a string, so it can replace keys only with `
 
 **What remains.** A document that *creates* a provider or a staff identity is the same text whether v0.4.0 or an operator wrote it, so no rule can tell them apart.
 An old export gives a deleted provider the keys that were replaced before the upgrade, and a deleted person the attributes that it lists.
+`TestKnownIssueOldExportRestoresKeysOfDeletedProvider` shows the keys.

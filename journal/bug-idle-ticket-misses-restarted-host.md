@@ -17,4 +17,4 @@
 A site whose line was cut within 6 s of the restart still missed the host, because an idle ticket waited for the sweep. An ingress now asks at once for up to three tickets a second, unless more are waiting, as after a region's return.
 `TestSiteReachesHostThatRestartedJustBeforeCut` cuts the line after 1 s.
 
-A cut before the next status and one request, about 0.5 s, still hides the host. Some such interval must remain, because only a controller can issue the ticket.
+A cut before the next status and one request, about 0.5 s, still hides the host. Some such interval must remain, because only a controller can issue the ticket. `TestKnownIssueSiteMissesHostThatRestartedAtCut` shows it.

@@ -28,3 +28,6 @@ If three round trips and one round exceed the second, no controller can both ser
 **Test.** `TestDistantGatherWithoutQuorumDoesNotOutwaitASilentController`.
 
 **Cost.** Such a client, as for any other linearizable read, is refused after a shorter pause of the leader.
+
+**What remains.** A controller that answers the handshake and then falls silent gets 875 ms from its attempt, so at a round trip of 250 ms the refusal takes 1.4 s.
+`TestKnownIssueDistantGatherOutwaitsControllerThatFallsSilent` shows it.

@@ -16,6 +16,7 @@ It hears those before it can answer as leader. Time that only routers show corre
 But a step adds one tick to a process, and real time adds one every 50 ms. So every message also carries the sender's count of ticks, which confirms its time.
 
 **What remains.** If that only peer also restarted or stood still during the pause, it counted fewer ticks, and time can step back by the rest. Nothing then tells the pause from a step.
+`TestKnownIssuePausedLeaderStepsTimeOfOnlyPeerBack` shows a reboot and a stall of the peer. After a restart of its process alone the peer keeps its time, and the leader stays behind while the two have no quorum.
 
 **Tests.** `TestPausedLeaderDoesNotStepClusterTimeBack`, `TestPausedSurvivorServesTheTimeThatRoutersShow`, `TestOnlyPeerConfirmsMissedTimeButNoStepOfItsClocks`. `TestOneMachineCannotStepClusterTimeForward` guards the fix.
 

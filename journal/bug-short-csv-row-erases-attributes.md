@@ -4,7 +4,7 @@
 
 **Cause.** An absent cell was read as an empty one, and the other checks matched one spelling each.
 
-**Fix.** Each form is refused with its line, and so is a short last row with no line ending. A cut inside the last column gives a valid file, and some spreadsheets write no final line ending. So `import` refuses such a last row only if it would remove a stored attribute. A new identity still gets the cut text.
+**Fix.** Each form is refused with its line, and so is a short last row with no line ending. A cut inside the last column gives a valid file, and some spreadsheets write no final line ending. So `import` refuses such a last row only if it would remove a stored attribute. A new identity still gets the cut text, which `TestKnownIssueTruncatedCSVCellReachesNewIdentity` shows.
 
 That check first refused every unterminated file whose last identity lost an attribute, also if another column or an empty row followed the attributes. A model reviewing the fix found it.
 

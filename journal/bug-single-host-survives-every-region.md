@@ -10,7 +10,7 @@
 
 **Test:** `TestHostWithRoutersInTwoRegionsIsInOne`.
 
-**Cost:** Two hosts in one region that both use routers of two regions appear in `what-if`, and cause no warning in status.
+**Cost:** Two hosts in one region that both use routers of two regions appear in `what-if`, and cause no warning in status. `TestKnownIssueTwoHostsOfOneRegionCauseNoWarning` shows that.
 
 ## The first fix took two instances for one host
 

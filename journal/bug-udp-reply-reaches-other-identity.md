@@ -27,4 +27,4 @@ A file in shared memory: a container loses it at a restart.
 **Test.** `TestPortOfEarlierProcessGoesToNoOtherCaller`, `TestPortRecordFollowsLastDatagram`, `TestPortFileRestrictsOnlyOtherCallersOfOtherProcesses`, `TestUnusablePortFileStopsNoFlow`.
 
 **Cost.** A read and a write without a sync for each new flow (not measured). A stalled disk delays a new flow by 1 s. Nothing is protected if the file cannot be written, which is logged,
-if the machine loses power or its clock steps by minutes during the restart, or between processes with different identity files.
+if the machine loses power or its clock steps by minutes during the restart, or between processes with different identity files. `TestKnownIssueUnwritablePortFileLetsOtherCallerReusePort` shows the first.

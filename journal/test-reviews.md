@@ -99,7 +99,7 @@ The verdicts are model-labelled, by a model that had written none of these chang
 | `TestNoisySourcesShedOnlyThemselves` adds `RefusalTimeout` to its 100 ms, and `TestBurstOfOpensDelaysOnlyItsIdentity` one turn of 10 ms | Accepted. Both follow from the new shedding. |
 | `TestPauseCausesNoReconnectStorm`, `TestFindsRouterAmongUnreachableOnes` and `TestSplitControlPlaneHidesNoHost` count more connections | Accepted. The difference is the standby connections. |
 | `TestPrefersNearestRouterAndReturns`: 80 ms, now 200 ms | Accepted. Devices spread their fallback on purpose. |
-| `TestIdleStreamsMoveAtOnceToRouterWithSpareCapacity`: 100 ms, now 500 ms | Accepted. Idle streams move in the background class. |
+| `TestIdleStreamsMoveAtOnceToRouterWithSpareCapacity`: 100 ms, now 500 ms | Accepted. Idle streams move in the background class. `TestIdleStreamsWaitOnlyForBackgroundDelay` keeps the 100 ms on hops that delay no background frame. |
 | `TestStreamsSurviveFaults` bounds each read by 7 s instead of the whole transfer | Accepted. The data and faults are the same, and the cases run together under the race detector again. |
 | The device tests' mock ingress reports a lost egress | Accepted. The simulation tests the real ingress's verdict. |
 | `TestOrderedLaneKeepsOrderAcrossWorkers` has one class | Accepted. Reports use only one. |

@@ -90,3 +90,16 @@ func TestKnownIssueSiteMissesHostThatRestartedAtCut(t *testing.T) {
 	dialed := s.dialAndWait(s.client, requestPattern)
 	s.expectFailure(dialed.dialError != nil, "dial: error = %v, although a host bound at the client's router before the cut", dialed.dialError)
 }
+
+// TestStreamLeavesMinorityThatReachesAnotherHost has the same faults with a smaller partition.
+func TestKnownIssueIngressWithHalfOfItsLinksStallsStream(t *testing.T) {
+	var local *device
+	s := newScript(t, func(s *script) {
+		s.client, local = s.addDevice("", 1, 2), s.addDevice("alpha", 1)
+		s.client.hasRegion = true
+	})
+	opened := s.openStreamToRemoteHost(local)
+	s.partition(append(s.listRouters(1, 5, 6), s.controllers[1].process)...)
+	stall := s.expectDelivery(opened.client, 20*time.Second)
+	s.expectFailure(stall > moveBound, "the stream stalled for %s, although the client's second router reaches its host", stall)
+}
