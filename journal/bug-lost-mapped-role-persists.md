@@ -17,6 +17,10 @@ Within that time the ID token itself still grants the role, so no earlier end is
 
 **Cost.** Those tokens last only as long as the provider's ID tokens. A `role: helpdesk` in the person's `Identity` gives the full lifetime. Tokens from before the upgrade keep their expiry.
 
+A model reviewing this fix found that `enrollment create --ttl 24h` then printed such a token with no notice. It now warns, and gives the expiry: `TestEnrollmentTokenThatEndsWithAnIDTokenIsReported`.
+
+**What remains.** A token records one claim. If two mappings grant the role and that claim's is removed, the token is void: `TestKnownIssueRemovalOfOneOfTwoMappingsVoidsTokens`. No fix was attempted.
+
 ## An ID token without a required claim
 
 **Found by** a model testing access and credentials. An offboarded helpdesk's login was refused before any role was computed, so their enrollment token still worked.

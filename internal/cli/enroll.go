@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"strings"
 	"time"
@@ -19,6 +20,9 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
+
+// expiryTolerance allows for a difference between this machine's clock and cluster time.
+const expiryTolerance = time.Minute
 
 func (a *application) newEnrollmentCommand() *cobra.Command {
 	return newParentCommand("enrollment", "Create enrollment tokens", a.newEnrollmentCreateCommand())
@@ -56,9 +60,14 @@ func (a *application) newEnrollmentCreateCommand() *cobra.Command {
 			default:
 				request.Target = &apiv1.CreateEnrollmentRequest_Name{Name: identityOrRouter}
 			}
+			expectedExpiry := time.Now().Add(ttl - expiryTolerance)
 			response, err := api.CreateEnrollment(ctx, request)
 			if err != nil {
 				return err
+			}
+			if response.ExpiryMs != 0 && response.ExpiryMs < expectedExpiry.UnixMilli() {
+				fmt.Fprintf(a.stderr, "holdfast: warning: the token expires at %s, before --ttl=%s by this machine's clock. A token that rests on a mapped role expires with the ID token.\n",
+					formatTime(response.ExpiryMs), ttl)
 			}
 			return a.writeSummary(output.Object{response}, "%s", response.Token)
 		}),

@@ -85,3 +85,23 @@ mappings: [{claim: groups, value: pickers, attributes: [scanner], role: viewer}]
 	c.runAs("tablet", "audit", "--no-follow").requireExit(0)
 	waitForEcho(t, c.startProxy("desktop"))
 }
+
+func TestEnrollmentTokenThatEndsWithAnIDTokenIsReported(t *testing.T) {
+	t.Parallel()
+	c := startDevCluster(t)
+	provider := oidctest.Start(t, time.Hour)
+	provider.SetUser(oidctest.NewClaims("ada", "support"))
+	c.applyManifest(fmt.Sprintf(`
+- {kind: OidcProvider, name: corp, issuer: %q, audience: %q, mappings: [{claim: groups, value: support, role: helpdesk}]}
+- {kind: Identity, name: spare}
+`, provider.URL, oidctest.ClientID)).requireExit(0)
+	c.runAsAdmin("oidc", "sync", "corp").requireExit(0)
+	grant := decodeOutput[tokenDocument](c.runAsAdmin("enrollment", "create", "--oidc-provider", "corp")).Token
+	runHoldfast(t, "enroll", "--oidc", "--token", grant, "--out", c.resolveIdentity("ada")).requireExit(0)
+	for ttl, expected := range map[string]bool{"24h": true, "10m": false} {
+		stderr := c.runAs("ada", "enrollment", "create", "--for", "spare", "--ttl", ttl).requireExit(0).Stderr
+		if strings.Contains(stderr, "the token expires at") != expected {
+			t.Errorf("ttl=%s: stderr=%q, expected warning=%t", ttl, stderr, expected)
+		}
+	}
+}
