@@ -127,8 +127,11 @@ func (f *fakeController) List(_ context.Context, request *apiv1.ListRequest) (*a
 	return response, err
 }
 
-func (f *fakeController) ListCircuits(context.Context, *apiv1.ListRuntimeRequest) (*apiv1.ListCircuitsResponse, error) {
-	return &apiv1.ListCircuitsResponse{Circuits: f.circuits}, nil
+func (f *fakeController) ListCircuits(_ context.Context, request *apiv1.ListRuntimeRequest) (*apiv1.ListCircuitsResponse, error) {
+	if f.status.Index < request.MinIndex {
+		return nil, apicodec.EncodeError(apierror.StaleReplica)
+	}
+	return &apiv1.ListCircuitsResponse{Index: f.status.Index, Circuits: f.circuits}, nil
 }
 
 // startFakes returns the controllers and an identity file that lists them.

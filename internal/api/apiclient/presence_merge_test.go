@@ -70,3 +70,22 @@ func TestKnownIssueDeviceVerdictRestsOnOneController(t *testing.T) {
 	}
 	t.Skip("expected failure: a service is listed as unreachable, although another controller hears its host")
 }
+
+func TestCircuitsIncludeOwnerBehindClientIndex(t *testing.T) {
+	fakes, identityFile := startFakes(t, 2)
+	fakes[0].status.Index, fakes[1].status.Index, fakes[1].circuits = 13, 9, []*apiv1.CircuitStatus{{Id: "1"}}
+	c := openClient(t, identityFile)
+	c.ObserveIndex(13)
+	var response *apiv1.ListCircuitsResponse
+	// A busy machine may miss one answer.
+	for attempt := 0; attempt < 100 && len(response.GetCircuits()) == 0; attempt++ {
+		response, _ = c.ListCircuits(t.Context(), &apiv1.ListRuntimeRequest{})
+	}
+	if len(response.GetCircuits()) != 1 || response.Index != 13 {
+		t.Errorf("response = %v, expected one circuit and index=13", response)
+	}
+	c.ObserveIndex(14)
+	if response, err := c.ListCircuits(t.Context(), &apiv1.ListRuntimeRequest{}); err == nil {
+		t.Errorf("ListCircuits() = %v, %v; expected a refusal, because every controller is behind index=14", response, err)
+	}
+}

@@ -97,9 +97,18 @@ func (c *Client) ListLinks(ctx context.Context, request *apiv1.ListRuntimeReques
 // If several hold one circuit, the highest epoch wins.
 func (c *Client) ListCircuits(ctx context.Context, request *apiv1.ListRuntimeRequest) (*apiv1.ListCircuitsResponse, error) {
 	request = c.addMinIndex(request)
-	responses, err := gatherIndexed(ctx, c, selectReadPolicy(request.Linearizable), func(ctx context.Context, e *endpoint) (*apiv1.ListCircuitsResponse, error) {
-		return e.runtime.ListCircuits(ctx, request)
-	})
+	gatherCircuits := func(minIndex uint64) ([]*apiv1.ListCircuitsResponse, error) {
+		request := proto.CloneOf(request)
+		request.MinIndex = minIndex
+		return gatherIndexed(ctx, c, selectReadPolicy(request.Linearizable), func(ctx context.Context, e *endpoint) (*apiv1.ListCircuitsResponse, error) {
+			return e.runtime.ListCircuits(ctx, request)
+		})
+	}
+	// Only its owner knows a circuit, and that may be behind. One controller at request.MinIndex suffices for the merged index.
+	responses, err := gatherCircuits(0)
+	if err == nil && responses[0].Index < request.MinIndex {
+		responses, err = gatherCircuits(request.MinIndex)
+	}
 	if err != nil {
 		return nil, err
 	}
