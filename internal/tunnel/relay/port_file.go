@@ -24,6 +24,7 @@ const (
 	// serverGroupCount is the number of records for each port. A hash of the server's address selects one.
 	serverGroupCount = 16
 	portRecordSize   = 16
+	portGroupSize    = portRecordSize << 16
 	// portRefreshInterval separates the writes for a flow that carries datagrams.
 	portRefreshInterval = 10 * time.Second
 	// portRecordLifetime allows for a record that is one interval old, and for its rounding to seconds.
@@ -58,6 +59,7 @@ type PortFile struct {
 	// calls holds one element for each access in progress.
 	calls    chan struct{}
 	warnings rate.Sometimes
+	earlier  [serverGroupCount]earlierLeases
 	// mutex guards file, which is nil until the first flow. The file is closed when the PortFile is collected.
 	mutex sync.Mutex
 	file  *os.File
@@ -110,12 +112,27 @@ func hashText(text string) uint64 {
 	return binary.BigEndian.Uint64(digest[:])
 }
 
+func selectServerGroup(server netip.AddrPort) int64 {
+	return int64(hashText(server.String()) % serverGroupCount)
+}
+
+// getEarlierUsage does not access the file, so it is zero until the first claimPort in the group of server.
+func (f *PortFile) getEarlierUsage(caller string, server netip.AddrPort) earlierUsage {
+	if f == nil {
+		return earlierUsage{}
+	}
+	return f.earlier[selectServerGroup(server)].getUsage(hashText(caller))
+}
+
 func (f *PortFile) updateRecord(caller string, port uint16, server netip.AddrPort) (isClaimed bool, err error) {
 	file, err := f.openFile()
 	if err != nil {
 		return false, err
 	}
-	offset := int64(hashText(server.String())%serverGroupCount<<16|uint64(port)) * portRecordSize
+	group := selectServerGroup(server)
+	earlier := &f.earlier[group]
+	earlier.loadOnce.Do(func() { earlier.loadRecords(io.NewSectionReader(file, group*portGroupSize, portGroupSize)) })
+	offset := group*portGroupSize + int64(port)*portRecordSize
 	var held portRecord
 	if err := binary.Read(io.NewSectionReader(file, offset, portRecordSize), binary.BigEndian, &held); err != nil && !errors.Is(err, io.EOF) {
 		return false, err
@@ -132,6 +149,7 @@ func (f *PortFile) updateRecord(caller string, port uint16, server netip.AddrPor
 	default:
 		return false, nil
 	}
+	earlier.removePort(port)
 	return true, binary.Write(io.NewOffsetWriter(file, offset), binary.BigEndian, &updated)
 }
 

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"container/list"
 	"errors"
 	"net"
@@ -62,7 +63,7 @@ func (p *portLeases) dial(caller string, file *PortFile, open func() (net.Conn, 
 		return conn, err
 	}
 	for attempt := 1; err == nil; attempt++ {
-		if leased := p.acquire(caller, socket, attempt == maxPortAttempts); leased != nil && p.recordLease(leased, file) {
+		if leased := p.acquire(caller, socket, file, attempt == maxPortAttempts); leased != nil && p.recordLease(leased, file) {
 			return leased, nil
 		}
 		if attempt == maxPortAttempts {
@@ -73,27 +74,34 @@ func (p *portLeases) dial(caller string, file *PortFile, open func() (net.Conn, 
 	return nil, err
 }
 
-// acquire returns socket with a lease, or closes it. A caller that has its share, or mustReuse, gets a socket on one of its own ports instead.
-func (p *portLeases) acquire(caller string, socket *net.UDPConn, mustReuse bool) *net.UDPConn {
+// acquire returns socket with a lease, or closes it. A caller that has its share, or mustReuse, gets a socket on one of its own ports instead,
+// if possible one that an earlier process has recorded in file.
+func (p *portLeases) acquire(caller string, socket *net.UDPConn, file *PortFile, mustReuse bool) *net.UDPConn {
 	local, server := socket.LocalAddr().(*net.UDPAddr).AddrPort(), socket.RemoteAddr().(*net.UDPAddr).AddrPort()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if leases := p.byServer[server]; leases != nil {
-		owned, holder := leases.byCaller[caller], leases.byLocal[local]
-		switch {
-		case owned != nil && (mustReuse || owned.Len() >= 2*(p.limit-len(leases.byLocal))):
+	leases, earlier := cmp.Or(p.byServer[server], &serverLeases{}), file.getEarlierUsage(caller, server)
+	owned := cmp.Or(leases.byCaller[caller], &list.List{})
+	mustReuse = mustReuse || owned.Len()+earlier.callerCount >= 2*(p.limit-len(leases.byLocal)-earlier.totalCount)
+	if inherited := netip.AddrPortFrom(local.Addr(), earlier.port); mustReuse && earlier.port != 0 && leases.byLocal[inherited] == nil {
+		if reopened := reopenSocket(&portLease{local: inherited, server: server}); reopened != nil {
 			socket.Close()
-			reused := owned.Front().Value.(*portLease)
-			if socket, local = reopenSocket(reused), reused.local; socket == nil {
-				// Another socket of the machine has the port.
-				owned.MoveToBack(reused.element)
-				return nil
-			}
-			p.remove(reused)
-		case holder != nil:
-			socket.Close()
+			socket, local, mustReuse = reopened, inherited, false
+		}
+	}
+	switch {
+	case mustReuse && owned.Len() > 0:
+		socket.Close()
+		reused := owned.Front().Value.(*portLease)
+		if socket, local = reopenSocket(reused), reused.local; socket == nil {
+			// Another socket of the machine has the port.
+			owned.MoveToBack(reused.element)
 			return nil
 		}
+		p.remove(reused)
+	case leases.byLocal[local] != nil:
+		socket.Close()
+		return nil
 	}
 	p.insert(&portLease{caller: caller, local: local, server: server, usedAt: time.Now(), socket: socket})
 	return socket
