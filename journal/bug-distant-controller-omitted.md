@@ -29,3 +29,13 @@ Other local reads wait while a handshake makes progress. A linearizable read kee
 **Test.** `TestSilentControllerDelaysNoBlockOfAnUnknownNameAtAnOmittedMember`.
 
 **Cost.** Beside a silent controller those three commands end after 5 s, not 0.5 s. The block is in force as early as before.
+
+## Its error named one controller
+
+**Found by** a model reviewing that change. With all five controllers down or silent, `block` and `backup` reported the failure of only one.
+
+**Cause.** Each controller's own request described its failed probe as "no controller answered", and one of those errors was selected.
+
+**Fix.** Failed probes are collected apart from refusals, and reported together if nothing else has answered.
+
+**Test.** `TestBlockWithoutAnswerNamesEveryController`.

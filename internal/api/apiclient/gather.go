@@ -33,14 +33,20 @@ type memberAnswer struct {
 // It omits a controller only once its probe has failed, and no request waits for that.
 func (c *Client) gatherFromMembers(ctx context.Context, attempt attemptFunc[memberAnswer]) (answers []*memberAnswer, _ error) {
 	var (
-		asked    []*endpoint
-		failures []error
+		asked                 []*endpoint
+		failures, probeErrors []error
+		pendingCount          int
 	)
-	results := make(chan attemptResult[memberAnswer])
+	results, failedProbes := make(chan attemptResult[memberAnswer]), make(chan error)
 	ask := func(e *endpoint) {
 		asked = append(asked, e)
+		pendingCount++
 		go func() {
-			answer, err := callWithFailover(ctx, newPool([]*endpoint{e}), readPolicy, attempt)
+			if err := probeEndpoint(ctx, e); err != nil {
+				failedProbes <- err
+				return
+			}
+			answer, err := callWithFailover(ctx, newSinglePool(e), readPolicy, attempt)
 			results <- attemptResult[memberAnswer]{response: answer, err: err}
 		}()
 	}
@@ -49,18 +55,22 @@ func (c *Client) gatherFromMembers(ctx context.Context, attempt attemptFunc[memb
 	}
 	// An address of the identity file may be this machine's alias of a member, which only its handshake shows.
 	aliasWindow := time.After(gatherWindow)
-	for len(answers)+len(failures) < len(asked) {
+	for pendingCount > 0 {
 		select {
 		case <-aliasWindow:
 			aliasWindow = nil
+		case err := <-failedProbes:
+			pendingCount--
+			probeErrors = append(probeErrors, err)
 		case result := <-results:
+			pendingCount--
 			if result.err != nil {
 				failures = append(failures, result.err)
 			} else {
 				answers = append(answers, result.response)
 			}
 		}
-		if c.isPinned || aliasWindow != nil && len(answers)+len(failures) < len(asked) {
+		if c.isPinned || aliasWindow != nil && pendingCount > 0 {
 			continue
 		}
 		for _, answer := range answers {
@@ -71,10 +81,25 @@ func (c *Client) gatherFromMembers(ctx context.Context, attempt attemptFunc[memb
 			}
 		}
 	}
-	if len(answers) == 0 {
+	switch {
+	case len(answers) > 0:
+		return answers, nil
+	case len(failures) > 0:
 		return nil, selectFailure(failures)
 	}
-	return answers, nil
+	return nil, describeUnreachable(probeErrors)
+}
+
+// probeEndpoint returns nil once e has answered a probe.
+func probeEndpoint(ctx context.Context, e *endpoint) error {
+	probes := make(chan probeResult, 1)
+	probeExcept([]*endpoint{e}, nil, probes)
+	select {
+	case probe := <-probes:
+		return probe.err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // gatherOutcomes returns the response or the failure of each responsive controller, and at least one of either.

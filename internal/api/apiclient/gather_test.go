@@ -2,6 +2,7 @@ package apiclient
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"net"
 	"slices"
@@ -166,6 +167,25 @@ func (n stalledNetwork) Dial(ctx context.Context, address string) (net.Conn, err
 		}
 	}
 	return n.TCP.Dial(ctx, address)
+}
+
+// refusingNetwork fails each TCP connect with an error that names its address.
+type refusingNetwork struct{ transport.TCP }
+
+func (refusingNetwork) Dial(_ context.Context, address string) (net.Conn, error) {
+	return nil, fmt.Errorf("dial %s: connection refused", address)
+}
+
+func TestBlockWithoutAnswerNamesEveryController(t *testing.T) {
+	fakes, identityFile := startFakes(t, 3)
+	c := must(New(must(pki.LoadCredentials(identityFile)), Options{Network: refusingNetwork{}}))
+	defer c.Close()
+	_, err := c.Block(t.Context(), "scanner")
+	for _, fake := range fakes {
+		if apierror.CodeOf(err) != apierror.Unavailable || !strings.Contains(err.Error(), fake.address) {
+			t.Errorf("error = %v, expected UNAVAILABLE with address=%s", err, fake.address)
+		}
+	}
 }
 
 // The silent controller answers only once the omitted one has the block, so it gets it only if nothing waited for its timeout.
