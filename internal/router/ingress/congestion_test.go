@@ -33,11 +33,16 @@ func TestLateOpensOfSeveralIdentitiesAndHostsThrottleListenersOnTheirRoutes(t *t
 		if excess := ingress.computeExcess(now, other); (excess > 0) != testCase.isExpected {
 			t.Errorf("%s: excess=%.1f for another listener, expected is_throttled=%t", name, excess, testCase.isExpected)
 		}
+		// A timely answer exempts its own listener at once, so only one whose last open was late shows the score of the ingress.
+		late := &listener{routes: routes, lastOpen: routes.lastOpen}
+		if excess := ingress.computeExcess(now, late); (excess > 0) != testCase.isExpected {
+			t.Errorf("%s: excess=%.1f for a late listener, expected is_throttled=%t", name, excess, testCase.isExpected)
+		}
 		for range 6 {
 			now = now.Add(scoreStepInterval)
 			ingress.recordOpenAnswer(now, &circuit{listener: other, openedAt: now.Add(-time.Millisecond)})
 		}
-		if excess := ingress.computeExcess(now, other); excess > 0 {
+		if excess := max(ingress.computeExcess(now, other), ingress.computeExcess(now, late)); excess > 0 {
 			t.Errorf("%s: excess=%.1f after six timely answers, expected 0", name, excess)
 		}
 	}
