@@ -11,4 +11,18 @@ The scanner's job reached another server. At a standby, one datagram sufficed.
 
 **Test.** `TestSenderOfAnnouncementsDisplacesOnlyItsOwn`.
 
-**Still open.** Announcements are not authenticated. A device that forges the active gateway's source address, or whose datagram is the first that a standby hears about an address, still chooses that address's name at the standby (`TestKnownIssueEarlierForgedAnnouncementRedirectsAddress`).
+**That was not enough.** A device that broadcast first, or forged the gateway's source address, still chose the name, and could make a new standby refuse a listed name's address. The socket accepted datagrams from every interface.
+The reviewer also read that a restarted gateway was silent until its first query, and that a standby held half as many names as a gateway assigns.
+
+**Second fix.** A datagram carries the gateway's certificates and its signature over the lines, the source address and a sequence number. A standby reads it only from an attached private subnet, on that subnet's interface, and verifies at most 200 a second.
+Entries belong to the signing identity. The gateway saves the addresses that it broadcasts from. Announced names may fill a whole table, and are evicted only when the range runs short.
+
+**Tests.** `TestForgedAnnouncementsAreIgnored`, `TestAnnouncementIsReplacedOnlyByItsSignersNewerOne`, `TestAnnouncementsAreReadOnlyFromPrivateLinks`, `TestRestartedGatewayKeepsItsAnnouncementSources` and `TestStandbyHoldsAllNamesOfActiveGateway`.
+
+**Cost.** A full datagram needs two IP fragments, and shows the gateway's certificate to the link. On a LAN without RFC 1918 addresses, under a flood, or while a restarted gateway's clock is behind its last run's, a standby learns names only from queries, as in v0.4.0.
+
+**Rejected.** Removing the broadcast: a late standby would again give a colliding address to the wrong name, and in v0.4.0 too a device that can query a standby can occupy an address there.
+Refusing an address that two identities announce differently: a sender can evict its own entry and announce it again.
+
+**Still open.** Nothing says which identities are gateways, and a device has no list of revoked ones. So the holder of any identity's key on the link can still announce first (`TestKnownIssueEarlierAnnouncementOfOtherIdentityRedirectsAddress`), or cause the refusal (`TestKnownIssueAnnouncementOfOtherIdentityRefusesListedAddress`).
+A standby that has heard nothing from a gateway since its start accepts a recorded datagram, which is wrong if the gateway has since given the address to another name (`TestKnownIssueNewStandbyAcceptsReplayedAnnouncement`). A challenge from the standby would end that, and was not tried.

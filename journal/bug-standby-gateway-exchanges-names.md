@@ -17,8 +17,8 @@ The address that a name leaves goes on meaning it, is saved and is announced. A 
 
 **A second case.** An unlisted name can hold the address of a name that is listed later. The active gateway must keep it, and a standby that started afterwards gave it to the listed name.
 Now an announcement of that address moves the listed name as at the active gateway, unless a client has used it here or its address is from an earlier run. The address then means neither name (`TestLateStandbyMovesListedNameFromAnnouncedAddress`).
-Its cost: a forged announcement can make a standby in its first run refuse a listed name's address.
+Its cost: an announcement that another identity of the cluster signs can make a standby in its first run refuse a listed name's address.
 
-**Still open.** That standby refuses the unlisted name's address (`TestKnownIssueLateStandbyRefusesWildcardNamesAddress`), because following the announcement would let any device of the LAN redirect a listed name.
+**Still open.** That standby refuses the unlisted name's address (`TestKnownIssueLateStandbyRefusesWildcardNamesAddress`), because following the announcement would let any enrolled device of the LAN redirect a listed name.
 One that has not heard the announcement in its first run still gives the address to the listed name (`TestKnownIssueStandbyWithoutAnnouncementGivesWildcardNamesAddressToListedName`).
 Separate ranges for listed and unlisted names would end both, and change the addresses that standbys of v0.4.0 derive.

@@ -112,6 +112,7 @@ func (a *application) newTunnelCommand() *cobra.Command {
 			return err
 		}
 		options.ClusterID, options.ListOwnHosts = credentials.ClusterID, a.listOwnHosts
+		options.LoadCredentials = func() (*pki.Credentials, error) { return pki.LoadCredentials(a.identityFile) }
 		options.RestoreCommand = []string{executable, "tunnel", "--restore-dns", "--interface=" + options.Interface}
 		options.NamesFile, options.ServicesFile = a.identityFile+".names", a.identityFile+".services"
 		prepareServerProcess()

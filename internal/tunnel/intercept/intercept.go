@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/config/address"
 	"github.com/wirrin-logistics/holdfast/internal/tunnel"
 )
@@ -62,6 +63,8 @@ type Options struct {
 	// ListOwnHosts, if set, returns the current routers and controllers, and the names or addresses that
 	// no router can influence, such as the HTTP proxy's and the OIDC provider's. Those are never intercepted.
 	ListOwnHosts func() (hosts []string, nodes []Node, err error)
+	// LoadCredentials, if set, returns the current credentials, with which a gateway signs and verifies announcements.
+	LoadCredentials func() (*pki.Credentials, error)
 	// RestoreCommand is a command line that calls RestoreResolver.
 	RestoreCommand []string
 	Logger         *slog.Logger
@@ -168,6 +171,8 @@ type Tunnel struct {
 	viewCount int
 	// nodes is keyed by Node.Address.
 	nodes map[string]*nodeWatch
+	// announcementSources holds the machine's address towards each client that has got an answer. It is replaced, never modified.
+	announcementSources []netip.Addr
 	// routeWarnings and resolverWarnings hold the problems that the last reconcile found, which are not logged again.
 	routeWarnings, resolverWarnings []string
 }
@@ -205,6 +210,7 @@ func newTunnel(options Options, device device, system system) *Tunnel {
 		t.exclusions.AddHold(address.Host{IP: ip}, func() bool { return !t.hasResolvedNames.Load() || !t.hasCheckedNodes(0) })
 	}
 	t.restoreNodes(saved.VerifiedNodes)
+	t.announcementSources = saved.AnnouncementSources
 	t.loadOwnHosts()
 	t.reconcileRoutes()
 	return t
@@ -326,7 +332,7 @@ func (t *Tunnel) saveState() {
 // requestSave requires t.mutex.
 func (t *Tunnel) requestSave() {
 	if t.table.Load() != nil {
-		t.servicesWriter.unsaved.Store(&servicesFile{servicesFileVersion, t.options.ClusterID, t.views, t.listVerifiedNodes()})
+		t.servicesWriter.unsaved.Store(&servicesFile{servicesFileVersion, t.options.ClusterID, t.views, t.listVerifiedNodes(), t.announcementSources})
 		notify(t.saveRequests)
 	}
 }

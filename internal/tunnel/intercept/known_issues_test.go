@@ -5,6 +5,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 )
 
 // expectFailure skips a test while its known issue shows, and fails it once the issue is fixed.
@@ -40,11 +42,26 @@ func TestKnownIssueStandbyWithoutAnnouncementGivesWildcardNamesAddressToListedNa
 	expectFailure(t, name != "" && name != kept.name, "a standby that has heard no announcement gives a listed name the address that an older, unlisted name has at the active gateway")
 }
 
-func TestKnownIssueEarlierForgedAnnouncementRedirectsAddress(t *testing.T) {
-	standby, kept := loadNameTable(smallRange, "", discardLogger), netip.MustParseAddr("198.18.0.9")
-	standby.RecordAnnounced(activeGateway.Next(), assignment{kept, "forged.example"})
-	standby.RecordAnnounced(activeGateway, assignment{kept, "wms.example"})
-	expectFailure(t, standby.FindName(kept) == "forged.example", "a device whose broadcast precedes the active gateway's chooses the name of an address at a standby")
+func TestKnownIssueEarlierAnnouncementOfOtherIdentityRedirectsAddress(t *testing.T) {
+	f := newStandbyFixture(Options{})
+	f.receiveDatagram(signName(f.issueCredentials(pki.RoleIdentity, 2), 1, "other"))
+	f.receiveDatagram(signName(f.active, 1, "wms"))
+	expectFailure(t, f.names.FindName(announcedAddress) == "other.site.example", "an identity of the cluster whose broadcast precedes the active gateway's chooses the name of an address at a standby")
+}
+
+func TestKnownIssueAnnouncementOfOtherIdentityRefusesListedAddress(t *testing.T) {
+	active, standby := loadNameTable(smallRange, "", discardLogger), loadNameTable(smallRange, "", discardLogger)
+	active.Reserve([]string{"listed.example"})
+	standby.Reserve([]string{"listed.example"})
+	kept := active.AssignAddress(netip.Addr{}, "listed.example")
+	standby.RecordAnnounced(announcementSender{identityID: 2}, assignment{kept, "other.example"})
+	expectFailure(t, standby.FindName(kept) == "", "an identity of the cluster makes a standby in its first run refuse a listed name's address")
+}
+
+func TestKnownIssueNewStandbyAcceptsReplayedAnnouncement(t *testing.T) {
+	f := newStandbyFixture(Options{})
+	f.receiveDatagram(signName(f.active, 1, "evicted"))
+	expectFailure(t, f.names.FindName(announcedAddress) == "evicted.site.example", "a standby that has heard nothing from a gateway since its start accepts a copy of an old broadcast")
 }
 
 func TestKnownIssueIngressWithdrawsServiceOfTunnelWithoutSignedView(t *testing.T) {

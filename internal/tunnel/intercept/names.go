@@ -87,15 +87,15 @@ func parseAssignments(lines string, addressRange netip.Prefix) iter.Seq[assignme
 	}
 }
 
-// announcement is an assignment with the source address of its datagram.
+// announcement is an assignment with the sender of its datagram.
 type announcement struct {
 	assignment
-	sender netip.Addr
+	sender announcementSender
 }
 
-// announcedNames is a one-to-one mapping. Each entry is charged to its sender.
+// announcedNames is a one-to-one mapping. Each entry is charged to its sender's identity.
 type announcedNames struct {
-	byName    *fairtable.Table[netip.Addr, string, announcement]
+	byName    *fairtable.Table[uint32, string, announcement]
 	byAddress map[netip.Addr]string
 }
 
@@ -113,15 +113,14 @@ func (a announcedNames) remove(entry assignment) {
 func (a announcedNames) hasOtherSender(entry announcement) bool {
 	return slices.ContainsFunc([]string{entry.name, a.byAddress[entry.ip]}, func(name string) bool {
 		existing, found := a.byName.Get(name)
-		return found && existing.sender != entry.sender
+		return found && existing.sender.identityID != entry.sender.identityID
 	})
 }
 
 // loadNameTable starts empty if the file is missing or unreadable.
 func loadNameTable(addressRange netip.Prefix, path string, logger *slog.Logger) *nameTable {
 	table := &nameTable{addressRange: addressRange, logger: logger, path: path, byAddress: map[netip.Addr]string{}, former: map[netip.Addr]bool{}, unused: map[string]bool{}}
-	// With the table's own 1.375 limits, half a limit leaves chooseAddress a free address.
-	table.announced = announcedNames{fairtable.New[netip.Addr, string, announcement](table.getLimit() / 2), map[netip.Addr]string{}}
+	table.announced = announcedNames{fairtable.New[uint32, string, announcement](table.getLimit()), map[netip.Addr]string{}}
 	// Nothing is dropped before Reserve has said which names are listed.
 	table.unlisted = fairtable.New[netip.Addr, string, assignment](math.MaxInt)
 	content, err := os.ReadFile(path)
@@ -273,6 +272,11 @@ func (t *nameTable) chooseAddress(name string) assignment {
 	if announced, found := t.announced.byName.Get(name); found {
 		return announced.assignment
 	}
+	// The range has at least 1.96 limits of usable addresses, so the probe finds a free one.
+	for t.announced.byName.Len() > 0 && len(t.byAddress)+t.announced.byName.Len() >= t.getLimit()*15/8 {
+		evicted, _ := t.announced.byName.Evict()
+		delete(t.announced.byAddress, evicted.ip)
+	}
 	return assignment{t.probeAddress(name, 0, func(ip netip.Addr) bool { return t.isFree(ip) && t.announced.byAddress[ip] == "" }), name}
 }
 
@@ -300,7 +304,7 @@ func (t *nameTable) isFree(ip netip.Addr) bool { return t.isUsable(ip) && t.byAd
 
 // RecordAnnounced takes another gateway's assignment, unless it conflicts with one of this table or of another sender.
 // If it has the address of an unused listed name, that name moves and the address means neither.
-func (t *nameTable) RecordAnnounced(sender netip.Addr, entry assignment) {
+func (t *nameTable) RecordAnnounced(sender announcementSender, entry assignment) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.announced.hasOtherSender(announcement{entry, sender}) {
@@ -308,7 +312,7 @@ func (t *nameTable) RecordAnnounced(sender netip.Addr, entry assignment) {
 	}
 	t.announced.remove(entry)
 	if holder := t.byAddress[entry.ip]; holder != entry.name && t.unused[holder] && t.listed[holder] == entry.ip && len(t.former) < t.getFormerLimit() {
-		// The other gateway had the address in use before holder was listed, and chose as below. The announcement may be forged, so it redirects nothing.
+		// The other gateway had the address in use before holder was listed, and chose as below. Any identity can sign an announcement, so it redirects nothing.
 		t.former[entry.ip], t.byAddress[entry.ip] = true, ambiguousName
 		t.unsaved = append(t.unsaved, assignment{entry.ip, ambiguousName})
 		t.listAssignment(t.chooseAddress(holder))
@@ -323,7 +327,7 @@ func (t *nameTable) RecordAnnounced(sender netip.Addr, entry assignment) {
 		return
 	}
 	t.announced.byAddress[entry.ip] = entry.name
-	if evicted, didEvict := t.announced.byName.Add(sender, entry.name, announcement{entry, sender}); didEvict {
+	if evicted, didEvict := t.announced.byName.Add(sender.identityID, entry.name, announcement{entry, sender}); didEvict {
 		delete(t.announced.byAddress, evicted.ip)
 	}
 }
@@ -350,7 +354,7 @@ func (t *nameTable) FindName(ip netip.Addr) string {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if announced, found := t.announced.byName.Get(t.announced.byAddress[ip]); found {
-		t.addName(announced.sender, announced.name)
+		t.addName(announced.sender.source, announced.name)
 	}
 	name := t.byAddress[ip]
 	if name == ambiguousName {

@@ -11,7 +11,7 @@ import (
 
 var (
 	smallRange    = netip.MustParsePrefix("198.18.0.0/24")
-	activeGateway = netip.MustParseAddr("192.168.7.1")
+	activeGateway = announcementSender{1, netip.MustParseAddr("192.168.7.1")}
 )
 
 func TestNamesKeepTheirAddressesAcrossRestarts(t *testing.T) {
@@ -88,13 +88,12 @@ func TestListedNameKeepsItsAddress(t *testing.T) {
 }
 
 func TestAnnouncementsDisplaceNoAssignment(t *testing.T) {
-	standby := newTunnel(Options{Range: smallRange, Logger: discardLogger}, nil, &fakeSystem{})
-	standby.SetView(View{Services: []Service{{Name: "site", Addresses: []string{"*.site.example"}}}})
+	standby := newStandbyFixture(Options{})
 	own := standby.names.AssignAddress(netip.Addr{}, "own.site.example")
 	for index := range 256 {
-		standby.applyAnnouncement(activeGateway, fmt.Sprintf("%s198.18.0.%d n%[2]d.site.example\n", namesFileHeader, index))
+		standby.receiveDatagram(signAnnouncement(standby.active, activeGateway.source, int64(index+1), fmt.Appendf(nil, "198.18.0.%d n%[1]d.site.example\n", index)))
 	}
-	standby.applyAnnouncement(activeGateway, namesFileHeader+"198.18.0.9 old.site.example\n198.18.0.9 new.site.example\n198.18.0.9 uncovered.example\n198.18.0.10 own.site.example\n")
+	standby.receiveDatagram(signAnnouncement(standby.active, activeGateway.source, 257, []byte("198.18.0.9 old.site.example\n198.18.0.9 new.site.example\n198.18.0.9 uncovered.example\n198.18.0.10 own.site.example\n")))
 	for ip, expected := range map[string]string{own.String(): "own.site.example", "198.18.0.9": "new.site.example", "198.18.0.10": "", "198.18.0.2": ""} {
 		if name := standby.names.FindName(netip.MustParseAddr(ip)); name != expected {
 			t.Errorf("FindName(%s) = %q, expected %q", ip, name, expected)
@@ -106,7 +105,7 @@ func TestAnnouncementsDisplaceNoAssignment(t *testing.T) {
 }
 
 func TestSenderOfAnnouncementsDisplacesOnlyItsOwn(t *testing.T) {
-	path, otherDevice := filepath.Join(t.TempDir(), "names"), netip.MustParseAddr("192.168.7.66")
+	path, otherDevice := filepath.Join(t.TempDir(), "names"), announcementSender{2, netip.MustParseAddr("192.168.7.66")}
 	saved := assignment{loadNameTable(smallRange, path, discardLogger).AssignAddress(netip.Addr{}, "saved.example"), "saved.example"}
 	announced := assignment{netip.MustParseAddr("198.18.0.9"), "announced.example"}
 	for _, isUsed := range []bool{false, true} {

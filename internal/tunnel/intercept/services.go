@@ -86,6 +86,8 @@ type servicesFile struct {
 	knownViews
 	// VerifiedNodes holds for a Node.Address the IP addresses at which a node has answered.
 	VerifiedNodes map[string][]netip.Addr `json:"verified_nodes,omitempty"`
+	// AnnouncementSources holds Tunnel.announcementSources.
+	AnnouncementSources []netip.Addr `json:"announcement_sources,omitempty"`
 }
 
 // loadServices returns only the services of another cluster's file.

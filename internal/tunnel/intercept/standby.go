@@ -6,16 +6,27 @@ import (
 	"net"
 	"net/netip"
 	"slices"
-	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/net/ipv4"
+	"golang.org/x/time/rate"
+
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/config/address"
+	"github.com/wirrin-logistics/holdfast/internal/fairtable"
 )
 
 const (
-	// maxAnnouncementSize fits any link's MTU.
-	maxAnnouncementSize = 1200
+	// maxAnnouncedLinesSize bounds announcementBody.Lines. With the certificates, a datagram may need two IP fragments.
+	maxAnnouncedLinesSize = 1200
+	// maxAnnouncementSize leaves room for the longest certificate chain.
+	maxAnnouncementSize = 4096
+	// maxVerificationsPerSecond bounds the CPU time that a flood costs. The socket's buffer drops the excess.
+	maxVerificationsPerSecond = 200
+	// maxAnnouncementSenders bounds announcer.lastSequences.
+	maxAnnouncementSenders = 1024
 	// announcementInterval separates the datagrams that repeat the table in turn, for a standby that starts late or has missed one.
 	announcementInterval = 2 * time.Second
 	// maxPendingNames bounds announcer.pending. The repetition delivers the others.
@@ -26,7 +37,7 @@ const (
 var announcementAddress = netip.MustParseAddrPort("255.255.255.255:18502")
 
 // announcer tells the other gateways of a LAN which address a wildcard's name has, because an address cannot be turned back into a name.
-// A datagram has the format of Options.NamesFile. It is not authenticated, so a sender displaces only its own entries, as a client does by queries.
+// Any identity of the cluster can sign a datagram, so a sender displaces only its own entries, as a client does by queries.
 type announcer struct {
 	requests chan struct{}
 	// mutex guards pending and clients, and is a leaf.
@@ -35,17 +46,44 @@ type announcer struct {
 	pending map[assignment]bool
 	clients map[netip.Addr]bool
 
+	// state is nil until the machine forwards packets.
+	state atomic.Pointer[gatewayState]
+	// lastSequences holds each sender's greatest announcementBody.Sequence. It belongs to the caller of applyAnnouncement.
+	lastSequences *fairtable.Table[uint32, announcementSender, int64]
+
 	// The fields below belong to the caller of announceNames.
 	// socket is nil until the machine forwards packets.
 	socket net.PacketConn
-	// sources holds the machine's address towards each client that has got an answer.
-	sources map[netip.Addr]bool
+	// sequence is the last announcementBody.Sequence that was sent.
+	sequence int64
 	// remaining is what the present repetition has not sent yet.
 	remaining []assignment
 }
 
+// gatewayState is immutable.
+type gatewayState struct {
+	credentials *pki.Credentials
+	links       []privateLink
+	loadedAt    time.Time
+}
+
+// privateLink is one of the machine's RFC 1918 addresses, with its prefix length.
+type privateLink struct {
+	interfaceIndex int
+	subnet         netip.Prefix
+}
+
+func (s *gatewayState) isOnPrivateLink(interfaceIndex int, source netip.Addr) bool {
+	return slices.ContainsFunc(s.links, func(link privateLink) bool {
+		return link.interfaceIndex == interfaceIndex && link.subnet.Contains(source)
+	})
+}
+
 func newAnnouncer() *announcer {
-	return &announcer{requests: make(chan struct{}, 1), pending: map[assignment]bool{}, clients: map[netip.Addr]bool{}, sources: map[netip.Addr]bool{}}
+	return &announcer{
+		requests: make(chan struct{}, 1), pending: map[assignment]bool{}, clients: map[netip.Addr]bool{},
+		lastSequences: fairtable.New[uint32, announcementSender, int64](maxAnnouncementSenders),
+	}
 }
 
 // RecordAnswer is safe for concurrent use.
@@ -77,35 +115,86 @@ func (t *Tunnel) announceNames(ctx context.Context, tasks *sync.WaitGroup) {
 		if a.socket = t.listenOnGateway(); a.socket == nil {
 			return
 		}
+		t.refreshGatewayState()
 		context.AfterFunc(ctx, func() { a.socket.Close() })
-		tasks.Go(func() { t.readAnnouncements(a.socket) })
+		tasks.Go(func() { t.readAnnouncements(ctx, a.socket) })
 	}
-	for _, client := range clients {
-		if source := findSourceAddress(client); source.IsGlobalUnicast() && source != client && !t.options.Range.Contains(source) {
-			a.sources[source] = true
-		}
+	state := t.refreshGatewayState()
+	if state == nil {
+		return
 	}
-	if len(a.sources) == 0 {
+	sources := t.updateAnnouncementSources(state, clients)
+	if len(sources) == 0 {
 		return
 	}
 	if len(entries) == 0 {
 		if len(a.remaining) == 0 {
 			a.remaining = t.names.ListAnnounced()
 		}
-		a.remaining = a.broadcast(a.remaining)
+		a.remaining = a.broadcast(state.credentials, sources, a.remaining)
 	}
 	for len(entries) > 0 {
-		entries = a.broadcast(entries)
+		entries = a.broadcast(state.credentials, sources, entries)
 	}
 }
 
 func (t *Tunnel) listenOnGateway() net.PacketConn {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.system == nil {
+	if t.system == nil || t.options.LoadCredentials == nil {
 		return nil
 	}
 	return t.system.ListenOnGateway(announcementAddress)
+}
+
+// refreshGatewayState keeps the previous state, which may be nil, if that is recent or the credentials are unreadable.
+func (t *Tunnel) refreshGatewayState() *gatewayState {
+	if state := t.announcer.state.Load(); state == nil || time.Since(state.loadedAt) >= announcementInterval {
+		if credentials, err := t.options.LoadCredentials(); err == nil {
+			t.announcer.state.Store(&gatewayState{credentials, listPrivateLinks(t.options.Interface), time.Now()})
+		}
+	}
+	return t.announcer.state.Load()
+}
+
+func listPrivateLinks(excludedInterface string) (links []privateLink) {
+	interfaces, _ := net.Interfaces()
+	for _, link := range interfaces {
+		if link.Name == excludedInterface || link.Flags&net.FlagBroadcast == 0 {
+			continue
+		}
+		addresses, _ := link.Addrs()
+		for _, local := range addresses {
+			if subnet, err := netip.ParsePrefix(local.String()); err == nil && subnet.Addr().Is4() && subnet.Addr().IsPrivate() {
+				links = append(links, privateLink{link.Index, subnet})
+			}
+		}
+	}
+	return links
+}
+
+// updateAnnouncementSources saves the machine's addresses towards clients, and returns the saved ones that it has at present.
+func (t *Tunnel) updateAnnouncementSources(state *gatewayState, clients []netip.Addr) []netip.Addr {
+	isUnusable := func(source netip.Addr) bool {
+		return !slices.ContainsFunc(state.links, func(link privateLink) bool { return link.subnet.Addr() == source })
+	}
+	var added []netip.Addr
+	for _, client := range clients {
+		if source := findSourceAddress(client); source != client && !isUnusable(source) {
+			added = append(added, source)
+		}
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	sources := slices.DeleteFunc(slices.Clone(t.announcementSources), isUnusable)
+	for _, source := range added {
+		if !slices.Contains(sources, source) {
+			sources = append(sources, source)
+			t.announcementSources = sources
+			t.requestSave()
+		}
+	}
+	return sources
 }
 
 // findSourceAddress returns the zero value if there is no route to client.
@@ -119,41 +208,47 @@ func findSourceAddress(client netip.Addr) netip.Addr {
 }
 
 // broadcast sends one datagram on the link of each source, and returns the entries that did not fit.
-func (a *announcer) broadcast(entries []assignment) []assignment {
+func (a *announcer) broadcast(credentials *pki.Credentials, sources []netip.Addr, entries []assignment) []assignment {
 	if len(entries) == 0 {
 		return nil
 	}
-	datagram := []byte(namesFileHeader + entries[0].String())
-	for entries = entries[1:]; len(entries) > 0 && len(datagram)+len(entries[0].String()) <= maxAnnouncementSize; entries = entries[1:] {
-		datagram = append(datagram, entries[0].String()...)
+	lines := []byte(entries[0].String())
+	for entries = entries[1:]; len(entries) > 0 && len(lines)+len(entries[0].String()) <= maxAnnouncedLinesSize; entries = entries[1:] {
+		lines = append(lines, entries[0].String()...)
 	}
-	for source := range a.sources {
-		socket, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(netip.AddrPortFrom(source, 0)))
-		if err != nil {
-			// The machine has lost that address.
-			delete(a.sources, source)
-			continue
+	a.sequence = max(a.sequence+1, time.Now().UnixMicro())
+	for _, source := range sources {
+		if socket, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(netip.AddrPortFrom(source, 0))); err == nil {
+			_, _ = socket.WriteToUDPAddrPort(signAnnouncement(credentials, source, a.sequence, lines), announcementAddress)
+			socket.Close()
 		}
-		_, _ = socket.WriteToUDPAddrPort(datagram, announcementAddress)
-		socket.Close()
 	}
 	return entries
 }
 
-// readAnnouncements returns when socket is closed.
-func (t *Tunnel) readAnnouncements(socket net.PacketConn) {
-	buffer := make([]byte, maxAnnouncementSize)
-	for size, sender, err := socket.ReadFrom(buffer); err == nil; size, sender, err = socket.ReadFrom(buffer) {
-		t.applyAnnouncement(toClientAddress(sender).Addr(), string(buffer[:size]))
+// readAnnouncements returns when socket is closed or ctx ends.
+func (t *Tunnel) readAnnouncements(ctx context.Context, socket net.PacketConn) {
+	conn, buffer := ipv4.NewPacketConn(socket), make([]byte, maxAnnouncementSize)
+	if err := conn.SetControlMessage(ipv4.FlagInterface, true); err != nil {
+		return
+	}
+	limiter := rate.NewLimiter(maxVerificationsPerSecond, maxVerificationsPerSecond)
+	for size, control, sender, err := conn.ReadFrom(buffer); err == nil; size, control, sender, err = conn.ReadFrom(buffer) {
+		state, source := t.announcer.state.Load(), toClientAddress(sender).Addr()
+		if state != nil && control != nil && state.isOnPrivateLink(control.IfIndex, source) && limiter.Wait(ctx) == nil {
+			t.applyAnnouncement(state.credentials, source, buffer[:size])
+		}
 	}
 }
 
-func (t *Tunnel) applyAnnouncement(sender netip.Addr, datagram string) {
-	lines, hasHeader := strings.CutPrefix(datagram, namesFileHeader)
-	if !hasHeader {
+// applyAnnouncement ignores a datagram that is invalid, or not newer than its sender's last one. It is not safe for concurrent use.
+func (t *Tunnel) applyAnnouncement(credentials *pki.Credentials, source netip.Addr, datagram []byte) {
+	sender, body, isValid := verifyAnnouncement(credentials, source, datagram)
+	if lastSequence, _ := t.announcer.lastSequences.Get(sender); !isValid || body.Sequence <= lastSequence {
 		return
 	}
-	for entry := range parseAssignments(lines, t.options.Range) {
+	t.announcer.lastSequences.Add(sender.identityID, sender, body.Sequence)
+	for entry := range parseAssignments(string(body.Lines), t.options.Range) {
 		if host, err := address.ParseHost(entry.name); err == nil && host.Name == entry.name && t.isCoveredName(entry.name) {
 			t.names.RecordAnnounced(sender, entry)
 		}

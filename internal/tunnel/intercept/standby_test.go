@@ -1,0 +1,125 @@
+package intercept
+
+import (
+	"bytes"
+	"fmt"
+	"net"
+	"net/netip"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
+)
+
+var announcedAddress = netip.MustParseAddr("198.18.0.9")
+
+// standbyFixture is a tunnel that covers *.site.example, and the credentials of its cluster.
+type standbyFixture struct {
+	*Tunnel
+	controller, active *pki.Credentials
+}
+
+func newStandbyFixture(options Options) standbyFixture {
+	options.Range, options.Logger = smallRange, discardLogger
+	f := standbyFixture{Tunnel: newTunnel(options, nil, &fakeSystem{})}
+	f.SetView(View{Services: []Service{{Name: "site", Addresses: []string{"*.site.example"}}}})
+	f.controller = mustSucceed(mustSucceed(pki.NewRoot(time.Now())).IssueController(1, "controller", nil, time.Now()))
+	f.active = f.issueCredentials(pki.RoleIdentity, activeGateway.identityID)
+	return f
+}
+
+func (f standbyFixture) issueCredentials(role pki.Role, id uint32) *pki.Credentials {
+	return mustSucceed(f.controller.IssueCredentials(role, id, "gateway", pki.GenerateKey(), time.Now()))
+}
+
+// signName announces label.site.example at announcedAddress, from the active gateway's source address.
+func signName(signer *pki.Credentials, sequence int64, label string) []byte {
+	return signAnnouncement(signer, activeGateway.source, sequence, []byte(assignment{announcedAddress, label + ".site.example"}.String()))
+}
+
+func (f standbyFixture) receiveDatagram(datagram []byte) {
+	f.applyAnnouncement(f.active, activeGateway.source, datagram)
+}
+
+func TestForgedAnnouncementsAreIgnored(t *testing.T) {
+	f := newStandbyFixture(Options{})
+	otherKey, otherAuthority := *f.active, *newStandbyFixture(Options{}).active
+	otherKey.Key, otherAuthority.ClusterID = pki.GenerateKey(), f.active.ClusterID
+	line, genuine := assignment{announcedAddress, "bad.site.example"}.String(), signName(f.active, 9, "wms")
+	datagrams := map[string][]byte{
+		"unsigned":        []byte(namesFileHeader + line),
+		"altered":         bytes.Replace(genuine, []byte("wms.site"), []byte("bad.site"), 1),
+		"other key":       signName(&otherKey, 9, "bad"),
+		"other authority": signName(&otherAuthority, 9, "bad"),
+		"router":          signName(f.issueCredentials(pki.RoleRouter, 1), 9, "bad"),
+		"other source":    signAnnouncement(f.active, activeGateway.source.Next(), 9, []byte(line)),
+	}
+	for size := range len(genuine) {
+		datagrams[fmt.Sprint("truncated to ", size)] = genuine[:size]
+	}
+	for description, datagram := range datagrams {
+		if f.receiveDatagram(datagram); f.names.FindName(announcedAddress) != "" {
+			t.Fatalf("datagram=%q was accepted", description)
+		}
+	}
+	f.receiveDatagram(signName(f.active, 1, "wms"))
+	if name := f.names.FindName(announcedAddress); name != "wms.site.example" {
+		t.Errorf("name = %q, expected wms.site.example", name)
+	}
+}
+
+func TestAnnouncementIsReplacedOnlyByItsSignersNewerOne(t *testing.T) {
+	f := newStandbyFixture(Options{})
+	f.receiveDatagram(signName(f.active, 2, "wms"))
+	f.receiveDatagram(signName(f.active, 1, "replayed"))
+	f.receiveDatagram(signName(f.issueCredentials(pki.RoleIdentity, 2), 3, "other"))
+	if name := f.names.FindName(announcedAddress); name != "wms.site.example" {
+		t.Errorf("name = %q, expected wms.site.example", name)
+	}
+}
+
+func TestAnnouncementsAreReadOnlyFromPrivateLinks(t *testing.T) {
+	interfaces := mustSucceed(net.Interfaces())
+	loopbackIndex := interfaces[slices.IndexFunc(interfaces, func(link net.Interface) bool { return link.Flags&net.FlagLoopback != 0 })].Index
+	state := gatewayState{links: []privateLink{{loopbackIndex, netip.MustParsePrefix("127.0.0.1/32")}, {loopbackIndex + 1, netip.MustParsePrefix("127.0.0.2/32")}}}
+	for source, expected := range map[string]bool{"127.0.0.1": true, "127.0.0.2": false, "127.0.0.3": false} {
+		if actual := state.isOnPrivateLink(loopbackIndex, netip.MustParseAddr(source)); actual != expected {
+			t.Errorf("isOnPrivateLink(%s) = %t, expected %t", source, actual, expected)
+		}
+	}
+	for _, link := range listPrivateLinks("") {
+		if !link.subnet.Addr().IsPrivate() {
+			t.Errorf("subnet=%s is listed as private", link.subnet)
+		}
+	}
+}
+
+func TestRestartedGatewayKeepsItsAnnouncementSources(t *testing.T) {
+	options := Options{ServicesFile: filepath.Join(t.TempDir(), "services")}
+	first := newStandbyFixture(options)
+	first.announcementSources = []netip.Addr{activeGateway.source, netip.MustParseAddr("192.168.8.1")}
+	first.requestSave()
+	first.saveState()
+	state := &gatewayState{links: []privateLink{{1, netip.PrefixFrom(activeGateway.source, 24)}}}
+	if sources := newStandbyFixture(options).updateAnnouncementSources(state, nil); !slices.Equal(sources, []netip.Addr{activeGateway.source}) {
+		t.Errorf("sources = %v, expected %s", sources, activeGateway.source)
+	}
+}
+
+func TestStandbyHoldsAllNamesOfActiveGateway(t *testing.T) {
+	active, standby := loadNameTable(smallRange, "", discardLogger), loadNameTable(smallRange, "", discardLogger)
+	for index := range 1000 {
+		active.AssignAddress(netip.Addr{}, fmt.Sprint(index, ".example"))
+	}
+	entries := active.ListAnnounced()
+	for _, entry := range entries {
+		standby.RecordAnnounced(activeGateway, entry)
+	}
+	for _, entry := range entries {
+		if name := standby.FindName(entry.ip); name != entry.name {
+			t.Fatalf("FindName(%s) = %q, expected %q", entry.ip, name, entry.name)
+		}
+	}
+}
