@@ -48,8 +48,8 @@ type announcer struct {
 
 	// state is nil until the machine forwards packets.
 	state atomic.Pointer[gatewayState]
-	// lastSequences holds each sender's greatest announcementBody.Sequence. It belongs to the caller of applyAnnouncement.
-	lastSequences *fairtable.Table[uint32, announcementSender, int64]
+	// lastSequences holds each identity's greatest announcementBody.Sequence. It belongs to the caller of applyAnnouncement.
+	lastSequences *fairtable.Table[uint32, uint32, int64]
 
 	// The fields below belong to the caller of announceNames.
 	// socket is nil until the machine forwards packets.
@@ -82,7 +82,7 @@ func (s *gatewayState) isOnPrivateLink(interfaceIndex int, source netip.Addr) bo
 func newAnnouncer() *announcer {
 	return &announcer{
 		requests: make(chan struct{}, 1), pending: map[assignment]bool{}, clients: map[netip.Addr]bool{},
-		lastSequences: fairtable.New[uint32, announcementSender, int64](maxAnnouncementSenders),
+		lastSequences: fairtable.New[uint32, uint32, int64](maxAnnouncementSenders),
 	}
 }
 
@@ -241,13 +241,13 @@ func (t *Tunnel) readAnnouncements(ctx context.Context, socket net.PacketConn) {
 	}
 }
 
-// applyAnnouncement ignores a datagram that is invalid, or not newer than its sender's last one. It is not safe for concurrent use.
+// applyAnnouncement ignores a datagram that is invalid, or not newer than its signer's last one. It is not safe for concurrent use.
 func (t *Tunnel) applyAnnouncement(credentials *pki.Credentials, source netip.Addr, datagram []byte) {
 	sender, body, isValid := verifyAnnouncement(credentials, source, datagram)
-	if lastSequence, _ := t.announcer.lastSequences.Get(sender); !isValid || body.Sequence <= lastSequence {
+	if lastSequence, _ := t.announcer.lastSequences.Get(sender.identityID); !isValid || body.Sequence <= lastSequence {
 		return
 	}
-	t.announcer.lastSequences.Add(sender.identityID, sender, body.Sequence)
+	t.announcer.lastSequences.Add(sender.identityID, sender.identityID, body.Sequence)
 	for entry := range parseAssignments(string(body.Lines), t.options.Range) {
 		if host, err := address.ParseHost(entry.name); err == nil && host.Name == entry.name && t.isCoveredName(entry.name) {
 			t.names.RecordAnnounced(sender, entry)

@@ -3,7 +3,6 @@ package intercept
 import (
 	"bytes"
 	"fmt"
-	"net"
 	"net/netip"
 	"path/filepath"
 	"slices"
@@ -74,6 +73,8 @@ func TestAnnouncementIsReplacedOnlyByItsSignersNewerOne(t *testing.T) {
 	f := newStandbyFixture(Options{})
 	f.receiveDatagram(signName(f.active, 2, "wms"))
 	f.receiveDatagram(signName(f.active, 1, "replayed"))
+	formerSource := activeGateway.source.Next()
+	f.applyAnnouncement(f.active, formerSource, signAnnouncement(f.active, formerSource, 1, []byte(assignment{announcedAddress, "moved.site.example"}.String())))
 	f.receiveDatagram(signName(f.issueCredentials(pki.RoleIdentity, 2), 3, "other"))
 	if name := f.names.FindName(announcedAddress); name != "wms.site.example" {
 		t.Errorf("name = %q, expected wms.site.example", name)
@@ -81,11 +82,9 @@ func TestAnnouncementIsReplacedOnlyByItsSignersNewerOne(t *testing.T) {
 }
 
 func TestAnnouncementsAreReadOnlyFromPrivateLinks(t *testing.T) {
-	interfaces := mustSucceed(net.Interfaces())
-	loopbackIndex := interfaces[slices.IndexFunc(interfaces, func(link net.Interface) bool { return link.Flags&net.FlagLoopback != 0 })].Index
-	state := gatewayState{links: []privateLink{{loopbackIndex, netip.MustParsePrefix("127.0.0.1/32")}, {loopbackIndex + 1, netip.MustParsePrefix("127.0.0.2/32")}}}
-	for source, expected := range map[string]bool{"127.0.0.1": true, "127.0.0.2": false, "127.0.0.3": false} {
-		if actual := state.isOnPrivateLink(loopbackIndex, netip.MustParseAddr(source)); actual != expected {
+	state := gatewayState{links: []privateLink{{1, netip.MustParsePrefix("192.168.7.1/24")}, {2, netip.MustParsePrefix("10.0.0.1/24")}}}
+	for source, expected := range map[string]bool{"192.168.7.2": true, "10.0.0.2": false, "203.0.113.2": false} {
+		if actual := state.isOnPrivateLink(1, netip.MustParseAddr(source)); actual != expected {
 			t.Errorf("isOnPrivateLink(%s) = %t, expected %t", source, actual, expected)
 		}
 	}
