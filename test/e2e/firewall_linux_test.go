@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/nftables"
 	"github.com/miekg/dns"
 )
 
@@ -99,7 +100,7 @@ func TestClientThatIsOlderThanTunnelSendsNothingInClear(t *testing.T) {
 }
 
 // countLeaksOfOlderFlows opens a UDP flow from the laptop and one from the scanner, and then starts the tunnel. The server speaks first after that, and is then covered.
-func countLeaksOfOlderFlows(t *testing.T, serverPort string) (leakCount int) {
+func countLeaksOfOlderFlows(t *testing.T, serverPort string, shouldRestart bool) (leakCount int) {
 	s := startGatewaySite(t)
 	server, err := net.ListenPacket("udp", coveredIPv4+":"+serverPort)
 	requireNoError(t, err)
@@ -113,6 +114,9 @@ func countLeaksOfOlderFlows(t *testing.T, serverPort string) (leakCount int) {
 	}
 	s.laptop.require("echo 0 > /proc/sys/net/ipv4/conf/all/rp_filter")
 	s.applyManifest(`{"kind": "Service", "name": "lan", "attributes": ["warehouse"]}`).requireExit(0)
+	if shouldRestart {
+		s.startTunnel("first").Stop()
+	}
 	s.startTunnel("tunnel")
 	waitUntil(t, convergenceTimeout, "the server is not covered", func() error { return s.laptop.checkOutput("ip route get "+coveredIPv4, "dev eth0") })
 	for _, client := range clients {
@@ -137,7 +141,16 @@ func TestUDPFlowThatIsOlderThanTunnelSendsNothingInClear(t *testing.T) {
 	if !enterNamespaces(t) {
 		return
 	}
-	if leakCount := countLeaksOfOlderFlows(t, "5000"); leakCount > 0 {
+	if leakCount := countLeaksOfOlderFlows(t, "5000", false); leakCount > 0 {
+		t.Errorf("%d flows went on in clear", leakCount)
+	}
+}
+
+func TestEarlyRestartKeepsOlderUDPFlowOutOfClear(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	if leakCount := countLeaksOfOlderFlows(t, "5000", true); leakCount > 0 {
 		t.Errorf("%d flows went on in clear", leakCount)
 	}
 }
@@ -169,6 +182,12 @@ func TestUDPServerOnHighPortAnswersLowPort(t *testing.T) {
 	}
 	s := startGatewaySite(t)
 	s.startTunnel("first").Stop()
+	// A run that lasts for more than its first minutes leaves this chain empty.
+	s.laptop.enter(func() error {
+		conn := new(nftables.Conn)
+		conn.FlushChain(&nftables.Chain{Name: "untracked", Table: &nftables.Table{Family: nftables.TableFamilyINet, Name: "holdfast-holdfast0"}})
+		return conn.Flush()
+	})
 	s.startTunnel("restarted")
 	if replyCount := s.countRepliesToLowPort(convergenceTimeout); replyCount != 2 {
 		t.Errorf("reply_count=%d, expected 2", replyCount)
@@ -192,7 +211,7 @@ func TestKnownIssueOlderUDPFlowToHighPortStaysInClear(t *testing.T) {
 	if !enterNamespaces(t) {
 		return
 	}
-	if countLeaksOfOlderFlows(t, "65000") > 0 {
+	if countLeaksOfOlderFlows(t, "65000", false) > 0 {
 		t.Skip("expected failure: an untracked UDP flow between two high ports passes for one that the server opened")
 	}
 	t.Error("the known issue no longer shows")

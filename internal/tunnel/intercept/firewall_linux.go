@@ -72,6 +72,9 @@ type firewall struct {
 	hasUntrackedFlows bool
 }
 
+// untrackedChainName names the chain that has a rule while hasUntrackedFlows is set, which also tells the next run.
+const untrackedChainName = "untracked"
+
 func (f firewall) String() string {
 	return fmt.Sprint(f.deviceAddress, f.prefixes, f.serverPorts, f.hasUntrackedFlows)
 }
@@ -160,8 +163,10 @@ func (f firewall) build(version string) ([]filledSet, []*ruleChain) {
 	prerouting := newBaseChain("prerouting_"+version, nftables.ChainTypeFilter, nftables.ChainHookPrerouting, classifyPriority)
 	// No connection starts in the tunnel, so conntrack had forgotten this one.
 	prerouting.addRule(matchDevice(expr.MetaKeyIIFGROUP), isNew, setConnectionMark(reversedMark))
+	untracked := newChain(untrackedChainName)
 	if f.hasUntrackedFlows {
-		prerouting.addRule(isNew, matchProtocol(unix.IPPROTO_UDP), setConnectionMark(olderFlowMark))
+		untracked.addRule(setConnectionMark(olderFlowMark))
+		prerouting.addRule(isNew, matchProtocol(unix.IPPROTO_UDP), jumpTo(untracked))
 	}
 	input := newBaseChain("input_"+version, nftables.ChainTypeFilter, nftables.ChainHookInput, classifyPriority)
 	output := newBaseChain("output_"+version, nftables.ChainTypeRoute, nftables.ChainHookOutput, classifyPriority)
@@ -186,5 +191,5 @@ func (f firewall) build(version string) ([]filledSet, []*ruleChain) {
 		output.addRule(isCovered, isNotReply, setPacketMark(outboundMark, outboundMark))
 		postrouting.addRule(isCovered, isNotReply, applyVerdict(expr.VerdictDrop))
 	}
-	return sets, []*ruleChain{bypass, classify, prerouting, input, forward, output, postrouting}
+	return sets, []*ruleChain{bypass, classify, untracked, prerouting, input, forward, output, postrouting}
 }

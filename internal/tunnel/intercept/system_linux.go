@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/google/nftables"
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
@@ -68,11 +69,13 @@ func openSystem(options Options) (device, system, error) {
 	return device, s, nil
 }
 
-// mayHaveUntrackedFlows returns false if an earlier run's table has kept conntrack active, or the network has not started yet.
+// mayHaveUntrackedFlows returns false if an earlier run's table has kept conntrack active for udpFlowTimeout, or the network has not started yet.
 func (s *linuxSystem) mayHaveUntrackedFlows() bool {
 	subnets, err := s.ListLocalSubnets()
 	hasNetwork := err != nil || slices.ContainsFunc(subnets, func(subnet netip.Prefix) bool { return subnet.Addr().IsGlobalUnicast() })
-	return hasNetwork && readContent(s.firewall.table).ruleCount == 0
+	// The table of v0.4.0 lacks the chain.
+	markingRules, _ := new(nftables.Conn).GetRules(s.firewall.table, &nftables.Chain{Name: untrackedChainName})
+	return hasNetwork && (len(markingRules) > 0 || readContent(s.firewall.table).ruleCount == 0)
 }
 
 func requireNoInterface(name string) error {
