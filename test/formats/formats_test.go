@@ -28,11 +28,12 @@ import (
 const firstIndexOfEpochOne = 1 << 40
 
 // fixtureTimes gives, for each directory in testdata, a time just after it was written,
-// when no certificate, token or request ID has expired. v0.2.0 wrote v1, v0.3.0 v2 and v0.4.0 v3.
+// when no certificate, token or request ID has expired. v0.2.0 wrote v1, v0.3.0 v2, v0.4.0 v3 and v0.4.1 v4.
 var fixtureTimes = map[string]time.Time{
 	"v1": time.Date(2027, time.January, 8, 6, 50, 0, 0, time.UTC),
 	"v2": time.Date(2027, time.January, 8, 14, 0, 0, 0, time.UTC),
 	"v3": time.Date(2027, time.January, 8, 21, 40, 0, 0, time.UTC),
+	"v4": time.Date(2027, time.January, 9, 17, 40, 0, 0, time.UTC),
 }
 
 // fixtureClock is a machine that booted at bootTime, whatever today's date is.

@@ -46,7 +46,7 @@ stop_process "$host_pid"
 stop_process "$router_pid"
 stop_process "$controller_pid"
 
-# An enrollment that reaches no controller leaves its key. The restart also seals the access log's segment.
+# An enrollment that reaches no controller leaves its key.
 enroll_interrupted() { holdfast enroll --token - --name interrupted --out interrupted.pem < enrollment-token; }
 enroll_interrupted || cp interrupted.pem.pending pending-key
 start_controller
