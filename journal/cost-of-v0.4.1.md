@@ -28,3 +28,21 @@ Bulk writes are 13% slower at the median. The hash of each object is the likely 
 | The slowest of those, ms | 1,320, 1,128, 1,343 | 1,136, 1,312, 1,068 |
 | The longest pause of a stream whose transit router died, ms | 359, 367, 360 | 370, 361, 368 |
 | CPU seconds of the whole run | 3,238, 3,000, 3,002 | 3,116, 3,067, 3,173 |
+
+## The region's fire at a tenth of full size, with writes and connects again (86d32ffb)
+
+`holdfast-sim run scenarios/region-fire.yaml --scale 0.1 --seed 41 --leak-timeout 0`, and then the two benchmarks. All six runs passed. This commit also has the store's second revision, signed service views, and a second `fsync` for the log's record count.
+
+| | v0.4.0 | New |
+|---|---|---|
+| A warm connect after the fire, p99.9 in ms | 92, 90, 90 | 89, 89, 92 |
+| A cold one | 141, 143, 128 | 128, 126, 126 |
+| The slowest connect of the run's last 10 s, ms | 95, 94, 97 | 154, 155, 154 |
+| The pause of a stream whose egress is reset, p99 in ms | 196, 198, 198 | 195, 168, 194 |
+| CPU seconds of the whole run | 3,382, 3,011, 3,005 | 3,278, 3,165, 3,178 |
+| One writer, objects a second | 431, 468, 463 | 390, 415, 415 |
+| 1,000 writers | 49,075, 47,797, 50,022 | 44,496, 45,721, 46,801 |
+| Transactions of 10,000 | 336,994, 328,542, 302,987 | 235,577, 277,652, 288,256 |
+| A connect, ms | 1.10, 1.11, 1.10 | 1.03, 0.98, 0.94 |
+
+At the median, single writes are 10% slower, bulk writes 15%, and the run takes 6% more CPU. The slower connect at the end, after the region has returned, was not traced.
