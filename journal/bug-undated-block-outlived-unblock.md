@@ -18,3 +18,6 @@ Across a reboot only the wall clock counts time, and one that steps forward woul
 `TestKnownIssueSecondRebootLetsABlockOutliveAnUnblock` and `TestKnownIssueDriftLetsAnUnblockLiftALaterBlock` show them.
 
 **Test.** `TestUndatedBlockIsOrderedByItsDecision`. **Cost.** One field in `blocks.json`, present only in an undated block.
+
+A model reviewing upgrades found that v0.4.0 exits with `unknown field "decidedAt"` on that file, so a controller cannot return to it until the block is dated.
+No fix was attempted: without the field, a restart of the process would lose the block's age. `TestKnownIssueUndatedBlockPreventsAReturnToAnEarlierRelease` shows it.

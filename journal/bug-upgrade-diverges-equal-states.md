@@ -16,6 +16,9 @@ Two rules assumed that those versions are equal. The activation copied the ident
 **What remains.** The second case can still occur between the upgrade of the first controller and the activation. Without the lowering, any v0.4.0 member could drop the write,
 and a proposer cannot know a peer's versions. Any change to the configuration before the upgrade prevents it.
 
+A model reviewing the fix showed it after the activation too, in 2 of 3 runs, with an `expected_index` from between the dropped write and its repeat. The same change prevents that.
+No fix was attempted: raising every version at the activation would refuse each condition that spans it. `TestKnownIssueActivatedMembersJudgeAnIndexBeforeTheRepeatDifferently` shows it.
+
 **Tests.** `TestActivationKeepsTheHashesOfEqualObjectsEqual` and `TestActivatedMembersAcceptACurrentExpectedIndex`. `TestKnownIssueMembersBeforeTheActivationJudgeAConditionDifferently` shows the remainder.
 
 **Cost.** None.

@@ -65,3 +65,13 @@ func TestBlockHasNoProofWhileAControllerCanReturnToAnEarlierRelease(t *testing.T
 		t.Errorf("proof=%v, expected none before the activation", proof)
 	}
 }
+
+func TestKnownIssueUndatedBlockPreventsAReturnToAnEarlierRelease(t *testing.T) {
+	rebooted, _ := newReplicas(t)
+	rebooted.options.Clock, rebooted.status.ClusterTime = new(manualClock), time.Time{}.Add(-time.Second)
+	rebooted.block("admin", "scanner")
+	if rebooted.pending.listBlocks()[0].DecidedAt == nil {
+		t.Fatal("the known issue is fixed, so make this a regular test")
+	}
+	t.Skip("expected failure: blocks.json gets decided_at before the activation, and v0.4.0 refuses that field")
+}

@@ -47,3 +47,15 @@ func TestKnownIssueMembersBeforeTheActivationJudgeAConditionDifferently(t *testi
 	}
 	t.Skip("expected failure: a member whose version is greater than the proposer's refuses the lowered expected_index")
 }
+
+func TestKnownIssueActivatedMembersJudgeAnIndexBeforeTheRepeatDifferently(t *testing.T) {
+	intact, repaired := newRepairedMembers(t)
+	firstWriteIndex := intact.Version(apiv1.Kind_KIND_IDENTITY)
+	intact.apply(BuildActivation())
+	repaired.apply(BuildActivation())
+	isAccepted := func(member *fixture) bool { return member.checkExpectedIndex(firstWriteIndex, member.Index()+1) == nil }
+	if isAccepted(intact) == isAccepted(repaired) {
+		t.Fatal("the known issue is fixed, so make this a regular test")
+	}
+	t.Skip("expected failure: only the member that dropped the first write refuses its index as expected_index")
+}
