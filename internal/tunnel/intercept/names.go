@@ -377,6 +377,13 @@ func (t *nameTable) HasName(name string) bool {
 	return found
 }
 
+// HasAssignment reports whether the address of entry means its name. It does not count as a use.
+func (t *nameTable) HasAssignment(entry assignment) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.byAddress[entry.ip] == entry.name
+}
+
 func (t *nameTable) insert(client netip.Addr, added assignment) {
 	if replaced, found := t.unlisted.Get(added.name); found {
 		t.former[replaced.ip] = true

@@ -58,6 +58,8 @@ type announcer struct {
 	sequence int64
 	// remaining is what the present repetition has not sent yet.
 	remaining []assignment
+	// repeatedAt is when the repetition last advanced.
+	repeatedAt time.Time
 }
 
 // gatewayState is immutable.
@@ -107,7 +109,7 @@ func (a *announcer) takePending() (entries []assignment, clients []netip.Addr) {
 	return slices.Collect(maps.Keys(a.pending)), slices.Collect(maps.Keys(a.clients))
 }
 
-// announceNames broadcasts the new assignments, or else some older ones. On a gateway it also starts in tasks the reader of announcements.
+// announceNames broadcasts the new assignments and some older ones. On a gateway it also starts in tasks the reader of announcements.
 func (t *Tunnel) announceNames(ctx context.Context, tasks *sync.WaitGroup) {
 	a := t.announcer
 	entries, clients := a.takePending()
@@ -127,15 +129,39 @@ func (t *Tunnel) announceNames(ctx context.Context, tasks *sync.WaitGroup) {
 	if len(sources) == 0 {
 		return
 	}
-	if len(entries) == 0 {
-		if len(a.remaining) == 0 {
-			a.remaining = t.names.ListAnnounced()
-		}
-		a.remaining = a.broadcast(state.credentials, sources, a.remaining)
+	for _, lines := range a.takeDueLines(t.names, entries, time.Now()) {
+		a.broadcast(state.credentials, sources, lines)
 	}
+}
+
+// takeDueLines returns the Lines of each datagram that is due at now: all of entries, and the next part of the repetition once per announcementInterval.
+func (a *announcer) takeDueLines(names *nameTable, entries []assignment, now time.Time) (due [][]byte) {
 	for len(entries) > 0 {
-		entries = a.broadcast(state.credentials, sources, entries)
+		due, entries = appendLines(due, names, entries)
 	}
+	if now.Sub(a.repeatedAt) >= announcementInterval {
+		if len(a.remaining) == 0 {
+			a.remaining = names.ListAnnounced()
+		}
+		a.repeatedAt = now
+		due, a.remaining = appendLines(due, names, a.remaining)
+	}
+	return due
+}
+
+// appendLines adds up to one datagram's Lines to due, and returns the entries that did not fit.
+// It skips an entry that names has dropped, which at a standby would replace the address's present name.
+func appendLines(due [][]byte, names *nameTable, entries []assignment) ([][]byte, []assignment) {
+	var lines []byte
+	for ; len(entries) > 0 && (lines == nil || len(lines)+len(entries[0].String()) <= maxAnnouncedLinesSize); entries = entries[1:] {
+		if names.HasAssignment(entries[0]) {
+			lines = append(lines, entries[0].String()...)
+		}
+	}
+	if lines != nil {
+		due = append(due, lines)
+	}
+	return due, entries
 }
 
 func (t *Tunnel) listenOnGateway() net.PacketConn {
@@ -207,15 +233,8 @@ func findSourceAddress(client netip.Addr) netip.Addr {
 	return toClientAddress(socket.LocalAddr()).Addr()
 }
 
-// broadcast sends one datagram on the link of each source, and returns the entries that did not fit.
-func (a *announcer) broadcast(credentials *pki.Credentials, sources []netip.Addr, entries []assignment) []assignment {
-	if len(entries) == 0 {
-		return nil
-	}
-	lines := []byte(entries[0].String())
-	for entries = entries[1:]; len(entries) > 0 && len(lines)+len(entries[0].String()) <= maxAnnouncedLinesSize; entries = entries[1:] {
-		lines = append(lines, entries[0].String()...)
-	}
+// broadcast sends one datagram on the link of each source.
+func (a *announcer) broadcast(credentials *pki.Credentials, sources []netip.Addr, lines []byte) {
 	a.sequence = max(a.sequence+1, time.Now().UnixMicro())
 	for _, source := range sources {
 		if socket, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(netip.AddrPortFrom(source, 0))); err == nil {
@@ -223,7 +242,6 @@ func (a *announcer) broadcast(credentials *pki.Credentials, sources []netip.Addr
 			socket.Close()
 		}
 	}
-	return entries
 }
 
 // readAnnouncements returns when socket is closed or ctx ends.

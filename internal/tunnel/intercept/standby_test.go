@@ -122,3 +122,50 @@ func TestStandbyHoldsAllNamesOfActiveGateway(t *testing.T) {
 		}
 	}
 }
+
+// deliverDueLines records at standby what sender broadcasts at now.
+func deliverDueLines(sender *announcer, active, standby *nameTable, entries []assignment, now time.Time) {
+	for _, lines := range sender.takeDueLines(active, entries, now) {
+		for entry := range parseAssignments(string(lines), smallRange) {
+			standby.RecordAnnounced(activeGateway, entry)
+		}
+	}
+}
+
+func assignNames(table *nameTable, prefix string, count int) (entries []assignment) {
+	for index := range count {
+		name := fmt.Sprint(prefix, index, ".site.example")
+		entries = append(entries, assignment{table.AssignAddress(netip.Addr{}, name), name})
+	}
+	return entries
+}
+
+func requireAssignments(t *testing.T, table *nameTable, entries []assignment) {
+	t.Helper()
+	for _, entry := range entries {
+		if name := table.FindName(entry.ip); name != entry.name {
+			t.Fatalf("FindName(%s) = %q, expected %q", entry.ip, name, entry.name)
+		}
+	}
+}
+
+func TestRepetitionSkipsEvictedNames(t *testing.T) {
+	active, standby := loadNameTable(smallRange, "", discardLogger), loadNameTable(smallRange, "", discardLogger)
+	sender, now := newAnnouncer(), time.Now()
+	deliverDueLines(sender, active, standby, assignNames(active, "evicted", active.getLimit()), now)
+	current := assignNames(active, "current", active.getLimit())
+	deliverDueLines(sender, active, standby, current, now)
+	deliverDueLines(sender, active, standby, nil, now.Add(announcementInterval))
+	requireAssignments(t, standby, current)
+}
+
+func TestNewNamesDoNotDelayRepetition(t *testing.T) {
+	active, standby := loadNameTable(smallRange, "", discardLogger), loadNameTable(smallRange, "", discardLogger)
+	sender, now := newAnnouncer(), time.Now()
+	older := assignNames(active, "older", 60)
+	for index := range 20 {
+		deliverDueLines(sender, active, standby, assignNames(active, fmt.Sprint("new", index, "-"), 1), now)
+		now = now.Add(announcementInterval / 4)
+	}
+	requireAssignments(t, standby, older)
+}
