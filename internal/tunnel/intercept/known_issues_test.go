@@ -64,6 +64,14 @@ func TestKnownIssueNewStandbyAcceptsReplayedAnnouncement(t *testing.T) {
 	expectFailure(t, f.names.FindName(announcedAddress) == "evicted.site.example", "a standby that has heard nothing from a gateway since its start accepts a copy of an old broadcast")
 }
 
+func TestKnownIssueStandbyKeepsUsedNameThatActiveGatewayEvicted(t *testing.T) {
+	standby := loadNameTable(smallRange, "", discardLogger)
+	standby.RecordAnnounced(activeGateway, assignment{announcedAddress, "evicted.example"})
+	standby.FindName(announcedAddress)
+	standby.RecordAnnounced(activeGateway, assignment{announcedAddress, "current.example"})
+	expectFailure(t, standby.FindName(announcedAddress) == "evicted.example", "a standby that has served a name keeps its address, which the active gateway has since given to another name")
+}
+
 func TestKnownIssueIngressWithdrawsServiceOfTunnelWithoutSignedView(t *testing.T) {
 	server, system := netip.MustParseAddr("10.20.0.5"), &fakeSystem{}
 	tunnel := newTunnel(Options{Range: DefaultRange, ServicesFile: filepath.Join(t.TempDir(), "services"), Logger: discardLogger}, nil, system)
