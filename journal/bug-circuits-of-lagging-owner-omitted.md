@@ -11,3 +11,17 @@
 **Test:** `TestCircuitsIncludeOwnerBehindClientIndex`.
 
 **Cost:** A second request when every reachable controller is behind.
+
+## The first fix listed closed circuits
+
+**Found by:** A model reviewing the fix.
+
+**How it showed:** An owner was cut off from every node, but not from the admin. `delete identity` closed that identity's circuits, and `get circuits` listed them under the index of the deletion for 30 s more.
+
+**Cause:** An owner retains the records of a disconnected ingress. Its refusal of the minimum index had kept them out of the list.
+
+**Fix:** From an owner that is behind the client's index, the client takes only the circuits whose ingress is connected to it.
+
+**Test:** `TestCircuitsOmitDisconnectedIngressOfLaggingOwner`.
+
+**Cost:** One more request to such an owner. Its connections time out 5 s after the cut, and until then it can still contribute a closed circuit: `TestKnownIssueCircuitsIncludeClosedOneUntilOwnerTimesOut`.

@@ -89,3 +89,38 @@ func TestCircuitsIncludeOwnerBehindClientIndex(t *testing.T) {
 		t.Errorf("ListCircuits() = %v, %v; expected a refusal, because every controller is behind index=14", response, err)
 	}
 }
+
+// listCircuitsOfLaggingOwner returns the IDs of the circuits that a client at index 13 lists. Their owner is at index 9, and has one for each ingress.
+func listCircuitsOfLaggingOwner(t *testing.T, isConnectedByIngress map[string]bool) (circuitIDs []string) {
+	fakes, identityFile := startFakes(t, 2)
+	owner := fakes[1]
+	fakes[0].status.Index, owner.status.Index = 13, 9
+	for ingress, isConnected := range isConnectedByIngress {
+		owner.routers = append(owner.routers, &apiv1.RouterStatus{Router: &apiv1.Router{Name: ingress}, Connected: isConnected})
+		owner.circuits = append(owner.circuits, &apiv1.CircuitStatus{Id: ingress, Path: []string{ingress, "transit-1"}})
+	}
+	c := openClient(t, identityFile)
+	c.ObserveIndex(13)
+	// A busy machine may miss one answer.
+	for attempt := 0; attempt < 100 && len(circuitIDs) == 0; attempt++ {
+		response, _ := c.ListCircuits(t.Context(), &apiv1.ListRuntimeRequest{})
+		for _, circuit := range response.GetCircuits() {
+			circuitIDs = append(circuitIDs, circuit.Id)
+		}
+	}
+	return circuitIDs
+}
+
+func TestCircuitsOmitDisconnectedIngressOfLaggingOwner(t *testing.T) {
+	if circuitIDs := listCircuitsOfLaggingOwner(t, map[string]bool{"edge-1": true, "edge-2": false}); !slices.Equal(circuitIDs, []string{"edge-1"}) {
+		t.Errorf("circuit_ids=%q, expected only that of the connected ingress edge-1", circuitIDs)
+	}
+}
+
+// The ingress has a new owner at index 13, which has closed the circuit. The old owner's connection to it has not timed out.
+func TestKnownIssueCircuitsIncludeClosedOneUntilOwnerTimesOut(t *testing.T) {
+	if circuitIDs := listCircuitsOfLaggingOwner(t, map[string]bool{"edge-1": true}); len(circuitIDs) != 1 {
+		t.Fatalf("circuit_ids=%q, expected the known issue's closed circuit", circuitIDs)
+	}
+	t.Skip("expected failure: a former owner's record of a closed circuit is listed until its connection to the ingress times out")
+}

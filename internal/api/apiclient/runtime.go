@@ -98,10 +98,14 @@ func (c *Client) ListLinks(ctx context.Context, request *apiv1.ListRuntimeReques
 func (c *Client) ListCircuits(ctx context.Context, request *apiv1.ListRuntimeRequest) (*apiv1.ListCircuitsResponse, error) {
 	request = c.addMinIndex(request)
 	gatherCircuits := func(minIndex uint64) ([]*apiv1.ListCircuitsResponse, error) {
-		request := proto.CloneOf(request)
-		request.MinIndex = minIndex
+		sent := proto.CloneOf(request)
+		sent.MinIndex = minIndex
 		return gatherIndexed(ctx, c, selectReadPolicy(request.Linearizable), func(ctx context.Context, e *endpoint) (*apiv1.ListCircuitsResponse, error) {
-			return e.runtime.ListCircuits(ctx, request)
+			response, err := e.runtime.ListCircuits(ctx, sent)
+			if err == nil && response.Index < request.MinIndex && len(response.Circuits) > 0 {
+				err = omitDisconnectedIngresses(ctx, e, response)
+			}
+			return response, err
 		})
 	}
 	// Only its owner knows a circuit, and that may be behind. One controller at request.MinIndex suffices for the merged index.
@@ -128,4 +132,21 @@ func (c *Client) ListCircuits(ctx context.Context, request *apiv1.ListRuntimeReq
 	c.newNameResolver().resolveCircuits(ctx, merged.Circuits)
 	c.ObserveIndex(merged.Index)
 	return merged, nil
+}
+
+// omitDisconnectedIngresses deletes from response the circuits whose ingress is not connected to e. A former
+// owner retains their records, and does not learn that a later write has closed them.
+func omitDisconnectedIngresses(ctx context.Context, e *endpoint, response *apiv1.ListCircuitsResponse) error {
+	routers, err := e.runtime.ListRouters(ctx, &apiv1.ListRuntimeRequest{})
+	if err != nil {
+		return err
+	}
+	isConnected := map[string]bool{}
+	for _, status := range routers.Routers {
+		isConnected[status.Router.GetName()] = status.Connected
+	}
+	response.Circuits = slices.DeleteFunc(response.Circuits, func(circuit *apiv1.CircuitStatus) bool {
+		return len(circuit.Path) > 0 && !isConnected[circuit.Path[0]]
+	})
+	return nil
 }
