@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/routing"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -65,10 +66,12 @@ func TestSilentRouterNeedsHeardNeighbor(t *testing.T) {
 	f := newSiteFleet(t)
 	f.findStatus("site").Silence = protocol.CloseTimeout
 	f.checkSiteCause("app", "")
-	for index := range f.routers {
-		f.routers[index].Silence = protocol.CloseTimeout
+	for _, silence := range []time.Duration{maxRouterSilence, protocol.CloseTimeout} {
+		for index := range f.routers {
+			f.routers[index].Silence = silence
+		}
+		f.checkSiteCause("app", "network_down")
 	}
-	f.checkSiteCause("app", "network_down")
 }
 
 func TestDestinationNeedsTargetOfItsProtocol(t *testing.T) {
