@@ -20,8 +20,8 @@
 
 **Cause:** An owner retains the records of a disconnected ingress. Its refusal of the minimum index had kept them out of the list.
 
-**Fix:** From an owner that is behind the client's index, the client takes only the circuits whose ingress is connected to it.
+**Fix:** From an owner that is behind the client's index, the client takes only the circuits whose ingress is connected to it and online.
 
 **Test:** `TestCircuitsOmitDisconnectedIngressOfLaggingOwner`.
 
-**Cost:** One more request to such an owner. Its connections time out 5 s after the cut, and until then it can still contribute a closed circuit: `TestKnownIssueCircuitsIncludeClosedOneUntilOwnerTimesOut`.
+**Cost:** One more request to such an owner. It notices the silence 2 s after the cut, and until then it can still contribute a closed circuit: `TestKnownIssueCircuitsIncludeClosedOneUntilOwnerTimesOut`.

@@ -91,12 +91,13 @@ func TestCircuitsIncludeOwnerBehindClientIndex(t *testing.T) {
 }
 
 // listCircuitsOfLaggingOwner returns the IDs of the circuits that a client at index 13 lists. Their owner is at index 9, and has one for each ingress.
-func listCircuitsOfLaggingOwner(t *testing.T, isConnectedByIngress map[string]bool) (circuitIDs []string) {
+func listCircuitsOfLaggingOwner(t *testing.T, ingresses map[string]*apiv1.RouterStatus) (circuitIDs []string) {
 	fakes, identityFile := startFakes(t, 2)
 	owner := fakes[1]
 	fakes[0].status.Index, owner.status.Index = 13, 9
-	for ingress, isConnected := range isConnectedByIngress {
-		owner.routers = append(owner.routers, &apiv1.RouterStatus{Router: &apiv1.Router{Name: ingress}, Connected: isConnected})
+	for ingress, status := range ingresses {
+		status.Router = &apiv1.Router{Name: ingress}
+		owner.routers = append(owner.routers, status)
 		owner.circuits = append(owner.circuits, &apiv1.CircuitStatus{Id: ingress, Path: []string{ingress, "transit-1"}})
 	}
 	c := openClient(t, identityFile)
@@ -112,15 +113,16 @@ func listCircuitsOfLaggingOwner(t *testing.T, isConnectedByIngress map[string]bo
 }
 
 func TestCircuitsOmitDisconnectedIngressOfLaggingOwner(t *testing.T) {
-	if circuitIDs := listCircuitsOfLaggingOwner(t, map[string]bool{"edge-1": true, "edge-2": false}); !slices.Equal(circuitIDs, []string{"edge-1"}) {
+	ingresses := map[string]*apiv1.RouterStatus{"edge-1": {Connected: true, Online: true}, "edge-2": {Online: true}, "edge-3": {Connected: true}}
+	if circuitIDs := listCircuitsOfLaggingOwner(t, ingresses); !slices.Equal(circuitIDs, []string{"edge-1"}) {
 		t.Errorf("circuit_ids=%q, expected only that of the connected ingress edge-1", circuitIDs)
 	}
 }
 
-// The ingress has a new owner at index 13, which has closed the circuit. The old owner's connection to it has not timed out.
+// The ingress has a new owner at index 13, which has closed the circuit. The old owner has not yet noticed its silence.
 func TestKnownIssueCircuitsIncludeClosedOneUntilOwnerTimesOut(t *testing.T) {
-	if circuitIDs := listCircuitsOfLaggingOwner(t, map[string]bool{"edge-1": true}); len(circuitIDs) != 1 {
+	if circuitIDs := listCircuitsOfLaggingOwner(t, map[string]*apiv1.RouterStatus{"edge-1": {Connected: true, Online: true}}); len(circuitIDs) != 1 {
 		t.Fatalf("circuit_ids=%q, expected the known issue's closed circuit", circuitIDs)
 	}
-	t.Skip("expected failure: a former owner's record of a closed circuit is listed until its connection to the ingress times out")
+	t.Skip("expected failure: a former owner's record of a closed circuit is listed until it notices the silence of the ingress")
 }

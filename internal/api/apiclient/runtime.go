@@ -143,7 +143,8 @@ func omitDisconnectedIngresses(ctx context.Context, e *endpoint, response *apiv1
 	}
 	isConnected := map[string]bool{}
 	for _, status := range routers.Routers {
-		isConnected[status.Router.GetName()] = status.Connected
+		// A silent router is offline before its connection times out.
+		isConnected[status.Router.GetName()] = status.Connected && status.Online
 	}
 	response.Circuits = slices.DeleteFunc(response.Circuits, func(circuit *apiv1.CircuitStatus) bool {
 		return len(circuit.Path) > 0 && !isConnected[circuit.Path[0]]

@@ -105,6 +105,14 @@ func TestLinkThatHasNotTimedOutIsNoEvidence(t *testing.T) {
 	}
 }
 
+// The router has lost only its control connections. Until CloseTimeout a controller has the same evidence as of a paused one.
+func TestKnownIssueRouterWithWorkingLinksIsBrieflyOffline(t *testing.T) {
+	f := newSiteFleet(t)
+	f.findStatus("site").Silence = maxRouterSilence
+	f.checkSiteCause("app", "site_cut_off")
+	t.Skip("expected failure: cause=site_cut_off, although the router's links carry dials")
+}
+
 func TestIsolationOfEveryUsableRouterIsOutage(t *testing.T) {
 	f := newSiteFleet(t)
 	f.cutLinks("site")
