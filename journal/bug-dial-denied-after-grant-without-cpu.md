@@ -1,8 +1,18 @@
-# A dial just after its grant was denied on a machine without CPU (open)
+# A dial just after its grant was denied while the leader stood still
 
 **Found by** the checker of a recorded load, in 2 of 10 runs that shared 25 cores at a load of 380. One dial in each got `PERMISSION_DENIED` after the write that permits it was acknowledged.
-Those runs also had writes refused and streams stalled for seconds with no fault.
 
-**Cause.** Not traced. A denial by a controller that is behind is final if the router does not hear the leader in time, which would fit.
+**Cause.** A router puts a follower's denial to the leader. But a call that already had an error stopped waiting for a controller as soon as that one was *overdue*, which is 20 ms beyond its usual latency.
+So the lagging follower had the last word whenever the leader lost one packet or paused briefly. A starved machine was not needed: with two followers cut off from their peers and the others stopped for 250 ms, 5 of 5 dials were denied.
 
-**Not attempted,** and no test shows it.
+The egress had the same mistake in another form. Its check of held frames goes to the leader first, but after the same 20 ms a follower is asked too. That answer is a list of verdicts and not an error, so it ended the call, denials included.
+
+**Fix.** A follower's denial, in either form, waits for the leader until the failure detector suspects it. The same script then denied 0 of 5.
+
+**Cost.** In the half second after a leader dies silently, a denial comes that much later, and so do the frames that share a check with it. The detector's timeout doubles after each false alarm.
+
+**Tests.** `TestFollowersDenialWaitsForLeaderUntilItIsSuspect` and `TestFollowersVerdictOnHeldFramesWaitsForLeaderUntilItIsSuspect` both failed before.
+
+**Wrong guess.** The first note blamed the lack of CPU, and the README listed it so.
+
+**By reading, not reproduced.** The follower's denial also stands if the leader answers `OVERLOADED`, or was elected since its last status.

@@ -76,6 +76,8 @@ type call struct {
 	timer     clock.Timer
 	// failure is the most informative error so far, or nil.
 	failure *apiv1.Error
+	// provisional is a follower's reply that denies held frames, or nil. It is the result unless a better informed controller answers.
+	provisional *wirev1.ControllerMessage
 	// unaware holds the controllers that know of no listener or no path.
 	unaware    Opinions
 	isFinished bool
@@ -117,10 +119,12 @@ func (c *call) advance(now clock.Instant, mayAsk bool) {
 }
 
 // shouldAwaitReply reports whether the attempt may still improve the call's result.
-// A call that has an error waits for a silent controller only if that error is a missing lease.
+// A call that has an error waits for a silent controller only if that error is a missing lease,
+// or a denial that the controller can overrule as the leader.
 func (c *call) shouldAwaitReply(sent attempt) bool {
 	needsLease := apierror.Code(c.failure.GetCode()) == apierror.LeaseExpired && c.isCapable(sent.target)
-	mayBeAlive := c.failure == nil || needsLease || !sent.target.isOverdue()
+	needsLeader := IsDenial(c.failure) && sent.target.status.IsLeader
+	mayBeAlive := c.failure == nil || needsLease || needsLeader || !sent.target.isOverdue()
 	return sent.isPending && sent.target.IsResponsive() && mayBeAlive && c.mayHaveNewerIndex(sent.target)
 }
 
@@ -240,6 +244,8 @@ func (c *call) handleReply(now clock.Instant, index int, reply *wirev1.Controlle
 	code := apierror.Code(failure.GetCode())
 	switch {
 	case reply == nil || !c.mayHaveNewerIndex(answered.target):
+	case c.IsAwaited && len(reply.GetRevalidate().GetDenied()) > 0 && !answered.target.status.IsLeader && c.pool.findLeader() != nil:
+		c.provisional, c.failure = reply, Denial{Index: reply.GetRevalidate().Index}.NewError()
 	case failure == nil || code == apierror.InvalidArgument || IsDenial(failure) && answered.target.status.IsLeader:
 		if c.Opinions != nil {
 			c.Opinions.add(answered.target)
@@ -283,6 +289,10 @@ func rankFailure(failure *apiv1.Error) int {
 }
 
 func (c *call) fail(now clock.Instant) {
+	if c.provisional != nil {
+		c.finish(now, c.provisional)
+		return
+	}
 	if c.failure == nil {
 		c.failure = apierror.ToProto(apierror.New(apierror.Unavailable, "no controller answers the router in time: asked_count=%d", len(c.attempts)))
 	}

@@ -172,6 +172,50 @@ func TestFollowersDenialIsNotFinal(t *testing.T) {
 	}
 }
 
+// pauseLeader makes controller 2 the leader, which then sends nothing for duration.
+func (w *world) pauseLeader(duration time.Duration) {
+	leader := w.controllers[2]
+	leader.status.IsLeader = true
+	w.runFor(time.Second)
+	leader.isSilent = true
+	leader.delay = duration
+	w.runAfter(duration, func() { leader.isSilent = false })
+}
+
+func TestFollowersDenialWaitsForLeaderUntilItIsSuspect(t *testing.T) {
+	for pause, isAllowed := range map[time.Duration]bool{400 * time.Millisecond: true, time.Minute: false} {
+		w := newWorld(t)
+		w.pauseLeader(pause)
+		w.controllers[0].refuseAll(apierror.PermissionDenied)
+		reply, elapsed := w.callLookup()
+		if (reply.GetLookup() != nil) != isAllowed || IsDenial(reply.GetError()) == isAllowed || elapsed > time.Second {
+			t.Errorf("pause=%s: reply=%v after %s, expected isAllowed=%t within 1s", pause, reply, elapsed, isAllowed)
+		}
+	}
+}
+
+func TestFollowersVerdictOnHeldFramesWaitsForLeaderUntilItIsSuspect(t *testing.T) {
+	for pause, expectedIndex := range map[time.Duration]uint64{400 * time.Millisecond: 11, time.Minute: 10} {
+		w := newWorld(t)
+		w.pauseLeader(pause)
+		verdicts := []*wirev1.RevalidateReply{{Index: 10, Denied: []uint32{0}}, {Index: 10, Denied: []uint32{0}}, {Index: 11}}
+		for index, controller := range w.controllers {
+			controller.answer = func(*wirev1.RouterMessage) *wirev1.ControllerMessage {
+				return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Revalidate{Revalidate: verdicts[index]}}
+			}
+		}
+		var reply *wirev1.ControllerMessage
+		w.pool.Call(w.now, Call{
+			IsAwaited: true, Request: &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Revalidate{Revalidate: &wirev1.RevalidateRequest{}}},
+			Finish: func(_ clock.Instant, answer *wirev1.ControllerMessage) { reply = answer },
+		})
+		w.runFor(time.Second)
+		if reply.GetRevalidate().GetIndex() != expectedIndex {
+			t.Errorf("pause=%s: reply=%v, expected the verdict at index %d", pause, reply, expectedIndex)
+		}
+	}
+}
+
 func TestControllerThatIsBehindIsAvoidedAndLosesOwnership(t *testing.T) {
 	w := newWorld(t)
 	for _, controller := range w.controllers {
