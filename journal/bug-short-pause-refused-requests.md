@@ -14,7 +14,8 @@ That includes a write in flight, under its request ID. With five real controller
 
 **What remains.** A leader that is silent for over 800 ms causes refusals until it resumes or is replaced. Only an election within the second could hide that. It needs a silence that is no ordinary delay,
 then a pre-vote, a vote, a commit and a round, so it does not fit between distant regions. No shorter election timeout was tried.
-`TestKnownIssueLongPauseOfTheLeaderRefusesARead` shows it. For the same reason `test/e2e` still repeats a refused write: controllers that share a busy machine stall together for over a second.
+`TestKnownIssueLongPauseOfTheLeaderRefusesARead` shows it. Controllers that share a busy machine stall together for over a second, so `test/e2e` repeated every refused write, which would have hidden this bug.
+It now repeats one only if a probe in the test process has seen the disk or the processors stall. The probe's 100 ms are generous, so on a saturated machine it excuses nearly everything.
 
 **Tests.** `TestTimeoutSuggestsRetryOnlyBesideAMajority`, `TestTimeoutBesideAMajorityIsRepeatedAfterAProofOfQuorum`.
 

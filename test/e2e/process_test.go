@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/test/launcher"
 	"github.com/wirrin-logistics/holdfast/test/poll"
 )
@@ -46,6 +47,7 @@ func TestMain(m *testing.M) {
 	var cleanup func()
 	binaryPath, cleanup = launcher.PrepareBinary()
 	defer cleanup()
+	startStallProbes()
 	m.Run()
 }
 
@@ -54,13 +56,15 @@ type commandResult struct {
 	t         *testing.T
 	arguments []string
 	launcher.Result
+	startedAt clock.Instant
 	// isClusterIntact says that the command ran against controllers that the test has never interrupted.
 	isClusterIntact bool
 }
 
 func runHoldfast(t *testing.T, arguments ...string) commandResult {
+	startedAt := clock.ReadProcessClock()
 	result, _ := launcher.RunCommand(t.Context(), binaryPath, "", arguments...) // ExitCode reports any failure.
-	return commandResult{t: t, arguments: arguments, Result: result}
+	return commandResult{t: t, arguments: arguments, Result: result, startedAt: startedAt}
 }
 
 func (r commandResult) checkExit(expected int) error {
@@ -88,10 +92,10 @@ func (r commandResult) repeatRefusedWrite() commandResult {
 	return r
 }
 
-// requireExit repeats a write that is expected to succeed only while the test has caused no fault.
+// requireExit repeats a write that is expected to succeed only if the test has caused no fault and the machine has stalled.
 func (r commandResult) requireExit(expected int) commandResult {
 	r.t.Helper()
-	if expected == 0 && r.isClusterIntact {
+	if expected == 0 && r.isClusterIntact && hasMachineStalled(r.startedAt) {
 		r = r.repeatRefusedWrite()
 	}
 	requireNoError(r.t, r.checkExit(expected))
