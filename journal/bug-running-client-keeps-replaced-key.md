@@ -12,3 +12,8 @@ It never adopts another identity, whose rights the program was not started with.
 **Tests:** `TestRunningClientLoadsOnlyTheNewKeyOfItsOwnIdentity`, `TestRunningHostBindsWithTheKeyOfANewEnrollment`. A real `proxy` served every dial across two enrollments.
 
 **Cost:** One read of the identity file for each call or bind that is refused so.
+
+## Before the first bind
+
+A `host` whose key was replaced between its start and its first bind exited with `UNAUTHENTICATED`. `Listen` adopted the new key but did not repeat the bind, because the failure had closed its accept queue.
+Each attempt now has its own queue. `TestFirstBindUsesTheKeyOfANewEnrollment` fails without the fix. If the file does not yet hold the new key, `Listen` still fails, as it does for any refused key.

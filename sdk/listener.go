@@ -27,25 +27,32 @@ type Listener struct {
 // listener then rebinds by itself until it is closed: ctx bounds the first bind only.
 func (c *Client) Listen(ctx context.Context, service string, options ...ListenOption) (*Listener, error) {
 	settings := newListenOptions(service, options)
-	queue := endpoint.NewAcceptQueue(c.driver, settings.isManual)
-	settings.Accept, settings.OnFinish = queue.Offer, queue.CloseLocked
-	return c.listen(ctx, settings.ListenOptions, queue)
+	return c.listen(ctx, settings.ListenOptions, func(listener *Listener) incomingQueue {
+		listener.queue = endpoint.NewAcceptQueue(c.driver, settings.isManual)
+		return listener.queue
+	})
 }
 
-func (c *Client) listen(ctx context.Context, request device.ListenOptions, queue *endpoint.AcceptQueue) (*Listener, error) {
+// incomingQueue receives a listener's new streams or flows.
+type incomingQueue interface {
+	Offer(now clock.Instant, incoming *endpoint.Stream)
+	CloseLocked()
+}
+
+// listen calls createQueue for each attempt, because a failed one closes its queue.
+func (c *Client) listen(ctx context.Context, request device.ListenOptions, createQueue func(*Listener) incomingQueue) (*Listener, error) {
 	// A host pings its routers every second.
 	c.driver.UseKernelTimer()
-	listener := &Listener{service: request.Service, driver: c.driver, queue: queue, closeQueue: request.OnFinish}
-	used := c.machine.Credentials()
-	err := c.runOperation(ctx, func(now clock.Instant, done func(error)) device.Cancel {
+	listener := &Listener{service: request.Service, driver: c.driver}
+	err := c.await(ctx, func(now clock.Instant, done func(error)) device.Cancel {
+		queue := createQueue(listener)
+		request.Accept, request.OnFinish, listener.closeQueue = queue.Offer, queue.CloseLocked, queue.CloseLocked
 		return c.machine.Listen(now, request, func(started *device.Listener, err error) {
 			listener.listener = started
 			done(err)
 		})
 	})
 	if err != nil {
-		// The failure may have closed queue, so only the next call can use a new key.
-		c.adoptReplacedKey(used, err)
 		return nil, fmt.Errorf("listen on %.1024q: %w", request.Service, err)
 	}
 	return listener, nil
@@ -102,10 +109,12 @@ func (l *Listener) Service() Service {
 // is the client's identity name, a colon and a number. WriteTo takes such an address.
 func (c *Client) ListenPacket(ctx context.Context, service string, options ...ListenOption) (net.PacketConn, error) {
 	settings := newListenOptions(service, options)
-	queue := endpoint.NewPacketQueue(c.driver)
 	settings.Network = endpoint.NetworkUDP
-	settings.Accept, settings.OnFinish = queue.Offer, queue.CloseLocked
-	listener, err := c.listen(ctx, settings.ListenOptions, nil)
+	var queue *endpoint.PacketQueue
+	listener, err := c.listen(ctx, settings.ListenOptions, func(*Listener) incomingQueue {
+		queue = endpoint.NewPacketQueue(c.driver)
+		return queue
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -36,3 +36,25 @@ func TestRunningHostBindsWithTheKeyOfANewEnrollment(t *testing.T) {
 	requireCode(t, "save the new key", enrolled.Save(path), 0)
 	c.WaitUntil("the new key is bound", func() bool { return len(listener.Routers()) == 1 })
 }
+
+func TestFirstBindUsesTheKeyOfANewEnrollment(t *testing.T) {
+	c := startCluster(t, 1)
+	c.startNetwork()
+	path := c.saveIdentity(c.enroll(&apiv1.Identity{Name: "server"}))
+	host, observer := must(sdk.Open(t.Context(), path)), must(sdk.Open(t.Context(), path))
+	defer host.Close()
+	defer observer.Close()
+	observed := must(observer.Listen(t.Context(), "echo"))
+	enrolled := c.enroll(&apiv1.Identity{Name: "server"})
+	c.WaitUntil("the old key is unbound", func() bool { return len(observed.Routers()) == 0 })
+	observer.Close()
+	requireCode(t, "save the new key", enrolled.Save(path), 0)
+	listener, err := host.Listen(t.Context(), "echo")
+	requireCode(t, "listen", err, 0)
+
+	device := must(sdk.Open(t.Context(), c.saveIdentity(c.enroll(&apiv1.Identity{Name: "scanner"}))))
+	defer device.Close()
+	c.WaitUntil("a dial succeeds", func() bool { _, err := device.Dial(t.Context(), "echo"); return err == nil })
+	_, err = listener.Accept()
+	requireCode(t, "accept", err, 0)
+}
