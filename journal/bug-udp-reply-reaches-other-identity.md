@@ -24,7 +24,22 @@ A process takes no port that another has recorded for another identity. That als
 **Rejected.** Refusing UDP for 2 minutes after a start. A list of the used ports without their callers: after a busy host's restart it would leave no port for anybody.
 A file in shared memory: a container loses it at a restart.
 
-**Test.** `TestPortOfEarlierProcessGoesToNoOtherCaller`, `TestPortRecordFollowsLastDatagram`, `TestPortFileRestrictsOnlyOtherCallersOfOtherProcesses`, `TestUnusablePortFileStopsNoFlow`.
+**Test.** `TestPortOfEarlierProcessGoesToNoOtherCaller`, `TestPortRecordFollowsLastDatagram`, `TestPortFileRestrictsOnlyOtherCallersOfOtherProcesses`.
 
-**Cost.** A read and a write without a sync for each new flow (not measured). A stalled disk delays a new flow by 1 s. Nothing is protected if the file cannot be written, which is logged,
-if the machine loses power or its clock steps by minutes during the restart, or between processes with different identity files. `TestKnownIssueUnwritablePortFileLetsOtherCallerReusePort` shows the first.
+**Cost.** A read and a write without a sync for each new flow (not measured). A stalled disk delays a new flow by 1 s. Nothing is protected
+if the machine loses power or its clock steps by minutes during the restart, or between processes with different identity files.
+
+## Without a usable file
+
+A process that could not open, read or write the file went on without it, and so reused the ports of its predecessor. A review of the documented limits found that.
+
+**Fix.** Such a process cannot know which ports are free until 2 minutes after its start, and refuses new UDP flows until then. The refusal is `REJECTED`, so the dial tries the service's other hosts.
+
+**Rejected.** A second file in the temporary directory: a container loses it at a restart, and cannot tell. Ports chosen by a hash of the identity: 300,000 identities collide in 28,000 ports.
+
+**Test.** `TestUnwritablePortFileGivesNoPortAfterRestart`, `TestUnusablePortFileRefusesPortsOnlyUntilEarlierLeasesEnd`. The second replaces a test that required such flows to pass.
+
+**Cost.** A host whose identity file is in a read-only directory, or whose disk is full, serves no UDP for 2 minutes after each start. In that time a stalled disk delays a new flow by 10 s, and then refuses it.
+
+**Still open.** The file may miss leases and yet work for the next process, after a power loss or a repair of the disk. To cover the repair, a host would have to refuse UDP for as long as its disk fails.
+`TestKnownIssuePortFileThatMissedLeasesLetsOtherCallerReusePort` shows it.

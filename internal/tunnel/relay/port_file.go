@@ -32,7 +32,11 @@ const (
 	// portFileTimeout and maxPortFileCalls keep a stalled disk from stopping flows, and from taking a thread for each.
 	portFileTimeout  = time.Second
 	maxPortFileCalls = 16
+	// requiredPortFileTimeout replaces portFileTimeout while a failure refuses the flow.
+	requiredPortFileTimeout = 10 * time.Second
 )
+
+var errPortsUnknown = fmt.Errorf("its file of UDP ports is unusable, and for %s after its start any port may still receive another identity's replies", replyTimeout)
 
 // portRecord says who may still get replies at one local port from one group of servers.
 type portRecord struct {
@@ -56,6 +60,8 @@ type PortFile struct {
 	path, identityFile string
 	logger             *slog.Logger
 	writerID           uint32
+	// requiredUntil is when the leases of all earlier processes have ended. Before then only the file shows which ports are free.
+	requiredUntil time.Time
 	// calls holds one element for each access in progress.
 	calls    chan struct{}
 	warnings rate.Sometimes
@@ -68,42 +74,51 @@ type PortFile struct {
 // NewPortFile returns a PortFile that creates path at the first flow, with the owner of identityFile if that exists.
 func NewPortFile(path, identityFile string, logger *slog.Logger) *PortFile {
 	return &PortFile{
-		path: path, identityFile: identityFile, logger: logger, writerID: rand.Uint32(),
+		path: path, identityFile: identityFile, logger: logger, writerID: rand.Uint32(), requiredUntil: time.Now().Add(replyTimeout),
 		calls: make(chan struct{}, maxPortFileCalls), warnings: rate.Sometimes{Interval: time.Hour},
 	}
 }
 
 // claimPort records or extends a lease of caller, unless another process has leased the port to another caller.
-// It returns true if the file fails.
-func (f *PortFile) claimPort(caller string, port uint16, server netip.AddrPort) (isClaimed bool) {
+// If the file fails, it returns an error before requiredUntil, and true afterwards.
+func (f *PortFile) claimPort(caller string, port uint16, server netip.AddrPort) (isClaimed bool, err error) {
 	if f == nil {
-		return true
+		return true, nil
 	}
-	timeout := time.After(portFileTimeout)
-	result := make(chan bool, 1)
+	remaining := time.Until(f.requiredUntil)
+	isClaimed, err = f.updateRecordWithin(max(portFileTimeout, min(remaining, requiredPortFileTimeout)), caller, port, server)
+	if err == nil {
+		return isClaimed, nil
+	}
+	f.warnings.Do(func() {
+		f.logger.Warn("cannot record UDP ports, so no UDP flow is accepted just after a start", "path", f.path, "refusal_duration", replyTimeout, "error", err)
+	})
+	if time.Now().Before(f.requiredUntil) {
+		return false, errPortsUnknown
+	}
+	return true, nil
+}
+
+func (f *PortFile) updateRecordWithin(duration time.Duration, caller string, port uint16, server netip.AddrPort) (isClaimed bool, err error) {
+	type outcome struct {
+		isClaimed bool
+		err       error
+	}
+	timeout := time.After(duration)
+	outcomes := make(chan outcome, 1)
 	for calls := f.calls; ; calls = nil {
 		select {
 		case calls <- struct{}{}:
 			go func() {
 				defer func() { <-f.calls }()
 				isClaimed, err := f.updateRecord(caller, port, server)
-				f.logFailure(err)
-				result <- isClaimed || err != nil
+				outcomes <- outcome{isClaimed, err}
 			}()
-		case isClaimed := <-result:
-			return isClaimed
+		case result := <-outcomes:
+			return result.isClaimed, result.err
 		case <-timeout:
-			f.logFailure(os.ErrDeadlineExceeded)
-			return true
+			return false, os.ErrDeadlineExceeded
 		}
-	}
-}
-
-func (f *PortFile) logFailure(err error) {
-	if err != nil {
-		f.warnings.Do(func() {
-			f.logger.Warn("cannot record UDP ports, so a restart may give a late reply to another identity", "path", f.path, "error", err)
-		})
 	}
 }
 

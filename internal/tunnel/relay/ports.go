@@ -63,8 +63,12 @@ func (p *portLeases) dial(caller string, file *PortFile, open func() (net.Conn, 
 		return conn, err
 	}
 	for attempt := 1; err == nil; attempt++ {
-		if leased := p.acquire(caller, socket, file, attempt == maxPortAttempts); leased != nil && p.recordLease(leased, file) {
-			return leased, nil
+		if leased := p.acquire(caller, socket, file, attempt == maxPortAttempts); leased != nil {
+			if isClaimed, err := p.recordLease(leased, file); err != nil {
+				return nil, err
+			} else if isClaimed {
+				return leased, nil
+			}
 		}
 		if attempt == maxPortAttempts {
 			return nil, errNoFreePort
@@ -108,27 +112,29 @@ func (p *portLeases) acquire(caller string, socket *net.UDPConn, file *PortFile,
 }
 
 // recordLease claims the port of socket in file, or ends its lease and closes it.
-func (p *portLeases) recordLease(socket *net.UDPConn, file *PortFile) bool {
+func (p *portLeases) recordLease(socket *net.UDPConn, file *PortFile) (isClaimed bool, err error) {
 	p.mutex.Lock()
 	lease := p.bySocket[socket]
 	if lease == nil {
 		// A later flow of the caller has taken the port, and closed socket.
 		p.mutex.Unlock()
-		return false
+		return false, nil
 	}
 	lease.file, lease.recordedAt = file, time.Now()
 	p.mutex.Unlock()
-	if lease.claimPort() {
-		return true
+	if isClaimed, err = lease.claimPort(); isClaimed {
+		return true, nil
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.remove(lease)
 	socket.Close()
-	return false
+	return false, err
 }
 
-func (l *portLease) claimPort() bool { return l.file.claimPort(l.caller, l.local.Port(), l.server) }
+func (l *portLease) claimPort() (isClaimed bool, err error) {
+	return l.file.claimPort(l.caller, l.local.Port(), l.server)
+}
 
 // reopenSocket ends the flow of lease, and returns a new socket with its addresses, or nil.
 func reopenSocket(lease *portLease) *net.UDPConn {
@@ -180,7 +186,7 @@ func (p *portLeases) touch(socket net.Conn) {
 		p.byServer[lease.server].byCaller[lease.caller].MoveToBack(lease.element)
 		if lease.file != nil && lease.usedAt.Sub(lease.recordedAt) >= portRefreshInterval {
 			lease.recordedAt = lease.usedAt
-			go lease.claimPort()
+			go func() { _, _ = lease.claimPort() }()
 		}
 	}
 }
