@@ -146,11 +146,19 @@ func TestNothingIsSentTowardDeadListener(t *testing.T) {
 		f.burnDataCenter()
 		f.runFor(time.Second)
 		before, segmentCount := f.countWork(), counts.segments
+		// The surviving host refreshes its routers' addresses up to 32 s after its start, whatever happens to another listener.
+		lookupCount := 0
+		f.host.filter = func(conn *connection, sent frame) {
+			if message := new(wirev1.DeviceMessage); sent.kind == protocol.FrameMessage && message.UnmarshalVT(sent.payload) == nil && message.GetLookup().GetDirectory() {
+				lookupCount++
+			}
+			conn.queue(sent)
+		}
 		f.runFor(12 * time.Second)
 		if t.Logf("%+v", *counts); counts.segments > segmentCount || counts.notices > 2*len(f.clients) || counts.circuitMessages > 60 {
 			t.Errorf("counts = %+v, expected no segment after the first %d, two notices for each device, and 60 probes", *counts, segmentCount)
 		}
-		f.expectWork(before, workCounts{controllerRequests: 40})
+		f.expectWork(before, workCounts{deviceRequests: lookupCount, controllerRequests: 40})
 	})
 }
 
