@@ -9,3 +9,4 @@ which stays bound so that it can return with no controller. With no listener lef
 A refusal for health now ends a dial only if every online listener has refused it. `TestRefusalOfUnhealthyHostDoesNotEndDialOfSlowHost` fails without the fix.
 Other refusals stay final, so that a closed port behind one gateway is reported at once while another gateway is silent.
 The cost: if the only healthy host is silent, the dial waits for it. The client at first recognized this refusal by its text. It now has the reason `TARGET_UNHEALTHY`, which a v0.4.0 host does not send.
+`TestOnlyRefusalOfUnhealthyHostHasReasonTargetUnhealthy` checks that reason for a host, and `TestDeadTargetIsOffline` for a router.

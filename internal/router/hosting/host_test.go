@@ -22,6 +22,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/wire/driver"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -243,6 +244,9 @@ func TestDeadTargetIsOffline(t *testing.T) {
 	}
 	if offline := <-f.presences; !presence.Online || presence.IsUnhealthy || !offline.IsUnhealthy {
 		t.Fatalf("announced %v, then %v", presence, offline)
+	}
+	if _, err := f.dial(presence, "print").Read(make([]byte, 1)); !apierror.HasReason(err, apiv1.ErrorReason_ERROR_REASON_TARGET_UNHEALTHY) {
+		t.Errorf("a dial after the failed health check: error = %v, expected reason TARGET_UNHEALTHY", err)
 	}
 	startEchoServer(t, server.Addr().String())
 	if online := <-f.presences; !online.EqualVT(presence) {

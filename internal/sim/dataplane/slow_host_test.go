@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
 func TestRefusalOfUnhealthyHostDoesNotEndDialOfSlowHost(t *testing.T) {
@@ -29,5 +30,20 @@ func TestRefusalOfUnhealthyHostDoesNotEndDialOfSlowHost(t *testing.T) {
 		if refused := s.dialAndWait(s.client, shape); !errors.Is(refused.dialError, apierror.Rejected) || s.now.Sub(refused.startedAt) > time.Second {
 			t.Errorf("error=%v after %s, expected REJECTED within 1 s once both hosts refuse", refused.dialError, s.now.Sub(refused.startedAt))
 		}
+	}
+}
+
+func TestOnlyRefusalOfUnhealthyHostHasReasonTargetUnhealthy(t *testing.T) {
+	s := newScript(t)
+	s.host.rejectionRate = 1
+	shape := requestPattern
+	shape.failsOnRefusal = true
+	for _, isHealthy := range []bool{true, false, true} {
+		s.host.setHealthy(isHealthy)
+		err := s.dialAndWait(s.client, shape).dialError
+		if !errors.Is(err, apierror.Rejected) || apierror.HasReason(err, apiv1.ErrorReason_ERROR_REASON_TARGET_UNHEALTHY) == isHealthy {
+			t.Errorf("is_healthy=%t: error = %v, expected REJECTED, with reason TARGET_UNHEALTHY only if the host is unhealthy", isHealthy, err)
+		}
+		s.runFor(2 * time.Second)
 	}
 }
