@@ -11,7 +11,7 @@ The history's hash covers entries and not outcomes, so nothing noticed.
 **Fix.**
 
 - The store compares N with the index of the entry itself. The client was told the same: its controller had served N before it proposed the write.
-- Until revision 2 is active, a controller lowers N to the index of the last change before it proposes. The condition is the same, and a v0.4.0 member of a mixed cluster cannot misjudge it.
+- Until revision 2 is active, a controller [replaces N](bug-upgrade-diverges-equal-states.md) with the index of an applied transaction before it proposes. The condition is the same, and a v0.4.0 member of a mixed cluster cannot misjudge it.
 - Members exchange a hash of their objects, and treat a difference at one index as diverged histories. That finds a fork which a snapshot has made permanent.
 - Where the bug had struck, replay restores the write, and a later write that was judged without it may now be refused. The first start
   lists both in `writes-in-doubt.txt`, and `cluster status` warns until the file is deleted.

@@ -11,14 +11,17 @@ Every controller then held the same objects. After the upgrade they reported `di
 **Cause.** The repeat changed an object only at the controller that had dropped the write, so its index of the last change of that kind was greater.
 Two rules assumed that those versions are equal. The activation copied the identities' version into the hashed state, and a proposer lowered `expected_index` to its own last change.
 
-**Fix.** The activation records the index before its own entry, which separates the same keys. After it, `expected_index` is not lowered, because only a v0.4.0 member needs that.
+**Fix.** The activation records the index before its own entry, which separates the same keys.
+The proposer of a conditional write judges the condition up to its own index, and proposes that index. The log then judges only later changes, about which members with equal objects agree.
+A v0.4.0 member may refuse an index that follows its last applied transaction, so until the activation the proposer commits an empty transaction first, and proposes its index.
 
-**What remains.** The second case can still occur between the upgrade of the first controller and the activation. Without the lowering, any v0.4.0 member could drop the write,
-and a proposer cannot know a peer's versions. Any change to the configuration before the upgrade prevents it.
+**Failed attempt.** The first fix only stopped the lowering at the activation. The second case remained before it, and a model reviewing the fix showed it afterwards too, with an `expected_index` from between the dropped write and its repeat.
 
-A model reviewing the fix showed it after the activation too, in 2 of 3 runs, with an `expected_index` from between the dropped write and its repeat. The same change prevents that.
-No fix was attempted: raising every version at the activation would refuse each condition that spans it. `TestKnownIssueActivatedMembersJudgeAnIndexBeforeTheRepeatDifferently` shows it.
+**Rejected.** Raising every version at the activation refuses each condition that spans it, and does nothing for a mixed cluster.
+The index of the proposer's last applied transaction needs no extra write, but the repeat of a deletion is refused where the first one applied, so that index can be too low as well.
 
-**Tests.** `TestActivationKeepsTheHashesOfEqualObjectsEqual` and `TestActivatedMembersAcceptACurrentExpectedIndex`. `TestKnownIssueMembersBeforeTheActivationJudgeAConditionDifferently` shows the remainder.
+**What remains.** A write that a v0.4.0 controller proposes has the caller's index. Two members of that release already judge it differently, so no later one can agree with both.
 
-**Cost.** None.
+**Tests.** `TestActivationKeepsTheHashesOfEqualObjectsEqual`, `TestMembersWithEqualObjectsJudgeAConditionAlike`, `TestConditionBeforeTheActivationHasTheIndexOfATransaction`, `TestChangeBeforeTheBarrierIsAConflict`.
+
+**Cost.** Until the activation, a conditional write takes two commits. A condition that is already false is logged as an abort, so `resolve` says that it was not applied and does not repeat the reason.

@@ -83,9 +83,24 @@ func (s *Server) proposeTransaction(ctx context.Context, requestID string, trans
 		command = store.EncodeValidCommand(transaction)
 	}
 	if transaction.ExpectedIndex != 0 {
-		command = store.SetExpectedIndex(command, s.Store.Current().NormalizeExpectedIndex(transaction.ExpectedIndex))
+		expectedIndex, err := s.Store.RestateCondition(transaction.ExpectedIndex, func() (uint64, error) { return s.commitBarrier(ctx) })
+		if conflict, isCoded := errors.AsType[*apierror.Error](err); isCoded && conflict.Code == apierror.Conflict {
+			return decodeWrite(s.Node.RejectWrite(ctx, requestID, contentHash, conflict))
+		} else if err != nil {
+			return nil, err
+		}
+		command = store.SetExpectedIndex(command, expectedIndex)
 	}
 	return decodeWrite(s.Node.Write(ctx, requestID, command, contentHash))
+}
+
+// commitBarrier returns the index of an empty transaction. Its error describes the caller's write, which has entered no log.
+func (s *Server) commitBarrier(ctx context.Context) (uint64, error) {
+	written, err := s.Node.Write(ctx, "controller/"+rand.Text(), store.EncodeValidCommand(&apiv1.Transaction{}), 0)
+	if errors.Is(err, apierror.OutcomeUnknown) {
+		return 0, apierror.New(apierror.NoQuorum, "no majority confirmed expected_index, so the write was not proposed")
+	}
+	return written.Index, err
 }
 
 // checkExpectedEpoch refuses an index from before a forced recovery or restore, whose state may be lost.

@@ -26,20 +26,25 @@ func (s *Snapshot) checkExpectedIndex(expectedIndex, entryIndex uint64) error {
 
 func isConditionalKind(kind apiv1.Kind) bool { return kind != apiv1.Kind_KIND_TERMINATOR_RECORD }
 
-// NormalizeExpectedIndex returns the least index that states the same condition as expectedIndex
-// for every later entry. That is the index of a change, which a v0.4.0 member judges alike in any batch.
-// Once no member can be of v0.4.0 it returns expectedIndex, because that release may have left different versions at the members.
-func (s *Snapshot) NormalizeExpectedIndex(expectedIndex uint64) uint64 {
-	if expectedIndex > s.index || s.ActiveRevision() >= revisionAuthorityHistory {
-		return expectedIndex
+// RestateCondition judges expectedIndex for the proposer, whose published state must be current. It returns CONFLICT, or a
+// later index that states the same condition. v0.4.0 may have left different versions at members with equal
+// objects, so they agree only about later changes.
+//
+// A v0.4.0 member may refuse any index after its last applied transaction. While there can be one,
+// the result is that of commitBarrier, which must commit and publish an empty transaction.
+func (s *Store) RestateCondition(expectedIndex uint64, commitBarrier func() (uint64, error)) (uint64, error) {
+	snapshot := s.Current()
+	if err := snapshot.checkExpectedIndex(expectedIndex, snapshot.index+1); err != nil {
+		return 0, err
 	}
-	lastChange := uint64(1)
-	for _, kind := range dependencyOrder {
-		if isConditionalKind(kind) {
-			lastChange = max(lastChange, s.versions[kind])
-		}
+	if snapshot.ActiveRevision() >= revisionAuthorityHistory {
+		return snapshot.index, nil
 	}
-	return min(expectedIndex, lastChange)
+	barrierIndex, err := commitBarrier()
+	if err != nil {
+		return 0, err
+	}
+	return barrierIndex, s.Current().checkExpectedIndex(expectedIndex, barrierIndex)
 }
 
 // ReadExpectedIndex returns the expected_index of a command, or 0 if it has none or cannot be decoded.

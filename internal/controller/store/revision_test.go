@@ -1,8 +1,12 @@
 package store
 
 import (
+	"errors"
+	"fmt"
+	"slices"
 	"testing"
 
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -30,32 +34,73 @@ func TestActivationKeepsTheHashesOfEqualObjectsEqual(t *testing.T) {
 	}
 }
 
-func TestActivatedMembersAcceptACurrentExpectedIndex(t *testing.T) {
-	intact, repaired := newRepairedMembers(t)
-	intact.apply(BuildActivation())
-	repaired.apply(BuildActivation())
+// proposeCondition applies a conditional write at all members, unless the first refuses it as its proposer.
+// beforeBarrier, if not nil, commits just before the barrier.
+func proposeCondition(members []*fixture, expectedIndex uint64, beforeBarrier *apiv1.Transaction) (proposedIndex uint64, err error) {
+	proposer := New()
+	commit := func(transaction *apiv1.Transaction) {
+		for _, member := range members {
+			member.apply(transaction)
+		}
+	}
+	publish := func() uint64 {
+		proposer.working = members[0].Snapshot
+		proposer.Publish(members[0].Index())
+		return members[0].Index()
+	}
+	publish()
 	write := Put(&apiv1.Service{Name: "conditional"})
-	write.ExpectedIndex = intact.NormalizeExpectedIndex(intact.Index())
-	intact.apply(write)
-	repaired.apply(write)
+	write.ExpectedIndex, err = proposer.RestateCondition(expectedIndex, func() (uint64, error) {
+		if beforeBarrier != nil {
+			commit(beforeBarrier)
+		}
+		commit(Put())
+		return publish(), nil
+	})
+	if err == nil {
+		commit(write)
+	}
+	return write.ExpectedIndex, err
 }
 
-func TestKnownIssueMembersBeforeTheActivationJudgeAConditionDifferently(t *testing.T) {
-	intact, repaired := newRepairedMembers(t)
-	if repaired.checkExpectedIndex(intact.NormalizeExpectedIndex(intact.Index()), intact.Index()+1) == nil {
-		t.Fatal("the known issue is fixed, so make this a regular test")
+func TestMembersWithEqualObjectsJudgeAConditionAlike(t *testing.T) {
+	for _, isActivated := range []bool{false, true} {
+		for _, isProposerIntact := range []bool{false, true} {
+			// The offsets are those of the entry before the dropped write, of that write and of its repeat.
+			for offset := range uint64(3) {
+				t.Run(fmt.Sprintf("activated=%t,intact=%t,offset=%d", isActivated, isProposerIntact, offset), func(t *testing.T) {
+					intact, repaired := newRepairedMembers(t)
+					members, expectedIndex := []*fixture{repaired, intact}, intact.Index()-2+offset
+					if isProposerIntact {
+						slices.Reverse(members)
+					}
+					if isActivated {
+						intact.apply(BuildActivation())
+						repaired.apply(BuildActivation())
+					}
+					_, err := proposeCondition(members, expectedIndex, nil)
+					if expectsConflict := offset == 0 || offset == 1 && !isProposerIntact; errors.Is(err, apierror.Conflict) != expectsConflict {
+						t.Errorf("error = %v, expected a conflict: %t", err, expectsConflict)
+					}
+				})
+			}
+		}
 	}
-	t.Skip("expected failure: a member whose version is greater than the proposer's refuses the lowered expected_index")
 }
 
-func TestKnownIssueActivatedMembersJudgeAnIndexBeforeTheRepeatDifferently(t *testing.T) {
-	intact, repaired := newRepairedMembers(t)
-	firstWriteIndex := intact.Version(apiv1.Kind_KIND_IDENTITY)
-	intact.apply(BuildActivation())
-	repaired.apply(BuildActivation())
-	isAccepted := func(member *fixture) bool { return member.checkExpectedIndex(firstWriteIndex, member.Index()+1) == nil }
-	if isAccepted(intact) == isAccepted(repaired) {
-		t.Fatal("the known issue is fixed, so make this a regular test")
+// A v0.4.0 member may refuse any index after its last applied transaction.
+func TestConditionBeforeTheActivationHasTheIndexOfATransaction(t *testing.T) {
+	f := newWarehouse(t)
+	f.Snapshot = f.advance(f.Index() + 1)
+	emptyEntryIndex := f.Index()
+	if proposedIndex, err := proposeCondition([]*fixture{f}, emptyEntryIndex, nil); err != nil || proposedIndex != emptyEntryIndex+1 {
+		t.Errorf("proposed_index=%d error=%v, expected the barrier's index %d", proposedIndex, err, emptyEntryIndex+1)
 	}
-	t.Skip("expected failure: only the member that dropped the first write refuses its index as expected_index")
+}
+
+func TestChangeBeforeTheBarrierIsAConflict(t *testing.T) {
+	f := newWarehouse(t)
+	if _, err := proposeCondition([]*fixture{f}, f.Index(), Put(&apiv1.Service{Name: "concurrent"})); !errors.Is(err, apierror.Conflict) {
+		t.Errorf("error = %v, expected CONFLICT", err)
+	}
 }

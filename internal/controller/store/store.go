@@ -17,7 +17,7 @@ import (
 // commandFormat is the first byte of each command and each result.
 const commandFormat = 1
 
-// Store has a private working state and a published Snapshot. Current and Changed
+// Store has a private working state and a published Snapshot. Current, Changed and RestateCondition
 // are safe for concurrent use. The other methods belong to the goroutine that
 // applies the log.
 type Store struct {
