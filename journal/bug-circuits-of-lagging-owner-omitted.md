@@ -20,8 +20,19 @@
 
 **Cause:** An owner retains the records of a disconnected ingress. Its refusal of the minimum index had kept them out of the list.
 
-**Fix:** From an owner that is behind the client's index, the client takes only the circuits whose ingress is connected to it and online.
+**Failed attempts:** Twice the client filtered the answer of an owner behind the client's index by that owner's routers: first by `connected`, then also by `online`.
+A model reviewing those found three more ways to list a closed circuit: a reader whose own index was not above the owner's, the 2 s before the owner noticed the silence,
+and 0.7 s after the ingress connected to it again. The filter also came after the limit. Both attempts took the log index for the age of a record, and it says nothing about that.
 
-**Test:** `TestCircuitsOmitDisconnectedIngressOfLaggingOwner`.
+**Fix:** Only the ingress knows whether a circuit is open. It tells one owner, and states its epoch to every controller in each heartbeat. So each answer now has the epoch of
+every ingress process, and whether that is online. The client keeps a record only if some controller reports its ingress as online, and none a greater epoch.
+A new connection counts as online once it has stated an epoch. If outdated records have used up a limit, the client asks again without them.
+This also ends the listing of a crashed ingress's circuits, which lasted for 30 s in a healthy cluster.
 
-**Cost:** One more request to such an owner. It notices the silence 2 s after the cut, and until then it can still contribute a closed circuit: `TestKnownIssueCircuitsIncludeClosedOneUntilOwnerTimesOut`.
+**Tests:** `TestCircuitsCountOnlyAtLatestEpochOfOnlineIngress`, `TestEpochIsPendingUntilNewConnectionStatesIt`.
+
+**Cost:** New fields `ListCircuitsResponse.ingresses` and `ListRuntimeRequest.min_epochs`; about 30 bytes for each router in an answer. Circuits within a site that is cut off from every
+router and controller are omitted at once, not after 30 s. While every reachable controller is of v0.4.0, nothing is filtered.
+
+**What remains:** No controller knows of an end before the ingress reports it. That takes up to 400 ms or, if the owner has just been cut off, until the ingress replaces it:
+`TestKnownIssueClosedCircuitIsListedUntilIngressReplacesOwner`. Judging the records by the newest configuration would hide the circuits that a partition keeps open after a revocation.

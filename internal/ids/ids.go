@@ -2,7 +2,10 @@
 // The value 0 always means "none", and the store never reuses a value.
 package ids
 
-import "strconv"
+import (
+	"strconv"
+	"strings"
+)
 
 type (
 	// Controller survives a rejoin, unlike the member's Raft ID.
@@ -38,6 +41,11 @@ func (c Circuit) String() string {
 	text := strconv.AppendUint(make([]byte, 0, 48), uint64(c.Ingress), 10)
 	text = strconv.AppendUint(append(text, '-'), uint64(c.Incarnation), 16)
 	return string(strconv.AppendUint(append(text, '-'), c.Sequence, 10))
+}
+
+// GetCircuitPrefix returns the part of a Circuit.String that the circuits of one incarnation of an ingress share.
+func GetCircuitPrefix(circuitID string) string {
+	return circuitID[:max(0, strings.LastIndexByte(circuitID, '-'))]
 }
 
 // ClusterEpochShift is the lowest bit of a log index that belongs to its cluster epoch.

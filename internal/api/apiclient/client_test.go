@@ -19,6 +19,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apicodec"
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	"github.com/wirrin-logistics/holdfast/proto/holdfast/v1/apiv1connect"
 )
@@ -38,6 +39,7 @@ type fakeController struct {
 	address     string
 	server      *http.Server
 	circuits    []*apiv1.CircuitStatus
+	ingresses   []*apiv1.IngressEpoch
 	status      apiv1.ClusterStatus
 	routers     []*apiv1.RouterStatus
 	explanation *apiv1.ExplainResponse
@@ -131,7 +133,16 @@ func (f *fakeController) ListCircuits(_ context.Context, request *apiv1.ListRunt
 	if f.status.Index < request.MinIndex {
 		return nil, apicodec.EncodeError(apierror.StaleReplica)
 	}
-	return &apiv1.ListCircuitsResponse{Index: f.status.Index, Circuits: f.circuits}, nil
+	response := &apiv1.ListCircuitsResponse{Index: f.status.Index, Ingresses: f.ingresses}
+	for _, circuit := range f.circuits {
+		if circuit.Epoch >= request.MinEpochs[ids.GetCircuitPrefix(circuit.Id)] {
+			response.Circuits = append(response.Circuits, circuit)
+		}
+	}
+	if limit := int(request.Limit); limit > 0 && len(response.Circuits) > limit {
+		response.Circuits, response.Truncated = response.Circuits[:limit], true
+	}
+	return response, nil
 }
 
 // startFakes returns the controllers and an identity file that lists them.

@@ -90,39 +90,46 @@ func TestCircuitsIncludeOwnerBehindClientIndex(t *testing.T) {
 	}
 }
 
-// listCircuitsOfLaggingOwner returns the IDs of the circuits that a client at index 13 lists. Their owner is at index 9, and has one for each ingress.
-func listCircuitsOfLaggingOwner(t *testing.T, ingresses map[string]*apiv1.RouterStatus) (circuitIDs []string) {
-	fakes, identityFile := startFakes(t, 2)
-	owner := fakes[1]
-	fakes[0].status.Index, owner.status.Index = 13, 9
-	for ingress, status := range ingresses {
-		status.Router = &apiv1.Router{Name: ingress}
-		owner.routers = append(owner.routers, status)
-		owner.circuits = append(owner.circuits, &apiv1.CircuitStatus{Id: ingress, Path: []string{ingress, "transit-1"}})
+// The owner is at index 9, and holds three circuits of ingress 1-a and one of ingress 2-b. The other controller is at index 13.
+func TestCircuitsCountOnlyAtLatestEpochOfOnlineIngress(t *testing.T) {
+	all, remaining := []string{"1-a-1", "1-a-2", "1-a-3", "2-b-1"}, []string{"2-b-1"}
+	newEpoch := func(epoch uint64, isOnline bool) *apiv1.IngressEpoch {
+		return &apiv1.IngressEpoch{Id: "1-a", Epoch: epoch, Online: isOnline}
 	}
-	c := openClient(t, identityFile)
-	c.ObserveIndex(13)
-	// A busy machine may miss one answer.
-	for attempt := 0; attempt < 100 && len(circuitIDs) == 0; attempt++ {
-		response, _ := c.ListCircuits(t.Context(), &apiv1.ListRuntimeRequest{})
-		for _, circuit := range response.GetCircuits() {
-			circuitIDs = append(circuitIDs, circuit.Id)
-		}
+	for name, testCase := range map[string]struct {
+		atOwner, atOther *apiv1.IngressEpoch
+		clientIndex      uint64
+		limit            uint32
+		expected         []string
+	}{
+		"current owner":                 {newEpoch(4, true), newEpoch(4, true), 13, 0, all},
+		"only the owner hears it":       {newEpoch(4, true), newEpoch(3, false), 13, 0, all},
+		"only the other hears it":       {newEpoch(4, false), newEpoch(4, true), 13, 0, all},
+		"silence not yet noticed":       {newEpoch(4, true), newEpoch(5, true), 13, 0, remaining},
+		"client at the owner's index":   {newEpoch(4, false), newEpoch(5, true), 9, 0, remaining},
+		"offline ingress":               {newEpoch(4, false), newEpoch(4, false), 9, 0, remaining},
+		"restarted ingress":             {newEpoch(4, false), &apiv1.IngressEpoch{Id: "1-c", Epoch: 1, Online: true}, 9, 0, remaining},
+		"outdated records fill a limit": {newEpoch(4, true), newEpoch(5, true), 13, 2, remaining},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fakes, identityFile := startFakes(t, 2)
+			owner, other := fakes[0], fakes[1]
+			owner.status.Index, owner.ingresses = 9, []*apiv1.IngressEpoch{testCase.atOwner, {Id: "2-b", Epoch: 4, Online: true}}
+			other.status.Index, other.ingresses = 13, []*apiv1.IngressEpoch{testCase.atOther}
+			for _, id := range all {
+				owner.circuits = append(owner.circuits, &apiv1.CircuitStatus{Id: id, Epoch: 4})
+			}
+			c := openClient(t, identityFile)
+			c.ObserveIndex(testCase.clientIndex)
+			var response *apiv1.ListCircuitsResponse
+			// A busy machine may miss one answer.
+			for attempt := 0; attempt < 100 && (len(response.GetCircuits()) == 0 || response.Index != 13); attempt++ {
+				response, _ = c.ListCircuits(t.Context(), &apiv1.ListRuntimeRequest{Limit: testCase.limit})
+			}
+			hasID := func(circuit *apiv1.CircuitStatus, id string) bool { return circuit.Id == id }
+			if !slices.EqualFunc(response.GetCircuits(), testCase.expected, hasID) || response.Truncated {
+				t.Errorf("response = %v, expected circuit_ids=%q", response, testCase.expected)
+			}
+		})
 	}
-	return circuitIDs
-}
-
-func TestCircuitsOmitDisconnectedIngressOfLaggingOwner(t *testing.T) {
-	ingresses := map[string]*apiv1.RouterStatus{"edge-1": {Connected: true, Online: true}, "edge-2": {Online: true}, "edge-3": {Connected: true}}
-	if circuitIDs := listCircuitsOfLaggingOwner(t, ingresses); !slices.Equal(circuitIDs, []string{"edge-1"}) {
-		t.Errorf("circuit_ids=%q, expected only that of the connected ingress edge-1", circuitIDs)
-	}
-}
-
-// The ingress has a new owner at index 13, which has closed the circuit. The old owner has not yet noticed its silence.
-func TestKnownIssueCircuitsIncludeClosedOneUntilOwnerTimesOut(t *testing.T) {
-	if circuitIDs := listCircuitsOfLaggingOwner(t, map[string]*apiv1.RouterStatus{"edge-1": {Connected: true, Online: true}}); len(circuitIDs) != 1 {
-		t.Fatalf("circuit_ids=%q, expected the known issue's closed circuit", circuitIDs)
-	}
-	t.Skip("expected failure: a former owner's record of a closed circuit is listed until it notices the silence of the ingress")
 }

@@ -155,15 +155,15 @@ func (s *Server) ListLinks(ctx context.Context, request *apiv1.ListRuntimeReques
 
 // ListCircuits implements RuntimeService. A limit selects arbitrary circuits.
 func (s *Server) ListCircuits(ctx context.Context, request *apiv1.ListRuntimeRequest) (*apiv1.ListCircuitsResponse, error) {
-	snapshot, err := s.authorizeRead(ctx, request.MinIndex, request.Linearizable)
+	view, err := s.authorizeView(ctx, request.MinIndex, request.Linearizable)
 	if err != nil {
 		return nil, err
 	}
-	owner := s.ReadCredentials().Name
+	snapshot, owner := view.Snapshot, view.Controller()
 	response := &apiv1.ListCircuitsResponse{Index: snapshot.Index()}
 	for circuit := range s.Gateway.Circuits() {
 		id := circuit.ID.String()
-		if request.Name != "" && id != request.Name {
+		if request.Name != "" && id != request.Name || uint64(circuit.Epoch) < request.MinEpochs[ids.GetCircuitPrefix(id)] {
 			continue
 		}
 		if response.Truncated = request.Limit > 0 && len(response.Circuits) == int(request.Limit); response.Truncated {
@@ -172,6 +172,12 @@ func (s *Server) ListCircuits(ctx context.Context, request *apiv1.ListRuntimeReq
 		response.Circuits = append(response.Circuits, &apiv1.CircuitStatus{
 			Id: id, Service: snapshot.FormatServiceName(circuit.Service), Owner: owner, Epoch: uint64(circuit.Epoch),
 			Path: snapshot.FormatRouterNames(circuit.Path), Identity: snapshot.FormatIdentityName(circuit.Identity), Host: snapshot.FormatIdentityName(circuit.Host),
+		})
+	}
+	for _, ingress := range s.Gateway.ListIngressEpochs() {
+		response.Ingresses = append(response.Ingresses, &apiv1.IngressEpoch{
+			Id:    ids.GetCircuitPrefix(ids.Circuit{Ingress: ingress.Router, Incarnation: ingress.Incarnation}.String()),
+			Epoch: uint64(ingress.Epoch), Online: !ingress.IsPending && view.MayBeRunning(ingress.Router, ingress.Incarnation),
 		})
 	}
 	return response, nil

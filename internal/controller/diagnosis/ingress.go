@@ -38,7 +38,15 @@ func (v *View) discountSilentRouters() {
 		hasLinkEvidence := hasHeardNeighbor[id] && (!router.Connected || router.Silence >= protocol.CloseTimeout)
 		router.Alive = router.Alive && (v.isHeard(id) || hasLinkEvidence)
 		v.Routers[id] = router
+		if !router.Alive && router.Connected && hasHeardNeighbor[id] {
+			v.silent = append(v.silent, id)
+		}
 	}
+}
+
+// MayBeRunning reports whether incarnation is the router's current process, and is heard or has a link to a router that is.
+func (v *View) MayBeRunning(router ids.Router, incarnation ids.Incarnation) bool {
+	return v.Routers[router].Incarnation == incarnation && (v.isAlive(router) || slices.Contains(v.silent, router))
 }
 
 // lacksController reports whether device is online, needs a login, and has no router that this controller could give it through.

@@ -43,6 +43,8 @@ type View struct {
 	nowMs      int64
 	network    Network
 	devices    *presence.Table
+	// silent holds the routers that have fallen silent, and whose links have not had time to fail. They are not alive.
+	silent []ids.Router
 	// topology and hosts are nil until they are first needed.
 	topology *Topology
 	hosts    map[ids.Service][]*host

@@ -3,6 +3,7 @@ package gateway
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
@@ -11,6 +12,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -68,6 +70,40 @@ func TestReportsKeepTheRecordsEqualToTheIngress(t *testing.T) {
 		t.Errorf("circuit_count=%d after a late report, expected 0", count)
 	}
 }
+
+func TestEpochIsPendingUntilNewConnectionStatesIt(t *testing.T) {
+	f := newFixture(t)
+	ingress, _ := f.connectNetwork()
+	findEpoch := func() IngressEpoch {
+		epochs := f.gateway.ListIngressEpochs()
+		return epochs[slices.IndexFunc(epochs, func(epoch IngressEpoch) bool { return epoch.Router == ingressID })]
+	}
+	ingress.openCircuit(1, "wms")
+	if epoch := findEpoch(); epoch.Epoch != 1 || epoch.IsPending {
+		t.Errorf("epoch = %+v after a report, expected Epoch=1 and IsPending=false", epoch)
+	}
+	previous := f.gateway.findConnection(ingressID)
+	current := must(f.gateway.Accept(previous.peer, previous.hello, discardingWire{}, previous.executor))
+	defer current.Release()
+	if epoch := findEpoch(); !epoch.IsPending {
+		t.Errorf("epoch = %+v on a new connection, expected IsPending=true", epoch)
+	}
+	f.waitUntil("a heartbeat states the epoch", func() bool {
+		current.observeEpoch(2)
+		epoch := findEpoch()
+		return epoch.Epoch == 2 && !epoch.IsPending
+	})
+}
+
+type discardingWire struct{}
+
+func (discardingWire) SendMessage(*transport.Batch, protocol.Flow, protocol.Flags, protocol.Message) error {
+	return nil
+}
+func (discardingWire) QueueSize() int                { return 0 }
+func (discardingWire) LastReceived() clock.Instant   { return clock.ReadProcessClock() }
+func (discardingWire) CloseAfterFlush(time.Duration) {}
+func (discardingWire) Close()                        {}
 
 // Each change must reach the owner's sweep, a dial, a takeover, the egress's check and the routers' caches.
 func TestEveryEvaluationAgreesOnARevocation(t *testing.T) {

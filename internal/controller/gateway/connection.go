@@ -64,6 +64,9 @@ type Connection struct {
 	ingress  *ingress
 	reporter *routing.Reporter
 
+	// hasStatedEpoch is guarded by ingress.mutex. Until it is set, the ingress's table may be of any age.
+	hasStatedEpoch bool
+
 	hello *wirev1.Hello
 	// released is closed by Release.
 	released chan struct{}

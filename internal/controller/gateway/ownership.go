@@ -53,6 +53,7 @@ func (c *Connection) applyCircuitReport(_ *decision.State, message *wirev1.Route
 	if err != nil {
 		return nil, err
 	}
+	c.hasStatedEpoch = true
 	g.updateStats(func(stats *Stats) {
 		stats.OpenedCircuits += uint64(outcome.OpenedCount)
 		stats.ReroutedCircuits += uint64(outcome.ReroutedCount)
@@ -77,6 +78,7 @@ func (c *Connection) observeEpoch(epoch ids.Epoch) {
 		defer router.mutex.Unlock()
 		if router.conn.Load() == c {
 			router.table.AdvanceEpoch(epoch)
+			c.hasStatedEpoch = true
 		}
 	}
 }

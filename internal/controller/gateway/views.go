@@ -53,6 +53,26 @@ func (g *Gateway) Circuits() iter.Seq[circuit.Info] {
 	}
 }
 
+// IngressEpoch is the last ownership epoch that an incarnation of an ingress has stated.
+type IngressEpoch struct {
+	Router      ids.Router
+	Incarnation ids.Incarnation
+	Epoch       ids.Epoch
+	// IsPending means that the ingress has connected again, and has stated no epoch since.
+	IsPending bool
+}
+
+// ListIngressEpochs has an element for each ingress of Circuits, and for those whose circuits have another owner.
+func (g *Gateway) ListIngressEpochs() (epochs []IngressEpoch) {
+	for _, router := range g.listIngresses() {
+		router.mutex.Lock()
+		conn := router.conn.Load()
+		epochs = append(epochs, IngressEpoch{router.id, router.table.Incarnation(), router.table.Epoch(), conn != nil && !conn.hasStatedEpoch})
+		router.mutex.Unlock()
+	}
+	return epochs
+}
+
 // FindPath returns the best route of a dial through ingress, or NO_TERMINATOR or NO_PATH. It checks neither the dial policy nor the lease.
 func (g *Gateway) FindPath(ingress ids.Router, service ids.Service) (path []ids.Router, err error) {
 	state := g.ReadState()

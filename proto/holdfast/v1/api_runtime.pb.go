@@ -83,7 +83,9 @@ type ListRuntimeRequest struct {
 	// Applies to the configuration only.
 	Linearizable bool `protobuf:"varint,3,opt,name=linearizable,proto3" json:"linearizable,omitempty"`
 	// 0 means no limit.
-	Limit         uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	// For ListCircuits, by IngressEpoch.id. A circuit of a lesser epoch is omitted, and does not count toward limit.
+	MinEpochs     map[string]uint64 `protobuf:"bytes,5,rep,name=min_epochs,json=minEpochs,proto3" json:"min_epochs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -144,6 +146,13 @@ func (x *ListRuntimeRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *ListRuntimeRequest) GetMinEpochs() map[string]uint64 {
+	if x != nil {
+		return x.MinEpochs
+	}
+	return nil
 }
 
 type ListRoutersResponse struct {
@@ -1386,10 +1395,13 @@ func (x *LinkStatus) GetRoundTripUs() uint32 {
 }
 
 type ListCircuitsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Circuits      []*CircuitStatus       `protobuf:"bytes,2,rep,name=circuits,proto3" json:"circuits,omitempty"`
-	Truncated     bool                   `protobuf:"varint,3,opt,name=truncated,proto3" json:"truncated,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Index     uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Circuits  []*CircuitStatus       `protobuf:"bytes,2,rep,name=circuits,proto3" json:"circuits,omitempty"`
+	Truncated bool                   `protobuf:"varint,3,opt,name=truncated,proto3" json:"truncated,omitempty"`
+	// Also those that have no circuit here. A circuit is open only if some controller reports
+	// its ingress as online, and none reports a greater epoch. v0.4.0 sends none.
+	Ingresses     []*IngressEpoch `protobuf:"bytes,4,rep,name=ingresses,proto3" json:"ingresses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1445,6 +1457,76 @@ func (x *ListCircuitsResponse) GetTruncated() bool {
 	return false
 }
 
+func (x *ListCircuitsResponse) GetIngresses() []*IngressEpoch {
+	if x != nil {
+		return x.Ingresses
+	}
+	return nil
+}
+
+// IngressEpoch is the last ownership epoch that one process of a router has stated to this controller.
+type IngressEpoch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The part of its circuits' IDs before the last hyphen.
+	Id    string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Whether the process runs. It is false on a new connection until the process has stated its epoch.
+	Online        bool `protobuf:"varint,3,opt,name=online,proto3" json:"online,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IngressEpoch) Reset() {
+	*x = IngressEpoch{}
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IngressEpoch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IngressEpoch) ProtoMessage() {}
+
+func (x *IngressEpoch) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IngressEpoch.ProtoReflect.Descriptor instead.
+func (*IngressEpoch) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *IngressEpoch) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *IngressEpoch) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *IngressEpoch) GetOnline() bool {
+	if x != nil {
+		return x.Online
+	}
+	return false
+}
+
 type CircuitStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1463,7 +1545,7 @@ type CircuitStatus struct {
 
 func (x *CircuitStatus) Reset() {
 	*x = CircuitStatus{}
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[17]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +1557,7 @@ func (x *CircuitStatus) String() string {
 func (*CircuitStatus) ProtoMessage() {}
 
 func (x *CircuitStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[17]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +1570,7 @@ func (x *CircuitStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CircuitStatus.ProtoReflect.Descriptor instead.
 func (*CircuitStatus) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{17}
+	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CircuitStatus) GetId() string {
@@ -1549,7 +1631,7 @@ type ListNamesRequest struct {
 
 func (x *ListNamesRequest) Reset() {
 	*x = ListNamesRequest{}
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[18]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +1643,7 @@ func (x *ListNamesRequest) String() string {
 func (*ListNamesRequest) ProtoMessage() {}
 
 func (x *ListNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[18]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,7 +1656,7 @@ func (x *ListNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNamesRequest.ProtoReflect.Descriptor instead.
 func (*ListNamesRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{18}
+	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListNamesRequest) GetReferences() []*ObjectReference {
@@ -1597,7 +1679,7 @@ type ObjectReference struct {
 
 func (x *ObjectReference) Reset() {
 	*x = ObjectReference{}
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[19]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1691,7 @@ func (x *ObjectReference) String() string {
 func (*ObjectReference) ProtoMessage() {}
 
 func (x *ObjectReference) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[19]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1704,7 @@ func (x *ObjectReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectReference.ProtoReflect.Descriptor instead.
 func (*ObjectReference) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{19}
+	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ObjectReference) GetKind() Kind {
@@ -1656,7 +1738,7 @@ type ListNamesResponse struct {
 
 func (x *ListNamesResponse) Reset() {
 	*x = ListNamesResponse{}
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[20]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1750,7 @@ func (x *ListNamesResponse) String() string {
 func (*ListNamesResponse) ProtoMessage() {}
 
 func (x *ListNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[20]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1763,7 @@ func (x *ListNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNamesResponse.ProtoReflect.Descriptor instead.
 func (*ListNamesResponse) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{20}
+	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListNamesResponse) GetNames() []string {
@@ -1695,12 +1777,17 @@ var File_holdfast_v1_api_runtime_proto protoreflect.FileDescriptor
 
 const file_holdfast_v1_api_runtime_proto_rawDesc = "" +
 	"\n" +
-	"\x1dholdfast/v1/api_runtime.proto\x12\vholdfast.v1\x1a\x18holdfast/v1/config.proto\"\x7f\n" +
+	"\x1dholdfast/v1/api_runtime.proto\x12\vholdfast.v1\x1a\x18holdfast/v1/config.proto\"\x8c\x02\n" +
 	"\x12ListRuntimeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\x12\"\n" +
 	"\flinearizable\x18\x03 \x01(\bR\flinearizable\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\"~\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12M\n" +
+	"\n" +
+	"min_epochs\x18\x05 \x03(\v2..holdfast.v1.ListRuntimeRequest.MinEpochsEntryR\tminEpochs\x1a<\n" +
+	"\x0eMinEpochsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"~\n" +
 	"\x13ListRoutersResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x123\n" +
 	"\arouters\x18\x02 \x03(\v2\x19.holdfast.v1.RouterStatusR\arouters\x12\x1c\n" +
@@ -1811,11 +1898,16 @@ const file_holdfast_v1_api_runtime_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\tR\x02to\x12\x0e\n" +
 	"\x02up\x18\x04 \x01(\bR\x02up\x12\"\n" +
-	"\rround_trip_us\x18\x05 \x01(\rR\vroundTripUs\"\x82\x01\n" +
+	"\rround_trip_us\x18\x05 \x01(\rR\vroundTripUs\"\xbb\x01\n" +
 	"\x14ListCircuitsResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x126\n" +
 	"\bcircuits\x18\x02 \x03(\v2\x1a.holdfast.v1.CircuitStatusR\bcircuits\x12\x1c\n" +
-	"\ttruncated\x18\x03 \x01(\bR\ttruncated\"\xa9\x01\n" +
+	"\ttruncated\x18\x03 \x01(\bR\ttruncated\x127\n" +
+	"\tingresses\x18\x04 \x03(\v2\x19.holdfast.v1.IngressEpochR\tingresses\"L\n" +
+	"\fIngressEpoch\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06online\x18\x03 \x01(\bR\x06online\"\xa9\x01\n" +
 	"\rCircuitStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x14\n" +
@@ -1862,7 +1954,7 @@ func file_holdfast_v1_api_runtime_proto_rawDescGZIP() []byte {
 }
 
 var file_holdfast_v1_api_runtime_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_holdfast_v1_api_runtime_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_holdfast_v1_api_runtime_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_holdfast_v1_api_runtime_proto_goTypes = []any{
 	(Severity)(0),                   // 0: holdfast.v1.Severity
 	(*ListRuntimeRequest)(nil),      // 1: holdfast.v1.ListRuntimeRequest
@@ -1882,47 +1974,51 @@ var file_holdfast_v1_api_runtime_proto_goTypes = []any{
 	(*ListLinksResponse)(nil),       // 15: holdfast.v1.ListLinksResponse
 	(*LinkStatus)(nil),              // 16: holdfast.v1.LinkStatus
 	(*ListCircuitsResponse)(nil),    // 17: holdfast.v1.ListCircuitsResponse
-	(*CircuitStatus)(nil),           // 18: holdfast.v1.CircuitStatus
-	(*ListNamesRequest)(nil),        // 19: holdfast.v1.ListNamesRequest
-	(*ObjectReference)(nil),         // 20: holdfast.v1.ObjectReference
-	(*ListNamesResponse)(nil),       // 21: holdfast.v1.ListNamesResponse
-	(*Router)(nil),                  // 22: holdfast.v1.Router
-	(Precedence)(0),                 // 23: holdfast.v1.Precedence
-	(Kind)(0),                       // 24: holdfast.v1.Kind
+	(*IngressEpoch)(nil),            // 18: holdfast.v1.IngressEpoch
+	(*CircuitStatus)(nil),           // 19: holdfast.v1.CircuitStatus
+	(*ListNamesRequest)(nil),        // 20: holdfast.v1.ListNamesRequest
+	(*ObjectReference)(nil),         // 21: holdfast.v1.ObjectReference
+	(*ListNamesResponse)(nil),       // 22: holdfast.v1.ListNamesResponse
+	nil,                             // 23: holdfast.v1.ListRuntimeRequest.MinEpochsEntry
+	(*Router)(nil),                  // 24: holdfast.v1.Router
+	(Precedence)(0),                 // 25: holdfast.v1.Precedence
+	(Kind)(0),                       // 26: holdfast.v1.Kind
 }
 var file_holdfast_v1_api_runtime_proto_depIdxs = []int32{
-	3,  // 0: holdfast.v1.ListRoutersResponse.routers:type_name -> holdfast.v1.RouterStatus
-	22, // 1: holdfast.v1.RouterStatus.router:type_name -> holdfast.v1.Router
-	0,  // 2: holdfast.v1.Verdict.severity:type_name -> holdfast.v1.Severity
-	7,  // 3: holdfast.v1.PredictLossResponse.items:type_name -> holdfast.v1.LossPrediction
-	12, // 4: holdfast.v1.ListDevicesResponse.devices:type_name -> holdfast.v1.DeviceStatus
-	14, // 5: holdfast.v1.ListTerminatorsResponse.terminators:type_name -> holdfast.v1.TerminatorStatus
-	23, // 6: holdfast.v1.TerminatorStatus.precedence:type_name -> holdfast.v1.Precedence
-	16, // 7: holdfast.v1.ListLinksResponse.links:type_name -> holdfast.v1.LinkStatus
-	18, // 8: holdfast.v1.ListCircuitsResponse.circuits:type_name -> holdfast.v1.CircuitStatus
-	20, // 9: holdfast.v1.ListNamesRequest.references:type_name -> holdfast.v1.ObjectReference
-	24, // 10: holdfast.v1.ObjectReference.kind:type_name -> holdfast.v1.Kind
-	1,  // 11: holdfast.v1.RuntimeService.ListRouters:input_type -> holdfast.v1.ListRuntimeRequest
-	1,  // 12: holdfast.v1.RuntimeService.ListTerminators:input_type -> holdfast.v1.ListRuntimeRequest
-	1,  // 13: holdfast.v1.RuntimeService.ListLinks:input_type -> holdfast.v1.ListRuntimeRequest
-	1,  // 14: holdfast.v1.RuntimeService.ListCircuits:input_type -> holdfast.v1.ListRuntimeRequest
-	10, // 15: holdfast.v1.RuntimeService.ListDevices:input_type -> holdfast.v1.ListDevicesRequest
-	5,  // 16: holdfast.v1.RuntimeService.PredictLoss:input_type -> holdfast.v1.PredictLossRequest
-	8,  // 17: holdfast.v1.RuntimeService.ListUnrenewed:input_type -> holdfast.v1.ListUnrenewedRequest
-	19, // 18: holdfast.v1.RuntimeService.ListNames:input_type -> holdfast.v1.ListNamesRequest
-	2,  // 19: holdfast.v1.RuntimeService.ListRouters:output_type -> holdfast.v1.ListRoutersResponse
-	13, // 20: holdfast.v1.RuntimeService.ListTerminators:output_type -> holdfast.v1.ListTerminatorsResponse
-	15, // 21: holdfast.v1.RuntimeService.ListLinks:output_type -> holdfast.v1.ListLinksResponse
-	17, // 22: holdfast.v1.RuntimeService.ListCircuits:output_type -> holdfast.v1.ListCircuitsResponse
-	11, // 23: holdfast.v1.RuntimeService.ListDevices:output_type -> holdfast.v1.ListDevicesResponse
-	6,  // 24: holdfast.v1.RuntimeService.PredictLoss:output_type -> holdfast.v1.PredictLossResponse
-	9,  // 25: holdfast.v1.RuntimeService.ListUnrenewed:output_type -> holdfast.v1.ListUnrenewedResponse
-	21, // 26: holdfast.v1.RuntimeService.ListNames:output_type -> holdfast.v1.ListNamesResponse
-	19, // [19:27] is the sub-list for method output_type
-	11, // [11:19] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	23, // 0: holdfast.v1.ListRuntimeRequest.min_epochs:type_name -> holdfast.v1.ListRuntimeRequest.MinEpochsEntry
+	3,  // 1: holdfast.v1.ListRoutersResponse.routers:type_name -> holdfast.v1.RouterStatus
+	24, // 2: holdfast.v1.RouterStatus.router:type_name -> holdfast.v1.Router
+	0,  // 3: holdfast.v1.Verdict.severity:type_name -> holdfast.v1.Severity
+	7,  // 4: holdfast.v1.PredictLossResponse.items:type_name -> holdfast.v1.LossPrediction
+	12, // 5: holdfast.v1.ListDevicesResponse.devices:type_name -> holdfast.v1.DeviceStatus
+	14, // 6: holdfast.v1.ListTerminatorsResponse.terminators:type_name -> holdfast.v1.TerminatorStatus
+	25, // 7: holdfast.v1.TerminatorStatus.precedence:type_name -> holdfast.v1.Precedence
+	16, // 8: holdfast.v1.ListLinksResponse.links:type_name -> holdfast.v1.LinkStatus
+	19, // 9: holdfast.v1.ListCircuitsResponse.circuits:type_name -> holdfast.v1.CircuitStatus
+	18, // 10: holdfast.v1.ListCircuitsResponse.ingresses:type_name -> holdfast.v1.IngressEpoch
+	21, // 11: holdfast.v1.ListNamesRequest.references:type_name -> holdfast.v1.ObjectReference
+	26, // 12: holdfast.v1.ObjectReference.kind:type_name -> holdfast.v1.Kind
+	1,  // 13: holdfast.v1.RuntimeService.ListRouters:input_type -> holdfast.v1.ListRuntimeRequest
+	1,  // 14: holdfast.v1.RuntimeService.ListTerminators:input_type -> holdfast.v1.ListRuntimeRequest
+	1,  // 15: holdfast.v1.RuntimeService.ListLinks:input_type -> holdfast.v1.ListRuntimeRequest
+	1,  // 16: holdfast.v1.RuntimeService.ListCircuits:input_type -> holdfast.v1.ListRuntimeRequest
+	10, // 17: holdfast.v1.RuntimeService.ListDevices:input_type -> holdfast.v1.ListDevicesRequest
+	5,  // 18: holdfast.v1.RuntimeService.PredictLoss:input_type -> holdfast.v1.PredictLossRequest
+	8,  // 19: holdfast.v1.RuntimeService.ListUnrenewed:input_type -> holdfast.v1.ListUnrenewedRequest
+	20, // 20: holdfast.v1.RuntimeService.ListNames:input_type -> holdfast.v1.ListNamesRequest
+	2,  // 21: holdfast.v1.RuntimeService.ListRouters:output_type -> holdfast.v1.ListRoutersResponse
+	13, // 22: holdfast.v1.RuntimeService.ListTerminators:output_type -> holdfast.v1.ListTerminatorsResponse
+	15, // 23: holdfast.v1.RuntimeService.ListLinks:output_type -> holdfast.v1.ListLinksResponse
+	17, // 24: holdfast.v1.RuntimeService.ListCircuits:output_type -> holdfast.v1.ListCircuitsResponse
+	11, // 25: holdfast.v1.RuntimeService.ListDevices:output_type -> holdfast.v1.ListDevicesResponse
+	6,  // 26: holdfast.v1.RuntimeService.PredictLoss:output_type -> holdfast.v1.PredictLossResponse
+	9,  // 27: holdfast.v1.RuntimeService.ListUnrenewed:output_type -> holdfast.v1.ListUnrenewedResponse
+	22, // 28: holdfast.v1.RuntimeService.ListNames:output_type -> holdfast.v1.ListNamesResponse
+	21, // [21:29] is the sub-list for method output_type
+	13, // [13:21] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_v1_api_runtime_proto_init() }
@@ -1937,7 +2033,7 @@ func file_holdfast_v1_api_runtime_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_v1_api_runtime_proto_rawDesc), len(file_holdfast_v1_api_runtime_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -66,7 +66,7 @@ type RuntimeServiceClient interface {
 	ListRouters(context.Context, *v1.ListRuntimeRequest) (*v1.ListRoutersResponse, error)
 	ListTerminators(context.Context, *v1.ListRuntimeRequest) (*v1.ListTerminatorsResponse, error)
 	ListLinks(context.Context, *v1.ListRuntimeRequest) (*v1.ListLinksResponse, error)
-	// Lists the circuits that this controller owns.
+	// Lists this controller's records of circuits, which outlast its ownership if it does not hear their ingress.
 	ListCircuits(context.Context, *v1.ListRuntimeRequest) (*v1.ListCircuitsResponse, error)
 	// Lists identities in name order, with their presence.
 	ListDevices(context.Context, *v1.ListDevicesRequest) (*v1.ListDevicesResponse, error)
@@ -229,7 +229,7 @@ type RuntimeServiceHandler interface {
 	ListRouters(context.Context, *v1.ListRuntimeRequest) (*v1.ListRoutersResponse, error)
 	ListTerminators(context.Context, *v1.ListRuntimeRequest) (*v1.ListTerminatorsResponse, error)
 	ListLinks(context.Context, *v1.ListRuntimeRequest) (*v1.ListLinksResponse, error)
-	// Lists the circuits that this controller owns.
+	// Lists this controller's records of circuits, which outlast its ownership if it does not hear their ingress.
 	ListCircuits(context.Context, *v1.ListRuntimeRequest) (*v1.ListCircuitsResponse, error)
 	// Lists identities in name order, with their presence.
 	ListDevices(context.Context, *v1.ListDevicesRequest) (*v1.ListDevicesResponse, error)
