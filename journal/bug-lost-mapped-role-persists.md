@@ -19,7 +19,8 @@ Within that time the ID token itself still grants the role, so no earlier end is
 
 A model reviewing this fix found that `enrollment create --ttl 24h` then printed such a token with no notice. It now warns, and gives the expiry: `TestEnrollmentTokenThatEndsWithAnIDTokenIsReported`.
 
-**What remains.** A token records one claim. If two mappings grant the role and that claim's is removed, the token is void: `TestKnownIssueRemovalOfOneOfTwoMappingsVoidsTokens`. No fix was attempted.
+A token recorded one claim, so it was void without that claim's mapping although another still granted the role. It now records every claim that granted it: `TestTokenLastsWhileOneMappingOfItsCreatorRemains`.
+v0.4.0 would judge such a token differently, so only those created after the activation of revision 2 have the new field.
 
 ## An ID token without a required claim
 

@@ -123,19 +123,20 @@ func TestRepeatedRemovalCountsNoPutAsUnchanged(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRemovalOfOneOfTwoMappingsVoidsTokens(t *testing.T) {
+func TestTokenLastsWhileOneMappingOfItsCreatorRemains(t *testing.T) {
 	c, provider := startCluster(t, 1), oidctest.Start(t, time.Hour)
 	day := &apiv1.ClaimMapping{Claim: "groups", Value: "day", Role: apiv1.Role_ROLE_HELPDESK}
 	night := &apiv1.ClaimMapping{Claim: "groups", Value: "night", Role: apiv1.Role_ROLE_HELPDESK}
 	c.commitProvider(provider, day, night)
 	c.PutObjects(&apiv1.Identity{Name: "scanner"})
 	member := provider.IssueIDToken(oidctest.NewClaims("bob", "day", "night"))
-	created := must(c.connectStaff(c.enrollStaff(member, ""), member).CreateEnrollment(t.Context(), newTokenRequest("scanner")))
+	desk := c.connectStaff(c.enrollStaff(member, ""), member)
+	created := must(desk.CreateEnrollment(t.Context(), newTokenRequest("scanner")))
 	c.commitProvider(provider, night)
-	err := c.tryEnroll(apiclient.Enrollment{Token: created.Token})
-	if err == nil {
-		t.Fatal("the known issue is fixed, so make this a regular test")
-	}
-	requireCode(t, "enrollment", err, apierror.Unauthenticated)
-	t.Skip("expected failure: a token records one claim, and is void without that mapping although another grants the role")
+	c.redeemToken(apiclient.Enrollment{Token: created.Token})
+
+	c.commitProvider(provider, day, night)
+	created = must(desk.CreateEnrollment(t.Context(), newTokenRequest("scanner")))
+	c.commitProvider(provider, &apiv1.ClaimMapping{Claim: "groups", Value: "weekend", Role: apiv1.Role_ROLE_HELPDESK})
+	requireCode(t, "enrollment without either mapping", c.tryEnroll(apiclient.Enrollment{Token: created.Token}), apierror.Unauthenticated)
 }

@@ -69,6 +69,8 @@ type User struct {
 	// Role is the greatest that a mapping grants. RoleClaim is that mapping's claim, or nil.
 	Role      apiv1.Role
 	RoleClaim *apiv1.Claim
+	// OtherRoleClaims are those of the later mappings that grant Role too.
+	OtherRoleClaims []*apiv1.Claim
 	// OmittedClaim is set if the provider left out a claim that a mapping reads, so
 	// that Attributes and Role may be incomplete.
 	OmittedClaim error
@@ -92,9 +94,10 @@ func newUser(provider *apiv1.OidcProvider, subject string, claims claimSet) *Use
 			continue
 		}
 		user.Attributes = append(user.Attributes, mapping.Attributes...)
-		if mapping.Role > user.Role {
-			user.Role = mapping.Role
-			user.RoleClaim = &apiv1.Claim{Claim: mapping.Claim, Value: mapping.Value}
+		if claim := (&apiv1.Claim{Claim: mapping.Claim, Value: mapping.Value}); mapping.Role > user.Role {
+			user.Role, user.RoleClaim, user.OtherRoleClaims = mapping.Role, claim, nil
+		} else if mapping.Role == user.Role && user.RoleClaim != nil {
+			user.OtherRoleClaims = append(user.OtherRoleClaims, claim)
 		}
 	}
 	slices.Sort(user.Attributes)

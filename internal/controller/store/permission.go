@@ -37,7 +37,7 @@ func validateRole(role apiv1.Role) error {
 }
 
 // ResolvePermission returns what actor may do in this state. A mapped role counts
-// only while the provider has a mapping for the actor's claim.
+// only while the provider has a mapping for one of the actor's claims.
 func (s *Snapshot) ResolvePermission(actor *apiv1.Actor) Permission {
 	identity, _ := s.identities.findIdentity(actor.GetId())
 	switch {
@@ -48,7 +48,10 @@ func (s *Snapshot) ResolvePermission(actor *apiv1.Actor) Permission {
 	}
 	role := identity.Role
 	for _, mapping := range s.OIDCProvider(identity.Staff.GetProvider()).GetMappings() {
-		if mapping.Claim == actor.Claim.GetClaim() && mapping.Value == actor.Claim.GetValue() {
+		isMapped := func(claim *apiv1.Claim) bool {
+			return mapping.Claim == claim.GetClaim() && mapping.Value == claim.GetValue()
+		}
+		if isMapped(actor.Claim) || slices.ContainsFunc(actor.OtherClaims, isMapped) {
 			role = max(role, mapping.Role)
 		}
 	}
@@ -67,7 +70,7 @@ func readActor(transaction *apiv1.Transaction) *apiv1.Actor {
 	if transaction.ActorId == 0 {
 		return nil
 	}
-	return &apiv1.Actor{Id: transaction.ActorId, Key: transaction.ActorKey, Claim: transaction.ActorClaim}
+	return &apiv1.Actor{Id: transaction.ActorId, Key: transaction.ActorKey, Claim: transaction.ActorClaim, OtherClaims: transaction.ActorOtherClaims}
 }
 
 func (s *Snapshot) checkActor(transaction *apiv1.Transaction, revision uint32) error {

@@ -683,7 +683,9 @@ type Actor struct {
 	// The Ed25519 key that the identity presented.
 	Key []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	// For staff, the claim of the ID token that a mapping turned into a role.
-	Claim         *Claim `protobuf:"bytes,3,opt,name=claim,proto3" json:"claim,omitempty"`
+	Claim *Claim `protobuf:"bytes,3,opt,name=claim,proto3" json:"claim,omitempty"`
+	// For the creator of an enrollment secret, the other claims that granted the same role.
+	OtherClaims   []*Claim `protobuf:"bytes,4,rep,name=other_claims,json=otherClaims,proto3" json:"other_claims,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -735,6 +737,13 @@ func (x *Actor) GetKey() []byte {
 func (x *Actor) GetClaim() *Claim {
 	if x != nil {
 		return x.Claim
+	}
+	return nil
+}
+
+func (x *Actor) GetOtherClaims() []*Claim {
+	if x != nil {
+		return x.OtherClaims
 	}
 	return nil
 }
@@ -2477,10 +2486,12 @@ type Transaction struct {
 	Revision uint32 `protobuf:"varint,11,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The controller sets these two, and no outcome depends on them. request_tag is a hash
 	// of the request ID. guard_count is the number of puts that the controller has added.
-	RequestTag    uint64 `protobuf:"fixed64,12,opt,name=request_tag,json=requestTag,proto3" json:"request_tag,omitempty"`
-	GuardCount    uint32 `protobuf:"varint,13,opt,name=guard_count,json=guardCount,proto3" json:"guard_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RequestTag uint64 `protobuf:"fixed64,12,opt,name=request_tag,json=requestTag,proto3" json:"request_tag,omitempty"`
+	GuardCount uint32 `protobuf:"varint,13,opt,name=guard_count,json=guardCount,proto3" json:"guard_count,omitempty"`
+	// Actor.other_claims, which the controller sets once revision 2 is active.
+	ActorOtherClaims []*Claim `protobuf:"bytes,14,rep,name=actor_other_claims,json=actorOtherClaims,proto3" json:"actor_other_claims,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Transaction) Reset() {
@@ -2602,6 +2613,13 @@ func (x *Transaction) GetGuardCount() uint32 {
 		return x.GuardCount
 	}
 	return 0
+}
+
+func (x *Transaction) GetActorOtherClaims() []*Claim {
+	if x != nil {
+		return x.ActorOtherClaims
+	}
+	return nil
 }
 
 // Update changes part of one object.
@@ -3658,11 +3676,12 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\x06_adminB\n" +
 	"\n" +
 	"\b_blockedB\a\n" +
-	"\x05_role\"S\n" +
+	"\x05_role\"\x8a\x01\n" +
 	"\x05Actor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12(\n" +
-	"\x05claim\x18\x03 \x01(\v2\x12.holdfast.v1.ClaimR\x05claim\"3\n" +
+	"\x05claim\x18\x03 \x01(\v2\x12.holdfast.v1.ClaimR\x05claim\x125\n" +
+	"\fother_claims\x18\x04 \x03(\v2\x12.holdfast.v1.ClaimR\votherClaims\"3\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05claim\x18\x01 \x01(\tR\x05claim\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\"=\n" +
@@ -3842,7 +3861,7 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\x06source\x18\a \x01(\tR\x06source\"F\n" +
 	"\tReference\x12%\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x11.holdfast.v1.KindR\x04kind\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\xf0\x03\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\xb2\x04\n" +
 	"\vTransaction\x12'\n" +
 	"\x04puts\x18\x01 \x03(\v2\x13.holdfast.v1.ObjectR\x04puts\x120\n" +
 	"\adeletes\x18\x02 \x03(\v2\x16.holdfast.v1.ReferenceR\adeletes\x12-\n" +
@@ -3862,7 +3881,8 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\vrequest_tag\x18\f \x01(\x06R\n" +
 	"requestTag\x12\x1f\n" +
 	"\vguard_count\x18\r \x01(\rR\n" +
-	"guardCount\"\xcd\x03\n" +
+	"guardCount\x12@\n" +
+	"\x12actor_other_claims\x18\x0e \x03(\v2\x12.holdfast.v1.ClaimR\x10actorOtherClaims\"\xcd\x03\n" +
 	"\x06Update\x127\n" +
 	"\vset_blocked\x18\x01 \x01(\v2\x14.holdfast.v1.SetFlagH\x00R\n" +
 	"setBlocked\x129\n" +
@@ -4047,53 +4067,55 @@ var file_holdfast_v1_config_proto_depIdxs = []int32{
 	1,  // 13: holdfast.v1.Identity.role:type_name -> holdfast.v1.Role
 	1,  // 14: holdfast.v1.Identity.mapped_role:type_name -> holdfast.v1.Role
 	7,  // 15: holdfast.v1.Actor.claim:type_name -> holdfast.v1.Claim
-	2,  // 16: holdfast.v1.Policy.action:type_name -> holdfast.v1.Action
-	10, // 17: holdfast.v1.Policy.identities:type_name -> holdfast.v1.Selector
-	10, // 18: holdfast.v1.Policy.services:type_name -> holdfast.v1.Selector
-	10, // 19: holdfast.v1.Policy.routers:type_name -> holdfast.v1.Selector
-	3,  // 20: holdfast.v1.Terminator.precedence:type_name -> holdfast.v1.Precedence
-	3,  // 21: holdfast.v1.HostSettings.precedence:type_name -> holdfast.v1.Precedence
-	17, // 22: holdfast.v1.Controller.signing_keys:type_name -> holdfast.v1.SigningKey
-	0,  // 23: holdfast.v1.EnrollmentToken.target_kind:type_name -> holdfast.v1.Kind
-	6,  // 24: holdfast.v1.EnrollmentToken.creator:type_name -> holdfast.v1.Actor
-	6,  // 25: holdfast.v1.EnrollmentKey.creator:type_name -> holdfast.v1.Actor
-	22, // 26: holdfast.v1.OidcProvider.mappings:type_name -> holdfast.v1.ClaimMapping
-	7,  // 27: holdfast.v1.OidcProvider.required_claims:type_name -> holdfast.v1.Claim
-	1,  // 28: holdfast.v1.ClaimMapping.role:type_name -> holdfast.v1.Role
-	2,  // 29: holdfast.v1.Assertion.action:type_name -> holdfast.v1.Action
-	10, // 30: holdfast.v1.Assertion.identities:type_name -> holdfast.v1.Selector
-	10, // 31: holdfast.v1.Assertion.services:type_name -> holdfast.v1.Selector
-	10, // 32: holdfast.v1.Assertion.routers:type_name -> holdfast.v1.Selector
-	0,  // 33: holdfast.v1.Reference.kind:type_name -> holdfast.v1.Kind
-	4,  // 34: holdfast.v1.Transaction.puts:type_name -> holdfast.v1.Object
-	24, // 35: holdfast.v1.Transaction.deletes:type_name -> holdfast.v1.Reference
-	26, // 36: holdfast.v1.Transaction.updates:type_name -> holdfast.v1.Update
-	23, // 37: holdfast.v1.Transaction.assertions:type_name -> holdfast.v1.Assertion
-	7,  // 38: holdfast.v1.Transaction.actor_claim:type_name -> holdfast.v1.Claim
-	29, // 39: holdfast.v1.Update.set_blocked:type_name -> holdfast.v1.SetFlag
-	29, // 40: holdfast.v1.Update.set_draining:type_name -> holdfast.v1.SetFlag
-	30, // 41: holdfast.v1.Update.set_signing_keys:type_name -> holdfast.v1.SetSigningKeys
-	31, // 42: holdfast.v1.Update.enroll:type_name -> holdfast.v1.Enroll
-	32, // 43: holdfast.v1.Update.enroll_staff:type_name -> holdfast.v1.EnrollStaff
-	27, // 44: holdfast.v1.Update.set_mapped_role:type_name -> holdfast.v1.SetMappedRole
-	28, // 45: holdfast.v1.Update.set_provider_keys:type_name -> holdfast.v1.SetProviderKeys
-	1,  // 46: holdfast.v1.SetMappedRole.role:type_name -> holdfast.v1.Role
-	17, // 47: holdfast.v1.SetSigningKeys.keys:type_name -> holdfast.v1.SigningKey
-	8,  // 48: holdfast.v1.EnrollStaff.staff:type_name -> holdfast.v1.Staff
-	1,  // 49: holdfast.v1.EnrollStaff.mapped_role:type_name -> holdfast.v1.Role
-	24, // 50: holdfast.v1.TransactionResult.enrolled:type_name -> holdfast.v1.Reference
-	34, // 51: holdfast.v1.TransactionResult.changes:type_name -> holdfast.v1.Change
-	0,  // 52: holdfast.v1.Change.kind:type_name -> holdfast.v1.Kind
-	4,  // 53: holdfast.v1.Change.before:type_name -> holdfast.v1.Object
-	4,  // 54: holdfast.v1.Change.after:type_name -> holdfast.v1.Object
-	37, // 55: holdfast.v1.SnapshotHeader.authority_history:type_name -> holdfast.v1.AuthorityHistory
-	36, // 56: holdfast.v1.SnapshotHeader.identity_deletions:type_name -> holdfast.v1.IdentityDeletion
-	38, // 57: holdfast.v1.AuthorityHistory.retained_blocks:type_name -> holdfast.v1.RetainedBlock
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	7,  // 16: holdfast.v1.Actor.other_claims:type_name -> holdfast.v1.Claim
+	2,  // 17: holdfast.v1.Policy.action:type_name -> holdfast.v1.Action
+	10, // 18: holdfast.v1.Policy.identities:type_name -> holdfast.v1.Selector
+	10, // 19: holdfast.v1.Policy.services:type_name -> holdfast.v1.Selector
+	10, // 20: holdfast.v1.Policy.routers:type_name -> holdfast.v1.Selector
+	3,  // 21: holdfast.v1.Terminator.precedence:type_name -> holdfast.v1.Precedence
+	3,  // 22: holdfast.v1.HostSettings.precedence:type_name -> holdfast.v1.Precedence
+	17, // 23: holdfast.v1.Controller.signing_keys:type_name -> holdfast.v1.SigningKey
+	0,  // 24: holdfast.v1.EnrollmentToken.target_kind:type_name -> holdfast.v1.Kind
+	6,  // 25: holdfast.v1.EnrollmentToken.creator:type_name -> holdfast.v1.Actor
+	6,  // 26: holdfast.v1.EnrollmentKey.creator:type_name -> holdfast.v1.Actor
+	22, // 27: holdfast.v1.OidcProvider.mappings:type_name -> holdfast.v1.ClaimMapping
+	7,  // 28: holdfast.v1.OidcProvider.required_claims:type_name -> holdfast.v1.Claim
+	1,  // 29: holdfast.v1.ClaimMapping.role:type_name -> holdfast.v1.Role
+	2,  // 30: holdfast.v1.Assertion.action:type_name -> holdfast.v1.Action
+	10, // 31: holdfast.v1.Assertion.identities:type_name -> holdfast.v1.Selector
+	10, // 32: holdfast.v1.Assertion.services:type_name -> holdfast.v1.Selector
+	10, // 33: holdfast.v1.Assertion.routers:type_name -> holdfast.v1.Selector
+	0,  // 34: holdfast.v1.Reference.kind:type_name -> holdfast.v1.Kind
+	4,  // 35: holdfast.v1.Transaction.puts:type_name -> holdfast.v1.Object
+	24, // 36: holdfast.v1.Transaction.deletes:type_name -> holdfast.v1.Reference
+	26, // 37: holdfast.v1.Transaction.updates:type_name -> holdfast.v1.Update
+	23, // 38: holdfast.v1.Transaction.assertions:type_name -> holdfast.v1.Assertion
+	7,  // 39: holdfast.v1.Transaction.actor_claim:type_name -> holdfast.v1.Claim
+	7,  // 40: holdfast.v1.Transaction.actor_other_claims:type_name -> holdfast.v1.Claim
+	29, // 41: holdfast.v1.Update.set_blocked:type_name -> holdfast.v1.SetFlag
+	29, // 42: holdfast.v1.Update.set_draining:type_name -> holdfast.v1.SetFlag
+	30, // 43: holdfast.v1.Update.set_signing_keys:type_name -> holdfast.v1.SetSigningKeys
+	31, // 44: holdfast.v1.Update.enroll:type_name -> holdfast.v1.Enroll
+	32, // 45: holdfast.v1.Update.enroll_staff:type_name -> holdfast.v1.EnrollStaff
+	27, // 46: holdfast.v1.Update.set_mapped_role:type_name -> holdfast.v1.SetMappedRole
+	28, // 47: holdfast.v1.Update.set_provider_keys:type_name -> holdfast.v1.SetProviderKeys
+	1,  // 48: holdfast.v1.SetMappedRole.role:type_name -> holdfast.v1.Role
+	17, // 49: holdfast.v1.SetSigningKeys.keys:type_name -> holdfast.v1.SigningKey
+	8,  // 50: holdfast.v1.EnrollStaff.staff:type_name -> holdfast.v1.Staff
+	1,  // 51: holdfast.v1.EnrollStaff.mapped_role:type_name -> holdfast.v1.Role
+	24, // 52: holdfast.v1.TransactionResult.enrolled:type_name -> holdfast.v1.Reference
+	34, // 53: holdfast.v1.TransactionResult.changes:type_name -> holdfast.v1.Change
+	0,  // 54: holdfast.v1.Change.kind:type_name -> holdfast.v1.Kind
+	4,  // 55: holdfast.v1.Change.before:type_name -> holdfast.v1.Object
+	4,  // 56: holdfast.v1.Change.after:type_name -> holdfast.v1.Object
+	37, // 57: holdfast.v1.SnapshotHeader.authority_history:type_name -> holdfast.v1.AuthorityHistory
+	36, // 58: holdfast.v1.SnapshotHeader.identity_deletions:type_name -> holdfast.v1.IdentityDeletion
+	38, // 59: holdfast.v1.AuthorityHistory.retained_blocks:type_name -> holdfast.v1.RetainedBlock
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_v1_config_proto_init() }
