@@ -22,7 +22,18 @@ Entries belong to the signing identity. The gateway saves the addresses that it 
 **Cost.** A full datagram needs two IP fragments, and shows the gateway's certificate to the link. On a LAN without RFC 1918 addresses, under a flood, or while a restarted gateway's clock is behind its last run's, a standby learns names only from queries, as in v0.4.0.
 
 **Rejected.** Removing the broadcast: a late standby would again give a colliding address to the wrong name, and in v0.4.0 too a device that can query a standby can occupy an address there.
-Refusing an address that two identities announce differently: a sender can evict its own entry and announce it again.
 
-**Still open.** Nothing says which identities are gateways, and a device has no list of revoked ones. So the holder of any identity's key on the link can still announce first (`TestKnownIssueEarlierAnnouncementOfOtherIdentityRedirectsAddress`), or cause the refusal (`TestKnownIssueAnnouncementOfOtherIdentityRefusesListedAddress`).
-A standby that has heard nothing from a gateway since its start accepts a recorded datagram, which is wrong if the gateway has since given the address to another name (`TestKnownIssueNewStandbyAcceptsReplayedAnnouncement`). A challenge from the standby would end that, and was not tried.
+**Third fix.** Nothing says which identities are gateways, so the holder of any identity's key could still announce first, and keep the address. The missing rule: an announcement is one identity's claim, which replaces no other's,
+and an address means a name only while all of its claims agree. That had been rejected because a sender could evict its own entry and announce it again, which no longer matters now that each identity's claim is kept.
+A new standby also accepted a recorded datagram. It now ignores one whose sequence, which is the sender's time, precedes its own start.
+
+**Tests.** `TestAddressThatIdentitiesAnnounceDifferentlyIsRefused` and `TestNewStandbyIgnoresAnnouncementFromBeforeItsStart`.
+
+**Cost.** Any identity can make a standby refuse a wildcard's address, as v0.4.0 always did. A new standby ignores a gateway for as long as that one's clock is behind, and accepts a copy as old as it is ahead.
+A challenge would need no clock, but is one more exchange to lose.
+
+**Why the broadcast stays.** Without it a standby refuses every kept address of a wildcard, and gives those addresses to new names: with 1,000 of each in the default range, about 8 are expected to reach the wrong server, with no attacker.
+
+**Still open.** An identity chooses the name of an address for which the standby has heard no other (`TestKnownIssueUncontradictedAnnouncementOfOtherIdentityChoosesName`), as a query for a name with that hash does in every release.
+It can make a standby in its first run refuse a listed name's address (`TestKnownIssueAnnouncementOfOtherIdentityRefusesListedAddress`). The active gateway sends the same datagram in [a real collision](bug-standby-gateway-exchanges-names.md),
+where ignoring it means the wrong server. Both need a setting that names the gateways.

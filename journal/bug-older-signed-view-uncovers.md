@@ -12,4 +12,5 @@
 
 **Test.** `TestOlderSignedViewUncoversNothing`.
 
-**Cost.** Addresses that a router has made up stay blocked until the next write to the log. A controller that advances and still lags uncovers the address until it has caught up.
+**Cost.** Addresses that a router has made up stay blocked until the next write to the log. A controller that advances and still lags uncovers the address until it has caught up (`TestKnownIssueLaggingSignedViewUncoversNewAddress`).
+The tunnel gets the same three views from that controller as from a current one after a router's invention, so only a timeout could tell them apart. None was built.

@@ -21,4 +21,5 @@ Its cost: an announcement that another identity of the cluster signs can make a 
 
 **Still open.** That standby refuses the unlisted name's address (`TestKnownIssueLateStandbyRefusesWildcardNamesAddress`), because following the announcement would let any enrolled device of the LAN redirect a listed name.
 One that has not heard the announcement in its first run still gives the address to the listed name (`TestKnownIssueStandbyWithoutAnnouncementGivesWildcardNamesAddressToListedName`).
-Separate ranges for listed and unlisted names would end both, and change the addresses that standbys of v0.4.0 derive.
+That standby has seen the same as one whose active gateway gave the address to the listed name, so it is wrong for one of the two unless it refuses every listed name.
+Separate ranges for listed and unlisted names would change the addresses that standbys of v0.4.0 derive, and a name that is no longer listed could still hold a new one's.

@@ -15,7 +15,7 @@ import (
 const announcementHeader = "holdfast announcement 1\n"
 
 type announcementBody struct {
-	// Sequence grows with each datagram of one gateway, also across restarts unless the clock goes back.
+	// Sequence is the Unix time in microseconds. It grows with each datagram of one gateway, also across restarts unless the clock goes back.
 	Sequence int64
 	// Source is the datagram's IPv4 source address, so that a copy is invalid on another subnet.
 	Source []byte

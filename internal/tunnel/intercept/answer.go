@@ -42,7 +42,7 @@ func (t *Tunnel) listAddressRecords(client netip.Addr, owner, name string, recor
 	if recordType != dns.TypeA && recordType != dns.TypeANY {
 		return nil
 	}
-	isNew := !t.names.HasName(name)
+	isNew := t.names.NeedsAnnouncement(name)
 	ip := t.names.AssignAddress(client, name)
 	t.announcer.RecordAnswer(client, assignment{ip, name}, isNew)
 	return []dns.RR{&dns.A{Hdr: newRecordHeader(owner, dns.TypeA), A: ip.AsSlice()}}

@@ -1,7 +1,6 @@
 package intercept
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -28,8 +27,13 @@ const (
 	reservedAddressCount = 4
 	// choiceCount is how many addresses a name's hash yields.
 	choiceCount = sha256.Size / 4
-	// ambiguousName holds an address that two gateways have given different names. No service can cover it.
+	// ambiguousName starts the name of an address that two gateways have given different names. No service can cover it.
+	// The rest is the unlisted name that has lost the address, if any.
 	ambiguousName = "?"
+	// learnedPrefix starts a copy of an assignment's line that puts it in nameTable.learned.
+	learnedPrefix = "learned "
+	// maxSkippedClaims bounds the claimed addresses that a new name passes before it takes one.
+	maxSkippedClaims = 256
 )
 
 // nameTable gives each name an address in a range. It is safe for concurrent use.
@@ -38,6 +42,8 @@ const (
 // a name's first choice is its hash, assignments are saved, and one is dropped only when
 // the table is full and no service lists it: the idlest of the client that has caused the most.
 // Listed names with the same choice both take their next one, so that every gateway agrees. An address that a name leaves still means it.
+//
+// Only an address that this table has chosen is certain. Any other is refused once an announcement contradicts it.
 type nameTable struct {
 	addressRange netip.Prefix
 	logger       *slog.Logger
@@ -63,8 +69,12 @@ type nameTable struct {
 	unused map[string]bool
 	// unsaved holds the assignments that Save has not taken yet.
 	unsaved []assignment
-	// announced holds other gateways' assignments that no client has used here. It shares no name or address with the fields above.
-	announced announcedNames
+	// claims holds the announcements. byAddress takes precedence.
+	claims claimTable
+	// learned holds the assignments of unlisted that were copied from claims, each with the client that it is charged to.
+	learned map[assignment]netip.Addr
+	// answered holds the listed names that a client has asked for in this run.
+	answered map[string]bool
 }
 
 type assignment struct {
@@ -87,40 +97,11 @@ func parseAssignments(lines string, addressRange netip.Prefix) iter.Seq[assignme
 	}
 }
 
-// announcement is an assignment with the sender of its datagram.
-type announcement struct {
-	assignment
-	sender announcementSender
-}
-
-// announcedNames is a one-to-one mapping. Each entry is charged to its sender's identity.
-type announcedNames struct {
-	byName    *fairtable.Table[uint32, string, announcement]
-	byAddress map[netip.Addr]string
-}
-
-// remove drops the entries that have the name or the address of entry.
-func (a announcedNames) remove(entry assignment) {
-	for _, name := range []string{entry.name, a.byAddress[entry.ip]} {
-		if existing, found := a.byName.Get(name); found {
-			a.byName.Remove(name)
-			delete(a.byAddress, existing.ip)
-		}
-	}
-}
-
-// hasOtherSender reports whether another sender has announced the name or the address of entry.
-func (a announcedNames) hasOtherSender(entry announcement) bool {
-	return slices.ContainsFunc([]string{entry.name, a.byAddress[entry.ip]}, func(name string) bool {
-		existing, found := a.byName.Get(name)
-		return found && existing.sender.identityID != entry.sender.identityID
-	})
-}
-
 // loadNameTable starts empty if the file is missing or unreadable.
 func loadNameTable(addressRange netip.Prefix, path string, logger *slog.Logger) *nameTable {
 	table := &nameTable{addressRange: addressRange, logger: logger, path: path, byAddress: map[netip.Addr]string{}, former: map[netip.Addr]bool{}, unused: map[string]bool{}}
-	table.announced = announcedNames{fairtable.New[uint32, string, announcement](table.getLimit()), map[netip.Addr]string{}}
+	// A sender never announces an eviction, so its outdated claims need room beside its current ones.
+	table.claims, table.learned, table.answered = newClaimTable(2*table.getLimit()), map[assignment]netip.Addr{}, map[string]bool{}
 	// Nothing is dropped before Reserve has said which names are listed.
 	table.unlisted = fairtable.New[netip.Addr, string, assignment](math.MaxInt)
 	content, err := os.ReadFile(path)
@@ -137,6 +118,15 @@ func loadNameTable(addressRange netip.Prefix, path string, logger *slog.Logger) 
 	for saved := range parseAssignments(lines, addressRange) {
 		table.insert(netip.Addr{}, saved)
 	}
+	for line := range strings.Lines(lines) {
+		if line, isLearned := strings.CutPrefix(line, learnedPrefix); isLearned {
+			for saved := range parseAssignments(line, addressRange) {
+				if current, _ := table.unlisted.Get(saved.name); current == saved {
+					table.learned[saved] = netip.Addr{}
+				}
+			}
+		}
+	}
 	return table
 }
 
@@ -150,7 +140,12 @@ func (t *nameTable) AssignAddress(client netip.Addr, name string) netip.Addr {
 	t.mutex.Lock()
 	ip, found := t.findAddress(name)
 	if !found {
-		ip = t.addName(client, name)
+		t.makeRoom()
+		ip = t.chooseAddress(name).ip
+		t.addAssignment(client, assignment{ip, name})
+	}
+	if t.listed[name].IsValid() {
+		t.answered[name] = true
 	}
 	t.recordUse(name)
 	t.mutex.Unlock()
@@ -173,10 +168,13 @@ func (t *nameTable) Reserve(names []string) {
 	for _, name := range names {
 		if ip, found := t.findAddress(name); found && len(t.listed) < t.getLimit() {
 			t.unlisted.Remove(name)
+			delete(t.learned, assignment{ip, name})
 			t.listed[name] = ip
 		}
 	}
-	maps.DeleteFunc(t.unused, func(name string, _ bool) bool { return !t.listed[name].IsValid() })
+	isUnlisted := func(name string, _ bool) bool { return !t.listed[name].IsValid() }
+	maps.DeleteFunc(t.unused, isUnlisted)
+	maps.DeleteFunc(t.answered, isUnlisted)
 	t.trimFormer()
 	planned := t.planAddresses(names)
 	// A name whose planned address is taken chooses last, so that it takes no other's.
@@ -184,7 +182,7 @@ func (t *nameTable) Reserve(names []string) {
 		for _, name := range names {
 			held, isListed := t.listed[name]
 			ip, isPlanned := planned[name]
-			isAvailable := isPlanned && (t.byAddress[ip] == name || t.isFree(ip) && cmp.Or(t.announced.byAddress[ip], name) == name)
+			isAvailable := isPlanned && (t.byAddress[ip] == name || t.isFree(ip) && (!t.claims.isClaimed(ip) || t.claims.findAgreedClaim(ip).name == name))
 			switch {
 			case isListed && (!isAvailable || ip == held || len(t.former) >= t.getFormerLimit()):
 			case isListed:
@@ -201,7 +199,6 @@ func (t *nameTable) Reserve(names []string) {
 }
 
 func (t *nameTable) listAssignment(added assignment) {
-	t.announced.remove(added)
 	delete(t.former, added.ip)
 	t.listed[added.name], t.byAddress[added.ip], t.unused[added.name] = added.ip, added.name, true
 	t.unsaved = append(t.unsaved, added)
@@ -256,28 +253,42 @@ func (t *nameTable) makeRoom() {
 	for t.unlisted.Len() >= max(t.getLimit()-len(t.listed), t.getLimit()/4) {
 		evicted, _ := t.unlisted.Evict()
 		delete(t.byAddress, evicted.ip)
+		delete(t.learned, evicted)
 	}
 }
 
-func (t *nameTable) addName(client netip.Addr, name string) netip.Addr {
-	t.makeRoom()
-	added := t.chooseAddress(name)
-	t.announced.remove(added)
+// addAssignment takes an unlisted name without an address.
+func (t *nameTable) addAssignment(client netip.Addr, added assignment) {
 	t.insert(client, added)
 	t.unsaved = append(t.unsaved, added)
-	return added.ip
+	if t.claims.findAgreedClaim(added.ip).name == added.name {
+		t.learned[added] = client
+	}
+}
+
+// hasLostAddress reports whether an announcement has contradicted a learned address of name. It then learns no other, so no sender can repeat that.
+func (t *nameTable) hasLostAddress(name string) bool {
+	_, found := t.unlisted.Get(ambiguousName + name)
+	return found
 }
 
 func (t *nameTable) chooseAddress(name string) assignment {
-	if announced, found := t.announced.byName.Get(name); found {
-		return announced.assignment
+	if agreed := t.claims.findAgreedClaim(t.claims.lastAddresses[name]); agreed.name == name && t.isFree(agreed.ip) && !t.hasLostAddress(name) {
+		return agreed.assignment
 	}
+	skippedCount := 0
 	// The range has at least 1.96 limits of usable addresses, so the probe finds a free one.
-	for t.announced.byName.Len() > 0 && len(t.byAddress)+t.announced.byName.Len() >= t.getLimit()*15/8 {
-		evicted, _ := t.announced.byName.Evict()
-		delete(t.announced.byAddress, evicted.ip)
+	ip := t.probeAddress(name, 0, func(ip netip.Addr) bool {
+		if !t.isFree(ip) {
+			return false
+		}
+		skippedCount++
+		return !t.claims.isClaimed(ip) || skippedCount > maxSkippedClaims
+	})
+	for !t.isFree(ip) || t.claims.isClaimed(ip) {
+		ip = t.claims.evictClaim()
 	}
-	return assignment{t.probeAddress(name, 0, func(ip netip.Addr) bool { return t.isFree(ip) && t.announced.byAddress[ip] == "" }), name}
+	return assignment{ip, name}
 }
 
 // probeAddress returns the first acceptable address from one of a name's choices on.
@@ -302,42 +313,40 @@ func (t *nameTable) isUsable(ip netip.Addr) bool {
 
 func (t *nameTable) isFree(ip netip.Addr) bool { return t.isUsable(ip) && t.byAddress[ip] == "" }
 
-// RecordAnnounced takes another gateway's assignment, unless it conflicts with one of this table or of another sender.
-// If it has the address of an unused listed name, that name moves and the address means neither.
-func (t *nameTable) RecordAnnounced(sender announcementSender, entry assignment) {
+// RecordAnnounced takes another gateway's assignment, unless this table has chosen the address for another name.
+// If a learned or an unused listed name has the address, it loses it, and the address means neither. It returns whether that needs a Save.
+func (t *nameTable) RecordAnnounced(sender announcementSender, entry assignment) (isChanged bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.announced.hasOtherSender(announcement{entry, sender}) {
-		return
-	}
-	t.announced.remove(entry)
-	if holder := t.byAddress[entry.ip]; holder != entry.name && t.unused[holder] && t.listed[holder] == entry.ip && len(t.former) < t.getFormerLimit() {
-		// The other gateway had the address in use before holder was listed, and chose as below. Any identity can sign an announcement, so it redirects nothing.
+	held := assignment{entry.ip, t.byAddress[entry.ip]}
+	client, isLearned := t.learned[held]
+	switch {
+	case held.name == entry.name || t.isFree(entry.ip):
+		t.claims.addClaim(claim{entry, sender})
+	case isLearned:
+		delete(t.learned, held)
+		t.addAssignment(client, assignment{entry.ip, ambiguousName + held.name})
+		return true
+	case t.unused[held.name] && t.listed[held.name] == entry.ip && len(t.former) < t.getFormerLimit():
+		// The other gateway had the address in use before the name was listed, and chose as below.
 		t.former[entry.ip], t.byAddress[entry.ip] = true, ambiguousName
 		t.unsaved = append(t.unsaved, assignment{entry.ip, ambiguousName})
-		t.listAssignment(t.chooseAddress(holder))
+		t.listAssignment(t.chooseAddress(held.name))
+		return true
 	}
-	if !t.isFree(entry.ip) {
-		return
-	}
-	if _, isAssigned := t.findAddress(entry.name); isAssigned {
-		if len(t.former) < t.getFormerLimit() && entry.ip == t.probeAddress(entry.name, 0, t.isUsable) {
-			t.former[entry.ip], t.byAddress[entry.ip] = true, entry.name
-		}
-		return
-	}
-	t.announced.byAddress[entry.ip] = entry.name
-	if evicted, didEvict := t.announced.byName.Add(sender.identityID, entry.name, announcement{entry, sender}); didEvict {
-		delete(t.announced.byAddress, evicted.ip)
-	}
+	return false
 }
 
-// ListAnnounced returns the assignments that a standby gateway cannot derive from the services.
+// ListAnnounced returns the assignments that a standby gateway cannot derive from the services,
+// and the listed ones that were given out, whose address a standby may know by an evicted name.
 func (t *nameTable) ListAnnounced() (entries []assignment) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, entry := range t.unlisted.All() {
 		entries = append(entries, entry)
+	}
+	for name := range t.answered {
+		entries = append(entries, assignment{t.listed[name], name})
 	}
 	return append(entries, t.listFormer()...)
 }
@@ -349,15 +358,19 @@ func (t *nameTable) listFormer() (entries []assignment) {
 	return entries
 }
 
-// FindName returns "" if ip is neither assigned nor announced. An announced one becomes assigned, and is charged to its sender.
+// FindName returns "" if ip is unknown or ambiguous. A claimed one becomes its name's address if that has none, and is charged to its sender.
 func (t *nameTable) FindName(ip netip.Addr) string {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if announced, found := t.announced.byName.Get(t.announced.byAddress[ip]); found {
-		t.addName(announced.sender.source, announced.name)
+	if agreed := t.claims.findAgreedClaim(ip); agreed.name != "" && t.isFree(ip) {
+		if _, isAssigned := t.findAddress(agreed.name); isAssigned || t.hasLostAddress(agreed.name) {
+			return agreed.name
+		}
+		t.makeRoom()
+		t.addAssignment(agreed.sender.source, agreed.assignment)
 	}
 	name := t.byAddress[ip]
-	if name == ambiguousName {
+	if strings.HasPrefix(name, ambiguousName) {
 		return ""
 	}
 	t.recordUse(name)
@@ -375,6 +388,14 @@ func (t *nameTable) HasName(name string) bool {
 	defer t.mutex.Unlock()
 	_, found := t.findAddress(name)
 	return found
+}
+
+// NeedsAnnouncement reports whether the next AssignAddress of a folded name adds an entry to ListAnnounced.
+func (t *nameTable) NeedsAnnouncement(name string) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	_, isUnlisted := t.unlisted.Get(name)
+	return !isUnlisted && !t.answered[name]
 }
 
 // HasAssignment reports whether the address of entry means its name. It does not count as a use.
@@ -417,9 +438,13 @@ func (t *nameTable) Save() {
 			}
 		}
 	}
+	learned := slices.DeleteFunc(slices.Clone(entries), func(entry assignment) bool {
+		_, isLearned := t.learned[entry]
+		return !isLearned
+	})
 	t.mutex.Unlock()
 	t.lineCount += len(entries)
-	err := t.writeFile(entries, mustRewrite)
+	err := t.writeFile(entries, learned, mustRewrite)
 	if err != nil {
 		t.lineCount = 0
 		if !t.hasFailed {
@@ -429,8 +454,12 @@ func (t *nameTable) Save() {
 	t.hasFailed = err != nil
 }
 
-func (t *nameTable) writeFile(entries []assignment, mustRewrite bool) error {
+func (t *nameTable) writeFile(entries, learned []assignment, mustRewrite bool) error {
 	var lines []byte
+	// These lines come first, so that an incomplete write leaves no learned assignment without its own.
+	for _, entry := range learned {
+		lines = append(lines, learnedPrefix+entry.String()...)
+	}
 	for _, entry := range entries {
 		lines = append(lines, entry.String()...)
 	}

@@ -93,8 +93,8 @@ func TestAnnouncementsDisplaceNoAssignment(t *testing.T) {
 	for index := range 256 {
 		standby.receiveDatagram(signAnnouncement(standby.active, activeGateway.source, int64(index+1), fmt.Appendf(nil, "198.18.0.%d n%[1]d.site.example\n", index)))
 	}
-	standby.receiveDatagram(signAnnouncement(standby.active, activeGateway.source, 257, []byte("198.18.0.9 old.site.example\n198.18.0.9 new.site.example\n198.18.0.9 uncovered.example\n198.18.0.10 own.site.example\n")))
-	for ip, expected := range map[string]string{own.String(): "own.site.example", "198.18.0.9": "new.site.example", "198.18.0.10": "", "198.18.0.2": ""} {
+	standby.receiveDatagram(signAnnouncement(standby.active, activeGateway.source, 257, []byte("198.18.0.9 old.site.example\n198.18.0.9 new.site.example\n198.18.0.10 own.site.example\n")))
+	for ip, expected := range map[string]string{own.String(): "own.site.example", "198.18.0.9": "new.site.example", "198.18.0.10": "own.site.example", "198.18.0.2": ""} {
 		if name := standby.names.FindName(netip.MustParseAddr(ip)); name != expected {
 			t.Errorf("FindName(%s) = %q, expected %q", ip, name, expected)
 		}
@@ -120,7 +120,8 @@ func TestSenderOfAnnouncementsDisplacesOnlyItsOwn(t *testing.T) {
 				}
 			}
 		}
-		for _, expected := range []assignment{saved, announced} {
+		// The active gateway's claim stays, so the other sender's name does not get its address.
+		for _, expected := range []assignment{saved, {announced.ip, ""}} {
 			if name := table.FindName(expected.ip); name != expected.name {
 				t.Errorf("is_used=%t: FindName(%s) = %q, expected %q", isUsed, expected.ip, name, expected.name)
 			}

@@ -48,6 +48,8 @@ type announcer struct {
 
 	// state is nil until the machine forwards packets.
 	state atomic.Pointer[gatewayState]
+	// startedAt precedes the first announcement that is accepted.
+	startedAt time.Time
 	// lastSequences holds each identity's greatest announcementBody.Sequence. It belongs to the caller of applyAnnouncement.
 	lastSequences *fairtable.Table[uint32, uint32, int64]
 
@@ -75,16 +77,17 @@ type privateLink struct {
 	subnet         netip.Prefix
 }
 
+// isOnPrivateLink returns false for the machine's own address, whose broadcasts come back.
 func (s *gatewayState) isOnPrivateLink(interfaceIndex int, source netip.Addr) bool {
 	return slices.ContainsFunc(s.links, func(link privateLink) bool {
-		return link.interfaceIndex == interfaceIndex && link.subnet.Contains(source)
+		return link.interfaceIndex == interfaceIndex && link.subnet.Contains(source) && link.subnet.Addr() != source
 	})
 }
 
 func newAnnouncer() *announcer {
 	return &announcer{
 		requests: make(chan struct{}, 1), pending: map[assignment]bool{}, clients: map[netip.Addr]bool{},
-		lastSequences: fairtable.New[uint32, uint32, int64](maxAnnouncementSenders),
+		startedAt: time.Now(), lastSequences: fairtable.New[uint32, uint32, int64](maxAnnouncementSenders),
 	}
 }
 
@@ -259,16 +262,23 @@ func (t *Tunnel) readAnnouncements(ctx context.Context, socket net.PacketConn) {
 	}
 }
 
-// applyAnnouncement ignores a datagram that is invalid, or not newer than its signer's last one. It is not safe for concurrent use.
+// getStartSequence returns startedAt as an announcementBody.Sequence, by the present clock, which may have been set since.
+func (a *announcer) getStartSequence() int64 {
+	now := time.Now()
+	return now.UnixMicro() - now.Sub(a.startedAt).Microseconds()
+}
+
+// applyAnnouncement ignores a datagram that is invalid, or not newer than both its signer's last one and this run. It is not safe for concurrent use.
 func (t *Tunnel) applyAnnouncement(credentials *pki.Credentials, source netip.Addr, datagram []byte) {
 	sender, body, isValid := verifyAnnouncement(credentials, source, datagram)
-	if lastSequence, _ := t.announcer.lastSequences.Get(sender.identityID); !isValid || body.Sequence <= lastSequence {
+	if lastSequence, _ := t.announcer.lastSequences.Get(sender.identityID); !isValid || body.Sequence <= max(lastSequence, t.announcer.getStartSequence()) {
 		return
 	}
 	t.announcer.lastSequences.Add(sender.identityID, sender.identityID, body.Sequence)
+	// A name that this tunnel does not cover counts too, because it ends the address's former meaning.
 	for entry := range parseAssignments(string(body.Lines), t.options.Range) {
-		if host, err := address.ParseHost(entry.name); err == nil && host.Name == entry.name && t.isCoveredName(entry.name) {
-			t.names.RecordAnnounced(sender, entry)
+		if host, err := address.ParseHost(entry.name); err == nil && host.Name == entry.name && t.names.RecordAnnounced(sender, entry) {
+			notify(t.saveRequests)
 		}
 	}
 }

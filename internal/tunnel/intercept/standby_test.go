@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/miekg/dns"
+
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 )
 
@@ -23,6 +25,7 @@ type standbyFixture struct {
 func newStandbyFixture(options Options) standbyFixture {
 	options.Range, options.Logger = smallRange, discardLogger
 	f := standbyFixture{Tunnel: newTunnel(options, nil, &fakeSystem{})}
+	f.announcer.startedAt = time.UnixMicro(0)
 	f.SetView(View{Services: []Service{{Name: "site", Addresses: []string{"*.site.example"}}}})
 	f.controller = mustSucceed(mustSucceed(pki.NewRoot(time.Now())).IssueController(1, "controller", nil, time.Now()))
 	f.active = f.issueCredentials(pki.RoleIdentity, activeGateway.identityID)
@@ -75,7 +78,6 @@ func TestAnnouncementIsReplacedOnlyByItsSignersNewerOne(t *testing.T) {
 	f.receiveDatagram(signName(f.active, 1, "replayed"))
 	formerSource := activeGateway.source.Next()
 	f.applyAnnouncement(f.active, formerSource, signAnnouncement(f.active, formerSource, 1, []byte(assignment{announcedAddress, "moved.site.example"}.String())))
-	f.receiveDatagram(signName(f.issueCredentials(pki.RoleIdentity, 2), 3, "other"))
 	if name := f.names.FindName(announcedAddress); name != "wms.site.example" {
 		t.Errorf("name = %q, expected wms.site.example", name)
 	}
@@ -83,7 +85,7 @@ func TestAnnouncementIsReplacedOnlyByItsSignersNewerOne(t *testing.T) {
 
 func TestAnnouncementsAreReadOnlyFromPrivateLinks(t *testing.T) {
 	state := gatewayState{links: []privateLink{{1, netip.MustParsePrefix("192.168.7.1/24")}, {2, netip.MustParsePrefix("10.0.0.1/24")}}}
-	for source, expected := range map[string]bool{"192.168.7.2": true, "10.0.0.2": false, "203.0.113.2": false} {
+	for source, expected := range map[string]bool{"192.168.7.2": true, "192.168.7.1": false, "10.0.0.2": false, "203.0.113.2": false} {
 		if actual := state.isOnPrivateLink(1, netip.MustParseAddr(source)); actual != expected {
 			t.Errorf("isOnPrivateLink(%s) = %t, expected %t", source, actual, expected)
 		}
@@ -168,4 +170,102 @@ func TestNewNamesDoNotDelayRepetition(t *testing.T) {
 		now = now.Add(announcementInterval / 4)
 	}
 	requireAssignments(t, standby, older)
+}
+
+func TestAddressThatIdentitiesAnnounceDifferentlyIsRefused(t *testing.T) {
+	for _, isUsed := range []bool{false, true} {
+		f := newStandbyFixture(Options{})
+		other := f.issueCredentials(pki.RoleIdentity, 2)
+		for round := range int64(3) {
+			f.receiveDatagram(signName(other, round+1, fmt.Sprint("other", round)))
+			if round == 0 {
+				if isUsed {
+					f.names.FindName(announcedAddress)
+				}
+				f.receiveDatagram(signName(f.active, 1, "wms"))
+			}
+			if name := f.names.FindName(announcedAddress); name != "" {
+				t.Errorf("is_used=%t round=%d: name = %q, expected none", isUsed, round, name)
+			}
+		}
+	}
+}
+
+func TestNewStandbyIgnoresAnnouncementFromBeforeItsStart(t *testing.T) {
+	f := newStandbyFixture(Options{})
+	recorded := signName(f.active, time.Now().Add(-time.Second).UnixMicro(), "evicted")
+	f.announcer = newAnnouncer()
+	f.receiveDatagram(recorded)
+	if name := f.names.FindName(announcedAddress); name != "" {
+		t.Errorf("name = %q, expected none", name)
+	}
+	f.receiveDatagram(signName(f.active, time.Now().Add(time.Second).UnixMicro(), "wms"))
+	requireAssignments(t, f.names, []assignment{{announcedAddress, "wms.site.example"}})
+}
+
+func TestStandbyRefusesUsedAddressThatActiveGatewayReassigned(t *testing.T) {
+	const evicted = "evicted.example"
+	for _, shouldRestart := range []bool{false, true} {
+		for _, isQueried := range []bool{false, true} {
+			path := filepath.Join(t.TempDir(), "names")
+			standby := loadNameTable(smallRange, path, discardLogger)
+			standby.RecordAnnounced(activeGateway, assignment{announcedAddress, evicted})
+			if isQueried {
+				standby.AssignAddress(netip.Addr{}, evicted)
+			}
+			requireAssignments(t, standby, []assignment{{announcedAddress, evicted}})
+			if standby.Save(); shouldRestart {
+				standby = loadNameTable(smallRange, path, discardLogger)
+			}
+			if standby.RecordAnnounced(activeGateway, assignment{announcedAddress, "current.example"}) {
+				standby.Save()
+			}
+			for _, table := range []*nameTable{standby, loadNameTable(smallRange, path, discardLogger)} {
+				requireAssignments(t, table, []assignment{{announcedAddress, ""}})
+				// No sender takes the name's next address.
+				table.RecordAnnounced(activeGateway, assignment{announcedAddress.Next(), evicted})
+				table.FindName(announcedAddress.Next())
+				moved := assignment{table.AssignAddress(netip.Addr{}, evicted), evicted}
+				table.RecordAnnounced(activeGateway, assignment{moved.ip, "other.example"})
+				requireAssignments(t, table, []assignment{moved})
+			}
+		}
+	}
+}
+
+func TestStandbyHoldsCurrentNamesOfFullTable(t *testing.T) {
+	active, standby := loadNameTable(smallRange, "", discardLogger), loadNameTable(smallRange, "", discardLogger)
+	sender, now := newAnnouncer(), time.Now()
+	for index := range 2000 {
+		deliverDueLines(sender, active, standby, assignNames(active, fmt.Sprint("new", index, "-"), 1), now)
+		now = now.Add(announcementInterval / 20)
+	}
+	// Nearly every address has a claim by now, and the standby's own names take outdated ones.
+	assignNames(standby, "own", 10)
+	requireAssignments(t, standby, active.ListAnnounced())
+}
+
+func TestListedNameReplacesEvictedNameAtStandby(t *testing.T) {
+	const listed = "listed.example"
+	active, standby := newStandbyFixture(Options{}), loadNameTable(smallRange, "", discardLogger)
+	active.names.Reserve([]string{listed})
+	expected := assignment{active.names.listed[listed], listed}
+	standby.RecordAnnounced(activeGateway, assignment{expected.ip, "evicted.example"})
+	standby.Reserve([]string{listed})
+	active.listAddressRecords(netip.Addr{}, listed+".", listed, dns.TypeA)
+	pending, _ := active.announcer.takePending()
+	if !slices.Contains(pending, expected) || !slices.Contains(active.names.ListAnnounced(), expected) {
+		t.Errorf("pending=%v repeated=%v, expected %v in both", pending, active.names.ListAnnounced(), expected)
+	}
+	deliverDueLines(active.announcer, active.names, standby, pending, time.Now())
+	requireAssignments(t, standby, []assignment{expected})
+}
+
+func TestUncoveredNameReplacesEvictedNameAtStandby(t *testing.T) {
+	f := newStandbyFixture(Options{})
+	f.receiveDatagram(signName(f.active, 1, "evicted"))
+	f.receiveDatagram(signAnnouncement(f.active, activeGateway.source, 2, []byte(assignment{announcedAddress, "uncovered.example"}.String())))
+	if route, found := f.findRoute("tcp", netip.AddrPortFrom(announcedAddress, 80)); found {
+		t.Errorf("route = %+v, expected none", route)
+	}
 }
