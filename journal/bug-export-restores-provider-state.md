@@ -18,7 +18,18 @@ Those still hold `jwks`, always as a string. A put whose keys differ from the st
 **Rejected.** Ignoring the field would silently keep a key that an operator withdraws by editing a manifest. A list of replaced keys alone would miss those replaced before the upgrade.
 
 **Cost.** A manifest that replaces keys needs the mapping form, and an API client `replaces_jwks`. Such an export needs its `jwks` removed.
-A v0.4.0 command sends a mapping as a string, so it can replace keys only with `oidc sync`. A v0.4.0 controller refuses `replaces_jwks`, and so the mapping form from a newer command.
+
+## Commands and controllers of different releases
+
+**Found by** a model testing upgrades. That fix kept `apply` from replacing keys during the upgrade. A v0.4.0 controller refused `replaces_jwks` as an unknown field, and a newer one refused the string into which a v0.4.0 command turns a mapping.
+
+**Fix.** A command sends the flag in a header, which v0.4.0 ignores. Until the activation of revision 2, a request without that header replaces keys, as it would at any v0.4.0 member.
+
+**Rejected.** A retry without the field can reach another controller, and has another content hash.
+
+**Tests.** `TestKeyReplacementsTravelOutsideTheBody`, `TestRequestWithoutKeyReplacementsGetsTheDefault`.
+
+**Cost.** Until the activation, a v0.4.0 command can restore an old export's keys at every member. After it, that command replaces keys only with `oidc sync`, because its requests for a mapping and for an export are equal.
 
 **What remains.** A document that *creates* a provider or a staff identity is the same text whether v0.4.0 or an operator wrote it, so no rule can tell them apart.
 An old export gives a deleted provider the keys that were replaced before the upgrade, and a deleted person the attributes that it lists.

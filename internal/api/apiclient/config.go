@@ -3,6 +3,7 @@ package apiclient
 import (
 	"context"
 	"crypto/rand"
+	"maps"
 	"slices"
 	"time"
 
@@ -22,8 +23,9 @@ func NewRequestID() string { return rand.Text() }
 // with the same request ID will ever apply. After OUTCOME_UNKNOWN, repeat the
 // call with the same request ID, or call ResolveRequest.
 func (c *Client) Apply(ctx context.Context, request *apiv1.ApplyRequest) (*apiv1.ApplyResponse, error) {
+	transaction, header := apicodec.EncodeKeyReplacements(request.Transaction)
 	request = &apiv1.ApplyRequest{
-		RequestId: request.RequestId, Transaction: request.Transaction, DryRun: request.DryRun,
+		RequestId: request.RequestId, Transaction: transaction, DryRun: request.DryRun,
 		MinIndex: max(request.MinIndex, c.Index()),
 	}
 	// A request that is never sent has a known outcome, whatever the network does.
@@ -31,9 +33,9 @@ func (c *Client) Apply(ctx context.Context, request *apiv1.ApplyRequest) (*apiv1
 		return nil, c.reportUnsettled(request.RequestId, time.Time{}, err)
 	}
 	attempt := func(ctx context.Context, e *endpoint) (*apiv1.ApplyResponse, error) {
+		ctx, call := connect.NewClientContext(ctx)
+		maps.Copy(call.RequestHeader(), header)
 		if request.DryRun {
-			var call connect.CallInfo
-			ctx, call = connect.NewClientContext(ctx)
 			call.RequestHeader().Set(apicodec.DryRunHeader, "true")
 		}
 		return e.config.Apply(ctx, request)

@@ -93,6 +93,7 @@ type access struct {
 	idToken string
 	// operationID is the value of apicodec.OperationHeader, or 0.
 	operationID uint64
+	header      http.Header
 }
 
 type accessKey struct{}
@@ -118,7 +119,7 @@ func applyRules(routes *http.ServeMux, listener listeners) http.Handler {
 			http.NotFound(writer, request)
 			return
 		}
-		current := access{required: matched.permission, isLocal: listener == onLocalSocket}
+		current := access{required: matched.permission, isLocal: listener == onLocalSocket, header: request.Header}
 		current.operationID, _ = strconv.ParseUint(request.Header.Get(apicodec.OperationHeader), 10, 64)
 		if scheme, credential, _ := strings.Cut(request.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
 			current.idToken = credential

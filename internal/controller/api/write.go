@@ -232,7 +232,14 @@ func (s *Server) Apply(ctx context.Context, request *apiv1.ApplyRequest) (*apiv1
 	if err != nil {
 		return nil, err
 	}
+	// This follows the hash, so that a retry at a v0.4.0 member has the same content.
+	s.markKeyReplacements(ctx, request.Transaction)
 	return s.commitAsAdmin(ctx, admin, request.RequestId, request.Transaction, contentHash)
+}
+
+// markKeyReplacements lets a v0.4.0 command replace keys for as long as it could do so at a member of its own release.
+func (s *Server) markKeyReplacements(ctx context.Context, transaction *apiv1.Transaction) {
+	apicodec.DecodeKeyReplacements(transaction, readAccess(ctx).header, s.Store.Current().ActiveRevision() == 0)
 }
 
 func (s *Server) evaluateDryRun(ctx context.Context, request *apiv1.ApplyRequest) (*apiv1.ApplyResponse, error) {
@@ -244,6 +251,7 @@ func (s *Server) evaluateDryRun(ctx context.Context, request *apiv1.ApplyRequest
 		return nil, conflict.WithIndex(snapshot.Index())
 	}
 	request.Transaction.TimeMs = s.readState().status.ClusterTime.UnixMilli()
+	s.markKeyReplacements(ctx, request.Transaction)
 	result, err := snapshot.DryRunPrepared(request.Transaction)
 	if err != nil {
 		// The client would take the index of the simulated write for a committed one.
