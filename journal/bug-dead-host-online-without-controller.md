@@ -24,4 +24,8 @@
 
 **Tests:** `TestPredictionIncludesHostAtUnheardRouter`, `TestTerminatorIsOnlineIfAnyControllerHearsIt`, `TestIdentityVerdictStatesThatHostIsUnconfirmed`.
 
-**Cost:** If no single controller hears every hosting router, status and `explain DEVICE` still report an unconfirmed service. `explain DEVICE SERVICE` asks for the one service, and is right. `TestKnownIssueDeviceVerdictRestsOnOneController` shows the rest, which needs an answer for each service from each controller.
+That left status and `explain DEVICE` with an unconfirmed service if no single controller heard every hosting router. After such an answer, the client now gathers the terminators,
+and asks again with the services that have one online. The controller still writes the verdict, so the client needs no copy of that logic.
+`TestDeviceVerdictCountsHostThatAnyControllerHears` and `TestServiceThatOtherControllerHearsIsOnline` show it.
+
+**Cost:** Two more rounds of requests while a service is unconfirmed. New fields `hosted_services` and `ExplainResponse.unconfirmed_service_count`. A page that a controller serves itself has only that controller's view, and says so.

@@ -10,7 +10,9 @@
 
 **Test:** `TestHostWithRoutersInTwoRegionsIsInOne`.
 
-**Cost:** Two hosts in one region that both use routers of two regions appear in `what-if`, and cause no warning in status. `TestKnownIssueTwoHostsOfOneRegionCauseNoWarning` shows that.
+Two hosts in one region that both used routers of two regions still caused no warning. Status now applies the rule of `what-if`: it warns if each host uses a router of one region. `TestHostsThatShareRegionCauseWarning` shows it.
+
+**Cost:** Hosts of two regions that use each other's routers look the same to a controller, and get that warning too. It says "may", and ends once one host uses no router of that region.
 
 ## The first fix took two instances for one host
 

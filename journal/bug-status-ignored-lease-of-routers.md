@@ -11,3 +11,15 @@
 **Test:** `TestStatusTakesLeaseOfControllersThatRoutersReach`, `TestExplainNamesLeaseOfControllersThatRouterReaches`, and a case of `alerts_test.yaml`, run with promtool 2.42.
 
 **Cost:** A status reply holds one name for each such router. The check is skipped while a controller of v0.4.0 answers. The console that a controller serves itself has only that controller's view.
+
+## The console still advised to start the routers
+
+**Found by:** A model reviewing the fix in a browser.
+
+**How it showed:** Beside an expired minority, the banner's headline was right, but its advice and the router's page said "Start the routers" or "Check the power".
+
+**Cause:** Both came from a controller of the majority, which does not hear those routers.
+
+**Fix:** The banner names the controllers that they reach, and gives the majority's advice only if another router is faulty. The page of such a router says that it runs.
+
+**Test:** `TestStrandedRouterIsNotDescribedAsOffline`.

@@ -10,4 +10,17 @@
 
 **Test:** `TestLinkThatHasNotTimedOutIsNoEvidence`, `TestIsolationOfEveryUsableRouterIsOutage`.
 
-**Cost:** A router that loses only its control connections shows as offline from its 2nd to its 5th second of silence, and then as degraded.
+## The fix called a working router offline
+
+**Found by:** A model reviewing the fix.
+
+**How it showed:** A router lost only its control connections. From its 2nd to its 5th second of silence, status called it offline and `explain` said `site_cut_off`, although dials worked.
+
+**Cause:** Until its links time out, such a router gives a controller the same evidence as a paused one. The first version guessed that it worked, and the fix that it did not.
+
+**Fix:** Neither is claimed. The router's state is `silent`. A failure that would vanish if the silent routers ran has the cause `router_silent`, and status says `UNKNOWN` and "may be unable to connect".
+Telling the two cases apart sooner would need each neighbor to report when it last heard each link.
+
+**Tests:** `TestSilentRouterIsNotReportedAsOffline`, `TestSilenceHidesNoOtherCause`.
+
+**Cost:** New fields `ClusterStatus.is_outage_unconfirmed` and `Connectivity.is_unconfirmed`. For those 3 s, `online` and `connectable` are false, and `network_outage` may be 1.

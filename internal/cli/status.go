@@ -57,7 +57,9 @@ func writeStatus(text *output.Text, status *apiv1.ClusterStatus) {
 	} else {
 		text.WriteLine("Logins:             %s", describeLease(status, (*apiv1.Lease).GetLoginsStopInMs))
 	}
-	if status.Outage != "" {
+	if status.IsOutageUnconfirmed {
+		text.WriteLine("New circuits:       UNKNOWN (%s)", status.Outage)
+	} else if status.Outage != "" {
 		text.WriteLine("New circuits:       FAILING (%s)", status.Outage)
 	} else {
 		text.WriteLine("New circuits:       %s", describeLease(status, (*apiv1.Lease).GetDialsStopInMs))

@@ -60,7 +60,7 @@ func (c *Client) GetStatus(ctx context.Context) (*apiv1.ClusterStatus, error) {
 		}
 		// A controller that hears no router may be the one that is cut off.
 		if view.Outage == "" && own.GetReady() {
-			best.Outage = ""
+			best.Outage, best.IsOutageUnconfirmed = "", false
 		}
 		best.PendingBlocks = mergeNames(best.PendingBlocks, view.PendingBlocks)
 		if view.DoubtWarning != "" && view != best {

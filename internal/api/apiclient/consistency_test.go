@@ -27,8 +27,10 @@ func (f *fakeController) ListRouters(_ context.Context, request *apiv1.ListRunti
 	return &apiv1.ListRoutersResponse{Index: index, Routers: f.routers}, err
 }
 
-func (f *fakeController) Explain(context.Context, *apiv1.ExplainRequest) (*apiv1.ExplainResponse, error) {
-	return f.explanation, nil
+func (f *fakeController) Explain(_ context.Context, request *apiv1.ExplainRequest) (*apiv1.ExplainResponse, error) {
+	response := f.explanation.CloneVT()
+	response.UnreachableServices = slices.DeleteFunc(response.UnreachableServices, func(name string) bool { return slices.Contains(request.HostedServices, name) })
+	return response, nil
 }
 
 // openConnectedClient returns a client that asks the first controller first.

@@ -28,7 +28,12 @@ func (c *Client) GetHistory(ctx context.Context, request *apiv1.GetHistoryReques
 
 // GetNetwork returns the summary of the reachable controller that hears the most routers.
 func (c *Client) GetNetwork(ctx context.Context, request *apiv1.GetNetworkRequest) (*apiv1.NetworkSummary, error) {
-	request = &apiv1.GetNetworkRequest{Offsets: request.Offsets, MinIndex: max(request.MinIndex, c.Index())}
+	return callWithHostedServices(ctx, c, (*apiv1.NetworkSummary).GetUnconfirmedServiceCount, func(hostedServices []string) (*apiv1.NetworkSummary, error) {
+		return c.gatherNetwork(ctx, &apiv1.GetNetworkRequest{Offsets: request.Offsets, MinIndex: max(request.MinIndex, c.Index()), HostedServices: hostedServices})
+	})
+}
+
+func (c *Client) gatherNetwork(ctx context.Context, request *apiv1.GetNetworkRequest) (*apiv1.NetworkSummary, error) {
 	return callBestInformed(ctx, c, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.NetworkSummary, error) {
 		return e.console.GetNetwork(ctx, request)
 	}, func(a, b *apiv1.NetworkSummary) int {
@@ -42,8 +47,20 @@ func (c *Client) GetNetwork(ctx context.Context, request *apiv1.GetNetworkReques
 
 // DescribeIdentity selects an answer as Explain does.
 func (c *Client) DescribeIdentity(ctx context.Context, request *apiv1.DescribeIdentityRequest) (*apiv1.IdentityDescription, error) {
-	request = &apiv1.DescribeIdentityRequest{Name: request.Name, Service: request.Service, Offsets: request.Offsets, MinIndex: max(request.MinIndex, c.Index())}
-	description, err := callBestInformed(ctx, c, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.IdentityDescription, error) {
+	countUnconfirmed := func(description *apiv1.IdentityDescription) uint32 {
+		return description.Explanation.GetUnconfirmedServiceCount()
+	}
+	description, err := callWithHostedServices(ctx, c, countUnconfirmed, func(hostedServices []string) (*apiv1.IdentityDescription, error) {
+		return c.gatherIdentity(ctx, &apiv1.DescribeIdentityRequest{
+			Name: request.Name, Service: request.Service, Offsets: request.Offsets, MinIndex: max(request.MinIndex, c.Index()), HostedServices: hostedServices,
+		})
+	})
+	c.correctStrandedExplanation(ctx, description.GetExplanation())
+	return description, err
+}
+
+func (c *Client) gatherIdentity(ctx context.Context, request *apiv1.DescribeIdentityRequest) (*apiv1.IdentityDescription, error) {
+	return callBestInformed(ctx, c, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.IdentityDescription, error) {
 		return e.console.DescribeIdentity(ctx, request)
 	}, func(a, b *apiv1.IdentityDescription) int {
 		return compareExplanations(a.Explanation, b.Explanation)
@@ -51,8 +68,6 @@ func (c *Client) DescribeIdentity(ctx context.Context, request *apiv1.DescribeId
 		return proto.Equal(newest.Identity, older.Identity) && hasSameVerdicts(newest.Explanation, older.Explanation) &&
 			slices.EqualFunc(newest.DialGrants, older.DialGrants, isSameGrant) && slices.EqualFunc(newest.BindGrants, older.BindGrants, isSameGrant)
 	})
-	c.correctStrandedExplanation(ctx, description.GetExplanation())
-	return description, err
 }
 
 func isSameGrant(a, b *apiv1.Grant) bool {
@@ -75,13 +90,17 @@ func (c *Client) DescribeService(ctx context.Context, request *apiv1.DescribeSer
 // DescribeRouter returns the answer of the reachable controller that heard the router last.
 func (c *Client) DescribeRouter(ctx context.Context, request *apiv1.DescribeRouterRequest) (*apiv1.RouterDescription, error) {
 	request = &apiv1.DescribeRouterRequest{Name: request.Name, After: request.After, Offsets: request.Offsets, MinIndex: max(request.MinIndex, c.Index())}
-	return callBestInformed(ctx, c, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.RouterDescription, error) {
+	description, err := callBestInformed(ctx, c, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.RouterDescription, error) {
 		return e.console.DescribeRouter(ctx, request)
 	}, func(a, b *apiv1.RouterDescription) int {
 		return cmp.Or(ordered.CompareBools(a.Status.GetConnected(), b.Status.GetConnected()), cmp.Compare(a.Status.GetLastSeenMs(), b.Status.GetLastSeenMs()))
 	}, func(newest, older *apiv1.RouterDescription) bool {
 		return proto.Equal(newest.Status.GetRouter(), older.Status.GetRouter())
 	})
+	if err == nil && !description.Status.GetConnected() {
+		description.Verdict = cmp.Or(c.judgeStrandedRouter(ctx, request.Name), description.Verdict)
+	}
+	return description, err
 }
 
 // Search finds identities, services and routers by name or attribute.

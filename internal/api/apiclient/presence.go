@@ -40,12 +40,38 @@ func gatherRanked[Response any, Pointer indexed[Response]](ctx context.Context, 
 	return responses, nil
 }
 
+// callWithHostedServices repeats call with the services that any controller knows to be hosted, if its answer has
+// an unconfirmed service. No single controller need hear every hosting router.
+func callWithHostedServices[Response any](ctx context.Context, c *Client, countUnconfirmed func(*Response) uint32,
+	call func(hostedServices []string) (*Response, error),
+) (*Response, error) {
+	response, err := call(nil)
+	if err != nil || countUnconfirmed(response) == 0 {
+		return response, err
+	}
+	// After a failure the first answer holds, which states that a service is unconfirmed.
+	listed, _ := c.ListTerminators(ctx, &apiv1.ListRuntimeRequest{})
+	var hostedServices []string
+	for _, terminator := range listed.GetTerminators() {
+		if terminator.Online && !terminator.CutOff && !terminator.Disabled {
+			hostedServices = append(hostedServices, terminator.Service)
+		}
+	}
+	if len(hostedServices) == 0 {
+		return response, nil
+	}
+	confirmed, _ := call(mergeNames(hostedServices, nil))
+	return cmp.Or(confirmed, response), nil
+}
+
 // Explain tells why identity can or cannot connect to service, which may be empty.
 func (c *Client) Explain(ctx context.Context, identity, service string) (*apiv1.ExplainResponse, error) {
-	request := &apiv1.ExplainRequest{Identity: identity, Service: service, MinIndex: c.Index()}
-	response, err := callBestInformed(ctx, c, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.ExplainResponse, error) {
-		return e.config.Explain(ctx, request)
-	}, compareExplanations, hasSameVerdicts)
+	response, err := callWithHostedServices(ctx, c, (*apiv1.ExplainResponse).GetUnconfirmedServiceCount, func(hostedServices []string) (*apiv1.ExplainResponse, error) {
+		request := &apiv1.ExplainRequest{Identity: identity, Service: service, MinIndex: c.Index(), HostedServices: hostedServices}
+		return callBestInformed(ctx, c, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.ExplainResponse, error) {
+			return e.config.Explain(ctx, request)
+		}, compareExplanations, hasSameVerdicts)
+	})
 	c.correctStrandedExplanation(ctx, response)
 	return response, err
 }

@@ -8,11 +8,11 @@ import (
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
-// ListTerminators returns a terminator for each router of f, which is online if that is connected.
+// ListTerminators returns a terminator and a service with the name of each router of f, which is online if that is connected.
 func (f *fakeController) ListTerminators(context.Context, *apiv1.ListRuntimeRequest) (*apiv1.ListTerminatorsResponse, error) {
 	response := &apiv1.ListTerminatorsResponse{}
 	for _, status := range f.routers {
-		response.Terminators = append(response.Terminators, &apiv1.TerminatorStatus{Name: status.Router.Name, Online: status.Connected})
+		response.Terminators = append(response.Terminators, &apiv1.TerminatorStatus{Name: status.Router.Name, Service: status.Router.Name, Online: status.Connected})
 	}
 	return response, nil
 }
@@ -60,15 +60,26 @@ func TestStatusTakesLongestDialLeaseAfterLoginsStop(t *testing.T) {
 	}
 }
 
-func TestKnownIssueDeviceVerdictRestsOnOneController(t *testing.T) {
+func TestDeviceVerdictCountsHostThatAnyControllerHears(t *testing.T) {
 	fakes, identityFile := startFakes(t, 2)
-	for index, unconfirmed := range []string{"app", "printer"} {
-		fakes[index].explanation = &apiv1.ExplainResponse{Connectable: true, UnreachableServices: []string{unconfirmed}}
+	for heardIndex, fake := range fakes {
+		fake.explanation = &apiv1.ExplainResponse{Connectable: true, UnconfirmedServiceCount: 2}
+		for index, name := range []string{"app", "printer", "unheard"} {
+			fake.routers = append(fake.routers, &apiv1.RouterStatus{Router: &apiv1.Router{Name: name}, Connected: index == heardIndex})
+			if index != heardIndex {
+				fake.explanation.UnreachableServices = append(fake.explanation.UnreachableServices, name)
+			}
+		}
 	}
-	if response, err := openClient(t, identityFile).Explain(t.Context(), "device", ""); err != nil || len(response.UnreachableServices) != 1 {
-		t.Fatalf("Explain() = %v, %v; expected the known issue's one unreachable service", response, err)
+	c := openClient(t, identityFile)
+	var response *apiv1.ExplainResponse
+	// A busy machine may miss one answer.
+	for range 100 {
+		if response, _ = c.Explain(t.Context(), "device", ""); slices.Equal(response.GetUnreachableServices(), []string{"unheard"}) {
+			return
+		}
 	}
-	t.Skip("expected failure: a service is listed as unreachable, although another controller hears its host")
+	t.Errorf("response = %v, expected only service unheard as unreachable", response)
 }
 
 func TestCircuitsIncludeOwnerBehindClientIndex(t *testing.T) {

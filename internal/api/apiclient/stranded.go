@@ -96,7 +96,7 @@ func describeStranded(stranded *apiv1.StrandedRouters, routers []string) string 
 }
 
 // unheardCauses are the values of ExplainResponse.cause that a controller gives if it does not hear the device's router.
-var unheardCauses = []string{"network_down", "site_cut_off", "no_controller"}
+var unheardCauses = []string{"network_down", "site_cut_off", "no_controller", "router_silent"}
 
 // correctStrandedExplanation replaces the verdict of a controller that does not hear the device's routers, if those
 // are stranded with controllers that could not answer, because their lease has ended or their state is behind.
@@ -127,4 +127,21 @@ func (c *Client) correctStrandedExplanation(ctx context.Context, response *apiv1
 	// The other steps rest on presence, which that controller lacks.
 	response.Steps = append(slices.DeleteFunc(response.Steps, func(step *apiv1.ExplainStep) bool { return step.Name != "identity" && step.Name != "policy" }), step)
 	response.Cause, response.NextStep = step.Cause, step.NextStep
+}
+
+// judgeStrandedRouter returns nil unless the named router reaches only controllers without quorum.
+func (c *Client) judgeStrandedRouter(ctx context.Context, name string) *apiv1.Verdict {
+	// Without a status there is nothing to correct.
+	status, _ := c.GetStatus(ctx)
+	if !slices.Contains(status.GetStranded().GetRouters(), name) {
+		return nil
+	}
+	verdict := &apiv1.Verdict{
+		Severity: apiv1.Severity_SEVERITY_WARNING, Headline: "Running, but it reaches only controllers without quorum",
+		Detail: describeStranded(status.Stranded, []string{name}), NextStep: restoreQuorumStep,
+	}
+	if status.Stranded.Lease.GetLoginsStopInMs() <= 0 {
+		verdict.Severity = apiv1.Severity_SEVERITY_CRITICAL
+	}
+	return verdict
 }

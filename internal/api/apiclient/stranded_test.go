@@ -1,10 +1,12 @@
 package apiclient
 
 import (
+	"context"
 	"slices"
 	"testing"
 
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	"github.com/wirrin-logistics/holdfast/proto/holdfast/v1/apiv1connect"
 )
 
 // openSplitCluster returns a client of c1, which leads and hears leaderRouters, and of c4, which has minorityLease and hears edge-1 and edge-2.
@@ -74,5 +76,29 @@ func TestExplainNamesLeaseOfControllersThatRouterReaches(t *testing.T) {
 				t.Errorf("cause=%q, expected %q", cause, expected)
 			}
 		})
+	}
+}
+
+// fakeConsole hears no router.
+type fakeConsole struct {
+	apiv1connect.UnimplementedConsoleServiceHandler
+}
+
+func (fakeConsole) DescribeRouter(context.Context, *apiv1.DescribeRouterRequest) (*apiv1.RouterDescription, error) {
+	return &apiv1.RouterDescription{Verdict: &apiv1.Verdict{NextStep: "Check the power."}}, nil
+}
+
+func TestStrandedRouterIsNotDescribedAsOffline(t *testing.T) {
+	c := openSplitCluster(t, &apiv1.Lease{}, "edge-2")
+	for name, expected := range map[string]string{"edge-1": restoreQuorumStep, "edge-3": "Check the power."} {
+		var nextStep string
+		// A busy machine may miss one answer.
+		for attempt := 0; attempt < 100 && nextStep != expected; attempt++ {
+			description, _ := c.DescribeRouter(t.Context(), &apiv1.DescribeRouterRequest{Name: name})
+			nextStep = description.GetVerdict().GetNextStep()
+		}
+		if nextStep != expected {
+			t.Errorf("next_step=%q for router %s, expected %q", nextStep, name, expected)
+		}
 	}
 }

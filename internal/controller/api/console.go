@@ -32,6 +32,7 @@ func (s *Server) GetNetwork(ctx context.Context, request *apiv1.GetNetworkReques
 	if err != nil {
 		return nil, err
 	}
+	view.ConfirmServices(request.HostedServices)
 	return console.SummarizeNetwork(view, request.Offsets), nil
 }
 
@@ -50,6 +51,7 @@ func (s *Server) DescribeIdentity(ctx context.Context, request *apiv1.DescribeId
 	if err != nil {
 		return nil, err
 	}
+	view.ConfirmServices(request.HostedServices)
 	return console.DescribeIdentity(view, object.GetIdentity(), request), nil
 }
 

@@ -13,5 +13,6 @@ func (s *Server) Explain(ctx context.Context, request *apiv1.ExplainRequest) (*a
 	if err != nil {
 		return nil, err
 	}
+	view.ConfirmServices(request.HostedServices)
 	return view.Explain(request.Identity, request.Service), nil
 }

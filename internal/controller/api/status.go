@@ -35,6 +35,7 @@ func (s *Server) GetStatus(ctx context.Context, _ *apiv1.GetStatusRequest) (*api
 	}
 	status, view := s.BuildStatus(), s.ReadView()
 	status.Outage, _ = view.DescribeOutage()
+	status.IsOutageUnconfirmed = view.IsOutageUnconfirmed()
 	status.Ingresses = &apiv1.RouterNames{Names: view.ListHeardIngresses()}
 	status.Warnings = append(status.Warnings, view.ListWarnings()...)
 	status.NextStep = adviseRepair(status)

@@ -99,18 +99,38 @@ func TestProposedDirectLinkIsNoPath(t *testing.T) {
 func TestLinkThatHasNotTimedOutIsNoEvidence(t *testing.T) {
 	f := newSiteFleet(t)
 	f.findStatus("site").Silence = maxRouterSilence
-	f.checkSiteCause("app", "site_cut_off")
+	f.checkSiteCause("app", "router_silent")
 	if outage, _ := f.newView().DescribeOutage(); outage == "" {
 		t.Error("outage is empty, although the only usable router is silent")
 	}
 }
 
-// The router has lost only its control connections. Until CloseTimeout a controller has the same evidence as of a paused one.
-func TestKnownIssueRouterWithWorkingLinksIsBrieflyOffline(t *testing.T) {
+// Until CloseTimeout, a router that has lost only its control connections gives the same evidence as a paused one.
+func TestSilentRouterIsNotReportedAsOffline(t *testing.T) {
+	for _, router := range []string{"site", "depot"} {
+		f := newSiteFleet(t)
+		f.findStatus(router).Silence = maxRouterSilence
+		view := f.newView()
+		network := JudgeNetwork(&apiv1.NetworkSummary{Connectivity: view.SummarizeConnectivity()})
+		for _, verdict := range []*apiv1.Verdict{network, view.Explain("site-device-0", "app").Verdict, view.Explain("site-device-0", "").Verdict, view.JudgeRouter(f.findRouter(router))} {
+			if text := strings.ToLower(verdict.Headline + verdict.Detail); verdict.Severity == good && verdict != network || strings.Contains(text, "cannot connect") || strings.Contains(text, "offline") {
+				t.Errorf("verdict = %v for silent router %s, expected an unconfirmed fault", verdict, router)
+			}
+		}
+		if !view.MayBeRunning(f.findRouter(router), f.findStatus(router).Incarnation) {
+			t.Errorf("MayBeRunning(%s) = false, expected true", router)
+		}
+	}
+}
+
+func TestSilenceHidesNoOtherCause(t *testing.T) {
 	f := newSiteFleet(t)
-	f.findStatus("site").Silence = maxRouterSilence
+	f.findStatus("west-1").Silence = maxRouterSilence
+	f.killRouter("site")
 	f.checkSiteCause("app", "site_cut_off")
-	t.Skip("expected failure: cause=site_cut_off, although the router's links carry dials")
+	if f.newView().IsOutageUnconfirmed() {
+		t.Error("the outage is unconfirmed, although the only usable router is offline")
+	}
 }
 
 func TestIsolationOfEveryUsableRouterIsOutage(t *testing.T) {
@@ -199,6 +219,19 @@ func TestIdentityVerdictStatesThatHostIsUnconfirmed(t *testing.T) {
 	f.findStatus("depot").Connected = false
 	if verdict := f.newView().Explain("site-device-0", "").Verdict; !strings.Contains(verdict.Headline, "cannot confirm") {
 		t.Errorf("verdict = %v, expected the condition that a host is unconfirmed", verdict)
+	}
+}
+
+func TestServiceThatOtherControllerHearsIsOnline(t *testing.T) {
+	f := newSiteFleet(t)
+	f.findStatus("depot").Connected = false
+	if response := f.newView().Explain("site-device-0", ""); response.UnconfirmedServiceCount != 1 {
+		t.Errorf("response = %v, expected unconfirmed_service_count=1", response)
+	}
+	view, service := f.newView(), f.terminators[0].Service
+	view.ConfirmServices([]string{"app", "absent"})
+	if verdict := view.Explain("site-device-0", "").Verdict; verdict.Severity != good || view.IsUnconfirmed(service) || view.ReadServiceState(service) != apiv1.ServiceState_SERVICE_STATE_ONLINE {
+		t.Errorf("verdict = %v, state=%s, expected that service app is online", verdict, view.ReadServiceState(service))
 	}
 }
 

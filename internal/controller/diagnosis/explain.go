@@ -80,7 +80,20 @@ func (v *View) Explain(identityName, target string) *apiv1.ExplainResponse {
 		e.checkPath(e.checkHosts())
 	}
 	e.checkLease()
+	if !response.Connectable && len(v.silent) > 0 && v.assumeSilentRoutersRun().Explain(identityName, target).Connectable {
+		e.attributeFailuresToSilence()
+	}
 	return response
+}
+
+// attributeFailuresToSilence replaces the cause of steps that fail only if a silent router is down.
+func (e *explainer) attributeFailuresToSilence() {
+	e.response.Cause, e.response.NextStep = "router_silent", silentRouterStep
+	for _, step := range e.response.Steps {
+		if !step.Passed {
+			step.Cause, step.Detail, step.NextStep = e.response.Cause, e.describeSilence(), silentRouterStep
+		}
+	}
 }
 
 func (e *explainer) pass(name, detail string) {

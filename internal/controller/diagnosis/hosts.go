@@ -42,10 +42,23 @@ func (h *host) isUnconfirmed() bool {
 	return !h.isOnline() && len(h.unheardRouters) > 0 && !h.isDisabled
 }
 
+// ConfirmServices takes the names of services with a reachable host that some controller hears.
+func (v *View) ConfirmServices(names []string) {
+	v.hostedServices = map[ids.Service]bool{}
+	for _, name := range names {
+		v.hostedServices[ids.Service(v.Snapshot.ServiceByName(name).GetId())] = true
+	}
+}
+
+// isHeardElsewhere reports whether only other controllers hear an online host of service.
+func (v *View) isHeardElsewhere(service ids.Service) bool {
+	return v.hostedServices[service] && !slices.ContainsFunc(v.listHosts(service), (*host).isOnline)
+}
+
 // IsUnconfirmed reports whether service has no online host, and one that may be online at a router that this controller does not hear.
 func (v *View) IsUnconfirmed(service ids.Service) bool {
 	hosts := v.listHosts(service)
-	return !slices.ContainsFunc(hosts, (*host).isOnline) && slices.ContainsFunc(hosts, (*host).isUnconfirmed)
+	return !v.hostedServices[service] && !slices.ContainsFunc(hosts, (*host).isOnline) && slices.ContainsFunc(hosts, (*host).isUnconfirmed)
 }
 
 // IsOnline reports whether a router that this controller hears announces terminator as usable.
@@ -142,10 +155,10 @@ func (v *View) indexHosts() {
 // ReadServiceState says whether service has a host that takes new circuits from other sites.
 func (v *View) ReadServiceState(service ids.Service) apiv1.ServiceState {
 	switch hosts := v.listHosts(service); {
+	case slices.ContainsFunc(hosts, v.isReachable) || v.isHeardElsewhere(service):
+		return apiv1.ServiceState_SERVICE_STATE_ONLINE
 	case len(hosts) == 0:
 		return apiv1.ServiceState_SERVICE_STATE_NEVER_HOSTED
-	case slices.ContainsFunc(hosts, v.isReachable):
-		return apiv1.ServiceState_SERVICE_STATE_ONLINE
 	}
 	return apiv1.ServiceState_SERVICE_STATE_OFFLINE
 }

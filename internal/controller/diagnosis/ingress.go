@@ -1,6 +1,8 @@
 package diagnosis
 
 import (
+	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/presence"
@@ -12,6 +14,8 @@ import (
 const maxRouterSilence = 2 * protocol.HeartbeatInterval
 
 const noControllerStep = "Check the network between the router and the controllers."
+
+const silentRouterStep = "Ask again in 3 s. By then the links of a router that has failed have timed out."
 
 const forbiddenRouterStep = "An admin can apply a use_router policy that selects the identity and that router. Otherwise the device must reach a permitted router: check its `--router` flags and its network."
 
@@ -42,6 +46,23 @@ func (v *View) discountSilentRouters() {
 			v.silent = append(v.silent, id)
 		}
 	}
+	slices.Sort(v.silent)
+}
+
+// assumeSilentRoutersRun returns the view in which the silent routers have lost only their control connections.
+func (v *View) assumeSilentRoutersRun() *View {
+	assumed := *v
+	assumed.Routers, assumed.silent, assumed.topology, assumed.hosts = maps.Clone(v.Routers), nil, nil, nil
+	for _, id := range v.silent {
+		router := v.Routers[id]
+		router.Alive, router.Silence = true, 0
+		assumed.Routers[id] = router
+	}
+	return &assumed
+}
+
+func (v *View) describeSilence() string {
+	return fmt.Sprintf("%s silent at controller %s, and may still have working links", v.formatRoutersAre(v.silent), v.controller)
 }
 
 // MayBeRunning reports whether incarnation is the router's current process, and is heard or has a link to a router that is.

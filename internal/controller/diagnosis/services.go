@@ -68,6 +68,12 @@ func (e *explainer) checkServices() {
 			continue
 		}
 		e.grantCount++
+		if e.isHeardElsewhere(id) {
+			continue
+		}
+		if e.IsUnconfirmed(id) {
+			response.UnconfirmedServiceCount++
+		}
 		if len(e.listHosts(id)) == 0 {
 			unhosted = append(unhosted, service.Name)
 		} else if _, err := e.findPath(ingresses, id); err != nil {

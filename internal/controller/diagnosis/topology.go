@@ -15,8 +15,10 @@ import (
 const (
 	// IncompatibleState is the state of an offline router that speaks another protocol version.
 	IncompatibleState = "incompatible version"
-	routersDownStep   = "Start the routers. If they run, check the network between them and the controllers."
-	transitDownStep   = "Start a transit router, or restore the links to one: see `holdfast get routers` and `holdfast get links`."
+	// silentState is the state of a router in View.silent. It counts as offline.
+	silentState     = "silent"
+	routersDownStep = "Start the routers. If they run, check the network between them and the controllers."
+	transitDownStep = "Start a transit router, or restore the links to one: see `holdfast get routers` and `holdfast get links`."
 )
 
 var healthStates = map[apiv1.RouterHealth]string{
@@ -90,6 +92,8 @@ func (v *View) Topology() *Topology {
 		summary := t.Routers[id]
 		if summary.State = healthStates[summary.Health]; summary.Health == apiv1.RouterHealth_ROUTER_HEALTH_OFFLINE && v.findRefusedProtocol(id) != "" {
 			summary.State = IncompatibleState
+		} else if slices.Contains(v.silent, id) {
+			summary.State = silentState
 		}
 	}
 	return t
@@ -179,6 +183,22 @@ func (t *Topology) areIsolated(routers []ids.Router) bool {
 
 // DescribeOutage returns empty strings unless a fault keeps all routers from reaching each other, or all devices from reaching a router.
 func (v *View) DescribeOutage() (summary, nextStep string) {
+	if v.IsOutageUnconfirmed() {
+		return v.describeSilence(), silentRouterStep
+	}
+	return v.describeLostConnectivity()
+}
+
+// IsOutageUnconfirmed reports whether there is an outage only if a silent router is down.
+func (v *View) IsOutageUnconfirmed() bool {
+	hasOutage := func(view *View) bool {
+		summary, _ := view.describeLostConnectivity()
+		return summary != ""
+	}
+	return len(v.silent) > 0 && hasOutage(v) && !hasOutage(v.assumeSilentRoutersRun())
+}
+
+func (v *View) describeLostConnectivity() (summary, nextStep string) {
 	switch t, lostIngresses := v.Topology(), v.listLostIngresses(); {
 	case t.RouterCount > 0 && t.OnlineCount == 0:
 		return fmt.Sprintf("no router is online, as controller %s sees it: devices cannot connect", v.controller), routersDownStep
@@ -235,11 +255,11 @@ func (v *View) SummarizeConnectivity() *apiv1.Connectivity {
 	case outage != "":
 		summary.State = apiv1.ConnectivityState_CONNECTIVITY_STATE_DOWN
 		summary.Summary = formatSentence(outage)
-		summary.NextStep = nextStep
+		summary.NextStep, summary.IsUnconfirmed = nextStep, v.IsOutageUnconfirmed()
 	case hasOfflineEdge || len(t.Isolated) > 0 || summary.AffectedDeviceCount > 0:
 		summary.State = apiv1.ConnectivityState_CONNECTIVITY_STATE_PARTIAL
 		summary.Summary = formatSentence(v.DescribeRouterFaults() + ", which affects " + formatCount(int(summary.AffectedDeviceCount), "device"))
-		summary.NextStep = "Check the power and the uplink at those sites."
+		summary.NextStep, summary.IsUnconfirmed = "Check the power and the uplink at those sites.", len(v.silent) > 0
 		if faulty := slices.Concat(t.Isolated, t.Offline); len(faulty) > 0 {
 			summary.NextStep = v.formatSiteStep(faulty)
 		}
@@ -252,16 +272,18 @@ func (v *View) SummarizeConnectivity() *apiv1.Connectivity {
 // DescribeRouterFaults names the routers that are offline or isolated, or returns "".
 func (v *View) DescribeRouterFaults() string {
 	t := v.Topology()
-	isIncompatible := func(router ids.Router) bool { return t.Routers[router].State == IncompatibleState }
-	offline := slices.DeleteFunc(slices.Clone(t.Offline), isIncompatible)
-	incompatible := slices.DeleteFunc(slices.Clone(t.Offline), func(router ids.Router) bool { return !isIncompatible(router) })
+	byState := map[string][]ids.Router{}
+	for _, router := range t.Offline {
+		state := t.Routers[router].State
+		byState[state] = append(byState[state], router)
+	}
 	var faults []string
 	for _, group := range []struct {
 		routers   []ids.Router
 		condition string
 	}{
-		{offline, "offline"}, {incompatible, "of an " + IncompatibleState}, {t.Isolated, "cut off from the transit routers"},
-		{t.disconnected, "not connected to controller " + v.controller},
+		{byState["offline"], "offline"}, {byState[silentState], silentState}, {byState[IncompatibleState], "of an " + IncompatibleState},
+		{t.Isolated, "cut off from the transit routers"}, {t.disconnected, "not connected to controller " + v.controller},
 	} {
 		if len(group.routers) > 0 {
 			faults = append(faults, v.formatRoutersAre(group.routers)+" "+group.condition)

@@ -42,6 +42,7 @@ var causeHeadlines = map[string]string{
 var uncertainHeadlines = map[string]string{
 	"direct_link_only": "Cannot connect, unless the two sites reach each other directly",
 	"host_unconfirmed": "Can connect only if the host still runs, which its router cannot report",
+	"router_silent":    "Can connect only if a router that has just fallen silent still runs",
 }
 
 // judgeExplanation requires all steps.
@@ -58,8 +59,7 @@ func (e *explainer) judgeExplanation() *apiv1.Verdict {
 		return &apiv1.Verdict{Severity: good, Headline: "Can connect to this service"}
 	case len(response.UnreachableServices) > 0:
 		headline := fmt.Sprintf("Online, but it cannot reach %d of its %s", len(response.UnreachableServices), formatCount(e.grantCount, "service"))
-		isUnconfirmed := func(name string) bool { return e.IsUnconfirmed(ids.Service(e.Snapshot.ServiceByName(name).GetId())) }
-		if slices.ContainsFunc(response.UnreachableServices, isUnconfirmed) {
+		if response.UnconfirmedServiceCount > 0 || len(e.silent) > 0 {
 			headline += fmt.Sprintf(", or controller %s cannot confirm their hosts", e.controller)
 		}
 		return &apiv1.Verdict{Severity: warning, Headline: headline, NextStep: e.formatExplainStep(response.UnreachableServices[0])}
@@ -92,7 +92,7 @@ func (v *View) JudgeService(service ids.Service, clientCount uint32) *apiv1.Verd
 		condition, clients := "Offline", fmt.Sprintf("%d identities", clientCount)
 		if counts.Online > 0 {
 			condition = "Cut off from other sites"
-		} else if v.IsUnconfirmed(service) {
+		} else if v.IsUnconfirmed(service) || len(v.silent) > 0 && v.assumeSilentRoutersRun().CountHosts(service).Reachable > 0 {
 			condition = "Possibly offline"
 		}
 		if clientCount == 1 {
@@ -114,6 +114,8 @@ func (v *View) JudgeRouter(id ids.Router) *apiv1.Verdict {
 			FormatCommand("enrollment create --for %s", summary.Name), FormatCommand("router init --token TOKEN --out DIR --address HOST:PORT"))
 	case summary.Health == apiv1.RouterHealth_ROUTER_HEALTH_ISOLATED:
 		verdict.NextStep = "Check the site's uplink, and that the transit routers are running."
+	case summary.State == silentState:
+		verdict.Severity, verdict.Detail, verdict.NextStep = warning, "controller "+v.controller+" has stopped hearing it, and its links may still work", silentRouterStep
 	case summary.State == IncompatibleState:
 		verdict.Detail = "it speaks protocol " + v.findRefusedProtocol(id)
 		verdict.NextStep = v.formatSiteStep([]ids.Router{id})
@@ -154,8 +156,12 @@ func (v *View) countOfflineServices(router ids.Router) (count int) {
 func JudgeNetwork(summary *apiv1.NetworkSummary) *apiv1.Verdict {
 	connectivity := summary.Connectivity
 	verdict := &apiv1.Verdict{Severity: warning, Headline: "Devices can connect", Detail: connectivity.Summary, NextStep: connectivity.NextStep}
+	failure := "cannot connect"
+	if connectivity.IsUnconfirmed {
+		failure = "may be unable to connect"
+	}
 	if connectivity.State == apiv1.ConnectivityState_CONNECTIVITY_STATE_DOWN || connectivity.State == apiv1.ConnectivityState_CONNECTIVITY_STATE_NO_ROUTERS {
-		verdict.Severity, verdict.Headline = critical, "Devices cannot connect"
+		verdict.Severity, verdict.Headline = critical, "Devices "+failure
 		if connectivity.OnlineRouterCount > 0 && !connectivity.HasNoIngress {
 			verdict.Headline += " to other sites"
 		}
@@ -163,12 +169,12 @@ func JudgeNetwork(summary *apiv1.NetworkSummary) *apiv1.Verdict {
 	}
 	conjunction := ", but "
 	if connectivity.AffectedDeviceCount > 0 {
-		verdict.Headline, conjunction = formatCount(int(connectivity.AffectedDeviceCount), "device")+" cannot connect", ", and "
+		verdict.Headline, conjunction = formatCount(int(connectivity.AffectedDeviceCount), "device")+" "+failure, ", and "
 	}
 	switch {
 	case summary.OfflineServiceCount > 0:
 		verdict.Headline += conjunction + formatCountIs(summary.OfflineServiceCount, "service") + " offline"
-		if summary.UnconfirmedServiceCount > 0 {
+		if summary.UnconfirmedServiceCount > 0 || connectivity.IsUnconfirmed {
 			verdict.Headline += " or unconfirmed"
 		}
 		verdict.NextStep = cmp.Or(verdict.NextStep, FormatCommand("get terminators")+" shows their hosts.")

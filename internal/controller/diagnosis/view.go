@@ -45,6 +45,8 @@ type View struct {
 	devices    *presence.Table
 	// silent holds the routers that have fallen silent, and whose links have not had time to fail. They are not alive.
 	silent []ids.Router
+	// hostedServices holds the argument of ConfirmServices.
+	hostedServices map[ids.Service]bool
 	// topology and hosts are nil until they are first needed.
 	topology *Topology
 	hosts    map[ids.Service][]*host

@@ -149,6 +149,8 @@ type ClusterStatus struct {
 	ClusterTimeOffsetMs int64 `protobuf:"varint,20,opt,name=cluster_time_offset_ms,json=clusterTimeOffsetMs,proto3" json:"cluster_time_offset_ms,omitempty"`
 	// Set if a fault of routers or links keeps devices from connecting, whatever the lease allows.
 	Outage string `protobuf:"bytes,30,opt,name=outage,proto3" json:"outage,omitempty"`
+	// Whether outage rests on routers that have just fallen silent, and whose links may still work.
+	IsOutageUnconfirmed bool `protobuf:"varint,120,opt,name=is_outage_unconfirmed,json=isOutageUnconfirmed,proto3" json:"is_outage_unconfirmed,omitempty"`
 	// Those of warnings that concern an OIDC provider. Only a controller that has refused
 	// an ID token knows of its key, so the Go client gathers these from all that it reaches.
 	ProviderWarnings []string `protobuf:"bytes,21,rep,name=provider_warnings,json=providerWarnings,proto3" json:"provider_warnings,omitempty"`
@@ -309,6 +311,13 @@ func (x *ClusterStatus) GetOutage() string {
 		return x.Outage
 	}
 	return ""
+}
+
+func (x *ClusterStatus) GetIsOutageUnconfirmed() bool {
+	if x != nil {
+		return x.IsOutageUnconfirmed
+	}
+	return false
 }
 
 func (x *ClusterStatus) GetProviderWarnings() []string {
@@ -2001,7 +2010,7 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\x05saved\x18\x01 \x01(\bR\x05saved\x121\n" +
 	"\x06blocks\x18\x02 \x03(\v2\x19.holdfast.v1.PendingBlockR\x06blocks\x12\x18\n" +
 	"\arefused\x18\x03 \x01(\bR\arefused\"\x12\n" +
-	"\x10GetStatusRequest\"\x89\a\n" +
+	"\x10GetStatusRequest\"\xbd\a\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12#\n" +
@@ -2022,7 +2031,8 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\x12next_controller_id\x18\r \x01(\rR\x10nextControllerId\x12&\n" +
 	"\x0fcluster_time_ms\x18\x0e \x01(\x03R\rclusterTimeMs\x123\n" +
 	"\x16cluster_time_offset_ms\x18\x14 \x01(\x03R\x13clusterTimeOffsetMs\x12\x16\n" +
-	"\x06outage\x18\x1e \x01(\tR\x06outage\x12+\n" +
+	"\x06outage\x18\x1e \x01(\tR\x06outage\x122\n" +
+	"\x15is_outage_unconfirmed\x18x \x01(\bR\x13isOutageUnconfirmed\x12+\n" +
 	"\x11provider_warnings\x18\x15 \x03(\tR\x10providerWarnings\x12#\n" +
 	"\rdoubt_warning\x182 \x01(\tR\fdoubtWarning\x12\x1b\n" +
 	"\tnext_step\x18\x16 \x01(\tR\bnextStep\x12\x16\n" +

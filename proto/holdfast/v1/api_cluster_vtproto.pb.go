@@ -79,6 +79,7 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 	r.ClusterTimeMs = m.ClusterTimeMs
 	r.ClusterTimeOffsetMs = m.ClusterTimeOffsetMs
 	r.Outage = m.Outage
+	r.IsOutageUnconfirmed = m.IsOutageUnconfirmed
 	r.DoubtWarning = m.DoubtWarning
 	r.NextStep = m.NextStep
 	r.Caller = m.Caller
@@ -785,6 +786,9 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 		return false
 	}
 	if !this.Stranded.EqualVT(that.Stranded) {
+		return false
+	}
+	if this.IsOutageUnconfirmed != that.IsOutageUnconfirmed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1632,6 +1636,18 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsOutageUnconfirmed {
+		i--
+		if m.IsOutageUnconfirmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Stranded != nil {
 		size, err := m.Stranded.MarshalToSizedBufferVT(dAtA[:i])
@@ -3405,6 +3421,9 @@ func (m *ClusterStatus) SizeVT() (n int) {
 		l = m.Stranded.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsOutageUnconfirmed {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4893,6 +4912,26 @@ func (m *ClusterStatus) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOutageUnconfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOutageUnconfirmed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -722,10 +722,12 @@ type ExplainRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Identity string                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
 	// A service's name, or a destination as [udp://]HOST:PORT. If empty, all of the identity's services are checked.
-	Service       string `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
-	MinIndex      uint64 `protobuf:"varint,3,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Service  string `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
+	MinIndex uint64 `protobuf:"varint,3,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	// Services with an online host that some controller hears. With no service, they count as hosted also if this one hears none.
+	HostedServices []string `protobuf:"bytes,4,rep,name=hosted_services,json=hostedServices,proto3" json:"hosted_services,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ExplainRequest) Reset() {
@@ -779,6 +781,13 @@ func (x *ExplainRequest) GetMinIndex() uint64 {
 	return 0
 }
 
+func (x *ExplainRequest) GetHostedServices() []string {
+	if x != nil {
+		return x.HostedServices
+	}
+	return nil
+}
+
 type ExplainResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -802,8 +811,10 @@ type ExplainResponse struct {
 	// With no service in the request: those granted to the identity that it cannot reach, and those denied to it in the last hour.
 	UnreachableServices []string `protobuf:"bytes,12,rep,name=unreachable_services,json=unreachableServices,proto3" json:"unreachable_services,omitempty"`
 	DeniedServices      []string `protobuf:"bytes,13,rep,name=denied_services,json=deniedServices,proto3" json:"denied_services,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Those of unreachable_services that may be online, at a router with no connection to this controller.
+	UnconfirmedServiceCount uint32 `protobuf:"varint,14,opt,name=unconfirmed_service_count,json=unconfirmedServiceCount,proto3" json:"unconfirmed_service_count,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *ExplainResponse) Reset() {
@@ -925,6 +936,13 @@ func (x *ExplainResponse) GetDeniedServices() []string {
 		return x.DeniedServices
 	}
 	return nil
+}
+
+func (x *ExplainResponse) GetUnconfirmedServiceCount() uint32 {
+	if x != nil {
+		return x.UnconfirmedServiceCount
+	}
+	return 0
 }
 
 type ExplainStep struct {
@@ -1263,11 +1281,12 @@ const file_holdfast_v1_api_config_proto_rawDesc = "" +
 	"\vcontrollers\x18\x03 \x03(\tR\vcontrollers\x12#\n" +
 	"\roidc_provider\x18\x04 \x01(\tR\foidcProvider\x128\n" +
 	"\voidc_client\x18\x05 \x01(\v2\x17.holdfast.v1.OidcClientR\n" +
-	"oidcClient\"c\n" +
+	"oidcClient\"\x8c\x01\n" +
 	"\x0eExplainRequest\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x1b\n" +
-	"\tmin_index\x18\x03 \x01(\x04R\bminIndex\"\xdb\x03\n" +
+	"\tmin_index\x18\x03 \x01(\x04R\bminIndex\x12'\n" +
+	"\x0fhosted_services\x18\x04 \x03(\tR\x0ehostedServices\"\x97\x04\n" +
 	"\x0fExplainResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1e\n" +
 	"\n" +
@@ -1284,7 +1303,8 @@ const file_holdfast_v1_api_config_proto_rawDesc = "" +
 	" \x01(\v2\x14.holdfast.v1.VerdictR\averdict\x12\x18\n" +
 	"\aservice\x18\v \x01(\tR\aservice\x121\n" +
 	"\x14unreachable_services\x18\f \x03(\tR\x13unreachableServices\x12'\n" +
-	"\x0fdenied_services\x18\r \x03(\tR\x0edeniedServices\"\x84\x01\n" +
+	"\x0fdenied_services\x18\r \x03(\tR\x0edeniedServices\x12:\n" +
+	"\x19unconfirmed_service_count\x18\x0e \x01(\rR\x17unconfirmedServiceCount\"\x84\x01\n" +
 	"\vExplainStep\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06passed\x18\x02 \x01(\bR\x06passed\x12\x16\n" +

@@ -279,6 +279,11 @@ func (m *ExplainRequest) CloneVT() *ExplainRequest {
 	r.Identity = m.Identity
 	r.Service = m.Service
 	r.MinIndex = m.MinIndex
+	if rhs := m.HostedServices; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.HostedServices = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -304,6 +309,7 @@ func (m *ExplainResponse) CloneVT() *ExplainResponse {
 	r.Device = m.Device.CloneVT()
 	r.Verdict = m.Verdict.CloneVT()
 	r.Service = m.Service
+	r.UnconfirmedServiceCount = m.UnconfirmedServiceCount
 	if rhs := m.Policies; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -802,6 +808,15 @@ func (this *ExplainRequest) EqualVT(that *ExplainRequest) bool {
 	if this.MinIndex != that.MinIndex {
 		return false
 	}
+	if len(this.HostedServices) != len(that.HostedServices) {
+		return false
+	}
+	for i, vx := range this.HostedServices {
+		vy := that.HostedServices[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -888,6 +903,9 @@ func (this *ExplainResponse) EqualVT(that *ExplainResponse) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.UnconfirmedServiceCount != that.UnconfirmedServiceCount {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1696,6 +1714,15 @@ func (m *ExplainRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.HostedServices) > 0 {
+		for iNdEx := len(m.HostedServices) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.HostedServices[iNdEx])
+			copy(dAtA[i:], m.HostedServices[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HostedServices[iNdEx])))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
 	if m.MinIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinIndex))
 		i--
@@ -1747,6 +1774,11 @@ func (m *ExplainResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnconfirmedServiceCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnconfirmedServiceCount))
+		i--
+		dAtA[i] = 0x70
 	}
 	if len(m.DeniedServices) > 0 {
 		for iNdEx := len(m.DeniedServices) - 1; iNdEx >= 0; iNdEx-- {
@@ -2396,6 +2428,12 @@ func (m *ExplainRequest) SizeVT() (n int) {
 	if m.MinIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinIndex))
 	}
+	if len(m.HostedServices) > 0 {
+		for _, s := range m.HostedServices {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2462,6 +2500,9 @@ func (m *ExplainResponse) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.UnconfirmedServiceCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnconfirmedServiceCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4280,6 +4321,38 @@ func (m *ExplainRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HostedServices", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HostedServices = append(m.HostedServices, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4728,6 +4801,25 @@ func (m *ExplainResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.DeniedServices = append(m.DeniedServices, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedServiceCount", wireType)
+			}
+			m.UnconfirmedServiceCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnconfirmedServiceCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -494,11 +494,13 @@ func (x *OperationSample) GetP99Ms() float32 {
 }
 
 type GetNetworkRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	MinIndex      uint64                 `protobuf:"varint,1,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
-	Offsets       map[string]uint32      `protobuf:"bytes,2,rep,name=offsets,proto3" json:"offsets,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	MinIndex uint64                 `protobuf:"varint,1,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	Offsets  map[string]uint32      `protobuf:"bytes,2,rep,name=offsets,proto3" json:"offsets,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// As in ExplainRequest.
+	HostedServices []string `protobuf:"bytes,3,rep,name=hosted_services,json=hostedServices,proto3" json:"hosted_services,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetNetworkRequest) Reset() {
@@ -541,6 +543,13 @@ func (x *GetNetworkRequest) GetMinIndex() uint64 {
 func (x *GetNetworkRequest) GetOffsets() map[string]uint32 {
 	if x != nil {
 		return x.Offsets
+	}
+	return nil
+}
+
+func (x *GetNetworkRequest) GetHostedServices() []string {
+	if x != nil {
+		return x.HostedServices
 	}
 	return nil
 }
@@ -742,7 +751,9 @@ type Connectivity struct {
 	// Devices that are lost with an offline router, or are connected to isolated routers only.
 	AffectedDeviceCount uint32 `protobuf:"varint,10,opt,name=affected_device_count,json=affectedDeviceCount,proto3" json:"affected_device_count,omitempty"`
 	// Whether every router that a use_router policy selects is offline.
-	HasNoIngress  bool `protobuf:"varint,70,opt,name=has_no_ingress,json=hasNoIngress,proto3" json:"has_no_ingress,omitempty"`
+	HasNoIngress bool `protobuf:"varint,70,opt,name=has_no_ingress,json=hasNoIngress,proto3" json:"has_no_ingress,omitempty"`
+	// Whether the fault may be less than reported, because a router has just fallen silent and its links may still work.
+	IsUnconfirmed bool `protobuf:"varint,71,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -850,6 +861,13 @@ func (x *Connectivity) GetAffectedDeviceCount() uint32 {
 func (x *Connectivity) GetHasNoIngress() bool {
 	if x != nil {
 		return x.HasNoIngress
+	}
+	return false
+}
+
+func (x *Connectivity) GetIsUnconfirmed() bool {
+	if x != nil {
+		return x.IsUnconfirmed
 	}
 	return false
 }
@@ -1364,10 +1382,12 @@ type DescribeIdentityRequest struct {
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	MinIndex uint64                 `protobuf:"varint,2,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
 	// As in ExplainRequest.
-	Service       string            `protobuf:"bytes,3,opt,name=service,proto3" json:"service,omitempty"`
-	Offsets       map[string]uint32 `protobuf:"bytes,4,rep,name=offsets,proto3" json:"offsets,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Service string            `protobuf:"bytes,3,opt,name=service,proto3" json:"service,omitempty"`
+	Offsets map[string]uint32 `protobuf:"bytes,4,rep,name=offsets,proto3" json:"offsets,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// As in ExplainRequest.
+	HostedServices []string `protobuf:"bytes,5,rep,name=hosted_services,json=hostedServices,proto3" json:"hosted_services,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DescribeIdentityRequest) Reset() {
@@ -1424,6 +1444,13 @@ func (x *DescribeIdentityRequest) GetService() string {
 func (x *DescribeIdentityRequest) GetOffsets() map[string]uint32 {
 	if x != nil {
 		return x.Offsets
+	}
+	return nil
+}
+
+func (x *DescribeIdentityRequest) GetHostedServices() []string {
+	if x != nil {
+		return x.HostedServices
 	}
 	return nil
 }
@@ -2404,10 +2431,11 @@ const file_holdfast_v1_api_console_proto_rawDesc = "" +
 	"\x14successes_per_second\x18\x01 \x01(\x02R\x12successesPerSecond\x12.\n" +
 	"\x13failures_per_second\x18\x02 \x01(\x02R\x11failuresPerSecond\x12\x15\n" +
 	"\x06p50_ms\x18\x03 \x01(\x02R\x05p50Ms\x12\x15\n" +
-	"\x06p99_ms\x18\x04 \x01(\x02R\x05p99Ms\"\xb3\x01\n" +
+	"\x06p99_ms\x18\x04 \x01(\x02R\x05p99Ms\"\xdc\x01\n" +
 	"\x11GetNetworkRequest\x12\x1b\n" +
 	"\tmin_index\x18\x01 \x01(\x04R\bminIndex\x12E\n" +
-	"\aoffsets\x18\x02 \x03(\v2+.holdfast.v1.GetNetworkRequest.OffsetsEntryR\aoffsets\x1a:\n" +
+	"\aoffsets\x18\x02 \x03(\v2+.holdfast.v1.GetNetworkRequest.OffsetsEntryR\aoffsets\x12'\n" +
+	"\x0fhosted_services\x18\x03 \x03(\tR\x0ehostedServices\x1a:\n" +
 	"\fOffsetsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xdb\x06\n" +
@@ -2431,7 +2459,7 @@ const file_holdfast_v1_api_console_proto_rawDesc = "" +
 	"\x12unenrolled_routers\x18\x0e \x03(\tR\x11unenrolledRouters\x126\n" +
 	"\x17unenrolled_router_count\x18\x0f \x01(\rR\x15unenrolledRouterCount\x12.\n" +
 	"\averdict\x18\x10 \x01(\v2\x14.holdfast.v1.VerdictR\averdict\x12:\n" +
-	"\x19unconfirmed_service_count\x18\x11 \x01(\rR\x17unconfirmedServiceCount\"\xe3\x03\n" +
+	"\x19unconfirmed_service_count\x18\x11 \x01(\rR\x17unconfirmedServiceCount\"\x8a\x04\n" +
 	"\fConnectivity\x124\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1e.holdfast.v1.ConnectivityStateR\x05state\x12\x18\n" +
 	"\asummary\x18\x02 \x01(\tR\asummary\x12\x1b\n" +
@@ -2444,7 +2472,8 @@ const file_holdfast_v1_api_console_proto_rawDesc = "" +
 	"\x13online_device_count\x18\t \x01(\rR\x11onlineDeviceCount\x122\n" +
 	"\x15affected_device_count\x18\n" +
 	" \x01(\rR\x13affectedDeviceCount\x12$\n" +
-	"\x0ehas_no_ingress\x18F \x01(\bR\fhasNoIngress\"\xd3\x02\n" +
+	"\x0ehas_no_ingress\x18F \x01(\bR\fhasNoIngress\x12%\n" +
+	"\x0eis_unconfirmed\x18G \x01(\bR\risUnconfirmed\"\xd3\x02\n" +
 	"\rRouterSummary\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x18\n" +
@@ -2490,12 +2519,13 @@ const file_holdfast_v1_api_console_proto_rawDesc = "" +
 	"\x05Grant\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1a\n" +
 	"\bpolicies\x18\x02 \x03(\tR\bpolicies\x12/\n" +
-	"\x05state\x18\x03 \x01(\x0e2\x19.holdfast.v1.ServiceStateR\x05state\"\xed\x01\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x19.holdfast.v1.ServiceStateR\x05state\"\x96\x02\n" +
 	"\x17DescribeIdentityRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\x12\x18\n" +
 	"\aservice\x18\x03 \x01(\tR\aservice\x12K\n" +
-	"\aoffsets\x18\x04 \x03(\v21.holdfast.v1.DescribeIdentityRequest.OffsetsEntryR\aoffsets\x1a:\n" +
+	"\aoffsets\x18\x04 \x03(\v21.holdfast.v1.DescribeIdentityRequest.OffsetsEntryR\aoffsets\x12'\n" +
+	"\x0fhosted_services\x18\x05 \x03(\tR\x0ehostedServices\x1a:\n" +
 	"\fOffsetsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xdc\x02\n" +

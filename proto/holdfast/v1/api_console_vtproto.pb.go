@@ -146,6 +146,11 @@ func (m *GetNetworkRequest) CloneVT() *GetNetworkRequest {
 		}
 		r.Offsets = tmpContainer
 	}
+	if rhs := m.HostedServices; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.HostedServices = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -238,6 +243,7 @@ func (m *Connectivity) CloneVT() *Connectivity {
 	r.OnlineDeviceCount = m.OnlineDeviceCount
 	r.AffectedDeviceCount = m.AffectedDeviceCount
 	r.HasNoIngress = m.HasNoIngress
+	r.IsUnconfirmed = m.IsUnconfirmed
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -413,6 +419,11 @@ func (m *DescribeIdentityRequest) CloneVT() *DescribeIdentityRequest {
 			tmpContainer[k] = v
 		}
 		r.Offsets = tmpContainer
+	}
+	if rhs := m.HostedServices; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.HostedServices = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -974,6 +985,15 @@ func (this *GetNetworkRequest) EqualVT(that *GetNetworkRequest) bool {
 			return false
 		}
 	}
+	if len(this.HostedServices) != len(that.HostedServices) {
+		return false
+	}
+	for i, vx := range this.HostedServices {
+		vy := that.HostedServices[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1156,6 +1176,9 @@ func (this *Connectivity) EqualVT(that *Connectivity) bool {
 		return false
 	}
 	if this.HasNoIngress != that.HasNoIngress {
+		return false
+	}
+	if this.IsUnconfirmed != that.IsUnconfirmed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1429,6 +1452,15 @@ func (this *DescribeIdentityRequest) EqualVT(that *DescribeIdentityRequest) bool
 		if !ok {
 			return false
 		}
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.HostedServices) != len(that.HostedServices) {
+		return false
+	}
+	for i, vx := range this.HostedServices {
+		vy := that.HostedServices[i]
 		if vx != vy {
 			return false
 		}
@@ -2359,6 +2391,15 @@ func (m *GetNetworkRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.HostedServices) > 0 {
+		for iNdEx := len(m.HostedServices) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.HostedServices[iNdEx])
+			copy(dAtA[i:], m.HostedServices[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HostedServices[iNdEx])))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
 	if len(m.Offsets) > 0 {
 		for k := range m.Offsets {
 			v := m.Offsets[k]
@@ -2583,6 +2624,18 @@ func (m *Connectivity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsUnconfirmed {
+		i--
+		if m.IsUnconfirmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.HasNoIngress {
 		i--
@@ -3107,6 +3160,15 @@ func (m *DescribeIdentityRequest) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.HostedServices) > 0 {
+		for iNdEx := len(m.HostedServices) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.HostedServices[iNdEx])
+			copy(dAtA[i:], m.HostedServices[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HostedServices[iNdEx])))
+			i--
+			dAtA[i] = 0x2a
+		}
 	}
 	if len(m.Offsets) > 0 {
 		for k := range m.Offsets {
@@ -4187,6 +4249,12 @@ func (m *GetNetworkRequest) SizeVT() (n int) {
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
 	}
+	if len(m.HostedServices) > 0 {
+		for _, s := range m.HostedServices {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4312,6 +4380,9 @@ func (m *Connectivity) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AffectedDeviceCount))
 	}
 	if m.HasNoIngress {
+		n += 3
+	}
+	if m.IsUnconfirmed {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -4525,6 +4596,12 @@ func (m *DescribeIdentityRequest) SizeVT() (n int) {
 			_ = v
 			mapEntrySize := 1 + len(k) + protohelpers.SizeOfVarint(uint64(len(k))) + 1 + protohelpers.SizeOfVarint(uint64(v))
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
+		}
+	}
+	if len(m.HostedServices) > 0 {
+		for _, s := range m.HostedServices {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
 	n += len(m.unknownFields)
@@ -5792,6 +5869,38 @@ func (m *GetNetworkRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Offsets[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HostedServices", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HostedServices = append(m.HostedServices, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6602,6 +6711,26 @@ func (m *Connectivity) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.HasNoIngress = bool(v != 0)
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnconfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnconfirmed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8045,6 +8174,38 @@ func (m *DescribeIdentityRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error
 				}
 			}
 			m.Offsets[mapkey] = mapvalue
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HostedServices", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HostedServices = append(m.HostedServices, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -234,7 +234,7 @@ type RouterStatus struct {
 	// The router's last report, or 0 if it is not connected. cpu_percent is a share of the processors that it can use.
 	CpuPercent   uint32 `protobuf:"varint,10,opt,name=cpu_percent,json=cpuPercent,proto3" json:"cpu_percent,omitempty"`
 	QueueDelayMs uint32 `protobuf:"varint,11,opt,name=queue_delay_ms,json=queueDelayMs,proto3" json:"queue_delay_ms,omitempty"`
-	// online, degraded, cut off, offline, incompatible version or not enrolled.
+	// online, degraded, cut off, silent, offline, incompatible version or not enrolled.
 	State         string `protobuf:"bytes,12,opt,name=state,proto3" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

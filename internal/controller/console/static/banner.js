@@ -59,7 +59,16 @@ function listControllerFindings({ status, network, isMinority, isCutOff, reachab
   ];
 }
 
-function listNetworkFindings({ network, outage }) {
+function listNetworkFindings({ status, network, outage }) {
+  // The majority takes a stranded router for offline, so its advice does not apply.
+  const { routers, controllers, isEveryRouter } = status.stranded ?? {};
+  const strandedFinding = routers && createFinding("stranded", `${formatQuantity(routers.length, "router")} can reach only ${controllers.join(", ")}, without quorum.`,
+    "An admin must restore the network between the controllers, or between those routers and the majority.");
+  const hasOtherFault = !isEveryRouter && network?.faultyRouters?.some(({ name }) => !routers?.includes(name));
+  return [strandedFinding, (!routers || hasOtherFault) && listRouterFindings(network, outage)];
+}
+
+function listRouterFindings(network, outage) {
   const { state, summary, nextStep } = network?.connectivity ?? {};
   const isPartial = state === "CONNECTIVITY_STATE_PARTIAL";
   if (outage) return createFinding("routers", outage, !isPartial && nextStep);
@@ -69,6 +78,7 @@ function listNetworkFindings({ network, outage }) {
 function describeHeadline({ status, network, outage, isMinority, isCutOff, loginsMs, dialsMs }) {
   const createCritical = (headline) => ({ severity: "critical", headline });
   if (isCutOff) return createCritical("Devices may be unable to connect: this console sees no quorum and no path between routers");
+  if (status.isOutageUnconfirmed) return createCritical("Devices may be unable to connect");
   if (outage) return createCritical(network?.verdict?.severity === "SEVERITY_CRITICAL" ? network.verdict.headline : "Devices cannot connect");
   if (dialsMs <= 0) return createCritical("Devices cannot connect: logins and new circuits have stopped. Open circuits continue.");
   if (loginsMs <= 0) return createCritical("Logins have stopped. Only devices with a session can connect.");

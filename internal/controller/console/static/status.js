@@ -16,7 +16,9 @@ function createLeasedCapability(name, status, remainingMs, degradedDetail) {
 // renderCapabilities takes the result of assessCluster.
 export function renderCapabilities({ status, loginsMs, dialsMs, outage, isCutOff }) {
   const circuitCount = sumBy(status.members, (member) => Number(member.circuitCount));
-  const createOutageCapability = (name) => createCapability(name, "critical", isCutOff ? "Unknown" : "Failing", isCutOff ? "Only a minority is reachable" : "Routers or links are down");
+  const outageTexts = isCutOff ? ["Unknown", "Only a minority is reachable"]
+    : status.isOutageUnconfirmed ? ["Unknown", "Routers have just fallen silent"] : ["Failing", "Routers or links are down"];
+  const createOutageCapability = (name) => createCapability(name, "critical", ...outageTexts);
   const isRouterOnline = status.members.some((member) => member.routerCount > 0);
   setChildren("capabilities",
     createCapability("Open circuits", circuitCount > 0 && !outage ? "good" : "neutral", formatCount(circuitCount), outage ? "As last reported" : "They need no controller to carry data"),
