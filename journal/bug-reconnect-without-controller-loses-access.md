@@ -11,7 +11,23 @@ Any change that would have had them checked again drops them, and remembered den
 
 **Tests.** `TestDeviceReconnectsWithNoController` and `TestReconnectingRestoresNoRevokedPermission`.
 
-**Cost.** Memory for at most 65,536 of each at a router. They are not saved, so a router's restart loses them (`TestKnownIssueRestartedRouterForgetsSessions`, an expected failure).
+**Cost.** Memory for at most 65,536 of each at a router.
 
-**Why that is open.** A restarted router also lacks its tickets and cluster time. After a reboot it cannot tell how old saved permissions are, since no wall clock is trusted, and a file may predate a revocation that it has enforced.
-A restart within one boot could use the boot clock, with a synchronous write before each revocation. That was not attempted.
+## A restart of the routers
+
+**How it showed.** In the data plane simulation, a client lost its access once both of its routers had restarted with no controller.
+
+**Cause.** Confirmations, tickets, routes, answers to binds and cluster time were only in memory.
+
+**Fix.** While no controller answers, the state file holds them, together with the pending blocks and the denials. A start within the same boot restores them if no controller has answered it for 5 s.
+A listener with a denied access that no saved denial covers is left out.
+
+**Rejected.** Saving them at all times would need a synchronous write before each revocation. In an outage no revocation arrives, and a controller's return removes them from the file.
+
+**Tests.** `TestRestartedRouterKeepsSessions`, `TestStreamSurvivesRouterRestartsWithNoController` and `TestRestartedRouterServesCutOffSite` fail without the fix.
+`TestRestartedRouterRestoresNoWithdrawnAccess`, `TestRestartedRouterDiscardsCacheOnceControllerAnswers`, `TestRevocationReachesRestoredSession` and `TestRestartedRouterExtendsNoSession` guard its limits.
+
+**Cost.** One field in `router-state`, encoded under the router's lock every 30 s of an outage. A router that cannot write its file keeps an old cache there, which a restart may use until it expires, as a router that was cut off would.
+
+**Still open.** After a reboot a router cannot tell the age of the file, since no wall clock is trusted (`TestKnownIssueRebootedRouterForgetsSessions`). A router that stopped while controllers answered has saved nothing.
+A terminator that a router hosts has a new handshake key after a restart, which no ticket lists.

@@ -46,6 +46,10 @@ type Handler interface {
 	// HandleRemoval is called when IsRemoved becomes true.
 	HandleRemoval(now clock.Instant)
 	NewHeartbeat() *wirev1.Heartbeat
+	// ExportCache adds the cached answers of controllers to saved, which is encoded before the next step.
+	ExportCache(saved *wirev1.SavedCache)
+	// RestoreCache takes ownership of what an earlier start has exported. Cluster time, denials and blocks are restored before.
+	RestoreCache(now clock.Instant, saved *wirev1.SavedCache)
 }
 
 // Pool holds the control connections.
@@ -103,6 +107,9 @@ type Pool struct {
 	// conflictAt holds when each controller last refused this process as a duplicate. isDuplicate is Hello.is_duplicate.
 	conflictAt  map[ids.Controller]clock.Instant
 	isDuplicate bool
+	// unrestoredCache is from an earlier start, until it is restored or discarded. isCacheSaved is the last result of shouldSaveCache.
+	unrestoredCache *wirev1.SavedCache
+	isCacheSaved    bool
 }
 
 // NewPool returns a Pool with no connections.
@@ -118,6 +125,7 @@ func NewPool(now clock.Instant, environment *machine.Environment, state *StateSt
 	p.listDenials = p.Denials.listSaved
 	p.identities = map[ids.Identity]connectedIdentity{}
 	p.endedBlocks = fairtable.New[ids.Identity, endedBlock, struct{}](maxEndedBlockCount)
+	p.loadCache(now)
 	p.RunPeriodically(now, protocol.HeartbeatInterval, p.sendHeartbeats)
 	return p
 }
@@ -184,6 +192,7 @@ func (p *Pool) sendHeartbeats(now clock.Instant) {
 		run(now)
 	}
 	p.offerBlocks(now)
+	p.superviseSavedCache()
 	p.handler.HandleAvailability(now)
 	heartbeat := p.newHeartbeat()
 	for _, session := range p.sessions {

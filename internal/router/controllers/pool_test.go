@@ -90,6 +90,8 @@ func (w *world) HandleConfig(clock.Instant, *wirev1.RouterConfig, bool)     {}
 func (w *world) HandleAvailability(clock.Instant)                           {}
 func (w *world) HandleRevoke(clock.Instant, ids.Controller, *wirev1.Revoke) {}
 func (w *world) HandleBlockEnd(clock.Instant, ids.Identity, uint64)         {}
+func (w *world) ExportCache(*wirev1.SavedCache)                             {}
+func (w *world) RestoreCache(clock.Instant, *wirev1.SavedCache)             {}
 func (w *world) HandleRemoval(clock.Instant)                                {}
 func (w *world) NewHeartbeat() *wirev1.Heartbeat                            { return &wirev1.Heartbeat{} }
 func (w *world) HandleBlock(_ clock.Instant, identity ids.Identity) {

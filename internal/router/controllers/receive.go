@@ -30,6 +30,7 @@ func (p *Pool) Receive(now clock.Instant, session *Session, message *wirev1.Cont
 		return err
 	}
 	if wasResponsive != session.IsResponsive() {
+		p.superviseSavedCache()
 		p.handler.HandleAvailability(now)
 		p.Timers.Schedule(&p.waitTimer, now)
 	}

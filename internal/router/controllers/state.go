@@ -41,6 +41,8 @@ type StateStore struct {
 	// The messages inside state are immutable. Its Denials and Refusals are those of the last listDenials.
 	state       *wirev1.RouterState
 	listDenials func() []*wirev1.SavedDenial
+	// exportCache returns state.Cache, which is set only during the encoding because it refers to live messages.
+	exportCache func() *wirev1.SavedCache
 }
 
 // LoadStateStore reads the state in directory, which may be empty or absent. If
@@ -49,6 +51,7 @@ func LoadStateStore(directory string, credentials *pki.Credentials) (*StateStore
 	saved := &wirev1.RouterState{FormatVersion: stateFormatVersion, ClusterId: credentials.ClusterID, RouterId: credentials.ID}
 	store := &StateStore{saveNow: make(chan struct{}, 1), state: saved}
 	store.listDenials = func() []*wirev1.SavedDenial { return slices.Concat(saved.Denials, saved.Refusals) }
+	store.exportCache = func() *wirev1.SavedCache { return saved.Cache }
 	if directory == "" {
 		return store, nil
 	}
@@ -81,7 +84,9 @@ func (s *StateStore) SaveChanges(ctx context.Context, lock sync.Locker, logger *
 		}
 		lock.Lock()
 		s.state.Denials, s.state.Refusals = splitRefusals(s.listDenials())
+		s.state.Cache = s.exportCache()
 		content, _ := s.state.MarshalVT() // The generated encoder has no failure case.
+		s.state.Cache = nil
 		lock.Unlock()
 		if err := atomicfile.Write(s.path, binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(content)), atomicfile.Private); err != nil {
 			logger.Warn("router state is not saved", "error", err)

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/router/machine"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -48,7 +49,7 @@ func TestDenialsAndRefusalsSurviveARestart(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		return NewPool(0, &machine.Environment{Settings: machine.Settings{Random: rand.New(rand.NewPCG(1, 1))}}, state, nil)
+		return NewPool(0, &machine.Environment{Settings: machine.Settings{Clock: clock.System{}, Random: rand.New(rand.NewPCG(1, 1))}}, state, nil)
 	}
 	pool, party, flooder := startPool(), Party{1, 11}, Party{3, 33}
 	refusals := map[Access]Denial{

@@ -74,6 +74,13 @@ func (w *Witness) observeTime(origin time.Time, isCurrent bool, now clock.Instan
 	w.lastLowerAt = 0
 }
 
+// restoreTime takes the cluster time that an earlier process of this boot read at savedAt, unless a controller has told a later one.
+func (w *Witness) restoreTime(clusterTime time.Time, savedAt clock.Instant) {
+	if origin := clusterTime.Add(-time.Duration(savedAt)); origin.After(w.timeOrigin) {
+		w.timeOrigin = origin
+	}
+}
+
 // BuildReport returns the evidence for receiver. epoch and greatestCounter are from the router's saved state, and may be nil.
 func (w *Witness) BuildReport(receiver ids.Controller, epoch *wirev1.ClusterEpoch, greatestCounter *wirev1.DiskCounter, now clock.Instant) *wirev1.WitnessReport {
 	report := &wirev1.WitnessReport{ClusterEpoch: epoch, GreatestCounter: greatestCounter, VotingCounter: w.votingCounters[receiver]}

@@ -52,6 +52,25 @@ func (s *Server) HandleChanges(changes *wirev1.Changes) {
 	})
 }
 
+// ExportGrants returns the retained grants that a later start may use.
+func (s *Server) ExportGrants() (saved []*wirev1.SavedGrant) {
+	hasUnsavedDenial := s.egress.FindUnsavedDenials()
+	for binding, retained := range s.grants.All() {
+		if !hasUnsavedDenial[binding] {
+			saved = append(saved, &wirev1.SavedGrant{HostId: uint32(retained.host), Binding: uint64(binding), Reply: retained.BindReply, ExpiryMs: retained.expiryMs})
+		}
+	}
+	return saved
+}
+
+// RestoreGrants retains the result of an earlier start's ExportGrants.
+func (s *Server) RestoreGrants(saved []*wirev1.SavedGrant) {
+	for _, grant := range saved {
+		host := ids.Identity(grant.HostId)
+		s.grants.Add(host, ids.Binding(grant.Binding), retainedGrant{grant.Reply, host, grant.ExpiryMs})
+	}
+}
+
 func (s *Server) sweepGrants(clock.Instant) {
 	nowMs := s.pool.ClusterTimeMs()
 	s.forgetGrants(func(retained retainedGrant) bool { return nowMs >= retained.expiryMs })

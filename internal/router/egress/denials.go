@@ -33,6 +33,20 @@ func (e *Egress) applyKnownDenial(entry *access) bool {
 	return isDenied
 }
 
+// FindUnsavedDenials returns the bindings with a denied access that no remembered denial or block covers, and that a restart would so allow again.
+func (e *Egress) FindUnsavedDenials() map[ids.Binding]bool {
+	found := map[ids.Binding]bool{}
+	for _, entry := range e.accesses.Values() {
+		if entry.denial == nil || e.pool.IsBlocked(entry.identity) {
+			continue
+		}
+		if _, isRemembered := e.pool.Denials.Find(entry.describeClient(), entry.claimedIndex); !isRemembered {
+			found[entry.binding] = true
+		}
+	}
+	return found
+}
+
 // enforceHostDenial withdraws bound if a controller has denied it, which no other controller may know of.
 // Only the configuration removes a terminator that the router hosts.
 func (e *Egress) enforceHostDenial(now clock.Instant, bound *terminator) {

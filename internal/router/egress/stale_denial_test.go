@@ -53,6 +53,8 @@ func (*judgedEgress) ReportPresence(clock.Instant, *controllers.Session)        
 func (*judgedEgress) HandleConfig(clock.Instant, *wirev1.RouterConfig, bool)     {}
 func (*judgedEgress) HandleAvailability(clock.Instant)                           {}
 func (*judgedEgress) HandleRevoke(clock.Instant, ids.Controller, *wirev1.Revoke) {}
+func (*judgedEgress) ExportCache(*wirev1.SavedCache)                             {}
+func (*judgedEgress) RestoreCache(clock.Instant, *wirev1.SavedCache)             {}
 func (*judgedEgress) HandleRemoval(clock.Instant)                                {}
 func (*judgedEgress) NewHeartbeat() *wirev1.Heartbeat                            { return &wirev1.Heartbeat{} }
 

@@ -182,6 +182,16 @@ func (h handler) HandleRemoval(now clock.Instant) {
 	h.handleConfig(nil, true)
 }
 
+func (h handler) ExportCache(saved *wirev1.SavedCache) {
+	h.Ingress.ExportCache(saved)
+	saved.Grants = h.Devices.ExportGrants()
+}
+
+func (h handler) RestoreCache(now clock.Instant, saved *wirev1.SavedCache) {
+	h.Ingress.RestoreCache(now, saved)
+	h.Devices.RestoreGrants(saved.Grants)
+}
+
 func (h handler) NewHeartbeat() *wirev1.Heartbeat {
 	circuitCount := h.Ingress.Stats().CircuitCount
 	// Accesses outlast their terminators, and then carry nothing.

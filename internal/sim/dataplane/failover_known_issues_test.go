@@ -15,17 +15,16 @@ func (s *script) skipOnFailedDial(issue string) {
 	s.t.Skip("expected failure: " + issue)
 }
 
-func TestKnownIssueRestartedRouterForgetsSessions(t *testing.T) {
+// See journal/bug-reconnect-without-controller-loses-access.md.
+func TestKnownIssueRebootedRouterForgetsSessions(t *testing.T) {
 	s := newScript(t)
 	s.expectRequest(time.Second)
-	s.runFor(time.Minute)
-	s.crashControllers()
-	for _, restarted := range s.listRouters(1, 2) {
-		restarted.crash(stateExited)
-		restarted.restart()
-		s.runFor(recoveryBound)
+	s.startFullOutage()
+	for _, rebooted := range s.listRouters(1, 2) {
+		rebooted.router.rebootCount++
 	}
-	s.skipOnFailedDial("with no controller, a client loses its access once both of its routers have restarted")
+	s.restartRouters(1, 2)
+	s.skipOnFailedDial("with no controller, a client loses its access once the machines of both of its routers have rebooted")
 }
 
 // See journal/bug-stream-stalls-at-cut-off-site.md.

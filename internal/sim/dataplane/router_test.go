@@ -34,7 +34,17 @@ type router struct {
 	dialedPeers map[uint32]bool
 	// records holds what the checkers have seen of this start.
 	records routerRecords
+	// rebootCount gives the next start its boot ID.
+	rebootCount int
 }
+
+// bootClock keeps its boot ID, because the disk is encoded only when the next start reads it.
+type bootClock struct {
+	clock.Clock
+	bootID string
+}
+
+func (c bootClock) BootID() string { return c.bootID }
 
 func (w *world) addRouter(id int) {
 	r := &router{id: ids.Router(id)}
@@ -56,7 +66,7 @@ func (r *router) startNode(now clock.Instant) {
 	r.node = node.New(now, node.Options{
 		Settings: machine.Settings{
 			Self: r.id, Incarnation: ids.Incarnation(r.random.Uint64() | 1), Name: r.name, Address: r.name, ClusterID: r.credentials.ClusterID, ExchangeKey: r.exchangeKey,
-			Clock: r, Random: r.newRandom(), Logger: r.newLogger(), DisableTicketCache: r.isCacheOff, DialRouter: r.dialDirectLink,
+			Clock: bootClock{r, fmt.Sprint(r.rebootCount)}, Random: r.newRandom(), Logger: r.newLogger(), DisableTicketCache: r.isCacheOff, DialRouter: r.dialDirectLink,
 		},
 		AfterInput: r.runAfterInput, State: r.disk, Observer: r.observeEvent, HandleConfig: r.handleConfig,
 	})

@@ -42,7 +42,9 @@ type RouterState struct {
 	// The subjects that controllers have announced.
 	Denials []*SavedDenial `protobuf:"bytes,41,rep,name=denials,proto3" json:"denials,omitempty"`
 	// The accesses that they have refused. In denials, v0.4.0 would take each for a denial of its whole identity.
-	Refusals      []*SavedDenial `protobuf:"bytes,80,rep,name=refusals,proto3" json:"refusals,omitempty"`
+	Refusals []*SavedDenial `protobuf:"bytes,80,rep,name=refusals,proto3" json:"refusals,omitempty"`
+	// Set only while no controller answers.
+	Cache         *SavedCache `protobuf:"bytes,81,opt,name=cache,proto3" json:"cache,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -161,6 +163,468 @@ func (x *RouterState) GetRefusals() []*SavedDenial {
 	return nil
 }
 
+func (x *RouterState) GetCache() *SavedCache {
+	if x != nil {
+		return x.Cache
+	}
+	return nil
+}
+
+// SavedCache is what a router needs to go on serving without a controller after a restart within one boot.
+type SavedCache struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	BootId string                 `protobuf:"bytes,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	// Cluster time was time_ms when the boot clock read boot_time_ns.
+	BootTimeNs int64 `protobuf:"varint,2,opt,name=boot_time_ns,json=bootTimeNs,proto3" json:"boot_time_ns,omitempty"`
+	TimeMs     int64 `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// The index up to which the router has heard every change, and the last ones that took a permission or a signing key away.
+	ChangesIndex    uint64          `protobuf:"varint,4,opt,name=changes_index,json=changesIndex,proto3" json:"changes_index,omitempty"`
+	RevocationIndex uint64          `protobuf:"varint,5,opt,name=revocation_index,json=revocationIndex,proto3" json:"revocation_index,omitempty"`
+	KeyLossIndex    uint64          `protobuf:"varint,6,opt,name=key_loss_index,json=keyLossIndex,proto3" json:"key_loss_index,omitempty"`
+	Blocks          []*SavedBlock   `protobuf:"bytes,7,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	Sessions        []*SavedSession `protobuf:"bytes,8,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	Tickets         []*SavedTicket  `protobuf:"bytes,9,rep,name=tickets,proto3" json:"tickets,omitempty"`
+	Routes          []*RouteEntry   `protobuf:"bytes,10,rep,name=routes,proto3" json:"routes,omitempty"`
+	Grants          []*SavedGrant   `protobuf:"bytes,11,rep,name=grants,proto3" json:"grants,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *SavedCache) Reset() {
+	*x = SavedCache{}
+	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedCache) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedCache) ProtoMessage() {}
+
+func (x *SavedCache) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedCache.ProtoReflect.Descriptor instead.
+func (*SavedCache) Descriptor() ([]byte, []int) {
+	return file_holdfast_wire_v1_router_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SavedCache) GetBootId() string {
+	if x != nil {
+		return x.BootId
+	}
+	return ""
+}
+
+func (x *SavedCache) GetBootTimeNs() int64 {
+	if x != nil {
+		return x.BootTimeNs
+	}
+	return 0
+}
+
+func (x *SavedCache) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *SavedCache) GetChangesIndex() uint64 {
+	if x != nil {
+		return x.ChangesIndex
+	}
+	return 0
+}
+
+func (x *SavedCache) GetRevocationIndex() uint64 {
+	if x != nil {
+		return x.RevocationIndex
+	}
+	return 0
+}
+
+func (x *SavedCache) GetKeyLossIndex() uint64 {
+	if x != nil {
+		return x.KeyLossIndex
+	}
+	return 0
+}
+
+func (x *SavedCache) GetBlocks() []*SavedBlock {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
+func (x *SavedCache) GetSessions() []*SavedSession {
+	if x != nil {
+		return x.Sessions
+	}
+	return nil
+}
+
+func (x *SavedCache) GetTickets() []*SavedTicket {
+	if x != nil {
+		return x.Tickets
+	}
+	return nil
+}
+
+func (x *SavedCache) GetRoutes() []*RouteEntry {
+	if x != nil {
+		return x.Routes
+	}
+	return nil
+}
+
+func (x *SavedCache) GetGrants() []*SavedGrant {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
+// SavedBlock is a pending block, and the identities that it is known to cover.
+type SavedBlock struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Block         *RelayedBlock          `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
+	PendingIndex  uint64                 `protobuf:"varint,2,opt,name=pending_index,json=pendingIndex,proto3" json:"pending_index,omitempty"`
+	IdentityIds   []uint32               `protobuf:"varint,3,rep,packed,name=identity_ids,json=identityIds,proto3" json:"identity_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedBlock) Reset() {
+	*x = SavedBlock{}
+	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedBlock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedBlock) ProtoMessage() {}
+
+func (x *SavedBlock) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedBlock.ProtoReflect.Descriptor instead.
+func (*SavedBlock) Descriptor() ([]byte, []int) {
+	return file_holdfast_wire_v1_router_state_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SavedBlock) GetBlock() *RelayedBlock {
+	if x != nil {
+		return x.Block
+	}
+	return nil
+}
+
+func (x *SavedBlock) GetPendingIndex() uint64 {
+	if x != nil {
+		return x.PendingIndex
+	}
+	return 0
+}
+
+func (x *SavedBlock) GetIdentityIds() []uint32 {
+	if x != nil {
+		return x.IdentityIds
+	}
+	return nil
+}
+
+// SavedSession is the confirmation of one key, from index.
+type SavedSession struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	IdentityId      uint32                 `protobuf:"varint,1,opt,name=identity_id,json=identityId,proto3" json:"identity_id,omitempty"`
+	KeyPrefix       uint64                 `protobuf:"fixed64,2,opt,name=key_prefix,json=keyPrefix,proto3" json:"key_prefix,omitempty"`
+	Index           uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Confirmation    *Confirmation          `protobuf:"bytes,4,opt,name=confirmation,proto3" json:"confirmation,omitempty"`
+	SessionExpiryMs int64                  `protobuf:"varint,5,opt,name=session_expiry_ms,json=sessionExpiryMs,proto3" json:"session_expiry_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *SavedSession) Reset() {
+	*x = SavedSession{}
+	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedSession) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedSession) ProtoMessage() {}
+
+func (x *SavedSession) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedSession.ProtoReflect.Descriptor instead.
+func (*SavedSession) Descriptor() ([]byte, []int) {
+	return file_holdfast_wire_v1_router_state_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SavedSession) GetIdentityId() uint32 {
+	if x != nil {
+		return x.IdentityId
+	}
+	return 0
+}
+
+func (x *SavedSession) GetKeyPrefix() uint64 {
+	if x != nil {
+		return x.KeyPrefix
+	}
+	return 0
+}
+
+func (x *SavedSession) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *SavedSession) GetConfirmation() *Confirmation {
+	if x != nil {
+		return x.Confirmation
+	}
+	return nil
+}
+
+func (x *SavedSession) GetSessionExpiryMs() int64 {
+	if x != nil {
+		return x.SessionExpiryMs
+	}
+	return 0
+}
+
+// SavedTicket is a ticket from index. ticket has no listeners, because each may be from another answer.
+type SavedTicket struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ticket        *Ticket                `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Listeners     []*SavedListener       `protobuf:"bytes,3,rep,name=listeners,proto3" json:"listeners,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedTicket) Reset() {
+	*x = SavedTicket{}
+	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedTicket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedTicket) ProtoMessage() {}
+
+func (x *SavedTicket) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedTicket.ProtoReflect.Descriptor instead.
+func (*SavedTicket) Descriptor() ([]byte, []int) {
+	return file_holdfast_wire_v1_router_state_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SavedTicket) GetTicket() *Ticket {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
+func (x *SavedTicket) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *SavedTicket) GetListeners() []*SavedListener {
+	if x != nil {
+		return x.Listeners
+	}
+	return nil
+}
+
+type SavedListener struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Listener      *TicketListener        `protobuf:"bytes,1,opt,name=listener,proto3" json:"listener,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	ExpiryMs      int64                  `protobuf:"varint,3,opt,name=expiry_ms,json=expiryMs,proto3" json:"expiry_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedListener) Reset() {
+	*x = SavedListener{}
+	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedListener) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedListener) ProtoMessage() {}
+
+func (x *SavedListener) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedListener.ProtoReflect.Descriptor instead.
+func (*SavedListener) Descriptor() ([]byte, []int) {
+	return file_holdfast_wire_v1_router_state_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SavedListener) GetListener() *TicketListener {
+	if x != nil {
+		return x.Listener
+	}
+	return nil
+}
+
+func (x *SavedListener) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *SavedListener) GetExpiryMs() int64 {
+	if x != nil {
+		return x.ExpiryMs
+	}
+	return 0
+}
+
+// SavedGrant is the last answer to the bind of one listener.
+type SavedGrant struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	HostId        uint32                 `protobuf:"varint,1,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
+	Binding       uint64                 `protobuf:"fixed64,2,opt,name=binding,proto3" json:"binding,omitempty"`
+	Reply         *BindReply             `protobuf:"bytes,3,opt,name=reply,proto3" json:"reply,omitempty"`
+	ExpiryMs      int64                  `protobuf:"varint,4,opt,name=expiry_ms,json=expiryMs,proto3" json:"expiry_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedGrant) Reset() {
+	*x = SavedGrant{}
+	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedGrant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedGrant) ProtoMessage() {}
+
+func (x *SavedGrant) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedGrant.ProtoReflect.Descriptor instead.
+func (*SavedGrant) Descriptor() ([]byte, []int) {
+	return file_holdfast_wire_v1_router_state_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SavedGrant) GetHostId() uint32 {
+	if x != nil {
+		return x.HostId
+	}
+	return 0
+}
+
+func (x *SavedGrant) GetBinding() uint64 {
+	if x != nil {
+		return x.Binding
+	}
+	return 0
+}
+
+func (x *SavedGrant) GetReply() *BindReply {
+	if x != nil {
+		return x.Reply
+	}
+	return nil
+}
+
+func (x *SavedGrant) GetExpiryMs() int64 {
+	if x != nil {
+		return x.ExpiryMs
+	}
+	return 0
+}
+
 type SavedDenial struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The log index at which the subject has no access.
@@ -180,7 +644,7 @@ type SavedDenial struct {
 
 func (x *SavedDenial) Reset() {
 	*x = SavedDenial{}
-	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[1]
+	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -192,7 +656,7 @@ func (x *SavedDenial) String() string {
 func (*SavedDenial) ProtoMessage() {}
 
 func (x *SavedDenial) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[1]
+	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -205,7 +669,7 @@ func (x *SavedDenial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedDenial.ProtoReflect.Descriptor instead.
 func (*SavedDenial) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_router_state_proto_rawDescGZIP(), []int{1}
+	return file_holdfast_wire_v1_router_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SavedDenial) GetIndex() uint64 {
@@ -261,7 +725,7 @@ var File_holdfast_wire_v1_router_state_proto protoreflect.FileDescriptor
 
 const file_holdfast_wire_v1_router_state_proto_rawDesc = "" +
 	"\n" +
-	"#holdfast/wire/v1/router_state.proto\x12\x10holdfast.wire.v1\x1a\x1eholdfast/wire/v1/cluster.proto\x1a\x1eholdfast/wire/v1/control.proto\"\x80\x05\n" +
+	"#holdfast/wire/v1/router_state.proto\x12\x10holdfast.wire.v1\x1a\x1eholdfast/wire/v1/cluster.proto\x1a\x1eholdfast/wire/v1/control.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\xb4\x05\n" +
 	"\vRouterState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -275,7 +739,50 @@ const file_holdfast_wire_v1_router_state_proto_rawDesc = "" +
 	"\x12former_issuer_keys\x18\x16 \x03(\fR\x10formerIssuerKeys\x129\n" +
 	"\abacklog\x18( \x01(\v2\x1f.holdfast.wire.v1.CircuitReportR\abacklog\x127\n" +
 	"\adenials\x18) \x03(\v2\x1d.holdfast.wire.v1.SavedDenialR\adenials\x129\n" +
-	"\brefusals\x18P \x03(\v2\x1d.holdfast.wire.v1.SavedDenialR\brefusals\"\xf4\x01\n" +
+	"\brefusals\x18P \x03(\v2\x1d.holdfast.wire.v1.SavedDenialR\brefusals\x122\n" +
+	"\x05cache\x18Q \x01(\v2\x1c.holdfast.wire.v1.SavedCacheR\x05cache\"\xed\x03\n" +
+	"\n" +
+	"SavedCache\x12\x17\n" +
+	"\aboot_id\x18\x01 \x01(\tR\x06bootId\x12 \n" +
+	"\fboot_time_ns\x18\x02 \x01(\x03R\n" +
+	"bootTimeNs\x12\x17\n" +
+	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12#\n" +
+	"\rchanges_index\x18\x04 \x01(\x04R\fchangesIndex\x12)\n" +
+	"\x10revocation_index\x18\x05 \x01(\x04R\x0frevocationIndex\x12$\n" +
+	"\x0ekey_loss_index\x18\x06 \x01(\x04R\fkeyLossIndex\x124\n" +
+	"\x06blocks\x18\a \x03(\v2\x1c.holdfast.wire.v1.SavedBlockR\x06blocks\x12:\n" +
+	"\bsessions\x18\b \x03(\v2\x1e.holdfast.wire.v1.SavedSessionR\bsessions\x127\n" +
+	"\atickets\x18\t \x03(\v2\x1d.holdfast.wire.v1.SavedTicketR\atickets\x124\n" +
+	"\x06routes\x18\n" +
+	" \x03(\v2\x1c.holdfast.wire.v1.RouteEntryR\x06routes\x124\n" +
+	"\x06grants\x18\v \x03(\v2\x1c.holdfast.wire.v1.SavedGrantR\x06grants\"\x8a\x01\n" +
+	"\n" +
+	"SavedBlock\x124\n" +
+	"\x05block\x18\x01 \x01(\v2\x1e.holdfast.wire.v1.RelayedBlockR\x05block\x12#\n" +
+	"\rpending_index\x18\x02 \x01(\x04R\fpendingIndex\x12!\n" +
+	"\fidentity_ids\x18\x03 \x03(\rR\videntityIds\"\xd4\x01\n" +
+	"\fSavedSession\x12\x1f\n" +
+	"\videntity_id\x18\x01 \x01(\rR\n" +
+	"identityId\x12\x1d\n" +
+	"\n" +
+	"key_prefix\x18\x02 \x01(\x06R\tkeyPrefix\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12B\n" +
+	"\fconfirmation\x18\x04 \x01(\v2\x1e.holdfast.wire.v1.ConfirmationR\fconfirmation\x12*\n" +
+	"\x11session_expiry_ms\x18\x05 \x01(\x03R\x0fsessionExpiryMs\"\x94\x01\n" +
+	"\vSavedTicket\x120\n" +
+	"\x06ticket\x18\x01 \x01(\v2\x18.holdfast.wire.v1.TicketR\x06ticket\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12=\n" +
+	"\tlisteners\x18\x03 \x03(\v2\x1f.holdfast.wire.v1.SavedListenerR\tlisteners\"\x80\x01\n" +
+	"\rSavedListener\x12<\n" +
+	"\blistener\x18\x01 \x01(\v2 .holdfast.wire.v1.TicketListenerR\blistener\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1b\n" +
+	"\texpiry_ms\x18\x03 \x01(\x03R\bexpiryMs\"\x8f\x01\n" +
+	"\n" +
+	"SavedGrant\x12\x17\n" +
+	"\ahost_id\x18\x01 \x01(\rR\x06hostId\x12\x18\n" +
+	"\abinding\x18\x02 \x01(\x06R\abinding\x121\n" +
+	"\x05reply\x18\x03 \x01(\v2\x1b.holdfast.wire.v1.BindReplyR\x05reply\x12\x1b\n" +
+	"\texpiry_ms\x18\x04 \x01(\x03R\bexpiryMs\"\xf4\x01\n" +
 	"\vSavedDenial\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x120\n" +
 	"\x06denial\x18\x02 \x01(\v2\x18.holdfast.wire.v1.DenialR\x06denial\x12\x1d\n" +
@@ -298,30 +805,54 @@ func file_holdfast_wire_v1_router_state_proto_rawDescGZIP() []byte {
 	return file_holdfast_wire_v1_router_state_proto_rawDescData
 }
 
-var file_holdfast_wire_v1_router_state_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_holdfast_wire_v1_router_state_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_holdfast_wire_v1_router_state_proto_goTypes = []any{
-	(*RouterState)(nil),   // 0: holdfast.wire.v1.RouterState
-	(*SavedDenial)(nil),   // 1: holdfast.wire.v1.SavedDenial
-	(*ClusterEpoch)(nil),  // 2: holdfast.wire.v1.ClusterEpoch
-	(*RouterConfig)(nil),  // 3: holdfast.wire.v1.RouterConfig
-	(*DiskCounter)(nil),   // 4: holdfast.wire.v1.DiskCounter
-	(*CircuitReport)(nil), // 5: holdfast.wire.v1.CircuitReport
-	(*Denial)(nil),        // 6: holdfast.wire.v1.Denial
+	(*RouterState)(nil),    // 0: holdfast.wire.v1.RouterState
+	(*SavedCache)(nil),     // 1: holdfast.wire.v1.SavedCache
+	(*SavedBlock)(nil),     // 2: holdfast.wire.v1.SavedBlock
+	(*SavedSession)(nil),   // 3: holdfast.wire.v1.SavedSession
+	(*SavedTicket)(nil),    // 4: holdfast.wire.v1.SavedTicket
+	(*SavedListener)(nil),  // 5: holdfast.wire.v1.SavedListener
+	(*SavedGrant)(nil),     // 6: holdfast.wire.v1.SavedGrant
+	(*SavedDenial)(nil),    // 7: holdfast.wire.v1.SavedDenial
+	(*ClusterEpoch)(nil),   // 8: holdfast.wire.v1.ClusterEpoch
+	(*RouterConfig)(nil),   // 9: holdfast.wire.v1.RouterConfig
+	(*DiskCounter)(nil),    // 10: holdfast.wire.v1.DiskCounter
+	(*CircuitReport)(nil),  // 11: holdfast.wire.v1.CircuitReport
+	(*RouteEntry)(nil),     // 12: holdfast.wire.v1.RouteEntry
+	(*RelayedBlock)(nil),   // 13: holdfast.wire.v1.RelayedBlock
+	(*Confirmation)(nil),   // 14: holdfast.wire.v1.Confirmation
+	(*Ticket)(nil),         // 15: holdfast.wire.v1.Ticket
+	(*TicketListener)(nil), // 16: holdfast.wire.v1.TicketListener
+	(*BindReply)(nil),      // 17: holdfast.wire.v1.BindReply
+	(*Denial)(nil),         // 18: holdfast.wire.v1.Denial
 }
 var file_holdfast_wire_v1_router_state_proto_depIdxs = []int32{
-	2, // 0: holdfast.wire.v1.RouterState.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
-	3, // 1: holdfast.wire.v1.RouterState.config:type_name -> holdfast.wire.v1.RouterConfig
-	4, // 2: holdfast.wire.v1.RouterState.disk_counters:type_name -> holdfast.wire.v1.DiskCounter
-	2, // 3: holdfast.wire.v1.RouterState.earlier_epochs:type_name -> holdfast.wire.v1.ClusterEpoch
-	5, // 4: holdfast.wire.v1.RouterState.backlog:type_name -> holdfast.wire.v1.CircuitReport
-	1, // 5: holdfast.wire.v1.RouterState.denials:type_name -> holdfast.wire.v1.SavedDenial
-	1, // 6: holdfast.wire.v1.RouterState.refusals:type_name -> holdfast.wire.v1.SavedDenial
-	6, // 7: holdfast.wire.v1.SavedDenial.denial:type_name -> holdfast.wire.v1.Denial
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	8,  // 0: holdfast.wire.v1.RouterState.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
+	9,  // 1: holdfast.wire.v1.RouterState.config:type_name -> holdfast.wire.v1.RouterConfig
+	10, // 2: holdfast.wire.v1.RouterState.disk_counters:type_name -> holdfast.wire.v1.DiskCounter
+	8,  // 3: holdfast.wire.v1.RouterState.earlier_epochs:type_name -> holdfast.wire.v1.ClusterEpoch
+	11, // 4: holdfast.wire.v1.RouterState.backlog:type_name -> holdfast.wire.v1.CircuitReport
+	7,  // 5: holdfast.wire.v1.RouterState.denials:type_name -> holdfast.wire.v1.SavedDenial
+	7,  // 6: holdfast.wire.v1.RouterState.refusals:type_name -> holdfast.wire.v1.SavedDenial
+	1,  // 7: holdfast.wire.v1.RouterState.cache:type_name -> holdfast.wire.v1.SavedCache
+	2,  // 8: holdfast.wire.v1.SavedCache.blocks:type_name -> holdfast.wire.v1.SavedBlock
+	3,  // 9: holdfast.wire.v1.SavedCache.sessions:type_name -> holdfast.wire.v1.SavedSession
+	4,  // 10: holdfast.wire.v1.SavedCache.tickets:type_name -> holdfast.wire.v1.SavedTicket
+	12, // 11: holdfast.wire.v1.SavedCache.routes:type_name -> holdfast.wire.v1.RouteEntry
+	6,  // 12: holdfast.wire.v1.SavedCache.grants:type_name -> holdfast.wire.v1.SavedGrant
+	13, // 13: holdfast.wire.v1.SavedBlock.block:type_name -> holdfast.wire.v1.RelayedBlock
+	14, // 14: holdfast.wire.v1.SavedSession.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	15, // 15: holdfast.wire.v1.SavedTicket.ticket:type_name -> holdfast.wire.v1.Ticket
+	5,  // 16: holdfast.wire.v1.SavedTicket.listeners:type_name -> holdfast.wire.v1.SavedListener
+	16, // 17: holdfast.wire.v1.SavedListener.listener:type_name -> holdfast.wire.v1.TicketListener
+	17, // 18: holdfast.wire.v1.SavedGrant.reply:type_name -> holdfast.wire.v1.BindReply
+	18, // 19: holdfast.wire.v1.SavedDenial.denial:type_name -> holdfast.wire.v1.Denial
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_router_state_proto_init() }
@@ -331,13 +862,14 @@ func file_holdfast_wire_v1_router_state_proto_init() {
 	}
 	file_holdfast_wire_v1_cluster_proto_init()
 	file_holdfast_wire_v1_control_proto_init()
+	file_holdfast_wire_v1_ticket_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_wire_v1_router_state_proto_rawDesc), len(file_holdfast_wire_v1_router_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,104 @@
+package ingress
+
+import (
+	"maps"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// ExportCache adds the sessions, tickets and routes to saved. They share memory with the ingress.
+func (t *Ingress) ExportCache(saved *wirev1.SavedCache) {
+	clients := maps.Clone(t.retainedSessions)
+	for _, client := range t.clients.Values() {
+		if client.canShareSession() {
+			clients[client.getParty()] = client
+		}
+	}
+	for party, client := range clients {
+		saved.Sessions = append(saved.Sessions, &wirev1.SavedSession{
+			IdentityId: uint32(party.Identity), KeyPrefix: party.KeyPrefix,
+			Index: client.session.index, Confirmation: client.session.confirmation, SessionExpiryMs: client.session.expiryMs,
+		})
+	}
+	for _, cached := range t.tickets.byID.Values() {
+		if saved.TimeMs < cached.expiryMs {
+			saved.Tickets = append(saved.Tickets, cached.exportTicket())
+		}
+	}
+	for _, entry := range t.routes.entries.Values() {
+		saved.Routes = append(saved.Routes, entry.exportRoutes())
+	}
+}
+
+func (s *service) exportTicket() *wirev1.SavedTicket {
+	saved := &wirev1.SavedTicket{Index: s.index, Ticket: &wirev1.Ticket{
+		ServiceId: uint32(s.id), ServiceName: s.name, ExpiryMs: s.expiryMs, PresenceDigest: s.presenceDigest,
+		CloseOnSessionExpiry: s.closesOnSessionExpiry, ServiceStatement: s.statement.encoded,
+	}}
+	for _, held := range s.listeners {
+		// A ticket has the setting only for the whole service, and one egress's word must not extend to other listeners.
+		if s.closeOnExpiryIndexes[held.binding] != 0 {
+			continue
+		}
+		listed := &wirev1.TicketListener{
+			HostId: uint32(held.host), HostKeyPrefix: held.hostKeyPrefix, HostNameHash: held.hostNameHash, TerminatorId: held.terminatorID,
+			Binding: uint64(held.binding), Statement: held.statement, Rank: held.rank, Weight: held.weight, IsRetained: held.isRetained,
+		}
+		for _, each := range held.terminators {
+			listed.Egresses = append(listed.Egresses, &wirev1.TicketEgress{RouterId: uint32(each.egress), Pass: each.pass, Tag: each.tag, NameHash: each.nameHash})
+		}
+		saved.Listeners = append(saved.Listeners, &wirev1.SavedListener{Listener: listed, Index: held.index, ExpiryMs: held.expiryMs})
+	}
+	return saved
+}
+
+// exportRoutes returns the routes that direct links have displaced, because those links end with the process.
+func (e *routeEntry) exportRoutes() *wirev1.RouteEntry {
+	saved := &wirev1.RouteEntry{Key: &wirev1.RouteKey{First: uint32(e.key[0]), Second: uint32(e.key[1])}, IsRedundant: e.isRedundant}
+	for _, current := range e.routes {
+		if current.path.Len() == 0 {
+			continue
+		}
+		egress := current.path.Destination()
+		encoded := &wirev1.Route{Routers: current.path.IDs(), EgressUplinks: e.table.egressUplinks[egress]}
+		if peer := e.table.directPeers[egress]; peer != nil {
+			encoded.EgressAddress = peer.address
+		}
+		if current.displaced != nil {
+			current = *current.displaced
+		}
+		if current.path.Len() == 0 {
+			saved.DirectRoutes = append(saved.DirectRoutes, encoded)
+			continue
+		}
+		encoded.Routers, encoded.RoundTripUs = current.path.IDs(), uint32(current.roundTrip.Microseconds())
+		saved.Routes = append(saved.Routes, encoded)
+	}
+	return saved
+}
+
+// RestoreCache applies the result of an earlier start's ExportCache to an ingress that no controller has answered.
+func (t *Ingress) RestoreCache(now clock.Instant, saved *wirev1.SavedCache) {
+	for _, ticket := range saved.Tickets {
+		cached := t.tickets.getOrCreate(now, ids.Service(ticket.Ticket.GetServiceId()))
+		cached.store(now, &ticketAnswer{Ticket: ticket.Ticket, index: ticket.Index})
+		for _, listed := range ticket.Listeners {
+			cached.storeListener(now, listed.Listener, &ticketAnswer{Ticket: &wirev1.Ticket{ExpiryMs: listed.ExpiryMs}, index: listed.Index}, 0)
+		}
+		cached.removeListeners(now, (*listener).applyDenials)
+	}
+	t.routes.store(now, saved.Routes, false)
+	for _, restored := range saved.Sessions {
+		party := controllers.Party{Identity: ids.Identity(restored.IdentityId), KeyPrefix: restored.KeyPrefix}
+		t.retainedSessions[party] = &Client{
+			environment: t.environment, identity: party.Identity, keyPrefix: party.KeyPrefix,
+			session: session{confirmation: restored.Confirmation, index: restored.Index, expiryMs: restored.SessionExpiryMs},
+		}
+	}
+	for _, client := range t.clients.CloneValues() {
+		client.restoreSession(now)
+	}
+}
