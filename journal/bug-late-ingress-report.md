@@ -19,4 +19,9 @@ A controller that lost its connection over 10 s earlier, or one of v0.4.0, gives
 
 **Test.** `TestStreamEndsAuditTimeoutAfterFailureOfIngress`, `TestReportOfLostRouterDatesItsFailure`.
 
-**Cost.** A client has 50 s from the failure to resume, where it had up to about 55. The report's own travel time is still added.
+**Cost.** A client has 50 s from the failure to resume, where it had up to about 55.
+
+## The report's own delay
+
+A report waited for a status and then in the background class, so the reset came after up to 50.9 s. The egress now adds those 0.9 s to the silence, and a client has 48 to 50 s to resume.
+`TestHostResetsStreamAuditTimeoutAfterIngressFails` tries 20 phases. `TestVanishedClientLeavesNothing` allowed 50 to 56 s from the crash. It now requires 50 s from the dial, and allows 50 s from the crash.

@@ -47,6 +47,9 @@ type association struct {
 
 	// expiresAt is when the streams are reset, unless the ingress is heard before.
 	expiresAt clock.Instant
+	// resumeDeadline bounds the time to resume on a closed circuit. From the end of a long silence until an audit is
+	// answered, it is the expiresAt of that silence, because any circuit may have closed at its start. Otherwise it is clock.Never.
+	resumeDeadline clock.Instant
 	// isLost says that a controller has reported the end of the ingress since it was last heard.
 	isLost bool
 	audit  auditState
@@ -59,7 +62,7 @@ func (l *Listener) getOrCreateAssociation(now clock.Instant, header *protocol.He
 	key := getAssociationKey(header)
 	found := l.associations.Get(key)
 	if found == nil {
-		found = &association{associationKey: key, listener: l}
+		found = &association{associationKey: key, listener: l, expiresAt: clock.Never, resumeDeadline: clock.Never}
 		found.timer.Fire = found.handleTimer
 		found.recordContact(now)
 		found.scheduleAudit(now)
@@ -70,6 +73,9 @@ func (l *Listener) getOrCreateAssociation(now clock.Instant, header *protocol.He
 
 // recordContact records that the ingress is alive, and reaches the listener.
 func (a *association) recordContact(now clock.Instant) {
+	if a.expiresAt < now.Add(protocol.ResumeTimeout) {
+		a.resumeDeadline = a.expiresAt
+	}
 	a.isLost, a.audit.unansweredAt = false, clock.Never
 	a.expiresAt = now.Add(protocol.AuditTimeout)
 	a.pathBackoff = liveness.Backoff{Min: minPathRequestDelay, Max: maxPathRequestDelay}

@@ -35,6 +35,7 @@ func (a *association) scheduleAudit(now clock.Instant) {
 	jitter := time.Duration(a.listener.endpoint.config.Random.Int64N(int64(auditRetryInterval)))
 	a.audit.dueAt = now.Add(protocol.AuditInterval - jitter)
 	a.audit.retryCount = 0
+	a.resumeDeadline = clock.Never
 	clear(a.audit.isTried[:])
 	a.scheduleTimer()
 }
@@ -130,17 +131,19 @@ func (a *association) handleAuditReply(now clock.Instant, requestID uint64, repl
 		}
 	}
 	a.routes.RetireUnseen(now.Add(-auditRetryInterval))
+	a.closeCircuits(now, reply.UnknownSequences, errUnknownCircuit, protocol.ResumeTimeout)
 	if index := slices.Index(a.audit.unanswered, requestID); index >= 0 {
 		if a.audit.unanswered = slices.Delete(a.audit.unanswered, index, index+1); len(a.audit.unanswered) == 0 {
 			a.scheduleAudit(now)
 		}
 	}
-	a.closeCircuits(now, reply.UnknownSequences, errUnknownCircuit, protocol.ResumeTimeout)
 }
 
 func (a *association) closeCircuits(now clock.Instant, sequences []uint64, cause error, resumeWithin time.Duration) {
 	if a.isLost {
 		resumeWithin = a.expiresAt.Sub(now)
+	} else {
+		resumeWithin = min(resumeWithin, min(a.expiresAt, a.resumeDeadline).Sub(now))
 	}
 	for _, sequence := range sequences {
 		if host := a.streams.Get(sequence); host != nil {

@@ -23,6 +23,8 @@ const (
 	maxCheckBatchSize = 4096
 	// maxHeldBatchSize keeps a request short enough for the signaling class.
 	maxHeldBatchSize = 256
+	// maxLossReportDelay is how long the report of a lost router waits for a status, and then in the background class.
+	maxLossReportDelay = protocol.StatusInterval + protocol.MaxBackgroundDelay
 )
 
 // Egress is the egress side of one start of a router.
@@ -91,6 +93,11 @@ func (e *Egress) HandleConfig() { clear(e.passKeys) }
 func (e *Egress) HandleChanges(now clock.Instant, changes *wirev1.Changes) {
 	e.history.record(changes)
 	if len(changes.LostRouters) > 0 {
+		for _, lost := range changes.LostRouters {
+			if lost.SilenceMs != 0 {
+				lost.SilenceMs += uint32(maxLossReportDelay.Milliseconds())
+			}
+		}
 		message := &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_LostRouters{LostRouters: &wirev1.LostRouters{Routers: changes.LostRouters}}}
 		for _, bound := range e.terminators.Select(func(bound *terminator) bool { return bound == bound.host.terminators.Values()[0] }) {
 			bound.host.conn.SendMessage(protocol.Flow{}, protocol.FlagBackground, message)

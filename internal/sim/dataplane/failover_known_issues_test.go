@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
-	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
 
 // skipOnFailedDial requires that a known issue makes a dial fail.
@@ -34,28 +33,6 @@ func TestKnownIssueSiteWithoutControllerServesNoNewClient(t *testing.T) {
 	s.schedule(cutDuration, s.partition(s.listRouters(3, 4)...))
 	stall := s.expectDelivery(opened.client, 2*cutDuration)
 	s.expectFailure(stall >= cutDuration, "the stream stalled for %s, although its client reaches the host's routers", stall)
-}
-
-// The ingress keeps its controllers, so none reports its loss. See journal/bug-healed-cut-delays-reset.md.
-func TestKnownIssueHealedCutDelaysResetAtHost(t *testing.T) {
-	const cutDuration, bound = 45 * time.Second, protocol.AuditTimeout + 2*time.Second
-	measureResetDelay := func(s *script, isHealed bool) time.Duration {
-		opened := s.openStream(idlePattern)
-		s.runFor(time.Second)
-		cutAt, heal := s.now, s.cut(s.listRouters(1), s.listRouters(2, 3, 4, 5, 6, 7), false)
-		if isHealed {
-			s.schedule(cutDuration, heal)
-		}
-		s.client.crash(stateExited)
-		s.expectReset(2*bound, opened.hosts[0])
-		return s.now.Sub(cutAt)
-	}
-	if delay := measureResetDelay(newScript(t), false); delay > bound {
-		t.Fatalf("delay=%s during a permanent cut, expected at most %s", delay, bound)
-	}
-	s := newScript(t)
-	delay := measureResetDelay(s, true)
-	s.expectFailure(delay > bound, "the host reset the stream %s after its client exited and its ingress lost every link for %s", delay, cutDuration)
 }
 
 // TestFirstDialReachesHostThroughDistantRouter has the same faults with a smaller partition.

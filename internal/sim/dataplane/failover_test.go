@@ -78,10 +78,11 @@ func TestVanishedClientLeavesNothing(t *testing.T) {
 		s.client.crash(stateSilent)
 		if vanishesWithIngress {
 			s.findRouter(1).crash(stateSilent)
-			if s.runFor(50 * time.Second); opened.hosts[0].err != nil {
-				t.Errorf("the host reset the stream within 50s of its ingress's death: %v", opened.hosts[0].err)
+			dialDuration := s.now.Sub(opened.startedAt)
+			if s.runFor(50*time.Second - dialDuration); opened.hosts[0].err != nil {
+				t.Errorf("the host reset the stream within 50s of its open: %v", opened.hosts[0].err)
 			}
-			s.expectReset(6*time.Second, opened.hosts[0])
+			s.expectReset(dialDuration, opened.hosts[0])
 		}
 		s.expectReset(32*time.Second, opened.hosts[0])
 		s.checkAfterFaults()

@@ -1,0 +1,59 @@
+package dataplane
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+)
+
+// cutIngressLinks leaves the first router its controllers, so none reports its loss.
+func (s *script) cutIngressLinks() (heal func()) {
+	return s.cut(s.listRouters(1), s.listRouters(2, 3, 4, 5, 6, 7), false)
+}
+
+func TestHealedCutDoesNotDelayResetAtHost(t *testing.T) {
+	for cutDuration := 5 * time.Second; cutDuration < time.Minute; cutDuration += 4 * time.Second {
+		t.Run(fmt.Sprint("cut_duration=", cutDuration), func(t *testing.T) {
+			s := newScript(t)
+			opened := s.openStream(idlePattern)
+			s.runFor(time.Second)
+			s.schedule(cutDuration, s.cutIngressLinks())
+			s.client.crash(stateExited)
+			s.expectReset(protocol.AuditTimeout, opened.hosts[0])
+		})
+	}
+}
+
+func TestStreamResumesAfterLongCutEndedItsCircuit(t *testing.T) {
+	s := newScript(t, func(s *script) { s.client = s.addDevice("", 1) })
+	opened := s.openStream(idlePattern)
+	heal := s.cutIngressLinks()
+	s.client.connections[0].peer.Close()
+	s.runFor(40 * time.Second)
+	heal()
+	s.runFor(time.Minute)
+	s.expectDelivery(opened.hosts[0], time.Second)
+	// The cut no longer shortens the time to resume.
+	s.dropNetwork(s.client, 12*time.Second)
+	s.expectDelivery(opened.client, recoveryBound)
+}
+
+func TestHostResetsStreamAuditTimeoutAfterIngressFails(t *testing.T) {
+	for _, state := range []processState{stateExited, stateSilent} {
+		for delay := 5 * time.Second; delay < 6*time.Second; delay += 100 * time.Millisecond {
+			t.Run(fmt.Sprint("state=", state, " delay=", delay), func(t *testing.T) {
+				s := newScript(t)
+				opened := s.openStream(idlePattern)
+				s.runFor(delay)
+				s.findRouter(1).crash(state)
+				s.client.crash(state)
+				if s.runFor(protocol.AuditTimeout - 2*time.Second); opened.hosts[0].err != nil {
+					t.Fatalf("the host reset the stream over 2s early: %v", opened.hosts[0].err)
+				}
+				s.expectReset(2*time.Second, opened.hosts[0])
+			})
+		}
+	}
+}
