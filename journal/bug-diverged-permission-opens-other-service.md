@@ -14,5 +14,11 @@
 
 **Cost.** 4 bytes for each service in a confirmation, at most 16 KiB, and in each view that a controller caches.
 
-**What remains.** A router or controller of v0.4.0 still matches by ID. So does the revalidation of an open circuit, until the recovery ends the discarded service's circuits. `TestKnownIssueDivergedPermissionKeepsStreamOfOtherService` shows that.
+**What remains.** A router or controller of v0.4.0 still matches by ID.
 The hash has 32 bits: it separates accidents, not names that an admin chose to collide.
+
+## An open circuit
+
+An owner also judged a circuit by its service's ID alone, so the other history's permission kept a revoked stream open. It now compares the hash of the name, which each record already had for the access log.
+An owner whose history gives the ID to another service closes the circuit. `TestDivergedPermissionKeepsNoStreamOfOtherService` fails without that. It costs one map entry for each service of each ingress.
+An egress still checks by ID, so if only it reaches a controller, the stream lasts until its host's next bind is refused.

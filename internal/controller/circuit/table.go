@@ -47,6 +47,8 @@ type Table struct {
 	hasPending bool
 	// access is the argument of each Recheck, which would otherwise be allocated.
 	access decision.Access
+	// serviceNameHashes is from the last record of each service, because an ingress has circuits under one name for each ID.
+	serviceNameHashes map[ids.Service]uint32
 }
 
 // NewTable returns an empty table at epoch 0.
@@ -89,6 +91,7 @@ func (d *Denied) Len() int { return len(d.Revoked) + len(d.Detached) }
 // judgeRecord renews the verdict of entry, and adds it to denied if it must close.
 func (t *Table) judgeRecord(entry *record, judge Judge, denied *Denied) {
 	t.access = entry.buildAccess(t.ingress, t.findEgress(entry))
+	t.access.ServiceNameHash = t.serviceNameHashes[entry.service]
 	entry.verdict = judge.Recheck(&t.access)
 	t.hasPending = t.hasPending || entry.verdict != decision.Allowed
 	switch entry.verdict {
@@ -126,6 +129,7 @@ func (t *Table) Apply(report *wirev1.CircuitReport, judge Judge) (Outcome, error
 		}
 		t.setPath(entry, reported.Path)
 		entry.setAccess(decision.DecodeAccess(reported.Access, 0, 0))
+		t.recordServiceName(entry.service, reported.ServiceNameHash)
 		t.judgeRecord(entry, judge, &outcome.Denied)
 	}
 	for _, ended := range report.Ended {
@@ -141,6 +145,16 @@ func (t *Table) Apply(report *wirev1.CircuitReport, judge Judge) (Outcome, error
 	outcome.Denied = Denied{slices.DeleteFunc(outcome.Denied.Revoked, hasEnded), slices.DeleteFunc(outcome.Denied.Detached, hasEnded)}
 	outcome.IsDigestWrong = t.digest != report.Digest
 	return outcome, nil
+}
+
+// maxServiceNameCount bounds Table.serviceNameHashes, which is emptied when it is full.
+const maxServiceNameCount = 1 << 16
+
+func (t *Table) recordServiceName(service ids.Service, nameHash uint32) {
+	if t.serviceNameHashes == nil || len(t.serviceNameHashes) >= maxServiceNameCount {
+		t.serviceNameHashes = map[ids.Service]uint32{}
+	}
+	t.serviceNameHashes[service] = nameHash
 }
 
 func (t *Table) checkReport(report *wirev1.CircuitReport) error {

@@ -7,6 +7,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -20,6 +21,8 @@ type Access struct {
 	Ingress ids.Router
 	Egress  ids.Router
 	Service ids.Service
+	// ServiceNameHash is protocol.HashName of the service, or 0. Diverged histories may have given its ID to another.
+	ServiceNameHash uint32
 	// Terminator is the ID of a terminator that Egress hosts itself. Host.ID is then 0, and
 	// Host.KeyPrefix identifies the target.
 	Terminator uint32
@@ -83,7 +86,7 @@ func (s *State) Check(access *Access) Denial {
 		return ClientUnknown
 	case hasHost && !holdsCommittedKey(&host, &access.Host):
 		return HostUnknown
-	case hasService && service == nil:
+	case hasService && (service == nil || access.ServiceNameHash != 0 && access.ServiceNameHash != protocol.HashName(service.Name)):
 		return ServiceUnknown
 	case hasClient && hasService && !snapshot.CanDial(client.ID, access.Service):
 		return DialForbidden

@@ -71,7 +71,7 @@ func TestDivergedPermissionOpensNoOtherService(t *testing.T) {
 }
 
 // The first controller's history has alpha, and that of the others has kept with the same ID.
-func TestKnownIssueDivergedPermissionKeepsStreamOfOtherService(t *testing.T) {
+func TestDivergedPermissionKeepsNoStreamOfOtherService(t *testing.T) {
 	s := newScript(t)
 	s.deleteWithPolicies(apiv1.Kind_KIND_SERVICE, "alpha")
 	s.runFor(time.Second)
@@ -88,18 +88,8 @@ func TestKnownIssueDivergedPermissionKeepsStreamOfOtherService(t *testing.T) {
 	s.runFor(recoveryBound)
 	s.cut(s.listProcesses(isRouter), s.listProcesses(isController)[:1], false)
 	// Unlike a deletion, this put is valid in both histories.
-	revokeDial := func(service string) {
-		emptied := permission{apiv1.Action_ACTION_DIAL, s.client, service}.newPolicy()
-		emptied.Services = &apiv1.Selector{AnyOf: []string{"unused"}}
-		s.commit(store.Put(emptied))
-	}
-	revokeDial("alpha")
-	s.runFor(time.Minute)
-	isOpen := opened.client.err == nil
-	if isOpen {
-		s.expectDelivery(opened.client, time.Second)
-		revokeDial("kept")
-		s.expectReset(revocationBound, opened.client)
-	}
-	s.expectFailure(isOpen, "a stream to alpha, which no history permits, lasts until its client loses the permission to dial kept")
+	emptied := s.getDialPermission().newPolicy()
+	emptied.Services = &apiv1.Selector{AnyOf: []string{"unused"}}
+	s.commit(store.Put(emptied))
+	s.expectReset(revocationBound, opened.client, opened.hosts[0])
 }
