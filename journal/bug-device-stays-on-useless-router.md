@@ -35,8 +35,10 @@ So a `Welcome` says when fewer than half of the router's links are up. A stream 
 
 **Cost.** One more connection for each logged-in client of such a router, opened after 2 to 10 s. If that fails, it tries one router at a time, with a backoff from 8 s to 5 minutes.
 
+A standby on the other side of the partition has usually lost most of its links when the ingress has not. That now starts the search too, at no cost (`TestStreamMovesToStandbyOnSmallerSideOfPartition`).
+
 **Still open.** A distant router is still too late for a dial in those first 10 s, or if the ingress has half of its links. A stream still waits 14 s if its ingress has half of its links
-and reaches another host, and the client may use none of its host's routers. That ingress observes exactly what it would after a fire.
-`TestKnownIssueIngressWithHalfOfItsLinksMissesDistantRouter` and `TestKnownIssueIngressWithHalfOfItsLinksStallsStream` show them.
+and reaches another host, and the client has no such standby and may use none of its host's routers. That ingress observes exactly what it would after a fire.
+`TestKnownIssueIngressWithHalfOfItsLinksMissesDistantRouter` and `TestKnownIssueIngressWithHalfOfItsLinksStallsStreamWithoutStandby` show them.
 
 `TestNothingIsSentTowardDeadListener` fails with `HOLDFAST_SEED=6`, and searches are not the cause. The requests that it counts there are the surviving host's periodic lookup of its routers' addresses.

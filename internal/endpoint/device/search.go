@@ -21,7 +21,7 @@ const (
 	// A failure lasts for searchDelay and up to searchJitter before the first round, unless it is about to end a dial.
 	searchDelay  = time.Second
 	searchJitter = time.Second
-	// lateSearchDelay replaces that for streams while the ingress reaches another listener of their service and has half of its links. Their host has then
+	// lateSearchDelay replaces that for streams while the ingress reaches another listener of their service and no partition is likely. Their host has then
 	// probably died with many others, so the round waits until just before absenceTimeout. An idle stream's device is told idleNoticeDelay later.
 	lateSearchDelay = absenceTimeout - 2*time.Second
 	idleNoticeDelay = 5 * time.Second
@@ -105,13 +105,18 @@ func (t *target) superviseSearches(now clock.Instant) {
 		if r.search.failedAt == 0 {
 			r.search.wasIdle = now.Sub(r.writtenAt) >= searchDelay
 		}
-		if isHostLikelyDead := hasListener && !s.isIngressInMinority(); isHostLikelyDead && r.search.wasIdle {
+		if isHostLikelyDead := hasListener && !s.isPartitionLikely(); isHostLikelyDead && r.search.wasIdle {
 			delay = lateSearchDelay - idleNoticeDelay
 		} else if isHostLikelyDead {
 			delay = lateSearchDelay
 		}
 		s.startRound(now, &r.search, probeQuery{t, r.Binding}, delay, false)
 	}
+}
+
+// isPartitionLikely reports whether the ingress or the standby has lost most of its links. The loss of a region leaves both with most.
+func (s *routerSelector) isPartitionLikely() bool {
+	return s.isIngressInMinority() || s.standby != nil && s.standby.welcome.GetHasLostMostLinks()
 }
 
 // isStalledAtIngress reports whether a stream depends on the ingress, which does not reach its listener.

@@ -67,13 +67,15 @@ func TestKnownIssueSiteMissesHostThatRestartedAtCut(t *testing.T) {
 	s.expectFailure(dialed.dialError != nil, "dial: error = %v, although a host bound at the client's router before the cut", dialed.dialError)
 }
 
-// TestStreamLeavesMinorityThatReachesAnotherHost has the same faults with a smaller partition.
-func TestKnownIssueIngressWithHalfOfItsLinksStallsStream(t *testing.T) {
-	var local *device
+// TestStreamMovesToStandbyOnSmallerSideOfPartition has the same faults with a second router on the client's LAN.
+func TestKnownIssueIngressWithHalfOfItsLinksStallsStreamWithoutStandby(t *testing.T) {
+	var local, unused *device
 	s := newScript(t, func(s *script) {
-		s.client, local = s.addDevice("", 1, 2), s.addDevice("alpha", 1)
+		unused = s.host
+		s.client, s.host, local = s.addDevice("", 1, 4), s.addDevice("alpha", 3), s.addDevice("alpha", 1)
 		s.client.hasRegion = true
 	})
+	unused.crash(stateExited)
 	opened := s.openStreamToRemoteHost(local)
 	s.partition(append(s.listRouters(1, 5, 6), s.controllers[1].process)...)
 	stall := s.expectDelivery(opened.client, 20*time.Second)

@@ -128,3 +128,15 @@ func TestTokenOfRemovedControllerCausesNoLoginLoop(t *testing.T) {
 		t.Errorf("devices sent request_count=%d, expected at most 40", requestCount)
 	}
 }
+
+// The ingress keeps two of its three links, and the standby the third.
+func TestStreamMovesToStandbyOnSmallerSideOfPartition(t *testing.T) {
+	var local *device
+	s := newScript(t, func(s *script) {
+		s.client, local = s.addDevice("", 1, 2), s.addDevice("alpha", 1)
+		s.client.hasRegion = true
+	})
+	opened := s.openStreamToRemoteHost(local)
+	s.partition(append(s.listRouters(1, 5, 6), s.controllers[1].process)...)
+	s.expectDelivery(opened.client, moveBound)
+}
