@@ -40,5 +40,6 @@ A standby on the other side of the partition has usually lost most of its links 
 **Still open.** A distant router is still too late for a dial in those first 10 s, or if the ingress has half of its links. A stream still waits 14 s if its ingress has half of its links
 and reaches another host, and the client has no such standby and may use none of its host's routers. That ingress observes exactly what it would after a fire.
 `TestKnownIssueIngressWithHalfOfItsLinksMissesDistantRouter` and `TestKnownIssueIngressWithHalfOfItsLinksStallsStreamWithoutStandby` show them.
+Holding `NO_TERMINATOR` for 2 s made the first dial succeed. It was not kept: the SDK promises that error within 1 s, and a search through a router 250 ms away takes longer.
 
 `TestNothingIsSentTowardDeadListener` fails with `HOLDFAST_SEED=6`, and searches are not the cause. The requests that it counts there are the surviving host's periodic lookup of its routers' addresses.

@@ -12,5 +12,11 @@
 
 **Cost.** One protobuf field. A controller rewrites its credentials file when a peer is added or moves.
 
-**What remains.** A router that was off while every controller moved finds none (`TestKnownIssueStoppedRouterMissesMovedControllers`). If it accepts no connections and has no neighbor, no message can reach it.
-Otherwise a neighbor or a controller could tell it. That was not attempted.
+## A router that was off during the move
+
+It knew only the old addresses. The first heartbeat on a link, and the first after a change, now carry the members' addresses. While no controller answers, a router dials the last 16 that it did not know, each every 5 s.
+They need no signature, because a controller proves its membership at any address. `TestStoppedRouterFindsMovedControllerThroughNeighbor` fails without that.
+
+**Cost.** A compromised neighbor can make a router that has no controller start TLS handshakes with 16 addresses of its choice every 5 s.
+
+**What remains.** A router with no saved configuration, or no link to a router that knows an address, finds none (`TestKnownIssueRouterWithoutNeighborMissesMovedControllers`).

@@ -18,7 +18,7 @@ import (
 // contactTimeout covers several attempts of a node to connect to a controller.
 const contactTimeout = 4 * time.Second
 
-func TestKnownIssueStoppedRouterMissesMovedControllers(t *testing.T) {
+func TestKnownIssueRouterWithoutNeighborMissesMovedControllers(t *testing.T) {
 	c := startRoutedCluster(t, 1)
 	c.StopControllers(0)
 	config := c.LoadConfig(0)
@@ -27,7 +27,7 @@ func TestKnownIssueStoppedRouterMissesMovedControllers(t *testing.T) {
 	started := c.StartRouter(must(pki.LoadCredentials(c.credentialsFile)))
 	time.Sleep(contactTimeout)
 	if started.Stats().ControllersReady == 0 {
-		t.Skip("expected failure: a router that was off while every controller moved reaches none")
+		t.Skip("expected failure: a router that was off while every controller moved, and that has no neighbor, reaches none")
 	}
 }
 

@@ -18,14 +18,19 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-// updateControllerDialers runs a connection loop for each address in the credentials, and each former controller's. It requires the lock.
+// updateControllerDialers runs a connection loop for each address in the credentials, each former controller's, and each hinted one. It requires the lock.
 func (r *Router) updateControllerDialers() {
-	addresses := slices.Concat(r.credentials.Load().Controllers, r.node.Pool.FormerAddresses())
+	addresses := slices.Concat(r.credentials.Load().Controllers, r.node.Pool.FormerAddresses(), r.hintedAddresses)
 	for _, address := range addresses {
 		if r.controllerDialers[address] == nil {
 			ctx, stop := context.WithCancel(r.ctx)
 			r.controllerDialers[address] = stop
-			go r.maintainControl(ctx, address)
+			// A hinted address waits for its first dial, so that a neighbor cannot raise the rate of dials with new ones.
+			var dialedAt time.Time
+			if slices.Contains(r.hintedAddresses, address) {
+				dialedAt = time.Now()
+			}
+			go r.maintainControl(ctx, address, dialedAt)
 		}
 	}
 	for address, stop := range r.controllerDialers {
@@ -36,10 +41,9 @@ func (r *Router) updateControllerDialers() {
 	}
 }
 
-func (r *Router) maintainControl(ctx context.Context, address string) {
+func (r *Router) maintainControl(ctx context.Context, address string, dialedAt time.Time) {
 	var backoff liveness.Backoff
 	var loggedCode apierror.Code
-	var dialedAt time.Time
 	for ; ctx.Err() == nil; backoff.Wait(ctx) {
 		// A restarted member waits only 2 s for routers to witness its disk.
 		backoff.Min, backoff.Max = 200*time.Millisecond, time.Second

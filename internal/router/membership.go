@@ -23,6 +23,9 @@ import (
 // formerDialInterval spaces the connections to a former controller's address.
 const formerDialInterval = 5 * time.Second
 
+// maxHintedAddressCount bounds Router.hintedAddresses.
+const maxHintedAddressCount = 16
+
 var proofLimits = transport.Limits{MaxFrameSize: 1 << 20, MaxQueueSize: 1 << 20}
 
 // saveControllerAddresses makes the credentials follow the members of config, because the data directory may
@@ -48,11 +51,26 @@ func (r *Router) saveControllerAddresses(config *wirev1.RouterConfig) {
 	}
 }
 
+// recordHintedAddresses lets a router find controllers that have all moved while it heard none. It requires the lock.
+// A hint grants nothing, because a controller must prove its membership at any address.
+func (r *Router) recordHintedAddresses(addresses []string) {
+	for _, address := range addresses[:min(len(addresses), maxHintedAddressCount)] {
+		if r.controllerDialers[address] == nil && !slices.Contains(r.hintedAddresses, address) {
+			r.hintedAddresses = append(r.hintedAddresses, address)
+		}
+	}
+	r.hintedAddresses = r.hintedAddresses[max(0, len(r.hintedAddresses)-maxHintedAddressCount):]
+	r.updateControllerDialers()
+}
+
 // shouldDialController requires the lock. A former address is dialed to fence its controller after
-// a recovery, or while a member is missing, which may have returned to that address.
+// a recovery, or while a member is missing, which may have returned to that address. A hinted one is dialed only while no controller answers.
 func (r *Router) shouldDialController(address string, dialedAt time.Time) bool {
 	if slices.Contains(r.node.Pool.FormerAddresses(), address) {
 		return (r.node.Pool.ClusterEpoch() != nil || !r.node.Pool.IsComplete()) && time.Since(dialedAt) >= formerDialInterval
+	}
+	if !slices.Contains(r.credentials.Load().Controllers, address) {
+		return !r.node.Pool.IsAvailable() && time.Since(dialedAt) >= formerDialInterval
 	}
 	return !r.node.Pool.IsComplete()
 }

@@ -87,6 +87,8 @@ type Router struct {
 	node   *node.Node
 	// memberAddresses are those of the controllers in the current configuration.
 	memberAddresses []string
+	// hintedAddresses are the controllers' addresses that only neighbors have named, oldest first.
+	hintedAddresses []string
 	// controllerDialers holds the function that stops the connection loop of each address.
 	controllerDialers map[string]context.CancelFunc
 	linkDialers       map[ids.Router]*linkDialer
@@ -127,6 +129,7 @@ func Start(options Options) (*Router, error) {
 			Logger: r.logger, DisableTicketCache: options.DisableTicketCache, DialRouter: r.dialDirectLink,
 		},
 		AfterInput: func(run func(clock.Instant)) { r.driver.AfterInput(run) }, State: state, Observer: options.Observer, HandleConfig: r.handleConfig,
+		HandleControllerAddresses: r.recordHintedAddresses,
 	})
 	r.driver = driver.New(driver.Config{Timers: &r.node.Timers, Advance: r.node.Advance, BeforeUnlock: r.node.Links.DeliverLocalFrames})
 	r.driver.UseKernelTimer()

@@ -3,6 +3,7 @@ package link
 import (
 	"cmp"
 	"encoding/binary"
+	"strings"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
@@ -19,8 +20,11 @@ const (
 	silenceMargin      = 50 * time.Millisecond
 	maxSlowSampleCount = 8
 	// A heartbeat is the sender's incarnation, its clock in a probe or else 0, and the answered probe's clock or 0.
-	// A sender that is late appends its grace in milliseconds.
+	// A sender that is late appends its grace in milliseconds. The controllers' addresses may follow a grace.
 	heartbeatSize = 24
+	graceSize     = 2
+	// maxAddressesSize bounds the controllers' addresses that a router reads from a heartbeat.
+	maxAddressesSize = 4 << 10
 )
 
 // Endpoints move their own traffic off a dead link, so these timers only bound
@@ -57,6 +61,8 @@ type Link struct {
 	slowSampleCount int
 	// markedSilentAt is when MarkSilentLinks last marked the link.
 	markedSilentAt clock.Instant
+	// sentAddresses is the last Table.controllerAddresses that a heartbeat on conn has carried.
+	sentAddresses string
 	// isUp and roundTrip are the values that the controllers were told.
 	isUp      bool
 	roundTrip time.Duration
@@ -68,7 +74,7 @@ func (l *Link) moveTo(now clock.Instant, conn protocol.Conn) *Link {
 	timers := &l.table.Timers
 	timers.Cancel(&l.timer)
 	next := new(*l)
-	next.conn = conn
+	next.conn, next.sentAddresses = conn, ""
 	next.timer.Fire = next.checkLiveness
 	l.successor = next
 	l.timer.Fire = func(clock.Instant) { l.conn.Close() }
@@ -84,10 +90,15 @@ func (l *Link) sendHeartbeat(now, probe, answer clock.Instant) {
 	payload := binary.BigEndian.AppendUint64(l.table.scratch[:0], uint64(l.table.Incarnation))
 	payload = binary.BigEndian.AppendUint64(payload, uint64(probe))
 	payload = binary.BigEndian.AppendUint64(payload, uint64(answer))
-	if graceMs := l.table.Timers.Lateness.Grace(now).Milliseconds(); graceMs > 0 {
+	var addresses []byte
+	if l.sentAddresses != l.table.controllerAddresses {
+		l.sentAddresses = l.table.controllerAddresses
+		addresses = []byte(l.sentAddresses)
+	}
+	if graceMs := l.table.Timers.Lateness.Grace(now).Milliseconds(); graceMs > 0 || len(addresses) > 0 {
 		payload = binary.BigEndian.AppendUint16(payload, uint16(graceMs))
 	}
-	l.conn.Send(protocol.Flow{}, protocol.FrameHeartbeat, protocol.FlagUrgent, payload, nil)
+	l.conn.Send(protocol.Flow{}, protocol.FrameHeartbeat, protocol.FlagUrgent, payload, addresses)
 }
 
 func (l *Link) sendProbe(now clock.Instant) {
@@ -106,8 +117,11 @@ func (l *Link) handleHeartbeat(now clock.Instant, payload []byte) {
 		l.announce(now, false)
 	}
 	l.peerIncarnation = incarnation
-	if len(payload) >= heartbeatSize+2 {
+	if len(payload) >= heartbeatSize+graceSize {
 		l.peerLateness.RecordGrace(now, time.Duration(binary.BigEndian.Uint16(payload[heartbeatSize:]))*time.Millisecond)
+		if addresses := payload[heartbeatSize+graceSize:]; len(addresses) > 0 && len(addresses) <= maxAddressesSize && l.table.IsNeighbor(l.peer) {
+			l.table.handler.HandleControllerAddresses(strings.Fields(string(addresses)))
+		}
 	}
 	if probe := clock.Instant(binary.BigEndian.Uint64(payload[8:])); probe != 0 {
 		l.sendHeartbeat(now, 0, probe)

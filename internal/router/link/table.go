@@ -28,6 +28,8 @@ type Handler interface {
 	HandleLinkState(now clock.Instant, state *wirev1.LinkState)
 	// IsRouterDeleted reports whether this router knows that peer was deleted.
 	IsRouterDeleted(peer ids.Router) bool
+	// HandleControllerAddresses receives the members' addresses in a neighbor's configuration. Nothing authenticates them.
+	HandleControllerAddresses(addresses []string)
 }
 
 // localFrame is a frame whose path is this router alone.
@@ -44,6 +46,8 @@ type Table struct {
 	isTransit bool
 	peers     map[ids.Router]*wirev1.LinkPeer
 	links     ordered.Map[ids.Router, *Link]
+	// controllerAddresses is from the configuration too, separated by spaces.
+	controllerAddresses string
 	// hops maps an ids.Router to its hop. It is empty unless isTransit.
 	hops sync.Map
 	// hasController is from the last SetControllerAvailability. cutOffAt is when IsCutOff was last found true.
@@ -68,6 +72,10 @@ func NewTable(environment *machine.Environment, handler Handler) *Table {
 func (t *Table) Configure(now clock.Instant, config *wirev1.RouterConfig) {
 	previous := t.peers
 	t.isTransit = config.GetTransit()
+	t.controllerAddresses = ""
+	for _, member := range config.GetControllers() {
+		t.controllerAddresses += member.Address + " "
+	}
 	t.peers = map[ids.Router]*wirev1.LinkPeer{}
 	for _, peer := range config.GetPeers() {
 		t.peers[ids.Router(peer.Id)] = peer

@@ -62,6 +62,8 @@ func (f *fixture) HandleLinkState(_ clock.Instant, state *wirev1.LinkState) {
 	f.states = append(f.states, state)
 }
 
+func (f *fixture) HandleControllerAddresses([]string) {}
+
 func (f *fixture) IsRouterDeleted(ids.Router) bool { return false }
 
 func newFixture(t *testing.T, isTransit bool) *fixture {

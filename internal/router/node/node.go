@@ -40,6 +40,8 @@ type Options struct {
 	// HandleConfig receives each configuration after the Node has applied it, and
 	// whether it is the current one. config is nil when the cluster removes the router.
 	HandleConfig func(config *wirev1.RouterConfig, isCurrent bool)
+	// HandleControllerAddresses is as in link.Handler, and may be nil.
+	HandleControllerAddresses func(addresses []string)
 }
 
 // Usage describes the load of a router between two heartbeats.
@@ -67,12 +69,13 @@ type Node struct {
 	// Usage is from the last heartbeat.
 	Usage Usage
 
-	handleConfig func(config *wirev1.RouterConfig, isCurrent bool)
+	handleConfig              func(config *wirev1.RouterConfig, isCurrent bool)
+	handleControllerAddresses func(addresses []string)
 }
 
 // New returns a Node with no connections, configured from options.State.
 func New(now clock.Instant, options Options) *Node {
-	n := &Node{Environment: machine.Environment{Settings: options.Settings}, handleConfig: options.HandleConfig}
+	n := &Node{Environment: machine.Environment{Settings: options.Settings}, handleConfig: options.HandleConfig, handleControllerAddresses: options.HandleControllerAddresses}
 	newScheduler := func(minTurnLength int, round time.Duration, overflow *overload.Scheduler) overload.Scheduler {
 		return overload.NewScheduler(overload.Config{Node: fmt.Sprintf("router %q", options.Name), MinTurnLength: minTurnLength, RoundDuration: round, MaxRoundDuration: 3 * round, AfterInput: options.AfterInput, Overflow: overflow})
 	}
@@ -124,6 +127,12 @@ func (h handler) HandleLinkState(now clock.Instant, state *wirev1.LinkState) {
 func (h handler) IsRouterDeleted(peer ids.Router) bool {
 	_, isDenied := h.Pool.Denials.Find(controllers.Access{Router: peer}, 0)
 	return isDenied
+}
+
+func (h handler) HandleControllerAddresses(addresses []string) {
+	if h.handleControllerAddresses != nil {
+		h.handleControllerAddresses(addresses)
+	}
 }
 
 func newLinkMessage(report *wirev1.LinkReport) *wirev1.RouterMessage {
