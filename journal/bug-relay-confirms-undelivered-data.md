@@ -16,3 +16,4 @@ which would make each short stream send a probe. `tunnel` does wait for it, beca
 
 **Cost.** `Shutdown` waits for a slow server, and the stream keeps its circuit and sends pings until then. A stop that leaves the remainder to the kernel reports a reset for data that may still arrive.
 The wire format is unchanged. Outside Linux a relay cannot see the send queue, and confirms what its kernel has taken. A TCP program that writes and closes asks for no confirmation, and gets none.
+`TestKnownIssueUploadInSendQueueIsAcknowledgedOutsideLinux` shows the limit outside Linux, in `make test-wine`. No fix was tried: it needs each system's own socket query, and no macOS or real Windows was at hand to test one.

@@ -13,3 +13,4 @@ The connections of `tunnel`'s own stack report the same through `EPIPE` and EOF.
 **Test.** `TestCompleteUploadOutlivesVanishedSender`.
 
 **Cost.** One check every 2 s for a blocked pipe. Outside Linux the relay cannot see an unread FIN.
+`TestKnownIssueWriteTimeoutCutsCompleteUploadOutsideLinux` shows that, in `make test-wine`.

@@ -41,11 +41,14 @@ func TestWindowsExecutable(t *testing.T) {
 	executable, fileTests := c.resolvePath("holdfast.exe"), c.resolvePath("atomicfile.exe")
 	requireCommand(t, "env", "GOOS=windows", "CGO_ENABLED=0", "go", "build", "-o", executable, "../../cmd/holdfast")
 	requireCommand(t, "env", "GOOS=windows", "CGO_ENABLED=0", "go", "test", "-c", "-o", fileTests, "../../internal/atomicfile")
+	relayTests := c.resolvePath("relay.exe")
+	requireCommand(t, "env", "GOOS=windows", "CGO_ENABLED=0", "go", "test", "-c", "-o", relayTests, "../../internal/tunnel/relay")
 	requireCommand(t, "wine", "wineboot", "--init")
 	requireCommand(t, "x86_64-w64-mingw32-ld", "--shared", "--entry=0", "-o", filepath.Join(prefix, "drive_c/windows/system32/bcryptprimitives.dll"),
 		c.writeFile("*.def", randomLibraryDefinition))
 
 	requireCommand(t, "wine", fileTests)
+	requireCommand(t, "wine", relayTests, "-test.run", "OutsideLinux$")
 
 	c.applyManifest(`
 {"kind": "Identity", "name": "windows", "attributes": ["scanner"]}
