@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/stream"
+	"github.com/wirrin-logistics/holdfast/internal/overload"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -34,7 +36,7 @@ type DialRequest struct {
 	OnlyRoute *protocol.Route
 }
 
-// dial is one call of Machine.Dial. It waits in its target or has a channel, and
+// dial is one call of Machine.Dial. After its turn it waits in its target or has a channel, and
 // takes another channel only while no host can have received its early data.
 type dial struct {
 	DialRequest
@@ -102,13 +104,29 @@ func (m *Machine) Dial(now clock.Instant, request DialRequest, done func(*Channe
 		return func(clock.Instant, error) {}
 	}
 	m.selection.healthCheckService = cmp.Or(m.selection.healthCheckService, request.Service)
-	d := &dial{DialRequest: request, target: m.getOrCreateTarget(request.Service), startedAt: now, done: done}
+	d := &dial{DialRequest: request, target: m.getOrCreateTarget(request.Service), done: done}
+	if m.dialScheduler.TryStart(now, 0) {
+		d.start(now, nil)
+	} else {
+		m.dialScheduler.Enqueue(now, overload.Task{Timeout: math.MaxInt64, Run: d.start})
+	}
+	return d.cancel
+}
+
+// start gives the dial its turn. refusal is nil unless the queue of the Machine's dialScheduler is full.
+func (d *dial) start(now clock.Instant, refusal error) {
+	m := d.target.machine
+	if err := cmp.Or(m.validateCall(d.Service), refusal); err != nil || d.hasEnded() {
+		d.finish(nil, err)
+		return
+	}
+	// removeIfUnused may have removed the target while the dial was queued.
+	d.target, d.startedAt = m.getOrCreateTarget(d.Service), now
 	d.awaitsOffer = m.canOpen() && d.shouldResolveFirst(now)
 	if !d.tryOpen(now) {
 		d.wait(now)
 	}
 	m.finishInput(now)
-	return d.cancel
 }
 
 // shouldResolveFirst reports whether the ingress must answer before it gets the early data. If it has failed

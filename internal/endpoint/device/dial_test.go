@@ -11,6 +11,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint"
+	"github.com/wirrin-logistics/holdfast/internal/overload"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -350,4 +351,45 @@ func TestStreamResumesIfItsHostReturnsWithinTheAbsenceTimeout(t *testing.T) {
 		}
 		n.transfer(channel.Stream(), host.accepted[0])
 	}
+}
+
+func TestDialsBeyondOneTurnWaitForInput(t *testing.T) {
+	n := newTestNetwork(t, lan)
+	host := n.startHost()
+	var turns []func(clock.Instant)
+	device := n.newDevice(func(config *Config) { config.AfterInput = func(run func(clock.Instant)) { turns = append(turns, run) } })
+	device.logIn()
+	var outcomes []error
+	startDial := func() Cancel {
+		return device.Dial(n.now, DialRequest{Service: testService, Network: "tcp", EarlyData: []byte("request")}, func(_ *Channel, err error) { outcomes = append(outcomes, err) })
+	}
+	expectCounts := func(acceptCount, outcomeCount int, lastError error) {
+		t.Helper()
+		n.runFor(time.Second)
+		if len(host.accepted) != acceptCount || len(outcomes) != outcomeCount {
+			t.Fatalf("accept_count=%d outcome_count=%d, expected %d and %d", len(host.accepted), len(outcomes), acceptCount, outcomeCount)
+		}
+		if err := outcomes[outcomeCount-1]; !errors.Is(err, lastError) || errors.Is(err, apierror.OutcomeUnknown) {
+			t.Fatalf("error = %v, expected %v", err, lastError)
+		}
+	}
+	const turnLength = overload.MinOpenTurnLength
+	for range turnLength + 1 {
+		startDial()
+	}
+	expectCounts(turnLength, turnLength, nil)
+	startDial()(n.now, context.Canceled)
+	expectCounts(turnLength, turnLength+1, context.Canceled)
+	turns[0](n.now)
+	expectCounts(turnLength+1, turnLength+2, nil)
+
+	for len(turns) < 2 {
+		startDial()
+	}
+	n.runFor(time.Second)
+	acceptCount, outcomeCount := len(host.accepted), len(outcomes)
+	startDial()
+	device.Close(n.now)
+	turns[1](n.now)
+	expectCounts(acceptCount, outcomeCount+1, ErrClosed)
 }

@@ -41,11 +41,23 @@ type keepalive struct {
 	ping     *wirev1.Ping
 	pingID   uint64
 	pingedAt clock.Instant
+	// backlogEndsAt is when the router can have read what was sent while its last late ping waited.
+	backlogEndsAt clock.Instant
 	// checksRepaidAt is when the router may again get checkBurst pings.
 	checksRepaidAt clock.Instant
 }
 
 func (k *keepalive) isSuspect() bool { return k.detector.State() != liveness.Alive }
+
+// isPingLate reports whether the newest ping is unanswered for longer than the line explains.
+func (k *keepalive) isPingLate(now clock.Instant) bool {
+	return k.pingID != 0 && now.Sub(k.pingedAt) > k.detector.Latency.Minimum()+replyMargin
+}
+
+// isBacklogged reports whether the router may not have read what the device has sent.
+func (k *keepalive) isBacklogged(now clock.Instant) bool {
+	return k.isPingLate(now) || now < k.backlogEndsAt
+}
 
 // selectPingSettings returns the keepalive interval and the subscription to views that each router must know of.
 func (m *Machine) selectPingSettings() (keepaliveMs uint32, isWatching bool) {

@@ -17,6 +17,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint"
 	"github.com/wirrin-logistics/holdfast/internal/ordered"
+	"github.com/wirrin-logistics/holdfast/internal/overload"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -102,6 +103,8 @@ type Machine struct {
 	targets   ordered.Map[string, *target]
 	// activeTargets holds those that were waiting when the last reconcile began.
 	activeTargets []*target
+	// dialScheduler starts dials in turns with the input, so that they leave CPU for established streams.
+	dialScheduler overload.Scheduler
 	// headerBuffer is scratch space for one protocol.ChannelHeader.
 	headerBuffer [24]byte
 }
@@ -112,6 +115,7 @@ func NewMachine(credentials *pki.Credentials, config Config, output Output) *Mac
 	m.selection.machine = m
 	m.listeners.routerCount = 1
 	m.timer.Fire = m.reconcile
+	m.dialScheduler = overload.NewScheduler(overload.Config{Node: "the client", MinTurnLength: overload.MinOpenTurnLength, AfterInput: config.AfterInput})
 	m.credentials.Store(credentials)
 	m.renewal.adoptCertificate(credentials)
 	m.renewal.savedRootID = m.renewal.rootID

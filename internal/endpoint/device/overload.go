@@ -16,6 +16,9 @@ import (
 // idleRepeatDelay is the age at which an idle stream first repeats its open. It repeats again whenever that age has doubled.
 const idleRepeatDelay = 5 * time.Second
 
+// backlogRepeatDelay replaces idleRepeatDelay for any resumption while the ingress answers pings late. It is within protocol.ResumeTimeout.
+const backlogRepeatDelay = 15 * time.Second
+
 // deferredDials holds the dials of a target that wait for the level of the ingress, or of every listener.
 // The oldest goes first, so that a short overload fails none. While dials expire the newest does, so that the admitted ones are fast.
 type deferredDials struct {
@@ -94,6 +97,9 @@ func (c *Channel) ComputeRepairDelay(now clock.Instant) time.Duration {
 	switch {
 	case c.attachment == nil:
 		return 0
+	case c.dial == nil && !c.isAnswered && c.attachment.isBacklogged(now):
+		// The resumption probably waits at the ingress, where a copy only lengthens the backlog.
+		return backlogRepeatDelay << min(c.stream.PingCount(), maxDoublings)
 	case c.isQueued:
 		return idleRepeatDelay << min(c.stream.PingCount(), maxDoublings)
 	case c.isAnswered:

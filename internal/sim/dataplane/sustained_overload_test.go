@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
 
 // smallCapacity makes the opens that arrive before a level takes effect worth seconds of work.
@@ -90,29 +91,59 @@ func TestKnownIssueFullLineOfHostStallsStreams(t *testing.T) {
 	s.expectFailure(count > 0, "%d of %d streams stall while answers to opens fill their host's line", count, len(established))
 }
 
-func TestKnownIssueClientWithoutCPUStallsItsStreams(t *testing.T) {
+func TestDialsOfClientWithoutCPUDoNotStallItsStreams(t *testing.T) {
 	s := newScript(t)
 	s.limitCapacity(smallCapacity, s.client.process)
 	s.disableLoadCheck()
 	established := s.openBusyStreams()
 	s.offerLoad(s.clients, 10*smallCapacity, 2*time.Second)
 	s.runFor(20 * time.Second)
-	s.expectFailure(countStalled(established) > 0, "a stream stalls while its process starts more dials than its CPU serves")
+	if count := countStalled(established); count > 0 {
+		t.Errorf("stalled_count=%d, expected 0", count)
+	}
 }
 
-func TestKnownIssueSlowHerdLosesStreams(t *testing.T) {
-	s := newScript(t, addClients(19))
+// moveHerd moves 400 streams of 20 clients to an ingress that needs frameCost for each frame, and returns them.
+func (s *script) moveHerd(frameCost time.Duration) (established []*transfer) {
 	s.disableLoadCheck()
-	var established []*transfer
 	for index := range 400 {
 		established = append(established, s.dialAndWait(s.clients[index%len(s.clients)], idlePattern))
 	}
 	s.runFor(2 * time.Second)
-	s.findRouter(2).cpu.frameCost = 40 * time.Millisecond
+	s.findRouter(2).cpu.frameCost = frameCost
 	s.findRouter(1).crash(stateExited)
 	s.runFor(70 * time.Second)
 	s.findRouter(2).cpu.frameCost = time.Microsecond
 	s.runFor(20 * time.Second)
+	return established
+}
+
+func TestRepeatedResumptionsDoNotDisplaceHerd(t *testing.T) {
+	if count := countStalled(newScript(t, addClients(19)).moveHerd(5 * time.Millisecond)); count > 0 {
+		t.Errorf("lost_count=%d, expected 0", count)
+	}
+}
+
+func TestResumptionThatBackloggedIngressLosesIsRepeated(t *testing.T) {
+	s := newScript(t)
+	opened := s.openStream(idlePattern)
+	lostUntil := s.now.Add(8 * time.Second)
+	s.findRouter(2).filter = func(conn *connection, sent frame) {
+		var header protocol.Header
+		_, err := header.Parse(sent.payload)
+		if isDevice(conn.peer.owner) {
+			s.schedule(1500*time.Millisecond, func() { conn.queue(sent) })
+		} else if sent.kind != protocol.FrameRouted || err != nil || header.Kind != protocol.KindOpen || s.now >= lostUntil {
+			conn.queue(sent)
+		}
+	}
+	s.findRouter(1).crash(stateExited)
+	t.Logf("stall=%s", s.expectDelivery(opened.client, protocol.ResumeTimeout))
+}
+
+func TestKnownIssueSlowHerdLosesStreams(t *testing.T) {
+	s := newScript(t, addClients(19))
+	established := s.moveHerd(40 * time.Millisecond)
 	count := countStalled(established)
 	s.expectFailure(count > 0, "%d of %d streams are lost while their new ingress needs over 50s for their moves", count, len(established))
 }

@@ -1,0 +1,15 @@
+# A client's own dials stalled its streams
+
+**Found by** [benchmarks](bug-overload-still-open.md). In the simulation, a client that started ten times the dials that its CPU serves stalled its established stream for 18 s.
+
+**Cause.** Routers and hosts start new work in turns with their input. A client sent each open at once, so the answers to thousands of them queued ahead of its streams' segments.
+
+**Fix.** A client starts its dials through the same `overload.Scheduler`. It sheds none for its wait: a dial waits until its context ends, and has then sent nothing.
+
+**Failed attempt.** At most 64 unanswered opens still stalled the stream for 3.4 s.
+
+**Test.** `TestDialsOfClientWithoutCPUDoNotStallItsStreams`, whose longest wait is 0.2 to 0.8 s over six seeds. `TestDialsBeyondOneTurnWaitForInput` covers cancellation and `Close`.
+With the real SDK, routers and host in one process on two processors, 15,000 concurrent dials delayed an echo by 0.56 to 0.84 s before, and by 0.13 to 0.17 s after, in three runs each. No dial failed.
+
+**Cost.** One pass over the input for each turn of at least 8 dials. `BenchmarkConnect` took 1.18 to 1.25 ms before and 1.15 to 1.31 ms after, on a shared machine.
+The scheduler's queue is bounded, and refuses a dial with `OVERLOADED` once tens of thousands wait. Dials that wait for one login or offer still leave together.
