@@ -12,4 +12,4 @@
 With the real SDK, routers and host in one process on two processors, 15,000 concurrent dials delayed an echo by 0.56 to 0.84 s before, and by 0.13 to 0.17 s after, in three runs each. No dial failed.
 
 **Cost.** One pass over the input for each turn of at least 8 dials. `BenchmarkConnect` took 1.18 to 1.25 ms before and 1.15 to 1.31 ms after, on a shared machine.
-The scheduler's queue is bounded, and refuses a dial with `OVERLOADED` once tens of thousands wait. Dials that wait for one login or offer still leave together.
+The scheduler's queue is bounded, and refuses a dial with `OVERLOADED` once 65,536 wait. Dials that wait for one login or offer still leave together.
