@@ -11,6 +11,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/router"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -54,6 +55,20 @@ func TestRenewalReplacesControlConnections(t *testing.T) {
 		return time.Until(notAfter) > pki.RenewalWindow
 	})
 	f.WaitUntil("the router has connected again", func() bool { return network.dialCount.Load() > 1 && edge.Stats().ControllersReady == 1 })
+}
+
+func TestDeletedRouterKeepsDialingItsControllers(t *testing.T) {
+	f, network := startFixture(t, 0), new(countingNetwork)
+	edge := must(router.Start(router.Options{
+		Credentials: f.IssueCredentials(pki.RoleRouter, "edge"), ListenAddress: f.ResolveAddress("edge"),
+		Network: controlNetwork{network, f.ResolveAddress("c1")}, Logger: f.Logger,
+	}))
+	defer edge.Close()
+	f.WaitUntil("the router has a link", func() bool { return edge.Stats().LinksUp == 1 })
+	f.DeleteObject(apiv1.Kind_KIND_ROUTER, "edge")
+	f.WaitUntil("the router has lost its controller", func() bool { return edge.Stats().ControllersReady == 0 })
+	dialCount := network.dialCount.Load()
+	f.WaitUntil("the router has dialed three more times", func() bool { return network.dialCount.Load() >= dialCount+3 })
 }
 
 // controlNetwork counts only the dials of address.

@@ -173,7 +173,10 @@ func (r *Router) runStep(step func(now clock.Instant)) {
 func (r *Router) handleConfig(config *wirev1.RouterConfig, isCurrent bool) {
 	if isCurrent {
 		r.trustRoots(config.GetRoots())
-		r.saveControllerAddresses(config)
+		// A deleted router has no config. It keeps dialing, because a restore or a recovery may undo the deletion.
+		if config != nil {
+			r.saveControllerAddresses(config)
+		}
 		r.updateControllerDialers()
 		r.hosted.Configure(config)
 	}
