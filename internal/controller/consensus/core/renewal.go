@@ -146,6 +146,7 @@ func (c *Core) confirmRound(state raft.ReadState) {
 	renewal.quorumAt = confirmed.sentAt
 	renewal.roundDuration = c.now.Sub(confirmed.sentAt)
 	renewal.unapplied = append(renewal.unapplied[:min(len(renewal.unapplied), maxUnappliedRounds-1)], confirmed)
+	c.observeOutageEnd()
 	c.renewLease()
 	c.releaseRequests(confirmed)
 }

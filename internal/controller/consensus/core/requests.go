@@ -102,6 +102,8 @@ type requestState struct {
 	writes                      map[string][]*openRequest
 	openCount, openSize         int
 	needsRound                  bool
+	// outageEndMs is the cluster time at which this member last regained quorum after over replica.RetentionMargin, or 0.
+	outageEndMs int64
 }
 
 // Submit starts request.
@@ -136,6 +138,20 @@ func (c *Core) admitRequest(request Request) error {
 // hasExpiredResults reports whether the next write would shrink the request table.
 func (c *Core) hasExpiredResults() bool {
 	return c.getClusterTime()/int64(time.Millisecond) > c.served.NextExpiryMs
+}
+
+// observeOutageEnd runs at each proof of quorum, before it renews the lease.
+func (c *Core) observeOutageEnd() {
+	if now := c.getClusterTime(); now-c.disk.metadata.Renewal.GetTimeNs() > int64(replica.RetentionMargin) {
+		c.requests.outageEndMs = now / int64(time.Millisecond)
+	}
+}
+
+// needsRetentionRestart reports whether a proposal at nowMs must restart the retention of outcomes, as a step of
+// cluster time does. A write that commits at the end of an outage has the time of its start, so it looks older than it is.
+func (c *Core) needsRetentionRestart(nowMs int64) bool {
+	endMs := c.requests.outageEndMs
+	return c.served.RequestCount > 0 && c.served.SteppedToMs < endMs && nowMs-endMs < replica.MinRequestRetention.Milliseconds()
 }
 
 func buildOverloadError(format string, values ...any) error {
@@ -209,6 +225,7 @@ func (c *Core) startWrite(request *openRequest) {
 	if content.StepTime {
 		content.TimeMs = max(content.TimeMs, request.TargetTime.UnixMilli())
 	}
+	content.StepTime = content.StepTime || c.needsRetentionRestart(content.TimeMs)
 	proposal, err := content.MarshalVT()
 	assertNoError(err)
 	if state.writes == nil {

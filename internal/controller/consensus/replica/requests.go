@@ -15,8 +15,9 @@ import (
 const (
 	// MinRequestRetention is how long a request ID is promised to keep its outcome.
 	MinRequestRetention = time.Hour
-	// requestRetention adds slack for errors in cluster time.
-	requestRetention = MinRequestRetention + 5*time.Minute
+	// RetentionMargin allows for errors in cluster time, and for the time from a proposal to its commit.
+	RetentionMargin  = 5 * time.Minute
+	requestRetention = MinRequestRetention + RetentionMargin
 )
 
 type requestKey [16]byte

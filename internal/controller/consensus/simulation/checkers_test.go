@@ -60,7 +60,11 @@ func (h *history) getEpoch(number uint64) *epochHistory {
 
 func (d disk) holdsCommand(command appliedCommand) bool {
 	matches := func(entry *peerv1.Entry) bool {
-		return entry.Index == command.Index && bytes.HasSuffix(entry.Data, binary.BigEndian.AppendUint64(nil, command.Attempt))
+		if entry.Index != command.Index {
+			return false
+		}
+		proposal, _ := replica.DecodeProposal(entry) // An entry that does not decode holds no command.
+		return bytes.HasSuffix(proposal.GetCommand(), binary.BigEndian.AppendUint64(nil, command.Attempt))
 	}
 	return d.log.GetMetadata().GetSnapshotIndex() >= command.Index ||
 		slices.ContainsFunc(d.log.GetEntries(), matches) || slices.ContainsFunc(d.log.GetOverlay(), matches)

@@ -1,0 +1,15 @@
+# A write that committed after a long outage lost its request ID at once
+
+**Found by** a model testing the log and long uptime.
+
+**Symptom.** A write got `OUTCOME_UNKNOWN`, and committed when quorum returned 70 minutes later. After any other write, a repeat under its request ID applied again, and recreated a service that had been deleted in between.
+
+**Cause.** An outcome's age counts from the time in its proposal, not from its commit. No entry says when another was committed.
+
+**Fix.** A step of cluster time already restarts the retention, in v0.4.0 too. A controller that regains quorum after over 5 minutes, the retention's margin, marks its writes as a step to the present time until one such step has applied.
+
+**Rejected.** Dating an outcome by the next entry changes how a log applies, so a controller of v0.4.0 would run the repeat and the others would not. Marking every write that follows 5 quiet minutes would keep the IDs of a quiet cluster for ever.
+
+**Cost.** After an outage, or the return or addition of one controller, outcomes stay for up to 65 minutes more.
+
+**Test.** `TestWriteThatCommitsAfterAnOutageKeepsItsOutcomeForAnHour`. It first failed with the fix too: the simulation's checker found a command by the last bytes of its entry, and the mark follows the command. The checker now decodes the entry.
