@@ -109,7 +109,7 @@ func (s *script) blockWithoutQuorum(blocked *device) {
 	s.block(blocked, s.controllers[2])
 }
 
-// The routers stop during an outage, and start after a revocation that follows it.
+// The routers stop during an outage, and start after a revocation. Their connections to the controllers are slow to open.
 func TestRestartedRouterDiscardsCacheOnceControllerAnswers(t *testing.T) {
 	s := newScript(t)
 	s.expectRequest(time.Second)
@@ -119,8 +119,8 @@ func TestRestartedRouterDiscardsCacheOnceControllerAnswers(t *testing.T) {
 	for _, stopped := range edges {
 		stopped.crash(stateExited)
 	}
-	heal()
 	s.revoke(s.getDialPermission())
+	s.schedule(2*time.Second, heal)
 	for _, started := range edges {
 		started.restart()
 	}
