@@ -12,6 +12,11 @@
 
 **Test.** `TestRestartResetsConnectionsOfCrashedTunnel`, for local, bound and forwarded clients over IPv4 and IPv6.
 
-**Cost.** One listing of conntrack at the start. The reset comes with the restart, not with the crash.
+**Cost.** One listing of conntrack at the start.
 
-**Still open.** Until then no process has the device, which alone reaches both local programs and a gateway's clients. The guard process could create it again, but would then race the restart for its name; that was not built (`TestKnownIssueCrashedTunnelResetsNothingBeforeRestart`).
+**Second fix.** A tunnel that was not restarted still left its programs blocked. The guard process now destroys the sockets whose source was the device's address, once the device has gone (`TestCrashEndsLocalConnectionsBeforeRestart`).
+They get `ECONNABORTED`. It needs `CONFIG_INET_DIAG_DESTROY`. The first test now runs without a guard, so that it still shows the restart's resets.
+
+**Rejected.** Choosing the sockets by conntrack or by destination: that includes an operator's SSH session from a covered subnet. A guard that keeps or creates the device: the restart would find its name or its range taken.
+
+**Still open.** A gateway's devices (`TestKnownIssueCrashedGatewayResetsNothingBeforeRestart`), a socket that is bound to another address, and a run with `--dns-listen`, which has no guard, wait for the restart.

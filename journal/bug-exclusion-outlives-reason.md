@@ -16,3 +16,4 @@
 (`TestFormerLANOfStoppedTunnelIsUnreachable`). A copy of the connected route was rejected: it would not return with the link. The cost is two rules, and that a stopped tunnel also blocks replies to a former LAN's subnet.
 
 **No fix.** A local forwarder's upstream server is known only to that program. Its queries look like any other datagram for a covered address, which must not leave in clear (`TestKnownIssueUpstreamOfLocalForwarderIsIntercepted`).
+Exempting the forwarder's user would not do: another forwarder, whose upstream server is meant to be reached through the overlay, sends the same datagrams.

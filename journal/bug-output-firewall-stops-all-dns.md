@@ -21,3 +21,6 @@ Rewriting replies in place with a netfilter queue might. None of these was built
 
 **Failed attempt for the forward firewall.** Two sets recorded the clients that had sent a query, and those whose packets had reached the device. For 30 s, a client in only the first set was not redirected.
 Its first query was still lost, and the next ones resolved. But a firewall that dropped one query and was then opened left that client unredirected: an alias got its covered target's public address. That is worse than failing closed, so it was not kept.
+
+**Why the redirection stays.** Without it, a forwarded query for an alias gets its covered target's public address, which is worse than a refusal. Any fix must therefore show the tunnel the reply.
+Routing only replies through the device would pass a firewall that accepts established flows, but behind masquerading the rewritten reply needs the flow's translated address. That was not built.

@@ -17,9 +17,12 @@ The first version passed every reply for a verified name. Its owner could then h
 
 **Test.** `TestOnlyAnsweringRouterIsExcluded`, `TestNodeNameThatBecomesAliasExposesNoCoveredName`, `TestAlteredViewLosesItsStatement` and `TestUnsignedViewUncoversNothing`.
 
+Of 11 deliberate breaks of the signed views, the tests missed two: a watcher that is not told of a view's first statement, and a command that drops the flag.
+`TestWatcherLearnsThatViewGainedStatement` and `TestTunnelSavesItsViewAsSigned` now fail for them.
+
 **Cost.** One signature for each lookup. One handshake with each covered node, once, and an attempt every 5 s while it does not answer. Each node's name is looked up once a minute.
 In a rolling upgrade, a withdrawn address may stay blocked until 30 s after the device's lookups reach an upgraded controller.
 
-**What remains.** Whoever has a router's key and also controls the ordinary path to an address passes the handshake: that is a router, and the tunnel promises never to intercept one.
+**What remains.** Whoever has a router's key and also controls the ordinary path to an address passes the handshake: that is a router, and the tunnel promises never to intercept one (`TestKnownIssueRouterKeyAndPathExemptCoveredAddress`).
 An ingress can withhold a new view, and can strip every signature from a tunnel that has never had one, which `TestKnownIssueIngressWithdrawsServiceOfTunnelWithoutSignedView` shows.
 If `resolv.conf` names a forwarder on loopback, the table of names lets it ask for a listed node's name, or the tunnel could not find that node. A program that asks an unlisted server gets the same exception.

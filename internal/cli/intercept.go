@@ -80,7 +80,7 @@ func (a *application) newTunnelCommand() *cobra.Command {
 	flags.StringVar(&options.Interface, "interface", intercept.DefaultInterface, "`NAME` of the TUN device")
 	flags.TextVar(&options.DNSListen, "dns-listen", netip.AddrPort{}, "serve DNS at `IP:PORT` and leave the system's resolver settings alone")
 	flags.TextVar(&options.Range, "range", intercept.DefaultRange, "unused IPv4 `SUBNET` from which names get addresses")
-	shouldRestore := flags.Bool("restore-dns", false, "only remove what a killed tunnel left in resolv.conf, and exit")
+	shouldRestore := flags.Bool("restore-dns", false, "only remove what a killed tunnel left in resolv.conf, end its local connections, and exit")
 	shouldRemove := flags.Bool("remove", false, "only unblock the addresses that a stopped tunnel covered, and exit")
 	command.MarkFlagsMutuallyExclusive("restore-dns", "remove", "dns-listen")
 	a.setOverlayRun(command, func(ctx context.Context, overlay *sdk.Client, _ []string) error {
@@ -96,6 +96,7 @@ func (a *application) newTunnelCommand() *cobra.Command {
 		case flags.Changed("dns-listen") && !options.DNSListen.IsValid():
 			return newUsageError("--dns-listen is empty")
 		case *shouldRestore:
+			defer intercept.AbortOrphans(options)
 			return intercept.RestoreResolver(options.Interface)
 		case *shouldRemove:
 			return intercept.Remove(options.Interface)
@@ -113,7 +114,7 @@ func (a *application) newTunnelCommand() *cobra.Command {
 		}
 		options.ClusterID, options.ListOwnHosts = credentials.ClusterID, a.listOwnHosts
 		options.LoadCredentials = func() (*pki.Credentials, error) { return pki.LoadCredentials(a.identityFile) }
-		options.RestoreCommand = []string{executable, "tunnel", "--restore-dns", "--interface=" + options.Interface}
+		options.RestoreCommand = []string{executable, "tunnel", "--restore-dns", "--interface=" + options.Interface, "--range=" + options.Range.String()}
 		options.NamesFile, options.ServicesFile = a.identityFile+".names", a.identityFile+".services"
 		prepareServerProcess()
 		options.Logger = a.newQueuedLogger()

@@ -439,23 +439,18 @@ func TestKnownIssueUpstreamOfLocalForwarderIsIntercepted(t *testing.T) {
 	t.Skip("expected failure: a local forwarder's upstream server is intercepted if a service covers it and resolv.conf does not list it")
 }
 
-func TestKnownIssueCrashedTunnelResetsNothingBeforeRestart(t *testing.T) {
+func TestKnownIssueCrashedGatewayResetsNothingBeforeRestart(t *testing.T) {
 	if !enterNamespaces(t) {
 		return
 	}
 	s := startGatewaySite(t)
 	tunnel := s.startTunnel("tunnel")
-	var conn net.Conn
-	waitUntil(t, convergenceTimeout, "a connection is open", func() (err error) {
-		conn, err = route{s.laptop, "", coveredIPv4}.dial("tcp", echoPort)
-		return err
-	})
-	defer conn.Close()
-	requireNoError(t, conn.(*net.TCPConn).SetKeepAlive(false))
+	conn := openIdleConnection(t, route{s.scanner, "", coveredIPv4})
 	tunnel.Kill()
 	_ = conn.SetDeadline(time.Now().Add(exchangeTimeout))
-	if _, err := conn.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
-		t.Skip("expected failure: a program that only reads hangs from the tunnel's crash until its restart")
+	_, err := conn.Read(make([]byte, 1))
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Skip("expected failure: a program behind a gateway that only reads hangs from the tunnel's crash until its restart")
 	}
-	t.Error("the known issue no longer shows")
+	t.Errorf("the known issue no longer shows: Read = %v", err)
 }

@@ -396,7 +396,8 @@ func TestRestartResetsConnectionsOfCrashedTunnel(t *testing.T) {
 		return
 	}
 	s := startGatewaySite(t)
-	tunnel := s.startTunnel("tunnel")
+	// With this flag no guard process ends the connections first.
+	tunnel := s.startTunnel("tunnel", "--dns-listen", "127.0.0.1:5353")
 	waitForEchoes(t, "start", s.listOutboundRoutes())
 	var clients []net.Conn
 	for _, current := range s.listOutboundRoutes() {
@@ -418,6 +419,80 @@ func TestRestartResetsConnectionsOfCrashedTunnel(t *testing.T) {
 		}
 		conn.Close()
 	}
+}
+
+// openIdleConnection returns a connection that the overlay has carried data on, and that sends no keepalives.
+func openIdleConnection(t *testing.T, current route) (conn net.Conn) {
+	t.Helper()
+	waitUntil(t, convergenceTimeout, "a connection is echoed", func() (err error) {
+		if conn, err = current.dial("tcp", echoPort); err != nil {
+			return err
+		}
+		if err = cmp.Or(conn.(*net.TCPConn).SetKeepAlive(false), exchange(conn, 1)); err != nil {
+			conn.Close()
+		}
+		return err
+	})
+	t.Cleanup(func() { conn.Close() })
+	return conn
+}
+
+func TestCrashEndsLocalConnectionsBeforeRestart(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startGatewaySite(t)
+	// An operator's session from a covered address must survive.
+	listener := s.laptop.listen("10.99.1.2:" + echoPort)
+	s.laptop.require("echo 0 | tee /proc/sys/net/ipv4/conf/*/rp_filter")
+	tunnel := s.startTunnel("tunnel", "--range", "100.100.0.0/16")
+	session, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(coveredIPv4)}, Timeout: convergenceTimeout}).Dial("tcp", listener.Addr().String())
+	requireNoError(t, err)
+	defer session.Close()
+	accepted, err := listener.Accept()
+	requireNoError(t, err)
+	defer accepted.Close()
+	clients := []net.Conn{openIdleConnection(t, route{s.laptop, "", coveredIPv4}), openIdleConnection(t, route{s.laptop, "", coveredIPv6})}
+	tunnel.Kill()
+	for _, conn := range clients {
+		_ = conn.SetDeadline(time.Now().Add(convergenceTimeout))
+		if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, syscall.ECONNABORTED) {
+			t.Fatalf("server=%s: Read = %v, expected ECONNABORTED", conn.RemoteAddr(), err)
+		}
+	}
+	_, err = accepted.Write([]byte("$"))
+	requireNoError(t, err)
+}
+
+func TestTunnelSavesItsViewAsSigned(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startSite(t)
+	s.startTunnel("tunnel")
+	waitUntil(t, convergenceTimeout, "the saved view is signed", func() error {
+		content, err := os.ReadFile(s.resolveIdentity("scanner") + ".services")
+		return cmp.Or(err, checkCondition(strings.Contains(string(content), `"signed":true`), "content = %s", content))
+	})
+}
+
+func TestKnownIssueRouterKeyAndPathExemptCoveredAddress(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startGatewaySite(t)
+	s.startTunnel("tunnel").Stop()
+	requireNoError(t, s.laptop.checkOutput("! ip route get "+coveredIPv4, "No route to host"))
+	s.applyManifest(`{"kind": "Router", "name": "other", "region": "east"}
+{"kind": "Policy", "name": "other", "action": "use_router", "identities": {"names": ["scanner"]}, "routers": {"names": ["other"]}}`).requireExit(0)
+	token := decodeOutput[tokenDocument](s.runAsAdmin("enrollment", "create", "--for", "other")).Token
+	runHoldfast(t, "router", "init", "--token", token, "--out", s.resolvePath("other"), "--address", coveredIPv4+":7500").requireExit(0)
+	startProcess(t, s.resolvePath("logs/other.log"), binaryPath, "router", "run", "--config", s.resolvePath("other/router.yaml"))
+	s.waitForLog("other", "connected to controller")
+	// The flag makes the tunnel look the router up at once.
+	s.startTunnel("restarted", "--router", "other")
+	waitUntil(t, convergenceTimeout, "the known issue shows", func() error { return s.laptop.checkOutput("ip route get "+coveredIPv4, "dev eth0") })
+	t.Skip("expected failure: a router that answers on the ordinary path to a covered address exempts all of its ports")
 }
 
 func TestOnlyAnsweringRouterIsExcluded(t *testing.T) {
@@ -449,6 +524,8 @@ func TestOnlyAnsweringRouterIsExcluded(t *testing.T) {
 		config := regexp.MustCompile(`(?m)^listen:.*`).ReplaceAllString(s.readFile(name+"/router.yaml"), "listen: "+addresses[1])
 		requireNoError(t, os.WriteFile(s.resolvePath(name+"/router.yaml"), []byte(config), 0))
 		startProcess(t, s.resolvePath("logs/"+name+".log"), binaryPath, "router", "run", "--config", s.resolvePath(name+"/router.yaml"))
+		// A running tunnel looks up a later change of the directory only after a random delay.
+		s.waitForLog(name, "connected to controller")
 	}
 	tunnel := s.startTunnel("tunnel")
 	waitUntil(t, convergenceTimeout, "the identity file lists the announced addresses", func() error {

@@ -113,6 +113,25 @@ func TestAlteredViewLosesItsStatement(t *testing.T) {
 	}
 }
 
+func TestWatcherLearnsThatViewGainedStatement(t *testing.T) {
+	device := newTestNetwork(t, lan).newDevice(nil)
+	device.logIn()
+	unsigned, signed := newViewMessage(20, "new").GetLookup(), newViewMessage(20, "new").GetLookup()
+	unsigned.Digest, signed.Digest = token.HashView(signed.View), token.HashView(signed.View)
+	signed.Statement = token.Encode(token.SignViewStatement(testKey, device.Credentials().ClusterID,
+		&wirev1.ViewStatement{IdentityId: device.Credentials().ID, Index: signed.Index, Digest: signed.Digest}))
+	var last *wirev1.LookupReply
+	device.Watch(device.config.Clock.Now(), func(view *wirev1.LookupReply) { last = view })
+	for _, reply := range []*wirev1.LookupReply{unsigned, signed} {
+		if err := device.view.store(device.Machine, reply, nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if len(last.GetStatement()) == 0 {
+		t.Errorf("view = %v, expected a statement", last)
+	}
+}
+
 func TestIdleClientSendsOnlyKeepalives(t *testing.T) {
 	n := newTestNetwork(t, lan)
 	n.startHost()

@@ -65,7 +65,7 @@ type Options struct {
 	ListOwnHosts func() (hosts []string, nodes []Node, err error)
 	// LoadCredentials, if set, returns the current credentials, with which a gateway signs and verifies announcements.
 	LoadCredentials func() (*pki.Credentials, error)
-	// RestoreCommand is a command line that calls RestoreResolver.
+	// RestoreCommand is a command line that calls RestoreResolver and AbortOrphans.
 	RestoreCommand []string
 	Logger         *slog.Logger
 }

@@ -15,6 +15,9 @@ func openSystem(Options) (device, system, error) { return nil, nil, errUnsupport
 // RestoreResolver fails, because only Linux has a tunnel.
 func RestoreResolver(string) error { return errUnsupported }
 
+// AbortOrphans does nothing, because only Linux has a tunnel.
+func AbortOrphans(Options) {}
+
 // Remove fails, because only Linux has a tunnel.
 func Remove(string) error { return errUnsupported }
 
