@@ -8,4 +8,7 @@
 
 **Test.** `TestExportRoundTripsValuesThatLookPasted`, `TestRequestSizeDoesNotDependOnTheFileName`.
 
-**Cost.** A new manifest field. For a large refused write, `resolve` may print `#1` for the file, beside the line and the name of the object: `TestKnownIssueStoredRefusalOfALargeWriteNamesNoFile`.
+**Cost.** A new manifest field.
+
+**The alias in `resolve`.** The stored refusal of a large write has the alias, so `resolve` printed `#1` for the file. The CLI now saves the aliases in `FILE.state` with a request of unknown outcome,
+and `resolve` expands them: `TestResolveNamesFileOfLargeRefusedWrite`. They go with that entry, so a second `resolve`, or one on another machine, prints the alias.

@@ -9,8 +9,9 @@
 **Fix.** The cluster's index in the status is at least the highest seen, and a warning names a controller that is behind it. Each member's row keeps its own. `export` prints its index on standard error.
 The state has a checksum and a second file, which replaces a damaged one.
 
-**What remains.** If both files are damaged, a command warns and starts afresh, because the commands for an outage must run. Nothing else holds what that identity file has seen: `TestKnownIssueTwoDamagedStateFilesLoseTheIndex`.
+**Both files damaged.** At first a command then warned and started at index 0. Now the state records the loss, and a command restores the index with a linearizable read, which is at least any seen before.
+Without quorum it refuses local reads and names the file. The commands for an outage still run, so `cluster status` may then print a lesser index. The SDK starts at index 0, as without a file.
 
-**Test.** `TestStaleControllerRefusesClientThatHasSeenMore`, `TestDamagedStateIsReadFromItsCopy`.
+**Test.** `TestStaleControllerRefusesClientThatHasSeenMore`, `TestDamagedStateIsReadFromItsCopy`, `TestLostIndexRefusesLocalReadsUntilRestored`.
 
 **Cost.** A command that sees a new index writes two small files in place of one.

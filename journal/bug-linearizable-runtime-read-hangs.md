@@ -29,5 +29,5 @@ If three round trips and one round exceed the second, no controller can both ser
 
 **Cost.** Such a client, as for any other linearizable read, is refused after a shorter pause of the leader.
 
-**What remains.** A controller that answers the handshake and then falls silent gets 875 ms from its attempt, so at a round trip of 250 ms the refusal takes 1.4 s.
-`TestKnownIssueDistantGatherOutwaitsControllerThatFallsSilent` shows it.
+**A controller that falls silent after its handshake** still got 875 ms from its attempt, so at a round trip of 250 ms the refusal took 1.4 s. Once another controller has refused and the refusal is due,
+the read now stops waiting for one that has left its probes unanswered for a round trip and 150 ms. `TestDistantGatherDoesNotOutwaitControllerThatFallsSilent` shows it.

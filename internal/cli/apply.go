@@ -53,7 +53,11 @@ func (a *application) printWriteReport(report writeReport) error {
 // sendTransaction is api.Apply with short sources.
 func sendTransaction(ctx context.Context, api *apiclient.Client, request *apiv1.ApplyRequest) (*apiv1.ApplyResponse, error) {
 	aliases := manifest.ShortenSources(request.Transaction)
+	if !request.DryRun && request.RequestId == "" {
+		request.RequestId = apiclient.NewRequestID()
+	}
 	response, err := api.Apply(ctx, request)
+	api.SaveFileAliases(request.RequestId, aliases)
 	return response, aliases.ExpandError(err)
 }
 
@@ -123,9 +127,13 @@ func (a *application) newResolveCommand() *cobra.Command {
 		Use: "resolve REQUEST_ID", Short: "Learn the outcome of a write that ended with OUTCOME_UNKNOWN", Args: cobra.ExactArgs(1),
 		Long: "Learn the outcome of a write. If it has not applied, commit an abort so that it never does. Requires quorum.",
 		RunE: a.withClient(func(ctx context.Context, api *apiclient.Client, arguments []string) error {
+			aliases := manifest.FileAliases(api.GetFileAliases(arguments[0]))
 			response, err := api.ResolveRequest(ctx, arguments[0])
 			if err != nil {
 				return err
+			}
+			if response.Error != nil {
+				response.Error = apierror.ToProto(aliases.ExpandError(apierror.FromProto(response.Error)))
 			}
 			if response.UnknownReason != "" {
 				return apierror.New(apierror.OutcomeUnknown, "request_id=%s is now aborted, but whether it applied earlier is unknown: %s", arguments[0], response.UnknownReason)

@@ -196,6 +196,7 @@ func (a *application) withClient(run clientRunFunc) func(*cobra.Command, []strin
 		if err != nil {
 			return err
 		}
+		api.RestoreIndex(command.Context())
 		stopRenewals := a.startRenewals(command.Context(), api)
 		err = run(command.Context(), api, arguments)
 		if stopRenewals(); err == nil {

@@ -56,9 +56,10 @@ type Controller struct {
 	store   *store.Store
 	node    *consensus.Node
 	// gateway is nil until node has started.
-	gateway  atomic.Pointer[gateway.Gateway]
-	recorder *recorder
-	api      *api.Server
+	gateway    atomic.Pointer[gateway.Gateway]
+	recorder   *recorder
+	lateWrites *api.LateWrites
+	api        *api.Server
 
 	credentials atomic.Pointer[pki.Credentials]
 	serverTLS   atomic.Pointer[tls.Config]
@@ -102,7 +103,7 @@ func Start(options Options) (*Controller, error) {
 	c.savedCredentials = options.Credentials
 	c.saver = pki.NewSaver(options.Config.CredentialsFile, options.Credentials, options.Logger)
 	c.closers = append(c.closers, c.saver.Close)
-	for _, step := range []func() error{c.startListener, c.startConsensus, c.startRecorder, c.startServices, c.finishStartup, c.startLocalSocket} {
+	for _, step := range []func() error{c.startListener, c.loadLateWrites, c.startConsensus, c.startRecorder, c.startServices, c.finishStartup, c.startLocalSocket} {
 		if err := step(); err != nil {
 			c.Close()
 			return nil, err
@@ -154,8 +155,9 @@ func (c *Controller) startServices() error {
 	c.api = &api.Server{
 		AdvertiseAddress: c.options.Config.AdvertiseAddress,
 		ReadCredentials:  c.credentials.Load, ReadSavedRootID: c.saver.ReadSavedRootID, Store: c.store, Node: c.node, Gateway: routers,
-		Audit: c.recorder.audit, Devices: c.recorder.devices, History: &console.History{}, Mismatches: &api.Mismatches{},
+		Audit: c.recorder.audit, Devices: c.recorder.devices, History: &console.History{}, Mismatches: &api.Mismatches{}, LateWrites: c.lateWrites,
 	}
+	c.api.ResumeLateWrites()
 	c.workers.Go(func() { c.api.History.Run(c.lifetime, c.node.Lease().Status, routers.Stats) })
 	c.api.Blocks = blocks
 	blocks.SetEnforcer(routers.SetBlocks)

@@ -12,6 +12,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/controller/accesslog"
+	"github.com/wirrin-logistics/holdfast/internal/controller/api"
 	"github.com/wirrin-logistics/holdfast/internal/controller/audit"
 	"github.com/wirrin-logistics/holdfast/internal/controller/gateway"
 	"github.com/wirrin-logistics/holdfast/internal/controller/presence"
@@ -26,6 +27,7 @@ const (
 	accessLogName    = "access-log"
 	presenceName     = "presence"
 	deletedNamesName = "deleted-names"
+	lateWritesName   = "late-writes"
 )
 
 const rollbackCheckInterval = 250 * time.Millisecond
@@ -36,6 +38,13 @@ type recorder struct {
 	audit       *audit.Log
 	devices     *presence.Table
 	failedDials repeatFilter
+}
+
+func (c *Controller) loadLateWrites() (err error) {
+	if c.lateWrites, err = api.LoadLateWrites(filepath.Join(c.options.Config.DataDirectory, lateWritesName), c.store); err != nil {
+		c.options.Logger.Error("an earlier write of unknown outcome will get no event if it applies", "error", err)
+	}
+	return nil
 }
 
 func (c *Controller) startRecorder() error {
@@ -75,7 +84,7 @@ func (c *Controller) startRecorder() error {
 	}
 	c.startDiskWorkers(log.RunWriters, func(ctx context.Context) { c.recorder.devices.Run(ctx, file) },
 		func(ctx context.Context) { log.FollowDeletions(ctx, c.store, namesPath, logger) })
-	c.startDiskWorkers(c.recordDiskRollback)
+	c.startDiskWorkers(c.recordDiskRollback, func(ctx context.Context) { c.lateWrites.SaveChanges(ctx, logger) })
 	return nil
 }
 

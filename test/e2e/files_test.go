@@ -1,6 +1,9 @@
 package e2e
 
 import (
+	"cmp"
+	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -112,4 +115,44 @@ func TestUnitsRestartAfterEveryExit(t *testing.T) {
 			t.Errorf("%s: expected it to be ready before the network, and able to serve port 53", unit)
 		}
 	}
+}
+
+func TestResolveNamesFileOfLargeRefusedWrite(t *testing.T) {
+	t.Parallel()
+	c := startDevCluster(t, "--controllers", "1")
+	var manifest []byte
+	for index := range 1000 {
+		manifest = fmt.Appendf(manifest, "- {kind: Identity, name: i%d}\n", index)
+	}
+	path := c.writeFile(strings.Repeat("d", 100)+"*.yaml", string(manifest)+"- {kind: Router, name: r, uplinks: [absent]}")
+	apply := []string{"apply", "-f", path, "--request-id", "large"}
+	c.runAsAdmin(apply...).requireExit(2).requireOutput(path + ":1001: ")
+	// As if the refusal had been lost.
+	var state map[string]any
+	content, err := os.ReadFile(c.AdminIdentity + ".state")
+	requireNoError(t, cmp.Or(err, json.Unmarshal(content, &state)))
+	state["unknown_requests"], state["checksum"] = []string{"large"}, 0
+	content, err = json.Marshal(state)
+	requireNoError(t, cmp.Or(err, os.WriteFile(c.AdminIdentity+".state", content, 0o600)))
+	killNodes(c.Controllers...)
+	c.runAsAdmin(apply...).requireOutput("OUTCOME_UNKNOWN")
+	c.startNodes(c.Controllers...)
+	c.waitForQuorum(c.Controllers...)
+	c.runAsAdmin("resolve", "large").requireExit(0).requireOutput(path + ":1001: ")
+}
+
+func TestDamagedStateAndCopyDoNotLowerIndex(t *testing.T) {
+	t.Parallel()
+	c := startDevCluster(t, "--controllers", "3")
+	for _, suffix := range []string{".state", ".state.copy"} {
+		requireNoError(t, os.WriteFile(c.AdminIdentity+suffix, nil, 0o600))
+	}
+	killNodes(c.Controllers[1:]...)
+	c.runAsAdmin("cluster", "status").requireExit(0)
+	c.runAsAdmin("block", "scanner").requireExit(0)
+	c.runAsAdmin("backup", "--out", c.resolvePath("backup")).requireExit(0)
+	c.runAsAdmin("get", "services").requireExit(1).requireOutput(c.AdminIdentity + ".state was damaged")
+	c.startNodes(c.Controllers[1:]...)
+	c.waitForQuorum(c.Controllers...)
+	c.runAsAdmin("get", "services").requireExit(0)
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
 // Options may be zero.
@@ -133,6 +134,16 @@ func (c *Client) Index() uint64 { return c.state.readIndex() }
 // ObserveIndex records an index that the caller learned elsewhere.
 func (c *Client) ObserveIndex(index uint64) { c.state.raiseIndex(index) }
 
+// RestoreIndex makes a linearizable read if the state file has lost the highest index seen. Until one succeeds, local reads are refused.
+func (c *Client) RestoreIndex(ctx context.Context) {
+	if c.state.checkIndex() == nil {
+		return
+	}
+	if response, err := c.ListServices(ctx, &apiv1.ListServicesRequest{Linearizable: true}); err == nil {
+		c.state.restoreIndex(response.Index)
+	}
+}
+
 // WithOperationID returns a context whose denials print as one in the audit log. It keeps the ID that ctx has.
 func WithOperationID(ctx context.Context) context.Context {
 	if ctx.Value(operationIDKey{}) != nil {
@@ -154,6 +165,9 @@ type indexed[Response any] interface {
 
 // callIndexed is callWithFailover, and raises the client's index to that of the answer.
 func callIndexed[Response any, Pointer indexed[Response]](ctx context.Context, c *Client, policy retryPolicy, attempt attemptFunc[Response]) (*Response, error) {
+	if err := c.state.checkIndex(); err != nil && !policy.needsQuorum {
+		return nil, err
+	}
 	ctx = WithOperationID(ctx)
 	if policy.hasEffect {
 		ctx = c.withMinIndex(ctx)
@@ -172,6 +186,9 @@ func callIndexed[Response any, Pointer indexed[Response]](ctx context.Context, c
 
 // gatherIndexed is gatherResponses with the greatest index first. An error from a still greater index, such as NOT_FOUND, overrides them all.
 func gatherIndexed[Response any, Pointer indexed[Response]](ctx context.Context, c *Client, policy retryPolicy, attempt attemptFunc[Response]) ([]*Response, error) {
+	if err := c.state.checkIndex(); err != nil && !policy.needsQuorum {
+		return nil, err
+	}
 	responses, failures := gatherOutcomes(ctx, c.pool, policy, attempt)
 	slices.SortStableFunc(responses, func(a, b *Response) int { return cmp.Compare(Pointer(b).GetIndex(), Pointer(a).GetIndex()) })
 	if len(failures) > 0 {

@@ -67,6 +67,27 @@ func (c *Client) reportUnsettled(requestID string, sentAt time.Time, err error) 
 	return err
 }
 
+// SaveFileAliases keeps aliases for as long as the outcome of requestID is unknown.
+func (c *Client) SaveFileAliases(requestID string, aliases map[string]string) {
+	c.state.applyChange(func(record *stateRecord) bool {
+		if len(aliases) == 0 || !slices.Contains(record.UnknownRequests, requestID) {
+			return false
+		}
+		if record.UnknownFileAliases == nil {
+			record.UnknownFileAliases = map[string]map[string]string{}
+		}
+		record.UnknownFileAliases[requestID] = aliases
+		return true
+	})
+}
+
+// GetFileAliases returns the argument of SaveFileAliases, or nil.
+func (c *Client) GetFileAliases(requestID string) map[string]string {
+	c.state.mutex.Lock()
+	defer c.state.mutex.Unlock()
+	return c.state.record.UnknownFileAliases[requestID]
+}
+
 // ResolveRequest settles an OUTCOME_UNKNOWN. It needs quorum.
 func (c *Client) ResolveRequest(ctx context.Context, requestID string) (*apiv1.ResolveRequestResponse, error) {
 	response, err := callIndexed(ctx, c, writePolicy, func(ctx context.Context, e *endpoint) (*apiv1.ResolveRequestResponse, error) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -161,7 +162,14 @@ func TestLateNoQuorumYieldsOnlyToAProofOfQuorum(t *testing.T) {
 	}
 }
 
-func TestKnownIssueTwoDamagedStateFilesLoseTheIndex(t *testing.T) {
+func (fakeDirectory) ListServices(_ context.Context, request *apiv1.ListServicesRequest) (*apiv1.ListServicesResponse, error) {
+	if request.Linearizable {
+		return &apiv1.ListServicesResponse{Index: 12}, nil
+	}
+	return &apiv1.ListServicesResponse{Index: 1}, nil
+}
+
+func TestLostIndexRefusesLocalReadsUntilRestored(t *testing.T) {
 	_, identityFile := startFakes(t, 1)
 	c := openClient(t, identityFile)
 	c.ObserveIndex(9)
@@ -170,10 +178,27 @@ func TestKnownIssueTwoDamagedStateFilesLoseTheIndex(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if loadState(identityFile, c.Credentials().ClusterID).readIndex() == 9 {
-		t.Fatal("the known issue is fixed, so make this a regular test")
+	// The second round reads files that the first has rewritten.
+	for range 2 {
+		c = must(Open(identityFile, Options{}))
+		// Close reports the damage.
+		defer c.Close()
+		_, listError := c.List(t.Context(), &apiv1.ListRequest{})
+		_, gatherError := c.ListCircuits(t.Context(), &apiv1.ListRuntimeRequest{})
+		for _, err := range []error{listError, gatherError} {
+			if err == nil || !strings.Contains(err.Error(), c.state.path) {
+				t.Errorf("error = %v, expected a refusal that names %s", err, c.state.path)
+			}
+		}
+		c.ObserveIndex(2)
 	}
-	t.Skip("expected failure: a command whose state file and copy are both damaged starts at index 0")
+	// A busy machine may miss the deadline of a linearizable read.
+	for attempt := 0; attempt < 100 && c.state.checkIndex() != nil; attempt++ {
+		c.RestoreIndex(t.Context())
+	}
+	if restored := openClient(t, identityFile); restored.Index() != 12 || restored.state.checkIndex() != nil {
+		t.Errorf("record=%+v, expected index=12 and is_index_lost=false", restored.state.record)
+	}
 }
 
 func TestDamagedStateIsReadFromItsCopy(t *testing.T) {

@@ -116,6 +116,9 @@ type failover[Response any] struct {
 // startedAtKey is the context key of failover.startedAt, for a request whose caller has already waited for the connection.
 type startedAtKey struct{}
 
+// hasRefusalKey is the context key of an *atomic.Bool, which is set once another controller has refused the same read with NO_QUORUM.
+type hasRefusalKey struct{}
+
 // callWithFailover sends a request to one responsive controller at a time, until one serves
 // it. A silent controller receives the request only if it falls silent within
 // responsiveWindow of the send.
@@ -149,7 +152,7 @@ func (f *failover[Response]) run(ctx context.Context) (*Response, error) {
 	for {
 		var candidates <-chan probeResult
 		allSilent := f.checkRunningAttempts()
-		if f.isOverdue(clock.ReadProcessClock()) {
+		if now := clock.ReadProcessClock(); f.isOverdue(now) || f.delaysRefusal(ctx, now) {
 			return nil, f.abandonAttempts()
 		}
 		if allSilent && f.mayStartAttempt() {
@@ -263,6 +266,16 @@ func (f *failover[Response]) isOverdue(now clock.Instant) bool {
 	}
 	awaitsOwnRefusal := f.attemptCount == 1 && len(f.running) == 1 && f.running[0].endpoint.isHeard(now)
 	return now >= f.deadline && !awaitsOwnRefusal
+}
+
+// delaysRefusal reports whether another controller's refusal is due, and the one that has the request has not answered a probe in time.
+func (f *failover[Response]) delaysRefusal(ctx context.Context, now clock.Instant) bool {
+	hasRefusal, isGathered := ctx.Value(hasRefusalKey{}).(*atomic.Bool)
+	if !isGathered || !hasRefusal.Load() || len(f.running) == 0 || now.Sub(f.startedAt) < refusalTimeout {
+		return false
+	}
+	monitor := f.running[0]
+	return now.Sub(monitor.startedAt) >= monitor.endpoint.getRoundTrip()+2*quorumProbeInterval && !monitor.endpoint.isHeard(now)
 }
 
 func (f *failover[Response]) abandonAttempts() error {

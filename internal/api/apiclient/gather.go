@@ -4,8 +4,10 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
@@ -116,9 +118,11 @@ func gatherOutcomes[Response any](ctx context.Context, p *pool, policy retryPoli
 		windowEnd   <-chan time.Time
 		// refusalDue is set if a refusal at windowEnd would miss the promised second.
 		refusalDue <-chan time.Time
+		hasRefusal atomic.Bool
 	)
 	if policy.needsQuorum {
 		ctx = context.WithValue(ctx, startedAtKey{}, clock.ReadProcessClock())
+		ctx = context.WithValue(ctx, hasRefusalKey{}, &hasRefusal)
 	}
 collect:
 	for pending := slices.Clone(endpoints); len(pending) > 0; {
@@ -141,6 +145,9 @@ collect:
 			order := len(endpoints) - len(pending) - 1
 			attempts.Go(func() {
 				responses[order], failures[order] = callWithFailover(ctx, newSinglePool(probe.endpoint), policy, attempt)
+				if apierror.CodeOf(failures[order]) == apierror.NoQuorum {
+					hasRefusal.Store(true)
+				}
 			})
 		case <-refusalDue:
 			attempts.Wait()

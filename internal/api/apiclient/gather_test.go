@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -149,6 +150,35 @@ func TestDistantGatherWithoutQuorumDoesNotOutwaitASilentController(t *testing.T)
 		}
 	}
 	t.Errorf("durations=%v, expected NO_QUORUM before the end of gatherWindow", durations)
+}
+
+// One controller refuses at once, and the other falls silent when it gets the request.
+// On a busy machine the second may miss the gather window, or the refusal be late, and the read is then repeated.
+func TestDistantGatherDoesNotOutwaitControllerThatFallsSilent(t *testing.T) {
+	const roundTrip = 250 * time.Millisecond
+	fakes, identityFile := startFakes(t, 2)
+	for range 30 {
+		var hasFallenSilent atomic.Bool
+		refuseOrFallSilent := func(ctx context.Context, e *endpoint) (*apiv1.ListRoutersResponse, error) {
+			if e.address == fakes[0].address {
+				time.Sleep(roundTrip)
+				return nil, apierror.New(apierror.NoQuorum, "no majority")
+			}
+			fakes[1].silent.Store(true)
+			hasFallenSilent.Store(true)
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		c, start := must(Open(identityFile, Options{Network: slowNetwork{roundTrip: roundTrip}})), time.Now()
+		_, err := gatherResponses(t.Context(), c.pool, selectReadPolicy(true), refuseOrFallSilent)
+		duration := time.Since(start)
+		_ = c.Close()
+		if hasFallenSilent.Load() && apierror.CodeOf(err) == apierror.NoQuorum && duration < 2*roundTrip+quorumTimeout {
+			return
+		}
+		fakes[1].silent.Store(false)
+	}
+	t.Error("no attempt ended in NO_QUORUM before the silent controller's quorumTimeout")
 }
 
 // stalledNetwork holds the TCP connect to address until release is closed.

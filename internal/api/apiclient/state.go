@@ -28,12 +28,16 @@ type stateRecord struct {
 	ClusterID string `json:"cluster_id"`
 	// Index never decreases.
 	Index uint64 `json:"index"`
+	// IsIndexLost says that a greater index may have been seen before the file and its copy were damaged.
+	IsIndexLost bool `json:"is_index_lost,omitempty"`
 	// UnknownRequests lists the request IDs whose outcome is unknown, oldest first.
 	UnknownRequests []string `json:"unknown_requests,omitempty"`
 	// UnknownSinceMs holds this machine's wall clock when each of them was first sent. v0.2.0 wrote none.
 	UnknownSinceMs map[string]int64 `json:"unknown_since_ms,omitempty"`
 	// UnknownSenderIDs holds the identity that sent each of them, because another may replace it in the identity file. v0.4.0 wrote none.
 	UnknownSenderIDs map[string]uint32 `json:"unknown_sender_ids,omitempty"`
+	// UnknownFileAliases holds, by file name, the aliases that each of them has in place of its files.
+	UnknownFileAliases map[string]map[string]string `json:"unknown_file_aliases,omitempty"`
 	// Checksum detects damage that leaves valid JSON. v0.4.0 wrote none.
 	Checksum uint32 `json:"checksum,omitempty"`
 }
@@ -95,6 +99,7 @@ func (s *state) readState() (stateRecord, error) {
 	record, err := s.readFile(s.path)
 	if errors.Is(err, errDamagedState) {
 		record, _ = s.readFile(s.path + stateCopySuffix)
+		record.IsIndexLost = record.IsIndexLost || record.Index == 0
 	}
 	return record, err
 }
@@ -173,6 +178,28 @@ func (s *state) raiseIndex(index uint64) {
 	})
 }
 
+// checkIndex refuses a read whose index might be less than one already seen.
+func (s *state) checkIndex() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.record.IsIndexLost {
+		return nil
+	}
+	return fmt.Errorf("client state %s was damaged, and the highest index seen is lost: repeat the command when the cluster has quorum, "+
+		"or delete the file to accept an older index", s.path)
+}
+
+// restoreIndex takes the index of a linearizable read, which is at least any that was seen before.
+func (s *state) restoreIndex(index uint64) {
+	s.applyChange(func(record *stateRecord) bool {
+		changed := record.IsIndexLost
+		if changed {
+			record.Index, record.IsIndexLost = max(record.Index, index), false
+		}
+		return changed
+	})
+}
+
 func (s *state) isUnknown(requestID string) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -228,5 +255,6 @@ func (r *stateRecord) removeUnknown(requestID string) (changed bool) {
 	r.UnknownRequests = slices.Delete(r.UnknownRequests, index, index+1)
 	delete(r.UnknownSinceMs, requestID)
 	delete(r.UnknownSenderIDs, requestID)
+	delete(r.UnknownFileAliases, requestID)
 	return true
 }

@@ -42,20 +42,3 @@ func TestRequestSizeDoesNotDependOnTheFileName(t *testing.T) {
 	}
 	expectInvalid(t, "dangling name", aliases.ExpandError(Check(transaction)), fileName+":2001: ")
 }
-
-func TestKnownIssueStoredRefusalOfALargeWriteNamesNoFile(t *testing.T) {
-	fileName := strings.Repeat("d", maxFileNameBytes/20) + ".yaml"
-	var text []byte
-	for index := range 20 {
-		text = fmt.Appendf(text, "- {kind: Identity, name: i%d}\n", index)
-	}
-	transaction, err := Parse(fileName, append(text, "- {kind: Router, name: r, uplinks: [absent]}"...))
-	if err != nil {
-		t.Fatal(err)
-	}
-	// resolve prints the error without the aliases of the command that sent the write.
-	if ShortenSources(transaction); !strings.Contains(fmt.Sprint(Check(transaction)), "#1:21: ") {
-		t.Fatal("the known issue is fixed, so make this a regular test")
-	}
-	t.Skip("expected failure: resolve prints #1 for the file of a large refused write")
-}

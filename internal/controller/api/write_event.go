@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/audit"
@@ -14,16 +13,13 @@ import (
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
-// lateWriteTimeout is how long a controller waits for a write of unknown outcome, in order to record its changes.
-const lateWriteTimeout = 24 * time.Hour
-
 // recordWrite audits an attempt, and takes ownership of its watch. A write that applies after OUTCOME_UNKNOWN gets a second event.
 func (s *Server) recordWrite(watch *store.RequestWatch, actor, requestID string, transaction *apiv1.Transaction, response *apiv1.ApplyResponse, outcome error) {
 	if errors.Is(outcome, apierror.OutcomeUnknown) {
 		s.Audit.Record(buildWriteEvent(actor, requestID, transaction, nil), outcome)
 		// describeChanges reads no more than this.
 		summary := &apiv1.Transaction{Puts: clonePrefix(transaction.Puts), Deletes: clonePrefix(transaction.Deletes), Updates: clonePrefix(transaction.Updates), Prune: transaction.Prune}
-		go s.recordLateWrite(watch, actor, requestID, summary)
+		go s.recordLateWrite(s.LateWrites.add(watch, actor, requestID, summary))
 		return
 	}
 	watch.Stop()
@@ -40,20 +36,6 @@ func (s *Server) recordWrite(watch *store.RequestWatch, actor, requestID string,
 
 func clonePrefix[T any](values []T) []T {
 	return slices.Clone(values[:min(len(values), maxAuditedTargets)])
-}
-
-func (s *Server) recordLateWrite(watch *store.RequestWatch, actor, requestID string, transaction *apiv1.Transaction) {
-	defer watch.Stop()
-	select {
-	case applied := <-watch.Applied():
-		if len(applied.Result.Changes) > 0 {
-			event := buildWriteEvent(actor, requestID, transaction, applied)
-			event.Detail += ": applied after OUTCOME_UNKNOWN"
-			s.Audit.Record(event, nil)
-		}
-	case <-s.Node.Done():
-	case <-time.After(lateWriteTimeout):
-	}
 }
 
 // buildWriteEvent names what transaction has changed. It names what was requested if the write

@@ -44,6 +44,9 @@ func (s *Store) WatchRequest(tag uint64, limit int) *RequestWatch {
 	return watch
 }
 
+// Tag returns the argument of WatchRequest.
+func (w *RequestWatch) Tag() uint64 { return w.tag }
+
 // Applied yields the command's index and result, whose Changes has up to limit deleted, limit created and limit updated objects.
 func (w *RequestWatch) Applied() <-chan *apiv1.ApplyResponse { return w.applied }
 

@@ -24,7 +24,7 @@ import (
 )
 
 // The Raft log accepts the write's record and then fails, so the write applies only after a restart.
-func TestKnownIssueWriteThatAppliesAfterRestartGetsNoEvent(t *testing.T) {
+func TestWriteThatAppliesAfterRestartGetsAnEvent(t *testing.T) {
 	c := newCluster(t, 1, bootstrap.Plan{})
 	var hasDiskFailed atomic.Bool
 	logPath := filepath.Join(c.LoadConfig(0).DataDirectory, "raft.log")
@@ -58,13 +58,8 @@ func TestKnownIssueWriteThatAppliesAfterRestartGetsNoEvent(t *testing.T) {
 	if slices.ContainsFunc(listing.Objects, func(object *apiv1.Object) bool { return object.GetService().Name == "pruned" }) {
 		t.Fatalf("services = %v, expected that the write has applied", listing.Objects)
 	}
-	listed := testcluster.RetryTransient(c, func(ctx context.Context) (*apiv1.ListEventsResponse, error) {
-		return c.Admin.ListEvents(ctx, &apiv1.AuditFilter{Subject: "pruned"})
+	c.WaitUntil("an event names the service that the write deleted", func() bool {
+		listed, _ := c.Admin.ListEvents(t.Context(), &apiv1.AuditFilter{Subject: "pruned"})
+		return slices.ContainsFunc(listed.GetEvents(), func(event *apiv1.AuditEvent) bool { return strings.Contains(event.Target, "delete service pruned") })
 	})
-	if !slices.ContainsFunc(listed.Events, func(event *apiv1.AuditEvent) bool {
-		return strings.Contains(event.Target+event.Detail, "delete service pruned")
-	}) {
-		t.Skip("expected failure: no event names the service that the write deleted")
-	}
-	t.Error("the known issue no longer shows")
 }
