@@ -17,7 +17,16 @@ Neither can be removed. No message crosses the partition, so only clocks order t
 Across a reboot only the wall clock counts time, and one that steps forward would date a block before an unblock that it followed.
 `TestKnownIssueSecondRebootLetsABlockOutliveAnUnblock` and `TestKnownIssueDriftLetsAnUnblockLiftALaterBlock` show them.
 
-**Test.** `TestUndatedBlockIsOrderedByItsDecision`. **Cost.** One field in `blocks.json`, present only in an undated block.
+**Test.** `TestUndatedBlockIsOrderedByItsDecision`.
 
-A model reviewing upgrades found that v0.4.0 exits with `unknown field "decidedAt"` on that file, so a controller cannot return to it until the block is dated.
-No fix was attempted: without the field, a restart of the process would lose the block's age. `TestKnownIssueUndatedBlockPreventsAReturnToAnEarlierRelease` shows it.
+**Rejected too.** An unblock could take a date beyond the clocks' uncertainty, and wait until it has passed everywhere. That uncertainty grows with the partition, by 86 s in a day, and a write must end within 1 s.
+
+## A return to v0.4.0
+
+**Found by** a model reviewing upgrades. The time was a field in `blocks.json`, and v0.4.0 exited with `unknown field "decidedAt"`.
+
+**Fix.** A copy of each undated block, with that field, is in `undated-blocks.json`, which is written first. `TestUndatedBlockKeepsItsTimeOutsideTheFileOfEarlierReleases` shows it.
+
+**Rejected.** Omitting the field until the activation would lose the block's age at each restart of the process.
+
+**Cost.** One more file, and two more syncs for each save, while a block is undated.

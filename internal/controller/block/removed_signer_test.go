@@ -1,8 +1,12 @@
 package block
 
 import (
+	"bytes"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
@@ -66,12 +70,27 @@ func TestBlockHasNoProofWhileAControllerCanReturnToAnEarlierRelease(t *testing.T
 	}
 }
 
-func TestKnownIssueUndatedBlockPreventsAReturnToAnEarlierRelease(t *testing.T) {
+func TestUndatedBlockKeepsItsTimeOutsideTheFileOfEarlierReleases(t *testing.T) {
 	rebooted, _ := newReplicas(t)
-	rebooted.options.Clock, rebooted.status.ClusterTime = new(manualClock), time.Time{}.Add(-time.Second)
+	rebooted.options.Clock, rebooted.status.ClusterTime = &rebootingClock{bootID: "first"}, time.Time{}.Add(-time.Second)
 	rebooted.block("admin", "scanner")
-	if rebooted.pending.listBlocks()[0].DecidedAt == nil {
-		t.Fatal("the known issue is fixed, so make this a regular test")
+	fileSystem, blocks := vfs.NewMem(), rebooted.pending.listBlocks()
+	saveAndLoad := func(blocks []*apiv1.PendingBlock) []*apiv1.PendingBlock {
+		err := (&set{fs: fileSystem}).writeFile(blocks)
+		loaded, loadErr := loadSet(fileSystem, "")
+		if err != nil || loadErr != nil {
+			t.Fatal(err, loadErr)
+		}
+		return loaded.listBlocks()
 	}
-	t.Skip("expected failure: blocks.json gets decided_at before the activation, and v0.4.0 refuses that field")
+	if loaded := saveAndLoad(blocks); blocks[0].DecidedAt == nil || !slices.EqualFunc(loaded, blocks, (*apiv1.PendingBlock).EqualVT) {
+		t.Errorf("loaded = %v, expected %v with decided_at", loaded, blocks)
+	}
+	if content, _ := fileSystem.UnsafeGetFileDataBuffer(fileName); len(content) == 0 || bytes.Contains(content, []byte("decidedAt")) {
+		t.Errorf("%s = %s, expected blocks without decidedAt, which v0.4.0 refuses", fileName, content)
+	}
+	saveAndLoad(nil)
+	if names, _ := fileSystem.List(""); !slices.Equal(names, []string{fileName}) {
+		t.Errorf("files = %q, expected only %s once no block is undated", names, fileName)
+	}
 }

@@ -25,6 +25,8 @@ import (
 const (
 	formatVersion = 1
 	fileName      = "blocks.json"
+	// undatedFileName has a copy of each block with decided_at. v0.4.0 does not start with that field in fileName.
+	undatedFileName = "undated-blocks.json"
 	// maxPending has room for the two blocks, by ID and by name, of each of 10,000 requests.
 	maxPending = 20_000
 	// saveTimeout bounds how long a reply waits for a slow disk.
@@ -69,10 +71,31 @@ func loadSet(fileSystem vfs.FS, directory string) (*set, error) {
 		fs: fileSystem, directory: directory, enforce: func([]ids.Identity) {}, dirty: make(chan struct{}, 1),
 		blocks: map[blockKey]*apiv1.PendingBlock{}, saved: make(chan struct{}),
 	}
-	path := fileSystem.PathJoin(directory, fileName)
-	file, err := fileSystem.Open(path)
+	stored, err := s.readBlocks(fileName)
+	if err != nil {
+		return nil, err
+	}
+	undated, err := s.readBlocks(undatedFileName)
+	if err != nil {
+		return nil, err
+	}
+	for _, block := range stored {
+		s.blocks[newBlockKey(block)] = block
+	}
+	for _, block := range undated {
+		if key := newBlockKey(block); omitLocalTime(block).EqualVT(s.blocks[key]) {
+			s.blocks[key] = block
+		}
+	}
+	return s, nil
+}
+
+// readBlocks returns nil if the file is absent.
+func (s *set) readBlocks(name string) ([]*apiv1.PendingBlock, error) {
+	path := s.fs.PathJoin(s.directory, name)
+	file, err := s.fs.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return s, nil
+		return nil, nil
 	}
 	if err != nil {
 		return nil, err
@@ -89,10 +112,13 @@ func loadSet(fileSystem vfs.FS, directory string) (*set, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read emergency blocks from %s: %w", path, err)
 	}
-	for _, block := range stored.Blocks {
-		s.blocks[newBlockKey(block)] = block
-	}
-	return s, nil
+	return stored.Blocks, nil
+}
+
+func omitLocalTime(block *apiv1.PendingBlock) *apiv1.PendingBlock {
+	block = block.CloneVT()
+	block.DecidedAt = nil
+	return block
 }
 
 func (s *set) setEnforcer(enforce func([]ids.Identity)) {
@@ -240,12 +266,36 @@ func (s *set) saveChanges(ctx context.Context, logger *slog.Logger) {
 	}
 }
 
+// writeFile saves the local times first, so that a crash gives no block the time of an earlier decision.
 func (s *set) writeFile(blocks []*apiv1.PendingBlock) error {
+	var undated []*apiv1.PendingBlock
+	blocks = slices.Clone(blocks)
+	for index, block := range blocks {
+		if block.DecidedAt != nil {
+			undated, blocks[index] = append(undated, block), omitLocalTime(block)
+		}
+	}
+	if len(undated) > 0 {
+		if err := s.writeBlocks(undatedFileName, undated); err != nil {
+			return err
+		}
+		return s.writeBlocks(fileName, blocks)
+	}
+	if err := s.writeBlocks(fileName, blocks); err != nil {
+		return err
+	}
+	if err := s.fs.Remove(s.fs.PathJoin(s.directory, undatedFileName)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+func (s *set) writeBlocks(name string, blocks []*apiv1.PendingBlock) error {
 	content, err := protojson.Marshal(&apiv1.PendingBlocks{Version: formatVersion, Blocks: blocks})
 	if err != nil {
 		return err
 	}
-	path := s.fs.PathJoin(s.directory, fileName)
+	path := s.fs.PathJoin(s.directory, name)
 	file, err := s.fs.Create(path+".new", vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
