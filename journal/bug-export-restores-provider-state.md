@@ -31,6 +31,11 @@ Those still hold `jwks`, always as a string. A put whose keys differ from the st
 
 **Cost.** Until the activation, a v0.4.0 command can restore an old export's keys at every member. After it, that command replaces keys only with `oidc sync`, because its requests for a mapping and for an export are equal.
 
-**What remains.** A document that *creates* a provider or a staff identity is the same text whether v0.4.0 or an operator wrote it, so no rule can tell them apart.
-An old export gives a deleted provider the keys that were replaced before the upgrade, and a deleted person the attributes that it lists.
-`TestKnownIssueOldExportRestoresKeysOfDeletedProvider` shows the keys.
+## A deleted provider
+
+An old export gave a deleted provider the keys that were replaced before the upgrade. The store has no record of those, but its last provider ID shows whether any provider was ever deleted.
+If so, a put that creates one needs the mapping form too. `TestOldExportRestoresNoKeysOfDeletedProvider` shows it.
+
+**Cost.** In such a cluster, a manifest with `jwks` as a string creates no provider, even with current keys.
+
+**What remains.** A document that creates a staff identity is the same text whether v0.4.0 or an operator wrote it, so no rule can tell them apart. An old export gives a deleted person the attributes that it lists.

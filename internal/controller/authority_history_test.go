@@ -92,7 +92,8 @@ func TestExportOfAnEarlierReleaseRestoresNoProviderKeys(t *testing.T) {
 	}
 	c.DeleteObject(apiv1.Kind_KIND_OIDC_PROVIDER, "corp")
 	requireCode(t, "export after the deletion", applyKeys(exported), apierror.Conflict)
-	requireCode(t, "last keys after the deletion", applyKeys("'"+current+"'"), 0)
+	requireCode(t, "last keys after the deletion", applyKeys("'"+current+"'"), apierror.Conflict)
+	requireCode(t, "a mapping after the deletion", applyKeys(current), 0)
 }
 
 func TestRecreatedStaffIdentityGetsItsClaimedAttributes(t *testing.T) {

@@ -111,10 +111,15 @@ func (e *edit) prepareProviderKeys(object *apiv1.Object) error {
 	if hasKeys && stored.Jwks == provider.Jwks {
 		// The put then keeps the keys of a concurrent replacement.
 		provider.Jwks = ""
-	} else if hasKeys || slices.Contains(e.authority.GetReplacedKeySets(), hashKeySet(provider.Jwks)) {
+	} else if hasKeys || stored == nil && e.hasDeletedProvider() || slices.Contains(e.authority.GetReplacedKeySets(), hashKeySet(provider.Jwks)) {
 		return apierror.New(apierror.Conflict, "jwks is not the current key set, and may be from an old export; remove that field, or to replace the keys, write it as a mapping and use a command newer than v0.4.0")
 	}
 	return nil
+}
+
+// hasDeletedProvider covers the deletions of every release, because no ID is used twice. Each cluster epoch skips otherIDsPerEpoch.
+func (s *Snapshot) hasDeletedProvider() bool {
+	return int(s.lastIDs[apiv1.Kind_KIND_OIDC_PROVIDER]%otherIDsPerEpoch) > s.providers.size()
 }
 
 // hasExportedStaffForm reports whether a put leaves the identity's attributes to its ID token.
