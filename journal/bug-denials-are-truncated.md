@@ -30,4 +30,11 @@ Refusing every answer from before a hint would close that gap, but would stop al
 
 **Cost.** Such a transaction visits every identity once more. A router searches the sets that are newer than an allow.
 
-**What remains.** The search stops after a million pairs of classes or 8 million steps, because it delays the log: `TestKnownIssueRemovalOfAMillionClassPairsIsTruncated`.
+## Millions of pairs of classes
+
+The search judged one pair of classes at a time, and stopped after a million. It now subtracts the targets of an identity's remaining rules as bitsets, 64 in a step.
+`TestRemovalOfMillionsOfClassPairsIsOneSet` and `TestRemovalThatSeparatesThousandsOfSitesIsComplete` show it.
+
+**Failed attempt.** With a bound of 67 million expanded pairs, the test with 10,000 sites took 3.1 s in place of 0.9 s, and the log waits for that time.
+
+**What remains.** The expansion stops after 16 million pairs of different sets, and the search after 8 million steps: `TestKnownIssueRemovalThatSeparatesFiveThousandSitesIsTruncated`.

@@ -16,8 +16,10 @@ const (
 	// maxPermissionSteps and maxSetSteps bound the time of the searches for single permissions and for sets.
 	maxPermissionSteps = 1 << 20
 	maxSetSteps        = 1 << 23
-	// maxSetPairs bounds the pairs of classes that the search for sets holds.
-	maxSetPairs = 1 << 20
+	// rulesPerStep is the number of a target's rules that take about as long to index as one step.
+	rulesPerStep = 8
+	// maxSetPairs bounds the pairs of a set and a class of targets that are expanded.
+	maxSetPairs = 1 << 24
 	// maxListedPermissions is the number of permissions from which a transaction records sets.
 	maxListedPermissions = 1 << 10
 	// maxRemovedSetBytes bounds the sets of RemovalsSince.
@@ -74,17 +76,17 @@ type permissionSearch struct {
 	old, current *Snapshot
 	// narrowed holds, by kind, the objects that have lost an attribute.
 	narrowed map[apiv1.Kind][]uint32
-	// If classes is not nil, the search considers only their representatives.
-	classes         map[apiv1.Kind]objectClasses
-	removals        []Removal
-	maxRemovalCount int
+	// If classes is not nil, the search considers only their representatives, and fills losses in place of removals.
+	classes  map[apiv1.Kind]objectClasses
+	losses   map[apiv1.Action]*actionLosses
+	removals []Removal
 	// stepsLeft is negative once the search has been cut short.
 	stepsLeft int
 }
 
 // listRemovedPermissions returns single permissions if they are few, and otherwise sets.
 func listRemovedPermissions(old, current *Snapshot, narrowed map[apiv1.Kind][]uint32) (permissions, sets []Removal) {
-	search := permissionSearch{old: old, current: current, narrowed: narrowed, maxRemovalCount: maxListedPermissions, stepsLeft: maxPermissionSteps}
+	search := permissionSearch{old: old, current: current, narrowed: narrowed, stepsLeft: maxPermissionSteps}
 	if search.comparePolicies() {
 		return search.removals, nil
 	}
@@ -109,7 +111,7 @@ func (s *permissionSearch) comparePolicies() bool {
 // addSteps reports whether the search may continue.
 func (s *permissionSearch) addSteps(count int) bool {
 	s.stepsLeft -= count
-	return s.stepsLeft >= 0 && len(s.removals) < s.maxRemovalCount
+	return s.stepsLeft >= 0 && len(s.removals) < maxListedPermissions
 }
 
 // compareRules takes nil for a rule that was deleted.
@@ -151,6 +153,10 @@ func (s *permissionSearch) listDropped(kind apiv1.Kind, before, after *policy.Se
 }
 
 func (s *permissionSearch) checkPairs(action apiv1.Action, identities, targets []uint32) {
+	if s.classes != nil {
+		s.collectLosses(action, identities, targets)
+		return
+	}
 	for _, identity := range identities {
 		for _, target := range targets {
 			switch {

@@ -2,7 +2,6 @@ package store
 
 import (
 	"encoding/binary"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -93,7 +92,8 @@ func (s *permissionSearch) selectRepresentatives(kind apiv1.Kind, selector *poli
 // listRemovedSets searches with one object of each class, so its cost does not grow with the size of the classes.
 func listRemovedSets(old, current *Snapshot, narrowed map[apiv1.Kind][]uint32) (sets []Removal) {
 	search := permissionSearch{
-		old: old, current: current, narrowed: map[apiv1.Kind][]uint32{}, classes: map[apiv1.Kind]objectClasses{}, maxRemovalCount: maxSetPairs, stepsLeft: maxSetSteps,
+		old: old, current: current, narrowed: map[apiv1.Kind][]uint32{}, classes: map[apiv1.Kind]objectClasses{},
+		losses: map[apiv1.Action]*actionLosses{}, stepsLeft: maxSetSteps,
 	}
 	for _, kind := range []apiv1.Kind{apiv1.Kind_KIND_IDENTITY, apiv1.Kind_KIND_SERVICE, apiv1.Kind_KIND_ROUTER} {
 		search.classes[kind] = classifyObjects(old, current, kind)
@@ -102,48 +102,77 @@ func listRemovedSets(old, current *Snapshot, narrowed map[apiv1.Kind][]uint32) (
 		}
 	}
 	search.comparePolicies()
+	pairCount := 0
 	for _, action := range allActions {
-		for _, loss := range groupRemovals(search.removals, action) {
+		for _, loss := range search.losses[action].groupIdentities() {
+			targets := loss.targets.ListIDs()
+			if pairCount += len(targets); pairCount > maxSetPairs {
+				return sets
+			}
 			sets = appendSets(sets, current.index, action, search.classes[apiv1.Kind_KIND_IDENTITY].expandRepresentatives(loss.identities),
-				search.classes[getTargetKind(action)].expandRepresentatives(loss.targets))
+				search.classes[getTargetKind(action)].expandRepresentatives(targets))
 		}
 	}
 	return sets
 }
 
-// sharedLoss says that each of identities has lost each of targets.
-type sharedLoss struct{ identities, targets []uint32 }
+// actionLosses holds the representatives of the targets on which each class of identities has lost one action.
+type actionLosses struct {
+	grants            *policy.Grants
+	targetsByIdentity map[uint32]policy.TargetSet
+}
 
-// groupRemovals joins the identities that have lost action on the same targets.
-func groupRemovals(removals []Removal, action apiv1.Action) (losses []*sharedLoss) {
-	targets := map[uint32][]uint32{}
-	for _, removal := range removals {
-		if removal.getAction() == action {
-			targets[uint32(removal.Identity)] = append(targets[uint32(removal.Identity)], uint32(removal.Service)|uint32(removal.Router))
+// collectLosses records those of targets on which each of identities no longer has action.
+func (s *permissionSearch) collectLosses(action apiv1.Action, identities, targets []uint32) {
+	losses, targetKind := s.losses[action], getTargetKind(action)
+	if losses == nil {
+		losses = &actionLosses{s.current.rules.NewGrants(action), map[uint32]policy.TargetSet{}}
+		s.losses[action] = losses
+		for _, id := range s.classes[targetKind].representatives {
+			if !s.addSteps(losses.grants.AddTarget(s.current.findEntity(targetKind, id)) / rulesPerStep) {
+				return
+			}
 		}
 	}
+	candidates := policy.NewTargetSet(targets)
+	for _, id := range identities {
+		lost, wordCount := candidates, 0
+		if identity, isActive := s.current.identities.findEntity(id); isActive {
+			lost, wordCount = losses.grants.SelectDenied(identity, candidates)
+		}
+		lost = lost.Union(losses.targetsByIdentity[id])
+		if !s.addSteps(1 + wordCount + lost.CountWords()) {
+			return
+		}
+		losses.targetsByIdentity[id] = lost
+	}
+}
+
+// sharedLoss says that each of identities has lost each of targets.
+type sharedLoss struct {
+	identities []uint32
+	targets    policy.TargetSet
+}
+
+// groupIdentities joins the identities that have lost the same targets. l may be nil.
+func (l *actionLosses) groupIdentities() (losses []*sharedLoss) {
+	if l == nil {
+		return nil
+	}
 	byTargets := map[string]*sharedLoss{}
-	for _, identity := range slices.Sorted(maps.Keys(targets)) {
-		lost := sortUnique(targets[identity])
-		key := fmt.Sprint(lost)
+	for _, identity := range slices.Sorted(maps.Keys(l.targetsByIdentity)) {
+		targets := l.targetsByIdentity[identity]
+		key := targets.EncodeKey()
+		if key == "" {
+			continue
+		}
 		if byTargets[key] == nil {
-			byTargets[key] = &sharedLoss{targets: lost}
+			byTargets[key] = &sharedLoss{targets: targets}
 			losses = append(losses, byTargets[key])
 		}
 		byTargets[key].identities = append(byTargets[key].identities, identity)
 	}
 	return losses
-}
-
-// getAction requires the removal of one permission.
-func (r Removal) getAction() apiv1.Action {
-	switch {
-	case r.Router != 0:
-		return apiv1.Action_ACTION_USE_ROUTER
-	case r.IsHost:
-		return apiv1.Action_ACTION_BIND
-	}
-	return apiv1.Action_ACTION_DIAL
 }
 
 func appendSets(sets []Removal, index uint64, action apiv1.Action, identities, targets []uint32) []Removal {

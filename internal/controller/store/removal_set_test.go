@@ -84,9 +84,35 @@ func TestBroadRemovalIsOneSet(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRemovalOfAMillionClassPairsIsTruncated(t *testing.T) {
-	if isInSets(listBroadRemoval(t, 1000), dial, 20_000, 1000) {
+func TestRemovalOfMillionsOfClassPairsIsOneSet(t *testing.T) {
+	if removals := listBroadRemoval(t, 1000); len(removals) != 1 || !isInSets(removals, dial, 20_000, 1000) {
+		t.Errorf("removal_count=%d, expected one set with the last identity and service", len(removals))
+	}
+}
+
+// listSiteRemoval deletes a policy that grants everything, and leaves each site's identity the one service of that site.
+func listSiteRemoval(t *testing.T, siteCount int) []Removal {
+	f, transaction := &fixture{Empty(), t}, Put(newPolicy("broad", dial, selectAll(), selectAll()))
+	for number := range siteCount {
+		name := fmt.Sprint("site-", number)
+		transaction.Puts = append(transaction.Puts, Put(&apiv1.Identity{Name: name, Attributes: []string{name}},
+			&apiv1.Service{Name: name, Attributes: []string{name}}, newPolicy(name, dial, selectAny(name), selectAny(name))).Puts...)
+	}
+	f.apply(transaction)
+	f.apply(newDelete(policyKind, "broad"))
+	return slices.Concat(f.RemovalsSince(1)...)
+}
+
+func TestRemovalThatSeparatesThousandsOfSitesIsComplete(t *testing.T) {
+	const siteCount = 4000
+	if removals := listSiteRemoval(t, siteCount); !isInSets(removals, dial, siteCount, siteCount-1) || isInSets(removals, dial, siteCount, siteCount) {
+		t.Errorf("removal_count=%d, expected that the last site loses every service but its own", len(removals))
+	}
+}
+
+func TestKnownIssueRemovalThatSeparatesFiveThousandSitesIsTruncated(t *testing.T) {
+	if isInSets(listSiteRemoval(t, 5000), dial, 5000, 1) {
 		t.Fatal("the known issue is fixed, so make this a regular test")
 	}
-	t.Skip("expected failure: routers hear of only part of an edit that separates over a million pairs of classes")
+	t.Skip("expected failure: routers hear of only part of an edit after which 5,000 classes each lose a different set of 4,999")
 }
