@@ -7,7 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/storage"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -219,5 +222,23 @@ func TestLeaderPublishesItsCommitIndexFirst(t *testing.T) {
 		if status := follower.node().Status(); status.Term == term && status.Leader == 1 && (!isLeader || commitIndex < written.Index) {
 			t.Fatalf("isLeader = %t, commitIndex = %d after a follower acknowledged index=%d", isLeader, commitIndex, written.Index)
 		}
+	}
+}
+
+// Damage to the log's last record looks like a torn write, so no acknowledged write may be there. The power fails right after each reply.
+func TestSoleVoterNeverDropsADamagedAcknowledgedWrite(t *testing.T) {
+	cluster := newCluster(t, func(member *testMember) { member.checkpointSize = 1 << 20 }, "east")
+	member := cluster.members[0]
+	for range 30 {
+		cluster.writeIdentities(member, 1)
+		disk := member.copyDisk().(*vfs.MemFS)
+		content, err := disk.UnsafeGetFileDataBuffer(testDirectory + "/raft.log")
+		requireNoError(t, err)
+		name := cluster.acknowledged[len(cluster.acknowledged)-1]
+		content[bytes.LastIndex(content, []byte(name))] ^= 1
+		directory, err := storage.Open(disk, testDirectory)
+		requireNoError(t, err)
+		_, err = directory.ReadLog()
+		requireError(t, err, storage.ErrCorruptLog)
 	}
 }

@@ -203,21 +203,3 @@ func TestLossOfSeveralLastRecordsIsRefusedAfterPowerLoss(t *testing.T) {
 		t.Errorf("error = %v, expected %v", err, ErrCorruptLog)
 	}
 }
-
-func TestKnownIssueDamageToLastRecordDropsDurableEntry(t *testing.T) {
-	_, ends := encodeLog(t, 100, 100, 100)
-	fs := vfs.NewCrashableMem()
-	directory := openDirectory(t, fs)
-	for index := range uint64(3) {
-		requireNoError(t, directory.WriteBatch(buildBatch(index+1, 100)))
-	}
-	crashed := fs.CrashClone(vfs.CrashCloneCfg{})
-	content, err := crashed.UnsafeGetFileDataBuffer(testPath + "/" + logName)
-	requireNoError(t, err)
-	content[(ends[1]+ends[2])/2] ^= 1
-	state, err := openDirectory(t, crashed).ReadLog()
-	if err == nil && len(state.Entries) == 2 {
-		t.Skip("expected failure: after one bit of the last record changes, the log opens without an error and lacks that durable entry")
-	}
-	t.Errorf("the known issue no longer shows: entry_count=%d error = %v", len(state.GetEntries()), err)
-}
