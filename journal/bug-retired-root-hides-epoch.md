@@ -19,4 +19,5 @@ After a recovery, it can also read the signed epochs and a router's certificate,
 
 **Two rotations.** After a second rotation the old controllers could not verify a router, and ended its handshake. The second case of `TestRouterFencesMajorityOfRetiredRoot` showed that.
 A signed epoch needs no trusted sender, so the router now posts it to the HTTPS API without a certificate. An anonymous request can so cost a controller nine signature verifications.
-Controllers of v0.4.0 lack that path, and are fenced only by a survivor.
+Controllers of v0.4.0 lack that path, and are fenced only by a survivor. They trust no root that a router still has a certificate under, and take an epoch from nobody else, so only a change to that release could help.
+`TestKnownIssueRouterDoesNotFencePreviousReleaseAfterTwoRotations` shows it, given the executable of v0.4.0.
