@@ -30,3 +30,6 @@ Across a reboot only the wall clock counts time, and one that steps forward woul
 **Rejected.** Omitting the field until the activation would lose the block's age at each restart of the process.
 
 **Cost.** One more file, and two more syncs for each save, while a block is undated.
+
+A run of `TestRestoreKeepsThePendingBlocksOfEveryReachableController` then failed once: a save outlived its closed controller, and logged an error after the test had ended.
+A stop now waits up to 400 ms for a save in progress, and logs no failure of it.

@@ -77,8 +77,18 @@ func (m *Manager) SetEnforcer(enforce func([]ids.Identity)) { m.pending.setEnfor
 // Run saves, shares and commits pending blocks until ctx ends. With none pending
 // it writes nothing, and calls peers only at the start and when quorum returns.
 func (m *Manager) Run(ctx context.Context) {
-	// Run does not wait for a save, which a stalled disk could block forever.
-	go m.pending.saveChanges(ctx, m.options.Logger)
+	savesEnded := make(chan struct{})
+	go func() {
+		defer close(savesEnded)
+		m.pending.saveChanges(ctx, m.options.Logger)
+	}()
+	defer func() {
+		// A stalled disk could block a save forever.
+		select {
+		case <-savesEnded:
+		case <-time.After(saveTimeout):
+		}
+	}()
 	m.askPeersAtStart(ctx)
 	var loops sync.WaitGroup
 	defer loops.Wait()

@@ -254,7 +254,9 @@ func (s *set) saveChanges(ctx context.Context, logger *slog.Logger) {
 		s.mutex.Lock()
 		version, blocks := s.version, slices.Collect(maps.Values(s.blocks))
 		s.mutex.Unlock()
-		if err := s.writeFile(blocks); err != nil {
+		if err := s.writeFile(blocks); ctx.Err() != nil && err != nil {
+			return
+		} else if err != nil {
 			logger.Error("cannot save emergency blocks", "error", err)
 			time.AfterFunc(saveRetryDelay, s.requestSave)
 			continue
