@@ -34,7 +34,10 @@ var totalLabel = regexp.MustCompile(`^(?i:(sub-?)?totals?|sum):?$`)
 // csvHeader describes the header row.
 type csvHeader struct {
 	delimiter rune
-	line      int
+	// line is the header's last line.
+	line int
+	// cellCount includes the empty cells at its end.
+	cellCount int
 	// labels ends with the last column that has one.
 	labels                       []string
 	nameColumn, attributesColumn int
@@ -148,30 +151,41 @@ func isCell(expected string) func(string) bool {
 func findHeader(file *textfile.File) (header csvHeader, rows []byte, err error) {
 	data := file.Text
 	for line := 1; line <= maxHeaderLine; line++ {
+		start := data
 		var text []byte
 		text, data, _ = bytes.Cut(data, []byte("\n"))
 		if len(text) > maxRowSize {
 			return header, nil, file.NewError(line, "the row exceeds the limit of %d KiB", maxRowSize>>10)
 		}
 		for _, delimiter := range ",;\t|" {
-			cells, err := newCSVReader(text, delimiter).Read()
+			// A quoted cell may continue on later lines.
+			reader := newCSVReader(start[:min(len(start), maxRowSize+1)], delimiter)
+			cells, err := reader.Read()
+			cellCount, size := len(cells), reader.InputOffset()
 			for len(cells) > 0 && !hasText(cells[len(cells)-1]) {
 				cells = cells[:len(cells)-1]
 			}
-			header = csvHeader{delimiter, line, cells, slices.IndexFunc(cells, isCell("name")), slices.IndexFunc(cells, isCell("attributes"))}
-			if err != nil || header.nameColumn < 0 || header.attributesColumn < 0 {
+			lastLine := line + bytes.Count(bytes.TrimSuffix(start[:size], []byte("\n")), []byte("\n"))
+			header = csvHeader{delimiter, lastLine, cellCount, cells, slices.IndexFunc(cells, isCell("name")), slices.IndexFunc(cells, isCell("attributes"))}
+			if err != nil || size > maxRowSize || len(text) == 0 || header.nameColumn < 0 || header.attributesColumn < 0 {
 				continue
 			}
 			if slices.ContainsFunc(cells[header.nameColumn+1:], isCell("name")) || slices.ContainsFunc(cells[header.attributesColumn+1:], isCell("attributes")) {
 				return header, nil, file.NewError(line, "the header has two columns called name or two called attributes")
 			}
-			return header, data, nil
+			return header, start[size:], nil
 		}
 	}
 	return header, nil, file.NewError(1, "no header with the columns name and attributes in the first %d lines of UTF-8 or UTF-16 text", maxHeaderLine)
 }
 
 func hasText(cell string) bool { return strings.TrimSpace(cell) != "" }
+
+// isBetweenDittoMarks reports whether cell spans rows because two cells each hold one double quote.
+func (h csvHeader) isBetweenDittoMarks(cell string) bool {
+	separators := string(h.delimiter) + "\n"
+	return strings.Contains(cell, "\n") && strings.ContainsRune(cell, h.delimiter) && strings.IndexAny(cell, separators) == 0 && strings.TrimRight(cell, separators) != cell
+}
 
 // parseRow returns nil for an empty row or a repeated header.
 func parseRow(file *textfile.File, header csvHeader, line int, cells []string) (*apiv1.Object, error) {
@@ -189,7 +203,11 @@ func parseRow(file *textfile.File, header csvHeader, line int, cells []string) (
 		return nil, file.NewError(line, "the row is a header with other columns than that on line %d; import each table by itself", header.line)
 	case len(cells) <= max(header.nameColumn, header.attributesColumn):
 		return nil, file.NewError(line, "the row has %d cells and ends before its name or attributes; the file may be truncated, and an empty cell needs its %q", len(cells), header.delimiter)
-	case len(cells) > len(header.labels) && slices.ContainsFunc(cells[len(header.labels):], hasText):
+	case slices.ContainsFunc(cells, header.isBetweenDittoMarks):
+		return nil, file.NewError(line, "a lone double quote joins this row with a later one; replace each ditto mark with its value")
+	case len(cells) > len(header.labels) && slices.ContainsFunc(cells[len(header.labels):], hasText),
+		// An unquoted delimiter among the attributes may have moved an empty cell beyond the header.
+		len(cells) > header.cellCount && header.attributesColumn+1 != header.nameColumn && hasText(readCell(header.attributesColumn+1)):
 		return nil, file.NewError(line, "the row has %d cells and the header has %d; put a cell that contains %q in double quotes", len(cells), len(header.labels), header.delimiter)
 	case hasText(readCell(header.attributesColumn+1)) && !hasText(header.labels[header.attributesColumn+1]):
 		return nil, file.NewError(line, "the cell after attributes has no header; put a cell that contains %q in double quotes, or name that column", header.delimiter)

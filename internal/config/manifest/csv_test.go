@@ -21,6 +21,8 @@ func TestParseCSV(t *testing.T) {
 		"semicolons":      {"sep=;\nName;Attributes\na;x,y\n", "f:3 a [x y];"},
 		"UTF-16 and tabs": {utf16Text, "f:2 müller [x];"},
 		"other columns":   {"Note, ATTRIBUTES , \"Name\"\n\xfc, \"x\ny\", a\u00a0\n,z,b,,", "f:2 a [x y];f:4 b [z];"},
+		"wrapped header":  {"\nname,attributes,\"Serial\r\nnumber\"\r\na,x,5\r\n", "f:4 a [x];"},
+		"empty last cell": {"name,attributes,note,\na,x,y,\nb,x,,,\n", "f:2 a [x];f:3 b [x];"},
 		"title and gaps":  {"Fleet,\n,\nname,attributes\n,\n\na,x\nname,attributes\n , \n", "f:6 a [x];"},
 	} {
 		objects, err := ParseCSV("f", []byte(testCase.text))
@@ -37,6 +39,9 @@ func TestParseCSVNamesTheBadRow(t *testing.T) {
 		"invalid name":        {header + "a b,x", `f:2: identity "a b"`},
 		"duplicate":           {header + "a,x\nb,x\na,y", `f:4: identity "a": duplicate of the definition at f:2`},
 		"unquoted comma":      {header + "a,x,y", "f:2: the row has 3 cells"},
+		"shifted cells":       {"name,attributes,note\na,x, y,\n", "f:2: the row has 4 cells"},
+		"ditto marks":         {"name\tattributes\tnote\na\tx\t\"\nb\tx\t\"\n", "f:2: a lone double quote"},
+		"inner ditto marks":   {"name,note,attributes\na,\",x\nb,\",y\n", "f:2: a lone double quote"},
 		"open quote":          {header + "a,x\nb,\"x\nc,y\n", "f:3: invalid CSV"},
 		"Windows-1252":        {header + "m\xfcller,x", "f:2: the row is not valid UTF-8"},
 		"rounded number":      {header + "3.52099E+14,x", "f:2: name \"3.52099E+14\" is a number"},
