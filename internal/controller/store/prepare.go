@@ -14,7 +14,7 @@ import (
 func (s *Snapshot) NeedsPreparation(transaction *apiv1.Transaction) bool {
 	isPreparedPut := func(object *apiv1.Object) bool {
 		if identity := object.GetIdentity(); identity != nil {
-			return hasRole(identity) || identity.Blocked != nil || identity.Staff != nil
+			return hasRole(identity) || identity.Blocked != nil || identity.Staff != nil || s.checkAttributesClaimed(identity) != nil
 		}
 		return object.GetEnrollmentToken() != nil || object.GetEnrollmentKey() != nil || object.GetOidcProvider().GetJwks() != ""
 	}
@@ -39,7 +39,7 @@ func (s *Snapshot) PrepareTransaction(transaction *apiv1.Transaction) error {
 		err := cmp.Or(e.checkSecretUnused(object), e.prepareProviderKeys(object))
 		if identity := object.GetIdentity(); identity != nil {
 			e.keepClaimedAttributes(identity)
-			err = e.checkNotOrphaned(identity)
+			err = cmp.Or(e.checkNotOrphaned(identity), e.checkAttributesClaimed(identity))
 		}
 		if err != nil {
 			return locateObjectError(err, object)
@@ -136,6 +136,20 @@ func (s *Snapshot) keepClaimedAttributes(identity *apiv1.Identity) {
 		// After a concurrent deletion the ID fails the put, which would otherwise make the attributes permanent.
 		identity.Id, identity.Attributes = cmp.Or(identity.Id, uint32(stored.ID)), slices.Clone(stored.Attributes)
 	}
+}
+
+// checkAttributesClaimed refuses a new attribute for an identity whose every login checks its attributes against the ID token.
+func (s *Snapshot) checkAttributesClaimed(identity *apiv1.Identity) error {
+	if s.providers.size() == 0 {
+		return nil
+	}
+	stored, _ := s.IdentityByName(identity.Name)
+	isNew := func(attribute string) bool { return !slices.Contains(stored.Attributes, attribute) }
+	if !stored.SelfEnrolled || stored.Staff == nil || !slices.ContainsFunc(identity.Attributes, isNew) {
+		return nil
+	}
+	return apierror.New(apierror.Conflict, "its attributes come from OIDC provider %q, so attribute %q would stop its logins; map a claim to it, and let the person enroll again",
+		stored.Staff.Provider, identity.Attributes[slices.IndexFunc(identity.Attributes, isNew)])
 }
 
 // checkNotOrphaned refuses a put of an identity that the deletion of its provider would replace with a new one.

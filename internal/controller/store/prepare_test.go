@@ -20,3 +20,19 @@ func TestConcurrentDeletionsKeepABlock(t *testing.T) {
 	f.apply(deletions[0])
 	f.expectRefusal(deletions[1], apierror.Conflict, "expected_index")
 }
+
+func TestPutAddsNoAttributeThatALoginWouldRefuse(t *testing.T) {
+	f := newWarehouse(t)
+	f.apply(Put(&apiv1.OidcProvider{Name: "corp", Issuer: "https://login.example", Audience: "holdfast"}))
+	f.apply(newUpdate(&apiv1.Update{Body: &apiv1.Update_EnrollStaff{EnrollStaff: &apiv1.EnrollStaff{
+		Name: "ana", Staff: &apiv1.Staff{Provider: "corp", Subject: "1"}, PublicKey: deriveKey("ana"), Attributes: []string{"dispatcher", "staff"},
+	}}}))
+	for _, attributes := range [][]string{{"staff", "dispatcher"}, {"staff"}} {
+		if _, err := f.DryRunPrepared(Put(&apiv1.Identity{Name: "ana", Attributes: attributes})); err != nil {
+			t.Errorf("attributes=%v: %v", attributes, err)
+		}
+	}
+	if _, err := f.DryRunPrepared(Put(&apiv1.Identity{Name: "ana", Attributes: []string{"staff", "site-12"}})); apierror.CodeOf(err) != apierror.Conflict {
+		t.Errorf("error=%v, expected CONFLICT", err)
+	}
+}

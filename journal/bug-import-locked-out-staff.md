@@ -1,0 +1,13 @@
+# An imported attribute locked a person out
+
+**Found by** a model testing the operator's tools.
+
+**Symptom.** `import` gave a self-enrolled person one more attribute, and exited 0. Their next login was refused, and the new enrollment that it asked for discarded the attribute. `apply` did the same.
+
+**Cause.** A login requires that the ID token grants every attribute of a self-enrolled person. A put did not know that rule.
+
+**Fix.** Such a put is refused before it enters the log, and the error says to map a claim. Letting it take over the attributes was rejected: that makes the person's groups permanent, which an earlier bug did.
+
+**Cost.** An export of v0.4.0 is refused if it lists an attribute that such a person has lost since. With a provider, each put of an identity costs one more lookup.
+
+**Test.** `TestPutAddsNoAttributeThatALoginWouldRefuse`.
