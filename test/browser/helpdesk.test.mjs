@@ -152,6 +152,14 @@ test("a busy service shows who reached it in a chosen period", async () => {
   await waitForText('section[data-key="Reached by"]', /140 from here on/);
 });
 
+test("a service's page omits the events of an identity with its name", async () => {
+  await applyObjects({ kind: "Service", name: "scanner-ok" });
+  await openPage({ identity: "scanner-ok" });
+  await waitForText('section[data-key="Connections"]', /wms/);
+  await openPage({ service: "scanner-ok" });
+  await waitForText('section[data-key="Connections"]', /None recorded in this period/);
+});
+
 test("events of an earlier release, older than an hour, are found", async () => {
   const { data_dir: dataDirectory } = cluster.nodes.find(({ name }) => name === "c1");
   await cluster.killProcesses(["c1"]);

@@ -64,6 +64,13 @@ function listGaps({ events, gaps, unreachedControllers }, error) {
   ];
 }
 
+// selectOwnEvents drops the events that the log matched because an object of another kind has the same name. It matched a name that starts with # by its hash.
+export function selectOwnEvents(kind, name, response) {
+  const fields = kind === "identity" ? ["identity", "host", "actor"] : [kind];
+  const isOwn = (event) => event.type === "dropped" || fields.some((field) => event[field] === name || event[field]?.startsWith("#"));
+  return { ...response, events: response.events.filter(isOwn), lastEvent: response.events.at(-1) };
+}
+
 // createEventPanel takes a result of pollRoute. It omits the column named by kind, which would repeat the page's name.
 function createEventPanel(title, kind, { response, error }, { selectEvents = (events) => events, pageEvents, columns }) {
   if (!response) return createPanel(title, "", createNote(error ? `Not available now (${error.code}).` : "Loading"));
@@ -75,10 +82,8 @@ function createEventPanel(title, kind, { response, error }, { selectEvents = (ev
   return createListPanel(title, pageEvents(response, rows.length), shown.map(([heading]) => heading), rows, { emptyText: "None recorded in this period.", footer: listGaps(response, error) });
 }
 
-const pageByTime = (type) => ({ events, truncated }, shownCount) => {
-  const last = events.at(-1);
-  return pageByCursor(`before.${type}`, shownCount, truncated && `${last.timeMs} ${last.sequence} ${last.controller}`);
-};
+const pageByTime = (type) => ({ lastEvent, truncated }, shownCount) =>
+  pageByCursor(`before.${type}`, shownCount, truncated && `${lastEvent.timeMs} ${lastEvent.sequence} ${lastEvent.controller}`);
 
 const commonColumns = {
   Time: (event) => createName(formatTime(event.timeMs)),

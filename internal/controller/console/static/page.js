@@ -1,6 +1,6 @@
 // Shows the overview, or the page that the URL's fragment names.
 import { createElement, createNote, formatRoute, setChildren, setKey } from "./dom.js";
-import { buildCallerRequest, buildEventRequest, createCallersPanel, createCircuitsPanel, createDenialsPanel, createPeriodForm } from "./events.js";
+import { buildCallerRequest, buildEventRequest, createCallersPanel, createCircuitsPanel, createDenialsPanel, createPeriodForm, selectOwnEvents } from "./events.js";
 import { createIdentitySections, runAction } from "./identity.js";
 import { readOffsets, readParameters } from "./paging.js";
 import { createVerdict } from "./parts.js";
@@ -67,7 +67,8 @@ function showPage(pageKind, results, signal) {
   if (kind === "search") return;
   // Each type has its own request, so that frequent circuits do not displace denials.
   for (const type of ["circuit", "denial"]) {
-    pollRoute("events", { intervalMs: eventIntervalMs, buildRequest: () => buildEventRequest(name, type), signal, skipsHiddenTab: true }, createHandler(type));
+    pollRoute("events", { intervalMs: eventIntervalMs, buildRequest: () => buildEventRequest(name, type), signal, skipsHiddenTab: true },
+      (result) => createHandler(type)({ ...result, response: result.response && selectOwnEvents(kind, name, result.response) }));
   }
   if (kind === "service") {
     pollRoute("callers", { intervalMs: callerIntervalMs, buildRequest: () => buildCallerRequest(name), signal, skipsHiddenTab: true }, createHandler("callers"));
