@@ -134,10 +134,12 @@ func (a *application) newEnrollCommand() *cobra.Command {
 
 // selectDeviceName keeps a staff enrollment with no --name from replacing the key of the person's other device.
 func selectDeviceName(enrollment *apiclient.Enrollment, overwrite bool) {
+	hostName, _ := os.Hostname()
 	if !overwrite {
-		hostName, _ := os.Hostname()
 		enrollment.FallbackName = cmp.Or(hostName, "device")
 	} else if replaced, err := pki.LoadCredentials(enrollment.IdentityFile); err == nil {
+		// The file may be another person's.
+		enrollment.FallbackName, enrollment.ReplacedName = cmp.Or(hostName, "device"), replaced.Name
 		// A person's name may start with a plus sign, as a telephone number does.
 		name := strings.TrimPrefix(replaced.Name, "+")
 		if deviceName, isFound := strings.CutPrefix(name, store.TrimDeviceName(name)+"+"); isFound {

@@ -41,6 +41,8 @@ type Enrollment struct {
 	Name string
 	// FallbackName, if set, replaces Name if the staff identity of that name has another key. No key is then replaced.
 	FallbackName string
+	// ReplacedName is the identity in the file that is overwritten. FallbackName does not protect its key.
+	ReplacedName string
 	// IDToken is required if Token is for an OIDC provider.
 	IDToken string
 	// Key is generated if nil. Repeating an enrollment with the same key is safe.
@@ -122,7 +124,7 @@ func (c *Client) enrollKey(ctx context.Context, enrollment Enrollment, grant *ap
 	request := &apiv1.EnrollRequest{
 		Secret: grant.Secret, Name: enrollment.Name, IdToken: enrollment.IDToken, KeepEnrolledKey: enrollment.FallbackName != "",
 		PublicKey: key.Public().(ed25519.PublicKey), ExchangeKey: pki.DeriveExchangeKey(key).PublicKey().Bytes(),
-		OidcProvider: grant.OidcProvider, RequireRouter: enrollment.RequireRouter,
+		OidcProvider: grant.OidcProvider, RequireRouter: enrollment.RequireRouter, ReplacedName: enrollment.ReplacedName,
 	}
 	response, err := c.sendEnrollment(ctx, request)
 	if request.KeepEnrolledKey && errors.Is(err, apierror.Conflict) {

@@ -220,7 +220,7 @@ func (s *Server) commitEnrollment(ctx context.Context, request *apiv1.EnrollRequ
 		return nil, apierror.New(apierror.InvalidArgument, "the token is for %q and cannot enroll name=%.256q: omit the name", name, request.Name)
 	}
 	replaced, _ := current.snapshot.IdentityByName(result.GetEnrolled().GetName())
-	if request.KeepEnrolledKey && request.IdToken != "" && replaced.Enrolled && !replaced.HasKey(request.PublicKey) {
+	if request.KeepEnrolledKey && request.IdToken != "" && replaced.Enrolled && replaced.Name != request.ReplacedName && !replaced.HasKey(request.PublicKey) {
 		return nil, apierror.New(apierror.Conflict, "another device is enrolled as %q: pass --name DEVICE", replaced.Name)
 	}
 	// A block of the subject, or of the token's creator, may not have committed yet.

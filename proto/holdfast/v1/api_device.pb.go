@@ -164,6 +164,8 @@ type EnrollRequest struct {
 	OidcProvider string `protobuf:"bytes,7,opt,name=oidc_provider,json=oidcProvider,proto3" json:"oidc_provider,omitempty"`
 	// INVALID_ARGUMENT, and the token stays unused, unless it is for a router.
 	RequireRouter bool `protobuf:"varint,8,opt,name=require_router,json=requireRouter,proto3" json:"require_router,omitempty"`
+	// With keep_enrolled_key: the one identity whose key may still be replaced.
+	ReplacedName  string `protobuf:"bytes,9,opt,name=replaced_name,json=replacedName,proto3" json:"replaced_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -252,6 +254,13 @@ func (x *EnrollRequest) GetRequireRouter() bool {
 		return x.RequireRouter
 	}
 	return false
+}
+
+func (x *EnrollRequest) GetReplacedName() string {
+	if x != nil {
+		return x.ReplacedName
+	}
+	return ""
 }
 
 type EnrollResponse struct {
@@ -946,7 +955,7 @@ const file_holdfast_v1_api_device_proto_rawDesc = "" +
 	"\tclient_id\x18\x02 \x01(\tR\bclientId\x12#\n" +
 	"\rclient_secret\x18\x03 \x01(\tR\fclientSecret\x12\x16\n" +
 	"\x06scopes\x18\x04 \x03(\tR\x06scopes\x12\x16\n" +
-	"\x06claims\x18\x05 \x03(\tR\x06claims\"\x90\x02\n" +
+	"\x06claims\x18\x05 \x03(\tR\x06claims\"\xb5\x02\n" +
 	"\rEnrollRequest\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\fR\x06secret\x12\x1d\n" +
 	"\n" +
@@ -956,7 +965,8 @@ const file_holdfast_v1_api_device_proto_rawDesc = "" +
 	"\bid_token\x18\x05 \x01(\tR\aidToken\x12*\n" +
 	"\x11keep_enrolled_key\x18\x06 \x01(\bR\x0fkeepEnrolledKey\x12#\n" +
 	"\roidc_provider\x18\a \x01(\tR\foidcProvider\x12%\n" +
-	"\x0erequire_router\x18\b \x01(\bR\rrequireRouter\"r\n" +
+	"\x0erequire_router\x18\b \x01(\bR\rrequireRouter\x12#\n" +
+	"\rreplaced_name\x18\t \x01(\tR\freplacedName\"r\n" +
 	"\x0eEnrollResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05chain\x18\x02 \x03(\fR\x05chain\x124\n" +

@@ -75,6 +75,7 @@ func (m *EnrollRequest) CloneVT() *EnrollRequest {
 	r.KeepEnrolledKey = m.KeepEnrolledKey
 	r.OidcProvider = m.OidcProvider
 	r.RequireRouter = m.RequireRouter
+	r.ReplacedName = m.ReplacedName
 	if rhs := m.Secret; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -478,6 +479,9 @@ func (this *EnrollRequest) EqualVT(that *EnrollRequest) bool {
 		return false
 	}
 	if this.RequireRouter != that.RequireRouter {
+		return false
+	}
+	if this.ReplacedName != that.ReplacedName {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1007,6 +1011,13 @@ func (m *EnrollRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ReplacedName) > 0 {
+		i -= len(m.ReplacedName)
+		copy(dAtA[i:], m.ReplacedName)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReplacedName)))
+		i--
+		dAtA[i] = 0x4a
 	}
 	if m.RequireRouter {
 		i--
@@ -1798,6 +1809,10 @@ func (m *EnrollRequest) SizeVT() (n int) {
 	}
 	if m.RequireRouter {
 		n += 2
+	}
+	l = len(m.ReplacedName)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2637,6 +2652,38 @@ func (m *EnrollRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.RequireRouter = bool(v != 0)
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedName", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReplacedName = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
