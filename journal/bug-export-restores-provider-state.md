@@ -38,4 +38,4 @@ If so, a put that creates one needs the mapping form too. `TestOldExportRestores
 
 **Cost.** In such a cluster, a manifest with `jwks` as a string creates no provider, even with current keys.
 
-**What remains.** A document that creates a staff identity is the same text whether v0.4.0 or an operator wrote it, so no rule can tell them apart. An old export gives a deleted person the attributes that it lists.
+**What remains.** A document that creates a staff identity is the same text whether v0.4.0 or an operator wrote it, so no rule can tell them apart. An old export gives a deleted person the attributes that it lists: `TestKnownIssueOldExportRestoresAttributesOfDeletedPerson`.

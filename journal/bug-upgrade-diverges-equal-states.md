@@ -20,7 +20,7 @@ A v0.4.0 member may refuse an index that follows its last applied transaction, s
 **Rejected.** Raising every version at the activation refuses each condition that spans it, and does nothing for a mixed cluster.
 The index of the proposer's last applied transaction needs no extra write, but the repeat of a deletion is refused where the first one applied, so that index can be too low as well.
 
-**What remains.** A write that a v0.4.0 controller proposes has the caller's index. Two members of that release already judge it differently, so no later one can agree with both.
+**What remains.** A write that a v0.4.0 controller proposes has the caller's index. Two members of that release already judge it differently, so no later one can agree with both. `TestKnownIssueConditionOfAnOldProposerIsJudgedDifferently` shows it.
 
 **Tests.** `TestActivationKeepsTheHashesOfEqualObjectsEqual`, `TestMembersWithEqualObjectsJudgeAConditionAlike`, `TestConditionBeforeTheActivationHasTheIndexOfATransaction`, `TestChangeBeforeTheBarrierIsAConflict`.
 
