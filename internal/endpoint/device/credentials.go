@@ -46,8 +46,9 @@ type directory struct {
 	// fetchAt is the next periodic fetch on Config.Clock.
 	fetchAt clock.Instant
 	fetch   retry
-	// fetchedNames holds the names that the last fetch asked for.
+	// fetchedNames holds the names that the last fetch asked for, at fetchedAt.
 	fetchedNames []string
+	fetchedAt    clock.Instant
 }
 
 // ReplaceKey takes the credentials of a new enrollment of the same identity. It ends the session, the bindings and the connections of the former key.
@@ -120,7 +121,7 @@ func (d *directory) reconcile(m *Machine, now clock.Instant) {
 	if (m.config.Clock.Now() >= d.fetchAt || lacksAddress || !hasUsefulRouter) && d.fetch.isDue(m, now, !slices.Equal(names, d.fetchedNames)) {
 		d.postponeFetch(m)
 		d.fetch.isPending = true
-		d.fetchedNames = names
+		d.fetchedNames, d.fetchedAt = names, now
 		m.output.FetchDirectory(names)
 	}
 }
@@ -246,11 +247,11 @@ func (d *directory) reportMissingRouters(m *Machine, now clock.Instant, err erro
 		return cmp.Or[error](err, apierror.New(apierror.NotFound, "none of the routers %q is online and permitted for identity %q", names, name))
 	}
 	if s.findRouter(s.pinned) == nil && slices.Contains(d.fetchedNames, s.pinned) {
-		s.roams.fail(now, explainMissing(s.pinned))
+		s.roams.fail(now, d.fetchedAt, explainMissing(s.pinned))
 	}
 	if len(s.routers) == 0 {
 		s.err = explainMissing(m.config.Routers...)
-		m.failCalls(now, s.err)
+		m.failCalls(now, d.fetchedAt, s.err)
 		for _, listener := range m.listeners.CloneValues() {
 			listener.failStart(now, s.err)
 		}

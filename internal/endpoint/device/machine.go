@@ -196,12 +196,12 @@ func (m *Machine) hasWaitingCall() bool {
 	return m.needsSessionNow() || len(m.selection.roams) > 0 || m.listeners.startingCount > 0
 }
 
-// failCalls ends the operations for which err is final, and the streams without a circuit if waiting cannot cure it.
-func (m *Machine) failCalls(now clock.Instant, err error) {
-	m.session.waiting.fail(now, err)
-	m.view.waiting.fail(now, err)
+// failCalls ends the operations for which err, the outcome of a request from requestedAt, is final, and the streams without a circuit if waiting cannot cure it.
+func (m *Machine) failCalls(now, requestedAt clock.Instant, err error) {
+	m.session.waiting.fail(now, requestedAt, err)
+	m.view.waiting.fail(now, requestedAt, err)
 	for _, each := range m.targets.Values() {
-		each.failDials(now, err)
+		each.failDials(now, requestedAt, err)
 		for _, r := range each.remotes.CloneValues() {
 			r.failDetached(now, err)
 		}
@@ -227,8 +227,8 @@ func (m *Machine) CheckShutdown(now clock.Instant) (lingeringCount int, err erro
 func (m *Machine) Close(now clock.Instant) {
 	m.isClosed = true
 	m.config.Timers.Cancel(&m.timer)
-	m.failCalls(now, ErrClosed)
-	m.selection.roams.fail(now, ErrClosed)
+	m.failCalls(now, now, ErrClosed)
+	m.selection.roams.fail(now, now, ErrClosed)
 	for _, each := range m.targets.Values() {
 		m.config.Timers.Cancel(&each.deferred.timer)
 		for _, deferred := range each.deferred.dials {

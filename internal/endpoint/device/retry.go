@@ -115,6 +115,11 @@ func isFinal(err error, elapsed time.Duration) bool {
 	return isDenial(err) || errors.Is(err, ErrClosed) || (isConclusive(err) && elapsed >= conclusiveDelay)
 }
 
+// isOutdatedDenial reports whether err denies a request from requestedAt, and so may precede a grant on which an operation from startedAt relies.
+func isOutdatedDenial(err error, requestedAt, startedAt clock.Instant) bool {
+	return requestedAt < startedAt && isDenial(err)
+}
+
 // convertError decodes an error from the router. A denial that
 // another controller or another router may not repeat becomes UNAVAILABLE.
 func (a *Attachment) convertError(now clock.Instant, message *apiv1.Error) error {
@@ -169,7 +174,7 @@ func (m *Machine) addOperation(now clock.Instant, list *waitList, budget *retry,
 	added := &operation{startedAt: now, done: done}
 	*list = append(*list, added)
 	if m.isClosed {
-		list.fail(now, ErrClosed)
+		list.fail(now, now, ErrClosed)
 	}
 	m.reconcile(now)
 	return func(_ clock.Instant, cause error) {
@@ -190,7 +195,9 @@ func (l *waitList) finish(err error, isSelected func(*operation) bool) {
 
 func (l *waitList) succeed() { l.finish(nil, func(*operation) bool { return true }) }
 
-// fail ends the operations for which err is final.
-func (l *waitList) fail(now clock.Instant, err error) {
-	l.finish(err, func(waiting *operation) bool { return isFinal(err, now.Sub(waiting.startedAt)) })
+// fail ends the operations for which err, the outcome of a request from requestedAt, is final.
+func (l *waitList) fail(now, requestedAt clock.Instant, err error) {
+	l.finish(err, func(waiting *operation) bool {
+		return isFinal(err, now.Sub(waiting.startedAt)) && !isOutdatedDenial(err, requestedAt, waiting.startedAt)
+	})
 }

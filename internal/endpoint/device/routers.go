@@ -234,7 +234,7 @@ func (s *routerSelector) applyDeferredDenial(now clock.Instant) {
 	cause := s.deferredDenial
 	if s.deferredDenial = nil; cause != nil && s.isEveryRouterForbidden() {
 		s.recordFinalRefusal(now)
-		s.machine.failCalls(now, cause)
+		s.machine.failCalls(now, s.denialDeadline.Add(-denialDirectoryTimeout), cause)
 	}
 }
 
@@ -244,7 +244,7 @@ func (s *routerSelector) handleRemoval(now clock.Instant, r *router, cause error
 		return
 	}
 	if !s.forbidRouter(now, r, cause) && s.isEveryRouterForbidden() {
-		s.machine.failCalls(now, cause)
+		s.machine.failCalls(now, now, cause)
 	}
 }
 

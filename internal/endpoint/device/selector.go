@@ -77,7 +77,7 @@ func (m *Machine) Roam(now clock.Instant, name string, done func(error)) Cancel 
 	s := &m.selection
 	previous := s.pinned
 	if name != previous {
-		s.roams.fail(now, apierror.New(apierror.InvalidArgument, "a later Roam chose router %q", name))
+		s.roams.fail(now, now, apierror.New(apierror.InvalidArgument, "a later Roam chose router %q", name))
 		// That failure has restored the router from before the earlier Roam.
 		previous = s.pinned
 		s.pinRouter(name)

@@ -177,7 +177,7 @@ func (s *session) reconcile(m *Machine, now clock.Instant) {
 		ingress.requestWelcome(now)
 	case ingress.pingID == 0:
 		ingress.needsController = true
-		s.finishLogin(m, now, nil, apierror.New(apierror.Unavailable, "router %q has not reached a controller", ingress.router.Name))
+		s.finishLogin(m, now, now, nil, apierror.New(apierror.Unavailable, "router %q has not reached a controller", ingress.router.Name))
 	}
 }
 
@@ -196,7 +196,7 @@ func (m *Machine) HandleIDToken(now clock.Instant, idToken string, err error) {
 	m.session.step = loginNeedsBeacon
 	m.session.idToken = idToken
 	if err != nil && !m.isClosed {
-		m.session.finishLogin(m, now, nil, fmt.Errorf("%w: %w", apierror.New(apierror.Unauthenticated, "get an ID token"), err))
+		m.session.finishLogin(m, now, now, nil, fmt.Errorf("%w: %w", apierror.New(apierror.Unauthenticated, "get an ID token"), err))
 	}
 	m.reconcile(now)
 }
@@ -210,7 +210,7 @@ func (s *session) sendLogin(m *Machine, now clock.Instant, ingress *Attachment) 
 		IdToken: s.idToken, WithView: m.view.held == nil && m.view.isAwaited(), Nonce: challenge.Nonce, KeySetHash: challenge.KeySetHash, MinIndex: m.knownIndex,
 	}
 	usesCachedBeacon := ingress.beaconAt < s.startedAt.Add(-time.Second)
-	lookups := slices.Clone(m.view.waiting)
+	lookups, requestedAt := slices.Clone(m.view.waiting), now
 	s.step = loginAwaitsReply
 	ingress.sendRequest(now, &s.retry, &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Login{Login: login}}, func(now clock.Instant, message *wirev1.EdgeMessage, err error) {
 		if isProofRefusal(err) {
@@ -230,7 +230,7 @@ func (s *session) sendLogin(m *Machine, now clock.Instant, ingress *Attachment) 
 		if err != nil && !m.hasToken() {
 			ingress.requireController(now, err)
 		}
-		s.finishLogin(m, now, reply, err)
+		s.finishLogin(m, now, requestedAt, reply, err)
 		// A missing or invalid view is left to a lookup.
 		if err == nil && m.view.store(m, reply.View, nil) == nil {
 			m.view.finishLookups(lookups)
@@ -290,7 +290,7 @@ func (s *session) adoptToken(m *Machine, issued *issuedToken) {
 	}
 }
 
-func (s *session) finishLogin(m *Machine, now clock.Instant, reply *wirev1.LoginReply, err error) {
+func (s *session) finishLogin(m *Machine, now, requestedAt clock.Instant, reply *wirev1.LoginReply, err error) {
 	if s.step == loginAwaitsReply && isDenial(err) && !m.hasToken() {
 		s.token = ""
 	}
@@ -309,9 +309,9 @@ func (s *session) finishLogin(m *Machine, now clock.Instant, reply *wirev1.Login
 		return
 	}
 	if err != nil && !m.hasResumptionToken() {
-		m.failCalls(now, err)
+		m.failCalls(now, requestedAt, err)
 	} else if err != nil && !m.hasToken() {
-		s.waiting.fail(now, err)
+		s.waiting.fail(now, requestedAt, err)
 	}
 }
 

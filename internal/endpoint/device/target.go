@@ -88,10 +88,12 @@ func (t *target) isWaiting() bool {
 	return len(t.waiting) > 0 || slices.ContainsFunc(t.remotes.Values(), (*remote).isMoving)
 }
 
-// failDials ends the waiting dials for which err is final.
-func (t *target) failDials(now clock.Instant, err error) {
+// failDials ends the waiting dials for which err, the outcome of a request from requestedAt, is final.
+func (t *target) failDials(now, requestedAt clock.Instant, err error) {
 	for _, d := range t.waiting {
-		d.failIfFinal(now, err)
+		if !isOutdatedDenial(err, requestedAt, d.startedAt) {
+			d.failIfFinal(now, err)
+		}
 	}
 	t.waiting = slices.DeleteFunc(t.waiting, (*dial).hasEnded)
 }
@@ -203,7 +205,7 @@ func (t *target) resolve(now clock.Instant, skipsCache bool) {
 		t.retry.record(m, now, err)
 		t.superviseSearches(now)
 		if !t.retry.renewToken(m, now, serial, err) {
-			t.failDials(now, err)
+			t.failDials(now, t.resolvedAt, err)
 		}
 		if t.serviceID == 0 {
 			t.removeIfUnused()

@@ -61,7 +61,7 @@ func (v *view) reconcile(m *Machine, now clock.Instant) {
 	}
 	held := v.held
 	serial := m.session.serial
-	covered := slices.Clone(v.waiting)
+	covered, requestedAt := slices.Clone(v.waiting), now
 	lookup := &wirev1.LookupRequest{Token: m.session.token, MinIndex: held.GetIndex(), Digest: held.GetDigest()}
 	if !isForeground {
 		lookup.MinIndex = v.announcedIndex
@@ -79,7 +79,7 @@ func (v *view) reconcile(m *Machine, now clock.Instant) {
 		case err == nil || (errors.Is(err, apierror.StaleReplica) && held != nil):
 			v.finishLookups(covered)
 		default:
-			v.waiting.fail(now, err)
+			v.waiting.fail(now, requestedAt, err)
 			if isForeground {
 				ingress.requireController(now, err)
 			}

@@ -72,9 +72,16 @@ func checkBudget(name string, value, limit int) *apiv1.Error {
 	return apierror.ToProto(&apierror.Error{Code: apierror.Overloaded, RetryAfter: time.Second, Message: message})
 }
 
-func (c *Client) finishWaiters(now clock.Instant, key dialKey, answer *wirev1.ControllerMessage) {
+// finishWaiters gives answer to the waiters of key, of which the first coveredCount preceded the request.
+// The others may follow a grant that a denial lacks, so they share a new request.
+func (c *Client) finishWaiters(now clock.Instant, key dialKey, coveredCount int, answer *wirev1.ControllerMessage) {
 	waiters := c.waiters.Get(key)
 	c.waiters.Delete(key)
+	if coveredCount < len(waiters) && controllers.IsDenial(answer.GetError()) && !c.isDetached {
+		c.waiters.Set(key, waiters[coveredCount:])
+		waiters = waiters[:coveredCount]
+		c.sendDial(now, key, new(controllers.Opinions), nil)
+	}
 	c.waitingSize -= len(waiters) * (waiterOverhead + len(key.name))
 	for _, finish := range waiters {
 		if !c.isDetached {
@@ -93,7 +100,7 @@ func (c *Client) sendFirstCheck(now clock.Instant, key dialKey) {
 			if handleConfirmReply(now, []*Client{c}, request, reply) == 0 {
 				c.ingress.sessionChecks.Add(c, now)
 			}
-			c.finishWaiters(now, key, reply)
+			c.finishWaiters(now, key, len(c.waiters.Get(key)), reply)
 		},
 	})
 }
@@ -111,7 +118,7 @@ func (c *Client) newDialRequest(key dialKey) *wirev1.DialRequest {
 
 // sendDial asks a controller that asked does not cover. granted is nil until one has allowed the dial.
 func (c *Client) sendDial(requestedAt clock.Instant, key dialKey, asked *controllers.Opinions, granted *wirev1.ControllerMessage) {
-	request := c.newDialRequest(key)
+	request, coveredCount := c.newDialRequest(key), len(c.waiters.Get(key))
 	c.pool.Call(requestedAt, controllers.Call{
 		Need: controllers.NeedDial, MinIndex: request.MinIndex, Device: c.device, Opinions: asked, IsAwaited: key.prefersLeader,
 		Request: &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Dial{Dial: request}},
@@ -138,7 +145,7 @@ func (c *Client) sendDial(requestedAt clock.Instant, key dialKey, asked *control
 			} else if granted != nil && !controllers.IsDenial(answer.GetError()) {
 				answer = granted
 			}
-			c.finishWaiters(now, key, answer)
+			c.finishWaiters(now, key, coveredCount, answer)
 		},
 	})
 }
