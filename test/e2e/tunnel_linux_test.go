@@ -568,3 +568,31 @@ func TestStandbyGatewayKnowsWildcardNames(t *testing.T) {
 	active.Kill()
 	waitForEchoes(t, "without the active gateway", routes)
 }
+
+func TestSearchDomainDoesNotUncoverName(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startSite(t)
+	s.applyManifest(`{"kind": "Service", "name": "intranet", "attributes": ["warehouse"], "addresses": ["intranet", "wiki.lan"]}`).requireExit(0)
+	requireNoError(t, os.WriteFile(s.laptop.resolvConfPath, []byte(laptopResolvConf+"search office.example\noptions ndots:2\n"), 0))
+	tunnel := s.startTunnel("tunnel")
+	server := route{s.laptop, "", "10.99.1.1"}
+	for _, name := range []string{"intranet", "wiki.lan"} {
+		expected, err := queryAddress(server, name+".")
+		requireNoError(t, err)
+		requireNoError(t, s.laptop.checkOutput("getent ahostsv4 "+name, expected))
+	}
+	// No resolver appends a search domain to wms.corp.example before it has asked for that name.
+	uncovered := []string{"www.office.example.", "a.intranet.office.example.", "intranet.other.example.", "wms.corp.example.office.example."}
+	for _, name := range uncovered {
+		waitForAnswer(t, server, name, "192.0.2.80")
+	}
+	tunnel.Stop()
+	for _, name := range uncovered {
+		waitForAnswer(t, server, name, "192.0.2.80")
+	}
+	if ip, err := queryAddress(server, "intranet.office.example."); err == nil {
+		t.Errorf("a stopped tunnel lets the covered name get address=%s", ip)
+	}
+}

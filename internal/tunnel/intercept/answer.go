@@ -1,6 +1,8 @@
 package intercept
 
 import (
+	"cmp"
+	"math"
 	"net/netip"
 	"slices"
 	"strings"
@@ -26,15 +28,22 @@ func foldName(name string) string { return address.FoldName(nameUnescaper.Replac
 
 var nameUnescaper = strings.NewReplacer(`\@`, "@", `\'`, "'")
 
-// isCoveredName falls back on the names of earlier runs while the services are unknown.
-func (t *Tunnel) isCoveredName(name string) bool {
-	if t.exclusions.FindName(name) != "" {
-		return false
+func (t *Tunnel) isCoveredName(name string) bool { return t.findCoveredName(name) != "" }
+
+// findCoveredName returns the covered name for which a resolver asks with a folded name, or "".
+// It falls back on the names of earlier runs while the services are unknown.
+func (t *Tunnel) findCoveredName(queried string) string {
+	if t.exclusions.FindName(queried) != "" {
+		return ""
 	}
-	if table := t.coverage.Load(); table != nil {
-		return table.HasHost(address.Host{Name: name})
+	table := t.coverage.Load()
+	for _, name := range append([]string{queried}, t.searchList.Load().listShortNames(queried)...) {
+		isListed := table != nil && table.HasHost(address.Host{Name: name}) || table == nil && t.names.HasName(name)
+		if isListed && t.exclusions.FindName(name) == "" {
+			return name
+		}
 	}
-	return t.names.HasName(name)
+	return ""
 }
 
 // listAddressRecords returns the records of a covered name for one of addressTypes.
@@ -42,6 +51,7 @@ func (t *Tunnel) listAddressRecords(client netip.Addr, owner, name string, recor
 	if recordType != dns.TypeA && recordType != dns.TypeANY {
 		return nil
 	}
+	name = cmp.Or(t.findCoveredName(name), name)
 	isNew := t.names.NeedsAnnouncement(name)
 	ip := t.names.AssignAddress(client, name)
 	t.announcer.RecordAnswer(client, assignment{ip, name}, isNew)
@@ -60,9 +70,6 @@ func (t *Tunnel) answerLocally(client netip.Addr, query *dns.Msg) *dns.Msg {
 	question := query.Question[0]
 	name := foldName(question.Name)
 	isInZone := strings.HasSuffix("."+name, "."+address.Zone)
-	if label, isSearched := strings.CutSuffix(name, "."+searchDomain); isSearched && !strings.Contains(label, ".") && t.isCoveredName(label) {
-		name = label
-	}
 	reply := new(dns.Msg).SetReply(query)
 	reply.Authoritative = true
 	reply.RecursionAvailable = true
@@ -108,11 +115,13 @@ func (t *Tunnel) rewriteReply(client netip.Addr, encoded []byte) *dns.Msg {
 		return nil
 	}
 	question := reply.Question[0]
+	var isChanged bool
 	// Another program, such as `holdfast login`, is about to connect to an excluded name.
 	if name := t.exclusions.FindName(foldName(question.Name)); name != "" && t.excludeAnswer(name, listAddresses(reply.Answer)) {
-		return nil
+		isChanged = t.flattenAnswer(question, reply)
+	} else {
+		isChanged = t.rewriteAnswer(client, question, reply)
 	}
-	isChanged := t.rewriteAnswer(client, question, reply)
 	var extra []dns.RR
 	for _, record := range reply.Extra {
 		header := record.Header()
@@ -129,6 +138,29 @@ func (t *Tunnel) rewriteReply(client netip.Addr, encoded []byte) *dns.Msg {
 	reply.Extra = dns.Dedup(extra, nil)
 	reply.AuthenticatedData = false
 	return reply
+}
+
+// flattenAnswer gives an excluded name the records of its alias's target, and reports whether that changed reply.
+// It does so only if a covered name is among the targets, because a cache would take the records for that name's too.
+func (t *Tunnel) flattenAnswer(question dns.Question, reply *dns.Msg) bool {
+	hasCoveredTarget, ttl := false, uint32(math.MaxUint32)
+	var records []dns.RR
+	for _, record := range reply.Answer {
+		ttl = min(ttl, record.Header().Ttl)
+		if record.Header().Rrtype == question.Qtype {
+			records = append(records, record)
+		} else if alias, isAlias := record.(*dns.CNAME); isAlias && t.isCoveredName(foldName(alias.Target)) {
+			hasCoveredTarget = true
+		}
+	}
+	if !hasCoveredTarget {
+		return false
+	}
+	for _, record := range records {
+		record.Header().Name, record.Header().Ttl = question.Name, ttl
+	}
+	reply.Answer, reply.Ns = records, nil
+	return true
 }
 
 // rewriteAnswer ends the chain of CNAME records at its first covered name, and reports whether that changed reply.

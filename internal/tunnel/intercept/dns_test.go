@@ -203,3 +203,14 @@ func TestZoneTransferArrivesWhole(t *testing.T) {
 		}
 	}
 }
+
+func TestAliasOfExcludedNameRevealsNoCoveredAddress(t *testing.T) {
+	f := startFixture(t, startNameServer(t, serveZone))
+	f.exclusions.SetOwnHosts([]string{"alias.example"})
+	for queryType, expected := range map[uint16]string{dns.TypeA: "192.0.2.1", dns.TypeAAAA: "2001:db8::1"} {
+		reply := f.exchange(new(dns.Msg).SetQuestion("alias.example.", queryType))
+		if len(reply.Answer) != 1 || reply.Answer[0].Header().Name != "alias.example." || dns.Field(reply.Answer[0], 1) != expected {
+			t.Errorf("answer = %v, expected only address=%s of alias.example", reply.Answer, expected)
+		}
+	}
+}

@@ -111,8 +111,8 @@ type system interface {
 	FilterNames(names coveredNames) error
 	// ListNameServers must precede SetResolver and FilterNames, which use what it has read.
 	ListNameServers() nameServers
-	// ListSearchDomains returns the folded domains that the resolver appends to a name.
-	ListSearchDomains() []string
+	// ReadSearchList must follow ListNameServers.
+	ReadSearchList() searchList
 	// ListenOnGateway returns a socket for the broadcasts to local, which other tunnels get too, or nil unless the machine forwards packets.
 	ListenOnGateway(local netip.AddrPort) net.PacketConn
 	// WatchChanges returns a channel that receives a value when something that the other methods read or set may have changed.
@@ -146,7 +146,9 @@ type Tunnel struct {
 	routes atomic.Pointer[[]netip.Prefix]
 	// nameServers holds the last result of system.ListNameServers.
 	nameServers atomic.Pointer[nameServers]
-	exclusions  *exclusions
+	// searchList holds the last result of system.ReadSearchList.
+	searchList atomic.Pointer[searchList]
+	exclusions *exclusions
 	// hasResolvedNames is set after the first resolveExcludedNames.
 	hasResolvedNames atomic.Bool
 	servicesWriter   servicesWriter
@@ -383,7 +385,8 @@ func (t *Tunnel) reconcileRoutes() {
 	}
 	servers := t.system.ListNameServers()
 	t.nameServers.Store(&servers)
-	t.exclusions.SetSearchDomains(t.system.ListSearchDomains())
+	t.searchList.Store(new(t.system.ReadSearchList()))
+	t.exclusions.SetSearchDomains(t.searchList.Load().domains)
 	excluded := t.exclusions.ListAddresses()
 	for _, server := range slices.Concat(servers.forwarders, servers.others) {
 		excluded = append(excluded, server.Addr())
@@ -403,11 +406,16 @@ func (t *Tunnel) reconcileResolver() {
 	if t.system == nil || t.resolver.listenFor == nil {
 		return
 	}
-	problems := []error{t.system.SetResolver(t.resolver)}
+	settings, searched := t.resolver, t.searchList.Load().listQueriedNames(t.coveredNames.exact)
+	settings.domains = mergeNames(settings.domains, searched)
+	problems := []error{t.system.SetResolver(settings)}
 	// While the services are unknown, the last run's filter stays.
 	if table := t.coverage.Load(); table != nil {
 		names := t.coveredNames
-		isUncovered := func(name string) bool { return !table.HasHost(address.Host{Name: name}) }
+		names.exact = mergeNames(names.exact, searched)
+		isUncovered := func(name string) bool {
+			return !table.HasHost(address.Host{Name: name}) && !slices.Contains(searched, name)
+		}
 		names.excluded = slices.DeleteFunc(t.exclusions.ListQueriedNames(true), isUncovered)
 		if slices.ContainsFunc(t.nameServers.Load().forwarders, func(server netip.AddrPort) bool { return server.Addr().IsLoopback() }) {
 			names.unverified = slices.DeleteFunc(t.exclusions.ListQueriedNames(false), isUncovered)

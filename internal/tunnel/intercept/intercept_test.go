@@ -56,7 +56,7 @@ func (s *fakeSystem) ListNameServers() nameServers {
 	return nameServers{forwarders: s.nameServers}
 }
 func (*fakeSystem) ListConnections() []tunnel.FlowKey             { return nil }
-func (*fakeSystem) ListSearchDomains() []string                   { return []string{"site.example"} }
+func (*fakeSystem) ReadSearchList() searchList                    { return searchList{domains: []string{"site.example"}} }
 func (*fakeSystem) ListenOnGateway(netip.AddrPort) net.PacketConn { return nil }
 func (*fakeSystem) GuardLANs([]netip.Prefix) error                { return nil }
 func (*fakeSystem) Close() error                                  { return nil }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -55,17 +56,24 @@ func (r *resolver) ListNameServers() nameServers {
 	return servers
 }
 
-func (r *resolver) ListSearchDomains() []string {
+func (r *resolver) ReadSearchList() searchList {
 	content, _ := os.ReadFile(r.file.path)
 	domains := slices.Concat(listValues(string(content), "search"), listValues(string(content), "domain"))
 	hostName, _ := os.Hostname()
 	if _, domain, found := strings.Cut(hostName, "."); found && len(domains) == 0 {
 		domains = []string{domain}
 	}
-	for index, domain := range domains {
-		domains[index] = foldName(domain)
+	// systemd-resolved completes names itself, whatever the file lists.
+	list := searchList{domains: slices.Concat(domains, r.upstreams.searchDomains)}
+	for index, domain := range list.domains {
+		list.domains[index] = foldName(domain)
 	}
-	return domains
+	for _, option := range listValues(string(content), "options") {
+		if value, found := strings.CutPrefix(option, "ndots:"); found {
+			list.ndots, _ = strconv.Atoi(value)
+		}
+	}
+	return list
 }
 
 func (r *resolver) FilterNames(names coveredNames) error {

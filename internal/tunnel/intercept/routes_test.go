@@ -1,6 +1,7 @@
 package intercept
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 	"strings"
@@ -87,8 +88,13 @@ func TestNodeNameThatBecomesAliasExposesNoCoveredName(t *testing.T) {
 		started.nodes[hostPort].addresses[netip.MustParseAddr("192.0.2.1")].answeredAt = time.Now()
 		reply := new(dns.Msg).SetQuestion("edge.example.", dns.TypeA)
 		reply.Answer = []dns.RR{mustSucceed(dns.NewRR("edge.example. CNAME a.site.example.")), mustSucceed(dns.NewRR("a.site.example. A " + ip))}
-		if rewritten := started.rewriteReply(netip.Addr{}, mustSucceed(reply.Pack())); (rewritten == nil) != isVerified {
-			t.Errorf("address=%s is_verified=%t: rewritten reply = %v", ip, isVerified, rewritten)
+		rewritten := started.rewriteReply(netip.Addr{}, mustSucceed(reply.Pack()))
+		expected := "[edge.example.\t3600\tIN\tA\t" + ip + "]"
+		if !isVerified {
+			expected = fmt.Sprint(append(reply.Answer[:1], started.listAddressRecords(netip.Addr{}, "a.site.example.", "a.site.example", dns.TypeA)...))
+		}
+		if rewritten == nil || fmt.Sprint(rewritten.Answer) != expected {
+			t.Errorf("address=%s: rewritten reply = %v, expected answer=%s", ip, rewritten, expected)
 		}
 	}
 }

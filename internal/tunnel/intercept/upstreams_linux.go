@@ -17,7 +17,8 @@ type upstreams struct {
 	defaults, all []netip.AddrPort
 	byDomain      map[string][]netip.AddrPort
 	// linkIndexes holds a server's link if the routes lead elsewhere.
-	linkIndexes map[netip.AddrPort]int
+	linkIndexes   map[netip.AddrPort]int
+	searchDomains []string
 }
 
 // managerServer is an entry of the property DNSEx.
@@ -36,7 +37,7 @@ func (l *resolvedLink) ReadUpstreams() upstreams {
 	}
 	isLoop := func(server netip.AddrPort) bool { return server == resolvedStub || server.Addr() == l.server }
 	defaults := slices.DeleteFunc(parseNameServers(string(content)), isLoop)
-	result := upstreams{defaults, slices.Clone(defaults), map[string][]netip.AddrPort{}, map[netip.AddrPort]int{}}
+	result := upstreams{defaults, slices.Clone(defaults), map[string][]netip.AddrPort{}, map[netip.AddrPort]int{}, nil}
 	var properties map[string]dbus.Variant
 	if l.connect() == nil {
 		_ = l.call(resolvedManager, getAllProperties, resolvedService+".Manager").Store(&properties)
@@ -59,6 +60,9 @@ func (l *resolvedLink) ReadUpstreams() upstreams {
 		Name          string
 		IsRoutingOnly bool
 	}](properties, "Domains") {
+		if !domain.IsRoutingOnly {
+			result.searchDomains = append(result.searchDomains, domain.Name)
+		}
 		if name, servers := foldName(domain.Name), byLink[domain.LinkIndex]; len(servers) > 0 {
 			result.byDomain[name] = appendMissing(result.byDomain[name], servers...)
 		}
