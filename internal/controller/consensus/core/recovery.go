@@ -339,7 +339,12 @@ func (c *Core) readTail(after position) []*peerv1.Entry {
 }
 
 func (c *Core) answerTailRequest(sender *peer, request *peerv1.TailRequest) {
-	reply := &peerv1.TailReply{Nonce: request.GetNonce(), CommittedIndex: c.history.getTail().index, RaftCommitIndex: c.disk.hardState.Commit}
+	committed := c.history.getTail()
+	reply := &peerv1.TailReply{Nonce: request.GetNonce(), CommittedIndex: committed.index, RaftCommitIndex: c.disk.hardState.Commit}
+	// Catch-up copies only what is served, and a full disk serves nothing new. The later committed entries go with the Raft log.
+	if term, err := c.log.Term(committed.index); err == nil && term == committed.term && !request.GetIncludesCommitted() {
+		reply.CommittedIndex = min(committed.index, c.served.Index)
+	}
 	if reply.CommittedIndex <= request.GetAfterIndex() || request.GetIncludesCommitted() {
 		reply.Entries = c.readTail(position{request.GetAfterIndex(), request.GetAfterTerm()})
 	}

@@ -118,6 +118,35 @@ func TestRecoveryCopiesTheLogOfAFullDiskThatCompletesTheMajority(t *testing.T) {
 	w.requireWrite(t, survivor)
 }
 
+func TestRecoveryCopiesCommittedEntriesThatAFullDiskCannotServe(t *testing.T) {
+	// The disk fills between the arrival of an entry and that of its commit, which then waits behind the next entry.
+	for delay := time.Duration(0); delay < 60*time.Millisecond; delay += 5 * time.Millisecond {
+		w := startMembers(5)
+		survivor, full := w.machines[3], w.machines[4]
+		w.setIsolated(survivor, true)
+		// The others commit the write only after the full disk has stored it.
+		w.machines[1].stalledUntil, w.machines[2].stalledUntil = w.now+50*time.Millisecond, w.now+50*time.Millisecond
+		write := w.submit(w.machines[0].process, core.KindWrite, "write", commandPut)
+		w.advance(delay)
+		full.fullUntil = w.now + time.Hour
+		w.submit(w.machines[0].process, core.KindWrite, "next", commandPut)
+		w.advance(time.Second)
+		for _, m := range w.machines[:3] {
+			m.crash()
+		}
+		w.advance(3 * time.Second)
+		w.setIsolated(survivor, false)
+		w.advance(3 * time.Second)
+		command := w.history.getEpoch(0).applied[write.requestID]
+		isHeld := full.disk.holdsCommand(command)
+		result := survivor.startRecovery(core.RecoveryOptions{Survivors: []string{"4", "5"}})
+		w.advance(15 * time.Second)
+		if *result != nil || isHeld && !survivor.disk.holdsCommand(command) {
+			t.Fatalf("delay=%s isHeld=%t: error=%v, expected a recovery that keeps the write", delay, isHeld, *result)
+		}
+	}
+}
+
 func TestRecoveryBesideAFullDiskNeedsALeaderThatCannotCommit(t *testing.T) {
 	for isLeaderCutToo, expected := range map[bool]error{true: nil, false: apierror.Conflict} {
 		w := startMembers(5)
