@@ -70,6 +70,11 @@ func LoadStateStore(directory string, credentials *pki.Credentials) (*StateStore
 		return nil, fmt.Errorf("%s belongs to router %d of cluster %s, and the credentials to router %d of cluster %s",
 			store.path, saved.RouterId, saved.ClusterId, credentials.ID, credentials.ClusterID)
 	}
+	// Saved roots that lack the certificate's own predate a rotation and a new enrollment.
+	isOwnRoot := func(root []byte) bool { return pki.IdentifyRoot(root) == credentials.ReadRootID() }
+	if config := saved.Config; len(config.GetRoots()) > 0 && !slices.ContainsFunc(config.Roots, isOwnRoot) {
+		config.Roots = credentials.Roots
+	}
 	return store, nil
 }
 

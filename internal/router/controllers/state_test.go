@@ -1,14 +1,17 @@
 package controllers
 
 import (
+	"bytes"
 	"context"
 	"log/slog"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
@@ -40,6 +43,42 @@ func saveState(state *StateStore) {
 	ctx, cancel := context.WithCancel(context.Background())
 	cancel()
 	state.SaveChanges(ctx, new(sync.Mutex), slog.Default())
+}
+
+func TestSavedRootsYieldToThoseOfANewerEnrollment(t *testing.T) {
+	requireNoError := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	retired, err := pki.NewRoot(time.Now())
+	requireNoError(err)
+	current, err := retired.NewSuccessor(time.Now())
+	requireNoError(err)
+	next, err := current.NewSuccessor(time.Now())
+	requireNoError(err)
+	issuer, err := current.IssueController(1, "c1", nil, time.Now())
+	requireNoError(err)
+	credentials, err := issuer.IssueCredentials(pki.RoleRouter, 7, "edge", pki.GenerateKey(), time.Now())
+	requireNoError(err)
+	for _, testCase := range []struct{ saved, expected [][]byte }{
+		{[][]byte{retired.Certificate}, credentials.Roots},
+		{[][]byte{next.Certificate, current.Certificate}, [][]byte{next.Certificate, current.Certificate}},
+	} {
+		directory := t.TempDir()
+		state, err := LoadStateStore(directory, credentials)
+		requireNoError(err)
+		state.AcceptConfig(&wirev1.RouterConfig{Index: 5, Roots: testCase.saved})
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel()
+		state.SaveChanges(ctx, new(sync.Mutex), slog.New(slog.DiscardHandler))
+		state, err = LoadStateStore(directory, credentials)
+		requireNoError(err)
+		if !slices.EqualFunc(state.Config().Roots, testCase.expected, bytes.Equal) {
+			t.Errorf("saved_count=%d: the loaded roots are not the expected ones", len(testCase.saved))
+		}
+	}
 }
 
 func TestDenialsAndRefusalsSurviveARestart(t *testing.T) {
