@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -25,6 +24,7 @@ import (
 // Names in the data directory.
 const (
 	accessLogName    = "access-log"
+	auditMarkersName = "audit-file-markers"
 	presenceName     = "presence"
 	deletedNamesName = "deleted-names"
 	lateWritesName   = "late-writes"
@@ -106,14 +106,13 @@ func (c *Controller) startAuditFile(subscription *audit.Subscription) error {
 	if subscription == nil {
 		return nil
 	}
-	file, err := os.OpenFile(c.options.Config.AuditFile, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	config := c.options.Config
+	markers := accesslog.RunMarkers{FS: c.options.FS, Directory: filepath.Join(config.DataDirectory, auditMarkersName)}
+	file, err := audit.OpenFile(config.AuditFile, markers, c.options.Logger)
 	if err != nil {
 		return fmt.Errorf("open audit_file: %w", err)
 	}
-	c.startDiskWorkers(func(ctx context.Context) {
-		defer file.Close()
-		subscription.WriteLines(ctx, file, c.options.Logger)
-	})
+	c.startDiskWorkers(func(ctx context.Context) { file.Run(ctx, subscription) })
 	return nil
 }
 

@@ -21,10 +21,6 @@ const (
 	temporarySuffix = ".tmp"
 	// damagedSuffix marks an open segment that could be read only in part. It is left to the operator.
 	damagedSuffix = ".damaged"
-	// Two empty files tell a gap: Open creates openedName, and deletes closedName, which Close creates if it has saved
-	// every record. A start therefore needs no free space to mark its run as incomplete.
-	openedName = "opened"
-	closedName = "closed"
 	// minSegmentCount bounds the share of the log that one deletion removes.
 	minSegmentCount = 8
 	// minFreeSize is the free space that a growing log leaves to consensus, which shares the disk.
@@ -105,25 +101,16 @@ func Open(options Options) (*Store, error) {
 		}
 	}
 	s.deleteOldest(0)
-	if slices.Contains(names, closedName) {
-		s.reportError(options.FS.Remove(options.FS.PathJoin(options.Directory, closedName)))
-	} else if slices.Contains(names, openedName) {
-		s.hasGap = true
-	}
-	s.reportError(s.createMarker(openedName))
+	isIncomplete, err := s.getMarkers().BeginRun()
+	s.hasGap = s.hasGap || isIncomplete
+	s.reportError(err)
 	return s, nil
 }
 
 // HasGap reports whether records are missing that the store held before Open, because of a crash or of its disk.
 func (s *Store) HasGap() bool { return s.hasGap }
 
-func (s *Store) createMarker(name string) error {
-	file, err := s.options.FS.OpenReadWrite(s.options.FS.PathJoin(s.options.Directory, name), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Close(), s.syncDirectory())
-}
+func (s *Store) getMarkers() RunMarkers { return RunMarkers{s.options.FS, s.options.Directory} }
 
 func isSegmentName(name string) bool {
 	return path.Ext(name) == sealedSuffix || path.Ext(name) == openSuffix
@@ -316,15 +303,15 @@ func (s *Store) writeSealed(content []byte) error {
 	if err := s.options.FS.Rename(temporaryPath, sealedPath); err != nil {
 		return err
 	}
-	if err := s.syncDirectory(); err != nil {
+	if err := syncDirectory(s.options.FS, s.options.Directory); err != nil {
 		// The open segment goes on, and Open would prefer this copy to it.
 		return errors.Join(err, s.options.FS.Remove(sealedPath))
 	}
 	return nil
 }
 
-func (s *Store) syncDirectory() error {
-	directory, err := s.options.FS.OpenDir(s.options.Directory)
+func syncDirectory(fs vfs.FS, path string) error {
+	directory, err := fs.OpenDir(path)
 	if err != nil {
 		return err
 	}
@@ -372,7 +359,7 @@ func (s *Store) Sync() bool {
 func (s *Store) syncFile() error {
 	err := s.file.Sync()
 	if s.isFileNew {
-		err = errors.Join(err, s.syncDirectory())
+		err = errors.Join(err, syncDirectory(s.options.FS, s.options.Directory))
 	}
 	if err != nil {
 		// The kernel may have dropped the pages, so they are written again.
@@ -387,7 +374,7 @@ func (s *Store) syncFile() error {
 // Close syncs and closes the open segment. If that fails, or the caller has lost records, the next Open finds a gap.
 func (s *Store) Close(hasLostRecords bool) {
 	if s.Sync() && !hasLostRecords {
-		s.reportError(s.createMarker(closedName))
+		s.reportError(s.getMarkers().CompleteRun())
 	}
 	s.closeFile()
 }

@@ -76,6 +76,14 @@ func (s *Subscription) takeEvents() []*apiv1.AuditEvent {
 	return s.log.decodeRecords(records)
 }
 
+// queueDropped queues an event of type dropped, with an unknown count, for this subscriber alone.
+func (s *Subscription) queueDropped(detail string) {
+	notice := s.log.encodeDropped(0, detail)
+	s.log.mutex.Lock()
+	defer s.log.mutex.Unlock()
+	s.queue.push(notice, s.log.assignSequences(notice))
+}
+
 // Close stops the delivery of new events.
 func (s *Subscription) Close() {
 	s.log.mutex.Lock()
