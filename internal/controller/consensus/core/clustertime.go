@@ -284,6 +284,8 @@ func (c *Core) coldStartTime() {
 		(len(walls) < 3 || confirmEachOther(routerTime, start)) {
 		start = routerTime
 	}
-	c.time.origin, c.time.source = max(start, c.disk.metadata.Renewal.GetTimeNs())-int64(c.now), timeFromCluster
+	// A restored directory holds no renewal.
+	floor := max(c.disk.metadata.Renewal.GetTimeNs(), c.served.LastWrite.GetTimeMs()*int64(time.Millisecond))
+	c.time.origin, c.time.source = max(start, floor)-int64(c.now), timeFromCluster
 	c.config.Logger.Info("cluster time started", "time", time.Unix(0, c.getClusterTime()).UTC())
 }

@@ -110,3 +110,22 @@ func TestOnlyPeerConfirmsMissedTimeButNoStepOfItsClocks(t *testing.T) {
 		}
 	}
 }
+
+func TestColdStartWithNoRenewalIsNotBeforeTheLastWrite(t *testing.T) {
+	w := startMembers(1)
+	w.repeat(time.Second, func() {})
+	restored := w.machines[0]
+	writtenAt := w.getTrueTime()
+	w.requireWrite(t, restored)
+	restored.crash()
+	restored.boot()
+	// A restored directory holds no renewal.
+	restored.disk.log.Metadata.Renewal = nil
+	restored.wallOffset = -72 * time.Hour
+	restored.start()
+	restored.process.core.TrustDisk()
+	w.advance(10 * time.Second)
+	if clusterTime := restored.process.readLease().ClusterTime; clusterTime.Before(writtenAt) {
+		t.Errorf("cluster_time=%s, expected at least the last write's %s", clusterTime, writtenAt)
+	}
+}
