@@ -2,6 +2,12 @@
 groups:
   - name: holdfast
     rules:
+      # A controller that is behind still exports the objects that were deleted since. Quorum outranks
+      # the index, which may be higher on a controller that a forced recovery has left out.
+      - record: holdfast:controller_behind
+        expr: holdfast_quorum * 1e15 + holdfast_log_index < scalar(max(holdfast_quorum * 1e15 + holdfast_log_index))
+      - record: holdfast:router_deleted
+        expr: group by (router) (holdfast_router_reachable) unless on (router) (holdfast_router_reachable unless on (instance) holdfast:controller_behind)
       - alert: HoldfastNoQuorum
         expr: max(holdfast_quorum) == 0
         for: 15s
@@ -19,6 +25,7 @@ groups:
           count(
             max by (router) (holdfast_router_reachable) == 1
             unless max by (router) (holdfast_router_reachable and on (instance) holdfast_quorum == 1) == 1
+            unless on (router) holdfast:router_deleted
           ) and max(holdfast_quorum) == 1
         for: 15s
         labels: {severity: critical}
@@ -42,6 +49,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Controller {{ $labels.instance }} is down or not ready.
+      - alert: HoldfastControllerWithoutQuorum
+        expr: holdfast_quorum == 0 and on () max(holdfast_quorum) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Controller {{ $labels.instance }} has no quorum although others have, so it stops serving when its lease ends. See `holdfast cluster status`.
+      - alert: HoldfastDiskStalled
+        expr: holdfast_disk_stalled == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The disk of controller {{ $labels.instance }} is full or stalled, so it stores no write.
       - alert: HoldfastHistoriesDiverged
         expr: holdfast_suspended{reason="diverged"} == 1
         labels: {severity: critical}
@@ -67,7 +86,10 @@ groups:
         annotations:
           summary: No router is online, or no two routers have a path. `holdfast cluster status` names the fault.
       - alert: HoldfastRouterUnreachable
-        expr: max by (router, region) (holdfast_router_reachable) == 0 unless on () min(holdfast_network_outage) == 1
+        expr: |
+          max by (router, region) (holdfast_router_reachable) == 0
+          unless on (router) holdfast:router_deleted
+          unless on () min(holdfast_network_outage) == 1
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -91,7 +113,9 @@ groups:
           summary: Router {{ $labels.router }} is short of CPU, and cannot take another router's devices. Add a router or processors.
       - alert: HoldfastCertificateExpiring
         # Only the controller that renewed a router's certificate may know of the new one.
-        expr: max by (kind, name) (holdfast_certificate_remaining_seconds) < 30 * 86400
+        expr: |
+          max by (kind, name) (holdfast_certificate_remaining_seconds) < 30 * 86400
+          unless on (kind, name) label_replace(label_replace(holdfast:router_deleted, "name", "$1", "router", "(.*)"), "kind", "router", "", "")
         labels: {severity: warning}
         annotations:
           summary: The {{ $labels.kind }} certificate of {{ $labels.name }} ends in {{ $value | humanizeDuration }}, and has not been renewed.
@@ -106,6 +130,7 @@ groups:
         expr: |
           max by (service) (holdfast_service_reachable) == 0
           and max by (service) (max_over_time(holdfast_service_reachable[1d])) > 0
+          and on (service) (holdfast_service_reachable unless on (instance) holdfast:controller_behind)
         for: 1m
         labels: {severity: critical}
         annotations:

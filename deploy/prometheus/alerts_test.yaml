@@ -117,3 +117,56 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "Routers reach only controllers without quorum (2 of them), so their logins stop when that lease ends. `holdfast cluster status` names them."}
+  - name: c5 is cut off and misses deletions, and c1 loses quorum too at minute 5
+    interval: 1m
+    input_series:
+      - {series: 'holdfast_quorum{instance="c1"}', values: 1x4 0x4}
+      - {series: 'holdfast_quorum{instance="c5"}', values: 0x9}
+      - {series: 'holdfast_log_index{instance="c1"}', values: 12x9}
+      - {series: 'holdfast_log_index{instance="c5"}', values: 10x9}
+      - {series: 'holdfast_service_reachable{instance="c1", service="wms"}', values: 1 0x8}
+      - {series: 'holdfast_service_reachable{instance="c5", service="wms"}', values: 1 0x8}
+      - {series: 'holdfast_service_reachable{instance="c5", service="deleted"}', values: 1 0x8}
+      - {series: 'holdfast_router_reachable{instance="c1", router="dead", region="east"}', values: 0x9}
+      - {series: 'holdfast_router_reachable{instance="c5", router="dead", region="east"}', values: 0x9}
+      - {series: 'holdfast_router_reachable{instance="c5", router="deleted", region="east"}', values: 0x9}
+      - {series: 'holdfast_router_reachable{instance="c5", router="deleted-running", region="east"}', values: 1x9}
+      - {series: 'holdfast_certificate_remaining_seconds{instance="c5", kind="router", name="deleted"}', values: 86400x9}
+      - {series: 'holdfast_certificate_remaining_seconds{instance="c5", kind="router", name="dead"}', values: 86400x9}
+    alert_rule_test:
+      - eval_time: 4m
+        alertname: HoldfastServiceOffline
+        exp_alerts: &offline_services
+          - exp_labels: {severity: critical, service: wms}
+            exp_annotations: {summary: Service wms has no host that other sites can reach.}
+      - {eval_time: 8m, alertname: HoldfastServiceOffline, exp_alerts: *offline_services}
+      - eval_time: 4m
+        alertname: HoldfastRouterUnreachable
+        exp_alerts:
+          - exp_labels: {severity: warning, router: dead, region: east}
+            exp_annotations: {summary: Router dead is offline or cut off. `holdfast get devices --router "dead"` lists its devices.}
+      - {eval_time: 4m, alertname: HoldfastRoutersWithoutQuorum}
+      - eval_time: 4m
+        alertname: HoldfastCertificateExpiring
+        exp_alerts:
+          - exp_labels: {severity: warning, kind: router, name: dead}
+            exp_annotations: {summary: "The router certificate of dead ends in 1d 0h 0m 0s, and has not been renewed."}
+  - name: the disk of c4 is full and c5 is cut off from minute 2, and quorum is lost at minute 6
+    interval: 1m
+    input_series:
+      - {series: 'holdfast_disk_stalled{instance="c4"}', values: 0 0 1x7}
+      - {series: 'holdfast_quorum{instance="c1"}', values: 1x5 0x3}
+      - {series: 'holdfast_quorum{instance="c5"}', values: 1 1 0x7}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: HoldfastDiskStalled}
+      - eval_time: 4m
+        alertname: HoldfastDiskStalled
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: c4}
+            exp_annotations: {summary: "The disk of controller c4 is full or stalled, so it stores no write."}
+      - eval_time: 4m
+        alertname: HoldfastControllerWithoutQuorum
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: c5}
+            exp_annotations: {summary: "Controller c5 has no quorum although others have, so it stops serving when its lease ends. See `holdfast cluster status`."}
+      - {eval_time: 8m, alertname: HoldfastControllerWithoutQuorum}

@@ -142,14 +142,16 @@ func (e emitter) emitCluster(status *apiv1.ClusterStatus) {
 		e.emit("cluster_time_offset_seconds", "Cluster time minus the median wall clock of the controllers. Absent if unknown.", float64(status.ClusterTimeOffsetMs)/1000, nil)
 	}
 	// A controller with an empty disk is not among its own members.
-	isReady := false
+	var isReady, isDiskStalled bool
 	for _, member := range status.Members {
 		if member.Suspension != "" && member.Name == status.Controller {
 			e.emit("suspended", "1 while the controller takes no part in Raft. Otherwise absent.", 1, prometheus.Labels{"reason": member.Suspension})
 		}
 		e.emitFlag("member_reachable", "1 if the controller hears the member.", member.Reachable, prometheus.Labels{"member": member.Name, "region": member.Region})
 		isReady = isReady || member.Name == status.Controller && member.Ready
+		isDiskStalled = isDiskStalled || member.Name == status.Controller && member.DiskStalled
 	}
+	e.emitFlag("disk_stalled", "1 if the controller's disk is full or stalled.", isDiskStalled, nil)
 	e.emitFlag("ready", "1 if the controller serves requests.", isReady, nil)
 }
 

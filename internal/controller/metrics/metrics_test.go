@@ -56,3 +56,15 @@ holdfast_router_reachable{region="east",router="edge-1"} %d
 		}
 	}
 }
+
+func TestControllerReportsOnlyItsOwnStalledDisk(t *testing.T) {
+	members := []*apiv1.MemberStatus{{Name: "c1"}, {Name: "c2", DiskStalled: true}}
+	for expected, member := range members {
+		status := &apiv1.ClusterStatus{Controller: member.Name, Lease: &apiv1.Lease{}, Members: members}
+		source := prometheus.CollectorFunc(func(output chan<- prometheus.Metric) { emitter{output}.emitCluster(status) })
+		text := fmt.Sprintf("# HELP holdfast_disk_stalled 1 if the controller's disk is full or stalled.\n# TYPE holdfast_disk_stalled gauge\nholdfast_disk_stalled %d\n", expected)
+		if err := testutil.CollectAndCompare(source, strings.NewReader(text), "holdfast_disk_stalled"); err != nil {
+			t.Error(err)
+		}
+	}
+}
