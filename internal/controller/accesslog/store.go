@@ -19,7 +19,8 @@ const (
 	sealedSuffix    = ".segment"
 	openSuffix      = ".open"
 	temporarySuffix = ".tmp"
-	// damagedSuffix marks an open segment that could be read only in part. It is left to the operator.
+	// damagedSuffix marks an open segment that could be read only in part. It counts toward the size of the
+	// sealed segment with its number, and is deleted with it.
 	damagedSuffix = ".damaged"
 	// minSegmentCount bounds the share of the log that one deletion removes.
 	minSegmentCount = 8
@@ -96,10 +97,12 @@ func Open(options Options) (*Store, error) {
 			s.loadSealed(number)
 		case suffix == openSuffix && !slices.Contains(names, formatName(number, sealedSuffix)):
 			s.recoverOpen(number, !slices.ContainsFunc(names[index+1:], isSegmentName))
-		case suffix == openSuffix || suffix == temporarySuffix:
+		case suffix == openSuffix || suffix == temporarySuffix || suffix == damagedSuffix && !slices.Contains(names, formatName(number, sealedSuffix)):
 			_ = options.FS.Remove(s.joinPath(number, suffix))
 		}
 	}
+	// A seal during the loop has seen only a part of the log.
+	s.lowDiskLimit = 0
 	s.deleteOldest(0)
 	isIncomplete, err := s.getMarkers().BeginRun()
 	s.hasGap = s.hasGap || isIncomplete
@@ -154,7 +157,17 @@ func (s *Store) loadSealed(number uint64) {
 	if err != nil {
 		s.options.Logger.Error("cannot read a segment of the access log", "error", err)
 	}
+	segment.size += s.readDamagedSize(number)
 	s.advanceSegment(&segment)
+}
+
+// readDamagedSize returns 0 if segment number has no damaged file.
+func (s *Store) readDamagedSize(number uint64) int64 {
+	info, err := s.options.FS.Stat(s.joinPath(number, damagedSuffix))
+	if err != nil {
+		return 0
+	}
+	return info.Size()
 }
 
 // recoverOpen continues the last segment if it is intact or cannot be sealed. A seal
@@ -284,7 +297,7 @@ func (s *Store) sealSegment(isDamaged bool) {
 	} else {
 		_ = s.options.FS.Remove(path)
 	}
-	size := int64(len(s.buffer))
+	size := int64(len(s.buffer)) + s.readDamagedSize(s.openNumber)
 	s.advanceSegment(&sealedSegment{number: s.openNumber, size: size, summary: s.open.summary})
 	s.deleteOldest(size)
 }
@@ -318,12 +331,12 @@ func syncDirectory(fs vfs.FS, path string) error {
 	return errors.Join(directory.Sync(), directory.Close())
 }
 
-// deleteOldest leaves room for the open segment and its sealed copy. On a disk that is nearly full, a log
-// of more than minSegmentCount segments stops growing: it keeps the size that it had before addedSize.
+// deleteOldest leaves room for the open segment and its sealed copy. On a disk that is nearly full, the log
+// stops growing: it keeps the size that it had before addedSize, or its newest sealed segment if that is larger.
 func (s *Store) deleteOldest(addedSize int64) {
 	limit := s.options.MaxSize - 2*int64(s.segmentSize)
 	if usage, err := s.options.FS.GetDiskUsage(s.options.Directory); err == nil && usage.AvailBytes < minFreeSize {
-		s.lowDiskLimit = cmp.Or(s.lowDiskLimit, max(s.sealedSize-addedSize, minSegmentCount*maxSegmentSize))
+		s.lowDiskLimit = cmp.Or(s.lowDiskLimit, max(s.sealedSize-addedSize, 1))
 		limit = min(limit, s.lowDiskLimit)
 	} else {
 		s.lowDiskLimit = 0
@@ -334,6 +347,7 @@ func (s *Store) deleteOldest(addedSize int64) {
 		s.sealed = s.sealed[1:]
 		s.sealedSize -= oldest.size
 		s.mutex.Unlock()
+		_ = s.options.FS.Remove(s.joinPath(oldest.number, damagedSuffix))
 		s.reportError(s.options.FS.Remove(s.joinPath(oldest.number, sealedSuffix)))
 	}
 }

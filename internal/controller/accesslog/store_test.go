@@ -249,3 +249,38 @@ func TestDamagedOpenSegmentIsKeptAndReported(t *testing.T) {
 		t.Errorf("HasGap = %t and %d of %d bytes are kept, expected true and all", hasGap, len(kept), len(content))
 	}
 }
+
+func TestSmallLogStopsGrowingOnNearlyFullDisk(t *testing.T) {
+	store, random := openStore(t, smallDisk{vfs.NewMem()}, "log", 1<<30), rand.NewChaCha8([32]byte{})
+	for range 4 {
+		noise := make([]byte, maxSegmentSize)
+		_, _ = random.Read(noise)
+		store.Append([][]byte{AppendRecord(nil, &apiv1.AuditEvent{TimeMs: 1, Detail: string(noise)})})
+	}
+	if len(store.sealed) != 1 || store.Stats().DeletedUntilMs == 0 {
+		t.Errorf("segment_count=%d stats=%+v, expected 1 segment and a deletion", len(store.sealed), store.Stats())
+	}
+}
+
+func TestDamagedFilesCountTowardMaxSize(t *testing.T) {
+	const maxSize = 1 << 20
+	directory, g := t.TempDir(), newGenerator()
+	for range 40 {
+		store := openStore(t, vfs.Default, directory, maxSize)
+		g.appendEvents(store, 1000)
+		store.Close(false)
+		var size int64
+		entries, _ := os.ReadDir(directory)
+		for _, entry := range entries {
+			info, _ := entry.Info()
+			size += info.Size()
+		}
+		if size > maxSize {
+			t.Fatalf("size = %d, expected at most %d", size, maxSize)
+		}
+		path := store.joinPath(store.openNumber, openSuffix)
+		if err := os.Truncate(path, int64(store.written.fileSize-1)); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
