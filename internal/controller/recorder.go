@@ -82,7 +82,7 @@ func (c *Controller) startRecorder() error {
 	if err := c.startAuditFile(fileSubscription); err != nil {
 		return err
 	}
-	c.startDiskWorkers(log.RunWriters, func(ctx context.Context) { c.recorder.devices.Run(ctx, file) },
+	c.startDiskWorkers(log.RunWriters, func(ctx context.Context) { c.recorder.devices.Run(ctx, file, c.store.Current) },
 		func(ctx context.Context) { log.FollowDeletions(ctx, c.store, namesPath, logger) })
 	c.startDiskWorkers(c.recordDiskRollback, func(ctx context.Context) { c.lateWrites.SaveChanges(ctx, logger) })
 	return nil

@@ -19,6 +19,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/atomicfile"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 )
 
@@ -117,8 +118,9 @@ func (t *Table) decode(content []byte, clusterID string) error {
 	}
 }
 
-// Run saves the table after changes, and once more when ctx ends.
-func (t *Table) Run(ctx context.Context, file File) {
+// Run saves the table after changes, and once more when ctx ends. It first removes what the result of readSnapshot has deleted.
+func (t *Table) Run(ctx context.Context, file File, readSnapshot func() *store.Snapshot) {
+	var prunedIndex uint64
 	interval := minSaveInterval
 	for hasEnded := false; !hasEnded; {
 		select {
@@ -128,6 +130,10 @@ func (t *Table) Run(ctx context.Context, file File) {
 		}
 		t.deleteExpired()
 		startedAt := time.Now()
+		if snapshot := readSnapshot(); snapshot.Index() != prunedIndex {
+			t.pruneDeleted(snapshot)
+			prunedIndex = snapshot.Index()
+		}
 		if err := t.save(ctx, file); err != nil {
 			file.Logger.Warn("cannot save when devices were last seen", "path", file.Path, "error", err)
 			t.isChanged.Store(true)

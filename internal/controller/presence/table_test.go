@@ -124,7 +124,7 @@ func TestInvalidReportsAreBounded(t *testing.T) {
 func (f *fixture) saveFile(file File) {
 	ctx, cancel := context.WithCancel(context.Background())
 	cancel()
-	f.Run(ctx, file)
+	f.Run(ctx, file, store.Empty)
 }
 
 func TestRestartKeepsLastSeenAndClaimsNoDeviceOnline(t *testing.T) {
