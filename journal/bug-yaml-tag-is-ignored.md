@@ -9,3 +9,9 @@
 **Test.** `TestNoSyntaxIsIgnored`.
 
 **Cost.** One more pass over a file that contains `!`.
+
+## An empty `required_claims` still admitted everyone
+
+**Found by** a model testing the operator's tools, as a lead. `required_claims: {}` and `[]`, which a template gives for an unset variable, were accepted.
+
+**Cause.** The check covered only null. **Fix.** It covers an empty mapping and an empty list. **Test.** `TestNoSyntaxIsIgnored`.

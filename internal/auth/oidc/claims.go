@@ -177,7 +177,8 @@ func matchesClaim(claim any, expected string) bool {
 	case string:
 		return claim == expected
 	case bool:
-		return strconv.FormatBool(claim) == expected
+		// A manifest keeps the spelling of True and TRUE, which are booleans in YAML.
+		return strings.EqualFold(strconv.FormatBool(claim), expected)
 	case float64:
 		return strconv.FormatFloat(claim, 'f', -1, 64) == expected
 	case []any:

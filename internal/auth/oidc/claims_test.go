@@ -129,3 +129,11 @@ func TestEntraEmailNeedsVerification(t *testing.T) {
 		t.Errorf("with xms_edov: user = %+v, error = %v", user, err)
 	}
 }
+
+func TestBooleanClaimMatchesEveryYAMLSpelling(t *testing.T) {
+	for _, value := range []string{"true", "True", "TRUE"} {
+		if !matchesClaim(true, value) || matchesClaim(false, value) || matchesClaim("true", value) != (value == "true") {
+			t.Errorf("value=%q must match the boolean true, and a string only in the same case", value)
+		}
+	}
+}

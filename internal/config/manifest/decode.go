@@ -193,13 +193,14 @@ func (d *decoder) decodeField(message protoreflect.Message, field protoreflect.F
 	if field.Message() != nil && field.Message().Name() == "Selector" {
 		message.Mutable(field).Message().Interface().(*apiv1.Selector).Source = d.file.FormatSource(input.key.Line)
 	}
-	if value := followAlias(input.value); field.Name() == "ports" && (isNull(value) || value.Kind == yaml.SequenceNode && len(value.Content) == 0) {
+	node := followAlias(input.value)
+	isEmpty := isNull(node) || node.Kind == yaml.SequenceNode && len(node.Content) == 0
+	switch {
+	case field.Name() == "ports" && isEmpty:
 		return d.file.NewError(input.key.Line, "ports is empty; list at least one, or omit the field to allow every TCP port")
-	}
-	if isNull(input.value) {
-		if field.Name() == "required_claims" {
-			return d.file.NewError(input.key.Line, "required_claims has no value; list at least one claim, or omit the field to admit every account of the issuer")
-		}
+	case field.Name() == "required_claims" && (isEmpty || node.Kind == yaml.MappingNode && len(node.Content) == 0):
+		return d.file.NewError(input.key.Line, "required_claims has no value; list at least one claim, or omit the field to admit every account of the issuer")
+	case isNull(input.value):
 		return nil
 	}
 	if !field.IsList() {

@@ -17,6 +17,8 @@ func TestNoSyntaxIsIgnored(t *testing.T) {
 		policy + "{any_of: [!!binary YQ==]}":     `f:6: YAML tag "!!binary"`,
 		policy + "{all: true}\n--- !!null\na: b": `f:7: YAML tag "!!null"`,
 		provider:                                 "f:5: required_claims has no value",
+		provider + "{}":                          "f:5: required_claims has no value",
+		provider + "[]":                          "f:5: required_claims has no value",
 		provider + "{hd: a, hd: b}":              `f:5: field "hd" repeats`,
 	} {
 		_, err := Parse("f", []byte(text))
