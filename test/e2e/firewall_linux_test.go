@@ -407,6 +407,30 @@ func TestLocalForwarderResolvesAliasTarget(t *testing.T) {
 	}
 }
 
+func TestTunnelAnswersForUnlistedLocalServer(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startSite(t)
+	servers := []string{"127.0.0.2", "10.99.1.2", "::1"}
+	for _, server := range servers {
+		serveDNS(t, s.laptop.listenPacket(net.JoinHostPort(server, "53")), "192.0.2.81")
+	}
+	s.startTunnel("tunnel")
+	for _, server := range servers {
+		conn, err := route{s.laptop, "", server}.dial("udp", "53")
+		requireNoError(t, err)
+		for _, name := range []string{"wms.corp.example.", "www.example.", "wms.corp.example.", "www.example."} {
+			reply, _, err := (&dns.Client{Timeout: convergenceTimeout}).ExchangeWithConn(new(dns.Msg).SetQuestion(name, dns.TypeA), &dns.Conn{Conn: conn})
+			requireNoError(t, err)
+			if ip := dns.Field(reply.Answer[0], 1); strings.HasPrefix(ip, "198.1") != (name == "wms.corp.example.") {
+				t.Errorf("%s at %s has address=%s", name, server, ip)
+			}
+		}
+		conn.Close()
+	}
+}
+
 func TestKnownIssueQueryOverTLSGetsPublicAddress(t *testing.T) {
 	if !enterNamespaces(t) {
 		return

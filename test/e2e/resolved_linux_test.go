@@ -1,17 +1,26 @@
 package e2e
 
 import (
+	"cmp"
+	"crypto/tls"
+	"encoding/pem"
 	"fmt"
 	"maps"
 	"net"
+	"net/http/httptest"
+	"net/netip"
 	"os"
 	"os/exec"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/godbus/dbus/v5"
 	"github.com/miekg/dns"
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
 )
 
 const busConfig = `<busconfig><type>system</type><listen>unix:path=/run/bus</listen>
@@ -21,6 +30,10 @@ const busConfig = `<busconfig><type>system</type><listen>unix:path=/run/bus</lis
 type mockResolved struct {
 	mutex      sync.Mutex
 	properties map[string]dbus.Variant
+	// waitingCount counts the calls of GetAll that wait for mutex.
+	waitingCount atomic.Int32
+	// paths holds the objects of the other links.
+	paths map[int32]dbus.ObjectPath
 }
 
 func (m *mockResolved) set(name string, value dbus.Variant) *dbus.Error {
@@ -32,6 +45,10 @@ func (m *mockResolved) set(name string, value dbus.Variant) *dbus.Error {
 
 func (m *mockResolved) SetLinkDefaultRoute(_ int32, isEnabled bool) *dbus.Error {
 	return m.set("DefaultRoute", dbus.MakeVariant(isEnabled))
+}
+
+func (m *mockResolved) SetLinkDNSSEC(_ int32, mode string) *dbus.Error {
+	return m.set("DNSSEC", dbus.MakeVariant(mode))
 }
 
 func (m *mockResolved) SetLinkDomains(_ int32, domains []struct {
@@ -48,10 +65,14 @@ func (m *mockResolved) SetLinkDNS(_ int32, servers []struct {
 	return m.set("DNS", dbus.MakeVariant(servers))
 }
 
-func (*mockResolved) GetLink(int32) (dbus.ObjectPath, *dbus.Error) { return "/link", nil }
+func (m *mockResolved) GetLink(linkIndex int32) (dbus.ObjectPath, *dbus.Error) {
+	return cmp.Or(m.paths[linkIndex], "/link"), nil
+}
 
 func (m *mockResolved) GetAll(string) (map[string]dbus.Variant, *dbus.Error) {
+	m.waitingCount.Add(1)
 	m.mutex.Lock()
+	m.waitingCount.Add(-1)
 	defer m.mutex.Unlock()
 	return maps.Clone(m.properties), nil
 }
@@ -100,7 +121,7 @@ func TestTunnelFollowsResolvedThatStartsLateAndForgets(t *testing.T) {
 	}
 	requireNames()
 
-	resolved := s.startMockResolved(nil)
+	resolved := s.startMockResolved()
 	for range 2 {
 		resolved.reset(t)
 		resolved.waitForSettings(t)
@@ -108,7 +129,65 @@ func TestTunnelFollowsResolvedThatStartsLateAndForgets(t *testing.T) {
 	requireNames()
 }
 
-func (s *site) startMockResolved(managerProperties map[string]dbus.Variant) *mockResolved {
+// mockScope is the settings of a link, or the global ones if linkIndex is 0.
+type mockScope struct {
+	linkIndex int32
+	// server is an IP:PORT, with the port 0 for the default.
+	server, routingDomain                           string
+	isDown, isFallback, requiresTLS, requiresDNSSEC bool
+}
+
+// buildMockProperties returns the properties of each link, and at 0 the manager's.
+func buildMockProperties(scopes []mockScope) map[int32]map[string]dbus.Variant {
+	type managerServer struct {
+		LinkIndex, Family int32
+		Address           []byte
+		Port              uint16
+		Name              string
+	}
+	type linkServer struct {
+		Family  int32
+		Address []byte
+		Port    uint16
+		Name    string
+	}
+	type domain struct {
+		LinkIndex     int32
+		Name          string
+		IsRoutingOnly bool
+	}
+	servers, domains, properties := map[bool][]managerServer{}, []domain{}, map[int32]map[string]dbus.Variant{0: {}}
+	for _, scope := range scopes {
+		server := netip.MustParseAddrPort(scope.server)
+		entry := managerServer{scope.linkIndex, 2, server.Addr().AsSlice(), server.Port(), "example.com"}
+		if server.Addr().IsLoopback() {
+			entry.LinkIndex = 1
+		}
+		servers[scope.isFallback] = append(servers[scope.isFallback], entry)
+		if scope.routingDomain != "" {
+			domains = append(domains, domain{scope.linkIndex, scope.routingDomain, true})
+		}
+		if scope.linkIndex != 0 {
+			properties[scope.linkIndex] = map[string]dbus.Variant{
+				"DNSEx":      dbus.MakeVariant([]linkServer{{entry.Family, entry.Address, entry.Port, entry.Name}}),
+				"ScopesMask": dbus.MakeVariant(map[bool]uint64{false: 1}[scope.isDown]), "DefaultRoute": dbus.MakeVariant(scope.routingDomain == ""),
+			}
+		}
+		if scope.requiresDNSSEC {
+			properties[scope.linkIndex]["DNSSEC"] = dbus.MakeVariant("yes")
+		}
+		if scope.requiresTLS {
+			properties[scope.linkIndex]["DNSOverTLS"] = dbus.MakeVariant("yes")
+		}
+	}
+	maps.Copy(properties[0], map[string]dbus.Variant{"DNSEx": dbus.MakeVariant(servers[false]), "FallbackDNSEx": dbus.MakeVariant(servers[true]), "Domains": dbus.MakeVariant(domains)})
+	if properties[1] == nil {
+		properties[1] = map[string]dbus.Variant{}
+	}
+	return properties
+}
+
+func (s *site) startMockResolved(scopes ...mockScope) *mockResolved {
 	t := s.t
 	startProcess(t, s.resolvePath("logs/bus.log"), "dbus-daemon", "--nofork", "--config-file="+s.writeFile("bus.conf", busConfig))
 	var bus *dbus.Conn
@@ -117,39 +196,170 @@ func (s *site) startMockResolved(managerProperties map[string]dbus.Variant) *moc
 		return err
 	})
 	t.Cleanup(func() { bus.Close() })
-	resolved := &mockResolved{properties: map[string]dbus.Variant{}}
+	resolved := &mockResolved{properties: map[string]dbus.Variant{}, paths: map[int32]dbus.ObjectPath{}}
+	for linkIndex, properties := range buildMockProperties(scopes) {
+		resolved.paths[linkIndex] = "/org/freedesktop/resolve1"
+		if linkIndex != 0 {
+			resolved.paths[linkIndex] += dbus.ObjectPath(fmt.Sprint("/link/", linkIndex))
+		}
+		requireNoError(t, bus.Export(&mockResolved{properties: properties}, resolved.paths[linkIndex], "org.freedesktop.DBus.Properties"))
+	}
 	requireNoError(t, bus.Export(resolved, "/org/freedesktop/resolve1", "org.freedesktop.resolve1.Manager"))
 	requireNoError(t, bus.Export(resolved, "/link", "org.freedesktop.DBus.Properties"))
-	requireNoError(t, bus.Export(&mockResolved{properties: managerProperties}, "/org/freedesktop/resolve1", "org.freedesktop.DBus.Properties"))
 	_, err := bus.RequestName("org.freedesktop.resolve1", 0)
 	requireNoError(t, err)
 	return resolved
 }
 
-func TestUncoveredNameBelowRoutingDomainKeepsItsLinksServer(t *testing.T) {
+// startBusSite returns nil in the process that has started the test in namespaces.
+func startBusSite(t *testing.T) *site {
 	if _, err := exec.LookPath("dbus-daemon"); err != nil {
 		t.Skip("dbus-daemon is missing")
 	}
 	if !enterNamespaces(t) {
-		return
+		return nil
 	}
 	s := startResolvedSite(t)
 	t.Setenv("DBUS_SYSTEM_BUS_ADDRESS", "unix:path=/run/bus")
-	serveDNS(t, s.laptop.listenPacket("127.0.0.8:53"), "198.51.100.8")
-	s.startMockResolved(map[string]dbus.Variant{
-		"DNS": dbus.MakeVariant([]struct {
-			LinkIndex, Family int32
-			Address           []byte
-		}{{1, 2, []byte{127, 0, 0, 8}}}),
-		"Domains": dbus.MakeVariant([]struct {
-			LinkIndex     int32
-			Name          string
-			IsRoutingOnly bool
-		}{{1, "corp.example", true}}),
-	})
+	return s
+}
+
+// requireForwarding starts a tunnel, and asks it as systemd-resolved does for an uncovered name in a routing domain.
+func (s *site) requireForwarding(expected string, scopes ...mockScope) *mockResolved {
+	s.t.Helper()
+	resolved := s.startMockResolved(scopes...)
 	s.startTunnel("tunnel")
-	waitForAnswer(t, route{s.laptop, "", "198.18.0.2"}, "db.wms.corp.example.", "198.51.100.8")
-	waitForAnswer(t, route{s.laptop, "", "127.0.0.8"}, "wms.corp.example.", "198.1")
+	waitForAnswer(s.t, route{s.laptop, "", "198.18.0.2"}, "db.wms.corp.example.", expected)
+	return resolved
+}
+
+func TestUncoveredNameBelowRoutingDomainKeepsItsLinksServer(t *testing.T) {
+	if s := startBusSite(t); s != nil {
+		serveDNS(t, s.laptop.listenPacket("127.0.0.8:53"), "198.51.100.8")
+		s.requireForwarding("198.51.100.8", mockScope{server: "10.99.1.1:0"}, mockScope{linkIndex: 1, server: "127.0.0.8:0", routingDomain: "corp.example"})
+		waitForAnswer(t, route{s.laptop, "", "127.0.0.8"}, "wms.corp.example.", "198.1")
+	}
+}
+
+func TestUncoveredNameKeepsPortOfItsServer(t *testing.T) {
+	if s := startBusSite(t); s != nil {
+		serveDNS(t, s.laptop.listenPacket("127.0.0.8:5335"), "198.51.100.8")
+		s.requireForwarding("198.51.100.8", mockScope{server: "127.0.0.8:5335"})
+	}
+}
+
+func TestUncoveredNameAvoidsLinkThatIsDown(t *testing.T) {
+	if s := startBusSite(t); s != nil {
+		s.requireForwarding("192.0.2.80", mockScope{server: "10.99.1.1:0"}, mockScope{linkIndex: 90, server: "10.8.0.1:0", routingDomain: "corp.example", isDown: true})
+	}
+}
+
+func TestUncoveredNameGetsPositiveAnswerOfAnyLink(t *testing.T) {
+	if s := startBusSite(t); s != nil {
+		socket := s.laptop.listenPacket("127.0.0.8:53")
+		defer socket.Close()
+		go func() {
+			_ = dns.ActivateAndServe(nil, socket, dns.HandlerFunc(func(writer dns.ResponseWriter, query *dns.Msg) {
+				_ = writer.WriteMsg(new(dns.Msg).SetRcode(query, dns.RcodeNameError))
+			}))
+		}()
+		runShell(t, "echo nameserver 127.0.0.8 > /run/systemd/resolve/resolv.conf; echo nameserver 10.99.1.1 >> /run/systemd/resolve/resolv.conf")
+		s.requireForwarding("192.0.2.80", mockScope{linkIndex: 1, server: "127.0.0.8:0"}, mockScope{server: "10.99.1.1:0"})
+	}
+}
+
+func TestUncoveredNameKeepsDNSOverTLS(t *testing.T) {
+	if s := startBusSite(t); s != nil {
+		certified := httptest.NewTLSServer(nil)
+		defer certified.Close()
+		t.Setenv("SSL_CERT_FILE", s.writeFile("roots.pem", string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certified.Certificate().Raw}))))
+		listener, err := tls.Listen("tcp", "10.99.1.1:853", certified.TLS)
+		requireNoError(t, err)
+		defer listener.Close()
+		go func() { _ = dns.ActivateAndServe(listener, nil, newDNSHandler("198.51.100.8")) }()
+		s.requireForwarding("198.51.100.8", mockScope{server: "10.99.1.1:0", requiresTLS: true})
+		listener.Close()
+		if ip, err := queryAddress(route{s.laptop, "", "198.18.0.2"}, "db.wms.corp.example."); err == nil {
+			t.Errorf("without TLS the name has address=%s, expected a failure", ip)
+		}
+	}
+}
+
+func TestKnownIssueNameBelowRoutingDomainSkipsDNSSEC(t *testing.T) {
+	if s := startBusSite(t); s != nil {
+		// The server's answer has no signature.
+		properties, _ := s.requireForwarding("192.0.2.80", mockScope{server: "10.99.1.1:0", requiresDNSSEC: true}).GetAll("")
+		if properties["DNSSEC"].Value() == "no" {
+			t.Skip("expected failure: neither the tunnel nor systemd-resolved validates an uncovered name below a covered one")
+		}
+		t.Error("the known issue no longer shows")
+	}
+}
+
+func TestTunnelStandsInForFallbackServers(t *testing.T) {
+	if s := startBusSite(t); s != nil {
+		runShell(t, "echo > /run/systemd/resolve/resolv.conf")
+		properties, _ := s.requireForwarding("192.0.2.80", mockScope{server: "10.99.1.1:0", isFallback: true}).GetAll("")
+		if actual := properties["DefaultRoute"].Value(); actual != true {
+			t.Errorf("DefaultRoute = %v, expected true", actual)
+		}
+	}
+}
+
+func TestLinksWithOneServerAddressKeepTheirServers(t *testing.T) {
+	s := startBusSite(t)
+	if s == nil {
+		return
+	}
+	office := s.newMachine("office", s.laptop, "10.99.8", "")
+	office.require("ip address add 10.99.1.1/32 dev eth0")
+	serveDNS(t, office.listenPacket("10.99.1.1:53"), "198.51.100.8")
+	var link netlink.Route
+	s.laptop.enter(func() error {
+		routes, err := netlink.RouteGet(net.ParseIP("10.99.8.2"))
+		link = routes[0]
+		return err
+	})
+	s.startMockResolved(mockScope{server: "10.99.1.1:0"}, mockScope{linkIndex: int32(link.LinkIndex), server: "10.99.1.1:0", routingDomain: "office.example"})
+	s.startTunnel("tunnel")
+	waitForAnswer(t, route{s.laptop, "", "10.99.1.1"}, "www.example.", "192.0.2.80")
+	bindToLink := func(_, _ string, socket syscall.RawConn) error {
+		return socket.Control(func(descriptor uintptr) {
+			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_BINDTOIFINDEX, link.LinkIndex)
+		})
+	}
+	for name, expected := range map[string]string{"git.office.example.": "198.51.100.8", "wms.corp.example.": "198.1"} {
+		waitUntil(t, convergenceTimeout, "the second link answers "+name, func() error {
+			var conn net.Conn
+			s.laptop.enter(func() (err error) {
+				conn, err = (&net.Dialer{Control: bindToLink}).Dial("udp", "10.99.1.1:53")
+				return err
+			})
+			ip, err := exchangeQuery(conn, name)
+			return checkCondition(strings.HasPrefix(ip, expected), "address = %q, error = %v, expected %s", ip, err, expected)
+		})
+	}
+}
+
+func TestHungResolvedDelaysNoCoverage(t *testing.T) {
+	s := startBusSite(t)
+	if s == nil {
+		return
+	}
+	resolved := s.requireForwarding("192.0.2.80", mockScope{server: "10.99.1.1:0"})
+	resolved.mutex.Lock()
+	resume := sync.OnceFunc(resolved.mutex.Unlock)
+	defer resume()
+	for _, subnet := range []string{"10.77.1", "10.77.2", "10.77.3"} {
+		s.applyManifest(`{"kind": "Service", "name": "intranet", "attributes": ["warehouse"], "addresses": ["intranet", "` + subnet + `.0/24"]}`).requireExit(0)
+		waitUntil(t, convergenceTimeout, "the subnet is covered", func() error { return s.laptop.checkOutput("ip route get "+subnet+".5", "dev holdfast0") })
+	}
+	// Each further call would have held up the routes until its timeout.
+	if count := resolved.waitingCount.Load(); count > 1 {
+		t.Errorf("waiting_count=%d, expected at most 1 call to a hung service", count)
+	}
+	resume()
+	resolved.waitForSettings(t)
 }
 
 // startResolvedSite gives the laptop the files of systemd-resolved, whose upstream server also answers over TCP.

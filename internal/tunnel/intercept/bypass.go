@@ -45,8 +45,8 @@ func (t *Tunnel) answerOutside(ctx context.Context, conn *dns.Conn) {
 	if query.encoded, _ = conn.ReadMsgHeader(nil); query.Unpack(query.encoded) != nil {
 		return
 	}
-	for servers := t.selectServers(query, netip.AddrPort{}); len(servers) > 0; servers = servers[1:] {
-		encoded, reply := t.nameServers.Load().forwardQuery(ctx, servers, query), new(dns.Msg)
+	for scopes := t.selectScopes(query, nameServer{}); len(scopes) > 0; scopes = dropFirstServers(scopes) {
+		encoded, reply := t.askServers(ctx, scopes, query), new(dns.Msg)
 		if reply.Unpack(encoded) != nil {
 			return
 		}
@@ -56,6 +56,15 @@ func (t *Tunnel) answerOutside(ctx context.Context, conn *dns.Conn) {
 			return
 		}
 	}
+}
+
+func dropFirstServers(scopes []scope) (remaining []scope) {
+	for _, servers := range scopes {
+		if len(servers) > 1 {
+			remaining = append(remaining, servers[1:])
+		}
+	}
+	return remaining
 }
 
 func convertAddresses(addresses []net.IPAddr) (converted []netip.Addr) {

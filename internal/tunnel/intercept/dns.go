@@ -24,7 +24,7 @@ const (
 // redirect says where the tunnel takes the queries that are addressed to a name server.
 // It answers for covered names, and forwards the others to that server alone, so a server that asks another causes no loop.
 type redirect struct {
-	server netip.AddrPort
+	server nameServer
 	// localUDPPort and localTCPPort, unless 0, serve this machine, at each of its addresses: a socket that is bound to an interface cannot reach loopback.
 	localUDPPort, localTCPPort uint16
 	// forwardedTarget, if valid, serves the packets that this machine forwards.
@@ -37,15 +37,15 @@ type dnsService struct {
 	stack                *packetStack
 	queries, connections *tunnel.TaskTable
 	// listeners holds the sockets for each redirected server, and for the zero value those of the tunnel's own addresses.
-	listeners map[netip.AddrPort][]io.Closer
-	redirects map[netip.AddrPort]redirect
+	listeners map[nameServer][]io.Closer
+	redirects map[nameServer]redirect
 }
 
 // startDNS serves DNS over UDP and TCP, inside the device and at options.DNSListen.
 func startDNS(t *Tunnel, stack *packetStack) (*dnsService, error) {
 	s := &dnsService{
 		tunnel: t, stack: stack, queries: tunnel.NewTaskTable(maxForwardedQueries), connections: tunnel.NewTaskTable(maxDNSConnections),
-		listeners: map[netip.AddrPort][]io.Closer{}, redirects: map[netip.AddrPort]redirect{},
+		listeners: map[nameServer][]io.Closer{}, redirects: map[nameServer]redirect{},
 	}
 	stack.takeDatagram = s.answerDiverted
 	if err := stack.AddAddress(t.options.getDNSAddress()); err != nil {
@@ -53,8 +53,8 @@ func startDNS(t *Tunnel, stack *packetStack) (*dnsService, error) {
 	}
 	inside := netip.AddrPortFrom(t.options.getDNSAddress(), dnsPort)
 	serve := func(listenUDP func() (net.PacketConn, error), listenTCP func() (net.Listener, error)) error {
-		_, udpError := s.servePackets(netip.AddrPort{}, listenUDP)
-		_, tcpError := s.serveStreams(netip.AddrPort{}, listenTCP)
+		_, udpError := s.servePackets(nameServer{}, listenUDP)
+		_, tcpError := s.serveStreams(nameServer{}, listenTCP)
 		return cmp.Or(udpError, tcpError)
 	}
 	err := serve(func() (net.PacketConn, error) { return stack.ListenUDP(inside) }, func() (net.Listener, error) { return stack.ListenTCP(inside) })
@@ -83,7 +83,7 @@ func (s *dnsService) answerDiverted(key tunnel.FlowKey, payload []byte) (isDiver
 }
 
 // servePackets serves the queries for server at a new socket, and returns its address.
-func (s *dnsService) servePackets(server netip.AddrPort, listen func() (net.PacketConn, error)) (netip.AddrPort, error) {
+func (s *dnsService) servePackets(server nameServer, listen func() (net.PacketConn, error)) (netip.AddrPort, error) {
 	socket, err := listen()
 	if err != nil {
 		return netip.AddrPort{}, err
@@ -94,7 +94,7 @@ func (s *dnsService) servePackets(server netip.AddrPort, listen func() (net.Pack
 }
 
 // serveStreams is servePackets for TCP.
-func (s *dnsService) serveStreams(server netip.AddrPort, listen func() (net.Listener, error)) (netip.AddrPort, error) {
+func (s *dnsService) serveStreams(server nameServer, listen func() (net.Listener, error)) (netip.AddrPort, error) {
 	listener, err := listen()
 	if err != nil {
 		return netip.AddrPort{}, err
@@ -105,7 +105,7 @@ func (s *dnsService) serveStreams(server netip.AddrPort, listen func() (net.List
 }
 
 // ListenFor is resolverSettings.listenFor.
-func (s *dnsService) ListenFor(servers []netip.AddrPort) (redirects []redirect, err error) {
+func (s *dnsService) ListenFor(servers []nameServer) (redirects []redirect, err error) {
 	for server := range s.redirects {
 		if !slices.Contains(servers, server) {
 			s.closeListeners(server)
@@ -123,14 +123,14 @@ func (s *dnsService) ListenFor(servers []netip.AddrPort) (redirects []redirect, 
 	return redirects, nil
 }
 
-func (s *dnsService) startRedirect(server netip.AddrPort) (redirect, error) {
+func (s *dnsService) startRedirect(server nameServer) (redirect, error) {
 	var streams, inside netip.AddrPort
 	packets, err := s.servePackets(server, func() (net.PacketConn, error) { return net.ListenPacket(address.UDP, ":0") })
 	// Another port may serve TLS.
 	if err == nil && server.Port() == dnsPort {
 		streams, err = s.serveStreams(server, func() (net.Listener, error) { return net.Listen(address.TCP, ":0") })
 	}
-	if err == nil && server.Addr().Is4() && !server.Addr().IsLoopback() {
+	if err == nil && server.linkIndex == 0 && server.Addr().Is4() && !server.Addr().IsLoopback() {
 		inside, err = s.servePackets(server, func() (net.PacketConn, error) {
 			return s.stack.ListenUDP(netip.AddrPortFrom(s.tunnel.options.getDNSAddress(), 0))
 		})
@@ -138,7 +138,7 @@ func (s *dnsService) startRedirect(server netip.AddrPort) (redirect, error) {
 	return redirect{server, packets.Port(), streams.Port(), inside}, err
 }
 
-func (s *dnsService) closeListeners(server netip.AddrPort) {
+func (s *dnsService) closeListeners(server nameServer) {
 	for _, socket := range s.listeners[server] {
 		socket.Close()
 	}
@@ -177,22 +177,27 @@ func (s *dnsService) parseQuery(query *dnsQuery) (reply []byte, mustForward bool
 	return nil, true
 }
 
-// selectServers returns server if that is valid, and otherwise the system's name servers for query.
-func (t *Tunnel) selectServers(query dnsQuery, server netip.AddrPort) []netip.AddrPort {
+// selectScopes returns server if that is valid, and otherwise the system's name servers for query.
+func (t *Tunnel) selectScopes(query dnsQuery, server nameServer) (scopes []scope) {
 	if server.IsValid() {
-		return []netip.AddrPort{server}
+		return []scope{{server}}
 	}
 	var name string
 	if len(query.Question) > 0 {
 		name = foldName(query.Question[0].Name)
 	}
-	return slices.DeleteFunc(slices.Clone(t.nameServers.Load().selectForwarders(name)), t.isOwnAddress)
+	for _, servers := range t.nameServers.Load().selectForwarders(name) {
+		if servers = slices.DeleteFunc(slices.Clone(servers), t.isOwnAddress); len(servers) > 0 {
+			scopes = append(scopes, servers)
+		}
+	}
+	return scopes
 }
 
 // forward returns a reply that concerns no covered name unchanged, and nil for silence.
-func (s *dnsService) forward(query dnsQuery, server netip.AddrPort) []byte {
+func (s *dnsService) forward(query dnsQuery, server nameServer) []byte {
 	pending := s.queries.Start(s.stack.ctx, query.client)
-	encoded := s.tunnel.nameServers.Load().forwardQuery(pending.Context, s.tunnel.selectServers(query, server), query)
+	encoded := s.tunnel.askServers(pending.Context, s.tunnel.selectScopes(query, server), query)
 	pending.Finish()
 	if reply := s.tunnel.rewriteReply(query.client, encoded); reply != nil {
 		return encodeReply(reply, query.getMaxReplySize())
@@ -222,9 +227,9 @@ func getUDPSize(query *dns.Msg) int {
 }
 
 // isOwnAddress reports whether a query to server would come back, as when resolv.conf names options.DNSListen.
-func (t *Tunnel) isOwnAddress(server netip.AddrPort) bool {
+func (t *Tunnel) isOwnAddress(server nameServer) bool {
 	listen := t.options.DNSListen
-	if server == listen || server.Addr() == t.options.getDNSAddress() {
+	if server.AddrPort == listen || server.Addr() == t.options.getDNSAddress() {
 		return true
 	}
 	if !listen.Addr().IsUnspecified() || server.Port() != listen.Port() {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -26,7 +27,7 @@ const (
 )
 
 // answerPackets serves the queries for server, or for the tunnel itself if that is invalid, until socket is closed.
-func (s *dnsService) answerPackets(socket net.PacketConn, server netip.AddrPort) {
+func (s *dnsService) answerPackets(socket net.PacketConn, server nameServer) {
 	if system, isSystem := socket.(*net.UDPConn); isSystem {
 		// A reply must come from its query's destination. The call for the other IP version fails.
 		_ = ipv4.NewPacketConn(system).SetControlMessage(ipv4.FlagDst, true)
@@ -65,7 +66,7 @@ func readPacket(socket net.PacketConn, buffer []byte) (size int, client net.Addr
 }
 
 // answerStreams is answerPackets for TCP.
-func (s *dnsService) answerStreams(listener net.Listener, server netip.AddrPort) {
+func (s *dnsService) answerStreams(listener net.Listener, server nameServer) {
 	for {
 		conn, err := listener.Accept()
 		if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
@@ -94,7 +95,7 @@ type dnsStream struct {
 	relaying sync.WaitGroup
 }
 
-func (s *dnsStream) serve(server netip.AddrPort) {
+func (s *dnsStream) serve(server nameServer) {
 	defer s.task.Finish()
 	context.AfterFunc(s.task.Context, func() { s.conn.Close() })
 	var err error
@@ -102,12 +103,12 @@ func (s *dnsStream) serve(server netip.AddrPort) {
 		err = s.handleNextQuery(server)
 	}
 	if errors.Is(err, io.EOF) && s.upstream != nil {
-		_ = s.upstream.Conn.(*net.TCPConn).CloseWrite()
+		_ = s.upstream.Conn.(interface{ CloseWrite() error }).CloseWrite()
 		s.relaying.Wait()
 	}
 }
 
-func (s *dnsStream) handleNextQuery(server netip.AddrPort) (err error) {
+func (s *dnsStream) handleNextQuery(server nameServer) (err error) {
 	if s.upstream == nil {
 		_ = s.conn.SetReadDeadline(time.Now().Add(dnsIdleTimeout))
 	}
@@ -137,9 +138,9 @@ func (s *dnsStream) write(reply []byte) (err error) {
 }
 
 // relay sends query on a connection to a name server that lasts as long as the client's. So queries may overlap, and have several replies.
-func (s *dnsStream) relay(query dnsQuery, server netip.AddrPort) error {
+func (s *dnsStream) relay(query dnsQuery, server nameServer) error {
 	if s.upstream == nil {
-		if err := s.connectUpstream(s.service.tunnel.selectServers(query, server)); err != nil {
+		if err := s.connectUpstream(slices.Concat(s.service.tunnel.selectScopes(query, server)...)); err != nil {
 			return err
 		}
 	}
@@ -147,7 +148,7 @@ func (s *dnsStream) relay(query dnsQuery, server netip.AddrPort) error {
 	return err
 }
 
-func (s *dnsStream) connectUpstream(servers []netip.AddrPort) error {
+func (s *dnsStream) connectUpstream(servers []nameServer) error {
 	for _, server := range servers {
 		if socket, err := s.service.tunnel.nameServers.Load().dial(s.task.Context, address.TCP, server); err == nil {
 			context.AfterFunc(s.task.Context, func() { socket.Close() })

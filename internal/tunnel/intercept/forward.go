@@ -1,10 +1,13 @@
 package intercept
 
 import (
+	"cmp"
 	"context"
+	"crypto/tls"
 	"encoding/binary"
 	"net"
 	"net/netip"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -25,17 +28,48 @@ const (
 	dnsHeaderSize = 12
 )
 
-// nameServers describes the system's name servers. It is immutable.
-type nameServers struct {
-	// forwarders get the queries that are addressed to the tunnel itself. The system uses the others too.
-	forwarders, others []netip.AddrPort
-	// byDomain replaces forwarders for the names in a folded domain. The longest one applies.
-	byDomain map[string][]netip.AddrPort
-	// prepareSocket, if set, precedes the connect to a server.
-	prepareSocket func(server netip.AddrPort, descriptor uintptr)
+// These are the listeners of systemd-resolved. The second passes messages on unchanged.
+var resolvedStub, resolvedProxyStub = netip.MustParseAddrPort("127.0.0.53:53"), netip.MustParseAddrPort("127.0.0.54:53")
+
+func isResolvedStub(server nameServer) bool { return server.AddrPort == resolvedStub }
+
+func isResolvedListener(server nameServer) bool {
+	return isResolvedStub(server) || server.AddrPort == resolvedProxyStub
 }
 
-func (n *nameServers) selectForwarders(name string) []netip.AddrPort {
+// nameServer is an address, and the way to it.
+type nameServer struct {
+	netip.AddrPort
+	// linkIndex is the server's link if the routes lead elsewhere, and otherwise 0.
+	linkIndex int
+	tls       tlsSettings
+}
+
+// tlsSettings describes DNS over TLS. The zero value turns it off.
+type tlsSettings struct {
+	port uint16
+	// name is what the certificate must have. An empty one stands for the server's address.
+	name string
+	// isOpportunistic accepts any certificate, and permits a query in clear if TLS fails.
+	isOpportunistic bool
+}
+
+// scope holds servers that know the same names, in the order of their preference.
+type scope []nameServer
+
+// nameServers describes the system's name servers. It is immutable.
+type nameServers struct {
+	// forwarders get the queries that are addressed to the tunnel itself.
+	forwarders []scope
+	// byDomain replaces forwarders for the names in a folded domain. The longest one applies.
+	byDomain map[string][]scope
+	// others holds any further server that the system uses.
+	others []nameServer
+	// prepareSocket, if set, precedes the connect to a server.
+	prepareSocket func(server nameServer, descriptor uintptr)
+}
+
+func (n *nameServers) selectForwarders(name string) []scope {
 	for len(n.byDomain[name]) == 0 {
 		if name == "" {
 			return n.forwarders
@@ -45,19 +79,62 @@ func (n *nameServers) selectForwarders(name string) []netip.AddrPort {
 	return n.byDomain[name]
 }
 
-func (n *nameServers) dial(ctx context.Context, network string, server netip.AddrPort) (net.Conn, error) {
+func (n *nameServers) dial(ctx context.Context, network string, server nameServer) (net.Conn, error) {
 	dialer := net.Dialer{Timeout: forwardTimeout}
 	if n.prepareSocket != nil {
 		dialer.Control = func(_, _ string, socket syscall.RawConn) error {
 			return socket.Control(func(descriptor uintptr) { n.prepareSocket(server, descriptor) })
 		}
 	}
-	return dialer.DialContext(ctx, network, server.String())
+	if server.tls.port == 0 {
+		return dialer.DialContext(ctx, network, server.String())
+	}
+	config := &tls.Config{ServerName: cmp.Or(server.tls.name, server.Addr().WithZone("").String()), InsecureSkipVerify: server.tls.isOpportunistic}
+	secureDialer := tls.Dialer{NetDialer: new(dialer), Config: config}
+	if server.tls.isOpportunistic {
+		secureDialer.NetDialer.Timeout = nextServerDelay
+	}
+	conn, err := secureDialer.DialContext(ctx, address.TCP, netip.AddrPortFrom(server.Addr(), server.tls.port).String())
+	if err != nil && server.tls.isOpportunistic {
+		return dialer.DialContext(ctx, network, server.String())
+	}
+	return conn, err
 }
+
+// forwardToScopes asks all of scopes at once, as systemd-resolved would. It returns the first reply that reports success,
+// or else "no such name" if there is one. It returns nil if a scope stays silent and no other has either.
+func (n *nameServers) forwardToScopes(ctx context.Context, scopes []scope, query dnsQuery) []byte {
+	if len(scopes) <= 1 {
+		return n.forwardQuery(ctx, slices.Concat(scopes...), query)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	replies := make(chan []byte, len(scopes))
+	for _, servers := range scopes {
+		go func() { replies <- n.forwardQuery(ctx, servers, query) }()
+	}
+	var failure, nameError []byte
+	for range scopes {
+		switch reply := <-replies; {
+		case reply != nil && getRcode(reply) == dns.RcodeSuccess:
+			return reply
+		case reply != nil && getRcode(reply) == dns.RcodeNameError:
+			nameError = reply
+		default:
+			failure = reply
+		}
+	}
+	if nameError != nil {
+		return nameError
+	}
+	return failure
+}
+
+func getRcode(reply []byte) int { return int(reply[3] & 0x0f) }
 
 // forwardQuery asks servers in order, as the C library would, and returns the first usable reply
 // as it was encoded. It returns nil if a server is still silent when ctx or forwardTimeout ends.
-func (n *nameServers) forwardQuery(ctx context.Context, servers []netip.AddrPort, query dnsQuery) []byte {
+func (n *nameServers) forwardQuery(ctx context.Context, servers scope, query dnsQuery) []byte {
 	fallback, _ := new(dns.Msg).SetRcode(query.Msg, dns.RcodeServerFailure).Pack()
 	ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
 	defer cancel()
@@ -91,7 +168,7 @@ func (n *nameServers) forwardQuery(ctx context.Context, servers []netip.AddrPort
 			if received.reply == nil {
 				continue
 			}
-			switch rcode := received.reply[3] & 0x0f; {
+			switch rcode := getRcode(received.reply); {
 			case rcode == dns.RcodeServerFailure, rcode == dns.RcodeRefused, rcode == dns.RcodeNotImplemented:
 				if preferenceEnd == nil {
 					fallback = received.reply
@@ -110,7 +187,7 @@ func (n *nameServers) forwardQuery(ctx context.Context, servers []netip.AddrPort
 }
 
 // exchangeQuery returns nil if server gives no reply before ctx ends. A reply has at least a header.
-func (n *nameServers) exchangeQuery(ctx context.Context, server netip.AddrPort, query dnsQuery) []byte {
+func (n *nameServers) exchangeQuery(ctx context.Context, server nameServer, query dnsQuery) []byte {
 	socket, err := n.dial(ctx, query.network, server)
 	if err != nil {
 		return nil
@@ -118,10 +195,11 @@ func (n *nameServers) exchangeQuery(ctx context.Context, server netip.AddrPort, 
 	defer socket.Close()
 	defer context.AfterFunc(ctx, func() { _ = socket.SetDeadline(time.Now()) })()
 	conn := &dns.Conn{Conn: socket}
-	if query.network == address.UDP {
+	_, isDatagram := socket.(net.PacketConn)
+	if isDatagram {
 		local := toClientAddress(socket.LocalAddr())
-		deleteUDPFlow(local, server)
-		defer deleteUDPFlow(local, server)
+		deleteUDPFlow(local, server.AddrPort)
+		defer deleteUDPFlow(local, server.AddrPort)
 		// Some servers exceed the size that the query allows.
 		conn.UDPSize = uint16(max(getUDPSize(query.Msg), dns.DefaultMsgSize))
 	}
@@ -129,6 +207,9 @@ func (n *nameServers) exchangeQuery(ctx context.Context, server netip.AddrPort, 
 	for err == nil {
 		var reply []byte
 		if reply, err = conn.ReadMsgHeader(nil); len(reply) >= dnsHeaderSize && binary.BigEndian.Uint16(reply) == query.Id {
+			if decoded := new(dns.Msg); !isDatagram && len(reply) > query.getMaxReplySize() && decoded.Unpack(reply) == nil {
+				return encodeReply(decoded, query.getMaxReplySize())
+			}
 			return reply
 		}
 	}

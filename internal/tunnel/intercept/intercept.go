@@ -125,7 +125,7 @@ type resolverSettings struct {
 	domains            []string
 	hasSingleLabelName bool
 	// listenFor returns where to redirect the queries for each of servers. It ends the results of earlier calls for other servers.
-	listenFor func(servers []netip.AddrPort) ([]redirect, error)
+	listenFor func(servers []nameServer) ([]redirect, error)
 }
 
 // Tunnel intercepts the services of its current table. It is safe for concurrent use.
@@ -388,7 +388,7 @@ func (t *Tunnel) reconcileRoutes() {
 	t.searchList.Store(new(t.system.ReadSearchList()))
 	t.exclusions.SetSearchDomains(t.searchList.Load().domains)
 	excluded := t.exclusions.ListAddresses()
-	for _, server := range slices.Concat(servers.forwarders, servers.others) {
+	for _, server := range append(slices.Concat(servers.forwarders...), servers.others...) {
 		excluded = append(excluded, server.Addr())
 	}
 	localSubnets, err := t.system.ListLocalSubnets()
@@ -417,9 +417,10 @@ func (t *Tunnel) reconcileResolver() {
 			return !table.HasHost(address.Host{Name: name}) && !slices.Contains(searched, name)
 		}
 		names.excluded = slices.DeleteFunc(t.exclusions.ListQueriedNames(true), isUncovered)
-		if slices.ContainsFunc(t.nameServers.Load().forwarders, func(server netip.AddrPort) bool { return server.Addr().IsLoopback() }) {
+		if slices.ContainsFunc(slices.Concat(t.nameServers.Load().forwarders...), func(server nameServer) bool { return server.Addr().IsLoopback() }) {
 			names.unverified = slices.DeleteFunc(t.exclusions.ListQueriedNames(false), isUncovered)
 		}
+		names.unverified = mergeNames(names.unverified, slices.DeleteFunc(t.exclusions.ListAliasTargets(), isUncovered))
 		problems = append(problems, t.system.FilterNames(names))
 	}
 	t.resolverWarnings = t.logNewProblems(t.resolverWarnings, problems...)

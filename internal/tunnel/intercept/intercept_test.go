@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -40,6 +41,7 @@ func mustSucceed[T any](value T, err error) T {
 type fakeSystem struct {
 	nameServers []netip.AddrPort
 	routes      []netip.Prefix
+	filter      atomic.Pointer[coveredNames]
 }
 
 func (s *fakeSystem) SetRoutes(prefixes []netip.Prefix) error {
@@ -47,13 +49,21 @@ func (s *fakeSystem) SetRoutes(prefixes []netip.Prefix) error {
 	return nil
 }
 
+func (s *fakeSystem) FilterNames(names coveredNames) error {
+	s.filter.Store(&names)
+	return nil
+}
+
 func (*fakeSystem) ListLocalSubnets() ([]netip.Prefix, error) { return nil, nil }
 func (s *fakeSystem) ListRoutes() ([]netip.Prefix, error)     { return s.routes, nil }
 func (*fakeSystem) SetResolver(resolverSettings) error        { return nil }
-func (*fakeSystem) FilterNames(coveredNames) error            { return nil }
 func (*fakeSystem) WatchChanges() <-chan struct{}             { return nil }
 func (s *fakeSystem) ListNameServers() nameServers {
-	return nameServers{forwarders: s.nameServers}
+	var servers scope
+	for _, server := range s.nameServers {
+		servers = append(servers, nameServer{AddrPort: server})
+	}
+	return nameServers{forwarders: []scope{servers}}
 }
 func (*fakeSystem) ListConnections() []tunnel.FlowKey             { return nil }
 func (*fakeSystem) ReadSearchList() searchList                    { return searchList{domains: []string{"site.example"}} }

@@ -144,7 +144,9 @@ func (f nameFilter) newEntryChain() *ruleChain {
 	const minTCPHeaderSize, maxTCPHeaderSize = 20, 60
 	entry := newChain("query")
 	for _, isExempt := range []statement{
-		f.rank.matchMark(), matchDevice(expr.MetaKeyOIFGROUP), loadMeta(expr.MetaKeyMARK).hasBits(outboundMark, outboundMark), matchDestination(resolvedStub.Addr()),
+		f.rank.matchMark(), matchDevice(expr.MetaKeyOIFGROUP), loadMeta(expr.MetaKeyMARK).hasBits(outboundMark, outboundMark),
+		// These pass a query to the tunnel, or else to a server that this table guards.
+		matchDestination(resolvedStub.Addr()), matchDestination(resolvedProxyStub.Addr()),
 	} {
 		entry.addRule(isExempt, applyVerdict(expr.VerdictAccept))
 	}
@@ -179,8 +181,7 @@ func newRefusalChains(owner rank) refusalChains {
 	refuse.addRule(matchProtocol(unix.IPPROTO_TCP), statement{&expr.Reject{Type: unix.NFT_REJECT_TCP_RST}})
 	// A running tunnel answers a local query, such as a forwarder's for the target of an alias. Any other is dropped after routing.
 	mark, mask := owner.getDiversionMark()
-	refuse.addRule(matchPort(unix.IPPROTO_UDP, dnsPort), setPacketMark(mask, mark), loadConstant(encodeNative(refusedClass)),
-		statement{&expr.Meta{Key: expr.MetaKeyPRIORITY, Register: register, SourceRegister: true}}, applyVerdict(expr.VerdictAccept))
+	refuse.addRule(matchPort(unix.IPPROTO_UDP, dnsPort), setPacketMark(mask, mark), setTrafficClass(refusedClass), applyVerdict(expr.VerdictAccept))
 	refuse.addRule(applyVerdict(expr.VerdictDrop))
 	return refusalChains{refuse, map[int]*ruleChain{}}
 }

@@ -27,6 +27,9 @@ const (
 	leaseRenewalInterval = time.Second
 )
 
+// unlistedLocalServer stands for the other name servers on this machine. Its redirect takes only the queries that the name filter refuses.
+var unlistedLocalServer = nameServer{AddrPort: netip.AddrPortFrom(netip.IPv6Unspecified(), 0)}
+
 // redirectTable brings the tunnel the queries that are addressed to the system's name servers.
 //
 // So those servers can stay in resolv.conf, where they serve after a power loss, although musl asks all of them
@@ -64,7 +67,7 @@ func (r *redirectTable) Set(redirects []redirect) (isChanged bool, err error) {
 		go repeatTask(ctx, nil, leaseRenewalInterval, func() { r.renewLease(ctx) })
 	}
 	sets, chains := r.build(redirects)
-	if replaceTable(r.conn, r.table, sets, append(chains, buildOriginalDestinationChains(redirects)...)) != nil {
+	if replaceTable(r.conn, r.table, sets, slices.Concat(chains, buildOriginalDestinationChains(redirects), r.buildLocalDiversionChains(redirects))) != nil {
 		// Some kernels refuse payload writes in a user namespace.
 		sets, chains = r.build(redirects)
 		err = replaceTable(r.conn, r.table, sets, chains)
@@ -79,8 +82,8 @@ func (r *redirectTable) Set(redirects []redirect) (isChanged bool, err error) {
 
 // renewLease sends an empty datagram, because a transaction would wake every program that watches nftables.
 func (r *redirectTable) renewLease(ctx context.Context) {
-	sender := nameServers{prepareSocket: func(_ netip.AddrPort, descriptor uintptr) { r.rank.markSocket(descriptor) }}
-	if socket, err := sender.dial(ctx, address.UDP, netip.AddrPortFrom(r.options.getDNSAddress(), dnsPort)); err == nil {
+	sender := nameServers{prepareSocket: func(_ nameServer, descriptor uintptr) { r.rank.markSocket(descriptor) }}
+	if socket, err := sender.dial(ctx, address.UDP, nameServer{AddrPort: netip.AddrPortFrom(r.options.getDNSAddress(), dnsPort)}); err == nil {
 		_, _ = socket.Write(nil)
 		socket.Close()
 	}
@@ -108,16 +111,22 @@ func (r *redirectTable) build(redirects []redirect) ([]filledSet, []*ruleChain) 
 	}
 	input := newBaseChain("input", nftables.ChainTypeFilter, nftables.ChainHookInput, redirectPriority)
 	input.addRule(loadMeta(expr.MetaKeyIIF).equals(encodeNative(loopbackIndex)...), applyVerdict(expr.VerdictAccept))
-	for _, entry := range redirects {
-		family := getIPVersion(entry.server.Addr())
+	// A rule for one link precedes that for any link.
+	for _, entry := range slices.SortedStableFunc(slices.Values(redirects), func(a, b redirect) int { return b.server.linkIndex - a.server.linkIndex }) {
+		family, matchServer := getIPVersion(entry.server.Addr()), matchDestination(entry.server.Addr())
+		if entry.server.linkIndex != 0 {
+			matchServer = append(matchServer, loadMeta(expr.MetaKeyOIF).equals(encodeNative(uint32(entry.server.linkIndex))...)...)
+		}
 		addTranslation := func(chain *ruleChain, protocol byte, loadAddress statement, port uint16) {
-			chain.addRule(matchDestination(entry.server.Addr()), matchPort(protocol, entry.server.Port()), setConnectionMark(redirectedMark), loadAddress, statement{
+			chain.addRule(matchServer, matchPort(protocol, entry.server.Port()), setConnectionMark(redirectedMark), loadAddress, statement{
 				&expr.Immediate{Register: portRegister, Data: encodeBigEndian(port)},
 				&expr.NAT{Type: expr.NATTypeDestNAT, Family: uint32(family.protocol), RegAddrMin: register, RegProtoMin: portRegister},
 			})
 		}
 		for protocol, port := range entry.getLocalPortsByProtocol() {
-			addTranslation(output, protocol, family.loadAddress(family.sourceOffset), port)
+			if entry.server != unlistedLocalServer {
+				addTranslation(output, protocol, family.loadAddress(family.sourceOffset), port)
+			}
 			input.addRule(matchPort(protocol, port), loadKey.isIn(lease), applyVerdict(expr.VerdictDrop))
 		}
 		if target := entry.forwardedTarget; target.IsValid() {
@@ -138,6 +147,9 @@ func buildOriginalDestinationChains(redirects []redirect) []*ruleChain {
 	retranslateLinkLocal := newBaseChain("retranslate_link_local", nftables.ChainTypeFilter, nftables.ChainHookOutput, retranslatePriority)
 	translatedPort := statement{&expr.Ct{Key: expr.CtKeyPROTOSRC, Direction: replyDirection, Register: register}}
 	for _, entry := range redirects {
+		if entry.server == unlistedLocalServer {
+			continue
+		}
 		family := getIPVersion(entry.server.Addr())
 		retranslateChain := retranslate
 		if server := entry.server.Addr(); server.Is6() && server.IsLinkLocalUnicast() {
@@ -156,6 +168,25 @@ func buildOriginalDestinationChains(redirects []redirect) []*ruleChain {
 		}
 	}
 	return []*ruleChain{untranslate, retranslate, retranslateLinkLocal}
+}
+
+// buildLocalDiversionChains takes the refused queries to this machine's addresses, which no routing rule can divert to the device.
+// It changes the ports of single packets, because NAT would take the socket's later queries too. Loopback verifies no checksum.
+func (r *redirectTable) buildLocalDiversionChains(redirects []redirect) []*ruleChain {
+	const beforeConntrackPriority = -310
+	index := slices.IndexFunc(redirects, func(entry redirect) bool { return entry.server == unlistedLocalServer })
+	if index < 0 {
+		return nil
+	}
+	port := encodeBigEndian(redirects[index].localUDPPort)
+	mark, mask := r.rank.getDiversionMark()
+	queries := newBaseChain("local_query", nftables.ChainTypeFilter, nftables.ChainHookOutput, retranslatePriority)
+	queries.addRule(matchPort(unix.IPPROTO_UDP, dnsPort), loadMeta(expr.MetaKeyOIF).equals(encodeNative(loopbackIndex)...), loadMeta(expr.MetaKeyMARK).hasBits(mask, mark),
+		loadConstant(port).writePayload(expr.PayloadBaseTransportHeader, destinationPortOffset, 2), setPacketMark(mask, 0), setTrafficClass(0))
+	replies := newBaseChain("local_reply", nftables.ChainTypeFilter, nftables.ChainHookOutput, beforeConntrackPriority)
+	replies.addRule(matchProtocol(unix.IPPROTO_UDP), loadTransportBytes(sourcePortOffset, 2).equals(port...),
+		loadConstant(encodeBigEndian(dnsPort)).writePayload(expr.PayloadBaseTransportHeader, sourcePortOffset, 2))
+	return []*ruleChain{queries, replies}
 }
 
 func (r redirect) getLocalPortsByProtocol() map[byte]uint16 {

@@ -1,14 +1,12 @@
 package intercept
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"net/netip"
 	"reflect"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/godbus/dbus/v5"
 	"golang.org/x/sys/unix"
@@ -23,17 +21,17 @@ const (
 	resolvedUpstreamPath = resolvedDirectory + "/resolv.conf"
 	// maxResolvedDomains is the limit of systemd-resolved for one link.
 	maxResolvedDomains = 256
-	busTimeout         = 5 * time.Second
 )
-
-var resolvedStub = netip.MustParseAddrPort("127.0.0.53:53")
 
 // resolvedLink gives the TUN device a name server and routing domains in systemd-resolved, which forgets both with the device.
 type resolvedLink struct {
+	systemBus
 	linkIndex int32
 	server    netip.Addr
-	// bus is nil before the first connection.
-	bus *dbus.Conn
+	// settings is the last answer that did not time out.
+	settings resolvedSettings
+	// needsFlush is set while a call of FlushCaches has timed out.
+	needsFlush bool
 }
 
 type linkDomain struct {
@@ -46,13 +44,6 @@ type linkServer struct {
 	Address []byte
 }
 
-// call invokes a method with arguments of any D-Bus types. It never starts the service.
-func (l *resolvedLink) call(path dbus.ObjectPath, method string, arguments ...any) *dbus.Call {
-	ctx, cancel := context.WithTimeout(context.Background(), busTimeout)
-	defer cancel()
-	return l.bus.Object(resolvedService, path).CallWithContext(ctx, method, dbus.FlagNoAutoStart, arguments...)
-}
-
 func (l *resolvedLink) set(setting string, value any) error {
 	if err := l.call(resolvedManager, resolvedService+".Manager.SetLink"+setting, l.linkIndex, value).Err; err != nil {
 		return fmt.Errorf("systemd-resolved SetLink%s: %w", setting, err)
@@ -60,15 +51,11 @@ func (l *resolvedLink) set(setting string, value any) error {
 	return nil
 }
 
-func (l *resolvedLink) connect() (err error) {
-	if l.bus == nil || !l.bus.Connected() {
-		l.bus, err = dbus.ConnectSystemBus()
+// Reconcile sets the link's server and domains unless systemd-resolved has them. isDefaultRoute adds the names of no link's domain.
+func (l *resolvedLink) Reconcile(domains []string, hasSingleLabelName, isDefaultRoute bool) error {
+	if l.needsFlush {
+		l.FlushCaches()
 	}
-	return err
-}
-
-// Reconcile sets the link's server and domains unless systemd-resolved has them.
-func (l *resolvedLink) Reconcile(domains []string, hasSingleLabelName bool) error {
 	if err := l.connect(); err != nil {
 		return fmt.Errorf("connect to systemd-resolved: %w", err)
 	}
@@ -80,10 +67,10 @@ func (l *resolvedLink) Reconcile(domains []string, hasSingleLabelName bool) erro
 		expectedDomains = append(expectedDomains, linkDomain{domain, true})
 	}
 	expectedServers := []linkServer{{unix.AF_INET, l.server.AsSlice()}}
-	if l.hasSettings(expectedDomains, expectedServers) {
+	if l.hasSettings(expectedDomains, expectedServers, isDefaultRoute) {
 		return nil
 	}
-	if err := l.set("DefaultRoute", false); err != nil {
+	if err := l.set("DefaultRoute", isDefaultRoute); err != nil {
 		return err
 	}
 	// These fail where the feature is not compiled in, and is therefore off.
@@ -93,16 +80,21 @@ func (l *resolvedLink) Reconcile(domains []string, hasSingleLabelName bool) erro
 	return errors.Join(l.set("Domains", expectedDomains), l.set("DNS", expectedServers))
 }
 
-func (l *resolvedLink) hasSettings(expectedDomains []linkDomain, expectedServers []linkServer) bool {
+func (l *resolvedLink) readLink(linkIndex int32) (properties busProperties, err error) {
+	var path dbus.ObjectPath
+	if err = l.call(resolvedManager, resolvedService+".Manager.GetLink", linkIndex).Store(&path); err == nil {
+		err = l.call(path, getAllProperties, resolvedService+".Link").Store(&properties)
+	}
+	return properties, err
+}
+
+func (l *resolvedLink) hasSettings(expectedDomains []linkDomain, expectedServers []linkServer, isDefaultRoute bool) bool {
 	var (
-		path       dbus.ObjectPath
-		properties map[string]dbus.Variant
-		domains    []linkDomain
-		servers    []linkServer
+		domains []linkDomain
+		servers []linkServer
 	)
-	return l.call(resolvedManager, resolvedService+".Manager.GetLink", l.linkIndex).Store(&path) == nil &&
-		l.call(path, getAllProperties, resolvedService+".Link").Store(&properties) == nil &&
-		properties["DefaultRoute"].Value() == false &&
+	properties, err := l.readLink(l.linkIndex)
+	return err == nil && properties["DefaultRoute"].Value() == isDefaultRoute &&
 		properties["Domains"].Store(&domains) == nil && slices.Equal(domains, expectedDomains) &&
 		properties["DNS"].Store(&servers) == nil && reflect.DeepEqual(servers, expectedServers)
 }
@@ -130,15 +122,7 @@ func widenDomains(domains []string, limit int) []string {
 	return domains
 }
 
-// FlushCaches does nothing without a connection.
+// FlushCaches does nothing without a connection. Reconcile repeats it after a timeout.
 func (l *resolvedLink) FlushCaches() {
-	if l.bus != nil {
-		l.call(resolvedManager, resolvedService+".Manager.FlushCaches")
-	}
-}
-
-func (l *resolvedLink) Close() {
-	if l.bus != nil {
-		l.bus.Close()
-	}
+	l.needsFlush = errors.Is(l.call(resolvedManager, resolvedService+".Manager.FlushCaches").Err, errBusTimeout)
 }

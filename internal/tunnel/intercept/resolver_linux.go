@@ -35,7 +35,7 @@ func newResolver(options Options, linkIndex int, watcher *watcher) *resolver {
 		options: options, rank: rank, file: &resolvConf{path: resolvConfPath, options: options},
 		redirects:  newRedirectTable(options, rank),
 		nameFilter: watcher.manageTable(newNameFilterTable(options.Interface)),
-		resolved:   &resolvedLink{linkIndex: int32(linkIndex), server: options.getDNSAddress()},
+		resolved:   &resolvedLink{systemBus: systemBus{lateReplies: watcher.changes}, linkIndex: int32(linkIndex), server: options.getDNSAddress()},
 	}
 }
 
@@ -43,15 +43,23 @@ func newResolver(options Options, linkIndex int, watcher *watcher) *resolver {
 func (r *resolver) ListNameServers() nameServers {
 	upstreams := r.resolved.ReadUpstreams()
 	r.upstreams = upstreams
-	servers := nameServers{forwarders: r.file.ListNameServers(), others: upstreams.all, prepareSocket: func(server netip.AddrPort, descriptor uintptr) {
+	listed := r.listFileServers()
+	servers := nameServers{forwarders: []scope{listed}, others: upstreams.all, prepareSocket: func(server nameServer, descriptor uintptr) {
 		r.rank.markSocket(descriptor)
-		if linkIndex := upstreams.linkIndexes[server]; linkIndex != 0 {
-			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_BINDTOIFINDEX, linkIndex)
+		if server.linkIndex != 0 {
+			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_BINDTOIFINDEX, server.linkIndex)
 		}
 	}}
-	if _, err := os.Stat(resolvedUpstreamPath); err == nil && slices.Contains(servers.forwarders, resolvedStub) && !r.options.DNSListen.IsValid() {
-		servers.others = slices.Concat(servers.others, servers.forwarders)
+	if _, err := os.Stat(resolvedUpstreamPath); err == nil && slices.ContainsFunc(listed, isResolvedStub) && !r.options.DNSListen.IsValid() {
+		servers.others = slices.Concat(servers.others, listed)
 		servers.forwarders, servers.byDomain = upstreams.defaults, upstreams.byDomain
+	}
+	return servers
+}
+
+func (r *resolver) listFileServers() (servers []nameServer) {
+	for _, server := range r.file.ListNameServers() {
+		servers = append(servers, newNameServer(server, 0))
 	}
 	return servers
 }
@@ -81,7 +89,10 @@ func (r *resolver) FilterNames(names coveredNames) error {
 		return nil
 	}
 	reconcileDiversion(r.rank, int(r.resolved.linkIndex))
-	filter := nameFilter{names, appendMissing(r.file.ListNameServers(), r.upstreams.all...), r.rank}
+	filter := nameFilter{names, r.file.ListNameServers(), r.rank}
+	for _, server := range r.upstreams.all {
+		filter.servers = appendMissing(filter.servers, server.AddrPort)
+	}
 	isRebuilt, err := r.nameFilter.Reconcile(filter.String(), filter.build)
 	if err != nil {
 		return fmt.Errorf("covered names get public answers while the tunnel is stopped: nftables: %w", err)
@@ -93,7 +104,7 @@ func (r *resolver) FilterNames(names coveredNames) error {
 	return nil
 }
 
-func (r *resolver) redirectQueries(settings resolverSettings, servers []netip.AddrPort) error {
+func (r *resolver) redirectQueries(settings resolverSettings, servers []nameServer) error {
 	redirects, err := settings.listenFor(servers)
 	if err != nil {
 		return err
@@ -115,20 +126,23 @@ func (r *resolver) SetResolver(settings resolverSettings) error {
 	if r.options.DNSListen.IsValid() {
 		return nil
 	}
-	servers := r.file.ListNameServers()
+	servers := r.listFileServers()
 	target, _ := filepath.EvalSymlinks(r.file.path)
-	usesStub, isResolvedFile := slices.Contains(servers, resolvedStub), filepath.Dir(target) == resolvedDirectory
+	usesStub, isResolvedFile := slices.ContainsFunc(servers, isResolvedStub), filepath.Dir(target) == resolvedDirectory
 	var resolvedError error
 	if usesStub || isResolvedFile {
-		resolvedError = r.resolved.Reconcile(settings.domains, settings.hasSingleLabelName)
+		resolvedError = r.resolved.Reconcile(settings.domains, settings.hasSingleLabelName, r.upstreams.isFallback)
 	}
 	isStubConfigured := usesStub && resolvedError == nil
 	// The stub refuses a single-label name, and the file may list further servers.
 	if isStubConfigured && !settings.hasSingleLabelName {
-		servers = slices.DeleteFunc(servers, func(server netip.AddrPort) bool { return server == resolvedStub })
+		servers = slices.DeleteFunc(servers, isResolvedStub)
 	}
 	// Routing domains do not suffice: another link's longer domain wins, and any name may be an alias of a covered one.
 	servers = appendMissing(servers[:min(len(servers), maxNameServers)], r.upstreams.all...)
+	if len(servers) > 0 {
+		servers = append(servers, unlistedLocalServer)
+	}
 	redirectError := r.redirectQueries(settings, servers)
 	if redirectError != nil {
 		// Only the table keeps other machines from those sockets.

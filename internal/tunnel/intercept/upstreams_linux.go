@@ -2,6 +2,8 @@ package intercept
 
 import (
 	"cmp"
+	"errors"
+	"maps"
 	"net/netip"
 	"os"
 	"slices"
@@ -13,15 +15,28 @@ import (
 
 // upstreams describes where systemd-resolved would send queries without any tunnel.
 type upstreams struct {
-	// defaults serve the names that are in no domain of byDomain. all includes them.
-	defaults, all []netip.AddrPort
-	byDomain      map[string][]netip.AddrPort
-	// linkIndexes holds a server's link if the routes lead elsewhere.
-	linkIndexes   map[netip.AddrPort]int
+	// defaults serve the names that are in no domain of byDomain.
+	defaults []scope
+	byDomain map[string][]scope
+	// all holds each destination of a query in clear, also on a link that is down.
+	all           []nameServer
 	searchDomains []string
+	// isFallback is set if defaults holds FallbackDNS, which systemd-resolved stops using once the tunnel's device has a server.
+	isFallback bool
 }
 
-// managerServer is an entry of the property DNSEx.
+// busProperties holds the properties of the manager or of a link.
+type busProperties map[string]dbus.Variant
+
+// busServer is an entry of a link's property DNSEx.
+type busServer struct {
+	Family  int32
+	Address []byte
+	Port    uint16
+	Name    string
+}
+
+// managerServer is an entry of the manager's property DNSEx. The LinkIndex of an address on loopback is that of loopback, whichever link has the server.
 type managerServer struct {
 	LinkIndex, Family int32
 	Address           []byte
@@ -29,76 +44,183 @@ type managerServer struct {
 	Name              string
 }
 
-// ReadUpstreams returns the zero value unless systemd-resolved has run, and only the defaults unless it answers.
+type managerDomain struct {
+	LinkIndex     int32
+	Name          string
+	IsRoutingOnly bool
+}
+
+// resolvedSettings holds the properties of the manager, and of each other link that has servers or domains.
+type resolvedSettings struct {
+	manager busProperties
+	links   map[int32]busProperties
+}
+
+// ReadUpstreams returns the zero value unless systemd-resolved has run, and only the servers of its file unless it has answered.
 func (l *resolvedLink) ReadUpstreams() upstreams {
 	content, err := os.ReadFile(resolvedUpstreamPath)
 	if err != nil {
 		return upstreams{}
 	}
-	isLoop := func(server netip.AddrPort) bool { return server == resolvedStub || server.Addr() == l.server }
-	defaults := slices.DeleteFunc(parseNameServers(string(content)), isLoop)
-	result := upstreams{defaults, slices.Clone(defaults), map[string][]netip.AddrPort{}, map[netip.AddrPort]int{}, nil}
-	var properties map[string]dbus.Variant
-	if l.connect() == nil {
-		_ = l.call(resolvedManager, getAllProperties, resolvedService+".Manager").Store(&properties)
+	if settings, err := l.readSettings(); !errors.Is(err, errBusTimeout) {
+		l.settings = settings
 	}
-	byLink, isRouted := map[int32][]netip.AddrPort{}, map[netip.AddrPort]bool{}
-	for _, entry := range decodeServers(properties) {
-		server, linkIndex := entry.toAddrPort(), int(entry.LinkIndex)
-		if !server.IsValid() || isLoop(server) || isTunnelDevice(linkIndex) {
+	isLoop := func(server nameServer) bool { return isResolvedListener(server) || server.Addr() == l.server }
+	result := l.settings.buildUpstreams(isLoop)
+	var listed scope
+	for _, server := range parseNameServers(string(content)) {
+		listed = append(listed, newNameServer(server, 0))
+	}
+	listed = slices.DeleteFunc(listed, isLoop)
+	if l.settings.manager == nil {
+		result.defaults = []scope{listed}
+	}
+	result.all = appendMissing(result.all, listed...)
+	return result
+}
+
+func (l *resolvedLink) readSettings() (resolvedSettings, error) {
+	settings := resolvedSettings{links: map[int32]busProperties{}}
+	if err := l.connect(); err != nil {
+		return resolvedSettings{}, err
+	}
+	if err := l.call(resolvedManager, getAllProperties, resolvedService+".Manager").Store(&settings.manager); err != nil {
+		return resolvedSettings{}, err
+	}
+	var linkIndexes []int32
+	for _, server := range settings.manager.decodeManagerServers("DNS") {
+		linkIndexes = appendMissing(linkIndexes, server.LinkIndex)
+	}
+	for _, domain := range decodeProperty[managerDomain](settings.manager, "Domains") {
+		linkIndexes = appendMissing(linkIndexes, domain.LinkIndex)
+	}
+	for _, linkIndex := range linkIndexes {
+		if linkIndex == 0 || isTunnelDevice(int(linkIndex)) {
 			continue
 		}
-		byLink[entry.LinkIndex] = append(byLink[entry.LinkIndex], server)
-		result.all = appendMissing(result.all, server)
-		result.linkIndexes[server] = linkIndex
-		if isRouted[server] = isRouted[server] || isRoutedThrough(server.Addr(), linkIndex); isRouted[server] {
-			delete(result.linkIndexes, server)
+		// Any other error means that the link has vanished.
+		properties, err := l.readLink(linkIndex)
+		if errors.Is(err, errBusTimeout) {
+			return resolvedSettings{}, err
+		}
+		settings.links[linkIndex] = properties
+	}
+	return settings, nil
+}
+
+// buildUpstreams makes a scope of each link's servers, and one of the global servers, which are the manager's without those.
+func (s resolvedSettings) buildUpstreams(isLoop func(nameServer) bool) upstreams {
+	const dnsScopeBit = 1
+	result, scopes := upstreams{byDomain: map[string][]scope{}}, map[int32]scope{}
+	addScope := func(linkIndex int32, properties busProperties, entries []managerServer) {
+		var servers scope
+		for _, entry := range entries {
+			if server := entry.toNameServer(properties); server.IsValid() && !isLoop(server) {
+				servers = append(servers, server)
+				result.all = appendMissing(result.all, nameServer{AddrPort: server.AddrPort, linkIndex: server.linkIndex})
+			}
+		}
+		if mask, isKnown := properties["ScopesMask"].Value().(uint64); len(servers) == 0 || isKnown && mask&dnsScopeBit == 0 {
+			return
+		}
+		if scopes[linkIndex] = servers; properties["DefaultRoute"].Value() != false {
+			result.defaults = append(result.defaults, servers)
 		}
 	}
-	for _, domain := range decodeProperty[struct {
-		LinkIndex     int32
-		Name          string
-		IsRoutingOnly bool
-	}](properties, "Domains") {
+	global := slices.DeleteFunc(s.manager.decodeManagerServers("DNS"), func(entry managerServer) bool { return isTunnelDevice(int(entry.LinkIndex)) })
+	result.isFallback = len(global) == 0
+	for _, linkIndex := range slices.Sorted(maps.Keys(s.links)) {
+		entries := s.links[linkIndex].decodeLinkServers(linkIndex)
+		addScope(linkIndex, s.links[linkIndex], entries)
+		for _, entry := range entries {
+			if index := slices.IndexFunc(global, entry.isListedAs); index >= 0 {
+				global = slices.Delete(global, index, index+1)
+			}
+		}
+	}
+	if result.isFallback {
+		global = s.manager.decodeManagerServers("FallbackDNS")
+	}
+	addScope(0, s.manager, global)
+	result.isFallback = result.isFallback && len(result.defaults) > 0
+	for _, domain := range decodeProperty[managerDomain](s.manager, "Domains") {
 		if !domain.IsRoutingOnly {
 			result.searchDomains = append(result.searchDomains, domain.Name)
 		}
-		if name, servers := foldName(domain.Name), byLink[domain.LinkIndex]; len(servers) > 0 {
-			result.byDomain[name] = appendMissing(result.byDomain[name], servers...)
+		if name, servers := foldName(domain.Name), scopes[domain.LinkIndex]; len(servers) > 0 {
+			result.byDomain[name] = append(result.byDomain[name], servers)
 		}
 	}
 	return result
 }
 
 // decodeProperty returns nil for a property that is missing or has another type.
-func decodeProperty[Entry any](properties map[string]dbus.Variant, name string) (entries []Entry) {
+func decodeProperty[Entry any](properties busProperties, name string) (entries []Entry) {
 	if property, found := properties[name]; !found || property.Store(&entries) != nil {
 		return nil
 	}
 	return entries
 }
 
-func decodeServers(properties map[string]dbus.Variant) []managerServer {
-	servers := decodeProperty[managerServer](properties, "DNSEx")
+// decodeManagerServers takes the name of the property that has no ports, which is the only one before version 246.
+func (p busProperties) decodeManagerServers(name string) []managerServer {
+	servers := decodeProperty[managerServer](p, name+"Ex")
 	if len(servers) > 0 {
 		return servers
 	}
-	// Before version 246 a server has no port.
 	for _, entry := range decodeProperty[struct {
 		LinkIndex, Family int32
 		Address           []byte
-	}](properties, "DNS") {
+	}](p, name) {
 		servers = append(servers, managerServer{LinkIndex: entry.LinkIndex, Address: entry.Address})
 	}
 	return servers
 }
 
-func (s managerServer) toAddrPort() netip.AddrPort {
+func (p busProperties) decodeLinkServers(linkIndex int32) (servers []managerServer) {
+	for _, entry := range decodeProperty[busServer](p, "DNSEx") {
+		servers = append(servers, managerServer{linkIndex, entry.Family, entry.Address, entry.Port, entry.Name})
+	}
+	if len(servers) > 0 {
+		return servers
+	}
+	for _, entry := range decodeProperty[linkServer](p, "DNS") {
+		servers = append(servers, managerServer{LinkIndex: linkIndex, Address: entry.Address})
+	}
+	return servers
+}
+
+// isListedAs reports whether listed is the manager's entry for a link's server.
+func (s managerServer) isListedAs(listed managerServer) bool {
+	return slices.Equal(s.Address, listed.Address) && s.Port == listed.Port && (s.LinkIndex == listed.LinkIndex || listed.LinkIndex == loopbackIndex)
+}
+
+// toNameServer takes the properties of the server's link, or the manager's for a global one.
+func (s managerServer) toNameServer(properties busProperties) nameServer {
+	const defaultTLSPort = 853
 	ip, _ := netip.AddrFromSlice(s.Address)
 	if ip.IsLinkLocalUnicast() && s.LinkIndex != 0 {
 		ip = ip.WithZone(strconv.Itoa(int(s.LinkIndex)))
 	}
-	return netip.AddrPortFrom(ip.Unmap(), cmp.Or(s.Port, dnsPort))
+	server := newNameServer(netip.AddrPortFrom(ip.Unmap(), cmp.Or(s.Port, dnsPort)), int(s.LinkIndex))
+	if mode := properties["DNSOverTLS"].Value(); mode == "yes" || mode == "opportunistic" {
+		server.tls = tlsSettings{cmp.Or(s.Port, defaultTLSPort), s.Name, mode != "yes"}
+	}
+	return server
+}
+
+// newNameServer takes the server's link from the zone of its address, if that has one. A linkIndex of 0 stands for any link.
+func newNameServer(server netip.AddrPort, linkIndex int) nameServer {
+	if zone := server.Addr().Zone(); zone != "" {
+		linkIndex, _ = strconv.Atoi(zone)
+		if link, err := netlink.LinkByName(zone); err == nil {
+			linkIndex = link.Attrs().Index
+		}
+	}
+	if linkIndex == 0 || isRoutedThrough(server.Addr(), linkIndex) {
+		return nameServer{AddrPort: server}
+	}
+	return nameServer{AddrPort: server, linkIndex: linkIndex}
 }
 
 func isTunnelDevice(linkIndex int) bool {
@@ -106,17 +228,17 @@ func isTunnelDevice(linkIndex int) bool {
 	return err == nil && link.Attrs().Group == deviceGroup
 }
 
-// isRoutedThrough reports whether a socket reaches ip as one would that is bound to linkIndex, which is 0 for any link.
+// isRoutedThrough reports whether a socket reaches ip as one would that is bound to linkIndex.
 func isRoutedThrough(ip netip.Addr, linkIndex int) bool {
 	routes, _ := netlink.RouteGet(ip.AsSlice())
-	return linkIndex == 0 || len(routes) > 0 && (routes[0].LinkIndex == linkIndex || routes[0].LinkIndex == loopbackIndex)
+	return len(routes) > 0 && (routes[0].LinkIndex == linkIndex || routes[0].LinkIndex == loopbackIndex)
 }
 
-func appendMissing(servers []netip.AddrPort, added ...netip.AddrPort) []netip.AddrPort {
-	for _, server := range added {
-		if !slices.Contains(servers, server) {
-			servers = append(servers, server)
+func appendMissing[Element comparable](elements []Element, added ...Element) []Element {
+	for _, element := range added {
+		if !slices.Contains(elements, element) {
+			elements = append(elements, element)
 		}
 	}
-	return servers
+	return elements
 }

@@ -1,0 +1,13 @@
+# A covered name timed out at an unlisted server on the same machine
+
+**Found by.** A model testing the connectors under systemd-resolved. v0.4.0 did not have it.
+
+**Symptom.** While `tunnel` ran, a query for a covered name to 127.0.0.54 got no answer.
+
+**Cause.** The table of names marks such a query, and a routing rule diverts it to the device. The kernel's table of local addresses precedes every rule, so the query was dropped after routing.
+
+**Fix.** A running tunnel rewrites the port of such a packet to one of its own sockets, and the reply's port back. 127.0.0.54 is exempt like 127.0.0.53, because systemd-resolved's own queries are guarded.
+
+**Test.** `TestTunnelAnswersForUnlistedLocalServer`.
+
+**Cost.** One socket and two chains. The query is still dropped where the kernel refuses payload writes.
