@@ -95,6 +95,14 @@ func (m *mockResolved) waitForSettings(t *testing.T) {
 	})
 }
 
+func (m *mockResolved) waitForProperty(t *testing.T, name string, expected any) {
+	t.Helper()
+	waitUntil(t, convergenceTimeout, "the link has its "+name, func() error {
+		properties, _ := m.GetAll("")
+		return checkCondition(properties[name].Value() == expected, "properties = %v, expected %v", properties, expected)
+	})
+}
+
 func TestTunnelFollowsResolvedThatStartsLateAndForgets(t *testing.T) {
 	if _, err := exec.LookPath("dbus-daemon"); err != nil {
 		t.Skip("dbus-daemon is missing")
@@ -288,21 +296,15 @@ func TestUncoveredNameKeepsDNSOverTLS(t *testing.T) {
 func TestKnownIssueNameBelowRoutingDomainSkipsDNSSEC(t *testing.T) {
 	if s := startBusSite(t); s != nil {
 		// The server's answer has no signature.
-		properties, _ := s.requireForwarding("192.0.2.80", mockScope{server: "10.99.1.1:0", requiresDNSSEC: true}).GetAll("")
-		if properties["DNSSEC"].Value() == "no" {
-			t.Skip("expected failure: neither the tunnel nor systemd-resolved validates an uncovered name below a covered one")
-		}
-		t.Error("the known issue no longer shows")
+		s.requireForwarding("192.0.2.80", mockScope{server: "10.99.1.1:0", requiresDNSSEC: true}).waitForProperty(t, "DNSSEC", "no")
+		t.Skip("expected failure: neither the tunnel nor systemd-resolved validates an uncovered name below a covered one")
 	}
 }
 
 func TestTunnelStandsInForFallbackServers(t *testing.T) {
 	if s := startBusSite(t); s != nil {
 		runShell(t, "echo > /run/systemd/resolve/resolv.conf")
-		properties, _ := s.requireForwarding("192.0.2.80", mockScope{server: "10.99.1.1:0", isFallback: true}).GetAll("")
-		if actual := properties["DefaultRoute"].Value(); actual != true {
-			t.Errorf("DefaultRoute = %v, expected true", actual)
-		}
+		s.requireForwarding("192.0.2.80", mockScope{server: "10.99.1.1:0", isFallback: true}).waitForProperty(t, "DefaultRoute", true)
 	}
 }
 

@@ -28,7 +28,7 @@ type resolvedLink struct {
 	systemBus
 	linkIndex int32
 	server    netip.Addr
-	// settings is the last answer that did not time out.
+	// settings is the last answer, which stays while systemd-resolved hangs or restarts.
 	settings resolvedSettings
 	// needsFlush is set while a call of FlushCaches has timed out.
 	needsFlush bool

@@ -62,7 +62,7 @@ func (l *resolvedLink) ReadUpstreams() upstreams {
 	if err != nil {
 		return upstreams{}
 	}
-	if settings, err := l.readSettings(); !errors.Is(err, errBusTimeout) {
+	if settings, err := l.readSettings(); err == nil {
 		l.settings = settings
 	}
 	isLoop := func(server nameServer) bool { return isResolvedListener(server) || server.Addr() == l.server }
