@@ -218,7 +218,7 @@ func (c *Controller) Shutdown() {
 // just restarted, as one has in a rolling restart.
 func selectSuccessor(status *apiv1.ClusterStatus) string {
 	candidates := slices.DeleteFunc(status.Members, func(member *apiv1.MemberStatus) bool {
-		return member.Leader || !member.Voter || !member.Reachable
+		return member.Leader || !member.Voter || !member.Reachable || member.DiskStalled
 	})
 	if status.Leader != status.Controller || len(candidates) == 0 {
 		return ""
