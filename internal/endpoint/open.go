@@ -11,6 +11,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/stream"
 	"github.com/wirrin-logistics/holdfast/internal/overload"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
 // pendingOpen is an open of a stream that does not exist. Until its turn it costs a copy, and nothing else.
@@ -151,7 +152,9 @@ func (l *Listener) checkOpen(now clock.Instant, source *session, network string)
 	case network != expected:
 		return apierror.New(apierror.Rejected, "the host accepts network=%s, not %s", expected, network)
 	case l.isDraining:
-		return apierror.New(apierror.Rejected, "the listener of service=%q is closed", l.config.Service)
+		refusal := apierror.New(apierror.Rejected, "the listener of service=%q is closed", l.config.Service)
+		refusal.Reason = apiv1.ErrorReason_ERROR_REASON_LISTENER_CLOSED
+		return refusal
 	case !isWithinShare(source.account.streamCount, e.config.StreamLimit, e.usage.streamCount, maxStreamCount):
 		return cmp.Or[error](l.refusal, apierror.New(apierror.Overloaded, "identity=%q has too many streams at this host: count=%d limit=%d",
 			source.caller.Name(), source.account.streamCount, e.config.StreamLimit))

@@ -219,7 +219,8 @@ func (d *dial) tryOpen(now clock.Instant) bool {
 // handleExhaustion runs when no offered listener is left, and reports whether the dial has ended.
 func (d *dial) handleExhaustion(now clock.Instant) bool {
 	t := d.target
-	if d.isRefused && d.hasSilentAlternative() {
+	// A closed listener is no host, and no offer may have its successor yet.
+	if d.isRefused && (d.hasSilentAlternative() || apierror.HasReason(d.err, apiv1.ErrorReason_ERROR_REASON_LISTENER_CLOSED)) {
 		d.isRefused = false
 	}
 	// A refused token says nothing about the listener, and the dial is repeated with another.

@@ -141,6 +141,8 @@ const (
 	ErrorReason_ERROR_REASON_HOST_CLOSED ErrorReason = 2
 	// REJECTED because the listener's target fails its health check. Another listener may accept.
 	ErrorReason_ERROR_REASON_TARGET_UNHEALTHY ErrorReason = 3
+	// REJECTED because the listener is closed. It no longer counts among the service's hosts.
+	ErrorReason_ERROR_REASON_LISTENER_CLOSED ErrorReason = 4
 )
 
 // Enum value maps for ErrorReason.
@@ -150,12 +152,14 @@ var (
 		1: "ERROR_REASON_ROUTER_FORBIDDEN",
 		2: "ERROR_REASON_HOST_CLOSED",
 		3: "ERROR_REASON_TARGET_UNHEALTHY",
+		4: "ERROR_REASON_LISTENER_CLOSED",
 	}
 	ErrorReason_value = map[string]int32{
 		"ERROR_REASON_UNSPECIFIED":      0,
 		"ERROR_REASON_ROUTER_FORBIDDEN": 1,
 		"ERROR_REASON_HOST_CLOSED":      2,
 		"ERROR_REASON_TARGET_UNHEALTHY": 3,
+		"ERROR_REASON_LISTENER_CLOSED":  4,
 	}
 )
 
@@ -294,12 +298,13 @@ const file_holdfast_v1_error_proto_rawDesc = "" +
 	"\x15ERROR_CODE_OVERLOADED\x10\x0f\x12\x1a\n" +
 	"\x16ERROR_CODE_UNAVAILABLE\x10\x10\x12\x1b\n" +
 	"\x17ERROR_CODE_CIRCUIT_LOST\x10\x11\x12\x17\n" +
-	"\x13ERROR_CODE_REJECTED\x10\x12*\x8f\x01\n" +
+	"\x13ERROR_CODE_REJECTED\x10\x12*\xb1\x01\n" +
 	"\vErrorReason\x12\x1c\n" +
 	"\x18ERROR_REASON_UNSPECIFIED\x10\x00\x12!\n" +
 	"\x1dERROR_REASON_ROUTER_FORBIDDEN\x10\x01\x12\x1c\n" +
 	"\x18ERROR_REASON_HOST_CLOSED\x10\x02\x12!\n" +
-	"\x1dERROR_REASON_TARGET_UNHEALTHY\x10\x03B>Z<github.com/wirrin-logistics/holdfast/proto/holdfast/v1;apiv1b\x06proto3"
+	"\x1dERROR_REASON_TARGET_UNHEALTHY\x10\x03\x12 \n" +
+	"\x1cERROR_REASON_LISTENER_CLOSED\x10\x04B>Z<github.com/wirrin-logistics/holdfast/proto/holdfast/v1;apiv1b\x06proto3"
 
 var (
 	file_holdfast_v1_error_proto_rawDescOnce sync.Once
