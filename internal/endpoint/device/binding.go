@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"math"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
@@ -19,6 +20,8 @@ type binding struct {
 	listener   *Listener
 	attachment *Attachment
 	id         ids.Binding
+	// serviceID is the one under which the router last accepted the bind, or 0.
+	serviceID ids.Service
 	// isBound says that the router forwards frames. isWithdrawn says that it
 	// offers no terminator, and only carries the streams that it has.
 	isBound, isWithdrawn bool
@@ -113,6 +116,7 @@ func (b *binding) handleReply(now clock.Instant, reply *wirev1.BindReply, serial
 	l := b.listener
 	m := l.machine
 	a := b.attachment
+	b.serviceID = cmp.Or(ids.Service(reply.GetServiceId()), b.serviceID)
 	if err != nil {
 		l.recordRevocation(err)
 	} else if err = l.acceptStatement(now, reply); isDenial(err) {
@@ -173,8 +177,8 @@ func (l *Listener) acceptStatement(now clock.Instant, reply *wirev1.BindReply) e
 	m.knownIndex = max(m.knownIndex, statement.Index)
 	l.endpoint.AdoptRanges(&wirev1.ServiceStatement{Index: statement.Index, ExpiryMs: statement.ExpiryMs, Addresses: reply.Addresses, Ports: reply.Ports})
 	if statement.Index >= l.index {
-		l.index = statement.Index
-		l.endpoint.SetServiceID(ids.Service(statement.ServiceId))
+		l.index, l.serviceID = statement.Index, ids.Service(statement.ServiceId)
+		l.endpoint.SetServiceID(l.serviceID)
 	}
 	return nil
 }
@@ -189,6 +193,10 @@ func (b *binding) handleNotice(now clock.Instant, message *wirev1.EdgeMessage) {
 		return
 	}
 	err := cmp.Or[error](b.attachment.convertError(now, message.GetUnbound().Error), apierror.New(apierror.Unavailable, "the router withdrew the terminator"))
+	if b.serviceID != 0 && l.serviceID != 0 && b.serviceID != l.serviceID && isDenial(err) && message.GetUnbound().Error.Index != math.MaxUint64 {
+		// The service was deleted and created again. Only a pending block, which has no index, concerns both.
+		err = apierror.New(apierror.Unavailable, "the router withdrew a terminator of service_id=%d, which service_id=%d has replaced", b.serviceID, l.serviceID)
+	}
 	m.config.Logger.Warn("service unbound", "service", l.options.Service, "router", b.attachment.router.Name, "error", err)
 	l.err = err
 	b.isBound = false

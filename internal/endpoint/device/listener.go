@@ -73,8 +73,9 @@ type Listener struct {
 	endpoint *endpoint.Listener
 	proof    []byte
 	bindings ordered.Map[*Attachment, *binding]
-	// index is that of the newest bind, and revocation the newest that a router has reported.
+	// index and serviceID are those of the newest bind, and revocation is the newest that a router has reported.
 	index      uint64
+	serviceID  ids.Service
 	revocation revocation
 	// err is the last failure of a bind.
 	err error
@@ -114,7 +115,7 @@ func (l *Listener) createEndpoint() {
 	m := l.machine
 	credentials := m.Credentials()
 	l.endpoint = m.endpoint.Listen(endpoint.ListenerConfig{Service: l.options.Service, Network: l.options.Network, Output: l, Accept: l.options.Accept})
-	l.index = 0
+	l.index, l.serviceID = 0, 0
 	l.updateRefusal()
 	l.proof = token.SignListener(credentials.Key, credentials.ClusterID, l.options.Service, l.endpoint.Binding(), l.endpoint.HandshakeKey())
 	m.listeners.Set(l.endpoint.Binding(), l)

@@ -1,0 +1,15 @@
+# The end of a partition reset the streams of a recreated service
+
+**Found by** a model checking a record of clients' requests.
+
+**How it showed.** One of a host's two routers reached only a minority while the service was deleted and created again. If anything else was revoked later, the end of the partition reset every stream of the new service, at both routers.
+
+**Cause.** That router held the listener under the deleted service's ID. It withdrew it with the index of the latest revocation, which was above that of the host's bind, so the host took it for a revocation of its present service.
+
+**Fix.** The host remembers under which service ID each router has accepted its bind. The withdrawal of another ID than that of its newest bind only makes it bind there again. A pending block still resets the streams.
+
+**Rejected.** Sending the index of the deletion. A controller's verdict on the old terminator carries its current index too.
+
+**Test.** `TestDeletedServiceResetsNoStreamOfItsSuccessor`.
+
+**Cost.** None known. The fix is in the host, so a host of v0.4.0 does not have it.
