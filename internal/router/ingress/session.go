@@ -30,6 +30,8 @@ type session struct {
 	confirmation *wirev1.Confirmation
 	// index is the log index of the confirmation, and minIndex the greatest that the device has named.
 	index, minIndex uint64
+	// deniedIndex is the log index of the PERMISSION_DENIED that ended the confirmation, or 0.
+	deniedIndex uint64
 	// grantIndex is Welcome.grant_index.
 	grantIndex uint64
 	// needsRecheck says that a revocation may have followed the confirmation.
@@ -136,7 +138,7 @@ func (c *Client) storeConfirmation(now clock.Instant, index uint64, confirmation
 	}
 	c.storeAttributeStatement(now, index, confirmation.AttributeStatement)
 	session := &c.session
-	session.nameHash = confirmation.IdentityNameHash
+	session.nameHash, session.deniedIndex = confirmation.IdentityNameHash, 0
 	session.expiryMs = max(session.expiryMs, confirmation.SessionExpiryMs)
 	// A controller that is behind replaces no valid confirmation, and one at the same index shortens none.
 	if held := session.confirmation; c.pool.ClusterTimeMs() >= held.GetExpiryMs() || index > session.index {
@@ -219,7 +221,10 @@ func (c *Client) handleVerdict(now clock.Instant, checkedToken string, index uin
 			}
 		}
 		// The next open asks a controller, which denies it or confirms the session again.
-		session.confirmation, session.hasNewToken = nil, false
+		session.confirmation, session.hasNewToken, session.deniedIndex = nil, false, 0
+		if code == apierror.PermissionDenied {
+			session.deniedIndex = index
+		}
 	}
 }
 
@@ -241,7 +246,7 @@ func (c *Client) invalidateSession(now clock.Instant) {
 	c.ingress.sessionChecks.Add(c, now.Add(protocol.ReportInterval))
 }
 
-// queueOutdatedSessions has the sessions confirmed again that may have gained a service, so that no later outage finds it missing.
+// queueOutdatedSessions has the sessions confirmed again that may have gained a service, or may be permitted again, so that no later outage finds either missing.
 func (t *Ingress) queueOutdatedSessions(clock.Instant) {
 	summary, _ := t.pool.Summarize()
 	// Changes.lost covers what a recovery has undone.
@@ -249,10 +254,21 @@ func (t *Ingress) queueOutdatedSessions(clock.Instant) {
 		return
 	}
 	for _, client := range t.clients.Values() {
-		if client.session.index < summary.ViewIndex && client.HasSession() {
+		switch {
+		case client.session.index < summary.ViewIndex && client.HasSession():
+			t.sessionChecks.AddOptional(client)
+		case client.mayBePermittedAgain(summary.ViewIndex):
+			// A standby gets no open, and its device presents each token only once.
+			client.session.hasNewToken = true
 			t.sessionChecks.AddOptional(client)
 		}
 	}
+}
+
+// mayBePermittedAgain reports whether a write at viewIndex follows the denial of a token that is not known to have expired.
+func (c *Client) mayBePermittedAgain(viewIndex uint64) bool {
+	s := &c.session
+	return s.deniedIndex != 0 && s.deniedIndex < viewIndex && s.token != "" && (s.expiryMs == 0 || c.pool.ClusterTimeMs() < s.expiryMs)
 }
 
 // scheduleSessionExpiries runs at each heartbeat, and covers the sessions that expire before the next. It
