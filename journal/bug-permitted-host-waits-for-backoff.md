@@ -16,3 +16,13 @@
 
 A model testing access and credentials found that a staff host still needed 8 to 15 s after `unblock`. Its binds need a session, and its denied login kept its own backoff.
 That now starts anew too, at the cost of one login for each such write while the host is denied. `TestStaffHostLogsInJustAfterUnblock` fails without it.
+
+## The first dial after the grant
+
+A model checking a record of clients' requests found that a dial just after the write still got a final `NO_TERMINATOR`, in about 1 of 10 tries. A dial repeats that error for 300 ms, and the host may hear of the write only with the next status, 500 ms later.
+
+A controller now remembers each removed terminator that policy denies, by the service's name, for up to 16,384 of them. The write that permits one again counts as the loss of a listener, so `NO_TERMINATOR` has a retry delay for 10 s.
+A retry delay after every grant was rejected, because a new service with no host must fail within 1 s.
+`TestDialWaitsForHostThatIsPermittedAgain` fails without the fix, for a policy, a block and a recreated service. `TestDialWaitsOnlyAfterGrantToRevokedHost` shows its bounds.
+
+If the host has exited meanwhile, dials in those 10 s wait before they fail. A controller that has started since the revocation does not know of the host, and answers as before.

@@ -168,6 +168,7 @@ func (n *Network) CollectChanges(state *decision.State) *wirev1.Changes {
 			n.checkRouterTimeouts(router, now)
 		}
 	}
+	n.recheckRevokedHosts(state)
 	for id, service := range n.watchedServices {
 		hasExcluded, isEmpty := n.refreshSelection(state, service).hasExcluded, len(service.listeners) == 0
 		if hasExcluded || isEmpty && now.Sub(service.changedAt) <= hostReturnTimeout {

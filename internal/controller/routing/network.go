@@ -104,6 +104,9 @@ type Network struct {
 	presenceVersion atomic.Uint64
 	// watchedServices holds the services that have changed, have no listener, or have one that a later state may allow.
 	watchedServices map[ids.Service]*serviceState
+	// revokedHosts was last checked in a state with recheckedViewVersion.
+	revokedHosts         map[revokedHost]struct{}
+	recheckedViewVersion uint64
 	// notices accumulates what the next CollectChanges returns. That adds lostLinks and changedServices.
 	notices         *wirev1.Changes
 	lostLinks       map[linkKey]struct{}
@@ -119,7 +122,7 @@ type Network struct {
 // NewNetwork returns a Network with no routers.
 func NewNetwork(credentials *pki.Credentials, readClock func() clock.Instant) *Network {
 	network := &Network{
-		credentials: credentials, readClock: readClock, watchedServices: map[ids.Service]*serviceState{},
+		credentials: credentials, readClock: readClock, watchedServices: map[ids.Service]*serviceState{}, revokedHosts: map[revokedHost]struct{}{},
 		notices: &wirev1.Changes{}, lostLinks: map[linkKey]struct{}{}, changedServices: map[ids.Service]struct{}{},
 	}
 	network.routers.Store(&map[ids.Router]*routerState{})

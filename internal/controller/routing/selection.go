@@ -125,6 +125,7 @@ func (n *Network) readSelection(state *decision.State, id ids.Service) *selectio
 // refreshSelection returns the current selection of service. After the warm-up, it announces each one that differs from the last.
 func (n *Network) refreshSelection(state *decision.State, service *serviceState) *selection {
 	if !service.selection.Load().isCurrent(state) {
+		n.recordRevokedHosts(state, service)
 		built := buildSelection(state, service)
 		if !built.change.EqualVT(service.change) && !n.IsWarmingUp() {
 			n.changedServices[service.id] = struct{}{}

@@ -54,10 +54,14 @@ type listener struct {
 type serviceState struct {
 	id        ids.Service
 	listeners map[decision.ListenerClaim]*listener
-	// changedAt is the last change of presence, and lostAt when the service last lost a listener, or 0.
+	// name outlasts the deletion of the service. It is empty until a state has had the service.
+	name string
+	// changedAt is the last change of presence, and lostAt when the service last lost a listener or a revoked host was permitted again, or 0.
 	changedAt, lostAt clock.Instant
 	// withdrawn holds the protocol.HashTerminator of the terminators that were removed in the current series of changes.
 	withdrawn []uint64
+	// removedAccesses holds the access of each of those terminators that a device hosted.
+	removedAccesses []decision.Access
 	// selection is nil from a change of presence until the next refreshSelection. change is that of the last one.
 	selection atomic.Pointer[selection]
 	change    *wirev1.ServiceChange
@@ -81,7 +85,7 @@ func (n *Network) getOrCreateService(id ids.Service) *serviceState {
 func (n *Network) invalidateService(service *serviceState) {
 	now := n.readClock()
 	if now.Sub(service.changedAt) > hostReturnTimeout {
-		service.withdrawn = nil
+		service.withdrawn, service.removedAccesses = nil, nil
 	}
 	service.changedAt = now
 	service.selection.Store(nil)
@@ -192,6 +196,9 @@ func (n *Network) removeTerminator(router *routerState, key terminatorKey) {
 		service.lostAt = service.changedAt
 	}
 	service.withdrawn = append(service.withdrawn[max(0, len(service.withdrawn)+1-maxAnnouncedTerminators):], removed.computeHash())
+	if key.host != 0 {
+		service.removedAccesses = append(service.removedAccesses[max(0, len(service.removedAccesses)+1-maxAnnouncedTerminators):], removed.listener.NewAccess(router.id))
+	}
 	delete(router.terminators, key)
 	delete(removed.listener.terminators, router.id)
 	if len(removed.listener.terminators) == 0 {

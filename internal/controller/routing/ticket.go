@@ -216,7 +216,7 @@ func (b *TicketBatch) selectEgresses(member *candidate) []egress {
 }
 
 // CheckOffer returns NO_PATH or NO_TERMINATOR unless offer has a route. The retry delay of
-// NO_TERMINATOR is 0 unless a listener has left so recently that waiting may help.
+// NO_TERMINATOR is 0 unless a listener has left, or its host was permitted again, so recently that waiting may help.
 func (b *TicketBatch) CheckOffer(offer *Offer) error {
 	if offer.Route != nil {
 		return nil
@@ -227,6 +227,7 @@ func (b *TicketBatch) CheckOffer(offer *Offer) error {
 	}
 	err := apierror.New(apierror.NoTerminator, "service %q has no online terminator", name).WithIndex(b.state.Snapshot.Index())
 	b.network.mutex.Lock()
+	b.network.recheckRevokedHosts(b.state)
 	lostAt := b.network.getOrCreateService(ids.Service(offer.Ticket.ServiceId)).lostAt
 	b.network.mutex.Unlock()
 	hasLostListener := lostAt != 0 && b.now.Sub(lostAt) <= hostReturnTimeout

@@ -57,7 +57,8 @@ func (r *router) observeControllerMessage(message *wirev1.ControllerMessage) {
 	}
 	if dial := request.GetDial(); dial != nil {
 		service := dial.Service
-		if service == "" {
+		// A recreated service has an ID past serviceNames.
+		if service == "" && int(dial.ServiceId) <= len(serviceNames) {
 			service = serviceNames[dial.ServiceId-1]
 		}
 		r.recordDenial(permission{apiv1.Action_ACTION_DIAL, r.devices[dial.Device.IdentityId-1], service}, refusal.Index)

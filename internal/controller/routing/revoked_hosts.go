@@ -1,0 +1,57 @@
+package routing
+
+import (
+	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+)
+
+// A host that has lost its permission keeps running, and binds again soon after the write that restores it.
+// That write makes a dial wait as the loss of a listener does.
+
+// maxRevokedHostCount bounds Network.revokedHosts. Past it, the set is emptied.
+const maxRevokedHostCount = 1 << 14
+
+// revokedHost is a removed terminator that policy denies. It names its service, since a recreated one has another ID.
+type revokedHost struct {
+	serviceName string
+	host        decision.Party
+	egress      ids.Router
+}
+
+// recordRevokedHosts remembers the recently removed terminators of service that state denies.
+func (n *Network) recordRevokedHosts(state *decision.State, service *serviceState) {
+	if committed := state.Snapshot.Service(service.id); committed != nil {
+		service.name = committed.Name
+	}
+	if n.readClock().Sub(service.changedAt) > hostReturnTimeout {
+		service.removedAccesses = nil
+	}
+	for _, access := range service.removedAccesses {
+		if service.name == "" || state.Allows(&access) {
+			continue
+		}
+		if len(n.revokedHosts) >= maxRevokedHostCount {
+			clear(n.revokedHosts)
+		}
+		n.revokedHosts[revokedHost{service.name, access.Host, access.Egress}] = struct{}{}
+	}
+}
+
+// recheckRevokedHosts renews the lostAt of each service that state permits a revoked host to bind again.
+func (n *Network) recheckRevokedHosts(state *decision.State) {
+	if state.Snapshot.ViewVersion() <= n.recheckedViewVersion {
+		return
+	}
+	n.recheckedViewVersion = state.Snapshot.ViewVersion()
+	for revoked := range n.revokedHosts {
+		id := ids.Service(state.Snapshot.ServiceByName(revoked.serviceName).GetId())
+		if _, exists := state.Snapshot.Identity(revoked.host.ID); !exists {
+			delete(n.revokedHosts, revoked)
+		} else if id != 0 && state.Allows(&decision.Access{Service: id, Host: revoked.host, Egress: revoked.egress}) {
+			delete(n.revokedHosts, revoked)
+			service := n.getOrCreateService(id)
+			n.invalidateService(service)
+			service.lostAt = service.changedAt
+		}
+	}
+}

@@ -1,0 +1,107 @@
+package dataplane
+
+import (
+	"testing"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+// recreateService creates alpha with a new ID, and its policies, after deleteWithPolicies.
+func (s *script) recreateService() {
+	bind := permission{apiv1.Action_ACTION_BIND, s.host, "alpha"}
+	s.commit(store.Put(&apiv1.Service{Name: "alpha"}, s.getDialPermission().newPolicy(), bind.newPolicy()))
+}
+
+// Router 4 holds the listener under the ID of the deleted service until the partition ends.
+func TestDeletedServiceResetsNoStreamOfItsSuccessor(t *testing.T) {
+	s := newScript(t, addClients(1))
+	s.expectRequest(time.Second)
+	endIsolation := s.controllers[2].isolate()
+	endCut := s.cut(s.listRouters(4), s.listProcesses(isController)[:2], false)
+	s.runFor(8 * time.Second)
+	s.deleteWithPolicies(apiv1.Kind_KIND_SERVICE, "alpha")
+	s.runFor(2 * time.Second)
+	s.recreateService()
+	s.runFor(8 * time.Second)
+	opened := s.openStream(idlePattern)
+	s.block(s.clients[1], s.findLeader())
+	s.runFor(2 * time.Second)
+	endIsolation()
+	endCut()
+	s.runFor(20 * time.Second)
+	s.expectDelivery(opened.client, time.Second)
+	if routers := s.host.listener.Routers(); len(routers) != 2 {
+		t.Errorf("routers=%v, expected both", routers)
+	}
+}
+
+func TestStandbyRegainsSessionAfterUnblock(t *testing.T) {
+	s := newScript(t)
+	s.expectRequest(time.Second)
+	s.runFor(5 * time.Second)
+	s.block(s.client, s.findLeader())
+	s.runFor(3 * time.Second)
+	s.grant(permission{holder: s.client})
+	s.runFor(5 * time.Second)
+	s.expectRequest(time.Second)
+	s.crashControllers()
+	s.runFor(5 * time.Second)
+	s.findRouter(1).crash(stateExited)
+	s.expectRequest(2 * time.Second)
+}
+
+func TestDialWaitsForHostThatIsPermittedAgain(t *testing.T) {
+	for name, revokeHost := range map[string]func(s *script) (restore func()){
+		"bind policy": func(s *script) func() {
+			bind := permission{apiv1.Action_ACTION_BIND, s.host, "alpha"}
+			s.revoke(bind)
+			return func() { s.grant(bind) }
+		},
+		"block": func(s *script) func() {
+			s.block(s.host, s.findLeader())
+			return func() { s.grant(permission{holder: s.host}) }
+		},
+		"deleted service": func(s *script) func() {
+			s.deleteWithPolicies(apiv1.Kind_KIND_SERVICE, "alpha")
+			return s.recreateService
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			// The grants fall on different times between two statuses.
+			for index := range 10 {
+				s.expectRequest(time.Second)
+				restore := revokeHost(s)
+				s.runFor(30*time.Second + time.Duration(index)*70*time.Millisecond)
+				restore()
+				s.runFor(time.Millisecond)
+				s.openStream(requestPattern)
+				s.runFor(5 * time.Second)
+			}
+		})
+	}
+}
+
+func TestDialWaitsOnlyAfterGrantToRevokedHost(t *testing.T) {
+	s := newScript(t)
+	expectImmediateRefusal := func() {
+		t.Helper()
+		s.editServiceAt(0)
+		startedAt := s.now
+		if s.expectRefusal(apierror.NoTerminator); s.now.Sub(startedAt) > time.Second {
+			t.Errorf("the dial failed after %s, expected at most 1s", s.now.Sub(startedAt))
+		}
+	}
+	bind := permission{apiv1.Action_ACTION_BIND, s.host, "alpha"}
+	s.expectRequest(time.Second)
+	s.revoke(bind)
+	s.runFor(15 * time.Second)
+	expectImmediateRefusal()
+	s.host.crash(stateExited)
+	s.grant(bind)
+	s.runFor(11 * time.Second)
+	expectImmediateRefusal()
+}
