@@ -66,8 +66,10 @@ type socket struct {
 	hasMoreInput bool
 
 	// mutex guards unflushed, because TLS also writes from its Read, which then waits for a blocked flush. It is a leaf in every lock order.
-	mutex     sync.Mutex
-	unflushed buffer
+	mutex sync.Mutex
+	// wasWriteReset says that a write has failed with ECONNRESET.
+	wasWriteReset bool
+	unflushed     buffer
 }
 
 func (s *socket) attach(owner *Conn) {
@@ -200,18 +202,21 @@ func (s *socket) flush(canBlock bool) (isComplete bool, err error) {
 	case s.tryWriter != nil:
 		size, err = s.tryWriter.TryWrite(s.unflushed.bytes)
 	}
-	s.recordWrite(size)
+	s.recordWrite(size, err)
 	return len(s.unflushed.bytes) == 0, err
 }
 
 func (s *socket) writeUnflushed(fileDescriptor uintptr) (isDone bool) {
-	if size, err := WriteSocket(int(fileDescriptor), s.unflushed.bytes); err == nil {
-		s.recordWrite(size)
+	size, err := WriteSocket(int(fileDescriptor), s.unflushed.bytes)
+	if err != nil {
+		size = 0
 	}
+	s.recordWrite(size, err)
 	return true
 }
 
-func (s *socket) recordWrite(size int) {
+func (s *socket) recordWrite(size int, err error) {
+	s.wasWriteReset = s.wasWriteReset || errors.Is(err, syscall.ECONNRESET)
 	s.transferredSize.Add(int64(size))
 	s.unflushed.consume(size)
 }
