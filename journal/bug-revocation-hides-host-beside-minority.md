@@ -19,3 +19,10 @@ The router drops that answer's errors and its confirmation, and sends its termin
 
 The minority's ranks still applied, so a host that the majority had made a standby took 12 of 20 new streams. A ticket now gives each listener's priority without its settings,
 the informed controller gives what the settings add, and the router ranks by the sum. `TestMinorityRanksNoRestartedHost` fails without that. It costs two wire fields, and needs both controllers to be newer than v0.4.0.
+
+## A denial that had ended
+
+A model checking a record of clients' requests blocked and unblocked the host at the majority, and it stayed hidden for the whole partition. So it did after a restored `bind` or `use_router`, and after a block of the client.
+The informed controller allowed the listener, but the ingress compared its remembered denial with the index of the minority's answer.
+The informed controller's verdict now ends the host's denials, and its `NO_TERMINATOR`, which follows authorization, ends the client's once a listener is allowed.
+`TestLiftedDenialHidesNoHostBesideMinority` failed without that.

@@ -79,8 +79,10 @@ type call struct {
 	// provisional is a follower's reply that denies held frames, or nil. It is the result unless a better informed controller answers.
 	provisional *wirev1.ControllerMessage
 	// unaware holds the controllers that know of no listener or no path.
-	unaware    Opinions
-	isFinished bool
+	unaware Opinions
+	// allowedIndex is the greatest index at which one of them has allowed the request.
+	allowedIndex uint64
+	isFinished   bool
 }
 
 // Call asks the preferred controller. It asks another, in another region if
@@ -239,7 +241,7 @@ func (c *call) handleReply(now clock.Instant, index int, reply *wirev1.Controlle
 		c.handlePresenceReply(now, index, reply)
 		return
 	}
-	reply = c.pool.screenReply(now, &c.Call, reply)
+	reply = c.pool.screenReply(now, &c.Call, reply, 0)
 	failure := reply.GetError()
 	code := apierror.Code(failure.GetCode())
 	switch {
@@ -260,6 +262,7 @@ func (c *call) handleReply(now clock.Instant, index int, reply *wirev1.Controlle
 	case apierror.NoTerminator, apierror.NoPath:
 		// Asking a controller that hears other routers is no retry. One that hears the same seldom improves on the answer.
 		c.unaware.add(answered.target)
+		c.allowedIndex = max(c.allowedIndex, failure.Index)
 		mayAsk = c.pool.HasOtherOpinion(&c.unaware) || c.pool.spendRetry()
 	case apierror.Overloaded:
 		mayAsk = c.pool.spendRetry()

@@ -258,7 +258,8 @@ func (p *Pool) recordAnnouncedDenials(now clock.Instant, index uint64, denials [
 }
 
 // screenReply returns the reply to a device's login, dial or bind, or the denial that overrides it. It remembers a refusal.
-func (p *Pool) screenReply(now clock.Instant, request *Call, reply *wirev1.ControllerMessage) *wirev1.ControllerMessage {
+// allowedIndex is 0, or the index at which another controller has allowed the request.
+func (p *Pool) screenReply(now clock.Instant, request *Call, reply *wirev1.ControllerMessage, allowedIndex uint64) *wirev1.ControllerMessage {
 	dial, bind := request.Request.GetDial(), request.Request.GetBind()
 	if dial == nil && bind == nil && request.Request.GetLogin() == nil {
 		return reply
@@ -281,7 +282,7 @@ func (p *Pool) screenReply(now clock.Instant, request *Call, reply *wirev1.Contr
 		access.Router, access.Binding = p.Self, ids.Binding(bind.GetBinding())
 		access.Service = ids.Service(cmp.Or(ticket.GetServiceId(), reply.GetBind().GetServiceId()))
 		access.ServiceName = cmp.Or(access.ServiceName, ticket.GetServiceName())
-		index := max(reply.GetLogin().GetIndex(), reply.GetDial().GetIndex(), reply.GetBind().GetIndex())
+		index := max(allowedIndex, reply.GetLogin().GetIndex(), reply.GetDial().GetIndex(), reply.GetBind().GetIndex())
 		if denial, isDenied := p.Denials.Find(access, index); isDenied {
 			return NewErrorReply(denial.NewError())
 		}

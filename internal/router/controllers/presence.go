@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -23,13 +24,17 @@ func (c *call) handlePresenceReply(now clock.Instant, index int, reply *wirev1.C
 		c.unaware.add(source)
 		c.advance(now, c.pool.HasOtherOpinion(&c.unaware))
 	}
-	accept := func(now clock.Instant, judgedIndex uint64) {
+	accept := func(now clock.Instant, judgedIndex, allowedIndex uint64) {
+		if c.pool.screenReply(now, &c.Call, reply, allowedIndex) != reply {
+			askNext(now)
+			return
+		}
 		if c.Opinions != nil {
 			*c.Opinions = append(*c.Opinions, opinionSource{source, source.status.GetHeardDigest(), judgedIndex})
 		}
 		c.finish(now, reply)
 	}
-	if reply == nil || reply.GetError() != nil || c.pool.screenReply(now, &c.Call, reply) != reply {
+	if reply == nil || reply.GetError() != nil {
 		askNext(now)
 		return
 	}
@@ -40,7 +45,7 @@ func (c *call) handlePresenceReply(now clock.Instant, index int, reply *wirev1.C
 	}
 	held := listTerminators(tickets, max(reply.GetDial().GetIndex(), reply.GetTickets().GetIndex()))
 	if len(held) == 0 {
-		accept(now, c.pool.revocationIndex)
+		accept(now, c.pool.revocationIndex, 0)
 		return
 	}
 	c.attempts[index].isPending = true
@@ -55,12 +60,24 @@ func (c *call) handlePresenceReply(now clock.Instant, index int, reply *wirev1.C
 			case len(verdicts) != len(held), removeDeniedListeners(tickets, verdicts) == 0 && reply.GetDial() != nil:
 				askNext(now)
 			default:
+				c.pool.liftHostDenials(tickets, judgment.GetTickets().Index)
 				disableListeners(tickets, judgment.GetTickets().DisabledBindings)
 				rankListeners(tickets, held, judgment.GetTickets().SettingsPriorities)
-				accept(now, judgment.GetTickets().Index)
+				// An allowed listener shows that the name of the service still has the same ID.
+				accept(now, judgment.GetTickets().Index, c.allowedIndex)
 			}
 		},
 	})
+}
+
+// liftHostDenials ends the remembered denials of the listeners that policy allows at index. tickets itself is from a lesser index.
+func (p *Pool) liftHostDenials(tickets []*wirev1.Ticket, index uint64) {
+	for _, allowed := range listTerminators(tickets, index) {
+		p.Denials.Lift(Access{
+			Party: Party{ids.Identity(allowed.Access.HostId), allowed.Access.HostKeyPrefix}, IsHost: true,
+			Service: ids.Service(allowed.Access.ServiceId), Router: ids.Router(allowed.EgressId), Binding: ids.Binding(allowed.Binding),
+		}, index)
+	}
 }
 
 func listTerminators(tickets []*wirev1.Ticket, index uint64) (held []*wirev1.HeldTerminator) {

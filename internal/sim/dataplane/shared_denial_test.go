@@ -31,10 +31,8 @@ func TestCallAfterGrantSharesNoEarlierDenial(t *testing.T) {
 			lost := s.getDialPermission()
 			if isBlock {
 				lost = permission{holder: s.client}
-				s.block(s.client, s.findLeader())
-			} else {
-				s.revoke(lost)
 			}
+			s.withdrawAtLeader(lost)
 			s.runFor(2 * time.Second)
 			s.expectRefusal(apierror.PermissionDenied)
 			s.runFor(2 * time.Second)

@@ -35,6 +35,44 @@ func TestRevocationHidesNoHostBesideMinority(t *testing.T) {
 	})
 }
 
+func TestLiftedDenialHidesNoHostBesideMinority(t *testing.T) {
+	for name, findLost := range map[string]func(s *script) permission{
+		"blocked host":   func(s *script) permission { return permission{holder: s.host} },
+		"blocked client": func(s *script) permission { return permission{holder: s.client} },
+		"bind":           func(s *script) permission { return permission{apiv1.Action_ACTION_BIND, s.host, "alpha"} },
+		"dial":           (*script).getDialPermission,
+		"host's router":  func(s *script) permission { return permission{apiv1.Action_ACTION_USE_ROUTER, s.host, "router-3"} },
+		"client's router": func(s *script) permission {
+			return permission{apiv1.Action_ACTION_USE_ROUTER, s.client, "router-1"}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t, func(s *script) { s.client.routerNames, s.host.routerNames = []string{"router-1"}, []string{"router-3"} })
+			s.restartHostBesideMinority()
+			lost := findLost(s)
+			s.withdrawAtLeader(lost)
+			s.runFor(3 * time.Second)
+			s.expectRefusal(nil)
+			s.grant(lost)
+			restartProcess(s.host.process)
+			restartProcess(s.client.process)
+			s.runFor(3 * time.Second)
+			s.expectRequest(time.Second)
+			s.runFor(time.Minute)
+			s.expectRequest(time.Second)
+		})
+	}
+}
+
+// withdrawAtLeader revokes lost, or commits a block of its holder.
+func (s *script) withdrawAtLeader(lost permission) {
+	if lost.action == apiv1.Action_ACTION_UNSPECIFIED {
+		s.recordRevocation(lost, s.commit(store.Put(lost.holder.newIdentity(true))))
+	} else {
+		s.revoke(lost)
+	}
+}
+
 // The client's routers restart without their disks, so that no remembered denial hides the listener.
 func TestMinorityOffersNoRevokedHost(t *testing.T) {
 	for name, listLost := range map[string]func(host *device) []permission{
