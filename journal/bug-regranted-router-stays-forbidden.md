@@ -27,3 +27,9 @@ The client now makes one such pass until a circuit is answered or a refusal has 
 
 One of that test's ten real clients was still reset. It named no routers, its directory no longer had the permitted one, and a repeated refusal did not wait for a new directory.
 The first refusal of every known router since an answered circuit now does (`TestRepeatedRefusalWaitsForDirectory`).
+
+## Failover
+
+A model checking a record of clients' requests restored a router, and 20 s later cut off, paused or drained the client's other one. The client stayed there, because it shortened the 5 minutes only if no router was a candidate, and an impaired ingress still was one.
+It now tries a forbidden router again once no other works: 2 s after the refusal if a call waits, and otherwise after 10 s. A search also asks a router whose refusal is 10 s old.
+It still leaves a working ingress only for a router that has confirmed its session. `TestFailoverUsesRouterThatIsPermittedAgain` failed without that, in all four cases.

@@ -314,6 +314,9 @@ func (c *Channel) handleClose(now clock.Instant, closed *wirev1.CloseChannel) {
 	a.conn.DropFlow(protocol.Flow{Circuit: c.number})
 	isUnsent := closed.IsUnsent && !c.isAnswered
 	c.hasSentOpen = c.hasSentOpen && !isUnsent
+	if isUnsent {
+		c.seekOtherRouter(now, err)
+	}
 	if c.hasSentOpen && !c.isAnswered && errors.Is(err, apierror.CircuitLost) {
 		// The ingress may be answering a segment that overtook the open, which has created a circuit since.
 		c.sendClose(c.openClass, nil)
@@ -332,6 +335,18 @@ func (c *Channel) handleClose(now clock.Instant, closed *wirev1.CloseChannel) {
 		c.remote.retry.record(a.machine, now, err)
 	}
 	c.handleLoss(now)
+}
+
+// seekOtherRouter runs when the ingress has refused the open with err. Its cache answers resolves, so only an open shows that it
+// lacks a controller, or that it repeats an egress's denial, of the client or of itself, and has no current controller to judge that.
+func (c *Channel) seekOtherRouter(now clock.Instant, err error) {
+	t, s := c.remote.target, &c.machine().selection
+	c.attachment.requireController(now, err)
+	// A dial's first denial is followed by a resolve, which a denial that the ingress's controller knows would have failed.
+	contradictsOffer := errors.Is(err, apierror.PermissionDenied) && c.dial != nil && c.dial.denialCount > 0
+	if c.attachment == s.ingress && (contradictsOffer || errors.Is(err, apierror.CircuitLost)) {
+		s.startRound(now, &t.search, probeQuery{t, c.remote.Binding}, searchDelay, true)
+	}
 }
 
 // handleLoss runs when the circuit is gone and the stream may resume.

@@ -332,7 +332,7 @@ func (d *dial) handleFailure(now clock.Instant, err error) {
 		d.finish(nil, err)
 	case d.isRefused && d.Destination != "" && !d.hasAwaitedRanges && errors.Is(err, apierror.PermissionDenied) && !isProofRefusal(err):
 		d.awaitsRanges, d.hasAwaitedRanges = true, true
-	case isFinalRefusal(err) || d.recordDenial(err):
+	case isFinalRefusal(err) || d.recordDenial(err) && (channel.mayHaveReachedHost || d.isRefused || !d.awaitsSearch(now)):
 		d.finish(nil, err)
 	case d.isShed(now, channel.remote.Binding, err):
 		d.postpone(now, now)
@@ -354,6 +354,11 @@ func (d *dial) handleFailure(now clock.Instant, err error) {
 	if !d.hasEnded() {
 		d.wait(now)
 	}
+}
+
+// awaitsSearch reports whether another router is being asked, and the dial may still wait for it.
+func (d *dial) awaitsSearch(now clock.Instant) bool {
+	return d.target.search.round != nil && now.Sub(d.startedAt) < maxConclusiveDelay
 }
 
 // recordDenial reports whether err is a final denial. The first one that rests on a cached

@@ -90,6 +90,8 @@ func (a *Attachment) updateState(now clock.Instant) {
 		a.state = stateHealthy
 	}
 	m.listeners.isStale = m.listeners.isStale || a.state != previous
+	// expireProhibitions depends on the states, and has run before this.
+	m.isDirty = m.isDirty || previous >= stateAvoided && a.router.isImpaired()
 }
 
 // computePongDeadline returns when an unanswered ping shows that a router which is heard does not hear the device.

@@ -16,7 +16,7 @@ import (
 const (
 	// forbiddenTime is how long a client that has another router avoids one that policy has refused.
 	forbiddenTime = 5 * time.Minute
-	// denialDirectoryTimeout is how long the refusal of the last known router waits for a directory.
+	// denialDirectoryTimeout is how long the refusal of the last known router waits for a directory, or for a router that has failed before.
 	// It is below holdDownInterval, after which that router is no longer forbidden.
 	denialDirectoryTimeout = 1500 * time.Millisecond
 	// Round trips below nearRoundTrip rank equally, as do those within tierRatio of each other.
@@ -73,6 +73,11 @@ func (s *routerSelector) forgetRefusals(r *router) {
 
 // isCandidate reports whether r is neither forbidden nor failing.
 func (r *router) isCandidate() bool { return !r.isForbidden() && r.retry.err == nil }
+
+// isImpaired reports whether r is connected, but silent, isolated, dismissed or without a controller that the device needs.
+func (r *router) isImpaired() bool {
+	return r.attachment != nil && r.attachment.isReady() && r.attachment.state < stateAvoided
+}
 
 // isOnLAN reports whether r is near enough to stay reachable when the site's line fails.
 func (r *router) isOnLAN() bool { return r.roundTrip != 0 && r.roundTrip <= maxLANRoundTrip }
@@ -184,6 +189,9 @@ func (s *routerSelector) forbidRouter(now clock.Instant, r *router, cause error)
 		r.forbiddenUntil = now.Add(s.machine.drawDuration(forbiddenTime, 1, 1.5))
 		s.machine.invalidateListeners(now)
 	}
+	if !isRepeated {
+		s.retryFailedRouters(now)
+	}
 	if coded, isCoded := errors.AsType[*apierror.Error](cause); isCoded {
 		r.forbiddenIndex = coded.Index
 	}
@@ -203,7 +211,23 @@ func (s *routerSelector) forbidRouter(now clock.Instant, r *router, cause error)
 	if s.deferredDenial == nil && s.isEveryRouterForbidden() {
 		s.recordFinalRefusal(now)
 	}
-	return s.deferredDenial != nil || slices.ContainsFunc(s.routers, (*router).isCandidate)
+	return s.deferredDenial != nil || slices.ContainsFunc(s.routers, func(other *router) bool { return s.mayServe(now, other) })
+}
+
+// retryFailedRouters follows a new refusal. A device that has the routers that it needs tries no other, so a failure may be an hour old.
+func (s *routerSelector) retryFailedRouters(now clock.Instant) {
+	s.refusedAt = now
+	for _, r := range s.routers {
+		if !r.isForbidden() && r.retry.err != nil {
+			r.retry.restartBackoff()
+		}
+	}
+}
+
+// mayServe reports whether r is a candidate, or its attempt after the last new refusal may still succeed in time.
+func (s *routerSelector) mayServe(now clock.Instant, r *router) bool {
+	awaitsAttempt := r.attachment != nil || r.attemptedAt < s.refusedAt
+	return r.isCandidate() || !r.isForbidden() && awaitsAttempt && now.Sub(s.refusedAt) < denialDirectoryTimeout
 }
 
 // endOutdatedProhibitions ends those from before the newest refusal, since the write that caused it may have permitted their routers.
@@ -248,14 +272,15 @@ func (s *routerSelector) handleRemoval(now clock.Instant, r *router, cause error
 	}
 }
 
-// expireProhibitions lets the device try forbidden routers again: soon if a call waits and nothing else is left.
+// expireProhibitions lets the device try forbidden routers again: soon if nothing else is left that works.
 // A host's bind tests the router harmlessly, but a client would have to move there.
 func (s *routerSelector) expireProhibitions(now clock.Instant) {
 	m := s.machine
 	limit := 2 * forbiddenTime
-	if !slices.ContainsFunc(s.routers, (*router).isCandidate) && m.hasWaitingCall() {
+	isStranded := !slices.ContainsFunc(s.routers, func(r *router) bool { return r.isCandidate() && !r.isImpaired() })
+	if isStranded && m.hasWaitingCall() {
 		limit = holdDownInterval
-	} else if m.isHost() {
+	} else if m.isHost() || isStranded && s.ingress != nil && !s.ingress.router.isForbidden() {
 		limit = 2 * lingerTime
 	}
 	for _, r := range s.routers {

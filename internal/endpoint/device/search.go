@@ -149,7 +149,8 @@ func (s *routerSelector) startRound(now clock.Instant, search *routerSearch, que
 	var unconnected []*router
 	for _, r := range s.routers {
 		switch a := r.attachment; {
-		case a == s.ingress || r.isForbidden() || search.asksOnlyEgresses && !query.target.isSilentEgress(r):
+		// Policy may have permitted the router again, and otherwise it refuses the query.
+		case a == s.ingress || r.isForbidden() && (a != nil || now.Sub(r.forbiddenAt) < 2*lingerTime) || search.asksOnlyEgresses && !query.target.isSilentEgress(r):
 		case a == nil && now >= r.retry.foregroundAt:
 			unconnected = append(unconnected, r)
 		case a != nil && (a.isExpected(now) || a.isReady() && !a.isSuspect()):
@@ -169,6 +170,9 @@ func (s *routerSelector) startRound(now clock.Instant, search *routerSearch, que
 				ordered.CompareBools(isFirst && a.isOnLAN(), isFirst && b.isOnLAN()), cmp.Compare(a.attemptedAt, b.attemptedAt))
 		})
 		for _, next := range unconnected[:min(max(count, 0), len(unconnected))] {
+			if next.isForbidden() {
+				next.endProhibition()
+			}
 			s.connect(now, next, false)
 			round.candidates = append(round.candidates, next.attachment)
 		}

@@ -105,6 +105,12 @@ func (c *Client) handleDenied(now clock.Instant, source *listener, denied *wirev
 	}
 }
 
+// repeatsEgressDenial reports whether an open to binding would get a refusal of handleDenied, which only a current controller overrules.
+func (c *Client) repeatsEgressDenial(binding ids.Binding) bool {
+	_, isDenied := c.pool.Denials.Find(controllers.Access{Party: c.getParty(), Binding: binding}, c.session.index)
+	return isDenied && !c.pool.HasCurrent()
+}
+
 // HandleBlock closes the circuits that identity has dialed or hosts.
 func (t *Ingress) HandleBlock(now clock.Instant, identity ids.Identity) {
 	for _, blocked := range t.Circuits.bySequence.Select(func(c *circuit) bool { return c.client.identity == identity || c.listener.host == identity }) {

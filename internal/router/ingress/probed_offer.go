@@ -13,7 +13,7 @@ func (c *Client) sendOffer(now clock.Instant, request *wirev1.Resolve, offer *wi
 	pendingCount := 0
 	for _, offered := range offer.Listeners {
 		isCandidate := request.NeedsProbe && (offered.Binding == request.Binding || request.Binding == 0 && offered.Weight > 0)
-		if !isCandidate || !c.allowsProbe(now, false) || c.waitingSize >= maxWaitingSize {
+		if !isCandidate || c.repeatsEgressDenial(ids.Binding(offered.Binding)) || !c.allowsProbe(now, false) || c.waitingSize >= maxWaitingSize {
 			continue
 		}
 		probed := c.ingress.tickets.listeners[ids.Binding(offered.Binding)]

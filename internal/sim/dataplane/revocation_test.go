@@ -55,6 +55,15 @@ func TestEgressEnforcesRevocationForIngressWithoutController(t *testing.T) {
 	s.waitUntil("the service that is still allowed answers", time.Second, func() bool { return allowed.client.hasReadEOF })
 }
 
+// restrictIfRouterIsRevoked keeps the client from moving to a router that stays permitted.
+func restrictIfRouterIsRevoked(selectPermission func(*script) permission) func(*script) {
+	return func(s *script) {
+		if lost := selectPermission(s); lost.action == apiv1.Action_ACTION_USE_ROUTER {
+			s.client.routerNames = []string{lost.target}
+		}
+	}
+}
+
 // The ingress and one egress reach only a controller that is behind.
 func TestDenialOfOneEgressHoldsForTheOther(t *testing.T) {
 	for name, selectPermission := range map[string]func(*script) permission{
@@ -62,7 +71,7 @@ func TestDenialOfOneEgressHoldsForTheOther(t *testing.T) {
 		"router": func(s *script) permission { return permission{apiv1.Action_ACTION_USE_ROUTER, s.client, "router-1"} },
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newScript(t)
+			s := newScript(t, restrictIfRouterIsRevoked(selectPermission))
 			s.openStream(idlePattern)
 			s.controllers[2].isolate()
 			s.cut(s.listRouters(1, 4), s.listProcesses(isController)[:2], false)
@@ -236,7 +245,7 @@ func TestEgressRefusesFirstOpenOfRevokedAccess(t *testing.T) {
 		"router": func(s *script) permission { return permission{apiv1.Action_ACTION_USE_ROUTER, s.client, "router-1"} },
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newScript(t, func(s *script) { s.addDevice("beta", 3, 4) })
+			s := newScript(t, restrictIfRouterIsRevoked(selectPermission), func(s *script) { s.addDevice("beta", 3, 4) })
 			s.client.dial("beta", requestPattern)
 			s.runFor(time.Second)
 			s.cut(s.listRouters(1, 2), s.listProcesses(isController), false)
