@@ -16,3 +16,6 @@ Requiring a goodbye from the host: a killed process sends none.
 
 **Cost.** A new field. A host that is killed with unread data on every connection cannot be told from one behind a rejecting firewall: the routers get the same reset and then nothing.
 Its streams now end as those of any offline host do, after 15 to 19 s, and later if no controller is there.
+
+**Open.** An HTTP proxy that stops closes the host's connections in order, exactly as it does when the host is killed. Routers get the same bytes in both cases, so no rule of theirs gives 3 s for one and 15 s for the other.
+That close still counts as an exit. `TestKnownIssueProxysCloseCountsAsExitOfHost` shows it.

@@ -81,3 +81,16 @@ func TestKnownIssueIngressWithHalfOfItsLinksStallsStreamWithoutStandby(t *testin
 	stall := s.expectDelivery(opened.client, 20*time.Second)
 	s.expectFailure(stall > moveBound, "the stream stalled for %s, although the client's second router reaches its host", stall)
 }
+
+// See journal/bug-reset-counts-as-exit.md.
+func TestKnownIssueProxysCloseCountsAsExitOfHost(t *testing.T) {
+	s := newScript(t)
+	opened := s.openStream(idlePattern)
+	s.runFor(5 * time.Second)
+	for _, conn := range s.host.connections {
+		conn.transmit(frame{kind: frameClose})
+	}
+	s.cut(s.listRouters(3, 4), []*process{s.host.process}, true)
+	s.runFor(6 * time.Second)
+	s.expectFailure(opened.client.err != nil, "stream: error = %v, although its host is running", opened.client.err)
+}
