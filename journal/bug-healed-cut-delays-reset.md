@@ -15,3 +15,14 @@
 **Cost.** A client whose circuit ended during a cut has, after it, only the rest of the 50 s to resume.
 
 **No bound of 30 s exists here.** A host that is cut off from an ingress sees the same whether the client has vanished or waits. It cannot both tell the server within 30 s and give a live client the promised 50 s.
+
+## The deadline also hit streams that had been heard since
+
+**Found by** a model reviewing this fix, with real processes. A client opened a stream, lost its network for 10 s, and the host reset the stream 8 s into the 26 s that it must wait. v0.4.0 did not have this bug.
+
+**Cause.** Until the next answered audit, the deadline of a silence applied to every circuit of that ingress, also to one that had opened or carried data after the silence.
+It needed no cut: the half-closed stream of an exited client keeps an association that audits nothing.
+
+**Fix.** A circuit that has carried a frame since the silence is exempt. That costs one map entry for each such circuit until the audit is answered.
+
+**Tests.** `TestEarlierSilenceDoesNotShortenResumptionOfNewStream` and `TestHealedCutDoesNotShortenResumptionOfStreamHeardSince` both failed before.

@@ -50,6 +50,9 @@ type association struct {
 	// resumeDeadline bounds the time to resume on a closed circuit. From the end of a long silence until an audit is
 	// answered, it is the expiresAt of that silence, because any circuit may have closed at its start. Otherwise it is clock.Never.
 	resumeDeadline clock.Instant
+	// heardSequences holds the circuits that have carried a frame since that silence, and are exempt from resumeDeadline.
+	// It is nil while resumeDeadline is clock.Never.
+	heardSequences map[uint64]bool
 	// isLost says that a controller has reported the end of the ingress since it was last heard.
 	isLost bool
 	audit  auditState
@@ -74,7 +77,7 @@ func (l *Listener) getOrCreateAssociation(now clock.Instant, header *protocol.He
 // recordContact records that the ingress is alive, and reaches the listener.
 func (a *association) recordContact(now clock.Instant) {
 	if a.expiresAt < now.Add(protocol.ResumeTimeout) {
-		a.resumeDeadline = a.expiresAt
+		a.resumeDeadline, a.heardSequences = a.expiresAt, map[uint64]bool{}
 	}
 	a.isLost, a.audit.unansweredAt = false, clock.Never
 	a.expiresAt = now.Add(protocol.AuditTimeout)
@@ -85,6 +88,9 @@ func (a *association) recordContact(now clock.Instant) {
 func (a *association) learnRoutes(now clock.Instant, header *protocol.Header, isNewest bool) stream.Route {
 	if isNewest {
 		a.recordContact(now)
+		if a.heardSequences != nil {
+			a.heardSequences[header.Sequence] = true
+		}
 	}
 	if header.Alternate.Len() > 0 {
 		a.learnPath(now, header.Alternate.Reverse())

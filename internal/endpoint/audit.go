@@ -35,7 +35,7 @@ func (a *association) scheduleAudit(now clock.Instant) {
 	jitter := time.Duration(a.listener.endpoint.config.Random.Int64N(int64(auditRetryInterval)))
 	a.audit.dueAt = now.Add(protocol.AuditInterval - jitter)
 	a.audit.retryCount = 0
-	a.resumeDeadline = clock.Never
+	a.resumeDeadline, a.heardSequences = clock.Never, nil
 	clear(a.audit.isTried[:])
 	a.scheduleTimer()
 }
@@ -140,16 +140,22 @@ func (a *association) handleAuditReply(now clock.Instant, requestID uint64, repl
 }
 
 func (a *association) closeCircuits(now clock.Instant, sequences []uint64, cause error, resumeWithin time.Duration) {
-	if a.isLost {
-		resumeWithin = a.expiresAt.Sub(now)
-	} else {
-		resumeWithin = min(resumeWithin, min(a.expiresAt, a.resumeDeadline).Sub(now))
-	}
 	for _, sequence := range sequences {
 		if host := a.streams.Get(sequence); host != nil {
-			host.closeCircuit(now, cause, resumeWithin)
+			host.closeCircuit(now, cause, a.limitResumeTime(now, sequence, resumeWithin))
 		}
 	}
+}
+
+// limitResumeTime returns the time to resume for the stream of a closed circuit, where the ingress allows resumeWithin.
+func (a *association) limitResumeTime(now clock.Instant, sequence uint64, resumeWithin time.Duration) time.Duration {
+	switch {
+	case a.isLost:
+		return a.expiresAt.Sub(now)
+	case a.heardSequences[sequence]:
+		return min(resumeWithin, a.expiresAt.Sub(now))
+	}
+	return min(resumeWithin, min(a.expiresAt, a.resumeDeadline).Sub(now))
 }
 
 func (l *Listener) handleMessage(now clock.Instant, header *protocol.Header, body []byte) {

@@ -57,3 +57,40 @@ func TestHostResetsStreamAuditTimeoutAfterIngressFails(t *testing.T) {
 		}
 	}
 }
+
+// The half-closed stream of a client that has exited keeps the host's association, which audits nothing and so hears nothing.
+func TestEarlierSilenceDoesNotShortenResumptionOfNewStream(t *testing.T) {
+	var exited *device
+	s := newScript(t, func(s *script) { s.client, exited = s.addDevice("", 1), s.addDevice("", 1) })
+	halfClosed := s.dialAndWait(exited, idlePattern)
+	// The client does not answer the EOF with its own.
+	halfClosed.client.isWriteClosed = true
+	halfClosed.hosts[0].finish()
+	s.runFor(14 * time.Second)
+	exited.crash(stateExited)
+	s.runFor(protocol.ResumeTimeout + time.Second)
+	opened := s.openStream(idlePattern)
+	s.client.connections[0].peer.Close()
+	s.dropNetwork(s.client, 12*time.Second)
+	s.expectDelivery(opened.client, recoveryBound)
+}
+
+func TestHealedCutDoesNotShortenResumptionOfStreamHeardSince(t *testing.T) {
+	for _, isNew := range []bool{false, true} {
+		t.Run(fmt.Sprint("is_new=", isNew), func(t *testing.T) {
+			s := newScript(t, func(s *script) { s.client = s.addDevice("", 1) })
+			opened := s.openStream(idlePattern)
+			heal := s.cutIngressLinks()
+			s.runFor(40 * time.Second)
+			heal()
+			if isNew {
+				opened = s.openStream(idlePattern)
+			} else {
+				s.expectDelivery(opened.client, recoveryBound)
+			}
+			s.client.connections[0].peer.Close()
+			s.dropNetwork(s.client, 12*time.Second)
+			s.expectDelivery(opened.client, recoveryBound)
+		})
+	}
+}
