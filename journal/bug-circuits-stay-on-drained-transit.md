@@ -11,3 +11,12 @@
 **Test.** `TestOpenStreamsLeaveDrainingTransitRouter`, `TestIngressThatMissedTheNoticeAvoidsDrainingRouter`, `TestLaggingControllerDoesNotUndoDrain`.
 
 **Cost.** Two wire fields. The drain of a transit router sends every router a configuration. Ingresses of v0.4.0 are missing from the count.
+
+## Streams that came back
+
+A model checking a record of clients' requests saw circuits cross a drained transit router 17 s after the drain. Its record was not kept. The simulation shows one such case, 14 s after the drain, with two uplinks and an egress that dies.
+
+The ingress had moved the streams to the other route by itself, so their devices still selected the failed one. Its replacement had to cross the draining router, and the streams followed it until the next heartbeat moved them again.
+Now the other route goes on standing in for a draining replacement. A repair still takes the route that the device selects. `TestStreamsDoNotReturnToDrainingRouter` fails without that for 4 of its 20 seeds.
+
+A stream that moves twice, as above, still needs up to 10 s.

@@ -141,6 +141,9 @@ func (c *circuit) sendForward(now clock.Instant, flags protocol.Flags, channel *
 		index, takesBoth = c.selectOpenRoutes(now, channel.IsRepeat, len(segment))
 	} else if isRouteTest := channel.IsOpen && entry.routes[preferred].path.Len() > 0; isRouteTest {
 		index = preferred
+	} else if standIn := &entry.routes[1-index]; entry.routes[index].isDraining && !isRepair && !channel.IsOpen && standIn.path == c.path && standIn.isPreferred(now) {
+		// The other route has stood in for a failed one, whose replacement drains.
+		index = 1 - index
 	}
 	selected, other := &entry.routes[index], &entry.routes[1-index]
 	if !c.sendOnRoute(now, channel.IsOpen, flags, selected, other, segment) {

@@ -152,3 +152,36 @@ func TestRouterLearnsOfRevertedDrainFromAnotherController(t *testing.T) {
 	lagging.isolationCount--
 	s.waitUntil("the drain ends", 5*time.Second, func() bool { return !drained.node.Pool.Config().Draining })
 }
+
+// The ingress has moved the streams off a dead egress by itself, so their devices still select that route. Its replacement drains.
+func TestStreamsDoNotReturnToDrainingRouter(t *testing.T) {
+	for seed := 1; seed <= 20; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Setenv("HOLDFAST_SEED", fmt.Sprint(seed))
+			s := newScript(t, addClients(2))
+			s.routers[edgeCount+2].crash(stateExited)
+			s.runFor(10 * time.Second)
+			first := s.openStream(idlePattern)
+			var downloads []*transfer
+			for _, client := range s.clients {
+				downloads = append(downloads, s.dialAndWait(client, pattern{isKeptOpen: true, hostPeriod: 100 * time.Millisecond}))
+			}
+			s.runFor(time.Duration(seed) * 700 * time.Millisecond)
+			drained := s.findHop(first, 1)
+			s.findHop(first, -1).crash(stateSilent)
+			s.commit(store.Put(drained.newObject(true)))
+			s.runFor(8 * time.Second)
+			for range 200 {
+				if s.runFor(100 * time.Millisecond); s.countCircuitsAt(drained) > 0 {
+					t.Fatalf("the draining %s has circuit_count=%d, expected 0", drained.name, s.countCircuitsAt(drained))
+				}
+			}
+
+			// The draining router still serves when nothing else does.
+			s.findHop(downloads[0], 1).crash(stateSilent)
+			for _, download := range downloads {
+				s.expectDelivery(download.client, time.Second)
+			}
+		})
+	}
+}
