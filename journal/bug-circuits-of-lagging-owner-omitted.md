@@ -36,3 +36,15 @@ router and controller are omitted at once, not after 30 s. While every reachable
 
 **What remains:** No controller knows of an end before the ingress reports it. That takes up to 400 ms or, if the owner has just been cut off, until the ingress replaces it:
 `TestKnownIssueClosedCircuitIsListedUntilIngressReplacesOwner`. Judging the records by the newest configuration would hide the circuits that a partition keeps open after a revocation.
+
+## The same fix omitted the circuits of an owner of v0.4.0
+
+**Found by** a model reviewing the fix. No release had it.
+
+**Symptom.** With one of five controllers upgraded, three open circuits were omitted for as long as that one was cut off, and briefly at its restart.
+
+**Cause.** An owner of v0.4.0 reports no ingresses, so only the upgraded controller's "not online" counted.
+
+**Fix.** Such an owner's record counts as a report that its ingress is online. A greater epoch still outdates it. Like v0.4.0, the list then has a crashed ingress's circuits until that owner drops them.
+
+**Test.** The case "owner of v0.4.0" of `TestCircuitsCountOnlyAtLatestEpochOfOnlineIngress`.

@@ -57,7 +57,7 @@ func (c *Client) gatherCircuits(ctx context.Context, request *apiv1.ListRuntimeR
 	for _, response := range responses {
 		merged.Truncated = merged.Truncated || response.Truncated
 		merged.Circuits = append(merged.Circuits, response.Circuits...)
-		merged.Ingresses = append(merged.Ingresses, response.Ingresses...)
+		merged.Ingresses = append(merged.Ingresses, listIngresses(response)...)
 	}
 	minEpochs := computeMinEpochs(merged.Ingresses)
 	merged.Circuits = slices.DeleteFunc(merged.Circuits, func(circuit *apiv1.CircuitStatus) bool {
@@ -68,6 +68,17 @@ func (c *Client) gatherCircuits(ctx context.Context, request *apiv1.ListRuntimeR
 	})
 	merged.Circuits = slices.CompactFunc(merged.Circuits, func(a, b *apiv1.CircuitStatus) bool { return a.Id == b.Id })
 	return merged, nil
+}
+
+// listIngresses takes the ingresses of an owner of v0.4.0 for online. It reports none, and may be the only controller that hears them.
+func listIngresses(response *apiv1.ListCircuitsResponse) (ingresses []*apiv1.IngressEpoch) {
+	if len(response.Ingresses) > 0 {
+		return response.Ingresses
+	}
+	for _, circuit := range response.Circuits {
+		ingresses = append(ingresses, &apiv1.IngressEpoch{Id: ids.GetCircuitPrefix(circuit.Id), Epoch: circuit.Epoch, Online: true})
+	}
+	return ingresses
 }
 
 // computeMinEpochs returns the greatest epoch of each ingress, or math.MaxUint64 if no element reports it as online.

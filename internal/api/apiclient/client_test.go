@@ -362,8 +362,8 @@ func TestHighestIndexIsSharedThroughTheIdentityFile(t *testing.T) {
 
 func TestHighestEpochWins(t *testing.T) {
 	fakes, identityFile := startFakes(t, 3)
-	fakes[0].circuits = []*apiv1.CircuitStatus{{Id: "a", Epoch: 1, Owner: "c1"}, {Id: "b", Epoch: 5, Owner: "c1"}}
-	fakes[1].circuits = []*apiv1.CircuitStatus{{Id: "b", Epoch: 2, Owner: "c2"}, {Id: "a", Epoch: 3, Owner: "c2"}}
+	fakes[0].circuits = []*apiv1.CircuitStatus{{Id: "1-a-1", Epoch: 1, Owner: "c1"}, {Id: "2-b-1", Epoch: 5, Owner: "c1"}}
+	fakes[1].circuits = []*apiv1.CircuitStatus{{Id: "2-b-1", Epoch: 2, Owner: "c2"}, {Id: "1-a-1", Epoch: 3, Owner: "c2"}}
 	c := openClient(t, identityFile)
 	connectAll(c)
 	fakes[2].silent.Store(true)
@@ -371,7 +371,7 @@ func TestHighestEpochWins(t *testing.T) {
 	for _, circuit := range must(c.ListCircuits(t.Context(), &apiv1.ListRuntimeRequest{})).Circuits {
 		owners = append(owners, circuit.Id+"="+circuit.Owner)
 	}
-	if expected := []string{"a=c2", "b=c1"}; !slices.Equal(owners, expected) {
+	if expected := []string{"1-a-1=c2", "2-b-1=c1"}; !slices.Equal(owners, expected) {
 		t.Errorf("owners = %q, expected %q", owners, expected)
 	}
 }
