@@ -149,6 +149,7 @@ func TestDamagedStateAndCopyDoNotLowerIndex(t *testing.T) {
 	}
 	killNodes(c.Controllers[1:]...)
 	c.runAsAdmin("cluster", "status").requireExit(0)
+	c.runAsAdmin("login").requireExit(0)
 	c.runAsAdmin("block", "scanner").requireExit(0)
 	c.runAsAdmin("backup", "--out", c.resolvePath("backup")).requireExit(0)
 	c.runAsAdmin("get", "services").requireExit(1).requireOutput(c.AdminIdentity + ".state was damaged")

@@ -165,7 +165,7 @@ type indexed[Response any] interface {
 
 // callIndexed is callWithFailover, and raises the client's index to that of the answer.
 func callIndexed[Response any, Pointer indexed[Response]](ctx context.Context, c *Client, policy retryPolicy, attempt attemptFunc[Response]) (*Response, error) {
-	if err := c.state.checkIndex(); err != nil && !policy.needsQuorum {
+	if err := c.state.checkIndex(); err != nil && !policy.needsQuorum && !policy.acceptsLesserIndex {
 		return nil, err
 	}
 	ctx = WithOperationID(ctx)
@@ -174,7 +174,7 @@ func callIndexed[Response any, Pointer indexed[Response]](ctx context.Context, c
 	}
 	response, err := callWithFailover(ctx, c.pool, policy, attempt)
 	isDenial := errors.Is(err, apierror.PermissionDenied) || errors.Is(err, apierror.Unauthenticated)
-	if isDenial && policy == readPolicy && getOutcomeIndex(err) != 0 && len(c.pool.listEndpoints()) > 1 {
+	if isDenial && (policy == readPolicy || policy == loginPolicy) && getOutcomeIndex(err) != 0 && len(c.pool.listEndpoints()) > 1 {
 		// The controller may be behind the grant.
 		if responses, _ := gatherIndexed[Response, Pointer](ctx, c, policy, attempt); len(responses) > 0 && Pointer(responses[0]).GetIndex() > getOutcomeIndex(err) {
 			response, err = responses[0], nil
@@ -186,7 +186,7 @@ func callIndexed[Response any, Pointer indexed[Response]](ctx context.Context, c
 
 // gatherIndexed is gatherResponses with the greatest index first. An error from a still greater index, such as NOT_FOUND, overrides them all.
 func gatherIndexed[Response any, Pointer indexed[Response]](ctx context.Context, c *Client, policy retryPolicy, attempt attemptFunc[Response]) ([]*Response, error) {
-	if err := c.state.checkIndex(); err != nil && !policy.needsQuorum {
+	if err := c.state.checkIndex(); err != nil && !policy.needsQuorum && !policy.acceptsLesserIndex {
 		return nil, err
 	}
 	responses, failures := gatherOutcomes(ctx, c.pool, policy, attempt)

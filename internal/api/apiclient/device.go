@@ -13,7 +13,7 @@ import (
 // Login returns a session token. idToken is empty except for a staff identity.
 func (c *Client) Login(ctx context.Context, idToken string) (*apiv1.LoginResponse, error) {
 	request := &apiv1.LoginRequest{IdToken: idToken, MinIndex: c.Index()}
-	return callIndexed(ctx, c, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.LoginResponse, error) {
+	return callIndexed(ctx, c, loginPolicy, func(ctx context.Context, e *endpoint) (*apiv1.LoginResponse, error) {
 		response, err := e.device.Login(ctx, request)
 		if response.GetRenewCertificate() {
 			e.isRenewalRequested.Store(true)

@@ -32,6 +32,8 @@ type retryPolicy struct {
 	needsQuorum bool
 	// awaitsEveryProbe means that gatherOutcomes omits a controller only once its probe has failed.
 	awaitsEveryProbe bool
+	// acceptsLesserIndex means that the answer is no read, so its index may be less than one already seen.
+	acceptsLesserIndex bool
 }
 
 const (
@@ -44,6 +46,7 @@ const (
 
 var (
 	readPolicy  = retryPolicy{}
+	loginPolicy = retryPolicy{acceptsLesserIndex: true}
 	writePolicy = retryPolicy{hasEffect: true, needsQuorum: true}
 	// completePolicy is for a request whose success speaks for every reachable controller.
 	completePolicy = retryPolicy{awaitsEveryProbe: true}
