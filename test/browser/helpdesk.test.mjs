@@ -160,6 +160,15 @@ test("a service's page omits the events of an identity with its name", async () 
   await waitForText('section[data-key="Connections"]', /None recorded in this period/);
 });
 
+test("a router's page lists the connections that it hosts", async () => {
+  await applyObjects({ kind: "Terminator", name: "printer-000", service: "printer-000", router: "transit-1", target: `127.0.0.1:${cluster.echoServer.address().port}` });
+  await openPage({ router: "transit-1" });
+  await waitUntil("transit-1 lists a connection to printer-000", async () => {
+    await cluster.runAs("scanner-west", "ping", "printer-000", "--count", "1");
+    assert.match(await readText('section[data-key="Connections"]'), /printer-000/);
+  });
+});
+
 test("events of an earlier release, older than an hour, are found", async () => {
   const { data_dir: dataDirectory } = cluster.nodes.find(({ name }) => name === "c1");
   await cluster.killProcesses(["c1"]);

@@ -66,8 +66,9 @@ function listGaps({ events, gaps, unreachedControllers }, error) {
 
 // selectOwnEvents drops the events that the log matched because an object of another kind has the same name. It matched a name that starts with # by its hash.
 export function selectOwnEvents(kind, name, response) {
-  const fields = kind === "identity" ? ["identity", "host", "actor"] : [kind];
-  const isOwn = (event) => event.type === "dropped" || fields.some((field) => event[field] === name || event[field]?.startsWith("#"));
+  // A host is an identity or a router, and so is the actor of an event that has neither field.
+  const listFields = ({ identity, router }) => (kind === "service" ? [kind] : identity || router ? [kind, "host"] : ["actor"]);
+  const isOwn = (event) => event.type === "dropped" || listFields(event).some((field) => event[field] === name || event[field]?.startsWith("#"));
   return { ...response, events: response.events.filter(isOwn), lastEvent: response.events.at(-1) };
 }
 
