@@ -11,3 +11,5 @@
 **Cost.** A file whose rows end with a delimiter that its header lacks is now refused, if text follows the attributes. It cannot be told from the second case.
 
 **Tests.** Four new cases of `TestParseCSV` and `TestParseCSVNamesTheBadRow` failed before.
+
+**Second fix.** A reviewing model found that a space beside a ditto mark, as in `b, "`, still joined two rows. The check now ignores spaces at the cell's ends (case "spaced ditto marks").

@@ -183,7 +183,7 @@ func hasText(cell string) bool { return strings.TrimSpace(cell) != "" }
 
 // isBetweenDittoMarks reports whether cell spans rows because two cells each hold one double quote.
 func (h csvHeader) isBetweenDittoMarks(cell string) bool {
-	separators := string(h.delimiter) + "\n"
+	cell, separators := strings.Trim(cell, " "), string(h.delimiter)+"\n"
 	return strings.Contains(cell, "\n") && strings.ContainsRune(cell, h.delimiter) && strings.IndexAny(cell, separators) == 0 && strings.TrimRight(cell, separators) != cell
 }
 

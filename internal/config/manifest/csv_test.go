@@ -42,6 +42,7 @@ func TestParseCSVNamesTheBadRow(t *testing.T) {
 		"shifted cells":       {"name,attributes,note\na,x, y,\n", "f:2: the row has 4 cells"},
 		"ditto marks":         {"name\tattributes\tnote\na\tx\t\"\nb\tx\t\"\n", "f:2: a lone double quote"},
 		"inner ditto marks":   {"name,note,attributes\na,\",x\nb,\",y\n", "f:2: a lone double quote"},
+		"spaced ditto marks":  {header + "a, \" \nb, \"\n", "f:2: a lone double quote"},
 		"open quote":          {header + "a,x\nb,\"x\nc,y\n", "f:3: invalid CSV"},
 		"Windows-1252":        {header + "m\xfcller,x", "f:2: the row is not valid UTF-8"},
 		"rounded number":      {header + "3.52099E+14,x", "f:2: name \"3.52099E+14\" is a number"},
