@@ -108,12 +108,18 @@ func TestSenderOfAnnouncementsDisplacesOnlyItsOwn(t *testing.T) {
 	path, otherDevice := filepath.Join(t.TempDir(), "names"), announcementSender{2, netip.MustParseAddr("192.168.7.66")}
 	saved := assignment{loadNameTable(smallRange, path, discardLogger).AssignAddress(netip.Addr{}, "saved.example"), "saved.example"}
 	announced := assignment{netip.MustParseAddr("198.18.0.9"), "announced.example"}
+	undisputed := assignment{netip.MustParseAddr("198.18.0.20"), "undisputed.example"}
 	for _, isUsed := range []bool{false, true} {
 		table := loadNameTable(smallRange, path, discardLogger)
 		table.RecordAnnounced(activeGateway, announced)
+		table.RecordAnnounced(activeGateway, undisputed)
+		table.RecordAnnounced(otherDevice, assignment{undisputed.ip.Next(), undisputed.name})
 		table.RecordAnnounced(otherDevice, assignment{announced.ip.Next(), announced.name})
 		for round := range 2 {
 			for ip := smallRange.Addr(); smallRange.Contains(ip); ip = ip.Next() {
+				if ip == undisputed.ip {
+					continue
+				}
 				table.RecordAnnounced(otherDevice, assignment{ip, fmt.Sprint(ip, ".", round, ".example")})
 				if isUsed && ip != saved.ip && ip != announced.ip {
 					table.FindName(ip)
@@ -121,7 +127,7 @@ func TestSenderOfAnnouncementsDisplacesOnlyItsOwn(t *testing.T) {
 			}
 		}
 		// The active gateway's claim stays, so the other sender's name does not get its address.
-		for _, expected := range []assignment{saved, {announced.ip, ""}} {
+		for _, expected := range []assignment{saved, undisputed, {announced.ip, ""}} {
 			if name := table.FindName(expected.ip); name != expected.name {
 				t.Errorf("is_used=%t: FindName(%s) = %q, expected %q", isUsed, expected.ip, name, expected.name)
 			}
