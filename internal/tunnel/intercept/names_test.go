@@ -120,12 +120,16 @@ func TestSenderOfAnnouncementsDisplacesOnlyItsOwn(t *testing.T) {
 				if ip == undisputed.ip {
 					continue
 				}
-				table.RecordAnnounced(otherDevice, assignment{ip, fmt.Sprint(ip, ".", round, ".example")})
+				// With a second identity the claims exceed the table's limit.
+				for _, sender := range []announcementSender{otherDevice, {3, otherDevice.source}} {
+					table.RecordAnnounced(sender, assignment{ip, fmt.Sprint(ip, ".", round, ".example")})
+				}
 				if isUsed && ip != saved.ip && ip != announced.ip {
 					table.FindName(ip)
 				}
 			}
 		}
+		table.RecordAnnounced(otherDevice, assignment{announced.ip, "other.example"})
 		// The active gateway's claim stays, so the other sender's name does not get its address.
 		for _, expected := range []assignment{saved, undisputed, {announced.ip, ""}} {
 			if name := table.FindName(expected.ip); name != expected.name {
