@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"maps"
+	"math/bits"
 	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/policy"
@@ -19,9 +20,9 @@ var allActions = [...]apiv1.Action{apiv1.Action_ACTION_DIAL, apiv1.Action_ACTION
 // objectClasses groups the objects of one kind that both states hold. Those of a class have
 // equal attributes and the same rules name them, so their permissions are equal.
 type objectClasses struct {
-	// representatives has the first ID of each class, and keys members. All lists are ascending.
-	representatives []uint32
-	members         map[uint32][]uint32
+	// representatives has the first ID of each class, and keys members, which are indexes into allIDs. All lists are ascending.
+	allIDs, representatives []uint32
+	members                 map[uint32][]uint32
 }
 
 func classifyObjects(old, current *Snapshot, kind apiv1.Kind) objectClasses {
@@ -37,7 +38,8 @@ func classifyObjects(old, current *Snapshot, kind apiv1.Kind) objectClasses {
 			firstID, firstIDs[string(key)] = id, id
 			classes.representatives = append(classes.representatives, id)
 		}
-		classes.members[firstID] = append(classes.members[firstID], id)
+		classes.members[firstID] = append(classes.members[firstID], uint32(len(classes.allIDs)))
+		classes.allIDs = append(classes.allIDs, id)
 	}
 	return classes
 }
@@ -64,12 +66,36 @@ func (s *Snapshot) appendClassKey(key []byte, kind apiv1.Kind, id uint32) []byte
 }
 
 // expandRepresentatives returns the members of their classes, in ascending order.
-func (c objectClasses) expandRepresentatives(representatives []uint32) (members []uint32) {
+// It reuses the memory of members.
+func (c objectClasses) expandRepresentatives(members, representatives []uint32) []uint32 {
+	members = members[:0]
 	for _, id := range representatives {
 		members = append(members, c.members[id]...)
 	}
-	slices.Sort(members)
+	sortIndexes(members, len(c.allIDs))
+	for position, index := range members {
+		members[position] = c.allIDs[index]
+	}
 	return members
+}
+
+// sortIndexes sorts distinct indexes below limit. It takes linear time if they are dense, because the log waits for thousands of such sorts.
+func sortIndexes(indexes []uint32, limit int) {
+	wordCount := limit/64 + 1
+	if len(indexes) < wordCount {
+		slices.Sort(indexes)
+		return
+	}
+	words := make([]uint64, wordCount)
+	for _, index := range indexes {
+		words[index/64] |= 1 << (index % 64)
+	}
+	sorted := indexes[:0]
+	for wordIndex, word := range words {
+		for ; word != 0; word &= word - 1 {
+			sorted = append(sorted, uint32(wordIndex*64+bits.TrailingZeros64(word)))
+		}
+	}
 }
 
 func (s *permissionSearch) selectRepresentatives(kind apiv1.Kind, selector *policy.Selector) (selected []uint32) {
@@ -102,15 +128,20 @@ func listRemovedSets(old, current *Snapshot, narrowed map[apiv1.Kind][]uint32) (
 		}
 	}
 	search.comparePolicies()
-	pairCount := 0
+	var pairCount, byteCount int
+	var identities, targets []uint32
 	for _, action := range allActions {
 		for _, loss := range search.losses[action].groupIdentities() {
-			targets := loss.targets.ListIDs()
-			if pairCount += len(targets); pairCount > maxSetPairs {
+			targetClasses := loss.targets.ListIDs()
+			// RemovalsSince returns no set beyond maxRemovedSetBytes.
+			if pairCount += len(targetClasses); pairCount > maxSetPairs || byteCount >= maxRemovedSetBytes {
 				return sets
 			}
-			sets = appendSets(sets, current.index, action, search.classes[apiv1.Kind_KIND_IDENTITY].expandRepresentatives(loss.identities),
-				search.classes[getTargetKind(action)].expandRepresentatives(targets))
+			identities = search.classes[apiv1.Kind_KIND_IDENTITY].expandRepresentatives(identities, loss.identities)
+			targets = search.classes[getTargetKind(action)].expandRepresentatives(targets, targetClasses)
+			previousCount := len(sets)
+			sets = appendSets(sets, current.index, action, identities, targets)
+			byteCount += measureSets(sets[previousCount:])
 		}
 	}
 	return sets

@@ -116,3 +116,34 @@ func TestKnownIssueRemovalThatSeparatesFiveThousandSitesIsTruncated(t *testing.T
 	}
 	t.Skip("expected failure: routers hear of only part of an edit after which 5,000 classes each lose a different set of 4,999")
 }
+
+func TestSortIndexesSortsSparseAndDenseLists(t *testing.T) {
+	const limit = 1000
+	for _, count := range []int{0, 5, 500, limit} {
+		var indexes []uint32
+		for _, index := range rand.New(rand.NewPCG(1, 1)).Perm(limit)[:count] {
+			indexes = append(indexes, uint32(index))
+		}
+		expected := slices.Sorted(slices.Values(indexes))
+		if sortIndexes(indexes, limit); !slices.Equal(indexes, expected) {
+			t.Errorf("indexes = %v, expected %v", indexes, expected)
+		}
+	}
+}
+
+func TestSearchBuildsNoSetThatIsNeverReturned(t *testing.T) {
+	const siteCount = 1500
+	f, transaction := &fixture{Empty(), t}, Put(newPolicy("broad", dial, selectAll(), selectAll()), newPolicy("shared", dial, selectAll(), selectAny("shared")))
+	for number := range siteCount {
+		// The shared services split each site's loss into ranges of one ID.
+		name := fmt.Sprint("site-", number)
+		transaction.Puts = append(transaction.Puts, Put(&apiv1.Identity{Name: name, Attributes: []string{name}}, &apiv1.Service{Name: name, Attributes: []string{name}},
+			&apiv1.Service{Name: name + "-shared", Attributes: []string{"shared"}}, newPolicy(name, dial, selectAny(name), selectAny(name))).Puts...)
+	}
+	f.apply(transaction)
+	old := f.Snapshot
+	f.apply(newDelete(policyKind, "broad"))
+	if byteCount := measureSets(listRemovedSets(old, f.Snapshot, nil)); byteCount < maxRemovedSetBytes || byteCount > maxRemovedSetBytes+4*siteCount {
+		t.Errorf("byte_count=%d, expected at most one site's sets beyond %d", byteCount, maxRemovedSetBytes)
+	}
+}
