@@ -13,3 +13,16 @@
 **Cost.** After an outage, or the return or addition of one controller, outcomes stay for up to 65 minutes more.
 
 **Test.** `TestWriteThatCommitsAfterAnOutageKeepsItsOutcomeForAnHour`. It first failed with the fix too: the simulation's checker found a command by the last bytes of its entry, and the mark follows the command. The checker now decodes the entry.
+
+## A restart, or a full disk
+
+**Found by** a model reviewing that fix. The repeat still applied again if the proposer had restarted between the outage and its next write.
+In the simulation it also did after a full disk had kept a bare majority from committing for 70 minutes.
+
+**Cause.** The end of the outage was only in memory, and a renewed lease counted as the ability to commit.
+
+**Fix.** An outage is now any 5 minutes without a proof of a quorum that can store a write. A controller that starts assumes one unless a write has applied in that time.
+
+**Cost.** In a cluster that has been quiet for 5 minutes, a restart keeps outcomes for up to 65 minutes more.
+
+**Tests.** `TestRestartAfterAnOutageKeepsTheOutcomeOfALateWrite`, `TestWriteThatWaitsForAFullDiskKeepsItsOutcomeForAnHour`.

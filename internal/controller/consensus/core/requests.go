@@ -102,8 +102,9 @@ type requestState struct {
 	writes                      map[string][]*openRequest
 	openCount, openSize         int
 	needsRound                  bool
-	// outageEndMs is the cluster time at which this member last regained quorum after over replica.RetentionMargin, or 0.
-	outageEndMs int64
+	// writableAtMs is the cluster time of this process's last proof of a quorum that can commit, or 0.
+	// outageEndMs is that of the last one that followed over replica.RetentionMargin without any, or 0.
+	writableAtMs, outageEndMs int64
 }
 
 // Submit starts request.
@@ -142,9 +143,18 @@ func (c *Core) hasExpiredResults() bool {
 
 // observeOutageEnd runs at each proof of quorum, before it renews the lease.
 func (c *Core) observeOutageEnd() {
-	if now := c.getClusterTime(); now-c.disk.metadata.Renewal.GetTimeNs() > int64(replica.RetentionMargin) {
-		c.requests.outageEndMs = now / int64(time.Millisecond)
+	if c.isDiskStalled() || c.lacksWritableMajority((*peerv1.Status).GetDiskStalled) {
+		return
 	}
+	state, nowMs := &c.requests, c.getClusterTime()/int64(time.Millisecond)
+	if state.writableAtMs == 0 {
+		// An outage may have ended just before this start, unless a recent write has applied.
+		state.writableAtMs = min(c.disk.metadata.Renewal.GetTimeNs()/int64(time.Millisecond), c.served.LastWrite.GetTimeMs())
+	}
+	if nowMs-state.writableAtMs > replica.RetentionMargin.Milliseconds() {
+		state.outageEndMs = nowMs
+	}
+	state.writableAtMs = nowMs
 }
 
 // needsRetentionRestart reports whether a proposal at nowMs must restart the retention of outcomes, as a step of

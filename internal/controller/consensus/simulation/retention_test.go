@@ -8,19 +8,47 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/replica"
 )
 
+const outageDuration = replica.MinRequestRetention + 10*time.Minute
+
 func TestWriteThatCommitsAfterAnOutageKeepsItsOutcomeForAnHour(t *testing.T) {
-	const outageDuration = replica.MinRequestRetention + 10*time.Minute
-	w := startThreeMembers()
-	leader, follower := w.machines[0], w.machines[1]
-	w.machines[2].crash()
-	w.requireWrite(t, leader)
+	requireLateOutcomeKept(t, interruptFollower)
+}
+
+func TestRestartAfterAnOutageKeepsTheOutcomeOfALateWrite(t *testing.T) {
+	requireLateOutcomeKept(t, func(w *world, follower *machine) {
+		interruptFollower(w, follower)
+		w.advance(time.Minute)
+		follower.crash()
+		follower.start()
+	})
+}
+
+// The lease is renewed throughout, because a proof of quorum needs no disk.
+func TestWriteThatWaitsForAFullDiskKeepsItsOutcomeForAnHour(t *testing.T) {
+	requireLateOutcomeKept(t, func(w *world, follower *machine) {
+		follower.fullUntil = w.now + outageDuration
+		w.advance(outageDuration)
+	})
+}
+
+func interruptFollower(w *world, follower *machine) {
 	follower.stalledUntil = w.now + outageDuration
-	late := w.submit(leader.process, core.KindWrite, "late", commandPut)
 	w.advance(100 * time.Millisecond)
 	follower.crash()
 	w.advance(outageDuration)
 	follower.start()
 	w.machines[2].start()
+}
+
+// requireLateOutcomeKept submits a write to a bare majority. runOutage must delay its commit by outageDuration.
+func requireLateOutcomeKept(t *testing.T, runOutage func(w *world, follower *machine)) {
+	t.Helper()
+	w := startThreeMembers()
+	leader, follower := w.machines[0], w.machines[1]
+	w.machines[2].crash()
+	w.requireWrite(t, leader)
+	late := w.submit(leader.process, core.KindWrite, "late", commandPut)
+	runOutage(w, follower)
 	w.advance(10 * time.Second)
 	if _, isApplied := w.history.getEpoch(0).applied["late"]; !isApplied || late.response.Err == nil {
 		t.Fatalf("response=%+v isApplied=%t, expected a write that commits after an unknown outcome", late.response, isApplied)
