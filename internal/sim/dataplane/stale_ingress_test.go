@@ -67,8 +67,6 @@ func TestDialLeavesIngressThatMissedEndOfDenial(t *testing.T) {
 				s.runFor(2 * time.Second)
 				s.grant(lost)
 				s.runFor(2 * time.Second)
-				s.findRouter(2).runStep(s.findRouter(2).node.Devices.RemoveAll)
-				s.runFor(5 * time.Second)
 				for range 20 {
 					s.expectRequest(2 * time.Second)
 					s.runFor(10 * time.Second)
