@@ -1,21 +1,19 @@
-# A middlebox's reset counted as the host's exit
+# A middlebox's reset counts as the host's exit (open)
 
 **Found by** a model checking a record of clients' requests against the promises.
 
-**How it showed.** A firewall rejected a running host's packets with TCP resets for 6 s. Its streams were reset after 3.1 s, although they survive the same outage with dropped packets.
+**How it shows.** A firewall rejects a running host's packets with TCP resets for 6 s. Its streams are reset after 3.1 s, although they survive the same outage with dropped packets.
+By reading, an HTTP proxy that stops has the same effect.
 
-**Cause.** The egress took `ECONNRESET` for the host's own close.
+**Cause.** The egress takes `ECONNRESET` and a bare EOF for the host's own close. A killed process sends nothing else: its kernel closes an idle connection, and resets one with unread data.
+The routers get the same reset and then silence in both cases, so no rule of theirs ends the streams after 3 s in one and keeps them for 15 s in the other.
 
-**Fix.** It reports a reset as `NoListener.was_reset`. The ingress takes the host for exited only if one egress has seen a close, and each other one a close or a reset.
-The kernel reports a reset once, so if a write meets it first, the read ends with a plain EOF. The socket now remembers the write's error.
+**Failed attempt.** The egress reported a reset in a field of its own, and the ingress counted it only beside an orderly close at the host's other egress.
+The stream then survived the firewall on real processes. But a host that was killed while it carried bulk data reset every connection, in 6 of 6 runs with one or two routers,
+and its streams ended after 16 to 19 s instead of 3. `TestStreamOfKilledHostIsResetEarly` and `TestIdleStreamLearnsOfExitWithNoController` failed too.
+The crash of a busy host is far more common than a rejecting outage of 3 to 15 s, so the change was undone.
 
-**Rejected.** Ignoring resets altogether: a killed process resets each connection that has unread data, which is usual for the one that carries its streams.
-Requiring a goodbye from the host: a killed process sends none.
+**Left to try.** An idle connection from the host to a router, which an exit always closes in order and a firewall resets. It costs a connection for each host, and does not help behind a proxy.
+The kernel reports a reset only once, so such a design must also remember a write's `ECONNRESET`, after which the read ends with a plain EOF.
 
-**Tests.** `TestStreamSurvivesResetOfHostsConnections` failed before. `TestExitOfHostWithUnreadDataResetsStream` guards the other side.
-
-**Cost.** A new field. A host that is killed with unread data on every connection cannot be told from one behind a rejecting firewall: the routers get the same reset and then nothing.
-Its streams now end as those of any offline host do, after 15 to 19 s, and later if no controller is there.
-
-**Open.** An HTTP proxy that stops closes the host's connections in order, exactly as it does when the host is killed. Routers get the same bytes in both cases, so no rule of theirs gives 3 s for one and 15 s for the other.
-That close still counts as an exit. `TestKnownIssueProxysCloseCountsAsExitOfHost` shows it.
+**Test.** `TestKnownIssueMiddleboxResetCountsAsExitOfHost` shows the bug.

@@ -12,7 +12,6 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/router/edge"
-	"github.com/wirrin-logistics/holdfast/internal/router/egress"
 	"github.com/wirrin-logistics/holdfast/internal/wire/driver"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
@@ -68,13 +67,8 @@ func (r *Router) serveDevice(secured *tls.Conn) error {
 		r.runReaderStep(conn, func(now clock.Instant) { r.node.Devices.Receive(now, device, frame.Type, frame.Flags, frame.Payload) })
 		return nil
 	})
-	kind := egress.CloseLocal
-	if errors.Is(err, syscall.ECONNRESET) || conn.WasWriteReset() {
-		kind = egress.CloseReset
-	} else if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		kind = egress.CloseByPeer
-	}
-	r.runStep(func(now clock.Instant) { r.node.Devices.Remove(now, device, kind) })
+	wasClosedByPeer := errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET)
+	r.runStep(func(now clock.Instant) { r.node.Devices.Remove(now, device, wasClosedByPeer) })
 	return nil
 }
 

@@ -69,7 +69,7 @@ type pendingBind struct{ isCancelled bool }
 // Receive handles a frame from device, and removes a device that violates the protocol.
 func (s *Server) Receive(now clock.Instant, device *Device, frameType protocol.FrameType, flags protocol.Flags, payload []byte) {
 	if !device.isRemoved && !device.handleFrame(now, frameType, flags, payload) {
-		s.Remove(now, device, egress.CloseLocal)
+		s.Remove(now, device, false)
 	}
 }
 

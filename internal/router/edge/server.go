@@ -106,21 +106,21 @@ func (s *Server) Add(now clock.Instant, identity *wirev1.Device, name, sourceAdd
 	return added, nil
 }
 
-// Remove closes a connection and what it holds. It is idempotent.
-func (s *Server) Remove(now clock.Instant, device *Device, kind egress.CloseKind) {
+// Remove closes a connection and what it holds. wasClosedByPeer says that the device closed or reset it. It is idempotent.
+func (s *Server) Remove(now clock.Instant, device *Device, wasClosedByPeer bool) {
 	if device.isRemoved {
 		return
 	}
 	device.isRemoved = true
 	device.conn.Close()
 	resumeTimeout := max(protocol.ResumeTimeout-now.Sub(device.conn.LastReceived()), protocol.HeartbeatInterval)
-	if kind != egress.CloseLocal {
+	if wasClosedByPeer {
 		// A middlebox may have reset it, and the device may then wait for a saturated router.
 		resumeTimeout = protocol.ResumeTimeout
 	}
 	device.client.Detach(now, resumeTimeout)
 	if device.host != nil {
-		s.egress.Detach(now, device.host, kind)
+		s.egress.Detach(now, device.host, wasClosedByPeer)
 	}
 	s.devices.Delete(device)
 	s.pool.RemoveIdentity(ids.Identity(device.identity.IdentityId))
@@ -138,7 +138,7 @@ func (s *Server) Remove(now clock.Instant, device *Device, kind egress.CloseKind
 // RemoveAll closes every connection.
 func (s *Server) RemoveAll(now clock.Instant) {
 	for _, device := range s.devices.CloneValues() {
-		s.Remove(now, device, egress.CloseLocal)
+		s.Remove(now, device, false)
 	}
 }
 
@@ -194,7 +194,7 @@ func (s *Server) sweepDevices(now clock.Instant) {
 	for _, device := range s.devices.CloneValues() {
 		dueAt := device.conn.LastReceived().Add(device.keepalive)
 		if now.Sub(dueAt) > protocol.KeepaliveGrace {
-			s.Remove(now, device, egress.CloseLocal)
+			s.Remove(now, device, false)
 		} else if device.client.SessionExpiryMs() != device.reportedExpiryMs {
 			s.unreported.Set(device.keyPrefix, device)
 		}

@@ -36,8 +36,8 @@ type Egress struct {
 	passKeys map[ids.Controller]*token.PassKey
 
 	terminators ordered.Map[ids.Binding, *terminator]
-	// closeKinds holds the latest bindings that their hosts have closed, or whose connections were reset. It is emptied at MaxTerminatorCount of them.
-	closeKinds map[ids.Binding]CloseKind
+	// exited holds the latest bindings that their hosts have closed. It is emptied at MaxTerminatorCount of them.
+	exited map[ids.Binding]bool
 	// unannouncedExits holds the exits that exitTimer sends to the ingresses.
 	unannouncedExits map[ids.Binding]bool
 	exitTimer        clock.Timer
@@ -68,7 +68,7 @@ type Egress struct {
 func New(now clock.Instant, environment *machine.Environment, pool *controllers.Pool, links *link.Table) *Egress {
 	e := &Egress{
 		Environment: environment, pool: pool, links: links,
-		passKeys: map[ids.Controller]*token.PassKey{}, bindCounts: map[uint64]int{}, closeKinds: map[ids.Binding]CloseKind{},
+		passKeys: map[ids.Controller]*token.PassKey{}, bindCounts: map[uint64]int{}, exited: map[ids.Binding]bool{},
 		accessCounts: map[ids.Identity]int{}, ingressCounts: map[ids.Router]int{}, unannouncedExits: map[ids.Binding]bool{},
 	}
 	e.presenceTimer.Fire = e.reportChanges

@@ -51,8 +51,7 @@ func (e *Egress) replyNoListener(now clock.Instant, request *protocol.Header) {
 	}
 	reply := request.NewReply(protocol.KindMessage)
 	reply.Identity, reply.Sequence = request.Identity, request.Sequence
-	kind := e.closeKinds[request.Binding]
-	absence := &wirev1.NoListener{HasExited: kind == CloseByPeer, WasReset: kind == CloseReset}
+	absence := &wirev1.NoListener{HasExited: e.exited[request.Binding]}
 	e.links.SendMessage(now, 0, &reply, &wirev1.CircuitMessage{Body: &wirev1.CircuitMessage_NoListener{NoListener: absence}})
 }
 

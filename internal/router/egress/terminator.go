@@ -79,7 +79,7 @@ func (e *Egress) Bind(now clock.Instant, host *Host, presence *wirev1.Presence, 
 		bound.own = access{accessKey: accessKey{binding: binding}, terminator: bound}
 		e.terminators.Set(binding, bound)
 		e.bindCounts[keyPrefix]++
-		delete(e.closeKinds, binding)
+		delete(e.exited, binding)
 	default:
 		bound.host.terminators.Delete(binding)
 		presence.IsDraining = bound.presence.IsDraining
@@ -117,7 +117,7 @@ func (e *Egress) Unbind(now clock.Instant, host *Host, request *wirev1.Unbind) {
 	switch {
 	case bound == nil:
 	case request.IsFinished:
-		e.recordClose(now, bound, CloseByPeer)
+		e.recordExit(now, bound)
 		e.removeTerminator(now, bound)
 	case !request.IsDraining:
 		e.takeOffline(now, bound)
@@ -128,24 +128,25 @@ func (e *Egress) Unbind(now clock.Instant, host *Host, request *wirev1.Unbind) {
 	}
 }
 
-// Detach removes the terminators of a connection that has ended. Only CloseByPeer means that the host has exited.
-func (e *Egress) Detach(now clock.Instant, host *Host, kind CloseKind) {
+// Detach removes the terminators of a connection that has ended. Only wasClosedByHost
+// means that the host has exited: after a timeout or this router's own close it may be running.
+func (e *Egress) Detach(now clock.Instant, host *Host, wasClosedByHost bool) {
 	for _, bound := range host.terminators.CloneValues() {
 		// A host that has withdrawn a terminator without finishing it has moved to another router.
-		if kind != CloseLocal && bound.presence.Online {
-			e.recordClose(now, bound, kind)
+		if wasClosedByHost && bound.presence.Online {
+			e.recordExit(now, bound)
 		}
 		e.removeTerminator(now, bound)
 	}
 }
 
-func (e *Egress) recordClose(now clock.Instant, bound *terminator, kind CloseKind) {
+func (e *Egress) recordExit(now clock.Instant, bound *terminator) {
 	e.unannouncedExits[bound.own.binding] = true
 	e.Timers.ScheduleBy(&e.exitTimer, now.Add(exitNoticeDelay))
-	if len(e.closeKinds) >= MaxTerminatorCount {
-		clear(e.closeKinds)
+	if len(e.exited) >= MaxTerminatorCount {
+		clear(e.exited)
 	}
-	e.closeKinds[bound.own.binding] = kind
+	e.exited[bound.own.binding] = true
 }
 
 func (e *Egress) takeOffline(now clock.Instant, bound *terminator) {

@@ -10,7 +10,6 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
-	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 const (
@@ -59,10 +58,10 @@ type listenerMonitor struct {
 	alternativesProbedAt clock.Instant
 	// absentAt holds, for each route, when its egress last answered NoListener.
 	absentAt [2]clock.Instant
-	// isExitReported and isResetReported hold NoListener.has_exited and was_reset of those answers.
-	isExitReported, isResetReported [2]bool
-	marginShift                     uint8
-	penalizedAt                     clock.Instant
+	// isExitReported holds NoListener.has_exited of those answers.
+	isExitReported [2]bool
+	marginShift    uint8
+	penalizedAt    clock.Instant
 	// heldOpens wait for the result of a probe.
 	heldOpens []func(now clock.Instant)
 }
@@ -209,20 +208,14 @@ func (l *listener) findCloseDeadline() (clock.Instant, *apiv1.Error) {
 	return max(l.monitor.firstProbeAt, l.offlineAt).Add(timeout), newError(apierror.NoTerminator, "the listener has been offline for over %s", offlineTimeout)
 }
 
-// hasExited reports whether an egress has seen the host's own close, and each other that or a reset. A router that lacks its own listener needs no other proof.
+// hasExited reports whether each egress has seen the host's own close. A router that lacks its own listener needs no other proof.
 func (l *listener) hasExited() bool {
-	monitor := &l.monitor
-	hasExit, hasReset := false, false
 	for index, current := range l.routes.routes {
-		if current.path.Len() == 0 || l.host == 0 {
-			continue
-		}
-		if monitor.absentAt[index] == 0 || !monitor.isExitReported[index] && !monitor.isResetReported[index] {
+		if current.path.Len() > 0 && l.host != 0 && (l.monitor.absentAt[index] == 0 || !l.monitor.isExitReported[index]) {
 			return false
 		}
-		hasExit, hasReset = hasExit || monitor.isExitReported[index], hasReset || monitor.isResetReported[index]
 	}
-	return monitor.state == listenerAbsent && (hasExit || !hasReset)
+	return l.monitor.state == listenerAbsent
 }
 
 // classifySilence explains an overdue probe. A silent egress counts only if the first
@@ -258,9 +251,8 @@ func (l *listener) hasEgressAnswered(egress ids.Router) bool {
 }
 
 // recordAbsence handles a NoListener from the egress of the route with index.
-func (l *listener) recordAbsence(now clock.Instant, index int, absence *wirev1.NoListener) {
-	l.monitor.absentAt[index] = now
-	l.monitor.isExitReported[index], l.monitor.isResetReported[index] = absence.HasExited, absence.WasReset
+func (l *listener) recordAbsence(now clock.Instant, index int, hasExited bool) {
+	l.monitor.absentAt[index], l.monitor.isExitReported[index] = now, hasExited
 	l.routes.routes[index].receivedAt = now
 	if l.monitor.firstProbeAt == 0 {
 		// An earlier answer proves nothing, since a listener replies on one route only.

@@ -69,7 +69,7 @@ func (t *Ingress) handleMessage(now clock.Instant, source *listener, flags proto
 	case message.GetNoListener() != nil:
 		if index := source.routes.findPath(path); index >= 0 {
 			t.findCircuit(source, header.Sequence).reportRouteFailure(index)
-			source.recordAbsence(now, index, message.GetNoListener())
+			source.recordAbsence(now, index, message.GetNoListener().HasExited)
 		}
 		if message.GetNoListener().HasExited && source.hasCircuits() && source.hasEgress(path) {
 			source.awaitAnswer(now)

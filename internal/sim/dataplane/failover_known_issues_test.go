@@ -83,7 +83,7 @@ func TestKnownIssueIngressWithHalfOfItsLinksStallsStreamWithoutStandby(t *testin
 }
 
 // See journal/bug-reset-counts-as-exit.md.
-func TestKnownIssueProxysCloseCountsAsExitOfHost(t *testing.T) {
+func TestKnownIssueMiddleboxResetCountsAsExitOfHost(t *testing.T) {
 	s := newScript(t)
 	opened := s.openStream(idlePattern)
 	s.runFor(5 * time.Second)

@@ -14,15 +14,12 @@ import (
 const (
 	frameHandshake protocol.FrameType = 0xfe
 	frameClose     protocol.FrameType = 0xff
-	// frameAbort is a TCP reset, and frameClose an orderly close.
-	frameAbort protocol.FrameType = 0xfd
 )
 
 var (
 	errTimeout = errors.New("timeout")
 	errRefused = errors.New("connection refused")
 	errReset   = errors.New("connection reset")
-	errAborted = errors.New("connection aborted")
 	errClosed  = errors.New("connection closed locally")
 )
 
@@ -222,9 +219,6 @@ func (c *connection) deliverFrames(clock.Instant) {
 		case received.kind == frameClose:
 			c.release(false)
 			owner.runInput(func(now clock.Instant) { c.handleClose(now, errReset) })
-		case received.kind == frameAbort:
-			c.release(false)
-			owner.runInput(func(now clock.Instant) { c.handleClose(now, errAborted) })
 		default:
 			owner.runInput(func(now clock.Instant) {
 				if owner.spendCPU(1); !c.isClosed {

@@ -2,7 +2,6 @@ package dataplane
 
 import (
 	"context"
-	"slices"
 	"testing"
 	"time"
 
@@ -20,39 +19,6 @@ func TestStreamSurvivesOutageOfRunningHost(t *testing.T) {
 	undo()
 	s.runFor(10 * time.Second)
 	s.expectDelivery(opened.client, time.Second)
-}
-
-// abortHostConnections has the routers receive a TCP reset on their connections to the host.
-func (s *script) abortHostConnections(routerIDs ...int) {
-	for _, conn := range s.host.connections {
-		if slices.Contains(s.listRouters(routerIDs...), conn.peer.owner) {
-			conn.transmit(frame{kind: frameAbort})
-		}
-	}
-}
-
-func TestStreamSurvivesResetOfHostsConnections(t *testing.T) {
-	s := newScript(t)
-	opened := s.openStream(idlePattern)
-	s.runFor(5 * time.Second)
-	s.abortHostConnections(3, 4)
-	undo := s.cut(s.listRouters(3, 4), []*process{s.host.process}, true)
-	s.runFor(10 * time.Second)
-	undo()
-	s.runFor(10 * time.Second)
-	s.expectDelivery(opened.client, time.Second)
-}
-
-// The kernel resets a connection that has unread data when its process exits, and closes the others.
-func TestExitOfHostWithUnreadDataResetsStream(t *testing.T) {
-	for _, routerID := range []int{3, 4} {
-		s := newScript(t)
-		opened := s.openStream(idlePattern)
-		s.runFor(5 * time.Second)
-		s.abortHostConnections(routerID)
-		s.host.crash(stateExited)
-		s.expectReset(4*time.Second, opened.client)
-	}
 }
 
 func TestStreamSurvivesOrderlyRestartOfHostsRouters(t *testing.T) {

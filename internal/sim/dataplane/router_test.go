@@ -11,7 +11,6 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
-	"github.com/wirrin-logistics/holdfast/internal/router/egress"
 	"github.com/wirrin-logistics/holdfast/internal/router/machine"
 	"github.com/wirrin-logistics/holdfast/internal/router/node"
 	"github.com/wirrin-logistics/holdfast/internal/wire/liveness"
@@ -169,15 +168,7 @@ func (r *router) acceptConnection(now clock.Instant, conn *connection) {
 	conn.handleFrame = func(now clock.Instant, received frame) {
 		r.node.Devices.Receive(now, added, received.kind, received.flags, received.payload)
 	}
-	conn.handleClose = func(now clock.Instant, cause error) {
-		kind := egress.CloseLocal
-		if errors.Is(cause, errReset) {
-			kind = egress.CloseByPeer
-		} else if errors.Is(cause, errAborted) {
-			kind = egress.CloseReset
-		}
-		r.node.Devices.Remove(now, added, kind)
-	}
+	conn.handleClose = func(now clock.Instant, cause error) { r.node.Devices.Remove(now, added, errors.Is(cause, errReset)) }
 }
 
 // isConnected reports whether both ends hold a connection, and nothing delays it.

@@ -102,13 +102,6 @@ func (c *Conn) RemoteAddr() net.Addr { return c.socket.RemoteAddr() }
 // LastReceived returns when the last byte arrived, on clock.ReadProcessClock.
 func (c *Conn) LastReceived() clock.Instant { return clock.Instant(c.socket.receivedAt.Load()) }
 
-// WasWriteReset reports whether a write has met a TCP reset. The kernel reports that only once, so reads then end with io.EOF. It follows Close.
-func (c *Conn) WasWriteReset() bool {
-	c.socket.mutex.Lock()
-	defer c.socket.mutex.Unlock()
-	return c.socket.wasWriteReset
-}
-
 // TransferredSize returns the bytes that were sent and received since the handshake.
 func (c *Conn) TransferredSize() int64 { return c.socket.transferredSize.Load() }
 

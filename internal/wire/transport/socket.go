@@ -66,10 +66,8 @@ type socket struct {
 	hasMoreInput bool
 
 	// mutex guards unflushed, because TLS also writes from its Read, which then waits for a blocked flush. It is a leaf in every lock order.
-	mutex sync.Mutex
-	// wasWriteReset says that a write has failed with ECONNRESET.
-	wasWriteReset bool
-	unflushed     buffer
+	mutex     sync.Mutex
+	unflushed buffer
 }
 
 func (s *socket) attach(owner *Conn) {
@@ -202,21 +200,18 @@ func (s *socket) flush(canBlock bool) (isComplete bool, err error) {
 	case s.tryWriter != nil:
 		size, err = s.tryWriter.TryWrite(s.unflushed.bytes)
 	}
-	s.recordWrite(size, err)
+	s.recordWrite(size)
 	return len(s.unflushed.bytes) == 0, err
 }
 
 func (s *socket) writeUnflushed(fileDescriptor uintptr) (isDone bool) {
-	size, err := WriteSocket(int(fileDescriptor), s.unflushed.bytes)
-	if err != nil {
-		size = 0
+	if size, err := WriteSocket(int(fileDescriptor), s.unflushed.bytes); err == nil {
+		s.recordWrite(size)
 	}
-	s.recordWrite(size, err)
 	return true
 }
 
-func (s *socket) recordWrite(size int, err error) {
-	s.wasWriteReset = s.wasWriteReset || errors.Is(err, syscall.ECONNRESET)
+func (s *socket) recordWrite(size int) {
 	s.transferredSize.Add(int64(size))
 	s.unflushed.consume(size)
 }

@@ -684,9 +684,7 @@ func (x *Denied) GetError() *v1.Error {
 type NoListener struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The host itself has closed the listener or its connection. Otherwise it may be running, and bind again.
-	HasExited bool `protobuf:"varint,1,opt,name=has_exited,json=hasExited,proto3" json:"has_exited,omitempty"`
-	// The host's connection was reset, by a middlebox or by an exit with unread data. That agrees with another egress's has_exited, and proves nothing alone.
-	WasReset      bool `protobuf:"varint,2,opt,name=was_reset,json=wasReset,proto3" json:"was_reset,omitempty"`
+	HasExited     bool `protobuf:"varint,1,opt,name=has_exited,json=hasExited,proto3" json:"has_exited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -724,13 +722,6 @@ func (*NoListener) Descriptor() ([]byte, []int) {
 func (x *NoListener) GetHasExited() bool {
 	if x != nil {
 		return x.HasExited
-	}
-	return false
-}
-
-func (x *NoListener) GetWasReset() bool {
-	if x != nil {
-		return x.WasReset
 	}
 	return false
 }
@@ -787,12 +778,11 @@ const file_holdfast_wire_v1_circuit_proto_rawDesc = "" +
 	"identityId\x12\x1d\n" +
 	"\n" +
 	"key_prefix\x18\x02 \x01(\x06R\tkeyPrefix\x12(\n" +
-	"\x05error\x18\x03 \x01(\v2\x12.holdfast.v1.ErrorR\x05error\"H\n" +
+	"\x05error\x18\x03 \x01(\v2\x12.holdfast.v1.ErrorR\x05error\"+\n" +
 	"\n" +
 	"NoListener\x12\x1d\n" +
 	"\n" +
-	"has_exited\x18\x01 \x01(\bR\thasExited\x12\x1b\n" +
-	"\twas_reset\x18\x02 \x01(\bR\bwasResetBDZBgithub.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1;wirev1b\x06proto3"
+	"has_exited\x18\x01 \x01(\bR\thasExitedBDZBgithub.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1;wirev1b\x06proto3"
 
 var (
 	file_holdfast_wire_v1_circuit_proto_rawDescOnce sync.Once

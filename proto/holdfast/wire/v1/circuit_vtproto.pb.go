@@ -311,7 +311,6 @@ func (m *NoListener) CloneVT() *NoListener {
 	}
 	r := new(NoListener)
 	r.HasExited = m.HasExited
-	r.WasReset = m.WasReset
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -797,9 +796,6 @@ func (this *NoListener) EqualVT(that *NoListener) bool {
 		return false
 	}
 	if this.HasExited != that.HasExited {
-		return false
-	}
-	if this.WasReset != that.WasReset {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1540,16 +1536,6 @@ func (m *NoListener) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.WasReset {
-		i--
-		if m.WasReset {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x10
-	}
 	if m.HasExited {
 		i--
 		if m.HasExited {
@@ -1870,9 +1856,6 @@ func (m *NoListener) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.HasExited {
-		n += 2
-	}
-	if m.WasReset {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3432,26 +3415,6 @@ func (m *NoListener) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.HasExited = bool(v != 0)
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WasReset", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.WasReset = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
