@@ -10,9 +10,7 @@
 
 **Test:** `TestHostWithRoutersInTwoRegionsIsInOne`.
 
-Two hosts in one region that both used routers of two regions still caused no warning. Status now applies the rule of `what-if`: it warns if each host uses a router of one region. `TestHostsThatShareRegionCauseWarning` shows it.
-
-**Cost:** Hosts of two regions that use each other's routers look the same to a controller, and get that warning too. It says "may", and ends once one host uses no router of that region.
+**Cost:** Two hosts in one region that both use routers of two regions appear in `what-if`, and cause no warning in status. `TestKnownIssueTwoHostsOfOneRegionCauseNoWarning` shows that.
 
 ## The first fix took two instances for one host
 
@@ -25,3 +23,5 @@ Two hosts in one region that both used routers of two regions still caused no wa
 **Fix:** Warnings and predictions count instances. Two processes with the same identity and instance name still count as one.
 
 **Test:** `TestInstancesOfOneIdentityAreSeparateHosts`.
+
+**An attempt that was undone.** Status warned that hosts "may all be in one region" if each used a router of one. But default hosts in two regions use each other's regions too, so a correct deployment warned for ever. A controller does not know where a host is.

@@ -36,7 +36,6 @@ func (v *View) ListWarnings() []string {
 		}
 	}
 	var singleHosted []string
-	possiblyDependent := map[string][]string{}
 	for service := range v.Snapshot.Services() {
 		if slices.Contains(service.Attributes, singleRegionAttribute) {
 			continue
@@ -48,11 +47,8 @@ func (v *View) ListWarnings() []string {
 			services[region] = append(services[region], service.Name)
 		} else if hasRegion && len(instances) == 1 {
 			singleHosted = append(singleHosted, service.Name)
-		} else if region := t.findSharedRegion(instances); region != "" {
-			possiblyDependent[region] = append(possiblyDependent[region], service.Name)
 		}
 	}
-	formatServices := func(names []string) string { return formatNames("service", names) }
 	var hostWarnings []string
 	if len(singleHosted) > 0 {
 		hostWarnings = []string{fmt.Sprintf("only one identity hosts %s, and a host is lost with its region whichever routers it uses: %s shows the regions",
@@ -61,8 +57,7 @@ func (v *View) ListWarnings() []string {
 	return slices.Concat(
 		describeDependencies(restricted, v.formatRouters, "the `uplinks` setting of %s names transit routers of one region only, %s"),
 		describeDependencies(dependent, v.formatRouters, "the working uplinks of %s are all in one region, %s"),
-		describeDependencies(services, formatServices, "the hosts of %s are all in one region, %s"),
-		describeDependencies(possiblyDependent, formatServices, "the hosts of %s may all be in one region, because each uses a router of %s"),
+		describeDependencies(services, func(names []string) string { return formatNames("service", names) }, "the hosts of %s are all in one region, %s"),
 		hostWarnings)
 }
 
@@ -85,24 +80,4 @@ func (t *Topology) findCommonRegion(routers []ids.Router) string {
 		return ""
 	}
 	return region
-}
-
-// findSharedRegion returns the first region, by name, in which each of instances has a router, or "".
-func (t *Topology) findSharedRegion(instances [][]ids.Router) string {
-	instanceCounts := map[string]int{}
-	for _, routers := range instances {
-		isCounted := map[string]bool{"": true}
-		for _, router := range routers {
-			if region := t.Routers[router].Region; !isCounted[region] {
-				isCounted[region] = true
-				instanceCounts[region]++
-			}
-		}
-	}
-	for _, region := range slices.Sorted(maps.Keys(instanceCounts)) {
-		if instanceCounts[region] == len(instances) {
-			return region
-		}
-	}
-	return ""
 }
