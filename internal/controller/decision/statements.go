@@ -27,8 +27,10 @@ type attributeStatement struct {
 	lossIndex uint64
 	// neededUntilMs is when the last token from before lossIndex has expired, or 0 before the first use. encoded is nil from then on.
 	neededUntilMs int64
-	signer        token.KeyID
-	encoded       []byte
+	// signer and attributes are the inputs of encoded that a later snapshot may change.
+	signer     token.KeyID
+	attributes []string
+	encoded    []byte
 }
 
 // renewStatement returns last if that is nearly as good as a new statement, and otherwise the result of sign. last may be nil.
@@ -82,8 +84,8 @@ func (a *Authority) signAttributes(state *State, id ids.Identity) []byte {
 	switch {
 	case nowMs >= next.neededUntilMs:
 		next.encoded = nil
-	case next.signer != signer.key.ID:
-		next.signer = signer.key.ID
+	case next.signer != signer.key.ID || !slices.Equal(next.attributes, identity.Attributes):
+		next.signer, next.attributes = signer.key.ID, identity.Attributes
 		next.encoded = a.encodeAttributes(signer.key, &identity, lossIndex)
 	}
 	a.attributeStatements.Store(id, &next)

@@ -2,8 +2,10 @@ package gateway
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
+	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -50,5 +52,24 @@ func TestEgressLearnsOfAnAttributeLostBeforeALoadedSnapshot(t *testing.T) {
 	request := &wirev1.RevalidateRequest{Accesses: []*wirev1.Access{record.Access}}
 	if reply := must(egress.call(&wirev1.RouterMessage{Body: &wirev1.RouterMessage_Revalidate{Revalidate: request}})); reply.GetRevalidate().AttributeStatements[deviceID] == nil {
 		t.Errorf("reply = %v, expected a statement of the device's attributes", reply)
+	}
+}
+
+func TestStatementListsRestoredAttribute(t *testing.T) {
+	f := newFixture(t)
+	ingress, egress := f.connectNetwork()
+	_, record := ingress.openCircuit(1, "wms")
+	original, _ := f.store.Current().Identity(deviceID)
+	request := &wirev1.RevalidateRequest{Accesses: []*wirev1.Access{record.Access}}
+	for _, expected := range [][]string{nil, original.Attributes} {
+		f.apply(store.Put(&apiv1.Identity{Name: "device", Attributes: expected}))
+		reply := must(egress.call(&wirev1.RouterMessage{Body: &wirev1.RouterMessage_Revalidate{Revalidate: request}}))
+		statement := new(wirev1.AttributeStatement)
+		if err := statement.UnmarshalVT(must(token.ParseSigned(reply.GetRevalidate().AttributeStatements[deviceID])).Content); err != nil {
+			t.Fatal(err)
+		}
+		if !slices.Equal(statement.Attributes, expected) {
+			t.Errorf("attributes=%v, expected %v", statement.Attributes, expected)
+		}
 	}
 }

@@ -1,0 +1,15 @@
+# A stream that was dialed after an attribute had returned was reset
+
+**Found by** a model checking a record of clients' requests, as a single reset. Over 700 removals and returns with no fault did not repeat it. It repeats if the ingress and the egress miss both writes, and reach a controller after the dial.
+
+**Cause.** A controller signed an identity's statement once for each loss, and reused it for 20 minutes. So it still omitted an attribute that had returned, and a host that first saw it then reset the streams that had presented that attribute.
+
+**Fix.** The controller signs again whenever the identity's attributes differ from those of its statement. The index stays that of the loss, as it does at a controller that first signs after the return.
+
+**Test.** `TestStatementListsRestoredAttribute`.
+
+**Wrong guess.** An ingress that misses the writes is not enough. An informed egress holds the open until it has given the host the statement.
+
+**Cost.** One more signature after such an identity gains an attribute.
+
+**Left.** A statement that was signed before the return, and reaches the host after the dial, still resets the stream. A host that already holds it omits the attribute until the client's next token.
