@@ -101,8 +101,6 @@ func Open(options Options) (*Store, error) {
 			_ = options.FS.Remove(s.joinPath(number, suffix))
 		}
 	}
-	// A seal during the loop has seen only a part of the log.
-	s.lowDiskLimit = 0
 	s.deleteOldest(0)
 	isIncomplete, err := s.getMarkers().BeginRun()
 	s.hasGap = s.hasGap || isIncomplete
@@ -234,9 +232,7 @@ func (s *Store) Append(batches [][]byte) (refused [][]byte) {
 		}
 		s.open.add(batches[0])
 		s.mutex.Unlock()
-		if s.isFull() {
-			s.sealSegment(false)
-		}
+		s.rotateIfFull()
 	}
 	if !s.isFailing && len(s.open.records) > s.written.recordSize {
 		s.reportError(s.writeChunk())
@@ -283,13 +279,24 @@ func (s *Store) reportError(err error) {
 	s.isFailing = err != nil
 }
 
-// sealSegment changes nothing if it fails.
-func (s *Store) sealSegment(isDamaged bool) {
+// rotateIfFull seals a full open segment, which then replaces the oldest ones. A segment that
+// recoverOpen seals may hold a single record, and so replaces none on a disk that is nearly full.
+func (s *Store) rotateIfFull() {
+	if !s.isFull() {
+		return
+	}
+	if size := s.sealSegment(false); size > 0 {
+		s.deleteOldest(size)
+	}
+}
+
+// sealSegment returns the size of the sealed segment. If it fails, it changes nothing and returns 0.
+func (s *Store) sealSegment(isDamaged bool) int64 {
 	s.buffer = s.open.appendSealed(s.buffer[:0])
 	err := s.writeSealed(s.buffer)
 	if s.reportError(err); err != nil {
 		_ = s.options.FS.Remove(s.joinPath(s.openNumber, temporarySuffix))
-		return
+		return 0
 	}
 	s.closeFile()
 	if path := s.joinPath(s.openNumber, openSuffix); isDamaged {
@@ -299,7 +306,7 @@ func (s *Store) sealSegment(isDamaged bool) {
 	}
 	size := int64(len(s.buffer)) + s.readDamagedSize(s.openNumber)
 	s.advanceSegment(&sealedSegment{number: s.openNumber, size: size, summary: s.open.summary})
-	s.deleteOldest(size)
+	return size
 }
 
 func (s *Store) writeSealed(content []byte) error {
@@ -354,9 +361,7 @@ func (s *Store) deleteOldest(addedSize int64) {
 
 // Sync repeats what the disk has refused, and reports whether every record now survives a power loss.
 func (s *Store) Sync() bool {
-	if s.isFull() {
-		s.sealSegment(false)
-	}
+	s.rotateIfFull()
 	var err error
 	if len(s.open.records) > s.written.recordSize {
 		err = s.writeChunk()

@@ -284,3 +284,19 @@ func TestDamagedFilesCountTowardMaxSize(t *testing.T) {
 		}
 	}
 }
+
+func TestRecoveryOnNearlyFullDiskDeletesNoRecord(t *testing.T) {
+	directory, g := t.TempDir(), newGenerator()
+	for range 4 {
+		store := openStore(t, smallDisk{vfs.Default}, directory, 1<<30)
+		if found := search(t, store, Filter{}); len(found) != len(g.events) {
+			t.Fatalf("record_count = %d, expected %d", len(found), len(g.events))
+		}
+		g.appendEvents(store, 10)
+		// A full disk has cut the next chunk.
+		if _, err := store.file.WriteAt([]byte{1}, int64(store.written.fileSize)); err != nil {
+			t.Fatal(err)
+		}
+		store.Close(true)
+	}
+}
