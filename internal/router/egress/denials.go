@@ -58,6 +58,8 @@ func (e *Egress) enforceHostDenial(now clock.Instant, bound *terminator) {
 // recordHostDenial keeps a controller that is behind index from binding the host again.
 func (e *Egress) recordHostDenial(now clock.Instant, bound *terminator, denial controllers.Denial) {
 	refused := bound.describeHost()
+	// A denial is recorded under one subject, and the service covers every binding.
+	refused.Binding = 0
 	if denial.IsRouterDenial {
 		refused = controllers.Access{Party: refused.Party, Router: e.Self}
 	}

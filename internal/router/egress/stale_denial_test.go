@@ -194,3 +194,19 @@ func TestHostThatBecomesStaffNeedsASession(t *testing.T) {
 		t.Errorf("session_expiry_ms=%d rebind_count=%d, expected an expiry and 1", expiryMs, conn.rebindCount)
 	}
 }
+
+func TestDenialOfAHostOverridesAnOlderAllow(t *testing.T) {
+	e := startEgress(t)
+	presence := &wirev1.Presence{Binding: 7, HostId: 5, HostKey: make([]byte, 32), ServiceId: 3}
+	presence.HostKey[0] = 1
+	denied, next := &terminator{presence: presence}, &terminator{presence: presence}
+	denied.own.binding, next.own.binding = 7, 8
+	e.recordHostDenial(e.now, denied, controllers.Denial{Index: 10})
+	for allowedIndex, expected := range map[uint64]bool{9: true, 10: false} {
+		for _, bound := range []*terminator{denied, next} {
+			if _, isDenied := e.pool.Denials.Find(bound.describeHost(), allowedIndex); isDenied != expected {
+				t.Errorf("binding=%d allowed_index=%d: is_denied=%t, expected %t", bound.own.binding, allowedIndex, isDenied, expected)
+			}
+		}
+	}
+}
