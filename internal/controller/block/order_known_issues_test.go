@@ -3,6 +3,8 @@ package block
 import (
 	"testing"
 	"time"
+
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
 // See journal/bug-undated-block-outlived-unblock.md for why no rule orders these decisions.
@@ -41,6 +43,19 @@ func TestKnownIssueDriftLetsAnUnblockLiftALaterBlock(t *testing.T) {
 	majority.regainQuorum()
 	if !majority.findIdentity("scanner").Blocked {
 		t.Skip("expected failure: the unblock has the later cluster time, and lifts the block")
+	}
+	t.Error("the known issue no longer shows")
+}
+
+// The request was sent before the unblock, and its caller has given up.
+func TestKnownIssueDelayedRequestWithoutDateUndoesAnUnblock(t *testing.T) {
+	r, _ := newReplicas(t)
+	admin := r.findIdentity("admin")
+	r.apply(newUnblock("scanner"))
+	r.status.ClusterTime = r.status.ClusterTime.Add(2 * time.Second)
+	_, err := r.Block(t.Context(), &apiv1.Actor{Id: uint32(admin.ID), Key: admin.PublicKey[:]}, &apiv1.BlockRequest{}, r.findIdentity("scanner"))
+	if err == nil && len(r.ListPending()) > 0 {
+		t.Skip("expected failure: a request without decided_ms is dated on arrival")
 	}
 	t.Error("the known issue no longer shows")
 }
