@@ -21,4 +21,4 @@ The `router` cases of `TestDenialOfOneEgressHoldsForTheOther` and `TestEgressRef
 
 **Cost.** A revoked client at such an ingress asks its other routers, as for a dead service. An ingress of v0.4.0 still answers the probe, so its client moves only if that ingress has no controller.
 
-**Not covered.** A host whose forbidden router missed the revocation gets no refusal at all, so it does not move.
+**Not covered.** A host whose forbidden router missed the revocation gets no refusal at all, so it does not move (`TestKnownIssueHostStaysAtForbiddenRouterThatMissedRevocation`).

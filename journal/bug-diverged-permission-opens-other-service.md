@@ -21,4 +21,4 @@ The hash has 32 bits: it separates accidents, not names that an admin chose to c
 
 An owner also judged a circuit by its service's ID alone, so the other history's permission kept a revoked stream open. It now compares the hash of the name, which each record already had for the access log.
 An owner whose history gives the ID to another service closes the circuit. `TestDivergedPermissionKeepsNoStreamOfOtherService` fails without that. It costs one map entry for each service of each ingress.
-An egress still checks by ID, so if only it reaches a controller, the stream lasts until its host's next bind is refused.
+An egress still checks by ID, so if only it reaches a controller, the stream lasts until its host's next bind is refused (`TestKnownIssueDivergedPermissionKeepsStreamAtEgress`).

@@ -25,3 +25,5 @@ A controller that lost its connection over 10 s earlier, or one of v0.4.0, gives
 
 A report waited for a status and then in the background class, so the reset came after up to 50.9 s. The egress now adds those 0.9 s to the silence, and a client has 48 to 50 s to resume.
 `TestHostResetsStreamAuditTimeoutAfterIngressFails` tries 20 phases. `TestVanishedClientLeavesNothing` allowed 50 to 56 s from the crash. It now requires 50 s from the dial, and allows 50 s from the crash.
+
+**What remains.** A host cannot tell a vanished client from a live one whose router has failed or is cut off, so the server learns of it after 50 s, not 30 (`TestKnownIssueHostLearnsLateOfClientThatVanishedWithItsRouter`).

@@ -93,3 +93,37 @@ func TestDivergedPermissionKeepsNoStreamOfOtherService(t *testing.T) {
 	s.commit(store.Put(emptied))
 	s.expectReset(revocationBound, opened.client, opened.hosts[0])
 }
+
+// TestDivergedPermissionKeepsNoStreamOfOtherService has the same histories, with an ingress that reaches a controller.
+func TestKnownIssueDivergedPermissionKeepsStreamAtEgress(t *testing.T) {
+	measureResetDelay := func(isDiverged bool) (*script, time.Duration) {
+		s := newScript(t)
+		s.deleteWithPolicies(apiv1.Kind_KIND_SERVICE, "alpha")
+		s.runFor(time.Second)
+		heal := s.cut(s.listProcesses(isRouter), s.listProcesses(isController)[1:], false)
+		s.controllers[1].isLagging, s.controllers[2].isLagging = true, true
+		s.createService("alpha")
+		s.runFor(rebindBound)
+		opened := s.openStream(idlePattern)
+		s.cut(s.listRouters(1, 2), s.listProcesses(isController), false)
+
+		if isDiverged {
+			s.log = s.log[:len(s.log)-1]
+			s.createService("kept")
+		}
+		s.controllers[1].isLagging, s.controllers[2].isLagging = false, false
+		heal()
+		s.runFor(recoveryBound)
+		s.cut(s.listProcesses(isRouter), s.listProcesses(isController)[:1], false)
+		s.expectDelivery(opened.client, time.Second)
+		emptied := s.getDialPermission().newPolicy()
+		emptied.Services = &apiv1.Selector{AnyOf: []string{"unused"}}
+		s.commit(store.Put(emptied))
+		return s, s.waitUntil("the stream is reset", 20*time.Minute, func() bool { return opened.hosts[0].err != nil })
+	}
+	if _, delay := measureResetDelay(false); delay > revocationBound {
+		t.Fatalf("with one history the reset took %s, expected at most %s", delay, revocationBound)
+	}
+	s, delay := measureResetDelay(true)
+	s.expectFailure(delay > revocationBound, "the stream lasted for %s after the revocation, expected at most %s", delay, revocationBound)
+}

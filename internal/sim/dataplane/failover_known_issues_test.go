@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
 // skipOnFailedDial requires that a known issue makes a dial fail.
@@ -93,4 +95,51 @@ func TestKnownIssueMiddleboxResetCountsAsExitOfHost(t *testing.T) {
 	s.cut(s.listRouters(3, 4), []*process{s.host.process}, true)
 	s.runFor(6 * time.Second)
 	s.expectFailure(opened.client.err != nil, "stream: error = %v, although its host is running", opened.client.err)
+}
+
+// See journal/bug-client-stays-on-stale-ingress.md.
+func TestKnownIssueHostStaysAtForbiddenRouterThatMissedRevocation(t *testing.T) {
+	dialAfterRevocation := func(isRevocationMissed bool) (*script, error) {
+		var unused *device
+		s := newScript(t, func(s *script) { unused, s.host = s.host, s.addDevice("alpha", 3, 4, 2) })
+		unused.crash(stateExited)
+		s.runFor(20 * time.Second)
+		if isRevocationMissed {
+			s.cut(s.listRouters(3, 4), s.listProcesses(isController), false)
+		}
+		s.runFor(10 * time.Second)
+		s.expectRequest(time.Second)
+		if s.host.isConnected(s.findRouter(2).process) {
+			t.Fatal("the host uses router-2 before the revocation")
+		}
+		for _, routerID := range []int{3, 4} {
+			s.revoke(permission{apiv1.Action_ACTION_USE_ROUTER, s.host, s.findRouter(routerID).name})
+		}
+		s.runFor(time.Minute)
+		return s, s.dialAndWait(s.client, requestPattern).dialError
+	}
+	if _, err := dialAfterRevocation(false); err != nil {
+		t.Fatalf("dial with informed routers: error = %v, expected that the host has moved to router-2", err)
+	}
+	s, err := dialAfterRevocation(true)
+	s.expectFailure(err != nil && !s.host.isConnected(s.findRouter(2).process), "dial: error = %v, although the host may use router-2", err)
+}
+
+// See journal/bug-late-ingress-report.md.
+func TestKnownIssueHostLearnsLateOfClientThatVanishedWithItsRouter(t *testing.T) {
+	const expectedBound = 30 * time.Second
+	for name, fail := range map[string]func(s *script){
+		"failed":  func(s *script) { s.findRouter(1).crash(stateSilent) },
+		"cut off": func(s *script) { s.partition(s.listRouters(1)...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			opened := s.openStream(idlePattern)
+			s.runFor(5 * time.Second)
+			fail(s)
+			s.client.crash(stateSilent)
+			delay := s.waitUntil("the host resets the stream", protocol.AuditTimeout, func() bool { return opened.hosts[0].err != nil })
+			s.expectFailure(delay > expectedBound, "the host reset the stream after %s, expected at most %s", delay, expectedBound)
+		})
+	}
 }
