@@ -36,6 +36,7 @@ router and controller are omitted at once, not after 30 s. While every reachable
 
 **What remains:** No controller knows of an end before the ingress reports it. That takes up to 400 ms or, if the owner has just been cut off, until the ingress replaces it:
 `TestKnownIssueClosedCircuitIsListedUntilIngressReplacesOwner`. Judging the records by the newest configuration would hide the circuits that a partition keeps open after a revocation.
+The circuits of an owner that refuses the reader are omitted with no error: `TestKnownIssueCircuitsOfOwnerThatRefusesReaderAreOmitted`.
 
 ## The same fix omitted the circuits of an owner of v0.4.0
 

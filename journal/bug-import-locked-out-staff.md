@@ -9,6 +9,6 @@
 **Fix.** Such a put is refused before it enters the log, and the error says to map a claim. Letting it take over the attributes was rejected: that makes the person's groups permanent, which an earlier bug did.
 
 **Cost.** An export of v0.4.0 is refused if it lists an attribute that such a person has lost since. So is an attribute that the ID token does grant, which a controller cannot know:
-to undo the removal of one, the person must enroll again. With a provider, each put of an identity costs one more lookup.
+to undo the removal of one, the person must enroll again (`TestKnownIssuePutCannotRestoreAttributeOfSelfEnrolledPerson`). With a provider, each put of an identity costs one more lookup.
 
 **Test.** `TestPutAddsNoAttributeThatALoginWouldRefuse`.

@@ -12,4 +12,4 @@
 
 **Test.** `TestLocalForwarderResolvesAliasOfExcludedName`.
 
-**Cost.** One more local query for each lookup of such a name, and one for each alias. A program that asks an unlisted server directly gets the target's real address.
+**Cost.** One more local query for each lookup of such a name, and one for each alias. A program that asks an unlisted server directly gets the target's real address (`TestKnownIssueAliasTargetOfOwnHostPassesToUnlistedServer`).

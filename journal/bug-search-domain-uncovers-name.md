@@ -12,4 +12,4 @@
 
 **Test.** `TestSearchDomainDoesNotUncoverName`.
 
-**Cost.** A lookup of `wms.office.example` itself reaches the service too, because its query is the same packet. A stopped tunnel does not follow a new search domain, and with `ndots` above 2 it does not refuse a wildcard's name that has a search domain appended.
+**Cost.** A lookup of `wms.office.example` itself reaches the service too, because its query is the same packet. A stopped tunnel does not follow a new search domain (`TestKnownIssueStoppedTunnelMissesNewSearchDomain`), and with `ndots` above 2 it does not refuse a wildcard's name that has a search domain appended.

@@ -23,6 +23,6 @@ Asking systemd-resolved on one link: no link index selects its global servers.
 
 **Test.** `TestUncoveredNameKeepsDNSOverTLS`, `TestUncoveredNameKeepsPortOfItsServer`, `TestUncoveredNameGetsPositiveAnswerOfAnyLink`, `TestUncoveredNameAvoidsLinkThatIsDown`, `TestTunnelStandsInForFallbackServers` and `TestLinksWithOneServerAddressKeepTheirServers`.
 
-**Cost.** Two more bus calls for each link with DNS settings in each reconcile. Each query over TLS has its own connection, and in opportunistic mode waits 2 s for a silent port 853. With only `FallbackDNS`, a paused tunnel stops all lookups.
+**Cost.** Two more bus calls for each link with DNS settings in each reconcile. Each query over TLS has its own connection, and in opportunistic mode waits 2 s for a silent port 853. With only `FallbackDNS`, a paused tunnel stops all lookups. `TestKnownIssueFallbackServersSendEveryNameThroughTunnel` shows the link's settings that cause this, and that turn DNSSEC off for every name.
 
 **What stays.** systemd-resolved does not validate DNSSEC for the names that it sends to the tunnel (`TestKnownIssueNameBelowRoutingDomainSkipsDNSSEC`). Covered names need validation off, and both the link's setting and a negative trust anchor apply to every name below them too. The tunnel would need its own validator.

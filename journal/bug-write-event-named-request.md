@@ -17,4 +17,5 @@
 The watch ended with the request, so no event named what such an `apply --prune` deleted. It now lasts for 24 hours, and the write gets a second event.
 It finds the command by a hash of the request ID, so another request with equal content is not taken for it. `TestWriteOfUnknownOutcomeGetsAnEventWhenItApplies` shows it.
 At first the watch was in memory only, so a restart lost it. The controller now saves it in the new file `late-writes`, and watches again before it replays its log: `TestWriteThatAppliesAfterRestartGetsAnEvent`.
-No request waits for that file. A controller that cannot write it before it crashes, or that gets the write within a snapshot, records no second event.
+No request waits for that file. A controller that cannot write it before it crashes, or that gets the write within a snapshot, records no second event:
+`TestKnownIssueLateWriteAfterCrashWithFailedDiskGetsNoListOfChanges`, `TestKnownIssueLateWriteInSnapshotGetsNoListOfChanges`.

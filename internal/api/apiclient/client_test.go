@@ -36,13 +36,15 @@ type fakeController struct {
 	apiv1connect.UnimplementedConfigServiceHandler
 	apiv1connect.UnimplementedRuntimeServiceHandler
 	apiv1connect.UnimplementedClusterServiceHandler
-	address     string
-	server      *http.Server
-	circuits    []*apiv1.CircuitStatus
-	ingresses   []*apiv1.IngressEpoch
-	status      apiv1.ClusterStatus
-	routers     []*apiv1.RouterStatus
-	explanation *apiv1.ExplainResponse
+	address   string
+	server    *http.Server
+	circuits  []*apiv1.CircuitStatus
+	ingresses []*apiv1.IngressEpoch
+	// circuitsError, unless it is nil, answers ListCircuits.
+	circuitsError atomic.Pointer[apierror.Error]
+	status        apiv1.ClusterStatus
+	routers       []*apiv1.RouterStatus
+	explanation   *apiv1.ExplainResponse
 	// devices holds the identities at each index.
 	devices    map[uint64][]*apiv1.DeviceStatus
 	leaseAgeMs atomic.Pointer[string]
@@ -130,6 +132,9 @@ func (f *fakeController) List(_ context.Context, request *apiv1.ListRequest) (*a
 }
 
 func (f *fakeController) ListCircuits(_ context.Context, request *apiv1.ListRuntimeRequest) (*apiv1.ListCircuitsResponse, error) {
+	if err := f.circuitsError.Load(); err != nil {
+		return nil, apicodec.EncodeError(err)
+	}
 	if f.status.Index < request.MinIndex {
 		return nil, apicodec.EncodeError(apierror.StaleReplica)
 	}

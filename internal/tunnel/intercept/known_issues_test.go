@@ -9,6 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/miekg/dns"
+	"golang.zx2c4.com/wireguard/tun/netstack"
+
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 )
 
@@ -107,4 +110,69 @@ func TestKnownIssueIngressWithdrawsServiceOfTunnelWithoutSignedView(t *testing.T
 	}
 	tunnel.SetView(View{Index: 900})
 	expectFailure(t, !containsAddress(system.routes, server), "an unsigned, empty view uncovers an address if the tunnel never had a signed view")
+}
+
+// searchListSystem has one search domain, which DHCP may replace.
+type searchListSystem struct {
+	fakeSystem
+	domain string
+}
+
+func (s *searchListSystem) ReadSearchList() searchList {
+	return searchList{domains: []string{s.domain}}
+}
+
+// Only the name filter outlives the process. See journal/bug-search-domain-uncovers-name.md.
+func TestKnownIssueStoppedTunnelMissesNewSearchDomain(t *testing.T) {
+	system := &searchListSystem{domain: "office.example"}
+	startAndStopTunnel := func() {
+		options := Options{Range: DefaultRange, ServicesFile: filepath.Join(t.TempDir(), "services"), Logger: discardLogger}
+		device, _, err := netstack.CreateNetTUN([]netip.Addr{options.getDeviceAddress()}, nil, 1500)
+		running := newTunnel(options, newQueuedDevice(mustSucceed(device, err)), system)
+		defer running.Close()
+		if err := running.startResolver(&dnsService{}); err != nil {
+			t.Fatal(err)
+		}
+		running.SetView(View{Services: []Service{{"wms", []string{"intranet"}, nil}}})
+	}
+	isShortNameFiltered := func() bool {
+		filter, queried := system.filter.Load(), "intranet."+system.domain
+		return slices.Contains(filter.exact, queried) ||
+			slices.ContainsFunc(filter.wildcardDomains, func(domain string) bool { return strings.HasSuffix(queried, "."+domain) })
+	}
+	if startAndStopTunnel(); !isShortNameFiltered() {
+		t.Fatalf("filter = %v, expected intranet.office.example", system.filter.Load())
+	}
+	system.domain = "hotel.example"
+	isFilteredWhileStopped := isShortNameFiltered()
+	if startAndStopTunnel(); !isShortNameFiltered() {
+		t.Fatalf("filter = %v after a restart, expected intranet.hotel.example", system.filter.Load())
+	}
+	expectFailure(t, !isFilteredWhileStopped, "while the tunnel is stopped, the name filter passes a covered short name in a new search domain")
+}
+
+// The name filter passes any program's query for an unverified name to an unlisted server.
+// See journal/bug-local-forwarder-intercepts-own-alias.md.
+func TestKnownIssueAliasTargetOfOwnHostPassesToUnlistedServer(t *testing.T) {
+	const target = "db.site.example"
+	// The name server is on loopback, so it counts as a local forwarder.
+	f := startFixture(t, startNameServer(t, serveZone))
+	isPassedAfterLookup := func() bool {
+		f.exchange(new(dns.Msg).SetQuestion("alias.example.", dns.TypeA))
+		filter := f.system.(*fakeSystem).filter.Load()
+		return filter != nil && slices.Contains(filter.unverified, target)
+	}
+	if isPassedAfterLookup() {
+		t.Fatalf("the name filter passes %s, although no own host is its alias", target)
+	}
+	f.exclusions.SetOwnHosts([]string{"alias.example"})
+	isPassed := false
+	// A busy machine may miss the timeout of the query for the CNAME record.
+	for attempt := 0; attempt < 100 && !isPassed; attempt++ {
+		isPassed = isPassedAfterLookup()
+	}
+	if !f.isCoveredName(target) {
+		t.Fatalf("%s is not covered", target)
+	}
+	expectFailure(t, isPassed, "the name filter passes a covered name to unlisted servers, because an own host is its alias")
 }
