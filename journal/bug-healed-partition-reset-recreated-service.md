@@ -13,3 +13,15 @@
 **Test.** `TestDeletedServiceResetsNoStreamOfItsSuccessor`.
 
 **Cost.** None known. The fix is in the host, so a host of v0.4.0 does not have it.
+
+## The fix let a revoked host keep its streams
+
+**Found by** a model reviewing the fix, with real processes. No release had this bug.
+
+**How it showed.** The router that had missed the recreation was later the only one of either end to hear that the host had lost `bind`. A stream still carried data 30 s later.
+
+**Cause.** The host took that router's withdrawal for that of the deleted service. The refusal of its next bind there stopped only new streams.
+
+**Fix.** At such a router, a refusal that is newer than the host's binds resets the streams, as the withdrawal would have.
+
+**Test.** `TestHostOfRecreatedServiceIsRevokedThroughOutdatedRouter`.

@@ -26,3 +26,4 @@ A retry delay after every grant was rejected, because a new service with no host
 `TestDialWaitsForHostThatIsPermittedAgain` fails without the fix, for a policy, a block and a recreated service. `TestDialWaitsOnlyAfterGrantToRevokedHost` shows its bounds.
 
 If the host has exited meanwhile, dials in those 10 s wait before they fail. A controller that has started since the revocation does not know of the host, and answers as before.
+`TestKnownIssueRestartedControllerForgetsRevokedHost` shows that.

@@ -36,6 +36,11 @@ type binding struct {
 // isOffered is false for nil.
 func (b *binding) isOffered() bool { return b != nil && b.isBound && !b.isWithdrawn }
 
+// hasReplacedService reports whether the router last accepted the bind under another service ID than that of the newest bind.
+func (b *binding) hasReplacedService() bool {
+	return b.serviceID != 0 && b.listener.serviceID != 0 && b.serviceID != b.listener.serviceID
+}
+
 // maintainBinding returns the binding at a, and queues a bind if one is due.
 func (l *Listener) maintainBinding(now clock.Instant, a *Attachment) *binding {
 	b := l.bindings.Get(a)
@@ -142,6 +147,10 @@ func (b *binding) handleReply(now clock.Instant, reply *wirev1.BindReply, serial
 		if l.firstBoundAt == 0 && !isLoggingIn {
 			l.failStart(now, err)
 		}
+		if b.hasReplacedService() && l.isRevokedBy(err) {
+			// The withdrawal that would have told of this revocation was taken for that of the deleted service.
+			l.replaceEndpoint(now, err)
+		}
 		return
 	}
 	if !b.isBound {
@@ -193,7 +202,7 @@ func (b *binding) handleNotice(now clock.Instant, message *wirev1.EdgeMessage) {
 		return
 	}
 	err := cmp.Or[error](b.attachment.convertError(now, message.GetUnbound().Error), apierror.New(apierror.Unavailable, "the router withdrew the terminator"))
-	if b.serviceID != 0 && l.serviceID != 0 && b.serviceID != l.serviceID && isDenial(err) && message.GetUnbound().Error.Index != math.MaxUint64 {
+	if b.hasReplacedService() && isDenial(err) && message.GetUnbound().Error.Index != math.MaxUint64 {
 		// The service was deleted and created again. Only a pending block, which has no index, concerns both.
 		err = apierror.New(apierror.Unavailable, "the router withdrew a terminator of service_id=%d, which service_id=%d has replaced", b.serviceID, l.serviceID)
 	}

@@ -27,13 +27,18 @@ func (r *revocation) overrides(statement *wirev1.ListenerStatement, clusterTime 
 	return statement.Index < r.index && statement.CurrentAtMs <= r.reportedAt.UnixMilli() && clusterTime.Sub(r.reportedAt) < protocol.KeySetLifetime
 }
 
+// isRevokedBy reports whether err denies the host at every router, and is newer than its binds.
+func (l *Listener) isRevokedBy(err error) bool {
+	denial, isCoded := errors.AsType[*apierror.Error](err)
+	return isCoded && denial.Index > l.index && denial.Reason != apiv1.ErrorReason_ERROR_REASON_ROUTER_FORBIDDEN &&
+		(denial.Code == apierror.PermissionDenied || denial.Code == apierror.Unauthenticated && !l.machine.config.NeedsIDToken)
+}
+
 // recordRevocation remembers err if it is a definite denial of the host, and newer than its binds.
 func (l *Listener) recordRevocation(err error) {
-	denial, isCoded := errors.AsType[*apierror.Error](err)
+	denial, _ := errors.AsType[*apierror.Error](err)
 	// A pending block and the end of a staff session have no index, and routers enforce them.
-	isDefinite := isCoded && denial.Index != math.MaxUint64 && denial.Reason != apiv1.ErrorReason_ERROR_REASON_ROUTER_FORBIDDEN &&
-		(denial.Code == apierror.PermissionDenied || denial.Code == apierror.Unauthenticated && !l.machine.config.NeedsIDToken)
-	if isDefinite && denial.Index > max(l.index, l.revocation.index) {
+	if l.isRevokedBy(err) && denial.Index != math.MaxUint64 && denial.Index > l.revocation.index {
 		l.revocation = revocation{index: denial.Index, reportedAt: l.machine.endpoint.Trust().ClusterTime(), cause: err}
 		l.updateRefusal()
 		// Each other router's answer either follows the revocation or ends its binding.

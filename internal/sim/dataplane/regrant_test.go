@@ -1,6 +1,7 @@
 package dataplane
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -104,4 +105,48 @@ func TestDialWaitsOnlyAfterGrantToRevokedHost(t *testing.T) {
 	s.grant(bind)
 	s.runFor(11 * time.Second)
 	expectImmediateRefusal()
+}
+
+// Router 4 holds the listener under the ID of the deleted service, and is then the only one to hear of the revocation.
+func TestHostOfRecreatedServiceIsRevokedThroughOutdatedRouter(t *testing.T) {
+	s := newScript(t)
+	s.expectRequest(time.Second)
+	s.controllers[2].isolate()
+	majority := s.listProcesses(isController)[:2]
+	endCut := s.cut(s.listRouters(4), majority, false)
+	s.runFor(8 * time.Second)
+	s.deleteWithPolicies(apiv1.Kind_KIND_SERVICE, "alpha")
+	s.runFor(2 * time.Second)
+	s.recreateService()
+	s.runFor(8 * time.Second)
+	opened := s.openStream(idlePattern)
+	s.cut(s.listRouters(1, 2, 3), majority, false)
+	s.revoke(permission{apiv1.Action_ACTION_BIND, s.host, "alpha"})
+	endCut()
+	s.expectReset(10*time.Second, opened.client)
+}
+
+// See journal/bug-permitted-host-waits-for-backoff.md.
+func TestKnownIssueRestartedControllerForgetsRevokedHost(t *testing.T) {
+	s := newScript(t)
+	bind := permission{apiv1.Action_ACTION_BIND, s.host, "alpha"}
+	failureCount := 0
+	// The grants fall on different times between two statuses.
+	for index := range 10 {
+		s.expectRequest(time.Second)
+		s.revoke(bind)
+		for _, restarted := range s.controllers {
+			s.runFor(10 * time.Second)
+			restarted.crash(stateExited)
+			restarted.restart()
+		}
+		s.runFor(30*time.Second + time.Duration(index)*70*time.Millisecond)
+		s.grant(bind)
+		s.runFor(time.Millisecond)
+		if errors.Is(s.dialAndWait(s.client, requestPattern).dialError, apierror.NoTerminator) {
+			failureCount++
+		}
+		s.runFor(5 * time.Second)
+	}
+	s.expectFailure(failureCount > 0, "failure_count=%d of 10 dials just after a host's new grant get NO_TERMINATOR from a controller that has restarted since the revocation", failureCount)
 }
