@@ -12,4 +12,4 @@
 
 **Cost.** One more signature after such an identity gains an attribute.
 
-**Left.** A statement that was signed before the return, and reaches the host after the dial, still resets the stream. A host that already holds it omits the attribute until the client's next token.
+**Left.** A statement that was signed before the return, and reaches the host after the dial, still resets the stream. A host that already holds it omits the attribute until the client's next token. `TestKnownIssueLateStatementResetsStreamWithRestoredAttribute` shows the reset.
