@@ -26,3 +26,17 @@ In the simulation it also did after a full disk had kept a bare majority from co
 **Cost.** In a cluster that has been quiet for 5 minutes, a restart keeps outcomes for up to 65 minutes more.
 
 **Tests.** `TestRestartAfterAnOutageKeepsTheOutcomeOfALateWrite`, `TestWriteThatWaitsForAFullDiskKeepsItsOutcomeForAnHour`.
+
+## A marked write just after `cluster step-time`
+
+**Found by** a model reviewing the second fix, and shown in the simulation only. No release had it.
+
+**Symptom.** A write was proposed just before a step of over 65 minutes and committed just after it. Every earlier outcome expired at once.
+
+**Cause.** The write was marked as a step to its own, earlier time, and each step replaces the last.
+
+**Fix.** The leader raises the time of a marked proposal to that of the last step in its log. Taking the greater time at apply was rejected, because a controller of v0.4.0 would then keep other outcomes than its peers.
+
+**Cost.** The leader decodes each proposal once more. A leader of v0.4.0 does not raise the time.
+
+**Test.** `TestWriteThatCommitsJustAfterAStepDoesNotUndoIt`.

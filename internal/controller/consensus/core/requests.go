@@ -105,6 +105,9 @@ type requestState struct {
 	// writableAtMs is the cluster time of this process's last proof of a quorum that can commit, or 0.
 	// outageEndMs is that of the last one that followed over replica.RetentionMargin without any, or 0.
 	writableAtMs, outageEndMs int64
+	// lastStepMs is the greatest time of a step in the log of this member as the leader of lastStepTerm.
+	lastStepMs   int64
+	lastStepTerm uint64
 }
 
 // Submit starts request.
@@ -280,10 +283,34 @@ func (c *Core) proposeForwarded(forward *peerv1.Forward) {
 	}
 	entries := make([]*raftpb.Entry, len(forward.Proposals))
 	for i, proposal := range forward.Proposals {
-		entries[i] = &raftpb.Entry{Data: proposal}
+		entries[i] = &raftpb.Entry{Data: c.raiseStepTime(proposal)}
 	}
 	// The origin repeats a dropped proposal, or reports OUTCOME_UNKNOWN.
 	_ = c.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(c.disk.metadata.RaftId), Entries: entries})
+}
+
+// raiseStepTime returns the encoded proposal, with at least the time of every step in the log if it is marked as one.
+// Each step replaces the last when it applies, so an earlier time would undo that step and its retention of outcomes.
+func (c *Core) raiseStepTime(encoded []byte) []byte {
+	state, proposal := &c.requests, new(peerv1.Proposal)
+	if !c.election.isLeader || proposal.UnmarshalVT(encoded) != nil || !proposal.StepTime {
+		return encoded
+	}
+	if state.lastStepTerm != c.getTerm() {
+		firstIndex, err := c.log.FirstIndex()
+		assertNoError(err)
+		state.lastStepTerm, state.lastStepMs = c.getTerm(), 0
+		for _, entry := range c.readLogAfter(max(c.served.Index, firstIndex-1)) {
+			if earlier, _ := replica.DecodeProposal(entry); earlier.GetStepTime() {
+				state.lastStepMs = max(state.lastStepMs, earlier.TimeMs)
+			}
+		}
+	}
+	state.lastStepMs = max(state.lastStepMs, c.served.SteppedToMs, proposal.TimeMs)
+	proposal.TimeMs = state.lastStepMs
+	encoded, err := proposal.MarshalVT()
+	assertNoError(err)
+	return encoded
 }
 
 func (c *Core) resolveReads() {

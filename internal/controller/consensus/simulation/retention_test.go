@@ -64,3 +64,45 @@ func requireLateOutcomeKept(t *testing.T, runOutage func(w *world, follower *mac
 		w.advance(replica.MinRequestRetention - time.Minute)
 	}
 }
+
+// The write restarts the retention, so it is marked as a step to the time at which it was proposed.
+func TestWriteThatCommitsJustAfterAStepDoesNotUndoIt(t *testing.T) {
+	for delay := 5 * time.Millisecond; delay < 10*time.Millisecond; delay += 500 * time.Microsecond {
+		t.Run(delay.String(), func(t *testing.T) { requireStepKept(t, delay) })
+	}
+}
+
+// requireStepKept submits a write, and a step of cluster time after delay.
+func requireStepKept(t *testing.T, delay time.Duration) {
+	const offset = 2 * replica.MinRequestRetention
+	w := startThreeMembers()
+	leader, follower := w.machines[0], w.machines[1]
+	w.requireWrite(t, leader)
+	w.advance(2 * replica.RetentionMargin)
+	follower.crash()
+	follower.start()
+	for _, m := range w.machines {
+		m.wallOffset = offset
+	}
+	w.advance(10 * time.Second)
+	origin := leader.process
+	_, target, err := origin.core.PlanTimeStep(w.getTrueTime().Add(offset))
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.submit(follower.process, core.KindWrite, "concurrent", commandPut)
+	w.advance(delay)
+	origin.deliver(func() {
+		origin.core.Submit(core.Request{Kind: core.KindStepTime, ID: "step", TargetTime: target, Done: func(core.Response) {}})
+	})
+	w.advance(2 * time.Second)
+	for _, m := range w.machines {
+		if status := m.process.readLease(); status.ClusterTime.Before(target) {
+			t.Errorf("controller %d: cluster_time=%s, expected at least %s", m.id, status.ClusterTime, target)
+		}
+	}
+	repeat := w.submit(leader.process, core.KindAbort, "required", commandPut)
+	if w.advance(time.Second); repeat.response.Outcome.Aborted {
+		t.Errorf("outcome=%+v, expected that of the write from before the step", repeat.response.Outcome)
+	}
+}
