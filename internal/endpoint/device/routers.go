@@ -68,6 +68,7 @@ func (s *routerSelector) forgetRefusals(r *router) {
 	s.recheckAt, s.hasDeferredDenial = 0, false
 	if !r.isForbidden() {
 		r.forbiddenUntil = 0
+		s.lastPermitted = r
 	}
 }
 
@@ -184,6 +185,9 @@ func (s *routerSelector) recordRoundTrip(now clock.Instant, r *router, roundTrip
 // forbidRouter avoids r, which has answered cause, for a while, and reports whether another router may be allowed.
 func (s *routerSelector) forbidRouter(now clock.Instant, r *router, cause error) (hasAlternative bool) {
 	isRepeated := now < r.forbiddenUntil
+	if r == s.lastPermitted {
+		s.lastPermitted = nil
+	}
 	if !r.isForbidden() {
 		r.forbiddenAt = now
 		r.forbiddenUntil = now.Add(s.machine.drawDuration(forbiddenTime, 1, 1.5))
@@ -225,9 +229,10 @@ func (s *routerSelector) retryFailedRouters(now clock.Instant) {
 }
 
 // mayServe reports whether r is a candidate, or its attempt after the last new refusal may still succeed in time.
+// It also holds for lastPermitted, because a refusal by its substitute has revoked nothing that the device was using.
 func (s *routerSelector) mayServe(now clock.Instant, r *router) bool {
 	awaitsAttempt := r.attachment != nil || r.attemptedAt < s.refusedAt
-	return r.isCandidate() || !r.isForbidden() && awaitsAttempt && now.Sub(s.refusedAt) < denialDirectoryTimeout
+	return r.isCandidate() || r == s.lastPermitted || !r.isForbidden() && awaitsAttempt && now.Sub(s.refusedAt) < denialDirectoryTimeout
 }
 
 // endOutdatedProhibitions ends those from before the newest refusal, since the write that caused it may have permitted their routers.

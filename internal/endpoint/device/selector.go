@@ -43,6 +43,8 @@ type routerSelector struct {
 	denialDeadline clock.Instant
 	// hasDeferredDenial says that deferredDenial has been set since a circuit was last answered.
 	hasDeferredDenial bool
+	// lastPermitted is the router of the last answered circuit, or nil once policy has refused it.
+	lastPermitted *router
 	// refusedAt is when policy last refused a router that it had not refused just before.
 	refusedAt clock.Instant
 	// recheckAt is the earliest time of endOutdatedProhibitions. It is clock.Never from then until a circuit

@@ -2,6 +2,7 @@ package dataplane
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -136,6 +137,28 @@ func TestFailoverUsesRouterThatIsPermittedAgain(t *testing.T) {
 			s.expectDelivery(opened.client, 5*time.Second)
 			s.waitUntil("the client is at router-1", 5*time.Second, func() bool { return s.client.machine.Router() == "router-1" })
 			s.expectRequest(time.Second)
+		})
+	}
+}
+
+func TestForbiddenRouterResetsNoStreamOfFailedIngress(t *testing.T) {
+	for name, state := range map[string]processState{"exited": stateExited, "silent": stateSilent} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			opened := s.openStream(idlePattern)
+			s.revoke(s.getRouterPermission(1))
+			s.runFor(5 * time.Second)
+			s.expectDelivery(opened.client, time.Second)
+			s.findRouter(2).crash(state)
+			opened.client.write(100)
+			started := s.client.dial("alpha", pattern{replySize: 1000})
+			s.runFor(9 * time.Second)
+			s.findRouter(2).restart()
+			s.runFor(5 * time.Second)
+			if opened.client.err != nil || errors.Is(started.dialError, apierror.PermissionDenied) {
+				t.Fatalf("stream_error=%v dial_error=%v, expected both to wait for router-2", opened.client.err, started.dialError)
+			}
+			s.expectDelivery(opened.client, 10*time.Second)
 		})
 	}
 }
