@@ -18,7 +18,11 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-const maxServiceNameSize = 1024
+const (
+	maxServiceNameSize = 1024
+	// minDialTurnLength is long, because each turn can wait 10 ms or more for a processor that the application keeps busy.
+	minDialTurnLength = 64
+)
 
 // DialRequest describes a new stream.
 type DialRequest struct {

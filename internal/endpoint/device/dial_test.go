@@ -11,7 +11,6 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint"
-	"github.com/wirrin-logistics/holdfast/internal/overload"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -373,7 +372,7 @@ func TestDialsBeyondOneTurnWaitForInput(t *testing.T) {
 			t.Fatalf("error = %v, expected %v", err, lastError)
 		}
 	}
-	const turnLength = overload.MinOpenTurnLength
+	const turnLength = minDialTurnLength
 	for range turnLength + 1 {
 		startDial()
 	}
@@ -392,4 +391,25 @@ func TestDialsBeyondOneTurnWaitForInput(t *testing.T) {
 	device.Close(n.now)
 	turns[1](n.now)
 	expectCounts(acceptCount, outcomeCount+1, ErrClosed)
+}
+
+// A busy application delays each turn by two of the runtime's time slices.
+func TestBurstOfDialsStartsSoonBesideBusyApplication(t *testing.T) {
+	const dialCount, turnDelay = 1000, 20 * time.Millisecond
+	n := newTestNetwork(t, lan)
+	host := n.startHost()
+	var turns []func(clock.Instant)
+	device := n.newDevice(func(config *Config) { config.AfterInput = func(run func(clock.Instant)) { turns = append(turns, run) } })
+	device.logIn()
+	for range dialCount {
+		device.Dial(n.now, DialRequest{Service: testService, Network: "tcp"}, func(*Channel, error) {})
+	}
+	for index := range int(500 * time.Millisecond / turnDelay) {
+		if n.runFor(turnDelay); index < len(turns) {
+			turns[index](n.now)
+		}
+	}
+	if len(host.accepted) != dialCount {
+		t.Errorf("accept_count=%d after 500 ms, expected %d", len(host.accepted), dialCount)
+	}
 }

@@ -115,7 +115,7 @@ func NewMachine(credentials *pki.Credentials, config Config, output Output) *Mac
 	m.selection.machine = m
 	m.listeners.routerCount = 1
 	m.timer.Fire = m.reconcile
-	m.dialScheduler = overload.NewScheduler(overload.Config{Node: "the client", MinTurnLength: overload.MinOpenTurnLength, AfterInput: config.AfterInput})
+	m.dialScheduler = overload.NewScheduler(overload.Config{Node: "the client", MinTurnLength: minDialTurnLength, AfterInput: config.AfterInput})
 	m.credentials.Store(credentials)
 	m.renewal.adoptCertificate(credentials)
 	m.renewal.savedRootID = m.renewal.rootID
