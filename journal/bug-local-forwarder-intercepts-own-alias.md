@@ -6,10 +6,12 @@
 
 **Cause.** unbound asks for an alias's target by itself, and the tunnel answers that query in the server's place.
 
-**Fix.** Before the tunnel asks a forwarder on loopback for an own host's or a node's name, it follows the name's CNAME records, and lets the queries for those targets pass to unlisted servers. Programs that use the system's resolver still get the tunnel's address for a target.
+**Fix.** The tunnel records the server to which each diverted query was addressed. If a forwarder on loopback answers an own host's or a node's name with an alias of such a name, and with no real address, the tunnel asks that server for the target itself. The forwarder only ever gets the tunnel's address.
 
-**Rejected.** Learning the target from the wrong reply: the forwarder has cached the tunnel's address by then.
+**Failed attempt.** The first fix followed the name's CNAME records, and let the queries for the targets pass to unlisted servers. A model reviewing it found that a gateway's dnsmasq or unbound then gave the covered target's real address to its whole LAN, also after the tunnel had stopped.
 
-**Test.** `TestLocalForwarderResolvesAliasOfExcludedName`.
+**Test.** `TestLocalForwarderResolvesAliasOfExcludedName` checks both the alias and the target.
 
-**Cost.** One more local query for each lookup of such a name, and one for each alias. A program that asks an unlisted server directly gets the target's real address (`TestKnownIssueAliasTargetOfOwnHostPassesToUnlistedServer`).
+**Cost.** One more query for each lookup of such a name. The forwarder's other clients get the tunnel's address for the alias.
+
+**What stays.** Only a UDP query to an unlisted server on another machine is recorded. With any other forwarder the alias gets the tunnel's address, or none (`TestKnownIssueAliasOfOwnHostIsInterceptedWithoutDivertedQuery`).

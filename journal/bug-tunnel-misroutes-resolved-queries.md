@@ -18,6 +18,8 @@
 **Fix.** A name server is an address, a link and its TLS settings, and belongs to a scope: a link's servers, or the global ones. The tunnel reads the scopes from the bus, asks the active ones with the longest domain at once, and takes the first success.
 A redirection matches the link unless the routes lead there anyway. While only the fallback applies, the device is a default route and the tunnel asks the fallback servers.
 
+A model reviewing the fix found that it missed a `resolv.conf` that links to systemd-resolved's list of servers, which then has only the tunnel. The tunnel now asks the fallback servers there too (`TestFallbackServersServeMachineWithoutStub`).
+
 **Rejected.** No routing domains, so that systemd-resolved routes every query itself: covered names would then go out over TLS, or fail DNSSEC validation.
 Asking systemd-resolved on one link: no link index selects its global servers.
 

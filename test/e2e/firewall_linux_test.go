@@ -4,11 +4,13 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"os/exec"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -404,6 +406,50 @@ func TestLocalForwarderResolvesAliasTarget(t *testing.T) {
 		if ip, _ := queryAddress(upstream, "wms.corp.example."); ip == "192.0.2.80" {
 			t.Errorf("stage=%d: the covered name has its public address", stage)
 		}
+	}
+}
+
+func TestLocalForwarderResolvesAliasOfExcludedName(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	// The target is covered, and its real address is that of the name server and the proxy.
+	const target = "dns.site12.example."
+	s := startSite(t)
+	requireNoError(t, os.WriteFile(s.laptop.resolvConfPath, []byte("nameserver 127.0.0.2\n"), 0))
+	proxy, err := net.Listen("tcp", "10.99.1.1:3128")
+	requireNoError(t, err)
+	defer proxy.Close()
+	go func() { _ = http.Serve(proxy, http.HandlerFunc(serveConnect)) }()
+	t.Setenv("HTTPS_PROXY", "http://proxy.example:3128")
+
+	upstream, socket := route{s.laptop, "", "10.99.1.1"}, s.laptop.listenPacket("127.0.0.2:53")
+	defer socket.Close()
+	conn, err := upstream.dial("udp", "53")
+	requireNoError(t, err)
+	defer conn.Close()
+	var connMutex sync.Mutex
+	// Every name is an alias of target. Like unbound, the forwarder asks for that by itself.
+	go func() {
+		_ = dns.ActivateAndServe(nil, socket, dns.HandlerFunc(func(writer dns.ResponseWriter, query *dns.Msg) {
+			connMutex.Lock()
+			defer connMutex.Unlock()
+			question, client := query.Question[0], dns.Client{Timeout: exchangeTimeout}
+			if reply, _, err := client.ExchangeWithConn(new(dns.Msg).SetQuestion(target, question.Qtype), &dns.Conn{Conn: conn}); err == nil {
+				alias := &dns.CNAME{Hdr: dns.RR_Header{Name: question.Name, Rrtype: dns.TypeCNAME, Class: dns.ClassINET}, Target: target}
+				reply.Answer = append([]dns.RR{alias}, reply.Answer...)
+				_ = writer.WriteMsg(reply.SetReply(query))
+			}
+		}))
+	}()
+	tunnel := s.startTunnel("tunnel")
+	waitForAnswer(t, upstream, target, "198.1")
+	waitForAnswer(t, route{s.laptop, "", "127.0.0.2"}, "proxy.example.", "10.99.1.1")
+	// The forwarder would give a LAN what it gets for target.
+	waitForAnswer(t, upstream, target, "198.1")
+	tunnel.Stop()
+	if ip, err := queryAddress(upstream, target); err == nil {
+		t.Errorf("a stopped tunnel lets the covered name get address=%s", ip)
 	}
 }
 

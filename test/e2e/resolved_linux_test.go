@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -143,6 +144,8 @@ type mockScope struct {
 	// server is an IP:PORT, with the port 0 for the default.
 	server, routingDomain                           string
 	isDown, isFallback, requiresTLS, requiresDNSSEC bool
+	// isBeforeVersion246 applies to all scopes. Such a service has only the properties without ports.
+	isBeforeVersion246 bool
 }
 
 // buildMockProperties returns the properties of each link, and at 0 the manager's.
@@ -158,6 +161,14 @@ func buildMockProperties(scopes []mockScope) map[int32]map[string]dbus.Variant {
 		Address []byte
 		Port    uint16
 		Name    string
+	}
+	type oldManagerServer struct {
+		LinkIndex, Family int32
+		Address           []byte
+	}
+	type oldLinkServer struct {
+		Family  int32
+		Address []byte
 	}
 	type domain struct {
 		LinkIndex     int32
@@ -192,7 +203,29 @@ func buildMockProperties(scopes []mockScope) map[int32]map[string]dbus.Variant {
 	if properties[1] == nil {
 		properties[1] = map[string]dbus.Variant{}
 	}
+	if slices.ContainsFunc(scopes, func(scope mockScope) bool { return scope.isBeforeVersion246 }) {
+		for linkIndex, object := range properties {
+			for _, name := range []string{"DNS", "FallbackDNS"} {
+				if linkIndex == 0 {
+					object[name] = dbus.MakeVariant(convertEntries(object[name+"Ex"], func(entry managerServer) oldManagerServer {
+						return oldManagerServer{entry.LinkIndex, entry.Family, entry.Address}
+					}))
+				} else if name == "DNS" {
+					object[name] = dbus.MakeVariant(convertEntries(object[name+"Ex"], func(entry linkServer) oldLinkServer { return oldLinkServer{entry.Family, entry.Address} }))
+				}
+				delete(object, name+"Ex")
+			}
+		}
+	}
 	return properties
+}
+
+func convertEntries[Old, New any](property dbus.Variant, convert func(Old) New) (converted []New) {
+	entries, _ := property.Value().([]Old)
+	for _, entry := range entries {
+		converted = append(converted, convert(entry))
+	}
+	return converted
 }
 
 func (s *site) startMockResolved(scopes ...mockScope) *mockResolved {
@@ -249,6 +282,15 @@ func TestUncoveredNameBelowRoutingDomainKeepsItsLinksServer(t *testing.T) {
 	}
 }
 
+func TestResolvedBeforeVersion246KeepsLinksServer(t *testing.T) {
+	if s := startBusSite(t); s != nil {
+		serveDNS(t, s.laptop.listenPacket("127.0.0.8:53"), "198.51.100.8")
+		s.requireForwarding("198.51.100.8", mockScope{server: "10.99.1.1:0", isBeforeVersion246: true}, mockScope{linkIndex: 1, server: "127.0.0.8:0", routingDomain: "corp.example"})
+		waitForAnswer(t, route{s.laptop, "", "198.18.0.2"}, "www.example.", "192.0.2.80")
+		waitForAnswer(t, route{s.laptop, "", "127.0.0.8"}, "wms.corp.example.", "198.1")
+	}
+}
+
 func TestUncoveredNameKeepsPortOfItsServer(t *testing.T) {
 	if s := startBusSite(t); s != nil {
 		serveDNS(t, s.laptop.listenPacket("127.0.0.8:5335"), "198.51.100.8")
@@ -276,15 +318,43 @@ func TestUncoveredNameGetsPositiveAnswerOfAnyLink(t *testing.T) {
 	}
 }
 
+// serveDNSOverTLS answers with ip at the address of the laptop's name server, with a certificate that later processes trust.
+func (s *site) serveDNSOverTLS(ip string) net.Listener {
+	certified := httptest.NewTLSServer(nil)
+	defer certified.Close()
+	s.t.Setenv("SSL_CERT_FILE", s.writeFile("roots.pem", string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certified.Certificate().Raw}))))
+	listener, err := tls.Listen("tcp", "10.99.1.1:853", certified.TLS)
+	requireNoError(s.t, err)
+	s.t.Cleanup(func() { listener.Close() })
+	go func() { _ = dns.ActivateAndServe(listener, nil, newDNSHandler(ip)) }()
+	return listener
+}
+
+func TestSecondTunnelSendsNoCoveredNameOverTLS(t *testing.T) {
+	s := startBusSite(t)
+	if s == nil {
+		return
+	}
+	s.serveDNSOverTLS("198.51.100.8")
+	s.startTunnel("first")
+	var device netlink.Link
+	s.laptop.enter(func() (err error) {
+		device, err = netlink.LinkByName("holdfast0")
+		return err
+	})
+	s.startMockResolved(mockScope{server: "10.99.1.1:0", requiresTLS: true},
+		mockScope{linkIndex: int32(device.Attrs().Index), server: "198.18.0.2:0", routingDomain: "site12.example"})
+	// This identity may dial nothing. systemd-resolved asks the tunnel that has the longer routing domain.
+	s.laptop.start("second", binaryPath, "tunnel", "--identity", s.resolveIdentity("server"), "--interface", "holdfast1", "--range", "100.100.0.0/16")
+	s.waitForLog("second", "intercepting")
+	second := route{s.laptop, "", "100.100.0.2"}
+	waitForAnswer(t, second, "site12.example.", "198.51.100.8")
+	waitForAnswer(t, second, "label.site12.example.", "198.1")
+}
+
 func TestUncoveredNameKeepsDNSOverTLS(t *testing.T) {
 	if s := startBusSite(t); s != nil {
-		certified := httptest.NewTLSServer(nil)
-		defer certified.Close()
-		t.Setenv("SSL_CERT_FILE", s.writeFile("roots.pem", string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certified.Certificate().Raw}))))
-		listener, err := tls.Listen("tcp", "10.99.1.1:853", certified.TLS)
-		requireNoError(t, err)
-		defer listener.Close()
-		go func() { _ = dns.ActivateAndServe(listener, nil, newDNSHandler("198.51.100.8")) }()
+		listener := s.serveDNSOverTLS("198.51.100.8")
 		s.requireForwarding("198.51.100.8", mockScope{server: "10.99.1.1:0", requiresTLS: true})
 		listener.Close()
 		if ip, err := queryAddress(route{s.laptop, "", "198.18.0.2"}, "db.wms.corp.example."); err == nil {
@@ -305,6 +375,14 @@ func TestTunnelStandsInForFallbackServers(t *testing.T) {
 	if s := startBusSite(t); s != nil {
 		runShell(t, "echo > /run/systemd/resolve/resolv.conf")
 		s.requireForwarding("192.0.2.80", mockScope{server: "10.99.1.1:0", isFallback: true}).waitForProperty(t, "DefaultRoute", true)
+	}
+}
+
+func TestFallbackServersServeMachineWithoutStub(t *testing.T) {
+	if s := startBusSite(t); s != nil {
+		// systemd-resolved lists only the tunnel once that is a default route. The mount is private to the laptop.
+		s.laptop.require("echo nameserver 198.18.0.2 > /run/systemd/resolve/resolv.conf; mount -t tmpfs tmpfs /etc; ln -s /run/systemd/resolve/resolv.conf /etc")
+		s.requireForwarding("192.0.2.80", mockScope{server: "10.99.1.1:0", isFallback: true})
 	}
 }
 

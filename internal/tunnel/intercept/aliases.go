@@ -2,52 +2,72 @@ package intercept
 
 import (
 	"context"
+	"net/netip"
 	"slices"
+	"sync"
 
 	"github.com/miekg/dns"
 )
 
-// maxAliasCount bounds the chain of CNAME records that learnAliases follows.
-const maxAliasCount = 8
+// maxDivertedNames bounds divertedQueries, because a wildcard covers any number of names.
+const maxDivertedNames = 4096
+
+// divertedQueries holds the server to which the last diverted query for each folded name was addressed. It is safe for concurrent use.
+type divertedQueries struct {
+	mutex   sync.Mutex
+	servers map[string]netip.AddrPort
+}
+
+func (d *divertedQueries) RecordServer(name string, server netip.AddrPort) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.servers == nil || len(d.servers) == maxDivertedNames {
+		d.servers = map[string]netip.AddrPort{}
+	}
+	d.servers[name] = server
+}
+
+func (d *divertedQueries) GetServer(name string) netip.AddrPort {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.servers[name]
+}
 
 // askServers is forwardToScopes for a client's or the tunnel's own query.
 func (t *Tunnel) askServers(ctx context.Context, scopes []scope, query dnsQuery) []byte {
-	isLocalForwarder := func(server nameServer) bool { return server.Addr().IsLoopback() && !isResolvedListener(server) }
-	if query.Opcode == dns.OpcodeQuery && len(query.Question) == 1 && slices.ContainsFunc(slices.Concat(scopes...), isLocalForwarder) {
-		if name := foldName(query.Question[0].Name); t.exclusions.IsListedName(name) {
-			t.learnAliases(ctx, scopes, name, query.network)
-		}
+	encoded := t.nameServers.Load().forwardToScopes(ctx, scopes, query)
+	isLocal := func(server nameServer) bool { return server.Addr().IsLoopback() }
+	if query.Opcode == dns.OpcodeQuery && len(query.Question) == 1 && slices.ContainsFunc(slices.Concat(scopes...), isLocal) &&
+		t.exclusions.IsListedName(foldName(query.Question[0].Name)) {
+		return t.resolveAliasTarget(ctx, query, encoded)
 	}
-	return t.nameServers.Load().forwardToScopes(ctx, scopes, query)
+	return encoded
 }
 
-// learnAliases lets a forwarder on this machine resolve the covered targets of an own host's or a node's name, for which it
-// would otherwise get the tunnel's address. It asks for CNAME records, because a forwarder follows those for any other type.
-func (t *Tunnel) learnAliases(ctx context.Context, scopes []scope, name, network string) {
-	ctx, cancel := context.WithTimeout(ctx, nextServerDelay)
-	defer cancel()
-	var targets []string
-	for owner := dns.Fqdn(name); len(targets) < maxAliasCount; {
-		query, reply := dnsQuery{Msg: new(dns.Msg).SetQuestion(owner, dns.TypeCNAME), network: network}, new(dns.Msg)
-		query.encoded, _ = query.Pack()
-		if reply.Unpack(t.nameServers.Load().forwardToScopes(ctx, scopes, query)) != nil || reply.Rcode == dns.RcodeServerFailure {
-			return
-		}
-		alias := findAlias(reply.Answer, owner)
-		if alias == nil {
-			break
-		}
-		owner, targets = alias.Target, append(targets, foldName(alias.Target))
-		// The forwarder can answer the next query only once the name filter passes it.
-		t.setAliasTargets(name, mergeNames(t.exclusions.GetAliasTargets(name), targets))
+// resolveAliasTarget corrects the reply of a forwarder on this machine that has got the tunnel's answer for the covered target of an alias.
+// It asks the forwarder's server itself, because the forwarder would give the target's real address to all of its clients.
+func (t *Tunnel) resolveAliasTarget(ctx context.Context, query dnsQuery, encoded []byte) []byte {
+	reply := new(dns.Msg)
+	isReal := func(ip netip.Addr) bool { return !t.options.Range.Contains(ip) }
+	if recordType := query.Question[0].Qtype; recordType != dns.TypeA && recordType != dns.TypeAAAA ||
+		reply.Unpack(encoded) != nil || slices.ContainsFunc(listAddresses(reply.Answer), isReal) {
+		return encoded
 	}
-	t.setAliasTargets(name, mergeNames(targets, nil))
-}
-
-func (t *Tunnel) setAliasTargets(name string, targets []string) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.exclusions.SetAliasTargets(name, targets) {
-		t.reconcileResolver()
+	var chain []dns.RR
+	for alias := findAlias(reply.Answer, query.Question[0].Name); alias != nil && len(chain) < len(reply.Answer); alias = findAlias(reply.Answer, alias.Target) {
+		chain = append(chain, alias)
+		server := t.divertedQueries.GetServer(foldName(alias.Target))
+		if !server.IsValid() || !t.isCoveredName(foldName(alias.Target)) {
+			continue
+		}
+		targetQuery, targetReply := dnsQuery{Msg: new(dns.Msg).SetQuestion(alias.Target, query.Question[0].Qtype), network: query.network}, new(dns.Msg)
+		targetQuery.encoded, _ = targetQuery.Pack()
+		if targetReply.Unpack(t.nameServers.Load().forwardQuery(ctx, scope{{AddrPort: server}}, targetQuery)) != nil {
+			return nil
+		}
+		reply.Answer, reply.Ns = append(chain, targetReply.Answer...), nil
+		reply.Rcode, reply.Truncated, reply.AuthenticatedData = targetReply.Rcode, targetReply.Truncated, false
+		return encodeReply(reply, query.getMaxReplySize())
 	}
+	return encoded
 }

@@ -76,6 +76,9 @@ func (s *dnsService) answerDiverted(key tunnel.FlowKey, payload []byte) (isDiver
 	query := dnsQuery{encoded: slices.Clone(payload), network: address.UDP, client: key.Source.Addr()}
 	go func() {
 		if reply, _ := s.parseQuery(&query); reply != nil {
+			for _, question := range query.Question {
+				s.tunnel.divertedQueries.RecordServer(foldName(question.Name), key.Destination)
+			}
 			s.stack.writeDatagram(key, reply)
 		}
 	}()
@@ -174,6 +177,9 @@ func (s *dnsService) parseQuery(query *dnsQuery) (reply []byte, mustForward bool
 	if answer := s.tunnel.answerLocally(query.client, query.Msg); answer != nil {
 		return encodeReply(answer, query.getMaxReplySize()), false
 	}
+	if isFromOtherTunnel(query.Msg) {
+		return encodeReply(new(dns.Msg).SetRcode(query.Msg, dns.RcodeRefused), dns.MinMsgSize), false
+	}
 	return nil, true
 }
 
@@ -197,7 +203,11 @@ func (t *Tunnel) selectScopes(query dnsQuery, server nameServer) (scopes []scope
 // forward returns a reply that concerns no covered name unchanged, and nil for silence.
 func (s *dnsService) forward(query dnsQuery, server nameServer) []byte {
 	pending := s.queries.Start(s.stack.ctx, query.client)
-	encoded := s.tunnel.askServers(pending.Context, s.tunnel.selectScopes(query, server), query)
+	scopes := s.tunnel.selectScopes(query, server)
+	encoded, isTaken := s.tunnel.nameServers.Load().askOtherTunnels(pending.Context, scopes, query)
+	if !isTaken {
+		encoded = s.tunnel.askServers(pending.Context, scopes, query)
+	}
 	pending.Finish()
 	if reply := s.tunnel.rewriteReply(query.client, encoded); reply != nil {
 		return encodeReply(reply, query.getMaxReplySize())

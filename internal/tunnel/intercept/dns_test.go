@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -213,34 +212,5 @@ func TestAliasOfExcludedNameRevealsNoCoveredAddress(t *testing.T) {
 		if len(reply.Answer) != 1 || reply.Answer[0].Header().Name != "alias.example." || dns.Field(reply.Answer[0], 1) != expected {
 			t.Errorf("answer = %v, expected only address=%s of alias.example", reply.Answer, expected)
 		}
-	}
-}
-
-func TestLocalForwarderResolvesAliasOfExcludedName(t *testing.T) {
-	var system atomic.Pointer[fakeSystem]
-	// Like unbound, it asks for the target by itself, and gets the tunnel's answer unless the name filter passes that query.
-	f := startFixture(t, startNameServer(t, func(writer dns.ResponseWriter, query *dns.Msg) {
-		reply, question := new(dns.Msg).SetReply(query), query.Question[0]
-		if question.Name == "alias.example." {
-			reply.Answer = []dns.RR{mustSucceed(dns.NewRR("alias.example. CNAME db.site.example."))}
-		}
-		if question.Qtype == dns.TypeA {
-			ip := "198.18.0.9"
-			if filter := system.Load().filter.Load(); filter != nil && slices.Contains(filter.unverified, "db.site.example") {
-				ip = "192.0.2.1"
-			}
-			reply.Answer = append(reply.Answer, mustSucceed(dns.NewRR("db.site.example. A "+ip)))
-		}
-		_ = writer.WriteMsg(reply)
-	}))
-	system.Store(f.system.(*fakeSystem))
-	f.exclusions.SetOwnHosts([]string{"alias.example"})
-	if reply := f.exchange(new(dns.Msg).SetQuestion("alias.example.", dns.TypeA)); fmt.Sprint(listAddresses(reply.Answer)) != "[192.0.2.1]" {
-		t.Errorf("reply = %s, expected the name server's address", reply)
-	}
-	f.exclusions.SetOwnHosts(nil)
-	f.setServices("printers")
-	if passed := system.Load().filter.Load().unverified; len(passed) > 0 {
-		t.Errorf("unverified = %v after the exclusion has ended, expected none", passed)
 	}
 }

@@ -34,8 +34,6 @@ type exclusions struct {
 	// resolved holds the time at which each address of an excluded name was last in an answer.
 	resolved      map[string]map[netip.Addr]time.Time
 	searchDomains []string
-	// aliasTargets holds the sorted targets of the CNAME records behind each name of IsListedName.
-	aliasTargets map[string][]string
 }
 
 // hold excludes a host for a request, or until a restarted tunnel has checked it.
@@ -45,7 +43,7 @@ type hold struct {
 }
 
 func newExclusions() *exclusions {
-	return &exclusions{hosts: map[address.Host]int{}, resolved: map[string]map[netip.Addr]time.Time{}, aliasTargets: map[string][]string{}}
+	return &exclusions{hosts: map[address.Host]int{}, resolved: map[string]map[netip.Addr]time.Time{}}
 }
 
 func parseExcludedHost(text string) address.Host {
@@ -158,29 +156,6 @@ func (e *exclusions) FindName(queried string) string {
 // IsListedName reports whether a resolver asks with a folded name for an excluded name or a node's.
 func (e *exclusions) IsListedName(queried string) bool {
 	return slices.Contains(e.ListQueriedNames(true), queried) || slices.Contains(e.ListQueriedNames(false), queried)
-}
-
-func (e *exclusions) GetAliasTargets(name string) []string {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	return e.aliasTargets[name]
-}
-
-func (e *exclusions) SetAliasTargets(name string, targets []string) (isChanged bool) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	isChanged = !slices.Equal(e.aliasTargets[name], targets)
-	e.aliasTargets[name] = targets
-	return isChanged
-}
-
-// ListAliasTargets returns the sorted targets of the names that are still listed, and forgets the others.
-func (e *exclusions) ListAliasTargets() []string {
-	listed := slices.Concat(e.ListQueriedNames(true), e.ListQueriedNames(false))
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	maps.DeleteFunc(e.aliasTargets, func(name string, _ []string) bool { return !slices.Contains(listed, name) })
-	return mergeNames(slices.Concat(slices.Collect(maps.Values(e.aliasTargets))...), nil)
 }
 
 // ListQueriedNames returns the sorted names for which FindName has a result, or else those for which it would once every node has answered.

@@ -63,6 +63,8 @@ type nameServers struct {
 	forwarders []scope
 	// byDomain replaces forwarders for the names in a folded domain. The longest one applies.
 	byDomain map[string][]scope
+	// tunnels holds the servers of the machine's other tunnels for each of their folded routing domains.
+	tunnels map[string][]nameServer
 	// others holds any further server that the system uses.
 	others []nameServer
 	// prepareSocket, if set, precedes the connect to a server.

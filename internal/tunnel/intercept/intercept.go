@@ -147,8 +147,9 @@ type Tunnel struct {
 	// nameServers holds the last result of system.ListNameServers.
 	nameServers atomic.Pointer[nameServers]
 	// searchList holds the last result of system.ReadSearchList.
-	searchList atomic.Pointer[searchList]
-	exclusions *exclusions
+	searchList      atomic.Pointer[searchList]
+	exclusions      *exclusions
+	divertedQueries divertedQueries
 	// hasResolvedNames is set after the first resolveExcludedNames.
 	hasResolvedNames atomic.Bool
 	servicesWriter   servicesWriter
@@ -420,7 +421,6 @@ func (t *Tunnel) reconcileResolver() {
 		if slices.ContainsFunc(slices.Concat(t.nameServers.Load().forwarders...), func(server nameServer) bool { return server.Addr().IsLoopback() }) {
 			names.unverified = slices.DeleteFunc(t.exclusions.ListQueriedNames(false), isUncovered)
 		}
-		names.unverified = mergeNames(names.unverified, slices.DeleteFunc(t.exclusions.ListAliasTargets(), isUncovered))
 		problems = append(problems, t.system.FilterNames(names))
 	}
 	t.resolverWarnings = t.logNewProblems(t.resolverWarnings, problems...)

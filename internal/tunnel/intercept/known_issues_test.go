@@ -151,28 +151,15 @@ func TestKnownIssueStoppedTunnelMissesNewSearchDomain(t *testing.T) {
 	expectFailure(t, !isFilteredWhileStopped, "while the tunnel is stopped, the name filter passes a covered short name in a new search domain")
 }
 
-// The name filter passes any program's query for an unverified name to an unlisted server.
 // See journal/bug-local-forwarder-intercepts-own-alias.md.
-func TestKnownIssueAliasTargetOfOwnHostPassesToUnlistedServer(t *testing.T) {
-	const target = "db.site.example"
-	// The name server is on loopback, so it counts as a local forwarder.
-	f := startFixture(t, startNameServer(t, serveZone))
-	isPassedAfterLookup := func() bool {
-		f.exchange(new(dns.Msg).SetQuestion("alias.example.", dns.TypeA))
-		filter := f.system.(*fakeSystem).filter.Load()
-		return filter != nil && slices.Contains(filter.unverified, target)
-	}
-	if isPassedAfterLookup() {
-		t.Fatalf("the name filter passes %s, although no own host is its alias", target)
-	}
+func TestKnownIssueAliasOfOwnHostIsInterceptedWithoutDivertedQuery(t *testing.T) {
+	// This forwarder has got the target's address from the tunnel's redirect for a listed server.
+	f := startFixture(t, startNameServer(t, func(writer dns.ResponseWriter, query *dns.Msg) {
+		reply := new(dns.Msg).SetReply(query)
+		reply.Answer = []dns.RR{mustSucceed(dns.NewRR("alias.example. CNAME db.site.example.")), mustSucceed(dns.NewRR("db.site.example. A 198.18.0.9"))}
+		_ = writer.WriteMsg(reply)
+	}))
 	f.exclusions.SetOwnHosts([]string{"alias.example"})
-	isPassed := false
-	// A busy machine may miss the timeout of the query for the CNAME record.
-	for attempt := 0; attempt < 100 && !isPassed; attempt++ {
-		isPassed = isPassedAfterLookup()
-	}
-	if !f.isCoveredName(target) {
-		t.Fatalf("%s is not covered", target)
-	}
-	expectFailure(t, isPassed, "the name filter passes a covered name to unlisted servers, because an own host is its alias")
+	addresses := listAddresses(f.exchange(new(dns.Msg).SetQuestion("alias.example.", dns.TypeA)).Answer)
+	expectFailure(t, slices.ContainsFunc(addresses, DefaultRange.Contains), "an own host that is an alias of a covered name gets the tunnel's address")
 }

@@ -89,14 +89,10 @@ func (l *resolvedLink) readLink(linkIndex int32) (properties busProperties, err 
 }
 
 func (l *resolvedLink) hasSettings(expectedDomains []linkDomain, expectedServers []linkServer, isDefaultRoute bool) bool {
-	var (
-		domains []linkDomain
-		servers []linkServer
-	)
 	properties, err := l.readLink(l.linkIndex)
 	return err == nil && properties["DefaultRoute"].Value() == isDefaultRoute &&
-		properties["Domains"].Store(&domains) == nil && slices.Equal(domains, expectedDomains) &&
-		properties["DNS"].Store(&servers) == nil && reflect.DeepEqual(servers, expectedServers)
+		slices.Equal(decodeProperty[linkDomain](properties, "Domains"), expectedDomains) &&
+		reflect.DeepEqual(decodeProperty[linkServer](properties, "DNS"), expectedServers)
 }
 
 // widenDomains replaces the deepest domains by their parents until at most limit remain.

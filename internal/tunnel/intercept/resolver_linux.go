@@ -44,17 +44,24 @@ func (r *resolver) ListNameServers() nameServers {
 	upstreams := r.resolved.ReadUpstreams()
 	r.upstreams = upstreams
 	listed := r.listFileServers()
-	servers := nameServers{forwarders: []scope{listed}, others: upstreams.all, prepareSocket: func(server nameServer, descriptor uintptr) {
+	servers := nameServers{forwarders: []scope{listed}, tunnels: upstreams.tunnels, others: upstreams.all, prepareSocket: func(server nameServer, descriptor uintptr) {
 		r.rank.markSocket(descriptor)
 		if server.linkIndex != 0 {
 			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_BINDTOIFINDEX, server.linkIndex)
 		}
 	}}
-	if _, err := os.Stat(resolvedUpstreamPath); err == nil && slices.ContainsFunc(listed, isResolvedStub) && !r.options.DNSListen.IsValid() {
+	// In place of the fallback servers, the list of systemd-resolved has only the tunnel.
+	usesResolved := slices.ContainsFunc(listed, isResolvedStub) || upstreams.isFallback && r.isResolvedFile()
+	if _, err := os.Stat(resolvedUpstreamPath); err == nil && usesResolved && !r.options.DNSListen.IsValid() {
 		servers.others = slices.Concat(servers.others, listed)
 		servers.forwarders, servers.byDomain = upstreams.defaults, upstreams.byDomain
 	}
 	return servers
+}
+
+func (r *resolver) isResolvedFile() bool {
+	target, _ := filepath.EvalSymlinks(r.file.path)
+	return filepath.Dir(target) == resolvedDirectory
 }
 
 func (r *resolver) listFileServers() (servers []nameServer) {
@@ -127,8 +134,7 @@ func (r *resolver) SetResolver(settings resolverSettings) error {
 		return nil
 	}
 	servers := r.listFileServers()
-	target, _ := filepath.EvalSymlinks(r.file.path)
-	usesStub, isResolvedFile := slices.ContainsFunc(servers, isResolvedStub), filepath.Dir(target) == resolvedDirectory
+	usesStub, isResolvedFile := slices.ContainsFunc(servers, isResolvedStub), r.isResolvedFile()
 	var resolvedError error
 	if usesStub || isResolvedFile {
 		resolvedError = r.resolved.Reconcile(settings.domains, settings.hasSingleLabelName, r.upstreams.isFallback)

@@ -162,8 +162,7 @@ type coveredNames struct {
 	exact, wildcardDomains []string
 	// excluded holds the names that match one of the others, and are not intercepted.
 	excluded []string
-	// unverified holds the covered names of nodes that have not answered yet, and the covered targets of own hosts' and nodes' aliases,
-	// for which a forwarder on this machine must be able to ask its own servers.
+	// unverified holds the covered names of nodes that have not answered yet, for which a forwarder on this machine must be able to ask its own servers.
 	unverified []string
 }
 

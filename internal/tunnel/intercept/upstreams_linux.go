@@ -18,6 +18,8 @@ type upstreams struct {
 	// defaults serve the names that are in no domain of byDomain.
 	defaults []scope
 	byDomain map[string][]scope
+	// tunnels is nameServers.tunnels.
+	tunnels map[string][]nameServer
 	// all holds each destination of a query in clear, also on a link that is down.
 	all           []nameServer
 	searchDomains []string
@@ -111,7 +113,7 @@ func (l *resolvedLink) readSettings() (resolvedSettings, error) {
 // buildUpstreams makes a scope of each link's servers, and one of the global servers, which are the manager's without those.
 func (s resolvedSettings) buildUpstreams(isLoop func(nameServer) bool) upstreams {
 	const dnsScopeBit = 1
-	result, scopes := upstreams{byDomain: map[string][]scope{}}, map[int32]scope{}
+	result, scopes := upstreams{byDomain: map[string][]scope{}, tunnels: map[string][]nameServer{}}, map[int32]scope{}
 	addScope := func(linkIndex int32, properties busProperties, entries []managerServer) {
 		var servers scope
 		for _, entry := range entries {
@@ -143,7 +145,16 @@ func (s resolvedSettings) buildUpstreams(isLoop func(nameServer) bool) upstreams
 	}
 	addScope(0, s.manager, global)
 	result.isFallback = result.isFallback && len(result.defaults) > 0
+	tunnels := map[int32]nameServer{}
+	for _, entry := range s.manager.decodeManagerServers("DNS") {
+		if server := entry.toNameServer(nil); isTunnelDevice(int(entry.LinkIndex)) && !isLoop(server) {
+			tunnels[entry.LinkIndex] = server
+		}
+	}
 	for _, domain := range decodeProperty[managerDomain](s.manager, "Domains") {
+		if server, found := tunnels[domain.LinkIndex]; found {
+			result.tunnels[foldName(domain.Name)] = append(result.tunnels[foldName(domain.Name)], server)
+		}
 		if !domain.IsRoutingOnly {
 			result.searchDomains = append(result.searchDomains, domain.Name)
 		}
