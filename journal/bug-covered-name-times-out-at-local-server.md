@@ -11,3 +11,5 @@
 **Test.** `TestTunnelAnswersForUnlistedLocalServer`.
 
 **Cost.** One socket and two chains. The query is still dropped where the kernel refuses payload writes.
+
+**A test that this broke.** `TestEveryNameServerAnswersCoveredNamesThroughTunnel` took a covered answer from a newly listed server on loopback as proof of its redirection. After this fix that answer came earlier, so the redirection changed during later queries and ended one, in about half of the runs. A model reviewing the fix found that. The test now also waits for TCP, which only the redirection serves.

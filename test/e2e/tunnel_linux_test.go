@@ -330,6 +330,15 @@ func TestEveryNameServerAnswersCoveredNamesThroughTunnel(t *testing.T) {
 	serveDNS(t, socket, "192.0.2.82")
 	tunnel := s.startTunnel("tunnel")
 	requireNoError(t, os.WriteFile(s.laptop.resolvConfPath, []byte("nameserver 10.99.1.1\nnameserver 127.0.0.2\nnameserver fd99::1\n"), 0))
+	// Over UDP the tunnel also answers for an unlisted server. A change of the redirects ends the queries in flight, and precedes the edit of resolv.conf.
+	waitUntil(t, convergenceTimeout, "the new servers are redirected", func() error {
+		conn, err := route{s.laptop, "", "127.0.0.2"}.dial("tcp", "53")
+		if err != nil {
+			return err
+		}
+		conn.Close()
+		return s.laptop.checkOutput("cat /etc/resolv.conf", "198.18.0.2")
+	})
 	// The scanner stands for a container with a copy of resolv.conf.
 	answers := map[route]string{
 		{s.laptop, "", "10.99.1.1"}: "192.0.2.80", {s.scanner, "", "10.99.1.1"}: "192.0.2.80", {s.laptop, "", "127.0.0.2"}: "192.0.2.81", {s.laptop, "", "fd99::1"}: "192.0.2.82",
