@@ -21,7 +21,7 @@ import (
 const (
 	maxServiceNameSize = 1024
 	// minDialTurnLength is long, because each turn can wait 10 ms or more for a processor that the application keeps busy.
-	minDialTurnLength = 64
+	minDialTurnLength = 32
 )
 
 // DialRequest describes a new stream.

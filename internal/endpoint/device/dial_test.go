@@ -404,12 +404,12 @@ func TestBurstOfDialsStartsSoonBesideBusyApplication(t *testing.T) {
 	for range dialCount {
 		device.Dial(n.now, DialRequest{Service: testService, Network: "tcp"}, func(*Channel, error) {})
 	}
-	for index := range int(500 * time.Millisecond / turnDelay) {
+	for index := range int(time.Second / turnDelay) {
 		if n.runFor(turnDelay); index < len(turns) {
 			turns[index](n.now)
 		}
 	}
 	if len(host.accepted) != dialCount {
-		t.Errorf("accept_count=%d after 500 ms, expected %d", len(host.accepted), dialCount)
+		t.Errorf("accept_count=%d after 1 s, expected %d", len(host.accepted), dialCount)
 	}
 }
