@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
@@ -31,7 +30,7 @@ type Admin struct {
 	child      *process.Child
 	cluster    *provision.Cluster
 	operators  []*operator
-	operations sync.WaitGroup
+	operations process.Operations
 }
 
 // New returns the role of child.

@@ -40,7 +40,7 @@ type Devices struct {
 	// downloadedBytes counts the verified bytes of transfers.
 	downloadedBytes atomic.Uint64
 	// operations tracks whatever records after the last arrival.
-	operations sync.WaitGroup
+	operations process.Operations
 }
 
 // group is this process's part of a group of the population.
