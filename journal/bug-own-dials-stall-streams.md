@@ -16,3 +16,6 @@ With the real SDK, routers and host in one process on two processors, 15,000 con
 
 **Cost.** One pass over the input for each turn of at least 32 dials. `BenchmarkConnect` took 1.18 to 1.25 ms before and 1.15 to 1.31 ms after, on a shared machine.
 The scheduler's queue is bounded, and refuses a dial with `OVERLOADED` once 65,536 wait. Dials that wait for one login or offer still leave together.
+
+**What stays.** A model reviewing the turns of 32 ran the simulation with 72 seeds. A stream's longest wait was 1.1 to 2.3 s, against 0.1 to 3.9 s with turns of 8, and no stream was lost.
+About one seed in ten exceeds the limit of 2 s with either length (`TestKnownIssueDialsOfClientWithoutCPUSometimesStallItsStreams`).
