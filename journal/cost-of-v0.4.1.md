@@ -46,3 +46,16 @@ Bulk writes are 13% slower at the median. The hash of each object is the likely 
 | A connect, ms | 1.10, 1.11, 1.10 | 1.03, 0.98, 0.94 |
 
 At the median, single writes are 10% slower, bulk writes 15%, and the run takes 6% more CPU. The slower connect at the end, after the region has returned, was not traced.
+
+## Writes and connects once more (68570012)
+
+This commit also has the client's queue of dials, and a leader that decodes each proposal once more.
+
+| | v0.4.0 | New |
+|---|---|---|
+| One writer, objects a second | 463, 432, 427 | 477, 341, 407 |
+| 1,000 writers | 50,412, 32,837, 45,245 | 38,857, 25,570, 45,011 |
+| Transactions of 10,000 | 318,376, 261,303, 317,356 | 270,996, 257,825, 268,919 |
+| A connect, ms | 1.14, 1.14, 1.09 | 1.04, 0.97, 1.04 |
+
+In the second run of each, the virtual processors waited over 10 s for their host. At the median, single writes are 6% slower, and concurrent and bulk writes 14 to 15%. No fire was compared at this commit.
