@@ -272,11 +272,12 @@ func (t *Tunnel) Serve(ctx context.Context, dial tunnel.DialFunc, onReady func()
 	}
 	group.Go(stack.ReadPackets)
 	group.Go(func() error {
-		// Resets must reach the programs before the device vanishes.
-		defer t.Close()
-		defer stack.Close()
-		defer stack.WaitForConnections()
 		t.maintainSystem(ctx)
+		// Resets must reach the programs before the device vanishes.
+		// These calls are not deferred, because during a panic they would block on t.mutex or on open connections.
+		stack.WaitForConnections()
+		stack.Close()
+		_ = t.Close()
 		return nil
 	})
 	return group.Wait()
