@@ -37,3 +37,6 @@ A challenge would need no clock, but is one more exchange to lose.
 **Still open.** An identity chooses the name of an address for which the standby has heard no other (`TestKnownIssueUncontradictedAnnouncementOfOtherIdentityChoosesName`), as a query for a name with that hash does in every release.
 It can make a standby in its first run refuse a listed name's address (`TestKnownIssueAnnouncementOfOtherIdentityRefusesListedAddress`). The active gateway sends the same datagram in [a real collision](bug-standby-gateway-exchanges-names.md),
 where ignoring it means the wrong server. Both need a setting that names the gateways.
+
+**Failed attempt.** A standby served a claim only within 1,024 addresses of its name's hash. Of 2,000 forged names for one address, 14 were still served, so a forger with a choice of names still succeeds.
+A gateway whose range is full of claims takes an address far from the hash: after 100,000 names in a `/19`, its peer refused 174 of its 200 new addresses instead of none. It was not kept.

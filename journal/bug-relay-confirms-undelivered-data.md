@@ -16,4 +16,7 @@ which would make each short stream send a probe. `tunnel` does wait for it, beca
 
 **Cost.** `Shutdown` waits for a slow server, and the stream keeps its circuit and sends pings until then. A stop that leaves the remainder to the kernel reports a reset for data that may still arrive.
 The wire format is unchanged. Outside Linux a relay cannot see the send queue, and confirms what its kernel has taken. A TCP program that writes and closes asks for no confirmation, and gets none.
-`TestKnownIssueUploadInSendQueueIsAcknowledgedOutsideLinux` shows the limit outside Linux, in `make test-wine`. No fix was tried: it needs each system's own socket query, and no macOS or real Windows was at hand to test one.
+`TestKnownIssueUploadInSendQueueIsAcknowledgedOutsideLinux` shows the limit outside Linux, in `make test-wine`.
+
+**Failed attempts outside Linux.** Under Wine 8, `SIO_TCP_INFO` fails with `WSAEOPNOTSUPP`, and `GetPerTcpConnectionEStats` does not exist. With `SO_SNDBUF` 0, writes of 10,000 bytes completed, of which the peer had 8,000 at a reset.
+`SIO_TCP_INFO` on Windows and `SO_NWRITE` on macOS may do, but neither system was at hand, and an untested query that misreads the queue would withhold the confirmation of every stream.

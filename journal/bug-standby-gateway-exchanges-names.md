@@ -23,3 +23,6 @@ Its cost: an announcement that another identity of the cluster signs can make a 
 One that has not heard the announcement in its first run still gives the address to the listed name (`TestKnownIssueStandbyWithoutAnnouncementGivesWildcardNamesAddressToListedName`).
 That standby has seen the same as one whose active gateway gave the address to the listed name, so it is wrong for one of the two unless it refuses every listed name.
 Separate ranges for listed and unlisted names would change the addresses that standbys of v0.4.0 derive, and a name that is no longer listed could still hold a new one's.
+
+**Failed attempt.** A standby refused a listed name's new address until a client had asked for the name or a gateway had announced it. That ended the wrong server.
+But a standby that starts after the active gateway has died, or hears no broadcast, then refused the kept address of every listed name (`TestStandbyGatewayKnowsExactNames` failed), which is the case that a standby exists for. It was not kept.

@@ -21,4 +21,11 @@ An identity that announces a wildcard's name before its first query can have tha
 
 **Still open.** A standby that misses the broadcast of a reuse keeps the former name until the repetition (`TestKnownIssueStandbyThatMissedReuseKeepsFormerName`): it has heard the same as if nothing had changed.
 Two gateways that choose one address before they hear each other keep their own names for it (`TestKnownIssueGatewaysThatMissedEachOtherKeepDifferentNames`).
-They could refuse it once they have heard, but then any identity could end every wildcard's address at the active gateway. That was not built.
+
+**Failed attempts for the missed reuse.** A standby served no claim once it held a full table's worth, because only then can an address be reused. That ended the wrong server, but every failover of a full table refused the wildcards' addresses,
+and any identity could cause that state (`TestStandbyHoldsAllNamesOfActiveGateway`, `TestSenderOfAnnouncementsDisplacesOnlyItsOwn` and three more failed).
+A gateway that held back its last evicted addresses, three quarters of a table, only postponed the reuse: 14 of 128 new addresses meant a former name instead of 48, and the standby's outdated claim still waits for the one broadcast.
+
+**Failed attempt for two choices of one address.** A gateway gave up its own choice at a contradicting announcement, once for each name, as it does a copied one. That ended the wrong server once they had heard each other.
+But any identity's datagram then ended a kept address for good, also at a gateway without a standby (`TestAnnouncementsDisplaceNoAssignment` and `TestSenderOfAnnouncementsDisplacesOnlyItsOwn` failed).
+The two datagrams differ only in their signer, so this needs a setting that names the gateways. Before they hear each other, no rule at the receiver can help.

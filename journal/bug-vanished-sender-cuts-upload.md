@@ -14,3 +14,6 @@ The connections of `tunnel`'s own stack report the same through `EPIPE` and EOF.
 
 **Cost.** One check every 2 s for a blocked pipe. Outside Linux the relay cannot see an unread FIN.
 `TestKnownIssueWriteTimeoutCutsCompleteUploadOutsideLinux` shows that, in `make test-wine`.
+
+**Failed attempts outside Linux.** Under Wine 8, `SIO_TCP_INFO` is not supported, and `WSAPoll` gives the same events for unread data with and without a FIN.
+A relay that read on after any failed write was run on Linux with its socket queries off. After a keepalive's timeout it delivered all data, but had to end with a reset, because a cut upload looks the same.
