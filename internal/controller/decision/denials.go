@@ -38,10 +38,14 @@ func ListDenials(snapshot *store.Snapshot, removals []store.Removal) (denials []
 // the snapshot has reached the index that allowed held. Routers enforce pending blocks themselves.
 func (s *State) JudgeTerminator(held *wirev1.HeldTerminator) wirev1.Verdict {
 	access := DecodeAccess(held.Access, 0, ids.Router(held.EgressId))
-	switch denial := s.Check(&access); {
-	case denial == NotDenied:
+	if s.Allows(&access) {
 		return wirev1.Verdict_VERDICT_UNSPECIFIED
-	case s.Snapshot.Index() < access.Index || s.Blocks.Contains(access.Host.ID):
+	}
+	// A router takes VERDICT_UNKNOWN for an allow of the log, so a pending block must not hide a denial.
+	committed := *s
+	committed.Blocks = new(Blocks)
+	switch denial := committed.Check(&access); {
+	case denial == NotDenied || s.Snapshot.Index() < access.Index:
 		return wirev1.Verdict_VERDICT_UNKNOWN
 	case denial.IsRouterDenial():
 		return wirev1.Verdict_VERDICT_ROUTER_DENIED

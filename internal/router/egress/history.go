@@ -46,3 +46,8 @@ func (h *revocationHistory) isOutdated(entry *access, index uint64) bool {
 	}
 	return index < revokedIndex || slices.ContainsFunc(h.lost, func(lost *wirev1.IndexRange) bool { return protocol.ContainsIndex(lost, index) })
 }
+
+// RestoreHistory takes every subject as revoked at revocationIndex. No controller repeats the changes that an earlier start has heard.
+func (e *Egress) RestoreHistory(revocationIndex uint64) {
+	e.history.record(&wirev1.Changes{Everything: true, RevocationIndex: revocationIndex})
+}

@@ -198,6 +198,7 @@ func (h handler) ExportCache(saved *wirev1.SavedCache) {
 
 func (h handler) RestoreCache(now clock.Instant, saved *wirev1.SavedCache) {
 	h.Ingress.RestoreCache(now, saved)
+	h.Egress.RestoreHistory(saved.RevocationIndex)
 	h.Devices.RestoreGrants(saved.Grants)
 }
 

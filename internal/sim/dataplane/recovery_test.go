@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/core"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -106,6 +107,30 @@ func TestRecoveryEndsAccessThatItUndoes(t *testing.T) {
 			s.expectRefusal(nil)
 		})
 	}
+}
+
+// A recovery announces no denials, so only the check of the first open refuses what it has undone.
+func TestRestartedEgressChecksAccessThatRecoveryHasUndone(t *testing.T) {
+	s := newScript(t, addBetaHost)
+	s.revoke(s.getDialPermission())
+	s.runFor(time.Second)
+	lost := s.revocations[s.getDialPermission()]
+	s.controllers[1].isLagging = true
+	s.controllers[2].isLagging = true
+	s.grant(s.getDialPermission())
+	s.runFor(6 * time.Second)
+	s.warmCache()
+	s.cut(s.listRouters(1, 2), s.listProcesses(isController), false)
+	s.forceRecovery(s.controllers[1], s.controllers[2])
+	s.recordRevocation(s.getDialPermission(), lost.index)
+	s.runFor(5 * time.Second)
+	heal := s.cut(s.listRouters(3, 4), s.listProcesses(isController), false)
+	s.runFor(5 * time.Second)
+	s.restartRouters(3, 4)
+	s.runFor(rebindBound)
+	heal()
+	s.runFor(revocationBound)
+	s.expectRefusal(apierror.OutcomeUnknown)
 }
 
 // The egresses first hear of the revocation together with the recovery.

@@ -150,3 +150,43 @@ func TestKnownIssueRestartedControllerForgetsRevokedHost(t *testing.T) {
 	}
 	s.expectFailure(failureCount > 0, "failure_count=%d of 10 dials just after a host's new grant get NO_TERMINATOR from a controller that has restarted since the revocation", failureCount)
 }
+
+// See journal/bug-minority-misses-restored-access.md.
+func TestKnownIssueMinorityMissesRestoredAccess(t *testing.T) {
+	const partitionDuration = 30 * time.Second
+	withdrawPermission := func(s *script, lost permission) func() {
+		s.revoke(lost)
+		return func() { s.grant(lost) }
+	}
+	for name, test := range map[string]struct {
+		minorityRouterIDs []int
+		withdraw          func(s *script) (restore func())
+	}{
+		"dial policy": {[]int{1, 2}, func(s *script) func() { return withdrawPermission(s, s.getDialPermission()) }},
+		"bind policy": {[]int{3, 4}, func(s *script) func() {
+			return withdrawPermission(s, permission{apiv1.Action_ACTION_BIND, s.host, "alpha"})
+		}},
+		"service": {[]int{3, 4}, func(s *script) func() {
+			s.deleteWithPolicies(apiv1.Kind_KIND_SERVICE, "alpha")
+			return s.recreateService
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			s.expectRequest(time.Second)
+			restore := test.withdraw(s)
+			s.runFor(3 * time.Second)
+			endIsolation := s.controllers[2].isolate()
+			endCut := s.cut(s.listRouters(test.minorityRouterIDs...), s.listProcesses(isController)[:2], false)
+			s.runFor(10 * time.Second)
+			restore()
+			s.runFor(partitionDuration)
+			err := s.dialAndWait(s.client, requestPattern).dialError
+			endIsolation()
+			endCut()
+			s.runFor(revocationBound)
+			s.expectRequest(time.Second)
+			s.expectFailure(err != nil, "dial %s after the restoration: error = %v", partitionDuration, err)
+		})
+	}
+}

@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -95,6 +97,24 @@ func TestMinorityOffersNoRevokedHost(t *testing.T) {
 				s.expectRefusal(nil)
 			})
 		})
+	}
+}
+
+// The block reaches the informed controller while the minority's answer is on its way to the ingress.
+func TestPendingBlockLiftsNoDenialOfHost(t *testing.T) {
+	for delay := 20 * time.Millisecond; delay <= 120*time.Millisecond; delay += 25 * time.Millisecond {
+		s := newScript(t)
+		s.restartHostBesideMinority(permission{apiv1.Action_ACTION_BIND, s.host, "alpha"})
+		s.getNearestController().isolate()
+		s.runFor(5 * time.Second)
+		s.client.dial("alpha", requestPattern)
+		s.runFor(delay)
+		s.block(s.host, s.getNearestController())
+		s.runFor(3 * time.Second)
+		host := controllers.Party{Identity: s.host.id, KeyPrefix: token.KeyPrefix(s.host.credentials.PublicKey())}
+		if _, isDenied := s.findRouter(1).node.Pool.Denials.Find(controllers.Access{Party: host, IsHost: true, Service: 1}, 1); !isDenied {
+			t.Errorf("delay=%s: the ingress has lifted the denial of the host's bind", delay)
+		}
 	}
 }
 
