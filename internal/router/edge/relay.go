@@ -119,6 +119,9 @@ func (d *Device) relayBind(now clock.Instant, requestID uint64, request *wirev1.
 				Binding: request.Binding, Online: true, IsUnhealthy: request.IsUnhealthy, HandshakeKey: request.HandshakeKey, Proof: request.Proof,
 				TargetProtocol: request.TargetProtocol,
 			}, grant))
+			if failure == nil {
+				d.server.ingress.HandleBind(now, ids.Service(grant.ServiceId), ids.Binding(request.Binding))
+			}
 		} else if failure != nil {
 			d.server.egress.HandleBindRefusal(now, host, ids.Binding(request.Binding), failure)
 		} else {

@@ -320,3 +320,10 @@ func (c *ticketCache) sweep(now clock.Instant) {
 	_, nextExpiryMs := c.pool.Summarize()
 	c.refresh(now, now, c.byID.Select(func(cached *service) bool { return nowMs >= cached.refreshMs && nextExpiryMs >= cached.minNextExpiryMs }))
 }
+
+// HandleBind asks for a cached ticket that lacks a listener which has just bound at this router, before a controller announces it.
+func (t *Ingress) HandleBind(now clock.Instant, id ids.Service, binding ids.Binding) {
+	if cached := t.tickets.byID.Get(id); cached != nil && t.tickets.listeners[binding] == nil {
+		t.tickets.refreshes.AddIfIdle(cached, now)
+	}
+}

@@ -53,20 +53,10 @@ func TestKnownIssueIngressWithHalfOfItsLinksMissesDistantRouter(t *testing.T) {
 	s.expectFailure(first.dialError != nil, "first dial: error = %v, although the client's second router reaches the host", first.dialError)
 }
 
-// TestSiteReachesHostThatRestartedJustBeforeCut has the same faults with a later cut.
+// See journal/bug-idle-ticket-misses-restarted-host.md.
 func TestKnownIssueSiteMissesHostThatRestartedAtCut(t *testing.T) {
-	var local *device
-	s := newScript(t, func(s *script) { local = s.addDevice("alpha", 1, 2) })
-	s.expectRequest(time.Second)
-	s.runFor(90 * time.Second)
-	local.crash(stateExited)
-	s.runFor(time.Second)
-	local.restart()
-	s.waitUntil("the host has bound", time.Second, func() bool { return local.listener != nil })
-	s.partition(s.listRouters(1, 2)...)
-	s.runFor(5 * time.Second)
-	dialed := s.dialAndWait(s.client, requestPattern)
-	s.expectFailure(dialed.dialError != nil, "dial: error = %v, although a host bound at the client's router before the cut", dialed.dialError)
+	s, err := dialAfterCutAtBind(t, func(s *script) { s.getNearestController().crash(stateExited) })
+	s.expectFailure(err != nil, "dial: error = %v, although a host bound at the client's router before the cut", err)
 }
 
 // TestStreamMovesToStandbyOnSmallerSideOfPartition has the same faults with a second router on the client's LAN.

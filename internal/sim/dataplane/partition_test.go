@@ -111,6 +111,28 @@ func TestSiteReachesHostThatRestartedJustBeforeCut(t *testing.T) {
 	s.expectRequest(time.Second)
 }
 
+// dialAfterCutAtBind restarts a host at the client's site, and cuts the site's line within 5 ms of the bind.
+func dialAfterCutAtBind(t *testing.T, prepare func(*script)) (*script, error) {
+	var local *device
+	s := newScript(t, func(s *script) { local = s.addDevice("alpha", 1, 2) })
+	prepare(s)
+	s.expectRequest(time.Second)
+	s.runFor(90 * time.Second)
+	local.crash(stateExited)
+	s.runFor(time.Second)
+	local.restart()
+	s.waitUntil("the host has bound", time.Second, func() bool { return local.listener != nil })
+	s.partition(s.listRouters(1, 2)...)
+	s.runFor(5 * time.Second)
+	return s, s.dialAndWait(s.client, requestPattern).dialError
+}
+
+func TestSiteReachesHostThatBoundAtCutWithNearController(t *testing.T) {
+	if _, err := dialAfterCutAtBind(t, func(*script) {}); err != nil {
+		t.Errorf("dial: error = %v, expected the host at the client's router", err)
+	}
+}
+
 // The host learns of the removal through router 3, and logs in through router 1, which reaches only the removed controller.
 func TestTokenOfRemovedControllerCausesNoLoginLoop(t *testing.T) {
 	var host *device
