@@ -13,3 +13,7 @@
 **Cost.** One more signature after such an identity gains an attribute.
 
 **Left.** A statement that was signed before the return, and reaches the host after the dial, still resets the stream. A host that already holds it omits the attribute until the client's next token. `TestKnownIssueLateStatementResetsStreamWithRestoredAttribute` shows the reset.
+
+**Failed attempt.** The host ignored a statement whose index was not above that of the stream's circuit. That kept the stream in the test, but the index proves no restoration.
+It is the greater of the ticket's and the session's, so any ticket from after a real loss would let a stream keep the attribute. The host gets the same token, open and statement in both cases.
+Only a newer statement tells them apart, and waiting for one would delay the reset after every real loss.

@@ -20,4 +20,8 @@ Such a router is either dead, and then the attempt loads nothing, or in another 
 
 **Still open.** That fix helps only if the site has a controller, or one of its routers already holds the client's session. The recorded load had neither, and stalled again with the fix.
 The site's routers cannot tell whether the client may use them. `TestKnownIssueSiteWithoutControllerServesNoNewClient` shows the stall.
-A fix needs a confirmation that a device can carry to another router, or a connection in advance to each site that it has streams to. [Direct links](direct-links.md) gives the cost of each, and neither was built.
+A fix needs a confirmation that a device can carry to another router, or a connection in advance to each site that it has streams to. [Direct links](direct-links.md) gives the cost of each.
+
+**An attempt that was not kept.** A client with an open stream connected once for each token to every router that it may use, and presented the token. Each router retained that session.
+The stall fell to 1.7 s, and the simulation's other tests passed, apart from the expected failures, which were not run. But a healthy client with two more routers made 14 connections in 30 minutes, where it makes none.
+Each such connection needs a controller's confirmation, so the load after a region's loss would be multiplied by the number of routers that a client may use. Asking only the egresses of its streams needs their names in each offer, and still sends every client of a service to the same two routers.
