@@ -15,4 +15,18 @@ The egress had the same mistake in another form. Its check of held frames goes t
 
 **Wrong guess.** The first note blamed the lack of CPU, and the README listed it so.
 
-**By reading, not reproduced.** The follower's denial also stands if the leader answers `OVERLOADED`, or was elected since its last status.
+## An overloaded leader
+
+**Found by** reading the fix, and shown with simulated controllers. The follower's denial also stood if the leader answered `OVERLOADED`, because a denial ranks above that error.
+
+**Fix.** A dial or a bind then gets the leader's `OVERLOADED`. The router has recorded the denial, so its cache does not allow the request meanwhile.
+It records no `UNAUTHENTICATED`, so that error stays final: replacing it would let the cache answer.
+
+**Cost.** While the leader sheds requests, a dial that policy does deny can get `OVERLOADED` too.
+
+**Test.** `TestFollowersDenialIsNotFinalBesideOverloadedLeader` failed before.
+
+## A new leader (open)
+
+A router learns of a new leader from its next status, up to 500 ms after the election. Until then a lagging follower's denial is final (`TestKnownIssueFollowersDenialIsFinalBeforeStatusOfNewLeader`).
+Nothing was tried in code. An early status would only shorten that time, and asking every controller would multiply the cost of each denial in an outage.

@@ -78,6 +78,8 @@ type call struct {
 	failure *apiv1.Error
 	// provisional is a follower's reply that denies held frames, or nil. It is the result unless a better informed controller answers.
 	provisional *wirev1.ControllerMessage
+	// leaderOverload is the leader's OVERLOADED, or nil.
+	leaderOverload *apiv1.Error
 	// unaware holds the controllers that know of no listener or no path.
 	unaware Opinions
 	// allowedIndex is the greatest index at which one of them has allowed the request.
@@ -265,6 +267,9 @@ func (c *call) handleReply(now clock.Instant, index int, reply *wirev1.Controlle
 		c.allowedIndex = max(c.allowedIndex, failure.Index)
 		mayAsk = c.pool.HasOtherOpinion(&c.unaware) || c.pool.spendRetry()
 	case apierror.Overloaded:
+		if answered.target.status.IsLeader {
+			c.leaderOverload = failure
+		}
 		mayAsk = c.pool.spendRetry()
 	}
 	c.advance(now, mayAsk)
@@ -295,6 +300,11 @@ func (c *call) fail(now clock.Instant) {
 	if c.provisional != nil {
 		c.finish(now, c.provisional)
 		return
+	}
+	// The leader may know of a later grant. Pool.Denials holds the follower's denial, so no cache allows the request meanwhile.
+	isRecordedDenial := apierror.Code(c.failure.GetCode()) == apierror.PermissionDenied && (c.Request.GetDial() != nil || c.Request.GetBind() != nil)
+	if isRecordedDenial && c.leaderOverload != nil {
+		c.failure = c.leaderOverload
 	}
 	if c.failure == nil {
 		c.failure = apierror.ToProto(apierror.New(apierror.Unavailable, "no controller answers the router in time: asked_count=%d", len(c.attempts)))

@@ -1,0 +1,61 @@
+package controllers
+
+import (
+	"testing"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+func TestFollowersDenialIsNotFinalBesideOverloadedLeader(t *testing.T) {
+	device := &wirev1.Device{IdentityId: 1}
+	dial := &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Dial{Dial: &wirev1.DialRequest{Service: "wms"}}}
+	bind := &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Bind{Bind: &wirev1.BindRequest{Service: "wms"}}}
+	for name, test := range map[string]struct {
+		request          *wirev1.RouterMessage
+		leaderIndex      int
+		denial, expected apierror.Code
+	}{
+		"dial":                 {dial, 2, apierror.PermissionDenied, apierror.Overloaded},
+		"bind":                 {bind, 2, apierror.PermissionDenied, apierror.Overloaded},
+		"leader answers first": {dial, 0, apierror.PermissionDenied, apierror.Overloaded},
+		"unrecorded denial":    {dial, 2, apierror.Unauthenticated, apierror.Unauthenticated},
+	} {
+		w := newWorld(t)
+		for _, controller := range w.controllers {
+			controller.refuseAll(test.denial)
+		}
+		w.controllers[test.leaderIndex].status.IsLeader = true
+		w.controllers[test.leaderIndex].refuseAll(apierror.Overloaded)
+		w.runFor(time.Second)
+		var code apierror.Code
+		w.pool.Call(w.now, Call{Device: device, Request: test.request, Finish: func(_ clock.Instant, reply *wirev1.ControllerMessage) {
+			code = apierror.Code(reply.GetError().GetCode())
+		}})
+		if w.runFor(time.Second); code != test.expected {
+			t.Errorf("%s: code=%v, expected %v", name, code, test.expected)
+		}
+		_, isRecorded := w.pool.Denials.Find(Access{Party: Party{Identity: 1}, IsHost: test.request == bind, ServiceName: "wms"}, 9)
+		if !isRecorded && code == apierror.Overloaded {
+			t.Errorf("%s: the follower's denial does not overrule a cached allow from index=9", name)
+		}
+	}
+}
+
+// See journal/bug-dial-denied-after-grant-without-cpu.md.
+func TestKnownIssueFollowersDenialIsFinalBeforeStatusOfNewLeader(t *testing.T) {
+	w := newWorld(t)
+	w.controllers[0].refuseAll(apierror.PermissionDenied)
+	elected := w.controllers[2].status
+	elected.IsLeader, elected.Index = true, elected.Index+2
+	if reply, _ := w.callLookup(); !IsDenial(reply.GetError()) {
+		t.Fatalf("the known issue no longer shows: reply=%v", reply)
+	}
+	w.runFor(500 * time.Millisecond)
+	if reply, _ := w.callLookup(); reply.GetLookup() == nil {
+		t.Fatalf("reply=%v after the leader's status, expected its answer", reply)
+	}
+	t.Skip("expected failure: a follower's denial is final until the router has a status of the new leader")
+}
