@@ -23,11 +23,13 @@ const (
 	// provisional terminator before the others try.
 	maintenanceInterval = time.Second
 	maxRecordBatchSize  = 5000
+	// pruneRoundCount is the number of maintenance rounds between two scans of the cached statements.
+	pruneRoundCount = 60
 )
 
 func (c *Controller) runMaintenance() {
 	var providerWarnings []string
-	for {
+	for round := 1; ; round++ {
 		select {
 		case <-c.lifetime.Done():
 			return
@@ -37,6 +39,9 @@ func (c *Controller) runMaintenance() {
 			c.options.Logger.Error("cannot refresh the controller's certificate", "error", err)
 		}
 		c.api.RecordRemovals()
+		if round%pruneRoundCount == 0 {
+			c.gateway.Load().PruneStatements(c.store.Current())
+		}
 		providerWarnings = c.logProviderWarnings(providerWarnings)
 		// Without quorum they are dropped, because they could be outdated when it returns.
 		roleChanges := c.store.Current().TakeRoleChanges()

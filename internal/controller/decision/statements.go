@@ -120,3 +120,18 @@ func (a *Authority) recordUnlistedLoss(state *State, identity *store.Identity, s
 		a.attributeStatements.Store(identity.ID, &attributeStatement{lossIndex: index})
 	}
 }
+
+// PruneStatements drops the statements of the services and identities that snapshot has deleted.
+// It keeps an ID that snapshot has not assigned yet, which a concurrent decision may have stored.
+func (a *Authority) PruneStatements(snapshot *store.Snapshot) {
+	for key := range a.serviceStatements.Range {
+		if id := key.(uint32); id <= snapshot.LastID(apiv1.Kind_KIND_SERVICE) && snapshot.Service(ids.Service(id)) == nil {
+			a.serviceStatements.Delete(key)
+		}
+	}
+	for key := range a.attributeStatements.Range {
+		if id := uint32(key.(ids.Identity)); id <= snapshot.LastID(apiv1.Kind_KIND_IDENTITY) && snapshot.FindName(apiv1.Kind_KIND_IDENTITY, id) == "" {
+			a.attributeStatements.Delete(key)
+		}
+	}
+}

@@ -54,6 +54,25 @@ func TestTokenEndsWithItsTarget(t *testing.T) {
 	}
 }
 
+func TestExpiredTokenIsVoidUntilEarlierTokenExpires(t *testing.T) {
+	f := newWarehouse(t)
+	longLived := newToken("host", identityKind, "host")
+	longLived.ExpiryMs = 2 * testExpiryMs
+	f.apply(Put(longLived))
+	f.apply(Put(newToken("scanner", identityKind, "scanner")))
+	for _, step := range []struct {
+		timeMs       int64
+		deletedCount uint32
+	}{{testExpiryMs, 0}, {longLived.ExpiryMs, 2}} {
+		transaction := Put(&apiv1.EnrollmentToken{SecretHash: deriveKey("later"), TargetKind: routerKind, Target: "edge", ExpiryMs: 3 * testExpiryMs})
+		transaction.TimeMs = step.timeMs
+		if result := f.apply(transaction); result.DeletedCount != step.deletedCount {
+			t.Errorf("time_ms=%d: deleted_count=%d, expected %d", step.timeMs, result.DeletedCount, step.deletedCount)
+		}
+		f.expectRefusal(newEnrollment("scanner", "", "a", step.timeMs), apierror.Unauthenticated, "expired")
+	}
+}
+
 func TestKeyCreatesIdentities(t *testing.T) {
 	f := newWarehouse(t)
 	key := &apiv1.EnrollmentKey{Name: "fleet", SecretHash: deriveKey("fleet"), Attributes: []string{"scanner"}, ExpiryMs: testExpiryMs, MaxUses: 2}
