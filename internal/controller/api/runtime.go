@@ -74,7 +74,7 @@ func (s *Server) PredictLoss(ctx context.Context, request *apiv1.PredictLossRequ
 	if err != nil {
 		return nil, err
 	}
-	return view.PredictLoss(request, s.BuildStatus().Members)
+	return view.PredictLoss(request, includeLostVoters(s.BuildStatus().Members, s.Node.Status()))
 }
 
 // ListUnrenewed implements RuntimeService.

@@ -103,15 +103,27 @@ func (s *Server) BuildStatus() *apiv1.ClusterStatus {
 		status.Members = append(status.Members, described)
 	}
 	status.ProviderWarnings = s.ListProviderWarnings()
-	status.Warnings = slices.Concat(listWarnings(status), listConsensusWarnings(raft), s.Gateway.ListWarnings(), s.Mismatches.ListWarnings(), status.ProviderWarnings)
+	raftMembers := includeLostVoters(status.Members, raft)
+	status.Warnings = slices.Concat(listWarnings(status, raftMembers), listConsensusWarnings(raft), s.Gateway.ListWarnings(), s.Mismatches.ListWarnings(), status.ProviderWarnings)
 	if status.DoubtWarning = s.Node.DescribeWritesInDoubt(); status.DoubtWarning != "" {
 		status.Warnings = append(status.Warnings, status.DoubtWarning)
 	}
 	// The warnings precede this, because such a majority may still renew the lease.
-	if lacksWritableMajority(status.Members) {
+	if lacksWritableMajority(raftMembers) {
 		status.Quorum, status.FailureTolerance = false, 0
 	}
 	return status
+}
+
+// includeLostVoters returns members as a majority is counted: a controller that has lost its disk is an unreachable voter until Raft has replaced it.
+func includeLostVoters(members []*apiv1.MemberStatus, raft consensus.Status) []*apiv1.MemberStatus {
+	members = slices.Clone(members)
+	for index, member := range members {
+		if slices.ContainsFunc(raft.Members, func(other consensus.MemberStatus) bool { return uint32(other.ID) == member.Id && other.HasLostVoter }) {
+			members[index] = &apiv1.MemberStatus{Id: member.Id, Name: member.Name, Region: member.Region, Voter: true}
+		}
+	}
+	return members
 }
 
 // lacksWritableMajority reports whether stalled disks leave too few reachable voters to commit a write.
@@ -132,7 +144,7 @@ func describeLease(current state) *apiv1.Lease {
 	return described
 }
 
-func listWarnings(status *apiv1.ClusterStatus) []string {
+func listWarnings(status *apiv1.ClusterStatus, raftMembers []*apiv1.MemberStatus) []string {
 	var warnings []string
 	warn := func(format string, arguments ...any) { warnings = append(warnings, fmt.Sprintf(format, arguments...)) }
 	switch remaining := time.Duration(status.Lease.LoginsStopInMs) * time.Millisecond; {
@@ -151,7 +163,7 @@ func listWarnings(status *apiv1.ClusterStatus) []string {
 		warn("emergency blocks in force and not yet committed: %d", count)
 	}
 	voterCount, votersByRegion := 0, map[string]int{}
-	for _, member := range status.Members {
+	for _, member := range raftMembers {
 		if member.Voter {
 			voterCount++
 			votersByRegion[member.Region]++

@@ -23,6 +23,8 @@ type MemberStatus struct {
 	Name, Region, Address string
 	Role                  Role
 	Reachable, Ready      bool
+	// HasLostVoter means that Raft still counts as a voter an identity that this joining controller no longer holds.
+	HasLostVoter bool
 	// DiskStalled means that a reachable member stores no write.
 	DiskStalled bool
 	// Index is the served index when the controller was last heard.
@@ -88,6 +90,7 @@ func (c *Core) Status() Status {
 			entry.HasRivalEpoch = peer.rival
 		}
 		entry.Role = getRole(member, raftID)
+		entry.HasLostVoter = entry.Role == RoleJoining && member != nil && !member.Learner
 		status.Members = append(status.Members, entry)
 	}
 	return status
