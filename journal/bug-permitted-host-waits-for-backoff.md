@@ -25,5 +25,12 @@ A controller now remembers each removed terminator that policy denies, by the se
 A retry delay after every grant was rejected, because a new service with no host must fail within 1 s.
 `TestDialWaitsForHostThatIsPermittedAgain` fails without the fix, for a policy, a block and a recreated service. `TestDialWaitsOnlyAfterGrantToRevokedHost` shows its bounds.
 
-If the host has exited meanwhile, dials in those 10 s wait before they fail. A controller that has started since the revocation does not know of the host, and answers as before.
-`TestKnownIssueRestartedControllerForgetsRevokedHost` shows that.
+If the host has exited meanwhile, dials in those 10 s wait before they fail.
+
+## After a controller's restart
+
+The set was only in memory, so a controller that had started since the revocation gave a final `NO_TERMINATOR` to 5 of 10 such dials in the simulation.
+A revocation leaves the host's terminator records in the configuration. At the end of its warm-up, a controller now adds each record that policy denies, at the cost of one scan.
+`TestRestartedControllerKnowsRevokedHost` fails without that, for a policy and for a block.
+
+The deletion of a service deletes its records, so nothing tells a restarted controller that a recreated service had a host. `TestKnownIssueRestartedControllerForgetsHostOfDeletedService` shows that.

@@ -37,6 +37,20 @@ func (n *Network) recordRevokedHosts(state *decision.State, service *serviceStat
 	}
 }
 
+// loadRevokedHosts remembers the committed terminators that state denies, which may have been removed before this start.
+func (n *Network) loadRevokedHosts(state *decision.State) {
+	for record := range state.Snapshot.TerminatorRecords() {
+		if len(n.revokedHosts) >= maxRevokedHostCount {
+			return
+		}
+		host, exists := state.Snapshot.Identity(ids.Identity(record.HostId))
+		access := decision.Access{Service: ids.Service(record.ServiceId), Host: decision.NewParty(&host), Egress: ids.Router(record.RouterId)}
+		if service := state.Snapshot.Service(access.Service); exists && service != nil && !state.Allows(&access) {
+			n.revokedHosts[revokedHost{service.Name, access.Host, access.Egress}] = struct{}{}
+		}
+	}
+}
+
 // recheckRevokedHosts renews the lostAt of each service that state permits a revoked host to bind again.
 func (n *Network) recheckRevokedHosts(state *decision.State) {
 	if state.Snapshot.ViewVersion() <= n.recheckedViewVersion {

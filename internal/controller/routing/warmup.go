@@ -29,5 +29,8 @@ func (n *Network) advanceWarmUp(state *decision.State, now clock.Instant) {
 		return len(router.committed.PublicKey) > 0 && router.presenceReporter.Load() == nil
 	})
 	isQuiet := now.Sub(max(n.readyAt, n.arrivedAt)) > warmUpQuietTime
-	n.isWarm.Store(isComplete || isQuiet || now.Sub(n.readyAt) > maxWarmUpDuration)
+	if isComplete || isQuiet || now.Sub(n.readyAt) > maxWarmUpDuration {
+		n.loadRevokedHosts(state)
+		n.isWarm.Store(true)
+	}
 }

@@ -126,29 +126,45 @@ func TestHostOfRecreatedServiceIsRevokedThroughOutdatedRouter(t *testing.T) {
 	s.expectReset(10*time.Second, opened.client)
 }
 
-// See journal/bug-permitted-host-waits-for-backoff.md.
-func TestKnownIssueRestartedControllerForgetsRevokedHost(t *testing.T) {
-	s := newScript(t)
-	bind := permission{apiv1.Action_ACTION_BIND, s.host, "alpha"}
-	failureCount := 0
+// countFailedDialsAfterRestarts dials 10 times just after restore, and restarts every controller between revoke and restore.
+func (s *script) countFailedDialsAfterRestarts(revoke, restore func()) (failureCount int) {
 	// The grants fall on different times between two statuses.
 	for index := range 10 {
 		s.expectRequest(time.Second)
-		s.revoke(bind)
+		s.commit(s.findLeader().gateway.BuildRecordBatch(10))
+		revoke()
 		for _, restarted := range s.controllers {
 			s.runFor(10 * time.Second)
 			restarted.crash(stateExited)
 			restarted.restart()
 		}
 		s.runFor(30*time.Second + time.Duration(index)*70*time.Millisecond)
-		s.grant(bind)
+		restore()
 		s.runFor(time.Millisecond)
 		if errors.Is(s.dialAndWait(s.client, requestPattern).dialError, apierror.NoTerminator) {
 			failureCount++
 		}
 		s.runFor(5 * time.Second)
 	}
-	s.expectFailure(failureCount > 0, "failure_count=%d of 10 dials just after a host's new grant get NO_TERMINATOR from a controller that has restarted since the revocation", failureCount)
+	return failureCount
+}
+
+func TestRestartedControllerKnowsRevokedHost(t *testing.T) {
+	s := newScript(t)
+	bind := permission{apiv1.Action_ACTION_BIND, s.host, "alpha"}
+	if count := s.countFailedDialsAfterRestarts(func() { s.revoke(bind) }, func() { s.grant(bind) }); count > 0 {
+		t.Errorf("failure_count=%d of 10 dials just after a host's new grant, expected 0", count)
+	}
+	if count := s.countFailedDialsAfterRestarts(func() { s.block(s.host, s.findLeader()) }, func() { s.grant(permission{holder: s.host}) }); count > 0 {
+		t.Errorf("failure_count=%d of 10 dials just after a host's unblock, expected 0", count)
+	}
+}
+
+// See journal/bug-permitted-host-waits-for-backoff.md.
+func TestKnownIssueRestartedControllerForgetsHostOfDeletedService(t *testing.T) {
+	s := newScript(t)
+	count := s.countFailedDialsAfterRestarts(func() { s.deleteWithPolicies(apiv1.Kind_KIND_SERVICE, "alpha") }, s.recreateService)
+	s.expectFailure(count > 0, "failure_count=%d of 10 dials just after a service's recreation get NO_TERMINATOR from a controller that has restarted since its deletion", count)
 }
 
 // See journal/bug-minority-misses-restored-access.md.
