@@ -11,4 +11,5 @@
 **Cost.** A new manifest field.
 
 **The alias in `resolve`.** The stored refusal of a large write has the alias, so `resolve` printed `#1` for the file. The CLI now saves the aliases in `FILE.state` with a request of unknown outcome,
-and `resolve` expands them: `TestResolveNamesFileOfLargeRefusedWrite`. They go with that entry, so a second `resolve`, or one on another machine, prints the alias (`TestKnownIssueSecondResolvePrintsAliasOfFile`).
+and `resolve` expands them: `TestResolveNamesFileOfLargeRefusedWrite`. They went with that entry, so a second `resolve` printed the alias, as did one after a refusal that had arrived.
+The file now keeps them for the last 16 settled requests too: `TestEveryResolveNamesFileOfLargeWrite` failed before. Another machine has no aliases, and prints `#1`.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -57,8 +58,16 @@ func sendTransaction(ctx context.Context, api *apiclient.Client, request *apiv1.
 		request.RequestId = apiclient.NewRequestID()
 	}
 	response, err := api.Apply(ctx, request)
-	api.SaveFileAliases(request.RequestId, aliases)
-	return response, aliases.ExpandError(err)
+	if err == nil {
+		return response, nil
+	}
+	message := err.Error()
+	err = aliases.ExpandError(err)
+	// The cluster stores a refusal with its aliases, and resolve prints it.
+	if !request.DryRun && (errors.Is(err, apierror.OutcomeUnknown) || err.Error() != message) {
+		api.SaveFileAliases(request.RequestId, aliases)
+	}
+	return nil, err
 }
 
 func (a *application) applyAndPrint(ctx context.Context, api *apiclient.Client, request *apiv1.ApplyRequest) error {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
-	"fmt"
 	"net"
 	"net/http"
 	"os"
@@ -118,31 +117,6 @@ func (f *fakeController) damageStateFiles() {
 			f.t.Fatal(err)
 		}
 	}
-}
-
-// See journal/bug-apply-refuses-export.md.
-func TestKnownIssueSecondResolvePrintsAliasOfFile(t *testing.T) {
-	f := &fakeController{writeError: apierror.OutcomeUnknown}
-	f.startServer(t)
-	var content []byte
-	for index := range 1000 {
-		content = fmt.Appendf(content, "- {kind: Identity, name: i%d}\n", index)
-	}
-	path := filepath.Join(t.TempDir(), strings.Repeat("d", 100)+".yaml")
-	if err := os.WriteFile(path, content, 0o600); err != nil {
-		t.Fatal(err)
-	}
-	for attempt := 0; attempt < 20 && f.lastSource.Load() == nil; attempt++ {
-		f.runUntilOutput("OUTCOME_UNKNOWN", "apply", "-f", path, "--request-id", "large")
-	}
-	if first, _ := f.runUntilOutput("Not applied", "resolve", "large"); !strings.Contains(first, path+":1000: refused") {
-		t.Fatalf("first output = %q, expected the file's name", first)
-	}
-	second, _ := f.runUntilOutput("Not applied", "resolve", "large")
-	if !strings.Contains(second, "#1:1000: refused") {
-		t.Fatalf("the known issue no longer shows: second output = %q", second)
-	}
-	t.Skip("expected failure: a second resolve prints #1 for the file")
 }
 
 // See journal/bug-index-falls-for-one-identity-file.md.

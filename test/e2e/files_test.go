@@ -127,11 +127,14 @@ func TestResolveNamesFileOfLargeRefusedWrite(t *testing.T) {
 	path := c.writeFile(strings.Repeat("d", 100)+"*.yaml", string(manifest)+"- {kind: Router, name: r, uplinks: [absent]}")
 	apply := []string{"apply", "-f", path, "--request-id", "large"}
 	c.runAsAdmin(apply...).requireExit(2).requireOutput(path + ":1001: ")
+	c.runAsAdmin("resolve", "large").requireExit(0).requireOutput(path + ":1001: ")
 	// As if the refusal had been lost.
 	var state map[string]any
 	content, err := os.ReadFile(c.AdminIdentity + ".state")
 	requireNoError(t, cmp.Or(err, json.Unmarshal(content, &state)))
 	state["unknown_requests"], state["checksum"] = []string{"large"}, 0
+	delete(state, "unknown_file_aliases")
+	delete(state, "settled_requests")
 	content, err = json.Marshal(state)
 	requireNoError(t, cmp.Or(err, os.WriteFile(c.AdminIdentity+".state", content, 0o600)))
 	killNodes(c.Controllers...)

@@ -67,11 +67,14 @@ func (c *Client) reportUnsettled(requestID string, sentAt time.Time, err error) 
 	return err
 }
 
-// SaveFileAliases keeps aliases for as long as the outcome of requestID is unknown.
+// SaveFileAliases keeps aliases while the outcome of requestID is unknown, and then for the last maxSettledRequests requests.
 func (c *Client) SaveFileAliases(requestID string, aliases map[string]string) {
 	c.state.applyChange(func(record *stateRecord) bool {
-		if len(aliases) == 0 || !slices.Contains(record.UnknownRequests, requestID) {
+		if len(aliases) == 0 {
 			return false
+		}
+		if !slices.Contains(record.UnknownRequests, requestID) {
+			record.addSettled(requestID)
 		}
 		if record.UnknownFileAliases == nil {
 			record.UnknownFileAliases = map[string]map[string]string{}

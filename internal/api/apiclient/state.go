@@ -21,6 +21,8 @@ const (
 	stateCopySuffix = ".copy"
 	// maxUnknownRequests bounds stateRecord.UnknownRequests. The oldest are dropped.
 	maxUnknownRequests = 10_000
+	// maxSettledRequests bounds stateRecord.SettledRequests. The oldest are dropped.
+	maxSettledRequests = 16
 )
 
 type stateRecord struct {
@@ -36,8 +38,10 @@ type stateRecord struct {
 	UnknownSinceMs map[string]int64 `json:"unknown_since_ms,omitempty"`
 	// UnknownSenderIDs holds the identity that sent each of them, because another may replace it in the identity file. v0.4.0 wrote none.
 	UnknownSenderIDs map[string]uint32 `json:"unknown_sender_ids,omitempty"`
-	// UnknownFileAliases holds, by file name, the aliases that each of them has in place of its files.
+	// UnknownFileAliases holds, by file name, the aliases that each of them, and each of SettledRequests, has in place of its files.
 	UnknownFileAliases map[string]map[string]string `json:"unknown_file_aliases,omitempty"`
+	// SettledRequests lists the request IDs whose outcome is known and may contain an alias, oldest first.
+	SettledRequests []string `json:"settled_requests,omitempty"`
 	// Checksum detects damage that leaves valid JSON. v0.4.0 wrote none.
 	Checksum uint32 `json:"checksum,omitempty"`
 }
@@ -255,6 +259,21 @@ func (r *stateRecord) removeUnknown(requestID string) (changed bool) {
 	r.UnknownRequests = slices.Delete(r.UnknownRequests, index, index+1)
 	delete(r.UnknownSinceMs, requestID)
 	delete(r.UnknownSenderIDs, requestID)
-	delete(r.UnknownFileAliases, requestID)
+	if len(r.UnknownFileAliases[requestID]) > 0 {
+		r.addSettled(requestID)
+	}
 	return true
+}
+
+// addSettled keeps the aliases of requestID until maxSettledRequests later ones are settled.
+func (r *stateRecord) addSettled(requestID string) {
+	if slices.Contains(r.SettledRequests, requestID) {
+		return
+	}
+	if r.SettledRequests = append(r.SettledRequests, requestID); len(r.SettledRequests) > maxSettledRequests {
+		if oldest := r.SettledRequests[0]; !slices.Contains(r.UnknownRequests, oldest) {
+			delete(r.UnknownFileAliases, oldest)
+		}
+		r.SettledRequests = r.SettledRequests[1:]
+	}
 }
