@@ -40,3 +40,6 @@ In the simulation it also did after a full disk had kept a bare majority from co
 **Cost.** The leader decodes each proposal once more. A leader of v0.4.0 does not raise the time.
 
 **Test.** `TestWriteThatCommitsJustAfterAStepDoesNotUndoIt`.
+
+**Open under a leader of v0.4.0.** `TestKnownIssueLeaderOfPreviousReleaseLetsWriteUndoAStep` shows it. The simulated network hands the forwarded write to Raft unchanged, as that release does.
+The write's origin cannot know of a step that follows it, and the leader's code and the rule at apply are released. An origin that left its write unmarked would bring back the first bug of this page.

@@ -68,14 +68,20 @@ func requireLateOutcomeKept(t *testing.T, runOutage func(w *world, follower *mac
 // The write restarts the retention, so it is marked as a step to the time at which it was proposed.
 func TestWriteThatCommitsJustAfterAStepDoesNotUndoIt(t *testing.T) {
 	for delay := 5 * time.Millisecond; delay < 10*time.Millisecond; delay += 500 * time.Microsecond {
-		t.Run(delay.String(), func(t *testing.T) { requireStepKept(t, delay) })
+		t.Run(delay.String(), func(t *testing.T) { requireStepKept(t, startThreeMembers(), delay) })
 	}
 }
 
-// requireStepKept submits a write, and a step of cluster time after delay.
-func requireStepKept(t *testing.T, delay time.Duration) {
-	const offset = 2 * replica.MinRequestRetention
+// See journal/bug-late-commit-forgot-its-request-id.md.
+func TestKnownIssueLeaderOfPreviousReleaseLetsWriteUndoAStep(t *testing.T) {
 	w := startThreeMembers()
+	w.network.proposesForwardsUnchanged = true
+	expectViolation(t, func() { requireStepKept(t, w, 5*time.Millisecond) })
+}
+
+// requireStepKept submits a write, and a step of cluster time after delay.
+func requireStepKept(t *testing.T, w *world, delay time.Duration) {
+	const offset = 2 * replica.MinRequestRetention
 	leader, follower := w.machines[0], w.machines[1]
 	w.requireWrite(t, leader)
 	w.advance(2 * replica.RetentionMargin)
