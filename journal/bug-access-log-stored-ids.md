@@ -13,3 +13,4 @@ That left `#ID` in `get circuits` and in a following `audit` while the owner was
 **Test:** `TestCircuitOfLaterStateIsFoundAndNamed`, `TestCircuitOfLaggingOwnerGetsNamesFromOtherController`, `TestEventGetsOnlyNamesThatMatchItsHashes`.
 
 **Cost:** One more request for each batch with an unknown ID. An `audit_file` that receives the event before the controller catches up still shows `#ID`, with the name's hash. `TestKnownIssueAuditFileOfLaggingControllerShowsIDs` shows it.
+A controller that is cut off from its peers has only the ID and a 32-bit hash, so it can either write the line so or withhold it until the partition ends. A fix needs the names in each router's report, which was not tried.

@@ -12,3 +12,7 @@
 to undo the removal of one, the person must enroll again (`TestKnownIssuePutCannotRestoreAttributeOfSelfEnrolledPerson`). With a provider, each put of an identity costs one more lookup.
 
 **Test.** `TestPutAddsNoAttributeThatALoginWouldRefuse`.
+
+**Narrowed.** A put may add an attribute that the provider grants to everyone, because no login can lack it. `TestPutRestoresAttributeThatEveryIDTokenGrants` failed before.
+A mapped attribute stays refused. A person who had it and one who never had the claim leave the same identity in the store, so accepting it for one locks out the other.
+Telling them apart takes a stored list of each person's granted attributes, which was not tried.

@@ -36,3 +36,27 @@ func TestPutAddsNoAttributeThatALoginWouldRefuse(t *testing.T) {
 		t.Errorf("error=%v, expected CONFLICT", err)
 	}
 }
+
+func TestPutRestoresAttributeThatEveryIDTokenGrants(t *testing.T) {
+	f := newWarehouse(t)
+	f.apply(Put(&apiv1.OidcProvider{
+		Name: "corp", Issuer: "https://login.example", Audience: "holdfast", Attributes: []string{"staff"},
+		Mappings: []*apiv1.ClaimMapping{{Claim: "groups", Value: "payroll", Attributes: []string{"accountant"}}},
+	}))
+	f.apply(newUpdate(&apiv1.Update{Body: &apiv1.Update_EnrollStaff{EnrollStaff: &apiv1.EnrollStaff{
+		Name: "ana", Staff: &apiv1.Staff{Provider: "corp", Subject: "1"}, PublicKey: deriveKey("ana"), Attributes: []string{"dispatcher", "staff"},
+	}}}))
+	for _, attributes := range [][]string{{"dispatcher"}, {"dispatcher", "staff"}} {
+		transaction := Put(&apiv1.Identity{Name: "ana", Attributes: attributes})
+		if err := f.PrepareTransaction(transaction); err != nil {
+			t.Fatalf("attributes=%v: %v", attributes, err)
+		}
+		f.apply(transaction)
+		if identity := f.findIdentity("ana"); !identity.SelfEnrolled || len(identity.Attributes) != len(attributes) {
+			t.Fatalf("identity=%+v, expected a self-enrolled one with attributes=%v", identity, attributes)
+		}
+	}
+	if _, err := f.DryRunPrepared(Put(&apiv1.Identity{Name: "ana", Attributes: []string{"accountant"}})); apierror.CodeOf(err) != apierror.Conflict {
+		t.Errorf("error=%v for an attribute that needs a claim, expected CONFLICT", err)
+	}
+}
