@@ -59,3 +59,21 @@ This commit also has the client's queue of dials, and a leader that decodes each
 | A connect, ms | 1.14, 1.14, 1.09 | 1.04, 0.97, 1.04 |
 
 In the second run of each, the virtual processors waited over 10 s for their host. At the median, single writes are 6% slower, and concurrent and bulk writes 14 to 15%. No fire was compared at this commit.
+
+## The data center's fire again (bfd51102)
+
+`holdfast-sim run scenarios/data-center-fire.yaml --scale 0.1 --seed 42 --leak-timeout 0`. In the first pair, the virtual processors waited 2,517 s and 1,238 s for their host, against 3 to 42 s in the others.
+That run of v0.4.0 was void, failed 274 connects and the check of P5, and is left out. The other five passed, failed none of their 300,647 connects, and lost no stream.
+
+| | v0.4.0 | New |
+|---|---|---|
+| The minute after the fire, warm p99.9 in ms | 234, 233 | 268, 235, 239 |
+| Cold | 300, 295 | 358, 282, 660 |
+| The same from 3 s after the fire, warm | 120, 120 | 251, 226, 236 |
+| With one controller left, warm | 120, 119 | 246, 165, 236 |
+| After the return, warm | 118, 119 | 145, 129, 141 |
+| The whole run, warm p99 | 117, 117 | 116, 117, 119 |
+| Slowest refusal of a write without quorum, ms | 505, 489 | 660, 679, 658 |
+| CPU seconds of the whole run | 3,050, 2,977 | 3,623, 3,280, 3,150 |
+
+The p99 is unchanged, but while the region is down, over 0.1% of the warm connects now take about 110 ms longer. Which fix causes it was not traced.
