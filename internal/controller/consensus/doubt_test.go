@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/storage"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
@@ -22,7 +23,8 @@ func appendReleasedLog(t *testing.T, member *testMember, batchSizes []uint64) ui
 	defer directory.Close()
 	state, err := directory.ReadLog()
 	requireNoError(t, err)
-	state.Metadata.HasDeterministicOutcomes = false
+	// v0.4.0 builds a new base, and copies the metadata with its unknown fields.
+	state.Base = &peerv1.LogBase{Index: state.Base.Index, Term: state.Base.Term, Membership: state.Base.Membership}
 	last := state.Entries[len(state.Entries)-1]
 	state.HardState.Commit = last.Index
 	state.Entries = append(state.Entries, &peerv1.Entry{Index: last.Index + 1, Term: last.Term})
@@ -81,6 +83,26 @@ func TestUpgradeNamesWritesInDoubt(t *testing.T) {
 				t.Errorf("warning = %q after the report was deleted, expected none", warning)
 			}
 		})
+	}
+}
+
+func TestRestartOfThisReleaseNamesNoWriteInDoubt(t *testing.T) {
+	t.Parallel()
+	member := newCluster(t, nil, "east").members[0]
+	refusal, err := member.commit("refused", encodeCommand(t, &apiv1.Transaction{Deletes: []*apiv1.Reference{{Kind: apiv1.Kind_KIND_SERVICE, Name: "absent"}}}))
+	requireError(t, err, apierror.NotFound)
+	transaction := store.Put(&apiv1.Identity{Name: "conditional"})
+	transaction.ExpectedIndex = refusal.Index
+	_, err = member.commit("conditional", encodeCommand(t, transaction))
+	requireNoError(t, err)
+	for _, name := range []string{"first", "second"} {
+		member.crash()
+		member.start()
+		_, err = member.commit(name, encodeIdentity(t, name))
+		requireNoError(t, err)
+	}
+	if warning := member.node().DescribeWritesInDoubt(); warning != "" {
+		t.Errorf("warning = %q, expected none", warning)
 	}
 }
 

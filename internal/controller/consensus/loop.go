@@ -146,6 +146,9 @@ func (n *Node) runLogWriter() {
 		case <-n.ctx.Done():
 			return
 		case batch := <-n.batches:
+			if batch.Base != nil {
+				batch.Base.HasDeterministicOutcomes = true
+			}
 			err := n.directory.WriteBatch(batch)
 			n.enqueue(func() { n.core.HandleWritten(err) })
 		}

@@ -187,7 +187,7 @@ func (n *Node) replay() error {
 		return err
 	}
 	doubts := &doubtFinder{readExpectedIndex: n.options.ReadExpectedIndex, batchEnds: batchEnds, lastWriteIndex: state.GetMetadata().GetSnapshotIndex()}
-	if doubts.readExpectedIndex != nil && !state.GetMetadata().GetHasDeterministicOutcomes() {
+	if doubts.readExpectedIndex != nil && !state.GetBase().GetHasDeterministicOutcomes() {
 		n.replica.Observer = doubts.observeOutcome
 	}
 	report, err := n.performTask(n.core.Flush().Tasks[0])

@@ -148,7 +148,6 @@ func New(config Config, state *peerv1.LogBatch) (*Core, error) {
 		return nil, fmt.Errorf("the data belongs to cluster_id=%s controller_id=%d, but the credentials to cluster_id=%s controller_id=%d",
 			metadata.ClusterId, metadata.ControllerId, config.ClusterID, config.Self)
 	}
-	metadata.HasDeterministicOutcomes = true
 	c := &Core{config: config, now: config.Clock.Now()}
 	c.disk = diskState{metadata: metadata, hardState: state.HardState.CloneVT(), needsRewrite: true}
 	if err := c.Err(); err != nil {

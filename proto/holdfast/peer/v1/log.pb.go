@@ -466,12 +466,15 @@ func (x *LogBatch) GetOverlay() []*Entry {
 
 // LogBase is the position before the first Raft entry.
 type LogBase struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Membership    *Membership            `protobuf:"bytes,3,opt,name=membership,proto3" json:"membership,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Index      uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Term       uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Membership *Membership            `protobuf:"bytes,3,opt,name=membership,proto3" json:"membership,omitempty"`
+	// False in a file that a release up to v0.4.0 wrote, which could refuse a conditional write depending on its batch.
+	// Such a release drops unknown fields here at each start, and keeps those of Metadata.
+	HasDeterministicOutcomes bool `protobuf:"varint,4,opt,name=has_deterministic_outcomes,json=hasDeterministicOutcomes,proto3" json:"has_deterministic_outcomes,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *LogBase) Reset() {
@@ -523,6 +526,13 @@ func (x *LogBase) GetMembership() *Membership {
 		return x.Membership
 	}
 	return nil
+}
+
+func (x *LogBase) GetHasDeterministicOutcomes() bool {
+	if x != nil {
+		return x.HasDeterministicOutcomes
+	}
+	return false
 }
 
 type HardState struct {
@@ -614,11 +624,9 @@ type Metadata struct {
 	// The greatest counter heard from each peer.
 	Witnessed []*v1.DiskCounter `protobuf:"bytes,11,rep,name=witnessed,proto3" json:"witnessed,omitempty"`
 	// The controllers whose committed history differs from this one, until the next cluster epoch.
-	DivergedIds []uint32 `protobuf:"varint,12,rep,packed,name=diverged_ids,json=divergedIds,proto3" json:"diverged_ids,omitempty"`
-	// False in the log of a release up to v0.4.0, which could refuse a conditional write depending on its batch.
-	HasDeterministicOutcomes bool `protobuf:"varint,30,opt,name=has_deterministic_outcomes,json=hasDeterministicOutcomes,proto3" json:"has_deterministic_outcomes,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	DivergedIds   []uint32 `protobuf:"varint,12,rep,packed,name=diverged_ids,json=divergedIds,proto3" json:"diverged_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Metadata) Reset() {
@@ -733,13 +741,6 @@ func (x *Metadata) GetDivergedIds() []uint32 {
 		return x.DivergedIds
 	}
 	return nil
-}
-
-func (x *Metadata) GetHasDeterministicOutcomes() bool {
-	if x != nil {
-		return x.HasDeterministicOutcomes
-	}
-	return false
 }
 
 // CounterGap is the range of disk counters that a start skipped, both ends
@@ -1229,18 +1230,19 @@ const file_holdfast_peer_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"hard_state\x18\x03 \x01(\v2\x1b.holdfast.peer.v1.HardStateR\thardState\x121\n" +
 	"\aentries\x18\x04 \x03(\v2\x17.holdfast.peer.v1.EntryR\aentries\x121\n" +
-	"\aoverlay\x18\x05 \x03(\v2\x17.holdfast.peer.v1.EntryR\aoverlay\"q\n" +
+	"\aoverlay\x18\x05 \x03(\v2\x17.holdfast.peer.v1.EntryR\aoverlay\"\xaf\x01\n" +
 	"\aLogBase\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12<\n" +
 	"\n" +
 	"membership\x18\x03 \x01(\v2\x1c.holdfast.peer.v1.MembershipR\n" +
-	"membership\"t\n" +
+	"membership\x12<\n" +
+	"\x1ahas_deterministic_outcomes\x18\x04 \x01(\bR\x18hasDeterministicOutcomes\"t\n" +
 	"\tHardState\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
 	"\x06commit\x18\x03 \x01(\x04R\x06commit\x12!\n" +
-	"\fdisk_counter\x18\x04 \x01(\x04R\vdiskCounterJ\x04\b\x05\x10\x06\"\xbc\x04\n" +
+	"\fdisk_counter\x18\x04 \x01(\x04R\vdiskCounterJ\x04\b\x05\x10\x06\"\x84\x04\n" +
 	"\bMetadata\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12#\n" +
@@ -1255,8 +1257,7 @@ const file_holdfast_peer_v1_log_proto_rawDesc = "" +
 	"\fcounter_gaps\x18\n" +
 	" \x03(\v2\x1c.holdfast.peer.v1.CounterGapR\vcounterGaps\x12;\n" +
 	"\twitnessed\x18\v \x03(\v2\x1d.holdfast.wire.v1.DiskCounterR\twitnessed\x12!\n" +
-	"\fdiverged_ids\x18\f \x03(\rR\vdivergedIds\x12<\n" +
-	"\x1ahas_deterministic_outcomes\x18\x1e \x01(\bR\x18hasDeterministicOutcomes\"4\n" +
+	"\fdiverged_ids\x18\f \x03(\rR\vdivergedIdsJ\x04\b\x1e\x10\x1f\"4\n" +
 	"\n" +
 	"CounterGap\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +

@@ -165,6 +165,7 @@ func (m *LogBase) CloneVT() *LogBase {
 	r.Index = m.Index
 	r.Term = m.Term
 	r.Membership = m.Membership.CloneVT()
+	r.HasDeterministicOutcomes = m.HasDeterministicOutcomes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -209,7 +210,6 @@ func (m *Metadata) CloneVT() *Metadata {
 	r.SnapshotIndex = m.SnapshotIndex
 	r.SnapshotTerm = m.SnapshotTerm
 	r.Renewal = m.Renewal.CloneVT()
-	r.HasDeterministicOutcomes = m.HasDeterministicOutcomes
 	if rhs := m.Epoch; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.ClusterEpoch }); ok {
 			r.Epoch = vtpb.CloneVT()
@@ -609,6 +609,9 @@ func (this *LogBase) EqualVT(that *LogBase) bool {
 	if !this.Membership.EqualVT(that.Membership) {
 		return false
 	}
+	if this.HasDeterministicOutcomes != that.HasDeterministicOutcomes {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -730,9 +733,6 @@ func (this *Metadata) EqualVT(that *Metadata) bool {
 		if vx != vy {
 			return false
 		}
-	}
-	if this.HasDeterministicOutcomes != that.HasDeterministicOutcomes {
-		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1351,6 +1351,16 @@ func (m *LogBase) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasDeterministicOutcomes {
+		i--
+		if m.HasDeterministicOutcomes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Membership != nil {
 		size, err := m.Membership.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1456,18 +1466,6 @@ func (m *Metadata) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.HasDeterministicOutcomes {
-		i--
-		if m.HasDeterministicOutcomes {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xf0
 	}
 	if len(m.DivergedIds) > 0 {
 		var pksize2 int
@@ -2163,6 +2161,9 @@ func (m *LogBase) SizeVT() (n int) {
 		l = m.Membership.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HasDeterministicOutcomes {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2256,9 +2257,6 @@ func (m *Metadata) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
-	}
-	if m.HasDeterministicOutcomes {
-		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3437,6 +3435,26 @@ func (m *LogBase) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasDeterministicOutcomes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasDeterministicOutcomes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4023,26 +4041,6 @@ func (m *Metadata) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DivergedIds", wireType)
 			}
-		case 30:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasDeterministicOutcomes", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasDeterministicOutcomes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
