@@ -1,16 +1,16 @@
-# A short name reached the service of its search domain
+# A short name reaches the service of its search domain (open)
 
 **Found by.** A model reading [the fix for search domains](bug-search-domain-uncovers-name.md).
 
-**Symptom.** One service covered `wms` and another `*.office.example`. With `search office.example`, a connection to `wms` reached the second one's server, with a plain `resolv.conf` and under systemd-resolved.
+**Symptom.** One service covers `wms` and another `*.office.example`. With `search office.example`, a connection to `wms` reaches the second one's server, with a plain `resolv.conf` and under systemd-resolved. v0.4.0 does the same.
 
-**Cause.** A resolver first asks for `wms.office.example`, in the same packet as for a lookup of that full name. The tunnel answered for the full name.
+**Cause.** A resolver first asks for `wms.office.example`, in the same packet as for a lookup of that full name. The tunnel answers for the full name.
 
-**Fix.** If different services cover the two names on one port, that query gets NXDOMAIN. The resolver's next query tells the lookups apart: it is for `wms`, or for `wms.office.example` in a search domain, and each gets its own name's address.
+**Failed attempt.** That query got NXDOMAIN, so that the resolver's next query told the lookups apart. With glibc on the tunnel's machine both names reached their servers.
+A model reviewing it on real processes found that the full name no longer resolved with a final dot, or from a gateway's LAN without that search domain.
+A LAN device whose own search domain had a wildcard record took that public address, and sent its data in clear. That is worse than reaching another permitted service, so the change was undone.
+`TestFullNameResolvesBesideCoveredShortName` fails with it.
 
 **Rejected.** Letting the short name win: the full name would reach the wrong server, and a DHCP server would choose which one.
 
-**Test.** `TestShortNameAndFullNameReachTheirOwnServices`. With real processes and glibc both names reach their servers: with one or two search domains, with `ndots:5`, and through the stub of systemd-resolved.
-
-**Cost.** In such a conflict the full name does not resolve for a client that tries no search domain afterwards: with a final dot, over systemd-resolved's bus, or on a gateway's LAN without that domain. musl is known not to try one, and was not run.
-`ADDRESS.SERVICE.holdfast.internal` still reaches it, and so does a kept address. A gateway knows only its own search domains, so it sees no conflict in one that only its LAN uses.
+**Test.** `TestKnownIssueShortNameReachesServiceOfSearchDomain`. `SERVICE.holdfast.internal` reaches the short name's service.

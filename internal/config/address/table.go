@@ -93,24 +93,6 @@ func (t *Table) Lookup(network string, destination Destination) (Route, bool) {
 	return Route{}, false
 }
 
-// HasConflict reports whether Lookup gives two hosts different services on one port.
-func (t *Table) HasConflict(first, second Host) bool {
-	candidates := slices.Concat(slices.AppendSeq(slices.Collect(t.listCandidates(first)), t.listCandidates(second))...)
-	for _, service := range candidates {
-		for _, ports := range service.Ranges.ports {
-			// A winner changes only where a range starts or has ended.
-			for _, port := range []uint16{ports.First, ports.Last + 1} {
-				firstRoute, hasFirst := t.Lookup(ports.Network, Destination{Host: first, Port: port})
-				secondRoute, hasSecond := t.Lookup(ports.Network, Destination{Host: second, Port: port})
-				if hasFirst && hasSecond && firstRoute.Service != secondRoute.Service {
-					return true
-				}
-			}
-		}
-	}
-	return false
-}
-
 // Covers reports whether the service of route, which another Table may have returned, covers its destination.
 func (t *Table) Covers(network string, route Route) bool {
 	service, host := t.byName[route.Service], route.Destination.Host

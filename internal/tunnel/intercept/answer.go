@@ -36,11 +36,6 @@ func (t *Tunnel) findCoveredName(queried string) string {
 	if t.exclusions.FindName(queried) != "" {
 		return ""
 	}
-	for _, name := range t.searchList.Load().listRelativeNames(queried) {
-		if t.isAmbiguousQuery(name) {
-			return name
-		}
-	}
 	table := t.coverage.Load()
 	for _, name := range append([]string{queried}, t.searchList.Load().listShortNames(queried)...) {
 		isListed := table != nil && table.HasHost(address.Host{Name: name}) || table == nil && t.names.HasName(name)
@@ -49,16 +44,6 @@ func (t *Tunnel) findCoveredName(queried string) string {
 		}
 	}
 	return ""
-}
-
-// isAmbiguousQuery reports whether queried is a covered name, and also the completion of a short name that another service covers on the same port.
-// After NXDOMAIN a resolver asks for the short name itself, or for the full one in a search domain, which are distinct queries.
-func (t *Tunnel) isAmbiguousQuery(queried string) bool {
-	table := t.table.Load()
-	return table != nil && slices.ContainsFunc(t.searchList.Load().listShortNames(queried), func(name string) bool {
-		short, full := address.Host{Name: name}, address.Host{Name: queried}
-		return table.HasHost(short) && table.HasConflict(short, full) && t.exclusions.FindName(name) == "" && t.exclusions.FindName(queried) == ""
-	})
 }
 
 // listAddressRecords returns the records of a covered name for one of addressTypes.
@@ -92,8 +77,6 @@ func (t *Tunnel) answerLocally(client netip.Addr, query *dns.Msg) *dns.Msg {
 		reply.SetEdns0(dns.DefaultMsgSize, false)
 	}
 	switch reversed := parseReverseName(name); {
-	case slices.Contains(addressTypes, question.Qtype) && t.isAmbiguousQuery(name):
-		reply.Rcode = dns.RcodeNameError
 	case t.isCoveredName(name) && (isInZone || slices.Contains(addressTypes, question.Qtype)):
 		reply.Answer = t.listAddressRecords(client, question.Name, name, question.Qtype)
 	case isInZone && t.table.Load() == nil:

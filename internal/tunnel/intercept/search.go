@@ -16,19 +16,14 @@ type searchList struct {
 // appliesTo reports whether a resolver may ask for name in domains before it asks for name itself.
 func (l searchList) appliesTo(name string) bool { return strings.Count(name, ".") < max(l.ndots, 1) }
 
-// listRelativeNames returns the names that a search domain completes to queried.
-func (l searchList) listRelativeNames(queried string) (names []string) {
+// listShortNames returns the names for whose lookup a resolver may first ask for queried.
+func (l searchList) listShortNames(queried string) (names []string) {
 	for _, domain := range append(slices.Clip(l.domains), searchDomain) {
-		if name, found := strings.CutSuffix(queried, "."+domain); found {
+		if name, found := strings.CutSuffix(queried, "."+domain); found && l.appliesTo(name) {
 			names = append(names, name)
 		}
 	}
 	return names
-}
-
-// listShortNames returns the names for whose lookup a resolver may first ask for queried.
-func (l searchList) listShortNames(queried string) []string {
-	return slices.DeleteFunc(l.listRelativeNames(queried), func(name string) bool { return !l.appliesTo(name) })
 }
 
 // listQueriedNames is the inverse of listShortNames, without searchDomain, which reaches no name server.
