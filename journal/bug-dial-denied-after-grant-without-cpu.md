@@ -26,6 +26,9 @@ It records no `UNAUTHENTICATED`, so that error stays final: replacing it would l
 
 **Test.** `TestFollowersDenialIsNotFinalBesideOverloadedLeader` failed before.
 
+**A mistake in that fix,** found by a model reading it, and not run on real processes. An ingress that asks a second controller for more listeners keeps the first one's allow after any error except a denial.
+The leader's `OVERLOADED` thus let a lagging controller's allow override a later denial. The denial now stands in such a call (`TestDenialOfSecondOpinionIsFinalBesideOverloadedLeader`).
+
 ## A new leader (open)
 
 A router learns of a new leader from its next status, up to 500 ms after the election. Until then a lagging follower's denial is final (`TestKnownIssueFollowersDenialIsFinalBeforeStatusOfNewLeader`).

@@ -303,7 +303,9 @@ func (c *call) fail(now clock.Instant) {
 	}
 	// The leader may know of a later grant. Pool.Denials holds the follower's denial, so no cache allows the request meanwhile.
 	isRecordedDenial := apierror.Code(c.failure.GetCode()) == apierror.PermissionDenied && (c.Request.GetDial() != nil || c.Request.GetBind() != nil)
-	if isRecordedDenial && c.leaderOverload != nil {
+	// After any error except a denial, the caller would use an earlier controller's allow.
+	hasEarlierAllow := c.Opinions != nil && len(*c.Opinions) > 0
+	if isRecordedDenial && !hasEarlierAllow && c.leaderOverload != nil {
 		c.failure = c.leaderOverload
 	}
 	if c.failure == nil {

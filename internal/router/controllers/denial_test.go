@@ -44,6 +44,28 @@ func TestFollowersDenialIsNotFinalBesideOverloadedLeader(t *testing.T) {
 	}
 }
 
+// An ingress falls back on the first controller's allow after any error except a denial.
+func TestDenialOfSecondOpinionIsFinalBesideOverloadedLeader(t *testing.T) {
+	w := newWorld(t)
+	for index, controller := range w.controllers {
+		controller.status.HeardDigest = uint64(index + 1)
+	}
+	w.controllers[1].refuseAll(apierror.PermissionDenied)
+	w.controllers[2].status.IsLeader = true
+	w.controllers[2].refuseAll(apierror.Overloaded)
+	w.runFor(time.Second)
+	var asked Opinions
+	asked.add(w.pool.sessions[0])
+	var code apierror.Code
+	dial := &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Dial{Dial: &wirev1.DialRequest{Service: "wms"}}}
+	w.pool.Call(w.now, Call{Device: &wirev1.Device{IdentityId: 1}, Request: dial, Opinions: &asked, Finish: func(_ clock.Instant, reply *wirev1.ControllerMessage) {
+		code = apierror.Code(reply.GetError().GetCode())
+	}})
+	if w.runFor(time.Second); code != apierror.PermissionDenied {
+		t.Errorf("code=%v, expected PERMISSION_DENIED", code)
+	}
+}
+
 // See journal/bug-dial-denied-after-grant-without-cpu.md.
 func TestKnownIssueFollowersDenialIsFinalBeforeStatusOfNewLeader(t *testing.T) {
 	w := newWorld(t)
