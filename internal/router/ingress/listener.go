@@ -9,6 +9,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -149,6 +150,12 @@ func (l *listener) locateIfOmitted(now clock.Instant) {
 			}
 		},
 	})
+}
+
+func (l *listener) abortCircuits(now clock.Instant, reason *apiv1.Error) {
+	for _, each := range slices.Clone(l.circuits) {
+		each.abort(now, reason)
+	}
 }
 
 func (l *listener) deleteIfUnused(now clock.Instant) {

@@ -3,6 +3,7 @@ package ingress
 import (
 	"slices"
 
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -120,10 +121,13 @@ func (l *listener) setLost(now clock.Instant, index int, isLost bool) {
 	}
 }
 
-// storeListener returns nil for an entry that is invalid, or that only a controller which missed its end still lists.
+// storeListener returns nil for an entry that is invalid, or that only a controller which missed its end or its new service ID still lists.
 func (s *service) storeListener(now clock.Instant, listed *wirev1.TicketListener, answer *ticketAnswer, rankOffset uint32) *listener {
 	binding := ids.Binding(listed.Binding)
 	isUnheard := isUnheard(listed)
+	if other := s.cache.listeners[binding]; other != nil && other.service != s && answer.index > other.index {
+		other.moveToService(now, s)
+	}
 	stored := s.cache.listeners[binding]
 	isWithdrawn := isUnheard && !slices.ContainsFunc(listed.Egresses, func(egress *wirev1.TicketEgress) bool {
 		return !slices.Contains(s.withdrawn, protocol.HashTerminator(binding, ids.Router(egress.RouterId)))
@@ -160,6 +164,23 @@ func (s *service) storeListener(now clock.Instant, listed *wirev1.TicketListener
 		s.cache.pool.Denials.Lift(stored.describeHost(ids.Router(egress.RouterId)), answer.index)
 	}
 	return stored
+}
+
+// moveToService follows an answer that lists the listener under another service ID. A host signs for one
+// name, so that name has got the ID of successor. The circuits were allowed under the old ID, and end.
+func (l *listener) moveToService(now clock.Instant, successor *service) {
+	previous := l.service
+	l.abortCircuits(now, newError(apierror.CircuitLost, "service_id=%d has replaced service_id=%d", successor.id, previous.id))
+	previous.removeListeners(now, func(held *listener) bool { return held == l })
+	if l.isDeleted() {
+		return
+	}
+	// The listener has yet to acknowledge the ends of circuits.
+	l.service = successor
+	if l.isUnreachable() {
+		previous.setUnreachable(l, false, true)
+		successor.setUnreachable(l, true, false)
+	}
 }
 
 // storePermission keeps an egress that answer does not know, and a statement and passes that it would only shorten.

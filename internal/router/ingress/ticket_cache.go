@@ -137,7 +137,10 @@ func (s *service) store(now clock.Instant, answer *ticketAnswer) {
 	if answer.index >= s.index || nowMs >= s.expiryMs {
 		s.name = answer.ServiceName
 		s.closesOnSessionExpiry = answer.CloseOnSessionExpiry
-		c.byName[s.name] = s
+		// A controller that is behind may still give the name its previous ID.
+		if named := c.byName[s.name]; named == nil || answer.index >= named.index || nowMs >= named.expiryMs {
+			c.byName[s.name] = s
+		}
 	}
 	lifetimeMs := max(1, answer.ExpiryMs-nowMs)
 	s.index = max(s.index, answer.index)
@@ -152,14 +155,13 @@ func (s *service) store(now clock.Instant, answer *ticketAnswer) {
 	s.storeStatement(now, answer.index, answer.ServiceStatement)
 }
 
-// discard ends the circuits and forgets the listeners and the name of a service that does not exist at index.
+// discard ends the circuits and forgets the listeners, the statement and the name of a service that does not exist at index.
 func (s *service) discard(now clock.Instant, index uint64) {
 	reason := apierror.ToProto(apierror.New(apierror.PermissionDenied, "service %q belongs to a discarded history", s.name).WithIndex(index))
 	for _, known := range s.listKnownListeners() {
-		for _, each := range slices.Clone(known.circuits) {
-			each.abort(now, reason)
-		}
+		known.abortCircuits(now, reason)
 	}
+	s.statement = serviceStatement{}
 	s.clearListing(now)
 }
 
@@ -323,7 +325,8 @@ func (c *ticketCache) sweep(now clock.Instant) {
 
 // HandleBind asks for a cached ticket that lacks a listener which has just bound at this router, before a controller announces it.
 func (t *Ingress) HandleBind(now clock.Instant, id ids.Service, binding ids.Binding) {
-	if cached := t.tickets.byID.Get(id); cached != nil && t.tickets.listeners[binding] == nil {
+	cached, held := t.tickets.byID.Get(id), t.tickets.listeners[binding]
+	if cached != nil && (held == nil || held.service != cached) {
 		t.tickets.refreshes.AddIfIdle(cached, now)
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -150,5 +152,41 @@ func TestChangeOfHostRechecksItsTicket(t *testing.T) {
 	s.ingress.HandleChanges(s.now, &wirev1.Changes{RevocationIndex: 2, Identities: []uint32{7}})
 	if s.runFor(time.Millisecond); len(s.requests) != 1 {
 		t.Errorf("request_count=%d, expected 1", len(s.requests))
+	}
+}
+
+func TestListenerFollowsNewestServiceID(t *testing.T) {
+	f := newFixture(t)
+	tickets := f.ingress.tickets
+	storeTicket := func(id ids.Service, index uint64) *service {
+		listed := &wirev1.TicketListener{HostId: 7, Binding: 1, Weight: 1, Egresses: []*wirev1.TicketEgress{{RouterId: 2}}}
+		cached := tickets.getOrCreate(f.now, id)
+		cached.store(f.now, &ticketAnswer{Ticket: &wirev1.Ticket{ServiceName: "alpha", ExpiryMs: 1000, Listeners: []*wirev1.TicketListener{listed}}, index: index})
+		return cached
+	}
+	previous := storeTicket(1, 1)
+	f.client.addCircuit(f.now, tickets.listeners[1], 1)
+	successor := storeTicket(2, 3)
+	if f.closeCode != apierror.CircuitLost || previous.circuitCount != 0 || successor.circuitCount != 0 {
+		t.Errorf("close_code=%v circuit_counts=%d,%d, expected CIRCUIT_LOST and no circuit", f.closeCode, previous.circuitCount, successor.circuitCount)
+	}
+	// A controller that is behind still has the previous ID.
+	storeTicket(1, 2)
+	if len(previous.listeners) != 0 || len(successor.listeners) != 1 || tickets.listeners[1].service != successor {
+		t.Errorf("listener_counts=%d,%d, expected 0,1", len(previous.listeners), len(successor.listeners))
+	}
+	if id := tickets.byName["alpha"].id; id != successor.id {
+		t.Errorf("service_id=%d for the name, expected %d", id, successor.id)
+	}
+}
+
+func TestServiceInheritsNoStatementWithItsID(t *testing.T) {
+	f := newFixture(t)
+	cached := f.ingress.tickets.getOrCreate(f.now, 1)
+	cached.store(f.now, &ticketAnswer{Ticket: &wirev1.Ticket{ServiceName: "alpha"}, index: 1})
+	cached.statement = serviceStatement{encoded: []byte("alpha"), index: 1, requestID: 1}
+	cached.store(f.now, &ticketAnswer{Ticket: &wirev1.Ticket{ServiceName: "beta"}, index: 2})
+	if cached.statement.encoded != nil {
+		t.Errorf("statement=%q, expected none", cached.statement.encoded)
 	}
 }

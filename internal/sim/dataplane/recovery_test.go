@@ -147,3 +147,39 @@ func TestRecoveryHidesNoRevocation(t *testing.T) {
 	s.runFor(revocationBound)
 	s.expectRefusal(nil)
 }
+
+// The host hears of no withdrawal, so it binds the same listener under the service's new ID.
+func TestServiceIsDialedAfterRecoveryChangesItsID(t *testing.T) {
+	for name, hasStream := range map[string]bool{"without a stream": false, "with a stream": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			s.deleteWithPolicies(apiv1.Kind_KIND_SERVICE, "alpha")
+			s.runFor(time.Second)
+			heal := s.cut(s.listProcesses(isRouter), s.listProcesses(isController)[1:], false)
+			s.controllers[1].isLagging, s.controllers[2].isLagging = true, true
+			s.createService("alpha")
+			s.runFor(rebindBound)
+			s.expectRequest(time.Second)
+			var lost []*streamEnd
+			if hasStream {
+				opened := s.openStream(idlePattern)
+				lost = []*streamEnd{opened.client, opened.hosts[0]}
+			}
+			s.runFor(time.Second)
+
+			s.forceRecovery(s.controllers[1], s.controllers[2])
+			s.createService("other")
+			s.createService("alpha")
+			s.findRouter(3).crash(stateExited)
+			s.findRouter(4).crash(stateExited)
+			s.runFor(time.Second)
+			heal()
+			s.runFor(recoveryBound)
+			s.findRouter(3).restart()
+			s.findRouter(4).restart()
+			s.runFor(rebindBound)
+			s.expectRequest(time.Second)
+			s.expectReset(revocationBound, lost...)
+		})
+	}
+}
