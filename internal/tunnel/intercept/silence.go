@@ -58,6 +58,11 @@ func (c *streamConn) IsFinAcknowledged() bool {
 	return state == tcp.StateFinWait2 || state == tcp.StateTimeWait
 }
 
+// IsInputTruncated reports whether a reset or a timeout has preceded the client's FIN, so that Read will end in an error.
+func (c *streamConn) IsInputTruncated() bool {
+	return tcp.EndpointState(c.endpoint.State()) == tcp.StateError && !c.hasReceivedFin() && !c.isClosed.Load()
+}
+
 func (c *streamConn) hasEnded() bool {
 	state := tcp.EndpointState(c.endpoint.State())
 	return state == tcp.StateClose || state == tcp.StateError || c.isAbandoned.Load()

@@ -200,7 +200,10 @@ func waitForState(t *testing.T, conn *streamConn, expected ...tcp.EndpointState)
 }
 
 // openEndedUpload returns a connection whose client has sent "job" and FIN, and a function that sends the client's RST.
-func openEndedUpload(t *testing.T) (conn *streamConn, reset func()) {
+func openEndedUpload(t *testing.T) (conn *streamConn, reset func()) { return openUpload(t, true) }
+
+// openUpload is openEndedUpload with an optional FIN.
+func openUpload(t *testing.T, hasFin bool) (conn *streamConn, reset func()) {
 	client, server := netip.MustParseAddrPort("192.0.2.1:721"), netip.MustParseAddrPort("10.20.0.7:515")
 	device := &queuedDevice{outbound: make(chan []byte, 64)}
 	s := mustSucceed(newPacketStack(t.Context(), device, routeEverything, netip.Addr.IsUnspecified, nil, discardLogger))
@@ -216,14 +219,19 @@ func openEndedUpload(t *testing.T) (conn *streamConn, reset func()) {
 	s.deliverPacket(encodeSegment(client, server, fields))
 	<-accepted
 	conn.TCPConn, conn.window = gonet.NewTCPConn(&conn.events, conn.endpoint), s.windows.open(conn.endpoint.SocketOptions(), 1)
-	fields.Flags |= header.TCPFlagFin
+	nextSequenceNumber, expectedState := uint32(4), tcp.StateEstablished
+	if hasFin {
+		fields.Flags |= header.TCPFlagFin
+		nextSequenceNumber, expectedState = 5, tcp.StateCloseWait
+	}
 	segment := header.TCP(append(header.IPv4(encodeSegment(client, server, fields)).Payload(), "job"...))
 	segment.SetChecksum(0)
 	segment.SetChecksum(^checksum.Checksum(segment, header.PseudoHeaderChecksum(header.TCPProtocolNumber, toStackAddress(client.Addr()), toStackAddress(server.Addr()), uint16(len(segment)))))
 	s.deliverPacket(append(encodeIPHeader(client.Addr(), server.Addr(), header.TCPProtocolNumber, len(segment), 0), segment...))
-	waitForState(t, conn, tcp.StateCloseWait)
+	_ = conn.WaitReadable()
+	waitForState(t, conn, expectedState)
 	return conn, func() {
-		s.deliverPacket(encodeSegment(client, server, header.TCPFields{SeqNum: 5, Flags: header.TCPFlagRst}))
+		s.deliverPacket(encodeSegment(client, server, header.TCPFields{SeqNum: nextSequenceNumber, Flags: header.TCPFlagRst}))
 		waitForState(t, conn, tcp.StateClose, tcp.StateError)
 	}
 }
@@ -256,7 +264,9 @@ func TestUploadWithFinOutlivesItsSender(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			conn, reset := openEndedUpload(t)
 			defer conn.Close()
-			fault(t, conn, reset)
+			if fault(t, conn, reset); conn.IsInputTruncated() {
+				t.Error("IsInputTruncated = true after a FIN")
+			}
 			for _, data := range [][]byte{nil, []byte("status")} {
 				if _, err := conn.Write(data); !errors.Is(err, syscall.EPIPE) {
 					t.Errorf("Write(%q) = %v, expected EPIPE", data, err)
@@ -266,6 +276,22 @@ func TestUploadWithFinOutlivesItsSender(t *testing.T) {
 				t.Errorf("ReadAll = %q, %v; expected the job and EOF", job, err)
 			}
 		})
+	}
+}
+
+func TestResetBehindUnreadDataAbortsBlockedPipe(t *testing.T) {
+	t.Parallel()
+	conn, reset := openUpload(t, false)
+	stream, receiver := net.Pipe()
+	defer receiver.Close()
+	result := make(chan error, 1)
+	go func() { result <- relay.Pipe(conn, stream, nil) }()
+	mustSucceed(receiver.Read(make([]byte, 1)))
+	reset()
+	select {
+	case <-result:
+	case <-time.After(testTimeout):
+		t.Error("Pipe has not returned")
 	}
 }
 

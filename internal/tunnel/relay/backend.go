@@ -76,7 +76,7 @@ type Backend struct {
 	flows      *flowTable
 	// connectFailures starts a health check before the interval has elapsed.
 	connectFailures chan struct{}
-	// establishedCount counts the connections that the server has accepted and has not closed.
+	// establishedCount counts the connections that the server has accepted and has not closed, except those whose download has stalled.
 	establishedCount atomic.Int64
 }
 
@@ -140,7 +140,7 @@ func (b *Backend) relay(ctx context.Context, client Conn, server net.Conn, targe
 			Abort(client)
 		}
 	}
-	clientEnd, serverEnd := &endpoint{conn: client}, &endpoint{conn: server, handleEOF: stopCounting}
+	clientEnd, serverEnd := &endpoint{conn: client}, &endpoint{conn: server, stopCounting: stopCounting}
 	var isUndelivered atomic.Bool
 	defer context.AfterFunc(ctx, func() {
 		isUndelivered.Store(getOutputState(server) == OutputPending && (clientEnd.isComplete.Load() || clientEnd.refusesWrites()))

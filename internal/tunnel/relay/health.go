@@ -27,7 +27,8 @@ const (
 //
 // The default check of a TCP target abandons the handshake before the server can accept
 // it, and is skipped while the server keeps a connection open: a printer that is busy with one job
-// refuses the next. A UDP target and forwarding have no default check.
+// refuses the next. A connection whose download has stalled does not count, because the kernel
+// of a dead server keeps it open. A UDP target and forwarding have no default check.
 func (b *Backend) WatchHealth(ctx context.Context, report func(error)) {
 	hasCheck := b.options.HealthURL != "" || b.target.Network == address.TCP
 	if b.options.HealthInterval == 0 || !hasCheck {

@@ -98,6 +98,12 @@ func checkEndpoint(checked, other *endpoint) {
 	if hasReceivedFin(checked.conn) {
 		checked.isInputComplete.Store(true)
 	}
+	if checked.stopCounting != nil && (other.checkWriteStalled() || checked.isInputComplete.Load()) {
+		checked.stopCounting()
+	}
+	if isWriting := other.writeSequence.Load()%2 == 1; isWriting && abortIfTruncated(checked, other) {
+		return
+	}
 	state := getOutputState(checked.conn)
 	if state == OutputTimedOut {
 		if checked.isInputComplete.Load() && !checked.hasEnded.Load() {
@@ -123,6 +129,34 @@ func checkEndpoint(checked, other *endpoint) {
 	if state == OutputPending || mayHaveUnreadFin || isHalfClosed || checked.isClosing.Load() {
 		checked.requestCheck()
 	}
+}
+
+// checkWriteStalled reports whether one Write has blocked since the previous call.
+func (e *endpoint) checkWriteStalled() bool {
+	previous := e.checkedWriteSequence
+	e.checkedWriteSequence = e.writeSequence.Load()
+	return previous%2 == 1 && previous == e.checkedWriteSequence
+}
+
+// abortIfTruncated aborts both endpoints if checked was reset or timed out before its FIN. Its reader would see that only after the unread data.
+func abortIfTruncated(checked, other *endpoint) (isAborted bool) {
+	// The query may consume the socket's error, after which a read returns EOF. The lock blocks checkEOF until other is aborted.
+	// A write on a failed connection does not block, so a later check gets the lock.
+	if checked.isInputIntact(nil) || !checked.writeMutex.TryLock() {
+		return false
+	}
+	defer checked.writeMutex.Unlock()
+	switch conn := checked.conn.(type) {
+	case interface{ IsInputTruncated() bool }:
+		isAborted = conn.IsInputTruncated()
+	case *net.TCPConn:
+		isAborted = isSocketInputTruncated(conn, checked.writeError != nil)
+	}
+	if isAborted {
+		Abort(other.conn)
+		Abort(checked.conn)
+	}
+	return isAborted
 }
 
 // propagateFailure ends other, because failed has ended with failure.

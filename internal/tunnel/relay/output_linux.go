@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"encoding/binary"
+	"errors"
 	"net"
 	"time"
 
@@ -74,4 +76,36 @@ func hasReceivedFin(conn net.Conn) (result bool) {
 		result = err == nil && (info.State == unix.BPF_TCP_CLOSE_WAIT || info.State == unix.BPF_TCP_LAST_ACK || info.State == unix.BPF_TCP_CLOSING)
 	})
 	return result
+}
+
+// isSocketInputTruncated reports whether socket was reset or timed out before its peer's FIN. It reads no data,
+// but a true result may have consumed the socket's error. hasWriteFailed says that a write may have consumed it earlier.
+func isSocketInputTruncated(socket *net.TCPConn, hasWriteFailed bool) (result bool) {
+	controlSocket(socket, func(descriptor int) {
+		info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err != nil || info.State != unix.BPF_TCP_CLOSE || !hasWriteFailed && !hasPendingError(descriptor) {
+			return
+		}
+		if unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_INQ, 1) != nil {
+			return
+		}
+		control := make([]byte, unix.CmsgSpace(4))
+		_, controlSize, _, _, err := unix.Recvmsg(descriptor, make([]byte, 1), control, unix.MSG_PEEK|unix.MSG_DONTWAIT)
+		if err != nil || controlSize < unix.CmsgLen(4) {
+			// A read returns the socket's error only if no data and no FIN is queued.
+			result = err != nil && !errors.Is(err, unix.EINTR) && !errors.Is(err, unix.EAGAIN)
+			return
+		}
+		// TCP_INQ counts a FIN as one byte, and SIOCINQ does not. A concurrent read lowers only the latter, which gives false.
+		unreadSize, err := unix.IoctlGetUint32(descriptor, unix.SIOCINQ)
+		result = err == nil && unreadSize == binary.NativeEndian.Uint32(control[unix.CmsgLen(0):])
+	})
+	return result
+}
+
+// hasPendingError does not consume the error, as SO_ERROR would.
+func hasPendingError(descriptor int) bool {
+	polled := []unix.PollFd{{Fd: int32(descriptor)}}
+	_, err := unix.Poll(polled, 0)
+	return err == nil && polled[0].Revents&unix.POLLERR != 0
 }

@@ -16,3 +16,5 @@ func isFlushing(net.Conn) bool { return false }
 func isSocketOutputDelivered(*net.TCPConn, bool) bool { return true }
 
 func hasReceivedFin(net.Conn) bool { return false }
+
+func isSocketInputTruncated(*net.TCPConn, bool) bool { return false }

@@ -117,8 +117,8 @@ type endpoint struct {
 	touch func()
 	// other is the Pipe's other endpoint.
 	other *endpoint
-	// handleEOF, if set, is called when conn returns EOF.
-	handleEOF func()
+	// stopCounting, if set, is called whenever conn is no evidence of a live peer: it has ended, or a stalled write would hide its end.
+	stopCounting func()
 	// checkRequests wakes the pipeMonitor.
 	checkRequests chan<- struct{}
 	// isDraining is set once the other connection was reset before its EOF.
@@ -141,6 +141,9 @@ type endpoint struct {
 	closesFirst bool
 	// hasLimitedBackoff says that the pipeMonitor has called setMaxBackoff.
 	hasLimitedBackoff bool
+	// writeSequence is odd during a Write. checkedWriteSequence is its value at the pipeMonitor's last check.
+	writeSequence        atomic.Uint64
+	checkedWriteSequence uint64
 	// writeMutex is held during each Write and CloseWrite, and guards writeError.
 	writeMutex sync.Mutex
 	writeError error
@@ -191,8 +194,8 @@ func (e *endpoint) isInputIntact(failure error) bool {
 func (e *endpoint) recordEOF() {
 	e.hasEnded.Store(true)
 	e.requestCheck()
-	if e.handleEOF != nil {
-		e.handleEOF()
+	if e.stopCounting != nil {
+		e.stopCounting()
 	}
 }
 
@@ -274,7 +277,9 @@ func (e *endpoint) write(data []byte) error {
 	defer e.writeMutex.Unlock()
 	// The first check is for a Write that blocks, and the second for the data that it leaves in the queue.
 	e.requestCheck()
+	e.writeSequence.Add(1)
 	_, e.writeError = e.conn.Write(data)
+	e.writeSequence.Add(1)
 	e.hasUnwrittenData.Store(e.writeError != nil)
 	e.requestCheck()
 	e.discardedSize.Store(0)

@@ -103,7 +103,8 @@ func (p *portLeases) acquire(caller string, socket *net.UDPConn, file *PortFile,
 			return nil
 		}
 		p.remove(reused)
-	case leases.byLocal[local] != nil:
+	case leases.byLocal[local] != nil, local.Port() == server.Port():
+		// On the port of a stopped local server, socket would receive its own datagrams and block the server's bind.
 		socket.Close()
 		return nil
 	}

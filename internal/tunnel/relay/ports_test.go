@@ -74,3 +74,19 @@ func TestPortLeaseExpiresAfterLastDatagram(t *testing.T) {
 		}
 	})
 }
+
+func TestFlowDoesNotTakePortOfItsServer(t *testing.T) {
+	stopped := mustSucceed(net.ListenPacket("udp", "127.0.0.1:0"))
+	server := stopped.LocalAddr().(*net.UDPAddr)
+	stopped.Close()
+	// The kernel may select any free port, including that of a stopped server.
+	selfConnected, err := net.DialUDP("udp", server, server)
+	if err != nil {
+		t.Skipf("another socket has taken port=%d: %v", server.Port, err)
+	}
+	socket := mustSucceed(newPortLeases(maxPorts).dial("laptop", nil, func() (net.Conn, error) { return selfConnected, nil }))
+	defer socket.Close()
+	if socket.LocalAddr().(*net.UDPAddr).Port == server.Port {
+		t.Errorf("the flow is connected to itself at address=%s", server)
+	}
+}
