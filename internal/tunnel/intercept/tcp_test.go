@@ -289,7 +289,8 @@ func TestResetBehindUnreadDataAbortsBlockedPipe(t *testing.T) {
 	mustSucceed(receiver.Read(make([]byte, 1)))
 	reset()
 	select {
-	case <-result:
+	case err := <-result:
+		t.Logf("Pipe = %v", err)
 	case <-time.After(testTimeout):
 		t.Error("Pipe has not returned")
 	}

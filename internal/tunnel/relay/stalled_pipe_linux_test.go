@@ -51,7 +51,8 @@ func TestBlockedPipeIsAbortedOnlyIfResetPrecedesFin(t *testing.T) {
 	for test, pipe := range pipes {
 		if !test.hasFin {
 			select {
-			case <-pipe.result:
+			case err := <-pipe.result:
+				t.Logf("%+v: Pipe = %v", test, err)
 			case <-time.After(10 * time.Second):
 				t.Fatalf("%+v: Pipe has not returned", test)
 			}
