@@ -110,6 +110,7 @@ func Start(options Options) (*Controller, error) {
 		}
 	}
 	c.workers.Go(c.runMaintenance)
+	c.workers.Go(c.runServiceReassignment)
 	c.workers.Go(func() { c.api.Blocks.Run(c.lifetime) })
 	options.Logger.Info("controller started", "address", c.Address(), "log_index", c.store.Current().Index())
 	return c, nil
@@ -120,6 +121,7 @@ func (c *Controller) startConsensus() (err error) {
 		DataDirectory: c.options.Config.DataDirectory, Credentials: c.options.Credentials, AdvertiseAddress: c.options.Config.AdvertiseAddress,
 		StateMachine: c.store, Network: c.options.Network, Clock: c.options.Clock, FS: c.options.FS, Logger: c.options.Logger,
 		ReadExpectedIndex: store.ReadExpectedIndex, MaxRevision: store.MaxRevision, DeletesController: store.DeletesController,
+		FindFirstAmbiguousID: c.findFirstAmbiguousID,
 		QueryRouters: func(ctx context.Context) map[ids.Router]*wirev1.WitnessReport {
 			if started := c.gateway.Load(); started != nil {
 				return started.QueryWitnesses(ctx)
@@ -145,7 +147,7 @@ func (c *Controller) startServices() error {
 		return err
 	}
 	routers := gateway.New(gateway.Options{
-		Credentials: c.options.Credentials, Store: c.store, Lease: blocks, Witness: c.node, Blocks: blockRelay{blocks},
+		Credentials: c.options.Credentials, Store: c.store, Lease: gatewayLease{blocks, c.node}, Witness: c.node, Blocks: blockRelay{blocks},
 		Observer: c.recorder, Audit: c.recorder.recordEvent, Logger: c.options.Logger,
 		Incarnation: ids.Incarnation(rand.Uint64() | 1), ReadClock: clock.ReadProcessClock,
 	})

@@ -27,8 +27,9 @@ type doubtFinder struct {
 	// batchEnds are the indexes at which the previous process ended a batch, in ascending order.
 	batchEnds []uint64
 	// lastWriteIndex is that of the last applied write, or of the snapshot.
-	lastWriteIndex uint64
-	lines          []string
+	lastWriteIndex  uint64
+	lines           []string
+	restoredIndexes []uint64
 }
 
 func (f *doubtFinder) observeOutcome(proposal *peerv1.Proposal, outcome replica.Outcome) {
@@ -40,6 +41,7 @@ func (f *doubtFinder) observeOutcome(proposal *peerv1.Proposal, outcome replica.
 		verdict, reason = "refused", fmt.Sprintf(" error=%q", outcome.Err)
 	case f.readExpectedIndex(proposal.Command) > f.findKnownIndex(outcome.Index):
 		verdict = "restored"
+		f.restoredIndexes = append(f.restoredIndexes, outcome.Index)
 	}
 	if outcome.Err == nil {
 		f.lastWriteIndex = outcome.Index

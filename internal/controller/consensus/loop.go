@@ -173,13 +173,18 @@ func (n *Node) completeTask(task core.Task) {
 	}
 }
 
-func (n *Node) performTask(task core.Task) (replica.Report, error) {
+// applyTask performs the part of task that changes target.
+func (n *Node) applyTask(target *replica.Replica, task core.Task) (replica.Report, error) {
 	if task.RestoreIndex != 0 {
-		if err := n.restoreSnapshot(task.RestoreIndex); err != nil {
+		if err := n.restoreSnapshot(target, task.RestoreIndex); err != nil {
 			return replica.Report{}, fmt.Errorf("load %s: %w", n.directory.GetSnapshotPath(task.RestoreIndex), err)
 		}
 	}
-	report, err := n.replica.Apply(task.Entries)
+	return target.Apply(task.Entries)
+}
+
+func (n *Node) performTask(task core.Task) (replica.Report, error) {
+	report, err := n.applyTask(n.replica, task)
 	if err != nil {
 		return replica.Report{}, err
 	}
@@ -201,13 +206,13 @@ func (n *Node) performTask(task core.Task) (replica.Report, error) {
 	return report, nil
 }
 
-func (n *Node) restoreSnapshot(index uint64) error {
+func (n *Node) restoreSnapshot(target *replica.Replica, index uint64) error {
 	file, err := n.directory.OpenSnapshot(index)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	header, err := n.replica.Restore(file)
+	header, err := target.Restore(file)
 	if err == nil && (header.Index != index || header.ClusterId != n.options.Credentials.ClusterID) {
 		return fmt.Errorf("%w: it holds cluster_id=%s index=%d", replica.ErrCorruptSnapshot, header.ClusterId, header.Index)
 	}

@@ -71,6 +71,9 @@ type Options struct {
 	DeletesController func(command []byte, name string) bool
 	// ReadExpectedIndex returns the index on which a command is conditional, or 0. It may be nil.
 	ReadExpectedIndex func(command []byte) uint64
+	// FindFirstAmbiguousID, if set, is called if the start restores writes that v0.4.0 may have dropped. replayAsBefore brings an empty
+	// state machine to the state without them. The result is the least ID that means another object there, or 0.
+	FindFirstAmbiguousID func(replayAsBefore func(StateMachine) error) (uint32, error)
 	// MaxRevision is the greatest revision of commands that StateMachine can apply. Peers report it in their Status.
 	MaxRevision uint32
 	// QueryRouters asks routers for a report. It may be nil.
@@ -102,11 +105,12 @@ type Node struct {
 	// quorumAge is the time.Duration that the core last measured.
 	quorumAge atomic.Int64
 	// progress is the commit index shifted left by one, plus 1 if the member leads.
-	progress       atomic.Uint64
-	signedCounter  atomic.Pointer[wirev1.DiskCounter]
-	served         atomic.Pointer[servedIndex]
-	hasDoubtReport atomic.Bool
-	membership     atomic.Pointer[membershipView]
+	progress         atomic.Uint64
+	signedCounter    atomic.Pointer[wirev1.DiskCounter]
+	served           atomic.Pointer[servedIndex]
+	hasDoubtReport   atomic.Bool
+	firstAmbiguousID atomic.Uint32
+	membership       atomic.Pointer[membershipView]
 	// membershipChanged wakes runMembershipWriter.
 	membershipChanged chan struct{}
 
@@ -190,9 +194,13 @@ func (n *Node) replay() error {
 	if doubts.readExpectedIndex != nil && !state.GetBase().GetHasDeterministicOutcomes() {
 		n.replica.Observer = doubts.observeOutcome
 	}
-	report, err := n.performTask(n.core.Flush().Tasks[0])
+	task := n.core.Flush().Tasks[0]
+	report, err := n.performTask(task)
 	if err == nil {
 		err = n.saveDoubtReport(doubts.lines)
+	}
+	if err == nil {
+		err = n.loadFirstAmbiguousID(task, doubts.restoredIndexes)
 	}
 	if err != nil {
 		return err

@@ -149,9 +149,13 @@ func (d *Directory) GetSnapshotPath(index uint64) string {
 
 // WriteDoubtReport durably stores the list of writes in doubt.
 func (d *Directory) WriteDoubtReport(report string) error {
+	return d.writeTextFile(doubtReportName, report)
+}
+
+func (d *Directory) writeTextFile(name, content string) error {
 	file, err := d.createFile(func(file vfs.File) (string, error) {
-		_, err := file.Write([]byte(report))
-		return doubtReportName, err
+		_, err := file.Write([]byte(content))
+		return name, err
 	})
 	if err != nil {
 		return err
