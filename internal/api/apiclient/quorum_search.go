@@ -21,7 +21,7 @@ const (
 func (f *failover[Response]) findQuorum(ctx context.Context) *endpoint {
 	f.probeOthers()
 	now := clock.ReadProcessClock()
-	ctx, cancel := context.WithTimeout(ctx, f.startedAt.Add(quorumSearchTimeout+f.grace).Sub(now))
+	ctx, cancel := context.WithTimeout(ctx, f.computeSearchDeadline(now).Sub(now))
 	defer cancel()
 	probeTimeout := time.After(f.probedAt.Add(quorumWindow + f.grace).Sub(now))
 	results := make(chan *endpoint, len(f.endpoints))
@@ -53,6 +53,16 @@ func (f *failover[Response]) findQuorum(ctx context.Context) *endpoint {
 		}
 	}
 	return nil
+}
+
+// computeSearchDeadline counts quorumSearchTimeout from the start of the request. For a write that was in flight
+// for longer, as behind one controller's stalled disk, it counts from the last proof of quorum.
+func (f *failover[Response]) computeSearchDeadline(now clock.Instant) clock.Instant {
+	deadline := f.startedAt.Add(quorumSearchTimeout + f.grace)
+	if now >= deadline && f.refusal.Code == apierror.OutcomeUnknown && f.attemptCount <= len(f.endpoints) {
+		return f.deadline.Add(quorumSearchTimeout - quorumTimeout)
+	}
+	return deadline
 }
 
 // waitForQuorumProof returns e once the controller has renewed its lease after since, and nil once the lease is older than maxLeaseAge.

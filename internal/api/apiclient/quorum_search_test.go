@@ -2,6 +2,7 @@ package apiclient
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -57,4 +58,46 @@ func TestFirstAttemptNamesTheTimeThatItsPathLeaves(t *testing.T) {
 			t.Errorf("roundTrip=%s: timeout = %s, expected %s", roundTrip, timeout, expected)
 		}
 	}
+}
+
+func TestLateOutcomeUnknownWithRetryAfterMovesToAnotherController(t *testing.T) {
+	fakes, identityFile := startFakes(t, 2)
+	c := openConnectedClient(t, identityFile)
+	var hasAnswered atomic.Bool
+	for _, fake := range fakes {
+		fake.leaseAgeMs.Store(new("0"))
+		fake.setAnswer(func() (uint64, error) {
+			if hasAnswered.Load() {
+				return 2, nil
+			}
+			fake.leaseAgeMs.Store(new("2500"))
+			time.Sleep(quorumSearchTimeout)
+			hasAnswered.Store(true)
+			return 0, &apierror.Error{Code: apierror.OutcomeUnknown, RetryAfter: time.Millisecond}
+		})
+	}
+	stopMeasuring := measureLongestPause()
+	_, err := c.Apply(t.Context(), &apiv1.ApplyRequest{})
+	// A process that was starved has seen no recent proof of quorum, and is right to give up.
+	if longestPause := stopMeasuring(); err != nil && longestPause < maxMonitorGap {
+		t.Errorf("error = %v, expected the other controller's answer", err)
+	}
+}
+
+// measureLongestPause returns a function that stops the measurement, and returns the longest time for which a goroutine was not scheduled.
+func measureLongestPause() func() time.Duration {
+	result := make(chan time.Duration)
+	go func() {
+		for longest := time.Duration(0); ; {
+			start := time.Now()
+			time.Sleep(time.Millisecond)
+			longest = max(longest, time.Since(start))
+			select {
+			case result <- longest:
+				return
+			default:
+			}
+		}
+	}()
+	return func() time.Duration { return <-result }
 }

@@ -42,8 +42,7 @@ func (c *Core) expireRequests() {
 	}
 	c.resolveRegionWaits()
 	unsentLimit, inFlightLimit := c.selectTimeouts()
-	// A disk that is only slow may still complete a large write.
-	isBlockedByDisk := c.disk.failed || c.lacksWritableMajority((*peerv1.Status).GetDiskFailed)
+	isBlockedByDisk := c.hasDiskFailed() || c.lacksWritableMajority((*peerv1.Status).GetDiskFailed)
 	for _, request := range state.all {
 		if request.phase == awaitingQuorum || request.phase == awaitingApply {
 			c.checkDeadline(request, unsentLimit, inFlightLimit, isBlockedByDisk)
@@ -137,7 +136,11 @@ func (c *Core) checkDeadline(request *openRequest, unsentLimit, inFlightLimit ti
 	case unprovedFor >= inFlightLimit:
 		err = c.suggestRetry(apierror.New(apierror.OutcomeUnknown, "quorum was lost while the write was in flight; it may commit later"))
 	case isBlockedByDisk:
-		err = apierror.New(apierror.OutcomeUnknown, "a disk failed while the write was in flight; it may commit later")
+		err = apierror.New(apierror.OutcomeUnknown, "a disk failed or stalled while the write was in flight; it may commit later")
+		if !c.lacksWritableMajority((*peerv1.Status).GetDiskStalled) {
+			// Only this member is blocked, so another can tell the outcome.
+			err.RetryAfter = busyRoundInterval
+		}
 	case elapsed >= MaxWriteDuration:
 		err = apierror.New(apierror.OutcomeUnknown, "the write was not applied within timeout=%s; it may commit later", MaxWriteDuration)
 	case c.raft != nil && c.getTerm() == request.forwardTerm && c.now.Sub(request.changedAt) < forwardRetryDelay:

@@ -13,7 +13,12 @@ const (
 	// diskStallTimeout is how long a batch may be unwritten before the member
 	// refuses work that needs its disk.
 	diskStallTimeout = 2 * time.Second
-	diskRetryDelay   = 500 * time.Millisecond
+	// diskFailureTimeout is how long after diskState.dueAt a batch may be unwritten before the writes in flight stop waiting for it.
+	// Each renewal starts a batch, so a disk that stopped at the same time is stalled by then.
+	diskFailureTimeout = diskStallTimeout + renewalInterval
+	// minDiskRate is the rate, in bytes a second, that a working disk is assumed to reach.
+	minDiskRate    = 256 << 10
+	diskRetryDelay = 500 * time.Millisecond
 	// maxMetadataRecords bounds the log of an idle cluster, which grows by
 	// renewals alone and so never reaches a checkpoint. It is about three hours of them.
 	maxMetadataRecords = 20_000
@@ -39,8 +44,10 @@ type diskState struct {
 	afterInFlight []func()
 	// attemptedAt is when the oldest batch that is not durable was first attempted.
 	attemptedAt clock.Instant
-	failed      bool
-	retryAt     clock.Instant
+	// dueAt is until when its size or a recent slow batch explains that the batch in flight is unwritten.
+	dueAt   clock.Instant
+	failed  bool
+	retryAt clock.Instant
 	// counter is the last one known to be durable. No other is announced.
 	counter *wirev1.DiskCounter
 }
@@ -67,10 +74,22 @@ func (c *Core) isDiskStalled() bool {
 	return c.disk.failed || c.disk.inFlight != nil && c.now.Sub(c.disk.attemptedAt) >= diskStallTimeout
 }
 
+// hasDiskFailed reports whether the last batch returned an error, or the one in flight is overdue while another voter's disk works.
+// If every disk is stalled, the cause is the load or shared storage, and the writes in flight may yet succeed.
+func (c *Core) hasDiskFailed() bool {
+	hasWorkingDisk := func(member *peerv1.Member) bool { return c.isIntact(member) && !c.hasStalledDisk(member) }
+	return c.disk.failed || c.disk.inFlight != nil && c.now.Sub(c.disk.dueAt) >= diskFailureTimeout && c.countVoters(hasWorkingDisk) > 0
+}
+
+// extendDueTime moves diskState.dueAt to at least duration from now, but no further than a write can wait.
+func (c *Core) extendDueTime(duration time.Duration) {
+	c.disk.dueAt = max(c.disk.dueAt, c.now.Add(min(duration, MaxWriteDuration)))
+}
+
 // lacksWritableMajority reports whether the voters that are heard form a majority only together with some whose disk is
 // unusable. Those still answer heartbeats, so rounds succeed while nothing can commit. isUnusable judges a voter's Status.
 func (c *Core) lacksWritableMajority(isUnusable func(*peerv1.Status) bool) bool {
-	own := &peerv1.Status{DiskStalled: c.isDiskStalled(), DiskFailed: c.disk.failed}
+	own := &peerv1.Status{DiskStalled: c.isDiskStalled(), DiskFailed: c.hasDiskFailed()}
 	hasUnusableDisk := func(member *peerv1.Member) bool {
 		if member.RaftId == c.disk.metadata.RaftId {
 			return isUnusable(own)
@@ -116,6 +135,7 @@ func (c *Core) startBatch() {
 	disk.dirty, disk.metadataDirty, disk.needsRewrite = false, false, false
 	disk.entries, disk.overlay = nil, nil
 	disk.inFlight, disk.attemptedAt = c.buildCounter(), c.now
+	c.extendDueTime(time.Duration(batch.SizeVT()) * (time.Second / minDiskRate))
 	disk.afterInFlight, disk.afterNext = disk.afterNext, nil
 	c.effects.Batch = batch
 }
@@ -140,6 +160,7 @@ func (c *Core) HandleWritten(err error) {
 		c.config.Logger.Info("log writes resumed")
 	}
 	disk.failed, disk.counter = false, counter
+	c.extendDueTime(2 * c.now.Sub(disk.attemptedAt))
 	for _, continuation := range continuations {
 		continuation()
 	}

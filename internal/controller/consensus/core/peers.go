@@ -163,7 +163,7 @@ func (c *Core) sendStatus(receiver *peer) {
 		Ready:          c.isReady(),
 		Quorum:         c.hasQuorum(),
 		DiskStalled:    c.isDiskStalled(),
-		DiskFailed:     c.disk.failed,
+		DiskFailed:     c.hasDiskFailed(),
 		WallMs:         c.config.Clock.Wall().UnixMilli(),
 		YourCounter:    receiver.counter,
 		YourRaftId:     member.GetRaftId(),

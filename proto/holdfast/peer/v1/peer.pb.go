@@ -480,7 +480,7 @@ type Status struct {
 	LastLogIndex uint64     `protobuf:"varint,17,opt,name=last_log_index,json=lastLogIndex,proto3" json:"last_log_index,omitempty"`
 	LastLogTerm  uint64     `protobuf:"varint,18,opt,name=last_log_term,json=lastLogTerm,proto3" json:"last_log_term,omitempty"`
 	Suspension   Suspension `protobuf:"varint,19,opt,name=suspension,proto3,enum=holdfast.peer.v1.Suspension" json:"suspension,omitempty"`
-	// Whether the last write of the log returned an error. disk_stalled is then set too.
+	// Whether the last write of the log returned an error, or is overdue while another voter's disk works. disk_stalled is then set too.
 	DiskFailed bool `protobuf:"varint,20,opt,name=disk_failed,json=diskFailed,proto3" json:"disk_failed,omitempty"`
 	// The controllers in the sender's Raft configuration, which is that of membership_index.
 	MemberIds       []uint32 `protobuf:"varint,30,rep,packed,name=member_ids,json=memberIds,proto3" json:"member_ids,omitempty"`
