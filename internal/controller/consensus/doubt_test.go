@@ -106,10 +106,9 @@ func TestRestartOfThisReleaseNamesNoWriteInDoubt(t *testing.T) {
 	}
 }
 
-// The history's hash does not cover the genesis command, so the logs are equal and only the snapshots differ.
-func TestDifferentStatesOfEqualLogsAreDetected(t *testing.T) {
-	t.Parallel()
-	cluster := newCluster(t, nil, "east", "central", "west")
+// restartWithOtherGenesis gives the last member another state. The history's hash does not cover
+// the genesis command, so the logs are equal and only the snapshots differ.
+func restartWithOtherGenesis(t *testing.T, cluster *testCluster) *testMember {
 	forked := cluster.members[2]
 	forked.crash()
 	genesis := store.Put(&apiv1.Identity{Name: "only-in-the-fork"})
@@ -124,6 +123,30 @@ func TestDifferentStatesOfEqualLogsAreDetected(t *testing.T) {
 	path := cluster.members[0].node().directory.GetSnapshotPath(1)
 	requireNoError(t, vfs.CopyAcrossFS(source, path, forked.disk, path))
 	forked.start()
+	return forked
+}
+
+func TestDifferentStatesOfEqualLogsAreDetected(t *testing.T) {
+	t.Parallel()
+	forked := restartWithOtherGenesis(t, newCluster(t, nil, "east", "central", "west"))
+	waitUntil(t, "the fork names both sides", func() bool {
+		return strings.Contains(forked.node().Status().Divergence, `["c3"] differs from that of ["c1" "c2"]`)
+	})
+}
+
+func TestDifferentStatesStopWritesOnceAllMembersCompareThem(t *testing.T) {
+	t.Parallel()
+	cluster := newCluster(t, func(member *testMember) { member.isPreviousRelease = member.object.Name == "c2" }, "east", "central", "west")
+	forked, previous := restartWithOtherGenesis(t, cluster), cluster.members[1]
+	waitUntil(t, "the fork reports a difference", func() bool { return forked.node().Status().Divergence != "" })
+	if warning := forked.node().Status().Divergence; !strings.Contains(warning, `differ from those of ["c1"]`) {
+		t.Fatalf("warning = %q, expected one that names only the compared peer", warning)
+	}
+	cluster.writeIdentities(forked, 1)
+
+	previous.crash()
+	previous.isPreviousRelease = false
+	previous.start()
 	waitUntil(t, "the fork names both sides", func() bool {
 		return strings.Contains(forked.node().Status().Divergence, `["c3"] differs from that of ["c1" "c2"]`)
 	})

@@ -42,9 +42,15 @@ type testMember struct {
 	// diskGate is write-locked while the disk is stalled.
 	diskGate       sync.RWMutex
 	checkpointSize int
-	store          *store.Store
-	running        atomic.Pointer[Node]
+	// isPreviousRelease makes the member send no state hash, like v0.4.0.
+	isPreviousRelease bool
+	store             *store.Store
+	running           atomic.Pointer[Node]
 }
+
+type hashlessMachine struct{ StateMachine }
+
+func (hashlessMachine) StateHash() uint64 { return 0 }
 
 type testCluster struct {
 	t       testing.TB
@@ -151,9 +157,13 @@ func (m *testMember) tryStart() error {
 		logOutput = os.Stderr
 	}
 	m.store = store.New()
+	var machine StateMachine = m.store
+	if m.isPreviousRelease {
+		machine = hashlessMachine{machine}
+	}
 	node, err := Start(Options{
 		DataDirectory: m.directory, Credentials: m.credentials, AdvertiseAddress: m.listener.Addr().String(),
-		StateMachine: m.store, ReadExpectedIndex: store.ReadExpectedIndex, MinCheckpointSize: m.checkpointSize,
+		StateMachine: machine, ReadExpectedIndex: store.ReadExpectedIndex, MinCheckpointSize: m.checkpointSize,
 		Logger: slog.New(slog.NewTextHandler(logOutput, nil)).With("test", m.t.Name(), "member", m.object.Name),
 		FS: errorfs.Wrap(m.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			m.diskGate.RLock()

@@ -104,3 +104,12 @@ func TestChangeBeforeTheBarrierIsAConflict(t *testing.T) {
 		t.Errorf("error = %v, expected CONFLICT", err)
 	}
 }
+
+func TestStateHashCoversTheLastIDs(t *testing.T) {
+	intact, dropped := newWarehouse(t), newWarehouse(t)
+	intact.apply(Put(&apiv1.Service{Name: "temporary"}))
+	intact.apply(&apiv1.Transaction{Deletes: []*apiv1.Reference{{Kind: apiv1.Kind_KIND_SERVICE, Name: "temporary"}}})
+	if hash := (&Store{working: intact.Snapshot}).StateHash(); hash == (&Store{working: dropped.Snapshot}).StateHash() {
+		t.Errorf("StateHash() = %x in two states that give the next service different IDs", hash)
+	}
+}

@@ -117,6 +117,8 @@ type Core struct {
 
 	peers        []*peer
 	nextStatusAt clock.Instant
+	// hasOtherState holds the result of the last comparison of state hashes with each peer in this cluster epoch.
+	hasOtherState map[ids.Controller]bool
 	// attested are the members at a later index than the served one, as far as signed statements prove them.
 	attested []*wirev1.MemberKeys
 	// joinToken identifies this attempt to obtain a Raft ID.
@@ -148,7 +150,7 @@ func New(config Config, state *peerv1.LogBatch) (*Core, error) {
 		return nil, fmt.Errorf("the data belongs to cluster_id=%s controller_id=%d, but the credentials to cluster_id=%s controller_id=%d",
 			metadata.ClusterId, metadata.ControllerId, config.ClusterID, config.Self)
 	}
-	c := &Core{config: config, now: config.Clock.Now()}
+	c := &Core{config: config, now: config.Clock.Now(), hasOtherState: make(map[ids.Controller]bool)}
 	c.disk = diskState{metadata: metadata, hardState: state.HardState.CloneVT(), needsRewrite: true}
 	if err := c.Err(); err != nil {
 		return nil, err
