@@ -121,6 +121,33 @@ func TestHostsAndRoutersServeUDPForwardingAndCallers(t *testing.T) {
 	}
 }
 
+func TestOpenUDPFlowFollowsEditOfProxyProtocol(t *testing.T) {
+	t.Parallel()
+	c := startDevCluster(t)
+	target, proxyAddress := "udp://"+startDatagramEchoServer(t), c.ports.NextAddress()
+	applyTerminator := func(hasHeader bool) {
+		c.applyManifest(fmt.Sprintf(`
+- {kind: Service, name: clock, attributes: [warehouse]}
+- {kind: Terminator, name: clock, service: clock, router: edge-3, target: %q, proxy_protocol: %t}
+`, target, hasHeader)).requireExit(0)
+	}
+	applyTerminator(false)
+	c.startBackground("proxy", "proxy", "--identity", c.resolveIdentity("scanner"), "--service", "clock", "--listen", "udp://"+proxyAddress)
+	conn, err := net.Dial("udp", proxyAddress)
+	requireNoError(t, err)
+	defer conn.Close()
+	for _, hasHeader := range []bool{false, true, false} {
+		applyTerminator(hasHeader)
+		waitUntil(t, convergenceTimeout, fmt.Sprintf("the flow has proxy_protocol=%t", hasHeader), func() error {
+			reply := make([]byte, 1024)
+			_ = conn.SetDeadline(time.Now().Add(time.Second))
+			_, _ = conn.Write([]byte("time"))
+			byteCount, err := conn.Read(reply)
+			return checkCondition(err == nil && (byteCount > len("time")) == hasHeader, "echo=%q error=%v", reply[:byteCount], err)
+		})
+	}
+}
+
 func TestTerminatedHostDrains(t *testing.T) {
 	t.Parallel()
 	c := startDevCluster(t)

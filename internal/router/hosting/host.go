@@ -156,6 +156,10 @@ func (h *Host) applyConfiguration(now clock.Instant) {
 		if index := slices.IndexFunc(h.configured.GetHosted(), existing.hasSameService); index >= 0 {
 			existing.adoptRanges(h.configured.Hosted[index])
 		}
+		// Each datagram has its own PROXY header, so an open flow would go on in the former format. Its client opens a new one.
+		if slices.ContainsFunc(h.configured.GetHosted(), existing.hasOutdatedProxyProtocol) {
+			existing.cancelFlows()
+		}
 		if existing.ctx.Err() != nil {
 			continue
 		}

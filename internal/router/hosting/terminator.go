@@ -27,6 +27,9 @@ type terminator struct {
 	// ctx ends when the terminator is removed, and with it the health checks.
 	ctx    context.Context
 	cancel context.CancelFunc
+	// flowContext bounds the terminator's UDP flows.
+	flowContext context.Context
+	cancelFlows context.CancelFunc
 }
 
 func (h *Host) startTerminator(now clock.Instant, config *wirev1.HostedTerminator) error {
@@ -46,6 +49,7 @@ func (h *Host) startTerminator(now clock.Instant, config *wirev1.HostedTerminato
 	if err != nil {
 		return err
 	}
+	t.flowContext, t.cancelFlows = context.WithCancel(h.Relays.ctx)
 	t.listener = h.endpoint.Listen(endpoint.ListenerConfig{Service: config.ServiceName, Output: t, Accept: t.serveStream})
 	t.listener.SetRouters(now, []ids.Router{ids.Router(h.options.Credentials().ID)})
 	t.adoptRanges(config)
@@ -83,6 +87,11 @@ func (t *terminator) adoptRanges(config *wirev1.HostedTerminator) {
 
 func (t *terminator) hasSameService(other *wirev1.HostedTerminator) bool {
 	return t.config.ServiceId == other.ServiceId
+}
+
+// hasOutdatedProxyProtocol reports whether other is this terminator after an edit of proxy_protocol.
+func (t *terminator) hasOutdatedProxyProtocol(other *wirev1.HostedTerminator) bool {
+	return t.config.Id == other.Id && t.config.ProxyProtocol != other.ProxyProtocol
 }
 
 // hasSameTarget reports whether other differs at most in its service's addresses and ports.
@@ -138,7 +147,11 @@ func (t *terminator) serveStream(_ clock.Instant, incoming *endpoint.Stream) {
 	go func() {
 		defer relays.count.Add(-1)
 		defer conn.Close()
-		if err := t.backend.Serve(relays.ctx, conn); err != nil {
+		ctx := relays.ctx
+		if conn.Network() == endpoint.NetworkUDP {
+			ctx = t.flowContext
+		}
+		if err := t.backend.Serve(ctx, conn); err != nil {
 			relays.losses.RecordResult(err)
 			t.host.options.Logger.Debug("connection ended", "terminator", t.config.Name, "identity", conn.PeerName(), "error", err)
 		}
@@ -157,6 +170,7 @@ func (t *terminator) close(now clock.Instant, cause error) {
 	t.cancel()
 	t.host.terminators = slices.DeleteFunc(t.host.terminators, func(other *terminator) bool { return other == t })
 	t.listener.Close(now, cause)
+	t.cancelFlows()
 	t.sendUnbind(true)
 }
 
