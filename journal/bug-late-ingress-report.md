@@ -27,3 +27,15 @@ A report waited for a status and then in the background class, so the reset came
 `TestHostResetsStreamAuditTimeoutAfterIngressFails` tries 20 phases. `TestVanishedClientLeavesNothing` allowed 50 to 56 s from the crash. It now requires 50 s from the dial, and allows 50 s from the crash.
 
 **What remains.** A host cannot tell a vanished client from a live one whose router has failed or is cut off, so the server learns of it after 50 s, not 30 (`TestKnownIssueHostLearnsLateOfClientThatVanishedWithItsRouter`).
+
+## A restart of all routers
+
+**Found by** a model testing the clients and connectors. A client failed together with every router, the routers returned after 10 to 20 s, and servers got their reset after 60 to 68 s.
+
+**Cause.** With no neighbor left to report the failure, the controller learned of it from the restart. It took any silence of over 10 s for a failed control connection, and gave no time.
+
+**Fix.** It omits the time only if neighbors vouched for the router for over 10 s of that silence.
+
+**Test.** `TestRestartOfAllRoutersDoesNotDelayResetAtHost` failed before.
+
+**Cost.** A controller that was itself cut off from every router dates a restart too early. If its report is the first, it extends nothing, and the host waits 50 s from its own last contact, as with no report.

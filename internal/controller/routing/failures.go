@@ -27,6 +27,8 @@ const (
 type failure struct {
 	// lastHeardAt is when the last control connection last received a byte. It is set when that ends.
 	lastHeardAt clock.Instant
+	// aliveUntil is when routerView.isAlive last became false.
+	aliveUntil clock.Instant
 	// linkLostAt is when a neighbor last lost its link to the router, or 0.
 	linkLostAt clock.Instant
 	// retainedUntil is when tickets stop listing the terminators of a router that died or restarted, or 0.
@@ -66,9 +68,13 @@ func (n *Network) noteLoss(router *routerState, lastHeardAt clock.Instant) {
 	}
 	router.failure.isLossAnnounced = true
 	lost := &wirev1.RouterIncarnation{RouterId: uint32(router.id), Incarnation: uint64(router.incarnation)}
-	// A longer silence began with a failure of the control connection, and not of the router.
-	if silence := n.readClock().Sub(lastHeardAt); lastHeardAt != 0 && silence <= suspicionTimeout {
-		lost.SilenceMs = uint32(max(0, silence.Milliseconds()))
+	now, aliveUntil := n.readClock(), router.failure.aliveUntil
+	if router.view.Load().isAlive {
+		aliveUntil = now
+	}
+	// If neighbors vouched for the router any longer, the silence began with a failure of the control connection, and not of the router.
+	if lastHeardAt != 0 && aliveUntil.Sub(lastHeardAt) <= suspicionTimeout {
+		lost.SilenceMs = uint32(min(max(0, now.Sub(lastHeardAt)), protocol.AuditTimeout).Milliseconds())
 	}
 	n.notices.LostRouters = append(n.notices.LostRouters, lost)
 	if router.isTransit {

@@ -136,6 +136,7 @@ func (n *Network) refreshRouter(router *routerState) {
 	previous, next := router.view.Load(), router.newView()
 	next.isAlive, next.uplinks = isAlive, n.listUplinks(router)
 	if previous.isAlive && !isAlive {
+		router.failure.aliveUntil = n.readClock()
 		n.retainTerminators(router)
 	}
 	hasOtherUplinks := previous.usesLastUplinks || !slices.Equal(previous.uplinks, next.uplinks)

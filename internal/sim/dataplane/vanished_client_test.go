@@ -58,6 +58,27 @@ func TestHostResetsStreamAuditTimeoutAfterIngressFails(t *testing.T) {
 	}
 }
 
+func TestRestartOfAllRoutersDoesNotDelayResetAtHost(t *testing.T) {
+	for _, state := range []processState{stateExited, stateSilent} {
+		for _, downtime := range []time.Duration{12 * time.Second, 20 * time.Second} {
+			t.Run(fmt.Sprint("state=", state, " downtime=", downtime), func(t *testing.T) {
+				s := newScript(t)
+				opened := s.openStream(idlePattern)
+				s.runFor(5 * time.Second)
+				s.client.crash(state)
+				for _, r := range s.routers {
+					r.crash(state)
+					s.schedule(downtime, r.restart)
+				}
+				if s.runFor(downtime + protocol.ResumeTimeout); opened.hosts[0].err != nil {
+					t.Fatalf("the host reset the stream within %s of the restart: %v", protocol.ResumeTimeout, opened.hosts[0].err)
+				}
+				s.expectReset(protocol.AuditTimeout-downtime-protocol.ResumeTimeout, opened.hosts[0])
+			})
+		}
+	}
+}
+
 // The half-closed stream of a client that has exited keeps the host's association, which audits nothing and so hears nothing.
 func TestEarlierSilenceDoesNotShortenResumptionOfNewStream(t *testing.T) {
 	var exited *device

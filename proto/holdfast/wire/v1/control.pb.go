@@ -1814,7 +1814,7 @@ type RouterIncarnation struct {
 	RouterId uint32                 `protobuf:"varint,1,opt,name=router_id,json=routerId,proto3" json:"router_id,omitempty"`
 	// The incarnation that ended.
 	Incarnation uint64 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// How long before this report the controller last heard that incarnation, or 0 if it had no recent contact.
+	// How long before this report the controller last heard that incarnation, at most 50 s, or 0 if its neighbors vouched for it much longer.
 	SilenceMs     uint32 `protobuf:"varint,3,opt,name=silence_ms,json=silenceMs,proto3" json:"silence_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
