@@ -26,7 +26,7 @@ type Channel struct {
 	circuit
 	// writtenAt is when the application last sent something.
 	writtenAt clock.Instant
-	// lostAt is when the stream lost a circuit on which it was answered, or 0.
+	// lostAt is when the stream lost a circuit on which it was answered, or the start of the host's silence before that, or 0.
 	lostAt clock.Instant
 	route  Route
 
@@ -334,6 +334,8 @@ func (c *Channel) handleClose(now clock.Instant, closed *wirev1.CloseChannel) {
 	if !c.isAnswered && c.remote.moving.Len() == 0 {
 		c.remote.retry.record(a.machine, now, err)
 	}
+	// The ingress was reachable, so the time for which the host has left pings unanswered counts toward maxDetachedTime.
+	c.lostAt = cmp.Or(c.lostAt, c.stream.GetSilenceStart(now))
 	c.handleLoss(now)
 }
 

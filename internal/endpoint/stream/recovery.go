@@ -159,6 +159,11 @@ func (m *Machine) measureSilence(now clock.Instant) time.Duration {
 	return now.Sub(m.recovery.silentSince)
 }
 
+// GetSilenceStart returns since when the peer has left repeated probes unanswered, or now if it has not.
+func (m *Machine) GetSilenceStart(now clock.Instant) clock.Instant {
+	return now.Add(-m.measureSilence(now))
+}
+
 // PingCount returns the pings that were sent since the peer was last heard.
 func (m *Machine) PingCount() int { return int(m.recovery.pingCount) }
 
