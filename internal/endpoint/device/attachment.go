@@ -50,6 +50,10 @@ type Attachment struct {
 	controllerNeededAt clock.Instant
 	// confirmBy is when the router must have confirmed the session for which the device waits, or 0.
 	confirmBy clock.Instant
+	// sessionMissingAt is the first of the consecutive Welcomes in which a standby with a controller lacked the session, or 0.
+	// isSessionRefused says that this has lasted closeTimeout, which is the only sign that policy forbids a standby.
+	sessionMissingAt clock.Instant
+	isSessionRefused bool
 	// forwardedAt is when the router last passed on a segment, or another router's notice.
 	forwardedAt clock.Instant
 	// Until avoidedUntil the device prefers any other router.
@@ -222,6 +226,7 @@ func (a *Attachment) handleWelcome(now clock.Instant, requestID uint64, welcome 
 		s.refreshAt = min(s.refreshAt, m.config.Clock.Now().Add(m.drawDuration(attemptJitter, 1, 3)))
 	}
 	a.welcome = welcome
+	a.checkStandbySession(now)
 	// Leases end at every router together, so only a device that keeps asking searches for a valid one.
 	isLeaseUnneeded := welcome.GetHasController() && now.Sub(a.controllerNeededAt) >= lingerTime
 	a.needsController = a.needsController && !a.hasController() && !isLeaseUnneeded

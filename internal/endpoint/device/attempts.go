@@ -96,7 +96,7 @@ func (a *Attachment) isExpected(now clock.Instant) bool {
 // surveyRouters tries one more router for as long as the device has no standby. Only one on the LAN gets a handshake.
 func (s *routerSelector) surveyRouters(now clock.Instant, neededCount int) {
 	m := s.machine
-	if s.standby != nil && s.standby.isHealthy() && s.routers[neededCount-1].isOnLAN() {
+	if s.hasStandby() && s.standby.isHealthy() && s.routers[neededCount-1].isOnLAN() {
 		return
 	}
 	next := findFunc(s.routers, func(r *router) bool {
@@ -127,8 +127,13 @@ func (m *Machine) HandleCloseRoundTrip(a *Attachment, roundTrip time.Duration) {
 
 // needsStandby reports whether a connection to r would give the device the standby that it lacks.
 func (s *routerSelector) needsStandby(r *router) bool {
-	return s.standby == nil && s.ingress != nil && r.isOnLAN() && s.machine.hasToken()
+	// Two routers that both refuse the session must not keep replacing each other.
+	mayAcceptSession := r.sessionRefusedAt == 0 || r.attemptedAt.Sub(r.sessionRefusedAt) >= roundTripTTL
+	return (s.standby == nil || !s.hasStandby() && mayAcceptSession) && s.ingress != nil && r.isOnLAN() && s.machine.hasToken()
 }
+
+// hasStandby is false for a standby that refuses the session. It is kept until another replaces it, since policy may permit it again.
+func (s *routerSelector) hasStandby() bool { return s.standby != nil && !s.standby.isSessionRefused }
 
 func (s *routerSelector) postponeAttempts(now clock.Instant) {
 	s.attemptAt = now.Add(s.machine.drawDuration(attemptJitter, 0.1, 1))

@@ -19,7 +19,7 @@ import (
 const (
 	// A controller is asked directly every 1 to 24 hours, because a router cannot vouch for roots.
 	maxDirectoryAge = 24 * time.Hour
-	// maxSearchInterval is the longest time between two lookups of a device that knows only one router.
+	// maxSearchInterval is the longest time between two lookups of a device that knows only one permitted router.
 	maxSearchInterval = 10 * time.Minute
 	// maxControllerCount bounds the addresses that routers can add.
 	maxControllerCount = 32
@@ -38,7 +38,7 @@ type directory struct {
 	// digest is the last one announced, and lookedUpDigest the last that the credentials reflect.
 	digest, lookedUpDigest uint64
 	lookup                 retry
-	// searchAt is when a device that knows only one router next asks for others, or 0.
+	// searchAt is when the device next asks for other routers, or 0.
 	searchAt clock.Instant
 	// relayedIndex is that of the last directory that a router has relayed.
 	relayedIndex uint64
@@ -90,6 +90,11 @@ func (d *directory) postponeLookup(m *Machine, now clock.Instant) {
 	d.lookup.backgroundAt = now.Add(m.drawDuration(maxRetryDelay, 0.1, 1))
 }
 
+// scheduleSearch follows a new refusal of a router, since the policy edit may have permitted another. One edit may concern every device.
+func (d *directory) scheduleSearch(m *Machine, now clock.Instant) {
+	d.searchAt = now.Add(m.drawDuration(maxRetryDelay, 0.1, 1))
+}
+
 func (d *directory) postponeFetch(m *Machine) {
 	d.fetchAt = m.config.Clock.Now().Add(m.drawDuration(maxDirectoryAge, 1.0/24, 1))
 }
@@ -99,6 +104,7 @@ func (d *directory) reconcile(m *Machine, now clock.Instant) {
 	names := s.listNames()
 	if digest := d.digest; s.ingress != nil && (digest != d.lookedUpDigest || d.needsOtherRouter(m, now)) && d.lookup.isDue(m, now, false) {
 		message := &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Lookup{Lookup: &wirev1.LookupRequest{Directory: true, Routers: names}}}
+		searchAt := d.searchAt
 		s.ingress.sendRequest(now, &d.lookup, message, func(now clock.Instant, reply *wirev1.EdgeMessage, err error) {
 			relayed := new(apiv1.Directory)
 			if err == nil {
@@ -108,7 +114,9 @@ func (d *directory) reconcile(m *Machine, now clock.Instant) {
 			if err == nil {
 				d.lookedUpDigest = digest
 				d.postponeLookup(m, now)
-				d.searchAt = 0
+				if d.searchAt == searchAt {
+					d.searchAt = 0
+				}
 				keepWorkingAddresses(m, relayed, reply.GetLookup().GetUnheardRouters())
 				d.applyRelayed(m, relayed)
 			}
@@ -126,19 +134,19 @@ func (d *directory) reconcile(m *Machine, now clock.Instant) {
 	}
 }
 
-// needsOtherRouter reports whether the device is held at a draining router, or has long had no standby.
+// needsOtherRouter reports whether the device is held at a draining router, has been refused by a router, or has long had no standby.
 // A policy may have permitted another router, which changes no digest.
 func (d *directory) needsOtherRouter(m *Machine, now clock.Instant) bool {
 	if m.selection.findAttachment(func(a *Attachment) bool { return a.welcome.GetDraining() && a.isInUse() }) != nil {
 		return true
 	}
-	if len(m.Credentials().Routers) > 1 {
-		return false
-	}
-	if d.searchAt == 0 {
+	refusedCount := countFunc(m.selection.routers, func(r *router) bool {
+		return now < r.forbiddenUntil || r.attachment != nil && r.attachment.isSessionRefused
+	})
+	if d.searchAt == 0 && len(m.Credentials().Routers)-refusedCount <= 1 {
 		d.searchAt = now.Add(m.drawDuration(maxSearchInterval, 0.5, 1))
 	}
-	return m.pollDeadline(now, d.searchAt)
+	return d.searchAt != 0 && m.pollDeadline(now, d.searchAt)
 }
 
 // keepWorkingAddresses replaces in relayed the address of each unheard router to which the device is connected.

@@ -53,6 +53,22 @@ func (a *Attachment) lacksSession() bool {
 	return a.welcome.HasSession != nil && !a.welcome.GetHasSession()
 }
 
+// checkStandbySession follows each Welcome. A router also lacks the session briefly while a controller checks it again.
+func (a *Attachment) checkStandbySession(now clock.Instant) {
+	m := a.machine
+	switch {
+	case !a.lacksSession():
+		a.sessionMissingAt, a.isSessionRefused = 0, false
+	case a != m.selection.standby || !a.hasController() || !m.hasToken():
+		a.sessionMissingAt = 0
+	case a.sessionMissingAt == 0:
+		a.sessionMissingAt = now
+	case !a.isSessionRefused && now.Sub(a.sessionMissingAt) >= closeTimeout:
+		a.isSessionRefused, a.router.sessionRefusedAt = true, now
+		m.directory.scheduleSearch(m, now)
+	}
+}
+
 // mayServeFromCache reports whether the router may be of use without a controller.
 func (a *Attachment) mayServeFromCache() bool {
 	return a.welcome.GetHasSession() && !a.machine.isHost() || a.bindingCount > 0 || a.isInUse() && (!a.lacksSession() || !a.needsController)

@@ -54,6 +54,8 @@ type router struct {
 	forbiddenAt, forbiddenUntil clock.Instant
 	// forbiddenIndex is the log index of the last refusal, or 0 if it had none.
 	forbiddenIndex uint64
+	// sessionRefusedAt is when Attachment.isSessionRefused was last set, or 0.
+	sessionRefusedAt clock.Instant
 }
 
 func (r *router) isForbidden() bool { return r.forbiddenAt != 0 }
@@ -195,6 +197,7 @@ func (s *routerSelector) forbidRouter(now clock.Instant, r *router, cause error)
 	}
 	if !isRepeated {
 		s.retryFailedRouters(now)
+		s.machine.directory.scheduleSearch(s.machine, now)
 	}
 	if coded, isCoded := errors.AsType[*apierror.Error](cause); isCoded {
 		r.forbiddenIndex = coded.Index

@@ -1,6 +1,7 @@
 package dataplane
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -17,10 +18,14 @@ func newLatePermissionScript(t *testing.T) *script {
 		s.client.routerNames = nil
 	})
 	s.runFor(40 * time.Second)
-	added := permission{apiv1.Action_ACTION_USE_ROUTER, s.client, s.findRouter(2).name}
+	s.permitRouter(s.client, 2)
+	return s
+}
+
+func (s *script) permitRouter(d *device, routerID int) {
+	added := permission{apiv1.Action_ACTION_USE_ROUTER, d, s.findRouter(routerID).name}
 	s.permissions = append(s.permissions, added)
 	s.commit(store.Put(added.newPolicy()))
-	return s
 }
 
 func TestDrainMovesDeviceToNewlyPermittedRouter(t *testing.T) {
@@ -34,6 +39,65 @@ func TestDeviceWithOneRouterLearnsOfAnother(t *testing.T) {
 	s := newLatePermissionScript(t)
 	s.openStream(idlePattern)
 	s.waitUntil("the client knows both routers", 10*time.Minute, func() bool { return len(s.client.machine.Credentials().Routers) == 2 })
+}
+
+func TestHostBindsThroughRouterThatReplacesForbiddenOne(t *testing.T) {
+	for name, test := range map[string]struct{ grantDelay, timeout time.Duration }{
+		"together":    {0, 35 * time.Second},
+		"later grant": {time.Minute, 10 * time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t, func(s *script) { s.host.routerNames = nil })
+			s.runFor(40 * time.Second)
+			s.revoke(permission{apiv1.Action_ACTION_USE_ROUTER, s.host, s.findRouter(3).name})
+			s.runFor(test.grantDelay)
+			s.permitRouter(s.host, 2)
+			s.waitUntil("the host binds through router-2", test.timeout, func() bool {
+				return slices.Equal(s.host.listener.Routers(), []string{"router-2", "router-4"})
+			})
+		})
+	}
+}
+
+func TestClientGetsStandbyThatReplacesForbiddenOne(t *testing.T) {
+	for _, removedID := range []int{1, 2} {
+		t.Run(fmt.Sprint("removed_id=", removedID), func(t *testing.T) {
+			s := newScript(t, func(s *script) { s.client.routerNames = nil })
+			s.openStream(idlePattern)
+			s.runFor(40 * time.Second)
+			s.permitRouter(s.client, 3)
+			s.revoke(s.getRouterPermission(removedID))
+			s.runFor(time.Minute)
+			s.crashControllers()
+			s.runFor(10 * time.Second)
+			s.findRouter(3 - removedID).crash(stateSilent)
+			s.expectRequest(5 * time.Second)
+		})
+	}
+}
+
+func TestDeviceWithOnePermittedRouterAsksRarely(t *testing.T) {
+	for _, isNamed := range []bool{false, true} {
+		t.Run(fmt.Sprint("is_named=", isNamed), func(t *testing.T) {
+			s := newScript(t, func(s *script) {
+				if s.client = s.addDevice("", 1, 2, 3); !isNamed {
+					s.client.routerNames, s.host.routerNames = nil, nil
+				}
+			})
+			s.openStream(idlePattern)
+			s.runFor(40 * time.Second)
+			s.revoke(s.getRouterPermission(2))
+			s.revoke(s.getRouterPermission(3))
+			s.revoke(permission{apiv1.Action_ACTION_USE_ROUTER, s.host, s.findRouter(3).name})
+			s.runFor(2 * time.Minute)
+			attemptCount, lookupCount := s.client.machine.Stats().ConnectionAttempts, s.counts["directory lookups"]
+			s.runFor(5 * time.Minute)
+			attemptCount, lookupCount = s.client.machine.Stats().ConnectionAttempts-attemptCount, s.counts["directory lookups"]-lookupCount
+			if attemptCount > 0 || lookupCount > len(s.devices) {
+				t.Errorf("attempt_count=%d lookup_count=%d in 5 minutes, expected no attempt and at most one lookup for each device", attemptCount, lookupCount)
+			}
+		})
+	}
 }
 
 func TestMovedRouterIsFoundBehindHalfConnectedController(t *testing.T) {

@@ -27,6 +27,9 @@ func newKnowledgeRecords() knowledgeRecords {
 }
 
 func (r *router) observeRequest(request *wirev1.RouterMessage) {
+	if request.GetLookup().GetDirectory() {
+		r.counts["directory lookups"]++
+	}
 	r.counts["requested tickets"] += len(request.GetTickets().GetServiceIds())
 	if request.GetDial() != nil || request.GetBind() != nil || request.GetBlocks() != nil {
 		r.records.knowledge.requests[request.RequestId] = request
