@@ -77,3 +77,25 @@ That run of v0.4.0 was void, failed 274 connects and the check of P5, and is lef
 | CPU seconds of the whole run | 3,050, 2,977 | 3,623, 3,280, 3,150 |
 
 The p99 is unchanged, but while the region is down, over 0.1% of the warm connects now take about 110 ms longer. Which fix causes it was not traced.
+
+## One node at a time (bbff6004)
+
+`holdfast-sim bench` with `forward --window 64 --duration 2s`, also with `--cpus 8`; `overload --node ROLE --peers 8 --factor 0 --duration 3s --rate RATE`; and `login` and `dial` with `--rate RATE --duration 4s --roofline=false`.
+The virtual processors waited 11 to 43 s for their host in each run of 2 minutes, and 113 s in the second of v0.4.0.
+
+| | v0.4.0 | New |
+|---|---|---|
+| Thousands of frames a second, one core | 483, 386, 484 | 436, 368, 339 |
+| Eight cores | 2,550, 2,372, 2,793 | 2,426, 2,550, 2,696 |
+| CPU for a connect at 16,000 a second, µs: transit router | 34.6, 34.8, 34.0 | 51.9, 47.8, 50.7 |
+| Egress | 37.3, 39.4, 39.4 | 57.2, 54.4, 56.3 |
+| Ingress | 59.0, 57.8, 59.9 | 60.3, 61.1, 61.1 |
+| `host` at 4,000 a second | 233, 245, 236 | 229, 225, 219 |
+| Its failed connects | 27, 86, 151 | 0, 0, 0 |
+| `host` with a handshake at 1,500 a second | 645, 749, 742 | 634, 643, 641 |
+| Its failed connects | 0, 499, 612 | 0, 0, 0 |
+| Failed logins at 32,000 a second | 4,370, 951, 0 | 3,707, 100, 0 |
+| p99 at 300,000 circuits a second, ms | 105, 96, 111 | 446, 71, 85 |
+| The controller's peak memory there, GB | 1.46, 1.50, 1.50 | 1.68, 1.47, 1.50 |
+
+A connect costs a transit router and an egress about 45% more. The cause was not profiled. The simplified connect path, which shares writes only in a process that is short of CPU, is a candidate.

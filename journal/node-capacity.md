@@ -97,7 +97,7 @@ Every run with a failure waited 38 to 121 s for the hypervisor. At 32,000 logins
 
 ## The release against v0.3.0
 
-[Performance](../docs/performance.md#one-machine) has the medians of three alternating runs. The Result section above predates them.
+[The measurements](v0.4-measurements.md#one-machine) have the medians of three alternating runs. The Result section above predates them.
 
 | Figures | Commit | Method |
 |---|---|---|

@@ -147,7 +147,7 @@ The controller's base rate was 4,500 without a search. It served 7,800, so its t
 
 ## Runs of 2ae6038
 
-[The manual](../docs/performance.md#overload) has these, with seeds 71 and 72. The test suite ran beside them. Each node first got 60 s at half of its base rate, as a control.
+[The measurements](v0.4-measurements.md#overload) have these, with seeds 71 and 72. The test suite ran beside them. Each node first got 60 s at half of its base rate, as a control.
 
 - After the control the transit router and the egress had no slow interval, the ingress had one after 1 s, and the host had them to the end. So the host's recovery shows mostly that its search overshot: it served 1,800 to 2,000 a second.
 - **The transit router's slow recovery from ten times its load is real.** All three runs of it missed the 2 s, and its control was clean. The second queue, whose opens live for 5 s, is the first suspect, as in the five seeds above. In this run 3,777 connects failed with another error than `OVERLOADED`.
