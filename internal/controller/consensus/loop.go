@@ -180,7 +180,12 @@ func (n *Node) applyTask(target *replica.Replica, task core.Task) (replica.Repor
 			return replica.Report{}, fmt.Errorf("load %s: %w", n.directory.GetSnapshotPath(task.RestoreIndex), err)
 		}
 	}
-	return target.Apply(task.Entries)
+	startedAt := time.Now()
+	report, err := target.Apply(task.Entries)
+	if len(task.Entries) > 0 {
+		report.ApplyDuration = time.Since(startedAt)
+	}
+	return report, err
 }
 
 func (n *Node) performTask(task core.Task) (replica.Report, error) {

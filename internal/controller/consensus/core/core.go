@@ -268,6 +268,7 @@ func (c *Core) HandleApplied(report replica.Report) {
 	c.readClock()
 	controllersChanged := !equalControllers(c.served.Controllers, report.Controllers)
 	c.served = report
+	c.history.applyDuration += report.ApplyDuration
 	if controllersChanged {
 		c.updatePeers()
 	}

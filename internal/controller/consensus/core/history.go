@@ -15,6 +15,8 @@ const (
 	// entryOverhead approximates the memory of an entry beyond its data.
 	entryOverhead        = 200
 	checkpointRetryDelay = 2 * time.Second
+	// minCheckpointDuration is the time spent applying entries that counts as Config.MinCheckpointSize of growth.
+	minCheckpointDuration = time.Second
 )
 
 type position struct{ index, term uint64 }
@@ -35,6 +37,8 @@ type history struct {
 
 	// growth is the size of the entries since the last checkpoint started.
 	growth int
+	// applyDuration is how long those entries took to apply, which a restart would spend again.
+	applyDuration time.Duration
 	// checkpointGrowth is the growth at which the next checkpoint starts.
 	checkpointGrowth int
 	checkpointing    bool
@@ -102,7 +106,9 @@ func (c *Core) planCheckpoint(snapshotSize int) {
 
 func (c *Core) startCheckpoint() {
 	history := &c.history
-	if history.checkpointing || c.now < history.nextCheckpointAt || c.isSuspended() || history.growth < history.checkpointGrowth {
+	// A small entry, such as the edit of a broad policy, can take as long to replay as megabytes of others.
+	growth := max(history.growth, int(float64(c.config.MinCheckpointSize)*float64(history.applyDuration)/float64(minCheckpointDuration)))
+	if history.checkpointing || c.now < history.nextCheckpointAt || c.isSuspended() || growth < history.checkpointGrowth {
 		return
 	}
 	history.checkpointing = true
@@ -131,7 +137,7 @@ func (c *Core) HandleCheckpoint(header *peerv1.SnapshotHeader, size int, err err
 
 // adoptSnapshot makes a durable snapshot file the start of replay, then submits task.
 func (c *Core) adoptSnapshot(header *peerv1.SnapshotHeader, size int, task Task) {
-	c.history.growth = 0
+	c.history.growth, c.history.applyDuration = 0, 0
 	c.planCheckpoint(size)
 	c.disk.metadata.SnapshotIndex, c.disk.metadata.SnapshotTerm = header.Index, header.Term
 	c.markRewrite()

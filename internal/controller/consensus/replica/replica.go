@@ -68,6 +68,8 @@ type Report struct {
 	StateHash    uint64
 	// SteppedToMs is the target of the last step of cluster time, or 0.
 	SteppedToMs int64
+	// ApplyDuration is how long Apply took. Its caller sets it, because a Replica reads no clock.
+	ApplyDuration time.Duration
 }
 
 // Replica is not safe for concurrent use.
