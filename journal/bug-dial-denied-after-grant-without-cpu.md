@@ -32,4 +32,4 @@ The leader's `OVERLOADED` thus let a lagging controller's allow override a later
 ## A new leader (open)
 
 A router learns of a new leader from its next status, up to 500 ms after the election. Until then a lagging follower's denial is final (`TestKnownIssueFollowersDenialIsFinalBeforeStatusOfNewLeader`).
-Nothing was tried in code. An early status would only shorten that time, and asking every controller would multiply the cost of each denial in an outage.
+An [early status](bug-deposed-leader-denied-dial.md) has since shortened that time. Asking every controller would multiply the cost of each denial in an outage.

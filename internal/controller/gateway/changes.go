@@ -36,7 +36,11 @@ func (g *Gateway) CollectChanges() (outdatesRoutes, outdatesTickets bool) {
 // announceChanges collects changes, and starts an early round of the statuses that carry them.
 func (g *Gateway) announceChanges() {
 	outdatesRoutes, outdatesTickets := g.CollectChanges()
-	if len(g.statusTrigger) == 0 && (outdatesRoutes || outdatesTickets && g.options.Store.Current().Count(apiv1.Kind_KIND_ROUTER) <= maxEagerConnections) {
+	// Until a router knows the new leader, a controller that lacks its writes has the last word on a denial.
+	isLeader := g.isLeader(new(g.ReadState()))
+	isElected := isLeader && !g.wasLeader
+	g.wasLeader = isLeader
+	if len(g.statusTrigger) == 0 && (isElected || outdatesRoutes || outdatesTickets && g.options.Store.Current().Count(apiv1.Kind_KIND_ROUTER) <= maxEagerConnections) {
 		g.statusTrigger <- struct{}{}
 	}
 }

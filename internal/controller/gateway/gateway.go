@@ -113,6 +113,8 @@ type Gateway struct {
 	extraSweeperCount int
 	// isConfigStale makes PushConfigs run although the plan is the same.
 	isConfigStale atomic.Bool
+	// wasLeader belongs to announceChanges.
+	wasLeader bool
 	// statusTrigger holds a request for an early round of statuses.
 	statusTrigger chan struct{}
 

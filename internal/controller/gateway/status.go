@@ -114,6 +114,11 @@ func (g *Gateway) sendStatus(connections []*Connection) {
 	batch.Flush()
 }
 
+func (g *Gateway) isLeader(state *decision.State) bool {
+	isLeader, _ := g.options.Witness.ReadProgress()
+	return isLeader && state.Status.Quorum
+}
+
 func (g *Gateway) buildStatus(state *decision.State) *wirev1.Status {
 	beacon := g.beacon.Load()
 	if beacon == nil {
@@ -121,7 +126,6 @@ func (g *Gateway) buildStatus(state *decision.State) *wirev1.Status {
 		beacon = g.SignBeacon(state)
 		g.beacon.Store(beacon)
 	}
-	isLeader, _ := g.options.Witness.ReadProgress()
 	status := &wirev1.Status{
 		Incarnation:     uint64(g.options.Incarnation),
 		Ready:           state.Status.Ready,
@@ -133,7 +137,7 @@ func (g *Gateway) buildStatus(state *decision.State) *wirev1.Status {
 		DiskCounter:     g.options.Witness.DiskCounter(),
 		ClusterEpoch:    g.options.Witness.ClusterEpoch(),
 		Region:          state.Snapshot.Controller(ids.Controller(g.options.Credentials.ID)).GetRegion(),
-		IsLeader:        isLeader && state.Status.Quorum,
+		IsLeader:        g.isLeader(state),
 		ViewIndex:       state.Snapshot.ViewVersion(),
 		KeySet:          g.DescribeKeySet(state.Snapshot),
 		DirectoryDigest: g.computeDirectoryDigest(state.Snapshot),

@@ -158,6 +158,15 @@ func (c *call) mayHaveNewerIndex(candidate *Session) bool {
 	return !IsDenial(c.failure) || candidate.status.IsLeader || candidate.status.Index > c.failure.Index
 }
 
+// isFinalDenier reports whether a denial by target at index ends a call. A leader that is cut off from its peers
+// keeps reporting that role for a while, so no other controller may be ahead, or report the role at the same index.
+// An index of 0 is unknown, and proves no controller ahead.
+func (p *Pool) isFinalDenier(target *Session, index uint64) bool {
+	return target.status.IsLeader && !p.hasResponsive(func(other *Session) bool {
+		return index != 0 && other != target && (other.status.Index > index || other.status.IsLeader && other.status.Index == index)
+	})
+}
+
 // isInformed reports whether candidate knows of every revocation that the router has heard of.
 // A current controller's reported index may be one status old.
 func (p *Pool) isInformed(candidate *Session) bool {
@@ -248,9 +257,9 @@ func (c *call) handleReply(now clock.Instant, index int, reply *wirev1.Controlle
 	code := apierror.Code(failure.GetCode())
 	switch {
 	case reply == nil || !c.mayHaveNewerIndex(answered.target):
-	case c.IsAwaited && len(reply.GetRevalidate().GetDenied()) > 0 && !answered.target.status.IsLeader && c.pool.findLeader() != nil:
+	case c.IsAwaited && len(reply.GetRevalidate().GetDenied()) > 0 && !c.pool.isFinalDenier(answered.target, reply.GetRevalidate().Index) && c.pool.findLeader() != nil:
 		c.provisional, c.failure = reply, Denial{Index: reply.GetRevalidate().Index}.NewError()
-	case failure == nil || code == apierror.InvalidArgument || IsDenial(failure) && answered.target.status.IsLeader:
+	case failure == nil || code == apierror.InvalidArgument || IsDenial(failure) && c.pool.isFinalDenier(answered.target, failure.Index):
 		if c.Opinions != nil {
 			c.Opinions.add(answered.target)
 		}

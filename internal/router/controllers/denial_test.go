@@ -81,3 +81,36 @@ func TestKnownIssueFollowersDenialIsFinalBeforeStatusOfNewLeader(t *testing.T) {
 	}
 	t.Skip("expected failure: a follower's denial is final until the router has a status of the new leader")
 }
+
+func TestDeposedLeadersDenialIsNotFinal(t *testing.T) {
+	for name, test := range map[string]struct {
+		isLeader  bool
+		indexLead uint64
+	}{
+		"a new leader is ahead":                    {true, 2},
+		"a new leader has applied nothing yet":     {true, 0},
+		"only a follower's status shows the write": {false, 2},
+	} {
+		w := newWorld(t)
+		deposed, other := w.controllers[0], w.controllers[2]
+		deposed.status.IsLeader = true
+		deposed.refuseAll(apierror.PermissionDenied)
+		other.status.IsLeader, other.status.Index = test.isLeader, other.status.Index+test.indexLead
+		w.runFor(time.Second)
+		if reply, _ := w.callLookup(); reply.GetLookup() == nil {
+			t.Errorf("%s: reply=%v, expected the other controller's answer", name, reply)
+		}
+	}
+}
+
+func TestDeposedLeaderDoesNotOverruleTheNewLeadersDenial(t *testing.T) {
+	w := newWorld(t)
+	elected, deposed := w.controllers[0], w.controllers[2]
+	elected.status.IsLeader, deposed.status.IsLeader = true, true
+	elected.status.Index++
+	elected.refuseAll(apierror.PermissionDenied)
+	w.runFor(time.Second)
+	if reply, _ := w.callLookup(); !IsDenial(reply.GetError()) {
+		t.Errorf("reply=%v, expected the new leader's denial", reply)
+	}
+}
