@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -85,6 +86,7 @@ func (s *Server) BuildStatus() *apiv1.ClusterStatus {
 	if now := current.status.ClusterTime; !now.IsZero() {
 		status.ClusterTimeMs = now.UnixMilli()
 	}
+	reassignment := s.describeReassignment()
 	for _, member := range raft.Members {
 		described := &apiv1.MemberStatus{
 			Id: uint32(member.ID), Name: member.Name, Region: member.Region, Address: member.Address, Voter: member.Role == voterRole,
@@ -96,7 +98,7 @@ func (s *Server) BuildStatus() *apiv1.ClusterStatus {
 		}
 		if member.ID == ids.Controller(credentials.ID) {
 			stats := s.Gateway.Stats()
-			described.Reachable, described.Ready, described.Index, described.Lease = true, current.status.Ready, status.Index, status.Lease
+			described.Reachable, described.Ready, described.Index, described.Lease = true, current.status.Ready && reassignment == "", status.Index, status.Lease
 			described.RouterCount, described.CircuitCount = uint32(stats.ConnectedRouters), uint64(stats.Circuits)
 			described.Version = version.Number
 		}
@@ -105,7 +107,7 @@ func (s *Server) BuildStatus() *apiv1.ClusterStatus {
 	status.ProviderWarnings = s.ListProviderWarnings()
 	raftMembers := includeLostVoters(status.Members, raft)
 	status.Warnings = slices.Concat(listWarnings(status, raftMembers), listConsensusWarnings(raft), s.Gateway.ListWarnings(), s.Mismatches.ListWarnings(), status.ProviderWarnings)
-	if status.DoubtWarning = s.Node.DescribeWritesInDoubt(); status.DoubtWarning != "" {
+	if status.DoubtWarning = cmp.Or(reassignment, s.Node.DescribeWritesInDoubt()); status.DoubtWarning != "" {
 		status.Warnings = append(status.Warnings, status.DoubtWarning)
 	}
 	// The warnings precede this, because such a majority may still renew the lease.

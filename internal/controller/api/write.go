@@ -154,6 +154,9 @@ func (s *Server) commitAsAdmin(ctx context.Context, admin store.Identity, reques
 	if err != nil {
 		return nil, err
 	}
+	if err := s.checkReassignment(ctx); err != nil {
+		return nil, err
+	}
 	if err := s.setActor(ctx, admin, transaction); err != nil {
 		return nil, err
 	}
