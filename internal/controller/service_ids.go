@@ -91,6 +91,6 @@ func (c *Controller) reassignServiceIDs(firstID uint32) error {
 		if err != nil {
 			return err
 		}
-		c.options.Logger.Info("recreated services under unused IDs", "first_service", transaction.Deletes[0].Name, "service_count", len(transaction.Deletes), "index", written.Index)
+		c.options.Logger.Info("committed a reassignment of service IDs", "service_count", len(transaction.Deletes), "index", written.Index)
 	}
 }

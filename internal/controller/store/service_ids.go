@@ -18,6 +18,8 @@ const (
 	// reassignmentDivisor sets the share of the remaining services in one transaction. Few share one,
 	// because a member of v0.4.0 refuses all of it if it lacks one object.
 	reassignmentDivisor = 32
+	// placeholderServiceName is created and deleted if no service is left to recreate. Only a put makes v0.4.0 skip IDs.
+	placeholderServiceName = "holdfast-upgrade-id-placeholder"
 )
 
 // FindFirstAmbiguousServiceID returns the least ID that s and other give to different services, now or at a later write. It is 0 if there is none.
@@ -41,7 +43,7 @@ func (s *Snapshot) FindFirstAmbiguousServiceID(other *Snapshot) uint32 {
 }
 
 // BuildServiceReassignment returns the next transaction that recreates services with an ID from firstID on, together
-// with the objects that their deletion changes. It is nil once all have a reassigned ID. It must be conditional on s.
+// with the objects that their deletion changes. It is nil once all, and every later one, have an unambiguous ID. It must be conditional on s.
 func (s *Snapshot) BuildServiceReassignment(firstID uint32) *apiv1.Transaction {
 	firstReassignedID := uint32(s.index>>epochShift)*otherIDsPerEpoch + reassignedIDOffset
 	var services []*apiv1.Service
@@ -50,12 +52,18 @@ func (s *Snapshot) BuildServiceReassignment(firstID uint32) *apiv1.Transaction {
 			services = append(services, service)
 		}
 	}
-	if len(services) == 0 {
+	lastID := s.LastID(apiv1.Kind_KIND_SERVICE)
+	nextID := max(firstReassignedID, lastID) + reassignedIDGap
+	switch {
+	case s.ServiceByName(placeholderServiceName) != nil:
+		return &apiv1.Transaction{Deletes: []*apiv1.Reference{{Kind: apiv1.Kind_KIND_SERVICE, Name: placeholderServiceName}}}
+	case len(services) == 0 && lastID < firstReassignedID:
+		return Put(&apiv1.Service{Id: nextID, Name: placeholderServiceName})
+	case len(services) == 0:
 		return nil
 	}
 	transaction := &apiv1.Transaction{}
 	isReassigned, policyIDs := map[uint32]bool{}, map[uint32]bool{}
-	nextID := max(firstReassignedID, s.LastID(apiv1.Kind_KIND_SERVICE)) + reassignedIDGap
 	for _, service := range services[:1+len(services)/reassignmentDivisor] {
 		isReassigned[service.Id] = true
 		for _, action := range []apiv1.Action{apiv1.Action_ACTION_DIAL, apiv1.Action_ACTION_BIND} {

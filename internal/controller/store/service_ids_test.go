@@ -73,3 +73,19 @@ func TestReassignedServiceIDsMeanOneServiceInBothStates(t *testing.T) {
 		restored.expectNames(kind, joinNames(objects))
 	}
 }
+
+func TestReassignmentAlignsTheNextIDIfNoServiceIsLeft(t *testing.T) {
+	restored, dropped := newWarehouse(t), newWarehouse(t)
+	restored.apply(Put(&apiv1.Service{Name: "lost"}))
+	restored.apply(&apiv1.Transaction{Deletes: []*apiv1.Reference{{Kind: apiv1.Kind_KIND_SERVICE, Name: "lost"}}})
+	objects, _ := restored.List(apiv1.Kind_KIND_SERVICE, ListOptions{})
+	firstID := restored.FindFirstAmbiguousServiceID(dropped.Snapshot)
+	for transaction := restored.BuildServiceReassignment(firstID); transaction != nil; transaction = restored.BuildServiceReassignment(firstID) {
+		restored.apply(transaction)
+		dropped.apply(transaction)
+	}
+	if remainingID := restored.FindFirstAmbiguousServiceID(dropped.Snapshot); remainingID != 0 {
+		t.Errorf("id=%d is still ambiguous", remainingID)
+	}
+	restored.expectNames(apiv1.Kind_KIND_SERVICE, joinNames(objects))
+}
