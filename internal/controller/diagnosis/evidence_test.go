@@ -246,3 +246,21 @@ func TestInstancesOfOneIdentityAreSeparateHosts(t *testing.T) {
 		t.Errorf("PredictLoss(west) = %v, %v; expected no possibly_lost_services", response, err)
 	}
 }
+
+func TestOutageAfterRestoreNamesLastEpoch(t *testing.T) {
+	const firstIndexOfEpoch = 1 << 40
+	f := newFleet(t)
+	for router := range f.snapshot.Routers() {
+		f.killRouter(router.Name)
+	}
+	if _, nextStep := f.newView().DescribeOutage(); nextStep != routersDownStep {
+		t.Errorf("next_step = %q in cluster epoch 0, expected %q", nextStep, routersDownStep)
+	}
+	var err error
+	if f.snapshot, _, err = f.snapshot.Apply(firstIndexOfEpoch, &apiv1.Transaction{}); err != nil {
+		t.Fatal(err)
+	}
+	if _, nextStep := f.newView().DescribeOutage(); !strings.Contains(nextStep, "--last-epoch") {
+		t.Errorf("next_step = %q after a restore, expected --last-epoch", nextStep)
+	}
+}

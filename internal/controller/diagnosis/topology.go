@@ -9,6 +9,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/presence"
 	"github.com/wirrin-logistics/holdfast/internal/controller/routing"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -18,6 +19,7 @@ const (
 	// silentState is the state of a router in View.silent. It counts as offline.
 	silentState     = "silent"
 	routersDownStep = "Start the routers. If they run, check the network between them and the controllers."
+	lastEpochStep   = " If their logs name another cluster epoch after a restore, repeat the restore with that epoch as --last-epoch."
 	transitDownStep = "Start a transit router, or restore the links to one: see `holdfast get routers` and `holdfast get links`."
 )
 
@@ -201,7 +203,11 @@ func (v *View) IsOutageUnconfirmed() bool {
 func (v *View) describeLostConnectivity() (summary, nextStep string) {
 	switch t, lostIngresses := v.Topology(), v.listLostIngresses(); {
 	case t.RouterCount > 0 && t.OnlineCount == 0:
-		return fmt.Sprintf("no router is online, as controller %s sees it: devices cannot connect", v.controller), routersDownStep
+		// A router that refuses a rival epoch of the same number looks like one that is down.
+		if nextStep = routersDownStep; protocol.IsInEarlierEpoch(0, v.Snapshot.Index()) {
+			nextStep += lastEpochStep
+		}
+		return fmt.Sprintf("no router is online, as controller %s sees it: devices cannot connect", v.controller), nextStep
 	case t.RouterCount > 0 && len(lostIngresses) > 0:
 		return "no router that a use_router policy selects is online: devices cannot connect", v.formatSiteStep(lostIngresses)
 	case t.TransitCount > 0 && t.OnlineTransitCount == 0:
