@@ -151,6 +151,9 @@ func (a *application) newResolveCommand() *cobra.Command {
 				switch {
 				case response.Applied:
 					text.WriteLine("Applied at index %d.", response.Index)
+					if response.RegionDurable != nil && !*response.RegionDurable {
+						text.WriteLine(regionWarning)
+					}
 				case response.Error != nil:
 					text.WriteLine("Not applied, and never will be: %v", apierror.FromProto(response.Error))
 				default:

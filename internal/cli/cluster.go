@@ -107,8 +107,12 @@ func (a *application) newAddCommand() *cobra.Command {
 			return err
 		}
 		a.refreshControllers(ctx, api)
-		return a.writeSummary(map[string]string{"directory": files.Directory, "config_file": files.ConfigFile},
-			"Added %s. Move %s to %s and start it there. It votes once it has caught up.", member.Name, files.Directory, member.Address)
+		return a.writeResult(map[string]string{"directory": files.Directory, "config_file": files.ConfigFile}, func(text *output.Text) {
+			text.WriteLine("Added %s. Move %s to %s and start it there. It votes once it has caught up.", member.Name, files.Directory, member.Address)
+			if files.LacksSecondRegion {
+				text.WriteLine(regionWarning)
+			}
+		})
 	})
 	return command
 }
@@ -126,8 +130,12 @@ func (a *application) newRemoveCommand() *cobra.Command {
 				return err
 			}
 			a.refreshControllers(ctx, api)
-			return a.writeSummary(output.Object{response},
-				"Removed %s at index %d. Its records are missing from `holdfast audit` and the console from now on.", arguments[0], response.Index)
+			return a.writeResult(output.Object{response}, func(text *output.Text) {
+				text.WriteLine("Removed %s at index %d. Its records are missing from `holdfast audit` and the console from now on.", arguments[0], response.Index)
+				if !response.RegionDurable {
+					text.WriteLine(regionWarning)
+				}
+			})
 		}),
 	}
 }

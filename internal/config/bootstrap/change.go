@@ -34,9 +34,11 @@ func AddController(ctx context.Context, admin *apiclient.Client, rootKeyFile str
 	earlier, directoryError := loadUnstartedMember(files, root.ClusterID, member.Name)
 	if earlier != nil {
 		// After this call the earlier write has applied, or never will.
-		if _, err := admin.ResolveRequest(ctx, formatAddRequestID(earlier)); err != nil {
+		resolved, err := admin.ResolveRequest(ctx, formatAddRequestID(earlier))
+		if err != nil {
 			return ControllerFiles{}, err
 		}
+		files.LacksSecondRegion = resolved.RegionDurable != nil && !*resolved.RegionDurable
 	}
 	// The status can still list a member whose removal is committed.
 	members, err := listControllers(ctx, admin, true)
@@ -77,13 +79,14 @@ func AddController(ctx context.Context, admin *apiclient.Client, rootKeyFile str
 	if err := saveMember(files, member, credentials); err != nil {
 		return files, err
 	}
-	_, err = admin.Apply(ctx, &apiv1.ApplyRequest{RequestId: formatAddRequestID(credentials), Transaction: store.Put(object)})
+	applied, err := admin.Apply(ctx, &apiv1.ApplyRequest{RequestId: formatAddRequestID(credentials), Transaction: store.Put(object)})
 	if errors.Is(err, apierror.OutcomeUnknown) {
 		return files, apierror.New(apierror.OutcomeUnknown, "%s; repeat the command to finish it", apierror.ToProto(err).Message)
 	}
 	if err != nil {
 		return ControllerFiles{}, errors.Join(err, os.RemoveAll(files.Directory))
 	}
+	files.LacksSecondRegion = !applied.RegionDurable
 	return files, undoSupersededAddition(ctx, admin, root, object, files)
 }
 

@@ -33,6 +33,8 @@ type ControllerFiles struct {
 	ConfigFile      string
 	CredentialsFile string
 	DataDirectory   string
+	// LacksSecondRegion means that the write of AddController was acknowledged with region_durable=false.
+	LacksSecondRegion bool
 }
 
 func (m Member) validate() error {

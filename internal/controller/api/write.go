@@ -284,7 +284,11 @@ func (s *Server) ResolveRequest(ctx context.Context, request *apiv1.ResolveReque
 		}
 		return &apiv1.ResolveRequestResponse{Index: failure.Index, Error: failure}, nil
 	}
-	return &apiv1.ResolveRequestResponse{Applied: resolution.Applied, Index: resolution.Index, UnknownReason: resolution.UnknownReason}, nil
+	response := &apiv1.ResolveRequestResponse{Applied: resolution.Applied, Index: resolution.Index, UnknownReason: resolution.UnknownReason}
+	if resolution.Applied {
+		response.RegionDurable = &resolution.RegionDurable
+	}
+	return response, nil
 }
 
 // Block implements ConfigService.

@@ -132,6 +132,8 @@ type Resolution struct {
 	// Index is that of the write if Applied, and otherwise that of the abort.
 	Index   uint64
 	Applied bool
+	// RegionDurable is as in WriteResult.
+	RegionDurable bool
 	// UnknownReason, if not empty, says why a write that the abort now prevents may have applied earlier.
 	UnknownReason string
 }
@@ -142,7 +144,7 @@ func (n *Node) LookupWrite(ctx context.Context, requestID string, age time.Durat
 	response := n.submit(ctx, core.Request{Kind: core.KindAbort, ID: requestID})
 	result, err := convertResponse(response)
 	outcome := response.Outcome
-	resolution := Resolution{Index: result.Index, Applied: err == nil && !outcome.Aborted}
+	resolution := Resolution{Index: result.Index, Applied: err == nil && !outcome.Aborted, RegionDurable: result.RegionDurable}
 	switch {
 	case !outcome.Aborted || age >= 0 && age < replica.MinRequestRetention:
 	case outcome.OtherScopeIndex != 0:

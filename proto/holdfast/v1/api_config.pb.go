@@ -222,6 +222,8 @@ type ResolveRequestResponse struct {
 	Error *Error `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
 	// If set, the request cannot apply from now on, and this says why it may have applied earlier.
 	UnknownReason string `protobuf:"bytes,4,opt,name=unknown_reason,json=unknownReason,proto3" json:"unknown_reason,omitempty"`
+	// If applied, whether a controller in a second region has applied the write. v0.4.0 omits it.
+	RegionDurable *bool `protobuf:"varint,5,opt,name=region_durable,json=regionDurable,proto3,oneof" json:"region_durable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -282,6 +284,13 @@ func (x *ResolveRequestResponse) GetUnknownReason() string {
 		return x.UnknownReason
 	}
 	return ""
+}
+
+func (x *ResolveRequestResponse) GetRegionDurable() bool {
+	if x != nil && x.RegionDurable != nil {
+		return *x.RegionDurable
+	}
+	return false
 }
 
 type ListRequest struct {
@@ -1245,12 +1254,14 @@ const file_holdfast_v1_api_config_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x1a\n" +
 	"\x06age_ms\x18\x02 \x01(\x03H\x00R\x05ageMs\x88\x01\x01B\t\n" +
-	"\a_age_ms\"\x99\x01\n" +
+	"\a_age_ms\"\xd8\x01\n" +
 	"\x16ResolveRequestResponse\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12(\n" +
 	"\x05error\x18\x03 \x01(\v2\x12.holdfast.v1.ErrorR\x05error\x12%\n" +
-	"\x0eunknown_reason\x18\x04 \x01(\tR\runknownReason\"\xb7\x01\n" +
+	"\x0eunknown_reason\x18\x04 \x01(\tR\runknownReason\x12*\n" +
+	"\x0eregion_durable\x18\x05 \x01(\bH\x00R\rregionDurable\x88\x01\x01B\x11\n" +
+	"\x0f_region_durable\"\xb7\x01\n" +
 	"\vListRequest\x12'\n" +
 	"\x05kinds\x18\x01 \x03(\x0e2\x11.holdfast.v1.KindR\x05kinds\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
@@ -1423,6 +1434,7 @@ func file_holdfast_v1_api_config_proto_init() {
 	file_holdfast_v1_config_proto_init()
 	file_holdfast_v1_error_proto_init()
 	file_holdfast_v1_api_config_proto_msgTypes[2].OneofWrappers = []any{}
+	file_holdfast_v1_api_config_proto_msgTypes[3].OneofWrappers = []any{}
 	file_holdfast_v1_api_config_proto_msgTypes[6].OneofWrappers = []any{
 		(*CreateEnrollmentRequest_Name)(nil),
 		(*CreateEnrollmentRequest_Reference)(nil),

@@ -89,6 +89,10 @@ func (m *ResolveRequestResponse) CloneVT() *ResolveRequestResponse {
 	r.Index = m.Index
 	r.Error = m.Error.CloneVT()
 	r.UnknownReason = m.UnknownReason
+	if rhs := m.RegionDurable; rhs != nil {
+		tmpVal := *rhs
+		r.RegionDurable = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -513,6 +517,9 @@ func (this *ResolveRequestResponse) EqualVT(that *ResolveRequestResponse) bool {
 		return false
 	}
 	if this.UnknownReason != that.UnknownReason {
+		return false
+	}
+	if p, q := this.RegionDurable, that.RegionDurable; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1237,6 +1244,16 @@ func (m *ResolveRequestResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RegionDurable != nil {
+		i--
+		if *m.RegionDurable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.UnknownReason) > 0 {
 		i -= len(m.UnknownReason)
@@ -2226,6 +2243,9 @@ func (m *ResolveRequestResponse) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.RegionDurable != nil {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3165,6 +3185,27 @@ func (m *ResolveRequestResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error 
 			}
 			m.UnknownReason = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RegionDurable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.RegionDurable = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
