@@ -21,3 +21,15 @@ A write that began at 1.99 s would also find its controller's lease still fresh,
 
 **Cost.** A fast disk that suddenly needs over 2.5 s for a small batch cannot be told from one that has stopped. If the majority needs it, or the client uses no other controller,
 the write in flight gets `OUTCOME_UNKNOWN` where it used to succeed late. For the same reason a write still waits up to 15 s if it is large, if every disk is stalled, or just after another stall.
+
+## The first fix ended writes after a stall of shared storage
+
+**Found by** a model reviewing the fix.
+
+**How it showed.** All five file systems were frozen for 3.5 s, and resumed within 0.4 s of each other. 35 of 48 writes in flight got `OUTCOME_UNKNOWN`, and none had before the fix. When all resumed at once, 1 of 48 did.
+
+**Cause.** Another disk counted as working unless its last status called it stalled. So the first disk to resume made every other overdue at once, and a status that was 250 ms old could hide the start of a common stall.
+
+**Fix.** Another voter's disk works if its counter has risen within 2 s. The first rise after a longer gap restarts the 2.5 s. None of 160 writes then failed.
+
+**Test.** `TestWriteOutlastsAStallOfEveryDisk`.

@@ -14,7 +14,7 @@ const (
 	// refuses work that needs its disk.
 	diskStallTimeout = 2 * time.Second
 	// diskFailureTimeout is how long after diskState.dueAt a batch may be unwritten before the writes in flight stop waiting for it.
-	// Each renewal starts a batch, so a disk that stopped at the same time is stalled by then.
+	// It exceeds diskStallTimeout, so that disks that stopped at the same time no longer count as working by then.
 	diskFailureTimeout = diskStallTimeout + renewalInterval
 	// minDiskRate is the rate, in bytes a second, that a working disk is assumed to reach.
 	minDiskRate    = 256 << 10
@@ -44,10 +44,12 @@ type diskState struct {
 	afterInFlight []func()
 	// attemptedAt is when the oldest batch that is not durable was first attempted.
 	attemptedAt clock.Instant
-	// dueAt is until when its size or a recent slow batch explains that the batch in flight is unwritten.
+	// dueAt is until when its size, a recent slow batch or a stall of every disk explains that the batch in flight is unwritten.
 	dueAt   clock.Instant
 	failed  bool
 	retryAt clock.Instant
+	// peerWrittenAt is when another voter was last heard to have completed a batch.
+	peerWrittenAt clock.Instant
 	// counter is the last one known to be durable. No other is announced.
 	counter *wirev1.DiskCounter
 }
@@ -77,8 +79,20 @@ func (c *Core) isDiskStalled() bool {
 // hasDiskFailed reports whether the last batch returned an error, or the one in flight is overdue while another voter's disk works.
 // If every disk is stalled, the cause is the load or shared storage, and the writes in flight may yet succeed.
 func (c *Core) hasDiskFailed() bool {
-	hasWorkingDisk := func(member *peerv1.Member) bool { return c.isIntact(member) && !c.hasStalledDisk(member) }
-	return c.disk.failed || c.disk.inFlight != nil && c.now.Sub(c.disk.dueAt) >= diskFailureTimeout && c.countVoters(hasWorkingDisk) > 0
+	return c.disk.failed || c.disk.inFlight != nil && c.now.Sub(c.disk.dueAt) >= diskFailureTimeout && c.hasPeerWrittenRecently()
+}
+
+func (c *Core) hasPeerWrittenRecently() bool {
+	return c.now.Sub(c.disk.peerWrittenAt) < diskStallTimeout
+}
+
+// recordPeerWrite follows a rise of another voter's counter. Disks that stalled together
+// resume one after another, so the first gives this one a new diskFailureTimeout.
+func (c *Core) recordPeerWrite() {
+	if !c.hasPeerWrittenRecently() {
+		c.extendDueTime(0)
+	}
+	c.disk.peerWrittenAt = c.now
 }
 
 // extendDueTime moves diskState.dueAt to at least duration from now, but no further than a write can wait.

@@ -88,6 +88,9 @@ func (c *Core) recordCounter(sender *peer, counter *wirev1.DiskCounter) {
 	}
 	if compareCounters(counter, sender.counter) > 0 {
 		sender.counter = counter
+		if member := c.findMember(sender.id); member != nil && !member.Learner {
+			c.recordPeerWrite()
+		}
 	}
 	if counter.Voting && compareCounters(counter, sender.votingCounter) > 0 {
 		sender.votingCounter = counter

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -71,6 +72,30 @@ func TestWriteWaitsForADiskThatMayOnlyBeSlow(t *testing.T) {
 			t.Errorf("%s: response = %+v during the sync, expected none", name, write.response)
 		} else if w.advance(2 * time.Second); write.response == nil || write.response.Err != nil {
 			t.Errorf("%s: response = %+v, expected success", name, write.response)
+		}
+	}
+}
+
+func TestWriteOutlastsAStallOfEveryDisk(t *testing.T) {
+	// The delay covers each phase of the renewals and statuses.
+	for delay := time.Duration(0); delay < 500*time.Millisecond; delay += 50 * time.Millisecond {
+		for _, resumeInterval := range []time.Duration{0, 300 * time.Millisecond} {
+			w := startMembers(5)
+			w.advance(delay)
+			for index, m := range w.machines {
+				m.stalledUntil = w.now + 4*time.Second + time.Duration(index)*resumeInterval
+			}
+			w.advance(time.Second)
+			var writes []*attempt
+			for index, m := range w.machines {
+				writes = append(writes, w.submit(m.process, core.KindWrite, fmt.Sprint("write-", index), commandPut))
+			}
+			w.advance(6 * time.Second)
+			for index, write := range writes {
+				if write.response == nil || write.response.Err != nil {
+					t.Errorf("delay=%s resume_interval=%s origin=%d: response = %+v, expected success", delay, resumeInterval, index, write.response)
+				}
+			}
 		}
 	}
 }
