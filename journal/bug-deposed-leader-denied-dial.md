@@ -14,6 +14,7 @@ The router also learned of the new leader only from a regular status, up to 500 
 
 **Still open.** With both, 0 of 10 trials with dropped packets failed, but 3 of 10 with resets. The early round can take about 125 ms to start, and a write and a dial can be faster.
 `TestKnownIssueFollowersDenialIsFinalBeforeStatusOfNewLeader` shows that window. Closing it takes a proof of quorum for each denial, or a request to every controller.
+A review saw the same window with dropped packets: 3 of 10 trials failed, and 7 of 8 on busy cores. With the dial 150 ms after the acknowledgment, 0 of 10 failed, against 8 of 10 before the fix.
 
 **Tests.** `TestDeposedLeadersDenialIsNotFinal` and `TestElectionStartsAnEarlyRoundOfStatuses`. `TestDeposedLeaderDoesNotOverruleTheNewLeadersDenial` guards the opposite order.
 
