@@ -127,9 +127,9 @@ func (m *Machine) HandleCloseRoundTrip(a *Attachment, roundTrip time.Duration) {
 
 // needsStandby reports whether a connection to r would give the device the standby that it lacks.
 func (s *routerSelector) needsStandby(r *router) bool {
-	// Two routers that both refuse the session must not keep replacing each other.
-	mayAcceptSession := r.sessionRefusedAt == 0 || r.attemptedAt.Sub(r.sessionRefusedAt) >= roundTripTTL
-	return (s.standby == nil || !s.hasStandby() && mayAcceptSession) && s.ingress != nil && r.isOnLAN() && s.machine.hasToken()
+	// The policy edit may have forbidden r too, so only a later lookup shows that it can replace a standby that refuses the session.
+	isUseful := s.standby == nil || s.standby.isSessionRefused && r.listedAt > s.standby.router.sessionRefusedAt
+	return isUseful && s.ingress != nil && r.isOnLAN() && s.machine.hasToken()
 }
 
 // hasStandby is false for a standby that refuses the session. It is kept until another replaces it, since policy may permit it again.

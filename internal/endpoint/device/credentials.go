@@ -23,6 +23,8 @@ const (
 	maxSearchInterval = 10 * time.Minute
 	// maxControllerCount bounds the addresses that routers can add.
 	maxControllerCount = 32
+	// maxKeptRouterCount bounds the known routers that a search keeps although its answer omits them.
+	maxKeptRouterCount = 64
 	// A connection that presented a superseded certificate is replaced at a
 	// random time within reconnectWindow before that certificate expires.
 	reconnectWindow = 24 * time.Hour
@@ -40,6 +42,8 @@ type directory struct {
 	lookup                 retry
 	// searchAt is when the device next asks for other routers, or 0.
 	searchAt clock.Instant
+	// lookedUpAt is when the last answered lookup was sent, or 0.
+	lookedUpAt clock.Instant
 	// relayedIndex is that of the last directory that a router has relayed.
 	relayedIndex uint64
 
@@ -104,7 +108,8 @@ func (d *directory) reconcile(m *Machine, now clock.Instant) {
 	names := s.listNames()
 	if digest := d.digest; s.ingress != nil && (digest != d.lookedUpDigest || d.needsOtherRouter(m, now)) && d.lookup.isDue(m, now, false) {
 		message := &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Lookup{Lookup: &wirev1.LookupRequest{Directory: true, Routers: names}}}
-		searchAt := d.searchAt
+		searchAt, sentAt := d.searchAt, now
+		isSearch := searchAt != 0 && digest == d.lookedUpDigest
 		s.ingress.sendRequest(now, &d.lookup, message, func(now clock.Instant, reply *wirev1.EdgeMessage, err error) {
 			relayed := new(apiv1.Directory)
 			if err == nil {
@@ -118,7 +123,8 @@ func (d *directory) reconcile(m *Machine, now clock.Instant) {
 					d.searchAt = 0
 				}
 				keepWorkingAddresses(m, relayed, reply.GetLookup().GetUnheardRouters())
-				d.applyRelayed(m, relayed)
+				d.applyRelayed(m, relayed, isSearch)
+				d.recordListing(m, sentAt, relayed)
 			}
 		})
 	}
@@ -141,13 +147,26 @@ func (d *directory) needsOtherRouter(m *Machine, now clock.Instant) bool {
 		return true
 	}
 	refusedCount := countFunc(m.selection.routers, func(r *router) bool {
-		return now < r.forbiddenUntil || r.attachment != nil && r.attachment.isSessionRefused
+		return now < r.forbiddenUntil || d.omitsRouter(r) || r.attachment != nil && r.attachment.isSessionRefused
 	})
 	if d.searchAt == 0 && len(m.Credentials().Routers)-refusedCount <= 1 {
 		d.searchAt = now.Add(m.drawDuration(maxSearchInterval, 0.5, 1))
 	}
 	return d.searchAt != 0 && m.pollDeadline(now, d.searchAt)
 }
+
+// recordListing records which routers the answer to the lookup of sentAt lists.
+func (d *directory) recordListing(m *Machine, sentAt clock.Instant, relayed *apiv1.Directory) {
+	d.lookedUpAt = sentAt
+	for _, listed := range relayed.Routers {
+		if r := m.selection.findRouter(listed.Name); r != nil {
+			r.listedAt = sentAt
+		}
+	}
+}
+
+// omitsRouter reports whether the last answered lookup did not list r, which policy then probably forbids.
+func (d *directory) omitsRouter(r *router) bool { return r.listedAt < d.lookedUpAt }
 
 // keepWorkingAddresses replaces in relayed the address of each unheard router to which the device is connected.
 func keepWorkingAddresses(m *Machine, relayed *apiv1.Directory, unheard []string) {
@@ -162,7 +181,8 @@ func keepWorkingAddresses(m *Machine, relayed *apiv1.Directory, unheard []string
 // applyRelayed takes only addresses from a router, and drops no controller's,
 // so that a compromised router can neither add a root nor strand the device.
 // A controller is then asked directly for whatever else differs.
-func (d *directory) applyRelayed(m *Machine, relayed *apiv1.Directory) {
+// A search removes no router: policy may permit it again, which only another attempt shows in time.
+func (d *directory) applyRelayed(m *Machine, relayed *apiv1.Directory, isSearch bool) {
 	d.relayedIndex = relayed.Index
 	held := m.Credentials()
 	updated := *held
@@ -176,6 +196,9 @@ func (d *directory) applyRelayed(m *Machine, relayed *apiv1.Directory) {
 		routers = append(routers, pki.RouterAddress{Name: entry.Name, Address: entry.Address})
 	}
 	routers = append(routers, selectAddresses(held.Routers, relayed.UnknownRouters)...)
+	if isSearch && len(held.Routers) <= maxKeptRouterCount {
+		routers = append(routers, held.Routers...)
+	}
 	hasNewRoots := len(pki.MergeDER(held.Roots, relayed.Roots)) > len(held.Roots)
 	hasNewRevocations := len(pki.MergeDER(held.RevokedIssuers, relayed.RevokedIssuers)) > len(held.RevokedIssuers)
 	hasRemovedControllers := len(updated.Controllers) > len(relayed.Controllers)

@@ -56,6 +56,8 @@ type router struct {
 	forbiddenIndex uint64
 	// sessionRefusedAt is when Attachment.isSessionRefused was last set, or 0.
 	sessionRefusedAt clock.Instant
+	// listedAt is when the last lookup whose answer listed the router was sent, or 0.
+	listedAt clock.Instant
 }
 
 func (r *router) isForbidden() bool { return r.forbiddenAt != 0 }

@@ -281,7 +281,7 @@ func TestStaleControllerErasesNoRelayedAddress(t *testing.T) {
 	credentials := n.issueCredentials()
 	credentials.Controllers = []string{"old:1"}
 	device := n.startDevice(credentials, nil)
-	device.directory.applyRelayed(device.Machine, &apiv1.Directory{Index: 10, Controllers: []string{"new:1"}})
+	device.directory.applyRelayed(device.Machine, &apiv1.Directory{Index: 10, Controllers: []string{"new:1"}}, false)
 	for _, step := range []struct {
 		index            uint64
 		listed, expected []string

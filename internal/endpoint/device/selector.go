@@ -128,8 +128,9 @@ func (s *routerSelector) reconcile(now clock.Instant) {
 	}
 	// A router that holds the session stays the standby through an outage, in which no other could get it.
 	isEligible := func(a *Attachment) bool { return a != s.ingress && a.router.isOnLAN() && !a.isDismissed() }
+	mayAcceptSession := func(a *Attachment) bool { return !a.isSessionRefused && !s.machine.directory.omitsRouter(a.router) }
 	s.standby = cmp.Or(
-		s.findAttachment(func(a *Attachment) bool { return isEligible(a) && a.isHealthy() && !a.isSessionRefused }),
+		s.findAttachment(func(a *Attachment) bool { return isEligible(a) && a.isHealthy() && mayAcceptSession(a) }),
 		s.findAttachment(func(a *Attachment) bool { return isEligible(a) && a.isHealthy() }),
 		s.findAttachment(func(a *Attachment) bool { return isEligible(a) && a.welcome.GetHasSession() }),
 		s.findAttachment(func(a *Attachment) bool { return isEligible(a) && a.tokenSerial != 0 }))

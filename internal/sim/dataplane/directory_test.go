@@ -76,6 +76,53 @@ func TestClientGetsStandbyThatReplacesForbiddenOne(t *testing.T) {
 	}
 }
 
+func TestHostBindsAgainThroughRouterThatIsPermittedAgain(t *testing.T) {
+	// The host is connected to the forbidden router for half of the time, so the delays vary the phase of its lookup.
+	for delay := 40 * time.Second; delay < 42*time.Second; delay += time.Second {
+		t.Run(fmt.Sprint("delay=", delay), func(t *testing.T) {
+			s := newScript(t, func(s *script) { s.host.routerNames = nil })
+			s.runFor(delay)
+			s.revoke(permission{apiv1.Action_ACTION_USE_ROUTER, s.host, s.findRouter(3).name})
+			s.runFor(11 * time.Minute)
+			s.permitRouter(s.host, 3)
+			s.waitUntil("the host binds through router-3", 15*time.Second, func() bool { return slices.Contains(s.host.listener.Routers(), "router-3") })
+		})
+	}
+}
+
+func TestClientGetsStandbyThatIsPermittedAgain(t *testing.T) {
+	for name, edit := range map[string]func(s *script){
+		"both forbidden": func(s *script) {
+			s.revoke(s.getRouterPermission(2))
+			s.revoke(s.getRouterPermission(3))
+			s.runFor(time.Minute)
+			s.permitRouter(s.client, 2)
+		},
+		"replaced twice": func(s *script) {
+			s.revoke(s.getRouterPermission(2))
+			s.runFor(time.Minute)
+			s.permitRouter(s.client, 2)
+			s.revoke(s.getRouterPermission(3))
+		},
+		"former ingress stays forbidden": func(s *script) {
+			s.revoke(s.getRouterPermission(1))
+			s.runFor(10 * time.Minute)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t, func(s *script) { s.client = s.addDevice("", 1, 2, 3) })
+			s.openStream(idlePattern)
+			s.runFor(40 * time.Second)
+			edit(s)
+			s.runFor(time.Minute)
+			s.crashControllers()
+			s.runFor(10 * time.Second)
+			s.routers[slices.IndexFunc(s.routers, func(r *router) bool { return r.name == s.client.machine.Router() })].crash(stateSilent)
+			s.expectRequest(5 * time.Second)
+		})
+	}
+}
+
 func TestDeviceWithOnePermittedRouterAsksRarely(t *testing.T) {
 	for _, isNamed := range []bool{false, true} {
 		t.Run(fmt.Sprint("is_named=", isNamed), func(t *testing.T) {
