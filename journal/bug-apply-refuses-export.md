@@ -12,4 +12,4 @@
 
 **The alias in `resolve`.** The stored refusal of a large write has the alias, so `resolve` printed `#1` for the file. The CLI now saves the aliases in `FILE.state` with a request of unknown outcome,
 and `resolve` expands them: `TestResolveNamesFileOfLargeRefusedWrite`. They went with that entry, so a second `resolve` printed the alias, as did one after a refusal that had arrived.
-The file now keeps them for the last 16 settled requests too: `TestEveryResolveNamesFileOfLargeWrite` failed before. Another machine has no aliases, and prints `#1`.
+The file now keeps them for the last 16 settled requests too: `TestEveryResolveNamesFileOfLargeWrite` failed before. Another machine has no aliases, and prints `#1`: `TestKnownIssueResolveOnOtherMachinePrintsAliasOfFile`.

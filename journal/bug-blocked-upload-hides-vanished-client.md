@@ -12,4 +12,4 @@ A failed Linux socket does tell the two apart, contrary to [an earlier entry](bu
 
 **Test.** `TestBlockedPipeIsAbortedOnlyIfResetPrecedesFin`, `TestResetBehindUnreadDataAbortsBlockedPipe` (`tunnel`).
 
-**Cost.** The receiver of a stream that is cut anyway gets less of it before the reset. Outside Linux, and before Linux 4.18, a socket's failure still shows only after its unread data.
+**Cost.** The receiver of a stream that is cut anyway gets less of it before the reset. Outside Linux, and before Linux 4.18, a socket's failure still shows only after its unread data: `TestKnownIssueBacklogHidesVanishedSenderOutsideLinux`. On Linux that test hides the socket's state from the relay.

@@ -18,3 +18,4 @@ The denial at first expired after 20 minutes, like the others, while the deleted
 **Still open.** A router that was cut off before the deletion accepts the link (`TestKnownIssueUninformedRouterAcceptsDeletedRouter`). No fix exists: it receives the same messages
 whether or not its peer was deleted, and must accept the link if it was not. The peer's opens end with its passes, within 20 minutes.
 A replaced key gets no denial, and a restore makes routers forget the deletions. Closing those needs each edge router to hold the keys of its region's routers, which was not built.
+`TestKnownIssueCutOffRouterAcceptsReplacedKey` and `TestKnownIssueRestoreMakesRouterForgetDeletedRouter` show them.

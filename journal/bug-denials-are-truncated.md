@@ -9,7 +9,8 @@
 **Fix.** Each transaction records its removed subjects, and the permissions that identities lost, apart from the hints. Statuses carry them in pages, also to a router that has restarted.
 Routers count the two kinds separately, and save them at once unless they have just done so.
 
-**What remains.** The list ends at 100,000 subjects, and pages that are unsent when a router's connections all fail are lost.
+**What remains.** The list ends at 100,000 subjects, and pages that are unsent when a router's connections all fail are lost:
+`TestKnownIssueRemovalOfOverHundredThousandIdentitiesIsTruncated` and `TestKnownIssueUnsentDenialsAreLostWithControllers`.
 Refusing every answer from before a hint would close that gap, but would stop all logins at a survivor that is one index behind.
 
 **Test.** `TestStaleControllerAdmitsNoDeviceThatWasOffline`, `TestRemovalsNameWhatWasLost`, `TestAnnouncedDenialIsSavedAtOnce`.

@@ -10,4 +10,4 @@
 
 **Test.** `TestQuorumTimeoutOfRequestEndsWithItsProof`.
 
-**Cost.** If quorum is lost while a proved read waits for the log, the refusal takes the usual 450 ms, which is late for a new process at such a distance.
+**Cost.** If quorum is lost while a proved read waits for the log, the refusal takes the usual 450 ms, which is late for a new process at such a distance: `TestKnownIssueDistantReadThatWaitsForDiskIsRefusedLate`.

@@ -29,7 +29,7 @@ Those still hold `jwks`, always as a string. A put whose keys differ from the st
 
 **Tests.** `TestKeyReplacementsTravelOutsideTheBody`, `TestRequestWithoutKeyReplacementsGetsTheDefault`.
 
-**Cost.** Until the activation, a v0.4.0 command can restore an old export's keys at every member. After it, that command replaces keys only with `oidc sync`, because its requests for a mapping and for an export are equal.
+**Cost.** Until the activation, a v0.4.0 command can restore an old export's keys at every member (`TestKnownIssueOldCommandRestoresProviderKeysBeforeActivation`). After it, that command replaces keys only with `oidc sync`, because its requests for a mapping and for an export are equal.
 
 ## A deleted provider
 

@@ -8,4 +8,4 @@
 
 **Test.** `TestOlderIDTokenKeepsTheRecordedRole`.
 
-**Cost.** The times are not stored, because the state must equal that of v0.4.0 members. After a controller loads a snapshot or a provider changes, an older token can revert the role until the person presents a new one.
+**Cost.** The times are not stored, because the state must equal that of v0.4.0 members. After a controller loads a snapshot or a provider changes, an older token can revert the role until the person presents a new one: `TestKnownIssueOlderIDTokenRevertsRecordedRole`.

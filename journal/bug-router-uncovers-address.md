@@ -25,4 +25,4 @@ In a rolling upgrade, a withdrawn address may stay blocked until 30 s after the 
 
 **What remains.** Whoever has a router's key and also controls the ordinary path to an address passes the handshake: that is a router, and the tunnel promises never to intercept one (`TestKnownIssueRouterKeyAndPathExemptCoveredAddress`).
 An ingress can withhold a new view, and can strip every signature from a tunnel that has never had one, which `TestKnownIssueIngressWithdrawsServiceOfTunnelWithoutSignedView` shows.
-If `resolv.conf` names a forwarder on loopback, the table of names lets it ask for a listed node's name, or the tunnel could not find that node. A program that asks an unlisted server gets the same exception.
+If `resolv.conf` names a forwarder on loopback, the table of names lets it ask for a listed node's name, or the tunnel could not find that node. A program that asks an unlisted server gets the same exception: `TestKnownIssueRouterNameBehindLocalForwarderGetsPublicAddress`.

@@ -20,7 +20,7 @@ A write that began at 1.99 s would also find its controller's lease still fresh,
 **Test.** `TestWriteEndsSoonAfterADiskThatItNeedsStalls` and `TestLateOutcomeUnknownWithRetryAfterMovesToAnotherController`. `TestWriteWaitsForADiskThatMayOnlyBeSlow` guards the writes that must still wait.
 
 **Cost.** A fast disk that suddenly needs over 2.5 s for a small batch cannot be told from one that has stopped. If the majority needs it, or the client uses no other controller,
-the write in flight gets `OUTCOME_UNKNOWN` where it used to succeed late. For the same reason a write still waits up to 15 s if it is large, if every disk is stalled, or just after another stall.
+the write in flight gets `OUTCOME_UNKNOWN` where it used to succeed late. For the same reason a write still waits up to 15 s if it is large, if every disk is stalled, or just after another stall: `TestKnownIssueWriteWaitsLongForStalledDisk`.
 
 ## The first fix ended writes after a stall of shared storage
 
