@@ -15,8 +15,8 @@ const (
 	reassignedIDOffset = otherIDsPerEpoch / 2
 	// reassignedIDGap precedes the IDs of each transaction. A member of v0.4.0 that refuses the transaction assigns its next IDs there.
 	reassignedIDGap = 1 << 10
-	// reassignmentDivisor sets the share of the remaining services in one transaction. Few share one,
-	// because a member of v0.4.0 refuses all of it if it lacks one object.
+	// reassignmentDivisor divides the count of reassigned services to give the size of the next transaction. A member of v0.4.0
+	// refuses all of it if it lacks one object, and the first services are those of the restored write, so they share none.
 	reassignmentDivisor = 32
 	// placeholderServiceName is created and deleted if no service is left to recreate. Only a put makes v0.4.0 skip IDs.
 	placeholderServiceName = "holdfast-upgrade-id-placeholder"
@@ -47,8 +47,11 @@ func (s *Snapshot) FindFirstAmbiguousServiceID(other *Snapshot) uint32 {
 func (s *Snapshot) BuildServiceReassignment(firstID uint32) *apiv1.Transaction {
 	firstReassignedID := uint32(s.index>>epochShift)*otherIDsPerEpoch + reassignedIDOffset
 	var services []*apiv1.Service
+	reassignedCount := 0
 	for service := range s.services.rows.All() {
-		if firstID <= service.Id && service.Id < firstReassignedID {
+		if service.Id >= firstReassignedID {
+			reassignedCount++
+		} else if service.Id >= firstID {
 			services = append(services, service)
 		}
 	}
@@ -64,7 +67,7 @@ func (s *Snapshot) BuildServiceReassignment(firstID uint32) *apiv1.Transaction {
 	}
 	transaction := &apiv1.Transaction{}
 	isReassigned, policyIDs := map[uint32]bool{}, map[uint32]bool{}
-	for _, service := range services[:1+len(services)/reassignmentDivisor] {
+	for _, service := range services[:min(len(services), 1+reassignedCount/reassignmentDivisor)] {
 		isReassigned[service.Id] = true
 		for _, action := range []apiv1.Action{apiv1.Action_ACTION_DIAL, apiv1.Action_ACTION_BIND} {
 			for _, id := range s.rules.FindRulesNaming(action, policy.TargetSide, service.Id) {

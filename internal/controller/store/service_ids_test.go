@@ -89,3 +89,25 @@ func TestReassignmentAlignsTheNextIDIfNoServiceIsLeft(t *testing.T) {
 	}
 	restored.expectNames(apiv1.Kind_KIND_SERVICE, joinNames(objects))
 }
+
+func TestRestoredServiceSharesNoReassignmentWithLaterOnes(t *testing.T) {
+	restored, dropped := newWarehouse(t), newWarehouse(t)
+	restored.apply(Put(&apiv1.Service{Name: "lost"}))
+	for index := range 100 {
+		transaction := Put(&apiv1.Service{Name: fmt.Sprint("late-", index)})
+		restored.apply(transaction)
+		dropped.apply(transaction)
+	}
+	firstID := restored.FindFirstAmbiguousServiceID(dropped.Snapshot)
+	for transaction := restored.BuildServiceReassignment(firstID); transaction != nil; transaction = restored.BuildServiceReassignment(firstID) {
+		restored.apply(transaction)
+		if next, _, err := dropped.Apply(restored.Index(), transaction); err == nil {
+			dropped.Snapshot = next
+		}
+	}
+	for service := range dropped.Services() {
+		if expectedID := restored.ServiceByName(service.Name).Id; service.Id != expectedID {
+			t.Errorf("service %q has id=%d without the lost write, expected %d", service.Name, service.Id, expectedID)
+		}
+	}
+}
