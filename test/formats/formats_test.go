@@ -33,7 +33,7 @@ var fixtureTimes = map[string]time.Time{
 	"v1": time.Date(2027, time.January, 8, 6, 50, 0, 0, time.UTC),
 	"v2": time.Date(2027, time.January, 8, 14, 0, 0, 0, time.UTC),
 	"v3": time.Date(2027, time.January, 8, 21, 40, 0, 0, time.UTC),
-	"v4": time.Date(2027, time.January, 9, 17, 40, 0, 0, time.UTC),
+	"v4": time.Date(2027, time.January, 9, 23, 30, 0, 0, time.UTC),
 }
 
 // fixtureClock is a machine that booted at bootTime, whatever today's date is.
