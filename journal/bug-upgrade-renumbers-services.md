@@ -19,6 +19,7 @@ One of v0.4.0 that lacks an object refuses that write, and keeps an ID that no u
 
 **What remains.** A controller that starts with an empty directory has no evidence, so it must not be the first one upgraded.
 Identities and routers after a restored one are still renumbered, and must enroll again. Their certificates hold their IDs, and each check includes the key, so none gets the rights of another.
+`TestKnownIssueControllerWithoutEvidenceKeepsRenumberedServices` and `TestKnownIssueRestoredIdentityLocksOutLaterOne` show the two.
 
 **Tests.** `TestUpgradeRecreatesServicesWhoseIDsChanged`, `TestReassignedServiceIDsMeanOneServiceInBothStates` and `TestReassignmentAlignsTheNextIDIfNoServiceIsLeft`.
 

@@ -19,15 +19,19 @@ import (
 
 // appendDroppedWrite leaves the log as v0.4.0 would after it dropped service "payroll" at a restart, and then created laterServices.
 func appendDroppedWrite(t *testing.T, dataDirectory string, laterServices ...proto.Message) {
+	appendDroppedObject(t, dataDirectory, &apiv1.Service{Name: "payroll"}, laterServices...)
+}
+
+func appendDroppedObject(t *testing.T, dataDirectory string, dropped proto.Message, laterObjects ...proto.Message) {
 	directory := must(storage.Open(vfs.Default, dataDirectory))
 	defer directory.Close()
 	state := must(directory.ReadLog())
 	state.Base.HasDeterministicOutcomes = false
 	emptyIndex := state.Base.Index + uint64(len(state.Entries)) + 1
-	conditional := store.Put(&apiv1.Service{Name: "payroll"})
+	conditional := store.Put(dropped)
 	conditional.ExpectedIndex = emptyIndex
 	state.Entries = append(state.Entries, &peerv1.Entry{Index: emptyIndex, Term: state.HardState.Term})
-	for offset, transaction := range []*apiv1.Transaction{conditional, store.Put(laterServices...)} {
+	for offset, transaction := range []*apiv1.Transaction{conditional, store.Put(laterObjects...)} {
 		proposal := &peerv1.Proposal{RequestId: store.ObjectName(transaction.Puts[0]), Command: store.EncodeValidCommand(transaction)}
 		state.HardState.Commit = emptyIndex + 1 + uint64(offset)
 		state.Entries = append(state.Entries, &peerv1.Entry{Index: state.HardState.Commit, Term: state.HardState.Term, Data: must(proposal.MarshalVT())})
