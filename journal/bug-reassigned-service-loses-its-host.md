@@ -13,6 +13,6 @@ In descending order, v0.4.0 would refuse the last transaction, and give the next
 
 **What remains.** v0.4.0 still refuses the transaction of a service that shares it with a later restored one, or whose policy names a restored object. Restart the hosts of such a service after the last controller.
 
-**Test.** `TestRestoredServiceSharesNoReassignmentWithLaterOnes`.
+**Tests.** `TestRestoredServiceSharesNoReassignmentWithLaterOnes`. `TestKnownIssueOldMemberRefusesReassignmentThatNamesRestoredObject` shows what remains.
 
 **Cost.** None. The number of transactions is about the same.
