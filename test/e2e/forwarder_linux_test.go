@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"regexp"
 	"testing"
@@ -21,7 +22,10 @@ func TestKnownIssueRouterNameBehindLocalForwarderGetsPublicAddress(t *testing.T)
 	config := regexp.MustCompile(`(?m)^listen:.*`).ReplaceAllString(s.readFile("other/router.yaml"), "listen: "+clusterIP+":7501")
 	requireNoError(t, os.WriteFile(s.resolvePath("other/router.yaml"), []byte(config), 0))
 	startProcess(t, s.resolvePath("logs/other.log"), binaryPath, "router", "run", "--config", s.resolvePath("other/router.yaml"))
-	s.waitForLog("other", "connected to controller")
+	// The tunnel may ask any controller for the directory, and its next lookup can take longer than convergenceTimeout.
+	for index := range s.Controllers {
+		s.waitForLog("other", fmt.Sprintf("controller_id=%d log_index=", index+1))
+	}
 	serveDNS(t, s.laptop.listenPacket("127.0.0.2:53"), "192.0.2.81")
 	requireNoError(t, os.WriteFile(s.laptop.resolvConfPath, []byte("nameserver 127.0.0.2\n"), 0))
 	s.startTunnel("tunnel")
