@@ -144,3 +144,27 @@ func (n *network) scheduleLossReport(delay time.Duration) {
 		n.host.HandleLostRouters(n.now, &wirev1.LostRouters{Routers: []*wirev1.RouterIncarnation{{RouterId: testIngress}}})
 	})
 }
+
+// shutDownAfterOutage completes an upload while no frame reaches the client for outage, and returns the error of its shutdown.
+func shutDownAfterOutage(t *testing.T, outage time.Duration) error {
+	n := newNetwork(t, 1, Config{})
+	client, host := n.connect(DialOptions{})
+	endsAt := n.now.Add(outage)
+	n.intercept = func(frame *testFrame) bool { return frame.direction == toHost || n.now >= endsAt }
+	must(client.Write(n.now, []byte("upload")))
+	client.Close(n.now)
+	n.runUntil(time.Hour, client.HasEnded)
+	if upload := n.readAll(host); upload != "upload" || host.Err() != nil {
+		t.Fatalf("upload=%q error = %v, expected the whole upload and a clean end", upload, host.Err())
+	}
+	_, err := n.clients[0].CheckShutdown()
+	return err
+}
+
+func TestShutdownSucceedsAfterOutageThatFollowsDelivery(t *testing.T) {
+	for _, outage := range []time.Duration{2 * time.Second, 14 * time.Second, 20 * time.Second} {
+		if err := shutDownAfterOutage(t, outage); err != nil {
+			t.Errorf("error = %v after outage=%s, expected nil", err, outage)
+		}
+	}
+}

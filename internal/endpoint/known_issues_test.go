@@ -53,24 +53,7 @@ func TestKnownIssueLateStatementResetsStreamWithRestoredAttribute(t *testing.T) 
 
 // See journal/bug-shutdown-reports-delivered-upload.md.
 func TestKnownIssueOutageAfterDeliveryFailsShutdown(t *testing.T) {
-	shutDownAfterOutage := func(outage time.Duration) error {
-		n := newNetwork(t, 1, Config{})
-		client, host := n.connect(DialOptions{})
-		endsAt := n.now.Add(outage)
-		n.intercept = func(frame *testFrame) bool { return frame.direction == toHost || n.now >= endsAt }
-		must(client.Write(n.now, []byte("upload")))
-		client.Close(n.now)
-		n.runUntil(time.Hour, client.HasEnded)
-		if upload := n.readAll(host); upload != "upload" || host.Err() != nil {
-			t.Fatalf("upload=%q error = %v, expected the whole upload and a clean end", upload, host.Err())
-		}
-		_, err := n.clients[0].CheckShutdown()
-		return err
-	}
-	if err := shutDownAfterOutage(2 * time.Second); err != nil {
-		t.Fatalf("error = %v after a short outage, expected nil", err)
-	}
-	if shutDownAfterOutage(20*time.Second) == nil {
+	if shutDownAfterOutage(t, 40*time.Second) == nil {
 		t.Fatal("the known issue no longer shows")
 	}
 	t.Skip("expected failure: the client reports a reset, because the host has forgotten the completed stream")

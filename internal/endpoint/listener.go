@@ -20,7 +20,10 @@ import (
 
 const (
 	// endedRetention is the least time for which an ended stream can repeat its last acknowledgment or its reset.
-	endedRetention = 5 * time.Second
+	// It covers a restart of the only router of a client.
+	endedRetention = 25 * time.Second
+	// endedSweepInterval is the longest time for which an ended stream outlasts endedRetention.
+	endedSweepInterval = 5 * time.Second
 	// maxEndedCount bounds a listener's ended streams.
 	maxEndedCount = 64 << 10
 )
@@ -211,7 +214,7 @@ func (l *Listener) retireStream(now clock.Instant, host *hostEnd) {
 	l.endpoint.charge(host.caller.Identity, usage{streamCount: -1})
 	if host.IsAccepted() {
 		l.endedQueue.Push(endedStream{host, now})
-		l.endpoint.config.Timers.ScheduleBy(&l.sweepTimer, now.Add(2*endedRetention))
+		l.endpoint.config.Timers.ScheduleBy(&l.sweepTimer, now.Add(endedRetention))
 	} else {
 		l.removeStream(now, host)
 	}
@@ -241,7 +244,7 @@ func (l *Listener) sweep(now clock.Instant) {
 			l.removeOldestSession()
 		default:
 			if !l.endedQueue.IsEmpty() {
-				timers.Schedule(&l.sweepTimer, now.Add(endedRetention))
+				timers.Schedule(&l.sweepTimer, now.Add(endedSweepInterval))
 			} else if !l.sessionQueue.IsEmpty() {
 				timers.Schedule(&l.sweepTimer, now.Add(sessionRetention))
 			}
