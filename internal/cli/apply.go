@@ -147,7 +147,7 @@ func (a *application) newResolveCommand() *cobra.Command {
 			if response.UnknownReason != "" {
 				return apierror.New(apierror.OutcomeUnknown, "request_id=%s is now aborted, but whether it applied earlier is unknown: %s", arguments[0], response.UnknownReason)
 			}
-			return a.writeResult(output.Object{response}, func(text *output.Text) {
+			return a.writeResult(output.SparseObject{response}, func(text *output.Text) {
 				switch {
 				case response.Applied:
 					text.WriteLine("Applied at index %d.", response.Index)

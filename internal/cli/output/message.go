@@ -13,14 +13,22 @@ import (
 type Object []proto.Message
 
 // MarshalJSON writes fields in declaration order and omits only absent messages.
-func (o Object) MarshalJSON() ([]byte, error) {
+func (o Object) MarshalJSON() ([]byte, error) { return o.encodeFields(false) }
+
+// SparseObject is an Object whose absent optional scalars mean "unknown".
+type SparseObject Object
+
+// MarshalJSON also omits absent optional scalars.
+func (o SparseObject) MarshalJSON() ([]byte, error) { return Object(o).encodeFields(true) }
+
+func (o Object) encodeFields(omitsAbsentScalars bool) ([]byte, error) {
 	encoded := []byte{'{'}
 	for _, part := range o {
 		message := part.ProtoReflect()
 		fields := message.Descriptor().Fields()
 		for index := range fields.Len() {
 			field := fields.Get(index)
-			if field.Message() != nil && field.HasPresence() && !message.Has(field) {
+			if (omitsAbsentScalars || field.Message() != nil) && field.HasPresence() && !message.Has(field) {
 				continue
 			}
 			value, err := json.Marshal(convertField(field, message.Get(field)))
