@@ -1,4 +1,4 @@
-# An upgrade onto empty disks names no write in doubt (open)
+# An upgrade onto empty disks named no write in doubt
 
 **Found by** a model testing the operator's tools, from reading the code. Another reproduced it with real processes.
 
@@ -8,7 +8,13 @@ The upgrade of the changelog, which keeps the data directories, reports both.
 
 **Cause.** The evidence of a [dropped write](bug-conditional-write-lost-in-replay.md) is the batches of the old process in its log file. A member with an empty disk receives only the entries.
 
-**Why it is open.** The entries cannot tell an affected cluster from a healthy one in which two clients raced with one `expected_index`, and v0.4.0 sends no hash of its state.
-A report from the entries alone was rejected earlier, because it alarms healthy clusters. Comparing the objects with those that a member of v0.4.0 serves could work, but is a new protocol. No code was tried.
+**Fix.** A member that joins with an empty disk before revision 2 is active lists the writes from the first one that v0.4.0 could have dropped: an applied write whose
+`expected_index` is above both the snapshot and the last applied write. This release proposes no such write before the activation, so a cluster that never ran v0.4.0 gets no warning.
+No outcome changes.
 
-**Test.** `TestKnownIssueEmptyDiskNamesNoWriteInDoubt`, an expected failure.
+**Cost.** The entries cannot tell a dropped write from one that was kept, so a healthy cluster of v0.4.0 can get the warning, which says "may have".
+
+**What stays open.** The write is still restored, and the `block` still undone, as in an upgrade in place. Services whose IDs change are not recreated.
+A member that is killed between its first write of the log and the end of its join saves no list. Neither does one that joins after the activation, which relies on the lists of the others.
+
+**Test.** `TestEmptyDiskNamesWritesInDoubt`.

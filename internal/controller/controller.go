@@ -121,6 +121,7 @@ func (c *Controller) startConsensus() (err error) {
 		DataDirectory: c.options.Config.DataDirectory, Credentials: c.options.Credentials, AdvertiseAddress: c.options.Config.AdvertiseAddress,
 		StateMachine: c.store, Network: c.options.Network, Clock: c.options.Clock, FS: c.options.FS, Logger: c.options.Logger,
 		ReadExpectedIndex: store.ReadExpectedIndex, MaxRevision: store.MaxRevision, DeletesController: store.DeletesController,
+		IsRevisionActive:     func() bool { return c.store.Current().ActiveRevision() != 0 },
 		FindFirstAmbiguousID: c.findFirstAmbiguousID,
 		QueryRouters: func(ctx context.Context) map[ids.Router]*wirev1.WitnessReport {
 			if started := c.gateway.Load(); started != nil {

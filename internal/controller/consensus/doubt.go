@@ -12,7 +12,13 @@ import (
 
 const doubtReportHeader = `holdfast writes in doubt 1
 The previous release dropped an acknowledged conditional write at this controller, and judged the later writes without it.
-The upgrade has applied the log again. Each line gives a write's outcome now, which may differ from what its client was told:
+The upgrade has applied the log again. ` + doubtReportLegend
+
+const joinDoubtReportHeader = `holdfast writes in doubt 1
+The previous release may have dropped an acknowledged conditional write, and judged the later writes without it.
+This controller joined with an empty data directory, so it cannot tell. ` + doubtReportLegend
+
+const doubtReportLegend = `Each line gives a write's outcome now, which may differ from what its client was told:
   restored  The dropped write is in force again.
   refused   The write may have been acknowledged, and is not in force. Repeat it if it is still needed.
   applied   The write is in force. If a restored write created an identity or a router, enroll those of later writes again.
@@ -73,6 +79,35 @@ func (n *Node) saveDoubtReport(lines []string) error {
 	return nil
 }
 
+// observeJoin makes a member with an empty disk suspect each write that some batching would have made v0.4.0 drop.
+// Until the revision is active, this release proposes no such write: its expected_index is that of an applied write.
+func (n *Node) observeJoin() {
+	if n.options.ReadExpectedIndex != nil && n.options.IsRevisionActive != nil {
+		n.joinDoubts = &doubtFinder{readExpectedIndex: n.options.ReadExpectedIndex}
+		n.replica.Observer = n.joinDoubts.observeOutcome
+	}
+}
+
+// saveJoinDoubtReport runs in runReplica once the member has joined. After the activation of the revision it saves
+// nothing, because the members that joined or were upgraded before it have reported those writes.
+func (n *Node) saveJoinDoubtReport() {
+	doubts := n.joinDoubts
+	if doubts == nil {
+		return
+	}
+	n.joinDoubts, n.replica.Observer = nil, nil
+	if len(doubts.lines) == 0 || n.options.IsRevisionActive() {
+		return
+	}
+	n.options.Logger.Warn("the log holds a write that the previous release may have dropped, and the writes after it are in doubt",
+		"first", strings.TrimSpace(doubts.lines[0]), "count", len(doubts.lines))
+	if err := n.directory.WriteDoubtReport(joinDoubtReportHeader + strings.Join(doubts.lines, "")); err != nil {
+		n.options.Logger.Error("save the list of writes in doubt", "error", err)
+		return
+	}
+	n.hasDoubtReport.Store(true)
+}
+
 // DescribeWritesInDoubt returns a warning until the operator deletes the list of writes in doubt, and then "".
 func (n *Node) DescribeWritesInDoubt() string {
 	// Status reads the disk, which may be stalled, only while there is a list.
@@ -84,8 +119,12 @@ func (n *Node) DescribeWritesInDoubt() string {
 		n.hasDoubtReport.Store(false)
 		return ""
 	}
-	lines := strings.TrimPrefix(report, doubtReportHeader)
+	finding := "the upgrade of controller %s restored a write that the previous release had dropped"
+	lines, isFromJoin := strings.CutPrefix(strings.TrimPrefix(report, doubtReportHeader), joinDoubtReportHeader)
+	if isFromJoin {
+		finding = "controller %s joined with an empty data directory, and applied a write that the previous release may have dropped"
+	}
 	first, _, _ := strings.Cut(lines, "\n")
-	return fmt.Sprintf("the upgrade of controller %s restored a write that the previous release had dropped (%s); %d later writes are in doubt: review and delete %s there",
+	return fmt.Sprintf(finding+" (%s); %d later writes are in doubt: review and delete %s there",
 		n.options.Credentials.Name, first, strings.Count(lines, "\n")-1, path)
 }

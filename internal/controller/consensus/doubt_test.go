@@ -151,3 +151,48 @@ func TestDifferentStatesStopWritesOnceAllMembersCompareThem(t *testing.T) {
 		return strings.Contains(forked.node().Status().Divergence, `["c3"] differs from that of ["c1" "c2"]`)
 	})
 }
+
+func TestEmptyDiskNamesWritesInDoubt(t *testing.T) {
+	t.Parallel()
+	for _, testCase := range []struct {
+		name                        string
+		hasReleasedLog, isActivated bool
+	}{
+		{"log of v0.4.0", true, false},
+		{"log of v0.4.0 after the activation", true, true},
+		{"log of this release", false, false},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			t.Parallel()
+			cluster := newCluster(t, nil, "east")
+			source := cluster.members[0]
+			if testCase.hasReleasedLog {
+				source.crash()
+				appendReleasedLog(t, source, []uint64{0, 3})
+				source.start()
+			}
+			if testCase.isActivated {
+				_, err := source.commit("activate", encodeCommand(t, store.BuildActivation()))
+				requireNoError(t, err)
+			}
+			barrier, err := source.commit("barrier", encodeCommand(t, &apiv1.Transaction{}))
+			requireNoError(t, err)
+			added := cluster.addMember("west")
+			transaction := store.Put(added.object)
+			transaction.ExpectedIndex = barrier.Index
+			_, err = source.commit("add", encodeCommand(t, transaction))
+			requireNoError(t, err)
+			added.start()
+			node := added.node()
+			waitUntil(t, "the added member has joined", func() bool {
+				hasJoined := make(chan bool, 1)
+				node.replicaJobs <- func() { hasJoined <- node.joinDoubts == nil }
+				return <-hasJoined
+			})
+			warning := node.DescribeWritesInDoubt()
+			if isExpected := testCase.hasReleasedLog && !testCase.isActivated; strings.Contains(warning, `request_id="first"`) != isExpected || (warning != "") != isExpected {
+				t.Errorf("warning = %q, expected one: %t", warning, isExpected)
+			}
+		})
+	}
+}

@@ -157,12 +157,14 @@ func (m *testMember) tryStart() error {
 		logOutput = os.Stderr
 	}
 	m.store = store.New()
-	var machine StateMachine = m.store
+	state := m.store
+	var machine StateMachine = state
 	if m.isPreviousRelease {
 		machine = hashlessMachine{machine}
 	}
 	node, err := Start(Options{
-		DataDirectory: m.directory, Credentials: m.credentials, AdvertiseAddress: m.listener.Addr().String(),
+		IsRevisionActive: func() bool { return state.Current().ActiveRevision() != 0 },
+		DataDirectory:    m.directory, Credentials: m.credentials, AdvertiseAddress: m.listener.Addr().String(),
 		StateMachine: machine, ReadExpectedIndex: store.ReadExpectedIndex, MinCheckpointSize: m.checkpointSize,
 		Logger: slog.New(slog.NewTextHandler(logOutput, nil)).With("test", m.t.Name(), "member", m.object.Name),
 		FS: errorfs.Wrap(m.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {

@@ -124,6 +124,12 @@ func (n *Node) performEffects(effects core.Effects) {
 		n.updateMemberships(nil)
 		n.transport.FinishJoining()
 		n.transport.SetPeers(n.loop.peers)
+		n.workers.Go(func() {
+			select {
+			case n.replicaJobs <- n.saveJoinDoubtReport:
+			case <-n.ctx.Done():
+			}
+		})
 	}
 	for _, message := range effects.Messages {
 		n.transport.Send(message)
@@ -189,6 +195,9 @@ func (n *Node) applyTask(target *replica.Replica, task core.Task) (replica.Repor
 }
 
 func (n *Node) performTask(task core.Task) (replica.Report, error) {
+	if n.joinDoubts != nil && task.RestoreIndex != 0 {
+		n.joinDoubts.lastWriteIndex = task.RestoreIndex
+	}
 	report, err := n.applyTask(n.replica, task)
 	if err != nil {
 		return replica.Report{}, err

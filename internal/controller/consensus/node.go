@@ -71,6 +71,8 @@ type Options struct {
 	DeletesController func(command []byte, name string) bool
 	// ReadExpectedIndex returns the index on which a command is conditional, or 0. It may be nil.
 	ReadExpectedIndex func(command []byte) uint64
+	// IsRevisionActive reports whether the published state excludes members of v0.4.0. It may be nil.
+	IsRevisionActive func() bool
 	// FindFirstAmbiguousID, if set, is called if the start restores writes that v0.4.0 may have dropped. replayAsBefore brings an empty
 	// state machine to the state without them. The result is the least ID that means another object there, or 0.
 	FindFirstAmbiguousID func(replayAsBefore func(StateMachine) error) (uint32, error)
@@ -100,6 +102,8 @@ type Node struct {
 	replicaJobs chan func()
 	batches     chan *peerv1.LogBatch
 	loop        loopState
+	// joinDoubts belongs to runReplica. It is set only while a member that started with an empty disk joins.
+	joinDoubts *doubtFinder
 
 	view atomic.Pointer[view]
 	// quorumAge is the time.Duration that the core last measured.
@@ -209,6 +213,9 @@ func (n *Node) replay() error {
 	_, doubtReport := n.directory.ReadDoubtReport()
 	n.hasDoubtReport.Store(doubtReport != "")
 	n.loop.joining = report.Index == 0
+	if n.loop.joining {
+		n.observeJoin()
+	}
 	n.loadMemberships()
 	n.handleApplied(report)
 	n.transport = transport.New(n.ctx, transport.Options{
