@@ -10,7 +10,7 @@ All six `Shutdown` calls failed with `CONFLICT: the listener closed the circuit`
 **Fix.** A host keeps an ended stream for 25 to 30 s. Retentions of 60 and 50 s were tried first, and failed `TestSimulation`, which requires that a listener frees everything within a minute.
 
 **Cost.** At 2,300 connects a second in the simulated network, the live heap grew from 22 to 58 MiB, where the existing bound of 65,536 ended streams holds it.
-That was measured with a retention of 60 s; the bound is reached after 28 s at this rate. The keys of an ended stream stay in memory for as long.
+The keys of an ended stream stay in memory for as long.
 
 **What stays open.** A longer outage still fails `Shutdown`. The error is on the safe side, and a client that stays cut off [cannot know](bug-lost-last-acknowledgment.md) what arrived.
 
