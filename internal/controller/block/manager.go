@@ -35,7 +35,7 @@ const (
 	maxRequestAge = 5 * time.Second
 )
 
-// Options holds the dependencies of a Manager. All but Clock are required.
+// Options holds the dependencies of a Manager. All but Clock and HasRestoredWrite are required.
 type Options struct {
 	// Credentials supplies the controller's ID, name and node key, which never change.
 	Credentials   *pki.Credentials
@@ -45,6 +45,8 @@ type Options struct {
 	Store         *store.Store
 	ReadStatus    func() lease.Status
 	Commit        func(context.Context, *apiv1.Transaction) (*apiv1.ApplyResponse, error)
+	// HasRestoredWrite reports whether the upgrade restored a write that v0.4.0 may have dropped.
+	HasRestoredWrite func() bool
 	// Share calls BlockService.ShareBlocks on a peer.
 	Share  func(context.Context, *apiv1.Controller, *apiv1.PendingBlocks) (*apiv1.ShareBlocksResponse, error)
 	Logger *slog.Logger
@@ -302,7 +304,11 @@ func (m *Manager) Block(ctx context.Context, actor *apiv1.Actor, request *apiv1.
 		}
 	}
 	savedByController := map[string]bool{}
-	if !response.Committed {
+	if response.Committed {
+		if err := m.repeatByName(ctx, blocks, response); err != nil {
+			return nil, err
+		}
+	} else {
 		if !isConfirmed && target.ID != 0 {
 			blocks = append(blocks, newBlock(0, target.Name))
 			if err := m.pending.addBlocks(blocks...); err != nil {

@@ -49,6 +49,9 @@ func (n *Node) loadFirstAmbiguousID(replayed core.Task, restoredIndexes []uint64
 	return nil
 }
 
+// HasWritesInDoubt reports whether the list of writes in doubt existed at the last check. It does not read the disk.
+func (n *Node) HasWritesInDoubt() bool { return n.hasDoubtReport.Load() }
+
 // GetFirstAmbiguousID returns the result of Options.FindFirstAmbiguousID until ClearFirstAmbiguousID, also after a restart. It takes no lock.
 func (n *Node) GetFirstAmbiguousID() uint32 { return n.firstAmbiguousID.Load() }
 
