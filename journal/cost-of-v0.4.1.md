@@ -99,3 +99,8 @@ The virtual processors waited 11 to 43 s for their host in each run of 2 minutes
 | The controller's peak memory there, GB | 1.46, 1.50, 1.50 | 1.68, 1.47, 1.50 |
 
 A connect costs a transit router and an egress about 45% more. The cause was not profiled. The simplified connect path, which shares writes only in a process that is short of CPU, is a candidate.
+
+## Beside other overlays
+
+[The comparison](../docs/comparison.md) has the second of two measurements. The first ran beside the whole test suite, where every system was slower. Its median UDP round trip was 165 ms through `proxy` and 108 ms through `tunnel`,
+and two other systems had one run of over 300 ms. No later run gave over 1.5 ms.

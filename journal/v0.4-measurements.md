@@ -89,3 +89,24 @@ Each pair ran alternately on a 32-core AMD EPYC virtual machine. **These figures
 - A host with 320,000 streams served 8,700 connects with a handshake a second on six cores, and 1,500 on one, in a benchmark without sockets.
   **Offered 18,000 by callers that ignore its level, it served 3,100.** Echoes on its established streams then had a p99 of 87 (593) ms.
 - At 500 connects a second, a connect through `proxy` took 3.9 (5.3) ms on a busy machine, where v0.3.0 took 3.2 and Nebula 1.7.
+
+## Other systems
+
+On 8 cores a controller answers 260,000 (252,000) lookups a second with a p99 under 50 ms, and etcd 78,000 (73,000). Five members load 92,000 (88,000) objects a second in bulk.
+etcd takes 21,000 (20,000) as single writes, and 131,000 (106,000) in transactions.
+
+`bin/peers overlays --duration 3s` on 4 processors of a busy machine, at 0163cf6:
+
+```
+SYSTEM                     MBIT/S         CPU_S/GB      CONNECT_MS   ROUND_TRIP_MS  FLOWS_S    FAILED_FLOWS  RSS_MIB    UDP_ROUND_TRIP_MS  UDP/S          UDP_FLOWS/S    RELAY_GAP_S
+holdfast proxy, relayed    2585 (2525)    7.3 (7.8)     7.07 (7.95)  0.66 (0.83)    4.1 (4.3)  0 (0)         624 (628)  1.02 (1.30)        23737 (20251)  13828 (13673)  0.34 (0.37)
+holdfast tunnel, relayed   2504 (1892)    8.1 (9.9)     8.66 (9.29)  1.07 (1.16)    4.9 (5.2)  0 (0)         842 (952)  0.77 (2.17)        23844 (18020)  13499 (12648)  0.04 (0.38)
+v0.3.0 proxy, relayed      2478 (1946)    7.5 (8.5)     1.93 (4.50)  1.05 (2.03)    2.8 (4.7)  0 (0)         614 (614)  -                  -              -              0.16 (0.17)
+nebula, relayed            462 (392)      40.1 (42.8)   1.11 (4.37)  0.67 (2.03)    2.4 (2.9)  0 (0)         75 (76)    0.62 (1.15)        38074 (27545)  36630 (24758)  54.08 (54.98)
+tailscale, relayed         231 (174)      92.5 (115.1)  1.61 (2.08)  0.80 (1.28)    5.6 (7.5)  0 (0)         258 (263)  0.94 (14.68)       14263 (12028)  9698 (9652)    26.83 (26.84)
+wireguard-go, relayed      1670 (1416)    13.6 (15.9)   1.78 (2.44)  0.92 (1.71)    3.3 (3.7)  0 (0)         514 (542)  0.89 (2.19)        17936 (16583)  16176 (13463)  -
+nebula, direct             737 (692)      24.0 (24.9)   0.82 (1.15)  0.43 (0.59)    1.6 (1.7)  0 (0)         73 (73)    0.45 (0.54)        52046 (47709)  43988 (42475)  -
+tailscale, direct          3695 (3308)    6.4 (7.2)     1.16 (1.34)  0.55 (0.75)    2.3 (2.7)  0 (0)         282 (285)  0.52 (0.67)        34633 (33365)  26962 (22823)  -
+wireguard-go, direct       3845 (2963)    6.0 (7.3)     0.93 (0.95)  0.48 (0.51)    1.8 (1.9)  0 (0)         474 (485)  0.49 (0.59)        38487 (38181)  35554 (34887)  -
+plain TCP and UDP, direct  28664 (27775)  0.0 (0.0)     0.38 (0.39)  0.15 (0.17)    0.7 (0.8)  0 (0)         0 (0)      0.17 (0.18)        98158 (94579)  90572 (86029)  -
+```
