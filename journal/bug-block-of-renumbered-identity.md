@@ -9,7 +9,7 @@ A `block` through a controller of v0.4.0 worked there, and was gone after the la
 **Cause.** A block holds the name and the ID, so that it cannot hit a later identity of that name. A member with another numbering refuses it.
 
 **Fix.** A controller that has `writes-in-doubt.txt` follows a committed block with a second one that holds only the names, until a revision is active and no member can run v0.4.0.
-That write is conditional on a state in which each name still has the blocked ID, so it cannot hit a replacement or undo an unblock. If it fails, after at most eight conflicts, the command fails with `CONFLICT`.
+That write is conditional on a state in which each name still has the blocked ID, so it cannot hit a replacement or undo an unblock. If it fails, after at most eight conflicts, the controller logs a warning.
 
 **Rejected.** Leaving the ID out of the first write. A controller that is behind, or a late commit, would then block a later identity of that name.
 
@@ -18,7 +18,18 @@ There is also no second write for a block that was reported as not committed, or
 which it refuses if a concurrent write changed only its own state.
 In five runs, a renumbered identity lost its streams and could not dial by the end of the upgrade, blocked or not. It must enroll again.
 
-**Tests.** `TestBlockOfRenumberedIdentityHoldsInBothNumberings`, `TestRepeatedBlockSkipsAReplacedIdentity`, `TestBlockIsNotConfirmedIfItsRepeatFails` and `TestBlockIsOneWriteWithoutARestoredWrite`.
+**Tests.** `TestBlockOfRenumberedIdentityHoldsInBothNumberings`, `TestRepeatedBlockSkipsAReplacedIdentity`, `TestBlockSucceedsIfConcurrentWritesFailItsRepeat` and `TestBlockIsOneWriteWithoutARestoredWrite`.
 `TestKnownIssueBlockOfRenumberedIdentityIsRefusedAfterTheUpgrade` shows the block through v0.4.0.
 
-**Cost.** Only at such a controller during the upgrade: two more commits for each block, and a steady flow of other writes can make the command fail although the first write holds.
+**Cost.** Only at such a controller during the upgrade: two more commits for each attempt.
+
+## The first fix failed a block that held everywhere
+
+**Found by** a model reviewing the fix, with real processes.
+
+**How it showed.** Two clients created identities while releases were mixed. 19 of 20 `block` commands exited 1, and said that the block was not in force at the upgraded controllers. It was in force at all five.
+Without the fix, all 20 commands of one run, 10 of them beside those clients, exited 0 and held at all five.
+
+**Cause.** A failure of the second write was returned as `CONFLICT`, which also says that nothing has changed. Without `--controller` the command asks every controller, so each numbering commits its own ID, and no second write is needed.
+
+**Fix.** That failure is only logged. So beside a steady flow of other writes, a block that reached no controller of v0.4.0 can still be confirmed and not hold there. During the upgrade, omit `--controller`.

@@ -305,9 +305,7 @@ func (m *Manager) Block(ctx context.Context, actor *apiv1.Actor, request *apiv1.
 	}
 	savedByController := map[string]bool{}
 	if response.Committed {
-		if err := m.repeatByName(ctx, blocks, response); err != nil {
-			return nil, err
-		}
+		m.repeatByName(ctx, blocks, response)
 	} else {
 		if !isConfirmed && target.ID != 0 {
 			blocks = append(blocks, newBlock(0, target.Name))

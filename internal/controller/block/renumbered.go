@@ -13,20 +13,20 @@ import (
 const maxRepeatAttempts = 8
 
 // repeatByName commits blocks again without their IDs, if a member of v0.4.0 may number identities differently and so have refused them.
-// It then sets the index of response to that of this commit.
-func (m *Manager) repeatByName(ctx context.Context, blocks []*apiv1.PendingBlock, response *apiv1.BlockResponse) error {
+// It then sets the index of response to that of this commit. A failure is only logged: the block has committed, and a client normally asks every controller.
+func (m *Manager) repeatByName(ctx context.Context, blocks []*apiv1.PendingBlock, response *apiv1.BlockResponse) {
 	if m.options.HasRestoredWrite == nil || m.options.Store.Current().ActiveRevision() != 0 || !m.options.HasRestoredWrite() {
-		return nil
+		return
 	}
 	applied, err := m.commitByName(ctx, blocks)
 	for attempt := 1; attempt < maxRepeatAttempts && errors.Is(err, apierror.Conflict); attempt++ {
 		applied, err = m.commitByName(ctx, blocks)
 	}
 	if err != nil {
-		return apierror.New(apierror.Conflict, "the block of %q has committed, but may not hold at controllers of v0.4.0, because the upgrade restored a write; pause other writes and repeat the command: %v", blocks[0].Identity, err)
+		m.options.Logger.Warn("the block has committed, but a controller of v0.4.0 may lack it unless the client also asked one", "identity", blocks[0].Identity, "error", err)
+		return
 	}
 	response.Index, response.RegionDurable = applied.Index, applied.RegionDurable
-	return nil
 }
 
 // commitByName omits each identity that was replaced or unblocked meanwhile. expected_index keeps that check valid until the commit.

@@ -2,11 +2,9 @@ package block
 
 import (
 	"context"
-	"errors"
 	"strconv"
 	"testing"
 
-	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
@@ -64,7 +62,7 @@ func TestRepeatedBlockSkipsAReplacedIdentity(t *testing.T) {
 	}
 }
 
-func TestBlockIsNotConfirmedIfItsRepeatFails(t *testing.T) {
+func TestBlockSucceedsIfConcurrentWritesFailItsRepeat(t *testing.T) {
 	writeCount := 0
 	restored, _ := newRenumberedReplicas(t, func() *apiv1.Transaction {
 		writeCount++
@@ -72,8 +70,8 @@ func TestBlockIsNotConfirmedIfItsRepeatFails(t *testing.T) {
 	})
 	admin := restored.findIdentity("admin")
 	_, err := restored.Block(t.Context(), &apiv1.Actor{Id: uint32(admin.ID), Key: admin.PublicKey[:]}, &apiv1.BlockRequest{}, restored.findIdentity("stolen"))
-	if !errors.Is(err, apierror.Conflict) || !restored.findIdentity("stolen").Blocked {
-		t.Errorf("error=%v, expected CONFLICT and a block at the proposer", err)
+	if err != nil || !restored.findIdentity("stolen").Blocked {
+		t.Errorf("error=%v, expected nil and a block at the proposer", err)
 	}
 }
 
