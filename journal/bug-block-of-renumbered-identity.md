@@ -32,4 +32,4 @@ Without the fix, all 20 commands of one run, 10 of them beside those clients, ex
 
 **Cause.** A failure of the second write was returned as `CONFLICT`, which also says that nothing has changed. Without `--controller` the command asks every controller, so each numbering commits its own ID, and no second write is needed.
 
-**Fix.** That failure is only logged. So beside a steady flow of other writes, a block that reached no controller of v0.4.0 can still be confirmed and not hold there. During the upgrade, omit `--controller`.
+**Fix.** That failure is only logged. So beside a steady flow of other writes, a block that reached no controller of v0.4.0 can still be confirmed and not hold there. `TestKnownIssueConcurrentWritesKeepBlockFromOtherNumbering` shows that. During the upgrade, omit `--controller`.

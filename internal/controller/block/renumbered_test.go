@@ -62,12 +62,17 @@ func TestRepeatedBlockSkipsAReplacedIdentity(t *testing.T) {
 	}
 }
 
-func TestBlockSucceedsIfConcurrentWritesFailItsRepeat(t *testing.T) {
+// newServiceWriter returns a function whose every result creates another service.
+func newServiceWriter() func() *apiv1.Transaction {
 	writeCount := 0
-	restored, _ := newRenumberedReplicas(t, func() *apiv1.Transaction {
+	return func() *apiv1.Transaction {
 		writeCount++
 		return store.Put(&apiv1.Service{Name: "service-" + strconv.Itoa(writeCount)})
-	})
+	}
+}
+
+func TestBlockSucceedsIfConcurrentWritesFailItsRepeat(t *testing.T) {
+	restored, _ := newRenumberedReplicas(t, newServiceWriter())
 	admin := restored.findIdentity("admin")
 	_, err := restored.Block(t.Context(), &apiv1.Actor{Id: uint32(admin.ID), Key: admin.PublicKey[:]}, &apiv1.BlockRequest{}, restored.findIdentity("stolen"))
 	if err != nil || !restored.findIdentity("stolen").Blocked {
@@ -82,4 +87,14 @@ func TestBlockIsOneWriteWithoutARestoredWrite(t *testing.T) {
 	if r.block("admin", "stolen"); r.store.Current().Index() != expectedIndex {
 		t.Errorf("index=%d, expected %d", r.store.Current().Index(), expectedIndex)
 	}
+}
+
+// See journal/bug-block-of-renumbered-identity.md. TestBlockOfRenumberedIdentityHoldsInBothNumberings is the control.
+func TestKnownIssueConcurrentWritesKeepBlockFromOtherNumbering(t *testing.T) {
+	restored, dropped := newRenumberedReplicas(t, newServiceWriter())
+	restored.block("admin", "stolen")
+	if dropped.findIdentity("stolen").Blocked {
+		t.Fatal("the known issue is fixed, so make this a regular test")
+	}
+	t.Skip("expected failure: a confirmed block does not hold at the replica that dropped a write")
 }
