@@ -26,3 +26,17 @@ It needed no cut: the half-closed stream of an exited client keeps an associatio
 **Fix.** A circuit that has carried a frame since the silence is exempt. That costs one map entry for each such circuit until the audit is answered.
 
 **Tests.** `TestEarlierSilenceDoesNotShortenResumptionOfNewStream` and `TestHealedCutDoesNotShortenResumptionOfStreamHeardSince` both failed before.
+
+## A cut of 19 to 24 s
+
+**Found by** the checker of recorded histories, with real processes. A host's site was cut off for 22.6 s, and the host reset a stream 51.5 s after its last frame.
+
+**Cause.** The deadline applied only after a silence of over 24 s. After a shorter one, another client's frame counted as contact, the unanswered audit was repeated up to 5 s later, and its answer started the full 26 s.
+
+**Wrong guess.** A test with a crashed client and no neighbor passed. The delay needs a neighbor's frame before the audit, and a circuit whose end is not reported to the host.
+
+**Fix.** The deadline applies after a silence of over 19 s.
+
+**Test.** `TestLateAuditAfterCutDoesNotDelayResetAtHost` failed before.
+
+**Cost.** An idle client whose connection ends between such a cut and the audit's answer has a few seconds less than 26 to resume.
