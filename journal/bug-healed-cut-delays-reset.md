@@ -35,8 +35,10 @@ It needed no cut: the half-closed stream of an exited client keeps an associatio
 
 **Wrong guess.** A test with a crashed client and no neighbor passed. The delay needs a neighbor's frame before the audit, and a circuit whose end is not reported to the host.
 
-**Fix.** The deadline applies after a silence of over 19 s.
+**Failed attempt.** With the deadline after a silence of over 19 s, the simulated reset came in time. A model reviewing that change then simulated two cuts in a row, followed by a client's outage of 12 s.
+The second cut delayed the audit's answer, so the first cut's deadline still applied, and the host reset a live stream after 10 s. Of 48 such cases, 15 reset only with the change.
+That is worse than a reset that is a few seconds late, so it was undone. By reading, the existing deadline has the same effect after a first cut of over 24 s.
 
-**Test.** `TestLateAuditAfterCutDoesNotDelayResetAtHost` failed before.
+**Not tried.** An audit at the first contact after the cut.
 
-**Cost.** An idle client whose connection ends between such a cut and the audit's answer has a few seconds less than 26 to resume.
+**Test.** `TestKnownIssueLateAuditAfterCutDelaysResetAtHost`.

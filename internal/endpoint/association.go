@@ -76,8 +76,7 @@ func (l *Listener) getOrCreateAssociation(now clock.Instant, header *protocol.He
 
 // recordContact records that the ingress is alive, and reaches the listener.
 func (a *association) recordContact(now clock.Instant) {
-	// The audit that finds the closed circuits may follow one retry later.
-	if a.expiresAt < now.Add(auditRetryInterval+protocol.ResumeTimeout) {
+	if a.expiresAt < now.Add(protocol.ResumeTimeout) {
 		a.resumeDeadline, a.heardSequences = a.expiresAt, map[uint64]bool{}
 	}
 	a.isLost, a.audit.unansweredAt = false, clock.Never
