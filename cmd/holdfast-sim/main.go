@@ -5,8 +5,8 @@ package main
 import (
 	"os"
 
-	"github.com/wirrin-logistics/holdfast/internal/resources"
 	"github.com/wirrin-logistics/holdfast/internal/sim/command"
+	"github.com/wirrin-logistics/holdfast/internal/system/resources"
 )
 
 func main() {

@@ -19,7 +19,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/cli/output"
 	"github.com/wirrin-logistics/holdfast/internal/controller/audit"
-	"github.com/wirrin-logistics/holdfast/internal/controller/gateway"
+	"github.com/wirrin-logistics/holdfast/internal/controller/routerapi"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -48,7 +48,7 @@ func (a *application) newAuditCommand() *cobra.Command {
 				return fmt.Errorf("--since=%s, expected at least 1ms", since)
 			case flags.Changed("subject") && filter.Subject == "":
 				return errors.New("--subject is empty")
-			case isFinite && slices.Equal(filter.Types, []string{gateway.AuditLogin}):
+			case isFinite && slices.Equal(filter.Types, []string{routerapi.AuditLogin}):
 				return errors.New("logins are not stored: omit --no-follow to see new ones, or run `holdfast explain IDENTITY` to see a device's session")
 			}
 			if err := audit.CheckFilter(&filter); err != nil {

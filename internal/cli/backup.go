@@ -8,10 +8,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
-	"github.com/wirrin-logistics/holdfast/internal/atomicfile"
 	"github.com/wirrin-logistics/holdfast/internal/config/bootstrap"
-	"github.com/wirrin-logistics/holdfast/internal/config/nodeconfig"
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus"
+	"github.com/wirrin-logistics/holdfast/internal/nodeconfig"
+	"github.com/wirrin-logistics/holdfast/internal/system/atomicfile"
 )
 
 func (a *application) newBackupCommand() *cobra.Command {

@@ -9,7 +9,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/cli/output"
 	"github.com/wirrin-logistics/holdfast/internal/config/bootstrap"
-	"github.com/wirrin-logistics/holdfast/internal/config/nodeconfig"
+	"github.com/wirrin-logistics/holdfast/internal/nodeconfig"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 

@@ -11,7 +11,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
-	"github.com/wirrin-logistics/holdfast/internal/config/nodeconfig"
+	"github.com/wirrin-logistics/holdfast/internal/nodeconfig"
 	"github.com/wirrin-logistics/holdfast/internal/router"
 	"github.com/wirrin-logistics/holdfast/internal/router/metrics"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"

@@ -5,7 +5,7 @@ import (
 	"os/signal"
 	"syscall"
 
-	"github.com/wirrin-logistics/holdfast/internal/resources"
+	"github.com/wirrin-logistics/holdfast/internal/system/resources"
 )
 
 // prepareServerProcess is for a command that serves traffic. By default Go ends a process whose log's reader has exited.

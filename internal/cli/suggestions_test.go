@@ -39,7 +39,7 @@ func TestEverySuggestedCommandIsComplete(t *testing.T) {
 		t.Fatal("an unknown or incomplete command is accepted")
 	}
 	commandCount := 0
-	for _, directory := range []string{"../controller/api", "../controller/console", "../controller/diagnosis", "../../deploy/systemd", "../../deploy/prometheus"} {
+	for _, directory := range []string{"../controller/adminapi", "../controller/console", "../controller/diagnosis", "../../deploy/systemd", "../../deploy/prometheus"} {
 		err := filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
 			if err != nil || entry.IsDir() || strings.HasSuffix(path, "_test.go") || filepath.Base(path) == "command.go" {
 				return err

@@ -20,16 +20,16 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/config/nodeconfig"
-	"github.com/wirrin-logistics/holdfast/internal/controller/api"
+	"github.com/wirrin-logistics/holdfast/internal/controller/adminapi"
 	"github.com/wirrin-logistics/holdfast/internal/controller/block"
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus"
 	"github.com/wirrin-logistics/holdfast/internal/controller/console"
-	"github.com/wirrin-logistics/holdfast/internal/controller/gateway"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/controller/metrics"
+	"github.com/wirrin-logistics/holdfast/internal/controller/routerapi"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/nodeconfig"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -56,10 +56,10 @@ type Controller struct {
 	store   *store.Store
 	node    *consensus.Node
 	// gateway is nil until node has started.
-	gateway    atomic.Pointer[gateway.Gateway]
+	gateway    atomic.Pointer[routerapi.Gateway]
 	recorder   *recorder
-	lateWrites *api.LateWrites
-	api        *api.Server
+	lateWrites *adminapi.LateWrites
+	api        *adminapi.Server
 
 	credentials atomic.Pointer[pki.Credentials]
 	serverTLS   atomic.Pointer[tls.Config]
@@ -148,7 +148,7 @@ func (c *Controller) startServices() error {
 	if err != nil {
 		return err
 	}
-	routers := gateway.New(gateway.Options{
+	routers := routerapi.New(routerapi.Options{
 		Credentials: c.options.Credentials, Store: c.store, Lease: gatewayLease{blocks, c.node}, Witness: c.node, Blocks: blockRelay{blocks},
 		Observer: c.recorder, Audit: c.recorder.recordEvent, Logger: c.options.Logger,
 		Incarnation: ids.Incarnation(rand.Uint64() | 1), ReadClock: clock.ReadProcessClock,
@@ -156,10 +156,10 @@ func (c *Controller) startServices() error {
 	routers.Start()
 	c.gateway.Store(routers)
 	c.closers = append(c.closers, routers.Close)
-	c.api = &api.Server{
+	c.api = &adminapi.Server{
 		AdvertiseAddress: c.options.Config.AdvertiseAddress,
 		ReadCredentials:  c.credentials.Load, ReadSavedRootID: c.saver.ReadSavedRootID, Store: c.store, Node: c.node, Gateway: routers,
-		Audit: c.recorder.audit, Devices: c.recorder.devices, History: &console.History{}, Mismatches: &api.Mismatches{}, LateWrites: c.lateWrites,
+		Audit: c.recorder.audit, Devices: c.recorder.devices, History: &console.History{}, Mismatches: &adminapi.Mismatches{}, LateWrites: c.lateWrites,
 	}
 	c.api.ResumeLateWrites()
 	c.workers.Go(func() { c.api.History.Run(c.lifetime, c.node.Lease().Status, routers.Stats) })
@@ -173,7 +173,7 @@ func (c *Controller) startServices() error {
 // blockRelay keeps the gateway from importing the block package, which uses the disk.
 type blockRelay struct{ *block.Manager }
 
-// AcceptBlock implements gateway.BlockRelay. After an error the block is pending, and the router offers it again.
+// AcceptBlock implements routerapi.BlockRelay. After an error the block is pending, and the router offers it again.
 func (r blockRelay) AcceptBlock(relayed *apiv1.PendingBlock) (isPending bool) {
 	settlement, _ := r.AcceptRelayed(relayed)
 	return settlement == block.Pending
@@ -192,7 +192,7 @@ func (c *Controller) Lease() lease.Status { return c.api.Blocks.Status() }
 func (c *Controller) Status() *apiv1.ClusterStatus { return c.api.BuildStatus() }
 
 // Stats returns the counters of the routers' requests.
-func (c *Controller) Stats() gateway.Stats { return c.gateway.Load().Stats() }
+func (c *Controller) Stats() routerapi.Stats { return c.gateway.Load().Stats() }
 
 // Done is closed when the controller can no longer serve, for example because a
 // forced recovery has excluded it. The process should then exit with Err.

@@ -16,9 +16,9 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apicodec"
 	"github.com/wirrin-logistics/holdfast/internal/auth/oidc"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
-	"github.com/wirrin-logistics/holdfast/internal/controller/api"
-	"github.com/wirrin-logistics/holdfast/internal/controller/gateway"
+	"github.com/wirrin-logistics/holdfast/internal/controller/adminapi"
 	"github.com/wirrin-logistics/holdfast/internal/controller/presence"
+	"github.com/wirrin-logistics/holdfast/internal/controller/routerapi"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 )
@@ -94,7 +94,7 @@ func (c *Controller) finishStartup() error {
 			MaxConcurrentStreams: maxStreamsPerConnection, SendPingTimeout: transferTimeout, WriteByteTimeout: transferTimeout,
 		},
 		ConnContext: func(ctx context.Context, _ net.Conn) context.Context {
-			return api.WithCaller(ctx, c.httpConns.lastCaller)
+			return adminapi.WithCaller(ctx, c.httpConns.lastCaller)
 		},
 		ConnState: c.httpConns.observeState,
 	}
@@ -109,13 +109,13 @@ func (c *Controller) finishStartup() error {
 func (c *Controller) serveConnection(conn *tls.Conn) {
 	switch negotiated := conn.ConnectionState().NegotiatedProtocol; {
 	case negotiated == protocol.Control:
-		isEarly, greeting := !c.startup.hasEnded(), gateway.ReadGreeting(conn)
+		isEarly, greeting := !c.startup.hasEnded(), routerapi.ReadGreeting(conn)
 		if isEarly && !c.startup.holdGreeting(c.lifetime, greeting) {
 			greeting.Close()
 			return
 		}
 		c.serveRouter(greeting)
-	case api.IsOtherControlProtocol(negotiated):
+	case adminapi.IsOtherControlProtocol(negotiated):
 		if peer, err := pki.ReadPeer(conn.ConnectionState()); err == nil && peer.Role == pki.RoleRouter && c.api.ObservePeer(peer) {
 			c.recorder.devices.RecordRefusal(presence.Holder{Role: peer.Role, ID: peer.ID}, negotiated)
 		}
@@ -137,7 +137,7 @@ func (c *Controller) serveClient(conn *tls.Conn) {
 		_ = conn.NetConn().Close()
 		return
 	}
-	c.httpConns.handOff(conn, api.Caller{Peer: peer, Err: err})
+	c.httpConns.handOff(conn, adminapi.Caller{Peer: peer, Err: err})
 }
 
 // startMetricsListener uses the real network, like the local socket.
@@ -169,7 +169,7 @@ func (c *Controller) startLocalSocket() error {
 
 type callerConn struct {
 	conn   *tls.Conn
-	caller api.Caller
+	caller adminapi.Caller
 }
 
 // handoffListener passes completed handshakes to an http.Server.
@@ -180,14 +180,14 @@ type handoffListener struct {
 	closeOnce sync.Once
 	// lastCaller belongs to the last accepted connection. http.Server calls
 	// Accept and ConnContext alternately, in one goroutine.
-	lastCaller api.Caller
+	lastCaller adminapi.Caller
 
 	// mutex is a leaf in every lock order.
 	mutex     sync.Mutex
 	anonymous map[net.Conn]struct{}
 }
 
-func (l *handoffListener) handOff(conn *tls.Conn, caller api.Caller) {
+func (l *handoffListener) handOff(conn *tls.Conn, caller adminapi.Caller) {
 	if caller.Err != nil {
 		l.admitAnonymous(conn)
 	}

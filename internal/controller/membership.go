@@ -5,12 +5,12 @@ import (
 
 	"cmp"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
-	"github.com/wirrin-logistics/holdfast/internal/controller/gateway"
+	"github.com/wirrin-logistics/holdfast/internal/controller/routerapi"
 )
 
 // serveRouter passes on the epochs in greeting before the gateway can refuse it: a controller
 // that a recovery has excluded does not know the routers that were enrolled afterwards.
-func (c *Controller) serveRouter(greeting gateway.Greeting) {
+func (c *Controller) serveRouter(greeting routerapi.Greeting) {
 	if greeting.Hello != nil {
 		saved := greeting.Peer
 		saved.RootID = cmp.Or(pki.RootID(greeting.Hello.SavedRootId), saved.RootID)

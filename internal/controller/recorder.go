@@ -11,10 +11,10 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/controller/accesslog"
-	"github.com/wirrin-logistics/holdfast/internal/controller/api"
+	"github.com/wirrin-logistics/holdfast/internal/controller/adminapi"
 	"github.com/wirrin-logistics/holdfast/internal/controller/audit"
-	"github.com/wirrin-logistics/holdfast/internal/controller/gateway"
 	"github.com/wirrin-logistics/holdfast/internal/controller/presence"
+	"github.com/wirrin-logistics/holdfast/internal/controller/routerapi"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -32,7 +32,7 @@ const (
 
 const rollbackCheckInterval = 250 * time.Millisecond
 
-// recorder is the gateway.Observer that feeds presence and the audit log.
+// recorder is the routerapi.Observer that feeds presence and the audit log.
 type recorder struct {
 	store       *store.Store
 	audit       *audit.Log
@@ -41,7 +41,7 @@ type recorder struct {
 }
 
 func (c *Controller) loadLateWrites() (err error) {
-	if c.lateWrites, err = api.LoadLateWrites(filepath.Join(c.options.Config.DataDirectory, lateWritesName), c.store); err != nil {
+	if c.lateWrites, err = adminapi.LoadLateWrites(filepath.Join(c.options.Config.DataDirectory, lateWritesName), c.store); err != nil {
 		c.options.Logger.Error("an earlier write of unknown outcome will get no event if it applies", "error", err)
 	}
 	return nil
@@ -140,7 +140,7 @@ func (c *Controller) startDiskWorkers(workers ...func(context.Context)) {
 	})
 }
 
-// ObserveDevices implements gateway.Observer, as do the next three methods.
+// ObserveDevices implements routerapi.Observer, as do the next three methods.
 func (r *recorder) ObserveDevices(router ids.Router, report *wirev1.DeviceReport) {
 	r.devices.ApplyReport(r.store.Current(), router, report)
 }
@@ -157,12 +157,12 @@ func (r *recorder) ObserveDisconnect(router ids.Router, silence time.Duration) {
 	r.devices.EndFeed(router, silence.Milliseconds())
 }
 
-func (r *recorder) recordEvent(event gateway.AuditEvent) {
+func (r *recorder) recordEvent(event routerapi.AuditEvent) {
 	holder := presence.Holder{Role: pki.RoleIdentity, ID: uint32(event.IdentityID)}
 	if event.HasBadCredentials {
 		r.devices.RecordRefusal(holder, apierror.ToProto(event.Err).Message)
 	}
-	if event.Kind == gateway.AuditRenewal {
+	if event.Kind == routerapi.AuditRenewal {
 		snapshot := r.store.Current()
 		if event.IdentityID == 0 {
 			holder = presence.Holder{Role: pki.RoleRouter, ID: snapshot.RouterByName(event.Router).GetId()}

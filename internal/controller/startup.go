@@ -8,7 +8,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus"
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/core"
-	"github.com/wirrin-logistics/holdfast/internal/controller/gateway"
+	"github.com/wirrin-logistics/holdfast/internal/controller/routerapi"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -50,7 +50,7 @@ func (s *startup) countTicks(ctx context.Context) {
 }
 
 // holdGreeting waits for the end of the startup, and reports whether the connection may then be served.
-func (s *startup) holdGreeting(ctx context.Context, greeting gateway.Greeting) bool {
+func (s *startup) holdGreeting(ctx context.Context, greeting routerapi.Greeting) bool {
 	s.mutex.Lock()
 	if greeting.Hello != nil {
 		s.reports[ids.Router(greeting.Peer.ID)] = greeting.Hello.Witness

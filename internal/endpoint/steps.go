@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/ordered"
+	"github.com/wirrin-logistics/holdfast/internal/container/ordered"
 )
 
 // stepSize bounds the streams, sessions or associations that one input or timer works on.

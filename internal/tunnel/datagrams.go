@@ -12,7 +12,7 @@ import (
 	"golang.org/x/net/ipv6"
 	"golang.org/x/time/rate"
 
-	"github.com/wirrin-logistics/holdfast/internal/config/address"
+	"github.com/wirrin-logistics/holdfast/internal/address"
 )
 
 // socketBufferSize is requested for a UDP socket that many flows share.

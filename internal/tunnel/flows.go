@@ -11,10 +11,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/address"
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
-	"github.com/wirrin-logistics/holdfast/internal/config/address"
-	"github.com/wirrin-logistics/holdfast/internal/fairtable"
-	"github.com/wirrin-logistics/holdfast/internal/tunnel/relay"
+	"github.com/wirrin-logistics/holdfast/internal/container/fairtable"
+	"github.com/wirrin-logistics/holdfast/internal/relay"
 )
 
 const (

@@ -9,9 +9,9 @@ import (
 	"net"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/config/address"
-	"github.com/wirrin-logistics/holdfast/internal/resources"
-	"github.com/wirrin-logistics/holdfast/internal/tunnel/relay"
+	"github.com/wirrin-logistics/holdfast/internal/address"
+	"github.com/wirrin-logistics/holdfast/internal/relay"
+	"github.com/wirrin-logistics/holdfast/internal/system/resources"
 )
 
 const (

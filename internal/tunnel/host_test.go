@@ -12,9 +12,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/address"
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
-	"github.com/wirrin-logistics/holdfast/internal/config/address"
-	"github.com/wirrin-logistics/holdfast/internal/tunnel/relay"
+	"github.com/wirrin-logistics/holdfast/internal/relay"
 )
 
 // fakeListener stands for a bound service with a TCP listener.

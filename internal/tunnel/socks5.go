@@ -13,9 +13,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/address"
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
-	"github.com/wirrin-logistics/holdfast/internal/config/address"
-	"github.com/wirrin-logistics/holdfast/internal/tunnel/relay"
+	"github.com/wirrin-logistics/holdfast/internal/relay"
 )
 
 // Constants of RFC 1928.

@@ -5,7 +5,7 @@ import (
 	"net/netip"
 	"sync"
 
-	"github.com/wirrin-logistics/holdfast/internal/fairtable"
+	"github.com/wirrin-logistics/holdfast/internal/container/fairtable"
 )
 
 // pendingShare is the part of a full TaskTable, as a divisor, that pending tasks may take from established ones.

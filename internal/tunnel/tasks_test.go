@@ -5,7 +5,7 @@ import (
 	"net"
 	"testing"
 
-	"github.com/wirrin-logistics/holdfast/internal/config/address"
+	"github.com/wirrin-logistics/holdfast/internal/address"
 )
 
 // The dials of one machine pile up, as in a port scan or while a host is down.

@@ -40,9 +40,9 @@ func TestWindowsExecutable(t *testing.T) {
 	c := startDevCluster(t, "--controllers", "1")
 	executable, fileTests := c.resolvePath("holdfast.exe"), c.resolvePath("atomicfile.exe")
 	requireCommand(t, "env", "GOOS=windows", "CGO_ENABLED=0", "go", "build", "-o", executable, "../../cmd/holdfast")
-	requireCommand(t, "env", "GOOS=windows", "CGO_ENABLED=0", "go", "test", "-c", "-o", fileTests, "../../internal/atomicfile")
+	requireCommand(t, "env", "GOOS=windows", "CGO_ENABLED=0", "go", "test", "-c", "-o", fileTests, "../../internal/system/atomicfile")
 	relayTests := c.resolvePath("relay.exe")
-	requireCommand(t, "env", "GOOS=windows", "CGO_ENABLED=0", "go", "test", "-c", "-o", relayTests, "../../internal/tunnel/relay")
+	requireCommand(t, "env", "GOOS=windows", "CGO_ENABLED=0", "go", "test", "-c", "-o", relayTests, "../../internal/relay")
 	requireCommand(t, "wine", "wineboot", "--init")
 	requireCommand(t, "x86_64-w64-mingw32-ld", "--shared", "--entry=0", "-o", filepath.Join(prefix, "drive_c/windows/system32/bcryptprimitives.dll"),
 		c.writeFile("*.def", randomLibraryDefinition))

@@ -11,8 +11,8 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/accesslog"
-	"github.com/wirrin-logistics/holdfast/internal/controller/gateway"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
+	"github.com/wirrin-logistics/holdfast/internal/controller/routerapi"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -33,7 +33,7 @@ const (
 var (
 	// Types lists every type of event.
 	Types = []string{
-		TypeCircuit, gateway.AuditLogin, TypeDenial, TypeWrite, TypeEnrollment, gateway.AuditTakeover, gateway.AuditRevocation,
+		TypeCircuit, routerapi.AuditLogin, TypeDenial, TypeWrite, TypeEnrollment, routerapi.AuditTakeover, routerapi.AuditRevocation,
 		TypeBlock, TypeBackup, TypeRecovery, TypeGap, TypeDropped,
 	}
 	// changeTypes are stored apart, so that no amount of traffic displaces them.
@@ -93,7 +93,7 @@ func (l *Log) Record(event *apiv1.AuditEvent, outcome error) {
 // selectWriter returns nil if events of eventType are not stored. Logins are not, so that they cause no disk write.
 func (l *Log) selectWriter(eventType string) *writer {
 	switch {
-	case eventType == gateway.AuditLogin:
+	case eventType == routerapi.AuditLogin:
 		return nil
 	case slices.Contains(changeTypes, eventType):
 		return l.changeWriter

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/controller/gateway"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
+	"github.com/wirrin-logistics/holdfast/internal/controller/routerapi"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -26,12 +26,12 @@ type History struct {
 	samples     [maxSampleCount]*apiv1.HistorySample
 	sampleCount int
 	// previous is the baseline of the next sample, unless previousTime is zero.
-	previous     gateway.Stats
+	previous     routerapi.Stats
 	previousTime time.Time
 }
 
 // Run records samples until ctx ends.
-func (h *History) Run(ctx context.Context, readStatus func() lease.Status, readStats func() gateway.Stats) {
+func (h *History) Run(ctx context.Context, readStatus func() lease.Status, readStats func() routerapi.Stats) {
 	ticker := time.NewTicker(sampleInterval)
 	defer ticker.Stop()
 	for {
@@ -45,7 +45,7 @@ func (h *History) Run(ctx context.Context, readStatus func() lease.Status, readS
 }
 
 // recordSample records nothing while cluster time is unknown or has not advanced.
-func (h *History) recordSample(status lease.Status, stats gateway.Stats) {
+func (h *History) recordSample(status lease.Status, stats routerapi.Stats) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if !status.ClusterTime.After(h.previousTime) {
@@ -81,16 +81,16 @@ func (h *History) ReadSamples(controller string, afterMs int64) *apiv1.Controlle
 	return history
 }
 
-func findOperation(stats gateway.Stats, name string) gateway.OperationStats {
+func findOperation(stats routerapi.Stats, name string) routerapi.OperationStats {
 	for _, operation := range stats.Operations {
 		if operation.Name == name {
 			return operation
 		}
 	}
-	return gateway.OperationStats{}
+	return routerapi.OperationStats{}
 }
 
-func subtractStats(current, previous gateway.OperationStats, elapsed time.Duration) *apiv1.OperationSample {
+func subtractStats(current, previous routerapi.OperationStats, elapsed time.Duration) *apiv1.OperationSample {
 	buckets := slices.Clone(current.Buckets)
 	for index, count := range previous.Buckets {
 		buckets[index] -= count
@@ -116,7 +116,7 @@ func estimateQuantileMs(buckets []uint64, quantile float64) float32 {
 		return 0
 	}
 	lowerMs := 0.0
-	for index, bound := range gateway.LatencyBounds {
+	for index, bound := range routerapi.LatencyBounds {
 		count, upperMs := float64(buckets[index]), bound.Seconds()*1000
 		if rank <= count {
 			return float32(lowerMs + (upperMs-lowerMs)*rank/count)

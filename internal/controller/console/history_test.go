@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
-	"github.com/wirrin-logistics/holdfast/internal/controller/gateway"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
+	"github.com/wirrin-logistics/holdfast/internal/controller/routerapi"
 )
 
 func newStatus(second int) lease.Status {
@@ -16,10 +16,10 @@ func newStatus(second int) lease.Status {
 
 // newDialStats counts successes in the first bucket and failures beyond the last bound.
 // Two of three circuits use a cached ticket, and need no dial.
-func newDialStats(successCount, failureCount uint64) gateway.Stats {
-	buckets := make([]uint64, len(gateway.LatencyBounds)+1)
+func newDialStats(successCount, failureCount uint64) routerapi.Stats {
+	buckets := make([]uint64, len(routerapi.LatencyBounds)+1)
 	buckets[0], buckets[len(buckets)-1] = successCount, failureCount
-	return gateway.Stats{Circuits: 7, OpenedCircuits: 3 * successCount, Operations: []gateway.OperationStats{
+	return routerapi.Stats{Circuits: 7, OpenedCircuits: 3 * successCount, Operations: []routerapi.OperationStats{
 		{Name: "dial", Buckets: buckets, Outcomes: map[apierror.Code]uint64{0: successCount, apierror.Overloaded: failureCount}},
 	}}
 }
@@ -47,7 +47,7 @@ func TestHistoryKeepsNewestSamples(t *testing.T) {
 	var history History
 	const lastSecond = maxSampleCount + 100
 	for second := range lastSecond + 1 {
-		history.recordSample(newStatus(second), gateway.Stats{})
+		history.recordSample(newStatus(second), routerapi.Stats{})
 	}
 	for afterMs, expectedCount := range map[int64]int{0: maxSampleCount, (lastSecond - 2) * 1000: 2, lastSecond * 1000: 0} {
 		samples := history.ReadSamples("c1", afterMs).Samples

@@ -24,7 +24,7 @@ const (
 	maxNamedCount = 3
 )
 
-// Network is a controller's view of routers, links and terminators. *gateway.Gateway is one.
+// Network is a controller's view of routers, links and terminators. *routerapi.Gateway is one.
 type Network interface {
 	ListRouters() []routing.RouterStatus
 	ListLinks() []routing.LinkStatus

@@ -17,7 +17,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/controller/audit"
 	"github.com/wirrin-logistics/holdfast/internal/controller/diagnosis"
-	"github.com/wirrin-logistics/holdfast/internal/controller/gateway"
+	"github.com/wirrin-logistics/holdfast/internal/controller/routerapi"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/version"
@@ -26,7 +26,7 @@ import (
 
 // Sources holds what a scrape reads. All are required.
 type Sources struct {
-	Gateway         *gateway.Gateway
+	Gateway         *routerapi.Gateway
 	Audit           *audit.Log
 	ReadStatus      func() *apiv1.ClusterStatus
 	ReadView        func() *diagnosis.View
@@ -155,7 +155,7 @@ func (e emitter) emitCluster(status *apiv1.ClusterStatus) {
 	e.emitFlag("ready", "1 if the controller serves requests.", isReady, nil)
 }
 
-func (e emitter) emitGateway(stats gateway.Stats) {
+func (e emitter) emitGateway(stats routerapi.Stats) {
 	e.emit("routers_connected", "Routers with a control connection.", float64(stats.ConnectedRouters), nil)
 	e.emit("circuits", "Circuits that the controller owns.", float64(stats.Circuits), nil)
 	e.emit("cached_sessions", "Identities with a verified session token in the cache.", float64(stats.CachedTokens), nil)
@@ -171,8 +171,8 @@ func (e emitter) emitGateway(stats gateway.Stats) {
 		}
 		buckets, total := map[float64]uint64{}, uint64(0)
 		for index, count := range operation.Buckets {
-			if total += count; index < len(gateway.LatencyBounds) {
-				buckets[gateway.LatencyBounds[index].Seconds()] = total
+			if total += count; index < len(routerapi.LatencyBounds) {
+				buckets[routerapi.LatencyBounds[index].Seconds()] = total
 			}
 		}
 		description := prometheus.NewDesc("holdfast_request_duration_seconds", "Time to answer a request.", nil, prometheus.Labels{"operation": operation.Name})
@@ -224,7 +224,7 @@ func (e emitter) emitRouters(view *diagnosis.View) {
 	e.emit("device_connections", "Connections of devices to routers that are online.", float64(connectionCount), nil)
 }
 
-func (e emitter) emitServices(view *diagnosis.View, network *gateway.Gateway) {
+func (e emitter) emitServices(view *diagnosis.View, network *routerapi.Gateway) {
 	onlineTerminators := map[ids.Service]int{}
 	for _, terminator := range network.ListTerminators() {
 		if view.IsOnline(terminator) {

@@ -6,8 +6,8 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"slices"
 
-	"github.com/wirrin-logistics/holdfast/internal/controller/policy"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/policy"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"github.com/wirrin-logistics/holdfast/internal/controller/store/persistent"
+	"github.com/wirrin-logistics/holdfast/internal/container/persistent"
 )
 
 const attributeBucketCount = 1 << 16

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/wirrin-logistics/holdfast/internal/controller/policy"
+	"github.com/wirrin-logistics/holdfast/internal/policy"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 

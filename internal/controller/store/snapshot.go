@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/oidc"
-	"github.com/wirrin-logistics/holdfast/internal/controller/policy"
-	"github.com/wirrin-logistics/holdfast/internal/controller/store/persistent"
+	"github.com/wirrin-logistics/holdfast/internal/container/persistent"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/policy"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 

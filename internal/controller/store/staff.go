@@ -8,8 +8,8 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/oidc"
-	"github.com/wirrin-logistics/holdfast/internal/config/textfile"
-	"github.com/wirrin-logistics/holdfast/internal/controller/policy"
+	"github.com/wirrin-logistics/holdfast/internal/policy"
+	"github.com/wirrin-logistics/holdfast/internal/system/textfile"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
-	"github.com/wirrin-logistics/holdfast/internal/controller/store/persistent"
+	"github.com/wirrin-logistics/holdfast/internal/container/persistent"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 

@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/endpoint/fifo"
+	"github.com/wirrin-logistics/holdfast/internal/container/fifo"
 	"github.com/wirrin-logistics/holdfast/internal/wire/liveness"
 )
 

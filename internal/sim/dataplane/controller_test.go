@@ -8,8 +8,8 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/controller/gateway"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
+	"github.com/wirrin-logistics/holdfast/internal/controller/routerapi"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -17,7 +17,7 @@ import (
 )
 
 // controller models consensus and the exchange of pending blocks, around the real gateway and store.
-// It implements gateway.Witness and gateway.BlockRelay.
+// It implements routerapi.Witness and routerapi.BlockRelay.
 type controller struct {
 	*process
 	credentials *pki.Credentials
@@ -38,11 +38,11 @@ type controller struct {
 	// The lease has been renewed without a gap from currentSince to renewedAt.
 	currentSince, renewedAt clock.Instant
 
-	gateway *gateway.Gateway
+	gateway *routerapi.Gateway
 	// accepted holds the connections that gateway serves.
-	accepted []*gateway.Connection
+	accepted []*routerapi.Connection
 	// failedDials holds the audit events of dials that found no host.
-	failedDials []gateway.AuditEvent
+	failedDials []routerapi.AuditEvent
 }
 
 func (w *world) addController(id int) {

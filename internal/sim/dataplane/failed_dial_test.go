@@ -8,10 +8,10 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/controller/gateway"
+	"github.com/wirrin-logistics/holdfast/internal/controller/routerapi"
 )
 
-func (c *controller) recordFailedDial(event gateway.AuditEvent) {
+func (c *controller) recordFailedDial(event routerapi.AuditEvent) {
 	if errors.Is(event.Err, apierror.NoPath) || errors.Is(event.Err, apierror.NoTerminator) {
 		c.failedDials = append(c.failedDials, event)
 	}
@@ -28,7 +28,7 @@ func TestDialsOfUnreachableHostAreLoggedOnce(t *testing.T) {
 		s.client.runStep(func(now clock.Instant) { failed.cancel(now, context.DeadlineExceeded) })
 	}
 	s.runFor(time.Second)
-	var events []gateway.AuditEvent
+	var events []routerapi.AuditEvent
 	for _, each := range s.listProcesses(isController) {
 		events = append(events, each.controller.failedDials...)
 	}

@@ -8,8 +8,8 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
-	"github.com/wirrin-logistics/holdfast/internal/controller/gateway"
-	"github.com/wirrin-logistics/holdfast/internal/controller/gateway/schedule"
+	"github.com/wirrin-logistics/holdfast/internal/controller/routerapi"
+	"github.com/wirrin-logistics/holdfast/internal/controller/routerapi/schedule"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
@@ -29,7 +29,7 @@ func (c *controller) startGateway(now clock.Instant) {
 		c.applyEntry()
 		c.renewLease()
 	}
-	c.gateway = gateway.New(gateway.Options{
+	c.gateway = routerapi.New(routerapi.Options{
 		Credentials: c.credentials, Store: c.store, Lease: c.lease, Witness: c, Blocks: c, Logger: c.newLogger(),
 		Incarnation: ids.Incarnation(c.random.Uint64() | 1), ReadClock: c.readProcessClock,
 		Audit: c.recordFailedDial, Observer: ignoringObserver{},
@@ -53,7 +53,7 @@ func (c *controller) startGateway(now clock.Instant) {
 	})
 }
 
-// controlWire is a controller's end of one control connection. It implements gateway.Wire and gateway.Executor.
+// controlWire is a controller's end of one control connection. It implements routerapi.Wire and routerapi.Executor.
 type controlWire struct {
 	*connection
 	// reportEpochs holds the epoch of each unanswered CircuitReport by request ID, and latestEpoch the greatest in any message.
@@ -63,7 +63,7 @@ type controlWire struct {
 
 func (c *controller) acceptRouter(_ clock.Instant, conn *connection) {
 	wire := &controlWire{connection: conn, reportEpochs: map[uint64]uint64{}}
-	var accepted *gateway.Connection
+	var accepted *routerapi.Connection
 	conn.handleFrame = func(_ clock.Instant, received frame) {
 		message := new(wirev1.RouterMessage)
 		check(message.UnmarshalVT(received.payload))
@@ -76,14 +76,14 @@ func (c *controller) acceptRouter(_ clock.Instant, conn *connection) {
 	}
 	conn.handleClose = func(clock.Instant, error) {
 		if accepted != nil {
-			c.accepted = slices.DeleteFunc(c.accepted, func(other *gateway.Connection) bool { return other == accepted })
+			c.accepted = slices.DeleteFunc(c.accepted, func(other *routerapi.Connection) bool { return other == accepted })
 			accepted.Release()
 		}
 	}
 }
 
 // acceptHello returns nil if the gateway refuses the router.
-func (c *controller) acceptHello(wire *controlWire, hello *wirev1.Hello) *gateway.Connection {
+func (c *controller) acceptHello(wire *controlWire, hello *wirev1.Hello) *routerapi.Connection {
 	r := wire.peer.owner.router
 	peer := pki.Peer{Role: pki.RoleRouter, ID: uint32(r.id), Name: r.name, PublicKey: r.credentials.PublicKey(), NotAfter: clusterStart.Add(pki.LeafLifetime)}
 	accepted, err := c.gateway.Accept(peer, hello, wire, wire)
@@ -124,7 +124,7 @@ func (w *controlWire) SendMessage(_ *transport.Batch, flow protocol.Flow, flags 
 func (w *controlWire) QueueSize() int                { return 0 }
 func (w *controlWire) CloseAfterFlush(time.Duration) { w.Close() }
 
-func (w *controlWire) Submit(request *gateway.Request) {
+func (w *controlWire) Submit(request *routerapi.Request) {
 	if delay := w.owner.controller.backgroundDelay; delay > 0 && request.Class() == schedule.Background {
 		w.owner.runAfter(delay, func(clock.Instant) { request.Run(nil, nil) })
 	} else {

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/endpoint/fifo"
+	"github.com/wirrin-logistics/holdfast/internal/container/fifo"
 )
 
 // acceptFrameCount is what a host's application spends on a new stream, in frames.

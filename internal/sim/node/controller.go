@@ -9,8 +9,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/config/nodeconfig"
 	"github.com/wirrin-logistics/holdfast/internal/controller"
+	"github.com/wirrin-logistics/holdfast/internal/nodeconfig"
 	"github.com/wirrin-logistics/holdfast/internal/sim/faultfs"
 	"github.com/wirrin-logistics/holdfast/internal/sim/history"
 	"github.com/wirrin-logistics/holdfast/internal/sim/plan"

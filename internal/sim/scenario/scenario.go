@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/config/textfile"
+	"github.com/wirrin-logistics/holdfast/internal/system/textfile"
 )
 
 // FormatVersion is the only supported value of Scenario.Version.

@@ -4,7 +4,7 @@ import (
 	"net/netip"
 	"slices"
 
-	"github.com/wirrin-logistics/holdfast/internal/fairtable"
+	"github.com/wirrin-logistics/holdfast/internal/container/fairtable"
 )
 
 // claim is an assignment with the sender of its datagram.

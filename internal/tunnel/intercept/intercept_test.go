@@ -21,10 +21,10 @@ import (
 	"github.com/miekg/dns"
 	"golang.zx2c4.com/wireguard/tun/netstack"
 
+	"github.com/wirrin-logistics/holdfast/internal/address"
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
-	"github.com/wirrin-logistics/holdfast/internal/config/address"
+	"github.com/wirrin-logistics/holdfast/internal/relay"
 	"github.com/wirrin-logistics/holdfast/internal/tunnel"
-	"github.com/wirrin-logistics/holdfast/internal/tunnel/relay"
 )
 
 const testTimeout = 20 * time.Second

@@ -15,8 +15,8 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/wirrin-logistics/holdfast/internal/atomicfile"
-	"github.com/wirrin-logistics/holdfast/internal/fairtable"
+	"github.com/wirrin-logistics/holdfast/internal/container/fairtable"
+	"github.com/wirrin-logistics/holdfast/internal/system/atomicfile"
 )
 
 const (

@@ -20,9 +20,9 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
 	"gvisor.dev/gvisor/pkg/tcpip/transport/udp"
 
-	"github.com/wirrin-logistics/holdfast/internal/config/address"
+	"github.com/wirrin-logistics/holdfast/internal/address"
+	"github.com/wirrin-logistics/holdfast/internal/relay"
 	"github.com/wirrin-logistics/holdfast/internal/tunnel"
-	"github.com/wirrin-logistics/holdfast/internal/tunnel/relay"
 )
 
 const (

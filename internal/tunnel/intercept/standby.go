@@ -13,9 +13,9 @@ import (
 	"golang.org/x/net/ipv4"
 	"golang.org/x/time/rate"
 
+	"github.com/wirrin-logistics/holdfast/internal/address"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
-	"github.com/wirrin-logistics/holdfast/internal/config/address"
-	"github.com/wirrin-logistics/holdfast/internal/fairtable"
+	"github.com/wirrin-logistics/holdfast/internal/container/fairtable"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/overload"
-	"github.com/wirrin-logistics/holdfast/internal/stack"
+	"github.com/wirrin-logistics/holdfast/internal/system/stack"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 )
 

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/fairtable"
+	"github.com/wirrin-logistics/holdfast/internal/container/fairtable"
 )
 
 const (

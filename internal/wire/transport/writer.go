@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/stack"
+	"github.com/wirrin-logistics/holdfast/internal/system/stack"
 )
 
 const (

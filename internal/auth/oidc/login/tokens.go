@@ -10,8 +10,8 @@ import (
 	"github.com/gofrs/flock"
 	"golang.org/x/oauth2"
 
-	"github.com/wirrin-logistics/holdfast/internal/atomicfile"
 	"github.com/wirrin-logistics/holdfast/internal/auth/oidc"
+	"github.com/wirrin-logistics/holdfast/internal/system/atomicfile"
 )
 
 const (

@@ -1,0 +1,41 @@
+package adminapi
+
+import (
+	"context"
+	"slices"
+
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+func newNotFound(kind apiv1.Kind, name string) *apierror.Error {
+	return apierror.New(apierror.NotFound, "%s %.256q does not exist", store.KindName(kind), name)
+}
+
+// List implements ConfigService.
+func (s *Server) List(ctx context.Context, request *apiv1.ListRequest) (*apiv1.ListResponse, error) {
+	snapshot, err := s.authorizeRead(ctx, request.MinIndex, request.Linearizable)
+	if err != nil {
+		return nil, err
+	}
+	if len(request.Kinds) == 0 {
+		return nil, apierror.New(apierror.InvalidArgument, "kinds is empty")
+	}
+	response := &apiv1.ListResponse{Index: snapshot.Index()}
+	for index, kind := range request.Kinds {
+		if _, known := apiv1.Kind_name[int32(kind)]; !known || kind == apiv1.Kind_KIND_UNSPECIFIED || slices.Contains(request.Kinds[:index], kind) {
+			return nil, apierror.New(apierror.InvalidArgument, "kinds[%d]=%s is unknown or repeated", index, kind)
+		}
+		if request.Name == "" {
+			objects, more := snapshot.List(kind, store.ListOptions{After: request.After, Limit: int(request.Limit)})
+			response.Objects, response.Truncated = append(response.Objects, objects...), response.Truncated || more
+		} else if object := snapshot.Get(kind, request.Name); object != nil {
+			response.Objects = append(response.Objects, object)
+		}
+	}
+	if request.Name != "" && len(response.Objects) == 0 {
+		return nil, newNotFound(request.Kinds[0], request.Name).WithIndex(snapshot.Index())
+	}
+	return response, nil
+}

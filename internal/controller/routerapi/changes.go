@@ -1,0 +1,93 @@
+package routerapi
+
+import (
+	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+const (
+	// maxPresenceChanges bounds Changes.presence. Beyond it, routers ask again for everything.
+	maxPresenceChanges = 8192
+	// maxEagerConnections is the number of routers up to which a revocation or a new listener is worth an early round of statuses.
+	maxEagerConnections = 64
+	// One round of statuses carries maxRoundDenialCount denials in all, and one status at most maxStatusDenialCount.
+	// The first status after a revocation may carry firstStatusDenialCount with any number of routers.
+	maxRoundDenialCount    = 1 << 20
+	maxStatusDenialCount   = 1 << 14
+	firstStatusDenialCount = 1024
+	// denialSize is the number of bytes of a PermissionSet that count as one denial.
+	denialSize = 8
+)
+
+// CollectChanges records the changes of presence for the next statuses. It reports whether those name a router
+// that routes must leave, and whether they may outdate a ticket. Calls must not overlap.
+func (g *Gateway) CollectChanges() (outdatesRoutes, outdatesTickets bool) {
+	state := g.ReadState()
+	changes := g.network.CollectChanges(&state)
+	g.changes.update(changes, g.options.ReadClock())
+	outdatesTickets = len(changes.GetPresence()) > 0 || state.Snapshot.AccessVersion() != g.collectedAccessVersion
+	g.collectedAccessVersion = state.Snapshot.AccessVersion()
+	return len(changes.GetAvoidedRouters()) > 0, outdatesTickets
+}
+
+// announceChanges collects changes, and starts an early round of the statuses that carry them.
+func (g *Gateway) announceChanges() {
+	outdatesRoutes, outdatesTickets := g.CollectChanges()
+	// Until a router knows the new leader, a controller that lacks its writes has the last word on a denial.
+	isLeader := g.isLeader(new(g.ReadState()))
+	isElected := isLeader && !g.wasLeader
+	g.wasLeader = isLeader
+	if len(g.statusTrigger) == 0 && (isElected || outdatesRoutes || outdatesTickets && g.options.Store.Current().Count(apiv1.Kind_KIND_ROUTER) <= maxEagerConnections) {
+		g.statusTrigger <- struct{}{}
+	}
+}
+
+// buildChanges returns what the router has not been told, or nil.
+func (c *Connection) buildChanges(snapshot *store.Snapshot) *wirev1.Changes {
+	changes, isComplete := c.gateway.changes.advance(&c.cursor)
+	if !isComplete || len(changes.Presence) > maxPresenceChanges {
+		// A router ignores a revocation index that it has heard, so the revocations wait for the next status.
+		changes.Everything = true
+		changes.Presence = nil
+		return changes
+	}
+	if revocations := snapshot.RevocationsSince(c.changesIndex); !revocations.IsEmpty() {
+		changes.RevocationIndex = snapshot.RevocationIndex()
+		// After a divergence, the indexes before Lost were not common to all controllers either.
+		changes.Everything = revocations.All || revocations.Lost != nil && protocol.EndsDivergence(c.gateway.options.Witness.ClusterEpoch())
+		changes.Lost = revocations.Lost
+		changes.Identities = protocol.ConvertIDs[uint32](revocations.Identities)
+		changes.Services = protocol.ConvertIDs[uint32](revocations.Services)
+		changes.Routers = protocol.ConvertIDs[uint32](revocations.Routers)
+		c.unsentRemovals = append(snapshot.RemovalsSince(c.changesIndex), c.unsentRemovals...)
+	}
+	if changes.Denials = c.takeDenials(snapshot, changes.RevocationIndex != 0); len(changes.Denials) > 0 {
+		changes.RevocationIndex = snapshot.RevocationIndex()
+	}
+	c.changesIndex = max(c.changesIndex, snapshot.Index())
+	if changes.SizeVT() == 0 {
+		return nil
+	}
+	return changes
+}
+
+// takeDenials removes one status's share from unsentRemovals.
+func (c *Connection) takeDenials(snapshot *store.Snapshot, isFirst bool) (denials []*wirev1.Denial) {
+	limit := min(maxStatusDenialCount, 1+maxRoundDenialCount/max(1, snapshot.Count(apiv1.Kind_KIND_ROUTER)))
+	if isFirst {
+		limit = max(limit, firstStatusDenialCount)
+	}
+	for limit > 0 && len(c.unsentRemovals) > 0 {
+		batch := c.unsentRemovals[0]
+		count := min(limit, len(batch))
+		denials = append(denials, decision.ListDenials(snapshot, batch[:count])...)
+		if c.unsentRemovals[0] = batch[count:]; count == len(batch) {
+			c.unsentRemovals[0], c.unsentRemovals = nil, c.unsentRemovals[1:]
+		}
+		limit -= count + batch[0].Set.SizeVT()/denialSize
+	}
+	return denials
+}

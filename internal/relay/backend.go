@@ -1,0 +1,308 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/address"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/system/resources"
+	"github.com/wirrin-logistics/holdfast/internal/system/stack"
+	"github.com/wirrin-logistics/holdfast/internal/wire/netdial"
+)
+
+// connectTimeout is half of a dial's default timeout, which leaves time for another host.
+const connectTimeout = 5 * time.Second
+
+// Conn is an incoming overlay connection that awaits Confirm or Reject.
+// Pipe also uses its Abort, Acknowledge, CloseWrite, Err and WaitReadable methods if it has them.
+type Conn interface {
+	net.Conn
+	// Network is "tcp" or "udp". A "udp" Conn keeps datagram boundaries.
+	Network() string
+	// Destination is the HOST:PORT that the client dialed, or "".
+	Destination() string
+	PeerName() string
+	PeerAttributes() []string
+	// Confirm completes the client's dial.
+	Confirm() error
+	// Reject refuses the client's dial, which may then try another host.
+	Reject(cause error) error
+	// Done is closed when the connection is reset.
+	Done() <-chan struct{}
+}
+
+// DialFunc has the signature of net.Dialer.DialContext.
+type DialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
+
+// Options configures a Backend.
+type Options struct {
+	// Service is the service's name, for the PROXY header.
+	Service string
+	// Target is HOST:PORT or udp://HOST:PORT. It must be empty if and only if Forward is set.
+	Target string
+	// Forward connects to the destination that the client dialed.
+	Forward bool
+	// GetRanges returns the service's current addresses and ports. Forward requires it.
+	GetRanges func() (addresses, ports []string)
+	// ProxyProtocol puts a PROXY protocol v2 header before each stream and each datagram.
+	ProxyProtocol bool
+	// HealthInterval separates health checks. 0 disables them.
+	HealthInterval time.Duration
+	// HealthURL, if set, must answer GET with a status below 400. It replaces the default check.
+	HealthURL string
+	// Dial, if set, replaces the operating system's sockets.
+	Dial DialFunc
+	// PortFile, if set, keeps the local ports of UDP flows for their callers across a restart.
+	PortFile *PortFile
+	// Logger, if set, records where each forwarded connection goes, which no router or controller sees.
+	Logger *slog.Logger
+}
+
+// Backend connects the incoming connections of one service to their server. It is safe for concurrent use.
+type Backend struct {
+	options Options
+	// target is zero if options.Forward is set, and forwarding is nil otherwise.
+	target     address.Target
+	forwarding *forwarding
+	admission  admission
+	flows      *flowTable
+	// connectFailures starts a health check before the interval has elapsed.
+	connectFailures chan struct{}
+	// establishedCount counts the connections that the server has accepted and has not closed, except those whose download has stalled.
+	establishedCount atomic.Int64
+}
+
+// NewBackend returns an error if options.Target is invalid.
+func NewBackend(options Options) (*Backend, error) {
+	backend := &Backend{
+		options: options, connectFailures: make(chan struct{}, 1), flows: getProcessFlows(),
+		admission: admission{maxOpen: resources.GetDescriptorLimit(maxPorts), maxClosed: maxPorts},
+	}
+	if options.Forward {
+		if options.Target != "" || options.GetRanges == nil {
+			return nil, errors.New("forwarding takes the service's ranges and no target")
+		}
+		backend.forwarding = &forwarding{getRanges: options.GetRanges, reachability: newReachability(), open: map[*forwardedConn]struct{}{}}
+		return backend, nil
+	}
+	var err error
+	if backend.target, err = address.ParseTarget(options.Target); err != nil {
+		return nil, fmt.Errorf("target %w", err)
+	}
+	return backend, nil
+}
+
+// Serve connects client to its server, confirms it, and relays data until both have ended.
+// Otherwise it rejects client, having delivered nothing. The end of ctx aborts both.
+// The result is for logging: both ends have already been told.
+func (b *Backend) Serve(ctx context.Context, client Conn) error {
+	stack.GrowTo8KiB()
+	target, err := b.selectTarget(client)
+	if err == nil {
+		err = b.admission.admit(client.PeerName(), target.Address)
+	}
+	if err != nil {
+		return reject(client, err)
+	}
+	server, err := b.connect(ctx, client, target)
+	if err != nil || target.Network == address.UDP {
+		// The table of flows bounds the established ones.
+		b.admission.release(client.PeerName(), target.Address, false)
+	}
+	if err != nil {
+		return reject(client, err)
+	}
+	holdsPort, err := b.relay(ctx, client, server, target)
+	if target.Network == address.TCP {
+		b.admission.release(client.PeerName(), target.Address, holdsPort)
+	} else {
+		b.flows.ports.release(server)
+	}
+	return err
+}
+
+// relay serves a client that is connected to server. holdsPort says that server's port is left in TIME_WAIT.
+func (b *Backend) relay(ctx context.Context, client Conn, server net.Conn, target address.Target) (holdsPort bool, err error) {
+	b.establishedCount.Add(1)
+	stopCounting := sync.OnceFunc(func() { b.establishedCount.Add(-1) })
+	defer stopCounting()
+	abort := func() {
+		Abort(server)
+		if target.Network == address.TCP {
+			Abort(client)
+		}
+	}
+	clientEnd, serverEnd := &endpoint{conn: client}, &endpoint{conn: server, stopCounting: stopCounting}
+	var isUndelivered atomic.Bool
+	defer context.AfterFunc(ctx, func() {
+		isUndelivered.Store(getOutputState(server) == OutputPending && (clientEnd.isComplete.Load() || clientEnd.refusesWrites()))
+		serverEnd.closeIfComplete()
+		abort()
+	})()
+	if b.forwarding != nil {
+		defer b.forwarding.track(target, abort)()
+		if logger := b.options.Logger; logger != nil {
+			logger.Info("forwarding", "service", b.options.Service, "client", client.PeerName(), "network", target.Network,
+				"destination", target.Address, "server", server.RemoteAddr().String())
+		}
+	}
+
+	var header []byte
+	if b.options.ProxyProtocol {
+		header, err = formatProxyHeader(b.options.Service, client, server)
+	}
+	if err == nil && len(header) > 0 && target.Network == address.TCP {
+		_, err = server.Write(header)
+	}
+	if err != nil {
+		Abort(server)
+		return false, reject(client, apierror.New(apierror.Rejected, "send the PROXY header: %v", err))
+	}
+	if err := client.Confirm(); err != nil {
+		Abort(server)
+		Abort(client)
+		return false, err
+	}
+	if target.Network == address.UDP {
+		b.flows.add(client.PeerName(), server)
+		return false, b.flows.pipe(client, server, header)
+	}
+	clientEndedFirst, err := runPipe(clientEnd, serverEnd)
+	if isUndelivered.Load() {
+		err = ErrUndelivered
+	}
+	return clientEndedFirst && hasTimeWait(server), err
+}
+
+// ErrUndelivered is the result of Serve if ctx ends after the client has left, and before the server has all of its data.
+var ErrUndelivered = errors.New("the server has not yet received a complete upload")
+
+// LossCounter counts the results of Serve that are ErrUndelivered. It is safe for concurrent use.
+type LossCounter struct{ count atomic.Int64 }
+
+// RecordResult takes a result of Serve.
+func (c *LossCounter) RecordResult(err error) {
+	if errors.Is(err, ErrUndelivered) {
+		c.count.Add(1)
+	}
+}
+
+// Err returns nil if no result was ErrUndelivered.
+func (c *LossCounter) Err() error {
+	if count := c.count.Load(); count > 0 {
+		return fmt.Errorf("connection_count=%d at the drain timeout: %w", count, ErrUndelivered)
+	}
+	return nil
+}
+
+// ErrNotServed matches the result of Serve for a client that it rejected.
+var ErrNotServed = errors.New("connection rejected")
+
+func reject(client Conn, cause error) error {
+	_ = client.Reject(cause)
+	return fmt.Errorf("%w: %w", ErrNotServed, cause)
+}
+
+func (b *Backend) hasEstablished() bool { return b.establishedCount.Load() > 0 }
+
+// connect gives up when client does. If it expects a timeout, it rejects client after handoffDelay
+// and goes on, so that a success shows that the target is back.
+func (b *Backend) connect(ctx context.Context, client Conn, target address.Target) (net.Conn, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	isTracked := b.forwarding != nil && target.Network == address.TCP
+	var handoff <-chan time.Time
+	var delay time.Duration
+	if isTracked && b.forwarding.reachability.expectsTimeout(target.Address) {
+		delay = b.forwarding.reachability.getHandoffDelay(target.Address)
+		handoff = time.After(delay)
+	}
+	var handoffError error
+	stopWatching := watchLater(func(stopped <-chan struct{}) {
+		select {
+		case <-client.Done():
+			cancel()
+		case <-handoff:
+			handoffError = &apierror.Error{Code: apierror.Rejected, RetryAfter: handoffDelay, Message: fmt.Sprintf(
+				"the host cannot reach its target: %s has not answered within %s, after earlier timeouts", target.Address, delay)}
+			_ = client.Reject(handoffError)
+		case <-stopped:
+		}
+	})
+	startedAt := time.Now()
+	server, err := b.dialFor(ctx, client.PeerName(), target)
+	for errors.Is(err, syscall.EMFILE) && b.flows.evict() {
+		server, err = b.dialFor(ctx, client.PeerName(), target)
+	}
+	stopWatching()
+	if isTracked {
+		b.forwarding.reachability.recordConnect(target.Address, time.Since(startedAt), err)
+	}
+	if err != nil {
+		select {
+		case b.connectFailures <- struct{}{}:
+		default:
+		}
+		return nil, apierror.New(apierror.Rejected, "the host cannot reach its target: %v", err)
+	}
+	if handoffError != nil {
+		Abort(server)
+		return nil, handoffError
+	}
+	SetResetOnClose(server, true)
+	return server, nil
+}
+
+func (b *Backend) dialFor(ctx context.Context, caller string, target address.Target) (net.Conn, error) {
+	open := func() (net.Conn, error) { return b.dial(ctx, target, connectTimeout) }
+	if target.Network == address.UDP {
+		return b.flows.ports.dial(caller, b.options.PortFile, open)
+	}
+	return open()
+}
+
+func (b *Backend) dial(ctx context.Context, target address.Target, timeout time.Duration) (net.Conn, error) {
+	dial := b.options.Dial
+	if dial == nil && b.forwarding != nil {
+		dial = b.forwarding.dial
+	} else if dial == nil {
+		dial = newSocketDialFunc(&net.Dialer{KeepAliveConfig: KeepAlive, Control: prepareServerSocket})
+	}
+	return dialTimed(ctx, dial, target, timeout)
+}
+
+// newSocketDialFunc returns a DialFunc that tries each address of a name within a timeout of dialTimed.
+func newSocketDialFunc(dialer *net.Dialer) DialFunc {
+	// This is the delay with which net.Dialer tries the other IP version.
+	const nextAddressDelay = 300 * time.Millisecond
+	return func(ctx context.Context, network, hostPort string) (net.Conn, error) {
+		return netdial.DialStaggered(ctx, dialer, network, hostPort, nextAddressDelay)
+	}
+}
+
+// dialTimed does not count name resolution against timeout, because one silent name server takes 5 s.
+func dialTimed(ctx context.Context, dial DialFunc, target address.Target, timeout time.Duration) (net.Conn, error) {
+	conn, _, err := netdial.DialTimed(ctx, func(ctx context.Context, hostPort string) (net.Conn, error) {
+		return dial(ctx, target.Network, hostPort)
+	}, target.Address, timeout)
+	return conn, err
+}
+
+func (b *Backend) selectTarget(client Conn) (address.Target, error) {
+	if !b.options.Forward {
+		if client.Network() != b.target.Network {
+			// Another host of the service may serve that network.
+			return address.Target{}, apierror.New(apierror.Rejected, "the client dialed network=%s and the host's target has network=%s", client.Network(), b.target.Network)
+		}
+		return b.target, nil
+	}
+	return b.forwarding.selectTarget(client)
+}

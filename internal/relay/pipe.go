@@ -1,0 +1,320 @@
+// Package relay joins overlay connections to ordinary sockets. It serves the
+// host, proxy and tunnel commands and the terminators that a router hosts.
+package relay
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/system/stack"
+)
+
+// drainTimeout bounds each write of the incomplete data that a connection sent before it was reset.
+// Without it, a receiver that is itself blocked in a write never gets a reset.
+const drainTimeout = 2 * time.Second
+
+// maxDiscardedSize bounds what a connection may send to a closed peer while it reads none of that peer's data.
+const maxDiscardedSize = 16 << 20
+
+// watchDelay is how long a connect or a pipe runs before a goroutine watches for its client's reset. Most end sooner.
+const watchDelay = 100 * time.Millisecond
+
+// KeepAlive detects a vanished TCP peer after 25 s.
+var KeepAlive = net.KeepAliveConfig{Enable: true, Idle: 10 * time.Second, Interval: 5 * time.Second, Count: 3}
+
+// resetNotifier is a connection whose Done channel is closed when it is reset.
+type resetNotifier interface{ Done() <-chan struct{} }
+
+// Pipe copies data in both directions until both have ended, then closes a and b.
+//
+// EOF on one connection becomes a half-close of the other. A read error or a reset
+// aborts both, so that an application never mistakes a truncated stream for a
+// complete one. Pipe returns nil only if both directions ended with EOF.
+// A stream that has arrived with its EOF is delivered whole, even if its sender then closes or is reset.
+// Pipe calls the Acknowledge method of a connection that has one only once the other's peer has received the data.
+// Pipe calls touch, unless that is nil, whenever data passes.
+func Pipe(a, b net.Conn, touch func()) error {
+	_, err := runPipe(&endpoint{conn: a, touch: touch}, &endpoint{conn: b, touch: touch})
+	return err
+}
+
+// runPipe is Pipe that also reports whether the first direction to end was the one from first, with EOF.
+func runPipe(first, second *endpoint) (firstEndedFirst bool, err error) {
+	first.other, second.other = second, first
+	SetResetOnClose(first.conn, true)
+	SetResetOnClose(second.conn, true)
+	monitor := newPipeMonitor(first, second)
+	stopWatching := watchLater(monitor.run)
+	result := make(chan error, 1)
+	go func() {
+		stack.GrowTo8KiB()
+		result <- copyUntilEOF(first, second)
+	}()
+	err = errors.Join(copyUntilEOF(second, first), <-result)
+	// The kernel gives up on a closed socket whose peer does not read for some minutes.
+	for isFlushing(first.conn) || isFlushing(second.conn) {
+		time.Sleep(watchDelay)
+	}
+	stopWatching()
+	first.close()
+	second.close()
+	return second.closesFirst, err
+}
+
+// watchLater calls watch on a goroutine after watchDelay. stop closes the channel of a watch that has begun, and waits for its return.
+func watchLater(watch func(stopped <-chan struct{})) (stop func()) {
+	stopped := make(chan struct{})
+	var watcher sync.WaitGroup
+	watcher.Add(1)
+	timer := time.AfterFunc(watchDelay, func() {
+		defer watcher.Done()
+		watch(stopped)
+	})
+	return func() {
+		if !timer.Stop() {
+			close(stopped)
+			watcher.Wait()
+		}
+	}
+}
+
+// Abort closes conn so that its peer reads an error instead of EOF. A socket that is complete in both directions keeps its queue.
+func Abort(conn net.Conn) {
+	if stream, ok := conn.(interface{ Abort() error }); ok {
+		_ = stream.Abort()
+	}
+	if isFlushing(conn) {
+		// The kernel drops the queue of a closed socket once its window probes reach the bound.
+		setMaxBackoff(conn, defaultMaxBackoff)
+	} else {
+		SetResetOnClose(conn, true)
+	}
+	conn.Close()
+}
+
+// SetResetOnClose selects whether closing a TCP socket sends RST and discards
+// its queued data. It also applies when the kernel closes the sockets of a
+// killed process, where the default FIN would look like the end of the stream.
+func SetResetOnClose(conn net.Conn, enabled bool) {
+	lingerSeconds := -1
+	if enabled {
+		lingerSeconds = 0
+	}
+	if socket, ok := conn.(interface{ SetLinger(int) error }); ok {
+		_ = socket.SetLinger(lingerSeconds)
+	}
+}
+
+// endpoint is one connection of a Pipe.
+type endpoint struct {
+	conn  net.Conn
+	touch func()
+	// other is the Pipe's other endpoint.
+	other *endpoint
+	// stopCounting, if set, is called whenever conn is no evidence of a live peer: it has ended, or a stalled write would hide its end.
+	stopCounting func()
+	// checkRequests wakes the pipeMonitor.
+	checkRequests chan<- struct{}
+	// isDraining is set once the other connection was reset before its EOF.
+	isDraining atomic.Bool
+	// isClosing is set once the other connection accepts no more data, although its own is intact.
+	// The input of conn is then discarded until closeIfDelivered sets isClosed.
+	isClosing, isClosed atomic.Bool
+	// discardedSize counts the bytes that were discarded since the last Write.
+	discardedSize atomic.Int64
+	// isComplete is set once every byte for conn has been written to it, which was at completedAt.
+	isComplete  atomic.Bool
+	completedAt time.Time
+	// hasUnwrittenData is set during each write, and stays set if that fails. isFinQueued is set once CloseWrite has succeeded.
+	hasUnwrittenData, isFinQueued atomic.Bool
+	// isInputComplete is set once the pipeMonitor has seen the peer's FIN, which may be behind unread data.
+	isInputComplete atomic.Bool
+	// hasEnded is set once conn has returned EOF.
+	hasEnded atomic.Bool
+	// closesFirst is set if conn was half-closed before hasEnded. It is valid once both directions have ended.
+	closesFirst bool
+	// hasLimitedBackoff says that the pipeMonitor has called setMaxBackoff.
+	hasLimitedBackoff bool
+	// writeSequence is odd during a Write. checkedWriteSequence is its value at the pipeMonitor's last check.
+	writeSequence        atomic.Uint64
+	checkedWriteSequence uint64
+	// writeMutex is held during each Write and CloseWrite, and guards writeError.
+	writeMutex sync.Mutex
+	writeError error
+}
+
+// copyUntilEOF does not abort after a write error, because the opposite
+// direction may still hold a reply that destination sent before it closed.
+func copyUntilEOF(destination, source *endpoint) error {
+	buffer := readBuffer{isStream: true}
+	defer buffer.release()
+	for {
+		data, err := buffer.read(source.conn)
+		if len(data) > 0 {
+			if err := destination.write(data); err != nil {
+				if destination.isInputIntact(err) {
+					source.startClosing()
+					source.discardInput(&buffer)
+				} else {
+					source.startDraining()
+				}
+				return err
+			}
+		}
+		if errors.Is(err, io.EOF) {
+			if err = source.checkEOF(); err == nil {
+				source.recordEOF()
+				err = destination.completeOutput()
+				destination.awaitDelivery()
+				return err
+			}
+		}
+		if err != nil {
+			Abort(destination.conn)
+			if !source.isClosed.Load() {
+				Abort(source.conn)
+			}
+			return err
+		}
+	}
+}
+
+// isInputIntact reports whether the input of conn can still end in EOF after failure.
+// Linux and the overlay give EPIPE if the peer has closed, or if a reset follows its FIN.
+func (e *endpoint) isInputIntact(failure error) bool {
+	return e.hasEnded.Load() || e.isInputComplete.Load() || errors.Is(failure, syscall.EPIPE)
+}
+
+func (e *endpoint) recordEOF() {
+	e.hasEnded.Store(true)
+	e.requestCheck()
+	if e.stopCounting != nil {
+		e.stopCounting()
+	}
+}
+
+func (e *endpoint) completeOutput() error {
+	e.writeMutex.Lock()
+	defer e.writeMutex.Unlock()
+	e.closesFirst = !e.hasEnded.Load()
+	err := closeWrite(e.conn)
+	e.isFinQueued.Store(err == nil)
+	e.completedAt = time.Now()
+	e.isComplete.Store(true)
+	e.closeIfDelivered()
+	e.requestCheck()
+	return err
+}
+
+func (e *endpoint) requestCheck() {
+	select {
+	case e.checkRequests <- struct{}{}:
+	default:
+	}
+}
+
+func (e *endpoint) startClosing() {
+	e.isClosing.Store(true)
+	e.closeIfDelivered()
+	e.requestCheck()
+}
+
+// closeIfDelivered closes conn if isClosing, but not before its peer has acknowledged the output.
+// A closed socket answers input with RST and drops its queue, which a slow printer may still be reading.
+func (e *endpoint) closeIfDelivered() {
+	if !e.isClosing.Load() || !e.isComplete.Load() {
+		return
+	}
+	state := getOutputState(e.conn)
+	if state == OutputIdle || state == outputUnknown && time.Since(e.completedAt) >= PeerTimeout {
+		e.isClosed.Store(true)
+		e.acknowledgeAndClose()
+	}
+}
+
+// closeIfComplete leaves a complete output to the kernel, which goes on sending it after the process has exited.
+func (e *endpoint) closeIfComplete() {
+	if e.isComplete.Load() && getOutputState(e.conn) == OutputPending {
+		setMaxBackoff(e.conn, defaultMaxBackoff)
+		e.isClosed.Store(true)
+		e.conn.Close()
+	}
+}
+
+// discardInput reads until conn ends or is closed, so that a peer that writes before it reads is not blocked.
+func (e *endpoint) discardInput(buffer *readBuffer) {
+	for {
+		data, err := buffer.read(e.conn)
+		if err != nil {
+			return
+		}
+		if e.closeIfDelivered(); e.discardedSize.Add(int64(len(data))) > maxDiscardedSize && !e.isClosed.Load() {
+			Abort(e.conn)
+		}
+	}
+}
+
+func (e *endpoint) startDraining() {
+	e.isDraining.Store(true)
+	_ = e.conn.SetWriteDeadline(time.Now().Add(drainTimeout))
+}
+
+func (e *endpoint) write(data []byte) error {
+	e.hasUnwrittenData.Store(true)
+	if e.touch != nil {
+		e.touch()
+	}
+	if e.isDraining.Load() {
+		e.startDraining()
+	}
+	e.writeMutex.Lock()
+	defer e.writeMutex.Unlock()
+	// The first check is for a Write that blocks, and the second for the data that it leaves in the queue.
+	e.requestCheck()
+	e.writeSequence.Add(1)
+	_, e.writeError = e.conn.Write(data)
+	e.writeSequence.Add(1)
+	e.hasUnwrittenData.Store(e.writeError != nil)
+	e.requestCheck()
+	e.discardedSize.Store(0)
+	return e.writeError
+}
+
+// close requires that both directions have ended.
+func (e *endpoint) close() {
+	if errors.Is(e.writeError, os.ErrDeadlineExceeded) {
+		Abort(e.conn)
+	}
+	e.acknowledgeAndClose()
+}
+
+// checkEOF returns nil only if the peer has sent FIN. The kernel reports a reset, a timeout or an
+// ICMP error to one system call only; if that was a write, reads return EOF.
+func (e *endpoint) checkEOF() error {
+	if e.isInputComplete.Load() || !isDisconnectedSocket(e.conn) {
+		return nil
+	}
+	// A write on a disconnected socket does not block, so neither does this lock.
+	e.writeMutex.Lock()
+	defer e.writeMutex.Unlock()
+	// Linux gives EPIPE for a reset that follows FIN. A deadline takes no error from the socket.
+	if errors.Is(e.writeError, syscall.EPIPE) || errors.Is(e.writeError, os.ErrDeadlineExceeded) {
+		return nil
+	}
+	return e.writeError
+}
+
+func closeWrite(conn net.Conn) error {
+	// The stream is complete, so its queued data must survive the final Close.
+	SetResetOnClose(conn, false)
+	if halfCloser, ok := conn.(interface{ CloseWrite() error }); ok {
+		return halfCloser.CloseWrite()
+	}
+	return conn.Close()
+}

@@ -1,0 +1,195 @@
+package relay
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/wirrin-logistics/holdfast/internal/system/atomicfile"
+)
+
+const (
+	// portFileHeader takes the record of port 0 in the first group.
+	portFileHeader = "holdfast ports 1"
+	// serverGroupCount is the number of records for each port. A hash of the server's address selects one.
+	serverGroupCount = 16
+	portRecordSize   = 16
+	portGroupSize    = portRecordSize << 16
+	// portRefreshInterval separates the writes for a flow that carries datagrams.
+	portRefreshInterval = 10 * time.Second
+	// portRecordLifetime allows for a record that is one interval old, and for its rounding to seconds.
+	portRecordLifetime = replyTimeout + portRefreshInterval + time.Second
+	// portFileTimeout and maxPortFileCalls keep a stalled disk from stopping flows, and from taking a thread for each.
+	portFileTimeout  = time.Second
+	maxPortFileCalls = 16
+	// requiredPortFileTimeout replaces portFileTimeout while a failure refuses the flow.
+	requiredPortFileTimeout = 10 * time.Second
+)
+
+var errPortsUnknown = fmt.Errorf("its file of UDP ports is unusable, and for %s after its start any port may still receive another identity's replies", replyTimeout)
+
+// portRecord says who may still get replies at one local port from one group of servers.
+type portRecord struct {
+	// CallerHash is 0 if that is more than one identity.
+	CallerHash uint64
+	// WriterID names the PortFile whose portLeases knows the details.
+	WriterID uint32
+	// ExpiresAt is in seconds of Unix time, because no other clock outlasts a process.
+	ExpiresAt uint32
+}
+
+// isLive is false for a record that a step of the clock has put far into the future.
+func (r *portRecord) isLive(now time.Time) bool {
+	remaining := time.Unix(int64(r.ExpiresAt), 0).Sub(now)
+	return remaining > 0 && remaining <= 2*portRecordLifetime
+}
+
+// PortFile shows the UDP port leases of a process to the next one, and to others that run beside it. Only the process that has
+// bound a port writes its records, so they need no lock. A nil PortFile records nothing. It is safe for concurrent use.
+type PortFile struct {
+	path, identityFile string
+	logger             *slog.Logger
+	writerID           uint32
+	// requiredUntil is when the leases of all earlier processes have ended. Before then only the file shows which ports are free.
+	requiredUntil time.Time
+	// calls holds one element for each access in progress.
+	calls    chan struct{}
+	warnings rate.Sometimes
+	earlier  [serverGroupCount]earlierLeases
+	// mutex guards file, which is nil until the first flow. The file is closed when the PortFile is collected.
+	mutex sync.Mutex
+	file  *os.File
+}
+
+// NewPortFile returns a PortFile that creates path at the first flow, with the owner of identityFile if that exists.
+func NewPortFile(path, identityFile string, logger *slog.Logger) *PortFile {
+	return &PortFile{
+		path: path, identityFile: identityFile, logger: logger, writerID: rand.Uint32(), requiredUntil: time.Now().Add(replyTimeout),
+		calls: make(chan struct{}, maxPortFileCalls), warnings: rate.Sometimes{Interval: time.Hour},
+	}
+}
+
+// claimPort records or extends a lease of caller, unless another process has leased the port to another caller.
+// If the file fails, it returns an error before requiredUntil, and true afterwards.
+func (f *PortFile) claimPort(caller string, port uint16, server netip.AddrPort) (isClaimed bool, err error) {
+	if f == nil {
+		return true, nil
+	}
+	remaining := time.Until(f.requiredUntil)
+	isClaimed, err = f.updateRecordWithin(max(portFileTimeout, min(remaining, requiredPortFileTimeout)), caller, port, server)
+	if err == nil {
+		return isClaimed, nil
+	}
+	f.warnings.Do(func() {
+		f.logger.Warn("cannot record UDP ports, so no UDP flow is accepted just after a start", "path", f.path, "refusal_duration", replyTimeout, "error", err)
+	})
+	if time.Now().Before(f.requiredUntil) {
+		return false, errPortsUnknown
+	}
+	return true, nil
+}
+
+func (f *PortFile) updateRecordWithin(duration time.Duration, caller string, port uint16, server netip.AddrPort) (isClaimed bool, err error) {
+	type outcome struct {
+		isClaimed bool
+		err       error
+	}
+	timeout := time.After(duration)
+	outcomes := make(chan outcome, 1)
+	for calls := f.calls; ; calls = nil {
+		select {
+		case calls <- struct{}{}:
+			go func() {
+				defer func() { <-f.calls }()
+				isClaimed, err := f.updateRecord(caller, port, server)
+				outcomes <- outcome{isClaimed, err}
+			}()
+		case result := <-outcomes:
+			return result.isClaimed, result.err
+		case <-timeout:
+			return false, os.ErrDeadlineExceeded
+		}
+	}
+}
+
+func hashText(text string) uint64 {
+	digest := sha256.Sum256([]byte(text))
+	return binary.BigEndian.Uint64(digest[:])
+}
+
+func selectServerGroup(server netip.AddrPort) int64 {
+	return int64(hashText(server.String()) % serverGroupCount)
+}
+
+// getEarlierUsage does not access the file, so it is zero until the first claimPort in the group of server.
+func (f *PortFile) getEarlierUsage(caller string, server netip.AddrPort) earlierUsage {
+	if f == nil {
+		return earlierUsage{}
+	}
+	return f.earlier[selectServerGroup(server)].getUsage(hashText(caller))
+}
+
+func (f *PortFile) updateRecord(caller string, port uint16, server netip.AddrPort) (isClaimed bool, err error) {
+	file, err := f.openFile()
+	if err != nil {
+		return false, err
+	}
+	group := selectServerGroup(server)
+	earlier := &f.earlier[group]
+	earlier.loadOnce.Do(func() { earlier.loadRecords(io.NewSectionReader(file, group*portGroupSize, portGroupSize)) })
+	offset := group*portGroupSize + int64(port)*portRecordSize
+	var held portRecord
+	if err := binary.Read(io.NewSectionReader(file, offset, portRecordSize), binary.BigEndian, &held); err != nil && !errors.Is(err, io.EOF) {
+		return false, err
+	}
+	now := time.Now()
+	updated := portRecord{CallerHash: hashText(caller), WriterID: f.writerID, ExpiresAt: uint32(now.Add(portRecordLifetime).Unix())}
+	switch {
+	case !held.isLive(now):
+	case held.CallerHash == updated.CallerHash:
+		updated.WriterID = held.WriterID
+	case held.WriterID == f.writerID:
+		// The other caller's lease is for another server of the group, or has just ended.
+		updated.CallerHash = 0
+	default:
+		return false, nil
+	}
+	earlier.removePort(port)
+	return true, binary.Write(io.NewOffsetWriter(file, offset), binary.BigEndian, &updated)
+}
+
+func (f *PortFile) openFile() (*os.File, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.file != nil {
+		return f.file, nil
+	}
+	// A process that cannot set the owner keeps the file for itself.
+	_ = atomicfile.CreateCompanion(f.path, f.identityFile)
+	file, err := os.OpenFile(f.path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	var header [portRecordSize]byte
+	// A power loss can leave zeros.
+	if _, err = file.ReadAt(header[:], 0); errors.Is(err, io.EOF) || err == nil && header == [portRecordSize]byte{} {
+		_, err = file.WriteAt([]byte(portFileHeader), 0)
+	} else if err == nil && string(header[:]) != portFileHeader {
+		err = fmt.Errorf("the file starts with %q, expected %q", header, portFileHeader)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	f.file = file
+	return file, nil
+}
