@@ -1,7 +1,7 @@
 # What the fixes of v0.4.1 cost in speed
 
 v0.4.0 (6cda8e4) and the new code ran alternately, three times each, on an otherwise idle machine with 32 cores. The new code also has
-the [host's backlog rule](host-backlog.md) and the simplified connect path, so no figure here belongs to one fix. Each `bug-*.md` file has the costs of its own fix.
+the [host's backlog rule](host-backlog.md) and the simplified connect path, so no figure here belongs to one fix. Each `bugs/*.md` file has the costs of its own fix.
 
 ## Writes and connects (f3af4db)
 

@@ -13,7 +13,7 @@ assumed a provider that follows the specification and serves one organization.
 | A key set has a curve that the library lacks | The whole set was invalid: only an unknown `kty` was skipped | Every undecodable key is skipped |
 | Access and logout tokens share issuer, audience and key | Accepted | Refused |
 
-An absent `xms_edov` at first still counted as verified, because it is an optional claim. [That was a bug](bug-entra-email-counts-as-verified.md).
+An absent `xms_edov` at first still counted as verified, because it is an optional claim. [That was a bug](bugs/entra-email-counts-as-verified.md).
 The check of public issuers runs before the log, and not in it, so a stored provider still loads. It then enrolls nobody, and the status says so.
 
 ## Keys

@@ -119,7 +119,7 @@ func (f *fakeController) damageStateFiles() {
 	}
 }
 
-// See journal/bug-index-falls-for-one-identity-file.md.
+// See journal/bugs/index-falls-for-one-identity-file.md.
 func TestKnownIssueDamagedStateAndCopyLowerIndex(t *testing.T) {
 	f := &fakeController{}
 	f.startServer(t)
@@ -139,7 +139,7 @@ func TestKnownIssueDamagedStateAndCopyLowerIndex(t *testing.T) {
 	t.Skipf("expected failure: after index 9, the SDK starts at index %d and the status has index 4", index)
 }
 
-// The delays are lower bounds, so a busy machine only adds to the duration. See journal/bug-index-falls-for-one-identity-file.md.
+// The delays are lower bounds, so a busy machine only adds to the duration. See journal/bugs/index-falls-for-one-identity-file.md.
 func TestKnownIssueDamagedStateAndCopyDelayRefusalOfWrite(t *testing.T) {
 	f := &fakeController{writeError: apierror.NoQuorum, refusalDelay: 550 * time.Millisecond}
 	f.startServer(t)

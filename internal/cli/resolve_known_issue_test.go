@@ -10,7 +10,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 )
 
-// See journal/bug-apply-refuses-export.md.
+// See journal/bugs/apply-refuses-export.md.
 func TestKnownIssueResolveOnOtherMachinePrintsAliasOfFile(t *testing.T) {
 	f := &fakeController{writeError: apierror.OutcomeUnknown}
 	f.startServer(t)

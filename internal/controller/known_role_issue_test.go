@@ -8,7 +8,7 @@ import (
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
-// See journal/bug-older-id-token-reverts-role.md.
+// See journal/bugs/older-id-token-reverts-role.md.
 func TestKnownIssueOlderIDTokenRevertsRecordedRole(t *testing.T) {
 	for name, clearRoleTimes := range map[string]func(c *testCluster){
 		"provider change": func(c *testCluster) {

@@ -25,7 +25,7 @@ func (c *testCluster) startUpgradedController() {
 	})
 }
 
-// See journal/bug-upgrade-renumbers-services.md.
+// See journal/bugs/upgrade-renumbers-services.md.
 func TestKnownIssueRestoredIdentityLocksOutLaterOne(t *testing.T) {
 	t.Parallel()
 	logInAfterUpgrade := func(dropped proto.Message) error {
@@ -53,7 +53,7 @@ func TestKnownIssueRestoredIdentityLocksOutLaterOne(t *testing.T) {
 	t.Skipf("expected failure: an identity that was created after a restored one cannot log in: %v", err)
 }
 
-// See journal/bug-upgrade-renumbers-services.md.
+// See journal/bugs/upgrade-renumbers-services.md.
 func TestKnownIssueControllerWithoutEvidenceKeepsRenumberedServices(t *testing.T) {
 	t.Parallel()
 	// v0.4.0 dropped "payroll", and gave this ID to "wms".

@@ -26,7 +26,7 @@ func TestKnownIssueLostLastAcknowledgmentResetsDeliveredStream(t *testing.T) {
 	t.Skip("expected failure: the host reports a reset although its client has received everything")
 }
 
-// See journal/bug-restored-attribute-reset-stream.md.
+// See journal/bugs/restored-attribute-reset-stream.md.
 func TestKnownIssueLateStatementResetsStreamWithRestoredAttribute(t *testing.T) {
 	const lossIndex, restorationIndex = 7, 8
 	n := newNetwork(t, 1, Config{})
@@ -51,7 +51,7 @@ func TestKnownIssueLateStatementResetsStreamWithRestoredAttribute(t *testing.T) 
 	t.Errorf("the known issue no longer shows: error = %v", host.Err())
 }
 
-// See journal/bug-shutdown-reports-delivered-upload.md.
+// See journal/bugs/shutdown-reports-delivered-upload.md.
 func TestKnownIssueOutageAfterDeliveryFailsShutdown(t *testing.T) {
 	if shutDownAfterOutage(t, 40*time.Second) == nil {
 		t.Fatal("the known issue no longer shows")

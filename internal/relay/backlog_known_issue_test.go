@@ -29,7 +29,7 @@ func startPipeWithResetSource(t *testing.T, isStateHidden bool) (result chan err
 	return result, receiver
 }
 
-// See journal/bug-blocked-upload-hides-vanished-client.md.
+// See journal/bugs/blocked-upload-hides-vanished-client.md.
 func TestKnownIssueBacklogHidesVanishedSenderOutsideLinux(t *testing.T) {
 	t.Parallel()
 	isLinux := runtime.GOOS == "linux"

@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-// See journal/bug-router-uncovers-address.md.
+// See journal/bugs/router-uncovers-address.md.
 func TestKnownIssueRouterNameBehindLocalForwarderGetsPublicAddress(t *testing.T) {
 	if !enterNamespaces(t) {
 		return

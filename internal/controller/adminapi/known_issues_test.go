@@ -45,7 +45,7 @@ func hasListOfChanges(writes *LateWrites) bool {
 	return len(pending) == 1 && len(pending[0].watch.Applied()) == 1 && len((<-pending[0].watch.Applied()).Result.Changes) > 0
 }
 
-// See journal/bug-write-event-named-request.md.
+// See journal/bugs/write-event-named-request.md.
 func TestKnownIssueLateWriteInSnapshotGetsNoListOfChanges(t *testing.T) {
 	leader, follower := store.New(), store.New()
 	leaderWrites := watchLateWrite(t, filepath.Join(t.TempDir(), "late-writes"), leader)
@@ -66,7 +66,7 @@ func TestKnownIssueLateWriteInSnapshotGetsNoListOfChanges(t *testing.T) {
 	t.Skip("expected failure: a write of unknown outcome that arrives in a snapshot has no list of changes")
 }
 
-// See journal/bug-write-event-named-request.md.
+// See journal/bugs/write-event-named-request.md.
 func TestKnownIssueLateWriteAfterCrashWithFailedDiskGetsNoListOfChanges(t *testing.T) {
 	hasListAfterRestart := func(path string) bool {
 		ended, cancel := context.WithCancel(t.Context())

@@ -10,7 +10,7 @@ import (
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
-// See journal/bug-export-restores-provider-state.md.
+// See journal/bugs/export-restores-provider-state.md.
 func TestKnownIssueOldCommandRestoresProviderKeysBeforeActivation(t *testing.T) {
 	const withdrawn = `{"keys":[{"crv":"Ed25519","kty":"OKP","x":"O2onvM62pC1io6jQKm8Nc2UyFXcd4kOmOsBIoYtZ2ik"}]}`
 	const current = `{"keys":[{"crv":"Ed25519","kty":"OKP","x":"11qYAYKxCrfVS_7TyWQHOg7hcvPapiMlrwIaaPcHURo"}]}`

@@ -7,7 +7,7 @@ import (
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
-// See journal/bug-undated-block-outlived-unblock.md for why no rule orders these decisions.
+// See journal/bugs/undated-block-outlived-unblock.md for why no rule orders these decisions.
 
 type rebootingClock struct {
 	manualClock

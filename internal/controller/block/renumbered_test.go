@@ -89,7 +89,7 @@ func TestBlockIsOneWriteWithoutARestoredWrite(t *testing.T) {
 	}
 }
 
-// See journal/bug-block-of-renumbered-identity.md. TestBlockOfRenumberedIdentityHoldsInBothNumberings is the control.
+// See journal/bugs/block-of-renumbered-identity.md. TestBlockOfRenumberedIdentityHoldsInBothNumberings is the control.
 func TestKnownIssueConcurrentWritesKeepBlockFromOtherNumbering(t *testing.T) {
 	restored, dropped := newRenumberedReplicas(t, newServiceWriter())
 	restored.block("admin", "stolen")

@@ -8,7 +8,7 @@ import (
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
-// See journal/bug-denials-are-truncated.md.
+// See journal/bugs/denials-are-truncated.md.
 func TestKnownIssueRemovalOfOverHundredThousandIdentitiesIsTruncated(t *testing.T) {
 	const completeCount = 100_000
 	f, creation, deletion := &fixture{Empty(), t}, Put(&apiv1.Identity{Name: "admin", Admin: new(true)}), new(apiv1.Transaction)

@@ -66,7 +66,7 @@ func TestDenialOfSecondOpinionIsFinalBesideOverloadedLeader(t *testing.T) {
 	}
 }
 
-// See journal/bug-dial-denied-after-grant-without-cpu.md.
+// See journal/bugs/dial-denied-after-grant-without-cpu.md.
 func TestKnownIssueFollowersDenialIsFinalBeforeStatusOfNewLeader(t *testing.T) {
 	w := newWorld(t)
 	w.controllers[0].refuseAll(apierror.PermissionDenied)

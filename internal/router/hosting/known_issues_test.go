@@ -11,7 +11,7 @@ import (
 )
 
 // A cached ticket lists a listener by its binding and its handshake key, and only a controller issues a new ticket.
-// See journal/bug-reconnect-without-controller-loses-access.md.
+// See journal/bugs/reconnect-without-controller-loses-access.md.
 func TestKnownIssueRestartedRouterLosesOwnTerminatorWithNoController(t *testing.T) {
 	f := newFixture(t)
 	target := startEchoServer(t, "127.0.0.1:0").Addr().String()

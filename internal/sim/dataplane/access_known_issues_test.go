@@ -13,7 +13,7 @@ import (
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
-// See journal/bug-deleted-router-opens-direct-link.md.
+// See journal/bugs/deleted-router-opens-direct-link.md.
 func TestKnownIssueCutOffRouterAcceptsReplacedKey(t *testing.T) {
 	s := newScript(t, addSiteDevices)
 	replaced := s.findRouter(4)
@@ -35,7 +35,7 @@ func TestKnownIssueCutOffRouterAcceptsReplacedKey(t *testing.T) {
 	s.expectFailure(err == nil, "a cut-off router accepts a direct link from a replaced key: error=%v", err)
 }
 
-// See journal/bug-deleted-router-opens-direct-link.md.
+// See journal/bugs/deleted-router-opens-direct-link.md.
 func TestKnownIssueRestoreMakesRouterForgetDeletedRouter(t *testing.T) {
 	var s *script
 	acceptAfterNewEpoch := func(isRestore bool) error {
@@ -64,7 +64,7 @@ func TestKnownIssueRestoreMakesRouterForgetDeletedRouter(t *testing.T) {
 	s.expectFailure(err == nil, "after a restore, a cut-off router accepts a direct link from a router that the backup lacks: error=%v", err)
 }
 
-// See journal/bug-denials-are-truncated.md.
+// See journal/bugs/denials-are-truncated.md.
 func TestKnownIssueUnsentDenialsAreLostWithControllers(t *testing.T) {
 	var s *script
 	// The controllers that know of the deletions fail at faultDelay after the first page has reached the ingress.

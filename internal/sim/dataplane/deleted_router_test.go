@@ -91,7 +91,7 @@ func TestRouterForgetsOnlyDeletionThatRecoveryUndoes(t *testing.T) {
 	}
 }
 
-// See journal/bug-deleted-router-opens-direct-link.md.
+// See journal/bugs/deleted-router-opens-direct-link.md.
 func TestKnownIssueUninformedRouterAcceptsDeletedRouter(t *testing.T) {
 	s := newScript(t, addSiteDevices)
 	s.cutSite()

@@ -16,7 +16,7 @@ func (s *script) skipOnFailedDial(issue string) {
 	s.t.Skip("expected failure: " + issue)
 }
 
-// See journal/bug-reconnect-without-controller-loses-access.md.
+// See journal/bugs/reconnect-without-controller-loses-access.md.
 func TestKnownIssueRebootedRouterForgetsSessions(t *testing.T) {
 	s := newScript(t)
 	s.expectRequest(time.Second)
@@ -28,7 +28,7 @@ func TestKnownIssueRebootedRouterForgetsSessions(t *testing.T) {
 	s.skipOnFailedDial("with no controller, a client loses its access once the machines of both of its routers have rebooted")
 }
 
-// See journal/bug-stream-stalls-at-cut-off-site.md.
+// See journal/bugs/stream-stalls-at-cut-off-site.md.
 func TestKnownIssueSiteWithoutControllerServesNoNewClient(t *testing.T) {
 	const cutDuration = 10 * time.Second
 	s, opened, _ := openStreamToLastSite(t)
@@ -53,7 +53,7 @@ func TestKnownIssueIngressWithHalfOfItsLinksMissesDistantRouter(t *testing.T) {
 	s.expectFailure(first.dialError != nil, "first dial: error = %v, although the client's second router reaches the host", first.dialError)
 }
 
-// See journal/bug-idle-ticket-misses-restarted-host.md.
+// See journal/bugs/idle-ticket-misses-restarted-host.md.
 func TestKnownIssueSiteMissesHostThatRestartedAtCut(t *testing.T) {
 	s, err := dialAfterCutAtBind(t, func(s *script) { s.getNearestController().crash(stateExited) })
 	s.expectFailure(err != nil, "dial: error = %v, although a host bound at the client's router before the cut", err)
@@ -74,7 +74,7 @@ func TestKnownIssueIngressWithHalfOfItsLinksStallsStreamWithoutStandby(t *testin
 	s.expectFailure(stall > moveBound, "the stream stalled for %s, although the client's second router reaches its host", stall)
 }
 
-// See journal/bug-reset-counts-as-exit.md.
+// See journal/bugs/reset-counts-as-exit.md.
 func TestKnownIssueMiddleboxResetCountsAsExitOfHost(t *testing.T) {
 	s := newScript(t)
 	opened := s.openStream(idlePattern)
@@ -87,7 +87,7 @@ func TestKnownIssueMiddleboxResetCountsAsExitOfHost(t *testing.T) {
 	s.expectFailure(opened.client.err != nil, "stream: error = %v, although its host is running", opened.client.err)
 }
 
-// See journal/bug-client-stays-on-stale-ingress.md.
+// See journal/bugs/client-stays-on-stale-ingress.md.
 func TestKnownIssueHostStaysAtForbiddenRouterThatMissedRevocation(t *testing.T) {
 	dialAfterRevocation := func(isRevocationMissed bool) (*script, error) {
 		var unused *device
@@ -115,7 +115,7 @@ func TestKnownIssueHostStaysAtForbiddenRouterThatMissedRevocation(t *testing.T) 
 	s.expectFailure(err != nil && !s.host.isConnected(s.findRouter(2).process), "dial: error = %v, although the host may use router-2", err)
 }
 
-// See journal/bug-late-ingress-report.md.
+// See journal/bugs/late-ingress-report.md.
 func TestKnownIssueHostLearnsLateOfClientThatVanishedWithItsRouter(t *testing.T) {
 	const expectedBound = 30 * time.Second
 	for name, fail := range map[string]func(s *script){

@@ -160,14 +160,14 @@ func TestRestartedControllerKnowsRevokedHost(t *testing.T) {
 	}
 }
 
-// See journal/bug-permitted-host-waits-for-backoff.md.
+// See journal/bugs/permitted-host-waits-for-backoff.md.
 func TestKnownIssueRestartedControllerForgetsHostOfDeletedService(t *testing.T) {
 	s := newScript(t)
 	count := s.countFailedDialsAfterRestarts(func() { s.deleteWithPolicies(apiv1.Kind_KIND_SERVICE, "alpha") }, s.recreateService)
 	s.expectFailure(count > 0, "failure_count=%d of 10 dials just after a service's recreation get NO_TERMINATOR from a controller that has restarted since its deletion", count)
 }
 
-// See journal/bug-minority-misses-restored-access.md.
+// See journal/bugs/minority-misses-restored-access.md.
 func TestKnownIssueMinorityMissesRestoredAccess(t *testing.T) {
 	const partitionDuration = 30 * time.Second
 	withdrawPermission := func(s *script, lost permission) func() {

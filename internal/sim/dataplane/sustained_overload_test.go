@@ -104,7 +104,7 @@ func TestDialsOfClientWithoutCPUDoNotStallItsStreams(t *testing.T) {
 	}
 }
 
-// About one seed in ten shows it. See journal/bug-own-dials-stall-streams.md.
+// About one seed in ten shows it. See journal/bugs/own-dials-stall-streams.md.
 func TestKnownIssueDialsOfClientWithoutCPUSometimesStallItsStreams(t *testing.T) {
 	var s *script
 	seed, stalledCount := 0, 0

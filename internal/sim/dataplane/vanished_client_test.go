@@ -117,7 +117,7 @@ func TestHealedCutDoesNotShortenResumptionOfStreamHeardSince(t *testing.T) {
 }
 
 // The first frame after the cut is that of another client, and the audit that finds the closed circuit follows up to one retry later.
-// See journal/bug-healed-cut-delays-reset.md.
+// See journal/bugs/healed-cut-delays-reset.md.
 func TestKnownIssueLateAuditAfterCutDelaysResetAtHost(t *testing.T) {
 	var longest time.Duration
 	for cutDuration := 19 * time.Second; cutDuration < 25*time.Second; cutDuration += 500 * time.Millisecond {

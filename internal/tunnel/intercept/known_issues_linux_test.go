@@ -59,7 +59,7 @@ func recordLinkSettings(t *testing.T, serversProperty string, tunnelServer netip
 	return settings
 }
 
-// See journal/bug-tunnel-misroutes-resolved-queries.md.
+// See journal/bugs/tunnel-misroutes-resolved-queries.md.
 func TestKnownIssueFallbackServersSendEveryNameThroughTunnel(t *testing.T) {
 	tunnelServer := netip.MustParseAddr("198.18.0.2")
 	if settings := recordLinkSettings(t, "DNSEx", tunnelServer); settings["DefaultRoute"] != false {

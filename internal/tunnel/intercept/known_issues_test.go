@@ -122,7 +122,7 @@ func (s *searchListSystem) ReadSearchList() searchList {
 	return searchList{domains: []string{s.domain}}
 }
 
-// Only the name filter outlives the process. See journal/bug-search-domain-uncovers-name.md.
+// Only the name filter outlives the process. See journal/bugs/search-domain-uncovers-name.md.
 func TestKnownIssueStoppedTunnelMissesNewSearchDomain(t *testing.T) {
 	system := &searchListSystem{domain: "office.example"}
 	startAndStopTunnel := func() {
@@ -151,7 +151,7 @@ func TestKnownIssueStoppedTunnelMissesNewSearchDomain(t *testing.T) {
 	expectFailure(t, !isFilteredWhileStopped, "while the tunnel is stopped, the name filter passes a covered short name in a new search domain")
 }
 
-// See journal/bug-local-forwarder-intercepts-own-alias.md.
+// See journal/bugs/local-forwarder-intercepts-own-alias.md.
 func TestKnownIssueAliasOfOwnHostIsInterceptedWithoutDivertedQuery(t *testing.T) {
 	// This forwarder has got the target's address from the tunnel's redirect for a listed server.
 	f := startFixture(t, startNameServer(t, func(writer dns.ResponseWriter, query *dns.Msg) {

@@ -29,7 +29,7 @@ func TestFullNameResolvesBesideCoveredShortName(t *testing.T) {
 	}
 }
 
-// See journal/bug-short-name-reaches-other-service.md.
+// See journal/bugs/short-name-reaches-other-service.md.
 func TestKnownIssueShortNameReachesServiceOfSearchDomain(t *testing.T) {
 	expectFailure(t, findAnsweredService("*.site.example") == "site", "a resolver's first query for wms gets the address of the service that covers *.site.example")
 }

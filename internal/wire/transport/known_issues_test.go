@@ -2,7 +2,7 @@ package transport
 
 import "testing"
 
-// See journal/bug-many-sources-fill-handshakes.md.
+// See journal/bugs/many-sources-fill-handshakes.md.
 func TestKnownIssueManySourcesExcludeOthers(t *testing.T) {
 	limiter := newHandshakeLimiter()
 	fillLimiter(limiter, formatDistinctAddress)

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// This test asserts a known issue, and fails once that is fixed. See journal/bug-wrong-clock-at-cold-start.md.
+// This test asserts a known issue, and fails once that is fixed. See journal/bugs/wrong-clock-at-cold-start.md.
 func TestKnownIssueWrongWallClockStartsTimeOfSmallCluster(t *testing.T) {
 	for _, testCase := range []struct {
 		memberCount int

@@ -9,7 +9,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/core"
 )
 
-// See journal/bug-distant-read-refused-in-healthy-cluster.md.
+// See journal/bugs/distant-read-refused-in-healthy-cluster.md.
 func TestKnownIssueDistantReadThatWaitsForDiskIsRefusedLate(t *testing.T) {
 	// A new process needs three round trips: TCP, TLS and the request.
 	const networkDuration = 3 * 250 * time.Millisecond

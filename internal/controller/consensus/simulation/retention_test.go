@@ -72,7 +72,7 @@ func TestWriteThatCommitsJustAfterAStepDoesNotUndoIt(t *testing.T) {
 	}
 }
 
-// See journal/bug-late-commit-forgot-its-request-id.md.
+// See journal/bugs/late-commit-forgot-its-request-id.md.
 func TestKnownIssueLeaderOfPreviousReleaseLetsWriteUndoAStep(t *testing.T) {
 	w := startThreeMembers()
 	w.network.proposesForwardsUnchanged = true

@@ -27,7 +27,7 @@ func measureStalledWrite(t *testing.T, submitWrite func(w *world, stalled *machi
 	return w.now - stalledAt
 }
 
-// See journal/bug-write-waited-for-stalled-disk.md.
+// See journal/bugs/write-waited-for-stalled-disk.md.
 func TestKnownIssueWriteWaitsLongForStalledDisk(t *testing.T) {
 	submitSmallWrite := func(w *world, stalled *machine) *attempt {
 		return w.submit(stalled.process, core.KindWrite, "write", commandPut)
