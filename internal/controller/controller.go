@@ -140,7 +140,6 @@ func (c *Controller) startServices() error {
 	blocks, err := block.Load(block.Options{
 		Credentials: c.options.Credentials, FS: c.options.FS, DataDirectory: c.options.Config.DataDirectory, Store: c.store,
 		Clock: c.options.Clock, ReadStatus: c.node.Lease().Status, Share: c.shareBlocks, Logger: c.options.Logger,
-		HasRestoredWrite: c.node.HasWritesInDoubt,
 		Commit: func(ctx context.Context, transaction *apiv1.Transaction) (*apiv1.ApplyResponse, error) {
 			return c.api.Commit(ctx, transaction)
 		},

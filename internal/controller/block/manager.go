@@ -35,7 +35,7 @@ const (
 	maxRequestAge = 5 * time.Second
 )
 
-// Options holds the dependencies of a Manager. All but Clock and HasRestoredWrite are required.
+// Options holds the dependencies of a Manager. All but Clock are required.
 type Options struct {
 	// Credentials supplies the controller's ID, name and node key, which never change.
 	Credentials   *pki.Credentials
@@ -45,8 +45,6 @@ type Options struct {
 	Store         *store.Store
 	ReadStatus    func() lease.Status
 	Commit        func(context.Context, *apiv1.Transaction) (*apiv1.ApplyResponse, error)
-	// HasRestoredWrite reports whether the upgrade restored a write that v0.4.0 may have dropped.
-	HasRestoredWrite func() bool
 	// Share calls BlockService.ShareBlocks on a peer.
 	Share  func(context.Context, *apiv1.Controller, *apiv1.PendingBlocks) (*apiv1.ShareBlocksResponse, error)
 	Logger *slog.Logger
@@ -233,8 +231,7 @@ func (m *Manager) commitBlock(ctx context.Context, block *apiv1.PendingBlock) (*
 func (m *Manager) Block(ctx context.Context, actor *apiv1.Actor, request *apiv1.BlockRequest, target store.Identity) (*apiv1.BlockResponse, error) {
 	proof, isConfirmed := request.Proof, request.IdentityId != 0
 	status, snapshot := m.options.ReadStatus(), m.options.Store.Current()
-	// Until a revision is active, a controller may return to v0.4.0, which cannot read a saved proof.
-	if snapshot.ActiveRevision() == 0 || proof.GetIdentity() != target.Name || !token.VerifyBlockRequest(actor.GetKey(), m.options.Credentials.ClusterID, proof) {
+	if proof.GetIdentity() != target.Name || !token.VerifyBlockRequest(actor.GetKey(), m.options.Credentials.ClusterID, proof) {
 		proof = nil
 	} else {
 		// Routers hold the block, so it keeps no unknown field of any size.
@@ -304,9 +301,7 @@ func (m *Manager) Block(ctx context.Context, actor *apiv1.Actor, request *apiv1.
 		}
 	}
 	savedByController := map[string]bool{}
-	if response.Committed {
-		m.repeatByName(ctx, blocks, response)
-	} else {
+	if !response.Committed {
 		if !isConfirmed && target.ID != 0 {
 			blocks = append(blocks, newBlock(0, target.Name))
 			if err := m.pending.addBlocks(blocks...); err != nil {

@@ -55,21 +55,6 @@ func TestOnlyTheActorVouchesForTheBlockOfARemovedController(t *testing.T) {
 	majority.expectSettlement("a replay with a later time", forgeBlock(func(b *apiv1.PendingBlock) { b.DecidedMs += 1000 }), Refused)
 }
 
-// v0.4.0 does not start with an unknown field in blocks.json.
-func TestBlockHasNoProofWhileAControllerCanReturnToAnEarlierRelease(t *testing.T) {
-	r, _ := newReplicas(t)
-	key := pki.GenerateKey()
-	r.apply(store.Put(&apiv1.Identity{Name: "admin", PublicKey: key[32:]}))
-	actor := &apiv1.Actor{Id: uint32(r.findIdentity("admin").ID), Key: key[32:]}
-	request := &apiv1.BlockRequest{Proof: token.SignBlockRequest(key, "test", "scanner", r.status.ClusterTime), IdentityId: 1}
-	if _, err := r.Block(t.Context(), actor, request, r.findIdentity("scanner")); err != nil {
-		t.Fatal(err)
-	}
-	if proof := r.ListSigned()[0].Proof; proof != nil {
-		t.Errorf("proof=%v, expected none before the activation", proof)
-	}
-}
-
 func TestUndatedBlockKeepsItsTimeOutsideTheFileOfEarlierReleases(t *testing.T) {
 	rebooted, _ := newReplicas(t)
 	rebooted.options.Clock, rebooted.status.ClusterTime = &rebootingClock{bootID: "first"}, time.Time{}.Add(-time.Second)

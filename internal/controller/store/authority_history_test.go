@@ -31,11 +31,11 @@ func (f *fixture) loadFromStream() {
 
 func TestOnlyAnActivatedStateHasTheSecondStreamVersion(t *testing.T) {
 	f := newWarehouse(t)
-	if f.loadFromStream(); f.ActiveRevision() != 0 || !bytes.HasPrefix(encodeSnapshot(t, f.Snapshot), []byte(streamMagicV1)) {
+	if f.loadFromStream(); f.ActiveRevision() != 0 || !bytes.HasPrefix(encodeSnapshot(t, f.Snapshot), []byte(streamMagic+"\x01")) {
 		t.Error("the state before the activation is not of version 1")
 	}
 	f.apply(BuildActivation())
-	if f.loadFromStream(); f.ActiveRevision() != MaxRevision || !bytes.HasPrefix(encodeSnapshot(t, f.Snapshot), []byte(streamMagic)) {
+	if f.loadFromStream(); f.ActiveRevision() != MaxRevision || !bytes.HasPrefix(encodeSnapshot(t, f.Snapshot), []byte(streamMagic+"\x03")) {
 		t.Error("the state after the activation is not of version 2")
 	}
 }

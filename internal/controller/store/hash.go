@@ -15,6 +15,9 @@ func (s *Store) StateHash() (sum uint64) {
 	if s.working.authority != nil {
 		sum += hashBody(s.working.authority)
 	}
+	if s.working.activeRevision >= Revision3 {
+		sum += uint64(s.working.activeRevision)
+	}
 	return sum
 }
 

@@ -2,21 +2,43 @@ package store
 
 import apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 
-// ActiveRevision returns the least revision by which each later command is applied.
-func (s *Snapshot) ActiveRevision() uint32 {
-	if s.authority == nil {
-		return 0
-	}
-	return revisionAuthorityHistory
-}
+// A revision is a set of rules that change the outcome of a transaction which an earlier release could log.
+// A command keeps its outcome when it is replayed, so Apply retains the rules of every revision.
+const (
+	// revisionTrackedAuthority records the creators of enrollment secrets and the times
+	// of blocks, extends blocks to a staff subject, and refuses an actor that unblocks itself.
+	revisionTrackedAuthority = 1
+	// revisionAuthorityHistory keeps the AuthorityHistory, voids enrollment secrets for good, lets a put
+	// set self_enrolled, and checks deletions and promotions in the log.
+	revisionAuthorityHistory = 2
+	// Revision3 is the first that v0.4.1 cannot apply. docs/formats.md lists its rules.
+	Revision3 = 3
+
+	// commandRevision is that of every command but an activation.
+	commandRevision = revisionTrackedAuthority
+	// MaxRevision is the greatest revision that this release can apply.
+	MaxRevision = Revision3
+)
+
+// ActiveRevision returns the least revision by which each later command is applied. It is 0 before the first activation.
+func (s *Snapshot) ActiveRevision() uint32 { return s.activeRevision }
 
 // BuildActivation returns the transaction that makes MaxRevision the active one. A controller with a lower
 // MaxRevision stops at its entry and refuses every later snapshot, so every member must have reported this one.
 func BuildActivation() *apiv1.Transaction { return &apiv1.Transaction{Revision: MaxRevision} }
 
+// isActivating reports whether this transaction is the first of at least revision, which must be 2 or more.
+func (e *edit) isActivating(revision uint32) bool {
+	return e.base.activeRevision < revision && revision <= e.revision
+}
+
+// activateRevision converts the state to the form that the transaction's revision expects.
 func (e *edit) activateRevision() {
-	if e.revision >= revisionAuthorityHistory && e.authority == nil {
-		// No earlier deletion of a helpdesk was recorded. Members with equal objects may have different versions from v0.4.0.
+	if e.isActivating(revisionAuthorityHistory) {
+		// No earlier deletion of a helpdesk was recorded.
 		e.authority = &apiv1.AuthorityHistory{LastHelpdeskIndex: e.index - 1}
+	}
+	if e.revision >= revisionAuthorityHistory {
+		e.activeRevision = e.revision
 	}
 }

@@ -113,3 +113,13 @@ func TestStateHashCoversTheLastIDs(t *testing.T) {
 		t.Errorf("StateHash() = %x in two states that give the next service different IDs", hash)
 	}
 }
+
+func TestRevisionSurvivesASnapshotAndNeverDecreases(t *testing.T) {
+	f := newWarehouse(t)
+	for _, step := range []struct{ revision, expected uint32 }{{1, 0}, {2, 2}, {1, 2}, {3, 3}, {2, 3}} {
+		f.apply(&apiv1.Transaction{Revision: step.revision})
+		if f.loadFromStream(); f.ActiveRevision() != step.expected {
+			t.Errorf("ActiveRevision() = %d after revision=%d, expected %d", f.ActiveRevision(), step.revision, step.expected)
+		}
+	}
+}

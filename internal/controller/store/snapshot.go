@@ -30,6 +30,8 @@ type Snapshot struct {
 	accessVersion uint64
 	viewVersion   uint64
 	history       revocationHistory
+	// activeRevision is 0, or at least revisionAuthorityHistory.
+	activeRevision uint32
 	// authority is nil before revisionAuthorityHistory is active. An edit replaces it, and never modifies it.
 	authority *apiv1.AuthorityHistory
 

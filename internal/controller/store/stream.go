@@ -16,14 +16,14 @@ import (
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
-// A snapshot stream is streamMagic, then a frame for the SnapshotHeader and one
+// A snapshot stream is streamMagic, a version, then a frame for the SnapshotHeader and one
 // for each Object, in dependency order and then name order, which rebuilds the
 // name index sequentially. A frame is a uvarint length, the message and its
 // CRC-32C. Equal states give equal streams.
 const (
-	// The last byte is the format version. Version 2 has an AuthorityHistory, which v0.4.0 would ignore.
-	streamMagic      = "holdfast-store\x00\x02"
-	streamMagicV1    = "holdfast-store\x00\x01"
+	// The format version follows in one byte. It is the active revision, and at least 1, so a release
+	// refuses the state of a revision that it cannot apply.
+	streamMagic      = "holdfast-store\x00"
 	streamBufferSize = 256 << 10
 	maxFrameSize     = 64 << 20
 
@@ -45,11 +45,7 @@ func (s *Snapshot) WriteTo(writer io.Writer) (byteCount int64, err error) {
 		header.ObjectCount += uint64(s.Count(kind))
 	}
 	header.IdentityDeletions = slices.Collect(s.deletions.rows.All())
-	magic := streamMagic
-	if s.authority == nil {
-		magic = streamMagicV1
-	}
-	buffer := appendFrame([]byte(magic), header)
+	buffer := appendFrame(append([]byte(streamMagic), byte(max(s.activeRevision, 1))), header)
 	flush := func() {
 		var written int
 		written, err = writer.Write(buffer)
@@ -121,12 +117,13 @@ func (r *frameReader) readObjects(ctx context.Context, objectCount uint64, batch
 // It refuses a stream that is truncated or corrupt.
 func ReadSnapshot(reader io.Reader) (*Snapshot, error) {
 	frames := &frameReader{reader: bufio.NewReaderSize(reader, streamBufferSize)}
-	magic := make([]byte, len(streamMagic))
+	magic := make([]byte, len(streamMagic)+1)
 	if _, err := io.ReadFull(frames.reader, magic); err != nil {
 		return nil, fmt.Errorf("read snapshot format: %w", err)
 	}
-	if string(magic) != streamMagic && string(magic) != streamMagicV1 {
-		return nil, fmt.Errorf("snapshot format is %q, expected %q", magic, streamMagic)
+	version := uint32(magic[len(streamMagic)])
+	if string(magic[:len(streamMagic)]) != streamMagic || version < 1 || version > MaxRevision {
+		return nil, fmt.Errorf("snapshot format is %q, expected %q and a version from 1 to %d", magic, streamMagic, MaxRevision)
 	}
 	header := &apiv1.SnapshotHeader{}
 	if err := frames.readMessage(header); err != nil {
@@ -134,7 +131,9 @@ func ReadSnapshot(reader io.Reader) (*Snapshot, error) {
 	}
 	snapshot, owner := Empty(), persistent.NewOwner()
 	snapshot.index, snapshot.accessVersion = header.Index, header.AccessVersion
-	snapshot.authority = header.AuthorityHistory
+	if snapshot.authority = header.AuthorityHistory; version >= revisionAuthorityHistory {
+		snapshot.activeRevision = version
+	}
 	for _, deletion := range header.IdentityDeletions {
 		snapshot.recordDeletion(owner, deletion)
 	}

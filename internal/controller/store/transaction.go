@@ -22,21 +22,6 @@ const (
 	otherIDsPerEpoch    = 1 << 20
 )
 
-// Revisions of the rules that change the outcome of a transaction which an earlier release could log.
-const (
-	// revisionTrackedAuthority records the creators of enrollment secrets and the times
-	// of blocks, extends blocks to a staff subject, and refuses an actor that unblocks itself.
-	revisionTrackedAuthority = 1
-	// revisionAuthorityHistory keeps the AuthorityHistory, voids enrollment secrets for good, lets a put
-	// set self_enrolled, and checks deletions and promotions in the log. See BuildActivation.
-	revisionAuthorityHistory = 2
-
-	// commandRevision is that of every command but an activation. Each release since v0.3.0 applies it.
-	commandRevision = revisionTrackedAuthority
-	// MaxRevision is the greatest revision that this release can apply.
-	MaxRevision = revisionAuthorityHistory
-)
-
 // edit is a transaction in progress. Its embedded Snapshot is private until it succeeds.
 type edit struct {
 	*Snapshot
