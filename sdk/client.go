@@ -20,9 +20,9 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
+	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint"
-	"github.com/wirrin-logistics/holdfast/internal/endpoint/device"
 	"github.com/wirrin-logistics/holdfast/internal/wire/driver"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 )
@@ -37,7 +37,7 @@ type Client struct {
 	identityFile string
 	// driver is the lock of machine, observed, watchers and deliveredIndex.
 	driver  *driver.Driver
-	machine *device.Machine
+	machine *client.Machine
 	saver   *pki.Saver
 	// lifetime ends with Close, and bounds all background work.
 	lifetime context.Context
@@ -91,7 +91,7 @@ func newClient(credentials *pki.Credentials, identityFile string, options []Opti
 		return nil, fmt.Errorf("%w: %s has role=%s, expected %s", ErrInvalidArgument, cmp.Or(identityFile, credentials.Name), credentials.Role, pki.RoleIdentity)
 	}
 	c := &Client{identityFile: identityFile, driver: driver.New(driver.Config{}), options: clientOptions{network: transport.TCP{}}}
-	c.options.Config = device.Config{
+	c.options.Config = client.Config{
 		IsSaved: identityFile != "", Logger: slog.New(slog.DiscardHandler),
 		Config: endpoint.Config{
 			Clock: clock.System{}, Timers: c.driver.Timers(), Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
@@ -110,12 +110,12 @@ func newClient(credentials *pki.Credentials, identityFile string, options []Opti
 	c.saver = pki.NewSaver(identityFile, credentials, config.Logger)
 	config.ReadSavedRootID = c.saver.ReadSavedRootID
 	config.ReportFailure = func(err error) { go c.adoptReplacedKey(c.machine.Credentials(), err) }
-	c.machine = device.NewMachine(credentials, config, output{c})
+	c.machine = client.NewMachine(credentials, config, output{c})
 	return c, nil
 }
 
 // await is runOperation, which it repeats with the key of a new enrollment after UNAUTHENTICATED.
-func (c *Client) await(ctx context.Context, start func(now clock.Instant, done func(error)) device.Cancel) error {
+func (c *Client) await(ctx context.Context, start func(now clock.Instant, done func(error)) client.Cancel) error {
 	used := c.machine.Credentials()
 	err := c.runOperation(ctx, start)
 	if err != nil && c.adoptReplacedKey(used, err) {
@@ -126,7 +126,7 @@ func (c *Client) await(ctx context.Context, start func(now clock.Instant, done f
 
 // runOperation starts an operation with the lock held, and returns the error that it passes to done.
 // If ctx ends first, the operation is canceled.
-func (c *Client) runOperation(ctx context.Context, start func(now clock.Instant, done func(error)) device.Cancel) error {
+func (c *Client) runOperation(ctx context.Context, start func(now clock.Instant, done func(error)) client.Cancel) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
@@ -172,7 +172,7 @@ func (c *Client) Roam(ctx context.Context, routerName string) error {
 	if allowed := c.options.Routers; len(allowed) > 0 && !slices.Contains(allowed, routerName) {
 		return fmt.Errorf("%w: router=%q is not among those of WithRouters: %q", ErrInvalidArgument, routerName, allowed)
 	}
-	return c.await(ctx, func(now clock.Instant, done func(error)) device.Cancel {
+	return c.await(ctx, func(now clock.Instant, done func(error)) client.Cancel {
 		return c.machine.Roam(now, routerName, done)
 	})
 }

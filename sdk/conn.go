@@ -4,9 +4,9 @@ import (
 	"net"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint"
-	"github.com/wirrin-logistics/holdfast/internal/endpoint/device"
 	"github.com/wirrin-logistics/holdfast/internal/wire/driver"
 )
 
@@ -16,7 +16,7 @@ type Conn struct {
 	conn *endpoint.Conn
 	// driver and channel are nil for an accepted connection.
 	driver  *driver.Driver
-	channel *device.Channel
+	channel *client.Channel
 }
 
 // Route describes the circuit that a dialed connection uses.

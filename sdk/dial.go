@@ -5,9 +5,9 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint"
-	"github.com/wirrin-logistics/holdfast/internal/endpoint/device"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
 
@@ -24,7 +24,7 @@ func (c *Client) Dial(ctx context.Context, service string) (*Conn, error) {
 // host receives earlyData, at most once. If the error matches
 // ErrOutcomeUnknown, a host may have received it. After any other error none has.
 func (c *Client) DialEarly(ctx context.Context, service string, earlyData []byte) (*Conn, error) {
-	return c.dial(ctx, device.DialRequest{Service: service, Network: endpoint.NetworkTCP, EarlyData: earlyData, MayTruncate: true})
+	return c.dial(ctx, client.DialRequest{Service: service, Network: endpoint.NetworkTCP, EarlyData: earlyData, MayTruncate: true})
 }
 
 // DialPacket returns a flow of datagrams to service. The Conn also implements net.PacketConn.
@@ -36,7 +36,7 @@ func (c *Client) DialPacket(ctx context.Context, service string) (*Conn, error) 
 // service's addresses. The host gets destination, such as HOST:PORT, from Conn.Destination.
 // Unlike Dial, it returns ErrRejected as soon as every host has refused.
 func (c *Client) DialDestination(ctx context.Context, service, network, destination string) (*Conn, error) {
-	return c.dial(ctx, device.DialRequest{Service: service, Network: network, Destination: destination, FailsOnRefusal: true})
+	return c.dial(ctx, client.DialRequest{Service: service, Network: network, Destination: destination, FailsOnRefusal: true})
 }
 
 type routeKey struct{}
@@ -51,13 +51,13 @@ func WithOneRoute(ctx context.Context, isSecond bool) context.Context {
 	return context.WithValue(ctx, routeKey{}, &route)
 }
 
-func (c *Client) dial(ctx context.Context, request device.DialRequest) (*Conn, error) {
+func (c *Client) dial(ctx context.Context, request client.DialRequest) (*Conn, error) {
 	request.OnlyRoute, _ = ctx.Value(routeKey{}).(*protocol.Route)
 	conn := &Conn{driver: c.driver}
 	// unqueued is the early data for which the memory limit had no room.
 	var unqueued []byte
-	err := c.await(ctx, func(now clock.Instant, done func(error)) device.Cancel {
-		return c.machine.Dial(now, request, func(channel *device.Channel, err error) {
+	err := c.await(ctx, func(now clock.Instant, done func(error)) client.Cancel {
+		return c.machine.Dial(now, request, func(channel *client.Channel, err error) {
 			if err == nil {
 				conn.channel = channel
 				conn.conn = endpoint.NewConn(c.driver, channel.Stream())

@@ -2,7 +2,7 @@ package sdk
 
 import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
-	"github.com/wirrin-logistics/holdfast/internal/endpoint/device"
+	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/stream"
 )
 
@@ -24,7 +24,7 @@ var (
 	// ErrReset means that a connection ended before its data was complete.
 	ErrReset = stream.ErrReset
 	// ErrClosed means that the Client is closed. It also matches net.ErrClosed.
-	ErrClosed = device.ErrClosed
+	ErrClosed = client.ErrClosed
 )
 
 // These errors are retried. When a context ends, the error that the call

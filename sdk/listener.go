@@ -6,9 +6,9 @@ import (
 	"net"
 	"slices"
 
+	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint"
-	"github.com/wirrin-logistics/holdfast/internal/endpoint/device"
 	"github.com/wirrin-logistics/holdfast/internal/wire/driver"
 )
 
@@ -16,7 +16,7 @@ import (
 type Listener struct {
 	service  string
 	driver   *driver.Driver
-	listener *device.Listener
+	listener *client.Listener
 	// queue is nil under a packetListener. closeQueue closes either kind of queue.
 	queue      *endpoint.AcceptQueue
 	closeQueue func()
@@ -40,14 +40,14 @@ type incomingQueue interface {
 }
 
 // listen calls createQueue for each attempt, because a failed one closes its queue.
-func (c *Client) listen(ctx context.Context, request device.ListenOptions, createQueue func(*Listener) incomingQueue) (*Listener, error) {
+func (c *Client) listen(ctx context.Context, request client.ListenOptions, createQueue func(*Listener) incomingQueue) (*Listener, error) {
 	// A host pings its routers every second.
 	c.driver.UseKernelTimer()
 	listener := &Listener{service: request.Service, driver: c.driver}
-	err := c.await(ctx, func(now clock.Instant, done func(error)) device.Cancel {
+	err := c.await(ctx, func(now clock.Instant, done func(error)) client.Cancel {
 		queue := createQueue(listener)
 		request.Accept, request.OnFinish, listener.closeQueue = queue.Offer, queue.CloseLocked, queue.CloseLocked
-		return c.machine.Listen(now, request, func(started *device.Listener, err error) {
+		return c.machine.Listen(now, request, func(started *client.Listener, err error) {
 			listener.listener = started
 			done(err)
 		})

@@ -7,12 +7,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint"
-	"github.com/wirrin-logistics/holdfast/internal/endpoint/device"
 )
 
 type clientOptions struct {
-	device.Config
+	client.Config
 	controller string
 	network    Network
 	// These two may be nil. They are called without the lock.
@@ -90,12 +90,12 @@ func WithMemoryLimit(limit int64) Option {
 }
 
 type listenOptions struct {
-	device.ListenOptions
+	client.ListenOptions
 	isManual bool
 }
 
 func newListenOptions(service string, options []ListenOption) listenOptions {
-	settings := listenOptions{ListenOptions: device.ListenOptions{Service: service, Network: endpoint.NetworkTCP, RouterCount: 2}}
+	settings := listenOptions{ListenOptions: client.ListenOptions{Service: service, Network: endpoint.NetworkTCP, RouterCount: 2}}
 	for _, option := range options {
 		option(&settings)
 	}

@@ -10,8 +10,8 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
+	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/endpoint/device"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire/driver"
 	"github.com/wirrin-logistics/holdfast/internal/wire/netdial"
@@ -31,10 +31,10 @@ const closeFlushTimeout = time.Second
 // A service view is the largest frame.
 var connectionLimits = transport.Limits{MaxFrameSize: 16 << 20, MaxQueueSize: 32 << 20}
 
-// output is the device.Output of a Client. That interface's methods run with the lock held.
+// output is the client.Output of a Client. That interface's methods run with the lock held.
 type output struct{ *Client }
 
-func (o output) Connect(attachment *device.Attachment, timeout time.Duration) {
+func (o output) Connect(attachment *client.Attachment, timeout time.Duration) {
 	go func() {
 		if err := o.connectRouter(attachment, timeout); err != nil {
 			o.reportDisconnect(attachment, err)
@@ -42,8 +42,8 @@ func (o output) Connect(attachment *device.Attachment, timeout time.Duration) {
 	}()
 }
 
-// connectRouter does the steps of device.Output.Connect, and leaves the frames to another goroutine.
-func (c *Client) connectRouter(attachment *device.Attachment, timeout time.Duration) error {
+// connectRouter does the steps of client.Output.Connect, and leaves the frames to another goroutine.
+func (c *Client) connectRouter(attachment *client.Attachment, timeout time.Duration) error {
 	router := attachment.Router()
 	socket, roundTrip, err := netdial.DialTimed(c.lifetime, c.options.network.Dial, router.Address, timeout)
 	if err != nil {
@@ -88,7 +88,7 @@ func (c *Client) connectRouter(attachment *device.Attachment, timeout time.Durat
 	return nil
 }
 
-func (c *Client) reportDisconnect(attachment *device.Attachment, cause error) {
+func (c *Client) reportDisconnect(attachment *client.Attachment, cause error) {
 	c.driver.Run(func(now clock.Instant) { c.machine.HandleDisconnect(now, attachment, cause) })
 }
 

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/endpoint/device"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -34,7 +34,7 @@ type View struct {
 // returns that view.
 func (c *Client) Services(ctx context.Context) (View, error) {
 	var reply *wirev1.LookupReply
-	err := c.await(ctx, func(now clock.Instant, done func(error)) device.Cancel {
+	err := c.await(ctx, func(now clock.Instant, done func(error)) client.Cancel {
 		return c.machine.Lookup(now, func(view *wirev1.LookupReply, err error) {
 			reply = view
 			c.refreshUnreadViews(view)

@@ -7,15 +7,15 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
+	dialmachine "github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint"
-	dialmachine "github.com/wirrin-logistics/holdfast/internal/endpoint/device"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-// device runs a device.Machine as sdk.Client does, and implements its Output.
+// device runs a client.Machine as sdk.Client does, and implements its Output.
 type device struct {
 	*process
 	// nextConnectDelays is added once to the measured round trip of a router, as a pause of the device would.
@@ -26,7 +26,7 @@ type device struct {
 	hasRegion bool
 	// routerNames is in order of preference.
 	routerNames []string
-	// ingressCheckInterval is as in device.Config.
+	// ingressCheckInterval is as in client.Config.
 	ingressCheckInterval time.Duration
 	// service is the one that it hosts, or "" for a client.
 	service  string

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
+	dialmachine "github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint"
-	dialmachine "github.com/wirrin-logistics/holdfast/internal/endpoint/device"
 )
 
 // Both routers hold the session and its tickets, and each has failed a request for want of a controller.

@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	dialmachine "github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint"
-	dialmachine "github.com/wirrin-logistics/holdfast/internal/endpoint/device"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
 
@@ -34,7 +34,7 @@ type pattern struct {
 	isKeptOpen bool
 	// clientPeriod and hostPeriod are the times between further writes, or 0.
 	clientPeriod, hostPeriod time.Duration
-	// onlyRoute and failsOnRefusal are as in device.DialRequest.
+	// onlyRoute and failsOnRefusal are as in client.DialRequest.
 	onlyRoute      *protocol.Route
 	failsOnRefusal bool
 }
