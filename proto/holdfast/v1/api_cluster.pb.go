@@ -156,8 +156,10 @@ type ClusterStatus struct {
 	ProviderWarnings []string `protobuf:"bytes,21,rep,name=provider_warnings,json=providerWarnings,proto3" json:"provider_warnings,omitempty"`
 	// The one of warnings, if any, that names the writes in doubt at this controller. The Go client gathers these too.
 	DoubtWarning string `protobuf:"bytes,50,opt,name=doubt_warning,json=doubtWarning,proto3" json:"doubt_warning,omitempty"`
-	// What an admin must do to restore the cluster's failure tolerance, if it has quorum.
+	// What an admin must do to restore writes and logins or, with quorum, the cluster's failure tolerance.
 	NextStep string `protobuf:"bytes,22,opt,name=next_step,json=nextStep,proto3" json:"next_step,omitempty"`
+	// Whether cluster time cannot start, because no router knows it and no two wall clocks agree.
+	HasClockConflict bool `protobuf:"varint,80,opt,name=has_clock_conflict,json=hasClockConflict,proto3" json:"has_clock_conflict,omitempty"`
 	// The caller's name, and its role: admin, helpdesk or viewer. Both are empty on the local socket.
 	Caller     string `protobuf:"bytes,23,opt,name=caller,proto3" json:"caller,omitempty"`
 	CallerRole string `protobuf:"bytes,24,opt,name=caller_role,json=callerRole,proto3" json:"caller_role,omitempty"`
@@ -339,6 +341,13 @@ func (x *ClusterStatus) GetNextStep() string {
 		return x.NextStep
 	}
 	return ""
+}
+
+func (x *ClusterStatus) GetHasClockConflict() bool {
+	if x != nil {
+		return x.HasClockConflict
+	}
+	return false
 }
 
 func (x *ClusterStatus) GetCaller() string {
@@ -578,9 +587,15 @@ type MemberStatus struct {
 	// The controller's release. It is set like lease.
 	Version string `protobuf:"bytes,22,opt,name=version,proto3" json:"version,omitempty"`
 	// Whether the disk of a reachable member is full or stalled, so that it stores no write.
-	DiskStalled   bool `protobuf:"varint,70,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DiskStalled bool `protobuf:"varint,70,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
+	// The absolute data directory on the member's host. It is set for the controller that answered, and for a reachable one without quorum.
+	DataDirectory string `protobuf:"bytes,80,opt,name=data_directory,json=dataDirectory,proto3" json:"data_directory,omitempty"`
+	// Whether the member came back with an empty or old disk, and Raft still counts the vote that it has lost.
+	HasLostVote bool `protobuf:"varint,81,opt,name=has_lost_vote,json=hasLostVote,proto3" json:"has_lost_vote,omitempty"`
+	// Whether the member's credentials file lists a later membership than its data directory, which is therefore an old copy. It is set like lease.
+	HasOldMembership bool `protobuf:"varint,82,opt,name=has_old_membership,json=hasOldMembership,proto3" json:"has_old_membership,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *MemberStatus) Reset() {
@@ -721,6 +736,27 @@ func (x *MemberStatus) GetVersion() string {
 func (x *MemberStatus) GetDiskStalled() bool {
 	if x != nil {
 		return x.DiskStalled
+	}
+	return false
+}
+
+func (x *MemberStatus) GetDataDirectory() string {
+	if x != nil {
+		return x.DataDirectory
+	}
+	return ""
+}
+
+func (x *MemberStatus) GetHasLostVote() bool {
+	if x != nil {
+		return x.HasLostVote
+	}
+	return false
+}
+
+func (x *MemberStatus) GetHasOldMembership() bool {
+	if x != nil {
+		return x.HasOldMembership
 	}
 	return false
 }
@@ -2010,7 +2046,7 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\x05saved\x18\x01 \x01(\bR\x05saved\x121\n" +
 	"\x06blocks\x18\x02 \x03(\v2\x19.holdfast.v1.PendingBlockR\x06blocks\x12\x18\n" +
 	"\arefused\x18\x03 \x01(\bR\arefused\"\x12\n" +
-	"\x10GetStatusRequest\"\xbd\a\n" +
+	"\x10GetStatusRequest\"\xeb\a\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12#\n" +
@@ -2035,7 +2071,8 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\x15is_outage_unconfirmed\x18x \x01(\bR\x13isOutageUnconfirmed\x12+\n" +
 	"\x11provider_warnings\x18\x15 \x03(\tR\x10providerWarnings\x12#\n" +
 	"\rdoubt_warning\x182 \x01(\tR\fdoubtWarning\x12\x1b\n" +
-	"\tnext_step\x18\x16 \x01(\tR\bnextStep\x12\x16\n" +
+	"\tnext_step\x18\x16 \x01(\tR\bnextStep\x12,\n" +
+	"\x12has_clock_conflict\x18P \x01(\bR\x10hasClockConflict\x12\x16\n" +
 	"\x06caller\x18\x17 \x01(\tR\x06caller\x12\x1f\n" +
 	"\vcaller_role\x18\x18 \x01(\tR\n" +
 	"callerRole\x12.\n" +
@@ -2052,7 +2089,7 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\x05Lease\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x03R\x05ageMs\x12)\n" +
 	"\x11logins_stop_in_ms\x18\x02 \x01(\x03R\x0eloginsStopInMs\x12'\n" +
-	"\x10dials_stop_in_ms\x18\x03 \x01(\x03R\rdialsStopInMs\"\xd4\x03\n" +
+	"\x10dials_stop_in_ms\x18\x03 \x01(\x03R\rdialsStopInMs\"\xcd\x04\n" +
 	"\fMemberStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -2072,7 +2109,10 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"suspension\x12'\n" +
 	"\x0fremoval_pending\x18\x15 \x01(\bR\x0eremovalPending\x12\x18\n" +
 	"\aversion\x18\x16 \x01(\tR\aversion\x12!\n" +
-	"\fdisk_stalled\x18F \x01(\bR\vdiskStalled\"/\n" +
+	"\fdisk_stalled\x18F \x01(\bR\vdiskStalled\x12%\n" +
+	"\x0edata_directory\x18P \x01(\tR\rdataDirectory\x12\"\n" +
+	"\rhas_lost_vote\x18Q \x01(\bR\vhasLostVote\x12,\n" +
+	"\x12has_old_membership\x18R \x01(\bR\x10hasOldMembership\"/\n" +
 	"\x15TransferLeaderRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\"0\n" +
 	"\x16TransferLeaderResponse\x12\x16\n" +

@@ -82,6 +82,7 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 	r.IsOutageUnconfirmed = m.IsOutageUnconfirmed
 	r.DoubtWarning = m.DoubtWarning
 	r.NextStep = m.NextStep
+	r.HasClockConflict = m.HasClockConflict
 	r.Caller = m.Caller
 	r.CallerRole = m.CallerRole
 	r.Network = m.Network.CloneVT()
@@ -209,6 +210,9 @@ func (m *MemberStatus) CloneVT() *MemberStatus {
 	r.RemovalPending = m.RemovalPending
 	r.Version = m.Version
 	r.DiskStalled = m.DiskStalled
+	r.DataDirectory = m.DataDirectory
+	r.HasLostVote = m.HasLostVote
+	r.HasOldMembership = m.HasOldMembership
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -782,6 +786,9 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 	if this.DoubtWarning != that.DoubtWarning {
 		return false
 	}
+	if this.HasClockConflict != that.HasClockConflict {
+		return false
+	}
 	if !this.Ingresses.EqualVT(that.Ingresses) {
 		return false
 	}
@@ -943,6 +950,15 @@ func (this *MemberStatus) EqualVT(that *MemberStatus) bool {
 		return false
 	}
 	if this.DiskStalled != that.DiskStalled {
+		return false
+	}
+	if this.DataDirectory != that.DataDirectory {
+		return false
+	}
+	if this.HasLostVote != that.HasLostVote {
+		return false
+	}
+	if this.HasOldMembership != that.HasOldMembership {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1673,6 +1689,18 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if m.HasClockConflict {
+		i--
+		if m.HasClockConflict {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.DoubtWarning) > 0 {
 		i -= len(m.DoubtWarning)
 		copy(dAtA[i:], m.DoubtWarning)
@@ -2042,6 +2070,39 @@ func (m *MemberStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasOldMembership {
+		i--
+		if m.HasOldMembership {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.HasLostVote {
+		i--
+		if m.HasLostVote {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
+	}
+	if len(m.DataDirectory) > 0 {
+		i -= len(m.DataDirectory)
+		copy(dAtA[i:], m.DataDirectory)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DataDirectory)))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.DiskStalled {
 		i--
@@ -3413,6 +3474,9 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HasClockConflict {
+		n += 3
+	}
 	if m.Ingresses != nil {
 		l = m.Ingresses.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3550,6 +3614,16 @@ func (m *MemberStatus) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.DiskStalled {
+		n += 3
+	}
+	l = len(m.DataDirectory)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasLostVote {
+		n += 3
+	}
+	if m.HasOldMembership {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -4840,6 +4914,26 @@ func (m *ClusterStatus) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.DoubtWarning = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasClockConflict", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasClockConflict = bool(v != 0)
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Ingresses", wireType)
@@ -5769,6 +5863,78 @@ func (m *MemberStatus) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.DiskStalled = bool(v != 0)
+		case 80:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DataDirectory", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DataDirectory = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLostVote", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLostVote = bool(v != 0)
+		case 82:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasOldMembership", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasOldMembership = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -482,7 +482,7 @@ type Status struct {
 	Suspension   Suspension `protobuf:"varint,19,opt,name=suspension,proto3,enum=holdfast.peer.v1.Suspension" json:"suspension,omitempty"`
 	// Whether the last write of the log returned an error, or is overdue while another voter's disk works. disk_stalled is then set too.
 	DiskFailed bool `protobuf:"varint,20,opt,name=disk_failed,json=diskFailed,proto3" json:"disk_failed,omitempty"`
-	// The controllers in the sender's Raft configuration, which is that of membership_index.
+	// The controllers in the latest Raft configuration that the sender's log or credentials hold, which is that of membership_index.
 	MemberIds       []uint32 `protobuf:"varint,30,rep,packed,name=member_ids,json=memberIds,proto3" json:"member_ids,omitempty"`
 	MembershipIndex uint64   `protobuf:"varint,31,opt,name=membership_index,json=membershipIndex,proto3" json:"membership_index,omitempty"`
 	// The hash of the configuration at index. A v0.4.0 controller sends 0.
@@ -491,8 +491,13 @@ type Status struct {
 	MaxRevision uint32 `protobuf:"varint,70,opt,name=max_revision,json=maxRevision,proto3" json:"max_revision,omitempty"`
 	// The voters that the sender reaches are a majority only with some whose disk is full or stalled.
 	NeedsStalledDisk bool `protobuf:"varint,71,opt,name=needs_stalled_disk,json=needsStalledDisk,proto3" json:"needs_stalled_disk,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Whether the sender has renewed its lease since its process started, so that its log lacks no committed entry
+	// that it has ever acknowledged. quorum implies it.
+	HasRenewedSinceStart bool `protobuf:"varint,80,opt,name=has_renewed_since_start,json=hasRenewedSinceStart,proto3" json:"has_renewed_since_start,omitempty"`
+	// The sender's absolute data directory, for the commands that status suggests. It is set while quorum is false.
+	DataDirectory string `protobuf:"bytes,81,opt,name=data_directory,json=dataDirectory,proto3" json:"data_directory,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -698,6 +703,20 @@ func (x *Status) GetNeedsStalledDisk() bool {
 		return x.NeedsStalledDisk
 	}
 	return false
+}
+
+func (x *Status) GetHasRenewedSinceStart() bool {
+	if x != nil {
+		return x.HasRenewedSinceStart
+	}
+	return false
+}
+
+func (x *Status) GetDataDirectory() string {
+	if x != nil {
+		return x.DataDirectory
+	}
+	return ""
 }
 
 // Forward is proposed only by the leader of term, and only while it is recent.
@@ -1210,7 +1229,7 @@ const file_holdfast_peer_v1_peer_proto_rawDesc = "" +
 	"\ftail_request\x18\f \x01(\v2\x1d.holdfast.peer.v1.TailRequestH\x00R\vtailRequest\x12<\n" +
 	"\n" +
 	"tail_reply\x18\r \x01(\v2\x1b.holdfast.peer.v1.TailReplyH\x00R\ttailReplyB\x06\n" +
-	"\x04body\"\xdc\a\n" +
+	"\x04body\"\xba\b\n" +
 	"\x06Status\x124\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x1e.holdfast.wire.v1.ClusterEpochR\x05epoch\x12\x17\n" +
 	"\araft_id\x18\x02 \x01(\x04R\x06raftId\x12\x1d\n" +
@@ -1244,7 +1263,9 @@ const file_holdfast_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
 	"state_hash\x182 \x01(\x06R\tstateHash\x12!\n" +
 	"\fmax_revision\x18F \x01(\rR\vmaxRevision\x12,\n" +
-	"\x12needs_stalled_disk\x18G \x01(\bR\x10needsStalledDisk\"T\n" +
+	"\x12needs_stalled_disk\x18G \x01(\bR\x10needsStalledDisk\x125\n" +
+	"\x17has_renewed_since_start\x18P \x01(\bR\x14hasRenewedSinceStart\x12%\n" +
+	"\x0edata_directory\x18Q \x01(\tR\rdataDirectory\"T\n" +
 	"\aForward\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1c\n" +

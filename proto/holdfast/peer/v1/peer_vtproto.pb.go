@@ -196,6 +196,8 @@ func (m *Status) CloneVT() *Status {
 	r.StateHash = m.StateHash
 	r.MaxRevision = m.MaxRevision
 	r.NeedsStalledDisk = m.NeedsStalledDisk
+	r.HasRenewedSinceStart = m.HasRenewedSinceStart
+	r.DataDirectory = m.DataDirectory
 	if rhs := m.Epoch; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.ClusterEpoch }); ok {
 			r.Epoch = vtpb.CloneVT()
@@ -818,6 +820,12 @@ func (this *Status) EqualVT(that *Status) bool {
 		return false
 	}
 	if this.NeedsStalledDisk != that.NeedsStalledDisk {
+		return false
+	}
+	if this.HasRenewedSinceStart != that.HasRenewedSinceStart {
+		return false
+	}
+	if this.DataDirectory != that.DataDirectory {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1461,6 +1469,27 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.DataDirectory) > 0 {
+		i -= len(m.DataDirectory)
+		copy(dAtA[i:], m.DataDirectory)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DataDirectory)))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x8a
+	}
+	if m.HasRenewedSinceStart {
+		i--
+		if m.HasRenewedSinceStart {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.NeedsStalledDisk {
 		i--
@@ -2439,6 +2468,13 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.NeedsStalledDisk {
 		n += 3
+	}
+	if m.HasRenewedSinceStart {
+		n += 3
+	}
+	l = len(m.DataDirectory)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3956,6 +3992,58 @@ func (m *Status) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.NeedsStalledDisk = bool(v != 0)
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasRenewedSinceStart", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasRenewedSinceStart = bool(v != 0)
+		case 81:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DataDirectory", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DataDirectory = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
