@@ -40,6 +40,7 @@ type CircuitMessage struct {
 	//	*CircuitMessage_Denied
 	//	*CircuitMessage_NoListener
 	//	*CircuitMessage_Load
+	//	*CircuitMessage_AttributeRequest
 	Body isCircuitMessage_Body `protobuf_oneof:"body"`
 	// To a listener: an encoded Signed ServiceStatement, and AttributeStatement. Either may be absent.
 	ServiceStatement   []byte `protobuf:"bytes,40,opt,name=service_statement,json=serviceStatement,proto3" json:"service_statement,omitempty"`
@@ -168,6 +169,15 @@ func (x *CircuitMessage) GetLoad() *Load {
 	return nil
 }
 
+func (x *CircuitMessage) GetAttributeRequest() *AttributeRequest {
+	if x != nil {
+		if x, ok := x.Body.(*CircuitMessage_AttributeRequest); ok {
+			return x.AttributeRequest
+		}
+	}
+	return nil
+}
+
 func (x *CircuitMessage) GetServiceStatement() []byte {
 	if x != nil {
 		return x.ServiceStatement
@@ -239,6 +249,11 @@ type CircuitMessage_Load struct {
 	Load *Load `protobuf:"bytes,50,opt,name=load,proto3,oneof"`
 }
 
+type CircuitMessage_AttributeRequest struct {
+	// From a listener, to its egress and to the ingress. Each asks a controller, and sends the attribute_statement that it gets.
+	AttributeRequest *AttributeRequest `protobuf:"bytes,120,opt,name=attribute_request,json=attributeRequest,proto3,oneof"`
+}
+
 func (*CircuitMessage_Audit) isCircuitMessage_Body() {}
 
 func (*CircuitMessage_AuditReply) isCircuitMessage_Body() {}
@@ -255,6 +270,61 @@ func (*CircuitMessage_NoListener) isCircuitMessage_Body() {}
 
 func (*CircuitMessage_Load) isCircuitMessage_Body() {}
 
+func (*CircuitMessage_AttributeRequest) isCircuitMessage_Body() {}
+
+// AttributeRequest asks for the current AttributeStatement of a caller that has a circuit to the listener.
+type AttributeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IdentityId    uint32                 `protobuf:"varint,1,opt,name=identity_id,json=identityId,proto3" json:"identity_id,omitempty"`
+	KeyPrefix     uint64                 `protobuf:"fixed64,2,opt,name=key_prefix,json=keyPrefix,proto3" json:"key_prefix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttributeRequest) Reset() {
+	*x = AttributeRequest{}
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttributeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttributeRequest) ProtoMessage() {}
+
+func (x *AttributeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttributeRequest.ProtoReflect.Descriptor instead.
+func (*AttributeRequest) Descriptor() ([]byte, []int) {
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *AttributeRequest) GetIdentityId() uint32 {
+	if x != nil {
+		return x.IdentityId
+	}
+	return 0
+}
+
+func (x *AttributeRequest) GetKeyPrefix() uint64 {
+	if x != nil {
+		return x.KeyPrefix
+	}
+	return 0
+}
+
 // StatementFragment is a range of an encoded Signed ServiceStatement. The ranges are sent in order, on one path.
 type StatementFragment struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -267,7 +337,7 @@ type StatementFragment struct {
 
 func (x *StatementFragment) Reset() {
 	*x = StatementFragment{}
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[1]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -279,7 +349,7 @@ func (x *StatementFragment) String() string {
 func (*StatementFragment) ProtoMessage() {}
 
 func (x *StatementFragment) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[1]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -292,7 +362,7 @@ func (x *StatementFragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementFragment.ProtoReflect.Descriptor instead.
 func (*StatementFragment) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{1}
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *StatementFragment) GetOffset() uint32 {
@@ -327,7 +397,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[2]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -339,7 +409,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[2]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -352,7 +422,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{2}
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Audit) GetCircuits() []*AuditedCircuit {
@@ -375,7 +445,7 @@ type AuditedCircuit struct {
 
 func (x *AuditedCircuit) Reset() {
 	*x = AuditedCircuit{}
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[3]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -387,7 +457,7 @@ func (x *AuditedCircuit) String() string {
 func (*AuditedCircuit) ProtoMessage() {}
 
 func (x *AuditedCircuit) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[3]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -400,7 +470,7 @@ func (x *AuditedCircuit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditedCircuit.ProtoReflect.Descriptor instead.
 func (*AuditedCircuit) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{3}
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AuditedCircuit) GetSequence() uint64 {
@@ -436,14 +506,16 @@ type AuditReply struct {
 	// Circuits that the ingress does not hold.
 	UnknownSequences []uint64 `protobuf:"varint,1,rep,packed,name=unknown_sequences,json=unknownSequences,proto3" json:"unknown_sequences,omitempty"`
 	// The ingress's current routes to this listener.
-	Routes        []*Route `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"`
+	Routes []*Route `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"`
+	// For each of unknown_sequences, as in Closed.ages_ms.
+	UnknownAgesMs []uint32 `protobuf:"varint,3,rep,packed,name=unknown_ages_ms,json=unknownAgesMs,proto3" json:"unknown_ages_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AuditReply) Reset() {
 	*x = AuditReply{}
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[4]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -455,7 +527,7 @@ func (x *AuditReply) String() string {
 func (*AuditReply) ProtoMessage() {}
 
 func (x *AuditReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[4]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -468,7 +540,7 @@ func (x *AuditReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditReply.ProtoReflect.Descriptor instead.
 func (*AuditReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{4}
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AuditReply) GetUnknownSequences() []uint64 {
@@ -485,6 +557,13 @@ func (x *AuditReply) GetRoutes() []*Route {
 	return nil
 }
 
+func (x *AuditReply) GetUnknownAgesMs() []uint32 {
+	if x != nil {
+		return x.UnknownAgesMs
+	}
+	return nil
+}
+
 // Closed ends circuits. With CIRCUIT_LOST their streams may resume on new
 // circuits for resume_within_ms. Any other code resets them.
 type Closed struct {
@@ -492,13 +571,15 @@ type Closed struct {
 	Sequences      []uint64               `protobuf:"varint,1,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
 	Error          *v1.Error              `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	ResumeWithinMs uint32                 `protobuf:"varint,3,opt,name=resume_within_ms,json=resumeWithinMs,proto3" json:"resume_within_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From an ingress: for each of sequences, a lower bound of the time since the circuit closed. A missing value is 0.
+	AgesMs        []uint32 `protobuf:"varint,4,rep,packed,name=ages_ms,json=agesMs,proto3" json:"ages_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Closed) Reset() {
 	*x = Closed{}
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[5]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +591,7 @@ func (x *Closed) String() string {
 func (*Closed) ProtoMessage() {}
 
 func (x *Closed) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[5]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +604,7 @@ func (x *Closed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closed.ProtoReflect.Descriptor instead.
 func (*Closed) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{5}
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Closed) GetSequences() []uint64 {
@@ -547,6 +628,13 @@ func (x *Closed) GetResumeWithinMs() uint32 {
 	return 0
 }
 
+func (x *Closed) GetAgesMs() []uint32 {
+	if x != nil {
+		return x.AgesMs
+	}
+	return nil
+}
+
 type Probe struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -555,7 +643,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[6]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +655,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[6]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +668,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{6}
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{7}
 }
 
 type Acknowledgment struct {
@@ -591,7 +679,7 @@ type Acknowledgment struct {
 
 func (x *Acknowledgment) Reset() {
 	*x = Acknowledgment{}
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[7]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +691,7 @@ func (x *Acknowledgment) String() string {
 func (*Acknowledgment) ProtoMessage() {}
 
 func (x *Acknowledgment) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[7]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +704,7 @@ func (x *Acknowledgment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgment.ProtoReflect.Descriptor instead.
 func (*Acknowledgment) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{7}
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{8}
 }
 
 // Denied resets every circuit of one identity between this ingress and this
@@ -632,7 +720,7 @@ type Denied struct {
 
 func (x *Denied) Reset() {
 	*x = Denied{}
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[8]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -644,7 +732,7 @@ func (x *Denied) String() string {
 func (*Denied) ProtoMessage() {}
 
 func (x *Denied) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[8]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -657,7 +745,7 @@ func (x *Denied) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Denied.ProtoReflect.Descriptor instead.
 func (*Denied) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{8}
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Denied) GetIdentityId() uint32 {
@@ -691,7 +779,7 @@ type NoListener struct {
 
 func (x *NoListener) Reset() {
 	*x = NoListener{}
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[9]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +791,7 @@ func (x *NoListener) String() string {
 func (*NoListener) ProtoMessage() {}
 
 func (x *NoListener) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[9]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +804,7 @@ func (x *NoListener) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoListener.ProtoReflect.Descriptor instead.
 func (*NoListener) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{9}
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NoListener) GetHasExited() bool {
@@ -730,7 +818,7 @@ var File_holdfast_wire_v1_circuit_proto protoreflect.FileDescriptor
 
 const file_holdfast_wire_v1_circuit_proto_rawDesc = "" +
 	"\n" +
-	"\x1eholdfast/wire/v1/circuit.proto\x12\x10holdfast.wire.v1\x1a\x17holdfast/v1/error.proto\x1a\x1bholdfast/wire/v1/load.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\xf1\x05\n" +
+	"\x1eholdfast/wire/v1/circuit.proto\x12\x10holdfast.wire.v1\x1a\x17holdfast/v1/error.proto\x1a\x1bholdfast/wire/v1/load.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\xc4\x06\n" +
 	"\x0eCircuitMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12/\n" +
@@ -743,12 +831,18 @@ const file_holdfast_wire_v1_circuit_proto_rawDesc = "" +
 	"\x06denied\x18\a \x01(\v2\x18.holdfast.wire.v1.DeniedH\x00R\x06denied\x12?\n" +
 	"\vno_listener\x18\b \x01(\v2\x1c.holdfast.wire.v1.NoListenerH\x00R\n" +
 	"noListener\x12,\n" +
-	"\x04load\x182 \x01(\v2\x16.holdfast.wire.v1.LoadH\x00R\x04load\x12+\n" +
+	"\x04load\x182 \x01(\v2\x16.holdfast.wire.v1.LoadH\x00R\x04load\x12Q\n" +
+	"\x11attribute_request\x18x \x01(\v2\".holdfast.wire.v1.AttributeRequestH\x00R\x10attributeRequest\x12+\n" +
 	"\x11service_statement\x18( \x01(\fR\x10serviceStatement\x12/\n" +
 	"\x13attribute_statement\x18) \x01(\fR\x12attributeStatement\x12@\n" +
 	"\x1dclose_on_session_expiry_index\x18Z \x01(\x04R\x19closeOnSessionExpiryIndex\x12R\n" +
 	"\x12statement_fragment\x18[ \x01(\v2#.holdfast.wire.v1.StatementFragmentR\x11statementFragmentB\x06\n" +
-	"\x04body\"^\n" +
+	"\x04body\"R\n" +
+	"\x10AttributeRequest\x12\x1f\n" +
+	"\videntity_id\x18\x01 \x01(\rR\n" +
+	"identityId\x12\x1d\n" +
+	"\n" +
+	"key_prefix\x18\x02 \x01(\x06R\tkeyPrefix\"^\n" +
 	"\x11StatementFragment\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\rR\x06offset\x12\x1d\n" +
 	"\n" +
@@ -762,15 +856,17 @@ const file_holdfast_wire_v1_circuit_proto_rawDesc = "" +
 	"identityId\x12\x1d\n" +
 	"\n" +
 	"key_prefix\x18\x03 \x01(\x06R\tkeyPrefix\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\x04R\x05index\"j\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\"\x92\x01\n" +
 	"\n" +
 	"AuditReply\x12+\n" +
 	"\x11unknown_sequences\x18\x01 \x03(\x04R\x10unknownSequences\x12/\n" +
-	"\x06routes\x18\x02 \x03(\v2\x17.holdfast.wire.v1.RouteR\x06routes\"z\n" +
+	"\x06routes\x18\x02 \x03(\v2\x17.holdfast.wire.v1.RouteR\x06routes\x12&\n" +
+	"\x0funknown_ages_ms\x18\x03 \x03(\rR\runknownAgesMs\"\x93\x01\n" +
 	"\x06Closed\x12\x1c\n" +
 	"\tsequences\x18\x01 \x03(\x04R\tsequences\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.holdfast.v1.ErrorR\x05error\x12(\n" +
-	"\x10resume_within_ms\x18\x03 \x01(\rR\x0eresumeWithinMs\"\a\n" +
+	"\x10resume_within_ms\x18\x03 \x01(\rR\x0eresumeWithinMs\x12\x17\n" +
+	"\aages_ms\x18\x04 \x03(\rR\x06agesMs\"\a\n" +
 	"\x05Probe\"\x10\n" +
 	"\x0eAcknowledgment\"r\n" +
 	"\x06Denied\x12\x1f\n" +
@@ -796,41 +892,43 @@ func file_holdfast_wire_v1_circuit_proto_rawDescGZIP() []byte {
 	return file_holdfast_wire_v1_circuit_proto_rawDescData
 }
 
-var file_holdfast_wire_v1_circuit_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_holdfast_wire_v1_circuit_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_holdfast_wire_v1_circuit_proto_goTypes = []any{
 	(*CircuitMessage)(nil),    // 0: holdfast.wire.v1.CircuitMessage
-	(*StatementFragment)(nil), // 1: holdfast.wire.v1.StatementFragment
-	(*Audit)(nil),             // 2: holdfast.wire.v1.Audit
-	(*AuditedCircuit)(nil),    // 3: holdfast.wire.v1.AuditedCircuit
-	(*AuditReply)(nil),        // 4: holdfast.wire.v1.AuditReply
-	(*Closed)(nil),            // 5: holdfast.wire.v1.Closed
-	(*Probe)(nil),             // 6: holdfast.wire.v1.Probe
-	(*Acknowledgment)(nil),    // 7: holdfast.wire.v1.Acknowledgment
-	(*Denied)(nil),            // 8: holdfast.wire.v1.Denied
-	(*NoListener)(nil),        // 9: holdfast.wire.v1.NoListener
-	(*Load)(nil),              // 10: holdfast.wire.v1.Load
-	(*Route)(nil),             // 11: holdfast.wire.v1.Route
-	(*v1.Error)(nil),          // 12: holdfast.v1.Error
+	(*AttributeRequest)(nil),  // 1: holdfast.wire.v1.AttributeRequest
+	(*StatementFragment)(nil), // 2: holdfast.wire.v1.StatementFragment
+	(*Audit)(nil),             // 3: holdfast.wire.v1.Audit
+	(*AuditedCircuit)(nil),    // 4: holdfast.wire.v1.AuditedCircuit
+	(*AuditReply)(nil),        // 5: holdfast.wire.v1.AuditReply
+	(*Closed)(nil),            // 6: holdfast.wire.v1.Closed
+	(*Probe)(nil),             // 7: holdfast.wire.v1.Probe
+	(*Acknowledgment)(nil),    // 8: holdfast.wire.v1.Acknowledgment
+	(*Denied)(nil),            // 9: holdfast.wire.v1.Denied
+	(*NoListener)(nil),        // 10: holdfast.wire.v1.NoListener
+	(*Load)(nil),              // 11: holdfast.wire.v1.Load
+	(*Route)(nil),             // 12: holdfast.wire.v1.Route
+	(*v1.Error)(nil),          // 13: holdfast.v1.Error
 }
 var file_holdfast_wire_v1_circuit_proto_depIdxs = []int32{
-	2,  // 0: holdfast.wire.v1.CircuitMessage.audit:type_name -> holdfast.wire.v1.Audit
-	4,  // 1: holdfast.wire.v1.CircuitMessage.audit_reply:type_name -> holdfast.wire.v1.AuditReply
-	5,  // 2: holdfast.wire.v1.CircuitMessage.closed:type_name -> holdfast.wire.v1.Closed
-	6,  // 3: holdfast.wire.v1.CircuitMessage.probe:type_name -> holdfast.wire.v1.Probe
-	7,  // 4: holdfast.wire.v1.CircuitMessage.acknowledgment:type_name -> holdfast.wire.v1.Acknowledgment
-	8,  // 5: holdfast.wire.v1.CircuitMessage.denied:type_name -> holdfast.wire.v1.Denied
-	9,  // 6: holdfast.wire.v1.CircuitMessage.no_listener:type_name -> holdfast.wire.v1.NoListener
-	10, // 7: holdfast.wire.v1.CircuitMessage.load:type_name -> holdfast.wire.v1.Load
-	1,  // 8: holdfast.wire.v1.CircuitMessage.statement_fragment:type_name -> holdfast.wire.v1.StatementFragment
-	3,  // 9: holdfast.wire.v1.Audit.circuits:type_name -> holdfast.wire.v1.AuditedCircuit
-	11, // 10: holdfast.wire.v1.AuditReply.routes:type_name -> holdfast.wire.v1.Route
-	12, // 11: holdfast.wire.v1.Closed.error:type_name -> holdfast.v1.Error
-	12, // 12: holdfast.wire.v1.Denied.error:type_name -> holdfast.v1.Error
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	3,  // 0: holdfast.wire.v1.CircuitMessage.audit:type_name -> holdfast.wire.v1.Audit
+	5,  // 1: holdfast.wire.v1.CircuitMessage.audit_reply:type_name -> holdfast.wire.v1.AuditReply
+	6,  // 2: holdfast.wire.v1.CircuitMessage.closed:type_name -> holdfast.wire.v1.Closed
+	7,  // 3: holdfast.wire.v1.CircuitMessage.probe:type_name -> holdfast.wire.v1.Probe
+	8,  // 4: holdfast.wire.v1.CircuitMessage.acknowledgment:type_name -> holdfast.wire.v1.Acknowledgment
+	9,  // 5: holdfast.wire.v1.CircuitMessage.denied:type_name -> holdfast.wire.v1.Denied
+	10, // 6: holdfast.wire.v1.CircuitMessage.no_listener:type_name -> holdfast.wire.v1.NoListener
+	11, // 7: holdfast.wire.v1.CircuitMessage.load:type_name -> holdfast.wire.v1.Load
+	1,  // 8: holdfast.wire.v1.CircuitMessage.attribute_request:type_name -> holdfast.wire.v1.AttributeRequest
+	2,  // 9: holdfast.wire.v1.CircuitMessage.statement_fragment:type_name -> holdfast.wire.v1.StatementFragment
+	4,  // 10: holdfast.wire.v1.Audit.circuits:type_name -> holdfast.wire.v1.AuditedCircuit
+	12, // 11: holdfast.wire.v1.AuditReply.routes:type_name -> holdfast.wire.v1.Route
+	13, // 12: holdfast.wire.v1.Closed.error:type_name -> holdfast.v1.Error
+	13, // 13: holdfast.wire.v1.Denied.error:type_name -> holdfast.v1.Error
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_circuit_proto_init() }
@@ -849,6 +947,7 @@ func file_holdfast_wire_v1_circuit_proto_init() {
 		(*CircuitMessage_Denied)(nil),
 		(*CircuitMessage_NoListener)(nil),
 		(*CircuitMessage_Load)(nil),
+		(*CircuitMessage_AttributeRequest)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -856,7 +955,7 @@ func file_holdfast_wire_v1_circuit_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_wire_v1_circuit_proto_rawDesc), len(file_holdfast_wire_v1_circuit_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

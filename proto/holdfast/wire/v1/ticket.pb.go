@@ -294,10 +294,14 @@ func (x *ServiceStatement) GetPorts() []string {
 
 // AttributeStatement, when Signed, replaces the attributes of the identity's tokens that have a lesser index.
 type AttributeStatement struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	IdentityId    uint32                 `protobuf:"varint,1,opt,name=identity_id,json=identityId,proto3" json:"identity_id,omitempty"`
-	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	Attributes    []string               `protobuf:"bytes,3,rep,name=attributes,proto3" json:"attributes,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	IdentityId uint32                 `protobuf:"varint,1,opt,name=identity_id,json=identityId,proto3" json:"identity_id,omitempty"`
+	Index      uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Attributes []string               `protobuf:"bytes,3,rep,name=attributes,proto3" json:"attributes,omitempty"`
+	// The log index of the state that attributes was read from. It orders the statements of one index.
+	StateIndex uint64 `protobuf:"varint,4,opt,name=state_index,json=stateIndex,proto3" json:"state_index,omitempty"`
+	// A cluster time at which the signer's state was current, or 0 if the signer does not say.
+	CurrentAtMs   int64 `protobuf:"varint,5,opt,name=current_at_ms,json=currentAtMs,proto3" json:"current_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -351,6 +355,20 @@ func (x *AttributeStatement) GetAttributes() []string {
 		return x.Attributes
 	}
 	return nil
+}
+
+func (x *AttributeStatement) GetStateIndex() uint64 {
+	if x != nil {
+		return x.StateIndex
+	}
+	return 0
+}
+
+func (x *AttributeStatement) GetCurrentAtMs() int64 {
+	if x != nil {
+		return x.CurrentAtMs
+	}
+	return 0
 }
 
 // Grant, when Signed, lets an identity dial services that its token does not list.
@@ -1284,14 +1302,17 @@ const file_holdfast_wire_v1_ticket_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1b\n" +
 	"\texpiry_ms\x18\x03 \x01(\x03R\bexpiryMs\x12\x1c\n" +
 	"\taddresses\x18\x04 \x03(\tR\taddresses\x12\x14\n" +
-	"\x05ports\x18\x05 \x03(\tR\x05ports\"k\n" +
+	"\x05ports\x18\x05 \x03(\tR\x05ports\"\xb0\x01\n" +
 	"\x12AttributeStatement\x12\x1f\n" +
 	"\videntity_id\x18\x01 \x01(\rR\n" +
 	"identityId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1e\n" +
 	"\n" +
 	"attributes\x18\x03 \x03(\tR\n" +
-	"attributes\"\xaf\x01\n" +
+	"attributes\x12\x1f\n" +
+	"\vstate_index\x18\x04 \x01(\x04R\n" +
+	"stateIndex\x12\"\n" +
+	"\rcurrent_at_ms\x18\x05 \x01(\x03R\vcurrentAtMs\"\xaf\x01\n" +
 	"\x05Grant\x12\x1f\n" +
 	"\videntity_id\x18\x01 \x01(\rR\n" +
 	"identityId\x12\x1d\n" +

@@ -118,6 +118,8 @@ func (m *AttributeStatement) CloneVT() *AttributeStatement {
 	r := new(AttributeStatement)
 	r.IdentityId = m.IdentityId
 	r.Index = m.Index
+	r.StateIndex = m.StateIndex
+	r.CurrentAtMs = m.CurrentAtMs
 	if rhs := m.Attributes; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -610,6 +612,12 @@ func (this *AttributeStatement) EqualVT(that *AttributeStatement) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.StateIndex != that.StateIndex {
+		return false
+	}
+	if this.CurrentAtMs != that.CurrentAtMs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1313,6 +1321,16 @@ func (m *AttributeStatement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CurrentAtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CurrentAtMs))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.StateIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StateIndex))
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Attributes) > 0 {
 		for iNdEx := len(m.Attributes) - 1; iNdEx >= 0; iNdEx-- {
@@ -2295,6 +2313,12 @@ func (m *AttributeStatement) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.StateIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StateIndex))
+	}
+	if m.CurrentAtMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CurrentAtMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3360,6 +3384,44 @@ func (m *AttributeStatement) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Attributes = append(m.Attributes, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StateIndex", wireType)
+			}
+			m.StateIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StateIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CurrentAtMs", wireType)
+			}
+			m.CurrentAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CurrentAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
