@@ -42,6 +42,8 @@ type condition struct {
 	// lossRate applies to the frames that a scheduler may drop, and queueDelay to all but urgent ones.
 	lossRate   float64
 	queueDelay time.Duration
+	// packetLoss is the fraction of packets that TCP must repeat.
+	packetLoss float64
 }
 
 func (w *world) findCondition(from, to *process) *condition {
@@ -80,6 +82,8 @@ type connection struct {
 	background      []frame
 	backgroundTimer clock.Timer
 	lastReceived    clock.Instant
+	// blockedUntil is when the last lost packet that this end has sent arrives.
+	blockedUntil clock.Instant
 	// isClosed says that this end is gone, and hasSentClose that its peer will learn of that.
 	isClosed, hasSentClose bool
 }
@@ -190,6 +194,7 @@ func (c *connection) transmit(sent frame) {
 		queue = &receiver.data
 		sent.arrivesAt = sent.arrivesAt.Add(c.condition.queueDelay)
 	}
+	sent.arrivesAt = c.delayForLoss(&sent)
 	for _, earlier := range [][]frame{receiver.urgent, *queue} {
 		if len(earlier) > 0 {
 			sent.arrivesAt = max(sent.arrivesAt, earlier[len(earlier)-1].arrivesAt)

@@ -128,6 +128,8 @@ const (
 	FaultCut FaultKind = "cut"
 	// FaultDegrade is flapping, loss or delay between the nodes and the peers.
 	FaultDegrade FaultKind = "degrade"
+	// FaultGray slows routers or hosts, or makes their lines lossy. Each has a healthy alternative.
+	FaultGray FaultKind = "gray"
 	// FaultDisk is a slow, stalled or full disk.
 	FaultDisk FaultKind = "disk"
 	// FaultDiskLoss replaces a disk with an empty or old one at Start.

@@ -6,20 +6,31 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/sim/scenario"
 )
 
-// EstimatePeakLoads returns, by NodeID, the greatest fraction of all connects that
-// each node carries, with no fault or during any one outage of a fixed set of nodes.
+// EstimatePeakLoads returns, by NodeID, the greatest fraction of all connects that each node
+// carries: with no fault or during any one fixed outage, whether or not connects avoid the slow nodes.
 func (p *Plan) EstimatePeakLoads() []float64 {
-	peaks := p.EstimateLoads(func(NodeID) bool { return false })
-	for _, fault := range p.Scenario.Faults {
-		target := &fault.Target
-		if !fault.Action.IsOutage() || target.Role == scenario.Controller || target.Share > 0 || target.Count > 0 || target.IsMeasured() {
-			continue
-		}
-		for node, load := range p.EstimateLoads(func(node NodeID) bool { return p.MatchesTarget(target, node) }) {
-			peaks[node] = max(peaks[node], load)
+	peaks := make([]float64, len(p.Nodes))
+	for _, isDown := range p.listFixedOutages() {
+		isAvoided := func(node NodeID) bool { return isDown(node) || p.Nodes[node].IsSlow }
+		loads, loadsOfAlternatives := p.EstimateLoads(isDown), p.EstimateLoads(isAvoided)
+		for node := range peaks {
+			peaks[node] = max(peaks[node], loads[node], loadsOfAlternatives[node])
 		}
 	}
 	return peaks
+}
+
+// listFixedOutages returns the empty set, and the set of each outage of routers or hosts that no draw or measurement picks.
+func (p *Plan) listFixedOutages() []func(NodeID) bool {
+	outages := []func(NodeID) bool{func(NodeID) bool { return false }}
+	for _, fault := range p.Scenario.Faults {
+		target := &fault.Target
+		isFixed := target.Share == 0 && target.Count == 0 && !target.IsMeasured()
+		if fault.Action.IsOutage() && target.Role != scenario.Controller && isFixed {
+			outages = append(outages, func(node NodeID) bool { return p.MatchesTarget(target, node) })
+		}
+	}
+	return outages
 }
 
 // EstimateLoads returns, by NodeID, the fraction of all connects that each node

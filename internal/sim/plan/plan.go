@@ -40,6 +40,8 @@ type Node struct {
 	Rack int
 	// Services are the indexes of the services that a host binds, or that are hosted at a site.
 	Services []int
+	// IsSlow says that a fault slows the node, which therefore has a process to itself.
+	IsSlow bool
 }
 
 // Plan is immutable once built.
@@ -90,6 +92,9 @@ func Build(source *scenario.Scenario, scale float64, seed uint64) (*Plan, error)
 	p.buildSiteServices()
 	p.buildDevices()
 	p.Admin = p.addNode(Node{Name: "admin", Role: RoleAdmin, Region: len(scaled.Topology.Regions) - 1, Rack: p.addRack()})
+	if err := p.planFaults(); err != nil {
+		return nil, err
+	}
 	return p, nil
 }
 

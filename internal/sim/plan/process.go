@@ -55,7 +55,7 @@ func (p *Plan) addProcesses(layout *Layout, shard int, nodes []NodeID, sizes []f
 		return cmp.Or(cmp.Compare(a.Role, b.Role), cmp.Compare(a.Region, b.Region))
 	}
 	for _, group := range slices.SortedFunc(maps.Keys(groups), compareGroups) {
-		for index, nodes := range packNodes(groups[group], sizes) {
+		for index, nodes := range p.packGroup(groups[group], sizes) {
 			name := fmt.Sprintf("%s-%s-%d.%d", group.RoleName(), p.RegionName(nodes[0]), shard, index)
 			if group.Role == scenario.Controller || group.Role == RoleAdmin {
 				name = p.Nodes[nodes[0]].Name
@@ -74,14 +74,27 @@ func (p *Plan) computeSizes(loads, descriptors []float64) ([]float64, error) {
 				node.Name, descriptors[id], maxDescriptors)
 		}
 		sizes[id] = min(1, max(descriptors[id]/targetDescriptors, loads[id]*connectRate/targetConnectRate))
-		if node.Role == scenario.Controller {
-			sizes[id] = 1
-		}
 	}
 	return sizes, nil
 }
 
-// packNodes divides the nodes of one group among enough processes.
+// packGroup gives a process of its own to each node whose faults are signals.
+func (p *Plan) packGroup(nodes []NodeID, sizes []float64) (bins [][]NodeID) {
+	var shared []NodeID
+	for _, id := range nodes {
+		if node := &p.Nodes[id]; node.Role == scenario.Controller || node.IsSlow {
+			bins = append(bins, []NodeID{id})
+		} else {
+			shared = append(shared, id)
+		}
+	}
+	if len(shared) == 0 {
+		return bins
+	}
+	return append(packNodes(shared, sizes), bins...)
+}
+
+// packNodes divides nodes among enough processes.
 func packNodes(nodes []NodeID, sizes []float64) [][]NodeID {
 	slices.SortStableFunc(nodes, func(a, b NodeID) int { return cmp.Compare(sizes[b], sizes[a]) })
 	total := NewDistribution(mapWeights(nodes, func(node NodeID) float64 { return sizes[node] })).Total()

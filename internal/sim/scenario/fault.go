@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -17,7 +18,9 @@ const (
 	Start Action = "start"
 	// Pause freezes a process.
 	Pause Action = "pause"
-	// Resume undoes Pause.
+	// Slow lets a process run for only RunningShare of the time, in stalls of MinStall to MaxStall.
+	Slow Action = "slow"
+	// Resume undoes Pause and Slow.
 	Resume Action = "resume"
 	// Backup copies a controller's data directory, for a later Start with DiskBackup.
 	Backup Action = "backup"
@@ -102,6 +105,10 @@ type Target struct {
 	Pick    Pick     `yaml:"pick"`
 	// OnePerPair leaves running the other routers of the same hosts or site.
 	OnePerPair bool `yaml:"one_per_pair"`
+	// HasAlternative picks only nodes that outlive the fixed outages, and whose work a healthy node can take over.
+	HasAlternative bool `yaml:"has_alternative"`
+	// IncludesBusiest first picks the candidate that has the greatest estimated load during any fixed outage.
+	IncludesBusiest bool `yaml:"includes_busiest"`
 }
 
 // Fault is one timed action.
@@ -126,6 +133,10 @@ type Fault struct {
 	Loss   float64       `yaml:"loss"`
 	Delay  time.Duration `yaml:"delay"`
 	Offset time.Duration `yaml:"offset"`
+	// RunningShare, MinStall and MaxStall apply to Slow.
+	RunningShare float64       `yaml:"running_share"`
+	MinStall     time.Duration `yaml:"min_stall"`
+	MaxStall     time.Duration `yaml:"max_stall"`
 	// Over spreads an action on devices uniformly over this time.
 	Over time.Duration `yaml:"over"`
 }
@@ -142,7 +153,7 @@ type RandomFaults struct {
 }
 
 var inverseActions = map[Action]Action{
-	Kill: Start, PowerOff: Start, Pause: Resume, Cut: Heal, Flap: Heal, Degrade: Heal,
+	Kill: Start, PowerOff: Start, Pause: Resume, Slow: Resume, Cut: Heal, Flap: Heal, Degrade: Heal,
 	SlowDisk: RepairDisk, FullDisk: RepairDisk, StepClock: StepClock,
 }
 
@@ -173,6 +184,22 @@ func (a Action) TargetsOnlyControllers() bool {
 
 // IsMeasured reports whether the target depends on a measurement during the run.
 func (t *Target) IsMeasured() bool { return t.Pick == PickBusiest || t.Pick == PickLeader }
+
+// IsPlanned reports whether the nodes of f are chosen with the plan, and not during the run.
+func (f *Fault) IsPlanned() bool { return f.Action == Slow || f.Target.HasAlternative }
+
+// CountNodes returns how many of candidateCount nodes t picks.
+func (t *Target) CountNodes(candidateCount int) int {
+	switch {
+	case t.Count > 0:
+		return t.Count
+	case t.Share > 0:
+		return max(1, int(math.Round(t.Share*float64(candidateCount))))
+	case t.IsMeasured():
+		return 1
+	}
+	return candidateCount
+}
 
 // ListPossibleFaults returns the timed faults and the choices of the random ones.
 func (s *Scenario) ListPossibleFaults() []Fault {

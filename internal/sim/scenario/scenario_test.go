@@ -42,6 +42,9 @@ func TestParseNamesTheProblem(t *testing.T) {
 		{"negative line rate", "uplinks: 3", "site_line_mbit: -1", "site_line_mbit=-1"},
 		{"empty transfer", "  readers:", "  transfers: [{count: 1}]\n  readers:", "transfers[0].bytes=0"},
 		{"killed site", "role: hosting, share", "role: site, share", "role site needs action cut"},
+		{"unknown dial", "rate: 667", "rate: 667\n      dial: late", `dial="late" must be`},
+		{"slow with no share", "action: kill", "action: slow", "running_share=0 must be"},
+		{"outage with an alternative", "role: hosting, share", "has_alternative: true, role: hosting, share", "needs action slow or degrade"},
 		{"unknown check", "require: [P1,", "require: [P9,", `unknown check "P9"`},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {

@@ -32,10 +32,21 @@ const (
 	Forbidden ConnectKind = "forbidden"
 )
 
+// DialMode says which call of the SDK carries a request.
+type DialMode string
+
+const (
+	// DialEarly sends the request as early data.
+	DialEarly DialMode = "early"
+	// DialPlain writes the request after the host has accepted, as `tunnel` and `proxy` do.
+	DialPlain DialMode = "plain"
+)
+
 // ConnectStream is a Poisson process of connects by one group, or a periodic one.
 type ConnectStream struct {
 	Kind  ConnectKind `yaml:"kind"`
 	Group string      `yaml:"group"`
+	Dial  DialMode    `yaml:"dial"`
 	// Rate is in connects per second, at offset 0.
 	Rate float64 `yaml:"rate"`
 	// Ramp changes the rate linearly from point to point, and then holds it.
@@ -154,6 +165,7 @@ func (t *Traffic) applyDefaults(firstGroup string) {
 	for index := range t.Connects {
 		stream := &t.Connects[index]
 		setDefault(&stream.Group, firstGroup)
+		setDefault(&stream.Dial, DialEarly)
 		setDefault(&stream.Spread, stream.Period)
 		setDefault(&stream.ReplyBytes, t.ReplyBytes)
 	}

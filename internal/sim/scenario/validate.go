@@ -242,6 +242,7 @@ func (v *validator) validateConnectStream(path string, stream *ConnectStream) {
 	v.require(stream.Period == 0 || stream.PeakRate() == 0 && stream.Kind != Cold, "%s: period=%s excludes rate, ramp and kind cold", path, stream.Period)
 	v.require(stream.Spread >= 0 && stream.Spread <= stream.Period, "%s.spread=%s must be from 0s to period=%s", path, stream.Spread, stream.Period)
 	v.require(!stream.AtSite || v.Population.SiteServices > 0 && stream.Kind != Forbidden, "%s.at_site needs population.site_services, and kind warm or cold", path)
+	v.require(stream.Dial == DialEarly || stream.Dial == DialPlain, "%s.dial=%q must be early or plain", path, stream.Dial)
 	v.requirePeriod(path+".redial_within", stream.RedialWithin)
 	v.require(stream.RedialWithin == 0 || len(stream.Lifetimes) > 0, "%s.redial_within=%s needs lifetimes", path, stream.RedialWithin)
 	previous := time.Duration(0)

@@ -3,6 +3,7 @@ package scenario
 import (
 	"fmt"
 	"slices"
+	"time"
 )
 
 func (v *validator) validateTimedFault(path string, fault *Fault) {
@@ -26,6 +27,7 @@ func (v *validator) validateRandomFaults() {
 	for index := range random.Choices {
 		path, choice := fmt.Sprintf("random_faults.choices[%d]", index), &random.Choices[index]
 		v.validateFault(path, choice)
+		v.require(!choice.IsPlanned(), "%s: action slow and has_alternative are allowed only in faults", path)
 		v.require(choice.At == 0 && choice.For == 0, "%s: at and for are drawn, and must be absent", path)
 	}
 }
@@ -38,6 +40,10 @@ func (v *validator) validateFault(path string, fault *Fault) {
 	case Degrade:
 		v.require(fault.Loss >= 0 && fault.Loss < 1 && fault.Delay >= 0 && (fault.Loss > 0 || fault.Delay > 0),
 			"%s: action degrade needs loss=%v in [0, 1) or a positive delay=%s", path, fault.Loss, fault.Delay)
+	case Slow:
+		v.require(fault.RunningShare > 0 && fault.RunningShare < 1, "%s.running_share=%v must be in (0, 1)", path, fault.RunningShare)
+		v.require(fault.MinStall >= time.Millisecond && fault.MinStall <= fault.MaxStall,
+			"%s.min_stall=%s must be from 1ms to max_stall=%s", path, fault.MinStall, fault.MaxStall)
 	case SlowDisk:
 		v.require(fault.Delay > 0, "%s.delay=%s must be positive", path, fault.Delay)
 	case StepClock:
@@ -51,11 +57,24 @@ func (v *validator) validateFault(path string, fault *Fault) {
 	v.require(fault.Over >= 0, "%s.over=%s must not be negative", path, fault.Over)
 	v.require(!fault.NewAddress || fault.Target.Role.IsRouter() || fault.Target.Role == AnyRouter, "%s.new_address needs a router role in target", path)
 	v.validateTarget(path+".target", &fault.Target, fault.Action)
+	v.validatePlannedTarget(path+".target", fault)
 	if fault.Peer != nil {
+		v.require(!fault.Peer.HasAlternative && !fault.Peer.IncludesBusiest, "%s.peer: has_alternative and includes_busiest are allowed only in target", path)
 		v.validateTarget(path+".peer", fault.Peer, fault.Action)
 		v.require(fault.Action.IsNetworkFault(), "%s.peer has no meaning for action %s", path, fault.Action)
 		v.require(!fault.Peer.IsMeasured(), "%s.peer.pick=%s is allowed only in target", path, fault.Peer.Pick)
 	}
+}
+
+func (v *validator) validatePlannedTarget(path string, fault *Fault) {
+	target := &fault.Target
+	if !fault.IsPlanned() {
+		v.require(!target.IncludesBusiest, "%s.includes_busiest needs action slow or has_alternative", path)
+		return
+	}
+	v.require(fault.Action == Slow || fault.Action == Degrade, "%s.has_alternative needs action slow or degrade, not %s", path, fault.Action)
+	v.require(target.Role != Site, "%s.has_alternative selects single nodes, not role site", path)
+	v.require(!target.IsMeasured(), "%s.pick=%s is measured too late for action slow or has_alternative: use includes_busiest", path, target.Pick)
 }
 
 func (v *validator) validateTarget(path string, target *Target, action Action) {

@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"syscall"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
@@ -53,13 +52,13 @@ func (s *slot) runEpisode(ctx context.Context, episode *timeline.Episode) error 
 	case scenario.Kill, scenario.PowerOff:
 		return s.runOutage(ctx, running, episode)
 	case scenario.Pause:
-		running.sendSignal(syscall.SIGSTOP)
+		resume := running.pause()
+		defer resume()
 		s.supervisor.SleepUntil(ctx, episode.End)
-		running.sendSignal(syscall.SIGCONT)
 	case scenario.Backup:
 		// Stopping the process makes the copy a crash-consistent snapshot.
-		running.sendSignal(syscall.SIGSTOP)
-		defer running.sendSignal(syscall.SIGCONT)
+		resume := running.pause()
+		defer resume()
 		return replaceDirectory(s.getBackupDirectory(), s.supervisor.GetDataDirectory(s.Nodes[0]))
 	case scenario.Recover:
 		if episode.Nodes[0] == s.Nodes[0] {

@@ -20,7 +20,7 @@ const maxListedNodes = 4
 
 var faultKinds = map[scenario.Action]history.FaultKind{
 	scenario.Kill: history.FaultKill, scenario.PowerOff: history.FaultPowerOff, scenario.Pause: history.FaultPause,
-	scenario.Cut: history.FaultCut, scenario.Flap: history.FaultDegrade, scenario.Degrade: history.FaultDegrade,
+	scenario.Cut: history.FaultCut, scenario.Flap: history.FaultDegrade, scenario.Degrade: history.FaultDegrade, scenario.Slow: history.FaultDegrade,
 	scenario.SlowDisk: history.FaultDisk, scenario.FullDisk: history.FaultDisk, scenario.StepClock: history.FaultClockStep,
 	scenario.Reauthenticate: history.FaultReauthenticate, scenario.Roam: history.FaultRoam, scenario.PowerOffDevices: history.FaultDevicePowerOff,
 }
@@ -66,6 +66,9 @@ func (s *supervisor) scheduleEpisode(ctx context.Context, episode timeline.Episo
 		if slot.Role == scenario.Controller {
 			slot.scheduleEpisode(ctx, episode)
 		}
+		if episode.Fault.Action == scenario.Slow && episode.Includes(slot.Nodes[0]) {
+			s.tasks.Go(func() { slot.runStalls(ctx, &episode) })
+		}
 	}
 	s.broadcast(process.Notice{Episode: &episode})
 	// Every shard knows every episode, so one records them.
@@ -92,7 +95,11 @@ func (s *supervisor) describeEpisode(kind history.FaultKind, episode *timeline.E
 	record.Devices = record.Devices || len(record.Controllers)+len(record.Routers) < len(episode.Nodes)
 	record.Transit = slices.ContainsFunc(episode.Nodes, func(node plan.NodeID) bool { return s.Plan.Nodes[node].Role == scenario.Transit })
 	peers := episode.Peers
-	if episode.Fault.Action.IsNetworkFault() && len(peers) == 0 {
+	if episode.Fault.Target.HasAlternative && len(record.Controllers) == 0 {
+		record.Kind = history.FaultGray
+		return record
+	}
+	if (episode.Fault.Action.IsNetworkFault() || episode.Fault.Action == scenario.Slow) && len(peers) == 0 {
 		peers = slices.DeleteFunc(slices.Concat(s.Plan.Controllers, s.Plan.Routers), episode.Includes)
 		record.Devices = true
 	}

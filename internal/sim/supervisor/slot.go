@@ -58,6 +58,10 @@ type child struct {
 	exited  chan struct{}
 	// exitErr is set when exited closes.
 	exitErr error
+
+	// pauseMutex guards pauseCount, and is a leaf in the lock order.
+	pauseMutex sync.Mutex
+	pauseCount int
 }
 
 func newSlot(s *supervisor, index int) *slot {

@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -56,11 +55,16 @@ type Resolver struct {
 	plan *plan.Plan
 	// outageEnds has the end of each node's latest outage.
 	outageEnds map[plan.NodeID]time.Duration
+	// grayEnds has the end of each node's latest fault that promises a healthy alternative.
+	grayEnds map[plan.NodeID]time.Duration
 }
 
 // NewResolver draws the random faults, and checks that every target matches a node.
 func NewResolver(p *plan.Plan) (*Resolver, error) {
-	r := &Resolver{Faults: slices.Concat(p.Scenario.Faults, drawRandomFaults(p)), plan: p, outageEnds: map[plan.NodeID]time.Duration{}}
+	r := &Resolver{
+		Faults: slices.Concat(p.Scenario.Faults, drawRandomFaults(p)), plan: p,
+		outageEnds: map[plan.NodeID]time.Duration{}, grayEnds: map[plan.NodeID]time.Duration{},
+	}
 	slices.SortStableFunc(r.Faults, func(a, b scenario.Fault) int { return cmp.Compare(a.At, b.At) })
 	for index, fault := range r.Faults {
 		if err := errors.Join(r.checkTarget(fault.Action, &fault.Target), r.checkTarget(fault.Action, fault.Peer), r.checkBackup(index)); err != nil {
@@ -150,6 +154,9 @@ func (r *Resolver) Resolve(index int, scores Scores) []Episode {
 		if next.IsOutage() {
 			r.outageEnds[node] = next.End
 		}
+		if fault.Target.HasAlternative {
+			r.grayEnds[node] = next.End
+		}
 		position := slices.IndexFunc(episodes, func(e Episode) bool {
 			return e.End == next.End && e.Disk == next.Disk && e.NewAddress == next.NewAddress
 		})
@@ -201,15 +208,7 @@ func (r *Resolver) listCandidates(action scenario.Action, target *scenario.Targe
 func (r *Resolver) selectNodes(index int, purpose string, target *scenario.Target, scores Scores) []plan.NodeID {
 	fault := &r.Faults[index]
 	candidates := r.listCandidates(fault.Action, target)
-	count := len(candidates)
-	switch {
-	case target.Count > 0:
-		count = target.Count
-	case target.Share > 0:
-		count = max(1, int(math.Round(target.Share*float64(count))))
-	case target.IsMeasured():
-		count = 1
-	}
+	count := target.CountNodes(len(candidates))
 	r.plan.NewRandom("fault "+purpose, index).Shuffle(len(candidates), func(i, j int) {
 		candidates[i], candidates[j] = candidates[j], candidates[i]
 	})
@@ -222,6 +221,11 @@ func (r *Resolver) selectNodes(index int, purpose string, target *scenario.Targe
 	affectedRacks := map[int]bool{}
 	for node := range r.outageEnds {
 		if isDown(node) && r.plan.Nodes[node].Role.IsRouter() {
+			affectedRacks[r.plan.Nodes[node].Rack] = true
+		}
+	}
+	for node, end := range r.grayEnds {
+		if fault.At < end && r.plan.Nodes[node].Role.IsRouter() {
 			affectedRacks[r.plan.Nodes[node].Rack] = true
 		}
 	}

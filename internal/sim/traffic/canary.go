@@ -9,6 +9,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/sim/history"
 	"github.com/wirrin-logistics/holdfast/internal/sim/plan"
+	"github.com/wirrin-logistics/holdfast/internal/sim/scenario"
 	"github.com/wirrin-logistics/holdfast/internal/sim/timeline"
 	"github.com/wirrin-logistics/holdfast/sdk"
 )
@@ -49,7 +50,7 @@ func (d *Devices) timeRestart(ctx context.Context, canary *device, router *plan.
 		services := p.Nodes[hosts[attempt%len(hosts)]].Services
 		for _, isSecond := range []bool{false, true} {
 			dials.Go(func() {
-				result := canary.sendRequest(sdk.WithOneRoute(ctx, isSecond), canary.client, &p.Services[services[attempt/len(hosts)%len(services)]], requestHeader{kind: requestOnce})
+				result := canary.sendRequest(sdk.WithOneRoute(ctx, isSecond), canary.client, scenario.DialEarly, &p.Services[services[attempt/len(hosts)%len(services)]], requestHeader{kind: requestOnce})
 				if result.err != nil {
 					return
 				}

@@ -117,6 +117,13 @@ func (a *arrival) drawRequest(p *plan.Plan, stream *scenario.ConnectStream, rand
 	a.stream, a.replyBytes = stream, stream.ReplyBytes
 }
 
+func (a *arrival) getDialMode() scenario.DialMode {
+	if a.stream == nil {
+		return scenario.DialEarly
+	}
+	return a.stream.Dial
+}
+
 // acquireDevice takes members[first] or, for a cold connect, the first idle member from there on.
 func (a *arrival) acquireDevice(members []*device, first int, cold bool) bool {
 	if !cold {
@@ -170,7 +177,7 @@ func (d *Devices) connect(ctx context.Context, next *arrival) {
 		record.LookupLatency = result.arrival - next.start - record.Lag
 	}
 	if result.err == nil {
-		result = source.sendRequest(ctx, next.client, next.service, newRequestHeader(d.traffic, next.replyBytes))
+		result = source.sendRequest(ctx, next.client, next.getDialMode(), next.service, newRequestHeader(d.traffic, next.replyBytes))
 	}
 	record.Latency = result.arrival - next.start
 	record.Code = classifyError(result.err)
@@ -260,7 +267,7 @@ func (d *Devices) countOpeners(circuitCount int, source *group) int {
 func (d *Devices) openDuringSetUp(ctx context.Context, source *device, service *plan.Service, header requestHeader) (result reply, err error) {
 	client := source.acquire()
 	err = d.child.RetryPaced(ctx, "open a circuit", func(ctx context.Context) error {
-		result = source.sendRequest(ctx, client, service, header)
+		result = source.sendRequest(ctx, client, scenario.DialEarly, service, header)
 		if result.isWrong() {
 			d.child.RecordIncident("identity %d got a wrong reply from %s during set-up", source.Identity, service.Name)
 		}

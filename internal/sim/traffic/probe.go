@@ -85,7 +85,7 @@ func (p *probe) run(ctx context.Context) {
 				return
 			}
 			dialContext, cancel := owner.limitOperation(ctx, owner.child.Now())
-			result = p.device.sendRequest(dialContext, p.device.getClient(), p.service, p.header)
+			result = p.device.sendRequest(dialContext, p.device.getClient(), scenario.DialEarly, p.service, p.header)
 			cancel()
 		}
 		p.conn = result.conn

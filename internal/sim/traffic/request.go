@@ -11,6 +11,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/sim/plan"
 	"github.com/wirrin-logistics/holdfast/internal/sim/process"
+	"github.com/wirrin-logistics/holdfast/internal/sim/scenario"
 	"github.com/wirrin-logistics/holdfast/sdk"
 )
 
@@ -47,16 +48,35 @@ func classifyError(err error) apierror.Code {
 	return code
 }
 
-// sendRequest dials service with a random request as early data, and verifies
-// the reply. The caller carries out the bodies of a requestTransfer. ctx must have a deadline.
-func (d *device) sendRequest(ctx context.Context, client *sdk.Client, service *plan.Service, header requestHeader) (result reply) {
+// dialWithRequest returns a stream to service on which request has been sent.
+func dialWithRequest(ctx context.Context, client *sdk.Client, mode scenario.DialMode, service string, request []byte) (*sdk.Conn, error) {
+	if mode == scenario.DialEarly {
+		return client.DialEarly(ctx, service, request)
+	}
+	conn, err := client.Dial(ctx, service)
+	if err != nil {
+		return nil, err
+	}
+	deadline, _ := ctx.Deadline()
+	_ = conn.SetWriteDeadline(deadline)
+	if _, err := conn.Write(request); err != nil {
+		_ = conn.Abort()
+		return nil, err
+	}
+	_ = conn.SetWriteDeadline(time.Time{})
+	return conn, nil
+}
+
+// sendRequest sends a random request to service, and verifies the reply.
+// The caller carries out the bodies of a requestTransfer. ctx must have a deadline.
+func (d *device) sendRequest(ctx context.Context, client *sdk.Client, mode scenario.DialMode, service *plan.Service, header requestHeader) (result reply) {
 	buffers := d.owner.exchanges.get()
 	defer d.owner.exchanges.put(buffers)
 	fillPattern(buffers.request, rand.Uint64(), uint64(d.Identity))
 	header.encode(buffers.request)
 	result.seed = buffers.computeSeed()
 	child, attemptStart := d.owner.child, d.owner.child.Now()
-	conn, err := client.DialEarly(ctx, service.Name, buffers.request)
+	conn, err := dialWithRequest(ctx, client, mode, service.Name, buffers.request)
 	// The SDK never repeats early data that a host may have got. This request is
 	// idempotent, so the device does, within the same deadline.
 	for errors.Is(err, sdk.ErrOutcomeUnknown) && process.Sleep(ctx, repeatDelay) {
@@ -65,7 +85,7 @@ func (d *device) sendRequest(ctx context.Context, client *sdk.Client, service *p
 			result.deadHostRepeatCount++
 		}
 		attemptStart = child.Now()
-		conn, err = client.DialEarly(ctx, service.Name, buffers.request)
+		conn, err = dialWithRequest(ctx, client, mode, service.Name, buffers.request)
 	}
 	if err != nil {
 		result.arrival = d.owner.child.Now()

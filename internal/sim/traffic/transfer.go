@@ -38,7 +38,7 @@ func (d *device) runTransfer(ctx context.Context, service *plan.Service, header 
 	record := history.Transfer{Start: child.Now(), Identity: d.Identity}
 	dialContext, cancel := d.owner.limitOperation(ctx, record.Start)
 	defer cancel()
-	opened := d.sendRequest(dialContext, client, service, header)
+	opened := d.sendRequest(dialContext, client, scenario.DialEarly, service, header)
 	err := opened.err
 	isEligible := child.Truth.CanReachService(d.Site, d.routers, service, record.Start, child.Now()) && !d.wasOffSince(record.Start)
 	if err == nil {
