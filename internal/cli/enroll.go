@@ -161,18 +161,16 @@ func (a *application) readToken(token string) (string, error) {
 	return string(content), err
 }
 
-// wouldLoseKey reports whether enrollment would replace a file that it did not write itself.
+// wouldLoseKey reports whether enrollment would replace a file that is not empty, and that it did not write itself.
 func wouldLoseKey(enrollment apiclient.Enrollment) bool {
-	_, err := os.Stat(enrollment.IdentityFile)
-	return err == nil && !enrollment.IsInterrupted()
+	info, err := os.Stat(enrollment.IdentityFile)
+	return err == nil && info.Size() > 0 && !enrollment.IsInterrupted()
 }
 
 func (a *application) enroll(ctx context.Context, enrollment apiclient.Enrollment) (*pki.Credentials, error) {
 	// A path that can never be written is refused before the token is spent.
-	probe, err := atomicfile.Create(enrollment.IdentityFile, atomicfile.Private)
-	if err != nil {
+	if err := atomicfile.CheckWritable(enrollment.IdentityFile); err != nil {
 		return nil, asUsageError(err)
 	}
-	probe.Discard()
 	return apiclient.Enroll(ctx, enrollment, apiclient.Options{Controller: a.controller})
 }

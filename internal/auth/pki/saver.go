@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/system/atomicfile"
 )
 
 const saveRetryInterval = time.Second
@@ -40,12 +42,23 @@ type Saver struct {
 }
 
 // NewSaver returns a Saver for the file at path, from which initial was loaded.
-// With an empty path it saves nothing.
+// With an empty path it saves nothing. It logs a warning if the file is read-only.
 func NewSaver(path string, initial *Credentials, logger *slog.Logger) *Saver {
 	s := &Saver{path: path, logger: logger, saved: initial, latest: initial, isClosed: path == ""}
 	s.savedChain.Store(&initial.Chain)
 	s.savedRootID.Store(uint64(initial.ReadRootID()))
+	if path != "" {
+		s.warnIfUnwritable()
+	}
 	return s
+}
+
+func (s *Saver) warnIfUnwritable() {
+	if err := atomicfile.CheckWritable(s.path); err != nil {
+		_, notAfter, _ := s.saved.ReadValidity()
+		s.logger.Warn("the credentials file is not writable, so no renewal is saved, and a restart fails once its certificate has expired or its root is retired",
+			"path", s.path, "expires_at", notAfter.UTC(), "error", err)
+	}
 }
 
 // ReadSavedRootID names the root of the certificate with which the process would restart. It never blocks.

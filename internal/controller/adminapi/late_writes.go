@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -56,7 +55,7 @@ type LateWrites struct {
 // into configuration. After an error, the result is usable and empty.
 func LoadLateWrites(path string, configuration *store.Store) (*LateWrites, error) {
 	writes := &LateWrites{path: path, changed: make(chan struct{}, 1)}
-	content, err := os.ReadFile(path)
+	content, err := atomicfile.Read(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return writes, nil
 	}

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -129,7 +128,7 @@ func (l *Log) LoadNames(path string, snapshot *store.Snapshot) error {
 	l.names.mutex.Lock()
 	defer l.names.mutex.Unlock()
 	l.names.observed = snapshot
-	content, err := os.ReadFile(path)
+	content, err := atomicfile.Read(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}

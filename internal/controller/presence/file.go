@@ -11,7 +11,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
-	"os"
 	"time"
 	"unique"
 
@@ -66,7 +65,7 @@ type File struct {
 
 // Load must precede every report. It logs a file that it cannot read.
 func (t *Table) Load(file File) {
-	content, err := os.ReadFile(file.Path)
+	content, err := atomicfile.Read(file.Path)
 	if err == nil {
 		err = t.decode(content, file.ClusterID)
 	}

@@ -56,7 +56,7 @@ func LoadStateStore(directory string, credentials *pki.Credentials) (*StateStore
 		return store, nil
 	}
 	store.path = filepath.Join(directory, stateFileName)
-	content, err := os.ReadFile(store.path)
+	content, err := atomicfile.Read(store.path)
 	switch size := len(content) - crc32.Size; {
 	case errors.Is(err, fs.ErrNotExist):
 		return store, os.MkdirAll(directory, 0o700)

@@ -1,8 +1,12 @@
 // Package atomicfile replaces files so that a crash leaves the old or the new
 // content. A replacement keeps the file's owner and any symbolic link to it.
+//
+// It renames a temporary file over the old one. Where that is impossible, as at a mount point, it overwrites
+// the file behind a redo record, so whatever Write saves must be loaded with Read.
 package atomicfile
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -22,6 +26,7 @@ const (
 	groupPermissions fs.FileMode = 0o070
 	otherPermissions fs.FileMode = 0o007
 	maxLinkCount                 = 40
+	maxReadCount                 = 100
 
 	// pendingSuffix names the newer content of a companion that could not be replaced.
 	pendingSuffix = ".new"
@@ -42,13 +47,45 @@ func Write(path string, content []byte, mode fs.FileMode) error {
 	return writeLike(path, path, content, mode)
 }
 
-// Read returns the content of a file that another process may be replacing.
-func Read(path string) (content []byte, err error) {
+// Read returns the content of a file that another process may be replacing, or whose replacement was interrupted.
+func Read(path string) ([]byte, error) {
+	stored, err := readFile(path)
+	if info, statError := os.Stat(path); statError != nil || !info.Mode().IsRegular() {
+		// A pipe cannot be read twice.
+		return stored, err
+	}
+	// One read may mix the steps of an overwrite. Two equal ones show a state that the file had.
+	for attemptCount := 1; err == nil && attemptCount < maxReadCount; attemptCount++ {
+		previous := stored
+		if stored, err = readFile(path); bytes.Equal(stored, previous) {
+			break
+		}
+	}
+	return recoverContent(stored), err
+}
+
+func readFile(path string) (content []byte, err error) {
 	err = retryWhileInUse(func() (err error) {
 		content, err = os.ReadFile(path)
 		return err
 	})
 	return content, err
+}
+
+// CheckWritable returns an error if Write cannot replace the file at path, whatever the free space. It leaves the file unchanged.
+func CheckWritable(path string) error {
+	if destination, err := resolveLinks(path); err == nil {
+		if err := checkOverwritable(destination); err == nil {
+			return nil
+		} else if isMountPoint(destination) {
+			return fmt.Errorf("write %s: %w", path, err)
+		}
+	}
+	probe, err := createLike(path, path, Private)
+	if err == nil {
+		probe.Discard()
+	}
+	return err
 }
 
 // WriteCompanion is Write for a private file that takes the owner of the file at primaryPath.
@@ -80,10 +117,14 @@ func ReadCompanion(path string) ([]byte, error) {
 	return Read(path)
 }
 
-// RemoveCompanion succeeds if the file does not exist.
+// RemoveCompanion succeeds if the file does not exist. It empties a file that cannot be removed, such as a mount point.
 func RemoveCompanion(path string) error {
 	for _, name := range []string{path, path + pendingSuffix} {
-		if err := retryWhileInUse(func() error { return os.Remove(name) }); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		err := retryWhileInUse(func() error { return os.Remove(name) })
+		if isRenameImpossible(err) {
+			err = overwrite(name, nil, Private)
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
@@ -113,8 +154,14 @@ func CreateCompanion(path, primaryPath string) error {
 	return nil
 }
 
-// Create starts a replacement of the file at path. The caller must call Discard.
-func Create(path string, mode fs.FileMode) (*File, error) { return createLike(path, path, mode) }
+// Create starts a replacement of the file at path. The caller must call Discard. It refuses
+// a mount point, because a file that is written as a stream is not loaded with Read.
+func Create(path string, mode fs.FileMode) (*File, error) {
+	if isMountPoint(path) {
+		return nil, fmt.Errorf("write %s: a mount point cannot be replaced safely; mount its directory instead", path)
+	}
+	return createLike(path, path, mode)
+}
 
 // Commit syncs the content, renames it over the destination and syncs the directory.
 func (f *File) Commit() error {
@@ -141,6 +188,19 @@ func IsTemporary(path, destination string) bool {
 func formatTemporaryPrefix(destination string) string { return "." + filepath.Base(destination) + "." }
 
 func writeLike(path, modelPath string, content []byte, mode fs.FileMode) error {
+	err := replaceByRename(path, modelPath, content, mode)
+	if !isRenameImpossible(err) {
+		return err
+	}
+	if overwriteError := overwrite(path, content, mode); errors.Is(overwriteError, fs.ErrNotExist) {
+		return err
+	} else if overwriteError != nil {
+		return fmt.Errorf("write %s: %w", path, overwriteError)
+	}
+	return nil
+}
+
+func replaceByRename(path, modelPath string, content []byte, mode fs.FileMode) error {
 	file, err := createLike(path, modelPath, mode)
 	if err != nil {
 		return err

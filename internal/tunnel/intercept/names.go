@@ -104,7 +104,7 @@ func loadNameTable(addressRange netip.Prefix, path string, logger *slog.Logger) 
 	table.claims, table.learned, table.answered = newClaimTable(2*table.getLimit()), map[assignment]netip.Addr{}, map[string]bool{}
 	// Nothing is dropped before Reserve has said which names are listed.
 	table.unlisted = fairtable.New[netip.Addr, string, assignment](math.MaxInt)
-	content, err := os.ReadFile(path)
+	content, err := atomicfile.Read(path)
 	lines, hasHeader := strings.CutPrefix(string(content), namesFileHeader)
 	if err == nil && !hasHeader {
 		err = fmt.Errorf("the first line is not %q", namesFileHeader)

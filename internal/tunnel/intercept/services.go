@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"maps"
 	"net/netip"
-	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -92,7 +91,7 @@ type servicesFile struct {
 
 // loadServices returns only the services of another cluster's file.
 func loadServices(options Options) (servicesFile, error) {
-	content, err := os.ReadFile(options.ServicesFile)
+	content, err := atomicfile.Read(options.ServicesFile)
 	if err != nil {
 		return servicesFile{}, err
 	}
