@@ -115,6 +115,7 @@ type RouterMessage struct {
 	//	*RouterMessage_Devices
 	//	*RouterMessage_Blocks
 	//	*RouterMessage_Subscription
+	//	*RouterMessage_Feed
 	Body isRouterMessage_Body `protobuf_oneof:"body"`
 	// Nonzero in a request for a device: equal at each controller that is asked, and unique in the router's incarnation.
 	CallId        uint64 `protobuf:"varint,70,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
@@ -346,6 +347,15 @@ func (x *RouterMessage) GetSubscription() *Subscription {
 	return nil
 }
 
+func (x *RouterMessage) GetFeed() *FeedRequest {
+	if x != nil {
+		if x, ok := x.Body.(*RouterMessage_Feed); ok {
+			return x.Feed
+		}
+	}
+	return nil
+}
+
 func (x *RouterMessage) GetCallId() uint64 {
 	if x != nil {
 		return x.CallId
@@ -437,6 +447,10 @@ type RouterMessage_Subscription struct {
 	Subscription *Subscription `protobuf:"bytes,38,opt,name=subscription,proto3,oneof"`
 }
 
+type RouterMessage_Feed struct {
+	Feed *FeedRequest `protobuf:"bytes,160,opt,name=feed,proto3,oneof"`
+}
+
 func (*RouterMessage_Hello) isRouterMessage_Body() {}
 
 func (*RouterMessage_Heartbeat) isRouterMessage_Body() {}
@@ -477,11 +491,15 @@ func (*RouterMessage_Blocks) isRouterMessage_Body() {}
 
 func (*RouterMessage_Subscription) isRouterMessage_Body() {}
 
+func (*RouterMessage_Feed) isRouterMessage_Body() {}
+
 type ControllerMessage struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Beside a Status or the answer to a login, while the controller is overloaded. Its level is for the logins of each router.
 	Load *Load `protobuf:"bytes,50,opt,name=load,proto3" json:"load,omitempty"`
+	// Beside an answer to a router that has subscribed to the feed.
+	Identities *IdentityRecords `protobuf:"bytes,161,opt,name=identities,proto3" json:"identities,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*ControllerMessage_Error
@@ -503,6 +521,7 @@ type ControllerMessage struct {
 	//	*ControllerMessage_Path
 	//	*ControllerMessage_Blocks
 	//	*ControllerMessage_Membership
+	//	*ControllerMessage_Feed
 	Body          isControllerMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -548,6 +567,13 @@ func (x *ControllerMessage) GetRequestId() uint64 {
 func (x *ControllerMessage) GetLoad() *Load {
 	if x != nil {
 		return x.Load
+	}
+	return nil
+}
+
+func (x *ControllerMessage) GetIdentities() *IdentityRecords {
+	if x != nil {
+		return x.Identities
 	}
 	return nil
 }
@@ -730,6 +756,15 @@ func (x *ControllerMessage) GetMembership() *MembershipProof {
 	return nil
 }
 
+func (x *ControllerMessage) GetFeed() *FeedPage {
+	if x != nil {
+		if x, ok := x.Body.(*ControllerMessage_Feed); ok {
+			return x.Feed
+		}
+	}
+	return nil
+}
+
 type isControllerMessage_Body interface {
 	isControllerMessage_Body()
 }
@@ -812,6 +847,10 @@ type ControllerMessage_Membership struct {
 	Membership *MembershipProof `protobuf:"bytes,45,opt,name=membership,proto3,oneof"`
 }
 
+type ControllerMessage_Feed struct {
+	Feed *FeedPage `protobuf:"bytes,160,opt,name=feed,proto3,oneof"`
+}
+
 func (*ControllerMessage_Error) isControllerMessage_Body() {}
 
 func (*ControllerMessage_Status) isControllerMessage_Body() {}
@@ -850,6 +889,8 @@ func (*ControllerMessage_Blocks) isControllerMessage_Body() {}
 
 func (*ControllerMessage_Membership) isControllerMessage_Body() {}
 
+func (*ControllerMessage_Feed) isControllerMessage_Body() {}
+
 // Hello is a router's first message. A full LinkReport, PresenceReport and
 // DeviceReport follow its answer. A controller accepts it even while it is not ready,
 // because it may need the router as a witness.
@@ -869,7 +910,9 @@ type Hello struct {
 	// The pki.RootID of the certificate in the router's credentials file, or 0 for that of the handshake.
 	SavedRootId uint64 `protobuf:"fixed64,70,opt,name=saved_root_id,json=savedRootId,proto3" json:"saved_root_id,omitempty"`
 	// Controllers have refused this process as a duplicate, and none has accepted it since.
-	IsDuplicate   bool `protobuf:"varint,110,opt,name=is_duplicate,json=isDuplicate,proto3" json:"is_duplicate,omitempty"`
+	IsDuplicate bool `protobuf:"varint,110,opt,name=is_duplicate,json=isDuplicate,proto3" json:"is_duplicate,omitempty"`
+	// Absent from v0.4.1.
+	Feed          *FeedSubscription `protobuf:"bytes,160,opt,name=feed,proto3" json:"feed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -958,6 +1001,13 @@ func (x *Hello) GetIsDuplicate() bool {
 		return x.IsDuplicate
 	}
 	return false
+}
+
+func (x *Hello) GetFeed() *FeedSubscription {
+	if x != nil {
+		return x.Feed
+	}
+	return nil
 }
 
 // Heartbeat is sent every second. One with a request_id gets a reply with no
@@ -1200,7 +1250,9 @@ type Status struct {
 	// Equal at controllers that hear the same routers, and so know of the same listeners and links.
 	HeardDigest uint64 `protobuf:"fixed64,60,opt,name=heard_digest,json=heardDigest,proto3" json:"heard_digest,omitempty"`
 	// Absent while the controller has no committed signing key.
-	KeySet        *KeySetVersion `protobuf:"bytes,80,opt,name=key_set,json=keySet,proto3" json:"key_set,omitempty"`
+	KeySet *KeySetVersion `protobuf:"bytes,80,opt,name=key_set,json=keySet,proto3" json:"key_set,omitempty"`
+	// For a router that has subscribed: in the first ready Status, and whenever index has changed.
+	Feed          *FeedNotice `protobuf:"bytes,160,opt,name=feed,proto3" json:"feed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1364,6 +1416,13 @@ func (x *Status) GetHeardDigest() uint64 {
 func (x *Status) GetKeySet() *KeySetVersion {
 	if x != nil {
 		return x.KeySet
+	}
+	return nil
+}
+
+func (x *Status) GetFeed() *FeedNotice {
+	if x != nil {
+		return x.Feed
 	}
 	return nil
 }
@@ -5693,7 +5752,8 @@ var File_holdfast_wire_v1_control_proto protoreflect.FileDescriptor
 
 const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1eholdfast/wire/v1/control.proto\x12\x10holdfast.wire.v1\x1a\x17holdfast/v1/error.proto\x1a\x1eholdfast/wire/v1/cluster.proto\x1a\x1bholdfast/wire/v1/load.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\xe9\t\n" +
+	"\x1eholdfast/wire/v1/control.proto\x12\x10holdfast.wire.v1\x1a\x17holdfast/v1/error.proto\x1a\x1eholdfast/wire/v1/cluster.proto\x1a\x1bholdfast/wire/v1/feed.proto\x1a\x1bholdfast/wire/v1/load.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\x9f\n" +
+	"\n" +
 	"\rRouterMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12/\n" +
@@ -5718,14 +5778,19 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x04path\x18# \x01(\v2\x1d.holdfast.wire.v1.PathRequestH\x00R\x04path\x12:\n" +
 	"\adevices\x18$ \x01(\v2\x1e.holdfast.wire.v1.DeviceReportH\x00R\adevices\x125\n" +
 	"\x06blocks\x18% \x01(\v2\x1b.holdfast.wire.v1.BlockListH\x00R\x06blocks\x12D\n" +
-	"\fsubscription\x18& \x01(\v2\x1e.holdfast.wire.v1.SubscriptionH\x00R\fsubscription\x12\x17\n" +
+	"\fsubscription\x18& \x01(\v2\x1e.holdfast.wire.v1.SubscriptionH\x00R\fsubscription\x124\n" +
+	"\x04feed\x18\xa0\x01 \x01(\v2\x1d.holdfast.wire.v1.FeedRequestH\x00R\x04feed\x12\x17\n" +
 	"\acall_id\x18F \x01(\x04R\x06callIdB\x06\n" +
 	"\x04bodyJ\x04\b\n" +
-	"\x10\x0e\"\x97\t\n" +
+	"\x10\x0e\"\x8e\n" +
+	"\n" +
 	"\x11ControllerMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12*\n" +
-	"\x04load\x182 \x01(\v2\x16.holdfast.wire.v1.LoadR\x04load\x12*\n" +
+	"\x04load\x182 \x01(\v2\x16.holdfast.wire.v1.LoadR\x04load\x12B\n" +
+	"\n" +
+	"identities\x18\xa1\x01 \x01(\v2!.holdfast.wire.v1.IdentityRecordsR\n" +
+	"identities\x12*\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.holdfast.v1.ErrorH\x00R\x05error\x122\n" +
 	"\x06status\x18\x03 \x01(\v2\x18.holdfast.wire.v1.StatusH\x00R\x06status\x128\n" +
 	"\x06config\x18\x04 \x01(\v2\x1e.holdfast.wire.v1.RouterConfigH\x00R\x06config\x122\n" +
@@ -5748,9 +5813,10 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x06blocks\x18% \x01(\v2\x1b.holdfast.wire.v1.BlockListH\x00R\x06blocks\x12C\n" +
 	"\n" +
 	"membership\x18- \x01(\v2!.holdfast.wire.v1.MembershipProofH\x00R\n" +
-	"membershipB\x06\n" +
+	"membership\x121\n" +
+	"\x04feed\x18\xa0\x01 \x01(\v2\x1a.holdfast.wire.v1.FeedPageH\x00R\x04feedB\x06\n" +
 	"\x04bodyJ\x04\b\n" +
-	"\x10\x0e\"\xc1\x02\n" +
+	"\x10\x0e\"\xfa\x02\n" +
 	"\x05Hello\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x129\n" +
@@ -5759,7 +5825,8 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\rchanges_index\x18\x1f \x01(\x04R\fchangesIndex\x12/\n" +
 	"\x13requests_membership\x18- \x01(\bR\x12requestsMembership\x12\"\n" +
 	"\rsaved_root_id\x18F \x01(\x06R\vsavedRootId\x12!\n" +
-	"\fis_duplicate\x18n \x01(\bR\visDuplicateJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\x9a\x02\n" +
+	"\fis_duplicate\x18n \x01(\bR\visDuplicate\x127\n" +
+	"\x04feed\x18\xa0\x01 \x01(\v2\".holdfast.wire.v1.FeedSubscriptionR\x04feedJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\x9a\x02\n" +
 	"\tHeartbeat\x12#\n" +
 	"\rcircuit_count\x18\x01 \x01(\rR\fcircuitCount\x12!\n" +
 	"\fdevice_count\x18\x02 \x01(\rR\vdeviceCount\x12\x1f\n" +
@@ -5775,7 +5842,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\fSubscription\x12\x12\n" +
 	"\x04full\x18\x01 \x01(\bR\x04full\x12\x1f\n" +
 	"\vservice_ids\x18\x02 \x03(\rR\n" +
-	"serviceIds\"\xe7\x05\n" +
+	"serviceIds\"\x9a\x06\n" +
 	"\x06Status\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x14\n" +
@@ -5796,7 +5863,8 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x10ticket_expiry_ms\x18\" \x01(\x03R\x0eticketExpiryMs\x12\"\n" +
 	"\ris_warming_up\x18# \x01(\bR\visWarmingUp\x12!\n" +
 	"\fheard_digest\x18< \x01(\x06R\vheardDigest\x128\n" +
-	"\akey_set\x18P \x01(\v2\x1f.holdfast.wire.v1.KeySetVersionR\x06keySetJ\x04\b\n" +
+	"\akey_set\x18P \x01(\v2\x1f.holdfast.wire.v1.KeySetVersionR\x06keySet\x121\n" +
+	"\x04feed\x18\xa0\x01 \x01(\v2\x1c.holdfast.wire.v1.FeedNoticeR\x04feedJ\x04\b\n" +
 	"\x10\v\"\x99\x04\n" +
 	"\aChanges\x12)\n" +
 	"\x10revocation_index\x18\x01 \x01(\x04R\x0frevocationIndex\x12\x1e\n" +
@@ -6264,21 +6332,26 @@ var file_holdfast_wire_v1_control_proto_goTypes = []any{
 	(*RenewReply)(nil),        // 62: holdfast.wire.v1.RenewReply
 	nil,                       // 63: holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
 	(*WitnessReport)(nil),     // 64: holdfast.wire.v1.WitnessReport
-	(*Load)(nil),              // 65: holdfast.wire.v1.Load
-	(*v1.Error)(nil),          // 66: holdfast.v1.Error
-	(*WitnessRequest)(nil),    // 67: holdfast.wire.v1.WitnessRequest
-	(*MembershipProof)(nil),   // 68: holdfast.wire.v1.MembershipProof
-	(*Beacon)(nil),            // 69: holdfast.wire.v1.Beacon
-	(*DiskCounter)(nil),       // 70: holdfast.wire.v1.DiskCounter
-	(*ClusterEpoch)(nil),      // 71: holdfast.wire.v1.ClusterEpoch
-	(*KeySetVersion)(nil),     // 72: holdfast.wire.v1.KeySetVersion
-	(*CertifiedKeySet)(nil),   // 73: holdfast.wire.v1.CertifiedKeySet
-	(*Signed)(nil),            // 74: holdfast.wire.v1.Signed
-	(*Ticket)(nil),            // 75: holdfast.wire.v1.Ticket
-	(*RouteEntry)(nil),        // 76: holdfast.wire.v1.RouteEntry
-	(*RouteKey)(nil),          // 77: holdfast.wire.v1.RouteKey
-	(*Route)(nil),             // 78: holdfast.wire.v1.Route
-	(v1.ErrorCode)(0),         // 79: holdfast.v1.ErrorCode
+	(*FeedRequest)(nil),       // 65: holdfast.wire.v1.FeedRequest
+	(*Load)(nil),              // 66: holdfast.wire.v1.Load
+	(*IdentityRecords)(nil),   // 67: holdfast.wire.v1.IdentityRecords
+	(*v1.Error)(nil),          // 68: holdfast.v1.Error
+	(*WitnessRequest)(nil),    // 69: holdfast.wire.v1.WitnessRequest
+	(*MembershipProof)(nil),   // 70: holdfast.wire.v1.MembershipProof
+	(*FeedPage)(nil),          // 71: holdfast.wire.v1.FeedPage
+	(*FeedSubscription)(nil),  // 72: holdfast.wire.v1.FeedSubscription
+	(*Beacon)(nil),            // 73: holdfast.wire.v1.Beacon
+	(*DiskCounter)(nil),       // 74: holdfast.wire.v1.DiskCounter
+	(*ClusterEpoch)(nil),      // 75: holdfast.wire.v1.ClusterEpoch
+	(*KeySetVersion)(nil),     // 76: holdfast.wire.v1.KeySetVersion
+	(*FeedNotice)(nil),        // 77: holdfast.wire.v1.FeedNotice
+	(*CertifiedKeySet)(nil),   // 78: holdfast.wire.v1.CertifiedKeySet
+	(*Signed)(nil),            // 79: holdfast.wire.v1.Signed
+	(*Ticket)(nil),            // 80: holdfast.wire.v1.Ticket
+	(*RouteEntry)(nil),        // 81: holdfast.wire.v1.RouteEntry
+	(*RouteKey)(nil),          // 82: holdfast.wire.v1.RouteKey
+	(*Route)(nil),             // 83: holdfast.wire.v1.Route
+	(v1.ErrorCode)(0),         // 84: holdfast.v1.ErrorCode
 }
 var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	3,   // 0: holdfast.wire.v1.RouterMessage.hello:type_name -> holdfast.wire.v1.Hello
@@ -6301,91 +6374,96 @@ var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	24,  // 17: holdfast.wire.v1.RouterMessage.devices:type_name -> holdfast.wire.v1.DeviceReport
 	14,  // 18: holdfast.wire.v1.RouterMessage.blocks:type_name -> holdfast.wire.v1.BlockList
 	6,   // 19: holdfast.wire.v1.RouterMessage.subscription:type_name -> holdfast.wire.v1.Subscription
-	65,  // 20: holdfast.wire.v1.ControllerMessage.load:type_name -> holdfast.wire.v1.Load
-	66,  // 21: holdfast.wire.v1.ControllerMessage.error:type_name -> holdfast.v1.Error
-	7,   // 22: holdfast.wire.v1.ControllerMessage.status:type_name -> holdfast.wire.v1.Status
-	16,  // 23: holdfast.wire.v1.ControllerMessage.config:type_name -> holdfast.wire.v1.RouterConfig
-	58,  // 24: holdfast.wire.v1.ControllerMessage.revoke:type_name -> holdfast.wire.v1.Revoke
-	28,  // 25: holdfast.wire.v1.ControllerMessage.login:type_name -> holdfast.wire.v1.LoginReply
-	37,  // 26: holdfast.wire.v1.ControllerMessage.lookup:type_name -> holdfast.wire.v1.LookupReply
-	42,  // 27: holdfast.wire.v1.ControllerMessage.dial:type_name -> holdfast.wire.v1.DialReply
-	52,  // 28: holdfast.wire.v1.ControllerMessage.bind:type_name -> holdfast.wire.v1.BindReply
-	60,  // 29: holdfast.wire.v1.ControllerMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateReply
-	62,  // 30: holdfast.wire.v1.ControllerMessage.renew:type_name -> holdfast.wire.v1.RenewReply
-	67,  // 31: holdfast.wire.v1.ControllerMessage.witness:type_name -> holdfast.wire.v1.WitnessRequest
-	45,  // 32: holdfast.wire.v1.ControllerMessage.tickets:type_name -> holdfast.wire.v1.TicketReply
-	47,  // 33: holdfast.wire.v1.ControllerMessage.routes:type_name -> holdfast.wire.v1.RouteReply
-	57,  // 34: holdfast.wire.v1.ControllerMessage.circuits:type_name -> holdfast.wire.v1.CircuitReply
-	32,  // 35: holdfast.wire.v1.ControllerMessage.confirm:type_name -> holdfast.wire.v1.ConfirmReply
-	35,  // 36: holdfast.wire.v1.ControllerMessage.keys:type_name -> holdfast.wire.v1.KeysReply
-	49,  // 37: holdfast.wire.v1.ControllerMessage.path:type_name -> holdfast.wire.v1.PathReply
-	14,  // 38: holdfast.wire.v1.ControllerMessage.blocks:type_name -> holdfast.wire.v1.BlockList
-	68,  // 39: holdfast.wire.v1.ControllerMessage.membership:type_name -> holdfast.wire.v1.MembershipProof
-	64,  // 40: holdfast.wire.v1.Hello.witness:type_name -> holdfast.wire.v1.WitnessReport
-	5,   // 41: holdfast.wire.v1.Heartbeat.transit_usages:type_name -> holdfast.wire.v1.TransitUsage
-	69,  // 42: holdfast.wire.v1.Status.beacon:type_name -> holdfast.wire.v1.Beacon
-	70,  // 43: holdfast.wire.v1.Status.disk_counter:type_name -> holdfast.wire.v1.DiskCounter
-	71,  // 44: holdfast.wire.v1.Status.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
-	8,   // 45: holdfast.wire.v1.Status.changes:type_name -> holdfast.wire.v1.Changes
-	72,  // 46: holdfast.wire.v1.Status.key_set:type_name -> holdfast.wire.v1.KeySetVersion
-	12,  // 47: holdfast.wire.v1.Changes.presence:type_name -> holdfast.wire.v1.ServiceChange
-	13,  // 48: holdfast.wire.v1.Changes.lost_routers:type_name -> holdfast.wire.v1.RouterIncarnation
-	50,  // 49: holdfast.wire.v1.Changes.lost_links:type_name -> holdfast.wire.v1.Link
-	11,  // 50: holdfast.wire.v1.Changes.lost:type_name -> holdfast.wire.v1.IndexRange
-	9,   // 51: holdfast.wire.v1.Changes.denials:type_name -> holdfast.wire.v1.Denial
-	10,  // 52: holdfast.wire.v1.Denial.permissions:type_name -> holdfast.wire.v1.PermissionSet
-	15,  // 53: holdfast.wire.v1.BlockList.blocks:type_name -> holdfast.wire.v1.RelayedBlock
-	9,   // 54: holdfast.wire.v1.BlockList.denials:type_name -> holdfast.wire.v1.Denial
-	17,  // 55: holdfast.wire.v1.RouterConfig.controllers:type_name -> holdfast.wire.v1.ControllerInfo
-	18,  // 56: holdfast.wire.v1.RouterConfig.peers:type_name -> holdfast.wire.v1.LinkPeer
-	19,  // 57: holdfast.wire.v1.RouterConfig.hosted:type_name -> holdfast.wire.v1.HostedTerminator
-	21,  // 58: holdfast.wire.v1.LinkReport.links:type_name -> holdfast.wire.v1.LinkState
-	23,  // 59: holdfast.wire.v1.PresenceReport.terminators:type_name -> holdfast.wire.v1.Presence
-	25,  // 60: holdfast.wire.v1.DeviceReport.devices:type_name -> holdfast.wire.v1.DeviceState
-	26,  // 61: holdfast.wire.v1.LoginRequest.device:type_name -> holdfast.wire.v1.Device
-	69,  // 62: holdfast.wire.v1.LoginRequest.beacon:type_name -> holdfast.wire.v1.Beacon
-	37,  // 63: holdfast.wire.v1.LoginReply.view:type_name -> holdfast.wire.v1.LookupReply
-	73,  // 64: holdfast.wire.v1.LoginReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
-	29,  // 65: holdfast.wire.v1.LoginReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	31,  // 66: holdfast.wire.v1.ConfirmRequest.sessions:type_name -> holdfast.wire.v1.SessionCheck
-	26,  // 67: holdfast.wire.v1.SessionCheck.device:type_name -> holdfast.wire.v1.Device
-	33,  // 68: holdfast.wire.v1.ConfirmReply.sessions:type_name -> holdfast.wire.v1.SessionVerdict
-	29,  // 69: holdfast.wire.v1.SessionVerdict.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	66,  // 70: holdfast.wire.v1.SessionVerdict.error:type_name -> holdfast.v1.Error
-	74,  // 71: holdfast.wire.v1.KeysReply.time:type_name -> holdfast.wire.v1.Signed
-	73,  // 72: holdfast.wire.v1.KeysReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
-	26,  // 73: holdfast.wire.v1.LookupRequest.device:type_name -> holdfast.wire.v1.Device
-	40,  // 74: holdfast.wire.v1.ServiceView.services:type_name -> holdfast.wire.v1.ServiceEntry
-	26,  // 75: holdfast.wire.v1.DialRequest.device:type_name -> holdfast.wire.v1.Device
-	44,  // 76: holdfast.wire.v1.DialRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
-	29,  // 77: holdfast.wire.v1.DialReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	75,  // 78: holdfast.wire.v1.DialReply.ticket:type_name -> holdfast.wire.v1.Ticket
-	76,  // 79: holdfast.wire.v1.DialReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	0,   // 80: holdfast.wire.v1.DialReply.verdicts:type_name -> holdfast.wire.v1.Verdict
-	44,  // 81: holdfast.wire.v1.TicketRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
-	53,  // 82: holdfast.wire.v1.HeldTerminator.access:type_name -> holdfast.wire.v1.Access
-	75,  // 83: holdfast.wire.v1.TicketReply.tickets:type_name -> holdfast.wire.v1.Ticket
-	76,  // 84: holdfast.wire.v1.TicketReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	0,   // 85: holdfast.wire.v1.TicketReply.verdicts:type_name -> holdfast.wire.v1.Verdict
-	77,  // 86: holdfast.wire.v1.RouteRequest.keys:type_name -> holdfast.wire.v1.RouteKey
-	76,  // 87: holdfast.wire.v1.RouteReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	26,  // 88: holdfast.wire.v1.PathRequest.device:type_name -> holdfast.wire.v1.Device
-	78,  // 89: holdfast.wire.v1.PathReply.route:type_name -> holdfast.wire.v1.Route
-	26,  // 90: holdfast.wire.v1.BindRequest.device:type_name -> holdfast.wire.v1.Device
-	53,  // 91: holdfast.wire.v1.CircuitRecord.access:type_name -> holdfast.wire.v1.Access
-	54,  // 92: holdfast.wire.v1.EndedCircuit.circuit:type_name -> holdfast.wire.v1.CircuitRecord
-	79,  // 93: holdfast.wire.v1.EndedCircuit.reason:type_name -> holdfast.v1.ErrorCode
-	54,  // 94: holdfast.wire.v1.CircuitReport.circuits:type_name -> holdfast.wire.v1.CircuitRecord
-	55,  // 95: holdfast.wire.v1.CircuitReport.ended:type_name -> holdfast.wire.v1.EndedCircuit
-	58,  // 96: holdfast.wire.v1.CircuitReply.revoke:type_name -> holdfast.wire.v1.Revoke
-	53,  // 97: holdfast.wire.v1.RevalidateRequest.accesses:type_name -> holdfast.wire.v1.Access
-	63,  // 98: holdfast.wire.v1.RevalidateReply.attribute_statements:type_name -> holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
-	26,  // 99: holdfast.wire.v1.RenewRequest.device:type_name -> holdfast.wire.v1.Device
-	100, // [100:100] is the sub-list for method output_type
-	100, // [100:100] is the sub-list for method input_type
-	100, // [100:100] is the sub-list for extension type_name
-	100, // [100:100] is the sub-list for extension extendee
-	0,   // [0:100] is the sub-list for field type_name
+	65,  // 20: holdfast.wire.v1.RouterMessage.feed:type_name -> holdfast.wire.v1.FeedRequest
+	66,  // 21: holdfast.wire.v1.ControllerMessage.load:type_name -> holdfast.wire.v1.Load
+	67,  // 22: holdfast.wire.v1.ControllerMessage.identities:type_name -> holdfast.wire.v1.IdentityRecords
+	68,  // 23: holdfast.wire.v1.ControllerMessage.error:type_name -> holdfast.v1.Error
+	7,   // 24: holdfast.wire.v1.ControllerMessage.status:type_name -> holdfast.wire.v1.Status
+	16,  // 25: holdfast.wire.v1.ControllerMessage.config:type_name -> holdfast.wire.v1.RouterConfig
+	58,  // 26: holdfast.wire.v1.ControllerMessage.revoke:type_name -> holdfast.wire.v1.Revoke
+	28,  // 27: holdfast.wire.v1.ControllerMessage.login:type_name -> holdfast.wire.v1.LoginReply
+	37,  // 28: holdfast.wire.v1.ControllerMessage.lookup:type_name -> holdfast.wire.v1.LookupReply
+	42,  // 29: holdfast.wire.v1.ControllerMessage.dial:type_name -> holdfast.wire.v1.DialReply
+	52,  // 30: holdfast.wire.v1.ControllerMessage.bind:type_name -> holdfast.wire.v1.BindReply
+	60,  // 31: holdfast.wire.v1.ControllerMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateReply
+	62,  // 32: holdfast.wire.v1.ControllerMessage.renew:type_name -> holdfast.wire.v1.RenewReply
+	69,  // 33: holdfast.wire.v1.ControllerMessage.witness:type_name -> holdfast.wire.v1.WitnessRequest
+	45,  // 34: holdfast.wire.v1.ControllerMessage.tickets:type_name -> holdfast.wire.v1.TicketReply
+	47,  // 35: holdfast.wire.v1.ControllerMessage.routes:type_name -> holdfast.wire.v1.RouteReply
+	57,  // 36: holdfast.wire.v1.ControllerMessage.circuits:type_name -> holdfast.wire.v1.CircuitReply
+	32,  // 37: holdfast.wire.v1.ControllerMessage.confirm:type_name -> holdfast.wire.v1.ConfirmReply
+	35,  // 38: holdfast.wire.v1.ControllerMessage.keys:type_name -> holdfast.wire.v1.KeysReply
+	49,  // 39: holdfast.wire.v1.ControllerMessage.path:type_name -> holdfast.wire.v1.PathReply
+	14,  // 40: holdfast.wire.v1.ControllerMessage.blocks:type_name -> holdfast.wire.v1.BlockList
+	70,  // 41: holdfast.wire.v1.ControllerMessage.membership:type_name -> holdfast.wire.v1.MembershipProof
+	71,  // 42: holdfast.wire.v1.ControllerMessage.feed:type_name -> holdfast.wire.v1.FeedPage
+	64,  // 43: holdfast.wire.v1.Hello.witness:type_name -> holdfast.wire.v1.WitnessReport
+	72,  // 44: holdfast.wire.v1.Hello.feed:type_name -> holdfast.wire.v1.FeedSubscription
+	5,   // 45: holdfast.wire.v1.Heartbeat.transit_usages:type_name -> holdfast.wire.v1.TransitUsage
+	73,  // 46: holdfast.wire.v1.Status.beacon:type_name -> holdfast.wire.v1.Beacon
+	74,  // 47: holdfast.wire.v1.Status.disk_counter:type_name -> holdfast.wire.v1.DiskCounter
+	75,  // 48: holdfast.wire.v1.Status.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
+	8,   // 49: holdfast.wire.v1.Status.changes:type_name -> holdfast.wire.v1.Changes
+	76,  // 50: holdfast.wire.v1.Status.key_set:type_name -> holdfast.wire.v1.KeySetVersion
+	77,  // 51: holdfast.wire.v1.Status.feed:type_name -> holdfast.wire.v1.FeedNotice
+	12,  // 52: holdfast.wire.v1.Changes.presence:type_name -> holdfast.wire.v1.ServiceChange
+	13,  // 53: holdfast.wire.v1.Changes.lost_routers:type_name -> holdfast.wire.v1.RouterIncarnation
+	50,  // 54: holdfast.wire.v1.Changes.lost_links:type_name -> holdfast.wire.v1.Link
+	11,  // 55: holdfast.wire.v1.Changes.lost:type_name -> holdfast.wire.v1.IndexRange
+	9,   // 56: holdfast.wire.v1.Changes.denials:type_name -> holdfast.wire.v1.Denial
+	10,  // 57: holdfast.wire.v1.Denial.permissions:type_name -> holdfast.wire.v1.PermissionSet
+	15,  // 58: holdfast.wire.v1.BlockList.blocks:type_name -> holdfast.wire.v1.RelayedBlock
+	9,   // 59: holdfast.wire.v1.BlockList.denials:type_name -> holdfast.wire.v1.Denial
+	17,  // 60: holdfast.wire.v1.RouterConfig.controllers:type_name -> holdfast.wire.v1.ControllerInfo
+	18,  // 61: holdfast.wire.v1.RouterConfig.peers:type_name -> holdfast.wire.v1.LinkPeer
+	19,  // 62: holdfast.wire.v1.RouterConfig.hosted:type_name -> holdfast.wire.v1.HostedTerminator
+	21,  // 63: holdfast.wire.v1.LinkReport.links:type_name -> holdfast.wire.v1.LinkState
+	23,  // 64: holdfast.wire.v1.PresenceReport.terminators:type_name -> holdfast.wire.v1.Presence
+	25,  // 65: holdfast.wire.v1.DeviceReport.devices:type_name -> holdfast.wire.v1.DeviceState
+	26,  // 66: holdfast.wire.v1.LoginRequest.device:type_name -> holdfast.wire.v1.Device
+	73,  // 67: holdfast.wire.v1.LoginRequest.beacon:type_name -> holdfast.wire.v1.Beacon
+	37,  // 68: holdfast.wire.v1.LoginReply.view:type_name -> holdfast.wire.v1.LookupReply
+	78,  // 69: holdfast.wire.v1.LoginReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
+	29,  // 70: holdfast.wire.v1.LoginReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	31,  // 71: holdfast.wire.v1.ConfirmRequest.sessions:type_name -> holdfast.wire.v1.SessionCheck
+	26,  // 72: holdfast.wire.v1.SessionCheck.device:type_name -> holdfast.wire.v1.Device
+	33,  // 73: holdfast.wire.v1.ConfirmReply.sessions:type_name -> holdfast.wire.v1.SessionVerdict
+	29,  // 74: holdfast.wire.v1.SessionVerdict.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	68,  // 75: holdfast.wire.v1.SessionVerdict.error:type_name -> holdfast.v1.Error
+	79,  // 76: holdfast.wire.v1.KeysReply.time:type_name -> holdfast.wire.v1.Signed
+	78,  // 77: holdfast.wire.v1.KeysReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
+	26,  // 78: holdfast.wire.v1.LookupRequest.device:type_name -> holdfast.wire.v1.Device
+	40,  // 79: holdfast.wire.v1.ServiceView.services:type_name -> holdfast.wire.v1.ServiceEntry
+	26,  // 80: holdfast.wire.v1.DialRequest.device:type_name -> holdfast.wire.v1.Device
+	44,  // 81: holdfast.wire.v1.DialRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
+	29,  // 82: holdfast.wire.v1.DialReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	80,  // 83: holdfast.wire.v1.DialReply.ticket:type_name -> holdfast.wire.v1.Ticket
+	81,  // 84: holdfast.wire.v1.DialReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	0,   // 85: holdfast.wire.v1.DialReply.verdicts:type_name -> holdfast.wire.v1.Verdict
+	44,  // 86: holdfast.wire.v1.TicketRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
+	53,  // 87: holdfast.wire.v1.HeldTerminator.access:type_name -> holdfast.wire.v1.Access
+	80,  // 88: holdfast.wire.v1.TicketReply.tickets:type_name -> holdfast.wire.v1.Ticket
+	81,  // 89: holdfast.wire.v1.TicketReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	0,   // 90: holdfast.wire.v1.TicketReply.verdicts:type_name -> holdfast.wire.v1.Verdict
+	82,  // 91: holdfast.wire.v1.RouteRequest.keys:type_name -> holdfast.wire.v1.RouteKey
+	81,  // 92: holdfast.wire.v1.RouteReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	26,  // 93: holdfast.wire.v1.PathRequest.device:type_name -> holdfast.wire.v1.Device
+	83,  // 94: holdfast.wire.v1.PathReply.route:type_name -> holdfast.wire.v1.Route
+	26,  // 95: holdfast.wire.v1.BindRequest.device:type_name -> holdfast.wire.v1.Device
+	53,  // 96: holdfast.wire.v1.CircuitRecord.access:type_name -> holdfast.wire.v1.Access
+	54,  // 97: holdfast.wire.v1.EndedCircuit.circuit:type_name -> holdfast.wire.v1.CircuitRecord
+	84,  // 98: holdfast.wire.v1.EndedCircuit.reason:type_name -> holdfast.v1.ErrorCode
+	54,  // 99: holdfast.wire.v1.CircuitReport.circuits:type_name -> holdfast.wire.v1.CircuitRecord
+	55,  // 100: holdfast.wire.v1.CircuitReport.ended:type_name -> holdfast.wire.v1.EndedCircuit
+	58,  // 101: holdfast.wire.v1.CircuitReply.revoke:type_name -> holdfast.wire.v1.Revoke
+	53,  // 102: holdfast.wire.v1.RevalidateRequest.accesses:type_name -> holdfast.wire.v1.Access
+	63,  // 103: holdfast.wire.v1.RevalidateReply.attribute_statements:type_name -> holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
+	26,  // 104: holdfast.wire.v1.RenewRequest.device:type_name -> holdfast.wire.v1.Device
+	105, // [105:105] is the sub-list for method output_type
+	105, // [105:105] is the sub-list for method input_type
+	105, // [105:105] is the sub-list for extension type_name
+	105, // [105:105] is the sub-list for extension extendee
+	0,   // [0:105] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_control_proto_init() }
@@ -6394,6 +6472,7 @@ func file_holdfast_wire_v1_control_proto_init() {
 		return
 	}
 	file_holdfast_wire_v1_cluster_proto_init()
+	file_holdfast_wire_v1_feed_proto_init()
 	file_holdfast_wire_v1_load_proto_init()
 	file_holdfast_wire_v1_ticket_proto_init()
 	file_holdfast_wire_v1_control_proto_msgTypes[0].OneofWrappers = []any{
@@ -6417,6 +6496,7 @@ func file_holdfast_wire_v1_control_proto_init() {
 		(*RouterMessage_Devices)(nil),
 		(*RouterMessage_Blocks)(nil),
 		(*RouterMessage_Subscription)(nil),
+		(*RouterMessage_Feed)(nil),
 	}
 	file_holdfast_wire_v1_control_proto_msgTypes[1].OneofWrappers = []any{
 		(*ControllerMessage_Error)(nil),
@@ -6438,6 +6518,7 @@ func file_holdfast_wire_v1_control_proto_init() {
 		(*ControllerMessage_Path)(nil),
 		(*ControllerMessage_Blocks)(nil),
 		(*ControllerMessage_Membership)(nil),
+		(*ControllerMessage_Feed)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

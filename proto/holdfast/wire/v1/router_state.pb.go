@@ -186,8 +186,10 @@ type SavedCache struct {
 	Tickets         []*SavedTicket  `protobuf:"bytes,9,rep,name=tickets,proto3" json:"tickets,omitempty"`
 	Routes          []*RouteEntry   `protobuf:"bytes,10,rep,name=routes,proto3" json:"routes,omitempty"`
 	Grants          []*SavedGrant   `protobuf:"bytes,11,rep,name=grants,proto3" json:"grants,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The records that answers have carried.
+	Identities    []*IdentityRecords `protobuf:"bytes,160,rep,name=identities,proto3" json:"identities,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SavedCache) Reset() {
@@ -293,6 +295,13 @@ func (x *SavedCache) GetRoutes() []*RouteEntry {
 func (x *SavedCache) GetGrants() []*SavedGrant {
 	if x != nil {
 		return x.Grants
+	}
+	return nil
+}
+
+func (x *SavedCache) GetIdentities() []*IdentityRecords {
+	if x != nil {
+		return x.Identities
 	}
 	return nil
 }
@@ -725,7 +734,7 @@ var File_holdfast_wire_v1_router_state_proto protoreflect.FileDescriptor
 
 const file_holdfast_wire_v1_router_state_proto_rawDesc = "" +
 	"\n" +
-	"#holdfast/wire/v1/router_state.proto\x12\x10holdfast.wire.v1\x1a\x1eholdfast/wire/v1/cluster.proto\x1a\x1eholdfast/wire/v1/control.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\xb4\x05\n" +
+	"#holdfast/wire/v1/router_state.proto\x12\x10holdfast.wire.v1\x1a\x1eholdfast/wire/v1/cluster.proto\x1a\x1eholdfast/wire/v1/control.proto\x1a\x1bholdfast/wire/v1/feed.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\xb4\x05\n" +
 	"\vRouterState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -740,7 +749,7 @@ const file_holdfast_wire_v1_router_state_proto_rawDesc = "" +
 	"\abacklog\x18( \x01(\v2\x1f.holdfast.wire.v1.CircuitReportR\abacklog\x127\n" +
 	"\adenials\x18) \x03(\v2\x1d.holdfast.wire.v1.SavedDenialR\adenials\x129\n" +
 	"\brefusals\x18P \x03(\v2\x1d.holdfast.wire.v1.SavedDenialR\brefusals\x122\n" +
-	"\x05cache\x18Q \x01(\v2\x1c.holdfast.wire.v1.SavedCacheR\x05cache\"\xed\x03\n" +
+	"\x05cache\x18Q \x01(\v2\x1c.holdfast.wire.v1.SavedCacheR\x05cache\"\xb1\x04\n" +
 	"\n" +
 	"SavedCache\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\tR\x06bootId\x12 \n" +
@@ -755,7 +764,10 @@ const file_holdfast_wire_v1_router_state_proto_rawDesc = "" +
 	"\atickets\x18\t \x03(\v2\x1d.holdfast.wire.v1.SavedTicketR\atickets\x124\n" +
 	"\x06routes\x18\n" +
 	" \x03(\v2\x1c.holdfast.wire.v1.RouteEntryR\x06routes\x124\n" +
-	"\x06grants\x18\v \x03(\v2\x1c.holdfast.wire.v1.SavedGrantR\x06grants\"\x8a\x01\n" +
+	"\x06grants\x18\v \x03(\v2\x1c.holdfast.wire.v1.SavedGrantR\x06grants\x12B\n" +
+	"\n" +
+	"identities\x18\xa0\x01 \x03(\v2!.holdfast.wire.v1.IdentityRecordsR\n" +
+	"identities\"\x8a\x01\n" +
 	"\n" +
 	"SavedBlock\x124\n" +
 	"\x05block\x18\x01 \x01(\v2\x1e.holdfast.wire.v1.RelayedBlockR\x05block\x12#\n" +
@@ -807,25 +819,26 @@ func file_holdfast_wire_v1_router_state_proto_rawDescGZIP() []byte {
 
 var file_holdfast_wire_v1_router_state_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_holdfast_wire_v1_router_state_proto_goTypes = []any{
-	(*RouterState)(nil),    // 0: holdfast.wire.v1.RouterState
-	(*SavedCache)(nil),     // 1: holdfast.wire.v1.SavedCache
-	(*SavedBlock)(nil),     // 2: holdfast.wire.v1.SavedBlock
-	(*SavedSession)(nil),   // 3: holdfast.wire.v1.SavedSession
-	(*SavedTicket)(nil),    // 4: holdfast.wire.v1.SavedTicket
-	(*SavedListener)(nil),  // 5: holdfast.wire.v1.SavedListener
-	(*SavedGrant)(nil),     // 6: holdfast.wire.v1.SavedGrant
-	(*SavedDenial)(nil),    // 7: holdfast.wire.v1.SavedDenial
-	(*ClusterEpoch)(nil),   // 8: holdfast.wire.v1.ClusterEpoch
-	(*RouterConfig)(nil),   // 9: holdfast.wire.v1.RouterConfig
-	(*DiskCounter)(nil),    // 10: holdfast.wire.v1.DiskCounter
-	(*CircuitReport)(nil),  // 11: holdfast.wire.v1.CircuitReport
-	(*RouteEntry)(nil),     // 12: holdfast.wire.v1.RouteEntry
-	(*RelayedBlock)(nil),   // 13: holdfast.wire.v1.RelayedBlock
-	(*Confirmation)(nil),   // 14: holdfast.wire.v1.Confirmation
-	(*Ticket)(nil),         // 15: holdfast.wire.v1.Ticket
-	(*TicketListener)(nil), // 16: holdfast.wire.v1.TicketListener
-	(*BindReply)(nil),      // 17: holdfast.wire.v1.BindReply
-	(*Denial)(nil),         // 18: holdfast.wire.v1.Denial
+	(*RouterState)(nil),     // 0: holdfast.wire.v1.RouterState
+	(*SavedCache)(nil),      // 1: holdfast.wire.v1.SavedCache
+	(*SavedBlock)(nil),      // 2: holdfast.wire.v1.SavedBlock
+	(*SavedSession)(nil),    // 3: holdfast.wire.v1.SavedSession
+	(*SavedTicket)(nil),     // 4: holdfast.wire.v1.SavedTicket
+	(*SavedListener)(nil),   // 5: holdfast.wire.v1.SavedListener
+	(*SavedGrant)(nil),      // 6: holdfast.wire.v1.SavedGrant
+	(*SavedDenial)(nil),     // 7: holdfast.wire.v1.SavedDenial
+	(*ClusterEpoch)(nil),    // 8: holdfast.wire.v1.ClusterEpoch
+	(*RouterConfig)(nil),    // 9: holdfast.wire.v1.RouterConfig
+	(*DiskCounter)(nil),     // 10: holdfast.wire.v1.DiskCounter
+	(*CircuitReport)(nil),   // 11: holdfast.wire.v1.CircuitReport
+	(*RouteEntry)(nil),      // 12: holdfast.wire.v1.RouteEntry
+	(*IdentityRecords)(nil), // 13: holdfast.wire.v1.IdentityRecords
+	(*RelayedBlock)(nil),    // 14: holdfast.wire.v1.RelayedBlock
+	(*Confirmation)(nil),    // 15: holdfast.wire.v1.Confirmation
+	(*Ticket)(nil),          // 16: holdfast.wire.v1.Ticket
+	(*TicketListener)(nil),  // 17: holdfast.wire.v1.TicketListener
+	(*BindReply)(nil),       // 18: holdfast.wire.v1.BindReply
+	(*Denial)(nil),          // 19: holdfast.wire.v1.Denial
 }
 var file_holdfast_wire_v1_router_state_proto_depIdxs = []int32{
 	8,  // 0: holdfast.wire.v1.RouterState.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
@@ -841,18 +854,19 @@ var file_holdfast_wire_v1_router_state_proto_depIdxs = []int32{
 	4,  // 10: holdfast.wire.v1.SavedCache.tickets:type_name -> holdfast.wire.v1.SavedTicket
 	12, // 11: holdfast.wire.v1.SavedCache.routes:type_name -> holdfast.wire.v1.RouteEntry
 	6,  // 12: holdfast.wire.v1.SavedCache.grants:type_name -> holdfast.wire.v1.SavedGrant
-	13, // 13: holdfast.wire.v1.SavedBlock.block:type_name -> holdfast.wire.v1.RelayedBlock
-	14, // 14: holdfast.wire.v1.SavedSession.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	15, // 15: holdfast.wire.v1.SavedTicket.ticket:type_name -> holdfast.wire.v1.Ticket
-	5,  // 16: holdfast.wire.v1.SavedTicket.listeners:type_name -> holdfast.wire.v1.SavedListener
-	16, // 17: holdfast.wire.v1.SavedListener.listener:type_name -> holdfast.wire.v1.TicketListener
-	17, // 18: holdfast.wire.v1.SavedGrant.reply:type_name -> holdfast.wire.v1.BindReply
-	18, // 19: holdfast.wire.v1.SavedDenial.denial:type_name -> holdfast.wire.v1.Denial
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	13, // 13: holdfast.wire.v1.SavedCache.identities:type_name -> holdfast.wire.v1.IdentityRecords
+	14, // 14: holdfast.wire.v1.SavedBlock.block:type_name -> holdfast.wire.v1.RelayedBlock
+	15, // 15: holdfast.wire.v1.SavedSession.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	16, // 16: holdfast.wire.v1.SavedTicket.ticket:type_name -> holdfast.wire.v1.Ticket
+	5,  // 17: holdfast.wire.v1.SavedTicket.listeners:type_name -> holdfast.wire.v1.SavedListener
+	17, // 18: holdfast.wire.v1.SavedListener.listener:type_name -> holdfast.wire.v1.TicketListener
+	18, // 19: holdfast.wire.v1.SavedGrant.reply:type_name -> holdfast.wire.v1.BindReply
+	19, // 20: holdfast.wire.v1.SavedDenial.denial:type_name -> holdfast.wire.v1.Denial
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_router_state_proto_init() }
@@ -862,6 +876,7 @@ func file_holdfast_wire_v1_router_state_proto_init() {
 	}
 	file_holdfast_wire_v1_cluster_proto_init()
 	file_holdfast_wire_v1_control_proto_init()
+	file_holdfast_wire_v1_feed_proto_init()
 	file_holdfast_wire_v1_ticket_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
