@@ -6,7 +6,7 @@ PROTO_TOOLS := github.com/bufbuild/buf/cmd/buf@v1.76.0 \
 	github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto@v0.6.1
 BIN := $(CURDIR)/bin
 
-.PHONY: build cross demo test test-wine lint generate
+.PHONY: build cross demo test test-all test-wine lint generate
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -22,20 +22,26 @@ demo: build
 	rm -rf out/demo
 	bin/holdfast-sim run scenarios/demo.yaml --brief --output out/demo
 
-# Fault tests assert real deadlines, so compilation ends first and only two packages run at once.
+# These tests run whole clusters on real sockets. Each gets a process of its own: see test/isolate.
+CLUSTER_PACKAGES := ./internal/sim/command ./internal/sim/bench ./test/promises ./test/e2e ./internal/controller ./internal/router ./sdk
+# This simulation has one goroutine, so the race detector would only make it ten times slower.
+SIMULATION_PACKAGE := ./internal/sim/dataplane
+UNIT_PACKAGES = $(filter-out $(shell go list $(CLUSTER_PACKAGES) $(SIMULATION_PACKAGE)),$(shell go list ./...))
+
+# The unit tests and the deterministic simulations. Some tests assert real deadlines, so compilation ends first.
 # go list compiles without linking: every test executable at once would take gigabytes of disk.
-# The promise check runs alone: it fails if it gets no CPU for half of its run, as it does on 2 cores under the race detector.
-# The packages whose tests run clusters in their own process get a process for each test: see test/isolate.
-# The data plane's simulation has one goroutine, and runs ten times as many seeds without the race detector.
-CLUSTER_PACKAGES := ./internal/controller ./internal/router ./sdk
 test:
+	go list -test -export ./... > /dev/null
+	@go test -short -count 1 $(UNIT_PACKAGES)
+	go run ./test/isolate $(SIMULATION_PACKAGE)
+
+# Every other test, and the unit tests in full with the race detector, which needs a C compiler.
+# The promise check runs alone: it fails if it gets no CPU for half of its run, as it does on 2 cores under the race detector.
+test-all: build
 	go list -race -test -export ./... > /dev/null
-	go test -race -count 1 -p 2 -timeout 30m $$(go list ./... | grep -v -e /test/promises -e /sim/dataplane $(CLUSTER_PACKAGES:.%=-e '%$$'))
-	go build -o bin/ ./test/isolate
-	go test -race -count 1 -p 1 -timeout 30m -exec '"$(BIN)/isolate"' $(CLUSTER_PACKAGES)
-	go test -count 1 ./internal/sim/dataplane
-	go test -race -count 1 -timeout 30m -skip '^TestPromises$$' ./test/promises
-	go test -count 1 -timeout 30m -run '^TestPromises$$' ./test/promises
+	@go test -race -count 1 -p $$(($$(nproc) / 6 + 2)) -timeout 30m $(UNIT_PACKAGES)
+	HOLDFAST_BINARY="$(BIN)/holdfast" go run ./test/isolate -race -cores-per-test 4 -skip '^TestPromises$$' $(CLUSTER_PACKAGES)
+	HOLDFAST_BINARY="$(BIN)/holdfast" go test -count 1 -timeout 30m -run '^TestPromises$$' ./test/promises
 
 # Runs the Windows executable. It needs the Debian packages wine, wine64 and binutils-mingw-w64-x86-64.
 test-wine:

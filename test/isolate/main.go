@@ -1,52 +1,49 @@
-// Command isolate is a program for `go test -exec` that runs each top-level test in a process of its own.
+// Command isolate runs each top-level test of some packages in a process of its own, from one queue.
 //
 // The race detector periodically stops every thread of a process to clear its shadow memory, for a time that
 // grows with the heap. With many clusters in one process that takes up to 1 s, which exceeds the nodes' timeouts.
+// One queue also keeps all processors busy, which `go test` cannot do with a few long packages.
 package main
 
 import (
+	"flag"
 	"fmt"
 	"log"
 	"os"
-	"os/exec"
+	"regexp"
 	"runtime"
-	"strings"
-
-	"golang.org/x/sync/errgroup"
 )
 
-// maxProcessCount leaves CPU for the parallel subtests of each process on a large machine.
-const maxProcessCount = 16
+// minProcessCount applies on a small machine, because most tests of a cluster wait for timers.
+const minProcessCount = 2
 
 func main() {
 	log.SetFlags(0)
-	if len(os.Args) < 2 {
-		log.Fatal("usage: isolate TEST_EXECUTABLE [FLAG...]")
+	useRaceDetector := flag.Bool("race", false, "compile with the race detector")
+	coresPerTest := flag.Int("cores-per-test", 1, "run one test for each `COUNT` processors")
+	skipPattern := flag.String("skip", "^$", "omit the tests whose names match `REGEXP`")
+	isVerbose := flag.Bool("v", false, "print the duration and the CPU time of each test")
+	flag.Parse()
+	skip, err := regexp.Compile(*skipPattern)
+	if err != nil || flag.NArg() == 0 || *coresPerTest < 1 {
+		log.Fatal("usage: isolate [-race] [-v] [-cores-per-test COUNT] [-skip REGEXP] PACKAGE...")
 	}
-	if err := runTests(os.Args[1], os.Args[2:]); err != nil {
+	directory, err := os.MkdirTemp("", "holdfast-tests-")
+	if err != nil {
 		log.Fatal(err)
 	}
-}
-
-// runTests runs every test of executable, and returns the first failure.
-func runTests(executable string, flags []string) error {
-	names, err := exec.Command(executable, "-test.list=^(Test|Example|Fuzz)").Output()
+	tests, err := buildTests(directory, flag.Args(), *useRaceDetector, skip)
+	var counts map[outcome]int
+	if err == nil {
+		processCount := max(minProcessCount, runtime.GOMAXPROCS(0) / *coresPerTest)
+		counts = runTests(tests, processCount, *isVerbose, os.Stdout)
+	}
+	_ = os.RemoveAll(directory)
 	if err != nil {
-		return fmt.Errorf("list the tests of %s: %w", executable, err)
+		log.Fatal(err)
 	}
-	var group errgroup.Group
-	group.SetLimit(min(runtime.GOMAXPROCS(0), maxProcessCount))
-	for name := range strings.FieldsSeq(string(names)) {
-		group.Go(func() error {
-			command := exec.Command(executable, flags...)
-			command.Args = append(command.Args, "-test.run=^"+name+"$")
-			output, err := command.CombinedOutput()
-			if err != nil {
-				_, _ = os.Stdout.Write(output)
-				return fmt.Errorf("%s: %w", name, err)
-			}
-			return nil
-		})
+	fmt.Printf("%d passed, %d failed, %d skipped\n", counts[passed], counts[failed], counts[skipped])
+	if counts[failed] > 0 {
+		os.Exit(1)
 	}
-	return group.Wait()
 }
