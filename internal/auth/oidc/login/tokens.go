@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -101,9 +100,6 @@ func loadTokens(identityFile string) (*Tokens, error) {
 	content, err := atomicfile.ReadCompanion(path)
 	if err != nil {
 		return nil, err
-	} else if len(content) == 0 {
-		// A mount point exists before the first login, and after RemoveTokens.
-		return nil, fmt.Errorf("%s is empty: %w", path, fs.ErrNotExist)
 	}
 	if err := json.Unmarshal(content, tokens); err != nil {
 		return nil, fmt.Errorf("%s is damaged: %w", path, err)
