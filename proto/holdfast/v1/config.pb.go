@@ -550,9 +550,11 @@ type Identity struct {
 	// from changing the identity.
 	MappedRole Role `protobuf:"varint,12,opt,name=mapped_role,json=mappedRole,proto3,enum=holdfast.v1.Role" json:"mapped_role,omitempty"`
 	// Output only: the greatest decided_ms of a committed block, or 0 if the identity is not blocked.
-	BlockedMs     int64 `protobuf:"varint,13,opt,name=blocked_ms,json=blockedMs,proto3" json:"blocked_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BlockedMs int64 `protobuf:"varint,13,opt,name=blocked_ms,json=blockedMs,proto3" json:"blocked_ms,omitempty"`
+	// Output only: what the newest recorded ID token of this staff identity's subject said.
+	RecordedClaims *RecordedClaims `protobuf:"bytes,20,opt,name=recorded_claims,json=recordedClaims,proto3" json:"recorded_claims,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Identity) Reset() {
@@ -674,6 +676,13 @@ func (x *Identity) GetBlockedMs() int64 {
 		return x.BlockedMs
 	}
 	return 0
+}
+
+func (x *Identity) GetRecordedClaims() *RecordedClaims {
+	if x != nil {
+		return x.RecordedClaims
+	}
+	return nil
 }
 
 // Actor is the identity on whose authority a change is made.
@@ -854,6 +863,79 @@ func (x *Staff) GetSubject() string {
 	return ""
 }
 
+// RecordedClaims is the part of an ID token that the store keeps. It grants nothing.
+type RecordedClaims struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The token's iat, by the provider's clock, or 0. It orders the tokens of one subject.
+	IssuedAtMs int64 `protobuf:"varint,1,opt,name=issued_at_ms,json=issuedAtMs,proto3" json:"issued_at_ms,omitempty"`
+	// The value of the provider's name claim, in the syntax of a name.
+	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// The attributes that the token granted.
+	Attributes []string `protobuf:"bytes,3,rep,name=attributes,proto3" json:"attributes,omitempty"`
+	// The claims that granted the identity's mapped_role.
+	RoleClaims    []*Claim `protobuf:"bytes,4,rep,name=role_claims,json=roleClaims,proto3" json:"role_claims,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordedClaims) Reset() {
+	*x = RecordedClaims{}
+	mi := &file_holdfast_v1_config_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordedClaims) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordedClaims) ProtoMessage() {}
+
+func (x *RecordedClaims) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_config_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordedClaims.ProtoReflect.Descriptor instead.
+func (*RecordedClaims) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RecordedClaims) GetIssuedAtMs() int64 {
+	if x != nil {
+		return x.IssuedAtMs
+	}
+	return 0
+}
+
+func (x *RecordedClaims) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RecordedClaims) GetAttributes() []string {
+	if x != nil {
+		return x.Attributes
+	}
+	return nil
+}
+
+func (x *RecordedClaims) GetRoleClaims() []*Claim {
+	if x != nil {
+		return x.RoleClaims
+	}
+	return nil
+}
+
 type Service struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	Id                   uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -871,7 +953,7 @@ type Service struct {
 
 func (x *Service) Reset() {
 	*x = Service{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[5]
+	mi := &file_holdfast_v1_config_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +965,7 @@ func (x *Service) String() string {
 func (*Service) ProtoMessage() {}
 
 func (x *Service) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[5]
+	mi := &file_holdfast_v1_config_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -896,7 +978,7 @@ func (x *Service) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Service.ProtoReflect.Descriptor instead.
 func (*Service) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{5}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Service) GetId() uint32 {
@@ -958,7 +1040,7 @@ type Selector struct {
 
 func (x *Selector) Reset() {
 	*x = Selector{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[6]
+	mi := &file_holdfast_v1_config_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +1052,7 @@ func (x *Selector) String() string {
 func (*Selector) ProtoMessage() {}
 
 func (x *Selector) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[6]
+	mi := &file_holdfast_v1_config_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +1065,7 @@ func (x *Selector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selector.ProtoReflect.Descriptor instead.
 func (*Selector) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{6}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Selector) GetNames() []string {
@@ -1038,7 +1120,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[7]
+	mi := &file_holdfast_v1_config_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1132,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[7]
+	mi := &file_holdfast_v1_config_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1145,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{7}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Policy) GetId() uint32 {
@@ -1130,7 +1212,7 @@ type Router struct {
 
 func (x *Router) Reset() {
 	*x = Router{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[8]
+	mi := &file_holdfast_v1_config_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1224,7 @@ func (x *Router) String() string {
 func (*Router) ProtoMessage() {}
 
 func (x *Router) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[8]
+	mi := &file_holdfast_v1_config_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1237,7 @@ func (x *Router) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Router.ProtoReflect.Descriptor instead.
 func (*Router) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{8}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Router) GetId() uint32 {
@@ -1253,7 +1335,7 @@ type Terminator struct {
 
 func (x *Terminator) Reset() {
 	*x = Terminator{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[9]
+	mi := &file_holdfast_v1_config_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1265,7 +1347,7 @@ func (x *Terminator) String() string {
 func (*Terminator) ProtoMessage() {}
 
 func (x *Terminator) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[9]
+	mi := &file_holdfast_v1_config_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1278,7 +1360,7 @@ func (x *Terminator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terminator.ProtoReflect.Descriptor instead.
 func (*Terminator) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{9}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Terminator) GetId() uint32 {
@@ -1386,7 +1468,7 @@ type TerminatorRecord struct {
 
 func (x *TerminatorRecord) Reset() {
 	*x = TerminatorRecord{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[10]
+	mi := &file_holdfast_v1_config_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1480,7 @@ func (x *TerminatorRecord) String() string {
 func (*TerminatorRecord) ProtoMessage() {}
 
 func (x *TerminatorRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[10]
+	mi := &file_holdfast_v1_config_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1493,7 @@ func (x *TerminatorRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TerminatorRecord.ProtoReflect.Descriptor instead.
 func (*TerminatorRecord) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{10}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TerminatorRecord) GetId() uint32 {
@@ -1497,7 +1579,7 @@ type HostSettings struct {
 
 func (x *HostSettings) Reset() {
 	*x = HostSettings{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[11]
+	mi := &file_holdfast_v1_config_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1591,7 @@ func (x *HostSettings) String() string {
 func (*HostSettings) ProtoMessage() {}
 
 func (x *HostSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[11]
+	mi := &file_holdfast_v1_config_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +1604,7 @@ func (x *HostSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostSettings.ProtoReflect.Descriptor instead.
 func (*HostSettings) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{11}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HostSettings) GetId() uint32 {
@@ -1611,7 +1693,7 @@ type Controller struct {
 
 func (x *Controller) Reset() {
 	*x = Controller{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[12]
+	mi := &file_holdfast_v1_config_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1623,7 +1705,7 @@ func (x *Controller) String() string {
 func (*Controller) ProtoMessage() {}
 
 func (x *Controller) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[12]
+	mi := &file_holdfast_v1_config_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1636,7 +1718,7 @@ func (x *Controller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Controller.ProtoReflect.Descriptor instead.
 func (*Controller) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{12}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Controller) GetId() uint32 {
@@ -1715,7 +1797,7 @@ type SigningKey struct {
 
 func (x *SigningKey) Reset() {
 	*x = SigningKey{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[13]
+	mi := &file_holdfast_v1_config_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +1809,7 @@ func (x *SigningKey) String() string {
 func (*SigningKey) ProtoMessage() {}
 
 func (x *SigningKey) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[13]
+	mi := &file_holdfast_v1_config_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1740,7 +1822,7 @@ func (x *SigningKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SigningKey.ProtoReflect.Descriptor instead.
 func (*SigningKey) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{13}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SigningKey) GetId() uint32 {
@@ -1781,7 +1863,7 @@ type ClusterSettings struct {
 
 func (x *ClusterSettings) Reset() {
 	*x = ClusterSettings{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[14]
+	mi := &file_holdfast_v1_config_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1793,7 +1875,7 @@ func (x *ClusterSettings) String() string {
 func (*ClusterSettings) ProtoMessage() {}
 
 func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[14]
+	mi := &file_holdfast_v1_config_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1806,7 +1888,7 @@ func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterSettings.ProtoReflect.Descriptor instead.
 func (*ClusterSettings) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{14}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ClusterSettings) GetClusterId() string {
@@ -1891,7 +1973,7 @@ type EnrollmentToken struct {
 
 func (x *EnrollmentToken) Reset() {
 	*x = EnrollmentToken{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[15]
+	mi := &file_holdfast_v1_config_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +1985,7 @@ func (x *EnrollmentToken) String() string {
 func (*EnrollmentToken) ProtoMessage() {}
 
 func (x *EnrollmentToken) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[15]
+	mi := &file_holdfast_v1_config_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +1998,7 @@ func (x *EnrollmentToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollmentToken.ProtoReflect.Descriptor instead.
 func (*EnrollmentToken) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{15}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *EnrollmentToken) GetId() uint32 {
@@ -2014,7 +2096,7 @@ type EnrollmentKey struct {
 
 func (x *EnrollmentKey) Reset() {
 	*x = EnrollmentKey{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[16]
+	mi := &file_holdfast_v1_config_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2026,7 +2108,7 @@ func (x *EnrollmentKey) String() string {
 func (*EnrollmentKey) ProtoMessage() {}
 
 func (x *EnrollmentKey) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[16]
+	mi := &file_holdfast_v1_config_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2039,7 +2121,7 @@ func (x *EnrollmentKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollmentKey.ProtoReflect.Descriptor instead.
 func (*EnrollmentKey) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{16}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *EnrollmentKey) GetId() uint32 {
@@ -2134,7 +2216,7 @@ type OidcProvider struct {
 
 func (x *OidcProvider) Reset() {
 	*x = OidcProvider{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[17]
+	mi := &file_holdfast_v1_config_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2146,7 +2228,7 @@ func (x *OidcProvider) String() string {
 func (*OidcProvider) ProtoMessage() {}
 
 func (x *OidcProvider) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[17]
+	mi := &file_holdfast_v1_config_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2159,7 +2241,7 @@ func (x *OidcProvider) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OidcProvider.ProtoReflect.Descriptor instead.
 func (*OidcProvider) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{17}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *OidcProvider) GetId() uint32 {
@@ -2252,7 +2334,7 @@ type ClaimMapping struct {
 
 func (x *ClaimMapping) Reset() {
 	*x = ClaimMapping{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[18]
+	mi := &file_holdfast_v1_config_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2264,7 +2346,7 @@ func (x *ClaimMapping) String() string {
 func (*ClaimMapping) ProtoMessage() {}
 
 func (x *ClaimMapping) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[18]
+	mi := &file_holdfast_v1_config_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2277,7 +2359,7 @@ func (x *ClaimMapping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimMapping.ProtoReflect.Descriptor instead.
 func (*ClaimMapping) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{18}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ClaimMapping) GetClaim() string {
@@ -2327,7 +2409,7 @@ type Assertion struct {
 
 func (x *Assertion) Reset() {
 	*x = Assertion{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[19]
+	mi := &file_holdfast_v1_config_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2339,7 +2421,7 @@ func (x *Assertion) String() string {
 func (*Assertion) ProtoMessage() {}
 
 func (x *Assertion) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[19]
+	mi := &file_holdfast_v1_config_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2352,7 +2434,7 @@ func (x *Assertion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assertion.ProtoReflect.Descriptor instead.
 func (*Assertion) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{19}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Assertion) GetName() string {
@@ -2414,7 +2496,7 @@ type Reference struct {
 
 func (x *Reference) Reset() {
 	*x = Reference{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[20]
+	mi := &file_holdfast_v1_config_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2426,7 +2508,7 @@ func (x *Reference) String() string {
 func (*Reference) ProtoMessage() {}
 
 func (x *Reference) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[20]
+	mi := &file_holdfast_v1_config_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2439,7 +2521,7 @@ func (x *Reference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reference.ProtoReflect.Descriptor instead.
 func (*Reference) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{20}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Reference) GetKind() Kind {
@@ -2496,7 +2578,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[21]
+	mi := &file_holdfast_v1_config_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2508,7 +2590,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[21]
+	mi := &file_holdfast_v1_config_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2521,7 +2603,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{21}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Transaction) GetPuts() []*Object {
@@ -2641,7 +2723,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[22]
+	mi := &file_holdfast_v1_config_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2653,7 +2735,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[22]
+	mi := &file_holdfast_v1_config_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2666,7 +2748,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{22}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Update) GetBody() isUpdate_Body {
@@ -2786,16 +2868,18 @@ func (*Update_SetMappedRole) isUpdate_Body() {}
 func (*Update_SetProviderKeys) isUpdate_Body() {}
 
 type SetMappedRole struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	IdentityId    uint32                 `protobuf:"varint,1,opt,name=identity_id,json=identityId,proto3" json:"identity_id,omitempty"`
-	Role          Role                   `protobuf:"varint,2,opt,name=role,proto3,enum=holdfast.v1.Role" json:"role,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	IdentityId uint32                 `protobuf:"varint,1,opt,name=identity_id,json=identityId,proto3" json:"identity_id,omitempty"`
+	Role       Role                   `protobuf:"varint,2,opt,name=role,proto3,enum=holdfast.v1.Role" json:"role,omitempty"`
+	// The update has no effect if the identity has the claims of a newer ID token.
+	Claims        *RecordedClaims `protobuf:"bytes,3,opt,name=claims,proto3" json:"claims,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetMappedRole) Reset() {
 	*x = SetMappedRole{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[23]
+	mi := &file_holdfast_v1_config_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2807,7 +2891,7 @@ func (x *SetMappedRole) String() string {
 func (*SetMappedRole) ProtoMessage() {}
 
 func (x *SetMappedRole) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[23]
+	mi := &file_holdfast_v1_config_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2820,7 +2904,7 @@ func (x *SetMappedRole) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMappedRole.ProtoReflect.Descriptor instead.
 func (*SetMappedRole) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{23}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SetMappedRole) GetIdentityId() uint32 {
@@ -2837,6 +2921,13 @@ func (x *SetMappedRole) GetRole() Role {
 	return Role_ROLE_UNSPECIFIED
 }
 
+func (x *SetMappedRole) GetClaims() *RecordedClaims {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
 // SetProviderKeys replaces the jwks of an OidcProvider.
 type SetProviderKeys struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2850,7 +2941,7 @@ type SetProviderKeys struct {
 
 func (x *SetProviderKeys) Reset() {
 	*x = SetProviderKeys{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[24]
+	mi := &file_holdfast_v1_config_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2862,7 +2953,7 @@ func (x *SetProviderKeys) String() string {
 func (*SetProviderKeys) ProtoMessage() {}
 
 func (x *SetProviderKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[24]
+	mi := &file_holdfast_v1_config_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2875,7 +2966,7 @@ func (x *SetProviderKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetProviderKeys.ProtoReflect.Descriptor instead.
 func (*SetProviderKeys) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{24}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SetProviderKeys) GetProvider() string {
@@ -2914,7 +3005,7 @@ type SetFlag struct {
 
 func (x *SetFlag) Reset() {
 	*x = SetFlag{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[25]
+	mi := &file_holdfast_v1_config_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2926,7 +3017,7 @@ func (x *SetFlag) String() string {
 func (*SetFlag) ProtoMessage() {}
 
 func (x *SetFlag) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[25]
+	mi := &file_holdfast_v1_config_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2939,7 +3030,7 @@ func (x *SetFlag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFlag.ProtoReflect.Descriptor instead.
 func (*SetFlag) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{25}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SetFlag) GetName() string {
@@ -2980,7 +3071,7 @@ type SetSigningKeys struct {
 
 func (x *SetSigningKeys) Reset() {
 	*x = SetSigningKeys{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[26]
+	mi := &file_holdfast_v1_config_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2992,7 +3083,7 @@ func (x *SetSigningKeys) String() string {
 func (*SetSigningKeys) ProtoMessage() {}
 
 func (x *SetSigningKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[26]
+	mi := &file_holdfast_v1_config_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3005,7 +3096,7 @@ func (x *SetSigningKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSigningKeys.ProtoReflect.Descriptor instead.
 func (*SetSigningKeys) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{26}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SetSigningKeys) GetController() string {
@@ -3038,7 +3129,7 @@ type Enroll struct {
 
 func (x *Enroll) Reset() {
 	*x = Enroll{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[27]
+	mi := &file_holdfast_v1_config_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3050,7 +3141,7 @@ func (x *Enroll) String() string {
 func (*Enroll) ProtoMessage() {}
 
 func (x *Enroll) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[27]
+	mi := &file_holdfast_v1_config_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3063,7 +3154,7 @@ func (x *Enroll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enroll.ProtoReflect.Descriptor instead.
 func (*Enroll) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{27}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Enroll) GetSecretHash() []byte {
@@ -3103,13 +3194,14 @@ type EnrollStaff struct {
 	Attributes    []string               `protobuf:"bytes,3,rep,name=attributes,proto3" json:"attributes,omitempty"`
 	PublicKey     []byte                 `protobuf:"bytes,4,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	MappedRole    Role                   `protobuf:"varint,5,opt,name=mapped_role,json=mappedRole,proto3,enum=holdfast.v1.Role" json:"mapped_role,omitempty"`
+	Claims        *RecordedClaims        `protobuf:"bytes,6,opt,name=claims,proto3" json:"claims,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EnrollStaff) Reset() {
 	*x = EnrollStaff{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[28]
+	mi := &file_holdfast_v1_config_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3121,7 +3213,7 @@ func (x *EnrollStaff) String() string {
 func (*EnrollStaff) ProtoMessage() {}
 
 func (x *EnrollStaff) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[28]
+	mi := &file_holdfast_v1_config_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3134,7 +3226,7 @@ func (x *EnrollStaff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollStaff.ProtoReflect.Descriptor instead.
 func (*EnrollStaff) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{28}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *EnrollStaff) GetName() string {
@@ -3172,6 +3264,13 @@ func (x *EnrollStaff) GetMappedRole() Role {
 	return Role_ROLE_UNSPECIFIED
 }
 
+func (x *EnrollStaff) GetClaims() *RecordedClaims {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
 type TransactionResult struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	CreatedCount   uint32                 `protobuf:"varint,2,opt,name=created_count,json=createdCount,proto3" json:"created_count,omitempty"`
@@ -3191,7 +3290,7 @@ type TransactionResult struct {
 
 func (x *TransactionResult) Reset() {
 	*x = TransactionResult{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[29]
+	mi := &file_holdfast_v1_config_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3203,7 +3302,7 @@ func (x *TransactionResult) String() string {
 func (*TransactionResult) ProtoMessage() {}
 
 func (x *TransactionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[29]
+	mi := &file_holdfast_v1_config_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3216,7 +3315,7 @@ func (x *TransactionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionResult.ProtoReflect.Descriptor instead.
 func (*TransactionResult) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{29}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TransactionResult) GetCreatedCount() uint32 {
@@ -3288,7 +3387,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[30]
+	mi := &file_holdfast_v1_config_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3300,7 +3399,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[30]
+	mi := &file_holdfast_v1_config_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3313,7 +3412,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{30}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Change) GetKind() Kind {
@@ -3363,7 +3462,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[31]
+	mi := &file_holdfast_v1_config_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3375,7 +3474,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[31]
+	mi := &file_holdfast_v1_config_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3388,7 +3487,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{31}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SnapshotHeader) GetIndex() uint64 {
@@ -3453,7 +3552,7 @@ type IdentityDeletion struct {
 
 func (x *IdentityDeletion) Reset() {
 	*x = IdentityDeletion{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[32]
+	mi := &file_holdfast_v1_config_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3465,7 +3564,7 @@ func (x *IdentityDeletion) String() string {
 func (*IdentityDeletion) ProtoMessage() {}
 
 func (x *IdentityDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[32]
+	mi := &file_holdfast_v1_config_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3478,7 +3577,7 @@ func (x *IdentityDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentityDeletion.ProtoReflect.Descriptor instead.
 func (*IdentityDeletion) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{32}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *IdentityDeletion) GetId() uint32 {
@@ -3516,7 +3615,7 @@ type AuthorityHistory struct {
 
 func (x *AuthorityHistory) Reset() {
 	*x = AuthorityHistory{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[33]
+	mi := &file_holdfast_v1_config_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3528,7 +3627,7 @@ func (x *AuthorityHistory) String() string {
 func (*AuthorityHistory) ProtoMessage() {}
 
 func (x *AuthorityHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[33]
+	mi := &file_holdfast_v1_config_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3541,7 +3640,7 @@ func (x *AuthorityHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthorityHistory.ProtoReflect.Descriptor instead.
 func (*AuthorityHistory) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{33}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AuthorityHistory) GetRetainedBlocks() []*RetainedBlock {
@@ -3578,7 +3677,7 @@ type RetainedBlock struct {
 
 func (x *RetainedBlock) Reset() {
 	*x = RetainedBlock{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[34]
+	mi := &file_holdfast_v1_config_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3590,7 +3689,7 @@ func (x *RetainedBlock) String() string {
 func (*RetainedBlock) ProtoMessage() {}
 
 func (x *RetainedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[34]
+	mi := &file_holdfast_v1_config_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3603,7 +3702,7 @@ func (x *RetainedBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedBlock.ProtoReflect.Descriptor instead.
 func (*RetainedBlock) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{34}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RetainedBlock) GetIssuer() string {
@@ -3652,7 +3751,7 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\roidc_provider\x18\f \x01(\v2\x19.holdfast.v1.OidcProviderH\x00R\foidcProvider\x12\x16\n" +
 	"\x06source\x18\x0f \x01(\tR\x06source\x12#\n" +
 	"\rreplaces_jwks\x18\x10 \x01(\bR\freplacesJwksB\x06\n" +
-	"\x04body\"\xd4\x03\n" +
+	"\x04body\"\x9a\x04\n" +
 	"\bIdentity\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1e\n" +
@@ -3672,7 +3771,8 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\vmapped_role\x18\f \x01(\x0e2\x11.holdfast.v1.RoleR\n" +
 	"mappedRole\x12\x1d\n" +
 	"\n" +
-	"blocked_ms\x18\r \x01(\x03R\tblockedMsB\b\n" +
+	"blocked_ms\x18\r \x01(\x03R\tblockedMs\x12D\n" +
+	"\x0frecorded_claims\x18\x14 \x01(\v2\x1b.holdfast.v1.RecordedClaimsR\x0erecordedClaimsB\b\n" +
 	"\x06_adminB\n" +
 	"\n" +
 	"\b_blockedB\a\n" +
@@ -3687,7 +3787,16 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value\"=\n" +
 	"\x05Staff\x12\x1a\n" +
 	"\bprovider\x18\x01 \x01(\tR\bprovider\x12\x18\n" +
-	"\asubject\x18\x02 \x01(\tR\asubject\"\xb8\x01\n" +
+	"\asubject\x18\x02 \x01(\tR\asubject\"\x9b\x01\n" +
+	"\x0eRecordedClaims\x12 \n" +
+	"\fissued_at_ms\x18\x01 \x01(\x03R\n" +
+	"issuedAtMs\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1e\n" +
+	"\n" +
+	"attributes\x18\x03 \x03(\tR\n" +
+	"attributes\x123\n" +
+	"\vrole_claims\x18\x04 \x03(\v2\x12.holdfast.v1.ClaimR\n" +
+	"roleClaims\"\xb8\x01\n" +
 	"\aService\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1e\n" +
@@ -3892,11 +4001,12 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\fenroll_staff\x18\x05 \x01(\v2\x18.holdfast.v1.EnrollStaffH\x00R\venrollStaff\x12D\n" +
 	"\x0fset_mapped_role\x18\x06 \x01(\v2\x1a.holdfast.v1.SetMappedRoleH\x00R\rsetMappedRole\x12J\n" +
 	"\x11set_provider_keys\x18\a \x01(\v2\x1c.holdfast.v1.SetProviderKeysH\x00R\x0fsetProviderKeysB\x06\n" +
-	"\x04body\"W\n" +
+	"\x04body\"\x8c\x01\n" +
 	"\rSetMappedRole\x12\x1f\n" +
 	"\videntity_id\x18\x01 \x01(\rR\n" +
 	"identityId\x12%\n" +
-	"\x04role\x18\x02 \x01(\x0e2\x11.holdfast.v1.RoleR\x04role\"Y\n" +
+	"\x04role\x18\x02 \x01(\x0e2\x11.holdfast.v1.RoleR\x04role\x123\n" +
+	"\x06claims\x18\x03 \x01(\v2\x1b.holdfast.v1.RecordedClaimsR\x06claims\"Y\n" +
 	"\x0fSetProviderKeys\x12\x1a\n" +
 	"\bprovider\x18\x01 \x01(\tR\bprovider\x12\x16\n" +
 	"\x06issuer\x18\x02 \x01(\tR\x06issuer\x12\x12\n" +
@@ -3918,7 +4028,7 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\n" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x12!\n" +
 	"\fexchange_key\x18\x03 \x01(\fR\vexchangeKey\x12\x12\n" +
-	"\x04name\x18\x04 \x01(\tR\x04name\"\xbe\x01\n" +
+	"\x04name\x18\x04 \x01(\tR\x04name\"\xf3\x01\n" +
 	"\vEnrollStaff\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x05staff\x18\x02 \x01(\v2\x12.holdfast.v1.StaffR\x05staff\x12\x1e\n" +
@@ -3928,7 +4038,8 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\n" +
 	"public_key\x18\x04 \x01(\fR\tpublicKey\x122\n" +
 	"\vmapped_role\x18\x05 \x01(\x0e2\x11.holdfast.v1.RoleR\n" +
-	"mappedRole\"\xd0\x02\n" +
+	"mappedRole\x123\n" +
+	"\x06claims\x18\x06 \x01(\v2\x1b.holdfast.v1.RecordedClaimsR\x06claims\"\xd0\x02\n" +
 	"\x11TransactionResult\x12#\n" +
 	"\rcreated_count\x18\x02 \x01(\rR\fcreatedCount\x12#\n" +
 	"\rupdated_count\x18\x03 \x01(\rR\fupdatedCount\x12#\n" +
@@ -4008,7 +4119,7 @@ func file_holdfast_v1_config_proto_rawDescGZIP() []byte {
 }
 
 var file_holdfast_v1_config_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_holdfast_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_holdfast_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_holdfast_v1_config_proto_goTypes = []any{
 	(Kind)(0),                 // 0: holdfast.v1.Kind
 	(Role)(0),                 // 1: holdfast.v1.Role
@@ -4019,103 +4130,108 @@ var file_holdfast_v1_config_proto_goTypes = []any{
 	(*Actor)(nil),             // 6: holdfast.v1.Actor
 	(*Claim)(nil),             // 7: holdfast.v1.Claim
 	(*Staff)(nil),             // 8: holdfast.v1.Staff
-	(*Service)(nil),           // 9: holdfast.v1.Service
-	(*Selector)(nil),          // 10: holdfast.v1.Selector
-	(*Policy)(nil),            // 11: holdfast.v1.Policy
-	(*Router)(nil),            // 12: holdfast.v1.Router
-	(*Terminator)(nil),        // 13: holdfast.v1.Terminator
-	(*TerminatorRecord)(nil),  // 14: holdfast.v1.TerminatorRecord
-	(*HostSettings)(nil),      // 15: holdfast.v1.HostSettings
-	(*Controller)(nil),        // 16: holdfast.v1.Controller
-	(*SigningKey)(nil),        // 17: holdfast.v1.SigningKey
-	(*ClusterSettings)(nil),   // 18: holdfast.v1.ClusterSettings
-	(*EnrollmentToken)(nil),   // 19: holdfast.v1.EnrollmentToken
-	(*EnrollmentKey)(nil),     // 20: holdfast.v1.EnrollmentKey
-	(*OidcProvider)(nil),      // 21: holdfast.v1.OidcProvider
-	(*ClaimMapping)(nil),      // 22: holdfast.v1.ClaimMapping
-	(*Assertion)(nil),         // 23: holdfast.v1.Assertion
-	(*Reference)(nil),         // 24: holdfast.v1.Reference
-	(*Transaction)(nil),       // 25: holdfast.v1.Transaction
-	(*Update)(nil),            // 26: holdfast.v1.Update
-	(*SetMappedRole)(nil),     // 27: holdfast.v1.SetMappedRole
-	(*SetProviderKeys)(nil),   // 28: holdfast.v1.SetProviderKeys
-	(*SetFlag)(nil),           // 29: holdfast.v1.SetFlag
-	(*SetSigningKeys)(nil),    // 30: holdfast.v1.SetSigningKeys
-	(*Enroll)(nil),            // 31: holdfast.v1.Enroll
-	(*EnrollStaff)(nil),       // 32: holdfast.v1.EnrollStaff
-	(*TransactionResult)(nil), // 33: holdfast.v1.TransactionResult
-	(*Change)(nil),            // 34: holdfast.v1.Change
-	(*SnapshotHeader)(nil),    // 35: holdfast.v1.SnapshotHeader
-	(*IdentityDeletion)(nil),  // 36: holdfast.v1.IdentityDeletion
-	(*AuthorityHistory)(nil),  // 37: holdfast.v1.AuthorityHistory
-	(*RetainedBlock)(nil),     // 38: holdfast.v1.RetainedBlock
+	(*RecordedClaims)(nil),    // 9: holdfast.v1.RecordedClaims
+	(*Service)(nil),           // 10: holdfast.v1.Service
+	(*Selector)(nil),          // 11: holdfast.v1.Selector
+	(*Policy)(nil),            // 12: holdfast.v1.Policy
+	(*Router)(nil),            // 13: holdfast.v1.Router
+	(*Terminator)(nil),        // 14: holdfast.v1.Terminator
+	(*TerminatorRecord)(nil),  // 15: holdfast.v1.TerminatorRecord
+	(*HostSettings)(nil),      // 16: holdfast.v1.HostSettings
+	(*Controller)(nil),        // 17: holdfast.v1.Controller
+	(*SigningKey)(nil),        // 18: holdfast.v1.SigningKey
+	(*ClusterSettings)(nil),   // 19: holdfast.v1.ClusterSettings
+	(*EnrollmentToken)(nil),   // 20: holdfast.v1.EnrollmentToken
+	(*EnrollmentKey)(nil),     // 21: holdfast.v1.EnrollmentKey
+	(*OidcProvider)(nil),      // 22: holdfast.v1.OidcProvider
+	(*ClaimMapping)(nil),      // 23: holdfast.v1.ClaimMapping
+	(*Assertion)(nil),         // 24: holdfast.v1.Assertion
+	(*Reference)(nil),         // 25: holdfast.v1.Reference
+	(*Transaction)(nil),       // 26: holdfast.v1.Transaction
+	(*Update)(nil),            // 27: holdfast.v1.Update
+	(*SetMappedRole)(nil),     // 28: holdfast.v1.SetMappedRole
+	(*SetProviderKeys)(nil),   // 29: holdfast.v1.SetProviderKeys
+	(*SetFlag)(nil),           // 30: holdfast.v1.SetFlag
+	(*SetSigningKeys)(nil),    // 31: holdfast.v1.SetSigningKeys
+	(*Enroll)(nil),            // 32: holdfast.v1.Enroll
+	(*EnrollStaff)(nil),       // 33: holdfast.v1.EnrollStaff
+	(*TransactionResult)(nil), // 34: holdfast.v1.TransactionResult
+	(*Change)(nil),            // 35: holdfast.v1.Change
+	(*SnapshotHeader)(nil),    // 36: holdfast.v1.SnapshotHeader
+	(*IdentityDeletion)(nil),  // 37: holdfast.v1.IdentityDeletion
+	(*AuthorityHistory)(nil),  // 38: holdfast.v1.AuthorityHistory
+	(*RetainedBlock)(nil),     // 39: holdfast.v1.RetainedBlock
 }
 var file_holdfast_v1_config_proto_depIdxs = []int32{
 	5,  // 0: holdfast.v1.Object.identity:type_name -> holdfast.v1.Identity
-	9,  // 1: holdfast.v1.Object.service:type_name -> holdfast.v1.Service
-	11, // 2: holdfast.v1.Object.policy:type_name -> holdfast.v1.Policy
-	12, // 3: holdfast.v1.Object.router:type_name -> holdfast.v1.Router
-	13, // 4: holdfast.v1.Object.terminator:type_name -> holdfast.v1.Terminator
-	14, // 5: holdfast.v1.Object.terminator_record:type_name -> holdfast.v1.TerminatorRecord
-	15, // 6: holdfast.v1.Object.host_settings:type_name -> holdfast.v1.HostSettings
-	16, // 7: holdfast.v1.Object.controller:type_name -> holdfast.v1.Controller
-	18, // 8: holdfast.v1.Object.cluster_settings:type_name -> holdfast.v1.ClusterSettings
-	19, // 9: holdfast.v1.Object.enrollment_token:type_name -> holdfast.v1.EnrollmentToken
-	20, // 10: holdfast.v1.Object.enrollment_key:type_name -> holdfast.v1.EnrollmentKey
-	21, // 11: holdfast.v1.Object.oidc_provider:type_name -> holdfast.v1.OidcProvider
+	10, // 1: holdfast.v1.Object.service:type_name -> holdfast.v1.Service
+	12, // 2: holdfast.v1.Object.policy:type_name -> holdfast.v1.Policy
+	13, // 3: holdfast.v1.Object.router:type_name -> holdfast.v1.Router
+	14, // 4: holdfast.v1.Object.terminator:type_name -> holdfast.v1.Terminator
+	15, // 5: holdfast.v1.Object.terminator_record:type_name -> holdfast.v1.TerminatorRecord
+	16, // 6: holdfast.v1.Object.host_settings:type_name -> holdfast.v1.HostSettings
+	17, // 7: holdfast.v1.Object.controller:type_name -> holdfast.v1.Controller
+	19, // 8: holdfast.v1.Object.cluster_settings:type_name -> holdfast.v1.ClusterSettings
+	20, // 9: holdfast.v1.Object.enrollment_token:type_name -> holdfast.v1.EnrollmentToken
+	21, // 10: holdfast.v1.Object.enrollment_key:type_name -> holdfast.v1.EnrollmentKey
+	22, // 11: holdfast.v1.Object.oidc_provider:type_name -> holdfast.v1.OidcProvider
 	8,  // 12: holdfast.v1.Identity.staff:type_name -> holdfast.v1.Staff
 	1,  // 13: holdfast.v1.Identity.role:type_name -> holdfast.v1.Role
 	1,  // 14: holdfast.v1.Identity.mapped_role:type_name -> holdfast.v1.Role
-	7,  // 15: holdfast.v1.Actor.claim:type_name -> holdfast.v1.Claim
-	7,  // 16: holdfast.v1.Actor.other_claims:type_name -> holdfast.v1.Claim
-	2,  // 17: holdfast.v1.Policy.action:type_name -> holdfast.v1.Action
-	10, // 18: holdfast.v1.Policy.identities:type_name -> holdfast.v1.Selector
-	10, // 19: holdfast.v1.Policy.services:type_name -> holdfast.v1.Selector
-	10, // 20: holdfast.v1.Policy.routers:type_name -> holdfast.v1.Selector
-	3,  // 21: holdfast.v1.Terminator.precedence:type_name -> holdfast.v1.Precedence
-	3,  // 22: holdfast.v1.HostSettings.precedence:type_name -> holdfast.v1.Precedence
-	17, // 23: holdfast.v1.Controller.signing_keys:type_name -> holdfast.v1.SigningKey
-	0,  // 24: holdfast.v1.EnrollmentToken.target_kind:type_name -> holdfast.v1.Kind
-	6,  // 25: holdfast.v1.EnrollmentToken.creator:type_name -> holdfast.v1.Actor
-	6,  // 26: holdfast.v1.EnrollmentKey.creator:type_name -> holdfast.v1.Actor
-	22, // 27: holdfast.v1.OidcProvider.mappings:type_name -> holdfast.v1.ClaimMapping
-	7,  // 28: holdfast.v1.OidcProvider.required_claims:type_name -> holdfast.v1.Claim
-	1,  // 29: holdfast.v1.ClaimMapping.role:type_name -> holdfast.v1.Role
-	2,  // 30: holdfast.v1.Assertion.action:type_name -> holdfast.v1.Action
-	10, // 31: holdfast.v1.Assertion.identities:type_name -> holdfast.v1.Selector
-	10, // 32: holdfast.v1.Assertion.services:type_name -> holdfast.v1.Selector
-	10, // 33: holdfast.v1.Assertion.routers:type_name -> holdfast.v1.Selector
-	0,  // 34: holdfast.v1.Reference.kind:type_name -> holdfast.v1.Kind
-	4,  // 35: holdfast.v1.Transaction.puts:type_name -> holdfast.v1.Object
-	24, // 36: holdfast.v1.Transaction.deletes:type_name -> holdfast.v1.Reference
-	26, // 37: holdfast.v1.Transaction.updates:type_name -> holdfast.v1.Update
-	23, // 38: holdfast.v1.Transaction.assertions:type_name -> holdfast.v1.Assertion
-	7,  // 39: holdfast.v1.Transaction.actor_claim:type_name -> holdfast.v1.Claim
-	7,  // 40: holdfast.v1.Transaction.actor_other_claims:type_name -> holdfast.v1.Claim
-	29, // 41: holdfast.v1.Update.set_blocked:type_name -> holdfast.v1.SetFlag
-	29, // 42: holdfast.v1.Update.set_draining:type_name -> holdfast.v1.SetFlag
-	30, // 43: holdfast.v1.Update.set_signing_keys:type_name -> holdfast.v1.SetSigningKeys
-	31, // 44: holdfast.v1.Update.enroll:type_name -> holdfast.v1.Enroll
-	32, // 45: holdfast.v1.Update.enroll_staff:type_name -> holdfast.v1.EnrollStaff
-	27, // 46: holdfast.v1.Update.set_mapped_role:type_name -> holdfast.v1.SetMappedRole
-	28, // 47: holdfast.v1.Update.set_provider_keys:type_name -> holdfast.v1.SetProviderKeys
-	1,  // 48: holdfast.v1.SetMappedRole.role:type_name -> holdfast.v1.Role
-	17, // 49: holdfast.v1.SetSigningKeys.keys:type_name -> holdfast.v1.SigningKey
-	8,  // 50: holdfast.v1.EnrollStaff.staff:type_name -> holdfast.v1.Staff
-	1,  // 51: holdfast.v1.EnrollStaff.mapped_role:type_name -> holdfast.v1.Role
-	24, // 52: holdfast.v1.TransactionResult.enrolled:type_name -> holdfast.v1.Reference
-	34, // 53: holdfast.v1.TransactionResult.changes:type_name -> holdfast.v1.Change
-	0,  // 54: holdfast.v1.Change.kind:type_name -> holdfast.v1.Kind
-	4,  // 55: holdfast.v1.Change.before:type_name -> holdfast.v1.Object
-	4,  // 56: holdfast.v1.Change.after:type_name -> holdfast.v1.Object
-	37, // 57: holdfast.v1.SnapshotHeader.authority_history:type_name -> holdfast.v1.AuthorityHistory
-	36, // 58: holdfast.v1.SnapshotHeader.identity_deletions:type_name -> holdfast.v1.IdentityDeletion
-	38, // 59: holdfast.v1.AuthorityHistory.retained_blocks:type_name -> holdfast.v1.RetainedBlock
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	9,  // 15: holdfast.v1.Identity.recorded_claims:type_name -> holdfast.v1.RecordedClaims
+	7,  // 16: holdfast.v1.Actor.claim:type_name -> holdfast.v1.Claim
+	7,  // 17: holdfast.v1.Actor.other_claims:type_name -> holdfast.v1.Claim
+	7,  // 18: holdfast.v1.RecordedClaims.role_claims:type_name -> holdfast.v1.Claim
+	2,  // 19: holdfast.v1.Policy.action:type_name -> holdfast.v1.Action
+	11, // 20: holdfast.v1.Policy.identities:type_name -> holdfast.v1.Selector
+	11, // 21: holdfast.v1.Policy.services:type_name -> holdfast.v1.Selector
+	11, // 22: holdfast.v1.Policy.routers:type_name -> holdfast.v1.Selector
+	3,  // 23: holdfast.v1.Terminator.precedence:type_name -> holdfast.v1.Precedence
+	3,  // 24: holdfast.v1.HostSettings.precedence:type_name -> holdfast.v1.Precedence
+	18, // 25: holdfast.v1.Controller.signing_keys:type_name -> holdfast.v1.SigningKey
+	0,  // 26: holdfast.v1.EnrollmentToken.target_kind:type_name -> holdfast.v1.Kind
+	6,  // 27: holdfast.v1.EnrollmentToken.creator:type_name -> holdfast.v1.Actor
+	6,  // 28: holdfast.v1.EnrollmentKey.creator:type_name -> holdfast.v1.Actor
+	23, // 29: holdfast.v1.OidcProvider.mappings:type_name -> holdfast.v1.ClaimMapping
+	7,  // 30: holdfast.v1.OidcProvider.required_claims:type_name -> holdfast.v1.Claim
+	1,  // 31: holdfast.v1.ClaimMapping.role:type_name -> holdfast.v1.Role
+	2,  // 32: holdfast.v1.Assertion.action:type_name -> holdfast.v1.Action
+	11, // 33: holdfast.v1.Assertion.identities:type_name -> holdfast.v1.Selector
+	11, // 34: holdfast.v1.Assertion.services:type_name -> holdfast.v1.Selector
+	11, // 35: holdfast.v1.Assertion.routers:type_name -> holdfast.v1.Selector
+	0,  // 36: holdfast.v1.Reference.kind:type_name -> holdfast.v1.Kind
+	4,  // 37: holdfast.v1.Transaction.puts:type_name -> holdfast.v1.Object
+	25, // 38: holdfast.v1.Transaction.deletes:type_name -> holdfast.v1.Reference
+	27, // 39: holdfast.v1.Transaction.updates:type_name -> holdfast.v1.Update
+	24, // 40: holdfast.v1.Transaction.assertions:type_name -> holdfast.v1.Assertion
+	7,  // 41: holdfast.v1.Transaction.actor_claim:type_name -> holdfast.v1.Claim
+	7,  // 42: holdfast.v1.Transaction.actor_other_claims:type_name -> holdfast.v1.Claim
+	30, // 43: holdfast.v1.Update.set_blocked:type_name -> holdfast.v1.SetFlag
+	30, // 44: holdfast.v1.Update.set_draining:type_name -> holdfast.v1.SetFlag
+	31, // 45: holdfast.v1.Update.set_signing_keys:type_name -> holdfast.v1.SetSigningKeys
+	32, // 46: holdfast.v1.Update.enroll:type_name -> holdfast.v1.Enroll
+	33, // 47: holdfast.v1.Update.enroll_staff:type_name -> holdfast.v1.EnrollStaff
+	28, // 48: holdfast.v1.Update.set_mapped_role:type_name -> holdfast.v1.SetMappedRole
+	29, // 49: holdfast.v1.Update.set_provider_keys:type_name -> holdfast.v1.SetProviderKeys
+	1,  // 50: holdfast.v1.SetMappedRole.role:type_name -> holdfast.v1.Role
+	9,  // 51: holdfast.v1.SetMappedRole.claims:type_name -> holdfast.v1.RecordedClaims
+	18, // 52: holdfast.v1.SetSigningKeys.keys:type_name -> holdfast.v1.SigningKey
+	8,  // 53: holdfast.v1.EnrollStaff.staff:type_name -> holdfast.v1.Staff
+	1,  // 54: holdfast.v1.EnrollStaff.mapped_role:type_name -> holdfast.v1.Role
+	9,  // 55: holdfast.v1.EnrollStaff.claims:type_name -> holdfast.v1.RecordedClaims
+	25, // 56: holdfast.v1.TransactionResult.enrolled:type_name -> holdfast.v1.Reference
+	35, // 57: holdfast.v1.TransactionResult.changes:type_name -> holdfast.v1.Change
+	0,  // 58: holdfast.v1.Change.kind:type_name -> holdfast.v1.Kind
+	4,  // 59: holdfast.v1.Change.before:type_name -> holdfast.v1.Object
+	4,  // 60: holdfast.v1.Change.after:type_name -> holdfast.v1.Object
+	38, // 61: holdfast.v1.SnapshotHeader.authority_history:type_name -> holdfast.v1.AuthorityHistory
+	37, // 62: holdfast.v1.SnapshotHeader.identity_deletions:type_name -> holdfast.v1.IdentityDeletion
+	39, // 63: holdfast.v1.AuthorityHistory.retained_blocks:type_name -> holdfast.v1.RetainedBlock
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_v1_config_proto_init() }
@@ -4138,8 +4254,8 @@ func file_holdfast_v1_config_proto_init() {
 		(*Object_OidcProvider)(nil),
 	}
 	file_holdfast_v1_config_proto_msgTypes[1].OneofWrappers = []any{}
-	file_holdfast_v1_config_proto_msgTypes[8].OneofWrappers = []any{}
-	file_holdfast_v1_config_proto_msgTypes[22].OneofWrappers = []any{
+	file_holdfast_v1_config_proto_msgTypes[9].OneofWrappers = []any{}
+	file_holdfast_v1_config_proto_msgTypes[23].OneofWrappers = []any{
 		(*Update_SetBlocked)(nil),
 		(*Update_SetDraining)(nil),
 		(*Update_SetSigningKeys)(nil),
@@ -4154,7 +4270,7 @@ func file_holdfast_v1_config_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_v1_config_proto_rawDesc), len(file_holdfast_v1_config_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
