@@ -27,6 +27,7 @@ var graySlowness = slowness{runningShare: 0.2, minStall: 20 * time.Millisecond, 
 // slowDown stalls the process again and again. Its timers stall too.
 func (p *process) slowDown(rate slowness) (undo func()) {
 	isOver := false
+	p.slowdownCount++
 	var startStall func()
 	startStall = func() {
 		if isOver {
@@ -45,8 +46,14 @@ func (p *process) slowDown(rate slowness) (undo func()) {
 	startStall()
 	return func() {
 		isOver = true
+		p.slowdownCount--
 		p.resume()
 	}
+}
+
+// isProgressing is also true during a stall of a slow process, whose short runs a periodic check can miss.
+func (p *process) isProgressing() bool {
+	return p.state == stateRunning || p.state == statePaused && p.slowdownCount > 0
 }
 
 // losePackets makes the line between p and each of peers lose a fraction of its packets, in both directions.

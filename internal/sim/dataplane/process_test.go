@@ -27,6 +27,8 @@ type process struct {
 	name   string
 	region int
 	state  processState
+	// slowdownCount counts the faults that keep stalling the process.
+	slowdownCount int
 	// startedAt is the simulated time at which the process clock was 0.
 	startedAt clock.Instant
 	// startCount numbers the starts, so that an event of an earlier one is ignored.

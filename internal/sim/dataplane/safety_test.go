@@ -220,7 +220,7 @@ func (r *router) isOwnerReachable() bool {
 		return false
 	}
 	owner := r.controllers[r.records.owner-1]
-	return owner.state == stateRunning && r.findCondition(owner.process, r.process).cutCount == 0
+	return owner.isProgressing() && r.findCondition(owner.process, r.process).cutCount == 0
 }
 
 // checkPeriodically runs the checks that no event triggers.
