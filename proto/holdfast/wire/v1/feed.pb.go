@@ -77,61 +77,6 @@ func (FeedKind) EnumDescriptor() ([]byte, []int) {
 	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{0}
 }
 
-type IdentityEffect int32
-
-const (
-	IdentityEffect_IDENTITY_EFFECT_UNSPECIFIED IdentityEffect = 0
-	// The identity keeps all of its access.
-	IdentityEffect_IDENTITY_EFFECT_WIDENED IdentityEffect = 1
-	// The identity may have lost access.
-	IdentityEffect_IDENTITY_EFFECT_NARROWED IdentityEffect = 2
-	// As IdentityRecord.is_disabled.
-	IdentityEffect_IDENTITY_EFFECT_DISABLED IdentityEffect = 3
-)
-
-// Enum value maps for IdentityEffect.
-var (
-	IdentityEffect_name = map[int32]string{
-		0: "IDENTITY_EFFECT_UNSPECIFIED",
-		1: "IDENTITY_EFFECT_WIDENED",
-		2: "IDENTITY_EFFECT_NARROWED",
-		3: "IDENTITY_EFFECT_DISABLED",
-	}
-	IdentityEffect_value = map[string]int32{
-		"IDENTITY_EFFECT_UNSPECIFIED": 0,
-		"IDENTITY_EFFECT_WIDENED":     1,
-		"IDENTITY_EFFECT_NARROWED":    2,
-		"IDENTITY_EFFECT_DISABLED":    3,
-	}
-)
-
-func (x IdentityEffect) Enum() *IdentityEffect {
-	p := new(IdentityEffect)
-	*p = x
-	return p
-}
-
-func (x IdentityEffect) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (IdentityEffect) Descriptor() protoreflect.EnumDescriptor {
-	return file_holdfast_wire_v1_feed_proto_enumTypes[1].Descriptor()
-}
-
-func (IdentityEffect) Type() protoreflect.EnumType {
-	return &file_holdfast_wire_v1_feed_proto_enumTypes[1]
-}
-
-func (x IdentityEffect) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use IdentityEffect.Descriptor instead.
-func (IdentityEffect) EnumDescriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{1}
-}
-
 // FeedSubscription asks for a FeedPage in each Status, and for IdentityRecords in each answer.
 type FeedSubscription struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -280,10 +225,11 @@ type FeedPage struct {
 	IdentityHorizon uint64 `protobuf:"varint,5,opt,name=identity_horizon,json=identityHorizon,proto3" json:"identity_horizon,omitempty"`
 	// The request for the next page. Absent in the last one.
 	Next *FeedRequest `protobuf:"bytes,6,opt,name=next,proto3" json:"next,omitempty"`
-	// A part of one encoded FeedRecord that is larger than a page. The page then has no other record.
-	Fragment      []byte `protobuf:"bytes,7,opt,name=fragment,proto3" json:"fragment,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// A part of one encoded FeedRecord that is too large for a page. It is the last unless next has a fragment_offset.
+	Fragment       []byte `protobuf:"bytes,7,opt,name=fragment,proto3" json:"fragment,omitempty"`
+	FragmentOffset uint32 `protobuf:"varint,8,opt,name=fragment_offset,json=fragmentOffset,proto3" json:"fragment_offset,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FeedPage) Reset() {
@@ -363,6 +309,13 @@ func (x *FeedPage) GetFragment() []byte {
 		return x.Fragment
 	}
 	return nil
+}
+
+func (x *FeedPage) GetFragmentOffset() uint32 {
+	if x != nil {
+		return x.FragmentOffset
+	}
+	return 0
 }
 
 // FeedNotice covers the log entries after after_index.
@@ -839,16 +792,14 @@ func (x *FeedSelector) GetAllOf() []string {
 	return nil
 }
 
-// IdentityRecord is the part of an identity that decisions depend on.
+// IdentityRecord is the part of an enrolled, unblocked identity that decisions depend on.
 type IdentityRecord struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	// The identity is deleted, is blocked or has no key. If set, no later field is.
-	IsDisabled bool   `protobuf:"varint,2,opt,name=is_disabled,json=isDisabled,proto3" json:"is_disabled,omitempty"`
-	KeyPrefix  uint64 `protobuf:"fixed64,3,opt,name=key_prefix,json=keyPrefix,proto3" json:"key_prefix,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Id        uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	KeyPrefix uint64                 `protobuf:"fixed64,2,opt,name=key_prefix,json=keyPrefix,proto3" json:"key_prefix,omitempty"`
 	// Sorted.
-	Attributes    []string `protobuf:"bytes,4,rep,name=attributes,proto3" json:"attributes,omitempty"`
-	IsStaff       bool     `protobuf:"varint,5,opt,name=is_staff,json=isStaff,proto3" json:"is_staff,omitempty"`
+	Attributes    []string `protobuf:"bytes,3,rep,name=attributes,proto3" json:"attributes,omitempty"`
+	IsStaff       bool     `protobuf:"varint,4,opt,name=is_staff,json=isStaff,proto3" json:"is_staff,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -888,13 +839,6 @@ func (x *IdentityRecord) GetId() uint32 {
 		return x.Id
 	}
 	return 0
-}
-
-func (x *IdentityRecord) GetIsDisabled() bool {
-	if x != nil {
-		return x.IsDisabled
-	}
-	return false
 }
 
 func (x *IdentityRecord) GetKeyPrefix() uint64 {
@@ -971,16 +915,26 @@ func (x *IdentityRecords) GetRecords() []*IdentityRecord {
 	return nil
 }
 
-// IdentityChange is a part of one log entry. It has a record, or else ranges.
+// IdentityChange is what one log entry has changed in each of some identities.
 type IdentityChange struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Index  uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Effect IdentityEffect         `protobuf:"varint,2,opt,name=effect,proto3,enum=holdfast.wire.v1.IdentityEffect" json:"effect,omitempty"`
-	Record *IdentityRecord        `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	// As in FeedLosses.
-	Ranges        []uint32 `protobuf:"varint,4,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Ranges []uint32 `protobuf:"varint,2,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
+	// The change may remove access.
+	IsLoss bool `protobuf:"varint,3,opt,name=is_loss,json=isLoss,proto3" json:"is_loss,omitempty"`
+	// The list of changes has overflowed, so the change is unknown. No later field is set.
+	IsOpaque bool `protobuf:"varint,4,opt,name=is_opaque,json=isOpaque,proto3" json:"is_opaque,omitempty"`
+	// Whether the identities are deleted or blocked after the change, and whether they are staff.
+	IsDisabled bool `protobuf:"varint,5,opt,name=is_disabled,json=isDisabled,proto3" json:"is_disabled,omitempty"`
+	IsStaff    bool `protobuf:"varint,6,opt,name=is_staff,json=isStaff,proto3" json:"is_staff,omitempty"`
+	// That of a new key, or 0.
+	KeyPrefix uint64 `protobuf:"fixed64,7,opt,name=key_prefix,json=keyPrefix,proto3" json:"key_prefix,omitempty"`
+	// Sorted.
+	AddedAttributes   []string `protobuf:"bytes,8,rep,name=added_attributes,json=addedAttributes,proto3" json:"added_attributes,omitempty"`
+	RemovedAttributes []string `protobuf:"bytes,9,rep,name=removed_attributes,json=removedAttributes,proto3" json:"removed_attributes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *IdentityChange) Reset() {
@@ -1020,23 +974,58 @@ func (x *IdentityChange) GetIndex() uint64 {
 	return 0
 }
 
-func (x *IdentityChange) GetEffect() IdentityEffect {
+func (x *IdentityChange) GetRanges() []uint32 {
 	if x != nil {
-		return x.Effect
-	}
-	return IdentityEffect_IDENTITY_EFFECT_UNSPECIFIED
-}
-
-func (x *IdentityChange) GetRecord() *IdentityRecord {
-	if x != nil {
-		return x.Record
+		return x.Ranges
 	}
 	return nil
 }
 
-func (x *IdentityChange) GetRanges() []uint32 {
+func (x *IdentityChange) GetIsLoss() bool {
 	if x != nil {
-		return x.Ranges
+		return x.IsLoss
+	}
+	return false
+}
+
+func (x *IdentityChange) GetIsOpaque() bool {
+	if x != nil {
+		return x.IsOpaque
+	}
+	return false
+}
+
+func (x *IdentityChange) GetIsDisabled() bool {
+	if x != nil {
+		return x.IsDisabled
+	}
+	return false
+}
+
+func (x *IdentityChange) GetIsStaff() bool {
+	if x != nil {
+		return x.IsStaff
+	}
+	return false
+}
+
+func (x *IdentityChange) GetKeyPrefix() uint64 {
+	if x != nil {
+		return x.KeyPrefix
+	}
+	return 0
+}
+
+func (x *IdentityChange) GetAddedAttributes() []string {
+	if x != nil {
+		return x.AddedAttributes
+	}
+	return nil
+}
+
+func (x *IdentityChange) GetRemovedAttributes() []string {
+	if x != nil {
+		return x.RemovedAttributes
 	}
 	return nil
 }
@@ -1126,7 +1115,7 @@ const file_holdfast_wire_v1_feed_proto_rawDesc = "" +
 	"\n" +
 	"loss_index\x18\x03 \x01(\x04R\tlossIndex\x12\x16\n" +
 	"\x06digest\x18\x04 \x01(\x06R\x06digest\x12!\n" +
-	"\fcommon_index\x18\x05 \x01(\x04R\vcommonIndex\"\xe2\x02\n" +
+	"\fcommon_index\x18\x05 \x01(\x04R\vcommonIndex\"\x8b\x03\n" +
 	"\bFeedPage\x12.\n" +
 	"\x04head\x18\x01 \x01(\v2\x1a.holdfast.wire.v1.FeedHeadR\x04head\x12'\n" +
 	"\x0fstarts_snapshot\x18\x02 \x01(\bR\x0estartsSnapshot\x126\n" +
@@ -1134,7 +1123,8 @@ const file_holdfast_wire_v1_feed_proto_rawDesc = "" +
 	"\x10identity_changes\x18\x04 \x03(\v2 .holdfast.wire.v1.IdentityChangeR\x0fidentityChanges\x12)\n" +
 	"\x10identity_horizon\x18\x05 \x01(\x04R\x0fidentityHorizon\x121\n" +
 	"\x04next\x18\x06 \x01(\v2\x1d.holdfast.wire.v1.FeedRequestR\x04next\x12\x1a\n" +
-	"\bfragment\x18\a \x01(\fR\bfragment\"\xb4\x01\n" +
+	"\bfragment\x18\a \x01(\fR\bfragment\x12'\n" +
+	"\x0ffragment_offset\x18\b \x01(\rR\x0efragmentOffset\"\xb4\x01\n" +
 	"\n" +
 	"FeedNotice\x12\x1f\n" +
 	"\vafter_index\x18\x01 \x01(\x04R\n" +
@@ -1184,25 +1174,30 @@ const file_holdfast_wire_v1_feed_proto_rawDesc = "" +
 	"\x03all\x18\x01 \x01(\bR\x03all\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\rR\x03ids\x12\x15\n" +
 	"\x06any_of\x18\x03 \x03(\tR\x05anyOf\x12\x15\n" +
-	"\x06all_of\x18\x04 \x03(\tR\x05allOf\"\x9b\x01\n" +
+	"\x06all_of\x18\x04 \x03(\tR\x05allOf\"z\n" +
 	"\x0eIdentityRecord\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1f\n" +
-	"\vis_disabled\x18\x02 \x01(\bR\n" +
-	"isDisabled\x12\x1d\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1d\n" +
 	"\n" +
-	"key_prefix\x18\x03 \x01(\x06R\tkeyPrefix\x12\x1e\n" +
+	"key_prefix\x18\x02 \x01(\x06R\tkeyPrefix\x12\x1e\n" +
 	"\n" +
-	"attributes\x18\x04 \x03(\tR\n" +
+	"attributes\x18\x03 \x03(\tR\n" +
 	"attributes\x12\x19\n" +
-	"\bis_staff\x18\x05 \x01(\bR\aisStaff\"}\n" +
+	"\bis_staff\x18\x04 \x01(\bR\aisStaff\"}\n" +
 	"\x0fIdentityRecords\x12.\n" +
 	"\x04head\x18\x01 \x01(\v2\x1a.holdfast.wire.v1.FeedHeadR\x04head\x12:\n" +
-	"\arecords\x18\x02 \x03(\v2 .holdfast.wire.v1.IdentityRecordR\arecords\"\xb2\x01\n" +
+	"\arecords\x18\x02 \x03(\v2 .holdfast.wire.v1.IdentityRecordR\arecords\"\xa9\x02\n" +
 	"\x0eIdentityChange\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\x128\n" +
-	"\x06effect\x18\x02 \x01(\x0e2 .holdfast.wire.v1.IdentityEffectR\x06effect\x128\n" +
-	"\x06record\x18\x03 \x01(\v2 .holdfast.wire.v1.IdentityRecordR\x06record\x12\x16\n" +
-	"\x06ranges\x18\x04 \x03(\rR\x06ranges\"\xb7\x01\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
+	"\x06ranges\x18\x02 \x03(\rR\x06ranges\x12\x17\n" +
+	"\ais_loss\x18\x03 \x01(\bR\x06isLoss\x12\x1b\n" +
+	"\tis_opaque\x18\x04 \x01(\bR\bisOpaque\x12\x1f\n" +
+	"\vis_disabled\x18\x05 \x01(\bR\n" +
+	"isDisabled\x12\x19\n" +
+	"\bis_staff\x18\x06 \x01(\bR\aisStaff\x12\x1d\n" +
+	"\n" +
+	"key_prefix\x18\a \x01(\x06R\tkeyPrefix\x12)\n" +
+	"\x10added_attributes\x18\b \x03(\tR\x0faddedAttributes\x12-\n" +
+	"\x12removed_attributes\x18\t \x03(\tR\x11removedAttributes\"\xb7\x01\n" +
 	"\tSavedFeed\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1213,12 +1208,7 @@ const file_holdfast_wire_v1_feed_proto_rawDesc = "" +
 	"\x15FEED_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10FEED_KIND_POLICY\x10\x01\x12\x15\n" +
 	"\x11FEED_KIND_SERVICE\x10\x02\x12\x14\n" +
-	"\x10FEED_KIND_ROUTER\x10\x03*\x8a\x01\n" +
-	"\x0eIdentityEffect\x12\x1f\n" +
-	"\x1bIDENTITY_EFFECT_UNSPECIFIED\x10\x00\x12\x1b\n" +
-	"\x17IDENTITY_EFFECT_WIDENED\x10\x01\x12\x1c\n" +
-	"\x18IDENTITY_EFFECT_NARROWED\x10\x02\x12\x1c\n" +
-	"\x18IDENTITY_EFFECT_DISABLED\x10\x03BDZBgithub.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1;wirev1b\x06proto3"
+	"\x10FEED_KIND_ROUTER\x10\x03BDZBgithub.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1;wirev1b\x06proto3"
 
 var (
 	file_holdfast_wire_v1_feed_proto_rawDescOnce sync.Once
@@ -1232,50 +1222,47 @@ func file_holdfast_wire_v1_feed_proto_rawDescGZIP() []byte {
 	return file_holdfast_wire_v1_feed_proto_rawDescData
 }
 
-var file_holdfast_wire_v1_feed_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_holdfast_wire_v1_feed_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_holdfast_wire_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_holdfast_wire_v1_feed_proto_goTypes = []any{
 	(FeedKind)(0),            // 0: holdfast.wire.v1.FeedKind
-	(IdentityEffect)(0),      // 1: holdfast.wire.v1.IdentityEffect
-	(*FeedSubscription)(nil), // 2: holdfast.wire.v1.FeedSubscription
-	(*FeedHead)(nil),         // 3: holdfast.wire.v1.FeedHead
-	(*FeedPage)(nil),         // 4: holdfast.wire.v1.FeedPage
-	(*FeedNotice)(nil),       // 5: holdfast.wire.v1.FeedNotice
-	(*FeedLosses)(nil),       // 6: holdfast.wire.v1.FeedLosses
-	(*FeedRequest)(nil),      // 7: holdfast.wire.v1.FeedRequest
-	(*FeedPosition)(nil),     // 8: holdfast.wire.v1.FeedPosition
-	(*FeedRecord)(nil),       // 9: holdfast.wire.v1.FeedRecord
-	(*FeedSelector)(nil),     // 10: holdfast.wire.v1.FeedSelector
-	(*IdentityRecord)(nil),   // 11: holdfast.wire.v1.IdentityRecord
-	(*IdentityRecords)(nil),  // 12: holdfast.wire.v1.IdentityRecords
-	(*IdentityChange)(nil),   // 13: holdfast.wire.v1.IdentityChange
-	(*SavedFeed)(nil),        // 14: holdfast.wire.v1.SavedFeed
-	(v1.Action)(0),           // 15: holdfast.v1.Action
+	(*FeedSubscription)(nil), // 1: holdfast.wire.v1.FeedSubscription
+	(*FeedHead)(nil),         // 2: holdfast.wire.v1.FeedHead
+	(*FeedPage)(nil),         // 3: holdfast.wire.v1.FeedPage
+	(*FeedNotice)(nil),       // 4: holdfast.wire.v1.FeedNotice
+	(*FeedLosses)(nil),       // 5: holdfast.wire.v1.FeedLosses
+	(*FeedRequest)(nil),      // 6: holdfast.wire.v1.FeedRequest
+	(*FeedPosition)(nil),     // 7: holdfast.wire.v1.FeedPosition
+	(*FeedRecord)(nil),       // 8: holdfast.wire.v1.FeedRecord
+	(*FeedSelector)(nil),     // 9: holdfast.wire.v1.FeedSelector
+	(*IdentityRecord)(nil),   // 10: holdfast.wire.v1.IdentityRecord
+	(*IdentityRecords)(nil),  // 11: holdfast.wire.v1.IdentityRecords
+	(*IdentityChange)(nil),   // 12: holdfast.wire.v1.IdentityChange
+	(*SavedFeed)(nil),        // 13: holdfast.wire.v1.SavedFeed
+	(v1.Action)(0),           // 14: holdfast.v1.Action
 }
 var file_holdfast_wire_v1_feed_proto_depIdxs = []int32{
-	3,  // 0: holdfast.wire.v1.FeedPage.head:type_name -> holdfast.wire.v1.FeedHead
-	9,  // 1: holdfast.wire.v1.FeedPage.records:type_name -> holdfast.wire.v1.FeedRecord
-	13, // 2: holdfast.wire.v1.FeedPage.identity_changes:type_name -> holdfast.wire.v1.IdentityChange
-	7,  // 3: holdfast.wire.v1.FeedPage.next:type_name -> holdfast.wire.v1.FeedRequest
-	4,  // 4: holdfast.wire.v1.FeedNotice.page:type_name -> holdfast.wire.v1.FeedPage
-	6,  // 5: holdfast.wire.v1.FeedNotice.losses:type_name -> holdfast.wire.v1.FeedLosses
-	8,  // 6: holdfast.wire.v1.FeedRequest.records:type_name -> holdfast.wire.v1.FeedPosition
-	8,  // 7: holdfast.wire.v1.FeedRequest.identities:type_name -> holdfast.wire.v1.FeedPosition
+	2,  // 0: holdfast.wire.v1.FeedPage.head:type_name -> holdfast.wire.v1.FeedHead
+	8,  // 1: holdfast.wire.v1.FeedPage.records:type_name -> holdfast.wire.v1.FeedRecord
+	12, // 2: holdfast.wire.v1.FeedPage.identity_changes:type_name -> holdfast.wire.v1.IdentityChange
+	6,  // 3: holdfast.wire.v1.FeedPage.next:type_name -> holdfast.wire.v1.FeedRequest
+	3,  // 4: holdfast.wire.v1.FeedNotice.page:type_name -> holdfast.wire.v1.FeedPage
+	5,  // 5: holdfast.wire.v1.FeedNotice.losses:type_name -> holdfast.wire.v1.FeedLosses
+	7,  // 6: holdfast.wire.v1.FeedRequest.records:type_name -> holdfast.wire.v1.FeedPosition
+	7,  // 7: holdfast.wire.v1.FeedRequest.identities:type_name -> holdfast.wire.v1.FeedPosition
 	0,  // 8: holdfast.wire.v1.FeedRecord.kind:type_name -> holdfast.wire.v1.FeedKind
-	15, // 9: holdfast.wire.v1.FeedRecord.action:type_name -> holdfast.v1.Action
-	10, // 10: holdfast.wire.v1.FeedRecord.identities:type_name -> holdfast.wire.v1.FeedSelector
-	10, // 11: holdfast.wire.v1.FeedRecord.targets:type_name -> holdfast.wire.v1.FeedSelector
-	3,  // 12: holdfast.wire.v1.IdentityRecords.head:type_name -> holdfast.wire.v1.FeedHead
-	11, // 13: holdfast.wire.v1.IdentityRecords.records:type_name -> holdfast.wire.v1.IdentityRecord
-	1,  // 14: holdfast.wire.v1.IdentityChange.effect:type_name -> holdfast.wire.v1.IdentityEffect
-	11, // 15: holdfast.wire.v1.IdentityChange.record:type_name -> holdfast.wire.v1.IdentityRecord
-	4,  // 16: holdfast.wire.v1.SavedFeed.page:type_name -> holdfast.wire.v1.FeedPage
-	6,  // 17: holdfast.wire.v1.SavedFeed.losses:type_name -> holdfast.wire.v1.FeedLosses
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	14, // 9: holdfast.wire.v1.FeedRecord.action:type_name -> holdfast.v1.Action
+	9,  // 10: holdfast.wire.v1.FeedRecord.identities:type_name -> holdfast.wire.v1.FeedSelector
+	9,  // 11: holdfast.wire.v1.FeedRecord.targets:type_name -> holdfast.wire.v1.FeedSelector
+	2,  // 12: holdfast.wire.v1.IdentityRecords.head:type_name -> holdfast.wire.v1.FeedHead
+	10, // 13: holdfast.wire.v1.IdentityRecords.records:type_name -> holdfast.wire.v1.IdentityRecord
+	3,  // 14: holdfast.wire.v1.SavedFeed.page:type_name -> holdfast.wire.v1.FeedPage
+	5,  // 15: holdfast.wire.v1.SavedFeed.losses:type_name -> holdfast.wire.v1.FeedLosses
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_feed_proto_init() }
@@ -1288,7 +1275,7 @@ func file_holdfast_wire_v1_feed_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_wire_v1_feed_proto_rawDesc), len(file_holdfast_wire_v1_feed_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      1,
 			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -69,6 +69,7 @@ func (m *FeedPage) CloneVT() *FeedPage {
 	r.StartsSnapshot = m.StartsSnapshot
 	r.IdentityHorizon = m.IdentityHorizon
 	r.Next = m.Next.CloneVT()
+	r.FragmentOffset = m.FragmentOffset
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([]*FeedRecord, len(rhs))
 		for k, v := range rhs {
@@ -263,7 +264,6 @@ func (m *IdentityRecord) CloneVT() *IdentityRecord {
 	}
 	r := new(IdentityRecord)
 	r.Id = m.Id
-	r.IsDisabled = m.IsDisabled
 	r.KeyPrefix = m.KeyPrefix
 	r.IsStaff = m.IsStaff
 	if rhs := m.Attributes; rhs != nil {
@@ -312,12 +312,25 @@ func (m *IdentityChange) CloneVT() *IdentityChange {
 	}
 	r := new(IdentityChange)
 	r.Index = m.Index
-	r.Effect = m.Effect
-	r.Record = m.Record.CloneVT()
+	r.IsLoss = m.IsLoss
+	r.IsOpaque = m.IsOpaque
+	r.IsDisabled = m.IsDisabled
+	r.IsStaff = m.IsStaff
+	r.KeyPrefix = m.KeyPrefix
 	if rhs := m.Ranges; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Ranges = tmpContainer
+	}
+	if rhs := m.AddedAttributes; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.AddedAttributes = tmpContainer
+	}
+	if rhs := m.RemovedAttributes; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RemovedAttributes = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -456,6 +469,9 @@ func (this *FeedPage) EqualVT(that *FeedPage) bool {
 		return false
 	}
 	if string(this.Fragment) != string(that.Fragment) {
+		return false
+	}
+	if this.FragmentOffset != that.FragmentOffset {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -711,9 +727,6 @@ func (this *IdentityRecord) EqualVT(that *IdentityRecord) bool {
 	if this.Id != that.Id {
 		return false
 	}
-	if this.IsDisabled != that.IsDisabled {
-		return false
-	}
 	if this.KeyPrefix != that.KeyPrefix {
 		return false
 	}
@@ -784,17 +797,44 @@ func (this *IdentityChange) EqualVT(that *IdentityChange) bool {
 	if this.Index != that.Index {
 		return false
 	}
-	if this.Effect != that.Effect {
-		return false
-	}
-	if !this.Record.EqualVT(that.Record) {
-		return false
-	}
 	if len(this.Ranges) != len(that.Ranges) {
 		return false
 	}
 	for i, vx := range this.Ranges {
 		vy := that.Ranges[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.IsLoss != that.IsLoss {
+		return false
+	}
+	if this.IsOpaque != that.IsOpaque {
+		return false
+	}
+	if this.IsDisabled != that.IsDisabled {
+		return false
+	}
+	if this.IsStaff != that.IsStaff {
+		return false
+	}
+	if this.KeyPrefix != that.KeyPrefix {
+		return false
+	}
+	if len(this.AddedAttributes) != len(that.AddedAttributes) {
+		return false
+	}
+	for i, vx := range this.AddedAttributes {
+		vy := that.AddedAttributes[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.RemovedAttributes) != len(that.RemovedAttributes) {
+		return false
+	}
+	for i, vx := range this.RemovedAttributes {
+		vy := that.RemovedAttributes[i]
 		if vx != vy {
 			return false
 		}
@@ -968,6 +1008,11 @@ func (m *FeedPage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FragmentOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FragmentOffset))
+		i--
+		dAtA[i] = 0x40
 	}
 	if len(m.Fragment) > 0 {
 		i -= len(m.Fragment)
@@ -1564,7 +1609,7 @@ func (m *IdentityRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0
 		}
 		i--
-		dAtA[i] = 0x28
+		dAtA[i] = 0x20
 	}
 	if len(m.Attributes) > 0 {
 		for iNdEx := len(m.Attributes) - 1; iNdEx >= 0; iNdEx-- {
@@ -1572,24 +1617,14 @@ func (m *IdentityRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			copy(dAtA[i:], m.Attributes[iNdEx])
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Attributes[iNdEx])))
 			i--
-			dAtA[i] = 0x22
+			dAtA[i] = 0x1a
 		}
 	}
 	if m.KeyPrefix != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.KeyPrefix))
 		i--
-		dAtA[i] = 0x19
-	}
-	if m.IsDisabled {
-		i--
-		if m.IsDisabled {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x10
+		dAtA[i] = 0x11
 	}
 	if m.Id != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Id))
@@ -1684,6 +1719,70 @@ func (m *IdentityChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RemovedAttributes) > 0 {
+		for iNdEx := len(m.RemovedAttributes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RemovedAttributes[iNdEx])
+			copy(dAtA[i:], m.RemovedAttributes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RemovedAttributes[iNdEx])))
+			i--
+			dAtA[i] = 0x4a
+		}
+	}
+	if len(m.AddedAttributes) > 0 {
+		for iNdEx := len(m.AddedAttributes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.AddedAttributes[iNdEx])
+			copy(dAtA[i:], m.AddedAttributes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AddedAttributes[iNdEx])))
+			i--
+			dAtA[i] = 0x42
+		}
+	}
+	if m.KeyPrefix != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.KeyPrefix))
+		i--
+		dAtA[i] = 0x39
+	}
+	if m.IsStaff {
+		i--
+		if m.IsStaff {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.IsDisabled {
+		i--
+		if m.IsDisabled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.IsOpaque {
+		i--
+		if m.IsOpaque {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.IsLoss {
+		i--
+		if m.IsLoss {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Ranges) > 0 {
 		var pksize2 int
 		for _, num := range m.Ranges {
@@ -1702,22 +1801,7 @@ func (m *IdentityChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
 		i--
-		dAtA[i] = 0x22
-	}
-	if m.Record != nil {
-		size, err := m.Record.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x1a
-	}
-	if m.Effect != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Effect))
-		i--
-		dAtA[i] = 0x10
+		dAtA[i] = 0x12
 	}
 	if m.Index != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Index))
@@ -1868,6 +1952,9 @@ func (m *FeedPage) SizeVT() (n int) {
 	l = len(m.Fragment)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FragmentOffset != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FragmentOffset))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2067,9 +2154,6 @@ func (m *IdentityRecord) SizeVT() (n int) {
 	if m.Id != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Id))
 	}
-	if m.IsDisabled {
-		n += 2
-	}
 	if m.KeyPrefix != 0 {
 		n += 9
 	}
@@ -2115,19 +2199,39 @@ func (m *IdentityChange) SizeVT() (n int) {
 	if m.Index != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Index))
 	}
-	if m.Effect != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Effect))
-	}
-	if m.Record != nil {
-		l = m.Record.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	if len(m.Ranges) > 0 {
 		l = 0
 		for _, e := range m.Ranges {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.IsLoss {
+		n += 2
+	}
+	if m.IsOpaque {
+		n += 2
+	}
+	if m.IsDisabled {
+		n += 2
+	}
+	if m.IsStaff {
+		n += 2
+	}
+	if m.KeyPrefix != 0 {
+		n += 9
+	}
+	if len(m.AddedAttributes) > 0 {
+		for _, s := range m.AddedAttributes {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.RemovedAttributes) > 0 {
+		for _, s := range m.RemovedAttributes {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2650,6 +2754,25 @@ func (m *FeedPage) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.Fragment = []byte{}
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FragmentOffset", wireType)
+			}
+			m.FragmentOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FragmentOffset |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4056,26 +4179,6 @@ func (m *IdentityRecord) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsDisabled", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsDisabled = bool(v != 0)
-		case 3:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeyPrefix", wireType)
 			}
@@ -4085,7 +4188,7 @@ func (m *IdentityRecord) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.KeyPrefix = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 4:
+		case 3:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Attributes", wireType)
 			}
@@ -4117,7 +4220,7 @@ func (m *IdentityRecord) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Attributes = append(m.Attributes, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
-		case 5:
+		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsStaff", wireType)
 			}
@@ -4345,61 +4448,6 @@ func (m *IdentityChange) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Effect", wireType)
-			}
-			m.Effect = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Effect |= IdentityEffect(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Record", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Record == nil {
-				m.Record = &IdentityRecord{}
-			}
-			if err := m.Record.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 4:
 			if wireType == 0 {
 				var v uint32
 				for shift := uint(0); ; shift += 7 {
@@ -4475,6 +4523,160 @@ func (m *IdentityChange) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Ranges", wireType)
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLoss", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLoss = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOpaque", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOpaque = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDisabled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDisabled = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStaff", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStaff = bool(v != 0)
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyPrefix", wireType)
+			}
+			m.KeyPrefix = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KeyPrefix = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AddedAttributes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AddedAttributes = append(m.AddedAttributes, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedAttributes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RemovedAttributes = append(m.RemovedAttributes, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
