@@ -1,4 +1,5 @@
-// Package policy decides which identities may dial, bind or use what.
+// Package policy decides which identities may dial, bind or use what. Controllers and routers
+// give the same answer for the same records, because both call Check.
 //
 // An inverted index maps each attribute and each named ID to a bitset of the
 // policies that select it. A decision intersects the bitsets of the identity with
@@ -7,7 +8,6 @@
 package policy
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/container/persistent"
@@ -32,14 +32,17 @@ type Index struct {
 
 // postings indexes one side of the rules of one action.
 type postings struct {
-	all         bitset
-	byID        persistent.Vector[*bitset]
-	byAttribute map[string]attributePostings
-	// The edit that may mutate byAttribute.
-	mapOwner persistent.Owner
+	all  bitset
+	byID persistent.Vector[*bitset]
+	// byAttribute maps hashAttribute to an immutable list.
+	byAttribute persistent.Vector[*attributePostings]
 }
 
 type attributePostings struct {
+	attribute string
+	// next has another attribute with the same hash, or is nil.
+	next *attributePostings
+
 	anyOf bitset
 	// An all_of selector is posted under one of its attributes, so these are
 	// candidates that need verification.
@@ -81,13 +84,13 @@ func (p *postings) toggleSelector(owner persistent.Owner, ruleID uint32, selecto
 		}
 	}
 	for _, attribute := range selector.AnyOf {
-		entry := p.byAttribute[attribute]
+		entry := *p.findByAttribute(attribute)
 		entry.anyOf = entry.anyOf.toggle(ruleID)
 		p.setAttribute(owner, attribute, entry)
 	}
 	if len(selector.AllOf) > 0 {
 		attribute := p.chooseAttribute(ruleID, selector.AllOf)
-		entry := p.byAttribute[attribute]
+		entry := *p.findByAttribute(attribute)
 		entry.allOf = entry.allOf.toggle(ruleID)
 		p.setAttribute(owner, attribute, entry)
 	}
@@ -98,7 +101,7 @@ func (p *postings) toggleSelector(owner persistent.Owner, ruleID uint32, selecto
 func (p *postings) chooseAttribute(ruleID uint32, attributes []string) (chosen string) {
 	lowestCount := -1
 	for _, attribute := range attributes {
-		candidates := p.byAttribute[attribute].allOf
+		candidates := p.findByAttribute(attribute).allOf
 		for range candidates.intersect(bitset{newWord(ruleID)}) {
 			return attribute
 		}
@@ -110,17 +113,29 @@ func (p *postings) chooseAttribute(ruleID uint32, attributes []string) (chosen s
 }
 
 func (p *postings) setAttribute(owner persistent.Owner, attribute string, entry attributePostings) {
-	if p.mapOwner != owner {
-		p.byAttribute, p.mapOwner = maps.Clone(p.byAttribute), owner
-		if p.byAttribute == nil {
-			p.byAttribute = map[string]attributePostings{}
+	bucket := hashAttribute(attribute)
+	var head *attributePostings
+	for other := p.byAttribute.Get(bucket); other != nil; other = other.next {
+		if other.attribute != attribute {
+			head = &attributePostings{other.attribute, head, other.anyOf, other.allOf}
 		}
 	}
-	if len(entry.anyOf) == 0 && len(entry.allOf) == 0 {
-		delete(p.byAttribute, attribute)
-	} else {
-		p.byAttribute[attribute] = entry
+	if len(entry.anyOf) > 0 || len(entry.allOf) > 0 {
+		head = &attributePostings{attribute, head, entry.anyOf, entry.allOf}
 	}
+	p.byAttribute.Set(owner, bucket, head)
+}
+
+// noPostings stands for an attribute that no rule has.
+var noPostings attributePostings
+
+func (p *postings) findByAttribute(attribute string) *attributePostings {
+	for entry := p.byAttribute.Get(hashAttribute(attribute)); entry != nil; entry = entry.next {
+		if entry.attribute == attribute {
+			return entry
+		}
+	}
+	return &noPostings
 }
 
 func (p *postings) findByID(id uint32) bitset {
@@ -137,7 +152,7 @@ func (p *postings) visitCandidates(entity Entity, visit func(set bitset, isExact
 		return true
 	}
 	for _, attribute := range entity.Attributes {
-		entry := p.byAttribute[attribute]
+		entry := p.findByAttribute(attribute)
 		if len(entry.anyOf) > 0 && visit(entry.anyOf, true) || len(entry.allOf) > 0 && visit(entry.allOf, false) {
 			return true
 		}

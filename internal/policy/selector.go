@@ -31,6 +31,9 @@ func (s *Selector) Matches(entity Entity) bool {
 	})
 }
 
+// MayMatch reports whether s selects the entity with id, for some attributes.
+func (s *Selector) MayMatch(id uint32) bool { return len(s.IDs) == 0 || s.Matches(Entity{ID: id}) }
+
 // Covers reports whether s provably selects everything that other selects.
 func (s *Selector) Covers(other *Selector) bool {
 	switch {

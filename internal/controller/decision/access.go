@@ -7,122 +7,46 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/policy"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-// Access is the input of State.Check. A zero field is not part of the question: a session names
-// Client and Ingress, a bind names Service, Host and Egress, and a circuit names both ends.
-type Access struct {
-	// Index is the log index at which the access was last allowed, or 0 for a new request.
-	Index   uint64
-	Client  Party
-	Host    Party
-	Ingress ids.Router
-	Egress  ids.Router
-	Service ids.Service
-	// ServiceNameHash is protocol.HashName of the service, or 0. Diverged histories may have given its ID to another.
-	ServiceNameHash uint32
-	// Terminator is the ID of a terminator that Egress hosts itself. Host.ID is then 0, and
-	// Host.KeyPrefix identifies the target.
-	Terminator uint32
-}
-
-// Party is an identity at one end of an Access.
-type Party struct {
-	// KeyPrefix is the token.KeyPrefix of the key that the party proved.
-	KeyPrefix uint64
-	ID        ids.Identity
-	// SessionExpired is true if the party is known to have no valid session.
-	SessionExpired bool
-}
+// Access and Party are the input of State.Check.
+type (
+	Access = policy.Access
+	Party  = policy.Party
+)
 
 // NewParty returns the Party that holds the committed key of identity.
 func NewParty(identity *store.Identity) Party {
 	return Party{ID: identity.ID, KeyPrefix: identity.KeyPrefix()}
 }
 
-// Denial is the first condition of an Access that does not hold.
-type Denial uint8
-
-// The conditions, in the order in which Check tests them.
-const (
-	NotDenied Denial = iota
-	ClientBlocked
-	HostBlocked
-	ClientUnknown
-	HostUnknown
-	ServiceUnknown
-	DialForbidden
-	BindForbidden
-	TerminatorUnknown
-	ClientSessionExpired
-	HostSessionExpired
-	IngressUnknown
-	IngressForbidden
-	EgressUnknown
-	EgressForbidden
-)
-
-// IsRouterDenial reports whether only the use of a router is denied, so that another router may be allowed.
-func (d Denial) IsRouterDenial() bool { return d >= IngressUnknown }
-
-// Check is the only function that answers "is this allowed?". Logins, dials, binds, host selection,
+// Check applies policy.Check to the snapshot and the pending blocks. Logins, dials, binds, host selection,
 // sweeps, takeovers, revalidations and explanations all call it. It neither locks nor allocates.
-func (s *State) Check(access *Access) Denial {
-	snapshot := s.Snapshot
-	hasClient := access.Client.ID != 0
-	hasHost := access.Host.ID != 0
-	hasService := access.Service != 0
-	client, _ := snapshot.Identity(access.Client.ID)
-	host, _ := snapshot.Identity(access.Host.ID)
-	service := snapshot.Service(access.Service)
-	switch {
-	case client.Blocked || s.Blocks.Contains(access.Client.ID):
-		return ClientBlocked
-	case host.Blocked || s.Blocks.Contains(access.Host.ID):
-		return HostBlocked
-	case hasClient && !holdsCommittedKey(&client, &access.Client):
-		return ClientUnknown
-	case hasHost && !holdsCommittedKey(&host, &access.Host):
-		return HostUnknown
-	case hasService && (service == nil || access.ServiceNameHash != 0 && access.ServiceNameHash != protocol.HashName(service.Name)):
-		return ServiceUnknown
-	case hasClient && hasService && !snapshot.CanDial(client.ID, access.Service):
-		return DialForbidden
-	case hasHost && hasService && !snapshot.CanBind(host.ID, access.Service):
-		return BindForbidden
-	case access.Terminator != 0 && !snapshot.HostsTerminator(access.Egress, access.Service, access.Terminator, access.Host.KeyPrefix):
-		return TerminatorUnknown
-	case access.Client.SessionExpired && (service.GetCloseOnSessionExpiry() || s.requiresSession(&client)):
-		return ClientSessionExpired
-	case access.Host.SessionExpired && s.requiresSession(&host):
-		return HostSessionExpired
-	case access.Ingress != 0 && snapshot.Router(access.Ingress) == nil:
-		return IngressUnknown
-	case access.Ingress != 0 && hasClient && !snapshot.CanUseRouter(client.ID, access.Ingress):
-		return IngressForbidden
-	case access.Egress != 0 && snapshot.Router(access.Egress) == nil:
-		return EgressUnknown
-	case access.Egress != 0 && hasHost && !snapshot.CanUseRouter(host.ID, access.Egress):
-		return EgressForbidden
-	}
-	return NotDenied
+func (s *State) Check(access *Access) policy.Denial {
+	// A provider vouches for staff only at a login, so they need a session unless an outage prevents every login.
+	hasExpiredSession := access.Client.SessionExpired || access.Host.SessionExpired
+	requiresStaffSession := hasExpiredSession && s.CheckLease(lease.Login) == nil
+	return policy.Check(stateRecords{s.Snapshot.Records(), s.Blocks, requiresStaffSession}, access)
+}
+
+// stateRecords overlays a snapshot with the pending blocks and the lease.
+type stateRecords struct {
+	store.Records
+	blocks               *Blocks
+	requiresStaffSession bool
+}
+
+func (r stateRecords) FindIdentity(party Party) policy.Identity {
+	identity := r.Records.FindIdentity(party)
+	identity.IsBlocked = identity.IsBlocked || r.blocks.Contains(party.ID)
+	identity.RequiresSession = identity.RequiresSession && r.requiresStaffSession
+	return identity
 }
 
 // Allows reports whether Check finds no denial.
-func (s *State) Allows(access *Access) bool { return s.Check(access) == NotDenied }
-
-// holdsCommittedKey is false for the zero Identity, which stands for an absent one.
-func holdsCommittedKey(identity *store.Identity, party *Party) bool {
-	return identity.Enrolled && identity.KeyPrefix() == party.KeyPrefix
-}
-
-// requiresSession reports whether identity has no access without a valid session. That is true of
-// staff, whose provider vouches for them only at a login, unless an outage prevents every login.
-func (s *State) requiresSession(identity *store.Identity) bool {
-	return identity.Staff != nil && s.CheckLease(lease.Login) == nil
-}
+func (s *State) Allows(access *Access) bool { return s.Check(access) == policy.NotDenied }
 
 // Verdict is the result of checking an Access that some controller has allowed before.
 type Verdict uint8
@@ -151,7 +75,7 @@ func (s *State) Recheck(access *Access) Verdict {
 		return Deferred
 	}
 	switch denial := s.Check(access); {
-	case denial == NotDenied:
+	case denial == policy.NotDenied:
 		return Allowed
 	case s.canResume(access, denial):
 		return Detached

@@ -12,6 +12,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/policy"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -74,25 +75,25 @@ func TestCheckNamesEachCondition(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		access   Access
 		change   *apiv1.Transaction
-		expected Denial
+		expected policy.Denial
 	}{
-		"blocked client":                {bound, store.Put(&apiv1.Identity{Name: "client", Blocked: new(true)}), ClientBlocked},
-		"blocked host":                  {bound, store.Put(&apiv1.Identity{Name: "host", Blocked: new(true)}), HostBlocked},
-		"new client key":                {bound, store.Put(&apiv1.Identity{Name: "client", PublicKey: deriveKey("new")}), ClientUnknown},
-		"new host key":                  {bound, store.Put(&apiv1.Identity{Name: "host", PublicKey: deriveKey("new")}), HostUnknown},
-		"deleted client":                {bound, newDeletion(apiv1.Kind_KIND_IDENTITY, "client"), ClientUnknown},
-		"deleted service":               {bound, newDeletion(apiv1.Kind_KIND_SERVICE, "wms"), ServiceUnknown},
-		"deleted dial policy":           {bound, newDeletion(apiv1.Kind_KIND_POLICY, "dial"), DialForbidden},
-		"deleted bind policy":           {bound, newDeletion(apiv1.Kind_KIND_POLICY, "bind"), BindForbidden},
-		"one of two terminators":        {hosted, newDeletion(apiv1.Kind_KIND_TERMINATOR, "old"), TerminatorUnknown},
-		"the other terminator":          {hosted, newDeletion(apiv1.Kind_KIND_TERMINATOR, "new"), NotDenied},
-		"close_on_session_expiry later": {expired, store.Put(&apiv1.Service{Name: "wms", CloseOnSessionExpiry: true}), ClientSessionExpired},
-		"deleted ingress":               {bound, newDeletion(apiv1.Kind_KIND_ROUTER, "ingress"), IngressUnknown},
-		"deleted egress":                {bound, newDeletion(apiv1.Kind_KIND_ROUTER, "egress"), EgressUnknown},
-		"deleted ingress policy":        {bound, newDeletion(apiv1.Kind_KIND_POLICY, "use-ingress"), IngressForbidden},
-		"deleted egress policy":         {bound, newDeletion(apiv1.Kind_KIND_POLICY, "use-egress"), EgressForbidden},
+		"blocked client":                {bound, store.Put(&apiv1.Identity{Name: "client", Blocked: new(true)}), policy.ClientBlocked},
+		"blocked host":                  {bound, store.Put(&apiv1.Identity{Name: "host", Blocked: new(true)}), policy.HostBlocked},
+		"new client key":                {bound, store.Put(&apiv1.Identity{Name: "client", PublicKey: deriveKey("new")}), policy.ClientUnknown},
+		"new host key":                  {bound, store.Put(&apiv1.Identity{Name: "host", PublicKey: deriveKey("new")}), policy.HostUnknown},
+		"deleted client":                {bound, newDeletion(apiv1.Kind_KIND_IDENTITY, "client"), policy.ClientUnknown},
+		"deleted service":               {bound, newDeletion(apiv1.Kind_KIND_SERVICE, "wms"), policy.ServiceUnknown},
+		"deleted dial policy":           {bound, newDeletion(apiv1.Kind_KIND_POLICY, "dial"), policy.DialForbidden},
+		"deleted bind policy":           {bound, newDeletion(apiv1.Kind_KIND_POLICY, "bind"), policy.BindForbidden},
+		"one of two terminators":        {hosted, newDeletion(apiv1.Kind_KIND_TERMINATOR, "old"), policy.TerminatorUnknown},
+		"the other terminator":          {hosted, newDeletion(apiv1.Kind_KIND_TERMINATOR, "new"), policy.NotDenied},
+		"close_on_session_expiry later": {expired, store.Put(&apiv1.Service{Name: "wms", CloseOnSessionExpiry: true}), policy.ClientSessionExpired},
+		"deleted ingress":               {bound, newDeletion(apiv1.Kind_KIND_ROUTER, "ingress"), policy.IngressUnknown},
+		"deleted egress":                {bound, newDeletion(apiv1.Kind_KIND_ROUTER, "egress"), policy.EgressUnknown},
+		"deleted ingress policy":        {bound, newDeletion(apiv1.Kind_KIND_POLICY, "use-ingress"), policy.IngressForbidden},
+		"deleted egress policy":         {bound, newDeletion(apiv1.Kind_KIND_POLICY, "use-egress"), policy.EgressForbidden},
 	} {
-		if denial := base.Check(&testCase.access); denial != NotDenied {
+		if denial := base.Check(&testCase.access); denial != policy.NotDenied {
 			t.Errorf("%s: denial=%d before the change", name, denial)
 		}
 		if denial := applyTransaction(t, base, testCase.change).Check(&testCase.access); denial != testCase.expected {
@@ -181,7 +182,7 @@ func openCircuits(state *State, circuits map[Access]uint64) {
 
 // A sweep checks only its Scope, and sees only some of the states.
 func TestEveryChangeThatRefusesAnOpenClosesTheCircuit(t *testing.T) {
-	denialCounts := map[Denial]int{}
+	denialCounts := map[policy.Denial]int{}
 	for seed := range uint64(30) {
 		random := generator{rand.New(rand.NewPCG(seed, 0))}
 		state := &State{Snapshot: store.Empty(), Blocks: NewBlocks(nil)}
@@ -199,7 +200,7 @@ func TestEveryChangeThatRefusesAnOpenClosesTheCircuit(t *testing.T) {
 				recorded.Index = index
 				isClosed := scope.MayContain(access.Client.ID, access.Host.ID, access.Service, access.Ingress, access.Egress) && state.Recheck(&recorded) != Allowed
 				denial := state.Check(&access)
-				if isClosed != (denial != NotDenied) {
+				if isClosed != (denial != policy.NotDenied) {
 					t.Fatalf("seed=%d index=%d: an open of %+v has denial=%d, but closed=%t", seed, state.Snapshot.Index(), recorded, denial, isClosed)
 				}
 				if denialCounts[denial]++; isClosed {
@@ -208,8 +209,8 @@ func TestEveryChangeThatRefusesAnOpenClosesTheCircuit(t *testing.T) {
 			}
 		}
 	}
-	for denial := range EgressForbidden + 1 {
-		if denialCounts[denial] == 0 && denial != HostSessionExpired {
+	for denial := range policy.EgressForbidden + 1 {
+		if denialCounts[denial] == 0 && denial != policy.HostSessionExpired {
 			t.Errorf("no change caused denial=%d", denial)
 		}
 	}

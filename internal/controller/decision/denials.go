@@ -3,6 +3,7 @@ package decision
 import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/policy"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -45,7 +46,7 @@ func (s *State) JudgeTerminator(held *wirev1.HeldTerminator) wirev1.Verdict {
 	committed := *s
 	committed.Blocks = new(Blocks)
 	switch denial := committed.Check(&access); {
-	case denial == NotDenied || s.Snapshot.Index() < access.Index:
+	case denial == policy.NotDenied || s.Snapshot.Index() < access.Index:
 		return wirev1.Verdict_VERDICT_UNKNOWN
 	case denial.IsRouterDenial():
 		return wirev1.Verdict_VERDICT_ROUTER_DENIED

@@ -8,6 +8,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/policy"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -100,7 +101,7 @@ func (a *Authority) Revalidate(state *State, egress ids.Router, accesses []*wire
 	for i, message := range accesses {
 		access := DecodeAccess(message, ids.Router(message.IngressId), egress)
 		denial := state.Check(&access)
-		if denial != NotDenied {
+		if denial != policy.NotDenied {
 			reply.Denied = append(reply.Denied, uint32(i))
 		}
 		if state.canResume(&access, denial) {

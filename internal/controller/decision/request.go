@@ -3,6 +3,7 @@ package decision
 import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/policy"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -11,7 +12,7 @@ import (
 // the same error, so that a device cannot list names.
 func (s *State) Authorize(access *Access, serviceName string) error {
 	denial := s.Check(access)
-	if denial == NotDenied {
+	if denial == policy.NotDenied {
 		return nil
 	}
 	partyID, routerID, action := access.Client.ID, access.Ingress, "dial"
@@ -20,13 +21,13 @@ func (s *State) Authorize(access *Access, serviceName string) error {
 	}
 	identity, _ := s.Snapshot.Identity(partyID)
 	switch denial {
-	case ClientBlocked, HostBlocked:
+	case policy.ClientBlocked, policy.HostBlocked:
 		return s.NewError(apierror.PermissionDenied, "identity %q is blocked", identity.Name)
-	case ClientUnknown, HostUnknown:
+	case policy.ClientUnknown, policy.HostUnknown:
 		return s.NewError(apierror.Unauthenticated, "the key is not the enrolled key of identity %q", identity.Name)
-	case ClientSessionExpired, HostSessionExpired:
+	case policy.ClientSessionExpired, policy.HostSessionExpired:
 		return s.NewError(apierror.Unauthenticated, "identity %q has no valid session", identity.Name)
-	case IngressUnknown, IngressForbidden, EgressUnknown, EgressForbidden:
+	case policy.IngressUnknown, policy.IngressForbidden, policy.EgressUnknown, policy.EgressForbidden:
 		err := apierror.New(apierror.PermissionDenied, "no use_router policy allows identity %q to use router %q",
 			identity.Name, s.Snapshot.Router(routerID).GetName()).WithIndex(s.Snapshot.Index())
 		err.Reason = apiv1.ErrorReason_ERROR_REASON_ROUTER_FORBIDDEN

@@ -6,12 +6,13 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/policy"
 )
 
 // canResume reports whether the stream of a denied access may continue through other routers.
 // It cannot if its host may use none. A client knows its own alternatives.
-func (s *State) canResume(access *Access, denial Denial) bool {
-	if denial != EgressUnknown && denial != EgressForbidden || access.Client.ID == 0 || access.Host.ID == 0 {
+func (s *State) canResume(access *Access, denial policy.Denial) bool {
+	if denial != policy.EgressUnknown && denial != policy.EgressForbidden || access.Client.ID == 0 || access.Host.ID == 0 {
 		return denial.IsRouterDenial()
 	}
 	cache := s.routerUsers

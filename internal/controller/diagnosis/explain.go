@@ -13,6 +13,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/presence"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/policy"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
@@ -64,9 +65,9 @@ func (v *View) Explain(identityName, target string) *apiv1.ExplainResponse {
 	}
 	denial := v.State.Check(&decision.Access{Client: decision.NewParty(&e.identity)})
 	response.Policies = v.Snapshot.ListGrantingPolicies(apiv1.Action_ACTION_DIAL, e.identity.ID, e.service)
-	response.Allowed = denial != decision.ClientBlocked && (e.service == 0 || len(response.Policies) > 0)
+	response.Allowed = denial != policy.ClientBlocked && (e.service == 0 || len(response.Policies) > 0)
 	e.checkConfiguration(denial)
-	if denial == decision.ClientBlocked {
+	if denial == policy.ClientBlocked {
 		e.checkPresence()
 		return response
 	}
@@ -119,9 +120,9 @@ func formatEnrollStep(name string) string {
 }
 
 // checkConfiguration takes the result of Check for the identity alone.
-func (e *explainer) checkConfiguration(denial decision.Denial) {
+func (e *explainer) checkConfiguration(denial policy.Denial) {
 	switch subject := fmt.Sprintf("identity %q", e.identity.Name); {
-	case denial == decision.ClientBlocked:
+	case denial == policy.ClientBlocked:
 		detail := subject + " is blocked"
 		if !e.identity.Blocked {
 			detail += " by an emergency block that is not yet committed"
@@ -130,7 +131,7 @@ func (e *explainer) checkConfiguration(denial decision.Denial) {
 			detail += " since " + e.formatPastTime(e.identity.BlockedMs)
 		}
 		e.fail("identity", "blocked", detail, formatUnblockStep(e.identity.Name))
-	case denial != decision.NotDenied:
+	case denial != policy.NotDenied:
 		e.fail("identity", "not_enrolled", subject+" is not enrolled", formatEnrollStep(e.identity.Name))
 	default:
 		e.pass("identity", subject+" is enrolled")

@@ -10,6 +10,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/controller/routing"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/policy"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -238,11 +239,11 @@ func (v *View) judgeHost(found *host) (condition, nextStep string) {
 func (v *View) judgeIdentityHost(found *host) (condition, nextStep string) {
 	identity, _ := v.Snapshot.Identity(found.identity)
 	switch v.State.Check(&decision.Access{Host: decision.NewParty(&identity), Service: found.service}) {
-	case decision.HostBlocked:
+	case policy.HostBlocked:
 		return "is blocked", formatUnblockStep(identity.Name)
-	case decision.HostUnknown:
+	case policy.HostUnknown:
 		return "is not enrolled", formatEnrollStep(identity.Name)
-	case decision.BindForbidden:
+	case policy.BindForbidden:
 		return "has no bind policy for the service", "An admin can apply a bind policy that selects both."
 	default:
 	}

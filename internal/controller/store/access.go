@@ -3,11 +3,12 @@ package store
 import (
 	"cmp"
 	"fmt"
-	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"slices"
 
+	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/policy"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -31,6 +32,44 @@ func (s *Snapshot) allows(action apiv1.Action, identityID, targetID uint32) bool
 	identity, isActive := s.identities.findEntity(identityID)
 	target := s.findEntity(getTargetKind(action), targetID)
 	return isActive && target.ID != 0 && s.rules.Allows(action, identity, target)
+}
+
+// Records is a Snapshot as policy.Check reads it.
+type Records struct{ *Snapshot }
+
+// Records returns the input of policy.Check.
+func (s *Snapshot) Records() Records { return Records{s} }
+
+// FindIdentity implements policy.Records.
+func (r Records) FindIdentity(party policy.Party) policy.Identity {
+	id := uint32(party.ID)
+	_, row := r.identities.findRow(id)
+	if row == nil || !row.has(flagEnrolled) {
+		return policy.Identity{IsBlocked: row != nil && row.has(flagBlocked)}
+	}
+	return policy.Identity{
+		Entity:    policy.Entity{ID: id, Attributes: r.identities.attributes.findAttributes(row.attributeSet)},
+		KeyPrefix: token.KeyPrefix(row.publicKey[:]), IsBlocked: row.has(flagBlocked), RequiresSession: r.identities.staff.Get(id) != nil,
+	}
+}
+
+// FindService implements policy.Records.
+func (r Records) FindService(id ids.Service) policy.Service {
+	service := r.Service(id)
+	return policy.Service{
+		Entity:   policy.Entity{ID: service.GetId(), Attributes: service.GetAttributes()},
+		NameHash: protocol.HashName(service.GetName()), ClosesOnSessionExpiry: service.GetCloseOnSessionExpiry(),
+	}
+}
+
+// FindRouter implements policy.Records.
+func (r Records) FindRouter(id ids.Router) policy.Entity {
+	return r.findEntity(apiv1.Kind_KIND_ROUTER, uint32(id))
+}
+
+// Allows implements policy.Records.
+func (r Records) Allows(action apiv1.Action, identity, target policy.Entity) bool {
+	return r.rules.Allows(action, identity, target)
 }
 
 // TerminatorByID looks up a router-hosted terminator by ID.
