@@ -19,6 +19,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/auth/oidc/login"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/tunnel/intercept"
+	"github.com/wirrin-logistics/holdfast/internal/tunnel/names"
 	"github.com/wirrin-logistics/holdfast/internal/wire/netdial"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
@@ -28,8 +29,8 @@ import (
 const (
 	// maxRequestDuration exceeds the timeout of a call to the OIDC provider.
 	maxRequestDuration = 2 * time.Minute
-	// staleViewInterval separates the lookups while the controllers are behind the saved services.
-	staleViewInterval = 30 * time.Second
+	// The interval of lookups grows between these values while the views are unsigned, or behind the saved services.
+	minStaleViewInterval, maxStaleViewInterval = time.Second, 30 * time.Second
 	// maxNodeWait bounds how long the first "intercepting" waits for a covered router or controller that is silent.
 	maxNodeWait = 3 * time.Second
 )
@@ -68,9 +69,10 @@ func (n *excludingNetwork) traceRequests(ctx context.Context) context.Context {
 
 func (a *application) newTunnelCommand() *cobra.Command {
 	var (
-		options intercept.Options
-		network excludingNetwork
-		opened  *intercept.Tunnel
+		options  intercept.Options
+		network  excludingNetwork
+		opened   *intercept.Tunnel
+		gateways []string
 	)
 	command := &cobra.Command{
 		Use: "tunnel", Short: "Reach every permitted service by its usual name or address, through a TUN device", Args: cobra.NoArgs,
@@ -80,6 +82,7 @@ func (a *application) newTunnelCommand() *cobra.Command {
 	flags.StringVar(&options.Interface, "interface", intercept.DefaultInterface, "`NAME` of the TUN device")
 	flags.TextVar(&options.DNSListen, "dns-listen", netip.AddrPort{}, "serve DNS at `IP:PORT` and leave the system's resolver settings alone")
 	flags.TextVar(&options.Range, "range", intercept.DefaultRange, "unused IPv4 `SUBNET` from which names get addresses")
+	flags.StringSliceVar(&gateways, "gateways", nil, "every gateway of this LAN, including this one, as `IDENTITY=IP,...`; they divide --range")
 	shouldRestore := flags.Bool("restore-dns", false, "only remove what a killed tunnel left in resolv.conf, end its local connections, and exit")
 	shouldRemove := flags.Bool("remove", false, "only unblock the addresses that a stopped tunnel covered, and exit")
 	command.MarkFlagsMutuallyExclusive("restore-dns", "remove", "dns-listen")
@@ -111,6 +114,9 @@ func (a *application) newTunnelCommand() *cobra.Command {
 		credentials, err := pki.LoadCredentials(a.identityFile)
 		if err != nil {
 			return err
+		}
+		if options.Gateways, err = names.ParseGroup(gateways, credentials.Name); err != nil {
+			return newUsageError("--gateways: %v", err)
 		}
 		options.ClusterID, options.ListOwnHosts = credentials.ClusterID, a.listOwnHosts
 		options.LoadCredentials = func() (*pki.Credentials, error) { return pki.LoadCredentials(a.identityFile) }
@@ -185,14 +191,15 @@ func serveTunnel(ctx context.Context, opened *intercept.Tunnel, overlay *sdk.Cli
 	// A watch reports no newer index while the content stays the same.
 	pollRequests := make(chan struct{}, 1)
 	group.Go(func() error {
-		for limiter := rate.NewLimiter(rate.Every(staleViewInterval), 1); ; {
+		for limiter := rate.NewLimiter(rate.Every(minStaleViewInterval), 1); ; {
 			select {
 			case <-ctx.Done():
 				return nil
 			case <-pollRequests:
 			}
 			options.Logger.Warn("intercepting the saved services, because the reachable controllers have older or unsigned ones", "path", options.ServicesFile)
-			for limiter.Wait(ctx) == nil {
+			for interval := minStaleViewInterval; limiter.Wait(ctx) == nil; interval = min(2*interval, maxStaleViewInterval) {
+				limiter.SetLimit(rate.Every(interval))
 				if view, err := overlay.Services(ctx); err == nil && applyView(convertView(view)) {
 					break
 				}

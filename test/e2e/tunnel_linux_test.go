@@ -11,7 +11,6 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -554,28 +553,6 @@ func TestOnlyAnsweringRouterIsExcluded(t *testing.T) {
 	}
 	requireNoError(t, s.laptop.checkOutput("ip route get "+coveredIPv4, "dev holdfast0"))
 	requireNoError(t, s.laptop.checkOutput("getent ahostsv4 label.site12.example", "198.1"))
-}
-
-func TestStandbyGatewayKnowsWildcardNames(t *testing.T) {
-	if !enterNamespaces(t) {
-		return
-	}
-	s := startGatewaySite(t)
-	// The standby is on the link of the active gateway's clients, and is its own client.
-	s.scanner.require("echo 1 > /proc/sys/net/ipv4/ip_forward")
-	active := s.startTunnel("tunnel")
-	resolve := func(name string) route {
-		ip, err := queryAddress(route{s.scanner, "", "10.99.1.1"}, name)
-		requireNoError(t, cmp.Or(err, checkCondition(strings.HasPrefix(ip, "198.1"), "%s has address=%q", name, ip)))
-		return route{s.scanner, "", ip}
-	}
-	early := resolve("early.site12.example.")
-	s.scanner.start("standby", binaryPath, "tunnel", "--identity", s.writeFile("standby.pem", s.readFile(filepath.Base(s.resolveIdentity("scanner")))), "--dns-listen", "127.0.0.1:5353")
-	s.waitForLog("standby", "intercepting")
-	routes := []route{early, resolve("late.site12.example.")}
-	waitForEchoes(t, "through the standby", routes)
-	active.Kill()
-	waitForEchoes(t, "without the active gateway", routes)
 }
 
 func TestSearchDomainDoesNotUncoverName(t *testing.T) {

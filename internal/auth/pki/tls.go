@@ -150,15 +150,6 @@ func (c *Credentials) VerifyPeer(state tls.ConnectionState) (Peer, error) {
 	return peer, nil
 }
 
-// VerifyChain is VerifyPeer for DER certificates, leaf first. The caller must check that the sender holds Peer.PublicKey.
-func (c *Credentials) VerifyChain(chain [][]byte) (Peer, error) {
-	certificates, err := parseChain(chain)
-	if err != nil {
-		return Peer{}, err
-	}
-	return c.VerifyPeer(tls.ConnectionState{PeerCertificates: certificates})
-}
-
 func checkRole(peer Peer, expectedRole Role) error {
 	if peer.Role != expectedRole {
 		return fmt.Errorf("peer %q has role %q, expected %q", peer.Name, peer.Role, expectedRole)

@@ -27,7 +27,6 @@ const (
 	viewDomain              = "holdfast view v1\x00"
 	keySetDomain            = "holdfast key set v1\x00"
 	blockRequestDomain      = "holdfast block request v1\x00"
-	announcementDomain      = "holdfast announcement v1\x00"
 	handshakeDomain         = "holdfast handshake v1\x00"
 )
 
@@ -143,14 +142,4 @@ func SignHandshake(key ed25519.PrivateKey, clusterID string, transcript []byte) 
 // VerifyHandshake reports whether signature is publicKey's SignHandshake.
 func VerifyHandshake(publicKey ed25519.PublicKey, clusterID string, transcript, signature []byte) bool {
 	return verifySignature(publicKey, encodeStatement(handshakeDomain, clusterID, transcript), signature)
-}
-
-// SignAnnouncement returns a gateway's signature of an encoded announcement of names' addresses.
-func SignAnnouncement(key ed25519.PrivateKey, clusterID string, announcement []byte) []byte {
-	return ed25519.Sign(key, encodeStatement(announcementDomain, clusterID, announcement))
-}
-
-// VerifyAnnouncement reports whether signature is publicKey's SignAnnouncement.
-func VerifyAnnouncement(publicKey ed25519.PublicKey, clusterID string, announcement, signature []byte) bool {
-	return verifySignature(publicKey, encodeStatement(announcementDomain, clusterID, announcement), signature)
 }

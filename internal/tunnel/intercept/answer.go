@@ -46,16 +46,16 @@ func (t *Tunnel) findCoveredName(queried string) string {
 	return ""
 }
 
-// listAddressRecords returns the records of a covered name for one of addressTypes.
-func (t *Tunnel) listAddressRecords(client netip.Addr, owner, name string, recordType uint16) []dns.RR {
+// listAddressRecords returns the records of a covered name for one of addressTypes, and the reply's code.
+func (t *Tunnel) listAddressRecords(client netip.Addr, owner, name string, recordType uint16) (records []dns.RR, rcode int) {
 	if recordType != dns.TypeA && recordType != dns.TypeANY {
-		return nil
+		return nil, dns.RcodeSuccess
 	}
-	name = cmp.Or(t.findCoveredName(name), name)
-	isNew := t.names.NeedsAnnouncement(name)
-	ip := t.names.AssignAddress(client, name)
-	t.announcer.RecordAnswer(client, assignment{ip, name}, isNew)
-	return []dns.RR{&dns.A{Hdr: newRecordHeader(owner, dns.TypeA), A: ip.AsSlice()}}
+	ip, err := t.names.AssignAddress(client, cmp.Or(t.findCoveredName(name), name))
+	if err != nil {
+		return nil, dns.RcodeServerFailure
+	}
+	return []dns.RR{&dns.A{Hdr: newRecordHeader(owner, dns.TypeA), A: ip.AsSlice()}}, dns.RcodeSuccess
 }
 
 func newRecordHeader(owner string, recordType uint16) dns.RR_Header {
@@ -78,7 +78,7 @@ func (t *Tunnel) answerLocally(client netip.Addr, query *dns.Msg) *dns.Msg {
 	}
 	switch reversed := parseReverseName(name); {
 	case t.isCoveredName(name) && (isInZone || slices.Contains(addressTypes, question.Qtype)):
-		reply.Answer = t.listAddressRecords(client, question.Name, name, question.Qtype)
+		reply.Answer, reply.Rcode = t.listAddressRecords(client, question.Name, name, question.Qtype)
 	case isInZone && t.table.Load() == nil:
 		reply.Rcode = dns.RcodeServerFailure
 	case isInZone:
@@ -126,7 +126,8 @@ func (t *Tunnel) rewriteReply(client netip.Addr, encoded []byte) *dns.Msg {
 	for _, record := range reply.Extra {
 		header := record.Header()
 		if name := foldName(header.Name); slices.Contains(addressTypes, header.Rrtype) && t.isCoveredName(name) {
-			extra = append(extra, t.listAddressRecords(client, header.Name, name, header.Rrtype)...)
+			records, _ := t.listAddressRecords(client, header.Name, name, header.Rrtype)
+			extra = append(extra, records...)
 			isChanged = true
 		} else {
 			extra = append(extra, record)
@@ -177,8 +178,11 @@ func (t *Tunnel) rewriteAnswer(client netip.Addr, question dns.Question, reply *
 	if question.Qtype == dns.TypeCNAME {
 		return false
 	}
+	rcode := dns.RcodeSuccess
 	if slices.Contains(addressTypes, question.Qtype) {
-		chain = append(chain, t.listAddressRecords(client, owner, foldName(owner), question.Qtype)...)
+		var records []dns.RR
+		records, rcode = t.listAddressRecords(client, owner, foldName(owner), question.Qtype)
+		chain = append(chain, records...)
 	} else if findAlias(reply.Answer, owner) == nil && reply.Rcode != dns.RcodeNameError {
 		return false
 	} else {
@@ -189,7 +193,7 @@ func (t *Tunnel) rewriteAnswer(client netip.Addr, question dns.Question, reply *
 			}
 		}
 	}
-	reply.Answer, reply.Ns, reply.Rcode = chain, nil, dns.RcodeSuccess
+	reply.Answer, reply.Ns, reply.Rcode = chain, nil, rcode
 	return true
 }
 

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"net"
 	"net/netip"
 	"slices"
 	"strings"
@@ -22,6 +21,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/address"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/tunnel"
+	"github.com/wirrin-logistics/holdfast/internal/tunnel/names"
 )
 
 const (
@@ -63,7 +63,9 @@ type Options struct {
 	// ListOwnHosts, if set, returns the current routers and controllers, and the names or addresses that
 	// no router can influence, such as the HTTP proxy's and the OIDC provider's. Those are never intercepted.
 	ListOwnHosts func() (hosts []string, nodes []Node, err error)
-	// LoadCredentials, if set, returns the current credentials, with which a gateway signs and verifies announcements.
+	// Gateways lists the gateways that share Range with this one, if any.
+	Gateways names.Group
+	// LoadCredentials returns the current credentials, with which a gateway authenticates to the others.
 	LoadCredentials func() (*pki.Credentials, error)
 	// RestoreCommand is a command line that calls RestoreResolver and AbortOrphans.
 	RestoreCommand []string
@@ -113,8 +115,6 @@ type system interface {
 	ListNameServers() nameServers
 	// ReadSearchList must follow ListNameServers.
 	ReadSearchList() searchList
-	// ListenOnGateway returns a socket for the broadcasts to local, which other tunnels get too, or nil unless the machine forwards packets.
-	ListenOnGateway(local netip.AddrPort) net.PacketConn
 	// WatchChanges returns a channel that receives a value when something that the other methods read or set may have changed.
 	WatchChanges() <-chan struct{}
 	// Close undoes SetResolver.
@@ -130,15 +130,14 @@ type resolverSettings struct {
 
 // Tunnel intercepts the services of its current table. It is safe for concurrent use.
 type Tunnel struct {
-	options   Options
-	device    device
-	names     *nameTable
-	announcer *announcer
+	options Options
+	device  device
+	names   *names.Table
 	// orphans holds the connections that an earlier process left open.
 	orphans []tunnel.FlowKey
 	// table is nil until there are saved or current services.
 	table atomic.Pointer[address.Table]
-	// coverage has the hosts of table, and those that only an unsigned view has withdrawn. It is set before table.
+	// coverage has the hosts of table, and those of knownViews.NewerUnsigned. It is set before table.
 	coverage atomic.Pointer[address.Table]
 	// subnetsInRange holds the services' subnets that are a part of options.Range. It is set before table.
 	subnetsInRange atomic.Pointer[[]netip.Prefix]
@@ -174,8 +173,6 @@ type Tunnel struct {
 	viewCount int
 	// nodes is keyed by Node.Address.
 	nodes map[string]*nodeWatch
-	// announcementSources holds the machine's address towards each client that has got an answer. It is replaced, never modified.
-	announcementSources []netip.Addr
 	// routeWarnings and resolverWarnings hold the problems that the last reconcile found, which are not logged again.
 	routeWarnings, resolverWarnings []string
 }
@@ -194,9 +191,9 @@ func Open(options Options) (*Tunnel, error) {
 
 func newTunnel(options Options, device device, system system) *Tunnel {
 	t := &Tunnel{
-		options: options, device: device, system: system, exclusions: newExclusions(), announcer: newAnnouncer(),
+		options: options, device: device, system: system, exclusions: newExclusions(),
 		saveRequests: make(chan struct{}, 1), lookupRequests: make(chan struct{}, 1),
-		names: loadNameTable(options.Range, options.NamesFile, options.Logger), rangeWarning: rate.Sometimes{Interval: time.Minute},
+		names: openNames(options), rangeWarning: rate.Sometimes{Interval: time.Minute},
 		resolver: resolverSettings{domains: []string{address.Zone}}, orphans: system.ListConnections(),
 	}
 	saved, err := loadServices(options)
@@ -213,7 +210,9 @@ func newTunnel(options Options, device device, system system) *Tunnel {
 		t.exclusions.AddHold(address.Host{IP: ip}, func() bool { return !t.hasResolvedNames.Load() || !t.hasCheckedNodes(0) })
 	}
 	t.restoreNodes(saved.VerifiedNodes)
-	t.announcementSources = saved.AnnouncementSources
+	if len(saved.AnnouncementSources) > 0 && options.Gateways.IsEmpty() {
+		options.Logger.Warn("this gateway no longer broadcasts its names: if it has a standby, give both --gateways")
+	}
 	t.loadOwnHosts()
 	t.reconcileRoutes()
 	return t
@@ -251,19 +250,19 @@ func (t *Tunnel) Serve(ctx context.Context, dial tunnel.DialFunc, onReady func()
 	if err := t.startResolver(service); err != nil {
 		return fmt.Errorf("change the resolver settings (--dns-listen leaves them alone): %w", err)
 	}
-	onReady()
 	var tasks sync.WaitGroup
 	defer t.saveState()
 	defer tasks.Wait()
+	if err := t.startReplication(ctx, &tasks); err != nil {
+		return err
+	}
+	onReady()
 	tasks.Go(func() { repeatTask(ctx, t.saveRequests, saveRetryInterval, t.saveState) })
 	tasks.Go(func() {
 		repeatTask(ctx, nil, exclusionCheckInterval, func() {
 			t.updateExclusions()
 			t.watchNewNodes(ctx, &tasks)
 		})
-	})
-	tasks.Go(func() {
-		repeatTask(ctx, t.announcer.requests, announcementInterval, func() { t.announceNames(ctx, &tasks) })
 	})
 	if t.options.ListOwnHosts != nil {
 		tasks.Go(func() {
@@ -336,13 +335,15 @@ func (t *Tunnel) saveState() {
 // requestSave requires t.mutex.
 func (t *Tunnel) requestSave() {
 	if t.table.Load() != nil {
-		t.servicesWriter.unsaved.Store(&servicesFile{servicesFileVersion, t.options.ClusterID, t.views, t.listVerifiedNodes(), t.announcementSources})
+		t.servicesWriter.unsaved.Store(&servicesFile{
+			Version: servicesFileVersion, ClusterID: t.options.ClusterID, knownViews: t.views, VerifiedNodes: t.listVerifiedNodes(),
+		})
 		notify(t.saveRequests)
 	}
 }
 
 // SetView replaces the intercepted services, which Serve then saves. It returns false if a newer view is needed:
-// this run or an earlier one has had one, or view is unsigned and so uncovers nothing that a signed one covered.
+// this run or an earlier one has had one, or view is unsigned. Any ingress can make up such a view, so it is ignored.
 func (t *Tunnel) SetView(view View) (isCurrent bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -359,7 +360,7 @@ func (t *Tunnel) SetView(view View) (isCurrent bool) {
 	for _, watch := range t.nodes {
 		notify(watch.checkRequests)
 	}
-	return views.LastSigned == nil && views.NewerUnsigned == nil
+	return views.NewerUnsigned == nil
 }
 
 func (t *Tunnel) adoptViews(views knownViews) {
@@ -457,7 +458,8 @@ func (t *Tunnel) findRoute(network string, destination netip.AddrPort) (address.
 		}
 		if host = (address.Host{Name: t.names.FindName(host.IP)}); host.IsZero() && destination.Addr() != t.options.getDNSAddress() {
 			t.rangeWarning.Do(func() {
-				t.options.Logger.Warn("refusing an address that this tunnel gave to no name: if the network uses the range too, choose another --range",
+				t.options.Logger.Warn("refusing an address that this tunnel gave to no name: "+
+					"if another gateway did, check --gateways, and if the network uses the range too, choose another --range",
 					"address", destination.Addr(), "range", t.options.Range)
 			})
 		}

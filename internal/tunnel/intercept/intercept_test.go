@@ -65,11 +65,10 @@ func (s *fakeSystem) ListNameServers() nameServers {
 	}
 	return nameServers{forwarders: []scope{servers}}
 }
-func (*fakeSystem) ListConnections() []tunnel.FlowKey             { return nil }
-func (*fakeSystem) ReadSearchList() searchList                    { return searchList{domains: []string{"site.example"}} }
-func (*fakeSystem) ListenOnGateway(netip.AddrPort) net.PacketConn { return nil }
-func (*fakeSystem) GuardLANs([]netip.Prefix) error                { return nil }
-func (*fakeSystem) Close() error                                  { return nil }
+func (*fakeSystem) ListConnections() []tunnel.FlowKey { return nil }
+func (*fakeSystem) ReadSearchList() searchList        { return searchList{domains: []string{"site.example"}} }
+func (*fakeSystem) GuardLANs([]netip.Prefix) error    { return nil }
+func (*fakeSystem) Close() error                      { return nil }
 
 // fixture runs a Tunnel whose device leads to a second userspace stack instead of the kernel.
 type fixture struct {
@@ -105,7 +104,7 @@ func startFixture(t *testing.T, nameServers ...netip.AddrPort) *fixture {
 }
 
 func (f *fixture) setServices(names ...string) {
-	f.SetView(View{Services: slices.DeleteFunc([]Service{
+	f.SetView(View{IsSigned: true, Services: slices.DeleteFunc([]Service{
 		{"printers", []string{"*.site.example", "10.20.0.0/24", "fd20::/64"}, []string{"tcp/9100", "udp/161"}},
 		{"offline", []string{"10.30.0.1"}, nil},
 	}, func(service Service) bool { return !slices.Contains(names, service.Name) })})
@@ -240,7 +239,7 @@ func TestDNSAnswersServicesAndForwardsOtherNames(t *testing.T) {
 	})
 	f := startFixture(t, silent, working)
 	f.exclusions.SetOwnHosts([]string{"Router.site.example"})
-	assigned := f.names.AssignAddress(netip.Addr{}, "a.site.example").String()
+	assigned := mustSucceed(f.names.AssignAddress(netip.Addr{}, "a.site.example")).String()
 	for _, testCase := range []struct {
 		network, name string
 		queryType     uint16
@@ -278,7 +277,7 @@ func TestRemovedAddressOrPortResetsConnection(t *testing.T) {
 			f := startFixture(t)
 			stream := f.connect("tcp", "10.20.0.7:9100")
 			f.accept("printers 10.20.0.7:9100")
-			f.SetView(View{Services: []Service{remaining}})
+			f.SetView(View{IsSigned: true, Services: []Service{remaining}})
 			if _, err := io.ReadAll(stream); err == nil || !strings.Contains(err.Error(), "reset") {
 				t.Errorf("ReadAll = %v, expected a reset", err)
 			}
@@ -294,7 +293,7 @@ func TestMovedAddressLeavesItsFormerService(t *testing.T) {
 	_, _ = flow.Write([]byte("before"))
 	former := f.accept("printers 10.20.0.7:161")
 	mustSucceed(former.Read(make([]byte, 16)))
-	f.SetView(View{Services: []Service{{"new", []string{"10.20.0.7"}, []string{"tcp/9100", "udp/161"}}}})
+	f.SetView(View{IsSigned: true, Services: []Service{{"new", []string{"10.20.0.7"}, []string{"tcp/9100", "udp/161"}}}})
 	_, _ = flow.Write([]byte("after"))
 	if received, err := io.ReadAll(former); len(received) > 0 || err != nil {
 		t.Fatalf("the former server got %q, %v; expected the flow's end", received, err)

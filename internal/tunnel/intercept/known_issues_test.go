@@ -41,7 +41,7 @@ func TestKnownIssueStoppedTunnelMissesNewSearchDomain(t *testing.T) {
 		if err := running.startResolver(&dnsService{}); err != nil {
 			t.Fatal(err)
 		}
-		running.SetView(View{Services: []Service{{"wms", []string{"intranet"}, nil}}})
+		running.SetView(View{IsSigned: true, Services: []Service{{"wms", []string{"intranet"}, nil}}})
 	}
 	isShortNameFiltered := func() bool {
 		filter, queried := system.filter.Load(), "intranet."+system.domain

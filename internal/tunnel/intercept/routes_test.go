@@ -53,7 +53,7 @@ func TestExclusionEndsWithItsReason(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		system, ownHosts, isConnected := &fakeSystem{}, []string{"10.20.0.1", "edge"}, true
 		started := newTunnel(Options{Range: DefaultRange, ListOwnHosts: func() ([]string, []Node, error) { return ownHosts, nil, nil }, Logger: discardLogger}, nil, system)
-		started.SetView(View{Services: []Service{{Name: "lan", Addresses: []string{"10.20.0.0/24", "*.site.example"}}}})
+		started.SetView(View{IsSigned: true, Services: []Service{{Name: "lan", Addresses: []string{"10.20.0.0/24", "*.site.example"}}}})
 		requireExcluded := func(expected ...string) {
 			t.Helper()
 			started.updateExclusions()
@@ -80,7 +80,7 @@ func TestExclusionEndsWithItsReason(t *testing.T) {
 func TestNodeNameThatBecomesAliasExposesNoCoveredName(t *testing.T) {
 	const hostPort = "edge.example:443"
 	started := newTunnel(Options{Range: DefaultRange, Logger: discardLogger}, nil, &fakeSystem{})
-	started.SetView(View{Services: []Service{{Name: "site", Addresses: []string{"*.site.example"}}}})
+	started.SetView(View{IsSigned: true, Services: []Service{{Name: "site", Addresses: []string{"*.site.example"}}}})
 	started.restoreNodes(map[string][]netip.Addr{hostPort: {netip.MustParseAddr("192.0.2.1")}})
 	started.setNodes([]Node{{Address: hostPort}})
 	// A caching resolver keeps the target's address too.
@@ -91,7 +91,8 @@ func TestNodeNameThatBecomesAliasExposesNoCoveredName(t *testing.T) {
 		rewritten := started.rewriteReply(netip.Addr{}, mustSucceed(reply.Pack()))
 		expected := "[edge.example.\t3600\tIN\tA\t" + ip + "]"
 		if !isVerified {
-			expected = fmt.Sprint(append(reply.Answer[:1], started.listAddressRecords(netip.Addr{}, "a.site.example.", "a.site.example", dns.TypeA)...))
+			records, _ := started.listAddressRecords(netip.Addr{}, "a.site.example.", "a.site.example", dns.TypeA)
+			expected = fmt.Sprint(append(reply.Answer[:1], records...))
 		}
 		if rewritten == nil || fmt.Sprint(rewritten.Answer) != expected {
 			t.Errorf("address=%s: rewritten reply = %v, expected answer=%s", ip, rewritten, expected)

@@ -11,7 +11,7 @@ import (
 // One service covers wms, another covers fullAddress, and the search domain is site.example.
 func findAnsweredService(fullAddress string) string {
 	tunnel := newTunnel(Options{Range: DefaultRange, Logger: discardLogger}, nil, &fakeSystem{})
-	tunnel.SetView(View{Services: []Service{{"wms", []string{"wms"}, []string{"tcp/80"}}, {"site", []string{fullAddress}, nil}}})
+	tunnel.SetView(View{IsSigned: true, Services: []Service{{"wms", []string{"wms"}, []string{"tcp/80"}}, {"site", []string{fullAddress}, nil}}})
 	reply := tunnel.answerLocally(netip.Addr{}, new(dns.Msg).SetQuestion("wms.site.example.", dns.TypeA))
 	if reply == nil || len(reply.Answer) == 0 {
 		return ""

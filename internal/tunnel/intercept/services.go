@@ -32,46 +32,27 @@ type View struct {
 	IsSigned bool `json:"signed,omitempty"`
 }
 
-// knownViews holds the newest view, by which connections are routed, and what stays covered beside it.
+// knownViews holds the newest signed view, by which connections are routed, and what stays covered beside it.
 type knownViews struct {
 	View
-	// LastSigned is nil if the newest view is signed, or none was.
-	LastSigned *View `json:"last_signed,omitempty"`
-	// NewerUnsigned is an unsigned view with a higher index than the signed one, whose controller may lag.
-	// A router may have made it up, so it stays only until the signed index rises.
+	// NewerUnsigned holds what an older release took from unsigned views. It stays covered until a signed view reaches its index.
 	NewerUnsigned *View `json:"newer_unsigned,omitempty"`
 }
 
-// addView returns false if view is outdated. An unsigned view's index outdates no signed one.
+// addView returns false if view is unsigned or outdated.
 func (k knownViews) addView(view View) (knownViews, bool) {
-	signed := k.LastSigned
-	if k.IsSigned {
-		signed = &k.View
-	}
-	if !view.IsSigned {
-		added := knownViews{View: view, LastSigned: signed}
-		if k.NewerUnsigned != nil && view.Index < k.NewerUnsigned.Index {
-			added.NewerUnsigned = k.NewerUnsigned
-		}
-		return added, view.Index >= k.Index
-	}
 	added := knownViews{View: view}
-	if k.NewerUnsigned != nil && signed != nil && view.Index == signed.Index {
+	if k.NewerUnsigned != nil && view.Index < k.NewerUnsigned.Index {
 		added.NewerUnsigned = k.NewerUnsigned
-	} else if !k.IsSigned && view.Index < k.Index {
-		added.NewerUnsigned = &k.View
 	}
-	return added, signed == nil || view.Index >= signed.Index
+	return added, view.IsSigned && view.Index >= k.Index
 }
 
-// listCoveredServices returns the newest services, and those of LastSigned and NewerUnsigned without their names.
+// listCoveredServices returns the newest services, and those of NewerUnsigned without their names.
 func (k knownViews) listCoveredServices() []Service {
 	services := slices.Clone(k.Services)
-	for _, view := range []*View{k.LastSigned, k.NewerUnsigned} {
-		if view == nil {
-			continue
-		}
-		for _, service := range view.Services {
+	if k.NewerUnsigned != nil {
+		for _, service := range k.NewerUnsigned.Services {
 			services = append(services, Service{Addresses: service.Addresses})
 		}
 	}
@@ -85,8 +66,30 @@ type servicesFile struct {
 	knownViews
 	// VerifiedNodes holds for a Node.Address the IP addresses at which a node has answered.
 	VerifiedNodes map[string][]netip.Addr `json:"verified_nodes,omitempty"`
-	// AnnouncementSources holds Tunnel.announcementSources.
+	olderServicesFields
+}
+
+// olderServicesFields holds what only older releases write.
+type olderServicesFields struct {
+	// LastSigned is set if the file's own view is unsigned.
+	LastSigned *View `json:"last_signed,omitempty"`
+	// AnnouncementSources is set at a gateway that has broadcast its names.
 	AnnouncementSources []netip.Addr `json:"announcement_sources,omitempty"`
+}
+
+// convertUnsignedView moves an unsigned view to NewerUnsigned, so that its index outdates no signed view.
+func (f *servicesFile) convertUnsignedView() {
+	if f.IsSigned || f.Index == 0 {
+		return
+	}
+	unsigned := f.View
+	if other := f.NewerUnsigned; other != nil {
+		unsigned = View{Index: max(unsigned.Index, other.Index), Services: slices.Concat(unsigned.Services, other.Services)}
+	}
+	f.knownViews = knownViews{View{Services: f.Services}, &unsigned}
+	if f.LastSigned != nil {
+		f.View = *f.LastSigned
+	}
 }
 
 // loadServices returns only the services of another cluster's file.
@@ -105,6 +108,7 @@ func loadServices(options Options) (servicesFile, error) {
 	if saved.ClusterID != options.ClusterID {
 		saved = servicesFile{knownViews: knownViews{View: View{Services: saved.Services}}}
 	}
+	saved.convertUnsignedView()
 	return saved, nil
 }
 

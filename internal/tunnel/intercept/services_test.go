@@ -5,7 +5,6 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 )
 
@@ -42,14 +41,14 @@ func TestStandbyGatewayKnowsExactNames(t *testing.T) {
 		services = append(services, Service{Name: fmt.Sprint("printer-", index), Addresses: []string{fmt.Sprintf("Printer-%d.example", index)}})
 	}
 	startGateway := func() *Tunnel {
-		gateway := newTunnel(Options{Range: smallRange, ServicesFile: filepath.Join(t.TempDir(), "services"), Logger: discardLogger}, nil, &fakeSystem{})
-		gateway.SetView(View{Services: services})
+		gateway := newTunnel(Options{Range: netip.MustParsePrefix("198.18.0.0/24"), ServicesFile: filepath.Join(t.TempDir(), "services"), Logger: discardLogger}, nil, &fakeSystem{})
+		gateway.SetView(View{IsSigned: true, Services: services})
 		return gateway
 	}
 	active, standby := startGateway(), startGateway()
 	for index := len(services) - 1; index >= 0; index-- {
 		for _, domain := range []string{".example", ".holdfast.internal"} {
-			ip := active.names.AssignAddress(netip.Addr{}, services[index].Name+domain)
+			ip := mustSucceed(active.names.AssignAddress(netip.Addr{}, services[index].Name+domain))
 			if route, _ := standby.findRoute("tcp", netip.AddrPortFrom(ip, 80)); route.Service != services[index].Name {
 				t.Errorf("the standby routes %s to service=%q, expected %q", ip, route.Service, services[index].Name)
 			}
@@ -61,8 +60,8 @@ func TestRestartKeepsNewestViewAfterFailedSave(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "late")
 	options := Options{Range: DefaultRange, ServicesFile: directory + "/services", NamesFile: directory + "/names", ClusterID: "first", Logger: discardLogger}
 	first := newTunnel(options, nil, &fakeSystem{})
-	first.SetView(View{Index: 9, Services: []Service{{Name: "wms", Addresses: []string{"*.site.example"}}}})
-	ip := first.names.AssignAddress(netip.Addr{}, "a.site.example")
+	first.SetView(View{IsSigned: true, Index: 9, Services: []Service{{Name: "wms", Addresses: []string{"*.site.example"}}}})
+	ip := mustSucceed(first.names.AssignAddress(netip.Addr{}, "a.site.example"))
 	first.saveState()
 	if err := os.Mkdir(directory, 0o700); err != nil {
 		t.Fatal(err)
@@ -75,7 +74,7 @@ func TestRestartKeepsNewestViewAfterFailedSave(t *testing.T) {
 	}{{"first", 8, true}, {"first", 10, false}, {"second", 8, false}} {
 		options.ClusterID = testCase.clusterID
 		restarted := newTunnel(options, nil, &fakeSystem{})
-		restarted.SetView(View{Index: testCase.index})
+		restarted.SetView(View{IsSigned: true, Index: testCase.index})
 		if _, found := restarted.findRoute("tcp", netip.AddrPortFrom(ip, 80)); found != testCase.isCovered {
 			t.Errorf("%+v: the name's address has a route: %t", testCase, found)
 		}
@@ -84,106 +83,51 @@ func TestRestartKeepsNewestViewAfterFailedSave(t *testing.T) {
 
 func TestServicesAddressInRangeReachesNoOtherService(t *testing.T) {
 	started := newTunnel(Options{Range: DefaultRange, Logger: discardLogger}, nil, &fakeSystem{})
-	ip := started.names.AssignAddress(netip.Addr{}, "wms.example")
+	ip := mustSucceed(started.names.AssignAddress(netip.Addr{}, "wms.example"))
 	for subnet, expectedService := range map[string]string{"0.0.0.0/0": "wms", ip.String(): ""} {
-		started.SetView(View{Services: []Service{{Name: "wms", Addresses: []string{"wms.example"}}, {Name: "lab", Addresses: []string{subnet}}}})
+		started.SetView(View{IsSigned: true, Services: []Service{{Name: "wms", Addresses: []string{"wms.example"}}, {Name: "lab", Addresses: []string{subnet}}}})
 		if route, _ := started.findRoute("tcp", netip.AddrPortFrom(ip, 80)); route.Service != expectedService {
 			t.Errorf("with subnet=%s: service=%q, expected %q", subnet, route.Service, expectedService)
 		}
 	}
 }
 
-func TestOlderSignedViewUncoversNothing(t *testing.T) {
-	options := Options{Range: DefaultRange, ServicesFile: filepath.Join(t.TempDir(), "services"), Logger: discardLogger}
-	for index, step := range []struct {
-		view                 View
-		isCurrent, isCovered bool
+func TestOnlyNewerSignedViewChangesCoverage(t *testing.T) {
+	lan := []Service{{Name: "lan", Addresses: []string{"10.20.0.0/24", "wms.example"}}}
+	const lanJSON = `"services":[{"name":"lan","addresses":["10.20.0.0/24","wms.example"]}]`
+	type step struct {
+		index                          uint64
+		services                       []Service
+		isSigned, isCurrent, isCovered bool
+	}
+	laggingSteps := []step{{10, nil, true, false, true}, {11, nil, true, false, true}, {900, nil, false, false, true}, {20, nil, true, true, false}}
+	for name, testCase := range map[string]struct {
+		savedFields string
+		steps       []step
 	}{
-		{View{20, []Service{{Name: "lan", Addresses: []string{"10.20.0.0/24"}}}, false}, true, true},
-		{View{10, nil, true}, false, true},
-		{View{10, nil, true}, false, true},
-		{View{10, nil, false}, false, true},
-		{View{10, nil, true}, false, true},
-		{View{11, nil, true}, true, false},
+		"first start": {"", []step{
+			{900, lan, false, false, false}, {5, lan, true, true, true}, {901, nil, false, false, true},
+			{4, nil, true, false, true}, {6, nil, true, true, false},
+		}},
+		"saved unsigned view":                {`,"index":20,` + lanJSON, laggingSteps},
+		"saved view ahead of the signed one": {`,"index":9,"signed":true,"newer_unsigned":{"index":20,` + lanJSON + `}`, laggingSteps},
+		"saved unsigned view that withdraws": {`,"index":15,"last_signed":{"index":20,"signed":true,` + lanJSON + `}`, laggingSteps},
 	} {
-		system := &fakeSystem{}
-		restarted := newTunnel(options, nil, system)
-		isCurrent := restarted.SetView(step.view)
-		restarted.saveState()
-		if isCovered := containsAddress(system.routes, netip.MustParseAddr("10.20.0.5")); isCurrent != step.isCurrent || isCovered != step.isCovered {
-			t.Errorf("step %d: is_current=%t is_covered=%t, expected %+v", index, isCurrent, isCovered, step)
-		}
-	}
-}
-
-func TestUnsignedViewUncoversNothing(t *testing.T) {
-	options := Options{Range: DefaultRange, ServicesFile: filepath.Join(t.TempDir(), "services"), Logger: discardLogger}
-	server, added := netip.MustParseAddr("10.20.0.5"), netip.MustParseAddrPort("10.30.0.5:80")
-	other := []Service{{Name: "lan", Addresses: []string{"10.30.0.0/24"}}}
-	for _, step := range []struct {
-		view                           View
-		isCurrent, isCovered, isRouted bool
-	}{
-		{View{5, []Service{{Name: "lan", Addresses: []string{"10.20.0.0/24", "wms.example"}}}, true}, true, true, false},
-		{View{900, nil, false}, false, true, false},
-		{View{901, other, false}, false, true, true},
-		{View{4, nil, true}, false, true, true},
-		{View{6, nil, true}, false, false, false},
-		{View{7, nil, true}, true, false, false},
-	} {
-		system := &fakeSystem{}
-		restarted := newTunnel(options, nil, system)
-		isCurrent := restarted.SetView(step.view)
-		restarted.saveState()
-		_, isRouted := restarted.findRoute("tcp", added)
-		hasAddress, hasName := containsAddress(system.routes, server), restarted.isCoveredName("wms.example")
-		if isCurrent != step.isCurrent || hasAddress != step.isCovered || hasName != step.isCovered || isRouted != step.isRouted {
-			t.Errorf("%+v: is_current=%t address_is_covered=%t name_is_covered=%t is_routed=%t", step, isCurrent, hasAddress, hasName, isRouted)
-		}
-	}
-}
-
-// findCollidingNames returns two names with the same first choice in smallRange.
-func findCollidingNames() (first, second string) {
-	byAddress := map[netip.Addr]string{}
-	for index := 0; ; index++ {
-		name := fmt.Sprint("printer-", index, ".site.example")
-		ip := loadNameTable(smallRange, "", discardLogger).AssignAddress(netip.Addr{}, name)
-		if earlier, found := byAddress[ip]; found {
-			return earlier, name
-		}
-		byAddress[ip] = name
-	}
-}
-
-func TestListedNamesGetSameAddressesInAnyOrder(t *testing.T) {
-	first, second := findCollidingNames()
-	for _, names := range [][]string{{first, second}, {second, first}} {
-		path, sorted := filepath.Join(t.TempDir(), "names"), slices.Sorted(slices.Values(names))
-		active, standby := loadNameTable(smallRange, path, discardLogger), loadNameTable(smallRange, "", discardLogger)
-		active.Reserve(names[:1])
-		kept := active.AssignAddress(netip.Addr{}, names[0])
-		active.Save()
-		active.Reserve(sorted)
-		active.Save()
-		standby.Reserve(sorted)
-		if name := standby.FindName(kept); name == names[1] {
-			t.Errorf("the former address of %s means %s at the standby", names[0], name)
-		}
-		for _, entry := range active.ListAnnounced() {
-			standby.RecordAnnounced(activeGateway, entry)
-		}
-		restarted := loadNameTable(smallRange, path, discardLogger)
-		restarted.Reserve(sorted)
-		for role, table := range map[string]*nameTable{"active": active, "standby": standby, "restarted": restarted} {
-			for _, name := range names {
-				if actual, expected := table.AssignAddress(netip.Addr{}, name), active.AssignAddress(netip.Addr{}, name); actual != expected {
-					t.Errorf("%s: %s has address=%s, expected %s", role, name, actual, expected)
+		t.Run(name, func(t *testing.T) {
+			options := Options{Range: DefaultRange, ServicesFile: filepath.Join(t.TempDir(), "services"), Logger: discardLogger}
+			if err := os.WriteFile(options.ServicesFile, []byte(`{"version":1`+testCase.savedFields+"}"), 0o600); err != nil {
+				t.Fatal(err)
+			}
+			for _, current := range testCase.steps {
+				system := &fakeSystem{}
+				restarted := newTunnel(options, nil, system)
+				isCurrent := restarted.SetView(View{Index: current.index, Services: current.services, IsSigned: current.isSigned})
+				restarted.saveState()
+				hasAddress, hasName := containsAddress(system.routes, netip.MustParseAddr("10.20.0.5")), restarted.isCoveredName("wms.example")
+				if isCurrent != current.isCurrent || hasAddress != current.isCovered || hasName != current.isCovered {
+					t.Errorf("%+v: is_current=%t address_is_covered=%t name_is_covered=%t", current, isCurrent, hasAddress, hasName)
 				}
 			}
-			if name := table.FindName(kept); name != names[0] {
-				t.Errorf("%s: the former address of %s means %q", role, names[0], name)
-			}
-		}
+		})
 	}
 }

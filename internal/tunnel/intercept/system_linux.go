@@ -1,7 +1,6 @@
 package intercept
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -9,7 +8,6 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/google/nftables"
@@ -201,19 +199,6 @@ func (s *linuxSystem) GuardLANs(prefixes []netip.Prefix) error {
 func isForwarding() bool {
 	setting, _ := os.ReadFile("/proc/sys/net/ipv4/ip_forward")
 	return strings.TrimSpace(string(setting)) != "0"
-}
-
-func (*linuxSystem) ListenOnGateway(local netip.AddrPort) net.PacketConn {
-	if !isForwarding() {
-		return nil
-	}
-	config := net.ListenConfig{Control: func(_, _ string, socket syscall.RawConn) error {
-		return socket.Control(func(descriptor uintptr) {
-			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_REUSEADDR, 1)
-		})
-	}}
-	socket, _ := config.ListenPacket(context.Background(), "udp4", local.String())
-	return socket
 }
 
 func (s *linuxSystem) Close() error {

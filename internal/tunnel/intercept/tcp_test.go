@@ -108,7 +108,7 @@ func TestWindowsOfManyConnectionsFitBudget(t *testing.T) {
 func TestUnassignedAddressOfRangeIsExplained(t *testing.T) {
 	var log bytes.Buffer
 	started := newTunnel(Options{Range: DefaultRange, ServicesFile: t.TempDir() + "/services", Logger: slog.New(slog.NewTextHandler(&log, nil))}, nil, &fakeSystem{})
-	started.SetView(View{Services: nil})
+	started.SetView(View{IsSigned: true, Services: nil})
 	for range 2 {
 		started.findRoute(address.TCP, netip.MustParseAddrPort("198.18.0.77:80"))
 	}

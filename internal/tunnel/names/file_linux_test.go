@@ -1,8 +1,7 @@
-package intercept
+package names
 
 import (
 	"errors"
-	"net/netip"
 	"os"
 	"path/filepath"
 	"sync"
@@ -13,14 +12,14 @@ import (
 
 func TestStalledWriteBlocksNoLookup(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "names")
-	table := loadNameTable(smallRange, path, discardLogger)
-	table.AssignAddress(netip.Addr{}, "first.example")
+	table := openLone(path)
+	assign(table, "first.example")
 	// Opening a FIFO blocks until it has a reader.
 	if err := errors.Join(os.Remove(path), syscall.Mkfifo(path, 0o600)); err != nil {
 		t.Fatal(err)
 	}
 	var tasks sync.WaitGroup
-	tasks.Go(func() { table.AssignAddress(netip.Addr{}, "second.example") })
+	tasks.Go(func() { assign(table, "second.example") })
 	found := make(chan struct{})
 	tasks.Go(func() {
 		for !table.HasName("second.example") {
