@@ -7,6 +7,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/endpoint/secure"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -27,6 +28,8 @@ type View struct {
 	Services []Service
 	// isSigned is as in sdkhook.IsViewSigned.
 	isSigned bool
+	// controllers is as in sdkhook.ListViewControllers.
+	controllers []string
 }
 
 // Services returns what the identity may dial. An unchanged view is revalidated
@@ -53,6 +56,10 @@ func decodeView(reply *wirev1.LookupReply) (View, error) {
 		return View{}, fmt.Errorf("decode the service view at index=%d: %w", reply.Index, err)
 	}
 	view := View{Index: reply.Index, isSigned: len(reply.Statement) > 0, Services: make([]Service, len(decoded.Services))}
+	// The client has removed a statement that it could not verify.
+	if statement := new(wirev1.ViewStatement); secure.ParseUnverified(reply.Statement, statement) {
+		view.controllers = statement.ControllerAddresses
+	}
 	for index, entry := range decoded.Services {
 		view.Services[index] = Service{Name: entry.Name, Attributes: entry.Attributes, Addresses: entry.Addresses, Ports: entry.Ports}
 	}

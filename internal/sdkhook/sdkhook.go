@@ -10,8 +10,10 @@ var (
 	// its destination. Call it after io.EOF, or before Close. It does nothing while data is unread.
 	AcknowledgeData any
 	// IsViewSigned is a func(sdk.View) bool. It reports whether a controller's signature shows
-	// that no router has altered the view. Controllers of v0.4.0 sign none.
+	// that no router has altered the view.
 	IsViewSigned any
+	// ListViewControllers is a func(sdk.View) []string. It returns the controllers' addresses that the same signature covers.
+	ListViewControllers any
 	// WithTargetProtocol is a func(protocol string) sdk.ListenOption. It tells `holdfast explain` that a
 	// listener with sdk.WithDatagrams serves only protocol, "tcp" or "udp", and rejects the other.
 	WithTargetProtocol any

@@ -27,6 +27,9 @@ func (a *Authority) LookUpWithSession(state *State, request *wirev1.LookupReques
 func (a *Authority) signView(state *State, identity ids.Identity, reply *wirev1.LookupReply) *wirev1.LookupReply {
 	if signer, err := a.readSigner(state.Snapshot); err == nil {
 		statement := &wirev1.ViewStatement{IdentityId: uint32(identity), Index: reply.Index, Digest: reply.Digest}
+		for controller := range state.Snapshot.Controllers() {
+			statement.ControllerAddresses = append(statement.ControllerAddresses, controller.Address)
+		}
 		reply.Statement = token.Encode(token.SignViewStatement(signer.key, a.clusterID, statement))
 	}
 	return reply

@@ -3894,9 +3894,11 @@ type ViewStatement struct {
 	IdentityId uint32                 `protobuf:"varint,1,opt,name=identity_id,json=identityId,proto3" json:"identity_id,omitempty"`
 	Index      uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	// As in LookupReply: the start of the view's SHA-256.
-	Digest        []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Digest []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The committed HOST:PORT of each controller, which a tunnel exempts. v0.4.1 sends none.
+	ControllerAddresses []string `protobuf:"bytes,4,rep,name=controller_addresses,json=controllerAddresses,proto3" json:"controller_addresses,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ViewStatement) Reset() {
@@ -3946,6 +3948,13 @@ func (x *ViewStatement) GetIndex() uint64 {
 func (x *ViewStatement) GetDigest() []byte {
 	if x != nil {
 		return x.Digest
+	}
+	return nil
+}
+
+func (x *ViewStatement) GetControllerAddresses() []string {
+	if x != nil {
+		return x.ControllerAddresses
 	}
 	return nil
 }
@@ -6088,12 +6097,13 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x12\n" +
 	"\x04view\x18\x03 \x01(\fR\x04view\x12'\n" +
 	"\x0funheard_routers\x18n \x03(\tR\x0eunheardRouters\x12\x1c\n" +
-	"\tstatement\x18x \x01(\fR\tstatement\"^\n" +
+	"\tstatement\x18x \x01(\fR\tstatement\"\x91\x01\n" +
 	"\rViewStatement\x12\x1f\n" +
 	"\videntity_id\x18\x01 \x01(\rR\n" +
 	"identityId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\fR\x06digest\"I\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\x121\n" +
+	"\x14controller_addresses\x18\x04 \x03(\tR\x13controllerAddresses\"I\n" +
 	"\vServiceView\x12:\n" +
 	"\bservices\x18\x01 \x03(\v2\x1e.holdfast.wire.v1.ServiceEntryR\bservices\"v\n" +
 	"\fServiceEntry\x12\x12\n" +
