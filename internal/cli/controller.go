@@ -13,6 +13,7 @@ import (
 func (a *application) newControllerCommand() *cobra.Command {
 	return newParentCommand("controller", "Run a controller",
 		newConfigCommand("run", "Run one controller until SIGTERM", a.runController),
+		a.newConvertCommand(),
 		newConfigCommand("validate", "Check a controller's config file and credentials", func(_ context.Context, path string) error {
 			_, credentials, err := loadController(path)
 			return a.printValidated(path, credentials, err)

@@ -24,6 +24,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/block"
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus"
 	"github.com/wirrin-logistics/holdfast/internal/controller/console"
+	"github.com/wirrin-logistics/holdfast/internal/controller/conversion"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/controller/metrics"
 	"github.com/wirrin-logistics/holdfast/internal/controller/routerapi"
@@ -110,7 +111,6 @@ func Start(options Options) (*Controller, error) {
 		}
 	}
 	c.workers.Go(c.runMaintenance)
-	c.workers.Go(c.runServiceReassignment)
 	c.workers.Go(func() { c.api.Blocks.Run(c.lifetime) })
 	options.Logger.Info("controller started", "address", c.Address(), "log_index", c.store.Current().Index())
 	return c, nil
@@ -120,9 +120,9 @@ func (c *Controller) startConsensus() (err error) {
 	c.node, err = consensus.Start(consensus.Options{
 		DataDirectory: c.options.Config.DataDirectory, Credentials: c.options.Credentials, AdvertiseAddress: c.options.Config.AdvertiseAddress,
 		StateMachine: c.store, Network: c.options.Network, Clock: c.options.Clock, FS: c.options.FS, Logger: c.options.Logger,
-		ReadExpectedIndex: store.ReadExpectedIndex, MaxRevision: store.MaxRevision, DeletesController: store.DeletesController,
-		IsRevisionActive:     func() bool { return c.store.Current().ActiveRevision() != 0 },
-		FindFirstAmbiguousID: c.findFirstAmbiguousID,
+		MinPeerRevision: store.MinRevision, MaxRevision: store.MaxRevision, DeletesController: store.DeletesController,
+		CheckHistory: func(history *consensus.History) error { return conversion.CheckHistory(history, c.store.Current()) },
+		CheckReady:   func() error { return conversion.CheckState(c.store.Current()) },
 		QueryRouters: func(ctx context.Context) map[ids.Router]*wirev1.WitnessReport {
 			if started := c.gateway.Load(); started != nil {
 				return started.QueryWitnesses(ctx)
@@ -148,7 +148,7 @@ func (c *Controller) startServices() error {
 		return err
 	}
 	routers := routerapi.New(routerapi.Options{
-		Credentials: c.options.Credentials, Store: c.store, Lease: gatewayLease{blocks, c.node}, Witness: c.node, Blocks: blockRelay{blocks},
+		Credentials: c.options.Credentials, Store: c.store, Lease: blocks, Witness: c.node, Blocks: blockRelay{blocks},
 		Observer: c.recorder, Audit: c.recorder.recordEvent, Logger: c.options.Logger,
 		Incarnation: ids.Incarnation(rand.Uint64() | 1), ReadClock: clock.ReadProcessClock,
 	})

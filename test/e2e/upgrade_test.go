@@ -8,8 +8,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 )
 
 // startRegionalCluster follows the deployment guide: five controllers in three regions, transitCounts
@@ -118,70 +116,4 @@ func TestRollingUpgrade(t *testing.T) {
 			t.Logf("success_count=%d", successCount)
 		})
 	}
-}
-
-// This needs the executable of v0.4.0 in HOLDFAST_PREVIOUS_BINARY.
-func TestKnownIssueRouterDoesNotFencePreviousReleaseAfterTwoRotations(t *testing.T) {
-	previousPath := os.Getenv("HOLDFAST_PREVIOUS_BINARY")
-	if previousPath == "" {
-		t.Skip("HOLDFAST_PREVIOUS_BINARY is not set")
-	}
-	if !isExcludedMajorityFenced(t, previousPath, 1) {
-		t.Fatal("the routers did not fence the excluded majority after one rotation")
-	}
-	if isExcludedMajorityFenced(t, previousPath, 2) {
-		t.Fatal("the known issue is fixed, so make this a regular test")
-	}
-	t.Skip("expected failure: excluded controllers of v0.4.0 that missed two rotations acknowledge a write beside routers that know of the recovery")
-}
-
-// isExcludedMajorityFenced recovers a cluster of previousPath with one upgraded survivor, and restarts the others while only routers run.
-func isExcludedMajorityFenced(t *testing.T, previousPath string, rotationCount int) bool {
-	// fencingTimeout covers three of a router's attempts to reach a former controller.
-	const fencingTimeout = 15 * time.Second
-	currentPath := binaryPath
-	defer func() { binaryPath = currentPath }()
-	binaryPath = previousPath
-	c := startRegionalCluster(t, map[string]int{"central": 1})
-	excluded, survivor := c.Controllers[:4], c.Controllers[4]
-	c.waitForQuorum(c.Controllers...)
-	oldIdentity := c.writeFile("admin-*.pem", c.readFile("cluster/admin.pem"))
-	killNodes(slices.Concat(c.Controllers, c.Routers)...)
-	binaryPath = currentPath
-	for _, upgraded := range append([]*node{survivor}, c.Routers...) {
-		upgraded.Command[0] = currentPath
-		c.startNodes(upgraded)
-	}
-	waitUntil(t, convergenceTimeout, "the recovery succeeds", func() error {
-		return runHoldfast(t, "cluster", "recover", "--data-dir", c.resolvePath("cluster/c5/data"), "--survivors", survivor.Name, "--confirm").checkExit(0)
-	})
-	for _, controller := range excluded {
-		c.runAsAdmin("cluster", "remove", controller.Name).requireExit(0)
-	}
-	rootKey := c.resolvePath("cluster/root-key.pem")
-	for number := range rotationCount {
-		newRootKey := c.resolvePath(fmt.Sprintf("root-key-%d.pem", number))
-		c.runAsAdmin("cluster", "rotate-ca", "--root-key", rootKey, "--new-root-key", newRootKey).requireExit(0)
-		rootKey = newRootKey
-		waitForRouters := func(isReady func(*pki.Credentials) bool) {
-			for _, router := range c.Routers {
-				waitUntil(t, 2*convergenceTimeout, router.Name+" has renewed", func() error {
-					credentials, err := pki.LoadCredentials(c.resolvePath(router.Name + "/credentials.pem"))
-					return checkCondition(err == nil && isReady(credentials), "error = %v", err)
-				})
-			}
-		}
-		root, err := pki.LoadRoot(rootKey)
-		requireNoError(t, err)
-		waitForRouters(func(credentials *pki.Credentials) bool {
-			_, err := credentials.WithChain(credentials.Chain, [][]byte{root.Certificate})
-			return err == nil
-		})
-		c.runAsAdmin("cluster", "retire-ca", "--root-key", rootKey, "--confirm", "--force").requireExit(0)
-		waitForRouters(func(credentials *pki.Credentials) bool { return len(credentials.Roots) == 1 })
-	}
-	survivor.Kill()
-	c.startNodes(excluded...)
-	time.Sleep(fencingTimeout)
-	return c.runWithIdentity(oldIdentity, []string{"apply", "-f", c.writeFile("lost-*.yaml", "kind: Service\nname: lost\n")}).ExitCode != 0
 }

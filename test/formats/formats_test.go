@@ -16,6 +16,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/config/bootstrap"
+	"github.com/wirrin-logistics/holdfast/internal/config/manifest"
 	"github.com/wirrin-logistics/holdfast/internal/controller"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/nodeconfig"
@@ -28,8 +29,9 @@ import (
 const firstIndexOfEpochOne = 1 << 40
 
 // fixtureTimes gives, for each directory in testdata, a time just after it was written,
-// when no certificate, token or request ID has expired. v0.2.0 wrote v1, v0.3.0 v2, v0.4.0 v3 and v0.4.1 v4.
+// when no certificate, token or request ID has expired. v0.1.0 wrote v0, v0.2.0 v1, v0.3.0 v2, v0.4.0 v3 and v0.4.1 v4.
 var fixtureTimes = map[string]time.Time{
+	"v0": time.Date(2027, time.January, 10, 3, 25, 0, 0, time.UTC),
 	"v1": time.Date(2027, time.January, 8, 6, 50, 0, 0, time.UTC),
 	"v2": time.Date(2027, time.January, 8, 14, 0, 0, 0, time.UTC),
 	"v3": time.Date(2027, time.January, 8, 21, 40, 0, 0, time.UTC),
@@ -58,9 +60,13 @@ func must[Value any](value Value, err error) Value {
 }
 
 func copyFixture(t *testing.T, version string) fixture {
+	return copyDirectory(t, version, fixtureTimes[version])
+}
+
+func copyDirectory(t *testing.T, name string, now time.Time) fixture {
 	t.Parallel()
-	f := fixture{t, t.TempDir(), fixtureClock{fixtureTimes[version]}}
-	if err := os.CopyFS(f.directory, os.DirFS("testdata/"+version)); err != nil {
+	f := fixture{t, t.TempDir(), fixtureClock{now}}
+	if err := os.CopyFS(f.directory, os.DirFS("testdata/"+name)); err != nil {
 		t.Fatal(err)
 	}
 	return f
@@ -147,14 +153,44 @@ func TestBackupRestores(t *testing.T) {
 	})
 }
 
+// listExportChanges returns what `apply --prune` of the release's own export would change.
+func (f fixture) listExportChanges(admin *apiclient.Client) (names []string) {
+	transaction := must(manifest.Parse("export.yaml", f.readFile("export.yaml")))
+	transaction.Prune = true
+	for _, change := range must(admin.Apply(f.Context(), &apiv1.ApplyRequest{DryRun: true, Transaction: transaction})).Result.Changes {
+		names = append(names, change.Name)
+	}
+	return names
+}
+
+func TestDataDirectoryEqualsTheExportOfItsRelease(t *testing.T) {
+	runOnEveryFixture(t, func(f fixture) {
+		if names := f.listExportChanges(f.newClient("admin.pem", f.startController(f.loadControllerConfig()))); len(names) > 0 {
+			f.Errorf("changed objects = %q, expected none", names)
+		}
+	})
+}
+
+func TestExportAppliesToANewCluster(t *testing.T) {
+	runOnEveryFixture(t, func(f fixture) {
+		cluster := testcluster.New(f, testcluster.Options{})
+		cluster.StartControllers()
+		cluster.ApplyTransaction(must(manifest.Parse("export.yaml", f.readFile("export.yaml"))))
+		if names := f.listExportChanges(cluster.Admin); len(names) > 0 {
+			f.Errorf("changed objects = %q, expected none", names)
+		}
+	})
+}
+
 func TestUpgradedClusterActivatesTheLatestRevision(t *testing.T) {
 	runOnEveryFixture(t, func(f fixture) {
 		admin := f.newClient("admin.pem", f.startController(f.loadControllerConfig()))
-		dryRun := &apiv1.ApplyRequest{DryRun: true, Transaction: store.Put(&apiv1.OidcProvider{Name: "new", Issuer: "https://login.example", Audience: "holdfast"},
-			&apiv1.Identity{Name: "person", SelfEnrolled: true, Staff: &apiv1.Staff{Provider: "new", Subject: "1"}})}
-		testcluster.WaitUntil(f, "a put can set self_enrolled", func() bool {
-			response, _ := admin.Apply(f.Context(), dryRun)
-			return slices.ContainsFunc(response.GetResult().GetChanges(), func(change *apiv1.Change) bool { return change.After.GetIdentity().GetSelfEnrolled() })
+		testcluster.WaitUntil(f, "a backup has the latest revision", func() bool {
+			var backup bytes.Buffer
+			if err := admin.Backup(f.Context(), &backup); err != nil {
+				f.Fatal(err)
+			}
+			return bytes.Contains(backup.Bytes(), append([]byte("holdfast-store\x00"), store.MaxRevision))
 		})
 	})
 }

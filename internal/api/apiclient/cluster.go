@@ -63,9 +63,6 @@ func (c *Client) GetStatus(ctx context.Context) (*apiv1.ClusterStatus, error) {
 			best.Outage, best.IsOutageUnconfirmed = "", false
 		}
 		best.PendingBlocks = mergeNames(best.PendingBlocks, view.PendingBlocks)
-		if view.DoubtWarning != "" && view != best {
-			best.Warnings = append(best.Warnings, view.DoubtWarning)
-		}
 		for _, warning := range view.ProviderWarnings {
 			if !slices.Contains(best.ProviderWarnings, warning) {
 				best.ProviderWarnings = append(best.ProviderWarnings, warning)

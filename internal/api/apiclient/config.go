@@ -3,7 +3,6 @@ package apiclient
 import (
 	"context"
 	"crypto/rand"
-	"maps"
 	"slices"
 	"time"
 
@@ -23,22 +22,22 @@ func NewRequestID() string { return rand.Text() }
 // with the same request ID will ever apply. After OUTCOME_UNKNOWN, repeat the
 // call with the same request ID, or call ResolveRequest.
 func (c *Client) Apply(ctx context.Context, request *apiv1.ApplyRequest) (*apiv1.ApplyResponse, error) {
-	transaction, header := apicodec.EncodeKeyReplacements(request.Transaction)
 	request = &apiv1.ApplyRequest{
-		RequestId: request.RequestId, Transaction: transaction, DryRun: request.DryRun,
+		RequestId: request.RequestId, Transaction: request.Transaction, DryRun: request.DryRun,
 		MinIndex: max(request.MinIndex, c.Index()),
 	}
+	apicodec.ExcludeOlderControllers(request)
 	// A request that is never sent has a known outcome, whatever the network does.
 	if err := apicodec.CheckRequestSize(int64(request.SizeVT()), apicodec.MaxApplyRequestSize); err != nil {
 		return nil, c.reportUnsettled(request.RequestId, time.Time{}, err)
 	}
 	attempt := func(ctx context.Context, e *endpoint) (*apiv1.ApplyResponse, error) {
 		ctx, call := connect.NewClientContext(ctx)
-		maps.Copy(call.RequestHeader(), header)
 		if request.DryRun {
 			call.RequestHeader().Set(apicodec.DryRunHeader, "true")
 		}
-		return e.config.Apply(ctx, request)
+		response, err := e.config.Apply(ctx, request)
+		return response, apicodec.ExplainOlderController(err, e.address)
 	}
 	if request.DryRun {
 		return callIndexed(ctx, c, readPolicy, attempt)

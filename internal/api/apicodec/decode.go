@@ -1,6 +1,7 @@
 package apicodec
 
 import (
+	"errors"
 	"fmt"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -62,6 +63,10 @@ func CheckBinaryFields(content []byte, descriptor protoreflect.MessageDescriptor
 	return new(valueCounts).addMessage(content, descriptor, 0)
 }
 
+func describeUnknownField(message protoreflect.Name, number protowire.Number) string {
+	return fmt.Sprintf("unknown field number %d in %s", number, message)
+}
+
 func (c *valueCounts) addMessage(content []byte, descriptor protoreflect.MessageDescriptor, depth int) error {
 	if depth > maxMessageDepth {
 		return fmt.Errorf("nesting exceeds depth=%d", maxMessageDepth)
@@ -75,7 +80,7 @@ func (c *valueCounts) addMessage(content []byte, descriptor protoreflect.Message
 		}
 		field := fields.ByNumber(number)
 		if field == nil {
-			return fmt.Errorf("unknown field number %d in %s", number, descriptor.Name())
+			return errors.New(describeUnknownField(descriptor.Name(), number))
 		}
 		if field.IsList() {
 			c.elementCount++

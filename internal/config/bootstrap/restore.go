@@ -16,11 +16,15 @@ import (
 
 // VerifyBackup reads a whole backup and checks that it restores.
 func VerifyBackup(backup io.Reader) (consensus.BackupInfo, error) {
+	return loadBackup(backup, store.New())
+}
+
+func loadBackup(backup io.Reader, target *store.Store) (consensus.BackupInfo, error) {
 	_, snapshot, err := block.ReadBackupSections(backup)
 	if err != nil {
 		return consensus.BackupInfo{}, err
 	}
-	return consensus.VerifyBackup(snapshot, store.New())
+	return consensus.VerifyBackup(snapshot, target)
 }
 
 // Restore fills the empty data directory of a stopped controller from backup, and
@@ -38,14 +42,19 @@ func Restore(config nodeconfig.Controller, backup io.Reader, lastEpoch uint64) (
 	return consensus.Restore(consensus.RestoreOptions{
 		DataDirectory: config.DataDirectory, Credentials: credentials, StateMachine: restored, Backup: snapshot, LastEpoch: lastEpoch,
 		// The blocks precede the log, whose write completes the restore.
-		Prepare: func(epoch uint64) error {
+		Prepare: func(draft *consensus.EpochDraft) error {
+			epoch := draft.Epoch()
 			if maxEpoch := restored.Current().ComputeMaxEpoch(); epoch == lastEpoch+1 && epoch > maxEpoch {
 				return apierror.New(apierror.InvalidArgument, "last_epoch=%d must be less than %d, because each epoch uses up identity IDs: pass the epoch that `cluster status` last showed", lastEpoch, maxEpoch)
 			}
 			if err := block.Restore(vfs.Default, config.DataDirectory, blocks); err != nil {
 				return fmt.Errorf("restore the pending blocks: %w", err)
 			}
-			return nil
+			if restored.Current().ActiveRevision() >= store.MinRevision {
+				return nil
+			}
+			// A backup is a served state, so its conversion needs no replay.
+			return draft.Append(store.EncodeValidCommand(store.BuildActivation()))
 		},
 	})
 }

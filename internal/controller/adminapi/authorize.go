@@ -206,8 +206,7 @@ func (s *Server) setActor(ctx context.Context, identity store.Identity, transact
 		caller.limitTokenLifetimes(transaction)
 	}
 	store.SetActor(transaction, caller.actor)
-	// A v0.4.0 member would ignore these claims, and void a token that the others accept.
-	if transaction.ActorOtherClaims = nil; caller.user != nil && s.Store.Current().ActiveRevision() != 0 {
+	if transaction.ActorOtherClaims = nil; caller.user != nil {
 		transaction.ActorOtherClaims = caller.user.OtherRoleClaims
 	}
 	return s.recordDenial(ctx, err)

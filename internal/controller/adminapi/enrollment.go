@@ -200,9 +200,6 @@ func (s *Server) Enroll(ctx context.Context, request *apiv1.EnrollRequest) (*api
 // commitEnrollment evaluates the request before proposing it, so that an
 // anonymous caller without a valid token adds nothing to the log.
 func (s *Server) commitEnrollment(ctx context.Context, request *apiv1.EnrollRequest) (*apiv1.ApplyResponse, error) {
-	if err := s.checkReassignment(ctx); err != nil {
-		return nil, err
-	}
 	if _, err := s.Node.ReadIndex(ctx); err != nil {
 		return nil, err
 	}

@@ -1,7 +1,6 @@
 package adminapi
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -86,7 +85,6 @@ func (s *Server) BuildStatus() *apiv1.ClusterStatus {
 	if now := current.status.ClusterTime; !now.IsZero() {
 		status.ClusterTimeMs = now.UnixMilli()
 	}
-	reassignment := s.describeReassignment()
 	for _, member := range raft.Members {
 		described := &apiv1.MemberStatus{
 			Id: uint32(member.ID), Name: member.Name, Region: member.Region, Address: member.Address, Voter: member.Role == voterRole,
@@ -98,7 +96,7 @@ func (s *Server) BuildStatus() *apiv1.ClusterStatus {
 		}
 		if member.ID == ids.Controller(credentials.ID) {
 			stats := s.Gateway.Stats()
-			described.Reachable, described.Ready, described.Index, described.Lease = true, current.status.Ready && reassignment == "", status.Index, status.Lease
+			described.Reachable, described.Ready, described.Index, described.Lease = true, current.status.Ready, status.Index, status.Lease
 			described.RouterCount, described.CircuitCount = uint32(stats.ConnectedRouters), uint64(stats.Circuits)
 			described.Version = version.Number
 		}
@@ -107,9 +105,6 @@ func (s *Server) BuildStatus() *apiv1.ClusterStatus {
 	status.ProviderWarnings = s.ListProviderWarnings()
 	raftMembers := includeLostVoters(status.Members, raft)
 	status.Warnings = slices.Concat(listWarnings(status, raftMembers), listConsensusWarnings(raft), s.Gateway.ListWarnings(), s.Mismatches.ListWarnings(), status.ProviderWarnings)
-	if status.DoubtWarning = cmp.Or(reassignment, s.Node.DescribeWritesInDoubt()); status.DoubtWarning != "" {
-		status.Warnings = append(status.Warnings, status.DoubtWarning)
-	}
 	// The warnings precede this, because such a majority may still renew the lease.
 	if lacksWritableMajority(raftMembers) {
 		status.Quorum, status.FailureTolerance = false, 0

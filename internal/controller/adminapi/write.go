@@ -1,7 +1,6 @@
 package adminapi
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -53,8 +52,8 @@ func (s *Server) commitRequest(ctx context.Context, requestID string, transactio
 	transaction.GuardCount, transaction.RequestTag = uint32(len(guards)), store.ComputeRequestTag(requestID)
 	response, err := s.proposeTransaction(ctx, requestID, transaction, contentHash)
 	if result := response.GetResult(); result != nil {
-		// A repeat has no guards, but its stored result counts those of the first attempt. One that v0.4.0 stored has no GuardCount.
-		result.UnchangedCount -= min(result.UnchangedCount, cmp.Or(result.GuardCount, transaction.GuardCount))
+		// A repeat has no guards, but its stored result counts those of the first attempt.
+		result.UnchangedCount -= min(result.UnchangedCount, result.GuardCount)
 		result.UnchangedCount, result.GuardCount = min(putCount, result.UnchangedCount), 0
 	}
 	return response, err
@@ -83,24 +82,13 @@ func (s *Server) proposeTransaction(ctx context.Context, requestID string, trans
 		command = store.EncodeValidCommand(transaction)
 	}
 	if transaction.ExpectedIndex != 0 {
-		expectedIndex, err := s.Store.RestateCondition(transaction.ExpectedIndex, func() (uint64, error) { return s.commitBarrier(ctx) })
-		if conflict, isCoded := errors.AsType[*apierror.Error](err); isCoded && conflict.Code == apierror.Conflict {
+		expectedIndex, err := s.Store.Current().RestateCondition(transaction.ExpectedIndex)
+		if conflict, isRefused := errors.AsType[*apierror.Error](err); isRefused {
 			return decodeWrite(s.Node.RejectWrite(ctx, requestID, contentHash, conflict))
-		} else if err != nil {
-			return nil, err
 		}
 		command = store.SetExpectedIndex(command, expectedIndex)
 	}
 	return decodeWrite(s.Node.Write(ctx, requestID, command, contentHash))
-}
-
-// commitBarrier returns the index of an empty transaction. Its error describes the caller's write, which has entered no log.
-func (s *Server) commitBarrier(ctx context.Context) (uint64, error) {
-	written, err := s.Node.Write(ctx, "controller/"+rand.Text(), store.EncodeValidCommand(&apiv1.Transaction{}), 0)
-	if errors.Is(err, apierror.OutcomeUnknown) {
-		return 0, apierror.New(apierror.NoQuorum, "no majority confirmed expected_index, so the write was not proposed")
-	}
-	return written.Index, err
 }
 
 // checkExpectedEpoch refuses an index from before a forced recovery or restore, whose state may be lost.
@@ -152,9 +140,6 @@ func (s *Server) commitAsAdmin(ctx context.Context, admin store.Identity, reques
 	}
 	scopedID, err := scopeRequestID(admin, requestID)
 	if err != nil {
-		return nil, err
-	}
-	if err := s.checkReassignment(ctx); err != nil {
 		return nil, err
 	}
 	if err := s.setActor(ctx, admin, transaction); err != nil {
@@ -235,14 +220,9 @@ func (s *Server) Apply(ctx context.Context, request *apiv1.ApplyRequest) (*apiv1
 	if err != nil {
 		return nil, err
 	}
-	// This follows the hash, so that a retry at a v0.4.0 member has the same content.
-	s.markKeyReplacements(ctx, request.Transaction)
+	// This follows the hash, so that a retry at a v0.4.1 member has the same content.
+	apicodec.DecodeKeyReplacements(request.Transaction, readAccess(ctx).header)
 	return s.commitAsAdmin(ctx, admin, request.RequestId, request.Transaction, contentHash)
-}
-
-// markKeyReplacements lets a v0.4.0 command replace keys for as long as it could do so at a member of its own release.
-func (s *Server) markKeyReplacements(ctx context.Context, transaction *apiv1.Transaction) {
-	apicodec.DecodeKeyReplacements(transaction, readAccess(ctx).header, s.Store.Current().ActiveRevision() == 0)
 }
 
 func (s *Server) evaluateDryRun(ctx context.Context, request *apiv1.ApplyRequest) (*apiv1.ApplyResponse, error) {
@@ -254,7 +234,7 @@ func (s *Server) evaluateDryRun(ctx context.Context, request *apiv1.ApplyRequest
 		return nil, conflict.WithIndex(snapshot.Index())
 	}
 	request.Transaction.TimeMs = s.readState().status.ClusterTime.UnixMilli()
-	s.markKeyReplacements(ctx, request.Transaction)
+	apicodec.DecodeKeyReplacements(request.Transaction, readAccess(ctx).header)
 	result, err := snapshot.DryRunPrepared(request.Transaction)
 	if err != nil {
 		// The client would take the index of the simulated write for a committed one.

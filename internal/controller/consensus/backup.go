@@ -43,8 +43,8 @@ type RestoreOptions struct {
 	// LastEpoch is the greatest cluster epoch in use, if it exceeds the backup's.
 	LastEpoch uint64
 	// Prepare, if set, runs with the empty directory locked, before anything is written. StateMachine
-	// then holds the backup, and epoch is the new cluster epoch. An error ends the restore.
-	Prepare func(epoch uint64) error
+	// has then published the backup. An error ends the restore.
+	Prepare func(*EpochDraft) error
 	FS      vfs.FS
 }
 
@@ -71,12 +71,11 @@ func Bootstrap(options BootstrapOptions) error {
 	if err := state.ApplyGenesis(options.Time, options.Command); err != nil {
 		return fmt.Errorf("apply the genesis configuration: %w", err)
 	}
-	snapshot := state.Capture()
-	batch, err := core.BuildFirstBatch(snapshot.Header, options.ControllerID, options.StateMachine.Controllers(), nil)
+	batch, err := core.BuildFirstBatch(state.Capture().Header, options.ControllerID, options.StateMachine.Controllers(), nil)
 	if err != nil {
 		return err
 	}
-	return initializeDirectory(options.FS, options.DataDirectory, snapshot, nil, batch, nil)
+	return initializeDirectory(options.FS, options.DataDirectory, state, nil, batch, nil)
 }
 
 // Backup writes the served state to destination. It needs neither quorum nor the disk.
@@ -114,8 +113,7 @@ func VerifyBackup(backup io.Reader, machine StateMachine) (BackupInfo, error) {
 // backup, with this controller as its sole voter. Others join with empty directories.
 func Restore(options RestoreOptions) (BackupInfo, error) {
 	credentials := options.Credentials
-	self := ids.Controller(credentials.ID)
-	state := replica.New(credentials.ClusterID, self, options.StateMachine)
+	state := replica.New(credentials.ClusterID, ids.Controller(credentials.ID), options.StateMachine)
 	header, err := state.Restore(options.Backup)
 	if err != nil {
 		return BackupInfo{}, err
@@ -123,14 +121,7 @@ func Restore(options RestoreOptions) (BackupInfo, error) {
 	if header.ClusterId != credentials.ClusterID {
 		return BackupInfo{}, apierror.New(apierror.InvalidArgument, "the backup is of cluster_id=%s, but the credentials of cluster_id=%s", header.ClusterId, credentials.ClusterID)
 	}
-	lastEpoch := max(core.GetEpochNumber(header.Index), options.LastEpoch)
-	if lastEpoch >= core.MaxEpochNumber {
-		return BackupInfo{}, apierror.New(apierror.InvalidArgument, "last_epoch=%d must be less than %d", lastEpoch, core.MaxEpochNumber)
-	}
-	// No survivor is named, because another controller's state may be ahead of the backup.
-	epoch := core.NewEpoch(lastEpoch+1, self, nil, newRandom())
-	signEpoch(credentials, epoch)
-	batch, err := core.BuildFirstBatch(header, self, options.StateMachine.Controllers(), epoch)
+	draft, err := newEpochDraft(state, options.StateMachine, credentials, max(core.GetEpochNumber(header.Index), options.LastEpoch))
 	if err != nil {
 		return BackupInfo{}, err
 	}
@@ -138,10 +129,10 @@ func Restore(options RestoreOptions) (BackupInfo, error) {
 	if options.Prepare != nil {
 		prepare = func() error {
 			options.StateMachine.Publish(header.Index)
-			return options.Prepare(lastEpoch + 1)
+			return options.Prepare(draft)
 		}
 	}
-	return describeBackup(header), initializeDirectory(options.FS, options.DataDirectory, state.Capture(), header.MembershipStatements, batch, prepare)
+	return describeBackup(header), initializeDirectory(options.FS, options.DataDirectory, state, header.MembershipStatements, draft.batch, prepare)
 }
 
 func signEpoch(credentials *pki.Credentials, epoch *wirev1.ClusterEpoch) {
@@ -149,7 +140,7 @@ func signEpoch(credentials *pki.Credentials, epoch *wirev1.ClusterEpoch) {
 }
 
 // initializeDirectory writes the log last, so a crash leaves a directory that still counts as empty.
-func initializeDirectory(fs vfs.FS, path string, snapshot replica.Snapshot, memberships []*wirev1.MembershipStatement, batch *peerv1.LogBatch, prepare func() error) (err error) {
+func initializeDirectory(fs vfs.FS, path string, state *replica.Replica, memberships []*wirev1.MembershipStatement, batch *peerv1.LogBatch, prepare func() error) (err error) {
 	directory, err := storage.Open(selectFS(fs), path)
 	if err != nil {
 		return err
@@ -167,7 +158,7 @@ func initializeDirectory(fs vfs.FS, path string, snapshot replica.Snapshot, memb
 			return err
 		}
 	}
-	if _, err := writeSnapshot(directory, snapshot); err != nil {
+	if _, err := writeSnapshot(directory, state.Capture()); err != nil {
 		return err
 	}
 	if err := directory.WriteMemberships(memberships); err != nil {

@@ -4,8 +4,13 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
 // The operator wrongly vouches for an old disk, which is one way to a fork that no rule can prevent.
@@ -53,4 +58,32 @@ func TestDivergedHistoriesStopWritesUntilARecovery(t *testing.T) {
 	waitUntil(t, "the other side is fenced", func() bool { return errors.Is(restored.node().Err(), ErrFenced) })
 	cluster.writeIdentities(holder, 1)
 	cluster.checkAcknowledged(holder)
+}
+
+// restartWithOtherGenesis gives the last member another state. The history's hash does not cover
+// the genesis command, so the logs are equal and only the snapshots differ.
+func restartWithOtherGenesis(t *testing.T, cluster *testCluster) *testMember {
+	forked := cluster.members[2]
+	forked.crash()
+	genesis := store.Put(&apiv1.Identity{Name: "only-in-the-fork"})
+	for _, member := range cluster.members {
+		genesis.Puts = append(genesis.Puts, store.NewObject(member.object))
+	}
+	source := vfs.NewMem()
+	requireNoError(t, Bootstrap(BootstrapOptions{
+		DataDirectory: forked.directory, ClusterID: cluster.root.ClusterID, ControllerID: 3,
+		StateMachine: store.New(), Command: encodeCommand(t, genesis), Time: time.Now(), FS: source,
+	}))
+	path := cluster.members[0].node().directory.GetSnapshotPath(1)
+	requireNoError(t, vfs.CopyAcrossFS(source, path, forked.disk, path))
+	forked.start()
+	return forked
+}
+
+func TestDifferentStatesOfEqualLogsAreDetected(t *testing.T) {
+	t.Parallel()
+	forked := restartWithOtherGenesis(t, newCluster(t, nil, "east", "central", "west"))
+	waitUntil(t, "the fork names both sides", func() bool {
+		return strings.Contains(forked.node().Status().Divergence, `["c3"] differs from that of ["c1" "c2"]`)
+	})
 }

@@ -40,17 +40,24 @@ type testMember struct {
 	directory string
 	diskFull  atomic.Bool
 	// diskGate is write-locked while the disk is stalled.
-	diskGate       sync.RWMutex
-	checkpointSize int
-	// isPreviousRelease makes the member send no state hash, like v0.4.0.
-	isPreviousRelease bool
-	store             *store.Store
-	running           atomic.Pointer[Node]
+	diskGate                     sync.RWMutex
+	checkpointSize               int
+	maxRevision, minPeerRevision uint32
+	store                        *store.Store
+	// applyDelay is added to each command.
+	applyDelay time.Duration
+	running    atomic.Pointer[Node]
 }
 
-type hashlessMachine struct{ StateMachine }
+type delayedMachine struct {
+	StateMachine
+	delay time.Duration
+}
 
-func (hashlessMachine) StateHash() uint64 { return 0 }
+func (m delayedMachine) Apply(index uint64, clusterTime time.Time, command []byte) ([]byte, error) {
+	time.Sleep(m.delay)
+	return m.StateMachine.Apply(index, clusterTime, command)
+}
 
 type testCluster struct {
 	t       testing.TB
@@ -157,15 +164,9 @@ func (m *testMember) tryStart() error {
 		logOutput = os.Stderr
 	}
 	m.store = store.New()
-	state := m.store
-	var machine StateMachine = state
-	if m.isPreviousRelease {
-		machine = hashlessMachine{machine}
-	}
 	node, err := Start(Options{
-		IsRevisionActive: func() bool { return state.Current().ActiveRevision() != 0 },
-		DataDirectory:    m.directory, Credentials: m.credentials, AdvertiseAddress: m.listener.Addr().String(),
-		StateMachine: machine, ReadExpectedIndex: store.ReadExpectedIndex, MinCheckpointSize: m.checkpointSize,
+		DataDirectory: m.directory, Credentials: m.credentials, AdvertiseAddress: m.listener.Addr().String(),
+		StateMachine: delayedMachine{m.store, m.applyDelay}, MaxRevision: m.maxRevision, MinPeerRevision: m.minPeerRevision, MinCheckpointSize: m.checkpointSize,
 		Logger: slog.New(slog.NewTextHandler(logOutput, nil)).With("test", m.t.Name(), "member", m.object.Name),
 		FS: errorfs.Wrap(m.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			m.diskGate.RLock()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/core"
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/replica"
+	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/storage"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
@@ -107,6 +108,12 @@ func (n *Node) performEffects(effects core.Effects) {
 	n.progress.Store(progress)
 	n.quorumAge.Store(int64(n.core.MeasureQuorumAge()))
 	record := n.core.LeaseRecord()
+	if record.Ready && !n.loop.record.Ready && n.options.CheckReady != nil {
+		if err := n.options.CheckReady(); err != nil {
+			n.stop(err)
+			return
+		}
+	}
 	if record != n.loop.record {
 		n.loop.record = record
 		n.lease.Store(record)
@@ -124,12 +131,6 @@ func (n *Node) performEffects(effects core.Effects) {
 		n.updateMemberships(nil)
 		n.transport.FinishJoining()
 		n.transport.SetPeers(n.loop.peers)
-		n.workers.Go(func() {
-			select {
-			case n.replicaJobs <- n.saveJoinDoubtReport:
-			case <-n.ctx.Done():
-			}
-		})
 	}
 	for _, message := range effects.Messages {
 		n.transport.Send(message)
@@ -179,15 +180,15 @@ func (n *Node) completeTask(task core.Task) {
 	}
 }
 
-// applyTask performs the part of task that changes target.
-func (n *Node) applyTask(target *replica.Replica, task core.Task) (replica.Report, error) {
+// applyTask performs the part of task that changes the replica.
+func (n *Node) applyTask(task core.Task) (replica.Report, error) {
 	if task.RestoreIndex != 0 {
-		if err := n.restoreSnapshot(target, task.RestoreIndex); err != nil {
-			return replica.Report{}, fmt.Errorf("load %s: %w", n.directory.GetSnapshotPath(task.RestoreIndex), err)
+		if err := loadSnapshot(n.directory, n.replica, n.options.Credentials.ClusterID, task.RestoreIndex); err != nil {
+			return replica.Report{}, err
 		}
 	}
 	startedAt := time.Now()
-	report, err := target.Apply(task.Entries)
+	report, err := n.replica.Apply(task.Entries)
 	if len(task.Entries) > 0 {
 		report.ApplyDuration = time.Since(startedAt)
 	}
@@ -195,10 +196,7 @@ func (n *Node) applyTask(target *replica.Replica, task core.Task) (replica.Repor
 }
 
 func (n *Node) performTask(task core.Task) (replica.Report, error) {
-	if n.joinDoubts != nil && task.RestoreIndex != 0 {
-		n.joinDoubts.lastWriteIndex = task.RestoreIndex
-	}
-	report, err := n.applyTask(n.replica, task)
+	report, err := n.applyTask(task)
 	if err != nil {
 		return replica.Report{}, err
 	}
@@ -220,17 +218,20 @@ func (n *Node) performTask(task core.Task) (replica.Report, error) {
 	return report, nil
 }
 
-func (n *Node) restoreSnapshot(target *replica.Replica, index uint64) error {
-	file, err := n.directory.OpenSnapshot(index)
+func loadSnapshot(directory *storage.Directory, target *replica.Replica, clusterID string, index uint64) error {
+	file, err := directory.OpenSnapshot(index)
 	if err != nil {
-		return err
+		return fmt.Errorf("load the snapshot: %w", err)
 	}
 	defer file.Close()
 	header, err := target.Restore(file)
-	if err == nil && (header.Index != index || header.ClusterId != n.options.Credentials.ClusterID) {
-		return fmt.Errorf("%w: it holds cluster_id=%s index=%d", replica.ErrCorruptSnapshot, header.ClusterId, header.Index)
+	if err == nil && (header.Index != index || header.ClusterId != clusterID) {
+		err = fmt.Errorf("%w: it holds cluster_id=%s index=%d", replica.ErrCorruptSnapshot, header.ClusterId, header.Index)
 	}
-	return err
+	if err != nil {
+		return fmt.Errorf("load %s: %w", directory.GetSnapshotPath(index), err)
+	}
+	return nil
 }
 
 func (n *Node) fetchSnapshot(source ids.Controller, epochTag uint64) {

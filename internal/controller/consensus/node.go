@@ -69,13 +69,12 @@ type Options struct {
 	StateMachine StateMachine
 	// DeletesController is as in core.Config.
 	DeletesController func(command []byte, name string) bool
-	// ReadExpectedIndex returns the index on which a command is conditional, or 0. It may be nil.
-	ReadExpectedIndex func(command []byte) uint64
-	// IsRevisionActive reports whether the published state excludes members of v0.4.0. It may be nil.
-	IsRevisionActive func() bool
-	// FindFirstAmbiguousID, if set, is called if the start restores writes that v0.4.0 may have dropped. replayAsBefore brings an empty
-	// state machine to the state without them. The result is the least ID that means another object there, or 0.
-	FindFirstAmbiguousID func(replayAsBefore func(StateMachine) error) (uint32, error)
+	// CheckHistory, if set, may refuse the stored state. It runs once StateMachine has published it, and before any write.
+	CheckHistory func(*History) error
+	// CheckReady, if set, may stop the member when it is about to serve. It must not block.
+	CheckReady func() error
+	// MinPeerRevision is the least MaxRevision with which a peer is accepted.
+	MinPeerRevision uint32
 	// MaxRevision is the greatest revision of commands that StateMachine can apply. Peers report it in their Status.
 	MaxRevision uint32
 	// QueryRouters asks routers for a report. It may be nil.
@@ -102,19 +101,15 @@ type Node struct {
 	replicaJobs chan func()
 	batches     chan *peerv1.LogBatch
 	loop        loopState
-	// joinDoubts belongs to runReplica. It is set only while a member that started with an empty disk joins.
-	joinDoubts *doubtFinder
 
 	view atomic.Pointer[view]
 	// quorumAge is the time.Duration that the core last measured.
 	quorumAge atomic.Int64
 	// progress is the commit index shifted left by one, plus 1 if the member leads.
-	progress         atomic.Uint64
-	signedCounter    atomic.Pointer[wirev1.DiskCounter]
-	served           atomic.Pointer[servedIndex]
-	hasDoubtReport   atomic.Bool
-	firstAmbiguousID atomic.Uint32
-	membership       atomic.Pointer[membershipView]
+	progress      atomic.Uint64
+	signedCounter atomic.Pointer[wirev1.DiskCounter]
+	served        atomic.Pointer[servedIndex]
+	membership    atomic.Pointer[membershipView]
 	// membershipChanged wakes runMembershipWriter.
 	membershipChanged chan struct{}
 
@@ -178,7 +173,7 @@ func Start(options Options) (*Node, error) {
 }
 
 func (n *Node) replay() error {
-	state, batchEnds, err := n.directory.ReadLogWithBatchEnds()
+	state, err := n.directory.ReadLog()
 	if err != nil {
 		return err
 	}
@@ -194,33 +189,20 @@ func (n *Node) replay() error {
 	if err != nil {
 		return err
 	}
-	doubts := &doubtFinder{readExpectedIndex: n.options.ReadExpectedIndex, batchEnds: batchEnds, lastWriteIndex: state.GetMetadata().GetSnapshotIndex()}
-	if doubts.readExpectedIndex != nil && !state.GetBase().GetHasDeterministicOutcomes() {
-		n.replica.Observer = doubts.observeOutcome
-	}
 	task := n.core.Flush().Tasks[0]
 	report, err := n.performTask(task)
-	if err == nil {
-		err = n.saveDoubtReport(doubts.lines)
-	}
-	if err == nil {
-		err = n.loadFirstAmbiguousID(task, doubts.restoredIndexes)
+	if err == nil && report.Index != 0 && n.options.CheckHistory != nil {
+		err = n.options.CheckHistory(newHistory(n.directory, credentials, state, task.Entries))
 	}
 	if err != nil {
 		return err
 	}
-	n.replica.Observer = nil
-	_, doubtReport := n.directory.ReadDoubtReport()
-	n.hasDoubtReport.Store(doubtReport != "")
 	n.loop.joining = report.Index == 0
-	if n.loop.joining {
-		n.observeJoin()
-	}
 	n.loadMemberships()
 	n.handleApplied(report)
 	n.transport = transport.New(n.ctx, transport.Options{
 		Credentials: credentials, AdvertiseAddress: n.options.AdvertiseAddress,
-		Network: n.options.Network, Logger: n.options.Logger, Joining: n.loop.joining,
+		Network: n.options.Network, Logger: n.options.Logger, Joining: n.loop.joining, MinRevision: n.options.MinPeerRevision,
 		Receive:      func(message core.Message) { n.enqueue(func() { n.core.Receive(message) }) },
 		Disconnected: func(peer ids.Controller) { n.enqueue(func() { n.core.HandleDisconnect(peer) }) },
 		OpenSnapshot: n.openSnapshot, BuildProof: n.MembershipProof, ObserveProof: n.observeProof,

@@ -16,6 +16,7 @@ func newProvider(name, issuer string) *apiv1.OidcProvider {
 // newActivatedFixture has the staff identity ana of provider corp and issuer A.
 func newActivatedFixture(t *testing.T) *fixture {
 	f := newWarehouse(t)
+	f.deactivate()
 	f.apply(BuildActivation())
 	f.apply(Put(newProvider("corp", "A"), &apiv1.Identity{Name: "ana", Staff: &apiv1.Staff{Provider: "corp", Subject: "1"}}))
 	return f
@@ -29,14 +30,18 @@ func (f *fixture) loadFromStream() {
 	}
 }
 
-func TestOnlyAnActivatedStateHasTheSecondStreamVersion(t *testing.T) {
+// deactivate gives the state the form that commands of revision 1 leave.
+func (f *fixture) deactivate() { f.activeRevision, f.authority = 0, nil }
+
+func TestStreamVersionIsTheActiveRevision(t *testing.T) {
 	f := newWarehouse(t)
+	f.deactivate()
 	if f.loadFromStream(); f.ActiveRevision() != 0 || !bytes.HasPrefix(encodeSnapshot(t, f.Snapshot), []byte(streamMagic+"\x01")) {
 		t.Error("the state before the activation is not of version 1")
 	}
 	f.apply(BuildActivation())
 	if f.loadFromStream(); f.ActiveRevision() != MaxRevision || !bytes.HasPrefix(encodeSnapshot(t, f.Snapshot), []byte(streamMagic+"\x03")) {
-		t.Error("the state after the activation is not of version 2")
+		t.Error("the state after the activation is not of version 3")
 	}
 }
 

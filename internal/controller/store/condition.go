@@ -26,34 +26,11 @@ func (s *Snapshot) checkExpectedIndex(expectedIndex, entryIndex uint64) error {
 
 func isConditionalKind(kind apiv1.Kind) bool { return kind != apiv1.Kind_KIND_TERMINATOR_RECORD }
 
-// RestateCondition judges expectedIndex for the proposer, whose published state must be current. It returns CONFLICT, or a
-// later index that states the same condition. v0.4.0 may have left different versions at members with equal
-// objects, so they agree only about later changes.
-//
-// A v0.4.0 member may refuse any index after its last applied transaction. While there can be one,
-// the result is that of commitBarrier, which must commit and publish an empty transaction.
-func (s *Store) RestateCondition(expectedIndex uint64, commitBarrier func() (uint64, error)) (uint64, error) {
-	snapshot := s.Current()
-	if err := snapshot.checkExpectedIndex(expectedIndex, snapshot.index+1); err != nil {
-		return 0, err
-	}
-	if snapshot.ActiveRevision() >= revisionAuthorityHistory {
-		return snapshot.index, nil
-	}
-	barrierIndex, err := commitBarrier()
-	if err != nil {
-		return 0, err
-	}
-	return barrierIndex, s.Current().checkExpectedIndex(expectedIndex, barrierIndex)
-}
-
-// ReadExpectedIndex returns the expected_index of a command, or 0 if it has none or cannot be decoded.
-func ReadExpectedIndex(command []byte) uint64 {
-	transaction := &apiv1.Transaction{}
-	if decodeMessage(command, transaction) != nil {
-		return 0
-	}
-	return transaction.ExpectedIndex
+// RestateCondition judges expectedIndex for the proposer, whose state s must be current. It returns CONFLICT, or a later
+// index that states the same condition. Members with equal objects may have different versions, if one of them
+// dropped a write that was then repeated, so they agree only about later changes.
+func (s *Snapshot) RestateCondition(expectedIndex uint64) (uint64, error) {
+	return s.index, s.checkExpectedIndex(expectedIndex, s.index+1)
 }
 
 // DeletesController reports whether command asks to delete the named controller.

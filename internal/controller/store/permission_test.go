@@ -186,6 +186,7 @@ func TestRolesAndBlockTimesSurviveASnapshot(t *testing.T) {
 // TestCommandsWithoutARevisionKeepTheirOutcomes replays commands as v0.2.0 encoded them.
 func TestCommandsWithoutARevisionKeepTheirOutcomes(t *testing.T) {
 	f, replica := newStaffedWarehouse(t), New()
+	f.deactivate()
 	replica.working = f.Snapshot
 	for offset, transaction := range []*apiv1.Transaction{
 		newBlock(0, &apiv1.SetFlag{Name: "ann", Value: true, DecidedMs: 1}), newStaffEnrollment("ann+tablet", "ann"),

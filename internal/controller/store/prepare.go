@@ -31,8 +31,8 @@ func (s *Snapshot) NeedsPreparation(transaction *apiv1.Transaction) bool {
 func (s *Snapshot) PrepareTransaction(transaction *apiv1.Transaction) error {
 	s.resolveTerminatorKinds(transaction.Deletes)
 	// e is the state that the puts will find.
-	e := &edit{Snapshot: s.advance(s.index), owner: persistent.NewOwner(), base: s, transaction: transaction, revision: s.ActiveRevision(), result: &apiv1.TransactionResult{}}
-	if cmp.Or(s.checkActor(transaction, commandRevision), e.applyDeletes()) != nil {
+	e := &edit{Snapshot: s.advance(s.index), owner: persistent.NewOwner(), base: s, transaction: transaction, revision: max(MinRevision, s.ActiveRevision()), result: &apiv1.TransactionResult{}}
+	if cmp.Or(s.checkActor(transaction, MinRevision), e.applyDeletes()) != nil {
 		return nil //nolint:nilerr // Apply gives this refusal, and the log keeps it for a repeat of the request.
 	}
 	for _, object := range transaction.Puts {
@@ -166,13 +166,6 @@ func (e *edit) checkNotOrphaned(identity *apiv1.Identity) error {
 	return nil
 }
 
-// requireUnchangedState makes the log refuse the transaction if the state that was checked has changed, unless the log repeats the check.
-func (e *edit) requireUnchangedState() {
-	if e.revision < revisionAuthorityHistory {
-		e.transaction.ExpectedIndex = cmp.Or(e.transaction.ExpectedIndex, e.index)
-	}
-}
-
 func hasRole(identity *apiv1.Identity) bool {
 	return identity.GetAdmin() || identity.GetRole() != apiv1.Role_ROLE_UNSPECIFIED
 }
@@ -188,10 +181,6 @@ func (e *edit) checkPromotion(identity *apiv1.Identity, hasHelpdesk func() bool)
 	}
 	token := e.tokens.rows.Get(e.identityTokens.Get(stored.Id))
 	creator, _ := e.base.identities.findIdentity(token.GetCreator().GetId())
-	if token != nil && !creator.Admin {
-		// The helpdesk could redeem its token between this check and the write.
-		e.requireUnchangedState()
-	}
 	// An expired token is deleted, so the origin of an older key is unknown.
 	isOriginKnown := slices.Equal(token.GetRedeemedKey(), stored.PublicKey)
 	followsFormerHelpdesks := e.authority != nil && stored.KeyIndex > e.authority.LastHelpdeskIndex

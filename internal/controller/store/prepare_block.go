@@ -115,8 +115,6 @@ func (e *edit) checkBlocksRemain() error {
 		if !remainsBlocked[person] {
 			return apierror.New(apierror.Conflict, "deleting identity %q would let its blocked subject enroll again; keep it, or disable the account at the provider and unblock it first", identity.Name)
 		}
-		// A concurrent transaction could delete the person's other identities.
-		e.requireUnchangedState()
 	}
 	return nil
 }

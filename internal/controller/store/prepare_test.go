@@ -18,7 +18,7 @@ func TestConcurrentDeletionsKeepABlock(t *testing.T) {
 		}
 	}
 	f.apply(deletions[0])
-	f.expectRefusal(deletions[1], apierror.Conflict, "expected_index")
+	f.expectRefusal(deletions[1], apierror.Conflict, "enroll again")
 }
 
 func TestPutAddsNoAttributeThatALoginWouldRefuse(t *testing.T) {

@@ -22,6 +22,7 @@ func TestOldExportRestoresNoKeysOfDeletedProvider(t *testing.T) {
 	f.apply(buildPut(withdrawn))
 	f.apply(buildPut(current))
 	f.apply(newDelete(apiv1.Kind_KIND_OIDC_PROVIDER, "corp"))
+	f.deactivate()
 	f.apply(BuildActivation())
 	if err := f.PrepareTransaction(buildPut(withdrawn)); !errors.Is(err, apierror.Conflict) {
 		t.Errorf("export: error = %v, expected CONFLICT", err)

@@ -14,8 +14,9 @@ const (
 	// Revision3 is the first that v0.4.1 cannot apply. docs/formats.md lists its rules.
 	Revision3 = 3
 
-	// commandRevision is that of every command but an activation.
-	commandRevision = revisionTrackedAuthority
+	// MinRevision is the least that every member can apply, and that of every command but an activation.
+	// A cluster whose state is older needs package conversion.
+	MinRevision = revisionAuthorityHistory
 	// MaxRevision is the greatest revision that this release can apply.
 	MaxRevision = Revision3
 )

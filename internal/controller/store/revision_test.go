@@ -27,6 +27,8 @@ func newRepairedMembers(t *testing.T) (intact, repaired *fixture) {
 
 func TestActivationKeepsTheHashesOfEqualObjectsEqual(t *testing.T) {
 	intact, repaired := newRepairedMembers(t)
+	intact.deactivate()
+	repaired.deactivate()
 	intact.apply(BuildActivation())
 	repaired.apply(BuildActivation())
 	if actual, expected := (&Store{working: repaired.Snapshot}).StateHash(), (&Store{working: intact.Snapshot}).StateHash(); actual != expected {
@@ -35,32 +37,15 @@ func TestActivationKeepsTheHashesOfEqualObjectsEqual(t *testing.T) {
 }
 
 // proposeCondition applies a conditional write at all members, unless the first refuses it as its proposer.
-// beforeBarrier, if not nil, commits just before the barrier.
-func proposeCondition(members []*fixture, expectedIndex uint64, beforeBarrier *apiv1.Transaction) (proposedIndex uint64, err error) {
-	proposer := New()
-	commit := func(transaction *apiv1.Transaction) {
-		for _, member := range members {
-			member.apply(transaction)
-		}
-	}
-	publish := func() uint64 {
-		proposer.working = members[0].Snapshot
-		proposer.Publish(members[0].Index())
-		return members[0].Index()
-	}
-	publish()
+func proposeCondition(members []*fixture, expectedIndex uint64) (err error) {
 	write := Put(&apiv1.Service{Name: "conditional"})
-	write.ExpectedIndex, err = proposer.RestateCondition(expectedIndex, func() (uint64, error) {
-		if beforeBarrier != nil {
-			commit(beforeBarrier)
-		}
-		commit(Put())
-		return publish(), nil
-	})
-	if err == nil {
-		commit(write)
+	if write.ExpectedIndex, err = members[0].RestateCondition(expectedIndex); err != nil {
+		return err
 	}
-	return write.ExpectedIndex, err
+	for _, member := range members {
+		member.apply(write)
+	}
+	return nil
 }
 
 func TestMembersWithEqualObjectsJudgeAConditionAlike(t *testing.T) {
@@ -78,30 +63,13 @@ func TestMembersWithEqualObjectsJudgeAConditionAlike(t *testing.T) {
 						intact.apply(BuildActivation())
 						repaired.apply(BuildActivation())
 					}
-					_, err := proposeCondition(members, expectedIndex, nil)
+					err := proposeCondition(members, expectedIndex)
 					if expectsConflict := offset == 0 || offset == 1 && !isProposerIntact; errors.Is(err, apierror.Conflict) != expectsConflict {
 						t.Errorf("error = %v, expected a conflict: %t", err, expectsConflict)
 					}
 				})
 			}
 		}
-	}
-}
-
-// A v0.4.0 member may refuse any index after its last applied transaction.
-func TestConditionBeforeTheActivationHasTheIndexOfATransaction(t *testing.T) {
-	f := newWarehouse(t)
-	f.Snapshot = f.advance(f.Index() + 1)
-	emptyEntryIndex := f.Index()
-	if proposedIndex, err := proposeCondition([]*fixture{f}, emptyEntryIndex, nil); err != nil || proposedIndex != emptyEntryIndex+1 {
-		t.Errorf("proposed_index=%d error=%v, expected the barrier's index %d", proposedIndex, err, emptyEntryIndex+1)
-	}
-}
-
-func TestChangeBeforeTheBarrierIsAConflict(t *testing.T) {
-	f := newWarehouse(t)
-	if _, err := proposeCondition([]*fixture{f}, f.Index(), Put(&apiv1.Service{Name: "concurrent"})); !errors.Is(err, apierror.Conflict) {
-		t.Errorf("error = %v, expected CONFLICT", err)
 	}
 }
 
@@ -116,7 +84,7 @@ func TestStateHashCoversTheLastIDs(t *testing.T) {
 
 func TestRevisionSurvivesASnapshotAndNeverDecreases(t *testing.T) {
 	f := newWarehouse(t)
-	for _, step := range []struct{ revision, expected uint32 }{{1, 0}, {2, 2}, {1, 2}, {3, 3}, {2, 3}} {
+	for _, step := range []struct{ revision, expected uint32 }{{2, 2}, {1, 2}, {3, 3}, {2, 3}} {
 		f.apply(&apiv1.Transaction{Revision: step.revision})
 		if f.loadFromStream(); f.ActiveRevision() != step.expected {
 			t.Errorf("ActiveRevision() = %d after revision=%d, expected %d", f.ActiveRevision(), step.revision, step.expected)

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -17,7 +18,7 @@ import (
 // commandFormat is the first byte of each command and each result.
 const commandFormat = 1
 
-// Store has a private working state and a published Snapshot. Current, Changed and RestateCondition
+// Store has a private working state and a published Snapshot. Current and Changed
 // are safe for concurrent use. The other methods belong to the goroutine that
 // applies the log.
 type Store struct {
@@ -55,12 +56,9 @@ func (s *Store) Changed() <-chan struct{} { return s.current.Load().replaced }
 // DecodeResult. On error nothing changes. An *apierror.Error is a deterministic
 // refusal. Any other error means that this version cannot decode the command.
 func (s *Store) Apply(index uint64, clusterTime time.Time, command []byte) ([]byte, error) {
-	transaction := &apiv1.Transaction{}
-	if err := decodeMessage(command, transaction); err != nil {
+	transaction, err := DecodeCommand(command)
+	if err != nil {
 		return nil, err
-	}
-	if transaction.Revision > MaxRevision {
-		return nil, fmt.Errorf("the command has revision=%d, expected at most %d", transaction.Revision, MaxRevision)
 	}
 	transaction.TimeMs = clusterTime.UnixMilli()
 	owner := s.unsharedOwner
@@ -77,6 +75,20 @@ func (s *Store) Apply(index uint64, clusterTime time.Time, command []byte) ([]by
 	finished.result.GuardCount = transaction.GuardCount
 	s.watches.recordEdit(finished)
 	return encodeMessage(finished.result), nil
+}
+
+// PreviewChanges returns the changes that Apply would make with the same arguments, or its error.
+func (s *Store) PreviewChanges(index uint64, clusterTime time.Time, command []byte) ([]*apiv1.Change, error) {
+	transaction, err := DecodeCommand(command)
+	if err != nil {
+		return nil, err
+	}
+	transaction.TimeMs = clusterTime.UnixMilli()
+	finished, err := s.shareWorking().runTransaction(persistent.NewOwner(), index, transaction, transaction.Revision)
+	if err != nil {
+		return nil, err
+	}
+	return finished.listChanges(math.MaxInt), nil
 }
 
 // shareWorking returns the working state, which no later command modifies.
@@ -147,9 +159,21 @@ func EncodeCommand(transaction *apiv1.Transaction) ([]byte, error) {
 // EncodeValidCommand is EncodeCommand for a transaction that it has accepted before PrepareTransaction.
 func EncodeValidCommand(transaction *apiv1.Transaction) []byte {
 	// Concatenated messages merge, so this sets the revision without modifying transaction.
-	revision := &apiv1.Transaction{Revision: max(commandRevision, transaction.Revision)}
+	revision := &apiv1.Transaction{Revision: max(MinRevision, transaction.Revision)}
 	command := append(make([]byte, 0, 1+transaction.SizeVT()+revision.SizeVT()), commandFormat)
 	return appendMessage(appendMessage(command, transaction, transaction.SizeVT()), revision, revision.SizeVT())
+}
+
+// DecodeCommand refuses a command that this release cannot apply.
+func DecodeCommand(command []byte) (*apiv1.Transaction, error) {
+	transaction := &apiv1.Transaction{}
+	if err := decodeMessage(command, transaction); err != nil {
+		return nil, err
+	}
+	if transaction.Revision > MaxRevision {
+		return nil, fmt.Errorf("the command has revision=%d, expected at most %d", transaction.Revision, MaxRevision)
+	}
+	return transaction, nil
 }
 
 // DecodeResult decodes the output of Apply.

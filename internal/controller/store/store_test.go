@@ -149,7 +149,7 @@ func TestInPlaceEditsMatchCopiesAndLeaveSharedStatesIntact(t *testing.T) {
 		}
 		transaction.TimeMs = 1
 		next, expectedResult, expectedErr := reference.Apply(index, transaction)
-		result, err := store.Apply(index, time.UnixMilli(1), encodeMessage(transaction))
+		result, err := store.Apply(index, time.UnixMilli(1), EncodeValidCommand(transaction))
 		if fmt.Sprint(err) != fmt.Sprint(expectedErr) || err == nil && !bytes.Equal(result, encodeMessage(expectedResult)) {
 			t.Fatalf("index=%d: result=%x error=%v, expected %v and %v", index, result, err, expectedResult, expectedErr)
 		}

@@ -68,7 +68,7 @@ func (s *Snapshot) advance(index uint64) *Snapshot {
 // Apply returns the state after transaction, at index. It modifies neither s nor
 // transaction. Errors are *apierror.Error.
 func (s *Snapshot) Apply(index uint64, transaction *apiv1.Transaction) (*Snapshot, *apiv1.TransactionResult, error) {
-	finished, err := s.runTransaction(persistent.NewOwner(), index, transaction, max(commandRevision, transaction.Revision))
+	finished, err := s.runTransaction(persistent.NewOwner(), index, transaction, max(MinRevision, transaction.Revision))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -80,7 +80,7 @@ func (s *Snapshot) DryRun(transaction *apiv1.Transaction) (*apiv1.TransactionRes
 	if err := cmp.Or(validateProviders(transaction), validateAddressSyntax(transaction.Puts)); err != nil {
 		return nil, err
 	}
-	finished, err := s.runTransaction(persistent.NewOwner(), s.index+1, transaction, commandRevision)
+	finished, err := s.runTransaction(persistent.NewOwner(), s.index+1, transaction, MinRevision)
 	if err != nil {
 		return nil, err
 	}

@@ -154,7 +154,7 @@ type ClusterStatus struct {
 	// Those of warnings that concern an OIDC provider. Only a controller that has refused
 	// an ID token knows of its key, so the Go client gathers these from all that it reaches.
 	ProviderWarnings []string `protobuf:"bytes,21,rep,name=provider_warnings,json=providerWarnings,proto3" json:"provider_warnings,omitempty"`
-	// The one of warnings, if any, that names the writes in doubt at this controller. The Go client gathers these too.
+	// Never set.
 	DoubtWarning string `protobuf:"bytes,50,opt,name=doubt_warning,json=doubtWarning,proto3" json:"doubt_warning,omitempty"`
 	// What an admin must do to restore writes and logins or, with quorum, the cluster's failure tolerance.
 	NextStep string `protobuf:"bytes,22,opt,name=next_step,json=nextStep,proto3" json:"next_step,omitempty"`

@@ -52,6 +52,7 @@ enroll_interrupted || cp interrupted.pem.pending pending-key
 start_controller
 enroll_interrupted
 mv pending-key interrupted.pem.pending
+holdfast export > export.yaml
 stop_process "$controller_pid"
 find . \( -name '*.lock' -o -name LOCK -o -type s \) -delete
 cp -r . "$output_directory"

@@ -74,9 +74,6 @@ type Report struct {
 
 // Replica is not safe for concurrent use.
 type Replica struct {
-	// Observer, if set, receives the first outcome of each request ID, whatever its origin.
-	Observer func(*peerv1.Proposal, Outcome)
-
 	clusterID string
 	self      ids.Controller
 	machine   StateMachine
@@ -195,12 +192,5 @@ func (r *Replica) applyProposal(proposal *peerv1.Proposal) (requestRecord, error
 		}
 	}
 	r.requests.addRecord(record)
-	if r.Observer != nil {
-		outcome, err := record.decodeOutcome(proposal.RequestId)
-		if err != nil {
-			return requestRecord{}, err
-		}
-		r.Observer(proposal, outcome)
-	}
 	return record, nil
 }

@@ -51,8 +51,8 @@ func (d *Directory) checkRecordCount(log *decodedLog) error {
 	case content[markerSize] != countVersion:
 		return fmt.Errorf("unsupported format of %s: version=%d supported=%d", countName, content[markerSize], countVersion)
 	}
-	if durableCount := binary.BigEndian.Uint64(content[markerSize+1:]); uint64(len(log.batchEnds)) < durableCount {
-		return fmt.Errorf("%w: record_count=%d, but %s shows that %d were durable", ErrCorruptLog, len(log.batchEnds), countName, durableCount)
+	if durableCount := binary.BigEndian.Uint64(content[markerSize+1:]); log.recordCount < durableCount {
+		return fmt.Errorf("%w: record_count=%d, but %s shows that %d were durable", ErrCorruptLog, log.recordCount, countName, durableCount)
 	}
 	return nil
 }

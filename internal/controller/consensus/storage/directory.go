@@ -16,7 +16,6 @@ import (
 const (
 	lockName        = "LOCK"
 	logName         = "raft.log"
-	doubtReportName = "writes-in-doubt.txt"
 	snapshotPrefix  = "snapshot-"
 	temporarySuffix = ".tmp"
 	writeBufferSize = 256 << 10
@@ -145,28 +144,6 @@ func (d *Directory) OpenSnapshot(index uint64) (vfs.File, error) {
 // GetSnapshotPath returns the path of the snapshot of index.
 func (d *Directory) GetSnapshotPath(index uint64) string {
 	return d.joinPath(formatSnapshotName(index))
-}
-
-// WriteDoubtReport durably stores the list of writes in doubt.
-func (d *Directory) WriteDoubtReport(report string) error {
-	return d.writeTextFile(doubtReportName, report)
-}
-
-func (d *Directory) writeTextFile(name, content string) error {
-	file, err := d.createFile(func(file vfs.File) (string, error) {
-		_, err := file.Write([]byte(content))
-		return name, err
-	})
-	if err != nil {
-		return err
-	}
-	return file.Close()
-}
-
-// ReadDoubtReport returns the list of writes in doubt, or "" if there is none to read.
-func (d *Directory) ReadDoubtReport() (path, report string) {
-	content, _ := d.readFile(doubtReportName)
-	return d.joinPath(doubtReportName), string(content)
 }
 
 func (d *Directory) readFile(name string) ([]byte, error) {

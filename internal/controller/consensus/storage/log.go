@@ -115,51 +115,43 @@ func (d *Directory) closeLog() {
 // ReadLog returns the merged batches of the log, or nil if there is no log.
 // It drops a torn last record, and returns ErrCorruptLog for any other damage.
 func (d *Directory) ReadLog() (*peerv1.LogBatch, error) {
-	state, _, err := d.ReadLogWithBatchEnds()
-	return state, err
-}
-
-// ReadLogWithBatchEnds is ReadLog that also returns the greatest committed index after each record.
-func (d *Directory) ReadLogWithBatchEnds() (*peerv1.LogBatch, []uint64, error) {
 	path := d.joinPath(logName)
 	file, err := d.fs.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil, nil
+		return nil, nil
 	}
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	defer file.Close()
 	// A killed process can leave a readable record that is not durable yet. A
 	// full disk must not keep a survivor from starting, though.
 	if err := errors.Join(file.Sync(), syncDirectory(d.fs, d.path)); err != nil && !errors.Is(err, syscall.ENOSPC) {
-		return nil, nil, fmt.Errorf("sync %s: %w", path, err)
+		return nil, fmt.Errorf("sync %s: %w", path, err)
 	}
 	content, err := io.ReadAll(file)
 	if err != nil {
-		return nil, nil, fmt.Errorf("read %s: %w", path, err)
+		return nil, fmt.Errorf("read %s: %w", path, err)
 	}
 	state, err := decodeLog(content)
 	if err == nil {
 		err = d.checkRecordCount(state)
 	}
 	if err != nil {
-		return nil, nil, fmt.Errorf("%s: %w", path, err)
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return state.LogBatch, state.batchEnds, nil
+	return state.LogBatch, nil
 }
 
 type decodedLog struct {
 	*peerv1.LogBatch
-	marker []byte
-	// batchEnds has the greatest committed index after each record.
-	batchEnds []uint64
+	marker      []byte
+	recordCount uint64
 }
 
 func decodeLog(content []byte) (*decodedLog, error) {
 	state := &decodedLog{LogBatch: new(peerv1.LogBatch)}
 	reader := record.NewReader(bytes.NewReader(content), 0)
-	var committedIndex uint64
 	for sequence := uint64(0); ; sequence++ {
 		offset := reader.Offset()
 		payload, err := readRecord(reader)
@@ -183,11 +175,7 @@ func decodeLog(content []byte) (*decodedLog, error) {
 		if err := MergeBatch(state.LogBatch, batch); err != nil {
 			return nil, err
 		}
-		committedIndex = max(committedIndex, batch.HardState.Commit)
-		for _, entry := range batch.Overlay {
-			committedIndex = max(committedIndex, entry.Index)
-		}
-		state.batchEnds = append(state.batchEnds, committedIndex)
+		state.recordCount++
 	}
 }
 

@@ -83,6 +83,9 @@ func (t *Transport) receiveMessages(sender ids.Controller, conn *frameConn) erro
 		if err := message.Body.UnmarshalVT(payload); err != nil {
 			return err
 		}
+		if err := t.checkRevision(sender, message.Body.GetStatus()); err != nil {
+			return err
+		}
 		if encoded := message.Body.GetRaft(); encoded != nil {
 			message.Raft, message.Body.Body = new(raftpb.Message), nil
 			if err := proto.Unmarshal(encoded, message.Raft); err != nil {
@@ -91,6 +94,19 @@ func (t *Transport) receiveMessages(sender ids.Controller, conn *frameConn) erro
 		}
 		t.options.Receive(message)
 	}
+}
+
+// checkRevision refuses the Status of an unsupported release. The core accepts no request or vote of a peer before its Status.
+func (t *Transport) checkRevision(sender ids.Controller, status *peerv1.Status) error {
+	if status == nil || status.MaxRevision >= t.options.MinRevision {
+		return nil
+	}
+	err := fmt.Errorf("max_revision=%d, expected at least %d", status.MaxRevision, t.options.MinRevision)
+	t.olderPeerWarning.Do(func() {
+		t.options.Logger.Error("refused a controller older than v0.4.1: stop it, upgrade it, and see `holdfast controller convert --help`",
+			"peer_id", sender, "error", err)
+	})
+	return err
 }
 
 func (t *Transport) sendSnapshot(secured *tls.Conn, epochTag uint64) error {

@@ -16,6 +16,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"golang.org/x/time/rate"
+
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/core"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -48,6 +50,8 @@ type Options struct {
 	// Joining means that there is no committed state to check peers against.
 	// Until FinishJoining, a certificate of the cluster's CA then admits an unknown controller.
 	Joining bool
+	// MinRevision is the least max_revision that a peer may report.
+	MinRevision uint32
 
 	Receive func(core.Message)
 	// Disconnected reports the end of a peer's control connection.
@@ -65,6 +69,8 @@ type Transport struct {
 	options     Options
 	ctx         context.Context
 	credentials atomic.Pointer[pki.Credentials]
+	// olderPeerWarning paces the log of refusals for MinRevision.
+	olderPeerWarning rate.Sometimes
 
 	// mutex is a leaf in every lock order.
 	mutex   sync.Mutex
@@ -93,6 +99,7 @@ type queuedMessage struct {
 // New returns a Transport that stops when ctx is done.
 func New(ctx context.Context, options Options) *Transport {
 	t := &Transport{options: options, ctx: ctx, joining: options.Joining, links: make(map[ids.Controller]*link)}
+	t.olderPeerWarning.Interval = time.Minute
 	t.credentials.Store(options.Credentials)
 	if options.Joining {
 		for _, address := range options.Credentials.Controllers {

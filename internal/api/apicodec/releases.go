@@ -1,0 +1,53 @@
+package apicodec
+
+import (
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+// keyReplacementHeader lists the indexes of an Apply request's puts that have replaces_jwks,
+// separated by commas. A command of v0.4.1 sends it in place of that field.
+const keyReplacementHeader = "Holdfast-Replaces-Jwks"
+
+// DecodeKeyReplacements sets replaces_jwks of the providers that header lists.
+func DecodeKeyReplacements(transaction *apiv1.Transaction, header http.Header) {
+	indexes := strings.Split(strings.Join(header.Values(keyReplacementHeader), ","), ",")
+	for index, object := range transaction.Puts {
+		if object.GetOidcProvider() != nil && slices.Contains(indexes, strconv.Itoa(index)) {
+			object.ReplacesJwks = true
+		}
+	}
+}
+
+func findFieldNumber(message proto.Message, name string) protowire.Number {
+	return message.ProtoReflect().Descriptor().Fields().ByTextName(name).Number()
+}
+
+// ExcludeOlderControllers makes a controller older than v0.4.1 refuse the write in request. It encodes guard_count=0,
+// which is an unknown field to such a controller, and leaves the content the same at any other. That needs no round trip.
+func ExcludeOlderControllers(request *apiv1.ApplyRequest) {
+	if request.DryRun || request.Transaction == nil {
+		return
+	}
+	guardCount := protowire.AppendVarint(protowire.AppendTag(nil, findFieldNumber(request.Transaction, "guard_count"), protowire.VarintType), 0)
+	// Concatenated messages merge.
+	request.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, findFieldNumber(request, "transaction"), protowire.BytesType), guardCount))
+}
+
+// ExplainOlderController returns err, or a clearer error if it is the refusal that ExcludeOlderControllers causes at address.
+func ExplainOlderController(err error, address string) error {
+	guardCount := findFieldNumber(&apiv1.Transaction{}, "guard_count")
+	if err == nil || !strings.Contains(err.Error(), describeUnknownField("Transaction", guardCount)) {
+		return err
+	}
+	return apierror.New(apierror.Unavailable, "controller %s is older than v0.4.1, and this command writes to no such controller: "+
+		"see `holdfast controller convert --help`", address)
+}

@@ -1,0 +1,44 @@
+package apicodec
+
+import (
+	"net/http"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+func TestOnlyListedProvidersReplaceKeys(t *testing.T) {
+	for _, testCase := range []struct {
+		header   http.Header
+		expected [2]bool
+	}{
+		{nil, [2]bool{}},
+		{http.Header{keyReplacementHeader: {""}}, [2]bool{}},
+		{http.Header{keyReplacementHeader: {"1,7"}}, [2]bool{false, true}},
+	} {
+		provider := &apiv1.Object{Body: &apiv1.Object_OidcProvider{OidcProvider: &apiv1.OidcProvider{}}}
+		transaction := &apiv1.Transaction{Puts: []*apiv1.Object{provider, provider.CloneVT()}}
+		DecodeKeyReplacements(transaction, testCase.header)
+		if actual := [2]bool{transaction.Puts[0].ReplacesJwks, transaction.Puts[1].ReplacesJwks}; actual != testCase.expected {
+			t.Errorf("header=%v: replaces_jwks = %v, expected %v", testCase.header, actual, testCase.expected)
+		}
+	}
+}
+
+func TestExclusionOfOlderControllersKeepsTheContent(t *testing.T) {
+	original := &apiv1.ApplyRequest{RequestId: "1", Transaction: &apiv1.Transaction{Prune: true, ExpectedIndex: 7}}
+	sent, received := original.CloneVT(), &apiv1.ApplyRequest{}
+	ExcludeOlderControllers(sent)
+	encoded, err := proto.Marshal(sent)
+	if err != nil || len(encoded) == original.SizeVT() {
+		t.Fatalf("size=%d error=%v, expected a further field", len(encoded), err)
+	}
+	if err := CheckBinaryFields(encoded, received.ProtoReflect().Descriptor()); err != nil {
+		t.Fatal(err)
+	}
+	if err := proto.Unmarshal(encoded, received); err != nil || !proto.Equal(received, original) {
+		t.Errorf("received=%v error=%v, expected %v", received, err, original)
+	}
+}

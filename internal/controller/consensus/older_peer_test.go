@@ -1,0 +1,34 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+)
+
+func TestOlderPeerCountsTowardNoMajority(t *testing.T) {
+	t.Parallel()
+	cluster := newCluster(t, func(member *testMember) { member.maxRevision = 2 }, "east", "west")
+	current, older := cluster.members[0], cluster.members[1]
+	restart := func(olderRevision uint32) {
+		current.crash()
+		older.crash()
+		current.minPeerRevision, older.maxRevision = 2, olderRevision
+		current.start()
+		older.start()
+	}
+	restart(0)
+	waitUntil(t, "the older member hears the current one", func() bool { return older.node().Status().Members[0].Reachable })
+	// An accepted peer would be reachable after one of its four statuses a second.
+	for deadline := time.Now().Add(time.Second); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+		if current.node().Status().Members[1].Reachable {
+			t.Fatal("the member with max_revision=0 is reachable")
+		}
+	}
+	_, err := current.node().Write(t.Context(), "refused", encodeIdentity(t, "refused"), 0)
+	requireError(t, err, apierror.NoQuorum)
+
+	restart(2)
+	cluster.writeIdentities(current, 1)
+}

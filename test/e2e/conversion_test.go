@@ -1,0 +1,69 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"testing"
+)
+
+// TestConversion needs the executable of v0.4.0 in HOLDFAST_V040_BINARY. It is not parallel, because it changes binaryPath.
+func TestConversion(t *testing.T) {
+	currentPath, olderPath := binaryPath, os.Getenv("HOLDFAST_V040_BINARY")
+	if olderPath == "" {
+		t.Skip("HOLDFAST_V040_BINARY is not set")
+	}
+	t.Cleanup(func() { binaryPath = currentPath })
+	binaryPath = olderPath
+	c := startRegionalCluster(t, map[string]int{"central": 1})
+	restartControllers := func() {
+		killNodes(c.Controllers...)
+		c.startNodes(c.Controllers...)
+		c.waitForQuorum(c.Controllers...)
+	}
+	// The new leader's empty entry is no write, so the next restart drops a write that expects its index.
+	restartControllers()
+	index := decodeOutput[struct{ Index uint64 }](c.runAsAdmin("get", "services", "--linearizable")).Index
+	c.applyManifest("kind: Service\nname: dropped\n---\nkind: Identity\nname: dropped\n", "--expected-index", fmt.Sprint(index)).requireExit(0)
+	for _, controller := range c.Controllers {
+		c.runAsAdmin("get", "service", "dropped", "--linearizable", "--controller", controller.API).requireExit(0)
+	}
+	restartControllers()
+	if c.runAsAdmin("get", "service", "dropped", "--linearizable").ExitCode == 0 {
+		t.Fatal("the older release has kept the write")
+	}
+	c.applyManifest("kind: Identity\nname: later\n").requireExit(0)
+	c.enroll("later")
+
+	binaryPath = currentPath
+	if refused := c.createService("refused"); refused.ExitCode == 0 {
+		t.Fatal("the current command has written to an older controller")
+	} else {
+		refused.requireOutput("older than v0.4.1")
+	}
+	c.runAsAdmin("backup", "--out", c.resolvePath("backup"), "--controller", c.Controllers[0].API).requireExit(0)
+	killNodes(c.Controllers...)
+	runController := func(controller *node, command string, flags ...string) commandResult {
+		configFile := c.resolvePath("cluster/" + controller.Name + "/controller.yaml")
+		return runHoldfast(t, append([]string{"controller", command, "--config", configFile}, flags...)...)
+	}
+	first := c.Controllers[0]
+	runController(first, "run").requireOutput("holdfast controller convert")
+	runController(first, "convert", "--confirm").requireOutput("create service dropped", "--backup")
+	converted := runController(first, "convert", "--confirm", "--backup", c.resolvePath("backup"), "-o", "json")
+	fingerprint := decodeOutput[struct{ Fingerprint string }](converted).Fingerprint
+	for _, controller := range c.Controllers[1:] {
+		runController(controller, "convert", "--confirm", "--join", fingerprint).requireExit(0)
+	}
+	killNodes(c.Routers...)
+	for _, upgraded := range append(c.Routers, c.Controllers...) {
+		upgraded.Command[0] = currentPath
+	}
+	c.startNodes(c.Controllers...)
+	c.startNodes(c.Routers...)
+	c.waitForVoters(len(c.Controllers))
+
+	c.runAs("later", "login").requireExit(0)
+	c.runAsAdmin("get", "service", "dropped", "--linearizable").requireExit(0)
+	c.startHost(startEchoServer(t, "127.0.0.1:0").Addr().String())
+	waitForEcho(t, c.startProxy("scanner"))
+}
