@@ -12,10 +12,7 @@ import (
 
 // crossesDrainingRouter judges by the router's configuration, which no controller that is behind can undo.
 func (t *routeTable) crossesDrainingRouter(path protocol.Path) bool {
-	return slices.ContainsFunc(t.drainingRouters, func(id uint32) bool {
-		index := path.Index(ids.Router(id))
-		return index > 0 && index < path.Len()-1
-	})
+	return crossesRouter(path, t.drainingRouters)
 }
 
 // setDrainingRouters asks again for each entry with a route whose drain starts or ends.
@@ -41,7 +38,7 @@ func (e *routeEntry) isDrainOnlySwapped(received *wirev1.RouteEntry) bool {
 		return false
 	}
 	other := &e.routes[1-draining]
-	return !other.isDraining && other.isWorking() && !slices.ContainsFunc(received.Routes, func(each *wirev1.Route) bool { return slices.Equal(each.Routers, other.path.IDs()) })
+	return !other.isDraining && other.isWorking() && !listsPath(received.Routes, other.path)
 }
 
 // moveDrainingCircuits runs at each heartbeat, so it also moves a stream that has come back after a fault of its other route.

@@ -56,9 +56,14 @@ func (e *environment) allowsProbe(now clock.Instant, isAwaited bool) bool {
 	return debt < probeBurst/2 || isAwaited && debt < probeBurst
 }
 
-// sendProbe does nothing, and so costs no credit, if the path of header is empty or lacks its first link.
+// canSend is false if path is empty or lacks its first link.
+func (e *environment) canSend(path protocol.Path) bool {
+	return path.Len() == 1 || path.Len() > 1 && e.links.HasLink(path.At(1))
+}
+
+// sendProbe does nothing, and so costs no credit, unless canSend holds for the path of header.
 func (e *environment) sendProbe(now clock.Instant, header protocol.Header) {
-	if header.Path.Len() == 1 || header.Path.Len() > 1 && e.links.HasLink(header.Path.At(1)) {
+	if e.canSend(header.Path) {
 		e.probeCredit.RecordProbe(now, probeRate)
 		e.sendMessage(now, protocol.FlagUrgent, header, &wirev1.CircuitMessage{RequestId: e.newRequestID(), Body: &wirev1.CircuitMessage_Probe{Probe: &wirev1.Probe{}}})
 	}

@@ -172,7 +172,7 @@ func (t *Ingress) HandleLinkState(now clock.Instant, state *wirev1.LinkState) {
 		t.links.MarkSilentLinks(now)
 		t.routes.suspectEgresses(now, 0)
 		t.routes.restoreDisplacedRoutes(now, peer)
-		t.routes.failRoutes(now, map[protocol.Hop]bool{{From: t.Self, To: peer}: true}, nil)
+		t.routes.failLink(now, protocol.Hop{From: t.Self, To: peer})
 		t.routes.probeSilentEntries(now, now)
 	}
 	t.routes.superviseDirectRoutes(now)

@@ -30,7 +30,8 @@ const (
 	idleWarningDelay = 3 * time.Second
 )
 
-// reachability is what the ingress has observed of a listener. Without a frame from the listener it only rises.
+// reachability is what the ingress has observed of a listener. Only an unanswered probe raises it, never
+// a controller's report, because devices send nothing to a listener that is not reachable.
 //
 //	listenerReachable --a probe is overdue--> listenerSilent --> listenerCutOff --> listenerAbsent
 //	any --a frame arrives--> listenerReachable
@@ -54,6 +55,10 @@ type listenerMonitor struct {
 	timer clock.Timer
 	// firstProbeAt and lastProbeAt are when the probes left that no frame has followed, or 0.
 	firstProbeAt, lastProbeAt clock.Instant
+	// isProbed says that one of them was for the listener. Otherwise the probes of its routes stand in.
+	isProbed bool
+	// isAwaited says that a frame has left since the last arrival which the listener must answer.
+	isAwaited bool
 	// alternativesProbedAt is when a silence last caused a probe of the service's other listeners.
 	alternativesProbedAt clock.Instant
 	// absentAt holds, for each route, when its egress last answered NoListener.
@@ -79,6 +84,7 @@ func (l *listener) computeTimeout(now clock.Instant, roundTrip time.Duration) ti
 
 // awaitAnswer records that a frame left which the listener must answer.
 func (l *listener) awaitAnswer(now clock.Instant) {
+	l.monitor.isAwaited = true
 	if !l.monitor.timer.IsScheduled() {
 		l.Timers.Schedule(&l.monitor.timer, now.Add(l.computeTimeout(now, l.routes.findBestRoundTrip(now))))
 	}
@@ -99,7 +105,7 @@ func (l *listener) probe(now clock.Instant) {
 	}
 	l.Timers.Schedule(&monitor.timer, now.Add(timeout))
 	hasLostEgresses := l.isRetained && max(entry.routes[0].receivedAt, entry.routes[1].receivedAt) < l.offlineAt
-	hasCredit := l.allowsProbe(now, !hasLostEgresses && (!l.isUnreachable() || l.isOffline() || l.service.watchers.Len() > 0))
+	hasCredit := l.allowsProbe(now, !hasLostEgresses && l.isProbeAwaited())
 	if !hasCredit && !hasLostEgresses {
 		return
 	}
@@ -108,6 +114,7 @@ func (l *listener) probe(now clock.Instant) {
 	}
 	monitor.firstProbeAt, monitor.lastProbeAt = cmp.Or(monitor.firstProbeAt, now), now
 	if hasCredit {
+		monitor.isProbed = true
 		entry.useDirectLinks(now)
 		for _, path := range l.listPaths() {
 			l.sendProbe(now, protocol.Header{Path: path, Binding: l.binding})
@@ -124,6 +131,33 @@ func (l *listener) probe(now clock.Instant) {
 				entry.routes[index].probe.firstHopSentAt = now
 			}
 		}
+	}
+}
+
+// isProbeAwaited reports whether a device, or the end of a circuit, waits for the result of a probe.
+// A controller's report alone must not spend the credit with which paused streams are restarted.
+func (l *listener) isProbeAwaited() bool {
+	if l.isUnreachable() {
+		return l.isOffline() || l.service.watchers.Len() > 0
+	}
+	return !l.isRetained || l.monitor.isAwaited || len(l.monitor.heldOpens) > 0
+}
+
+// areRoutesSilent reports whether each route lacks its first link, or has left a probe unanswered.
+func (l *listener) areRoutesSilent(now clock.Instant) bool {
+	return !slices.ContainsFunc(l.routes.routes[:], func(each route) bool {
+		return l.canSend(each.path) && !each.isSilent(now, l.computeTimeout(now, each.roundTrip))
+	})
+}
+
+// discardRouteProbes forgets a silence that only the probes of the routes were to show, because they have not.
+func (l *listener) discardRouteProbes(now clock.Instant) {
+	if monitor := &l.monitor; monitor.firstProbeAt != 0 && !monitor.isProbed {
+		monitor.firstProbeAt, monitor.lastProbeAt = 0, 0
+		if l.isUnreachable() {
+			l.setReachability(now, listenerReachable)
+		}
+		l.probe(now)
 	}
 }
 
@@ -154,6 +188,10 @@ func (l *listener) checkReachability(now clock.Instant) {
 	// The answer may wait in this router's own input.
 	if graceEnd := monitor.firstProbeAt.Add(l.Timers.Lateness.Grace(now)); now < graceEnd {
 		l.Timers.Schedule(&monitor.timer, min(graceEnd, now.Add(maxProbeInterval/8)))
+		return
+	}
+	if !l.isUnreachable() && !monitor.isProbed && !l.areRoutesSilent(now) {
+		l.discardRouteProbes(now)
 		return
 	}
 	if !l.isUnreachable() && l.links.MarkSilentLinks(now) {
@@ -282,8 +320,8 @@ func (l *listener) recordArrival(now clock.Instant, path protocol.Path) int {
 		monitor.penalizedAt = now
 	}
 	l.isRetained = false
-	monitor.firstProbeAt = 0
-	monitor.lastProbeAt = 0
+	monitor.firstProbeAt, monitor.lastProbeAt = 0, 0
+	monitor.isProbed, monitor.isAwaited = false, false
 	l.routes.clearSuspicion(now)
 	l.Timers.Cancel(&monitor.timer)
 	l.setReachability(now, listenerReachable)

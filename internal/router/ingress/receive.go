@@ -144,7 +144,7 @@ func (l *listener) handleUnreachable(now clock.Instant, notice *protocol.Header,
 	// Later notices of the same failure cost no scan, and only renew routeTable.lostAt.
 	link := protocol.Hop{From: failed.At(reporter), To: failed.At(reporter + 1)}
 	if table := l.routes.table; l.routes.routes[index].isUsable(now) || !table.isRecentlyLost(now, link) {
-		table.failRoutes(now, map[protocol.Hop]bool{link: true}, nil)
+		table.failLink(now, link)
 	} else {
 		table.lostAt[link] = now
 	}

@@ -88,8 +88,12 @@ func (t *routeTable) handleProbeAnswer(now clock.Instant, sequence uint64, path 
 		probe.answeredAt = now
 		probe.sentAt = 0
 		entry.clearSuspicion(now)
+		for _, user := range entry.users.Select((*listener).isUnreachable) {
+			user.discardRouteProbes(now)
+		}
 		if probe.slowAnswerCount == maxSlowAnswerCount && now >= probe.nextRerouteAt {
 			probe.nextRerouteAt = now.Add(rerouteInterval)
+			answered.disputedUntil = 0
 			t.avoidRouters(now, path)
 			entry.requestRoutes(now)
 		}

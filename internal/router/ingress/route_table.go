@@ -98,8 +98,9 @@ func (t *routeTable) store(now clock.Instant, entries []*wirev1.RouteEntry, wasR
 			isAccepted = received.IsRedundant || !entry.isRedundant || entry.needsReplacement() || len(t.avoidedRouters) > 0
 		}
 		if isAccepted && len(received.Routes) > 0 && !entry.isDrainOnlySwapped(received) {
-			entry.replaceRoutes(now, received.Routes)
-			entry.isRedundant = received.IsRedundant
+			routes := entry.keepDisputedRoutes(now, received.Routes)
+			entry.replaceRoutes(now, routes)
+			entry.isRedundant = received.IsRedundant && slices.Equal(routes, received.Routes)
 			entry.answeredAt = now
 			if sum := entry.routes[0].roundTrip + entry.routes[1].roundTrip; entry.isRedundant && entry.isComplete() && t.areLinksStable(now) {
 				entry.leastRoundTrips = min(cmp.Or(entry.leastRoundTrips, sum), sum)
@@ -141,28 +142,50 @@ func (t *routeTable) refreshAll() {
 // areLinksStable reports whether routes that work may be replaced. A router that has just started is busy with its neighbors' handshakes.
 func (t *routeTable) areLinksStable(now clock.Instant) bool { return now.Sub(t.linkUpAt) >= downTime }
 
-// failRoutes fails every route over one of lostLinks, in either direction, or through one of the transit routers lostRouters.
-// Both ends of a link report its failure to the controllers themselves.
-func (t *routeTable) failRoutes(now clock.Instant, lostLinks map[protocol.Hop]bool, lostRouters []uint32) {
+// linkSet holds links, each in either direction.
+type linkSet map[protocol.Hop]bool
+
+// listLinksOf returns the links of path that the set holds.
+func (s linkSet) listLinksOf(path protocol.Path) (links []protocol.Hop) {
+	for index := 1; index < path.Len(); index++ {
+		from, to := path.At(index-1), path.At(index)
+		if link := (protocol.Hop{From: from, To: to}); s[link] || s[protocol.Hop{From: to, To: from}] {
+			links = append(links, link)
+		}
+	}
+	return links
+}
+
+// recordLostLinks reports whether path has one of lostLinks.
+func (t *routeTable) recordLostLinks(now clock.Instant, lostLinks linkSet, path protocol.Path) (hasLostLink bool) {
+	links := lostLinks.listLinksOf(path)
+	for _, link := range links {
+		t.lostAt[link] = now
+	}
+	return len(links) > 0
+}
+
+// visitRoutes calls visit, which may fail the route, for every route.
+func (t *routeTable) visitRoutes(now clock.Instant, visit func(entry *routeEntry, index int)) {
 	// Entries in use come last, and so are asked for first.
 	unused := t.entries.Select(func(entry *routeEntry) bool { return !entry.isInUse() })
 	for _, entry := range append(unused, t.entries.Select((*routeEntry).isInUse)...) {
 		for index := range entry.routes {
-			current := &entry.routes[index]
-			for hop := 1; hop < current.path.Len(); hop++ {
-				from, to := current.path.At(hop-1), current.path.At(hop)
-				if hop > 1 && slices.Contains(lostRouters, uint32(from)) {
-					current.avoidedUntil = now.Add(downTime)
-				} else if link := (protocol.Hop{From: from, To: to}); lostLinks[link] || lostLinks[protocol.Hop{From: to, To: from}] {
-					t.lostAt[link] = now
-				} else {
-					continue
-				}
-				entry.failRoute(now, index)
-			}
+			visit(entry, index)
 		}
 		entry.useSpareRoutes(now)
 	}
+}
+
+// failLink fails every route over link, which this router or one on the route has found down.
+// Both ends of a link report its failure to the controllers themselves.
+func (t *routeTable) failLink(now clock.Instant, link protocol.Hop) {
+	lostLinks := linkSet{link: true}
+	t.visitRoutes(now, func(entry *routeEntry, index int) {
+		if t.recordLostLinks(now, lostLinks, entry.routes[index].path) {
+			entry.failRoute(now, index)
+		}
+	})
 }
 
 // handleLinkUp follows a link of this router that has come up, or changed its length.
@@ -182,7 +205,7 @@ func (t *routeTable) handleLinkUp(now clock.Instant) {
 }
 
 func (t *routeTable) recheck(now clock.Instant, changes *wirev1.Changes) {
-	lostLinks := map[protocol.Hop]bool{}
+	lostLinks := linkSet{}
 	for _, lost := range changes.LostLinks {
 		if ids.Router(lost.From) == t.Self || ids.Router(lost.To) == t.Self {
 			t.links.ProbeLinks(now)
@@ -190,7 +213,7 @@ func (t *routeTable) recheck(now clock.Instant, changes *wirev1.Changes) {
 		lostLinks[protocol.Hop{From: ids.Router(lost.From), To: ids.Router(lost.To)}] = true
 	}
 	if len(lostLinks)+len(changes.AvoidedRouters) > 0 {
-		t.failRoutes(now, lostLinks, changes.AvoidedRouters)
+		t.handleLossReport(now, lostLinks, changes.AvoidedRouters)
 	}
 	if changes.HasNewLinks {
 		t.newLinksAt = now

@@ -28,6 +28,8 @@ type route struct {
 	downUntil clock.Instant
 	// avoidedUntil follows a controller's notice about a router of path, and covers the wait for a replacement.
 	avoidedUntil clock.Instant
+	// disputedUntil follows a controller's report that the route is lost. See isDisputed.
+	disputedUntil clock.Instant
 	// isDraining is from the router's configuration, or from the last answer that listed path.
 	isDraining bool
 	// isUnconfirmed says that no controller had heard of each link when the route was added.
@@ -49,6 +51,10 @@ func (r *route) hasFailed() bool { return r.downUntil > r.receivedAt }
 // isWorking reports whether a controller or a frame has confirmed the route, and it has not failed since.
 func (r *route) isWorking() bool {
 	return r.path.Len() > 0 && !r.hasFailed() && (!r.isUnconfirmed || r.receivedAt != 0)
+}
+
+func (r *route) encode() *wirev1.Route {
+	return &wirev1.Route{Routers: r.path.IDs(), RoundTripUs: uint32(r.roundTrip.Microseconds())}
 }
 
 // isMuchSlower reports whether users would notice the difference between two round trips.
@@ -142,7 +148,7 @@ func (e *routeEntry) isInUse() bool {
 func (e *routeEntry) encodeRoutes() (encoded []*wirev1.Route) {
 	for _, current := range e.routes {
 		if current.path.Len() > 0 {
-			encoded = append(encoded, &wirev1.Route{Routers: current.path.IDs(), RoundTripUs: uint32(current.roundTrip.Microseconds())})
+			encoded = append(encoded, current.encode())
 		}
 	}
 	return encoded

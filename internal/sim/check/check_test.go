@@ -37,6 +37,15 @@ func newRead(at time.Duration, linearizable bool, index, firstValue, secondValue
 	}
 }
 
+// newLossyRegion returns the degradation of the lines between routers and the other routers of newCorrectHistory.
+func newLossyRegion(routers ...ids.Router) history.Fault {
+	peers := slices.DeleteFunc([]ids.Router{10, 20, 21, 30, 31}, func(peer ids.Router) bool { return slices.Contains(routers, peer) })
+	return history.Fault{
+		Kind: history.FaultDegrade, Start: 50 * second, End: 70 * second, Routers: routers, PeerRouters: peers,
+		Transit: true, Devices: true, SparesEndpoints: true,
+	}
+}
+
 // newCorrectHistory passes every check. East is dead from 30 s to 200 s, so the
 // survivors' leases end at 90 s and their reads and dials at 150 s.
 func newCorrectHistory() *history.History {
@@ -137,6 +146,7 @@ func TestRulingsExemptEvents(t *testing.T) {
 		"a stream may stall within a planned overload": func(h *history.History) {
 			h.Runs[0].Overloads, h.Gaps[0].Stream = []history.Window{{Start: 49 * second, End: 52 * second}}, 1
 		},
+		"a stream may stall across a lossy line": func(h *history.History) { h.Faults[1] = newLossyRegion(20, 31) },
 		"a circuit may be held for 60 s": func(h *history.History) {
 			h.Residues = []history.Residue{{ClosedAt: 301 * second, At: 360 * second, CircuitCount: 1}}
 		},
@@ -267,6 +277,11 @@ var violations = []violation{
 
 	{"two owners", "P5", "one owner", func(h *history.History) { h.OwnershipViolations = make([]history.OwnershipViolation, 1) }},
 	{"intact stream stalls", "P5", "keeps flowing", func(h *history.History) { h.Gaps[0].Stream = 1 }},
+	{"stream stalls beside a lossy region", "P5", "keeps flowing", func(h *history.History) {
+		h.Faults[1] = newLossyRegion(20, 11, 31)
+		h.Gaps[0].Stream = 1
+	}},
+	{"stream stalls within a lossy region", "P5", "keeps flowing", func(h *history.History) { h.Faults[1] = newLossyRegion(10, 20, 30) }},
 	{"stall outlasts a planned overload", "P5", "keeps flowing", func(h *history.History) {
 		h.Runs[0].Overloads, h.Gaps[0].Stream = []history.Window{{Start: 49 * second, End: 51 * second}}, 1
 	}},

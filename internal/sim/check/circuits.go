@@ -40,15 +40,40 @@ func sharesRouter(path, routers []ids.Router) bool {
 	return slices.ContainsFunc(path, func(router ids.Router) bool { return slices.Contains(routers, router) })
 }
 
+// crossesFault reports whether a link of path has one end on each side of a cut or degradation.
+func crossesFault(path []ids.Router, fault history.Fault) bool {
+	separates := func(target, peer ids.Router) bool {
+		return slices.Contains(fault.Routers, target) && slices.Contains(fault.PeerRouters, peer)
+	}
+	for index := 1; index < len(path); index++ {
+		if separates(path[index-1], path[index]) || separates(path[index], path[index-1]) {
+			return true
+		}
+	}
+	return false
+}
+
+// touchesStream reports whether fault, which breaks paths, can interrupt the first path of stream.
+func (a *Analysis) touchesStream(fault history.Fault, stream history.Stream) bool {
+	// After a fault, a device may use a router of another site, and its connection to that router is not recorded.
+	mayBeDisplaced := slices.ContainsFunc(a.Faults, func(earlier history.Fault) bool {
+		return breaksPaths(earlier) && earlier.Start-a.run.Skew <= stream.Start
+	})
+	switch {
+	case len(stream.Path) == 0:
+		return true
+	case fault.SparesEndpoints && !mayBeDisplaced:
+		return crossesFault(stream.Path, fault)
+	}
+	return actsOnEndpoints(fault) || sharesRouter(stream.Path, fault.Routers)
+}
+
 // findFirstBreak returns when a fault first touched the stream's first path,
 // or history.Forever. Its later paths are not recorded.
 func (a *Analysis) findFirstBreak(stream history.Stream) time.Duration {
 	first := history.Forever
 	for _, fault := range a.Faults {
-		if !breaksPaths(fault) || fault.End+recoveryAllowance < stream.Start {
-			continue
-		}
-		if len(stream.Path) == 0 || actsOnEndpoints(fault) || sharesRouter(stream.Path, fault.Routers) {
+		if breaksPaths(fault) && fault.End+recoveryAllowance >= stream.Start && a.touchesStream(fault, stream) {
 			first = min(first, fault.Start-a.run.Skew)
 		}
 	}

@@ -18,12 +18,12 @@ import (
 // is its record type's name and one zstd frame for each column, each prefixed
 // by its length, and is itself prefixed by its length.
 const (
-	fileHeader    = "holdfast-history/3\n"
+	fileHeader    = "holdfast-history/4\n"
 	fileExtension = ".history"
 )
 
 // olderFileHeaders mark files whose records lack the last fields.
-var olderFileHeaders = []string{"holdfast-history/1\n", "holdfast-history/2\n"}
+var olderFileHeaders = []string{"holdfast-history/1\n", "holdfast-history/2\n", "holdfast-history/3\n"}
 
 // flushInterval bounds what is lost if the recording process itself is killed.
 // A shorter one makes blocks too small to compress.

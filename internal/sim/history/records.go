@@ -161,6 +161,8 @@ type Fault struct {
 	PeerRouters     []ids.Router
 	// DataCenter is set if the target's role is data_center.
 	DataCenter bool
+	// SparesEndpoints is set for a cut or degradation that leaves each host and each site on the side of its own routers.
+	SparesEndpoints bool
 }
 
 // Access is the scenario's ground truth about a dial.

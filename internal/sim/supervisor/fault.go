@@ -105,6 +105,7 @@ func (s *supervisor) describeEpisode(kind history.FaultKind, episode *timeline.E
 	}
 	record.PeerControllers, record.PeerRouters = s.listObjectIDs(peers)
 	record.Devices = record.Devices || len(record.PeerControllers)+len(record.PeerRouters) < len(peers)
+	record.SparesEndpoints = episode.Fault.Action.IsNetworkFault() && !episode.SeparatesEndpoints(s.Plan)
 	return record
 }
 

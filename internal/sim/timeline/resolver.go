@@ -44,6 +44,15 @@ func (e *Episode) Includes(node plan.NodeID) bool {
 	return found
 }
 
+// SeparatesEndpoints reports whether a network fault lies between a host or a site and one of its own routers.
+func (e *Episode) SeparatesEndpoints(p *plan.Plan) bool {
+	return slices.ContainsFunc(slices.Concat(p.Hosts, p.Sites), func(endpoint plan.NodeID) bool {
+		return slices.ContainsFunc(p.Nodes[endpoint].Routers, func(router plan.NodeID) bool {
+			return e.separates(endpoint, router) || e.separates(router, endpoint)
+		})
+	})
+}
+
 // Scores has a measurement of each candidate of a measured target. The highest is picked.
 type Scores map[plan.NodeID]uint64
 
