@@ -121,7 +121,8 @@ func (c *Client) buildBlockRequest(ctx context.Context, identity string) (*apiv1
 	}
 	request := &apiv1.BlockRequest{Identity: identity, OperationId: rand.Uint64(), MinIndex: c.Index()}
 	for _, object := range listed.GetObjects() {
-		request.IdentityId = object.GetIdentity().GetId()
+		// A person's provider may know them by a newer name.
+		request.Identity, request.IdentityId = object.GetIdentity().GetName(), object.GetIdentity().GetId()
 	}
 	return request, nil
 }

@@ -61,9 +61,9 @@ type User struct {
 	Name string
 	// UnverifiedName is set if Name is empty because the provider must be configured to verify it.
 	UnverifiedName error
-	// issuedAt is the zero Time if the token has no iat.
-	issuedAt  time.Time
-	ExpiresAt time.Time
+	// IssuedAtMs is the token's iat, or 0. Some providers backdate it, so it compares only with another token's.
+	IssuedAtMs int64
+	ExpiresAt  time.Time
 	// Attributes is sorted, without duplicates.
 	Attributes []string
 	// Role is the greatest that a mapping grants. RoleClaim is that mapping's claim, or nil.

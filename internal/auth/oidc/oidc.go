@@ -99,11 +99,12 @@ func (t *Token) Verify(provider *apiv1.OidcProvider, clusterTime time.Time) (*Us
 	case len(t.claims.Audience) > 1 && claims["azp"] != provider.Audience:
 		return nil, fmt.Errorf("ID token is also for another client, and its azp is not %q", provider.Audience)
 	}
+	issuedAtMs := max(0, t.claims.IssuedAt.Time().UnixMilli())
 	if err := checkRequiredClaims(provider, claims); err != nil {
-		return nil, ExclusionError{err, &User{Subject: t.claims.Subject, issuedAt: t.claims.IssuedAt.Time()}}
+		return nil, ExclusionError{err, &User{Subject: t.claims.Subject, IssuedAtMs: issuedAtMs}}
 	}
 	user := newUser(provider, t.claims.Subject, claims)
-	user.issuedAt, user.ExpiresAt = t.claims.IssuedAt.Time(), t.claims.Expiry.Time()
+	user.IssuedAtMs, user.ExpiresAt = issuedAtMs, t.claims.Expiry.Time()
 	return user, nil
 }
 
@@ -112,11 +113,6 @@ type ExclusionError struct {
 	error
 	// User has no role and no attributes.
 	User *User
-}
-
-// IsIssuedBefore reports whether the token's iat precedes clusterTimeMs by more than maxClockSkew.
-func (u *User) IsIssuedBefore(clusterTimeMs int64) bool {
-	return !u.issuedAt.IsZero() && u.issuedAt.Add(maxClockSkew).UnixMilli() < clusterTimeMs
 }
 
 func (t *Token) verifySignature(provider *apiv1.OidcProvider) (claimSet, error) {

@@ -32,6 +32,10 @@ func (s *Server) List(ctx context.Context, request *apiv1.ListRequest) (*apiv1.L
 			response.Objects, response.Truncated = append(response.Objects, objects...), response.Truncated || more
 		} else if object := snapshot.Get(kind, request.Name); object != nil {
 			response.Objects = append(response.Objects, object)
+		} else if kind == apiv1.Kind_KIND_IDENTITY {
+			if identity, found := snapshot.FindRenamedIdentity(request.Name); found {
+				response.Objects = append(response.Objects, snapshot.Get(kind, identity.Name))
+			}
 		}
 	}
 	if request.Name != "" && len(response.Objects) == 0 {

@@ -102,7 +102,7 @@ func (s *Server) BuildStatus() *apiv1.ClusterStatus {
 		}
 		status.Members = append(status.Members, described)
 	}
-	status.ProviderWarnings = s.ListProviderWarnings()
+	status.ProviderWarnings = append(s.ListProviderWarnings(), listNameWarnings(s.Store.Current())...)
 	raftMembers := includeLostVoters(status.Members, raft)
 	status.Warnings = slices.Concat(listWarnings(status, raftMembers), listConsensusWarnings(raft), s.Gateway.ListWarnings(), s.Mismatches.ListWarnings(), status.ProviderWarnings)
 	// The warnings precede this, because such a majority may still renew the lease.

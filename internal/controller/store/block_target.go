@@ -32,7 +32,8 @@ func TrimDeviceName(name string) string {
 	return name[:start] + domain
 }
 
-// ListNamedIdentities returns the identities that a block of name covers. An unknown name may be a newer device of a known person.
+// ListNamedIdentities returns the identities that a block of name covers. An unknown name may be a newer device of a known person,
+// or the name that the provider now gives to one.
 func (s *Snapshot) ListNamedIdentities(name string) []Identity {
 	if identity, found := s.IdentityByName(name); found {
 		return s.ListSubjectIdentities(identity.ID)
@@ -42,6 +43,9 @@ func (s *Snapshot) ListNamedIdentities(name string) []Identity {
 		if TrimDeviceName(s.identities.findName(id)) == personName {
 			return s.listIssuerIdentities(staff)
 		}
+	}
+	if identity, found := s.FindRenamedIdentity(name); found {
+		return s.listIssuerIdentities(identity.Staff)
 	}
 	return nil
 }

@@ -30,6 +30,8 @@ type Identity struct {
 	BlockedMs int64
 	// Role is granted by the configuration. MappedRole only records what an ID token last granted.
 	Role, MappedRole apiv1.Role
+	// RecordedClaims is shared, and may be nil.
+	RecordedClaims *apiv1.RecordedClaims
 }
 
 // blockTimes holds the fields of Identity that few identities have.
@@ -94,6 +96,7 @@ type identityTable struct {
 	names            persistent.NameIndex
 	attributes       attributeSets
 	staff            persistent.Vector[*apiv1.Staff]
+	claims           persistent.Vector[*apiv1.RecordedClaims]
 	blockTimes       persistent.Vector[blockTimes]
 	rowCount         int
 	usableAdminCount int
@@ -130,7 +133,7 @@ func (t *identityTable) findIdentity(id uint32) (Identity, bool) {
 	return Identity{
 		ID: ids.Identity(id), Name: page.readName(row), Attributes: t.attributes.findAttributes(row.attributeSet),
 		PublicKey: row.publicKey, KeyIndex: row.keyIndex, Staff: t.staff.Get(id), UnblockedMs: times.unblockedMs, BlockedMs: times.blockedMs,
-		Role: row.readRole(roleShift), MappedRole: row.readRole(mappedRoleShift),
+		Role: row.readRole(roleShift), MappedRole: row.readRole(mappedRoleShift), RecordedClaims: t.claims.Get(id),
 		Enrolled: row.has(flagEnrolled), SelfEnrolled: row.has(flagSelfEnrolled), Admin: row.has(flagAdmin), Blocked: row.has(flagBlocked),
 	}, true
 }
@@ -162,7 +165,7 @@ func (t *identityTable) fillMessage(identity *apiv1.Identity, id uint32, page *i
 	*identity = apiv1.Identity{
 		Id: id, Name: page.readName(row), Attributes: t.attributes.findAttributes(row.attributeSet),
 		Admin: trueOrNil(row.has(flagAdmin)), Blocked: trueOrNil(row.has(flagBlocked)),
-		Staff: t.staff.Get(id), SelfEnrolled: row.has(flagSelfEnrolled), KeyIndex: row.keyIndex,
+		Staff: t.staff.Get(id), SelfEnrolled: row.has(flagSelfEnrolled), KeyIndex: row.keyIndex, RecordedClaims: t.claims.Get(id),
 		UnblockedMs: times.unblockedMs, BlockedMs: times.blockedMs, MappedRole: row.readRole(mappedRoleShift),
 	}
 	if role := row.readRole(roleShift); role != apiv1.Role_ROLE_UNSPECIFIED {
@@ -248,7 +251,8 @@ func (t *identityTable) putBody(owner persistent.Owner, body Body) bool {
 	}
 	times := blockTimes{identity.BlockedMs, identity.UnblockedMs}
 	isNew := previous.nameLength == 0
-	if !isNew && next == previous && t.staff.Get(identity.Id).EqualVT(identity.Staff) && t.blockTimes.Get(identity.Id) == times {
+	hasSameStaff := t.staff.Get(identity.Id).EqualVT(identity.Staff) && t.claims.Get(identity.Id).EqualVT(identity.RecordedClaims)
+	if !isNew && next == previous && hasSameStaff && t.blockTimes.Get(identity.Id) == times {
 		return false
 	}
 	page := t.pages.Edit(owner, identity.Id)
@@ -258,6 +262,7 @@ func (t *identityTable) putBody(owner persistent.Owner, body Body) bool {
 	}
 	t.replaceRow(&page.rows[identity.Id%persistent.PageSize], next)
 	t.staff.Set(owner, identity.Id, identity.Staff)
+	t.claims.Set(owner, identity.Id, identity.RecordedClaims)
 	t.blockTimes.Set(owner, identity.Id, times)
 	t.hashSum += t.hashIdentity(identity.Id) - previousHash
 	if isNew {
@@ -280,6 +285,7 @@ func (t *identityTable) remove(owner persistent.Owner, id uint32) {
 	t.hashSum -= t.hashIdentity(id)
 	t.names.Delete(owner, t.findName(id), t.findName)
 	t.staff.Set(owner, id, nil)
+	t.claims.Set(owner, id, nil)
 	t.blockTimes.Set(owner, id, blockTimes{})
 	page := t.pages.Edit(owner, id)
 	row := &page.rows[id%persistent.PageSize]

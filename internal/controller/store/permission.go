@@ -46,16 +46,8 @@ func (s *Snapshot) ResolvePermission(actor *apiv1.Actor) Permission {
 	case identity.Admin:
 		return PermissionAdminister
 	}
-	role := identity.Role
-	for _, mapping := range s.OIDCProvider(identity.Staff.GetProvider()).GetMappings() {
-		isMapped := func(claim *apiv1.Claim) bool {
-			return mapping.Claim == claim.GetClaim() && mapping.Value == claim.GetValue()
-		}
-		if isMapped(actor.Claim) || slices.ContainsFunc(actor.OtherClaims, isMapped) {
-			role = max(role, mapping.Role)
-		}
-	}
-	return rolePermissions[role]
+	claims := append([]*apiv1.Claim{actor.Claim}, actor.OtherClaims...)
+	return rolePermissions[max(identity.Role, resolveMappedRole(s.OIDCProvider(identity.Staff.GetProvider()), claims))]
 }
 
 // SetActor makes the log check transaction against the rights of actor, which may be nil.

@@ -139,14 +139,13 @@ func (s *Snapshot) keepClaimedAttributes(identity *apiv1.Identity) {
 }
 
 // checkAttributesClaimed refuses a new attribute for an identity whose every login checks its attributes against the ID token.
-// It accepts those that the provider grants to everyone.
 func (s *Snapshot) checkAttributesClaimed(identity *apiv1.Identity) error {
 	if s.providers.size() == 0 {
 		return nil
 	}
 	stored, _ := s.IdentityByName(identity.Name)
 	isNew := func(attribute string) bool {
-		return !slices.Contains(stored.Attributes, attribute) && !slices.Contains(s.OIDCProvider(stored.Staff.Provider).GetAttributes(), attribute)
+		return !slices.Contains(stored.Attributes, attribute) && !s.isAttributeGranted(&stored, attribute)
 	}
 	if !stored.SelfEnrolled || stored.Staff == nil || !slices.ContainsFunc(identity.Attributes, isNew) {
 		return nil

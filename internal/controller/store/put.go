@@ -153,7 +153,7 @@ func (e *edit) mergeIdentity(identity *apiv1.Identity) error {
 	identity.Attributes = sortUnique(identity.Attributes)
 	identity.Admin, identity.Blocked = cmp.Or(identity.Admin, stored.Admin), cmp.Or(identity.Blocked, stored.Blocked)
 	identity.Staff, identity.SelfEnrolled = cmp.Or(identity.Staff, stored.Staff), stored.SelfEnrolled
-	identity.Role, identity.MappedRole = cmp.Or(identity.Role, stored.Role), stored.MappedRole
+	identity.Role, identity.MappedRole, identity.RecordedClaims = cmp.Or(identity.Role, stored.Role), stored.MappedRole, stored.RecordedClaims
 	identity.BlockedMs, identity.UnblockedMs = stored.BlockedMs, stored.UnblockedMs
 	if stored.GetBlocked() && !identity.GetBlocked() {
 		e.liftBlock(identity)

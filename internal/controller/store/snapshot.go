@@ -58,9 +58,6 @@ type Snapshot struct {
 	// deletions holds recent deletions of identities, at most one for each name. No outcome depends on it.
 	deletions      table[*apiv1.IdentityDeletion]
 	lastDeletionID uint32
-	// roleTimesMs maps an identity's ID to the log's time of the last change of its MappedRole
-	// since any provider changed. It is not stored, and no outcome depends on it.
-	roleTimesMs persistent.Vector[int64]
 	// unknownKeys is shared by the snapshots that have the same providers. It is not replicated.
 	unknownKeys *oidc.UnknownKeys
 	// roleChanges is shared by a snapshot and its successors. It is not replicated.

@@ -15,7 +15,7 @@ import (
 
 // BuildStaffEnrollment verifies an ID token and returns the update that enrolls
 // publicKey for its subject. The identity is named after the provider's name
-// claim, followed by "+" and deviceName if that is not empty. An empty providerName selects the first that accepts the token.
+// claim at the subject's first enrollment, followed by "+" and deviceName if that is not empty. An empty providerName selects the first that accepts the token.
 func (s *Snapshot) BuildStaffEnrollment(providerName, idToken, deviceName string, publicKey []byte, clusterTime time.Time) (*apiv1.Update, error) {
 	token, err := oidc.ParseToken(idToken)
 	if err != nil {
@@ -29,7 +29,7 @@ func (s *Snapshot) BuildStaffEnrollment(providerName, idToken, deviceName string
 		}
 		user, verifyError := token.Verify(provider, clusterTime)
 		if verifyError == nil {
-			return buildEnrollStaff(provider, user, deviceName, publicKey)
+			return s.buildEnrollStaff(provider, user, deviceName, publicKey)
 		}
 		s.queueExclusion(provider, verifyError)
 		err = newUnauthenticated(verifyError)
@@ -37,7 +37,7 @@ func (s *Snapshot) BuildStaffEnrollment(providerName, idToken, deviceName string
 	return nil, err
 }
 
-func buildEnrollStaff(provider *apiv1.OidcProvider, user *oidc.User, deviceName string, publicKey []byte) (*apiv1.Update, error) {
+func (s *Snapshot) buildEnrollStaff(provider *apiv1.OidcProvider, user *oidc.User, deviceName string, publicKey []byte) (*apiv1.Update, error) {
 	// v0.2.0 could commit a provider that is not restricted.
 	if err := cmp.Or(oidc.CheckRestricted(provider), user.OmittedClaim, user.UnverifiedName); err != nil {
 		return nil, newUnauthenticated(err)
@@ -45,12 +45,17 @@ func buildEnrollStaff(provider *apiv1.OidcProvider, user *oidc.User, deviceName 
 	if user.Name == "" {
 		return nil, apierror.New(apierror.Unauthenticated, "ID token lacks a verified value for the name claim of provider %q", provider.Name)
 	}
+	staff, deviceSuffix := &apiv1.Staff{Provider: provider.Name, Subject: user.Subject}, ""
 	if deviceName != "" {
-		user.Name += "+" + deviceName
+		deviceSuffix = "+" + deviceName
+	}
+	personName := s.selectPersonName(staff, convertNameClaim(user.Name), deviceSuffix)
+	if err := cmp.Or(ValidateName("name claim", personName), s.checkPersonName(staff, personName)); err != nil {
+		return nil, err
 	}
 	update := &apiv1.Update{Body: &apiv1.Update_EnrollStaff{EnrollStaff: &apiv1.EnrollStaff{
-		Name: user.Name, Staff: &apiv1.Staff{Provider: provider.Name, Subject: user.Subject},
-		Attributes: user.Attributes, MappedRole: user.Role, PublicKey: publicKey,
+		Name: personName + deviceSuffix, Staff: staff, Attributes: user.Attributes, PublicKey: publicKey,
+		MappedRole: user.Role, Claims: s.newTokenRecord(user).claims,
 	}}}
 	return update, validateUpdate(update)
 }
@@ -113,15 +118,6 @@ func (s *Snapshot) CheckStaffLogin(identity *Identity, idToken string, clusterTi
 
 func newUnauthenticated(cause error) error {
 	return apierror.New(apierror.Unauthenticated, "%v", cause)
-}
-
-func (e *edit) setMappedRole(request *apiv1.SetMappedRole) error {
-	identity := e.identities.findMessage(request.IdentityId)
-	if identity.GetStaff() == nil {
-		return apierror.New(apierror.NotFound, "no staff identity has id=%d", request.IdentityId)
-	}
-	e.assignMappedRole(identity, request.Role)
-	return e.write(apiv1.Kind_KIND_IDENTITY, identity)
 }
 
 func (e *edit) setProviderKeys(request *apiv1.SetProviderKeys) error {

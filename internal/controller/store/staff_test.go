@@ -81,6 +81,7 @@ func TestStaffEnrollAndLogInWhileTheProviderIsDown(t *testing.T) {
 		}
 		return &apiv1.Transaction{Updates: []*apiv1.Update{update}}
 	}
+	concurrentEnrollment := buildEnrollment(otherSubject)
 	f.apply(buildEnrollment(member))
 	ada := f.findIdentity("ada@example.com+laptop")
 	if !slices.Equal(ada.Attributes, []string{"scanner", "staff"}) || !f.CanDial(ada.ID, 1) {
@@ -102,7 +103,10 @@ func TestStaffEnrollAndLogInWhileTheProviderIsDown(t *testing.T) {
 			t.Errorf("%s: error = %v, expected %v", name, err, testCase.expected)
 		}
 	}
-	f.expectRefusal(buildEnrollment(otherSubject), apierror.Conflict, "does not belong")
+	f.expectRefusal(concurrentEnrollment, apierror.Conflict, "does not belong")
+	f.apply(BuildActivation())
+	concurrentEnrollment.Updates[0].GetEnrollStaff().Name = "ada@example.com+phone"
+	f.expectRefusal(concurrentEnrollment, apierror.Conflict, "does not belong")
 
 	f.apply(buildEnrollment(formerMember))
 	if ada = f.findIdentity(ada.Name); f.CanDial(ada.ID, 1) || f.CheckStaffLogin(&ada, formerMember, now) != nil {

@@ -174,7 +174,6 @@ func (e *edit) recordChanges() {
 	}
 	if e.versions[apiv1.Kind_KIND_OIDC_PROVIDER] == e.index {
 		e.unknownKeys = &oidc.UnknownKeys{}
-		e.roleTimesMs = persistent.Vector[int64]{}
 	}
 	e.recordRevocations()
 }

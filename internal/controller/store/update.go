@@ -139,6 +139,12 @@ func (e *edit) enrollStaff(request *apiv1.EnrollStaff) error {
 	identity := e.identities.findMessage(e.identities.findID(request.Name))
 	switch {
 	case identity == nil:
+		if e.revision >= Revision3 {
+			// Another subject may have taken the name since the proposer checked it.
+			if err := e.checkPersonName(request.Staff, TrimDeviceName(request.Name)); err != nil {
+				return err
+			}
+		}
 		if identity, err = e.newSelfEnrolledIdentity(request.Name, request.Attributes); err != nil {
 			return err
 		}
@@ -148,7 +154,9 @@ func (e *edit) enrollStaff(request *apiv1.EnrollStaff) error {
 	case identity.SelfEnrolled:
 		identity.Attributes = sortUnique(request.Attributes)
 	}
-	e.assignMappedRole(identity, request.MappedRole)
+	if err := e.recordEnrollmentToken(identity, request); err != nil {
+		return err
+	}
 	return e.enrollIdentity(identity, request.PublicKey)
 }
 
