@@ -47,12 +47,8 @@ type association struct {
 
 	// expiresAt is when the streams are reset, unless the ingress is heard before.
 	expiresAt clock.Instant
-	// resumeDeadline bounds the time to resume on a closed circuit. From the end of a long silence until an audit is
-	// answered, it is the expiresAt of that silence, because any circuit may have closed at its start. Otherwise it is clock.Never.
-	resumeDeadline clock.Instant
-	// heardSequences holds the circuits that have carried a frame since that silence, and are exempt from resumeDeadline.
-	// It is nil while resumeDeadline is clock.Never.
-	heardSequences map[uint64]bool
+	// lastSilence is the last long silence of the ingress, until an audit is answered after it. Otherwise it is zero.
+	lastSilence silence
 	// isLost says that a controller has reported the end of the ingress since it was last heard.
 	isLost bool
 	audit  auditState
@@ -60,12 +56,22 @@ type association struct {
 	timer clock.Timer
 }
 
+// silence is a period in which a listener heard nothing from an ingress.
+type silence struct {
+	endedAt clock.Instant
+	// expiresAt is when the streams would have been reset if it had lasted. It is 0 only in the zero value.
+	expiresAt clock.Instant
+}
+
+// covers reports whether the silence may have hidden an event.
+func (s silence) covers(eventAt clock.Instant) bool { return s.expiresAt != 0 && eventAt < s.endedAt }
+
 // getOrCreateAssociation returns the association of header.
 func (l *Listener) getOrCreateAssociation(now clock.Instant, header *protocol.Header) *association {
 	key := getAssociationKey(header)
 	found := l.associations.Get(key)
 	if found == nil {
-		found = &association{associationKey: key, listener: l, expiresAt: clock.Never, resumeDeadline: clock.Never}
+		found = &association{associationKey: key, listener: l, expiresAt: clock.Never}
 		found.timer.Fire = found.handleTimer
 		found.recordContact(now)
 		found.scheduleAudit(now)
@@ -76,8 +82,9 @@ func (l *Listener) getOrCreateAssociation(now clock.Instant, header *protocol.He
 
 // recordContact records that the ingress is alive, and reaches the listener.
 func (a *association) recordContact(now clock.Instant) {
-	if a.expiresAt < now.Add(protocol.ResumeTimeout) {
-		a.resumeDeadline, a.heardSequences = a.expiresAt, map[uint64]bool{}
+	// The audit that finds the closed circuits may follow one retry later.
+	if a.expiresAt < now.Add(auditRetryInterval+protocol.ResumeTimeout) {
+		a.lastSilence = silence{endedAt: now, expiresAt: a.expiresAt}
 	}
 	a.isLost, a.audit.unansweredAt = false, clock.Never
 	a.expiresAt = now.Add(protocol.AuditTimeout)
@@ -88,9 +95,6 @@ func (a *association) recordContact(now clock.Instant) {
 func (a *association) learnRoutes(now clock.Instant, header *protocol.Header, isNewest bool) stream.Route {
 	if isNewest {
 		a.recordContact(now)
-		if a.heardSequences != nil {
-			a.heardSequences[header.Sequence] = true
-		}
 	}
 	if header.Alternate.Len() > 0 {
 		a.learnPath(now, header.Alternate.Reverse())

@@ -35,7 +35,7 @@ func (a *association) scheduleAudit(now clock.Instant) {
 	jitter := time.Duration(a.listener.endpoint.config.Random.Int64N(int64(auditRetryInterval)))
 	a.audit.dueAt = now.Add(protocol.AuditInterval - jitter)
 	a.audit.retryCount = 0
-	a.resumeDeadline, a.heardSequences = clock.Never, nil
+	a.lastSilence = silence{}
 	clear(a.audit.isTried[:])
 	a.scheduleTimer()
 }
@@ -131,7 +131,7 @@ func (a *association) handleAuditReply(now clock.Instant, requestID uint64, repl
 		}
 	}
 	a.routes.RetireUnseen(now.Add(-auditRetryInterval))
-	a.closeCircuits(now, reply.UnknownSequences, errUnknownCircuit, protocol.ResumeTimeout)
+	a.closeCircuits(now, reply.UnknownSequences, reply.UnknownAgesMs, errUnknownCircuit, protocol.ResumeTimeout)
 	if index := slices.Index(a.audit.unanswered, requestID); index >= 0 {
 		if a.audit.unanswered = slices.Delete(a.audit.unanswered, index, index+1); len(a.audit.unanswered) == 0 {
 			a.scheduleAudit(now)
@@ -139,23 +139,31 @@ func (a *association) handleAuditReply(now clock.Instant, requestID uint64, repl
 	}
 }
 
-func (a *association) closeCircuits(now clock.Instant, sequences []uint64, cause error, resumeWithin time.Duration) {
-	for _, sequence := range sequences {
+// closeCircuits applies the ingress's report of closed circuits. agesMs is as in wirev1.Closed.
+func (a *association) closeCircuits(now clock.Instant, sequences []uint64, agesMs []uint32, cause error, resumeWithin time.Duration) {
+	for index, sequence := range sequences {
+		closedAt := now
+		if index < len(agesMs) {
+			closedAt = now.Add(-time.Duration(agesMs[index]) * time.Millisecond)
+		}
 		if host := a.streams.Get(sequence); host != nil {
-			host.closeCircuit(now, cause, a.limitResumeTime(now, sequence, resumeWithin))
+			host.closeCircuit(now, cause, a.computeResumeDeadline(now, closedAt, resumeWithin).Sub(now))
 		}
 	}
 }
 
-// limitResumeTime returns the time to resume for the stream of a closed circuit, where the ingress allows resumeWithin.
-func (a *association) limitResumeTime(now clock.Instant, sequence uint64, resumeWithin time.Duration) time.Duration {
-	switch {
-	case a.isLost:
-		return a.expiresAt.Sub(now)
-	case a.heardSequences[sequence]:
-		return min(resumeWithin, a.expiresAt.Sub(now))
+// computeResumeDeadline returns when the stream of a circuit that closed at closedAt is reset, unless it resumes.
+// Its client gets resumeWithin from now. If a silence has delayed the report, the stream ends when that silence
+// would have ended it, but never within resumeWithin of closedAt.
+func (a *association) computeResumeDeadline(now, closedAt clock.Instant, resumeWithin time.Duration) clock.Instant {
+	if a.isLost {
+		return a.expiresAt
 	}
-	return min(resumeWithin, min(a.expiresAt, a.resumeDeadline).Sub(now))
+	deadline := min(now.Add(resumeWithin), a.expiresAt)
+	if a.lastSilence.covers(closedAt) {
+		deadline = min(deadline, a.lastSilence.expiresAt)
+	}
+	return max(deadline, closedAt.Add(resumeWithin))
 }
 
 func (l *Listener) handleMessage(now clock.Instant, header *protocol.Header, body []byte) {
@@ -183,7 +191,7 @@ func (l *Listener) handleMessage(now clock.Instant, header *protocol.Header, bod
 	case *wirev1.CircuitMessage_Closed:
 		closed := content.Closed
 		resumeWithin := min(cmp.Or(time.Duration(closed.ResumeWithinMs)*time.Millisecond, protocol.ResumeTimeout), protocol.ResumeTimeout)
-		found.closeCircuits(now, closed.Sequences, cmp.Or[error](apierror.FromProto(closed.Error), errUnknownCircuit), resumeWithin)
+		found.closeCircuits(now, closed.Sequences, closed.AgesMs, cmp.Or[error](apierror.FromProto(closed.Error), errUnknownCircuit), resumeWithin)
 	}
 }
 

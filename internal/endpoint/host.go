@@ -66,7 +66,6 @@ func (h *hostEnd) leaveCircuit(now clock.Instant) {
 	if h.association != nil {
 		h.Detach(now)
 		h.association.streams.Delete(h.sequence)
-		delete(h.association.heardSequences, h.sequence)
 		h.association = nil
 	}
 }

@@ -85,6 +85,7 @@ func (c *circuit) remove(now clock.Instant, reason *apiv1.Error) {
 	client, target := c.client, c.listener
 	if reason != nil {
 		client.links.DropFlow(c.path, protocol.Flow{Ingress: client.Self, Identity: client.identity, Circuit: c.sequence})
+		client.closeTimes.recordClose(now, c.sequence)
 	}
 	c.isClosed = true
 	client.ingress.countTransits(c.path, -1)

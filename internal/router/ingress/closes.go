@@ -58,6 +58,7 @@ func (l *listener) sendCloses(now clock.Instant) {
 	}
 	if !l.isUnreachable() {
 		queue.requestID = cmp.Or(queue.requestID, l.newRequestID())
+		queue.groups[0].AgesMs = l.closeTimes.listAgesMs(now, queue.groups[0].Sequences)
 		for _, path := range l.listPaths() {
 			l.sendMessage(now, 0, protocol.Header{Path: path, Binding: l.binding}, &wirev1.CircuitMessage{RequestId: queue.requestID, Body: &wirev1.CircuitMessage_Closed{Closed: queue.groups[0]}})
 		}

@@ -26,6 +26,7 @@ type environment struct {
 	links         *link.Table
 	probeCredit   liveness.Credit
 	lastRequestID uint64
+	closeTimes    closeTimes
 	// header and scratch are reused so that a frame costs no allocation.
 	header  protocol.Header
 	scratch [protocol.MaxHeaderSize]byte

@@ -23,7 +23,8 @@ func (t *Ingress) HandleFrame(now clock.Instant, flags protocol.Flags, header *p
 	case header.Kind == protocol.KindSegment && flags&protocol.FlagBackground == 0:
 		t.sendMessage(now, 0, header.NewReply(protocol.KindMessage), &wirev1.CircuitMessage{Body: &wirev1.CircuitMessage_Closed{Closed: &wirev1.Closed{
 			Sequences: []uint64{header.Sequence}, ResumeWithinMs: uint32(protocol.ResumeTimeout.Milliseconds()),
-			Error: newError(apierror.CircuitLost, "the ingress has no such circuit"),
+			AgesMs: t.listCloseAgesMs(now, header, []uint64{header.Sequence}),
+			Error:  newError(apierror.CircuitLost, "the ingress has no such circuit"),
 		}}})
 	case header.Kind == protocol.KindMessage:
 		if message := new(wirev1.CircuitMessage); message.UnmarshalVT(body) == nil {
@@ -49,6 +50,7 @@ func (t *Ingress) handleMessage(now clock.Instant, source *listener, flags proto
 	switch path := header.Path.Reverse(); {
 	case message.GetAudit() != nil:
 		reply := &wirev1.CircuitMessage_AuditReply{AuditReply: t.answerAudit(now, source, path, message.GetAudit())}
+		reply.AuditReply.UnknownAgesMs = t.listCloseAgesMs(now, header, reply.AuditReply.UnknownSequences)
 		t.sendMessage(now, flags&protocol.FlagBackground, header.NewReply(protocol.KindMessage), &wirev1.CircuitMessage{RequestId: message.RequestId, Body: reply})
 	case message.GetClosed() != nil:
 		// The listener's text is not passed on, so that it cannot fill the client's connection.

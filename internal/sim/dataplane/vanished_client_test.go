@@ -117,8 +117,7 @@ func TestHealedCutDoesNotShortenResumptionOfStreamHeardSince(t *testing.T) {
 }
 
 // The first frame after the cut is that of another client, and the audit that finds the closed circuit follows up to one retry later.
-// See journal/bugs/healed-cut-delays-reset.md.
-func TestKnownIssueLateAuditAfterCutDelaysResetAtHost(t *testing.T) {
+func TestLateAuditAfterCutDoesNotDelayResetAtHost(t *testing.T) {
 	var longest time.Duration
 	for cutDuration := 19 * time.Second; cutDuration < 25*time.Second; cutDuration += 500 * time.Millisecond {
 		var neighbor *device
@@ -136,8 +135,35 @@ func TestKnownIssueLateAuditAfterCutDelaysResetAtHost(t *testing.T) {
 		opened.client.write(100)
 		longest = max(longest, s.waitUntil("the host resets the stream", time.Minute, func() bool { return opened.hosts[0].err != nil }))
 	}
-	if longest <= protocol.AuditTimeout {
-		t.Fatal("the known issue is fixed, so make this a regular test")
+	if longest > protocol.AuditTimeout {
+		t.Errorf("the host reset the stream %s after the cut began, expected at most %s", longest, protocol.AuditTimeout)
 	}
-	t.Skipf("expected failure: the host reset the stream %s after the cut began, expected at most %s", longest, protocol.AuditTimeout)
+}
+
+// A neighbor's dial ends each silence of the ingress before an audit is answered, and the idle stream carries no frame.
+func TestCutsDoNotShortenResumptionOfIdleStream(t *testing.T) {
+	const clientOutage = 12 * time.Second
+	for _, firstCut := range []time.Duration{16, 20, 24, 28, 32, 36} {
+		for _, secondCut := range []time.Duration{0, 4, 8, 12} {
+			for _, idleTime := range []time.Duration{1, 4, 8} {
+				t.Run(fmt.Sprintf("first_cut=%ds second_cut=%ds idle_time=%ds", firstCut, secondCut, idleTime), func(t *testing.T) {
+					var neighbor *device
+					s := newScript(t, func(s *script) { s.client, neighbor = s.addDevice("", 1), s.addDevice("", 1) })
+					opened := s.openStream(idlePattern)
+					s.runFor(idleTime * time.Second)
+					for _, cutDuration := range []time.Duration{firstCut, secondCut} {
+						if cutDuration > 0 {
+							heal := s.cutIngressLinks()
+							s.runFor(cutDuration * time.Second)
+							heal()
+							s.dialAndWait(neighbor, requestPattern)
+						}
+					}
+					s.client.connections[0].peer.Close()
+					s.dropNetwork(s.client, clientOutage)
+					s.expectDelivery(opened.client, recoveryBound)
+				})
+			}
+		}
+	}
 }
