@@ -217,6 +217,7 @@ func (c *Client) Close() error {
 // Shutdown waits until the peers have acknowledged the data of every closed connection, or until ctx
 // ends, and then calls Close. It fails if a closed connection has ever ended with undelivered or
 // unconfirmed data, unless the application aborted that connection or got its error from Read or Write.
+// The error matches ErrOutcomeUnknown if such data may have been delivered after all.
 func (c *Client) Shutdown(ctx context.Context) (err error) {
 	var lingeringCount int
 	pollUntil(ctx, func() bool {
@@ -224,7 +225,7 @@ func (c *Client) Shutdown(ctx context.Context) (err error) {
 		return lingeringCount == 0
 	})
 	if lingeringCount > 0 {
-		err = errors.Join(err, fmt.Errorf("deliver the queued data of connection_count=%d: %w", lingeringCount, ctx.Err()))
+		err = errors.Join(err, fmt.Errorf("deliver the queued data of connection_count=%d: %w: %w", lingeringCount, ErrOutcomeUnknown, ctx.Err()))
 	}
 	c.Close()
 	// The peers still need the last acknowledgments and resets. Each connection ends within closeFlushTimeout.

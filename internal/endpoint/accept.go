@@ -54,7 +54,7 @@ func (q *AcceptQueue) Accept() (*Conn, error) {
 		// A client may have abandoned its dial meanwhile.
 		if conn, _ := q.conns.Pop(); conn.stream.IsAccepted() || !conn.stream.HasEnded() {
 			conn.isQueued = false
-			conn.stream.HandleDequeue(q.monitor.driver.Now())
+			conn.stream.HandleRelease(q.monitor.driver.Now())
 			return conn, nil
 		}
 	}

@@ -162,7 +162,7 @@ func shutDownAfterOutage(t *testing.T, outage time.Duration) error {
 }
 
 func TestShutdownSucceedsAfterOutageThatFollowsDelivery(t *testing.T) {
-	for _, outage := range []time.Duration{2 * time.Second, 14 * time.Second, 20 * time.Second} {
+	for _, outage := range []time.Duration{2 * time.Second, 8 * time.Second, 14 * time.Second, 20 * time.Second, 40 * time.Second, 55 * time.Second} {
 		if err := shutDownAfterOutage(t, outage); err != nil {
 			t.Errorf("error = %v after outage=%s, expected nil", err, outage)
 		}

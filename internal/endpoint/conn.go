@@ -28,8 +28,8 @@ type Conn struct {
 	done         chan struct{}
 	isDoneClosed bool
 	isQueued     bool
-	// presentedMask marks the attributes that PeerAttributes has returned. See splitAttributes.
-	presentedMask uint32
+	// presented is nil until PeerAttributes has returned an attribute.
+	presented *presentation
 }
 
 // NewConn returns the Conn of source, and becomes its observer. The caller holds the lock.
@@ -54,8 +54,8 @@ func (c *Conn) HandleChange() {
 	c.updateDone()
 }
 
-// IsQueued reports whether the Conn has entered an AcceptQueue and was not accepted. The caller holds the lock.
-func (c *Conn) IsQueued() bool { return c.isQueued }
+// IsHeld reports whether the Conn waits in an AcceptQueue or is suspended. The caller holds the lock.
+func (c *Conn) IsHeld() bool { return c.isQueued || c.isSuspended() }
 
 func (c *Conn) updateDone() {
 	if c.done != nil && !c.isDoneClosed && c.stream.Err() != nil {
@@ -69,7 +69,7 @@ func (c *Conn) isReadable() bool {
 	if !c.stream.IsReadable() && !c.stream.IsAccepted() {
 		_ = c.stream.Confirm(c.driver.Now()) // Only a stream that has ended fails, and that is readable.
 	}
-	return c.stream.IsReadable()
+	return c.stream.IsReadable() && !c.isSuspended()
 }
 
 // WaitReadable blocks until Read would not. It fails only for a closed Conn or a deadline.
@@ -97,6 +97,9 @@ func (c *Conn) Write(data []byte) (total int, err error) {
 	c.driver.Lock()
 	defer c.driver.Unlock()
 	waitError := c.waitUntil(writing, func() bool {
+		if c.isSuspended() {
+			return false
+		}
 		var count int
 		count, err = c.stream.Write(c.driver.Now(), data[total:])
 		total += count
@@ -196,7 +199,7 @@ func (c *Conn) PeerAttributes() []string {
 		return nil
 	}
 	kept, keptMask, _ := host.listener.endpoint.splitAttributes(host.caller)
-	c.presentedMask |= keptMask
+	c.recordPresentation(keptMask, host.listener.endpoint.trust.ClusterTime())
 	return kept
 }
 

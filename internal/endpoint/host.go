@@ -106,13 +106,18 @@ func (h *hostEnd) ComputeOpenOverhead() int { return 0 }
 
 // Transmit implements stream.Side.
 func (h *hostEnd) Transmit(now clock.Instant, route stream.Route, flags protocol.Flags, segment stream.Segment) {
+	workspace := h.sealSegment(&segment)
+	h.sendSegment(now, route, flags, workspace.Buffer)
+	workspacePool.Put(workspace)
+}
+
+// sealSegment is seal under the stream's key, with the second handshake message if the client may lack that.
+func (h *hostEnd) sealSegment(segment *stream.Segment) *secure.Workspace {
 	envelope := secure.Envelope{Form: secure.FormData}
 	if h.session != nil && h.session.reply != nil {
 		envelope = secure.Envelope{Form: secure.FormReply, Handshake: h.session.reply[:]}
 	}
-	workspace := seal(&h.key, secure.FromHost, envelope, &segment)
-	h.sendSegment(now, route, flags, workspace.Buffer)
-	workspacePool.Put(workspace)
+	return seal(&h.key, secure.FromHost, envelope, segment)
 }
 
 func (h *hostEnd) sendSegment(now clock.Instant, route stream.Route, flags protocol.Flags, segment []byte) {

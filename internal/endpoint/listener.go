@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// endedRetention is the least time for which an ended stream can repeat its last acknowledgment or its reset.
-	// It covers a restart of the only router of a client.
+	// endedRetention is the least time for which an ended stream answers on its circuit. A tombstone then replaces it,
+	// whose answer costs the client a new circuit.
 	endedRetention = 25 * time.Second
 	// endedSweepInterval is the longest time for which an ended stream outlasts endedRetention.
 	endedSweepInterval = 5 * time.Second
@@ -78,7 +78,8 @@ type Listener struct {
 	streams    ordered.Map[secure.StreamID, *hostEnd]
 	openCount  int
 	endedQueue fifo.Queue[endedStream]
-	// sweepTimer is scheduled while either queue has an entry.
+	tombstones tombstoneTable
+	// sweepTimer is scheduled while either queue or tombstones has an entry.
 	sweepTimer clock.Timer
 
 	associations  ordered.Map[associationKey, *association]
@@ -193,7 +194,7 @@ func (l *Listener) Close(now clock.Instant, cause error) {
 		l.removeOldestSession()
 	}
 	l.pendingOpens = ordered.Map[ids.Circuit, *pendingOpen]{}
-	l.endedQueue = fifo.Queue[endedStream]{}
+	l.endedQueue, l.tombstones = fifo.Queue[endedStream]{}, tombstoneTable{}
 	l.associations = ordered.Map[associationKey, *association]{}
 	l.endpoint.config.Timers.Cancel(&l.sweepTimer)
 	l.endpoint.listeners.Delete(l.binding)
@@ -219,7 +220,7 @@ func (l *Listener) retireStream(now clock.Instant, host *hostEnd) {
 		l.removeStream(now, host)
 	}
 	if l.endedQueue.Len() > maxEndedCount {
-		l.removeStream(now, l.endedQueue.Pop().host)
+		l.replaceWithTombstone(now, l.endedQueue.Pop().host)
 	}
 	if l.isDraining && !l.isClosed && l.openCount == 0 {
 		l.config.Output.HandleDrained(now)
@@ -233,19 +234,21 @@ func (l *Listener) removeStream(now clock.Instant, host *hostEnd) {
 	l.streams.Delete(host.id)
 }
 
-// sweep removes up to stepSize ended streams and expired sessions.
+// sweep removes up to stepSize ended streams, tombstones and expired sessions.
 func (l *Listener) sweep(now clock.Instant) {
 	clusterTime, timers := l.endpoint.trust.ClusterTime(), l.endpoint.config.Timers
 	for range stepSize {
 		switch {
 		case !l.endedQueue.IsEmpty() && now.Sub(l.endedQueue.Peek().endedAt) >= endedRetention:
-			l.removeStream(now, l.endedQueue.Pop().host)
+			l.replaceWithTombstone(now, l.endedQueue.Pop().host)
+		case l.tombstones.hasExpiredEntry(now):
+			l.tombstones.removeOldest()
 		case !l.sessionQueue.IsEmpty() && clusterTime.Sub(time.UnixMilli(l.sessionQueue.Peek().tokenExpiryMs)) >= sessionRetention:
 			l.removeOldestSession()
 		default:
 			if !l.endedQueue.IsEmpty() {
 				timers.Schedule(&l.sweepTimer, now.Add(endedSweepInterval))
-			} else if !l.sessionQueue.IsEmpty() {
+			} else if !l.sessionQueue.IsEmpty() || !l.tombstones.isEmpty() {
 				timers.Schedule(&l.sweepTimer, now.Add(sessionRetention))
 			}
 			return

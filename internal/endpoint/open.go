@@ -46,6 +46,10 @@ func (l *Listener) handleOpen(now clock.Instant, flags protocol.Flags, header *p
 		}
 		return
 	}
+	if final := l.tombstones.findSegment(envelope.Stream, header.Identity); final != nil {
+		l.answerOpen(header, final)
+		return
+	}
 	first := l.pendingOpens.Get(header.Circuit())
 	if first != nil && (bytes.Equal(first.segment, segment) || len(segment) > protocol.MaxDuplicatedOpenSize) {
 		return

@@ -2,7 +2,6 @@ package endpoint
 
 import (
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -15,17 +14,12 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-// attributeSweepDelay lets one pass over the streams serve all identities of a bulk write.
-const attributeSweepDelay = 100 * time.Millisecond
-
 const (
 	// maxStatementSize exceeds the statement of any valid service.
 	maxStatementSize = 576 << 10
 	// maxPartialStatementCount bounds Listener.partialStatements. The oldest is dropped, and its ingress sends it again.
 	maxPartialStatementCount = 32
 )
-
-var errAttributeRemoved = apierror.New(apierror.PermissionDenied, "the identity has lost an attribute that this stream presented")
 
 // Ranges returns the newest addresses and ports that the listener knows of its service.
 func (l *Listener) Ranges() (addresses, ports []string) {
@@ -108,57 +102,4 @@ func (l *Listener) applyServiceStatement(encoded []byte) error {
 		l.AdoptRanges(statement)
 	}
 	return err
-}
-
-// attributeLoss is the newest AttributeStatement of an identity.
-type attributeLoss struct {
-	statement  *wirev1.AttributeStatement
-	receivedAt clock.Instant
-}
-
-func (e *Endpoint) applyAttributeStatement(now clock.Instant, encoded []byte) error {
-	claimed := new(wirev1.AttributeStatement)
-	if !secure.ParseUnverified(encoded, claimed) || claimed.Index <= e.attributeLosses[ids.Identity(claimed.IdentityId)].statement.GetIndex() {
-		return nil
-	}
-	statement, err := secure.VerifyStatement(e.trust, encoded, token.VerifyAttributeStatement)
-	if statement == nil {
-		return err
-	}
-	e.attributeLosses[ids.Identity(statement.IdentityId)] = attributeLoss{statement, now}
-	e.config.Timers.ScheduleBy(&e.attributeTimer, now.Add(attributeSweepDelay))
-	return nil
-}
-
-// splitAttributes returns the attributes that caller still has, and masks of those and of the lost ones.
-// Bit n of a mask stands for each attribute of the token whose index is n modulo 32.
-func (e *Endpoint) splitAttributes(caller *secure.Caller) (kept []string, keptMask, lostMask uint32) {
-	statement := e.attributeLosses[caller.Identity].statement
-	for index, attribute := range caller.Attributes() {
-		if statement.GetIndex() > caller.Index && !slices.Contains(statement.Attributes, attribute) {
-			lostMask |= 1 << (index % 32)
-		} else {
-			kept = append(kept, attribute)
-			keptMask |= 1 << (index % 32)
-		}
-	}
-	return kept, keptMask, lostMask
-}
-
-// sweepAttributes resets the streams that have presented a lost attribute, and forgets the losses that no valid token predates.
-func (e *Endpoint) sweepAttributes(now clock.Instant) {
-	for _, listener := range e.listeners.CloneValues() {
-		for _, host := range listener.streams.CloneValues() {
-			conn, isConn := host.Observer.(*Conn)
-			if !isConn || conn.presentedMask == 0 || e.attributeLosses[host.caller.Identity].statement == nil {
-				continue
-			}
-			if _, _, lostMask := e.splitAttributes(host.caller); conn.presentedMask&lostMask != 0 {
-				host.Fail(now, errAttributeRemoved)
-			}
-		}
-	}
-	maps.DeleteFunc(e.attributeLosses, func(_ ids.Identity, loss attributeLoss) bool {
-		return now.Sub(loss.receivedAt) > protocol.KeySetLifetime
-	})
 }

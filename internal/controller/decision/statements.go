@@ -86,16 +86,29 @@ func (a *Authority) signAttributes(state *State, id ids.Identity) []byte {
 		next.encoded = nil
 	case next.signer != signer.key.ID || !slices.Equal(next.attributes, identity.Attributes):
 		next.signer, next.attributes = signer.key.ID, identity.Attributes
-		next.encoded = a.encodeAttributes(signer.key, &identity, lossIndex)
+		next.encoded = a.encodeAttributes(state, signer.key, &identity, lossIndex)
 	}
 	a.attributeStatements.Store(id, &next)
 	return next.encoded
 }
 
-func (a *Authority) encodeAttributes(key token.SigningKey, identity *store.Identity, index uint64) []byte {
+func (a *Authority) encodeAttributes(state *State, key token.SigningKey, identity *store.Identity, index uint64) []byte {
 	return token.Encode(token.SignAttributeStatement(key, a.clusterID, &wirev1.AttributeStatement{
 		IdentityId: uint32(identity.ID), Index: index, Attributes: identity.Attributes,
+		StateIndex: state.Snapshot.Index(), CurrentAtMs: state.computeCurrentAtMs(),
 	}))
+}
+
+// computeCurrentAtMs returns the last cluster time at which the state was current, or 0 if that is unknown.
+func (s *State) computeCurrentAtMs() int64 {
+	switch status := s.Status; {
+	case !status.AgeKnown:
+		return 0
+	case status.Quorum:
+		return status.ClusterTime.UnixMilli()
+	default:
+		return status.ClusterTime.Add(-status.Age).UnixMilli()
+	}
 }
 
 // SignUnlistedAttributes returns the identity's statement if it may have lost an attribute that neither the store lists
@@ -109,7 +122,7 @@ func (a *Authority) SignUnlistedAttributes(state *State, id ids.Identity, heardI
 	if !exists || err != nil {
 		return nil
 	}
-	return a.encodeAttributes(signer.key, &identity, state.Snapshot.UnlistedLossIndex())
+	return a.encodeAttributes(state, signer.key, &identity, state.Snapshot.UnlistedLossIndex())
 }
 
 // recordUnlistedLoss compares a verified token with its identity, because a store that was loaded from a snapshot lists no earlier loss.

@@ -99,7 +99,7 @@ func (m *Machine) Write(now clock.Instant, data []byte) (int, error) {
 		return 0, errWriteClosed
 	case m.sender.isDiscarded:
 		m.isFailureReported = true
-		return 0, errUndelivered
+		return 0, m.selectDiscardError()
 	case m.isPeerClosed():
 		return 0, errPeerClosed
 	case len(data) == 0 && m.isAccepted && !m.IsPacketFlow():
@@ -141,11 +141,11 @@ func (m *Machine) CloseWrite(now clock.Instant) {
 
 // Close is CloseWrite that also discards incoming data and makes the peer's
 // writes fail. Queued data is still delivered. Before the stream is accepted, it is Fail.
-// It reports data that awaits Acknowledge to the peer as undelivered.
+// It reports data that awaits Acknowledge to the peer as undelivered if some is unread, and otherwise as unconfirmed.
 func (m *Machine) Close(now clock.Instant) {
 	if m.activate(); m.isAwaitingAcknowledge() && !m.HasEnded() && m.isAccepted {
 		m.releaseEndAck(now)
-		m.receiver.hasDiscarded = true
+		m.receiver.hasDiscarded, m.receiver.isUnconfirmed = m.receiver.buffer.size() > 0, true
 	}
 	m.receiver.discardInput(m.account)
 	if !m.isAccepted {
@@ -160,6 +160,9 @@ func (m *Machine) Close(now clock.Instant) {
 	}
 	m.update(now)
 }
+
+// IsInputComplete reports whether all of the peer's data and its end have arrived.
+func (m *Machine) IsInputComplete() bool { return m.receiver.endFlags != 0 }
 
 // IsWriteClosed reports whether CloseWrite or Close was called before the end.
 func (m *Machine) IsWriteClosed() bool { return m.sender.endFlags != 0 }

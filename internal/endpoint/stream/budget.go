@@ -40,11 +40,18 @@ type Budget struct {
 	// lossCount counts the closed streams that have ended with undelivered data. lastLoss describes the last of them.
 	lossCount int
 	lastLoss  error
+	// unknownCount counts those of them whose data may have been delivered after all.
+	unknownCount int
 }
 
 // CheckShutdown counts the closed streams that have not ended. It returns an error if a closed
 // stream has ever lost data, unless the application aborted it or got its failure from Read or Write.
+// The error matches OUTCOME_UNKNOWN unless each loss is proven.
 func (b *Budget) CheckShutdown() (lingeringCount int, err error) {
+	if b.lossCount > 1 && b.unknownCount > 0 {
+		return b.lingeringCount, fmt.Errorf("the last of connection_count=%d with unconfirmed data: %w; unknown_count=%d: %w",
+			b.lossCount, b.lastLoss, b.unknownCount, errMayBeDelivered)
+	}
 	if b.lossCount > 1 {
 		return b.lingeringCount, fmt.Errorf("the last of connection_count=%d with undelivered data: %w", b.lossCount, b.lastLoss)
 	}

@@ -22,6 +22,10 @@ var (
 	// errPeerClosed is the failure of a complete stream, and errUndelivered that of one whose peer closed too early.
 	errPeerClosed  error = &outputError{fmt.Errorf("%w: the peer closed the stream", ErrReset)}
 	errUndelivered error = &outputError{fmt.Errorf("%w: the peer closed the stream before it had received all data", ErrReset)}
+	// errUnconfirmed is the failure of a stream whose peer, a relay, cannot tell what its socket has delivered.
+	errUnconfirmed error = &outputError{fmt.Errorf("%w: the peer closed the stream: %w", ErrReset, errMayBeDelivered)}
+	// errMayBeDelivered is part of each failure after which the peer may have all data.
+	errMayBeDelivered = fmt.Errorf("%w: all data may have been delivered", apierror.OutcomeUnknown)
 	// abortCause is the payload of a reset. The local cause stays private.
 	abortCause = EncodeCause(apierror.New(apierror.Conflict, "the peer aborted the stream"))
 )
@@ -83,20 +87,20 @@ func (m *Machine) Abort(now clock.Instant) {
 	m.receiver.discardInput(m.account)
 }
 
-// isEndAckWithheld reports whether the peer's data and its end have arrived while the stream waits in an accept
-// queue or for Acknowledge. The acknowledgment of the end would confirm data that this process may still discard.
+// isEndAckWithheld reports whether the peer's data and its end have arrived while the Observer holds the stream, or it waits
+// for Acknowledge. The acknowledgment of the end would confirm data that this process may still discard.
 func (m *Machine) isEndAckWithheld() bool {
 	if m.receiver.endFlags == 0 || m.receiver.received == 0 {
 		return false
 	}
-	observer, isQueueable := m.Observer.(interface{ IsQueued() bool })
-	return isQueueable && observer.IsQueued() || m.isAwaitingAcknowledge()
+	observer, canHold := m.Observer.(interface{ IsHeld() bool })
+	return canHold && observer.IsHeld() || m.isAwaitingAcknowledge()
 }
 
 // isAwaitingAcknowledge reports whether the peer has sent data that the application has neither acknowledged nor discarded.
 func (m *Machine) isAwaitingAcknowledge() bool {
 	r := &m.receiver
-	return m.account.Budget.IsAckManual && r.received > 0 && !r.isAcknowledged && !r.hasDiscarded
+	return m.account.Budget.IsAckManual && r.received > 0 && !r.isAcknowledged && !r.hasDiscarded && !r.isUnconfirmed
 }
 
 // Acknowledge declares, under Budget.IsAckManual, that all received data is delivered. It does nothing while some is unread.
@@ -115,8 +119,8 @@ func (m *Machine) releaseEndAck(now clock.Instant) {
 	}
 }
 
-// HandleDequeue sends the acknowledgment that was withheld while the stream waited in an accept queue.
-func (m *Machine) HandleDequeue(now clock.Instant) {
+// HandleRelease sends the acknowledgment that was withheld while the Observer held the stream.
+func (m *Machine) HandleRelease(now clock.Instant) {
 	if m.receiver.endFlags == 0 || m.HasEnded() {
 		return
 	}
@@ -149,11 +153,9 @@ func (m *Machine) end(now clock.Instant, cause error) {
 	m.expiresAt = clock.Never
 	switch {
 	case cause != nil:
-		if m.failure = fmt.Errorf("%w: %w", ErrReset, cause); m.receiver.endFlags != 0 {
-			m.failure = &outputError{m.failure}
-		}
+		m.failure = m.newResetError(cause)
 	case m.hasUndeliveredData():
-		m.failure = errUndelivered
+		m.failure = m.selectDiscardError()
 	default:
 		m.failure = errPeerClosed
 	}
@@ -172,6 +174,33 @@ func (m *Machine) end(now clock.Instant, cause error) {
 	m.Side.HandleEnd(now, cause)
 }
 
+// newResetError returns the failure of a stream that cause ends now.
+func (m *Machine) newResetError(cause error) error {
+	failure := fmt.Errorf("%w: %w", ErrReset, cause)
+	if m.IsWriteClosed() && m.isDeliveryUnknown() {
+		failure = fmt.Errorf("%w; %w", failure, errMayBeDelivered)
+	}
+	if m.receiver.endFlags != 0 {
+		return &outputError{failure}
+	}
+	return failure
+}
+
+// isDeliveryUnknown reports whether all data has been sent, and the peer has neither confirmed nor disproved its delivery.
+func (m *Machine) isDeliveryUnknown() bool {
+	s := &m.sender
+	isSent := m.isAccepted && s.written > 0 && s.highest >= s.written
+	return isSent && !s.isStopAcked() && !s.isLossProven
+}
+
+// selectDiscardError returns the failure of a stream whose peer has closed it without confirming all data.
+func (m *Machine) selectDiscardError() error {
+	if m.IsDelivered() && !m.sender.isLossProven {
+		return errUnconfirmed
+	}
+	return errUndelivered
+}
+
 func (m *Machine) hasUndeliveredData() bool { return !m.IsDelivered() || m.sender.isDiscarded }
 
 // recordLoss leaves it to Budget.CheckShutdown to report the undelivered data of a stream that is closed and has ended.
@@ -183,12 +212,30 @@ func (m *Machine) recordLoss() {
 	}
 	budget := m.account.Budget
 	budget.lossCount++
-	budget.lastLoss = fmt.Errorf("deliver queued data to %s: %w", m.Side.PeerName(), m.reportFailure())
+	loss := m.reportFailure()
+	if !errors.Is(loss, errUndelivered) && !errors.Is(loss, errMayBeDelivered) && m.isDeliveryUnknown() {
+		// The reset preceded the close.
+		loss = fmt.Errorf("%w; %w", loss, errMayBeDelivered)
+	}
+	if errors.Is(loss, errMayBeDelivered) {
+		budget.unknownCount++
+	}
+	budget.lastLoss = fmt.Errorf("deliver queued data to %s: %w", m.Side.PeerName(), loss)
+}
+
+// BuildFinalSegment returns a copy of the last acknowledgment or the reset of an accepted stream that has ended.
+// isNeeded is false if the peer cannot be waiting for it.
+func (m *Machine) BuildFinalSegment() (final Segment, isNeeded bool) {
+	if isResetUnanswered := m.isAborted && !m.isResetAnswered; !isResetUnanswered && m.receiver.endFlags == 0 {
+		return Segment{}, false
+	}
+	return m.completeSegment(Segment{}), true
 }
 
 // answerAfterEnd repeats the last acknowledgment or the reset for a peer that still waits.
 func (m *Machine) answerAfterEnd(now clock.Instant, route Route, incoming *Segment) {
 	if incoming.Has(FlagReset) || (m.recovery.request != 0 && incoming.Echo >= m.recovery.request) {
+		m.isResetAnswered = true
 		m.recovery.reset()
 	}
 	if incoming.Has(FlagPing|FlagAckNow) && !incoming.Has(FlagReset) {

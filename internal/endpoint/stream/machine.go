@@ -115,6 +115,8 @@ type activity struct {
 	isMeasured bool
 	// isAborted says that each segment is a reset.
 	isAborted bool
+	// isResetAnswered says that the peer has shown that it has the reset.
+	isResetAnswered bool
 	// isFailureReported says that the application has caused the failure or was told of it.
 	isFailureReported bool
 }
@@ -220,6 +222,8 @@ func (m *Machine) Receive(now clock.Instant, route Route, flags protocol.Flags, 
 		if m.isAccepted && m.link != linkDetached {
 			m.transmit(now, route, protocol.FlagUrgent, Segment{})
 		}
+		// A peer takes no data after its reset.
+		m.sender.isLossProven = m.sender.isLossProven || !m.IsDelivered()
 		m.end(now, DecodeCause(incoming.Payload))
 	}
 	m.update(now)
@@ -292,7 +296,9 @@ func (m *Machine) receiveAck(now clock.Instant, route Route, incoming *Segment, 
 	if incoming.Ack > sender.highest || incoming.Echo > m.counter {
 		return fmt.Errorf("%w: ack=%d sent=%d, echo=%d counter=%d", ErrProtocol, incoming.Ack, sender.highest, incoming.Echo, m.counter)
 	}
-	sender.isDiscarded = sender.isDiscarded || incoming.Has(FlagDiscarded)
+	if incoming.Has(FlagDiscarded) {
+		sender.isDiscarded, sender.isLossProven = true, sender.isLossProven || !incoming.Has(FlagUnconfirmed)
+	}
 	isMarked := isNewest && incoming.MarkCount != sender.congestion.markCount
 	ackedSize := int(incoming.Ack - min(incoming.Ack, sender.acked))
 	if ackedSize > 0 {
@@ -340,8 +346,12 @@ func (m *Machine) observeRoundTrip(now, sentAt clock.Instant) {
 	m.isMeasured = true
 }
 
-// transmit completes outgoing with the state of the incoming half, and sends it.
 func (m *Machine) transmit(now clock.Instant, route Route, flags protocol.Flags, outgoing Segment) {
+	m.Side.Transmit(now, route, flags, m.completeSegment(outgoing))
+}
+
+// completeSegment gives outgoing the next counter and the state of the incoming half.
+func (m *Machine) completeSegment(outgoing Segment) Segment {
 	m.counter++
 	outgoing.Counter = m.counter
 	outgoing.Round = m.sender.round
@@ -372,7 +382,7 @@ func (m *Machine) transmit(now clock.Instant, route Route, flags protocol.Flags,
 	if m.isEndAckWithheld() {
 		outgoing.Ack, outgoing.Window = m.receiver.received, 0
 	}
-	m.Side.Transmit(now, route, flags, outgoing)
+	return outgoing
 }
 
 // update ends each change. It sends what is due, also on the streams that waited for this one.

@@ -51,6 +51,8 @@ type receiver struct {
 	isDiscarding    bool
 	// hasDiscarded says that data has arrived while isDiscarding.
 	hasDiscarded bool
+	// isUnconfirmed says that the application has read all data, and closed the stream without Machine.Acknowledge.
+	isUnconfirmed bool
 	// isAcknowledged says that no data has arrived since Machine.Acknowledge.
 	isAcknowledged bool
 }
@@ -194,6 +196,8 @@ func (r *receiver) fillAck(account *Account, outgoing *Segment) {
 	}
 	if r.hasDiscarded {
 		outgoing.Flags |= FlagDiscarded
+	} else if r.isUnconfirmed {
+		outgoing.Flags |= FlagDiscarded | FlagUnconfirmed
 	}
 	outgoing.MarkCount = r.markCount
 	outgoing.Echo = r.highestCounter

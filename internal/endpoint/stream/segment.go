@@ -72,6 +72,10 @@ const (
 	FlagDiscarded
 )
 
+// FlagUnconfirmed, with FlagDiscarded, says that the sender has passed all data on and cannot tell whether it arrived.
+// It shares the bit of FlagPacketFlow, which counts only before a stream is accepted.
+const FlagUnconfirmed = FlagPacketFlow
+
 // countOffsets returns the offsets that FlagFin and FlagStop occupy. f has no other flag.
 func (f Flags) countOffsets() uint64 { return uint64(bits.OnesCount16(uint16(f))) }
 

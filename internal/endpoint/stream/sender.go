@@ -34,6 +34,8 @@ type sender struct {
 	round    uint8
 	// isDiscarded says that the peer has sent FlagDiscarded.
 	isDiscarded bool
+	// isLossProven says that the peer has shown that some data will never be delivered.
+	isLossProven bool
 }
 
 func (s *sender) endOffset() uint64 { return s.written + s.endFlags.countOffsets() }

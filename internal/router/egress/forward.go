@@ -120,10 +120,18 @@ func (e *Egress) HandleHostFrame(now clock.Instant, host *Host, flags protocol.F
 	return true
 }
 
-// admitMessage refuses the messages that only a router may send, and keeps the accesses of an Audit checked.
+// admitMessage refuses the messages that only a router may send, keeps the accesses of an Audit checked,
+// and takes an AttributeRequest.
 func (e *Egress) admitMessage(now clock.Instant, bound *terminator, header *protocol.Header, body []byte) bool {
 	message := new(wirev1.CircuitMessage)
 	if message.UnmarshalVT(body) != nil || message.GetDenied() != nil || message.GetNoListener() != nil {
+		return false
+	}
+	if request := message.GetAttributeRequest(); request != nil {
+		key := accessKey{binding: header.Binding, keyPrefix: request.KeyPrefix, identity: ids.Identity(request.IdentityId), ingress: header.Ingress()}
+		if entry, _ := e.findAccess(bound, key); entry != nil {
+			e.queueCheck(entry, now.Add(protocol.ReportInterval/4))
+		}
 		return false
 	}
 	for _, audited := range message.GetAudit().GetCircuits() {

@@ -250,7 +250,7 @@ type CircuitMessage_Load struct {
 }
 
 type CircuitMessage_AttributeRequest struct {
-	// From a listener, to its egress and to the ingress. Each asks a controller, and sends the attribute_statement that it gets.
+	// From a listener to its egress, which asks a controller and sends the attribute_statement that it gets.
 	AttributeRequest *AttributeRequest `protobuf:"bytes,120,opt,name=attribute_request,json=attributeRequest,proto3,oneof"`
 }
 
