@@ -161,6 +161,7 @@ func (b *Backend) relay(ctx context.Context, client Conn, server net.Conn, targe
 	}
 	if err == nil && len(header) > 0 && target.Network == address.TCP {
 		_, err = server.Write(header)
+		serverEnd.writtenSize.Store(uint64(len(header)))
 	}
 	if err != nil {
 		Abort(server)

@@ -11,42 +11,76 @@ const minDeliveryPollInterval = 500 * time.Microsecond
 // acknowledger is an overlay connection that confirms no data to its sender before Acknowledge.
 type acknowledger interface{ Acknowledge() }
 
+// deliveryState is what a connection proves about the data that was written to it.
+type deliveryState uint8
+
+const (
+	// deliveryUnknown means that the connection has failed, or does not tell. The sender gets no confirmation.
+	deliveryUnknown deliveryState = iota
+	// deliveryPending means that the peer may still acknowledge the rest.
+	deliveryPending
+	// deliveryProven means that the peer has acknowledged all of it.
+	deliveryProven
+)
+
 // awaitDelivery acknowledges the other connection's data once the peer of conn has it. It also returns if conn fails or is closed.
 func (e *endpoint) awaitDelivery() {
-	for interval := minDeliveryPollInterval; !e.acknowledgeIfDelivered(); interval = min(2*interval, watchDelay) {
-		if getOutputState(e.conn) != OutputPending {
-			e.acknowledgeIfDelivered()
-			return
+	if source, isManual := e.other.conn.(acknowledger); isManual && pollDelivery(e.getDeliveryState) == deliveryProven {
+		source.Acknowledge()
+	}
+}
+
+// pollDelivery returns the first result of getState that is not deliveryPending.
+func pollDelivery(getState func() deliveryState) deliveryState {
+	for interval := minDeliveryPollInterval; ; interval = min(2*interval, watchDelay) {
+		if state := getState(); state != deliveryPending {
+			return state
 		}
 		time.Sleep(interval)
 	}
 }
 
-// acknowledgeIfDelivered returns false if the other connection still awaits its acknowledgment.
-func (e *endpoint) acknowledgeIfDelivered() bool {
-	source, isManual := e.other.conn.(acknowledger)
-	if !isManual {
-		return true
+// recordDeliveryBeforeFin follows the last write. Outside Linux a socket whose connection has ended proves nothing,
+// and the acknowledgment of the FIN ends it if the peer has half-closed. The FIN then waits for the delivery.
+func (e *endpoint) recordDeliveryBeforeFin() {
+	if _, isManual := e.other.conn.(acknowledger); !isManual || !e.mayHideFin() {
+		return
 	}
-	if !e.isOutputDelivered() {
-		return false
+	state := e.getDeliveryState()
+	if e.hasEnded.Load() {
+		state = pollDelivery(e.getDeliveryState)
 	}
-	source.Acknowledge()
-	return true
+	e.isDeliveryProven.Store(state == deliveryProven)
 }
 
-// isOutputDelivered reports whether the peer of conn has acknowledged all data, or conn has taken it and cannot tell.
-func (e *endpoint) isOutputDelivered() bool {
+func (e *endpoint) acknowledgeIfDelivered() {
+	if source, isManual := e.other.conn.(acknowledger); isManual && e.getDeliveryState() == deliveryProven {
+		source.Acknowledge()
+	}
+}
+
+// getDeliveryState takes a write to a connection that is neither a socket nor the tunnel's for its delivery.
+func (e *endpoint) getDeliveryState() deliveryState {
 	if e.hasUnwrittenData.Load() {
-		return false
+		return deliveryUnknown
+	}
+	if e.isDeliveryProven.Load() {
+		return deliveryProven
 	}
 	switch conn := e.conn.(type) {
 	case *net.TCPConn:
-		return isSocketOutputDelivered(conn, e.isFinQueued.Load())
+		return queryDelivery(conn, e.writtenSize.Load(), e.isFinQueued.Load())
 	case interface{ IsFinAcknowledged() bool }:
-		return e.isFinQueued.Load() && conn.IsFinAcknowledged()
+		// The order allows for an acknowledgment between the two calls.
+		isPending := getOutputState(e.conn) == OutputPending
+		if e.isFinQueued.Load() && conn.IsFinAcknowledged() {
+			return deliveryProven
+		} else if isPending {
+			return deliveryPending
+		}
+		return deliveryUnknown
 	}
-	return true
+	return deliveryProven
 }
 
 // acknowledgeAndClose closes conn. Afterwards a socket no longer tells what it has delivered, and an overlay connection takes no acknowledgment.

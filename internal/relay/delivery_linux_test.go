@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -290,3 +291,22 @@ func TestConnectionThatServerClosedDoesNotSkipHealthCheck(t *testing.T) {
 }
 
 type halfCloser interface{ CloseWrite() error }
+
+func TestCheckAcceptsOnlyCorrectDeliveryQuery(t *testing.T) {
+	answer := func(state deliveryState) deliveryQuery {
+		return func(*net.TCPConn, uint64, bool) deliveryState { return state }
+	}
+	for name, query := range map[string]deliveryQuery{
+		"correct": queryDelivery, "unsupported": answer(deliveryUnknown), "always proven": answer(deliveryProven), "never proven": answer(deliveryPending),
+		"a reset empties the queue": func(socket *net.TCPConn, writtenSize uint64, isFinQueued bool) deliveryState {
+			return cmp.Or(queryDelivery(socket, writtenSize, isFinQueued), deliveryProven)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if err := checkDeliveryQuery(query); (err == nil) != (name == "correct") {
+				t.Errorf("checkDeliveryQuery = %v", err)
+			}
+		})
+	}
+}

@@ -9,17 +9,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// hasFullSocketState says that a socket reports an unread FIN, and what it has delivered even after its connection has ended.
+const hasFullSocketState = true
+
 // optionMaxBackoff is TCP_RTO_MAX_MS (Linux 6.15).
 const optionMaxBackoff = 44
-
-// controlSocket calls control with the descriptor of conn, if that is an open TCP socket.
-func controlSocket(conn net.Conn, control func(descriptor int)) {
-	if socket, ok := conn.(*net.TCPConn); ok {
-		if rawConn, err := socket.SyscallConn(); err == nil {
-			_ = rawConn.Control(func(descriptor uintptr) { control(int(descriptor)) })
-		}
-	}
-}
 
 // setMaxBackoff bounds the time between the probes of a closed window, which take the place of keepalives.
 func setMaxBackoff(conn net.Conn, limit time.Duration) {
@@ -59,14 +53,22 @@ func classifyOutput(info *unix.TCPInfo) OutputState {
 	return OutputPending
 }
 
-// isSocketOutputDelivered returns false for a closed socket. A reset leaves the count of unacknowledged bytes unchanged.
-func isSocketOutputDelivered(socket *net.TCPConn, isFinQueued bool) (result bool) {
+// queryDelivery needs no writtenSize, because a reset leaves the count of unacknowledged bytes unchanged.
+func queryDelivery(socket *net.TCPConn, _ uint64, isFinQueued bool) (state deliveryState) {
 	controlSocket(socket, func(descriptor int) {
+		// The connection's state is read first, since the queue may empty and the connection close in between.
+		info, infoError := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
 		size, err := unix.IoctlGetUint32(descriptor, unix.SIOCOUTQ)
 		// A FIN counts as one byte, and Linux delays its acknowledgment.
-		result = err != nil || size == 0 || size == 1 && isFinQueued
+		switch isOnlyFinQueued := size == 1 && isFinQueued; {
+		case err != nil:
+		case size == 0 || isOnlyFinQueued:
+			state = deliveryProven
+		case infoError == nil && classifyOutput(info) == OutputPending:
+			state = deliveryPending
+		}
 	})
-	return result
+	return state
 }
 
 // hasReceivedFin reports whether conn is a socket whose peer's data is complete. It returns false once the socket has failed.

@@ -133,6 +133,10 @@ type endpoint struct {
 	completedAt time.Time
 	// hasUnwrittenData is set during each write, and stays set if that fails. isFinQueued is set once CloseWrite has succeeded.
 	hasUnwrittenData, isFinQueued atomic.Bool
+	// writtenSize counts the bytes that conn has taken since its creation.
+	writtenSize atomic.Uint64
+	// isDeliveryProven is set if the peer had acknowledged all data before the FIN was queued.
+	isDeliveryProven atomic.Bool
 	// isInputComplete is set once the pipeMonitor has seen the peer's FIN, which may be behind unread data.
 	isInputComplete atomic.Bool
 	// hasEnded is set once conn has returned EOF.
@@ -158,7 +162,7 @@ func copyUntilEOF(destination, source *endpoint) error {
 		data, err := buffer.read(source.conn)
 		if len(data) > 0 {
 			if err := destination.write(data); err != nil {
-				if destination.isInputIntact(err) {
+				if destination.isInputIntact(err) || destination.mayHideFin() {
 					source.startClosing()
 					source.discardInput(&buffer)
 				} else {
@@ -170,6 +174,7 @@ func copyUntilEOF(destination, source *endpoint) error {
 		if errors.Is(err, io.EOF) {
 			if err = source.checkEOF(); err == nil {
 				source.recordEOF()
+				destination.recordDeliveryBeforeFin()
 				err = destination.completeOutput()
 				destination.awaitDelivery()
 				return err
@@ -189,6 +194,13 @@ func copyUntilEOF(destination, source *endpoint) error {
 // Linux and the overlay give EPIPE if the peer has closed, or if a reset follows its FIN.
 func (e *endpoint) isInputIntact(failure error) bool {
 	return e.hasEnded.Load() || e.isInputComplete.Load() || errors.Is(failure, syscall.EPIPE)
+}
+
+// mayHideFin reports whether conn is a socket that does not tell whether its unread input is complete.
+// All that it still yields must then be delivered, even after a failed write.
+func (e *endpoint) mayHideFin() bool {
+	_, isSocket := e.conn.(*net.TCPConn)
+	return isSocket && !hasFullSocketState
 }
 
 func (e *endpoint) recordEOF() {
@@ -231,11 +243,19 @@ func (e *endpoint) closeIfDelivered() {
 	if !e.isClosing.Load() || !e.isComplete.Load() {
 		return
 	}
-	state := getOutputState(e.conn)
-	if state == OutputIdle || state == outputUnknown && time.Since(e.completedAt) >= PeerTimeout {
+	if e.isOutputSettled() {
 		e.isClosed.Store(true)
 		e.acknowledgeAndClose()
 	}
+}
+
+// isOutputSettled reports whether waiting would deliver no more of a complete output.
+func (e *endpoint) isOutputSettled() bool {
+	if state := getOutputState(e.conn); state != outputUnknown {
+		return state == OutputIdle
+	}
+	delivery := e.getDeliveryState()
+	return delivery == deliveryProven || delivery == deliveryUnknown && time.Since(e.completedAt) >= PeerTimeout
 }
 
 // closeIfComplete leaves a complete output to the kernel, which goes on sending it after the process has exited.
@@ -278,7 +298,9 @@ func (e *endpoint) write(data []byte) error {
 	// The first check is for a Write that blocks, and the second for the data that it leaves in the queue.
 	e.requestCheck()
 	e.writeSequence.Add(1)
-	_, e.writeError = e.conn.Write(data)
+	size, err := e.conn.Write(data)
+	e.writtenSize.Add(uint64(size))
+	e.writeError = err
 	e.writeSequence.Add(1)
 	e.hasUnwrittenData.Store(e.writeError != nil)
 	e.requestCheck()
@@ -297,6 +319,9 @@ func (e *endpoint) close() {
 // checkEOF returns nil only if the peer has sent FIN. The kernel reports a reset, a timeout or an
 // ICMP error to one system call only; if that was a write, reads return EOF.
 func (e *endpoint) checkEOF() error {
+	if hasHiddenError(e.conn) {
+		return syscall.ECONNRESET
+	}
 	if e.isInputComplete.Load() || !isDisconnectedSocket(e.conn) {
 		return nil
 	}

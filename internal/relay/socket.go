@@ -31,3 +31,12 @@ func prepareServerSocket(network, address string, rawConn syscall.RawConn) error
 		_ = syscall.SetsockoptLinger(socketHandle(descriptor), syscall.SOL_SOCKET, syscall.SO_LINGER, &syscall.Linger{Onoff: 1})
 	}))
 }
+
+// controlSocket calls control with the descriptor of conn, if that is an open socket.
+func controlSocket(conn net.Conn, control func(descriptor socketHandle)) {
+	if socket, isSocket := conn.(syscall.Conn); isSocket {
+		if rawConn, err := socket.SyscallConn(); err == nil {
+			_ = rawConn.Control(func(descriptor uintptr) { control(socketHandle(descriptor)) })
+		}
+	}
+}

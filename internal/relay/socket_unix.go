@@ -61,6 +61,9 @@ func isDisconnectedSocket(conn net.Conn) bool {
 	return err == nil && peerError != nil
 }
 
+// hasHiddenError returns false, because the kernel reports each failure to some call.
+func hasHiddenError(net.Conn) bool { return false }
+
 // isPortUnreachable reports whether the peer's machine has answered that nothing listens.
 func isPortUnreachable(err error) bool { return errors.Is(err, syscall.ECONNREFUSED) }
 
