@@ -68,10 +68,14 @@ groups:
           summary: Controllers hold different committed histories, and writes have stopped. `holdfast cluster status` names both sides.
       - alert: HoldfastDiskUnverified
         expr: holdfast_suspended{reason="unverified_disk"} == 1
-        for: 1m
+        for: 15s
         labels: {severity: warning}
         annotations:
-          summary: Controller {{ $labels.instance }} does not vote, because too few controllers are up to verify its disk. See `holdfast cluster status`.
+          summary: >-
+            Controller {{ $labels.instance }} does not vote, because too few controllers can verify its disk. Start the others.
+            If they cannot return and its data directory was not restored from a copy, run on its host:
+            holdfast cluster trust-disk --data-dir
+            {{ with printf "holdfast_suspended_data_directory{instance='%s'}" $labels.instance | query }}{{ . | first | label "data_directory" }}{{ else }}DIR{{ end }}
       - alert: HoldfastClusterTimeOffset
         expr: max(abs(holdfast_cluster_time_offset_seconds)) > 30
         for: 5m

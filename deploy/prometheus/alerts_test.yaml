@@ -170,3 +170,18 @@ tests:
           - exp_labels: {severity: warning, instance: c5}
             exp_annotations: {summary: "Controller c5 has no quorum although others have, so it stops serving when its lease ends. See `holdfast cluster status`."}
       - {eval_time: 8m, alertname: HoldfastControllerWithoutQuorum}
+  - name: a restarted controller cannot verify its disk
+    interval: 1m
+    input_series:
+      - {series: 'holdfast_suspended{instance="c1", reason="unverified_disk"}', values: 1x3}
+      - {series: 'holdfast_suspended_data_directory{instance="c1", data_directory="/srv/c1/data"}', values: 1x3}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: HoldfastDiskUnverified
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: c1, reason: unverified_disk}
+            exp_annotations:
+              summary: >-
+                Controller c1 does not vote, because too few controllers can verify its disk. Start the others.
+                If they cannot return and its data directory was not restored from a copy, run on its host:
+                holdfast cluster trust-disk --data-dir /srv/c1/data

@@ -11,7 +11,7 @@ import (
 )
 
 // suggestionPatterns find a command in the text of a message or a page, in the format of a
-// diagnosis.FormatCommand, and in a systemd unit.
+// advice.FormatCommand, and in a systemd unit.
 var suggestionPatterns = []*regexp.Regexp{
 	regexp.MustCompile("`holdfast ([^`\\\\]+)"),
 	regexp.MustCompile(`FormatCommand\("([^"]+)"`),
@@ -39,7 +39,7 @@ func TestEverySuggestedCommandIsComplete(t *testing.T) {
 		t.Fatal("an unknown or incomplete command is accepted")
 	}
 	commandCount := 0
-	for _, directory := range []string{"../controller/adminapi", "../controller/console", "../controller/diagnosis", "../../deploy/systemd", "../../deploy/prometheus"} {
+	for _, directory := range []string{"../api/advice", "../controller/adminapi", "../controller/console", "../controller/diagnosis", "../../deploy/systemd", "../../deploy/prometheus"} {
 		err := filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
 			if err != nil || entry.IsDir() || strings.HasSuffix(path, "_test.go") || filepath.Base(path) == "command.go" {
 				return err

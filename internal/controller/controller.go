@@ -65,8 +65,10 @@ type Controller struct {
 	credentials atomic.Pointer[pki.Credentials]
 	serverTLS   atomic.Pointer[tls.Config]
 	saver       *pki.Saver
-	// savedCredentials is what the credentials file holds once saver has written it. It belongs to the caller of refreshCredentials.
+	// savedCredentials is what the credentials file holds once saver has written it.
+	// savedMutex guards it, and is taken before the locks of saver.
 	savedCredentials *pki.Credentials
+	savedMutex       sync.Mutex
 	listener         net.Listener
 	startup          *startup
 	httpConns        *handoffListener
@@ -111,6 +113,7 @@ func Start(options Options) (*Controller, error) {
 		}
 	}
 	c.workers.Go(c.runMaintenance)
+	c.workers.Go(func() { c.logOutages(c.lifetime) })
 	c.workers.Go(func() { c.api.Blocks.Run(c.lifetime) })
 	options.Logger.Info("controller started", "address", c.Address(), "log_index", c.store.Current().Index())
 	return c, nil
@@ -121,8 +124,9 @@ func (c *Controller) startConsensus() (err error) {
 		DataDirectory: c.options.Config.DataDirectory, Credentials: c.options.Credentials, AdvertiseAddress: c.options.Config.AdvertiseAddress,
 		StateMachine: c.store, Network: c.options.Network, Clock: c.options.Clock, FS: c.options.FS, Logger: c.options.Logger,
 		MinPeerRevision: store.MinRevision, MaxRevision: store.MaxRevision, DeletesController: store.DeletesController,
-		CheckHistory: func(history *consensus.History) error { return conversion.CheckHistory(history, c.store.Current()) },
-		CheckReady:   func() error { return conversion.CheckState(c.store.Current()) },
+		CheckHistory:   func(history *consensus.History) error { return conversion.CheckHistory(history, c.store.Current()) },
+		CheckReady:     func() error { return conversion.CheckState(c.store.Current()) },
+		SaveMembership: c.saveRaftMembership,
 		QueryRouters: func(ctx context.Context) map[ids.Router]*wirev1.WitnessReport {
 			if started := c.gateway.Load(); started != nil {
 				return started.QueryWitnesses(ctx)

@@ -43,14 +43,24 @@ func (c *Controller) refreshCredentials() error {
 	c.node.SetCredentials(refreshed)
 	if !equalDER(refreshed.Chain[1:], current.Chain[1:]) {
 		// Only a restart with an empty data directory needs the file to be current.
-		c.saveCredentials(refreshed)
+		c.updateSavedCredentials(func(saved *pki.Credentials) bool {
+			controllers, membership := saved.Controllers, saved.RaftMembership
+			*saved = *refreshed
+			saved.Controllers, saved.RaftMembership = controllers, membership
+			return true
+		})
 	}
 	return nil
 }
 
-func (c *Controller) saveCredentials(credentials *pki.Credentials) {
-	c.savedCredentials = credentials
-	c.saver.Save(credentials)
+// updateSavedCredentials passes update a copy of the saved credentials, and saves it in the background if update returns true.
+func (c *Controller) updateSavedCredentials(update func(*pki.Credentials) (isChanged bool)) {
+	c.savedMutex.Lock()
+	defer c.savedMutex.Unlock()
+	if updated := *c.savedCredentials; update(&updated) {
+		c.savedCredentials = &updated
+		c.saver.Save(&updated)
+	}
 }
 
 func (c *Controller) renewChain(credentials *pki.Credentials, issuerChain [][]byte, now time.Time) (*pki.Credentials, error) {

@@ -174,6 +174,7 @@ func TestBlockWithoutQuorum(t *testing.T) {
 	for index := range 3 {
 		c.StartController(index, controller.Options{})
 	}
+	c.trustDisks(0, 1, 2)
 	testcluster.WaitUntil(t, "the block is committed", func() bool {
 		listed, err := c.Admin.List(ctx, &apiv1.ListRequest{Kinds: []apiv1.Kind{apiv1.Kind_KIND_IDENTITY}, Name: "scanner", Linearizable: true})
 		return err == nil && listed.Objects[0].GetIdentity().GetBlocked()

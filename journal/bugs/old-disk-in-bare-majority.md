@@ -1,5 +1,7 @@
 # An old disk completed a bare majority, and lost a write
 
+Superseded by [A restarted disk is no witness](../restarted-witnesses.md), which fixes both cases that this entry calls unfixable.
+
 **Found by.** A model that compared the documented limits with the promises. The simulation skipped these cases.
 
 **Symptom.** A member returned with a copy of its disk, while the other holders of a write were down. It voted, and the write was lost, if a witness had lost contact within a second of the copy, or if the copy had never been started. The first case was also shown with three real controllers.

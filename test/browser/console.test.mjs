@@ -165,7 +165,7 @@ test("a fault shows whom it affects", async () => {
   assert.ok(stateBox.x + stateBox.width < desktopViewport.width);
   await fixture.captureScreenshots("no-quorum");
   await fixture.followLink(/forced recovery/);
-  await waitForText("#findings", /stays off[^]*loses every write[^]*--survivors c4,c5 --dry-run[^]*runbook-lost-region/);
+  await waitForText("#findings", /--survivors c4,c5 --dry-run[^]*runbook-lost-region[^]*stays off[^]*loses every write/);
   await fixture.captureScreenshots("recovery-advice");
   await fixture.followLink(/^edge-3$/);
   await waitForText("#page", /Offline, which affects 1 device[^]*scanner-west\s+Lost with its router/);

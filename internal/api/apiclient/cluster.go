@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/api/advice"
 	"github.com/wirrin-logistics/holdfast/internal/api/apicodec"
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -45,23 +46,25 @@ func (c *Client) GetStatus(ctx context.Context) (*apiv1.ClusterStatus, error) {
 			best.NextStep = view.NextStep
 		}
 	}
-	hasUnheard := false
+	var unheard []string
 	for _, view := range views {
 		own, member := findMember(view, view.Controller), findMember(best, view.Controller)
 		if own != nil && member != nil && own.Id == member.Id {
 			if !member.Reachable && view.ClusterEpoch == best.ClusterEpoch {
-				hasUnheard = true
+				unheard = append(unheard, member.Name)
 				best.Warnings = append(best.Warnings, fmt.Sprintf("controller %s runs, but controller %s does not hear it: check the network between them", member.Name, best.Controller))
 			}
 			member.Reachable, member.Ready, member.Index, member.Lease = true, own.Ready, own.Index, own.Lease
 			member.RouterCount, member.CircuitCount = own.RouterCount, own.CircuitCount
-			member.Suspension = own.Suspension
+			member.Suspension, member.DiskStalled = own.Suspension, own.DiskStalled
+			member.DataDirectory, member.HasOldMembership = own.DataDirectory, own.HasOldMembership
 			member.Version = own.Version
 		}
 		// A controller that hears no router may be the one that is cut off.
 		if view.Outage == "" && own.GetReady() {
 			best.Outage, best.IsOutageUnconfirmed = "", false
 		}
+		best.HasClockConflict = best.HasClockConflict || view.HasClockConflict
 		best.PendingBlocks = mergeNames(best.PendingBlocks, view.PendingBlocks)
 		for _, warning := range view.ProviderWarnings {
 			if !slices.Contains(best.ProviderWarnings, warning) {
@@ -71,7 +74,9 @@ func (c *Client) GetStatus(ctx context.Context) (*apiv1.ClusterStatus, error) {
 		}
 	}
 	mergeRouterLeases(best, views)
-	if hasUnheard {
+	if !best.Quorum {
+		best.NextStep = advice.RestoreQuorum(best, unheard)
+	} else if len(unheard) > 0 {
 		best.NextStep = selectNextStep(best, views)
 	}
 	return best, nil

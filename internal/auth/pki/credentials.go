@@ -20,6 +20,12 @@ type RouterAddress struct {
 	Address string `json:"address"`
 }
 
+// RaftMembership is the last Raft membership that a controller has stored in its log.
+type RaftMembership struct {
+	Index   uint64   `json:"index"`
+	RaftIDs []uint64 `json:"raft_ids"`
+}
+
 // Credentials is what a node or device needs to join its cluster. It is
 // immutable once shared: to change a field, copy the struct.
 type Credentials struct {
@@ -51,6 +57,8 @@ type Credentials struct {
 	// MemberIssuers holds the DER SubjectPublicKeyInfo of the members' intermediate CAs, and is set for a controller
 	// only. VerifyPeer accepts these members under any root, because only the log tells them of a rotation.
 	MemberIssuers [][]byte
+	// RaftMembership is set for a controller only. It exposes a data directory that was restored from an earlier copy.
+	RaftMembership RaftMembership
 }
 
 // GenerateKey returns a new key for a node or device.

@@ -38,6 +38,7 @@ type fileHeader struct {
 	RevokedIssuers   [][]byte        `json:"revoked_issuers,omitempty"`
 	RevocationEpoch  uint64          `json:"revocation_epoch,omitempty"`
 	MemberIssuers    [][]byte        `json:"member_issuers,omitempty"`
+	RaftMembership   RaftMembership  `json:"raft_membership,omitzero"`
 }
 
 // bundle is the content of a PEM file, by block type.
@@ -119,6 +120,7 @@ func (c *Credentials) Encode() []byte {
 	header := fileHeader{
 		Controllers: c.Controllers, ControllersIndex: c.ControllersIndex, Routers: c.Routers,
 		RevokedIssuers: c.RevokedIssuers, RevocationEpoch: c.RevocationEpoch, MemberIssuers: c.MemberIssuers,
+		RaftMembership: c.RaftMembership,
 	}
 	return bundle{blockCertificate: c.Chain, blockRoot: c.Roots}.encodeFile(header, keys)
 }
@@ -159,7 +161,7 @@ func ParseCredentials(content []byte) (*Credentials, error) {
 		return nil, err
 	}
 	credentials.Controllers, credentials.Routers, credentials.RevokedIssuers = header.Controllers, header.Routers, header.RevokedIssuers
-	credentials.ControllersIndex = header.ControllersIndex
+	credentials.ControllersIndex, credentials.RaftMembership = header.ControllersIndex, header.RaftMembership
 	credentials.RevocationEpoch, credentials.MemberIssuers = header.RevocationEpoch, header.MemberIssuers
 	if credentials.Role == RoleController {
 		if err := credentials.loadControllerKeys(blocks); err != nil {

@@ -74,7 +74,7 @@ func (s *Server) PredictLoss(ctx context.Context, request *apiv1.PredictLossRequ
 	if err != nil {
 		return nil, err
 	}
-	return view.PredictLoss(request, includeLostVoters(s.BuildStatus().Members, s.Node.Status()))
+	return view.PredictLoss(request, includeLostVoters(s.BuildStatus().Members))
 }
 
 // ListUnrenewed implements RuntimeService.

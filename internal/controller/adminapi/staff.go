@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/api/advice"
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/oidc"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
-	"github.com/wirrin-logistics/holdfast/internal/controller/diagnosis"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
@@ -43,7 +43,7 @@ func (s *Server) ListProviderWarnings() []string {
 		refusals := current.snapshot.ReadKeyRefusals(provider.Name)
 		if provider.Jwks == "" || refusals.Count > 0 && current.status.ClusterTime.Sub(refusals.LastAt) < keyWarningPeriod {
 			warnings = append(warnings, fmt.Sprintf("OIDC provider %s signs with a key that is not committed, so its staff cannot log in: run %s",
-				provider.Name, diagnosis.FormatCommand("oidc sync %s", provider.Name)))
+				provider.Name, advice.FormatCommand("oidc sync %s", provider.Name)))
 		}
 		if err := oidc.CheckRestricted(provider); err != nil {
 			warnings = append(warnings, fmt.Sprintf("OIDC provider %s enrolls nobody: %v", provider.Name, err))

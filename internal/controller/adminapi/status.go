@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/api/advice"
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus"
 	"github.com/wirrin-logistics/holdfast/internal/controller/diagnosis"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
@@ -23,8 +24,8 @@ const (
 )
 
 var suspensionNames = map[peerv1.Suspension]string{
-	peerv1.Suspension_SUSPENSION_UNVERIFIED_DISK: "unverified_disk",
-	peerv1.Suspension_SUSPENSION_DIVERGED:        "diverged",
+	peerv1.Suspension_SUSPENSION_UNVERIFIED_DISK: advice.SuspensionUnverifiedDisk,
+	peerv1.Suspension_SUSPENSION_DIVERGED:        advice.SuspensionDiverged,
 }
 
 // GetStatus implements ClusterService.
@@ -38,7 +39,6 @@ func (s *Server) GetStatus(ctx context.Context, _ *apiv1.GetStatusRequest) (*api
 	status.IsOutageUnconfirmed = view.IsOutageUnconfirmed()
 	status.Ingresses = &apiv1.RouterNames{Names: view.ListHeardIngresses()}
 	status.Warnings = append(status.Warnings, view.ListWarnings()...)
-	status.NextStep = adviseRepair(status)
 	if caller.actor != nil {
 		status.Caller, status.CallerRole = caller.Name, view.Snapshot.ResolvePermission(caller.actor).String()
 	}
@@ -56,14 +56,14 @@ func adviseRepair(status *apiv1.ClusterStatus) string {
 	}
 	switch {
 	case !status.Quorum:
-		return ""
+		return advice.RestoreQuorum(status, nil)
 	case len(lost) > 0:
 		restart := "Start them again"
 		if status.ClusterEpoch > 0 {
 			restart += " (with an empty data directory, if a recovery excluded them)"
 		}
 		return fmt.Sprintf("Unreachable: %s. %s, or replace the lost controllers: for each, run %s with its name, and %s.",
-			strings.Join(lost, ", "), restart, diagnosis.FormatCommand("cluster remove %s", lost[0]), addCommand)
+			strings.Join(lost, ", "), restart, advice.FormatCommand("cluster remove %s", lost[0]), addCommand)
 	case status.ClusterEpoch > 0 && status.FailureTolerance == 0 && int(status.NextControllerId) > len(status.Members)+1:
 		return "To survive another failure, replace the lost controllers with " + addCommand + "."
 	}
@@ -78,6 +78,7 @@ func (s *Server) BuildStatus() *apiv1.ClusterStatus {
 		Index: current.snapshot.Index(), Term: raft.Term, Quorum: current.status.Quorum && raft.FailureTolerance >= 0,
 		Lease: describeLease(current), PendingBlocks: s.Blocks.ListPending(),
 		NextControllerId: current.snapshot.LastID(apiv1.Kind_KIND_CONTROLLER) + 1, ClusterTimeOffsetMs: raft.TimeOffset.Milliseconds(),
+		HasClockConflict: raft.HasWallConflict,
 	}
 	if status.Quorum {
 		status.FailureTolerance = uint32(raft.FailureTolerance)
@@ -90,6 +91,7 @@ func (s *Server) BuildStatus() *apiv1.ClusterStatus {
 			Id: uint32(member.ID), Name: member.Name, Region: member.Region, Address: member.Address, Voter: member.Role == voterRole,
 			Leader: status.Quorum && member.ID == raft.Leader, Reachable: member.Reachable, Ready: member.Ready, Index: member.Index,
 			Suspension: suspensionNames[member.Suspension], RemovalPending: member.RemovalPending, DiskStalled: member.DiskStalled,
+			DataDirectory: member.DataDirectory, HasLostVote: member.HasLostVoter,
 		}
 		if described.Leader {
 			status.Leader = member.Name
@@ -98,25 +100,26 @@ func (s *Server) BuildStatus() *apiv1.ClusterStatus {
 			stats := s.Gateway.Stats()
 			described.Reachable, described.Ready, described.Index, described.Lease = true, current.status.Ready, status.Index, status.Lease
 			described.RouterCount, described.CircuitCount = uint32(stats.ConnectedRouters), uint64(stats.Circuits)
-			described.Version = version.Number
+			described.Version, described.HasOldMembership = version.Number, raft.HasOldMembership
 		}
 		status.Members = append(status.Members, described)
 	}
 	status.ProviderWarnings = append(s.ListProviderWarnings(), listNameWarnings(s.Store.Current())...)
-	raftMembers := includeLostVoters(status.Members, raft)
+	raftMembers := includeLostVoters(status.Members)
 	status.Warnings = slices.Concat(listWarnings(status, raftMembers), listConsensusWarnings(raft), s.Gateway.ListWarnings(), s.Mismatches.ListWarnings(), status.ProviderWarnings)
 	// The warnings precede this, because such a majority may still renew the lease.
 	if lacksWritableMajority(raftMembers) {
 		status.Quorum, status.FailureTolerance = false, 0
 	}
+	status.NextStep = adviseRepair(status)
 	return status
 }
 
 // includeLostVoters returns members as a majority is counted: a controller that has lost its disk is an unreachable voter until Raft has replaced it.
-func includeLostVoters(members []*apiv1.MemberStatus, raft consensus.Status) []*apiv1.MemberStatus {
+func includeLostVoters(members []*apiv1.MemberStatus) []*apiv1.MemberStatus {
 	members = slices.Clone(members)
 	for index, member := range members {
-		if slices.ContainsFunc(raft.Members, func(other consensus.MemberStatus) bool { return uint32(other.ID) == member.Id && other.HasLostVoter }) {
+		if member.HasLostVote {
 			members[index] = &apiv1.MemberStatus{Id: member.Id, Name: member.Name, Region: member.Region, Voter: true}
 		}
 	}
@@ -183,8 +186,8 @@ func listConsensusWarnings(raft consensus.Status) []string {
 	for _, member := range raft.Members {
 		switch {
 		case member.Suspension == peerv1.Suspension_SUSPENSION_UNVERIFIED_DISK:
-			warn("controller %s has restarted and does not vote, because too few controllers are up to show that its disk is current: start more controllers, "+
-				"or run `holdfast cluster trust-disk --data-dir DIR` on its host if the disk was not restored from a copy", member.Name)
+			warn("controller %s has restarted and does not vote, because too few controllers can show that its disk is current: start the others, "+
+				"or run %s on its host if the disk was not restored from a copy", member.Name, advice.FormatTrustDisk(member.DataDirectory))
 		case member.Suspension == peerv1.Suspension_SUSPENSION_DIVERGED && raft.Divergence == "":
 			warn("controller %s has stopped, because its committed history differs from another controller's: ask it for its status", member.Name)
 		case member.HasRivalEpoch:

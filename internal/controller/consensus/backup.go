@@ -121,7 +121,8 @@ func Restore(options RestoreOptions) (BackupInfo, error) {
 	if header.ClusterId != credentials.ClusterID {
 		return BackupInfo{}, apierror.New(apierror.InvalidArgument, "the backup is of cluster_id=%s, but the credentials of cluster_id=%s", header.ClusterId, credentials.ClusterID)
 	}
-	draft, err := newEpochDraft(state, options.StateMachine, credentials, max(core.GetEpochNumber(header.Index), options.LastEpoch))
+	lastEpoch := max(core.GetEpochNumber(header.Index), core.GetEpochNumber(credentials.RaftMembership.Index), options.LastEpoch)
+	draft, err := newEpochDraft(state, options.StateMachine, credentials, lastEpoch)
 	if err != nil {
 		return BackupInfo{}, err
 	}

@@ -142,6 +142,9 @@ func (n *Node) performEffects(effects core.Effects) {
 	if effects.FetchFrom != 0 {
 		n.workers.Go(func() { n.fetchSnapshot(effects.FetchFrom, current.epochTag) })
 	}
+	if effects.SaveMembership != nil {
+		n.workers.Go(func() { n.saveMembershipRecord(*effects.SaveMembership) })
+	}
 	if effects.QueryRouters {
 		go n.queryRouters()
 	}

@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
+	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/core"
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/replica"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -117,5 +119,14 @@ func (n *Node) runMembershipWriter() {
 		if retry = nil; err != nil {
 			retry = time.After(membershipRetryDelay)
 		}
+	}
+}
+
+func (n *Node) saveMembershipRecord(record core.MembershipRecord) {
+	if n.options.SaveMembership != nil {
+		n.options.SaveMembership(n.ctx, pki.RaftMembership(record))
+	}
+	if n.ctx.Err() == nil {
+		n.enqueue(func() { n.core.HandleMembershipSaved(record) })
 	}
 }

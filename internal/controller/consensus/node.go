@@ -13,6 +13,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -79,6 +80,8 @@ type Options struct {
 	MaxRevision uint32
 	// QueryRouters asks routers for a report. It may be nil.
 	QueryRouters func(context.Context) map[ids.Router]*wirev1.WitnessReport
+	// SaveMembership returns once record is durable in the file of Credentials, or ctx has ended. It may be nil.
+	SaveMembership func(ctx context.Context, record pki.RaftMembership)
 	// MinCheckpointSize is the least log growth between two snapshots. It defaults to 16 MiB.
 	MinCheckpointSize int
 	Network           nodetransport.Network
@@ -178,6 +181,10 @@ func (n *Node) replay() error {
 		return err
 	}
 	credentials := n.options.Credentials
+	dataDirectory, err := filepath.Abs(n.options.DataDirectory)
+	if err != nil {
+		return err
+	}
 	n.core, err = core.New(core.Config{
 		ClusterID: credentials.ClusterID, Self: ids.Controller(credentials.ID),
 		Clock: n.options.Clock, Random: newRandom(), Logger: n.options.Logger,
@@ -185,6 +192,8 @@ func (n *Node) replay() error {
 		SignEpoch:         func(epoch *wirev1.ClusterEpoch) { signEpoch(credentials, epoch) },
 		MaxRevision:       n.options.MaxRevision,
 		DeletesController: n.options.DeletesController,
+		SavedMembership:   core.MembershipRecord(credentials.RaftMembership),
+		DataDirectory:     dataDirectory,
 	}, state)
 	if err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/address"
+	"github.com/wirrin-logistics/holdfast/internal/api/advice"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
@@ -112,11 +113,11 @@ func (e *explainer) fail(name, cause, detail, nextStep string) {
 
 func formatUnblockStep(name string) string {
 	return fmt.Sprintf("%s shows who blocked it. %s lifts the block, and needs quorum.",
-		FormatCommand("audit --type block --subject %s --no-follow", name), FormatCommand("unblock %s", name))
+		advice.FormatCommand("audit --type block --subject %s --no-follow", name), advice.FormatCommand("unblock %s", name))
 }
 
 func formatEnrollStep(name string) string {
-	return fmt.Sprintf("Create a token with %s, which needs quorum, and enroll the device with it.", FormatCommand("enrollment create --for %s", name))
+	return fmt.Sprintf("Create a token with %s, which needs quorum, and enroll the device with it.", advice.FormatCommand("enrollment create --for %s", name))
 }
 
 // checkConfiguration takes the result of Check for the identity alone.
@@ -186,7 +187,7 @@ func (v *View) formatSiteStep(routers []ids.Router) string {
 		return fmt.Sprintf("Install the controllers' release on %s: `holdfast cluster status` shows their version.", v.formatRouters(incompatible))
 	}
 	return fmt.Sprintf("Check the power and the uplink of %s. %s lists the devices there.",
-		v.formatRouters(routers), FormatCommand("get devices --router %s", v.Snapshot.FormatRouterName(routers[0])))
+		v.formatRouters(routers), advice.FormatCommand("get devices --router %s", v.Snapshot.FormatRouterName(routers[0])))
 }
 
 // isLostWithRouter reports whether device went offline together with its last router.

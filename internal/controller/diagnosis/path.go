@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/wirrin-logistics/holdfast/internal/address"
+	"github.com/wirrin-logistics/holdfast/internal/api/advice"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
@@ -26,7 +27,7 @@ func (e *explainer) checkHosts() *apiv1.ExplainStep {
 		details = append(details, described.Detail)
 	}
 	if counts.Total > len(hosts) {
-		details = append(details, fmt.Sprintf("%s lists %d more", FormatCommand("get terminators"), counts.Total-len(hosts)))
+		details = append(details, fmt.Sprintf("%s lists %d more", advice.FormatCommand("get terminators"), counts.Total-len(hosts)))
 	}
 	switch detail := strings.Join(details, "; "); {
 	case counts.Online > 0 && !slices.ContainsFunc(e.listHosts(e.service), e.acceptsProtocol):

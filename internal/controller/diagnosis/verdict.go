@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/wirrin-logistics/holdfast/internal/api/advice"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
@@ -75,7 +76,7 @@ func (e *explainer) judgeExplanation() *apiv1.Verdict {
 }
 
 func (e *explainer) formatExplainStep(service string) string {
-	return FormatCommand("explain %s %s", e.identity.Name, service) + " says why."
+	return advice.FormatCommand("explain %s %s", e.identity.Name, service) + " says why."
 }
 
 // JudgeService takes the number of identities that may dial service.
@@ -111,7 +112,7 @@ func (v *View) JudgeRouter(id ids.Router) *apiv1.Verdict {
 	case summary.Health == apiv1.RouterHealth_ROUTER_HEALTH_NOT_ENROLLED:
 		verdict.Severity = apiv1.Severity_SEVERITY_UNSPECIFIED
 		verdict.NextStep = fmt.Sprintf("An admin can create a token with %s, and run %s on the router's host.",
-			FormatCommand("enrollment create --for %s", summary.Name), FormatCommand("router init --token TOKEN --out DIR --address HOST:PORT"))
+			advice.FormatCommand("enrollment create --for %s", summary.Name), advice.FormatCommand("router init --token TOKEN --out DIR --address HOST:PORT"))
 	case summary.Health == apiv1.RouterHealth_ROUTER_HEALTH_ISOLATED:
 		verdict.NextStep = "Check the site's uplink, and that the transit routers are running."
 	case summary.State == silentState:
@@ -177,11 +178,11 @@ func JudgeNetwork(summary *apiv1.NetworkSummary) *apiv1.Verdict {
 		if summary.UnconfirmedServiceCount > 0 || connectivity.IsUnconfirmed {
 			verdict.Headline += " or unconfirmed"
 		}
-		verdict.NextStep = cmp.Or(verdict.NextStep, FormatCommand("get terminators")+" shows their hosts.")
+		verdict.NextStep = cmp.Or(verdict.NextStep, advice.FormatCommand("get terminators")+" shows their hosts.")
 	case connectivity.AffectedDeviceCount > 0:
 	case summary.FaultyRouterCount > 0:
 		verdict.Headline += conjunction + formatCountIs(summary.FaultyRouterCount, "router") + " faulty"
-		verdict.NextStep = cmp.Or(verdict.NextStep, FormatCommand("get routers")+" shows each router's state.")
+		verdict.NextStep = cmp.Or(verdict.NextStep, advice.FormatCommand("get routers")+" shows each router's state.")
 	default:
 		verdict.Severity = good
 	}

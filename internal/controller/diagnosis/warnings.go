@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/wirrin-logistics/holdfast/internal/api/advice"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 )
 
@@ -52,7 +53,7 @@ func (v *View) ListWarnings() []string {
 	var hostWarnings []string
 	if len(singleHosted) > 0 {
 		hostWarnings = []string{fmt.Sprintf("only one identity hosts %s, and a host is lost with its region whichever routers it uses: %s shows the regions",
-			formatNames("service", singleHosted), FormatCommand("cluster what-if"))}
+			formatNames("service", singleHosted), advice.FormatCommand("cluster what-if"))}
 	}
 	return slices.Concat(
 		describeDependencies(restricted, v.formatRouters, "the `uplinks` setting of %s names transit routers of one region only, %s"),
@@ -65,7 +66,7 @@ func (v *View) ListWarnings() []string {
 func describeDependencies[Item ids.Router | string](byRegion map[string][]Item, formatItems func([]Item) string, format string) (warnings []string) {
 	for _, region := range slices.Sorted(maps.Keys(byRegion)) {
 		warnings = append(warnings, fmt.Sprintf(format+": %s shows what its loss would do",
-			formatItems(byRegion[region]), region, FormatCommand("cluster what-if --region %s", region)))
+			formatItems(byRegion[region]), region, advice.FormatCommand("cluster what-if --region %s", region)))
 	}
 	return warnings
 }

@@ -146,6 +146,8 @@ func (e emitter) emitCluster(status *apiv1.ClusterStatus) {
 	for _, member := range status.Members {
 		if member.Suspension != "" && member.Name == status.Controller {
 			e.emit("suspended", "1 while the controller takes no part in Raft. Otherwise absent.", 1, prometheus.Labels{"reason": member.Suspension})
+			e.emit("suspended_data_directory", "1 while the controller takes no part in Raft, for the command that an alert suggests.", 1,
+				prometheus.Labels{"data_directory": member.DataDirectory})
 		}
 		e.emitFlag("member_reachable", "1 if the controller hears the member.", member.Reachable, prometheus.Labels{"member": member.Name, "region": member.Region})
 		isReady = isReady || member.Name == status.Controller && member.Ready

@@ -222,8 +222,8 @@ func (c *Core) PlanTimeStep(callerWall time.Time) (step time.Duration, target ti
 	for _, controller := range c.served.Controllers {
 		peer := c.findPeer(ids.Controller(controller.Id))
 		// A member that missed the step would judge tokens and expire request IDs by the old time.
-		if peer != nil && (!c.isReachable(peer) || peer.status.Digest == nil) {
-			return 0, time.Time{}, apierror.New(apierror.Conflict, "a step needs every controller, and %q is unreachable or runs an older release", controller.Name)
+		if peer != nil && !c.isReachable(peer) {
+			return 0, time.Time{}, apierror.New(apierror.Conflict, "a step needs every controller, and %q is unreachable", controller.Name)
 		}
 	}
 	walls := c.listWalls()

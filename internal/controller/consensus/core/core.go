@@ -41,6 +41,10 @@ type Config struct {
 	SignEpoch func(*wirev1.ClusterEpoch)
 	// MaxRevision is the greatest revision of commands that the state machine can apply.
 	MaxRevision uint32
+	// SavedMembership is the last Effects.SaveMembership of an earlier process.
+	SavedMembership MembershipRecord
+	// DataDirectory is shown to the operator.
+	DataDirectory string
 }
 
 // Message is a message to or from Peer. If Raft is set, Body has no body of its own.
@@ -87,6 +91,8 @@ type Effects struct {
 	QueryRouters bool
 	// Peers, if not nil, replaces the controllers that the transport accepts and dials.
 	Peers []*wirev1.ControllerInfo
+	// SaveMembership, if set, is stored durably outside the data directory, which ends with HandleMembershipSaved.
+	SaveMembership *MembershipRecord
 }
 
 // Core is not safe for concurrent use.
@@ -107,6 +113,7 @@ type Core struct {
 	raft     *raft.RawNode
 	election electionState
 	witness  witnessState
+	record   membershipRecordState
 	routers  routerState
 	time     timeState
 	renewal  renewalState
@@ -117,8 +124,6 @@ type Core struct {
 
 	peers        []*peer
 	nextStatusAt clock.Instant
-	// hasOtherState holds the result of the last comparison of state hashes with each peer in this cluster epoch.
-	hasOtherState map[ids.Controller]bool
 	// attested are the members at a later index than the served one, as far as signed statements prove them.
 	attested []*wirev1.MemberKeys
 	// joinToken identifies this attempt to obtain a Raft ID.
@@ -150,11 +155,12 @@ func New(config Config, state *peerv1.LogBatch) (*Core, error) {
 		return nil, fmt.Errorf("the data belongs to cluster_id=%s controller_id=%d, but the credentials to cluster_id=%s controller_id=%d",
 			metadata.ClusterId, metadata.ControllerId, config.ClusterID, config.Self)
 	}
-	c := &Core{config: config, now: config.Clock.Now(), hasOtherState: make(map[ids.Controller]bool)}
+	c := &Core{config: config, now: config.Clock.Now()}
 	c.disk = diskState{metadata: metadata, hardState: state.HardState.CloneVT(), needsRewrite: true}
 	if err := c.Err(); err != nil {
 		return nil, err
 	}
+	c.record.saved = config.SavedMembership
 	c.nextStatusAt = c.now
 	c.tickedAt = c.now
 	c.resumedAt = never
@@ -205,6 +211,7 @@ func (c *Core) Tick() {
 	c.tickTime()
 	c.checkMissedTime()
 	c.confirmMissedTime()
+	c.saveMembership()
 	c.reconcileMembers()
 	c.alignHashBase()
 	c.requestCatchUp()

@@ -8,7 +8,6 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
-	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 // hashRestartInterval spaces the proposals that give all members the same hash base.
@@ -26,30 +25,11 @@ func (c *Core) differsFrom(id ids.Controller) bool {
 func (c *Core) compareHistories(sender *peer, status *peerv1.Status) {
 	epoch := c.disk.metadata.Epoch.GetNumber()
 	isComparable := GetEpochNumber(status.Index) == epoch && GetEpochNumber(c.served.Index) == epoch
-	// Equal logs can have left different states in the snapshots of a release up to v0.4.0.
-	stateDiffers := false
-	if isComparable && status.Index == c.served.Index && status.StateHash != 0 && c.served.StateHash != 0 {
-		c.hasOtherState[sender.id] = status.StateHash != c.served.StateHash
-		stateDiffers = c.hasOtherState[sender.id] && (c.isDiverged() || !c.mayHaveHashlessMember())
-	}
-	if status.YourHistoryDiffers || isComparable && (stateDiffers || c.served.Digest.Contradicts(status.Digest)) {
+	hasHashes := status.StateHash != 0 && c.served.StateHash != 0
+	statesDiffer := hasHashes && status.Index == c.served.Index && status.StateHash != c.served.StateHash
+	if status.YourHistoryDiffers || isComparable && (statesDiffer || c.served.Digest.Contradicts(status.Digest)) {
 		c.recordDivergence(sender)
 	}
-}
-
-// mayHaveHashlessMember reports whether a member runs v0.4.0, or has not had the time to show that it does not.
-// Such members belong to no known side and go on writing, so stopping the others would only remove the failure tolerance.
-func (c *Core) mayHaveHashlessMember() bool {
-	return slices.ContainsFunc(c.listControllers(), func(controller *wirev1.ControllerInfo) bool {
-		if ids.Controller(controller.Id) == c.config.Self {
-			return false
-		}
-		member := c.findPeer(ids.Controller(controller.Id))
-		if member == nil || member.status == nil {
-			return c.uptime < witnessWait
-		}
-		return member.status.StateHash == 0
-	})
 }
 
 // recordDivergence stops Raft until a forced recovery chooses a side. Either side may
@@ -65,25 +45,10 @@ func (c *Core) recordDivergence(other *peer) {
 	c.config.Logger.Error(c.describeDivergence(), "log_index", c.served.Index, "peer_id", other.id, "peer_log_index", other.index)
 }
 
-// describeOtherStates returns "" unless a peer's state differs.
-func (c *Core) describeOtherStates() string {
-	var names []string
-	for _, controller := range c.listControllers() {
-		if c.hasOtherState[ids.Controller(controller.Id)] {
-			names = append(names, controller.Name)
-		}
-	}
-	if len(names) == 0 {
-		return ""
-	}
-	return fmt.Sprintf("the objects of %q differ from those of %q, because v0.4.0 dropped a write. Upgrade the remaining controllers: "+
-		"writes then stop, and status names the sides of the diverged histories", findController(c.listControllers(), c.config.Self).GetName(), names)
-}
-
-// describeDivergence returns "" unless the member is diverged, or will be once every member compares states.
+// describeDivergence returns "" unless the member is diverged.
 func (c *Core) describeDivergence() string {
 	if !c.isDiverged() {
-		return c.describeOtherStates()
+		return ""
 	}
 	var ownSide, otherSide []string
 	for _, controller := range c.listControllers() {
@@ -103,7 +68,7 @@ func (c *Core) explainDivergence() *apierror.Error {
 }
 
 // alignHashBase makes the leader restart the running hash while a member's has
-// another base, as after a version 1 snapshot. It waits until every member has a digest.
+// another base, as after a version 1 snapshot.
 func (c *Core) alignHashBase() {
 	if !c.election.isLeader || c.now < c.nextHashRestartAt || c.time.source != timeFromCluster || !c.hasApplied(position{term: c.getTerm()}) {
 		return
@@ -114,10 +79,7 @@ func (c *Core) alignHashBase() {
 		if !c.isReachable(peer) {
 			continue
 		}
-		if peer.status.Digest == nil {
-			return
-		}
-		needsRestart = needsRestart || peer.status.Index >= baseIndex && peer.status.Digest.BaseIndex < baseIndex
+		needsRestart = needsRestart || peer.status.Index >= baseIndex && peer.status.Digest.GetBaseIndex() < baseIndex
 	}
 	if needsRestart {
 		c.nextHashRestartAt = c.now.Add(hashRestartInterval)

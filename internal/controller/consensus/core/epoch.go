@@ -97,12 +97,11 @@ func (c *Core) observeEpoch(epoch *wirev1.ClusterEpoch) {
 func (c *Core) enterEpoch(epoch *wirev1.ClusterEpoch, raftID uint64, base position, membership *peerv1.Membership) {
 	c.disk.metadata.Epoch, c.disk.metadata.RaftId = epoch, raftID
 	c.disk.metadata.DivergedIds = nil
-	clear(c.hasOtherState)
 	c.joinToken, c.catchUp.retryAt, c.nextStatusAt = c.drawNonce(), c.now, c.now
 	c.replaceLog(base, membership)
 	for _, peer := range c.peers {
 		peer.status, peer.index = nil, 0
-		peer.firstLogEnd = position{}
+		peer.testimony = testimony{}
 	}
 }
 

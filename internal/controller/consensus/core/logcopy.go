@@ -46,7 +46,7 @@ func (c *Core) requestLogCopy() {
 	}
 	state.leaderlessTickCount++
 	if state.leaderlessTickCount < int(maxElectionDuration/TickInterval) || state.requestCount > 0 && c.now < state.retryAt ||
-		c.isDiskStalled() || c.countSpareVoters(nil) < 0 {
+		c.isDiskStalled() || !c.hasReachableMajority() {
 		return
 	}
 	sources := slices.DeleteFunc(slices.Clone(c.peers), func(peer *peer) bool {
@@ -60,6 +60,12 @@ func (c *Core) requestLogCopy() {
 		state.nonce, state.firstAskedAt = c.drawNonce(), make(map[ids.Controller]clock.Instant)
 	}
 	source, after := sources[state.requestCount%len(sources)], c.log.scheduled
+	// The source may have compacted the entries that catch-up has shown to be committed.
+	if committed := c.history.getTail(); after.index < committed.index {
+		if term, err := c.log.Term(committed.index); err == nil && term == committed.term {
+			after = committed
+		}
+	}
 	state.requestCount, state.retryAt = state.requestCount+1, c.now.Add(tailRetryDelay)
 	if _, wasAsked := state.firstAskedAt[source.id]; !wasAsked {
 		state.firstAskedAt[source.id] = c.now

@@ -24,9 +24,16 @@ func (c *Core) findMember(id ids.Controller) *peerv1.Member {
 	return nil
 }
 
+// listEligibleMembers returns the members of Raft, except for learners that are deleted and so will never vote.
+func (c *Core) listEligibleMembers() []*peerv1.Member {
+	return slices.DeleteFunc(slices.Clone(c.log.membership.GetMembers()), func(member *peerv1.Member) bool {
+		return member.Learner && findController(c.served.Controllers, getController(member.RaftId)) == nil
+	})
+}
+
 func (c *Core) listMemberIDs() []uint32 {
 	var memberIDs []uint32
-	for _, member := range c.log.membership.GetMembers() {
+	for _, member := range c.listEligibleMembers() {
 		memberIDs = append(memberIDs, uint32(getController(member.RaftId)))
 	}
 	return memberIDs
@@ -35,16 +42,13 @@ func (c *Core) listMemberIDs() []uint32 {
 // listPossibleVoters returns the desired and the attested members, and those of the latest Raft configuration
 // that this member or a peer holds. Any of them may have become a voter after an old disk was copied.
 func (c *Core) listPossibleVoters() []ids.Controller {
-	index, memberIDs := c.log.scheduled.index, c.listMemberIDs()
+	index, memberIDs := c.getLatestMembership()
 	for _, peer := range c.peers {
 		if peer.status.GetMembershipIndex() > index {
 			index, memberIDs = peer.status.MembershipIndex, peer.status.MemberIds
 		}
 	}
-	voters := []ids.Controller{c.config.Self}
-	for _, id := range memberIDs {
-		voters = append(voters, ids.Controller(id))
-	}
+	voters := append(convertControllerIDs(memberIDs), c.config.Self)
 	for _, controller := range c.appendAttested(c.served.Controllers) {
 		voters = append(voters, ids.Controller(controller.Id))
 	}
@@ -147,7 +151,7 @@ func (c *Core) observeMembership(status *peerv1.Status) {
 		metadata.RaftId = status.YourRaftId
 		c.joinToken = c.drawNonce()
 		c.replaceLog(position{}, nil)
-		c.markVerified()
+		c.adoptNewIdentity()
 		c.startRaft()
 	}
 }
@@ -178,7 +182,7 @@ func (c *Core) reconcileMembers() {
 		case c.isReachable(peer) && peer.status.JoinToken != 0 && peer.status.JoinToken != member.JoinToken:
 			c.proposeMembership(raftpb.ConfChangeRemoveNode, member)
 			return
-		case member.Learner && c.isCurrent(member):
+		case member.Learner && c.isCurrent(member) && c.isMembershipSaved():
 			voter := member.CloneVT()
 			voter.Learner = false
 			c.proposeMembership(raftpb.ConfChangeAddNode, voter)

@@ -23,6 +23,8 @@ const (
 type peer struct {
 	id     ids.Controller
 	region string
+	// isRegionKnown is false for a member that only a signed statement names.
+	isRegionKnown bool
 	// status is the latest one in this cluster epoch and process, or nil.
 	status  *peerv1.Status
 	heardAt clock.Instant
@@ -34,8 +36,7 @@ type peer struct {
 	counter *wirev1.DiskCounter
 	// votingCounter is the greatest with Voting set that this process has heard.
 	votingCounter *wirev1.DiskCounter
-	// firstLogEnd is the end of the peer's log in its first Status of this cluster epoch and process.
-	firstLogEnd position
+	testimony     testimony
 
 	// isDisconnected means that the peer's control connection has ended since its last Status.
 	isDisconnected bool
@@ -126,11 +127,12 @@ func (c *Core) appendAttested(controllers []*wirev1.ControllerInfo) []*wirev1.Co
 }
 
 func (c *Core) updatePeers() {
-	controllers := c.appendAttested(c.listControllers())
-	c.effects.Peers = controllers
-	for _, controller := range controllers {
+	committed := c.listControllers()
+	c.effects.Peers = c.appendAttested(committed)
+	for i, controller := range c.effects.Peers {
 		if id := ids.Controller(controller.Id); id != c.config.Self {
-			c.findOrAddPeer(id).region = controller.Region
+			peer := c.findOrAddPeer(id)
+			peer.region, peer.isRegionKnown = controller.Region, i < len(committed)
 		}
 	}
 }
@@ -176,10 +178,14 @@ func (c *Core) sendStatus(receiver *peer) {
 		StateHash:          c.served.StateHash,
 		Term:               c.disk.hardState.Term,
 		Suspension:         c.getSuspension(),
-		MemberIds:          c.listMemberIDs(),
-		MembershipIndex:    c.log.scheduled.index,
 		MaxRevision:        c.config.MaxRevision,
 		NeedsStalledDisk:   len(c.listBlockingVoters()) > 0,
+
+		HasRenewedSinceStart: c.renewal.hasRenewedSinceStart,
+	}
+	status.MembershipIndex, status.MemberIds = c.getLatestMembership()
+	if !status.Quorum {
+		status.DataDirectory = c.config.DataDirectory
 	}
 	// A learner may not know of its promotion.
 	if metadata.RaftId != 0 {
@@ -195,9 +201,7 @@ func (c *Core) sendStatus(receiver *peer) {
 
 func (c *Core) handleStatus(sender *peer, status *peerv1.Status) {
 	wasReachable := c.isReachable(sender)
-	if sender.status == nil || status.RaftId != sender.status.RaftId {
-		sender.firstLogEnd = position{status.LastLogIndex, status.LastLogTerm}
-	}
+	sender.recordTestimony(status)
 	sender.status, sender.heardAt, sender.index = status, c.now, status.Index
 	sender.isDisconnected = false
 	c.compareHistories(sender, status)

@@ -211,10 +211,7 @@ func (c *Core) checkQuorumLost() error {
 	if c.countSpareVoters(nil) >= 0 {
 		return apierror.New(apierror.Conflict, "recovery is refused because a majority of voters is reachable and will elect a leader")
 	}
-	unverifiedCount := c.countVoters(func(member *peerv1.Member) bool {
-		return c.reportsSuspension(member, peerv1.Suspension_SUSPENSION_UNVERIFIED_DISK)
-	})
-	if c.countSpareVoters(nil)+unverifiedCount >= 0 {
+	if c.hasReachableMajority() {
 		return apierror.New(apierror.Conflict, "recovery is refused because a majority of voters is reachable; run `holdfast cluster trust-disk` on each that "+
 			"`cluster status` shows as NOT VOTING, or empty its data directory if that was restored from a copy")
 	}
@@ -413,7 +410,7 @@ func (c *Core) finishRecovery() {
 	c.switchingEpoch, c.previousEpoch = true, c.Epoch()
 	recovery.deadline = c.now.Add(recoveryTimeout)
 	c.enterEpoch(epoch, membership.Members[0].RaftId, getPosition(first), membership)
-	c.markVerified()
+	c.adoptNewIdentity()
 	c.appendOverlay(append(slices.Clip(tail), first), func() {
 		if c.Err() != nil {
 			return

@@ -346,7 +346,7 @@ func (c *Core) resolveRegionWaits() {
 	}
 	region, remoteIndex, remoteReachable := c.getRegion(), uint64(0), false
 	for _, peer := range c.peers {
-		if peer.region != region && c.isReachable(peer) {
+		if peer.isRegionKnown && peer.region != region && c.isReachable(peer) {
 			remoteIndex, remoteReachable = max(remoteIndex, peer.index), true
 		}
 	}

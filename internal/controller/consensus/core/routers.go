@@ -46,12 +46,12 @@ func (c *Core) queryRouters() {
 // ObserveRouter takes the report that a router sends when it connects.
 func (c *Core) ObserveRouter(report RouterReport) {
 	c.readClock()
-	c.observeEpoch(report.ClusterEpoch)
-	if c.isSuspended() || c.isRivalEpoch(report.ClusterEpoch) {
-		return
+	if !c.isSuspended() && !c.isRivalEpoch(report.ClusterEpoch) {
+		// In a new epoch, this member's counter would exceed every one of the present epoch.
+		c.checkWitness(report.GreatestCounter, report.VotingCounter)
 	}
-	c.checkWitness(report.GreatestCounter, report.VotingCounter)
-	if report.TimeMs > 0 {
+	c.observeEpoch(report.ClusterEpoch)
+	if !c.isSuspended() && !c.isRivalEpoch(report.ClusterEpoch) && report.TimeMs > 0 {
 		c.routers.timeOrigins[report.Router] = report.TimeMs*int64(time.Millisecond) - int64(c.now)
 	}
 }

@@ -37,6 +37,8 @@ type MemberStatus struct {
 	HasRivalEpoch bool
 	// MaxRevision is the Config.MaxRevision of a reachable member, and otherwise 0.
 	MaxRevision uint32
+	// DataDirectory is set for this controller, and for a reachable one without quorum.
+	DataDirectory string
 }
 
 // Status is this controller's view of the cluster. It needs no quorum.
@@ -47,6 +49,8 @@ type Status struct {
 	DiskStalled        bool
 	// IsFirstStart means that no earlier process has used the disk, and IsDiskRolledBack that the disk is an old copy.
 	IsFirstStart, IsDiskRolledBack bool
+	// HasOldMembership means that the disk lacks a change of members that Config.SavedMembership holds.
+	HasOldMembership bool
 	// FailureTolerance is how many more voters may fail. It is negative without a majority.
 	FailureTolerance int
 	Members          []MemberStatus
@@ -64,7 +68,7 @@ func (c *Core) Status() Status {
 	status := Status{
 		Leader: getController(c.election.leader), Term: c.disk.hardState.Term, Index: c.served.Index,
 		Epoch: c.Epoch().GetNumber(), DiskStalled: c.isDiskStalled(), FailureTolerance: c.computeFailureTolerance(),
-		IsFirstStart: c.witness.isFirstStart(), IsDiskRolledBack: c.witness.isRolledBack,
+		IsFirstStart: c.witness.isFirstStart(), IsDiskRolledBack: c.witness.isRolledBack, HasOldMembership: c.hasOldMembership(),
 		Divergence: c.describeDivergence(), TimeOffset: c.measureTimeOffset(),
 		HasWallConflict: c.time.hasWallConflict && c.time.source != timeFromCluster,
 	}
@@ -76,13 +80,13 @@ func (c *Core) Status() Status {
 		if id == c.config.Self {
 			entry.Reachable, entry.Ready, entry.Index, raftID = true, c.isReady(), c.served.Index, c.disk.metadata.RaftId
 			entry.Suspension, entry.DiskStalled = c.getSuspension(), status.DiskStalled
-			entry.MaxRevision = c.config.MaxRevision
+			entry.MaxRevision, entry.DataDirectory = c.config.MaxRevision, c.config.DataDirectory
 		} else if peer := c.findPeer(id); peer != nil && peer.status != nil {
 			entry.Reachable, entry.Index, raftID = c.isReachable(peer) && !peer.isDisconnected, peer.index, peer.status.RaftId
 			entry.Ready = entry.Reachable && peer.status.Ready
 			if entry.Reachable {
 				entry.Suspension, entry.DiskStalled = peer.status.Suspension, peer.status.DiskStalled
-				entry.MaxRevision = peer.status.MaxRevision
+				entry.MaxRevision, entry.DataDirectory = peer.status.MaxRevision, peer.status.DataDirectory
 			}
 		}
 		entry.RemovalPending = len(c.served.Controllers) > 0 && findController(c.served.Controllers, id) == nil

@@ -21,8 +21,6 @@ const (
 	minCounterGap = 1 << 36
 	// maxCounterGaps bounds Metadata.CounterGaps for a member that keeps restarting unverified.
 	maxCounterGaps = 64
-	// firstStartWait is how long peers get to reach a sole voter whose disk has never been started, and may be an old copy.
-	firstStartWait = time.Second
 )
 
 // witnessState tracks whether this disk has lost writes that others have heard of.
@@ -36,6 +34,8 @@ type witnessState struct {
 	isRolledBack bool
 	// verified means that the member may vote.
 	verified bool
+	// needsNoTestimony means that no peer can hold a write that the member has forgotten: it has none, or its Raft ID is new.
+	needsNoTestimony bool
 	// bareMajorityAt is the uptime at which enough peers for a quorum had been heard, if hasBareMajority.
 	bareMajorityAt  time.Duration
 	hasBareMajority bool
@@ -133,136 +133,6 @@ func (c *Core) discardIdentity(reason string) {
 	c.renewal.renewed = false
 	c.joinToken = c.drawNonce()
 	c.markMetadataDirty()
-}
-
-// verifyDisk starts Raft once a lost acknowledgement or vote could do no harm. Either the peers
-// that were heard include a member of every majority, whose logs and terms then bound this
-// member's votes, or the operator has vouched for the disk and routers have had time to object.
-func (c *Core) verifyDisk() {
-	witness := &c.witness
-	if witness.verified || c.disk.metadata.RaftId == 0 || c.isDiverged() {
-		return
-	}
-	heardCount, holderCount := c.countPossibleVoters(func(peer *peer) bool { return peer.status != nil }), c.countPossibleVoters(c.isLogHolder)
-	if holderCount+1 > c.countVoters(isAnyMember)/2 && !witness.hasBareMajority {
-		witness.hasBareMajority = true
-		witness.bareMajorityAt = c.uptime
-	}
-	controllerCount := len(c.listPossibleVoters())
-	heardAll := heardCount+1 >= controllerCount && heardCount > 0
-	// A cluster of one has only routers as witnesses, and none on its first start.
-	startsAlone := witness.isFirstStart() && c.countVoters(isAnyMember) == 1 && c.uptime >= firstStartWait
-	routersHadTime := witness.hasBareMajority && c.uptime-witness.bareMajorityAt >= witnessWait
-	if c.intersectsEveryMajority(c.isLogHolder) || heardAll || c.isMembershipConfirmed() || startsAlone || routersHadTime && (witness.vouched || controllerCount == 1) {
-		c.acceptDisk()
-	}
-}
-
-// isMembershipConfirmed reports whether every other member of Raft was heard with the same members. No other controller can
-// then have become a voter, unless this member could commit alone. After a recovery, the excluded controllers are not needed.
-func (c *Core) isMembershipConfirmed() bool {
-	return c.countVoters(isAnyMember) > 1 && !slices.ContainsFunc(c.log.membership.GetMembers(), func(member *peerv1.Member) bool {
-		peer := c.findPeer(getController(member.RaftId))
-		return member.RaftId != c.disk.metadata.RaftId &&
-			(peer == nil || peer.status.GetRaftId() != member.RaftId || !slices.Equal(peer.status.MemberIds, c.listMemberIDs()))
-	})
-}
-
-func (c *Core) countPossibleVoters(matches func(*peer) bool) int {
-	voters, count := c.listPossibleVoters(), 0
-	for _, peer := range c.peers {
-		if slices.Contains(voters, peer.id) && matches(peer) {
-			count++
-		}
-	}
-	return count
-}
-
-// isLogHolder reports whether peer was heard with the Raft ID of a voter.
-func (c *Core) isLogHolder(peer *peer) bool {
-	return peer.status.GetRaftId() != 0 && !c.findMember(peer.id).GetLearner()
-}
-
-// intersectsEveryMajority reports whether every majority includes a peer that matches.
-func (c *Core) intersectsEveryMajority(matches func(*peer) bool) bool {
-	controllerCount := len(c.listPossibleVoters())
-	return c.countPossibleVoters(matches) >= controllerCount-controllerCount/2
-}
-
-// acceptDisk starts Raft in the greatest term of any peer, and with its vote in that
-// term spent, because the disk may have lost a vote that a peer has counted.
-func (c *Core) acceptDisk() {
-	hardState := c.disk.hardState
-	for _, peer := range c.peers {
-		if term := peer.status.GetTerm(); peer.status.GetRaftId() != 0 && (term > hardState.Term || term == hardState.Term && hardState.Vote == 0) {
-			hardState.Term = term
-			hardState.Vote = c.disk.metadata.RaftId
-		}
-	}
-	c.markVerified()
-	c.startRaft()
-}
-
-func (c *Core) markVerified() {
-	c.witness.verified = true
-	c.disk.metadata.CounterGaps = nil
-	c.markMetadataDirty()
-}
-
-// mayElect reports whether a candidate whose log ends at logEnd is as up to date as each peer was at
-// this member's start. Until the member has caught up with a leader, those logs stand in for entries
-// that its disk may have lost. A peer that cannot supply its log no longer counts if the operator
-// has vouched, or if the peers that the candidate matches include a member of every majority.
-func (c *Core) mayElect(logEnd position) bool {
-	isAhead := func(peer *peer) bool { return logEnd.isBehind(peer.firstLogEnd) }
-	if c.renewal.hasRenewedSinceStart || !slices.ContainsFunc(c.peers, isAhead) {
-		return true
-	}
-	return !slices.ContainsFunc(c.peers, func(peer *peer) bool { return isAhead(peer) && c.canSupplyLog(peer) }) &&
-		(c.witness.vouched || c.coversEveryMajority(logEnd))
-}
-
-// coversEveryMajority reports whether a log that ends at logEnd holds every write that a majority stored before this member's start.
-func (c *Core) coversEveryMajority(logEnd position) bool {
-	return c.intersectsEveryMajority(func(peer *peer) bool {
-		return c.isLogHolder(peer) && peer.firstLogEnd.index > 0 && !logEnd.isBehind(peer.firstLogEnd)
-	})
-}
-
-// isAwaitingWitness reports whether only more members or TrustDisk can let this member vote.
-func (c *Core) isAwaitingWitness() bool {
-	if c.witness.vouched || c.disk.metadata.RaftId == 0 || c.uptime < witnessWait {
-		return false
-	}
-	if !c.witness.verified {
-		return len(c.listPossibleVoters()) > 1
-	}
-	return !c.renewal.hasRenewedSinceStart && !c.coversEveryMajority(c.log.getEnd()) && slices.ContainsFunc(c.peers, func(peer *peer) bool {
-		return !c.isReachable(peer) && c.log.getEnd().isBehind(peer.firstLogEnd)
-	})
-}
-
-// TrustDisk takes the operator's word that this disk is not an old copy, and reports whether that was needed.
-func (c *Core) TrustDisk() bool {
-	c.readClock()
-	isNeeded := !c.witness.vouched && !c.renewal.hasRenewedSinceStart && c.disk.metadata.RaftId != 0
-	if isNeeded {
-		c.config.Logger.Warn("the operator vouches for this member's disk")
-		c.witness.vouched = true
-		c.nextStatusAt = c.now
-	}
-	return isNeeded
-}
-
-func (c *Core) getSuspension() peerv1.Suspension {
-	switch {
-	case c.isDiverged():
-		return peerv1.Suspension_SUSPENSION_DIVERGED
-	case c.isAwaitingWitness():
-		return peerv1.Suspension_SUSPENSION_UNVERIFIED_DISK
-	default:
-		return peerv1.Suspension_SUSPENSION_NONE
-	}
 }
 
 // SetListeningTime says for how long routers have been able to connect. ObserveRouter must have had all their reports.

@@ -51,7 +51,8 @@ func TestFullDiskWithLongestLogBlocksNoElection(t *testing.T) {
 	}
 }
 
-func TestFourOfFiveElectWithoutTheLongestLog(t *testing.T) {
+// Two old disks would give the four the same input, so they need the operator.
+func TestFourOfFiveElectWithoutTheLongestLogOnceTrusted(t *testing.T) {
 	for name, injectFault := range map[string]func(*world, *machine){
 		"its holder dies": func(_ *world, holder *machine) { holder.crash() },
 		"its holder hears nobody": func(w *world, holder *machine) {
@@ -71,7 +72,12 @@ func TestFourOfFiveElectWithoutTheLongestLog(t *testing.T) {
 			w.machines[3].start()
 			w.machines[4].start()
 			w.advance(15 * time.Second)
-			w.requireWrite(t, w.machines[1])
+			w.requireUnverified(t, w.machines[1:]...)
+			w.trustDisks(w.machines[1:4]...)
+			w.advance(5 * time.Second)
+			for _, m := range w.machines[1:] {
+				w.requireWrite(t, m)
+			}
 		})
 	}
 }

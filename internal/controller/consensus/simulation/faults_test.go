@@ -27,7 +27,7 @@ func (w *world) injectFault() {
 	choose(w,
 		w.restart, w.restart, w.reboot, w.restartMany, w.pause, w.partition, w.partition, w.isolate, w.cutLinks,
 		w.stallDisk, w.fillDisk, w.wipeDisk, w.rollBackDisk, w.rollBackDisk, w.rollBackBesideRestartedWitnesses, w.restartRouters, w.stepWallClock,
-		w.suspendAll, w.suspendAll, w.transferLeader, w.recoverSurvivors,
+		w.suspendAll, w.suspendAll, w.transferLeader, w.recoverSurvivors, w.trustIntactDisk,
 	)(target, duration)
 }
 
@@ -157,7 +157,8 @@ func (w *world) wipeDisk(target *machine, duration time.Duration) {
 // mayStartTimeAlone reports whether a cold start may lack any second clock: no router knows the
 // time, and a recovery leaves one voter or the cluster shrinks to two controllers.
 func (w *world) mayStartTimeAlone() bool {
-	return !w.router.knowsTime && (w.recovery != nil || w.getLatestEpoch() > 0 || w.profile.changesMembership && len(w.machines) == 3)
+	hasSoleVoter := w.recovery != nil || w.getLatestEpoch() > 0 || w.profile.growsFromOne
+	return !w.router.knowsTime && (hasSoleVoter || w.profile.changesMembership && len(w.machines) == 3)
 }
 
 // stepWallClock keeps at most one wall clock wrong.

@@ -8,43 +8,6 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 )
 
-// expectViolation skips t if the simulation's checker reports a violation during action.
-func expectViolation(t *testing.T, action func()) {
-	defer func() {
-		switch cause := recover().(type) {
-		case nil:
-			t.Error("the known issue no longer shows")
-		case violation:
-			t.Skipf("expected failure: %v", cause)
-		default:
-			panic(cause)
-		}
-	}()
-	action()
-}
-
-func TestKnownIssueTwoOldDisksLoseAWrite(t *testing.T) {
-	w := startMembers(5)
-	holder, restored, lagging := w.machines[0], w.machines[1:3], w.machines[3:]
-	for i := range restored {
-		lagging[i].crash()
-		restored[i].oldDisk = restored[i].disk.clone()
-	}
-	w.requireWrite(t, holder)
-	holder.crash()
-	for _, m := range restored {
-		m.crash()
-		m.disk, m.degraded, m.undetectable = m.oldDisk, true, true
-	}
-	expectViolation(t, func() {
-		for _, m := range w.machines[1:] {
-			m.start()
-		}
-		w.advance(10 * time.Second)
-		w.requireWrite(t, restored[0])
-	})
-}
-
 func TestKnownIssueLongPauseOfTheLeaderRefusesARead(t *testing.T) {
 	w := startMembers(5)
 	w.machines[0].process.pausedUntil = w.now + time.Minute

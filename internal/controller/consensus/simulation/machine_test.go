@@ -70,6 +70,8 @@ type machine struct {
 
 	disk, oldDisk           disk
 	stalledUntil, fullUntil time.Duration
+	// savedMembership is in the credentials file, which a restore of disk leaves unchanged.
+	savedMembership core.MembershipRecord
 	// degraded means that the cluster cannot count on this member's vote until it has rejoined.
 	degraded bool
 	// held keeps the machine off, as the operator of a forced recovery attests.
@@ -97,13 +99,19 @@ func (m *machine) boot() {
 }
 
 func (m *machine) bootstrap() {
+	m.disk, m.oldDisk = newDisk(), newDisk()
+	command := commandAddLast
+	if m.world.profile.growsFromOne {
+		if command = commandKeepFirst; m.id != 1 {
+			return
+		}
+	}
 	state := newStateMachine(m.world)
 	genesis := replica.New(clusterID, m.id, state)
-	requireNoError(genesis.ApplyGenesis(startTime, encodeCommand(commandAddLast, 0)))
+	requireNoError(genesis.ApplyGenesis(startTime, encodeCommand(command, 0)))
 	snapshot := genesis.Capture()
 	batch, err := core.BuildFirstBatch(snapshot.Header, m.id, state.Controllers(), nil)
 	requireNoError(err)
-	m.disk = newDisk()
 	m.disk.writeSnapshot(snapshot)
 	m.disk.writeBatch(batch)
 	m.oldDisk = m.disk.clone()
@@ -123,6 +131,7 @@ func (m *machine) start() {
 		ClusterID: clusterID, Self: m.id, Clock: m, Logger: w.newLogger(m.id),
 		Random:            rand.New(rand.NewPCG(w.random.Uint64(), 0)),
 		MinCheckpointSize: w.profile.checkpointSize,
+		SavedMembership:   m.savedMembership,
 		DeletesController: func(command []byte, name string) bool {
 			return commandKind(command[0]) == commandRemoveLast && name == strconv.Itoa(len(w.machines))
 		},

@@ -3,8 +3,6 @@ package simulation
 import (
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/core"
 	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
 )
@@ -49,8 +47,6 @@ type network struct {
 	extraDelay time.Duration
 	// dropsForwards loses every forwarded write.
 	dropsForwards bool
-	// proposesForwardsUnchanged hands each forwarded write directly to the receiver's Raft, as a leader of v0.4.0 does.
-	proposesForwardsUnchanged bool
 }
 
 func getDelay(from, to *machine) time.Duration {
@@ -80,14 +76,6 @@ func (w *world) sendMessage(sender *process, message core.Message) {
 	last := &w.network.arrivals[from.id][to.id][message.Lane()]
 	*last = max(*last, w.network.lines[to.id].transmit(message, arrival))
 	message.Peer = from.id
-	if forward := message.Body.GetForward(); forward != nil && w.network.proposesForwardsUnchanged {
-		message.Body = message.Body.CloneVT()
-		message.Body.Body = nil
-		message.Raft = &raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(from.disk.readCounter().RaftId), To: new(to.disk.readCounter().RaftId)}
-		for _, proposal := range forward.Proposals {
-			message.Raft.Entries = append(message.Raft.Entries, &raftpb.Entry{Data: proposal})
-		}
-	}
 	receiver.schedule(*last-w.now, func() {
 		if receiver.accepts(from.id) {
 			receiver.core.Receive(message)

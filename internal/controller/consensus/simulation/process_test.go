@@ -103,6 +103,9 @@ func (p *process) flush() {
 	if effects.FetchFrom != 0 {
 		p.fetchSnapshot(w.machines[effects.FetchFrom-1])
 	}
+	if effects.SaveMembership != nil {
+		p.saveMembership(*effects.SaveMembership)
+	}
 	if effects.QueryRouters {
 		w.router.answerQuery(p)
 	}
@@ -125,6 +128,17 @@ func (p *process) accessDisk(complete func(err error)) {
 		} else {
 			complete(nil)
 		}
+	})
+}
+
+func (p *process) saveMembership(record core.MembershipRecord) {
+	p.accessDisk(func(err error) {
+		if err != nil {
+			p.schedule(time.Second, func() { p.saveMembership(record) })
+			return
+		}
+		p.machine.savedMembership = record
+		p.core.HandleMembershipSaved(record)
 	})
 }
 

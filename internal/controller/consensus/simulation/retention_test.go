@@ -72,13 +72,6 @@ func TestWriteThatCommitsJustAfterAStepDoesNotUndoIt(t *testing.T) {
 	}
 }
 
-// See journal/bugs/late-commit-forgot-its-request-id.md.
-func TestKnownIssueLeaderOfPreviousReleaseLetsWriteUndoAStep(t *testing.T) {
-	w := startThreeMembers()
-	w.network.proposesForwardsUnchanged = true
-	expectViolation(t, func() { requireStepKept(t, w, 5*time.Millisecond) })
-}
-
 // requireStepKept submits a write, and a step of cluster time after delay.
 func requireStepKept(t *testing.T, w *world, delay time.Duration) {
 	const offset = 2 * replica.MinRequestRetention

@@ -18,6 +18,8 @@ const (
 	commandReject
 	commandRemoveLast
 	commandAddLast
+	// commandKeepFirst creates a cluster of one, to which commandAddLast adds all others.
+	commandKeepFirst
 )
 
 // appliedCommand is one change of the state. attempt is unique for each submitted command.
@@ -50,6 +52,8 @@ func (s *stateMachine) Apply(index uint64, _ time.Time, command []byte) ([]byte,
 		return nil, apierror.New(apierror.Conflict, "rejected")
 	case commandRemoveLast:
 		s.memberCount = len(s.all) - 1
+	case commandKeepFirst:
+		s.memberCount = 1
 	case commandAddLast:
 		s.memberCount = len(s.all)
 	}

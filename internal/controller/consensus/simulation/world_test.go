@@ -47,6 +47,8 @@ type profile struct {
 	routerKeepsTime    bool
 	// changesMembership deletes and adds the last controller.
 	changesMembership bool
+	// growsFromOne bootstraps only the first controller.
+	growsFromOne bool
 }
 
 // violation ends a run. It travels as a panic, because checkers run inside the core's callbacks.
@@ -101,6 +103,7 @@ func newWorld(seed uint64, trace func(string)) *world {
 	for i, region := range choose(w, []string{"east", "east", "east", "central", "west"}, []string{"east", "central", "west"}) {
 		w.machines = append(w.machines, &machine{world: w, id: ids.Controller(i + 1), region: region})
 	}
+	w.profile.growsFromOne = w.drawChance(0.15)
 	w.writeTrace("profile %+v with %d members", w.profile, len(w.machines))
 	return w
 }

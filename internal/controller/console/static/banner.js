@@ -12,8 +12,8 @@ export function assessCluster(status, network, elapsedMs) {
   const isLeaseRenewed = status.quorum && !status.stranded?.isEveryRouter;
   const leases = status.stranded?.isEveryRouter ? [status.lease] : status.members.map((member) => member.lease);
   const findRemainingMs = (field) => Math.max(0, ...leases.map((lease) => Number(lease?.[field] ?? 0))) - (isLeaseRenewed ? 0 : elapsedMs);
-  const voters = status.members.filter((member) => member.voter);
-  const reachableCount = voters.filter((member) => member.reachable).length;
+  const voters = status.members.filter((member) => member.voter || member.hasLostVote);
+  const reachableCount = voters.filter((member) => member.voter && member.reachable).length;
   const majorityCount = Math.floor(voters.length / 2) + 1;
   const isMinority = !status.quorum && reachableCount < majorityCount;
   const hasNoRouters = network?.connectivity.state === "CONNECTIVITY_STATE_NO_ROUTERS";
@@ -30,14 +30,10 @@ export function assessCluster(status, network, elapsedMs) {
 
 const listSurvivors = (status) => status.members.filter((member) => member.reachable).map((member) => member.name);
 
-function createRecoveryAdvice(status) {
-  // The apostrophe is the only character of a name that a shell interprets.
-  const survivors = listSurvivors(status).join(",").replaceAll("'", "\\'");
-  const command = `holdfast cluster recover --data-dir DIR --survivors ${survivors}`;
-  return createDetails("If they cannot be back in time: forced recovery", createElement("ol", "", [
+function createRecoveryAdvice() {
+  return createDetails("Before a forced recovery", createElement("ol", "", [
     "Make sure that every other controller is off and stays off. Unreachable is not off: a majority behind a partition still accepts writes.",
     "Recovery loses every write that no survivor holds, and cannot be undone. Save the state first with `holdfast backup --out FILE`.",
-    `On a survivor's host, run \`${command} --dry-run\`, and then the same with \`--confirm\` in place of \`--dry-run\`. ${runbookReference}`,
   ].map((step) => createElement("li", "", createProse(step)))));
 }
 
@@ -46,16 +42,12 @@ function listControllerFindings({ status, network, isMinority, isCutOff, reachab
     const tolerance = status.failureTolerance;
     return createFinding("quorum", `${reachability}.`, tolerance > 0 ? `Quorum survives ${formatQuantity(tolerance, "more failure")}.` : "One more failure loses quorum.", status.nextStep);
   }
-  if (!isMinority) {
-    return createFinding("quorum", `${reachability}, which is a majority, but they have no quorum yet. An election takes a few seconds.`,
-      "If this persists, check the network between the controllers, and their warnings.");
-  }
+  if (!isMinority) return createFinding("quorum", `${reachability}, but there is no quorum.`, status.nextStep);
   return [
     (isCutOff || network?.faultyRouterCount > 0) && setKey("caveat", createElement("p", "caveat", `This console reaches only ${listSurvivors(status).join(", ")}. `,
       "If the other controllers run behind a partition, routers and devices that appear offline here may be working there.")),
-    createFinding("quorum", `${reachability}, and quorum needs ${majorityCount}.`,
-      "An admin should start the others, or restore the network to them: that loses nothing."),
-    createRecoveryAdvice(status),
+    createFinding("quorum", `${reachability}, and quorum needs ${majorityCount}.`, status.nextStep),
+    createRecoveryAdvice(),
   ];
 }
 
@@ -86,7 +78,8 @@ function describeHeadline({ status, network, outage, isMinority, isCutOff, login
     const subject = `Routers reach only controllers without quorum: ${formatQuantity(status.stranded.routers.length, "router")}`;
     return Number(status.stranded.lease?.loginsStopInMs ?? 0) > 0 ? { severity: "warning", headline: `${subject}, where logins will stop` } : createCritical(`${subject}, where logins have stopped`);
   }
-  const quorumPrefix = status.quorum ? "" : isMinority ? "Quorum is lost. " : "Waiting for quorum. ";
+  const needsOperator = isMinority || status.members.some((member) => member.suspension || member.diskStalled);
+  const quorumPrefix = status.quorum ? "" : needsOperator ? "Quorum is lost. " : "Waiting for quorum. ";
   if (!network?.verdict) return { severity: status.quorum ? "neutral" : "warning", headline: `${quorumPrefix}The state of routers and services is not known yet.` };
 
   const { severity, headline } = readVerdict(network.verdict);

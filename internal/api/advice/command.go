@@ -1,4 +1,4 @@
-package diagnosis
+package advice
 
 import (
 	"fmt"
@@ -6,7 +6,7 @@ import (
 	"strings"
 )
 
-var shellWord = regexp.MustCompile(`^[\w.@+:=-]+$`)
+var shellWord = regexp.MustCompile(`^[\w.@+:=,/-]+$`)
 
 // FormatCommand returns a holdfast command between backticks. It quotes each of names for a POSIX shell.
 // A test parses the format of every call with the CLI.

@@ -1,0 +1,166 @@
+// Package advice words the next step for an operator. It suggests only a step that can work in the state that it is given,
+// and depends on nothing but the API's messages, so a client can apply it to the merged views of several controllers.
+package advice
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+// The values of MemberStatus.suspension.
+const (
+	SuspensionUnverifiedDisk = "unverified_disk"
+	SuspensionDiverged       = "diverged"
+)
+
+// census divides the members by what keeps them from voting.
+type census struct {
+	majorityCount int
+	// down are the unreachable members, and survivors the others. Neither has a deleted controller.
+	down, survivors []*apiv1.MemberStatus
+	// Each reachable voter that still holds its vote is in one of these.
+	working, unverified, stalled, diverged []*apiv1.MemberStatus
+}
+
+func takeCensus(members []*apiv1.MemberStatus) census {
+	var c census
+	voterCount := 0
+	for _, member := range members {
+		if member.Voter || member.HasLostVote {
+			voterCount++
+		}
+		switch {
+		case !member.Reachable && (member.Voter || !member.RemovalPending):
+			c.down = append(c.down, member)
+		case member.Reachable && !member.RemovalPending:
+			c.survivors = append(c.survivors, member)
+		}
+		switch {
+		case !member.Reachable || !member.Voter:
+		case member.Suspension == SuspensionDiverged:
+			c.diverged = append(c.diverged, member)
+		case member.DiskStalled:
+			c.stalled = append(c.stalled, member)
+		case member.Suspension == SuspensionUnverifiedDisk:
+			c.unverified = append(c.unverified, member)
+		default:
+			c.working = append(c.working, member)
+		}
+	}
+	c.majorityCount = voterCount/2 + 1
+	return c
+}
+
+// RestoreQuorum returns the next step for a cluster whose status has no quorum.
+// unheard names the members that run, although status.Controller does not hear them.
+func RestoreQuorum(status *apiv1.ClusterStatus, unheard []string) string {
+	c := takeCensus(status.Members)
+	missingCount := c.majorityCount - len(c.working)
+	networkStep := ""
+	if len(unheard) > 0 {
+		networkStep = fmt.Sprintf("Restore the network between %s and %s. ", status.Controller, strings.Join(unheard, ", "))
+	}
+	switch oldIndex := slices.IndexFunc(status.Members, (*apiv1.MemberStatus).GetHasOldMembership); {
+	case len(status.Members) == 0:
+		return fmt.Sprintf("Controller %s has an empty data directory, and reaches no controller with quorum. Start the others, "+
+			"or restore the network to them. If their data is lost too, restore a backup.", status.Controller)
+	case len(c.diverged) > 0:
+		return "Compare the diverged sides, and recover from one of them: see \"Resolve diverged histories\" in docs/operations.md."
+	case oldIndex >= 0:
+		return networkStep + adviseOldMembership(status.Members[oldIndex])
+	case missingCount <= 0 && networkStep != "":
+		return strings.TrimSpace(networkStep)
+	case missingCount <= 0 && status.HasClockConflict:
+		return "Correct the controllers' wall clocks, or start another controller: cluster time cannot start while no two clocks agree."
+	case missingCount <= 0:
+		return "A majority is up, and an election takes a few seconds. If this lasts, check the network between the controllers, in both directions."
+	case missingCount <= len(c.unverified):
+		return networkStep + c.adviseTrust(missingCount)
+	case missingCount <= len(c.unverified)+len(c.stalled):
+		return networkStep + c.adviseDiskRepair()
+	}
+	return networkStep + c.adviseMinority()
+}
+
+func adviseOldMembership(member *apiv1.MemberStatus) string {
+	return fmt.Sprintf("The data directory of %s is a copy from before the controllers changed. Start the other controllers, "+
+		"or restore the network to them, and it catches up. Only if they are lost for good, give up the later writes with %s on %[1]s.",
+		member.Name, FormatTrustDisk(member.DataDirectory))
+}
+
+func (c census) adviseTrust(missingCount int) string {
+	alternative := "Restore the network between all controllers"
+	if len(c.down) > 0 {
+		alternative = "Start " + joinNames(c.down)
+	}
+	var commands []string
+	for _, member := range c.unverified {
+		commands = append(commands, fmt.Sprintf("%s on %s", FormatTrustDisk(member.DataDirectory), member.Name))
+	}
+	selection := ""
+	if missingCount < len(commands) {
+		selection = fmt.Sprintf("%d of these: ", missingCount)
+	}
+	return fmt.Sprintf("No election can start, because restarted controllers cannot verify their disks. %s. "+
+		"Or, for data directories that were not restored from a copy, run %s%s.", alternative, selection, strings.Join(commands, "; "))
+}
+
+func (c census) adviseDiskRepair() string {
+	step := "Free space on the disk of " + joinNames(c.stalled) + ", or repair it"
+	if len(c.down) > 0 {
+		step += ", or start " + joinNames(c.down)
+	}
+	return step + "." + c.adviseRecovery()
+}
+
+func (c census) adviseMinority() string {
+	if len(c.down) == 0 {
+		return "Too many controllers have lost their disks for an election." + c.formatRecovery(" Run")
+	}
+	step := fmt.Sprintf("Start %s, or restore the network to them: that loses nothing.", joinNames(c.down))
+	if len(c.down) > 1 {
+		step += " If only some return, status names the disks to trust."
+	}
+	return step + c.adviseRecovery()
+}
+
+func (c census) adviseRecovery() string {
+	if len(c.down) == 0 {
+		return c.formatRecovery(" If that is impossible, run")
+	}
+	return c.formatRecovery(" If that is impossible, make sure that " + joinNames(c.down) + " stay off, and run")
+}
+
+// formatRecovery returns a sentence that starts with opening, or "" if no survivor can run a recovery.
+func (c census) formatRecovery(opening string) string {
+	candidates := slices.DeleteFunc(slices.Clone(c.survivors), func(member *apiv1.MemberStatus) bool {
+		return member.DiskStalled || member.Index == 0
+	})
+	if len(candidates) == 0 {
+		return ""
+	}
+	host := slices.MaxFunc(candidates, func(a, b *apiv1.MemberStatus) int { return cmp.Compare(a.Index, b.Index) })
+	command := FormatCommand("cluster recover --data-dir %s --survivors %s --dry-run",
+		cmp.Or(host.DataDirectory, "DIR"), strings.Join(listNames(c.survivors), ","))
+	return fmt.Sprintf("%s %s on %s, and then again with --confirm in place of --dry-run. "+
+		"That loses any write that no survivor holds: see docs/runbook-lost-region.md.", opening, command, host.Name)
+}
+
+// FormatTrustDisk returns the command that vouches for dataDirectory, which is "" if unknown.
+func FormatTrustDisk(dataDirectory string) string {
+	return FormatCommand("cluster trust-disk --data-dir %s", cmp.Or(dataDirectory, "DIR"))
+}
+
+func listNames(members []*apiv1.MemberStatus) []string {
+	names := make([]string, len(members))
+	for i, member := range members {
+		names[i] = member.Name
+	}
+	return names
+}
+
+func joinNames(members []*apiv1.MemberStatus) string { return strings.Join(listNames(members), ", ") }

@@ -1,0 +1,62 @@
+package advice
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+// buildStatus takes one word for each member.
+func buildStatus(states string) *apiv1.ClusterStatus {
+	status := &apiv1.ClusterStatus{Controller: "c1"}
+	for i, state := range strings.Fields(states) {
+		member := &apiv1.MemberStatus{
+			Name: fmt.Sprint("c", i+1), DataDirectory: fmt.Sprint("/data/c", i+1), Index: 10, Reachable: state != "down",
+			Voter: state != "empty", HasLostVote: state == "empty", DiskStalled: state == "full", HasOldMembership: state == "copy",
+		}
+		switch state {
+		case "restarted", "copy":
+			member.Suspension = SuspensionUnverifiedDisk
+		case "diverged":
+			member.Suspension = SuspensionDiverged
+		case "empty":
+			member.Index = 0
+		}
+		status.Members = append(status.Members, member)
+	}
+	return status
+}
+
+func TestRestoreQuorumNamesAStepThatCanWork(t *testing.T) {
+	for _, testCase := range []struct {
+		states   string
+		unheard  []string
+		expected []string
+		// unexpected is a step that cannot work.
+		unexpected string
+	}{
+		{"down down down up up", nil, []string{"Start c1, c2, c3", "cluster recover --data-dir /data/c4 --survivors c4,c5 --dry-run` on c4"}, "election"},
+		{"restarted down down up up", nil, []string{"Start c2, c3", "run `holdfast cluster trust-disk --data-dir /data/c1` on c1."}, "recover"},
+		{"restarted restarted down up up", nil, []string{"Start c3", "1 of these", "/data/c1` on c1", "/data/c2` on c2"}, "recover"},
+		{"restarted restarted restarted restarted down", nil, []string{"Start c5", "3 of these"}, "recover"},
+		{"restarted down down down up", nil, []string{"Start c2, c3, c4", "--survivors c1,c5"}, "cluster trust-disk"},
+		{"empty down down up up", nil, []string{"Start c2, c3", "--data-dir /data/c4 --survivors c1,c4,c5"}, "cluster trust-disk"},
+		{"empty empty up", nil, []string{"lost their disks", "--data-dir /data/c3 --survivors c1,c2,c3"}, "Start"},
+		{"full down up", nil, []string{"Free space on the disk of c1", "start c2", "--data-dir /data/c3"}, "election"},
+		{"full", nil, []string{"Free space"}, "recover"},
+		{"diverged diverged diverged", nil, []string{"Resolve diverged histories"}, "election"},
+		{"copy", nil, []string{"is a copy", "Start the other controllers"}, "election"},
+		{"up up up", nil, []string{"election takes"}, "recover"},
+		{"up up up", []string{"c2", "c3"}, []string{"Restore the network between c1 and c2, c3"}, "recover"},
+		{"", nil, []string{"empty data directory"}, "recover"},
+	} {
+		step := RestoreQuorum(buildStatus(testCase.states), testCase.unheard)
+		for _, expected := range testCase.expected {
+			if !strings.Contains(step, expected) || strings.Contains(step, testCase.unexpected) {
+				t.Errorf("members=%q: step = %q, expected %q and not %q", testCase.states, step, expected, testCase.unexpected)
+			}
+		}
+	}
+}

@@ -1,0 +1,127 @@
+package simulation
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/core"
+	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
+)
+
+func (w *world) trustDisks(machines ...*machine) {
+	for _, m := range machines {
+		m.process.deliver(func() { m.process.core.TrustDisk() })
+	}
+}
+
+// requireUnverified requires that each of machines has no quorum, and reports that it awaits a witness.
+func (w *world) requireUnverified(t *testing.T, machines ...*machine) {
+	t.Helper()
+	for _, m := range machines {
+		err, own := w.tryRead(m, time.Second), m.process.core.Status().Members[m.id-1]
+		if !errors.Is(err, apierror.NoQuorum) || own.Suspension != peerv1.Suspension_SUSPENSION_UNVERIFIED_DISK {
+			t.Fatalf("controller %d: error = %v, status = %+v, expected NO_QUORUM and an unverified disk", m.id, err, own)
+		}
+	}
+}
+
+func (m *machine) restoreOldDisk() {
+	m.crash()
+	m.disk, m.degraded, m.undetectable = m.oldDisk.clone(), true, true
+}
+
+// The simulation's checkers report a lost write.
+func TestTwoOldDisksLoseNoWrite(t *testing.T) {
+	for name, keepsLaggingUp := range map[string]bool{"the others restart too": false, "the others were cut off": true} {
+		t.Run(name, func(t *testing.T) {
+			w := startMembers(5)
+			holder, restored, lagging := w.machines[0], w.machines[1:3], w.machines[3:]
+			for i := range restored {
+				if w.cutOff(lagging[i]); !keepsLaggingUp {
+					lagging[i].crash()
+				}
+			}
+			w.advance(time.Second)
+			for _, m := range restored {
+				m.oldDisk = m.disk.clone()
+			}
+			w.requireWrite(t, holder)
+			holder.crash()
+			for _, m := range restored {
+				m.restoreOldDisk()
+			}
+			w.network.cuts = [idLimit][idLimit]cut{}
+			for _, m := range w.machines[1:] {
+				m.start()
+			}
+			w.advance(10 * time.Second)
+			w.requireUnverified(t, restored...)
+			holder.start()
+			w.advance(15 * time.Second)
+			w.requireWrite(t, restored[0])
+		})
+	}
+}
+
+// Both copies name the same two members, so they would confirm each other.
+func TestOldDisksOfBothSurvivorsLoseNoWrite(t *testing.T) {
+	w, first, second := startTwoSurvivors()
+	first.startRecovery(core.RecoveryOptions{Survivors: []string{"4", "5"}})
+	w.advance(10 * time.Second)
+	first.oldDisk, second.oldDisk = first.disk.clone(), second.disk.clone()
+	for _, m := range w.machines[:3] {
+		m.disk, m.degraded = newDisk(), true
+		m.start()
+	}
+	w.advance(15 * time.Second)
+	w.requireWrite(t, first)
+	for _, m := range w.machines[:3] {
+		m.crash()
+	}
+	first.restoreOldDisk()
+	second.restoreOldDisk()
+	first.start()
+	second.start()
+	w.advance(10 * time.Second)
+	w.requireUnverified(t, first, second)
+	if !first.process.core.Status().HasOldMembership {
+		t.Error("HasOldMembership = false, expected true")
+	}
+}
+
+func TestRestartsBesideADeadMemberNeedLittleTrust(t *testing.T) {
+	for _, testCase := range []struct {
+		name                         string
+		restartedCount, trustedCount int
+	}{
+		{"one restart needs none", 1, 0},
+		{"two restarts need one", 2, 1},
+		{"a power loss needs a majority", 4, 3},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			w := startMembers(5)
+			w.repeat(time.Second, func() {})
+			w.machines[4].crash()
+			restarted := w.machines[:testCase.restartedCount]
+			for _, m := range restarted {
+				m.crash()
+			}
+			// The running members' leases are no longer recent.
+			w.advance(5 * time.Second)
+			for _, m := range restarted {
+				m.start()
+			}
+			w.advance(5 * time.Second)
+			if testCase.trustedCount > 0 {
+				w.requireUnverified(t, restarted...)
+			}
+			w.trustDisks(restarted[:testCase.trustedCount]...)
+			w.advance(5 * time.Second)
+			for _, m := range w.machines[:4] {
+				w.requireWrite(t, m)
+			}
+		})
+	}
+}

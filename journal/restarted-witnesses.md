@@ -1,0 +1,55 @@
+# A restarted disk is no witness
+
+**Problem.** A restarted member voted once it had heard three of the other four, whoever they were. If A, B and C acknowledge a write, C stays off, and A and B
+return with older copies, each counts the other as a witness, and the four elect a log without the write. A copy of a cluster of one likewise led alone, because nothing
+on its disk names the later members. [The earlier entry](bugs/old-disk-in-bare-majority.md) called both unfixable. Its proof assumed that four of five must resume
+unattended, which was a sentence in the operations guide and no promise, and it overlooked that `credentials.pem` lies outside the data directory.
+
+**Rule.** A peer is a witness only if it has renewed its lease since its own start. A restarted member votes if such peers meet every majority, if it has heard every member,
+or if the operator vouches. The same predicate, `includesEveryHolder`, now decides both the start of Raft and each vote until the first renewal. Before, a vote
+only asked whether any peer was ahead, so the bound from a holder vanished when that holder came back empty.
+
+**The membership record.** Each controller writes the Raft IDs of the members to its credentials file after the log has synced them, and the leader promotes no learner before its own record is durable.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Record the disk counter in the credentials file | It would prove a copy, and the member would give up its Raft ID. A sole controller that was restored on purpose would then need a forced recovery. The members only make it wait, and `trust-disk` ends that. Rejected |
+| Record controller IDs | An emptied member is removed and added again under the same ID, so a copy from between the two steps would pass. Raft IDs have a generation |
+| Count only a peer's `quorum` flag | It lasts 2 s. With one member dead, a restart that takes longer leaves the running three with a leader, so it usually works, but it fails for a moment at each election. A new flag costs one field. `quorum` still counts, for v0.4.1 peers |
+| Count a vouched peer as a witness | It saves no command: with an odd number of members, enough witnesses are already a majority, which elects and renews |
+| Keep the last counter in `/run`, so that a restart within one boot proves itself | It would make most restarts free, but a virtual machine that is reverted with its memory would pass, which today does not. Rejected |
+| Refuse promotions while the credentials file is read-only | It would stop every replacement of a controller whose file is a mounted secret. Such a controller has no storage outside its data directory, so this is a stated limit |
+
+## What the simulation found
+
+It now restores any number of disks while a majority stays intact, bootstraps 15% of its runs as a cluster of one and later restores that copy in isolation,
+and has an honest operator run `trust-disk`. With the old count of witnesses and no record, 74 of 1,000 seeds failed, 56 of them by a forked history. With the new rule, seeds 1 to 3,000 passed at once,
+and six of the next 20,000 failed, none by losing a write:
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 13719, 17424 | A member known only from a signed statement had the region "", which counted as a second region for `region_durable` | Its region is unknown |
+| 19397 | A router's report moved an old copy into a new epoch before its counter was compared, so the copy served an older index | Compare first |
+| 11210 | A sole voter asked a learner for entries that the learner had compacted | Ask from the last entry known to be committed |
+| 16204, 22939 | Members waited for a deleted learner, which they no longer accept as a peer | A deleted learner never votes, so nobody waits for it |
+
+SEEDS_NEW
+
+## Cost
+
+With one of five dead, two restarts at once need `trust-disk` on one machine, and a power loss on three. A new cluster needs every controller for its first write.
+One restart at a time needs nothing, as before. Status computes the least number of commands, and prints each with the real data directory.
+
+## Advice without quorum
+
+Status had no `Next` line without quorum, the console told the operator to wait for an election beside unverified disks, and no log said that logins had stopped.
+Three places each had their own idea of the state. One function, `advice.RestoreQuorum`, now sorts the members by what keeps them from voting. A controller applies it to its own view
+for its log, and a client to the merged views, so that it never suggests a recovery beside members that answer it.
+
+## What stays
+
+An acknowledgement that a member sent just before its crash may still count at a leader that the restarted member does not hear, and that leader may reach a witness only afterwards.
+That needs a restore, a restart and a one-sided cut within one leadership, and a delayed append. No seed has drawn it. Closing it takes crash vectors
+(Michael et al., "Recovering Shared Objects Without Stable Storage"), in which each acknowledgement carries the restarts that its sender knows of.
