@@ -57,10 +57,10 @@ type Controller struct {
 	store   *store.Store
 	node    *consensus.Node
 	// gateway is nil until node has started.
-	gateway    atomic.Pointer[routerapi.Gateway]
-	recorder   *recorder
-	lateWrites *adminapi.LateWrites
-	api        *adminapi.Server
+	gateway      atomic.Pointer[routerapi.Gateway]
+	recorder     *recorder
+	writeAuditor *adminapi.WriteAuditor
+	api          *adminapi.Server
 
 	credentials atomic.Pointer[pki.Credentials]
 	serverTLS   atomic.Pointer[tls.Config]
@@ -102,11 +102,12 @@ func Start(options Options) (*Controller, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default()).With("controller", options.Credentials.Name)
 	c := &Controller{options: options, store: store.New(), startup: newStartup()}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
+	c.writeAuditor = adminapi.NewWriteAuditor(c.store)
 	c.credentials.Store(options.Credentials)
 	c.savedCredentials = options.Credentials
 	c.saver = pki.NewSaver(options.Config.CredentialsFile, options.Credentials, options.Logger)
 	c.closers = append(c.closers, c.saver.Close)
-	for _, step := range []func() error{c.startListener, c.loadLateWrites, c.startConsensus, c.startRecorder, c.startServices, c.finishStartup, c.startLocalSocket} {
+	for _, step := range []func() error{c.startListener, c.startConsensus, c.startRecorder, c.startServices, c.finishStartup, c.startLocalSocket} {
 		if err := step(); err != nil {
 			c.Close()
 			return nil, err
@@ -124,9 +125,12 @@ func (c *Controller) startConsensus() (err error) {
 		DataDirectory: c.options.Config.DataDirectory, Credentials: c.options.Credentials, AdvertiseAddress: c.options.Config.AdvertiseAddress,
 		StateMachine: c.store, Network: c.options.Network, Clock: c.options.Clock, FS: c.options.FS, Logger: c.options.Logger,
 		MinPeerRevision: store.MinRevision, MaxRevision: store.MaxRevision, DeletesController: store.DeletesController,
-		CheckHistory:   func(history *consensus.History) error { return conversion.CheckHistory(history, c.store.Current()) },
-		CheckReady:     func() error { return conversion.CheckState(c.store.Current()) },
 		SaveMembership: c.saveRaftMembership,
+		CheckHistory: func(history *consensus.History) error {
+			c.writeAuditor.EndReplay()
+			return conversion.CheckHistory(history, c.store.Current())
+		},
+		CheckReady: func() error { return conversion.CheckState(c.store.Current()) },
 		QueryRouters: func(ctx context.Context) map[ids.Router]*wirev1.WitnessReport {
 			if started := c.gateway.Load(); started != nil {
 				return started.QueryWitnesses(ctx)
@@ -162,9 +166,8 @@ func (c *Controller) startServices() error {
 	c.api = &adminapi.Server{
 		AdvertiseAddress: c.options.Config.AdvertiseAddress,
 		ReadCredentials:  c.credentials.Load, ReadSavedRootID: c.saver.ReadSavedRootID, Store: c.store, Node: c.node, Gateway: routers,
-		Audit: c.recorder.audit, Devices: c.recorder.devices, History: &console.History{}, Mismatches: &adminapi.Mismatches{}, LateWrites: c.lateWrites,
+		Audit: c.recorder.audit, Devices: c.recorder.devices, History: &console.History{}, Mismatches: &adminapi.Mismatches{},
 	}
-	c.api.ResumeLateWrites()
 	c.workers.Go(func() { c.api.History.Run(c.lifetime, c.node.Lease().Status, routers.Stats) })
 	c.api.Blocks = blocks
 	blocks.SetEnforcer(routers.SetBlocks)

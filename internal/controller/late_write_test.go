@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -62,4 +63,79 @@ func TestWriteThatAppliesAfterRestartGetsAnEvent(t *testing.T) {
 		listed, _ := c.Admin.ListEvents(t.Context(), &apiv1.AuditFilter{Subject: "pruned"})
 		return slices.ContainsFunc(listed.GetEvents(), func(event *apiv1.AuditEvent) bool { return strings.Contains(event.Target, "delete service pruned") })
 	})
+}
+
+// The proposer's disk stalls, so it never applies the write and saves nothing about it. Then that disk is lost.
+func TestLateWriteOfLostProposerGetsAnEvent(t *testing.T) {
+	c := newCluster(t, 3, bootstrap.Plan{})
+	var diskGate sync.RWMutex
+	c.StartController(0, controller.Options{FS: errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWrite {
+			diskGate.RLock()
+			defer diskGate.RUnlock()
+		}
+		return nil
+	}))})
+	c.StartControllers()
+	c.PutObjects(&apiv1.Service{Name: "pruned"})
+	pruning := store.Put(&apiv1.Service{Name: "kept"})
+	pruning.Prune = true
+	proposer, witness := c.connect(c.Plan.Admin, 0), c.connect(c.Plan.Admin, 1)
+	diskGate.Lock()
+	defer diskGate.Unlock()
+	if _, err := proposer.Apply(t.Context(), &apiv1.ApplyRequest{RequestId: "late", Transaction: pruning}); !errors.Is(err, apierror.OutcomeUnknown) {
+		t.Fatalf("error = %v, expected OUTCOME_UNKNOWN", err)
+	}
+	c.StopControllers(0)
+	c.WaitUntil("the write has applied", func() bool {
+		_, err := witness.List(t.Context(), &apiv1.ListRequest{Kinds: []apiv1.Kind{apiv1.Kind_KIND_SERVICE}, Name: "kept"})
+		return err == nil
+	})
+	events := c.listWriteEvents(&apiv1.AuditFilter{Subject: "kept"})
+	if len(events) != 1 || events[0].Target != "put service kept, delete service pruned, prune" || events[0].Actor != "admin" || events[0].Detail != "request_id=late" {
+		t.Errorf("events = %v, expected one with the changes, the actor and the request ID", events)
+	}
+}
+
+func (c *testCluster) listWriteEvents(filter *apiv1.AuditFilter) []*apiv1.AuditEvent {
+	filter.Types = []string{"write"}
+	return testcluster.RetryTransient(c, func(ctx context.Context) (*apiv1.ListEventsResponse, error) { return c.Admin.ListEvents(ctx, filter) }).Events
+}
+
+func TestPagesOfEventsHoldEachWriteOnce(t *testing.T) {
+	c := startCluster(t, 3)
+	c.PutObjects(&apiv1.Service{Name: "first"})
+	lastIndex := c.PutObjects(&apiv1.Service{Name: "second"}).Index
+	c.WaitForControllers("all controllers have applied the writes", func(running *controller.Controller) bool { return running.Status().Index >= lastIndex })
+	newest := c.listWriteEvents(&apiv1.AuditFilter{Limit: 1})[0]
+	before := &apiv1.EventCursor{TimeMs: newest.TimeMs, Sequence: newest.Sequence, Controller: newest.Controller}
+	if older := c.listWriteEvents(&apiv1.AuditFilter{Limit: 1, Before: before})[0]; newest.Index != lastIndex || older.Index == lastIndex {
+		t.Errorf("pages = %v and %v, expected the write at index=%d and an earlier one", newest, older, lastIndex)
+	}
+}
+
+func TestReplayRecordsOnlyTheWritesThatTheAccessLogLacks(t *testing.T) {
+	c := newCluster(t, 1, bootstrap.Plan{})
+	config := c.LoadConfig(0)
+	config.AuditFile = filepath.Join(t.TempDir(), "audit.jsonl")
+	countLines := func(name string) int {
+		return bytes.Count(must(os.ReadFile(config.AuditFile)), []byte(`"put service `+name+`"`))
+	}
+	startAndPut := func(name string) {
+		c.StartController(0, controller.Options{Config: config})
+		c.PutObjects(&apiv1.Service{Name: name})
+	}
+	startAndPut("recorded")
+	c.StopControllers(0)
+	accessLog, savedCopy := filepath.Join(config.DataDirectory, "access-log"), filepath.Join(t.TempDir(), "copy")
+	requireCode(t, "copy the access log", os.CopyFS(savedCopy, os.DirFS(accessLog)), 0)
+	startAndPut("lost")
+	c.StopControllers(0)
+	requireCode(t, "restore the copy", errors.Join(os.RemoveAll(accessLog), os.Rename(savedCopy, accessLog)), 0)
+	startAndPut("later")
+	c.waitForEvent(&apiv1.AuditFilter{Subject: "lost"}, "put service lost")
+	c.StopControllers(0)
+	if count := countLines("recorded"); count != 1 {
+		t.Errorf("audit_file has count=%d lines of a write that was replayed twice, expected 1", count)
+	}
 }

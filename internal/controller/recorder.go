@@ -11,7 +11,6 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/controller/accesslog"
-	"github.com/wirrin-logistics/holdfast/internal/controller/adminapi"
 	"github.com/wirrin-logistics/holdfast/internal/controller/audit"
 	"github.com/wirrin-logistics/holdfast/internal/controller/presence"
 	"github.com/wirrin-logistics/holdfast/internal/controller/routerapi"
@@ -27,7 +26,6 @@ const (
 	auditMarkersName = "audit-file-markers"
 	presenceName     = "presence"
 	deletedNamesName = "deleted-names"
-	lateWritesName   = "late-writes"
 )
 
 const rollbackCheckInterval = 250 * time.Millisecond
@@ -38,13 +36,6 @@ type recorder struct {
 	audit       *audit.Log
 	devices     *presence.Table
 	failedDials repeatFilter
-}
-
-func (c *Controller) loadLateWrites() (err error) {
-	if c.lateWrites, err = adminapi.LoadLateWrites(filepath.Join(c.options.Config.DataDirectory, lateWritesName), c.store); err != nil {
-		c.options.Logger.Error("an earlier write of unknown outcome will get no event if it applies", "error", err)
-	}
-	return nil
 }
 
 func (c *Controller) startRecorder() error {
@@ -84,7 +75,12 @@ func (c *Controller) startRecorder() error {
 	}
 	c.startDiskWorkers(log.RunWriters, func(ctx context.Context) { c.recorder.devices.Run(ctx, file, c.store.Current) },
 		func(ctx context.Context) { log.FollowDeletions(ctx, c.store, namesPath, logger) })
-	c.startDiskWorkers(c.recordDiskRollback, func(ctx context.Context) { c.lateWrites.SaveChanges(ctx, logger) })
+	replayed := c.writeAuditor.Attach(log)
+	c.startDiskWorkers(c.recordDiskRollback, func(ctx context.Context) {
+		if err := log.RecordMissingWrites(ctx, replayed); err != nil && ctx.Err() == nil {
+			logger.Error("the access log may lack the last writes before this start", "error", err)
+		}
+	})
 	return nil
 }
 

@@ -75,9 +75,11 @@ func (c *Client) ListEvents(ctx context.Context, filter *apiv1.AuditFilter) (*ap
 	}
 	merged.UnreachedControllers = subtractNames(merged.UnreachedControllers, merged.Controllers)
 	slices.SortStableFunc(merged.Events, func(a, b *apiv1.AuditEvent) int {
-		return cmp.Or(cmp.Compare(b.TimeMs, a.TimeMs), cmp.Compare(b.Sequence, a.Sequence), cmp.Compare(b.Controller, a.Controller))
+		return cmp.Or(cmp.Compare(a.TimeMs, b.TimeMs), cmp.Compare(a.Sequence, b.Sequence), cmp.Compare(a.Controller, b.Controller))
 	})
+	// The oldest copy stays, so that the page before it holds no other.
 	merged.Events = slices.DeleteFunc(merged.Events, newDuplicateFilter().isDuplicate)
+	slices.Reverse(merged.Events)
 	if limit := int(cmp.Or(filter.Limit, apicodec.DefaultEventLimit)); len(merged.Events) > limit {
 		merged.Events, merged.Truncated = merged.Events[:limit], true
 	}

@@ -49,7 +49,6 @@ type Server struct {
 	History         *console.History
 	Devices         *presence.Table
 	Mismatches      *Mismatches
-	LateWrites      *LateWrites
 	// ObserveRequest is called after each unary request.
 	ObserveRequest func(procedure string, err error, duration time.Duration)
 

@@ -23,7 +23,7 @@ import (
 const (
 	maxRequestIDLength = 128
 	// maxAuditedTargets bounds the objects that one audit event names.
-	maxAuditedTargets = 10
+	maxAuditedTargets = store.MaxObservedChanges
 )
 
 // scopeRequestID keeps one admin's IDs from colliding with another's, and with Commit's.
@@ -49,7 +49,7 @@ func (s *Server) commitRequest(ctx context.Context, requestID string, transactio
 		transaction = transaction.CloneVT()
 		transaction.Puts = append(transaction.Puts, guards...)
 	}
-	transaction.GuardCount, transaction.RequestTag = uint32(len(guards)), store.ComputeRequestTag(requestID)
+	transaction.GuardCount = uint32(len(guards))
 	response, err := s.proposeTransaction(ctx, requestID, transaction, contentHash)
 	if result := response.GetResult(); result != nil {
 		// A repeat has no guards, but its stored result counts those of the first attempt.
@@ -145,9 +145,12 @@ func (s *Server) commitAsAdmin(ctx context.Context, admin store.Identity, reques
 	if err := s.setActor(ctx, admin, transaction); err != nil {
 		return nil, err
 	}
-	watch := s.Store.WatchRequest(store.ComputeRequestTag(scopedID), maxAuditedTargets)
+	transaction.Origin = &apiv1.WriteOrigin{Actor: describeActor(ctx, admin), RequestId: requestID}
 	response, err := s.commitRequest(ctx, scopedID, transaction, contentHash)
-	s.recordWrite(watch, describeActor(ctx, admin), requestID, transaction, response, err)
+	if err != nil {
+		// WriteAuditor records a write that applies, also after OUTCOME_UNKNOWN.
+		s.Audit.Record(buildRequestEvent(transaction), err)
+	}
 	return response, err
 }
 

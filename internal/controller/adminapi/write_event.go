@@ -1,59 +1,35 @@
 package adminapi
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
 	"strings"
 
-	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/audit"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
-// recordWrite audits an attempt, and takes ownership of its watch. A write that applies after OUTCOME_UNKNOWN gets a second event.
-func (s *Server) recordWrite(watch *store.RequestWatch, actor, requestID string, transaction *apiv1.Transaction, response *apiv1.ApplyResponse, outcome error) {
-	if errors.Is(outcome, apierror.OutcomeUnknown) {
-		s.Audit.Record(buildWriteEvent(actor, requestID, transaction, nil), outcome)
-		// describeChanges reads no more than this.
-		summary := &apiv1.Transaction{Puts: clonePrefix(transaction.Puts), Deletes: clonePrefix(transaction.Deletes), Updates: clonePrefix(transaction.Updates), Prune: transaction.Prune}
-		go s.recordLateWrite(s.LateWrites.add(watch, actor, requestID, summary))
-		return
-	}
-	watch.Stop()
-	select {
-	case applied := <-watch.Applied():
-		if applied.Index == response.GetIndex() {
-			response = response.CloneVT()
-			response.Result.Changes = applied.Result.Changes
-		}
-	default:
-	}
-	s.Audit.Record(buildWriteEvent(actor, requestID, transaction, response), outcome)
+// buildRequestEvent names what transaction, which has an origin, asks for.
+func buildRequestEvent(transaction *apiv1.Transaction) *apiv1.AuditEvent {
+	origin := transaction.Origin
+	return &apiv1.AuditEvent{Type: audit.TypeWrite, Actor: origin.Actor, Detail: "request_id=" + origin.RequestId, Target: describeTargets(transaction)}
 }
 
-func clonePrefix[T any](values []T) []T {
-	return slices.Clone(values[:min(len(values), maxAuditedTargets)])
-}
-
-// buildWriteEvent names what transaction has changed. It names what was requested if the write
-// has failed, has changed nothing, or repeats an earlier one. response is nil after a failure.
-func buildWriteEvent(actor, requestID string, transaction *apiv1.Transaction, response *apiv1.ApplyResponse) *apiv1.AuditEvent {
-	result := response.GetResult()
-	changedCount := int(result.GetCreatedCount() + result.GetUpdatedCount() + result.GetDeletedCount())
-	event := &apiv1.AuditEvent{Type: audit.TypeWrite, Actor: actor, Detail: "request_id=" + requestID, Index: response.GetIndex(), Count: uint64(changedCount)}
-	if response != nil {
-		event.OperationId = strconv.FormatUint(response.Index, 10) + "-" + requestID
-	}
-	switch {
-	case changedCount > 0 && len(result.Changes) > 0:
-		event.Target = describeChanges(transaction, result.Changes, changedCount)
-	case result.GetUnchangedCount() > 0:
-		event.Target = "requested: " + describeTargets(transaction)
-	default:
-		event.Target = describeTargets(transaction)
+// buildAppliedEvent names what write has changed, or what it requested if it changed nothing.
+// It depends only on the log, so readers take the events of all controllers for one.
+func buildAppliedEvent(write store.AppliedWrite) *apiv1.AuditEvent {
+	transaction, result := write.Transaction, write.Result
+	transaction.Puts = transaction.Puts[:max(0, len(transaction.Puts)-int(transaction.GuardCount))]
+	event := buildRequestEvent(transaction)
+	event.TimeMs, event.Index = transaction.TimeMs, write.Index
+	event.OperationId = strconv.FormatUint(write.Index, 10) + "-" + transaction.Origin.RequestId
+	event.Count = uint64(result.CreatedCount + result.UpdatedCount + result.DeletedCount)
+	if event.Count > 0 {
+		event.Target = describeChanges(transaction, result.Changes, int(event.Count))
+	} else if result.UnchangedCount > transaction.GuardCount {
+		event.Target = "requested: " + event.Target
 	}
 	return event
 }

@@ -72,9 +72,11 @@ func (l *Log) ReadTimeMs() int64 {
 	return time.Now().UnixMilli()
 }
 
-// Record takes ownership of event. outcome is nil on success.
+// Record takes ownership of event, and dates it unless it has a time. outcome is nil on success.
 func (l *Log) Record(event *apiv1.AuditEvent, outcome error) {
-	event.TimeMs = l.ReadTimeMs()
+	if event.TimeMs == 0 {
+		event.TimeMs = l.ReadTimeMs()
+	}
 	if failure := apierror.ToProto(outcome); failure != nil {
 		event.ErrorCode = apierror.Code(failure.Code).Error()
 		event.Index = max(event.Index, failure.Index)

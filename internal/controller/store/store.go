@@ -22,7 +22,8 @@ const commandFormat = 1
 // are safe for concurrent use. The other methods belong to the goroutine that
 // applies the log.
 type Store struct {
-	watches requestWatches
+	// observeWrite may be nil.
+	observeWrite func(AppliedWrite)
 
 	current atomic.Pointer[publication]
 	working *Snapshot
@@ -73,7 +74,7 @@ func (s *Store) Apply(index uint64, clusterTime time.Time, command []byte) ([]by
 		s.controllers = nil
 	}
 	finished.result.GuardCount = transaction.GuardCount
-	s.watches.recordEdit(finished)
+	s.reportWrite(finished)
 	return encodeMessage(finished.result), nil
 }
 

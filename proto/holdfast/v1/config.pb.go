@@ -2564,13 +2564,15 @@ type Transaction struct {
 	ActorClaim *Claim `protobuf:"bytes,10,opt,name=actor_claim,json=actorClaim,proto3" json:"actor_claim,omitempty"`
 	// The revision of the store's rules, which the controller sets. It is 0 in the
 	// log entries of v0.2.0, which must keep their outcomes when they are replayed.
-	// Revision 2 is in one entry only, and applies to every later one.
+	// A revision from 2 applies to every later entry too.
 	Revision uint32 `protobuf:"varint,11,opt,name=revision,proto3" json:"revision,omitempty"`
-	// The controller sets these two, and no outcome depends on them. request_tag is a hash
-	// of the request ID. guard_count is the number of puts that the controller has added.
+	// Only v0.4.1 sets it.
 	RequestTag uint64 `protobuf:"fixed64,12,opt,name=request_tag,json=requestTag,proto3" json:"request_tag,omitempty"`
-	GuardCount uint32 `protobuf:"varint,13,opt,name=guard_count,json=guardCount,proto3" json:"guard_count,omitempty"`
-	// Actor.other_claims, which the controller sets once revision 2 is active.
+	// The controller sets these two, and no outcome depends on them. guard_count is the number
+	// of puts that the controller has added. With origin, each controller audits the write when it applies.
+	GuardCount uint32       `protobuf:"varint,13,opt,name=guard_count,json=guardCount,proto3" json:"guard_count,omitempty"`
+	Origin     *WriteOrigin `protobuf:"bytes,40,opt,name=origin,proto3" json:"origin,omitempty"`
+	// Actor.other_claims, which the controller sets.
 	ActorOtherClaims []*Claim `protobuf:"bytes,14,rep,name=actor_other_claims,json=actorOtherClaims,proto3" json:"actor_other_claims,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -2695,6 +2697,13 @@ func (x *Transaction) GetGuardCount() uint32 {
 		return x.GuardCount
 	}
 	return 0
+}
+
+func (x *Transaction) GetOrigin() *WriteOrigin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
 }
 
 func (x *Transaction) GetActorOtherClaims() []*Claim {
@@ -3443,6 +3452,59 @@ func (x *Change) GetAfter() *Object {
 	return nil
 }
 
+// WriteOrigin names an admin's write in its audit event.
+type WriteOrigin struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Actor         string                 `protobuf:"bytes,1,opt,name=actor,proto3" json:"actor,omitempty"`
+	RequestId     string                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteOrigin) Reset() {
+	*x = WriteOrigin{}
+	mi := &file_holdfast_v1_config_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteOrigin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteOrigin) ProtoMessage() {}
+
+func (x *WriteOrigin) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_config_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteOrigin.ProtoReflect.Descriptor instead.
+func (*WriteOrigin) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *WriteOrigin) GetActor() string {
+	if x != nil {
+		return x.Actor
+	}
+	return ""
+}
+
+func (x *WriteOrigin) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
 // SnapshotHeader is the first message of a snapshot stream. Objects follow.
 type SnapshotHeader struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -3462,7 +3524,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[32]
+	mi := &file_holdfast_v1_config_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3474,7 +3536,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[32]
+	mi := &file_holdfast_v1_config_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3487,7 +3549,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{32}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SnapshotHeader) GetIndex() uint64 {
@@ -3552,7 +3614,7 @@ type IdentityDeletion struct {
 
 func (x *IdentityDeletion) Reset() {
 	*x = IdentityDeletion{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[33]
+	mi := &file_holdfast_v1_config_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3564,7 +3626,7 @@ func (x *IdentityDeletion) String() string {
 func (*IdentityDeletion) ProtoMessage() {}
 
 func (x *IdentityDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[33]
+	mi := &file_holdfast_v1_config_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3577,7 +3639,7 @@ func (x *IdentityDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentityDeletion.ProtoReflect.Descriptor instead.
 func (*IdentityDeletion) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{33}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *IdentityDeletion) GetId() uint32 {
@@ -3615,7 +3677,7 @@ type AuthorityHistory struct {
 
 func (x *AuthorityHistory) Reset() {
 	*x = AuthorityHistory{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[34]
+	mi := &file_holdfast_v1_config_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3627,7 +3689,7 @@ func (x *AuthorityHistory) String() string {
 func (*AuthorityHistory) ProtoMessage() {}
 
 func (x *AuthorityHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[34]
+	mi := &file_holdfast_v1_config_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3640,7 +3702,7 @@ func (x *AuthorityHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthorityHistory.ProtoReflect.Descriptor instead.
 func (*AuthorityHistory) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{34}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AuthorityHistory) GetRetainedBlocks() []*RetainedBlock {
@@ -3677,7 +3739,7 @@ type RetainedBlock struct {
 
 func (x *RetainedBlock) Reset() {
 	*x = RetainedBlock{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[35]
+	mi := &file_holdfast_v1_config_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3689,7 +3751,7 @@ func (x *RetainedBlock) String() string {
 func (*RetainedBlock) ProtoMessage() {}
 
 func (x *RetainedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[35]
+	mi := &file_holdfast_v1_config_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3702,7 +3764,7 @@ func (x *RetainedBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedBlock.ProtoReflect.Descriptor instead.
 func (*RetainedBlock) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{35}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RetainedBlock) GetIssuer() string {
@@ -3970,7 +4032,7 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\x06source\x18\a \x01(\tR\x06source\"F\n" +
 	"\tReference\x12%\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x11.holdfast.v1.KindR\x04kind\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\xb2\x04\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\xe4\x04\n" +
 	"\vTransaction\x12'\n" +
 	"\x04puts\x18\x01 \x03(\v2\x13.holdfast.v1.ObjectR\x04puts\x120\n" +
 	"\adeletes\x18\x02 \x03(\v2\x16.holdfast.v1.ReferenceR\adeletes\x12-\n" +
@@ -3990,7 +4052,8 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\vrequest_tag\x18\f \x01(\x06R\n" +
 	"requestTag\x12\x1f\n" +
 	"\vguard_count\x18\r \x01(\rR\n" +
-	"guardCount\x12@\n" +
+	"guardCount\x120\n" +
+	"\x06origin\x18( \x01(\v2\x18.holdfast.v1.WriteOriginR\x06origin\x12@\n" +
 	"\x12actor_other_claims\x18\x0e \x03(\v2\x12.holdfast.v1.ClaimR\x10actorOtherClaims\"\xcd\x03\n" +
 	"\x06Update\x127\n" +
 	"\vset_blocked\x18\x01 \x01(\v2\x14.holdfast.v1.SetFlagH\x00R\n" +
@@ -4055,7 +4118,11 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\x0e2\x11.holdfast.v1.KindR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12+\n" +
 	"\x06before\x18\x03 \x01(\v2\x13.holdfast.v1.ObjectR\x06before\x12)\n" +
-	"\x05after\x18\x04 \x01(\v2\x13.holdfast.v1.ObjectR\x05after\"\xc1\x02\n" +
+	"\x05after\x18\x04 \x01(\v2\x13.holdfast.v1.ObjectR\x05after\"B\n" +
+	"\vWriteOrigin\x12\x14\n" +
+	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\"\xc1\x02\n" +
 	"\x0eSnapshotHeader\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12!\n" +
 	"\fobject_count\x18\x02 \x01(\x04R\vobjectCount\x12\x19\n" +
@@ -4119,7 +4186,7 @@ func file_holdfast_v1_config_proto_rawDescGZIP() []byte {
 }
 
 var file_holdfast_v1_config_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_holdfast_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_holdfast_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_holdfast_v1_config_proto_goTypes = []any{
 	(Kind)(0),                 // 0: holdfast.v1.Kind
 	(Role)(0),                 // 1: holdfast.v1.Role
@@ -4157,10 +4224,11 @@ var file_holdfast_v1_config_proto_goTypes = []any{
 	(*EnrollStaff)(nil),       // 33: holdfast.v1.EnrollStaff
 	(*TransactionResult)(nil), // 34: holdfast.v1.TransactionResult
 	(*Change)(nil),            // 35: holdfast.v1.Change
-	(*SnapshotHeader)(nil),    // 36: holdfast.v1.SnapshotHeader
-	(*IdentityDeletion)(nil),  // 37: holdfast.v1.IdentityDeletion
-	(*AuthorityHistory)(nil),  // 38: holdfast.v1.AuthorityHistory
-	(*RetainedBlock)(nil),     // 39: holdfast.v1.RetainedBlock
+	(*WriteOrigin)(nil),       // 36: holdfast.v1.WriteOrigin
+	(*SnapshotHeader)(nil),    // 37: holdfast.v1.SnapshotHeader
+	(*IdentityDeletion)(nil),  // 38: holdfast.v1.IdentityDeletion
+	(*AuthorityHistory)(nil),  // 39: holdfast.v1.AuthorityHistory
+	(*RetainedBlock)(nil),     // 40: holdfast.v1.RetainedBlock
 }
 var file_holdfast_v1_config_proto_depIdxs = []int32{
 	5,  // 0: holdfast.v1.Object.identity:type_name -> holdfast.v1.Identity
@@ -4205,33 +4273,34 @@ var file_holdfast_v1_config_proto_depIdxs = []int32{
 	27, // 39: holdfast.v1.Transaction.updates:type_name -> holdfast.v1.Update
 	24, // 40: holdfast.v1.Transaction.assertions:type_name -> holdfast.v1.Assertion
 	7,  // 41: holdfast.v1.Transaction.actor_claim:type_name -> holdfast.v1.Claim
-	7,  // 42: holdfast.v1.Transaction.actor_other_claims:type_name -> holdfast.v1.Claim
-	30, // 43: holdfast.v1.Update.set_blocked:type_name -> holdfast.v1.SetFlag
-	30, // 44: holdfast.v1.Update.set_draining:type_name -> holdfast.v1.SetFlag
-	31, // 45: holdfast.v1.Update.set_signing_keys:type_name -> holdfast.v1.SetSigningKeys
-	32, // 46: holdfast.v1.Update.enroll:type_name -> holdfast.v1.Enroll
-	33, // 47: holdfast.v1.Update.enroll_staff:type_name -> holdfast.v1.EnrollStaff
-	28, // 48: holdfast.v1.Update.set_mapped_role:type_name -> holdfast.v1.SetMappedRole
-	29, // 49: holdfast.v1.Update.set_provider_keys:type_name -> holdfast.v1.SetProviderKeys
-	1,  // 50: holdfast.v1.SetMappedRole.role:type_name -> holdfast.v1.Role
-	9,  // 51: holdfast.v1.SetMappedRole.claims:type_name -> holdfast.v1.RecordedClaims
-	18, // 52: holdfast.v1.SetSigningKeys.keys:type_name -> holdfast.v1.SigningKey
-	8,  // 53: holdfast.v1.EnrollStaff.staff:type_name -> holdfast.v1.Staff
-	1,  // 54: holdfast.v1.EnrollStaff.mapped_role:type_name -> holdfast.v1.Role
-	9,  // 55: holdfast.v1.EnrollStaff.claims:type_name -> holdfast.v1.RecordedClaims
-	25, // 56: holdfast.v1.TransactionResult.enrolled:type_name -> holdfast.v1.Reference
-	35, // 57: holdfast.v1.TransactionResult.changes:type_name -> holdfast.v1.Change
-	0,  // 58: holdfast.v1.Change.kind:type_name -> holdfast.v1.Kind
-	4,  // 59: holdfast.v1.Change.before:type_name -> holdfast.v1.Object
-	4,  // 60: holdfast.v1.Change.after:type_name -> holdfast.v1.Object
-	38, // 61: holdfast.v1.SnapshotHeader.authority_history:type_name -> holdfast.v1.AuthorityHistory
-	37, // 62: holdfast.v1.SnapshotHeader.identity_deletions:type_name -> holdfast.v1.IdentityDeletion
-	39, // 63: holdfast.v1.AuthorityHistory.retained_blocks:type_name -> holdfast.v1.RetainedBlock
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	36, // 42: holdfast.v1.Transaction.origin:type_name -> holdfast.v1.WriteOrigin
+	7,  // 43: holdfast.v1.Transaction.actor_other_claims:type_name -> holdfast.v1.Claim
+	30, // 44: holdfast.v1.Update.set_blocked:type_name -> holdfast.v1.SetFlag
+	30, // 45: holdfast.v1.Update.set_draining:type_name -> holdfast.v1.SetFlag
+	31, // 46: holdfast.v1.Update.set_signing_keys:type_name -> holdfast.v1.SetSigningKeys
+	32, // 47: holdfast.v1.Update.enroll:type_name -> holdfast.v1.Enroll
+	33, // 48: holdfast.v1.Update.enroll_staff:type_name -> holdfast.v1.EnrollStaff
+	28, // 49: holdfast.v1.Update.set_mapped_role:type_name -> holdfast.v1.SetMappedRole
+	29, // 50: holdfast.v1.Update.set_provider_keys:type_name -> holdfast.v1.SetProviderKeys
+	1,  // 51: holdfast.v1.SetMappedRole.role:type_name -> holdfast.v1.Role
+	9,  // 52: holdfast.v1.SetMappedRole.claims:type_name -> holdfast.v1.RecordedClaims
+	18, // 53: holdfast.v1.SetSigningKeys.keys:type_name -> holdfast.v1.SigningKey
+	8,  // 54: holdfast.v1.EnrollStaff.staff:type_name -> holdfast.v1.Staff
+	1,  // 55: holdfast.v1.EnrollStaff.mapped_role:type_name -> holdfast.v1.Role
+	9,  // 56: holdfast.v1.EnrollStaff.claims:type_name -> holdfast.v1.RecordedClaims
+	25, // 57: holdfast.v1.TransactionResult.enrolled:type_name -> holdfast.v1.Reference
+	35, // 58: holdfast.v1.TransactionResult.changes:type_name -> holdfast.v1.Change
+	0,  // 59: holdfast.v1.Change.kind:type_name -> holdfast.v1.Kind
+	4,  // 60: holdfast.v1.Change.before:type_name -> holdfast.v1.Object
+	4,  // 61: holdfast.v1.Change.after:type_name -> holdfast.v1.Object
+	39, // 62: holdfast.v1.SnapshotHeader.authority_history:type_name -> holdfast.v1.AuthorityHistory
+	38, // 63: holdfast.v1.SnapshotHeader.identity_deletions:type_name -> holdfast.v1.IdentityDeletion
+	40, // 64: holdfast.v1.AuthorityHistory.retained_blocks:type_name -> holdfast.v1.RetainedBlock
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_v1_config_proto_init() }
@@ -4270,7 +4339,7 @@ func file_holdfast_v1_config_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_v1_config_proto_rawDesc), len(file_holdfast_v1_config_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
