@@ -85,9 +85,13 @@ func omitProviderClaims(objects []*apiv1.Object) []*apiv1.Object {
 	for _, object := range objects {
 		switch identity := object.GetIdentity(); {
 		case !identity.GetSelfEnrolled():
+			if identity.GetStaff() != nil && len(identity.Attributes) > 0 {
+				object = object.CloneVT()
+				object.GetIdentity().SelfEnrolled = new(false)
+			}
 		case identity.Staff == nil:
 			object = object.CloneVT()
-			object.GetIdentity().SelfEnrolled = false
+			object.GetIdentity().SelfEnrolled = nil
 		case isNamed[identity.Name] || identity.GetAdmin() || identity.GetBlocked() || identity.GetRole() != apiv1.Role_ROLE_UNSPECIFIED:
 			object = object.CloneVT()
 			object.GetIdentity().Attributes = nil

@@ -25,10 +25,10 @@ func parseExports(t *testing.T, objects []*apiv1.Object) []*apiv1.Transaction {
 
 func TestExportOmitsProviderKeysAndClaims(t *testing.T) {
 	newStaff := func(name string, admin bool) *apiv1.Identity {
-		return &apiv1.Identity{Name: name, Admin: &admin, Attributes: []string{"group"}, SelfEnrolled: true, Staff: &apiv1.Staff{Provider: "corp", Subject: name}}
+		return &apiv1.Identity{Name: name, Admin: &admin, Attributes: []string{"group"}, SelfEnrolled: new(true), Staff: &apiv1.Staff{Provider: "corp", Subject: name}}
 	}
 	objects := store.Put(&apiv1.OidcProvider{Name: "corp", Issuer: "https://login.example", Audience: "a", Jwks: "withdrawn"},
-		newStaff("plain", false), newStaff("named", false), newStaff("admin", true), &apiv1.Identity{Name: "scanner", Attributes: []string{"fleet"}, SelfEnrolled: true},
+		newStaff("plain", false), newStaff("named", false), newStaff("admin", true), &apiv1.Identity{Name: "scanner", Attributes: []string{"fleet"}, SelfEnrolled: new(true)},
 		&apiv1.Policy{Name: "p", Action: apiv1.Action_ACTION_DIAL, Identities: &apiv1.Selector{Names: []string{"named"}}, Services: &apiv1.Selector{All: true}}).Puts
 	for _, transaction := range parseExports(t, objects) {
 		var summary string
@@ -53,4 +53,13 @@ func TestExportRoundTripsValuesThatLookPasted(t *testing.T) {
 	}
 	_, err := Parse("f", []byte("- {kind: Service, name: a、b, verbatim: true}\n- {kind: Service, name: c、d}"))
 	expectInvalid(t, "document after a verbatim one", err, "f:2: name")
+}
+
+func TestExportStatesThatAManifestGaveStaffItsAttributes(t *testing.T) {
+	staff := &apiv1.Identity{Name: "ana", Attributes: []string{"payroll"}, Staff: &apiv1.Staff{Provider: "corp", Subject: "1"}}
+	for _, transaction := range parseExports(t, store.Put(staff).Puts) {
+		if identity := transaction.Puts[0].GetIdentity(); identity.SelfEnrolled == nil || *identity.SelfEnrolled || len(identity.Attributes) != 1 {
+			t.Errorf("identity = %v, expected self_enrolled=false and the attribute", identity)
+		}
+	}
 }

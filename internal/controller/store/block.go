@@ -39,7 +39,7 @@ func (s *Snapshot) identifyPerson(staff *apiv1.Staff) issuerSubject {
 	return issuerSubject{oidc.GetIssuer(s.OIDCProvider(staff.Provider)), staff.Subject}
 }
 
-// listIssuerIdentities must not decide the outcome of a log entry, because v0.4.0 knows a subject only within its provider.
+// listIssuerIdentities must not decide the outcome of a log entry before Revision3, because earlier ones know a subject only within its provider.
 func (s *Snapshot) listIssuerIdentities(staff *apiv1.Staff) []Identity {
 	return s.selectStaff(func(candidate *apiv1.Staff) bool { return s.isSamePerson(staff, candidate) })
 }

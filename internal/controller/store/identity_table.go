@@ -165,7 +165,7 @@ func (t *identityTable) fillMessage(identity *apiv1.Identity, id uint32, page *i
 	*identity = apiv1.Identity{
 		Id: id, Name: page.readName(row), Attributes: t.attributes.findAttributes(row.attributeSet),
 		Admin: trueOrNil(row.has(flagAdmin)), Blocked: trueOrNil(row.has(flagBlocked)),
-		Staff: t.staff.Get(id), SelfEnrolled: row.has(flagSelfEnrolled), KeyIndex: row.keyIndex, RecordedClaims: t.claims.Get(id),
+		Staff: t.staff.Get(id), SelfEnrolled: trueOrNil(row.has(flagSelfEnrolled)), KeyIndex: row.keyIndex, RecordedClaims: t.claims.Get(id),
 		UnblockedMs: times.unblockedMs, BlockedMs: times.blockedMs, MappedRole: row.readRole(mappedRoleShift),
 	}
 	if role := row.readRole(roleShift); role != apiv1.Role_ROLE_UNSPECIFIED {
@@ -227,7 +227,7 @@ func (t *identityTable) allIDs() iter.Seq[uint32] {
 
 func encodeFlags(identity *apiv1.Identity) (flags identityFlags) {
 	// In the order of the flag constants.
-	for bit, isSet := range [...]bool{len(identity.PublicKey) > 0, identity.GetAdmin(), identity.GetBlocked(), identity.SelfEnrolled} {
+	for bit, isSet := range [...]bool{len(identity.PublicKey) > 0, identity.GetAdmin(), identity.GetBlocked(), identity.GetSelfEnrolled()} {
 		if isSet {
 			flags |= 1 << bit
 		}

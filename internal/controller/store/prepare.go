@@ -10,8 +10,13 @@ import (
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
-// NeedsPreparation reports whether PrepareTransaction may refuse or modify transaction.
+// NeedsPreparation reports whether the proposer of transaction must call PrepareTransaction.
 func (s *Snapshot) NeedsPreparation(transaction *apiv1.Transaction) bool {
+	return s.activeRevision < Revision3 && s.hasPreparedPart(transaction)
+}
+
+// hasPreparedPart reports whether resolveTerminatorKinds or preparePuts may refuse or modify transaction.
+func (s *Snapshot) hasPreparedPart(transaction *apiv1.Transaction) bool {
 	isPreparedPut := func(object *apiv1.Object) bool {
 		if identity := object.GetIdentity(); identity != nil {
 			return hasRole(identity) || identity.Blocked != nil || identity.Staff != nil || s.checkAttributesClaimed(identity) != nil
@@ -27,7 +32,7 @@ func (s *Snapshot) NeedsPreparation(transaction *apiv1.Transaction) bool {
 }
 
 // PrepareTransaction refuses or modifies a valid transaction before it enters the log. s must be current.
-// Apply lacks these rules, because it must give each command the outcome that a v0.4.0 member gives it.
+// From Revision3 the log applies these rules instead, so that no concurrent write can come between a check and its effect.
 func (s *Snapshot) PrepareTransaction(transaction *apiv1.Transaction) error {
 	s.resolveTerminatorKinds(transaction.Deletes)
 	// e is the state that the puts will find.
@@ -35,11 +40,34 @@ func (s *Snapshot) PrepareTransaction(transaction *apiv1.Transaction) error {
 	if cmp.Or(s.checkActor(transaction, MinRevision), e.applyDeletes()) != nil {
 		return nil //nolint:nilerr // Apply gives this refusal, and the log keeps it for a repeat of the request.
 	}
-	for _, object := range transaction.Puts {
+	return e.preparePuts()
+}
+
+// prepareAndDelete applies the deletes, with the preparation that the revision leaves to the log.
+func (e *edit) prepareAndDelete() error {
+	isPrepared := e.revision >= Revision3 && e.hasPreparedPart(e.transaction)
+	if isPrepared {
+		e.transaction = e.transaction.CloneVT()
+		e.resolveTerminatorKinds(e.transaction.Deletes)
+	}
+	switch err := e.applyDeletes(); {
+	case err != nil:
+		return err
+	case isPrepared:
+		return e.preparePuts()
+	case e.revision == revisionAuthorityHistory:
+		return e.checkAuthority()
+	}
+	return nil
+}
+
+// preparePuts runs between the deletes and the puts. A second run changes no outcome.
+func (e *edit) preparePuts() error {
+	for _, object := range e.transaction.Puts {
 		err := cmp.Or(e.checkSecretUnused(object), e.prepareProviderKeys(object))
 		if identity := object.GetIdentity(); identity != nil {
 			e.keepClaimedAttributes(identity)
-			err = cmp.Or(e.checkNotOrphaned(identity), e.checkAttributesClaimed(identity))
+			err = cmp.Or(e.checkNotOrphaned(identity), e.checkAttributesClaimed(identity), e.checkStaffOrigin(identity))
 		}
 		if err != nil {
 			return locateObjectError(err, object)
@@ -49,7 +77,6 @@ func (s *Snapshot) PrepareTransaction(transaction *apiv1.Transaction) error {
 	return e.checkAuthority()
 }
 
-// checkAuthority runs between the deletes and the puts.
 func (e *edit) checkAuthority() error {
 	hasHelpdesk := sync.OnceValue(e.base.hasHelpdesk)
 	for _, object := range e.transaction.Puts {
@@ -60,14 +87,6 @@ func (e *edit) checkAuthority() error {
 		}
 	}
 	return e.checkBlocksRemain()
-}
-
-// repeatAuthorityChecks covers the writes that committed after PrepareTransaction.
-func (e *edit) repeatAuthorityChecks() error {
-	if e.revision < revisionAuthorityHistory {
-		return nil
-	}
-	return e.checkAuthority()
 }
 
 // DryRunPrepared is DryRun after PrepareTransaction.
@@ -112,7 +131,7 @@ func (e *edit) prepareProviderKeys(object *apiv1.Object) error {
 		// The put then keeps the keys of a concurrent replacement.
 		provider.Jwks = ""
 	} else if hasKeys || stored == nil && e.hasDeletedProvider() || slices.Contains(e.authority.GetReplacedKeySets(), hashKeySet(provider.Jwks)) {
-		return apierror.New(apierror.Conflict, "jwks is not the current key set, and may be from an old export; remove that field, or to replace the keys, write it as a mapping and use a command newer than v0.4.0")
+		return apierror.New(apierror.Conflict, "jwks is not the current key set, and may be from an old export; remove that field, or to replace the keys, write it as a mapping and use a command of v0.4.1 or later")
 	}
 	return nil
 }
@@ -124,7 +143,7 @@ func (s *Snapshot) hasDeletedProvider() bool {
 
 // hasExportedStaffForm reports whether a put leaves the identity's attributes to its ID token.
 func hasExportedStaffForm(identity *apiv1.Identity) bool {
-	return identity.SelfEnrolled && identity.Staff != nil && len(identity.Attributes) == 0
+	return identity.GetSelfEnrolled() && identity.Staff != nil && len(identity.Attributes) == 0
 }
 
 // keepClaimedAttributes completes the exported form of an identity whose attributes came from an ID token.
@@ -154,6 +173,17 @@ func (s *Snapshot) checkAttributesClaimed(identity *apiv1.Identity) error {
 		stored.Staff.Provider, identity.Attributes[slices.IndexFunc(identity.Attributes, isNew)])
 }
 
+// checkStaffOrigin keeps an export of v0.4.0, which lists the attributes that ID tokens granted, from making them permanent.
+func (e *edit) checkStaffOrigin(identity *apiv1.Identity) error {
+	isNewStaff := identity.Staff != nil && e.identities.findID(identity.Name) == 0
+	isOriginStated := identity.SelfEnrolled != nil && !*identity.SelfEnrolled
+	if !isNewStaff || len(identity.Attributes) == 0 || isOriginStated {
+		return nil
+	}
+	return apierror.New(apierror.Conflict, "should this new staff identity have its attributes whatever its ID token says? If so, add `self_enrolled: false`, "+
+		"and use a command newer than v0.4.1. If the document is from an old export, remove it, and let the person enroll")
+}
+
 // checkNotOrphaned refuses a put of an identity that the deletion of its provider would replace with a new one.
 func (e *edit) checkNotOrphaned(identity *apiv1.Identity) error {
 	if len(e.deleted[apiv1.Kind_KIND_OIDC_PROVIDER]) == 0 {
@@ -175,7 +205,7 @@ func (e *edit) checkPromotion(identity *apiv1.Identity, hasHelpdesk func() bool)
 		return nil
 	}
 	stored := e.identities.findMessage(e.identities.findID(identity.Name))
-	if stored == nil || hasRole(stored) || stored.Staff != nil || stored.SelfEnrolled {
+	if stored == nil || hasRole(stored) || stored.Staff != nil || stored.GetSelfEnrolled() {
 		return nil
 	}
 	token := e.tokens.rows.Get(e.identityTokens.Get(stored.Id))

@@ -5,18 +5,37 @@ import (
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
-// EvaluateEnrollment is DryRun for a transaction whose first update is an enrollment. Like
-// PrepareTransaction, it adds the rules that Apply lacks in order to agree with v0.4.0.
+// EvaluateEnrollment is DryRun for a transaction whose first update is an enrollment.
+// Like PrepareTransaction, it adds the rules that the log lacks before Revision3.
 func (s *Snapshot) EvaluateEnrollment(transaction *apiv1.Transaction) (*apiv1.TransactionResult, error) {
 	result, err := s.DryRun(transaction)
-	if err != nil {
-		return nil, err
+	if err != nil || s.activeRevision >= Revision3 {
+		return result, err
 	}
-	update := transaction.Updates[0]
+	return result, s.checkEnrollment(transaction.Updates[0], len(result.Changes) > 0)
+}
+
+func (e *edit) checkEnrollments() error {
+	if e.revision < Revision3 {
+		return nil
+	}
+	for _, update := range e.transaction.Updates {
+		if err := e.base.checkEnrollment(update, len(e.touched) > 0); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkEnrollment judges update, if it is an enrollment, in the state before it.
+func (s *Snapshot) checkEnrollment(update *apiv1.Update, hasChanges bool) error {
 	if request := update.GetEnroll(); request != nil {
-		return result, s.checkSecretAuthority(request.SecretHash, len(result.Changes) > 0)
+		return s.checkSecretAuthority(request.SecretHash, hasChanges)
 	}
-	return result, s.CheckPersonUnblocked(update.GetEnrollStaff().GetStaff())
+	if request := update.GetEnrollStaff(); request != nil {
+		return s.CheckPersonUnblocked(request.Staff)
+	}
+	return nil
 }
 
 // checkSecretAuthority judges a redemption that Apply accepts. A retry needs the creator's authority too, and may change nothing.

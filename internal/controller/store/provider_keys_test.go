@@ -9,8 +9,7 @@ import (
 )
 
 func TestOldExportRestoresNoKeysOfDeletedProvider(t *testing.T) {
-	const withdrawn = `{"keys":[{"crv":"Ed25519","kty":"OKP","x":"O2onvM62pC1io6jQKm8Nc2UyFXcd4kOmOsBIoYtZ2ik"}]}`
-	const current = `{"keys":[{"crv":"Ed25519","kty":"OKP","x":"11qYAYKxCrfVS_7TyWQHOg7hcvPapiMlrwIaaPcHURo"}]}`
+	const withdrawn, current = withdrawnKeys, currentKeys
 	buildPut := func(jwks string) *apiv1.Transaction {
 		return Put(&apiv1.OidcProvider{Name: "corp", Issuer: "https://login.example", Audience: "holdfast", Jwks: jwks})
 	}

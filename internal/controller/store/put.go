@@ -60,6 +60,12 @@ func (e *edit) putObject(object *apiv1.Object) error {
 	if record := object.GetTerminatorRecord(); record != nil && !e.canRecord(record) {
 		return nil
 	}
+	if e.revision >= Revision3 {
+		// preparePuts has not seen the earlier puts of this transaction.
+		if err := e.checkSecretUnused(object); err != nil {
+			return err
+		}
+	}
 	name := ObjectName(object)
 	kind, body := UnwrapObject(object.CloneVT())
 	id, err := e.assignID(kind, name, body.GetId())
@@ -140,11 +146,11 @@ func (e *edit) mergeIdentity(identity *apiv1.Identity) error {
 	}
 	stored := e.identities.findMessage(identity.Id)
 	if stored == nil {
-		stored = &apiv1.Identity{SelfEnrolled: e.revision >= revisionAuthorityHistory && hasExportedStaffForm(identity)}
+		stored = &apiv1.Identity{SelfEnrolled: trueOrNil(e.revision >= revisionAuthorityHistory && hasExportedStaffForm(identity))}
 	}
 	// The holder of an enrollment key chooses its own name, and could take one that an administrator defines later.
 	gainsRights := !stored.GetAdmin() && identity.GetAdmin() || stored.Role == nil && identity.GetRole() != apiv1.Role_ROLE_UNSPECIFIED
-	if stored.Id != 0 && stored.SelfEnrolled && stored.Staff == nil && gainsRights && len(identity.PublicKey) == 0 {
+	if stored.Id != 0 && stored.GetSelfEnrolled() && stored.Staff == nil && gainsRights && len(identity.PublicKey) == 0 {
 		return newInvalid("an enrollment key created this identity; to make it an admin or give it a role, delete it first or give its public_key")
 	}
 	if identity.Staff != nil && stored.Staff != nil && !identity.Staff.EqualVT(stored.Staff) {

@@ -11,7 +11,7 @@ const (
 	// revisionAuthorityHistory keeps the AuthorityHistory, voids enrollment secrets for good, lets a put
 	// set self_enrolled, and checks deletions and promotions in the log.
 	revisionAuthorityHistory = 2
-	// Revision3 is the first that v0.4.1 cannot apply. docs/formats.md lists its rules.
+	// Revision3 makes every check that depends on the state in the log. docs/formats.md lists its other rules.
 	Revision3 = 3
 
 	// MinRevision is the least that every member can apply, and that of every command but an activation.

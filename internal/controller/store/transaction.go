@@ -115,7 +115,7 @@ func (s *Snapshot) runTransaction(owner persistent.Owner, index uint64, transact
 	e := &edit{Snapshot: base.advance(index), owner: owner, base: base, transaction: transaction, revision: revision, result: &apiv1.TransactionResult{}}
 	e.activateRevision()
 	for _, step := range []func() error{
-		e.applyDeletes, e.repeatAuthorityChecks, e.applyPuts, e.applyUpdates, e.updateAuthorityHistory, e.extendBlocksToSubjects,
+		e.prepareAndDelete, e.applyPuts, e.applyUpdates, e.checkEnrollments, e.updateAuthorityHistory, e.extendBlocksToSubjects,
 		e.voidRevivedSecrets, e.revokeIssuers, e.checkInvariants, e.checkAssertions,
 	} {
 		if err := step(); err != nil {

@@ -151,7 +151,7 @@ func (e *edit) enrollStaff(request *apiv1.EnrollStaff) error {
 		identity.Staff = request.Staff
 	case !identity.Staff.EqualVT(request.Staff):
 		return apierror.New(apierror.Conflict, "identity %q exists and does not belong to this subject", request.Name)
-	case identity.SelfEnrolled:
+	case identity.GetSelfEnrolled():
 		identity.Attributes = sortUnique(request.Attributes)
 	}
 	if err := e.recordEnrollmentToken(identity, request); err != nil {
@@ -162,7 +162,7 @@ func (e *edit) enrollStaff(request *apiv1.EnrollStaff) error {
 
 func (e *edit) newSelfEnrolledIdentity(name string, attributes []string) (*apiv1.Identity, error) {
 	id, err := e.assignID(apiv1.Kind_KIND_IDENTITY, name, 0)
-	return &apiv1.Identity{Id: id, Name: name, Attributes: sortUnique(attributes), SelfEnrolled: true}, err
+	return &apiv1.Identity{Id: id, Name: name, Attributes: sortUnique(attributes), SelfEnrolled: new(true)}, err
 }
 
 func (e *edit) enrollIdentity(identity *apiv1.Identity, publicKey []byte) error {

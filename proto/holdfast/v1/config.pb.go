@@ -537,7 +537,8 @@ type Identity struct {
 	Staff *Staff `protobuf:"bytes,7,opt,name=staff,proto3" json:"staff,omitempty"`
 	// An enrollment created the identity, so prune keeps it. A put sets it only
 	// for a new staff identity without attributes, which then gets those of its ID token.
-	SelfEnrolled bool `protobuf:"varint,8,opt,name=self_enrolled,json=selfEnrolled,proto3" json:"self_enrolled,omitempty"`
+	// A put that creates staff with attributes must set it to false.
+	SelfEnrolled *bool `protobuf:"varint,8,opt,name=self_enrolled,json=selfEnrolled,proto3,oneof" json:"self_enrolled,omitempty"`
 	// Output only: the log index at which public_key was set.
 	KeyIndex uint64 `protobuf:"varint,9,opt,name=key_index,json=keyIndex,proto3" json:"key_index,omitempty"`
 	// Output only: the cluster time of the last write that lifted a block, or of the
@@ -637,8 +638,8 @@ func (x *Identity) GetStaff() *Staff {
 }
 
 func (x *Identity) GetSelfEnrolled() bool {
-	if x != nil {
-		return x.SelfEnrolled
+	if x != nil && x.SelfEnrolled != nil {
+		return *x.SelfEnrolled
 	}
 	return false
 }
@@ -3813,7 +3814,7 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\roidc_provider\x18\f \x01(\v2\x19.holdfast.v1.OidcProviderH\x00R\foidcProvider\x12\x16\n" +
 	"\x06source\x18\x0f \x01(\tR\x06source\x12#\n" +
 	"\rreplaces_jwks\x18\x10 \x01(\bR\freplacesJwksB\x06\n" +
-	"\x04body\"\x9a\x04\n" +
+	"\x04body\"\xb1\x04\n" +
 	"\bIdentity\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1e\n" +
@@ -3824,12 +3825,12 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\ablocked\x18\x05 \x01(\bH\x01R\ablocked\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x06 \x01(\fR\tpublicKey\x12(\n" +
-	"\x05staff\x18\a \x01(\v2\x12.holdfast.v1.StaffR\x05staff\x12#\n" +
-	"\rself_enrolled\x18\b \x01(\bR\fselfEnrolled\x12\x1b\n" +
+	"\x05staff\x18\a \x01(\v2\x12.holdfast.v1.StaffR\x05staff\x12(\n" +
+	"\rself_enrolled\x18\b \x01(\bH\x02R\fselfEnrolled\x88\x01\x01\x12\x1b\n" +
 	"\tkey_index\x18\t \x01(\x04R\bkeyIndex\x12!\n" +
 	"\funblocked_ms\x18\n" +
 	" \x01(\x03R\vunblockedMs\x12*\n" +
-	"\x04role\x18\v \x01(\x0e2\x11.holdfast.v1.RoleH\x02R\x04role\x88\x01\x01\x122\n" +
+	"\x04role\x18\v \x01(\x0e2\x11.holdfast.v1.RoleH\x03R\x04role\x88\x01\x01\x122\n" +
 	"\vmapped_role\x18\f \x01(\x0e2\x11.holdfast.v1.RoleR\n" +
 	"mappedRole\x12\x1d\n" +
 	"\n" +
@@ -3837,7 +3838,8 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\x0frecorded_claims\x18\x14 \x01(\v2\x1b.holdfast.v1.RecordedClaimsR\x0erecordedClaimsB\b\n" +
 	"\x06_adminB\n" +
 	"\n" +
-	"\b_blockedB\a\n" +
+	"\b_blockedB\x10\n" +
+	"\x0e_self_enrolledB\a\n" +
 	"\x05_role\"\x8a\x01\n" +
 	"\x05Actor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x10\n" +

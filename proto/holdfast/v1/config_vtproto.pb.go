@@ -157,7 +157,6 @@ func (m *Identity) CloneVT() *Identity {
 	r.Id = m.Id
 	r.Name = m.Name
 	r.Staff = m.Staff.CloneVT()
-	r.SelfEnrolled = m.SelfEnrolled
 	r.KeyIndex = m.KeyIndex
 	r.UnblockedMs = m.UnblockedMs
 	r.MappedRole = m.MappedRole
@@ -180,6 +179,10 @@ func (m *Identity) CloneVT() *Identity {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.PublicKey = tmpBytes
+	}
+	if rhs := m.SelfEnrolled; rhs != nil {
+		tmpVal := *rhs
+		r.SelfEnrolled = &tmpVal
 	}
 	if rhs := m.Role; rhs != nil {
 		tmpVal := *rhs
@@ -1632,7 +1635,7 @@ func (this *Identity) EqualVT(that *Identity) bool {
 	if !this.Staff.EqualVT(that.Staff) {
 		return false
 	}
-	if this.SelfEnrolled != that.SelfEnrolled {
+	if p, q := this.SelfEnrolled, that.SelfEnrolled; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	if this.KeyIndex != that.KeyIndex {
@@ -3728,9 +3731,9 @@ func (m *Identity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x48
 	}
-	if m.SelfEnrolled {
+	if m.SelfEnrolled != nil {
 		i--
-		if m.SelfEnrolled {
+		if *m.SelfEnrolled {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -6845,7 +6848,7 @@ func (m *Identity) SizeVT() (n int) {
 		l = m.Staff.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.SelfEnrolled {
+	if m.SelfEnrolled != nil {
 		n += 2
 	}
 	if m.KeyIndex != 0 {
@@ -8964,7 +8967,8 @@ func (m *Identity) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
-			m.SelfEnrolled = bool(v != 0)
+			b := bool(v != 0)
+			m.SelfEnrolled = &b
 		case 9:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeyIndex", wireType)
