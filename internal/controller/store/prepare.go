@@ -43,11 +43,18 @@ func (s *Snapshot) PrepareTransaction(transaction *apiv1.Transaction) error {
 	return e.preparePuts()
 }
 
+// cloneIfPrepared returns a transaction that runTransaction may modify.
+func (s *Snapshot) cloneIfPrepared(transaction *apiv1.Transaction) *apiv1.Transaction {
+	if s.hasPreparedPart(transaction) {
+		return transaction.CloneVT()
+	}
+	return transaction
+}
+
 // prepareAndDelete applies the deletes, with the preparation that the revision leaves to the log.
 func (e *edit) prepareAndDelete() error {
 	isPrepared := e.revision >= Revision3 && e.hasPreparedPart(e.transaction)
 	if isPrepared {
-		e.transaction = e.transaction.CloneVT()
 		e.resolveTerminatorKinds(e.transaction.Deletes)
 	}
 	switch err := e.applyDeletes(); {

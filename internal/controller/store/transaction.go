@@ -68,7 +68,7 @@ func (s *Snapshot) advance(index uint64) *Snapshot {
 // Apply returns the state after transaction, at index. It modifies neither s nor
 // transaction. Errors are *apierror.Error.
 func (s *Snapshot) Apply(index uint64, transaction *apiv1.Transaction) (*Snapshot, *apiv1.TransactionResult, error) {
-	finished, err := s.runTransaction(persistent.NewOwner(), index, transaction, max(MinRevision, transaction.Revision))
+	finished, err := s.runTransaction(persistent.NewOwner(), index, s.cloneIfPrepared(transaction), max(MinRevision, transaction.Revision))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -80,7 +80,7 @@ func (s *Snapshot) DryRun(transaction *apiv1.Transaction) (*apiv1.TransactionRes
 	if err := cmp.Or(validateProviders(transaction), validateAddressSyntax(transaction.Puts)); err != nil {
 		return nil, err
 	}
-	finished, err := s.runTransaction(persistent.NewOwner(), s.index+1, transaction, MinRevision)
+	finished, err := s.runTransaction(persistent.NewOwner(), s.index+1, s.cloneIfPrepared(transaction), MinRevision)
 	if err != nil {
 		return nil, err
 	}
@@ -99,7 +99,7 @@ func (s *Snapshot) canApplyInPlace(transaction *apiv1.Transaction) bool {
 	return identity != nil && identity.Staff == nil && s.identities.findID(identity.Name) == 0
 }
 
-// runTransaction modifies the nodes of s that owner owns. Unless canApplyInPlace holds, owner must be new.
+// runTransaction may modify transaction, and the nodes of s that owner owns. Unless canApplyInPlace holds, owner must be new.
 func (s *Snapshot) runTransaction(owner persistent.Owner, index uint64, transaction *apiv1.Transaction, revision uint32) (*edit, error) {
 	if err := Validate(transaction); err != nil {
 		return nil, err
