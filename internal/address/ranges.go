@@ -21,7 +21,8 @@ type pattern struct {
 
 func parsePattern(text string) (pattern, error) {
 	if strings.Contains(text, "/") {
-		return parseSubnet(text)
+		prefix, err := ParseSubnet(text)
+		return pattern{prefix: prefix}, err
 	}
 	domain, isWildcard := strings.CutPrefix(text, "*.")
 	host, err := ParseHost(domain)
@@ -40,17 +41,18 @@ func parsePattern(text string) (pattern, error) {
 	return pattern{name: host.Name}, nil
 }
 
-func parseSubnet(text string) (pattern, error) {
+// ParseSubnet parses a subnet without host bits.
+func ParseSubnet(text string) (netip.Prefix, error) {
 	prefix, err := netip.ParsePrefix(text)
 	switch {
 	case err != nil:
-		return pattern{}, errors.New("it is not a subnet such as 10.20.0.0/24")
+		return netip.Prefix{}, errors.New("it is not a subnet such as 10.20.0.0/24")
 	case prefix.Addr().Is4In6():
-		return pattern{}, errors.New("write an IPv4 subnet in IPv4 notation")
+		return netip.Prefix{}, errors.New("write an IPv4 subnet in IPv4 notation")
 	case prefix != prefix.Masked():
-		return pattern{}, fmt.Errorf("it has host bits; write %s for the subnet or %s for one address", prefix.Masked(), prefix.Addr())
+		return netip.Prefix{}, fmt.Errorf("it has host bits; write %s for the subnet or %s for one address", prefix.Masked(), prefix.Addr())
 	}
-	return pattern{prefix: prefix}, nil
+	return prefix, nil
 }
 
 func (p pattern) matches(host Host) bool {
@@ -83,7 +85,8 @@ type PortRange struct {
 
 var anyTCPPort = PortRange{Network: TCP, First: 1, Last: math.MaxUint16}
 
-func parsePortRange(text string) (PortRange, error) {
+// ParsePortRange parses tcp/PORT, udp/PORT or a range such as tcp/9100-9103.
+func ParsePortRange(text string) (PortRange, error) {
 	network, numbers, _ := strings.Cut(strings.ToLower(text), "/")
 	if network != TCP && network != UDP {
 		return PortRange{}, errors.New("expected tcp/PORT, udp/PORT or a range such as tcp/9100-9103")
@@ -128,7 +131,7 @@ func ParseRanges(addresses, ports []string) (Ranges, error) {
 		ranges.patterns = append(ranges.patterns, parsed)
 	}
 	for _, text := range ports {
-		parsed, err := parsePortRange(text)
+		parsed, err := ParsePortRange(text)
 		if err != nil {
 			return Ranges{}, fmt.Errorf("port %.*q: %w", maxQuotedLength, text, err)
 		}

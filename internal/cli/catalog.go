@@ -30,7 +30,7 @@ func convertView(view sdk.View) intercept.View {
 	for index, service := range view.Services {
 		services[index] = intercept.Service{Name: service.Name, Addresses: service.Addresses, Ports: service.Ports}
 	}
-	return intercept.View{Index: view.Index, Services: services, IsSigned: isViewSigned(view)}
+	return intercept.View{Index: view.Index, Services: services, IsSigned: isViewSigned(view), Controllers: listViewControllers(view)}
 }
 
 // watchTable is watchServices for a caller that only looks destinations up.

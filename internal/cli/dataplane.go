@@ -12,10 +12,11 @@ import (
 )
 
 var (
-	manualAckOption    = sdkhook.ManualAckOption.(sdk.Option)
-	acknowledgeData    = sdkhook.AcknowledgeData.(func(*sdk.Conn))
-	isViewSigned       = sdkhook.IsViewSigned.(func(sdk.View) bool)
-	withTargetProtocol = sdkhook.WithTargetProtocol.(func(string) sdk.ListenOption)
+	manualAckOption     = sdkhook.ManualAckOption.(sdk.Option)
+	acknowledgeData     = sdkhook.AcknowledgeData.(func(*sdk.Conn))
+	isViewSigned        = sdkhook.IsViewSigned.(func(sdk.View) bool)
+	listViewControllers = sdkhook.ListViewControllers.(func(sdk.View) []string)
+	withTargetProtocol  = sdkhook.WithTargetProtocol.(func(string) sdk.ListenOption)
 )
 
 // relayedConn is a connection of a client with manualAckOption.

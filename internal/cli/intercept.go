@@ -2,14 +2,12 @@ package cli
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"net"
 	"net/http/httptrace"
 	"net/netip"
 	"os"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,8 +19,6 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/tunnel/intercept"
 	"github.com/wirrin-logistics/holdfast/internal/tunnel/names"
 	"github.com/wirrin-logistics/holdfast/internal/wire/netdial"
-	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
-	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 	"github.com/wirrin-logistics/holdfast/sdk"
 )
 
@@ -31,8 +27,6 @@ const (
 	maxRequestDuration = 2 * time.Minute
 	// The interval of lookups grows between these values while the views are unsigned, or behind the saved services.
 	minStaleViewInterval, maxStaleViewInterval = time.Second, 30 * time.Second
-	// maxNodeWait bounds how long the first "intercepting" waits for a covered router or controller that is silent.
-	maxNodeWait = 3 * time.Second
 )
 
 // excludingNetwork keeps a tunnel from intercepting the connections that carry it.
@@ -46,9 +40,9 @@ func (n *excludingNetwork) Dial(ctx context.Context, address string) (net.Conn, 
 	return netdial.DialWith(ctx, n.tunnel.DialOutside, address)
 }
 
-func (n *excludingNetwork) excludeAddress(hostPort string, isNeeded func() bool) {
-	if remote, err := netip.ParseAddrPort(hostPort); err == nil {
-		n.tunnel.ExcludeWhile(remote.Addr().String(), isNeeded)
+func (n *excludingNetwork) exemptServer(hostPort string, isNeeded func() bool) {
+	if server, err := netip.ParseAddrPort(hostPort); err == nil {
+		n.tunnel.ExemptWhile(server, isNeeded)
 	}
 }
 
@@ -62,8 +56,8 @@ func (n *excludingNetwork) traceRequests(ctx context.Context) context.Context {
 		return func() bool { return ctx.Err() == nil && time.Since(startedAt) < maxRequestDuration }
 	}
 	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		DNSStart:     func(lookup httptrace.DNSStartInfo) { n.tunnel.ExcludeWhile(lookup.Host, startRequest()) },
-		ConnectStart: func(_, resolved string) { n.excludeAddress(resolved, startRequest()) },
+		DNSStart:     func(lookup httptrace.DNSStartInfo) { n.tunnel.ExcludeName(lookup.Host, startRequest()) },
+		ConnectStart: func(_, resolved string) { n.exemptServer(resolved, startRequest()) },
 	})
 }
 
@@ -83,6 +77,10 @@ func (a *application) newTunnelCommand() *cobra.Command {
 	flags.TextVar(&options.DNSListen, "dns-listen", netip.AddrPort{}, "serve DNS at `IP:PORT` and leave the system's resolver settings alone")
 	flags.TextVar(&options.Range, "range", intercept.DefaultRange, "unused IPv4 `SUBNET` from which names get addresses")
 	flags.StringSliceVar(&gateways, "gateways", nil, "every gateway of this LAN, including this one, as `IDENTITY=IP,...`; they divide --range")
+	flags.StringSliceVar(&options.Exempt, "exempt", nil,
+		"leave a covered `HOST:PORT` or udp://HOST:PORT, such as a router's, to the ordinary network; HOST may be a subnet; repeatable")
+	flags.StringSliceVar(&options.UDPServers, "udp-server", nil,
+		"let the UDP server at `PORT` or FIRST-LAST answer covered addresses over the ordinary network; repeatable")
 	shouldRestore := flags.Bool("restore-dns", false, "only remove what a killed tunnel left in resolv.conf, end its local connections, and exit")
 	shouldRemove := flags.Bool("remove", false, "only unblock the addresses that a stopped tunnel covered, and exit")
 	command.MarkFlagsMutuallyExclusive("restore-dns", "remove", "dns-listen")
@@ -136,33 +134,40 @@ func (a *application) newTunnelCommand() *cobra.Command {
 }
 
 // listOwnHosts returns the identity's HTTP proxy, OIDC provider, controllers and routers, which other commands on this machine use too.
-func (a *application) listOwnHosts() (hosts []string, nodes []intercept.Node, err error) {
+func (a *application) listOwnHosts() (intercept.OwnHosts, error) {
 	credentials, err := pki.LoadCredentials(a.identityFile)
 	if err != nil {
-		return nil, nil, err
+		return intercept.OwnHosts{}, err
 	}
-	chosenHost, _, _ := net.SplitHostPort(a.controller)
-	hosts = append(login.ListProviderHosts(a.identityFile), chosenHost)
-	if chosenHost != "" {
-		hosts = append(hosts, netdial.FindProxyHost(a.controller))
-	}
-	addNode := func(hostPort string, config *tls.Config) {
-		hosts = append(hosts, netdial.FindProxyHost(hostPort))
-		nodes = append(nodes, intercept.Node{Address: hostPort, Verify: func(ctx context.Context, conn net.Conn) error {
-			secured, err := transport.StartTLS(ctx, conn, hostPort, config)
-			if err == nil {
-				secured.Close()
-			}
-			return err
-		}})
-	}
+	hosts := intercept.OwnHosts{Trusted: login.ListProviderAddresses(a.identityFile), Controllers: credentials.Controllers}
 	for _, router := range credentials.Routers {
-		addNode(router.Address, credentials.ClientTLS(protocol.Edge, pki.RoleRouter))
+		hosts.Routers = append(hosts.Routers, router.Address)
 	}
-	for _, controller := range credentials.Controllers {
-		addNode(controller, credentials.ClientTLS(pki.ProtocolHTTP1, pki.RoleController))
+	nodes := slices.Concat(hosts.Controllers, hosts.Routers)
+	if a.controller != "" {
+		hosts.Trusted, nodes = append(hosts.Trusted, a.controller), append(nodes, a.controller)
 	}
-	return slices.DeleteFunc(hosts, func(host string) bool { return host == "" }), nodes, nil
+	for _, node := range nodes {
+		if proxy := netdial.FindProxyAddress(node); proxy != "" && !slices.Contains(hosts.Trusted, proxy) {
+			hosts.Trusted = append(hosts.Trusted, proxy)
+		}
+	}
+	return hosts, nil
+}
+
+// followControllers applies a new view if the tunnel misses a controller, and the signed controllers have changed.
+func followControllers(ctx context.Context, opened *intercept.Tunnel, overlay *sdk.Client) {
+	for applied := []string(nil); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-opened.ViewRequests():
+		}
+		if view, err := overlay.Services(ctx); err == nil && !slices.Equal(listViewControllers(view), applied) {
+			applied = listViewControllers(view)
+			opened.SetView(convertView(view))
+		}
+	}
 }
 
 func serveTunnel(ctx context.Context, opened *intercept.Tunnel, overlay *sdk.Client, options intercept.Options) error {
@@ -175,15 +180,13 @@ func serveTunnel(ctx context.Context, opened *intercept.Tunnel, overlay *sdk.Cli
 	case <-ctx.Done():
 		return group.Wait()
 	}
-	waitForNodes := sync.OnceFunc(func() {
-		ctx, cancel := context.WithTimeout(ctx, maxNodeWait)
-		defer cancel()
-		opened.WaitForNodes(ctx)
+	group.Go(func() error {
+		followControllers(ctx, opened, overlay)
+		return nil
 	})
 	applyView := func(view intercept.View) bool {
 		isCurrent := opened.SetView(view)
 		if isCurrent {
-			waitForNodes()
 			options.Logger.Info("intercepting", "interface", options.Interface, "service_count", len(view.Services))
 		}
 		return isCurrent

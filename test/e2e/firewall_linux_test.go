@@ -14,7 +14,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/google/nftables"
 	"github.com/miekg/dns"
 )
 
@@ -101,124 +100,6 @@ func TestClientThatIsOlderThanTunnelSendsNothingInClear(t *testing.T) {
 	}
 }
 
-// countLeaksOfOlderFlows opens a UDP flow from the laptop and one from the scanner, and then starts the tunnel. The server speaks first after that, and is then covered.
-func countLeaksOfOlderFlows(t *testing.T, serverPort string, shouldRestart bool) (leakCount int) {
-	s := startGatewaySite(t)
-	server, err := net.ListenPacket("udp", coveredIPv4+":"+serverPort)
-	requireNoError(t, err)
-	defer server.Close()
-	var clients []net.Conn
-	for _, machine := range []*machine{s.laptop, s.scanner} {
-		client, err := route{machine, "", coveredIPv4}.dial("udp", serverPort)
-		requireNoError(t, err)
-		defer client.Close()
-		clients = append(clients, client)
-	}
-	s.laptop.require("echo 0 > /proc/sys/net/ipv4/conf/all/rp_filter")
-	s.applyManifest(`{"kind": "Service", "name": "lan", "attributes": ["warehouse"]}`).requireExit(0)
-	if shouldRestart {
-		s.startTunnel("first").Stop()
-	}
-	s.startTunnel("tunnel")
-	waitUntil(t, convergenceTimeout, "the server is not covered", func() error { return s.laptop.checkOutput("ip route get "+coveredIPv4, "dev eth0") })
-	for _, client := range clients {
-		_, _ = server.WriteTo([]byte("tick"), client.LocalAddr())
-		_ = client.SetDeadline(time.Now().Add(convergenceTimeout))
-		_, err := client.Read(make([]byte, 4))
-		requireNoError(t, err)
-	}
-	s.applyManifest(dualStackManifest).requireExit(0)
-	waitForEchoes(t, "covered", s.listOutboundRoutes()[1:2])
-	for _, client := range clients {
-		_, _ = client.Write([]byte("payload"))
-		_ = server.SetReadDeadline(time.Now().Add(exchangeTimeout))
-		if _, _, err := server.ReadFrom(make([]byte, 8)); err == nil {
-			leakCount++
-		}
-	}
-	return leakCount
-}
-
-func TestUDPFlowThatIsOlderThanTunnelSendsNothingInClear(t *testing.T) {
-	if !enterNamespaces(t) {
-		return
-	}
-	if leakCount := countLeaksOfOlderFlows(t, "5000", false); leakCount > 0 {
-		t.Errorf("%d flows went on in clear", leakCount)
-	}
-}
-
-func TestEarlyRestartKeepsOlderUDPFlowOutOfClear(t *testing.T) {
-	if !enterNamespaces(t) {
-		return
-	}
-	if leakCount := countLeaksOfOlderFlows(t, "5000", true); leakCount > 0 {
-		t.Errorf("%d flows went on in clear", leakCount)
-	}
-}
-
-// countRepliesToLowPort has a client on a low port of a covered address ask a server on a high port of the laptop, and one of the scanner.
-func (s *gatewaySite) countRepliesToLowPort(timeout time.Duration) (replyCount int) {
-	s.laptop.require("echo 0 | tee /proc/sys/net/ipv4/conf/*/rp_filter")
-	client, err := net.ListenPacket("udp", coveredIPv4+":20000")
-	requireNoError(s.t, err)
-	defer client.Close()
-	for hostPort, machine := range map[string]*machine{"10.99.1.2:65000": s.laptop, "192.168.50.2:65000": s.scanner} {
-		server := machine.listenPacket(hostPort)
-		_, _ = client.WriteTo([]byte("ask"), server.LocalAddr())
-		_ = server.SetReadDeadline(time.Now().Add(convergenceTimeout))
-		_, peer, err := server.ReadFrom(make([]byte, 8))
-		requireNoError(s.t, err)
-		_, _ = server.WriteTo([]byte("reply"), peer)
-		_ = client.SetReadDeadline(time.Now().Add(timeout))
-		if _, _, err := client.ReadFrom(make([]byte, 8)); err == nil {
-			replyCount++
-		}
-	}
-	return replyCount
-}
-
-func TestUDPServerOnHighPortAnswersLowPort(t *testing.T) {
-	if !enterNamespaces(t) {
-		return
-	}
-	s := startGatewaySite(t)
-	s.startTunnel("first").Stop()
-	// A run that lasts for more than its first minutes leaves this chain empty.
-	s.laptop.enter(func() error {
-		conn := new(nftables.Conn)
-		conn.FlushChain(&nftables.Chain{Name: "untracked", Table: &nftables.Table{Family: nftables.TableFamilyINet, Name: "holdfast-holdfast0"}})
-		return conn.Flush()
-	})
-	s.startTunnel("restarted")
-	if replyCount := s.countRepliesToLowPort(convergenceTimeout); replyCount != 2 {
-		t.Errorf("reply_count=%d, expected 2", replyCount)
-	}
-}
-
-func TestKnownIssueFirstStartDivertsRepliesToLowPort(t *testing.T) {
-	if !enterNamespaces(t) {
-		return
-	}
-	s := startGatewaySite(t)
-	startedAt := time.Now()
-	s.startTunnel("tunnel")
-	if s.countRepliesToLowPort(exchangeTimeout) < 2 || time.Since(startedAt) > 2*time.Minute {
-		t.Skip("expected failure: for 2 minutes after a first start, a UDP flow from a low port to a high one passes for an older flow's reply")
-	}
-	t.Error("the known issue no longer shows")
-}
-
-func TestKnownIssueOlderUDPFlowToHighPortStaysInClear(t *testing.T) {
-	if !enterNamespaces(t) {
-		return
-	}
-	if countLeaksOfOlderFlows(t, "65000", false) > 0 {
-		t.Skip("expected failure: an untracked UDP flow between two high ports passes for one that the server opened")
-	}
-	t.Error("the known issue no longer shows")
-}
-
 func TestTunnelLeavesLocalNameServerToLAN(t *testing.T) {
 	if !enterNamespaces(t) {
 		return
@@ -288,22 +169,6 @@ func TestFormerLANOfStoppedTunnelIsUnreachable(t *testing.T) {
 	if actual := s.describeNetwork(); actual != original {
 		t.Errorf("network = %s\nexpected %s", actual, original)
 	}
-}
-
-func TestKnownIssueStoppedTunnelMissesFlushedRuleset(t *testing.T) {
-	skipWithoutNft(t)
-	if !enterNamespaces(t) {
-		return
-	}
-	s := startSite(t)
-	s.startTunnel("tunnel").Stop()
-	s.laptop.require("nft flush ruleset")
-	conn, err := route{s.laptop, "10.99.1.2", coveredIPv4}.dial("udp", "9")
-	requireNoError(t, err)
-	defer conn.Close()
-	_, err = conn.Write([]byte("payload"))
-	requireNoError(t, err)
-	t.Skip("expected failure: while the tunnel is stopped, a bound socket takes the default route after nft flush ruleset")
 }
 
 func TestOutputFirewallJudgesQueriesAsTheyWereSent(t *testing.T) {

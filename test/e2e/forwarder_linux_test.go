@@ -1,37 +1,64 @@
 package e2e
 
 import (
-	"fmt"
+	"net"
 	"os"
-	"regexp"
 	"testing"
+
+	"github.com/miekg/dns"
 )
 
-// See journal/bugs/router-uncovers-address.md.
-func TestKnownIssueRouterNameBehindLocalForwarderGetsPublicAddress(t *testing.T) {
+// startLocalForwarder makes the laptop's only name server one on loopback, which asks upstream as dnsmasq would.
+func (s *site) startLocalForwarder(upstream route) {
+	requireNoError(s.t, os.WriteFile(s.laptop.resolvConfPath, []byte("nameserver 127.0.0.2\n"), 0))
+	socket := s.laptop.listenPacket("127.0.0.2:53")
+	go func() {
+		_ = dns.ActivateAndServe(nil, socket, dns.HandlerFunc(func(writer dns.ResponseWriter, query *dns.Msg) {
+			conn, err := upstream.dial("udp", "53")
+			if err != nil {
+				return
+			}
+			defer conn.Close()
+			if reply, _, err := (&dns.Client{Timeout: exchangeTimeout}).ExchangeWithConn(query, &dns.Conn{Conn: conn}); err == nil {
+				_ = writer.WriteMsg(reply)
+			}
+		}))
+	}()
+}
+
+func TestRouterWithCoveredNameBehindLocalForwarder(t *testing.T) {
 	if !enterNamespaces(t) {
 		return
 	}
 	s := startSite(t)
-	s.applyManifest(`{"kind": "Service", "name": "intranet", "attributes": ["warehouse"], "addresses": ["wiki.corp.example"]}
-{"kind": "Router", "name": "other", "region": "east"}
-{"kind": "Policy", "name": "other", "action": "use_router", "identities": {"names": ["scanner"]}, "routers": {"names": ["other"]}}`).requireExit(0)
-	// The router lists a covered name, and does not answer at that name's address.
-	token := decodeOutput[tokenDocument](s.runAsAdmin("enrollment", "create", "--for", "other")).Token
-	runHoldfast(t, "router", "init", "--token", token, "--out", s.resolvePath("other"), "--address", "wms.corp.example:7500").requireExit(0)
-	config := regexp.MustCompile(`(?m)^listen:.*`).ReplaceAllString(s.readFile("other/router.yaml"), "listen: "+clusterIP+":7501")
-	requireNoError(t, os.WriteFile(s.resolvePath("other/router.yaml"), []byte(config), 0))
-	startProcess(t, s.resolvePath("logs/other.log"), binaryPath, "router", "run", "--config", s.resolvePath("other/router.yaml"))
-	// The tunnel may ask any controller for the directory, and its next lookup can take longer than convergenceTimeout.
-	for index := range s.Controllers {
-		s.waitForLog("other", fmt.Sprintf("controller_id=%d log_index=", index+1))
+	runShell(t, "ip address add 192.0.2.80/32 dev lo")
+	s.startAnnouncedRouter("other", "wms.corp.example:7500", "192.0.2.80:7500")
+	unlisted := route{s.laptop, "", "10.99.1.1"}
+	s.startLocalForwarder(unlisted)
+	s.startTunnel("first", "--router", "other").Stop()
+	// This start finds the router's name covered, and must still reach it.
+	s.startTunnel("tunnel", "--router", "other")
+	s.waitForLog("tunnel", `--exempt" address=wms.corp.example:7500`)
+	for _, server := range []route{unlisted, {s.laptop, "", "127.0.0.2"}} {
+		conn, err := server.dial("udp", "53")
+		requireNoError(t, err)
+		ip, err := exchangeQuery(conn, "wms.corp.example.")
+		requireNoError(t, checkCondition(net.ParseIP(ip) != nil && ip != "192.0.2.80", "server=%s: address=%q error=%v", server.destination, ip, err))
 	}
-	serveDNS(t, s.laptop.listenPacket("127.0.0.2:53"), "192.0.2.81")
-	requireNoError(t, os.WriteFile(s.laptop.resolvConfPath, []byte("nameserver 127.0.0.2\n"), 0))
-	s.startTunnel("tunnel")
-	listed, unlisted := route{s.laptop, "", "127.0.0.2"}, route{s.laptop, "", "10.99.1.1"}
-	waitForAnswer(t, unlisted, "wiki.corp.example.", "198.1")
-	waitForAnswer(t, listed, "wms.corp.example.", "198.1")
-	waitForAnswer(t, unlisted, "wms.corp.example.", "192.0.2.80")
-	t.Skip("expected failure: behind a forwarder on loopback, an unlisted server gives the public address of a covered name that a router lists")
+}
+
+func TestDeclaredUpstreamOfLocalForwarderIsExempt(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startSite(t)
+	socket, err := net.ListenPacket("udp", clusterIP+":53")
+	requireNoError(t, err)
+	serveDNS(t, socket, "192.0.2.84")
+	s.startLocalForwarder(route{s.laptop, "", clusterIP})
+	s.startTunnel("tunnel", "--exempt", "udp://"+clusterIP+":53")
+	waitForAnswer(t, route{s.laptop, "", "127.0.0.2"}, "www.example.", "192.0.2.84")
+	if ip, _ := queryAddress(route{s.laptop, "", clusterIP}, "wms.corp.example."); ip == "192.0.2.84" {
+		t.Error("the exempt server gives a covered name its public address")
+	}
 }

@@ -178,7 +178,7 @@ func TestTunnelFollowsPolicyAndLeavesNothingBehind(t *testing.T) {
 	}
 	requireNoError(t, s.checkPrinting(scanner, "label.site12.example"))
 	requireNoError(t, s.laptop.checkOutput("getent hosts www.example", "192.0.2.80"))
-	requireNoError(t, s.laptop.checkOutput("ip route get "+clusterIP, "dev eth0"))
+	requireNoError(t, s.laptop.checkOutput("ip route get "+clusterIP+" ipproto tcp dport 7001", "dev eth0"))
 	for _, destination := range []string{"10.20.0.5/9101", "10.20.0.5/9102", "clock.holdfast.internal/123"} {
 		requireNoError(t, s.laptop.checkOutput("! echo job > /dev/tcp/"+destination, "Connection refused"))
 	}

@@ -7,11 +7,9 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"net/http"
 	"net/netip"
 	"os"
 	"os/exec"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -21,8 +19,6 @@ import (
 
 	"github.com/miekg/dns"
 	"github.com/vishvananda/netlink"
-
-	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 )
 
 const (
@@ -198,7 +194,7 @@ func TestTunnelFailsClosedUntilRemoved(t *testing.T) {
 		if leaks := detector.listLeaks(stage, routes); len(leaks) > 0 {
 			t.Errorf("datagrams left in clear: %q", leaks)
 		}
-		requireNoError(t, s.laptop.checkOutput("echo > /dev/udp/10.99.1.1/9; ip route get "+clusterIP, "dev eth0"))
+		requireNoError(t, s.laptop.checkOutput("echo > /dev/udp/10.99.1.1/9; ip route get "+clusterIP+" ipproto tcp dport 7001", "dev eth0"))
 	}
 	waitForOpen := func(stage string) {
 		t.Helper()
@@ -278,7 +274,7 @@ func TestTunnelRepliesToConnectionsFromCoveredSubnets(t *testing.T) {
 	requireNoError(t, err)
 	defer server.Close()
 
-	tunnel := s.startTunnel("tunnel")
+	tunnel := s.startTunnel("tunnel", "--udp-server", echoPort)
 	// The server speaks first on a connection that is older than the tunnel.
 	_, _ = io.WriteString(server, "$")
 	_ = client.SetDeadline(time.Now().Add(convergenceTimeout))
@@ -482,77 +478,6 @@ func TestTunnelSavesItsViewAsSigned(t *testing.T) {
 		content, err := os.ReadFile(s.resolveIdentity("scanner") + ".services")
 		return cmp.Or(err, checkCondition(strings.Contains(string(content), `"signed":true`), "content = %s", content))
 	})
-}
-
-func TestKnownIssueRouterKeyAndPathExemptCoveredAddress(t *testing.T) {
-	if !enterNamespaces(t) {
-		return
-	}
-	s := startGatewaySite(t)
-	s.startTunnel("tunnel").Stop()
-	requireNoError(t, s.laptop.checkOutput("! ip route get "+coveredIPv4, "No route to host"))
-	s.applyManifest(`{"kind": "Router", "name": "other", "region": "east"}
-{"kind": "Policy", "name": "other", "action": "use_router", "identities": {"names": ["scanner"]}, "routers": {"names": ["other"]}}`).requireExit(0)
-	token := decodeOutput[tokenDocument](s.runAsAdmin("enrollment", "create", "--for", "other")).Token
-	runHoldfast(t, "router", "init", "--token", token, "--out", s.resolvePath("other"), "--address", coveredIPv4+":7500").requireExit(0)
-	startProcess(t, s.resolvePath("logs/other.log"), binaryPath, "router", "run", "--config", s.resolvePath("other/router.yaml"))
-	s.waitForLog("other", "connected to controller")
-	// The flag makes the tunnel look the router up at once.
-	s.startTunnel("restarted", "--router", "other")
-	waitUntil(t, convergenceTimeout, "the known issue shows", func() error { return s.laptop.checkOutput("ip route get "+coveredIPv4, "dev eth0") })
-	t.Skip("expected failure: a router that answers on the ordinary path to a covered address exempts all of its ports")
-}
-
-func TestOnlyAnsweringRouterIsExcluded(t *testing.T) {
-	if !enterNamespaces(t) {
-		return
-	}
-	s := startGatewaySite(t)
-	const namedRouterIP = "10.20.0.253"
-	runShell(t, "ip address add "+namedRouterIP+"/32 dev lo")
-	socket, err := net.ListenPacket("udp", "[fd99::1]:53")
-	requireNoError(t, err)
-	serveDNS(t, socket, namedRouterIP)
-	requireNoError(t, os.WriteFile(s.laptop.resolvConfPath, []byte("nameserver fd99::1\n"), 0))
-	// This ruleset overwrites the mark of the tunnel's own connections.
-	s.laptop.require("! command -v nft || nft 'table inet own { chain sent { type route hook output priority -150; tcp dport 400-8000 meta mark set 1; }; }'")
-	// A server that is no router accepts connections at the false addresses.
-	server, err := net.Listen("tcp", ":7500")
-	requireNoError(t, err)
-	defer server.Close()
-	go func() { _ = http.Serve(server, nil) }()
-	for name, addresses := range map[string][2]string{
-		"liar-1": {coveredIPv4 + ":7500", clusterIP + ":7501"}, "liar-2": {"label.site12.example:7500", clusterIP + ":7502"},
-		"named": {"edge.site12.example:7503", namedRouterIP + ":7503"},
-	} {
-		s.applyManifest(fmt.Sprintf(`{"kind": "Router", "name": %q, "region": "east"}
-{"kind": "Policy", "name": %[1]q, "action": "use_router", "identities": {"names": ["scanner"]}, "routers": {"names": [%[1]q]}}`, name)).requireExit(0)
-		token := decodeOutput[tokenDocument](s.runAsAdmin("enrollment", "create", "--for", name)).Token
-		runHoldfast(t, "router", "init", "--token", token, "--out", s.resolvePath(name), "--address", addresses[0]).requireExit(0)
-		config := regexp.MustCompile(`(?m)^listen:.*`).ReplaceAllString(s.readFile(name+"/router.yaml"), "listen: "+addresses[1])
-		requireNoError(t, os.WriteFile(s.resolvePath(name+"/router.yaml"), []byte(config), 0))
-		startProcess(t, s.resolvePath("logs/"+name+".log"), binaryPath, "router", "run", "--config", s.resolvePath(name+"/router.yaml"))
-		// A running tunnel looks up a later change of the directory only after a random delay.
-		s.waitForLog(name, "connected to controller")
-	}
-	tunnel := s.startTunnel("tunnel")
-	waitUntil(t, convergenceTimeout, "the identity file lists the announced addresses", func() error {
-		credentials, err := pki.LoadCredentials(s.resolveIdentity("scanner"))
-		return cmp.Or(err, checkCondition(err != nil || len(credentials.Routers) == 5, "credentials = %+v", credentials))
-	})
-	tunnel.Stop()
-	s.removeTunnel()
-	// The saved services cover this router's name and address before the tunnel has reached it.
-	requireNoError(t, os.WriteFile(s.resolveIdentity("scanner")+".services", []byte(`{"version":1,"services":[{"name":"lan","addresses":["*.site12.example","10.20.0.0/24"]}]}`), 0))
-	s.startTunnel("restarted", "--router", "named")
-	waitForEchoes(t, "through a covered router", s.listOutboundRoutes())
-	for script, expected := range map[string]string{
-		"getent ahostsv4 edge.site12.example": namedRouterIP, "ip route get " + namedRouterIP: "dev eth0", "ip route get " + clusterIP: "dev eth0",
-	} {
-		waitUntil(t, convergenceTimeout, "a router that answers is excluded", func() error { return s.laptop.checkOutput(script, expected) })
-	}
-	requireNoError(t, s.laptop.checkOutput("ip route get "+coveredIPv4, "dev holdfast0"))
-	requireNoError(t, s.laptop.checkOutput("getent ahostsv4 label.site12.example", "198.1"))
 }
 
 func TestSearchDomainDoesNotUncoverName(t *testing.T) {

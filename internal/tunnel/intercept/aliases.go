@@ -38,7 +38,7 @@ func (t *Tunnel) askServers(ctx context.Context, scopes []scope, query dnsQuery)
 	encoded := t.nameServers.Load().forwardToScopes(ctx, scopes, query)
 	isLocal := func(server nameServer) bool { return server.Addr().IsLoopback() }
 	if query.Opcode == dns.OpcodeQuery && len(query.Question) == 1 && slices.ContainsFunc(slices.Concat(scopes...), isLocal) &&
-		t.exclusions.IsListedName(foldName(query.Question[0].Name)) {
+		t.exclusions.FindName(foldName(query.Question[0].Name)) != "" {
 		return t.resolveAliasTarget(ctx, query, encoded)
 	}
 	return encoded

@@ -117,7 +117,8 @@ func (t *Tunnel) rewriteReply(client netip.Addr, encoded []byte) *dns.Msg {
 	question := reply.Question[0]
 	var isChanged bool
 	// Another program, such as `holdfast login`, is about to connect to an excluded name.
-	if name := t.exclusions.FindName(foldName(question.Name)); name != "" && t.excludeAnswer(name, listAddresses(reply.Answer)) {
+	if name := t.exclusions.FindName(foldName(question.Name)); name != "" {
+		t.excludeAnswer(name, listAddresses(reply.Answer))
 		isChanged = t.flattenAnswer(question, reply)
 	} else {
 		isChanged = t.rewriteAnswer(client, question, reply)

@@ -16,26 +16,36 @@ import (
 
 // DialOutside connects to a HOST:PORT as if there were no tunnel. It changes nothing for other sockets.
 func (t *Tunnel) DialOutside(ctx context.Context, hostPort string) (net.Conn, error) {
-	lookUp := func(ctx context.Context, host string) ([]net.IPAddr, error) {
-		addresses, _, err := t.lookUpOutside(ctx, host)
-		return addresses, err
-	}
-	return netdial.NewDirectDialer(lookUp, func(_, _ string, socket syscall.RawConn) error { return socket.Control(markBypassingSocket) })(ctx, hostPort)
+	return netdial.NewDirectDialer(t.lookUpOutside, t.exemptOwnSocket)(ctx, hostPort)
 }
 
-// lookUpOutside returns the addresses that host has without the tunnel, and whether other programs get the tunnel's instead.
-func (t *Tunnel) lookUpOutside(ctx context.Context, host string) (addresses []net.IPAddr, isIntercepted bool, err error) {
-	addresses, err = cmp.Or(netdial.Resolver, net.DefaultResolver).LookupIPAddr(ctx, host)
+// exemptOwnSocket is a net.Dialer.Control. The mark exempts what the socket sends. A strict reverse path filter ignores marks
+// and would drop the replies, so the connection also gets a routing rule while it is open.
+func (t *Tunnel) exemptOwnSocket(_, hostPort string, socket syscall.RawConn) error {
+	server, err := netip.ParseAddrPort(hostPort)
+	if err != nil {
+		return err
+	}
+	own := exemptConnections(server)
+	err = socket.Control(func(descriptor uintptr) { own.sourcePort = prepareOwnSocket(descriptor, own.subnet.Addr().Is4()) })
+	if own.sourcePort != 0 {
+		t.addHold(own, func() bool { return socket.Control(func(uintptr) {}) == nil })
+	}
+	return err
+}
+
+// lookUpOutside returns the addresses that host has without the tunnel.
+func (t *Tunnel) lookUpOutside(ctx context.Context, host string) ([]net.IPAddr, error) {
+	addresses, err := cmp.Or(netdial.Resolver, net.DefaultResolver).LookupIPAddr(ctx, host)
 	if !containsAnyAddress([]netip.Prefix{t.options.Range}, convertAddresses(addresses)) {
-		return addresses, false, err
+		return addresses, err
 	}
 	resolver := &net.Resolver{PreferGo: true, Dial: func(ctx context.Context, _, _ string) (net.Conn, error) {
 		client, server := net.Pipe()
 		go t.answerOutside(ctx, &dns.Conn{Conn: server})
 		return client, nil
 	}}
-	addresses, err = resolver.LookupIPAddr(ctx, host)
-	return addresses, true, err
+	return resolver.LookupIPAddr(ctx, host)
 }
 
 // answerOutside forwards one query, even for a covered name.
@@ -45,17 +55,26 @@ func (t *Tunnel) answerOutside(ctx context.Context, conn *dns.Conn) {
 	if query.encoded, _ = conn.ReadMsgHeader(nil); query.Unpack(query.encoded) != nil {
 		return
 	}
+	if encoded := t.askPastForwarder(ctx, query); encoded != nil {
+		_, _ = conn.Write(encoded)
+	}
+}
+
+// askPastForwarder returns the first reply that is not the tunnel's own, which a forwarder on this machine gets from its server.
+func (t *Tunnel) askPastForwarder(ctx context.Context, query dnsQuery) []byte {
+	isFromTunnel := func(encoded []byte) bool {
+		reply := new(dns.Msg)
+		return reply.Unpack(encoded) == nil && slices.ContainsFunc(listAddresses(reply.Answer), t.options.Range.Contains)
+	}
 	for scopes := t.selectScopes(query, nameServer{}); len(scopes) > 0; scopes = dropFirstServers(scopes) {
-		encoded, reply := t.askServers(ctx, scopes, query), new(dns.Msg)
-		if reply.Unpack(encoded) != nil {
-			return
-		}
-		// A forwarder on this machine gets the tunnel's answer from a later server.
-		if !slices.ContainsFunc(listAddresses(reply.Answer), t.options.Range.Contains) {
-			_, _ = conn.Write(encoded)
-			return
+		if encoded := t.resolveAliasTarget(ctx, query, t.askServers(ctx, scopes, query)); !isFromTunnel(encoded) {
+			return encoded
 		}
 	}
+	if server := t.divertedQueries.GetServer(foldName(query.Question[0].Name)); server.IsValid() {
+		return t.nameServers.Load().forwardQuery(ctx, scope{{AddrPort: server}}, query)
+	}
+	return nil
 }
 
 func dropFirstServers(scopes []scope) (remaining []scope) {

@@ -109,7 +109,7 @@ func TestCoveredNamesKeepRecordsButNoOtherAddress(t *testing.T) {
 	}
 }
 
-func TestAddressOfExcludedNameLeavesRoutesBeforeReply(t *testing.T) {
+func TestAddressOfExcludedNameIsExemptBeforeReply(t *testing.T) {
 	f := startFixture(t, startNameServer(t, serveZone))
 	f.SetView(View{IsSigned: true, Services: []Service{{Name: "all", Addresses: []string{"*.example", "192.0.2.2"}}}})
 	f.exclusions.SetOwnHosts([]string{"public.example"})
@@ -118,9 +118,7 @@ func TestAddressOfExcludedNameLeavesRoutesBeforeReply(t *testing.T) {
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if routes := f.system.(*fakeSystem).routes; len(routes) != 1 {
-		t.Errorf("routes = %v, expected only the range", routes)
-	}
+	requireExempt(t, f.system.(*fakeSystem), "192.0.2.2")
 }
 
 func TestQueriesForSilentServerDisplaceOnlyOlderQueries(t *testing.T) {

@@ -1,134 +1,94 @@
 package intercept
 
 import (
-	"context"
 	"maps"
 	"net/netip"
 	"slices"
 	"strings"
 	"sync"
 	"time"
-
-	"github.com/wirrin-logistics/holdfast/internal/address"
-	"github.com/wirrin-logistics/holdfast/internal/wire/netdial"
 )
 
-const (
-	// exclusionCheckInterval separates the checks that each exclusion still has its reason.
-	exclusionCheckInterval = 5 * time.Second
-	// resolvedAddressLifetime is how long an excluded name's address outlasts answers that lack it, as those of round-robin DNS do.
-	// It also separates the lookups of an excluded name that has a covered address.
-	resolvedAddressLifetime = time.Minute
-)
+// resolvedAddressLifetime is how long an excluded name's address outlasts answers that lack it, as those of round-robin DNS do.
+// It also separates the lookups of an excluded name that has a covered address.
+const resolvedAddressLifetime = time.Minute
 
-// exclusions holds the names and addresses that are not intercepted, each with its reason. It is safe for concurrent use.
+// exclusions holds the exemptions, each with its reason, and the addresses of their names. It is safe for concurrent use.
 type exclusions struct {
 	// mutex guards the fields below, and is a leaf.
-	mutex sync.Mutex
-	// hosts counts the entries of ownHosts and holds for each host.
-	hosts    map[address.Host]int
-	ownHosts []address.Host
-	holds    []hold
-	// nodeHosts holds the name and the addresses of each Node, and whether a node has answered there. Only those are excluded.
-	nodeHosts map[address.Host]bool
-	// resolved holds the time at which each address of an excluded name was last in an answer.
+	mutex           sync.Mutex
+	ownHosts, nodes []exemption
+	holds           []hold
+	// resolved has a key for the name of each exemption, and the time at which each of its addresses was last in an answer.
 	resolved      map[string]map[netip.Addr]time.Time
 	searchDomains []string
 }
 
-// hold excludes a host for a request, or until a restarted tunnel has checked it.
+// hold is an exemption for the whole run, a request or a connection, or until a restarted tunnel has resolved its names.
 type hold struct {
-	host     address.Host
+	exemption
 	isNeeded func() bool
 }
 
 func newExclusions() *exclusions {
-	return &exclusions{hosts: map[address.Host]int{}, resolved: map[string]map[netip.Addr]time.Time{}}
+	return &exclusions{resolved: map[string]map[netip.Addr]time.Time{}}
 }
 
-func parseExcludedHost(text string) address.Host {
-	if ip, err := netip.ParseAddr(text); err == nil {
-		return address.Host{IP: ip.Unmap().WithZone("")}
+func (e *exclusions) listAll() []exemption {
+	all := slices.Concat(e.ownHosts, e.nodes)
+	for _, held := range e.holds {
+		all = append(all, held.exemption)
 	}
-	return address.Host{Name: address.FoldName(text)}
+	return all
 }
 
-// addReasons reports whether host has gained its first reason or lost its last.
-func (e *exclusions) addReasons(host address.Host, delta int) (isChanged bool) {
-	if e.hosts[host] += delta; e.hosts[host] > 0 {
-		return e.hosts[host] == delta
+// updateNames follows each change of the exemptions.
+func (e *exclusions) updateNames() {
+	previous := e.resolved
+	e.resolved = map[string]map[netip.Addr]time.Time{}
+	for _, entry := range e.listAll() {
+		if addresses, found := previous[entry.name]; found {
+			e.resolved[entry.name] = addresses
+		} else if entry.name != "" {
+			e.resolved[entry.name] = map[netip.Addr]time.Time{}
+		}
 	}
-	delete(e.hosts, host)
-	delete(e.resolved, host.Name)
-	return true
 }
 
-// SetOwnHosts replaces the hosts of the previous call.
+func (e *exclusions) replace(held *[]exemption, next []exemption) (isChanged bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	isChanged, *held = !slices.Equal(*held, next), next
+	e.updateNames()
+	return isChanged
+}
+
+// SetOwnHosts replaces the hosts of the previous call. Each has a form that parseExemption takes.
 func (e *exclusions) SetOwnHosts(hosts []string) (isChanged bool) {
+	return e.replace(&e.ownHosts, parseExemptions(hosts))
+}
+
+// SetNodes replaces the exemptions of the previous call.
+func (e *exclusions) SetNodes(nodes []exemption) (isChanged bool) { return e.replace(&e.nodes, nodes) }
+
+// AddHold adds an exemption until isNeeded returns false in a call of DropEndedHolds.
+func (e *exclusions) AddHold(added exemption, isNeeded func() bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	previous := e.ownHosts
-	e.ownHosts = make([]address.Host, len(hosts))
-	for index, text := range hosts {
-		e.ownHosts[index] = parseExcludedHost(text)
-		isChanged = e.addReasons(e.ownHosts[index], 1) || isChanged
-	}
-	for _, host := range previous {
-		isChanged = e.addReasons(host, -1) || isChanged
-	}
-	return isChanged
+	e.holds = append(e.holds, hold{added, isNeeded})
+	e.updateNames()
 }
 
-// SetNodeHosts replaces nodeHosts, and reports whether the routes or the name filter may have to change.
-func (e *exclusions) SetNodeHosts(hosts map[address.Host]bool) (isChanged bool) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	isChanged = !maps.Equal(hosts, e.nodeHosts)
-	e.nodeHosts = hosts
-	return isChanged
-}
-
-// IsOwnName reports whether name is excluded for a reason other than being a node's.
-func (e *exclusions) IsOwnName(name string) bool {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	return e.hosts[address.Host{Name: name}] > 0
-}
-
-// IsNodeAddress reports whether a node is listed at ip, whether or not it has answered.
-func (e *exclusions) IsNodeAddress(ip netip.Addr) bool {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	_, isListed := e.nodeHosts[address.Host{IP: ip}]
-	return isListed
-}
-
-func (e *exclusions) isExcluded(host address.Host) bool {
-	return e.hosts[host] > 0 || e.nodeHosts[host]
-}
-
-// listHosts returns the excluded hosts, or else the nodes' hosts that are not.
-func (e *exclusions) listHosts(isExcluded bool) []address.Host {
-	hosts := slices.AppendSeq(slices.Collect(maps.Keys(e.hosts)), maps.Keys(e.nodeHosts))
-	return slices.DeleteFunc(hosts, func(host address.Host) bool { return e.isExcluded(host) != isExcluded })
-}
-
-// AddHold excludes host until isNeeded returns false in a call of DropEndedHolds.
-func (e *exclusions) AddHold(host address.Host, isNeeded func() bool) (isChanged bool) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.holds = append(e.holds, hold{host, isNeeded})
-	return e.addReasons(host, 1)
-}
-
-func (e *exclusions) DropEndedHolds() (isChanged bool) {
+// DropEndedHolds reports whether it has dropped a name, or an address in subnets.
+func (e *exclusions) DropEndedHolds(subnets []netip.Prefix) (isChanged bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.holds = slices.DeleteFunc(e.holds, func(entry hold) bool {
 		hasEnded := !entry.isNeeded()
-		isChanged = hasEnded && e.addReasons(entry.host, -1) || isChanged
+		isChanged = isChanged || hasEnded && (entry.name != "" || slices.ContainsFunc(subnets, entry.subnet.Overlaps))
 		return hasEnded
 	})
+	e.updateNames()
 	return isChanged
 }
 
@@ -142,50 +102,39 @@ func (e *exclusions) SetSearchDomains(domains []string) {
 func (e *exclusions) FindName(queried string) string {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.isExcluded(address.Host{Name: queried}) {
+	if e.resolved[queried] != nil {
 		return queried
 	}
 	for _, domain := range e.searchDomains {
-		if name, found := strings.CutSuffix(queried, "."+domain); found && e.isExcluded(address.Host{Name: name}) {
+		if name, found := strings.CutSuffix(queried, "."+domain); found && e.resolved[name] != nil {
 			return name
 		}
 	}
 	return ""
 }
 
-// IsListedName reports whether a resolver asks with a folded name for an excluded name or a node's.
-func (e *exclusions) IsListedName(queried string) bool {
-	return slices.Contains(e.ListQueriedNames(true), queried) || slices.Contains(e.ListQueriedNames(false), queried)
-}
-
-// ListQueriedNames returns the sorted names for which FindName has a result, or else those for which it would once every node has answered.
-func (e *exclusions) ListQueriedNames(isExcluded bool) (names []string) {
+// ListQueriedNames returns the sorted names for which FindName has a result.
+func (e *exclusions) ListQueriedNames() (names []string) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	for _, host := range e.listHosts(isExcluded) {
-		if host.Name == "" {
-			continue
-		}
-		names = append(names, host.Name)
+	for name := range e.resolved {
+		names = append(names, name)
 		for _, domain := range e.searchDomains {
-			names = append(names, host.Name+"."+domain)
+			names = append(names, name+"."+domain)
 		}
 	}
 	slices.Sort(names)
 	return slices.Compact(names)
 }
 
-// RecordAnswer takes the addresses of an excluded name that is not only a node's. They replace older ones of the same IP version.
+// RecordAnswer takes the addresses of an excluded name. They replace older ones of the same IP version.
 func (e *exclusions) RecordAnswer(name string, addresses []netip.Addr) (changed []netip.Addr) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.hosts[address.Host{Name: name}] == 0 {
+	answeredAt := e.resolved[name]
+	if answeredAt == nil {
 		return nil
 	}
-	if e.resolved[name] == nil {
-		e.resolved[name] = map[netip.Addr]time.Time{}
-	}
-	answeredAt := e.resolved[name]
 	for _, ip := range addresses {
 		if ip = ip.Unmap().WithZone(""); answeredAt[ip].IsZero() {
 			changed = append(changed, ip)
@@ -193,7 +142,8 @@ func (e *exclusions) RecordAnswer(name string, addresses []netip.Addr) (changed 
 		answeredAt[ip] = time.Now()
 	}
 	for older := range answeredAt {
-		if isSuperseded(older, answeredAt[older], addresses) {
+		hasSameVersion := func(ip netip.Addr) bool { return ip.Unmap().Is4() == older.Is4() }
+		if time.Since(answeredAt[older]) >= resolvedAddressLifetime && slices.ContainsFunc(addresses, hasSameVersion) {
 			delete(answeredAt, older)
 			changed = append(changed, older)
 		}
@@ -201,110 +151,39 @@ func (e *exclusions) RecordAnswer(name string, addresses []netip.Addr) (changed 
 	return changed
 }
 
-// isSuperseded reports whether a name's address that was last in an answer at answeredAt gives way to the addresses of a new one.
-func isSuperseded(older netip.Addr, answeredAt time.Time, addresses []netip.Addr) bool {
-	hasSameVersion := func(ip netip.Addr) bool { return ip.Unmap().Is4() == older.Is4() }
-	return time.Since(answeredAt) >= resolvedAddressLifetime && slices.ContainsFunc(addresses, hasSameVersion)
-}
-
 // ListNamesToResolve returns the excluded names that have no known address, or one in subnets.
 func (e *exclusions) ListNamesToResolve(subnets []netip.Prefix) (names []string) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	for host := range e.hosts {
-		addresses := slices.Collect(maps.Keys(e.resolved[host.Name]))
-		if host.Name != "" && (len(addresses) == 0 || containsAnyAddress(subnets, addresses)) {
-			names = append(names, host.Name)
+	for name, answeredAt := range e.resolved {
+		if len(answeredAt) == 0 || containsAnyAddress(subnets, slices.Collect(maps.Keys(answeredAt))) {
+			names = append(names, name)
 		}
 	}
 	return names
 }
 
-func (e *exclusions) ListAddresses() (addresses []netip.Addr) {
+// ListExemptions returns the exemptions with each name replaced by its known addresses.
+func (e *exclusions) ListExemptions() (exempt []exemption) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	for _, host := range e.listHosts(true) {
-		if host.IP.IsValid() {
-			addresses = append(addresses, host.IP)
-		}
-		addresses = slices.AppendSeq(addresses, maps.Keys(e.resolved[host.Name]))
-	}
-	return addresses
-}
-
-// ExcludeWhile keeps a name or an address from being intercepted until isNeeded returns false, which must not block.
-// The routes have changed when it returns.
-func (t *Tunnel) ExcludeWhile(text string, isNeeded func() bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if host := parseExcludedHost(text); t.exclusions.AddHold(host, isNeeded) && containsAddress(t.subnets, host.IP) {
-		t.reconcileRoutes()
-	}
-}
-
-// excludeAnswer keeps the addresses of an excluded name from being intercepted. The routes have changed when it returns,
-// unless the name is only a node's, whose new address must be verified first. It returns false for such a name if none of addresses is verified.
-func (t *Tunnel) excludeAnswer(name string, addresses []netip.Addr) (isTrusted bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	isTrusted = t.exclusions.IsOwnName(name)
-	for _, watch := range t.nodes {
-		if watch.host.Name != name {
-			continue
-		}
-		if watch.recordAnswer(addresses) {
-			notify(watch.checkRequests)
-		}
-		isTrusted = isTrusted || slices.ContainsFunc(addresses, func(ip netip.Addr) bool { return watch.addresses[ip].isVerified })
-	}
-	if containsAnyAddress(t.subnets, t.exclusions.RecordAnswer(name, addresses)) {
-		t.reconcileRoutes()
-	}
-	return isTrusted
-}
-
-// loadOwnHosts keeps the last result of options.ListOwnHosts if that fails.
-func (t *Tunnel) loadOwnHosts() (isChanged bool) {
-	if t.options.ListOwnHosts == nil {
-		return false
-	}
-	hosts, nodes, err := t.options.ListOwnHosts()
-	if err != nil {
-		return false
-	}
-	isChanged = t.exclusions.SetOwnHosts(hosts)
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.setNodes(nodes)
-	return isChanged
-}
-
-// updateExclusions ends the exclusions whose reason has gone, and adds those of new hosts.
-func (t *Tunnel) updateExclusions() {
-	areHostsChanged := t.loadOwnHosts()
-	if areHostsChanged {
-		notify(t.lookupRequests)
-	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.exclusions.DropEndedHolds() || areHostsChanged {
-		t.reconcileRoutes()
-		t.reconcileResolver()
-	}
-}
-
-// resolveExcludedNames finds the addresses that other programs may have got without the tunnel's DNS server.
-func (t *Tunnel) resolveExcludedNames(ctx context.Context) {
-	defer t.hasResolvedNames.Store(true)
-	t.mutex.Lock()
-	subnets := t.subnets
-	t.mutex.Unlock()
-	if len(subnets) == 0 {
-		return
-	}
-	for _, name := range t.exclusions.ListNamesToResolve(subnets) {
-		if addresses, err := netdial.Resolver.LookupNetIP(ctx, "ip", name); err == nil {
-			t.excludeAnswer(name, addresses)
+	for _, entry := range e.listAll() {
+		if entry.name == "" {
+			exempt = append(exempt, entry)
+		} else if !entry.isNameOnly {
+			for ip := range e.resolved[entry.name] {
+				exempt = append(exempt, entry.withAddress(ip))
+			}
 		}
 	}
+	return exempt
+}
+
+// MayResolveTo reports whether ListExemptions would have earlier if a name had its address.
+func (e *exclusions) MayResolveTo(earlier exemption) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return slices.ContainsFunc(e.listAll(), func(entry exemption) bool {
+		return entry.name != "" && !entry.isNameOnly && entry.withAddress(earlier.subnet.Addr()) == earlier
+	})
 }

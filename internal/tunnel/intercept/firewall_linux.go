@@ -1,22 +1,21 @@
 package intercept
 
 import (
-	"bufio"
 	"fmt"
+	"net"
 	"net/netip"
-	"os"
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
 	"golang.org/x/sys/unix"
+
+	"github.com/wirrin-logistics/holdfast/internal/address"
 )
 
 // Bits of a packet's mark. Only packets for covered addresses and the tunnel's own get one.
 const (
-	// replyMark exempts a packet of a connection that a covered address opened outside the tunnel.
+	// replyMark lets a packet for a covered address take the ordinary network.
 	replyMark = 1 << (24 + iota)
 	// outboundMark sends a local packet to the tunnel, whatever its source address.
 	outboundMark
@@ -35,8 +34,8 @@ const (
 	redirectedMark
 	// bypassingMark is set on a connection whose SYN had bypassMark, which another ruleset may overwrite.
 	bypassingMark
-	// olderFlowMark is set on a UDP flow that may be older than its entry.
-	olderFlowMark
+	// acceptedMark is set on a TCP connection whose SYN came from a covered address, outside the tunnel.
+	acceptedMark
 )
 
 const (
@@ -44,63 +43,50 @@ const (
 	classifyPriority = -90
 	// bypassPriority follows conntrack, and precedes the chains that change marks.
 	bypassPriority = -190
-	// firstEphemeralPort is the start of Linux's default ip_local_port_range.
-	firstEphemeralPort = 32768
-	loopbackIndex      = 1
+	loopbackIndex  = 1
 	// tablePrefix starts the name of every tunnel's tables.
 	tablePrefix = "holdfast-"
 )
 
-// markBypassingSocket needs CAP_NET_ADMIN, without which there is no tunnel.
-func markBypassingSocket(descriptor uintptr) {
+// prepareOwnSocket marks a TCP socket before its connect, and returns its local port, or 0.
+// The mark needs CAP_NET_ADMIN, without which there is no tunnel.
+func prepareOwnSocket(descriptor uintptr, isIPv4 bool) (localPort uint16) {
 	_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_MARK, bypassMark)
+	var anyAddress unix.Sockaddr = &unix.SockaddrInet6{}
+	if isIPv4 {
+		anyAddress = &unix.SockaddrInet4{}
+	}
+	_ = unix.Bind(int(descriptor), anyAddress)
+	switch local, _ := unix.Getsockname(int(descriptor)); local := local.(type) {
+	case *unix.SockaddrInet4:
+		return uint16(local.Port)
+	case *unix.SockaddrInet6:
+		return uint16(local.Port)
+	}
+	return 0
 }
 
 func newFirewallTable(interfaceName string) *nftables.Table {
 	return &nftables.Table{Family: nftables.TableFamilyINet, Name: tablePrefix + interfaceName}
 }
 
-// firewall builds the table that tells replies from other packets for covered addresses, and drops
-// the others unless they leave through a tunnel. It outlives the process.
+// firewall builds the table that marks the packets for covered addresses which may take the ordinary network,
+// and drops the others unless they leave through a tunnel. It outlives the process.
+//
+// The direction of a conntrack entry proves nothing by itself: whoever speaks first on a flow that is older
+// than its entry passes for the client. So a reply needs acceptedMark, or a server's port too.
 type firewall struct {
 	deviceAddress netip.Addr
 	// prefixes are sorted and disjoint.
 	prefixes []netip.Prefix
-	// serverPorts are the machine's listening TCP ports.
-	serverPorts []uint16
-	// hasUntrackedFlows is set while a packet without an entry may belong to a flow that is older than conntrack.
-	hasUntrackedFlows bool
+	exempt   []exemption
+	// listeningPorts are the machine's listening TCP ports.
+	listeningPorts []uint16
+	udpServerPorts []address.PortRange
 }
-
-// untrackedChainName names the chain that has a rule while hasUntrackedFlows is set, which also tells the next run.
-const untrackedChainName = "untracked"
 
 func (f firewall) String() string {
-	return fmt.Sprint(f.deviceAddress, f.prefixes, f.serverPorts, f.hasUntrackedFlows)
-}
-
-// listServerPorts returns the sorted ports of the listening TCP sockets, which the kernel lists before the others.
-func listServerPorts() (ports []uint16) {
-	const localAddressField, stateField, listenState = 1, 3, "0A"
-	for _, path := range []string{"/proc/self/net/tcp", "/proc/self/net/tcp6"} {
-		file, err := os.Open(path)
-		if err != nil {
-			continue
-		}
-		lines := bufio.NewScanner(file)
-		for lines.Scan(); lines.Scan(); {
-			fields := strings.Fields(lines.Text())
-			if len(fields) <= stateField || fields[stateField] != listenState {
-				break
-			}
-			_, portText, _ := strings.Cut(fields[localAddressField], ":")
-			port, _ := strconv.ParseUint(portText, 16, 16)
-			ports = append(ports, uint16(port))
-		}
-		file.Close()
-	}
-	slices.Sort(ports)
-	return slices.Compact(ports)
+	return fmt.Sprint(f.deviceAddress, f.prefixes, f.exempt, f.listeningPorts, f.udpServerPorts)
 }
 
 func listIntervals(version ipVersion, prefixes []netip.Prefix) (elements []nftables.SetElement) {
@@ -124,72 +110,120 @@ func getLastAddress(prefix netip.Prefix) netip.Addr {
 	return last
 }
 
-// matchClientPorts matches an ephemeral port at clientOffset and a lower one at serverOffset.
-func matchClientPorts(clientOffset, serverOffset uint32) statement {
-	return slices.Concat(loadTransportBytes(clientOffset, 2).compare(expr.CmpOpGte, encodeBigEndian(firstEphemeralPort)),
-		loadTransportBytes(serverOffset, 2).compare(expr.CmpOpLt, encodeBigEndian(firstEphemeralPort)))
+func matchExemption(entry exemption) statement {
+	family := getIPVersion(entry.subnet.Addr())
+	mask := net.CIDRMask(entry.subnet.Bits(), entry.subnet.Addr().BitLen())
+	match := family.loadAddress(family.destinationOffset).transform(mask, make([]byte, len(mask))).equals(entry.subnet.Addr().AsSlice()...)
+	if entry.network == "" {
+		return match
+	}
+	return append(match, matchPort(byte(protocolNumbers[entry.network]), entry.port)...)
+}
+
+// Matches that several chains use.
+var (
+	isOriginalDirection = loadConntrack(expr.CtKeyDIRECTION).equals(originalDirection)
+	isReplyDirection    = loadConntrack(expr.CtKeyDIRECTION).equals(replyDirection)
+	isNewConnection     = loadConntrack(expr.CtKeySTATE).hasBits(expr.CtStateBitNEW, expr.CtStateBitNEW)
+	isConnectSegment    = slices.Concat(matchProtocol(unix.IPPROTO_TCP), matchTransportBits(tcpFlagsOffset, tcpFlagSYN|tcpFlagACK, tcpFlagSYN))
+)
+
+func matchConnectionMark(bit uint32) statement {
+	return loadConntrack(expr.CtKeyMARK).hasBits(bit, bit)
+}
+
+// skipDeviceSources keeps a connection that has begun in the tunnel there.
+func (f firewall) skipDeviceSources(chain *ruleChain) {
+	for _, deviceAddress := range []netip.Addr{f.deviceAddress, deviceIPv6Address} {
+		chain.addRule(matchSource(deviceAddress), applyVerdict(expr.VerdictReturn))
+	}
+}
+
+// buildExemptions returns a chain that accepts the exempt packets. The routing rules need no mark for them.
+func (f firewall) buildExemptions() *ruleChain {
+	exempt := newChain("exempt")
+	f.skipDeviceSources(exempt)
+	for _, entry := range f.exempt {
+		exempt.addRule(matchExemption(entry), applyVerdict(expr.VerdictAccept))
+	}
+	return exempt
+}
+
+// buildClassifiers returns the chains that set replyMark on a packet for a covered address: classify for any such packet,
+// and then listener for one from a listening port of this machine. Both jump to direction.
+func (f firewall) buildClassifiers() (direction, classify, listener *ruleChain) {
+	markReply, leaveChain := setPacketMark(replyMark, replyMark), applyVerdict(expr.VerdictReturn)
+	direction, classify, listener = newChain("by_direction"), newChain("classify"), newChain("listener")
+	// A client can have a server's port too.
+	direction.addRule(isReplyDirection, loadConntrack(expr.CtKeyMARK).hasBits(reversedMark, 0), markReply)
+	direction.addRule(isOriginalDirection, matchConnectionMark(reversedMark), markReply)
+
+	classify.addRule(setPacketMark(replyMark|outboundMark, 0))
+	f.skipDeviceSources(classify)
+	// These are the tunnel's own replies to a client that has a covered address.
+	classify.addRule(matchDevice(expr.MetaKeyIIFGROUP), markReply, leaveChain)
+	classify.addRule(isReplyDirection, matchConnectionMark(redirectedMark), markReply)
+	// Otherwise a forged SYN would exempt a later connection with the same ports.
+	classify.addRule(isConnectSegment, replaceConnectionMark(acceptedMark, 0), leaveChain)
+	classify.addRule(matchProtocol(unix.IPPROTO_TCP), isReplyDirection, matchConnectionMark(acceptedMark), markReply)
+	for _, ports := range f.udpServerPorts {
+		classify.addRule(matchProtocol(unix.IPPROTO_UDP), loadTransportBytes(sourcePortOffset, 2).
+			compare(expr.CmpOpGte, encodeBigEndian(ports.First)).compare(expr.CmpOpLte, encodeBigEndian(ports.Last)), jumpTo(direction))
+	}
+	classify.addRule(matchProtocol(unix.IPPROTO_ICMP), jumpTo(direction))
+	classify.addRule(matchProtocol(unix.IPPROTO_ICMPV6), jumpTo(direction))
+	isNeighborDiscovery := loadConntrack(expr.CtKeySTATE).hasBits(expr.CtStateBitUNTRACKED, expr.CtStateBitUNTRACKED)
+	classify.addRule(matchProtocol(unix.IPPROTO_ICMPV6), isNeighborDiscovery, markReply)
+
+	f.skipDeviceSources(listener)
+	listener.addRule(isConnectSegment, leaveChain)
+	listener.addRule(jumpTo(direction))
+	return direction, classify, listener
 }
 
 func (f firewall) build(version string) ([]filledSet, []*ruleChain) {
-	direction, connectionMark, state := loadConntrack(expr.CtKeyDIRECTION), loadConntrack(expr.CtKeyMARK), loadConntrack(expr.CtKeySTATE)
-	isNew := state.hasBits(expr.CtStateBitNEW, expr.CtStateBitNEW)
-	isNotReply, markReply := loadMeta(expr.MetaKeyMARK).hasBits(replyMark, 0), setPacketMark(replyMark, replyMark)
-
-	isUntrackedSegment := slices.Concat(isNew, matchProtocol(unix.IPPROTO_TCP), matchTransportBits(tcpFlagsOffset, tcpFlagACK, tcpFlagACK))
-	serverPorts := filledSet{Set: &nftables.Set{Name: "server_ports_" + version, KeyType: nftables.TypeInetService}}
-	for _, port := range f.serverPorts {
-		serverPorts.elements = append(serverPorts.elements, nftables.SetElement{Key: encodeBigEndian(port)})
+	listeningPorts := filledSet{Set: &nftables.Set{Name: "server_ports_" + version, KeyType: nftables.TypeInetService}}
+	for _, port := range f.listeningPorts {
+		listeningPorts.elements = append(listeningPorts.elements, nftables.SetElement{Key: encodeBigEndian(port)})
 	}
-	sets := []filledSet{serverPorts}
+	isFromListener := slices.Concat(matchProtocol(unix.IPPROTO_TCP), loadTransportBytes(sourcePortOffset, 2).isIn(listeningPorts))
+	sets := []filledSet{listeningPorts}
 
 	bypass := newBaseChain("bypass_"+version, nftables.ChainTypeFilter, nftables.ChainHookOutput, bypassPriority)
-	isConnect := slices.Concat(matchProtocol(unix.IPPROTO_TCP), matchTransportBits(tcpFlagsOffset, tcpFlagSYN|tcpFlagACK, tcpFlagSYN))
 	// A socket can inherit the entry of an earlier one.
-	bypass.addRule(isConnect, replaceConnectionMark(bypassingMark, 0))
+	bypass.addRule(isConnectSegment, replaceConnectionMark(bypassingMark, 0))
 	bypass.addRule(loadMeta(expr.MetaKeyMARK).equals(encodeNative(bypassMark)...), setConnectionMark(bypassingMark))
 
-	classify := newChain("classify")
-	classify.addRule(setPacketMark(replyMark|outboundMark, 0))
-	for _, deviceAddress := range []netip.Addr{f.deviceAddress, deviceIPv6Address} {
-		classify.addRule(matchSource(deviceAddress), applyVerdict(expr.VerdictReturn))
-	}
-	// UDP has no handshake, so only the ports tell a client on a flow that is older than its entry.
-	classify.addRule(connectionMark.hasBits(olderFlowMark, olderFlowMark), matchProtocol(unix.IPPROTO_UDP), matchClientPorts(sourcePortOffset, destinationPortOffset), applyVerdict(expr.VerdictReturn))
-	classify.addRule(direction.equals(replyDirection), connectionMark.hasBits(reversedMark, 0), markReply)
-	classify.addRule(direction.equals(originalDirection), connectionMark.hasBits(reversedMark, reversedMark), markReply)
-	// This is neighbor discovery.
-	classify.addRule(matchProtocol(unix.IPPROTO_ICMPV6), state.hasBits(expr.CtStateBitUNTRACKED, expr.CtStateBitUNTRACKED), markReply)
-
 	prerouting := newBaseChain("prerouting_"+version, nftables.ChainTypeFilter, nftables.ChainHookPrerouting, classifyPriority)
-	// No connection starts in the tunnel, so conntrack had forgotten this one.
-	prerouting.addRule(matchDevice(expr.MetaKeyIIFGROUP), isNew, setConnectionMark(reversedMark))
-	untracked := newChain(untrackedChainName)
-	if f.hasUntrackedFlows {
-		untracked.addRule(setConnectionMark(olderFlowMark))
-		prerouting.addRule(isNew, matchProtocol(unix.IPPROTO_UDP), jumpTo(untracked))
-	}
-	input := newBaseChain("input_"+version, nftables.ChainTypeFilter, nftables.ChainHookInput, classifyPriority)
 	output := newBaseChain("output_"+version, nftables.ChainTypeRoute, nftables.ChainHookOutput, classifyPriority)
 	postrouting := newBaseChain("postrouting_"+version, nftables.ChainTypeFilter, nftables.ChainHookPostrouting, classifyPriority)
+	// No connection starts in the tunnel, so this one's server has spoken first.
+	prerouting.addRule(matchDevice(expr.MetaKeyIIFGROUP), isOriginalDirection, setConnectionMark(reversedMark))
 	for _, chain := range []*ruleChain{output, postrouting} {
-		chain.addRule(matchDevice(expr.MetaKeyOIFGROUP), applyVerdict(expr.VerdictAccept))
 		chain.addRule(loadMeta(expr.MetaKeyOIF).equals(encodeNative(loopbackIndex)...), applyVerdict(expr.VerdictAccept))
-		chain.addRule(connectionMark.hasBits(bypassingMark, bypassingMark), applyVerdict(expr.VerdictAccept))
+		chain.addRule(matchConnectionMark(bypassingMark), applyVerdict(expr.VerdictAccept))
 	}
-	// Conntrack takes whoever speaks first for the client of a connection that is older than its entry, such as the SSH session that starts the tunnel.
-	// Its address may be covered only later.
-	forward := newBaseChain("forward_"+version, nftables.ChainTypeFilter, nftables.ChainHookForward, classifyPriority)
-	output.addRule(isUntrackedSegment, loadTransportBytes(sourcePortOffset, 2).isIn(serverPorts), setConnectionMark(reversedMark))
-	input.addRule(isUntrackedSegment, loadTransportBytes(destinationPortOffset, 2).isNotIn(serverPorts), setConnectionMark(reversedMark))
-	forward.addRule(isUntrackedSegment, matchClientPorts(destinationPortOffset, sourcePortOffset), setConnectionMark(reversedMark))
+	// A reply may be on its way to the device because its server has no routing rule, as a new listener has none yet.
+	output.addRule(matchDevice(expr.MetaKeyOIFGROUP), isOriginalDirection, applyVerdict(expr.VerdictAccept))
+	postrouting.addRule(matchDevice(expr.MetaKeyOIFGROUP), applyVerdict(expr.VerdictAccept))
+	// This connection is older than its entry, such as the SSH session that starts the tunnel. Its address may be covered only later.
+	output.addRule(isNewConnection, isFromListener, matchTransportBits(tcpFlagsOffset, tcpFlagACK, tcpFlagACK), setConnectionMark(reversedMark))
+
+	direction, classify, listener := f.buildClassifiers()
+	exempt := f.buildExemptions()
+	isNotReply := loadMeta(expr.MetaKeyMARK).hasBits(replyMark, 0)
 	for _, family := range []ipVersion{ipVersion4, ipVersion6} {
 		covered := filledSet{&nftables.Set{Name: family.addressType.Name + "_" + version, KeyType: family.addressType, Interval: true}, listIntervals(family, f.prefixes)}
 		sets = append(sets, covered)
 		isCovered := family.loadAddress(family.destinationOffset).isIn(covered)
+		prerouting.addRule(isNewConnection, isConnectSegment, family.loadAddress(family.sourceOffset).isIn(covered), setConnectionMark(acceptedMark))
 		prerouting.addRule(isCovered, jumpTo(classify))
+		output.addRule(isCovered, jumpTo(exempt))
 		output.addRule(isCovered, jumpTo(classify))
+		output.addRule(isCovered, isFromListener, jumpTo(listener))
 		output.addRule(isCovered, isNotReply, setPacketMark(outboundMark, outboundMark))
+		postrouting.addRule(isCovered, jumpTo(exempt))
 		postrouting.addRule(isCovered, isNotReply, applyVerdict(expr.VerdictDrop))
 	}
-	return sets, []*ruleChain{bypass, classify, untracked, prerouting, input, forward, output, postrouting}
+	return sets, []*ruleChain{bypass, exempt, direction, classify, listener, prerouting, output, postrouting}
 }

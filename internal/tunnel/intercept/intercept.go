@@ -60,9 +60,12 @@ type Options struct {
 	ServicesFile string
 	// ClusterID identifies the log to which the index of a View refers.
 	ClusterID string
-	// ListOwnHosts, if set, returns the current routers and controllers, and the names or addresses that
-	// no router can influence, such as the HTTP proxy's and the OIDC provider's. Those are never intercepted.
-	ListOwnHosts func() (hosts []string, nodes []Node, err error)
+	// ListOwnHosts, if set, is called every few seconds.
+	ListOwnHosts func() (OwnHosts, error)
+	// Exempt holds the HOST:PORT, udp://HOST:PORT or HOST that take the ordinary network although a service covers them.
+	Exempt []string
+	// UDPServers holds the PORT or FIRST-LAST of the UDP servers, on this machine or behind it, that answer covered addresses in clear.
+	UDPServers []string
 	// Gateways lists the gateways that share Range with this one, if any.
 	Gateways names.Group
 	// LoadCredentials returns the current credentials, with which a gateway authenticates to the others.
@@ -72,7 +75,7 @@ type Options struct {
 	Logger         *slog.Logger
 }
 
-// Check returns an error for an invalid Interface, Range or DNSListen.
+// Check returns an error for an invalid Interface, Range, DNSListen, Exempt or UDPServers.
 func (o Options) Check() error {
 	const maxInterfaceLength, minRangeBits, maxRangeBits = 15, 8, 24
 	isInvalidCharacter := func(character rune) bool {
@@ -88,7 +91,7 @@ func (o Options) Check() error {
 	if o.DNSListen.IsValid() && o.DNSListen.Port() == 0 {
 		return fmt.Errorf("DNS address=%s has no port", o.DNSListen)
 	}
-	return nil
+	return o.checkExemptions()
 }
 
 func (o Options) getDeviceAddress() netip.Addr { return o.Range.Addr().Next() }
@@ -97,8 +100,12 @@ func (o Options) getDNSAddress() netip.Addr { return o.getDeviceAddress().Next()
 
 // system is the operating system's side of a Tunnel. Its methods are not called concurrently.
 type system interface {
-	// SetRoutes routes sorted, disjoint prefixes to the device. They stay blocked once it has gone.
-	SetRoutes(prefixes []netip.Prefix) error
+	// SetRoutes routes sorted, disjoint prefixes to the device, except exempt, which has no names. They stay blocked once it has gone.
+	SetRoutes(prefixes []netip.Prefix, exempt []exemption) error
+	// ListExemptions returns those of the last SetRoutes, which an earlier process may have called.
+	ListExemptions() []exemption
+	// HasOtherListeners reports whether the listening TCP ports have changed since the last SetRoutes.
+	HasOtherListeners() bool
 	// GuardLANs keeps prefixes of attached subnets from the default route, which they would take if the machine left them while no tunnel runs.
 	GuardLANs(prefixes []netip.Prefix) error
 	// ListRoutes returns the prefixes of the last SetRoutes, which an earlier process may have called.
@@ -149,11 +156,11 @@ type Tunnel struct {
 	searchList      atomic.Pointer[searchList]
 	exclusions      *exclusions
 	divertedQueries divertedQueries
-	// hasResolvedNames is set after the first resolveExcludedNames.
+	// hasResolvedNames is set after the first resolveOwnHosts.
 	hasResolvedNames atomic.Bool
 	servicesWriter   servicesWriter
-	// saveRequests starts saveState, and lookupRequests resolveExcludedNames.
-	saveRequests, lookupRequests chan struct{}
+	// saveRequests starts saveState, and lookupRequests resolveOwnHosts.
+	saveRequests, lookupRequests, viewRequests chan struct{}
 	// rangeWarning limits the warnings about unassigned or ambiguous addresses of options.Range.
 	rangeWarning rate.Sometimes
 
@@ -169,10 +176,12 @@ type Tunnel struct {
 	resolver     resolverSettings
 	coveredNames coveredNames
 	views        knownViews
-	// viewCount counts the views that SetView has adopted.
-	viewCount int
-	// nodes is keyed by Node.Address.
-	nodes map[string]*nodeWatch
+	ownHosts     OwnHosts
+	// inheritedNodes holds the addresses at which an older release has verified a covered node. They stay exempt at the node's port
+	// while ownHosts lists it, so that an upgrade cuts no other program off. It is replaced, never modified.
+	inheritedNodes map[string][]netip.Addr
+	// nodeWarnings holds the last warning about each node, which is not logged again.
+	nodeWarnings map[string]string
 	// routeWarnings and resolverWarnings hold the problems that the last reconcile found, which are not logged again.
 	routeWarnings, resolverWarnings []string
 }
@@ -192,7 +201,7 @@ func Open(options Options) (*Tunnel, error) {
 func newTunnel(options Options, device device, system system) *Tunnel {
 	t := &Tunnel{
 		options: options, device: device, system: system, exclusions: newExclusions(),
-		saveRequests: make(chan struct{}, 1), lookupRequests: make(chan struct{}, 1),
+		saveRequests: make(chan struct{}, 1), lookupRequests: make(chan struct{}, 1), viewRequests: make(chan struct{}, 1),
 		names: openNames(options), rangeWarning: rate.Sometimes{Interval: time.Minute},
 		resolver: resolverSettings{domains: []string{address.Zone}}, orphans: system.ListConnections(),
 	}
@@ -202,18 +211,14 @@ func newTunnel(options Options, device device, system system) *Tunnel {
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		options.Logger.Warn("ignoring the saved services", "path", options.ServicesFile, "error", err)
 	}
-	// The last run's routes need no disk. They also spare the routers that other programs are connected to, until those are verified.
+	// The last run's routes need no disk.
 	blocked, _ := system.ListRoutes()
-	unsaved, excluded := compareRoutes(blocked, t.subnets)
-	t.subnets = append(t.subnets, unsaved...)
-	for _, ip := range excluded {
-		t.exclusions.AddHold(address.Host{IP: ip}, func() bool { return !t.hasResolvedNames.Load() || !t.hasCheckedNodes(0) })
-	}
-	t.restoreNodes(saved.VerifiedNodes)
+	t.subnets = append(t.subnets, slices.DeleteFunc(blocked, func(route netip.Prefix) bool { return containsPrefix(t.subnets, route) })...)
+	t.inheritedNodes = saved.VerifiedNodes
 	if len(saved.AnnouncementSources) > 0 && options.Gateways.IsEmpty() {
 		options.Logger.Warn("this gateway no longer broadcasts its names: if it has a standby, give both --gateways")
 	}
-	t.loadOwnHosts()
+	t.loadExemptions()
 	t.reconcileRoutes()
 	return t
 }
@@ -235,7 +240,7 @@ func (t *Tunnel) Close() error {
 func (t *Tunnel) Serve(ctx context.Context, dial tunnel.DialFunc, onReady func()) error {
 	defer t.Close()
 	group, ctx := errgroup.WithContext(ctx)
-	stack, err := newPacketStack(ctx, t.device, t.findRoute, t.exclusions.IsNodeAddress, dial, t.options.Logger)
+	stack, err := newPacketStack(ctx, t.device, t.findRoute, dial, t.options.Logger)
 	if err != nil {
 		return err
 	}
@@ -258,17 +263,8 @@ func (t *Tunnel) Serve(ctx context.Context, dial tunnel.DialFunc, onReady func()
 	}
 	onReady()
 	tasks.Go(func() { repeatTask(ctx, t.saveRequests, saveRetryInterval, t.saveState) })
-	tasks.Go(func() {
-		repeatTask(ctx, nil, exclusionCheckInterval, func() {
-			t.updateExclusions()
-			t.watchNewNodes(ctx, &tasks)
-		})
-	})
-	if t.options.ListOwnHosts != nil {
-		tasks.Go(func() {
-			repeatTask(ctx, t.lookupRequests, resolvedAddressLifetime, func() { t.resolveExcludedNames(ctx) })
-		})
-	}
+	tasks.Go(func() { repeatTask(ctx, nil, exclusionCheckInterval, t.updateExclusions) })
+	tasks.Go(func() { repeatTask(ctx, t.lookupRequests, resolvedAddressLifetime, func() { t.resolveOwnHosts(ctx) }) })
 	group.Go(stack.ReadPackets)
 	group.Go(func() error {
 		t.maintainSystem(ctx)
@@ -336,7 +332,7 @@ func (t *Tunnel) saveState() {
 func (t *Tunnel) requestSave() {
 	if t.table.Load() != nil {
 		t.servicesWriter.unsaved.Store(&servicesFile{
-			Version: servicesFileVersion, ClusterID: t.options.ClusterID, knownViews: t.views, VerifiedNodes: t.listVerifiedNodes(),
+			Version: servicesFileVersion, ClusterID: t.options.ClusterID, knownViews: t.views, VerifiedNodes: t.inheritedNodes,
 		})
 		notify(t.saveRequests)
 	}
@@ -352,14 +348,11 @@ func (t *Tunnel) SetView(view View) (isCurrent bool) {
 		return false
 	}
 	t.adoptViews(views)
+	t.updateNodeExemptions()
 	t.requestSave()
 	t.reconcileRoutes()
 	t.reconcileResolver()
 	notify(t.lookupRequests)
-	t.viewCount++
-	for _, watch := range t.nodes {
-		notify(watch.checkRequests)
-	}
 	return views.NewerUnsigned == nil
 }
 
@@ -390,17 +383,14 @@ func (t *Tunnel) reconcileRoutes() {
 	t.nameServers.Store(&servers)
 	t.searchList.Store(new(t.system.ReadSearchList()))
 	t.exclusions.SetSearchDomains(t.searchList.Load().domains)
-	excluded := t.exclusions.ListAddresses()
-	for _, server := range append(slices.Concat(servers.forwarders...), servers.others...) {
-		excluded = append(excluded, server.Addr())
-	}
+	exempt := append(t.exclusions.ListExemptions(), exemptNameServers(append(slices.Concat(servers.forwarders...), servers.others...))...)
 	localSubnets, err := t.system.ListLocalSubnets()
 	problems := []error{err}
 	if err == nil {
 		var routes []netip.Prefix
-		routes, problems = planRoutes(t.options.Range, t.subnets, localSubnets, excluded)
+		routes, problems = planRoutes(t.options.Range, t.subnets, localSubnets)
 		t.routes.Store(&routes)
-		problems = append(problems, t.system.SetRoutes(routes), t.system.GuardLANs(listCoveredLANs(t.subnets, localSubnets, excluded)))
+		problems = append(problems, t.system.SetRoutes(routes, selectExemptions(exempt, routes)), t.system.GuardLANs(listCoveredLANs(t.subnets, localSubnets)))
 	}
 	t.routeWarnings = t.logNewProblems(t.routeWarnings, problems...)
 }
@@ -419,10 +409,7 @@ func (t *Tunnel) reconcileResolver() {
 		isUncovered := func(name string) bool {
 			return !table.HasHost(address.Host{Name: name}) && !slices.Contains(searched, name)
 		}
-		names.excluded = slices.DeleteFunc(t.exclusions.ListQueriedNames(true), isUncovered)
-		if slices.ContainsFunc(slices.Concat(t.nameServers.Load().forwarders...), func(server nameServer) bool { return server.Addr().IsLoopback() }) {
-			names.unverified = slices.DeleteFunc(t.exclusions.ListQueriedNames(false), isUncovered)
-		}
+		names.excluded = slices.DeleteFunc(t.exclusions.ListQueriedNames(), isUncovered)
 		problems = append(problems, t.system.FilterNames(names))
 	}
 	t.resolverWarnings = t.logNewProblems(t.resolverWarnings, problems...)

@@ -41,13 +41,17 @@ func mustSucceed[T any](value T, err error) T {
 type fakeSystem struct {
 	nameServers []netip.AddrPort
 	routes      []netip.Prefix
+	exempt      []exemption
 	filter      atomic.Pointer[coveredNames]
 }
 
-func (s *fakeSystem) SetRoutes(prefixes []netip.Prefix) error {
-	s.routes = prefixes
+func (s *fakeSystem) SetRoutes(prefixes []netip.Prefix, exempt []exemption) error {
+	s.routes, s.exempt = prefixes, exempt
 	return nil
 }
+
+func (s *fakeSystem) ListExemptions() []exemption { return s.exempt }
+func (*fakeSystem) HasOtherListeners() bool       { return false }
 
 func (s *fakeSystem) FilterNames(names coveredNames) error {
 	s.filter.Store(&names)

@@ -95,11 +95,7 @@ func (f nameFilter) build(version string) ([]filledSet, []*ruleChain) {
 		for _, server := range f.servers {
 			entry.addRule(matchDestination(server.Addr()), layout.matchQuery(server.Port(), 0), jumpTo(chain))
 		}
-		unlisted := newChain(fmt.Sprint("unlisted_server_", nameOffset))
-		addNameRules(unlisted, f.names.unverified, nameOffset, func(int) statement { return applyVerdict(expr.VerdictAccept) })
-		unlisted.addRule(jumpTo(chain))
-		chains = append(chains, unlisted)
-		entry.addRule(layout.matchQuery(dnsPort, recursionDesired), jumpTo(unlisted))
+		entry.addRule(layout.matchQuery(dnsPort, recursionDesired), jumpTo(chain))
 		if layout.protocol == unix.IPPROTO_UDP {
 			entry.addRule(layout.matchQuery(multicastDNSPort, 0), jumpTo(chain))
 			entry.addRule(layout.matchQuery(llmnrPort, 0), jumpTo(chain))

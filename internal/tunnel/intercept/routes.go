@@ -13,13 +13,10 @@ var linkScopedPrefixes = []netip.Prefix{
 }
 
 // planRoutes returns the sorted, disjoint routes that intercept addressRange and subnets, and an error for each subnet that it leaves out.
-// It cuts out the excluded addresses, and each local subnet that lies within a subnet, so that the machine keeps its own LAN.
-func planRoutes(addressRange netip.Prefix, subnets, localSubnets []netip.Prefix, excluded []netip.Addr) (routes []netip.Prefix, problems []error) {
+// It cuts out each local subnet that lies within a subnet, so that the machine keeps its own LAN.
+func planRoutes(addressRange netip.Prefix, subnets, localSubnets []netip.Prefix) (routes []netip.Prefix, problems []error) {
 	routes = []netip.Prefix{addressRange}
 	holes := slices.Clone(linkScopedPrefixes)
-	for _, ip := range excluded {
-		holes = append(holes, toHostPrefix(ip))
-	}
 	for _, local := range localSubnets {
 		holes = append(holes, local.Masked(), toHostPrefix(local.Addr()))
 	}
@@ -30,7 +27,7 @@ func planRoutes(addressRange netip.Prefix, subnets, localSubnets []netip.Prefix,
 		}
 		pieces := subtractPrefixes(nil, subnet, holes)
 		if len(pieces) == 0 {
-			problems = append(problems, fmt.Errorf("subnet=%s is this machine's own, or a router's or name server's address: use the names ADDRESS.SERVICE.holdfast.internal", subnet))
+			problems = append(problems, fmt.Errorf("subnet=%s is this machine's own: use the names ADDRESS.SERVICE.holdfast.internal", subnet))
 		}
 		routes = append(routes, pieces...)
 	}
@@ -45,45 +42,18 @@ func planRoutes(addressRange netip.Prefix, subnets, localSubnets []netip.Prefix,
 	return disjoint, problems
 }
 
-// listCoveredLANs returns the local subnets that planRoutes cuts out of subnets, without the excluded addresses.
-func listCoveredLANs(subnets, localSubnets []netip.Prefix, excluded []netip.Addr) (pieces []netip.Prefix) {
-	var holes []netip.Prefix
-	for _, ip := range excluded {
-		holes = append(holes, toHostPrefix(ip))
-	}
+// listCoveredLANs returns the local subnets that planRoutes cuts out of subnets.
+func listCoveredLANs(subnets, localSubnets []netip.Prefix) (lans []netip.Prefix) {
 	for _, local := range localSubnets {
-		if lan := local.Masked(); containsPrefix(subnets, lan) && !containsPrefix(linkScopedPrefixes, lan) {
-			pieces = subtractPrefixes(pieces, lan, holes)
+		if lan := local.Masked(); containsPrefix(subnets, lan) && !containsPrefix(linkScopedPrefixes, lan) && !slices.Contains(lans, lan) {
+			lans = append(lans, lan)
 		}
 	}
-	return pieces
+	return lans
 }
 
 func containsPrefix(prefixes []netip.Prefix, inner netip.Prefix) bool {
 	return slices.ContainsFunc(prefixes, func(prefix netip.Prefix) bool { return prefix.Bits() <= inner.Bits() && prefix.Contains(inner.Addr()) })
-}
-
-// compareRoutes returns the routes of an earlier run that subnets do not contain, and the addresses that it cut out of subnets singly.
-// A larger hole was a LAN, to which the machine may no longer be attached.
-func compareRoutes(routes, subnets []netip.Prefix) (unsaved []netip.Prefix, excluded []netip.Addr) {
-	// The holes of adjacent routers merge.
-	const maxHostBits = 2
-	isSaved := map[netip.Prefix]bool{}
-	for _, subnet := range subnets {
-		within := slices.DeleteFunc(slices.Clone(routes), func(route netip.Prefix) bool { return route.Bits() < subnet.Bits() || !subnet.Contains(route.Addr()) })
-		if len(within) == 0 {
-			continue
-		}
-		for _, route := range within {
-			isSaved[route] = true
-		}
-		for _, hole := range subtractPrefixes(nil, subnet, within) {
-			for ip := hole.Addr(); hole.Contains(ip) && ip.BitLen()-hole.Bits() <= maxHostBits; ip = ip.Next() {
-				excluded = append(excluded, ip)
-			}
-		}
-	}
-	return slices.DeleteFunc(slices.Clone(routes), func(route netip.Prefix) bool { return isSaved[route] }), excluded
 }
 
 func containsAnyAddress(prefixes []netip.Prefix, addresses []netip.Addr) bool {

@@ -20,15 +20,8 @@ const routingTable = 18502
 // lanTable holds an unreachable route for each attached subnet that a service covers. It precedes only the main table's default route.
 const lanTable = routingTable - 1
 
-// The priorities of the routing rules, which all tunnels share. See journal/tunnel-fail-closed.md.
+// The priorities of the routing rules outside rules_linux.go, which all tunnels share. See journal/tunnel-fail-closed.md.
 const (
-	replyPriority = 5190 + iota
-	outboundPriority
-	udpServerPriority
-	sourcePriority
-	boundSocketPriority
-	lookupPriority
-	skipTargetPriority
 	diversionPriority = replyPriority - 1
 	// These two precede the main table. The first takes its routes other than the default.
 	specificRoutePriority, lanPriority = 32763, 32764
@@ -113,70 +106,6 @@ func reconcileRoutes(table int, interfaceName string, linkIndex int, prefixes []
 	return err
 }
 
-// reconcileRules sends packets to routingTable, in the address family of each of the device's addresses.
-//
-// A local socket that has another address skips the table, because the kernel routes a SYN-ACK, and checks
-// the reverse path of a SYN, before the firewall sees either. The firewall then marks those of its packets
-// that are not replies. So does a UDP server, whose reply would get the device's address. Without a firewall there is no such exception.
-func reconcileRules(deviceAddresses []netip.Addr, hasFirewall bool) (err error) {
-	for _, deviceAddress := range deviceAddresses {
-		newRule := func(priority int, source netip.Prefix, mark uint32) *netlink.Rule {
-			rule := netlink.NewRule()
-			rule.Priority, rule.Family = priority, nl.GetIPFamily(deviceAddress.AsSlice())
-			if source.IsValid() {
-				rule.Src = toIPNet(source)
-			}
-			if mark != 0 {
-				rule.Mark, rule.Mask = mark, &mark
-			}
-			switch priority {
-			case skipTargetPriority:
-				rule.Type = nl.FR_ACT_NOP
-			case boundSocketPriority:
-				rule.IifName, rule.Goto = "lo", skipTargetPriority
-			case udpServerPriority:
-				rule.IPProto, rule.Sport = unix.IPPROTO_UDP, netlink.NewRulePortRange(1, firstEphemeralPort-1)
-				rule.IifName, rule.Goto = "lo", skipTargetPriority
-			case replyPriority:
-				rule.Goto = skipTargetPriority
-			default:
-				rule.Table = routingTable
-			}
-			return rule
-		}
-		var anySource netip.Prefix
-		rules := []*netlink.Rule{
-			newRule(lookupPriority, anySource, 0), newRule(lastResortPriority, anySource, 0), newRule(skipTargetPriority, anySource, 0),
-			newRule(replyPriority, anySource, replyMark), newRule(outboundPriority, anySource, outboundMark), newRule(sourcePriority, toHostPrefix(deviceAddress), 0),
-		}
-		exceptions := []*netlink.Rule{newRule(udpServerPriority, anySource, 0)}
-		if deviceAddress.Is4() {
-			// An IPv4 socket that has no address yet has the source 0.0.0.0.
-			rules = append(rules, newRule(sourcePriority, toHostPrefix(netip.IPv4Unspecified()), 0))
-			exceptions = append(exceptions, newRule(boundSocketPriority, anySource, 0))
-		} else {
-			// An IPv6 socket that has no address yet matches no prefix but ::/0.
-			for _, half := range []string{"::/1", "8000::/1"} {
-				exceptions = append(exceptions, newRule(boundSocketPriority, netip.MustParsePrefix(half), 0))
-			}
-		}
-		if hasFirewall {
-			rules = append(rules, exceptions...)
-		} else {
-			for _, rule := range exceptions {
-				err = cmp.Or(err, ignoreErrno(netlink.RuleDel(rule), unix.ENOENT))
-			}
-		}
-		for _, rule := range rules {
-			err = cmp.Or(err, ignoreErrno(netlink.RuleAdd(rule), unix.EEXIST))
-		}
-	}
-	if err != nil {
-		return fmt.Errorf("set the routing rules of table=%d: %w", routingTable, err)
-	}
-	return nil
-}
-
 // reconcileLANGuard fills lanTable. It leaves out a prefix that takes the default route although the machine is attached to it.
 func reconcileLANGuard(interfaceName string, prefixes []netip.Prefix) error {
 	var specific []netip.Prefix
@@ -222,9 +151,10 @@ func reconcileDiversion(owner rank, linkIndex int) {
 	}
 }
 
-// removeRoutes also removes the rules, unless another tunnel has routes.
+// removeRoutes also removes the shared rules, unless another tunnel has routes.
 func removeRoutes(interfaceName string) error {
-	if err := errors.Join(reconcileRoutes(routingTable, interfaceName, 0, nil), reconcileLANGuard(interfaceName, nil)); err != nil {
+	if err := errors.Join(reconcileRoutes(routingTable, interfaceName, 0, nil), reconcileLANGuard(interfaceName, nil),
+		reconcileRules(interfaceName, nil, nil, nil)); err != nil {
 		return err
 	}
 	if remaining, err := listRoutes(routingTable); err != nil || len(remaining) > 0 {

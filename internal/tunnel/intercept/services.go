@@ -30,6 +30,8 @@ type View struct {
 	Services []Service `json:"services"`
 	// IsSigned is set if a controller's signature shows that no router has altered the view.
 	IsSigned bool `json:"signed,omitempty"`
+	// Controllers holds the committed HOST:PORT of each controller.
+	Controllers []string `json:"controllers,omitempty"`
 }
 
 // knownViews holds the newest signed view, by which connections are routed, and what stays covered beside it.
@@ -64,7 +66,7 @@ type servicesFile struct {
 	// ClusterID says whose log Index refers to.
 	ClusterID string `json:"cluster_id,omitempty"`
 	knownViews
-	// VerifiedNodes holds for a Node.Address the IP addresses at which a node has answered.
+	// VerifiedNodes holds Tunnel.inheritedNodes.
 	VerifiedNodes map[string][]netip.Addr `json:"verified_nodes,omitempty"`
 	olderServicesFields
 }
@@ -165,8 +167,6 @@ type coveredNames struct {
 	exact, wildcardDomains []string
 	// excluded holds the names that match one of the others, and are not intercepted.
 	excluded []string
-	// unverified holds the covered names of nodes that have not answered yet, for which a forwarder on this machine must be able to ask its own servers.
-	unverified []string
 }
 
 func listCoveredNames(services []Service) coveredNames {

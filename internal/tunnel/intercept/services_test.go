@@ -13,7 +13,7 @@ func TestStartWithoutRouterCoversSavedServices(t *testing.T) {
 	const withoutRouter = "10.20.0.0/32 10.20.0.2/31 10.20.0.4/30 10.20.0.8/29 10.20.0.16/28 10.20.0.32/27 10.20.0.64/26 10.20.0.128/25"
 	for _, testCase := range []struct{ name, content, kernelRoutes, expectedRoutes string }{
 		{"after a reboot", versionOne, "", "[10.20.0.0/24 10.21.0.0/24 198.18.0.0/15]"},
-		{"keeps the hole of a router", versionOne, withoutRouter, "[" + withoutRouter + " 10.21.0.0/24 198.18.0.0/15]"},
+		{"closes an earlier release's hole for a router", versionOne, withoutRouter, "[10.20.0.0/24 10.21.0.0/24 198.18.0.0/15]"},
 		{"closes the hole of a former LAN", versionOne, "10.20.0.0/25", "[10.20.0.0/24 10.21.0.0/24 198.18.0.0/15]"},
 		{"with a damaged file", versionOne[:20], "10.20.0.0/24", "[10.20.0.0/24 198.18.0.0/15]"},
 	} {

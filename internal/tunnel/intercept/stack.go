@@ -8,7 +8,9 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"golang.org/x/time/rate"
 	"gvisor.dev/gvisor/pkg/buffer"
 	"gvisor.dev/gvisor/pkg/tcpip"
 	"gvisor.dev/gvisor/pkg/tcpip/adapters/gonet"
@@ -67,17 +69,19 @@ type packetStack struct {
 	// streams is the set of the *routedStream of each entry of connections.
 	streams sync.Map
 
+	// datagramWarning limits the warnings about refused datagrams.
+	datagramWarning rate.Sometimes
 	// deliveryMutex guards isClosed, and is held during a delivery. A closed stack deadlocks at its second IP fragment.
 	deliveryMutex sync.Mutex
 	isClosed      bool
 }
 
-// newPacketStack resets no unknown connection to an address for which isNodeAddress returns true: it may be another program's, which goes on once the node is verified.
-func newPacketStack(ctx context.Context, device device, findRoute routeFunc, isNodeAddress func(netip.Addr) bool, dial tunnel.DialFunc, logger *slog.Logger) (*packetStack, error) {
+func newPacketStack(ctx context.Context, device device, findRoute routeFunc, dial tunnel.DialFunc, logger *slog.Logger) (*packetStack, error) {
 	s := &packetStack{
 		ctx: ctx, findRoute: findRoute, dial: dial, logger: logger, takeDatagram: func(tunnel.FlowKey, []byte) bool { return false },
 		connections: tunnel.NewTaskTable(tunnel.MaxConnections), handshakes: tunnel.NewTaskTable(maxHandshakes),
-		link: &deviceLink{Endpoint: channel.New(0, deviceMTU, ""), device: device},
+		datagramWarning: rate.Sometimes{Interval: time.Minute},
+		link:            &deviceLink{Endpoint: channel.New(0, deviceMTU, ""), device: device},
 		stack: stack.New(stack.Options{
 			NetworkProtocols:   []stack.NetworkProtocolFactory{ipv4.NewProtocol, ipv6.NewProtocol},
 			TransportProtocols: []stack.TransportProtocolFactory{tcp.NewProtocol, udp.NewProtocol},
@@ -109,9 +113,7 @@ func newPacketStack(ctx context.Context, device device, findRoute routeFunc, isN
 	s.stack.SetRouteTable([]tcpip.Route{{Destination: header.IPv4EmptySubnet, NIC: nicID}, {Destination: header.IPv6EmptySubnet, NIC: nicID}})
 	// The forwarder's own limit drops the newest SYN, so it is above that of s.connections.
 	forwarder := tcp.NewForwarder(s.stack, 2*minWindow, 2*tunnel.MaxConnections, s.handleConnect)
-	s.stack.SetTransportProtocolHandler(tcp.ProtocolNumber, func(id stack.TransportEndpointID, packet *stack.PacketBuffer) bool {
-		return forwarder.HandlePacket(id, packet) || isNodeAddress(toAddrPort(id.LocalAddress, 0).Addr())
-	})
+	s.stack.SetTransportProtocolHandler(tcp.ProtocolNumber, forwarder.HandlePacket)
 	s.stack.SetTransportProtocolHandler(udp.ProtocolNumber, s.handleDatagram)
 	return s, nil
 }

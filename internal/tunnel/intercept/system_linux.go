@@ -8,9 +8,7 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"time"
 
-	"github.com/google/nftables"
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
@@ -21,8 +19,6 @@ const (
 	deviceQueueLength = 16384
 	// deviceGroup is the interface group of every tunnel's device.
 	deviceGroup = 0x4846
-	// udpFlowTimeout is the default of nf_conntrack_udp_timeout_stream. After that much silence, a datagram starts a new flow.
-	udpFlowTimeout = 2 * time.Minute
 )
 
 // linuxSystem compares the kernel's state with the expected one in each call.
@@ -32,8 +28,8 @@ type linuxSystem struct {
 	options   Options
 	linkIndex int
 	firewall  *managedTable
-	// untrackedUntil ends firewall.hasUntrackedFlows, at the next SetRoutes.
-	untrackedUntil time.Time
+	// listeningPorts holds the TCP ports that the last SetRoutes has found.
+	listeningPorts []uint16
 }
 
 func openSystem(options Options) (device, system, error) {
@@ -61,19 +57,7 @@ func openSystem(options Options) (device, system, error) {
 	}
 	s.resolver = newResolver(options, s.linkIndex, s.watcher)
 	s.firewall = s.manageTable(newFirewallTable(options.Interface))
-	if s.mayHaveUntrackedFlows() {
-		s.untrackedUntil = time.Now().Add(udpFlowTimeout)
-	}
 	return device, s, nil
-}
-
-// mayHaveUntrackedFlows returns false if an earlier run's table has kept conntrack active for udpFlowTimeout, or the network has not started yet.
-func (s *linuxSystem) mayHaveUntrackedFlows() bool {
-	subnets, err := s.ListLocalSubnets()
-	hasNetwork := err != nil || slices.ContainsFunc(subnets, func(subnet netip.Prefix) bool { return subnet.Addr().IsGlobalUnicast() })
-	// The table of v0.4.0 lacks the chain.
-	markingRules, _ := new(nftables.Conn).GetRules(s.firewall.table, &nftables.Chain{Name: untrackedChainName})
-	return hasNetwork && (len(markingRules) > 0 || readContent(s.firewall.table).ruleCount == 0)
 }
 
 func requireNoInterface(name string) error {
@@ -176,20 +160,25 @@ func (s *linuxSystem) ListRoutes() ([]netip.Prefix, error) {
 	return listBlockedPrefixes(s.options.Interface)
 }
 
-func (s *linuxSystem) SetRoutes(prefixes []netip.Prefix) error {
+func (s *linuxSystem) SetRoutes(prefixes []netip.Prefix, exempt []exemption) error {
 	sources := []netip.Addr{s.options.getDeviceAddress()}
 	needsIPv6 := slices.ContainsFunc(prefixes, func(prefix netip.Prefix) bool { return prefix.Addr().Is6() })
 	if needsIPv6 {
 		sources = append(sources, deviceIPv6Address)
 	}
 	linkError := s.reconcileLink(needsIPv6)
-	routeError := reconcileRoutes(routingTable, s.options.Interface, s.linkIndex, prefixes)
-	expected := firewall{s.options.getDeviceAddress(), prefixes, listServerPorts(), time.Now().Before(s.untrackedUntil)}
+	s.listeningPorts = listListeningPorts()
+	udpServerPorts := s.options.listUDPServerPorts()
+	// The exemptions precede the routes, so that no exempt connection enters the tunnel meanwhile.
+	ruleError := reconcileRules(s.options.Interface, sources, exempt, append(mergeTCPPorts(s.listeningPorts), udpServerPorts...))
+	// The firewall recognizes the tunnel's own connections by their mark.
+	exempt = slices.DeleteFunc(slices.Clone(exempt), func(entry exemption) bool { return entry.sourcePort != 0 })
+	expected := firewall{s.options.getDeviceAddress(), prefixes, exempt, s.listeningPorts, udpServerPorts}
 	_, firewallError := s.firewall.Reconcile(expected.String(), expected.build)
 	if firewallError != nil {
-		firewallError = fmt.Errorf("connections that arrive from a service's subnet get no reply: nftables: %w", firewallError)
+		firewallError = fmt.Errorf("connections from a service's subnet to another machine get no reply: nftables: %w", firewallError)
 	}
-	return errors.Join(linkError, routeError, firewallError, reconcileRules(sources, firewallError == nil))
+	return errors.Join(linkError, ruleError, firewallError, reconcileRoutes(routingTable, s.options.Interface, s.linkIndex, prefixes))
 }
 
 func (s *linuxSystem) GuardLANs(prefixes []netip.Prefix) error {

@@ -25,4 +25,4 @@ func markForwardedQuery(uintptr) {}
 
 func deleteUDPFlow(_, _ netip.AddrPort) {}
 
-func markBypassingSocket(uintptr) {}
+func prepareOwnSocket(uintptr, bool) (localPort uint16) { return 0 }

@@ -42,7 +42,7 @@ func TestUnfinishedHandshakesAreBoundedAndDoNotDelayExit(t *testing.T) {
 	}
 	// Nobody reads the device's output, so no SYN-ACK is answered.
 	device := &queuedDevice{outbound: make(chan []byte, 2*maxHandshakes)}
-	s := mustSucceed(newPacketStack(ctx, device, routeEverything, netip.Addr.IsUnspecified, dial, discardLogger))
+	s := mustSucceed(newPacketStack(ctx, device, routeEverything, dial, discardLogger))
 	defer s.Close()
 	connect := func(client string, port int) net.Conn {
 		s.deliverPacket(encodeSYN(netip.AddrPortFrom(netip.MustParseAddr(client), uint16(port)), netip.MustParseAddrPort("10.20.0.7:9100")))
@@ -126,7 +126,7 @@ func TestSourcePortIsReusableAfterServerClosedFirst(t *testing.T) {
 		return near, far.Close()
 	}
 	device := &queuedDevice{outbound: make(chan []byte, 64)}
-	s := mustSucceed(newPacketStack(t.Context(), device, routeEverything, netip.Addr.IsUnspecified, dial, discardLogger))
+	s := mustSucceed(newPacketStack(t.Context(), device, routeEverything, dial, discardLogger))
 	defer s.Close()
 	timeout := time.After(testTimeout)
 	// exchange repeats request until a segment has the expected flag.
@@ -171,7 +171,7 @@ func TestUploadAfterServersHalfCloseArrivesWhole(t *testing.T) {
 }
 
 func TestFragmentsAfterCloseDoNotBlock(t *testing.T) {
-	s := mustSucceed(newPacketStack(t.Context(), &queuedDevice{}, routeEverything, netip.Addr.IsUnspecified, nil, discardLogger))
+	s := mustSucceed(newPacketStack(t.Context(), &queuedDevice{}, routeEverything, nil, discardLogger))
 	fragment := header.IPv4(append(encodeIPHeader(netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("10.20.0.7"), header.UDPProtocolNumber, 16, 1), make([]byte, 16)...))
 	fragment.SetFlagsFragmentOffset(header.IPv4FlagMoreFragments, 0)
 	fragment.SetChecksum(0)
@@ -206,7 +206,7 @@ func openEndedUpload(t *testing.T) (conn *streamConn, reset func()) { return ope
 func openUpload(t *testing.T, hasFin bool) (conn *streamConn, reset func()) {
 	client, server := netip.MustParseAddrPort("192.0.2.1:721"), netip.MustParseAddrPort("10.20.0.7:515")
 	device := &queuedDevice{outbound: make(chan []byte, 64)}
-	s := mustSucceed(newPacketStack(t.Context(), device, routeEverything, netip.Addr.IsUnspecified, nil, discardLogger))
+	s := mustSucceed(newPacketStack(t.Context(), device, routeEverything, nil, discardLogger))
 	t.Cleanup(s.Close)
 	conn, accepted := &streamConn{}, make(chan struct{})
 	s.stack.SetTransportProtocolHandler(tcp.ProtocolNumber, tcp.NewForwarder(s.stack, minWindow, 1, func(request *tcp.ForwarderRequest) {

@@ -11,6 +11,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"gvisor.dev/gvisor/pkg/tcpip/stack"
 
+	"github.com/wirrin-logistics/holdfast/internal/address"
 	"github.com/wirrin-logistics/holdfast/internal/tunnel"
 )
 
@@ -36,7 +37,16 @@ func (s *packetStack) handleDatagram(id stack.TransportEndpointID, packet *stack
 	}
 	key := tunnel.FlowKey{Source: toAddrPort(id.RemoteAddress, id.RemotePort), Destination: toAddrPort(id.LocalAddress, id.LocalPort)}
 	payload = payload[:udpHeader.Length()-header.UDPMinimumSize]
-	return s.takeDatagram(key, payload) || s.flows.Send(s.ctx, key, payload)
+	if s.takeDatagram(key, payload) || s.flows.Send(s.ctx, key, payload) {
+		return true
+	}
+	if _, isCovered := s.findRoute(address.UDP, key.Destination); !isCovered {
+		s.datagramWarning.Do(func() {
+			s.logger.Warn("refusing a datagram to a port that no service covers: if it is a server's reply, declare that with --udp-server",
+				"source_port", key.Source.Port(), "destination", key.Destination)
+		})
+	}
+	return false
 }
 
 // writeDatagram sends a flow's reply to the device.

@@ -99,12 +99,16 @@ func dialWithFallback(ctx context.Context, dialDirect DialFunc, proxy *url.URL, 
 	return direct, nil
 }
 
-// FindProxyHost returns the name or IP address of the proxy through which Dial reaches address, or "".
-func FindProxyHost(address string) string {
+// FindProxyAddress returns the HOST:PORT of the proxy through which Dial reaches address, or "".
+func FindProxyAddress(address string) string {
 	if proxy, _ := findEnvironmentProxy(address); proxy != nil {
-		return proxy.Hostname()
+		return getProxyAddress(proxy)
 	}
 	return ""
+}
+
+func getProxyAddress(proxy *url.URL) string {
+	return net.JoinHostPort(proxy.Hostname(), cmp.Or(proxy.Port(), proxyPorts[proxy.Scheme]))
 }
 
 // findEnvironmentProxy refuses a setting that httpproxy would ignore. Its error omits the value, which may hold a password.
@@ -152,7 +156,7 @@ func dialProbed(ctx context.Context, dialDirect DialFunc, address string) (net.C
 }
 
 func dialThroughProxy(ctx context.Context, dialDirect DialFunc, proxy *url.URL, address string) (net.Conn, error) {
-	socket, err := dialDirect(ctx, net.JoinHostPort(proxy.Hostname(), cmp.Or(proxy.Port(), proxyPorts[proxy.Scheme])))
+	socket, err := dialDirect(ctx, getProxyAddress(proxy))
 	if err != nil {
 		return nil, err
 	}

@@ -1,17 +1,17 @@
 package login
 
 import (
-	"slices"
+	"strings"
 	"testing"
 )
 
-func TestListProviderHostsNamesTokenEndpointAndIssuer(t *testing.T) {
+func TestListProviderAddressesNamesTokenEndpointAndIssuer(t *testing.T) {
 	f := newFixture(t)
 	tokens, err := loadTokens(f.identityFile)
 	f.requireNoError(err)
-	tokens.TokenEndpoint = "https://login.corp.example:8443/token"
+	tokens.TokenEndpoint = "https://login.corp.example/token"
 	f.requireNoError(tokens.Save(t.Context(), f.identityFile))
-	if hosts := ListProviderHosts(f.identityFile); !slices.Equal(hosts, []string{"login.corp.example", "127.0.0.1"}) {
+	if hosts := ListProviderAddresses(f.identityFile); len(hosts) != 2 || hosts[0] != "login.corp.example:443" || !strings.HasPrefix(hosts[1], "127.0.0.1:") {
 		t.Errorf("hosts = %q, expected the token endpoint's and the issuer's", hosts)
 	}
 }

@@ -1,0 +1,221 @@
+package intercept
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netlink/nl"
+	"golang.org/x/sys/unix"
+
+	"github.com/wirrin-logistics/holdfast/internal/address"
+)
+
+// The routing rules decide which packets skip routingTable, and do so without the firewall, which anybody may flush:
+// a packet with ports skips it only if it has replyMark, matches an exemption, or comes from a server's port.
+// The kernel applies the same rules to the reverse path of an arriving packet. See journal/tunnel-exemptions.md.
+const (
+	replyPriority = 5190 + iota
+	// outboundPriority keeps what has entered the tunnel in it, whatever is exempted later.
+	outboundPriority
+	exemptionPriority
+	payloadPriority
+	// portlessPriority lets the rest from a local address skip the table: echo replies, and the reverse path of ARP and ICMP.
+	portlessPriority
+	lookupPriority
+	skipTargetPriority
+)
+
+// encapsulatingProtocols carry other packets, and have no ports.
+var encapsulatingProtocols = []int{unix.IPPROTO_IPIP, unix.IPPROTO_IPV6, unix.IPPROTO_GRE, unix.IPPROTO_ESP, unix.IPPROTO_AH, unix.IPPROTO_RAW}
+
+var protocolNumbers = map[string]int{address.TCP: unix.IPPROTO_TCP, address.UDP: unix.IPPROTO_UDP}
+
+// routingRule is a comparable netlink.Rule. Its priority determines its action.
+type routingRule struct {
+	priority, protocol  int
+	source, destination netip.Prefix
+	// With a mask of 0, mark matches every packet. It then names the tunnel that owns the rule, or is 0 for a shared one.
+	mark, mask                    uint32
+	sourcePorts, destinationPorts netlink.RulePortRange
+	isLocal                       bool
+}
+
+func getOwnerMark(interfaceName string) uint32 {
+	metric, _ := getMetrics(interfaceName)
+	return uint32(metric)
+}
+
+func (r routingRule) isOwnedBy(owner uint32) bool { return r.mask == 0 && r.mark == owner }
+
+func (r routingRule) isShared() bool { return r.mask != 0 || r.mark == 0 }
+
+func (r routingRule) encode(family int) *netlink.Rule {
+	rule := netlink.NewRule()
+	rule.Family, rule.Priority, rule.IPProto = family, r.priority, r.protocol
+	if r.source.IsValid() {
+		rule.Src = toIPNet(r.source)
+	}
+	if r.destination.IsValid() {
+		rule.Dst = toIPNet(r.destination)
+	}
+	if r.mark != 0 {
+		rule.Mark, rule.Mask = r.mark, &r.mask
+	}
+	if r.sourcePorts.Start != 0 {
+		rule.Sport = &r.sourcePorts
+	}
+	if r.destinationPorts.Start != 0 {
+		rule.Dport = &r.destinationPorts
+	}
+	if r.isLocal {
+		rule.IifName = "lo"
+	}
+	switch r.priority {
+	case skipTargetPriority:
+		rule.Type = nl.FR_ACT_NOP
+	case replyPriority, exemptionPriority, portlessPriority:
+		rule.Goto = skipTargetPriority
+	default:
+		rule.Table = routingTable
+	}
+	return rule
+}
+
+// listRules returns the rules of all tunnels that lead to routingTable or skip it.
+func listRules(family int) (rules []routingRule, err error) {
+	listed, err := netlink.RuleList(family)
+	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
+		return nil, fmt.Errorf("list the routing rules: %w", err)
+	}
+	for _, rule := range listed {
+		isSkipTarget := rule.Priority == skipTargetPriority && rule.Table == 0
+		if rule.Table != routingTable && rule.Goto != skipTargetPriority && !isSkipTarget {
+			continue
+		}
+		decoded := routingRule{
+			priority: rule.Priority, protocol: rule.IPProto, isLocal: rule.IifName == "lo", mark: rule.Mark, mask: dereference(rule.Mask),
+			sourcePorts: dereference(rule.Sport), destinationPorts: dereference(rule.Dport),
+		}
+		decoded.source, _ = netip.ParsePrefix(rule.Src.String())
+		decoded.destination, _ = netip.ParsePrefix(rule.Dst.String())
+		rules = append(rules, decoded)
+	}
+	return rules, nil
+}
+
+func dereference[T any](pointer *T) T { return *cmp.Or(pointer, new(T)) }
+
+// listSharedRules returns the rules that every tunnel needs in an address family.
+func listSharedRules(family int) []routingRule {
+	// The kernel takes an ICMP type and code for a destination port.
+	anyPort := netlink.RulePortRange{Start: 1, End: maxRulePort}
+	rules := []routingRule{
+		{priority: lookupPriority}, {priority: lastResortPriority}, {priority: skipTargetPriority},
+		{priority: replyPriority, mark: replyMark, mask: replyMark}, {priority: outboundPriority, mark: outboundMark, mask: outboundMark},
+		// The reverse path of an arriving packet has its ports only while a rule with ports lacks isLocal, as these do.
+		{priority: payloadPriority, sourcePorts: anyPort}, {priority: payloadPriority, destinationPorts: anyPort},
+	}
+	for _, protocol := range encapsulatingProtocols {
+		rules = append(rules, routingRule{priority: payloadPriority, protocol: protocol})
+	}
+	if family == netlink.FAMILY_V4 {
+		// An IPv4 socket that has no address yet has the source 0.0.0.0.
+		return append(rules, routingRule{priority: payloadPriority, source: toHostPrefix(netip.IPv4Unspecified())},
+			routingRule{priority: portlessPriority, isLocal: true})
+	}
+	// An IPv6 socket that has no address yet matches no prefix but ::/0.
+	for _, half := range []string{"::/1", "8000::/1"} {
+		rules = append(rules, routingRule{priority: portlessPriority, source: netip.MustParsePrefix(half), isLocal: true})
+	}
+	return rules
+}
+
+// listOwnRules returns one tunnel's rules in the address family of deviceAddress.
+func listOwnRules(owner uint32, deviceAddress netip.Addr, exempt []exemption, serverPorts []address.PortRange) []routingRule {
+	rules := []routingRule{{priority: outboundPriority, mark: owner, source: toHostPrefix(deviceAddress)}}
+	for _, entry := range exempt {
+		rule := routingRule{
+			priority: exemptionPriority, mark: owner, protocol: protocolNumbers[entry.network], isLocal: entry.sourcePort != 0,
+			sourcePorts:      netlink.RulePortRange{Start: entry.sourcePort, End: entry.sourcePort},
+			destinationPorts: netlink.RulePortRange{Start: entry.port, End: entry.port},
+		}
+		// The kernel lists no prefix of length 0.
+		if entry.subnet.Bits() > 0 {
+			rule.destination = entry.subnet
+		}
+		if entry.subnet.Addr().Is4() == deviceAddress.Is4() {
+			rules = append(rules, rule)
+		}
+	}
+	for _, ports := range serverPorts {
+		rules = append(rules, routingRule{
+			priority: exemptionPriority, mark: owner, protocol: protocolNumbers[ports.Network], isLocal: true,
+			sourcePorts: netlink.RulePortRange{Start: ports.First, End: ports.Last},
+		})
+	}
+	return rules
+}
+
+// reconcileRules sets the rules in the address family of each of deviceAddresses, and deletes the tunnel's own in any other.
+func reconcileRules(interfaceName string, deviceAddresses []netip.Addr, exempt []exemption, serverPorts []address.PortRange) (err error) {
+	owner := getOwnerMark(interfaceName)
+	expected := map[int][]routingRule{netlink.FAMILY_V4: nil, netlink.FAMILY_V6: nil}
+	for _, deviceAddress := range deviceAddresses {
+		family := nl.GetIPFamily(deviceAddress.AsSlice())
+		expected[family] = append(listSharedRules(family), listOwnRules(owner, deviceAddress, exempt, serverPorts)...)
+	}
+	for family, rules := range expected {
+		err = cmp.Or(err, reconcileFamily(family, owner, rules))
+	}
+	if err != nil {
+		return fmt.Errorf("set the routing rules of table=%d: %w", routingTable, err)
+	}
+	return nil
+}
+
+// reconcileFamily adds before it deletes. The kernel deletes the first rule that has the given attributes,
+// which may be a narrower one, so it repeats that until nothing is deleted.
+func reconcileFamily(family int, owner uint32, expected []routingRule) error {
+	const maxRounds = 4
+	for range maxRounds {
+		actual, err := listRules(family)
+		if err != nil && len(expected) == 0 {
+			// The kernel may lack this family.
+			return nil
+		}
+		for _, rule := range expected {
+			if !slices.Contains(actual, rule) {
+				err = cmp.Or(err, ignoreErrno(netlink.RuleAdd(rule.encode(family)), unix.EEXIST))
+			}
+		}
+		surplus := slices.DeleteFunc(actual, func(rule routingRule) bool {
+			isManaged := rule.isOwnedBy(owner) || rule.isShared() && len(expected) > 0
+			return !isManaged || slices.Contains(expected, rule)
+		})
+		for _, rule := range surplus {
+			err = cmp.Or(err, ignoreErrno(netlink.RuleDel(rule.encode(family)), unix.ENOENT))
+		}
+		if err != nil || len(surplus) == 0 {
+			return err
+		}
+	}
+	return nil
+}
+
+// ListExemptions omits those of the tunnel's own connections.
+func (s *linuxSystem) ListExemptions() (exempt []exemption) {
+	networks := map[int]string{unix.IPPROTO_TCP: address.TCP, unix.IPPROTO_UDP: address.UDP}
+	for _, family := range []int{netlink.FAMILY_V4, netlink.FAMILY_V6} {
+		rules, _ := listRules(family)
+		for _, rule := range rules {
+			if rule.isOwnedBy(getOwnerMark(s.options.Interface)) && rule.destination.IsValid() && !rule.isLocal {
+				exempt = append(exempt, exemption{subnet: rule.destination, network: networks[rule.protocol], port: rule.destinationPorts.Start})
+			}
+		}
+	}
+	return exempt
+}
