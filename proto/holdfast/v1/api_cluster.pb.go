@@ -168,9 +168,11 @@ type ClusterStatus struct {
 	// The routers that this controller hears, among those that a use_router policy selects. The Go client consumes it.
 	Ingresses *RouterNames `protobuf:"bytes,90,opt,name=ingresses,proto3" json:"ingresses,omitempty"`
 	// Set by the Go client if routers reach only controllers whose lease serves less than that of controller.
-	Stranded      *StrandedRouters `protobuf:"bytes,91,opt,name=stranded,proto3" json:"stranded,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Stranded *StrandedRouters `protobuf:"bytes,91,opt,name=stranded,proto3" json:"stranded,omitempty"`
+	// Set by `cluster status` if its state file has lost the highest index seen. index is then 0.
+	IsIndexUnknown bool `protobuf:"varint,140,opt,name=is_index_unknown,json=isIndexUnknown,proto3" json:"is_index_unknown,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -383,6 +385,13 @@ func (x *ClusterStatus) GetStranded() *StrandedRouters {
 		return x.Stranded
 	}
 	return nil
+}
+
+func (x *ClusterStatus) GetIsIndexUnknown() bool {
+	if x != nil {
+		return x.IsIndexUnknown
+	}
+	return false
 }
 
 type RouterNames struct {
@@ -2046,7 +2055,7 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\x05saved\x18\x01 \x01(\bR\x05saved\x121\n" +
 	"\x06blocks\x18\x02 \x03(\v2\x19.holdfast.v1.PendingBlockR\x06blocks\x12\x18\n" +
 	"\arefused\x18\x03 \x01(\bR\arefused\"\x12\n" +
-	"\x10GetStatusRequest\"\xeb\a\n" +
+	"\x10GetStatusRequest\"\x96\b\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12#\n" +
@@ -2078,7 +2087,8 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"callerRole\x12.\n" +
 	"\anetwork\x18\x19 \x01(\v2\x14.holdfast.v1.VerdictR\anetwork\x126\n" +
 	"\tingresses\x18Z \x01(\v2\x18.holdfast.v1.RouterNamesR\tingresses\x128\n" +
-	"\bstranded\x18[ \x01(\v2\x1c.holdfast.v1.StrandedRoutersR\bstranded\"#\n" +
+	"\bstranded\x18[ \x01(\v2\x1c.holdfast.v1.StrandedRoutersR\bstranded\x12)\n" +
+	"\x10is_index_unknown\x18\x8c\x01 \x01(\bR\x0eisIndexUnknown\"#\n" +
 	"\vRouterNames\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"\x9f\x01\n" +
 	"\x0fStrandedRouters\x12\x18\n" +

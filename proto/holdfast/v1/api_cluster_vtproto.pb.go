@@ -88,6 +88,7 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 	r.Network = m.Network.CloneVT()
 	r.Ingresses = m.Ingresses.CloneVT()
 	r.Stranded = m.Stranded.CloneVT()
+	r.IsIndexUnknown = m.IsIndexUnknown
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*MemberStatus, len(rhs))
 		for k, v := range rhs {
@@ -796,6 +797,9 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 		return false
 	}
 	if this.IsOutageUnconfirmed != that.IsOutageUnconfirmed {
+		return false
+	}
+	if this.IsIndexUnknown != that.IsIndexUnknown {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1652,6 +1656,18 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsIndexUnknown {
+		i--
+		if m.IsIndexUnknown {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.IsOutageUnconfirmed {
 		i--
@@ -3488,6 +3504,9 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	if m.IsOutageUnconfirmed {
 		n += 3
 	}
+	if m.IsIndexUnknown {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5026,6 +5045,26 @@ func (m *ClusterStatus) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsOutageUnconfirmed = bool(v != 0)
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsIndexUnknown", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsIndexUnknown = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

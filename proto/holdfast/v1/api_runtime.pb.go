@@ -1401,7 +1401,12 @@ type ListCircuitsResponse struct {
 	Truncated bool                   `protobuf:"varint,3,opt,name=truncated,proto3" json:"truncated,omitempty"`
 	// Also those that have no circuit here. A circuit is open only if some controller reports
 	// its ingress as online, and none reports a greater epoch. v0.4.0 sends none.
-	Ingresses     []*IngressEpoch `protobuf:"bytes,4,rep,name=ingresses,proto3" json:"ingresses,omitempty"`
+	Ingresses []*IngressEpoch `protobuf:"bytes,4,rep,name=ingresses,proto3" json:"ingresses,omitempty"`
+	// The controller that answered, and every member. v0.4.1 sends neither.
+	Controller string   `protobuf:"bytes,5,opt,name=controller,proto3" json:"controller,omitempty"`
+	Members    []string `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
+	// Set by the Go client: the controllers that own circuits, or may own some, and did not list them, each with the cause.
+	MissingOwners []string `protobuf:"bytes,7,rep,name=missing_owners,json=missingOwners,proto3" json:"missing_owners,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1464,6 +1469,27 @@ func (x *ListCircuitsResponse) GetIngresses() []*IngressEpoch {
 	return nil
 }
 
+func (x *ListCircuitsResponse) GetController() string {
+	if x != nil {
+		return x.Controller
+	}
+	return ""
+}
+
+func (x *ListCircuitsResponse) GetMembers() []string {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *ListCircuitsResponse) GetMissingOwners() []string {
+	if x != nil {
+		return x.MissingOwners
+	}
+	return nil
+}
+
 // IngressEpoch is the last ownership epoch that one process of a router has stated to this controller.
 type IngressEpoch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1471,7 +1497,11 @@ type IngressEpoch struct {
 	Id    string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Whether the process runs. It is false on a new connection until the process has stated its epoch.
-	Online        bool `protobuf:"varint,3,opt,name=online,proto3" json:"online,omitempty"`
+	Online bool `protobuf:"varint,3,opt,name=online,proto3" json:"online,omitempty"`
+	// Whether this controller owns the ingress's circuits at epoch.
+	IsOwned bool `protobuf:"varint,4,opt,name=is_owned,json=isOwned,proto3" json:"is_owned,omitempty"`
+	// The number of circuits that the ingress last stated, whoever owns them.
+	CircuitCount  uint32 `protobuf:"varint,5,opt,name=circuit_count,json=circuitCount,proto3" json:"circuit_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1525,6 +1555,20 @@ func (x *IngressEpoch) GetOnline() bool {
 		return x.Online
 	}
 	return false
+}
+
+func (x *IngressEpoch) GetIsOwned() bool {
+	if x != nil {
+		return x.IsOwned
+	}
+	return false
+}
+
+func (x *IngressEpoch) GetCircuitCount() uint32 {
+	if x != nil {
+		return x.CircuitCount
+	}
+	return 0
 }
 
 type CircuitStatus struct {
@@ -1898,16 +1942,23 @@ const file_holdfast_v1_api_runtime_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\tR\x02to\x12\x0e\n" +
 	"\x02up\x18\x04 \x01(\bR\x02up\x12\"\n" +
-	"\rround_trip_us\x18\x05 \x01(\rR\vroundTripUs\"\xbb\x01\n" +
+	"\rround_trip_us\x18\x05 \x01(\rR\vroundTripUs\"\x9c\x02\n" +
 	"\x14ListCircuitsResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x126\n" +
 	"\bcircuits\x18\x02 \x03(\v2\x1a.holdfast.v1.CircuitStatusR\bcircuits\x12\x1c\n" +
 	"\ttruncated\x18\x03 \x01(\bR\ttruncated\x127\n" +
-	"\tingresses\x18\x04 \x03(\v2\x19.holdfast.v1.IngressEpochR\tingresses\"L\n" +
+	"\tingresses\x18\x04 \x03(\v2\x19.holdfast.v1.IngressEpochR\tingresses\x12\x1e\n" +
+	"\n" +
+	"controller\x18\x05 \x01(\tR\n" +
+	"controller\x12\x18\n" +
+	"\amembers\x18\x06 \x03(\tR\amembers\x12%\n" +
+	"\x0emissing_owners\x18\a \x03(\tR\rmissingOwners\"\x8c\x01\n" +
 	"\fIngressEpoch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06online\x18\x03 \x01(\bR\x06online\"\xa9\x01\n" +
+	"\x06online\x18\x03 \x01(\bR\x06online\x12\x19\n" +
+	"\bis_owned\x18\x04 \x01(\bR\aisOwned\x12#\n" +
+	"\rcircuit_count\x18\x05 \x01(\rR\fcircuitCount\"\xa9\x01\n" +
 	"\rCircuitStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x14\n" +

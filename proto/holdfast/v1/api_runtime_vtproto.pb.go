@@ -450,6 +450,7 @@ func (m *ListCircuitsResponse) CloneVT() *ListCircuitsResponse {
 	r := new(ListCircuitsResponse)
 	r.Index = m.Index
 	r.Truncated = m.Truncated
+	r.Controller = m.Controller
 	if rhs := m.Circuits; rhs != nil {
 		tmpContainer := make([]*CircuitStatus, len(rhs))
 		for k, v := range rhs {
@@ -463,6 +464,16 @@ func (m *ListCircuitsResponse) CloneVT() *ListCircuitsResponse {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Ingresses = tmpContainer
+	}
+	if rhs := m.Members; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Members = tmpContainer
+	}
+	if rhs := m.MissingOwners; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.MissingOwners = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -483,6 +494,8 @@ func (m *IngressEpoch) CloneVT() *IngressEpoch {
 	r.Id = m.Id
 	r.Epoch = m.Epoch
 	r.Online = m.Online
+	r.IsOwned = m.IsOwned
+	r.CircuitCount = m.CircuitCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1292,6 +1305,27 @@ func (this *ListCircuitsResponse) EqualVT(that *ListCircuitsResponse) bool {
 			}
 		}
 	}
+	if this.Controller != that.Controller {
+		return false
+	}
+	if len(this.Members) != len(that.Members) {
+		return false
+	}
+	for i, vx := range this.Members {
+		vy := that.Members[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.MissingOwners) != len(that.MissingOwners) {
+		return false
+	}
+	for i, vx := range this.MissingOwners {
+		vy := that.MissingOwners[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1315,6 +1349,12 @@ func (this *IngressEpoch) EqualVT(that *IngressEpoch) bool {
 		return false
 	}
 	if this.Online != that.Online {
+		return false
+	}
+	if this.IsOwned != that.IsOwned {
+		return false
+	}
+	if this.CircuitCount != that.CircuitCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2675,6 +2715,31 @@ func (m *ListCircuitsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.MissingOwners) > 0 {
+		for iNdEx := len(m.MissingOwners) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.MissingOwners[iNdEx])
+			copy(dAtA[i:], m.MissingOwners[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MissingOwners[iNdEx])))
+			i--
+			dAtA[i] = 0x3a
+		}
+	}
+	if len(m.Members) > 0 {
+		for iNdEx := len(m.Members) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Members[iNdEx])
+			copy(dAtA[i:], m.Members[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Members[iNdEx])))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
+	if len(m.Controller) > 0 {
+		i -= len(m.Controller)
+		copy(dAtA[i:], m.Controller)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Controller)))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if len(m.Ingresses) > 0 {
 		for iNdEx := len(m.Ingresses) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Ingresses[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2746,6 +2811,21 @@ func (m *IngressEpoch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CircuitCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CircuitCount))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.IsOwned {
+		i--
+		if m.IsOwned {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Online {
 		i--
@@ -3514,6 +3594,22 @@ func (m *ListCircuitsResponse) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	l = len(m.Controller)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Members) > 0 {
+		for _, s := range m.Members {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.MissingOwners) > 0 {
+		for _, s := range m.MissingOwners {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3533,6 +3629,12 @@ func (m *IngressEpoch) SizeVT() (n int) {
 	}
 	if m.Online {
 		n += 2
+	}
+	if m.IsOwned {
+		n += 2
+	}
+	if m.CircuitCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CircuitCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7030,6 +7132,102 @@ func (m *ListCircuitsResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Controller", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Controller = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Members", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Members = append(m.Members, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissingOwners", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MissingOwners = append(m.MissingOwners, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7160,6 +7358,45 @@ func (m *IngressEpoch) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.Online = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOwned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOwned = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CircuitCount", wireType)
+			}
+			m.CircuitCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CircuitCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -3198,13 +3198,15 @@ func (x *Enroll) GetName() string {
 // EnrollStaff creates the identity, or replaces its key and attributes if it
 // belongs to the same subject. The controller has verified the ID token.
 type EnrollStaff struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Staff         *Staff                 `protobuf:"bytes,2,opt,name=staff,proto3" json:"staff,omitempty"`
-	Attributes    []string               `protobuf:"bytes,3,rep,name=attributes,proto3" json:"attributes,omitempty"`
-	PublicKey     []byte                 `protobuf:"bytes,4,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
-	MappedRole    Role                   `protobuf:"varint,5,opt,name=mapped_role,json=mappedRole,proto3,enum=holdfast.v1.Role" json:"mapped_role,omitempty"`
-	Claims        *RecordedClaims        `protobuf:"bytes,6,opt,name=claims,proto3" json:"claims,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Name       string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Staff      *Staff                 `protobuf:"bytes,2,opt,name=staff,proto3" json:"staff,omitempty"`
+	Attributes []string               `protobuf:"bytes,3,rep,name=attributes,proto3" json:"attributes,omitempty"`
+	PublicKey  []byte                 `protobuf:"bytes,4,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	MappedRole Role                   `protobuf:"varint,5,opt,name=mapped_role,json=mappedRole,proto3,enum=holdfast.v1.Role" json:"mapped_role,omitempty"`
+	Claims     *RecordedClaims        `protobuf:"bytes,6,opt,name=claims,proto3" json:"claims,omitempty"`
+	// CONFLICT if the identity has another key.
+	KeepsKey      bool `protobuf:"varint,7,opt,name=keeps_key,json=keepsKey,proto3" json:"keeps_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3279,6 +3281,13 @@ func (x *EnrollStaff) GetClaims() *RecordedClaims {
 		return x.Claims
 	}
 	return nil
+}
+
+func (x *EnrollStaff) GetKeepsKey() bool {
+	if x != nil {
+		return x.KeepsKey
+	}
+	return false
 }
 
 type TransactionResult struct {
@@ -4093,7 +4102,7 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\n" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x12!\n" +
 	"\fexchange_key\x18\x03 \x01(\fR\vexchangeKey\x12\x12\n" +
-	"\x04name\x18\x04 \x01(\tR\x04name\"\xf3\x01\n" +
+	"\x04name\x18\x04 \x01(\tR\x04name\"\x90\x02\n" +
 	"\vEnrollStaff\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x05staff\x18\x02 \x01(\v2\x12.holdfast.v1.StaffR\x05staff\x12\x1e\n" +
@@ -4104,7 +4113,8 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"public_key\x18\x04 \x01(\fR\tpublicKey\x122\n" +
 	"\vmapped_role\x18\x05 \x01(\x0e2\x11.holdfast.v1.RoleR\n" +
 	"mappedRole\x123\n" +
-	"\x06claims\x18\x06 \x01(\v2\x1b.holdfast.v1.RecordedClaimsR\x06claims\"\xd0\x02\n" +
+	"\x06claims\x18\x06 \x01(\v2\x1b.holdfast.v1.RecordedClaimsR\x06claims\x12\x1b\n" +
+	"\tkeeps_key\x18\a \x01(\bR\bkeepsKey\"\xd0\x02\n" +
 	"\x11TransactionResult\x12#\n" +
 	"\rcreated_count\x18\x02 \x01(\rR\fcreatedCount\x12#\n" +
 	"\rupdated_count\x18\x03 \x01(\rR\fupdatedCount\x12#\n" +

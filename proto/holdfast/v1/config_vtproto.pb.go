@@ -1077,6 +1077,7 @@ func (m *EnrollStaff) CloneVT() *EnrollStaff {
 	r.Staff = m.Staff.CloneVT()
 	r.MappedRole = m.MappedRole
 	r.Claims = m.Claims.CloneVT()
+	r.KeepsKey = m.KeepsKey
 	if rhs := m.Attributes; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -3053,6 +3054,9 @@ func (this *EnrollStaff) EqualVT(that *EnrollStaff) bool {
 		return false
 	}
 	if !this.Claims.EqualVT(that.Claims) {
+		return false
+	}
+	if this.KeepsKey != that.KeepsKey {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6106,6 +6110,16 @@ func (m *EnrollStaff) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeepsKey {
+		i--
+		if m.KeepsKey {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Claims != nil {
 		size, err := m.Claims.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -7920,6 +7934,9 @@ func (m *EnrollStaff) SizeVT() (n int) {
 	if m.Claims != nil {
 		l = m.Claims.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.KeepsKey {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15781,6 +15798,26 @@ func (m *EnrollStaff) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsKey", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsKey = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2691,8 +2691,11 @@ type Presence struct {
 	IsUnhealthy bool `protobuf:"varint,60,opt,name=is_unhealthy,json=isUnhealthy,proto3" json:"is_unhealthy,omitempty"`
 	// As in BindRequest.
 	TargetProtocol string `protobuf:"bytes,90,opt,name=target_protocol,json=targetProtocol,proto3" json:"target_protocol,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in BindRequest.
+	HostRegion    string `protobuf:"bytes,91,opt,name=host_region,json=hostRegion,proto3" json:"host_region,omitempty"`
+	DistanceTier  uint32 `protobuf:"varint,92,opt,name=distance_tier,json=distanceTier,proto3" json:"distance_tier,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Presence) Reset() {
@@ -2807,6 +2810,20 @@ func (x *Presence) GetTargetProtocol() string {
 		return x.TargetProtocol
 	}
 	return ""
+}
+
+func (x *Presence) GetHostRegion() string {
+	if x != nil {
+		return x.HostRegion
+	}
+	return ""
+}
+
+func (x *Presence) GetDistanceTier() uint32 {
+	if x != nil {
+		return x.DistanceTier
+	}
+	return 0
 }
 
 // DeviceReport says which devices are connected to the router.
@@ -4755,8 +4772,13 @@ type BindRequest struct {
 	IsUnhealthy bool `protobuf:"varint,60,opt,name=is_unhealthy,json=isUnhealthy,proto3" json:"is_unhealthy,omitempty"`
 	// tcp or udp if the host serves only that protocol. It is for diagnosis, and does not affect routing.
 	TargetProtocol string `protobuf:"bytes,90,opt,name=target_protocol,json=targetProtocol,proto3" json:"target_protocol,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The region that the host's operator has stated, or empty. It is for diagnosis too.
+	HostRegion string `protobuf:"bytes,91,opt,name=host_region,json=hostRegion,proto3" json:"host_region,omitempty"`
+	// The host's round trip to this router on a logarithmic scale from 1, or 0 if unknown.
+	// Without host_region, a host counts as in the region of its nearest routers.
+	DistanceTier  uint32 `protobuf:"varint,92,opt,name=distance_tier,json=distanceTier,proto3" json:"distance_tier,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BindRequest) Reset() {
@@ -4857,6 +4879,20 @@ func (x *BindRequest) GetTargetProtocol() string {
 		return x.TargetProtocol
 	}
 	return ""
+}
+
+func (x *BindRequest) GetHostRegion() string {
+	if x != nil {
+		return x.HostRegion
+	}
+	return ""
+}
+
+func (x *BindRequest) GetDistanceTier() uint32 {
+	if x != nil {
+		return x.DistanceTier
+	}
+	return 0
 }
 
 type BindReply struct {
@@ -5988,7 +6024,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x10peer_incarnation\x18\x04 \x01(\x06R\x0fpeerIncarnation\"b\n" +
 	"\x0ePresenceReport\x12\x12\n" +
 	"\x04full\x18\x01 \x01(\bR\x04full\x12<\n" +
-	"\vterminators\x18\x02 \x03(\v2\x1a.holdfast.wire.v1.PresenceR\vterminators\"\xf8\x02\n" +
+	"\vterminators\x18\x02 \x03(\v2\x1a.holdfast.wire.v1.PresenceR\vterminators\"\xbe\x03\n" +
 	"\bPresence\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12\x17\n" +
@@ -6004,7 +6040,10 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	" \x01(\bR\n" +
 	"isDraining\x12!\n" +
 	"\fis_unhealthy\x18< \x01(\bR\visUnhealthy\x12'\n" +
-	"\x0ftarget_protocol\x18Z \x01(\tR\x0etargetProtocol\"[\n" +
+	"\x0ftarget_protocol\x18Z \x01(\tR\x0etargetProtocol\x12\x1f\n" +
+	"\vhost_region\x18[ \x01(\tR\n" +
+	"hostRegion\x12#\n" +
+	"\rdistance_tier\x18\\ \x01(\rR\fdistanceTier\"[\n" +
 	"\fDeviceReport\x12\x12\n" +
 	"\x04full\x18\x01 \x01(\bR\x04full\x127\n" +
 	"\adevices\x18\x02 \x03(\v2\x1d.holdfast.wire.v1.DeviceStateR\adevices\"\xc1\x02\n" +
@@ -6162,7 +6201,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"*\n" +
 	"\x04Link\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\rR\x02to\"\xc9\x02\n" +
+	"\x02to\x18\x02 \x01(\rR\x02to\"\x8f\x03\n" +
 	"\vBindRequest\x120\n" +
 	"\x06device\x18\x01 \x01(\v2\x18.holdfast.wire.v1.DeviceR\x06device\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x1a\n" +
@@ -6173,7 +6212,10 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x05token\x18\a \x01(\tR\x05token\x12\x1b\n" +
 	"\tmin_index\x18\b \x01(\x04R\bminIndex\x12!\n" +
 	"\fis_unhealthy\x18< \x01(\bR\visUnhealthy\x12'\n" +
-	"\x0ftarget_protocol\x18Z \x01(\tR\x0etargetProtocol\"\xe9\x01\n" +
+	"\x0ftarget_protocol\x18Z \x01(\tR\x0etargetProtocol\x12\x1f\n" +
+	"\vhost_region\x18[ \x01(\tR\n" +
+	"hostRegion\x12#\n" +
+	"\rdistance_tier\x18\\ \x01(\rR\fdistanceTier\"\xe9\x01\n" +
 	"\tBindReply\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12\x14\n" +

@@ -1048,6 +1048,8 @@ func (m *Presence) CloneVT() *Presence {
 	r.IsDraining = m.IsDraining
 	r.IsUnhealthy = m.IsUnhealthy
 	r.TargetProtocol = m.TargetProtocol
+	r.HostRegion = m.HostRegion
+	r.DistanceTier = m.DistanceTier
 	if rhs := m.HostKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1821,6 +1823,8 @@ func (m *BindRequest) CloneVT() *BindRequest {
 	r.MinIndex = m.MinIndex
 	r.IsUnhealthy = m.IsUnhealthy
 	r.TargetProtocol = m.TargetProtocol
+	r.HostRegion = m.HostRegion
+	r.DistanceTier = m.DistanceTier
 	if rhs := m.HandshakeKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -4234,6 +4238,12 @@ func (this *Presence) EqualVT(that *Presence) bool {
 	if this.TargetProtocol != that.TargetProtocol {
 		return false
 	}
+	if this.HostRegion != that.HostRegion {
+		return false
+	}
+	if this.DistanceTier != that.DistanceTier {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -5294,6 +5304,12 @@ func (this *BindRequest) EqualVT(that *BindRequest) bool {
 		return false
 	}
 	if this.TargetProtocol != that.TargetProtocol {
+		return false
+	}
+	if this.HostRegion != that.HostRegion {
+		return false
+	}
+	if this.DistanceTier != that.DistanceTier {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -8722,6 +8738,22 @@ func (m *Presence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DistanceTier != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DistanceTier))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xe0
+	}
+	if len(m.HostRegion) > 0 {
+		i -= len(m.HostRegion)
+		copy(dAtA[i:], m.HostRegion)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HostRegion)))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xda
+	}
 	if len(m.TargetProtocol) > 0 {
 		i -= len(m.TargetProtocol)
 		copy(dAtA[i:], m.TargetProtocol)
@@ -10729,6 +10761,22 @@ func (m *BindRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DistanceTier != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DistanceTier))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xe0
+	}
+	if len(m.HostRegion) > 0 {
+		i -= len(m.HostRegion)
+		copy(dAtA[i:], m.HostRegion)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HostRegion)))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xda
 	}
 	if len(m.TargetProtocol) > 0 {
 		i -= len(m.TargetProtocol)
@@ -13029,6 +13077,13 @@ func (m *Presence) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.HostRegion)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DistanceTier != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DistanceTier))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -13803,6 +13858,13 @@ func (m *BindRequest) SizeVT() (n int) {
 	l = len(m.TargetProtocol)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.HostRegion)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DistanceTier != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DistanceTier))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -21082,6 +21144,57 @@ func (m *Presence) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.TargetProtocol = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 91:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HostRegion", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HostRegion = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 92:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DistanceTier", wireType)
+			}
+			m.DistanceTier = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DistanceTier |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -26390,6 +26503,57 @@ func (m *BindRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.TargetProtocol = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 91:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HostRegion", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HostRegion = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 92:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DistanceTier", wireType)
+			}
+			m.DistanceTier = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DistanceTier |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
