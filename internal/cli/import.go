@@ -42,9 +42,7 @@ func (a *application) newImportCommand() *cobra.Command {
 				return asUsageError(err)
 			}
 			if manifest.MayEndWithinCell(content) {
-				if err := checkUnterminatedRow(ctx, api, identities[len(identities)-1]); err != nil {
-					return err
-				}
+				return newUsageError("%s: the last row has no line ending, so the file may be truncated; if it is complete, add a line ending", identities[len(identities)-1].Source)
 			}
 			a.warnDecomposedName(identities)
 			return a.importIdentities(ctx, api, identities)
@@ -53,24 +51,6 @@ func (a *application) newImportCommand() *cobra.Command {
 	command.Flags().StringVarP(&path, "file", "f", "", "CSV `FILE`, or - for standard input")
 	_ = command.MarkFlagRequired("file")
 	return command
-}
-
-// checkUnterminatedRow refuses a last row that may be truncated, if it would remove an attribute. Some spreadsheets write no final line ending.
-func checkUnterminatedRow(ctx context.Context, api *apiclient.Client, row *apiv1.Object) error {
-	identity := row.GetIdentity()
-	listed, err := api.List(ctx, &apiv1.ListRequest{Kinds: []apiv1.Kind{apiv1.Kind_KIND_IDENTITY}, Name: identity.Name, Linearizable: true})
-	if err != nil && !errors.Is(err, apierror.NotFound) {
-		return err
-	}
-	for _, stored := range listed.GetObjects() {
-		for _, attribute := range stored.GetIdentity().GetAttributes() {
-			if !slices.Contains(identity.Attributes, attribute) {
-				return asUsageError(apierror.New(apierror.InvalidArgument, "%s: the row has no line ending, so it may be truncated, and it would remove attribute %q from identity %q; if it is complete, add a line ending",
-					row.Source, attribute, identity.Name))
-			}
-		}
-	}
-	return nil
 }
 
 func (a *application) importIdentities(ctx context.Context, api *apiclient.Client, identities []*apiv1.Object) error {

@@ -133,21 +133,13 @@ func TestImportValidatesFirstAndResumes(t *testing.T) {
 	if count := len(c.listItems("identities")); count != initialCount+rowCount {
 		t.Errorf("identity count = %d, expected %d", count, initialCount+rowCount)
 	}
-	importRows(rows[0], "device-00012,scanner site-1").requireExit(exitInvalidArgument).requireOutput(`remove attribute "site-12"`)
-	importRows(rows[0], "device-00012,scanner site-12 added\nnew-device,scanner").requireExit(0)
+	for _, truncated := range []string{"device-00012,scanner site-1", "device-00012,scanner site-12 added\nnew-device,site-1"} {
+		importRows(rows[0], truncated).requireExit(exitInvalidArgument).requireOutput("no line ending")
+	}
+	c.runAsAdmin("get", "identity", "new-device", "--linearizable").requireExit(1)
+	importRows(rows[0], `new-device,"site-12"`).requireExit(0)
 	importRows(rows[0], "device-00012,scanner site-1\n").requireExit(0)
 	if attributes := c.listItems("identity", "device-11999")[0].Attributes; !slices.Equal(attributes, []string{"scanner", "site-39"}) {
 		t.Errorf("attributes = %v, expected scanner and site-39", attributes)
 	}
-}
-
-func TestKnownIssueTruncatedCSVCellReachesNewIdentity(t *testing.T) {
-	t.Parallel()
-	c := startDevCluster(t)
-	const content = "name,attributes\nnew-device,site-12\n"
-	c.runAsAdmin("import", "-f", c.writeFile("*.csv", strings.TrimSuffix(content, "2\n"))).requireExit(0)
-	if attributes := c.listItems("identity", "new-device")[0].Attributes; slices.Equal(attributes, []string{"site-1"}) {
-		t.Skipf("expected failure: a file that is truncated within site-12 gives attributes=%v", attributes)
-	}
-	t.Error("the known issue no longer shows")
 }
