@@ -220,8 +220,9 @@ func (s *Server) commitEnrollment(ctx context.Context, request *apiv1.EnrollRequ
 		return nil, apierror.New(apierror.InvalidArgument, "the token is for %q and cannot enroll name=%.256q: omit the name", name, request.Name)
 	}
 	replaced, _ := current.snapshot.IdentityByName(result.GetEnrolled().GetName())
-	if request.KeepEnrolledKey && request.IdToken != "" && replaced.Enrolled && replaced.Name != request.ReplacedName && !replaced.HasKey(request.PublicKey) {
-		return nil, apierror.New(apierror.Conflict, "another device is enrolled as %q: pass --name DEVICE", replaced.Name)
+	// Before store.Revision3 the log does not check this.
+	if update.GetEnrollStaff().GetKeepsKey() && replaced.Enrolled && !replaced.HasKey(request.PublicKey) {
+		return nil, store.NewDeviceConflict(replaced.Name)
 	}
 	// A block of the subject, or of the token's creator, may not have committed yet.
 	s.Blocks.Synchronize(ctx)
@@ -246,7 +247,11 @@ func (s *Server) commitEnrollment(ctx context.Context, request *apiv1.EnrollRequ
 
 func buildEnrollmentUpdate(current state, request *apiv1.EnrollRequest) (*apiv1.Update, error) {
 	if request.IdToken != "" {
-		return current.snapshot.BuildStaffEnrollment(request.OidcProvider, request.IdToken, request.Name, request.PublicKey, current.status.ClusterTime)
+		update, err := current.snapshot.BuildStaffEnrollment(request.OidcProvider, request.IdToken, request.Name, request.PublicKey, current.status.ClusterTime)
+		if enrollment := update.GetEnrollStaff(); enrollment != nil {
+			enrollment.KeepsKey = request.KeepEnrolledKey && enrollment.Name != request.ReplacedName
+		}
+		return update, err
 	}
 	secretHash, err := hashSecret(request.Secret)
 	enroll := &apiv1.Enroll{SecretHash: secretHash, PublicKey: request.PublicKey, ExchangeKey: request.ExchangeKey, Name: request.Name}

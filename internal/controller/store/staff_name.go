@@ -106,3 +106,8 @@ func (s *Snapshot) ListSharedNames() []string {
 	}
 	return slices.Sorted(maps.Keys(isShared))
 }
+
+// NewDeviceConflict refuses an enrollment that may not replace the key of the identity with name.
+func NewDeviceConflict(name string) error {
+	return apierror.New(apierror.Conflict, "another device is enrolled as %q: pass --name DEVICE", name)
+}

@@ -108,6 +108,10 @@ func TestStaffEnrollAndLogInWhileTheProviderIsDown(t *testing.T) {
 	concurrentEnrollment.Updates[0].GetEnrollStaff().Name = "ada@example.com+phone"
 	f.expectRefusal(concurrentEnrollment, apierror.Conflict, "does not belong")
 
+	secondDevice := buildEnrollment(member)
+	secondDevice.Updates[0].GetEnrollStaff().PublicKey, secondDevice.Updates[0].GetEnrollStaff().KeepsKey = deriveKey("second"), true
+	f.expectRefusal(secondDevice, apierror.Conflict, "another device")
+
 	f.apply(buildEnrollment(formerMember))
 	if ada = f.findIdentity(ada.Name); f.CanDial(ada.ID, 1) || f.CheckStaffLogin(&ada, formerMember, now) != nil {
 		t.Errorf("identity = %+v, expected a login without the group's attributes", ada)

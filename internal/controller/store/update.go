@@ -151,6 +151,8 @@ func (e *edit) enrollStaff(request *apiv1.EnrollStaff) error {
 		identity.Staff = request.Staff
 	case !identity.Staff.EqualVT(request.Staff):
 		return apierror.New(apierror.Conflict, "identity %q exists and does not belong to this subject", request.Name)
+	case request.KeepsKey && e.revision >= Revision3 && len(identity.PublicKey) > 0 && !slices.Equal(identity.PublicKey, request.PublicKey):
+		return NewDeviceConflict(identity.Name)
 	case identity.GetSelfEnrolled():
 		identity.Attributes = sortUnique(request.Attributes)
 	}
