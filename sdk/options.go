@@ -111,6 +111,12 @@ func WithInstance(instance string) ListenOption {
 	return func(o *listenOptions) { o.Instance = instance }
 }
 
+// WithRegion states the region of the listener's machine, for `holdfast cluster status` and `what-if`.
+// The default is the region of the nearest routers that it binds through. It does not affect routing.
+func WithRegion(region string) ListenOption {
+	return func(o *listenOptions) { o.Region = region }
+}
+
 // WithRouterCount binds through count routers instead of two.
 func WithRouterCount(count int) ListenOption {
 	return func(o *listenOptions) { o.RouterCount = count }

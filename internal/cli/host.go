@@ -56,7 +56,7 @@ func (a *application) newHostCommand() *cobra.Command {
 	var (
 		uses                         []flagUse
 		backends                     []relay.Options
-		instance                     string
+		instance, region             string
 		healthInterval, drainTimeout time.Duration
 	)
 	command := &cobra.Command{
@@ -82,12 +82,14 @@ func (a *application) newHostCommand() *cobra.Command {
 	}
 	_ = command.MarkFlagRequired("service")
 	command.MarkFlagsOneRequired("target", "forward")
+	flags.StringVar(&region, "region", "", "`REGION` of this machine, for cluster status and what-if (default that of its nearest router)")
 	flags.StringVar(&instance, "instance", "", "`NAME` that distinguishes this identity's hosts of one service")
 	flags.DurationVar(&healthInterval, "health-interval", relay.DefaultHealthInterval, "time between health checks; 0 disables them")
 	flags.DurationVar(&drainTimeout, "drain-timeout", defaultDrainTimeout, "time that open connections get to finish after SIGTERM")
 	a.setOverlayRun(command, func(ctx context.Context, overlay *sdk.Client, _ []string) error {
 		logger := a.newQueuedLogger()
-		services, err := newHostedServices(overlay, backends, instance, relay.NewPortFile(a.identityFile+".ports", a.identityFile, logger), logger)
+		listenOptions := []sdk.ListenOption{sdk.WithInstance(instance), sdk.WithRegion(region), sdk.WithManualAccept(), sdk.WithDatagrams()}
+		services, err := newHostedServices(overlay, backends, listenOptions, relay.NewPortFile(a.identityFile+".ports", a.identityFile, logger), logger)
 		if err != nil {
 			return err
 		}
@@ -211,7 +213,7 @@ func findOnlyProtocol(backends []relay.Options, service string) string {
 }
 
 // newHostedServices joins the backends of each service.
-func newHostedServices(overlay *sdk.Client, backends []relay.Options, instance string, portFile *relay.PortFile, logger *slog.Logger) ([]tunnel.HostedService, error) {
+func newHostedServices(overlay *sdk.Client, backends []relay.Options, listenOptions []sdk.ListenOption, portFile *relay.PortFile, logger *slog.Logger) ([]tunnel.HostedService, error) {
 	var services []tunnel.HostedService
 	for _, options := range backends {
 		// listener is the service's latest. It is set before a connection is accepted.
@@ -233,8 +235,8 @@ func newHostedServices(overlay *sdk.Client, backends []relay.Options, instance s
 			services[index].Streams = backend
 		default:
 			listen := func(ctx context.Context, isHealthy bool) (tunnel.Listener, error) {
-				bound, err := overlay.Listen(ctx, options.Service, sdk.WithInstance(instance), sdk.WithManualAccept(), sdk.WithDatagrams(), sdk.WithHealth(isHealthy),
-					withTargetProtocol(findOnlyProtocol(backends, options.Service)))
+				onlyProtocol := withTargetProtocol(findOnlyProtocol(backends, options.Service))
+				bound, err := overlay.Listen(ctx, options.Service, append(slices.Clip(listenOptions), sdk.WithHealth(isHealthy), onlyProtocol)...)
 				if err != nil {
 					return nil, err
 				}

@@ -102,7 +102,10 @@ func (b *binding) sendBind(now clock.Instant) {
 	bind := &wirev1.BindRequest{
 		Service: l.options.Service, Instance: l.options.Instance, Binding: uint64(b.id), IsUnhealthy: l.options.IsUnhealthy,
 		HandshakeKey: l.endpoint.HandshakeKey(), Proof: l.proof, Token: m.selectStaffToken(), MinIndex: m.knownIndex,
-		TargetProtocol: cmp.Or(l.options.Network, l.options.TargetProtocol),
+		TargetProtocol: cmp.Or(l.options.Network, l.options.TargetProtocol), HostRegion: l.options.Region,
+	}
+	if roundTrip := b.attachment.router.roundTrip; roundTrip != 0 {
+		bind.DistanceTier = uint32(computeTier(roundTrip)) + 1
 	}
 	b.isBindOvertaken = false
 	b.refreshAt = now.Add(m.drawDuration(protocol.KeySetRefreshInterval, 0.5, 1))

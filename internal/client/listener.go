@@ -22,6 +22,8 @@ const drainDelay = 2 * time.Second
 type ListenOptions struct {
 	Service  string
 	Instance string
+	// Region is BindRequest.host_region.
+	Region string
 	// RouterCount is the number of routers to bind through.
 	RouterCount int
 	// IsUnhealthy is the state until the first SetHealthy.

@@ -27,8 +27,8 @@ type host struct {
 	routers, onlineRouters []ids.Router
 	// unheardRouters have links, and last announced it as online. This controller would not hear of its exit there.
 	unheardRouters []ids.Router
-	// routersByInstance divides onlineRouters and unheardRouters among its instances.
-	routersByInstance map[string][]ids.Router
+	// bindsByInstance divides the announcements at onlineRouters and unheardRouters among its instances.
+	bindsByInstance map[string][]bind
 	// protocols holds the TargetProtocol of each of its online listeners.
 	protocols []string
 	// terminatorCount is the number of its rows in ListTerminators.
@@ -70,20 +70,6 @@ func (v *View) IsOnline(terminator routing.TerminatorStatus) bool {
 // isReachable holds for an online host that other sites have a path to.
 func (v *View) isReachable(found *host) bool {
 	return found.isOnline() && containsAny(v.Topology().core, found.onlineRouters)
-}
-
-// listInstanceRouters returns, for each instance of each host of service, the routers through which other sites reach it.
-// The last announcement of an unheard router counts, because other controllers may hear it.
-func (v *View) listInstanceRouters(service ids.Service) (instances [][]ids.Router) {
-	isCutOff := func(router ids.Router) bool { return !v.Topology().core[router] }
-	for _, found := range v.listHosts(service) {
-		for _, announced := range found.routersByInstance {
-			if routers := slices.DeleteFunc(slices.Clone(announced), isCutOff); len(routers) > 0 && !found.isDisabled {
-				instances = append(instances, routers)
-			}
-		}
-	}
-	return instances
 }
 
 func appendUnique(routers []ids.Router, router ids.Router) []ids.Router {
@@ -135,10 +121,10 @@ func (v *View) indexHosts() {
 		if !announced.Online || !v.isAlive(announced.Router) {
 			continue
 		}
-		if found.routersByInstance == nil {
-			found.routersByInstance = map[string][]ids.Router{}
+		if found.bindsByInstance == nil {
+			found.bindsByInstance = map[string][]bind{}
 		}
-		found.routersByInstance[announced.Instance] = appendUnique(found.routersByInstance[announced.Instance], announced.Router)
+		found.bindsByInstance[announced.Instance] = append(found.bindsByInstance[announced.Instance], bind{announced.Router, announced.Location})
 		if v.IsOnline(announced) {
 			found.onlineRouters = appendUnique(found.onlineRouters, announced.Router)
 			found.protocols = append(found.protocols, announced.TargetProtocol)

@@ -50,12 +50,11 @@ func (v *View) PredictLoss(request *apiv1.PredictLossRequest, members []*apiv1.M
 			}
 		}
 		for service := range v.Snapshot.Services() {
-			isSurvivor := func(routers []ids.Router) bool { return v.survivesLoss(routers, lost, core) }
-			switch instances := v.listInstanceRouters(ids.Service(service.Id)); {
+			switch instances := v.listInstances(ids.Service(service.Id)); {
 			case len(instances) == 0:
-			case !containsAny(core, slices.Concat(instances...)):
+			case !slices.ContainsFunc(instances, func(each instance) bool { return each.mayOutlast(lost, core) }):
 				prediction.LostServices = append(prediction.LostServices, service.Name)
-			case !slices.ContainsFunc(instances, isSurvivor):
+			case !slices.ContainsFunc(instances, func(each instance) bool { return each.outlasts(lost, core) }):
 				prediction.PossiblyLostServices = append(prediction.PossiblyLostServices, service.Name)
 			}
 		}
@@ -63,15 +62,6 @@ func (v *View) PredictLoss(request *apiv1.PredictLossRequest, members []*apiv1.M
 		response.Items = append(response.Items, prediction)
 	}
 	return response, nil
-}
-
-// survivesLoss reports whether a host at routers keeps one of core, and cannot be in a lost region. No controller
-// knows a host's region, so it may be that of any of its routers.
-func (v *View) survivesLoss(routers []ids.Router, lost loss, core map[ids.Router]bool) bool {
-	isInLostRegion := func(router ids.Router) bool {
-		return lost.includesHosts && slices.Contains(lost.regions, v.topology.Routers[router].GetRegion())
-	}
-	return containsAny(core, routers) && !slices.ContainsFunc(routers, isInLostRegion)
 }
 
 func containsAny(set map[ids.Router]bool, routers []ids.Router) bool {

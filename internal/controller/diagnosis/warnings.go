@@ -41,13 +41,15 @@ func (v *View) ListWarnings() []string {
 		if slices.Contains(service.Attributes, singleRegionAttribute) {
 			continue
 		}
-		instances := v.listInstanceRouters(ids.Service(service.Id))
-		routers := slices.Concat(instances...)
+		instances := v.listInstances(ids.Service(service.Id))
+		routers := listAllRouters(instances)
 		hasRegion := slices.ContainsFunc(routers, func(router ids.Router) bool { return t.Routers[router].Region != "" })
 		if region := t.findCommonRegion(routers); region != "" {
 			services[region] = append(services[region], service.Name)
 		} else if hasRegion && len(instances) == 1 {
 			singleHosted = append(singleHosted, service.Name)
+		} else if region := findHostRegion(instances); region != "" {
+			services[region] = append(services[region], service.Name)
 		}
 	}
 	var hostWarnings []string

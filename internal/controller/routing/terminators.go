@@ -41,6 +41,7 @@ type terminator struct {
 	isUnhealthy bool
 	// targetProtocol is Presence.target_protocol.
 	targetProtocol string
+	location       HostLocation
 }
 
 // listener is shared by the terminators that make the same claim.
@@ -139,6 +140,8 @@ func checkPresence(presence *wirev1.Presence, terminatorCount int) error {
 		return apierror.New(apierror.InvalidArgument, "terminator ignored: instance=%q lacks an ID or has an oversized key", presence.Instance)
 	case len(presence.TargetProtocol) > maxProtocolLength:
 		return apierror.New(apierror.InvalidArgument, "terminator ignored: instance=%q has target_protocol=%.16q", presence.Instance, presence.TargetProtocol)
+	case len(presence.HostRegion) > maxInstanceLength || !utf8.ValidString(presence.HostRegion):
+		return apierror.New(apierror.InvalidArgument, "terminator ignored: instance=%q has host_region=%.64q", presence.Instance, presence.HostRegion)
 	case terminatorCount >= maxTerminatorCount:
 		return apierror.New(apierror.InvalidArgument, "terminator ignored: terminator_count=%d limit=%d", terminatorCount, maxTerminatorCount)
 	}
@@ -155,7 +158,7 @@ func (n *Network) putTerminator(router *routerState, key terminatorKey, presence
 	}
 	added := &terminator{
 		key: key, listener: service.listeners[claim], router: router, instance: presence.Instance, isDraining: presence.IsDraining, isUnhealthy: presence.IsUnhealthy,
-		targetProtocol: presence.TargetProtocol,
+		targetProtocol: presence.TargetProtocol, location: HostLocation{presence.HostRegion, presence.DistanceTier},
 	}
 	switch existing := router.terminators[key]; {
 	case existing == nil:

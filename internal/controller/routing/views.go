@@ -25,10 +25,11 @@ type RouterStatus struct {
 	// Address is the last one that the router announced.
 	Address string
 	// Version is the release that it announced with Address.
-	Version      string
-	Incarnation  ids.Incarnation
-	CircuitCount uint32
-	DeviceCount  uint32
+	Version     string
+	Incarnation ids.Incarnation
+	// CircuitCount includes IngressCircuitCount, and the circuits in transit.
+	CircuitCount, IngressCircuitCount uint32
+	DeviceCount                       uint32
 	// CPUPercent and QueueDelayMs are 0 unless Connected.
 	CPUPercent, QueueDelayMs uint32
 	// DuplicateAddress is that of a second process with the router's key, which the gateway has recently refused.
@@ -57,6 +58,13 @@ type TerminatorStatus struct {
 	Provisional bool
 	// TargetProtocol is the only protocol that an identity's listener serves, or "".
 	TargetProtocol string
+	Location       HostLocation
+}
+
+// HostLocation holds the host_region and the distance_tier of a bind. Each is zero if the host or the router sent none.
+type HostLocation struct {
+	Region       string
+	DistanceTier uint32
 }
 
 // ListRouters is sorted by ID.
@@ -73,6 +81,7 @@ func (n *Network) ListRouters() []RouterStatus {
 		load := router.load.Load()
 		if status.Alive {
 			status.CircuitCount, status.DeviceCount = load.GetCircuitCount()+transitCounts[router.id], load.GetDeviceCount()
+			status.IngressCircuitCount = load.GetCircuitCount()
 		}
 		if status.Connected {
 			status.Silence = n.readClock().Sub(router.reporter.readLastHeard())
@@ -141,6 +150,7 @@ func (n *Network) ListTerminators(state *decision.State) (statuses []TerminatorS
 					Allowed:        state.Allows(&access),
 					Provisional:    claim.Host != 0 && !state.Snapshot.HasTerminatorRecord(claim.Service, claim.Host, id, announced.instance),
 					TargetProtocol: announced.targetProtocol,
+					Location:       announced.location,
 				})
 			}
 		}

@@ -97,6 +97,9 @@ func (d *Device) relayBind(now clock.Instant, requestID uint64, request *wirev1.
 	if len(request.Instance) > maxNameLength || !utf8.ValidString(request.Instance) {
 		return apierror.New(apierror.InvalidArgument, "instance must be UTF-8 with length=%d at most %d", len(request.Instance), maxNameLength)
 	}
+	if len(request.HostRegion) > maxNameLength || !utf8.ValidString(request.HostRegion) {
+		return apierror.New(apierror.InvalidArgument, "host_region must be UTF-8 with length=%d at most %d", len(request.HostRegion), maxNameLength)
+	}
 	if name := request.TargetProtocol; name != "" && name != address.TCP && name != address.UDP {
 		return apierror.New(apierror.InvalidArgument, "target_protocol=%.16q, expected tcp, udp or none", name)
 	}
@@ -117,7 +120,7 @@ func (d *Device) relayBind(now clock.Instant, requestID uint64, request *wirev1.
 			failure = apierror.ToProto(d.server.egress.Bind(now, host, &wirev1.Presence{
 				ServiceId: grant.ServiceId, HostId: d.identity.IdentityId, HostKey: d.identity.PublicKey, Instance: request.Instance,
 				Binding: request.Binding, Online: true, IsUnhealthy: request.IsUnhealthy, HandshakeKey: request.HandshakeKey, Proof: request.Proof,
-				TargetProtocol: request.TargetProtocol,
+				TargetProtocol: request.TargetProtocol, HostRegion: request.HostRegion, DistanceTier: request.DistanceTier,
 			}, grant))
 			if failure == nil {
 				d.server.ingress.HandleBind(now, ids.Service(grant.ServiceId), ids.Binding(request.Binding))
