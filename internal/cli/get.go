@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"strings"
@@ -19,6 +20,8 @@ type listing struct {
 	Index     uint64           `json:"index"`
 	Items     []json.Marshaler `json:"items"`
 	Truncated bool             `json:"truncated,omitempty"`
+	// MissingOwners is as in ListCircuitsResponse.
+	MissingOwners []string `json:"missing_owners,omitempty"`
 
 	// formatRow returns the table cells of Items[index].
 	formatRow func(index int) []any
@@ -79,6 +82,10 @@ func (a *application) newGetCommand() *cobra.Command {
 			result, err := kind.list(ctx, api, request)
 			if err != nil {
 				return err
+			}
+			if isNameFound := request.Name != "" && len(result.Items) > 0; len(result.MissingOwners) > 0 && !isNameFound {
+				return cmp.Or[error](a.printListing(result, kind.header), apierror.New(apierror.Unavailable,
+					"the list is incomplete, because these controllers may own more circuits: %s", strings.Join(result.MissingOwners, ", ")))
 			}
 			if request.Name != "" && request.router == "" && len(result.Items) == 0 {
 				return apierror.New(apierror.NotFound, "%s %.256q does not exist", kind.singular, request.Name).WithIndex(result.Index)

@@ -173,9 +173,11 @@ func listLinks(ctx context.Context, api *apiclient.Client, request listRequest) 
 
 func listCircuits(ctx context.Context, api *apiclient.Client, request listRequest) (listing, error) {
 	response, err := api.ListCircuits(ctx, request.ListRuntimeRequest)
-	return newListing(response.GetIndex(), response.GetCircuits(), func(circuit *apiv1.CircuitStatus) []any {
+	result := newListing(response.GetIndex(), response.GetCircuits(), func(circuit *apiv1.CircuitStatus) []any {
 		return []any{circuit.Id, circuit.Service, circuit.Identity, circuit.Owner, circuit.Epoch, formatPath(circuit.Path)}
-	}).withTruncated(response.GetTruncated()), err
+	}).withTruncated(response.GetTruncated())
+	result.MissingOwners = response.GetMissingOwners()
+	return result, err
 }
 
 // formatRole returns "" for an identity with no role.

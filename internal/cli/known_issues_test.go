@@ -6,14 +6,12 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
-	"os"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/api/apicodec"
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
@@ -31,44 +29,24 @@ func requireValue[Value any](value Value, err error) Value {
 // fakeController is at index 4, and has no quorum except for ResolveRequest.
 type fakeController struct {
 	apiv1connect.UnimplementedConfigServiceHandler
-	apiv1connect.UnimplementedClusterServiceHandler
 	// writeError answers Apply.
 	writeError apierror.Code
-	// refusalDelay precedes the answer to Apply and to ListServices.
-	refusalDelay time.Duration
 
 	t            *testing.T
 	identityFile string
-	readCount    atomic.Int64
 	// lastSource is the source of the last object that Apply has received.
 	lastSource atomic.Pointer[string]
-}
-
-type fakeDeviceService struct {
-	apiv1connect.UnimplementedDeviceServiceHandler
-	controller *fakeController
-}
-
-func (f fakeDeviceService) ListServices(context.Context, *apiv1.ListServicesRequest) (*apiv1.ListServicesResponse, error) {
-	f.controller.readCount.Add(1)
-	time.Sleep(f.controller.refusalDelay)
-	return nil, apicodec.EncodeError(apierror.NoQuorum)
 }
 
 func (f *fakeController) Apply(_ context.Context, request *apiv1.ApplyRequest) (*apiv1.ApplyResponse, error) {
 	if puts := request.Transaction.GetPuts(); len(puts) > 0 {
 		f.lastSource.Store(&puts[len(puts)-1].Source)
 	}
-	time.Sleep(f.refusalDelay)
 	return nil, apicodec.EncodeError(f.writeError)
 }
 
 func (f *fakeController) ResolveRequest(context.Context, *apiv1.ResolveRequestRequest) (*apiv1.ResolveRequestResponse, error) {
 	return &apiv1.ResolveRequestResponse{Index: 4, Error: apierror.ToProto(apierror.New(apierror.Conflict, "%s: refused", *f.lastSource.Load()))}, nil
-}
-
-func (f *fakeController) GetStatus(context.Context, *apiv1.GetStatusRequest) (*apiv1.ClusterStatus, error) {
-	return &apiv1.ClusterStatus{Index: 4}, nil
 }
 
 // startServer also creates f.identityFile.
@@ -77,8 +55,6 @@ func (f *fakeController) startServer(t *testing.T) {
 	listener, mux := requireValue(net.Listen("tcp", "127.0.0.1:0")), http.NewServeMux()
 	mux.HandleFunc("/healthz", func(http.ResponseWriter, *http.Request) {})
 	mux.Handle(apiv1connect.NewConfigServiceHandler(f))
-	mux.Handle(apiv1connect.NewClusterServiceHandler(f))
-	mux.Handle(apiv1connect.NewDeviceServiceHandler(fakeDeviceService{controller: f}))
 	credentials.Controllers = []string{listener.Addr().String()}
 	f.t, f.identityFile = t, filepath.Join(t.TempDir(), "admin.pem")
 	if err := requireValue(credentials.IssueCredentials(pki.RoleIdentity, 1, "admin", pki.GenerateKey(), time.Now())).Save(f.identityFile); err != nil {
@@ -103,56 +79,4 @@ func (f *fakeController) runUntilOutput(expected string, arguments ...string) (s
 	}
 	f.t.Fatalf("%q: output = %q, expected %q", arguments, &output, expected)
 	return "", 0
-}
-
-func (f *fakeController) saveIndex(index uint64) {
-	api := requireValue(apiclient.Open(f.identityFile, apiclient.Options{}))
-	defer api.Close()
-	api.ObserveIndex(index)
-}
-
-func (f *fakeController) damageStateFiles() {
-	for _, suffix := range []string{".state", ".state.copy"} {
-		if err := os.Truncate(f.identityFile+suffix, 10); err != nil {
-			f.t.Fatal(err)
-		}
-	}
-}
-
-// See journal/bugs/index-falls-for-one-identity-file.md.
-func TestKnownIssueDamagedStateAndCopyLowerIndex(t *testing.T) {
-	f := &fakeController{}
-	f.startServer(t)
-	f.saveIndex(9)
-	clusterID := requireValue(pki.LoadCredentials(f.identityFile)).ClusterID
-	f.runUntilOutput(`"index": 9`, "cluster", "status", "-o", "json")
-	// The SDK starts at the result of LoadIndex.
-	if index := apiclient.LoadIndex(f.identityFile, clusterID); index != 9 {
-		t.Fatalf("index = %d before the damage, expected 9", index)
-	}
-	f.damageStateFiles()
-	index := apiclient.LoadIndex(f.identityFile, clusterID)
-	if index >= 9 {
-		t.Fatalf("the known issue no longer shows: LoadIndex = %d", index)
-	}
-	f.runUntilOutput(`"index": 4`, "cluster", "status", "-o", "json")
-	t.Skipf("expected failure: after index 9, the SDK starts at index %d and the status has index 4", index)
-}
-
-// The delays are lower bounds, so a busy machine only adds to the duration. See journal/bugs/index-falls-for-one-identity-file.md.
-func TestKnownIssueDamagedStateAndCopyDelayRefusalOfWrite(t *testing.T) {
-	f := &fakeController{writeError: apierror.NoQuorum, refusalDelay: 550 * time.Millisecond}
-	f.startServer(t)
-	f.saveIndex(9)
-	write := []string{"delete", "service", "wms"}
-	if f.runUntilOutput("NO_QUORUM", write...); f.readCount.Load() > 0 {
-		t.Fatal("a read precedes the write before the damage")
-	}
-	f.damageStateFiles()
-	for range 20 {
-		if _, duration := f.runUntilOutput("NO_QUORUM", write...); f.readCount.Load() > 0 && duration > time.Second {
-			t.Skipf("expected failure: a refused read precedes the write, whose refusal takes %s", duration)
-		}
-	}
-	t.Error("the known issue no longer shows")
 }

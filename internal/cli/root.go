@@ -196,10 +196,12 @@ func (a *application) withClient(run clientRunFunc) func(*cobra.Command, []strin
 		if err != nil {
 			return err
 		}
-		api.RestoreIndex(command.Context())
+		api.StartRestoringIndex(command.Context())
 		stopRenewals := a.startRenewals(command.Context(), api)
 		err = run(command.Context(), api, arguments)
 		if stopRenewals(); err == nil {
+			// The next command repeats a restoration that has failed.
+			_ = api.AwaitIndex()
 			a.renewIfDue(command.Context(), api)
 		}
 		// A local failure must not turn an acknowledged write into a nonzero exit code.

@@ -19,6 +19,7 @@ func (a *application) newStatusCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "status", Short: "Show members, failure tolerance and the time left until logins stop", Args: cobra.NoArgs,
 		RunE: a.withClient(func(ctx context.Context, api *apiclient.Client, _ []string) error {
+			lostIndexError := api.AwaitIndex()
 			seenIndex := api.Index()
 			verdicts := make(chan *apiv1.Verdict, 1)
 			go func() {
@@ -33,7 +34,10 @@ func (a *application) newStatusCommand() *cobra.Command {
 			defer a.refreshControllers(ctx, api)
 			status.Network = judgeStranded(status, <-verdicts)
 			// The status must work when every reachable controller is behind. Each member's row has its own index.
-			if status.Index < seenIndex {
+			if lostIndexError != nil {
+				status.Warnings = append(status.Warnings, lostIndexError.Error())
+				status.Index, status.IsIndexUnknown = 0, true
+			} else if status.Index < seenIndex {
 				status.Warnings = append(status.Warnings, fmt.Sprintf("controller %s is at index=%d, behind index=%d, which this identity file has seen", status.Controller, status.Index, seenIndex))
 				status.Index = seenIndex
 			}
@@ -44,7 +48,11 @@ func (a *application) newStatusCommand() *cobra.Command {
 }
 
 func writeStatus(text *output.Text, status *apiv1.ClusterStatus) {
-	text.WriteLine("Cluster:            %s (epoch %d, index %d, term %d)", status.ClusterId, status.ClusterEpoch, status.Index, status.Term)
+	index := fmt.Sprint(status.Index)
+	if status.IsIndexUnknown {
+		index = "unknown"
+	}
+	text.WriteLine("Cluster:            %s (epoch %d, index %s, term %d)", status.ClusterId, status.ClusterEpoch, index, status.Term)
 	text.WriteLine("Leader:             %s", cmp.Or(status.Leader, "none"))
 	if status.Quorum {
 		text.WriteLine("Writes:             accepted")

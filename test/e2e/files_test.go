@@ -151,7 +151,13 @@ func TestDamagedStateAndCopyDoNotLowerIndex(t *testing.T) {
 		requireNoError(t, os.WriteFile(c.AdminIdentity+suffix, nil, 0o600))
 	}
 	killNodes(c.Controllers[1:]...)
-	c.runAsAdmin("cluster", "status").requireExit(0)
+	status := decodeOutput[struct {
+		Index          uint64 `json:"index"`
+		IsIndexUnknown bool   `json:"is_index_unknown"`
+	}](c.runAsAdmin("cluster", "status"))
+	if status.Index != 0 || !status.IsIndexUnknown {
+		t.Errorf("status = %+v, expected an unknown index", status)
+	}
 	c.runAsAdmin("login").requireExit(0)
 	c.runAsAdmin("block", "scanner").requireExit(0)
 	c.runAsAdmin("backup", "--out", c.resolvePath("backup")).requireExit(0)

@@ -18,6 +18,8 @@ import (
 const (
 	auditRetryInterval = time.Second
 	mergedBatchLength  = 1024
+	// auditOutageTimeout is how long ReadAudit follows with no stream. It outlasts a change of network, or a restart.
+	auditOutageTimeout = 30 * time.Second
 )
 
 // AuditHandlers receive the output of ReadAudit, serially. Only HandleEvents is required.
@@ -47,6 +49,9 @@ type auditSource struct {
 	// isOpening holds from addSources until the first update.
 	isOpening   bool
 	isConnected bool
+	// denial is set while a controller that has served a stream refuses the next one.
+	hasServed bool
+	denial    error
 	// isReadingStored holds from the first batch until the end of the stored events.
 	isReadingStored bool
 	// pending holds the stored events that are received and not yet merged.
@@ -74,7 +79,7 @@ type auditMerge struct {
 
 // ReadAudit merges the stored events of all reachable controllers in the order of time, and then
 // delivers new ones as they arrive. It omits duplicates. If it follows, it also reads controllers that join, and returns when ctx ends, a
-// handler fails or no controller is left.
+// handler fails, a denial has ended the last stream, or it has had no stream for auditOutageTimeout.
 func (c *Client) ReadAudit(ctx context.Context, request *apiv1.ReadAuditRequest, handlers AuditHandlers) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -228,6 +233,9 @@ func (m *auditMerge) applyUpdate(source *auditSource, update auditUpdate) []*api
 	source.isReadingStored = source.isReadingStored && batch != nil && batch.Sequence == 0
 	wasOpening := source.isOpening
 	source.isOpening = false
+	if source.denial = nil; source.hasServed && isDenial(update.err) {
+		source.denial = update.err
+	}
 	switch {
 	case batch == nil && (source.isConnected || wasOpening):
 		source.isConnected = false
@@ -236,7 +244,7 @@ func (m *auditMerge) applyUpdate(source *auditSource, update auditUpdate) []*api
 	case batch == nil && len(m.failures) < len(m.sources):
 		m.failures = append(m.failures, update.err)
 	case batch.GetController() != "":
-		source.isConnected = true
+		source.isConnected, source.hasServed = true, true
 		source.controller = batch.Controller
 		m.members = mergeNames(m.members, batch.Members)
 		if m.handlers.HandleGap != nil {
@@ -334,9 +342,19 @@ func (m *auditMerge) deliverNew(ctx context.Context, opened <-chan sourceUpdate,
 	for _, source := range m.sources {
 		go source.forwardUpdates(ctx, updates)
 	}
-	for len(m.listConnected()) > 0 {
+	var outageEnd <-chan time.Time
+	for {
+		if len(m.listConnected()) > 0 {
+			outageEnd = nil
+		} else if index := slices.IndexFunc(m.sources, func(source *auditSource) bool { return source.denial != nil }); index >= 0 {
+			return m.sources[index].denial
+		} else if outageEnd == nil {
+			outageEnd = time.After(auditOutageTimeout)
+		}
 		var update sourceUpdate
 		select {
+		case <-outageEnd:
+			return selectFailure(m.failures)
 		case update = <-opened:
 		case update = <-updates:
 		case current := <-members:
@@ -350,5 +368,4 @@ func (m *auditMerge) deliverNew(ctx context.Context, opened <-chan sourceUpdate,
 			return err
 		}
 	}
-	return cmp.Or(ctx.Err(), selectFailure(m.failures))
 }

@@ -15,6 +15,7 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -48,6 +49,8 @@ type Client struct {
 	addEndpoint func(address string) *endpoint
 	disconnect  context.CancelFunc
 	hasRenewed  atomic.Bool
+	// restoration runs the read of StartRestoringIndex.
+	restoration sync.WaitGroup
 }
 
 // Open returns a client for an identity file. It keeps the highest index and
@@ -144,6 +147,28 @@ func (c *Client) RestoreIndex(ctx context.Context) {
 	}
 }
 
+// StartRestoringIndex runs RestoreIndex in the background, and must precede the client's other requests.
+// Only local reads wait for it, so that it delays no write or refusal.
+func (c *Client) StartRestoringIndex(ctx context.Context) {
+	if c.state.checkIndex() != nil {
+		c.restoration.Go(func() { c.RestoreIndex(ctx) })
+	}
+}
+
+// AwaitIndex waits for StartRestoringIndex. It returns an error if Index may then be less than an index that was seen before.
+func (c *Client) AwaitIndex() error {
+	c.restoration.Wait()
+	return c.state.checkIndex()
+}
+
+// checkReadable refuses a request under policy whose index might fall.
+func (c *Client) checkReadable(policy retryPolicy) error {
+	if policy.needsQuorum || policy.acceptsLesserIndex {
+		return nil
+	}
+	return c.AwaitIndex()
+}
+
 // WithOperationID returns a context whose denials print as one in the audit log. It keeps the ID that ctx has.
 func WithOperationID(ctx context.Context) context.Context {
 	if ctx.Value(operationIDKey{}) != nil {
@@ -165,7 +190,7 @@ type indexed[Response any] interface {
 
 // callIndexed is callWithFailover, and raises the client's index to that of the answer.
 func callIndexed[Response any, Pointer indexed[Response]](ctx context.Context, c *Client, policy retryPolicy, attempt attemptFunc[Response]) (*Response, error) {
-	if err := c.state.checkIndex(); err != nil && !policy.needsQuorum && !policy.acceptsLesserIndex {
+	if err := c.checkReadable(policy); err != nil {
 		return nil, err
 	}
 	ctx = WithOperationID(ctx)
@@ -173,8 +198,7 @@ func callIndexed[Response any, Pointer indexed[Response]](ctx context.Context, c
 		ctx = c.withMinIndex(ctx)
 	}
 	response, err := callWithFailover(ctx, c.pool, policy, attempt)
-	isDenial := errors.Is(err, apierror.PermissionDenied) || errors.Is(err, apierror.Unauthenticated)
-	if isDenial && (policy == readPolicy || policy == loginPolicy) && getOutcomeIndex(err) != 0 && len(c.pool.listEndpoints()) > 1 {
+	if isDenial(err) && (policy == readPolicy || policy == loginPolicy) && getOutcomeIndex(err) != 0 && len(c.pool.listEndpoints()) > 1 {
 		// The controller may be behind the grant.
 		if responses, _ := gatherIndexed[Response, Pointer](ctx, c, policy, attempt); len(responses) > 0 && Pointer(responses[0]).GetIndex() > getOutcomeIndex(err) {
 			response, err = responses[0], nil
@@ -184,9 +208,13 @@ func callIndexed[Response any, Pointer indexed[Response]](ctx context.Context, c
 	return response, err
 }
 
+func isDenial(err error) bool {
+	return errors.Is(err, apierror.PermissionDenied) || errors.Is(err, apierror.Unauthenticated)
+}
+
 // gatherIndexed is gatherResponses with the greatest index first. An error from a still greater index, such as NOT_FOUND, overrides them all.
 func gatherIndexed[Response any, Pointer indexed[Response]](ctx context.Context, c *Client, policy retryPolicy, attempt attemptFunc[Response]) ([]*Response, error) {
-	if err := c.state.checkIndex(); err != nil && !policy.needsQuorum && !policy.acceptsLesserIndex {
+	if err := c.checkReadable(policy); err != nil {
 		return nil, err
 	}
 	responses, failures := gatherOutcomes(ctx, c.pool, policy, attempt)

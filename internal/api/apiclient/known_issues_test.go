@@ -3,7 +3,6 @@ package apiclient
 import (
 	"testing"
 
-	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -21,33 +20,6 @@ func TestKnownIssueClosedCircuitIsListedUntilIngressReplacesOwner(t *testing.T) 
 		if response, _ := c.ListCircuits(t.Context(), &apiv1.ListRuntimeRequest{}); response.GetIndex() == 13 && len(response.Circuits) == 1 {
 			t.Skip("expected failure: a circuit is listed whose end the ingress has reported to no controller")
 		}
-	}
-	t.Error("the known issue no longer shows")
-}
-
-// The owner is behind, and so does not know that the reader is an admin.
-func TestKnownIssueCircuitsOfOwnerThatRefusesReaderAreOmitted(t *testing.T) {
-	fakes, identityFile := startFakes(t, 2)
-	for index, fake := range fakes {
-		fake.status.Index, fake.ingresses = []uint64{9, 13}[index], []*apiv1.IngressEpoch{{Id: "1-a", Epoch: 4, Online: true}}
-	}
-	fakes[0].circuits = []*apiv1.CircuitStatus{{Id: "1-a-1", Epoch: 4}}
-	c := openClient(t, identityFile)
-	// A busy machine may miss one answer.
-	isEverListed := func(circuitCount int) bool {
-		for range 100 {
-			if response, _ := c.ListCircuits(t.Context(), &apiv1.ListRuntimeRequest{}); response.GetIndex() == 13 && len(response.Circuits) == circuitCount && !response.Truncated {
-				return true
-			}
-		}
-		return false
-	}
-	if !isEverListed(1) {
-		t.Fatal("the circuit is not listed before the refusal")
-	}
-	fakes[0].circuitsError.Store(apierror.New(apierror.PermissionDenied, "the identity has no role"))
-	if isEverListed(0) {
-		t.Skip("expected failure: the list omits an open circuit, and has no error")
 	}
 	t.Error("the known issue no longer shows")
 }

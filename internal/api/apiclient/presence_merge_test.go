@@ -120,17 +120,12 @@ func TestCircuitsCountOnlyAtLatestEpochOfOnlineIngress(t *testing.T) {
 		"client at the owner's index":   {newEpoch(4, false), newEpoch(5, true), 9, 0, remaining},
 		"offline ingress":               {newEpoch(4, false), newEpoch(4, false), 9, 0, remaining},
 		"restarted ingress":             {newEpoch(4, false), &apiv1.IngressEpoch{Id: "1-c", Epoch: 1, Online: true}, 9, 0, remaining},
-		"owner of v0.4.0":               {nil, newEpoch(4, false), 13, 0, all},
-		"former owner of v0.4.0":        {nil, newEpoch(5, true), 13, 0, remaining},
 		"outdated records fill a limit": {newEpoch(4, true), newEpoch(5, true), 13, 2, remaining},
 	} {
 		t.Run(name, func(t *testing.T) {
 			fakes, identityFile := startFakes(t, 2)
 			owner, other := fakes[0], fakes[1]
 			owner.status.Index, owner.ingresses = 9, []*apiv1.IngressEpoch{testCase.atOwner, {Id: "2-b", Epoch: 4, Online: true}}
-			if testCase.atOwner == nil {
-				owner.ingresses = nil
-			}
 			other.status.Index, other.ingresses = 13, []*apiv1.IngressEpoch{testCase.atOther}
 			for _, id := range all {
 				owner.circuits = append(owner.circuits, &apiv1.CircuitStatus{Id: id, Epoch: 4})

@@ -160,7 +160,10 @@ func (s *Server) ListCircuits(ctx context.Context, request *apiv1.ListRuntimeReq
 		return nil, err
 	}
 	snapshot, owner := view.Snapshot, view.Controller()
-	response := &apiv1.ListCircuitsResponse{Index: snapshot.Index()}
+	response := &apiv1.ListCircuitsResponse{Index: snapshot.Index(), Controller: owner}
+	for member := range snapshot.Controllers() {
+		response.Members = append(response.Members, member.Name)
+	}
 	for circuit := range s.Gateway.Circuits() {
 		id := circuit.ID.String()
 		if request.Name != "" && id != request.Name || uint64(circuit.Epoch) < request.MinEpochs[ids.GetCircuitPrefix(id)] {
@@ -178,6 +181,7 @@ func (s *Server) ListCircuits(ctx context.Context, request *apiv1.ListRuntimeReq
 		response.Ingresses = append(response.Ingresses, &apiv1.IngressEpoch{
 			Id:    ids.GetCircuitPrefix(ids.Circuit{Ingress: ingress.Router, Incarnation: ingress.Incarnation}.String()),
 			Epoch: uint64(ingress.Epoch), Online: !ingress.IsPending && view.MayBeRunning(ingress.Router, ingress.Incarnation),
+			IsOwned: ingress.IsOwned, CircuitCount: view.Routers[ingress.Router].IngressCircuitCount,
 		})
 	}
 	return response, nil

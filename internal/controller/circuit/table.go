@@ -37,7 +37,9 @@ type Table struct {
 	ingress     ids.Router
 	incarnation ids.Incarnation
 	// epoch never decreases.
-	epoch   ids.Epoch
+	epoch ids.Epoch
+	// isOwned says that the ingress has sent a report at epoch.
+	isOwned bool
 	records recordSet
 	// digest is the sum of protocol.HashCircuit over records.
 	digest uint64
@@ -61,6 +63,9 @@ func (t *Table) Incarnation() ids.Incarnation { return t.incarnation }
 
 // Epoch returns the ownership epoch of every record.
 func (t *Table) Epoch() ids.Epoch { return t.epoch }
+
+// IsOwned reports whether the ingress has chosen this controller as its owner at Epoch.
+func (t *Table) IsOwned() bool { return t.isOwned }
 
 // Len returns the number of records.
 func (t *Table) Len() int { return t.records.count() }
@@ -112,6 +117,7 @@ func (t *Table) Apply(report *wirev1.CircuitReport, judge Judge) (Outcome, error
 		return Outcome{IsDigestWrong: true}, nil
 	}
 	t.AdvanceEpoch(ids.Epoch(report.Epoch))
+	t.isOwned = true
 	var outcome Outcome
 	for _, reported := range report.Circuits {
 		entry := t.records.find(reported.Sequence)

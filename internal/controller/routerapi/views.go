@@ -60,6 +60,8 @@ type IngressEpoch struct {
 	Epoch       ids.Epoch
 	// IsPending means that the ingress has connected again, and has stated no epoch since.
 	IsPending bool
+	// IsOwned means that this controller is the owner at Epoch.
+	IsOwned bool
 }
 
 // ListIngressEpochs has an element for each ingress of Circuits, and for those whose circuits have another owner.
@@ -67,7 +69,7 @@ func (g *Gateway) ListIngressEpochs() (epochs []IngressEpoch) {
 	for _, router := range g.listIngresses() {
 		router.mutex.Lock()
 		conn := router.conn.Load()
-		epochs = append(epochs, IngressEpoch{router.id, router.table.Incarnation(), router.table.Epoch(), conn != nil && !conn.hasStatedEpoch})
+		epochs = append(epochs, IngressEpoch{router.id, router.table.Incarnation(), router.table.Epoch(), conn != nil && !conn.hasStatedEpoch, router.table.IsOwned()})
 		router.mutex.Unlock()
 	}
 	return epochs
