@@ -33,7 +33,8 @@ type convertFlags struct {
 func (a *application) newConvertCommand() *cobra.Command {
 	var f convertFlags
 	command := &cobra.Command{
-		Use: "convert --config FILE --confirm", Short: "Convert a stopped controller's data from a release before v0.4.1", Long: convertHelp, Args: cobra.NoArgs,
+		Use: "convert --config FILE --confirm", Short: "Convert a stopped controller's data from a release before v0.4.1",
+		Long: convertHelp, Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			isJoin := command.Flags().Changed("join")
 			if !f.isConfirmed && !f.isDryRun {
@@ -54,11 +55,14 @@ func (a *application) newConvertCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	addRequiredString(command, &f.configFile, "config", "the controller's config `FILE`")
-	flags.StringVar(&f.backupFile, "backup", "", "a backup `FILE` from just before the stop, which shows the configuration that was served")
-	flags.StringSliceVar(&f.dropped, "dropped", nil, "the conditional writes that the served configuration lacked: all, none or `INDEXES`")
+	flags.StringVar(&f.backupFile, "backup", "",
+		"a backup `FILE` from just before the stop, which shows the configuration that was served")
+	flags.StringSliceVar(&f.dropped, "dropped", nil,
+		"the conditional writes that the served configuration lacked: all, none or `INDEXES`")
 	flags.StringSliceVar(&f.repeated, "repeat", nil, "`INDEXES` of missing writes to apply although they may undo later ones")
 	flags.StringSliceVar(&f.skipped, "skip", nil, "`INDEXES` of missing writes to omit")
-	flags.StringVar(&f.fingerprint, "join", "", "prepare this controller to copy the data of the one whose conversion printed `FINGERPRINT`")
+	flags.StringVar(&f.fingerprint, "join", "",
+		"prepare this controller to copy the data of the one whose conversion printed `FINGERPRINT`")
 	flags.BoolVar(&f.isForced, "force", false, "with --join, discard writes that the converted controller lacks")
 	flags.BoolVar(&f.isDryRun, "dry-run", false, "check, and change nothing")
 	flags.BoolVar(&f.isConfirmed, "confirm", false, "attest that all controllers are off, and convert")
@@ -116,7 +120,8 @@ func (a *application) convertController(config nodeconfig.Controller, f convertF
 		for _, write := range report.MissingWrites {
 			text.WriteLine("Missing write %s", write.String())
 		}
-		summary := fmt.Sprintf("%s at index %d, as the only voter of cluster epoch %d.", config.DataDirectory, report.Index, report.Epoch)
+		summary := fmt.Sprintf("%s at index %d, as the only voter of cluster epoch %d.", config.DataDirectory, report.Index,
+			report.Epoch)
 		switch {
 		case f.isDryRun:
 			text.WriteLine("Would convert %s", summary)
@@ -138,5 +143,6 @@ func (a *application) joinConversion(config nodeconfig.Controller, f convertFlag
 	if f.isDryRun {
 		return a.writeSummary(document, "%s can join the converted controller.", config.DataDirectory)
 	}
-	return a.writeSummary(document, "Prepared %s. At its start, the controller copies the converted data.", config.DataDirectory)
+	return a.writeSummary(document, "Prepared %s. At its start, the controller copies the converted data.",
+		config.DataDirectory)
 }

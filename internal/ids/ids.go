@@ -24,8 +24,8 @@ type (
 	Binding uint64
 )
 
-// UnresolvedIdentity is the identity_id of a pending block of a name. It is not 0, because a
-// v0.4.0 node would take that for the host of every terminator that a router hosts itself.
+// UnresolvedIdentity is the identity_id of a pending block of a name. It is not 0, which
+// stands for the host of every terminator that a router hosts itself.
 const UnresolvedIdentity Identity = 1<<32 - 1
 
 // Circuit is unique without coordination, because its ingress names it.

@@ -1,3 +1,5 @@
+Superseded by [the offline conversion](../offline-conversion.md).
+
 # During the upgrade, a block of a renumbered identity holds at one release only (partly fixed)
 
 **Found by** a model reviewing the upgrade, with real processes.

@@ -1,3 +1,5 @@
+What this says of the upgrade is superseded by [the offline conversion](../offline-conversion.md).
+
 # A restart erased an acknowledged conditional write
 
 **Found by** a model testing the log, from reading the store and then with real processes.

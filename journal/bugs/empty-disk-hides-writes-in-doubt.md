@@ -1,3 +1,5 @@
+Superseded by [the offline conversion](../offline-conversion.md).
+
 # An upgrade onto empty disks named no write in doubt
 
 **Found by** a model testing the operator's tools, from reading the code. Another reproduced it with real processes.

@@ -1,3 +1,5 @@
+What this leaves open is closed by [the offline conversion](../offline-conversion.md#old-commands-and-exports).
+
 # An export restored a provider's key and a person's groups
 
 **Found by** a model testing the operator's tools. After `apply` of an old export, a withdrawn OIDC key verified again and the current one did not. A deleted person came back with the attributes of a group that she had left.

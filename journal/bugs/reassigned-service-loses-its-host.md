@@ -1,3 +1,5 @@
+Superseded by [the offline conversion](../offline-conversion.md).
+
 # A recreated service lost its host at the end of the upgrade
 
 **Found by** a model reviewing the [reassignment of service IDs](upgrade-renumbers-services.md), with real processes. No release had it.

@@ -1,3 +1,5 @@
+Superseded by [the offline conversion](../offline-conversion.md).
+
 # After a return to v0.4.0, the upgrade reported no write in doubt
 
 **Found by** a model testing the operator's tools, with real processes.

@@ -1,3 +1,5 @@
+Superseded by [the offline conversion](../offline-conversion.md).
+
 # An upgrade stopped the writes of controllers whose objects were equal
 
 **Found by** a model testing upgrades, from reading the store and then with real processes.

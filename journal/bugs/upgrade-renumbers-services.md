@@ -1,3 +1,5 @@
+Superseded by [the offline conversion](../offline-conversion.md).
+
 # The upgrade renumbered services, and a device reached one that no policy granted it
 
 **Found by** a model testing the operator's tools, with real processes.

@@ -1,3 +1,5 @@
+The watch and the file `late-writes` are superseded: [every controller audits each write](../audit-at-apply.md).
+
 # A write event named the request, not the change
 
 **Found by:** A model testing the access log and the operator's diagnostics.

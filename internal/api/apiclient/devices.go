@@ -29,11 +29,6 @@ func (t presenceTable) addDevice(device *apiv1.DeviceStatus) {
 	}
 }
 
-// findDevice returns nil if no controller has listed key. One of v0.4.0 reports no key prefix.
-func (t presenceTable) findDevice(key deviceKey) *apiv1.DeviceStatus {
-	return cmp.Or(t[key], t[deviceKey{name: key.name}])
-}
-
 // ListDevices returns up to request.Limit identities of one snapshot, or all if that is 0. Each has
 // the newest presence that a reachable controller knows.
 func (c *Client) ListDevices(ctx context.Context, request *apiv1.ListDevicesRequest) (*apiv1.ListDevicesResponse, error) {
@@ -56,7 +51,7 @@ func (c *Client) ListDevices(ctx context.Context, request *apiv1.ListDevicesRequ
 	slices.SortFunc(pages.keys, func(a, b deviceKey) int { return strings.Compare(a.name, b.name) })
 	response := &apiv1.ListDevicesResponse{Index: pages.index, Truncated: pages.lastName != ""}
 	for _, key := range pages.keys {
-		if device := pages.presence.findDevice(key); device != nil {
+		if device := pages.presence[key]; device != nil {
 			response.Devices = append(response.Devices, device)
 		} else if request.Router == "" {
 			response.Devices = append(response.Devices, &apiv1.DeviceStatus{Name: key.name, KeyPrefix: key.keyPrefix})

@@ -42,12 +42,14 @@ func ExcludeOlderControllers(request *apiv1.ApplyRequest) {
 	request.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, findFieldNumber(request, "transaction"), protowire.BytesType), guardCount))
 }
 
-// ExplainOlderController returns err, or a clearer error if it is the refusal that ExcludeOlderControllers causes at address.
+// ExplainOlderController returns err, or a clearer error if it is the refusal that
+// ExcludeOlderControllers causes at address.
 func ExplainOlderController(err error, address string) error {
 	guardCount := findFieldNumber(&apiv1.Transaction{}, "guard_count")
 	if err == nil || !strings.Contains(err.Error(), describeUnknownField("Transaction", guardCount)) {
 		return err
 	}
-	return apierror.New(apierror.Unavailable, "controller %s is older than v0.4.1, and this command writes to no such controller: "+
-		"see `holdfast controller convert --help`", address)
+	return apierror.New(apierror.Unavailable,
+		"controller %s is older than v0.4.1, and this command writes to no such controller: "+
+			"see `holdfast controller convert --help`", address)
 }

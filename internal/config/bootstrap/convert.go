@@ -22,7 +22,8 @@ func Convert(config nodeconfig.Controller, backup io.Reader, options conversion.
 				return err
 			}
 			if info.ClusterID != clusterID {
-				return apierror.New(apierror.InvalidArgument, "the backup is of cluster_id=%s, but the credentials of cluster_id=%s", info.ClusterID, clusterID)
+				return apierror.New(apierror.InvalidArgument,
+					"the backup is of cluster_id=%s, but the credentials of cluster_id=%s", info.ClusterID, clusterID)
 			}
 			options.Backup = &conversion.Backup{Index: info.Index, StateHash: served.StateHash()}
 		}

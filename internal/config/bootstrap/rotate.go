@@ -112,7 +112,7 @@ const renewalPollInterval = time.Second
 func newUnrenewedError(unrenewed *apiv1.ListUnrenewedResponse) error {
 	joinNames := func(names []string) string { return cmp.Or(strings.Join(names, ", "), "none") }
 	err := apierror.New(apierror.Conflict, "controller_count=%d, identity_count=%d and router_count=%d have not renewed since rotate-ca, and would be locked out. "+
-		"Bring them online, block or delete them, or pass --force. Restart those that run v0.4.0.\nIdentities: %s\nRouters: %s",
+		"Bring them online, block or delete them, or pass --force.\nIdentities: %s\nRouters: %s",
 		len(unrenewed.Controllers), len(unrenewed.Identities), len(unrenewed.Routers), joinNames(unrenewed.Identities), joinNames(unrenewed.Routers))
 	if len(unrenewed.Controllers) > 0 {
 		err.Message += "\nControllers: " + joinNames(unrenewed.Controllers) + " (if one runs and this machine reaches it, repeat rotate-ca)"

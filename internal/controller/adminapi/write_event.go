@@ -41,7 +41,8 @@ func describeChanges(transaction *apiv1.Transaction, changes []*apiv1.Change, ch
 	}
 	updates, hasOnlyUpdates := slices.Clip(targets), len(transaction.Puts)+len(transaction.Deletes) == 0
 	for _, change := range changes {
-		isDescribed := slices.ContainsFunc(updates, func(update string) bool { return strings.HasSuffix(update, " "+change.Name) })
+		isDescribed := slices.ContainsFunc(updates,
+			func(update string) bool { return strings.HasSuffix(update, " "+change.Name) })
 		if !isDescribed || !hasOnlyUpdates || change.After == nil {
 			targets = append(targets, describeChange(change))
 		}

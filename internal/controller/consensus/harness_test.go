@@ -44,6 +44,7 @@ type testMember struct {
 	checkpointSize               int
 	maxRevision, minPeerRevision uint32
 	store                        *store.Store
+	checkReady                   func() error
 	// applyDelay is added to each command.
 	applyDelay time.Duration
 	running    atomic.Pointer[Node]
@@ -166,7 +167,8 @@ func (m *testMember) tryStart() error {
 	m.store = store.New()
 	node, err := Start(Options{
 		DataDirectory: m.directory, Credentials: m.credentials, AdvertiseAddress: m.listener.Addr().String(),
-		StateMachine: delayedMachine{m.store, m.applyDelay}, MaxRevision: m.maxRevision, MinPeerRevision: m.minPeerRevision, MinCheckpointSize: m.checkpointSize,
+		StateMachine: delayedMachine{m.store, m.applyDelay}, MaxRevision: m.maxRevision, MinPeerRevision: m.minPeerRevision,
+		CheckReady: m.checkReady, MinCheckpointSize: m.checkpointSize,
 		Logger: slog.New(slog.NewTextHandler(logOutput, nil)).With("test", m.t.Name(), "member", m.object.Name),
 		FS: errorfs.Wrap(m.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			m.diskGate.RLock()

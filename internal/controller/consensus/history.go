@@ -26,7 +26,8 @@ type History struct {
 	directory   *storage.Directory
 	credentials *pki.Credentials
 	state       *peerv1.LogBatch
-	// entries follow the snapshot. They include those not known to be committed, because another member may have acknowledged them.
+	// entries follow the snapshot. They include those not known to be committed, because another
+	// member may have acknowledged them.
 	entries []*peerv1.Entry
 }
 
@@ -105,7 +106,8 @@ func (h *History) FindLastWrite() Position {
 	})
 }
 
-// HasDeterministicOutcomes reports whether the process that wrote the log gave each entry the outcome that a replay gives it.
+// HasDeterministicOutcomes reports whether the process that wrote the log gave each entry the
+// outcome that a replay gives it.
 func (h *History) HasDeterministicOutcomes() bool { return h.state.Base.HasDeterministicOutcomes }
 
 // IsAdmitted reports whether the member has caught up since its disk was last empty.
@@ -141,7 +143,8 @@ func (r *Replay) DraftEpoch() (*EpochDraft, error) {
 	return newEpochDraft(r.replica, r.machine, r.history.credentials, r.history.state.Metadata.Epoch.GetNumber())
 }
 
-// Replace archives the history, and stores draft, which has at least one Append. After a crash the directory holds one of the two.
+// Replace archives the history, and stores draft, which has at least one Append.
+// After a crash the directory holds one of the two.
 func (h *History) Replace(draft *EpochDraft) error {
 	if err := h.directory.Archive(h.SnapshotIndex()); err != nil {
 		return err

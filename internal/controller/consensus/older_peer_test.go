@@ -1,10 +1,12 @@
 package consensus
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 )
 
 func TestOlderPeerCountsTowardNoMajority(t *testing.T) {
@@ -31,4 +33,21 @@ func TestOlderPeerCountsTowardNoMajority(t *testing.T) {
 
 	restart(2)
 	cluster.writeIdentities(current, 1)
+}
+
+func TestJoiningMemberStopsBeforeItServesARefusedState(t *testing.T) {
+	t.Parallel()
+	cluster, refusal := newCluster(t, nil, "east"), errors.New("the state is too old")
+	added := cluster.addMember("west")
+	added.checkReady = func() error { return refusal }
+	_, err := cluster.members[0].commit("add", encodeCommand(t, store.Put(added.object)))
+	requireNoError(t, err)
+	added.start()
+	waitUntil(t, "the added member stops", func() bool {
+		if added.node().Lease().Status().Ready {
+			t.Fatal("the member is ready")
+		}
+		return added.node().Err() != nil
+	})
+	requireError(t, added.node().Err(), refusal)
 }

@@ -96,7 +96,8 @@ func replayUnconverted(history *consensus.History, backupIndex uint64) (*replay,
 		return nil, err
 	}
 	if revision := complete.Current().ActiveRevision(); revision >= store.MinRevision {
-		return nil, apierror.New(apierror.Conflict, "the data already has revision=%d and needs no conversion: start the controller", revision)
+		return nil, apierror.New(apierror.Conflict,
+			"the data already has revision=%d and needs no conversion: start the controller", revision)
 	}
 	return complete, nil
 }

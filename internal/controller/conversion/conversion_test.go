@@ -68,14 +68,17 @@ type member struct {
 	disk *vfs.MemFS
 }
 
-// newMember returns a member whose snapshot at index 1 holds service "base". Its log has transactions from index 2, where nil is an empty entry.
+// newMember returns a member whose snapshot at index 1 holds service "base".
+// Its log has transactions from index 2, where nil is an empty entry.
 func newMember(t *testing.T, controllerCount int, transactions ...*apiv1.Transaction) member {
 	m, genesis := member{t, vfs.NewCrashableMem()}, store.Put(newService("base"))
 	for number := 1; number <= controllerCount; number++ {
-		genesis.Puts = append(genesis.Puts, store.NewObject(&apiv1.Controller{Name: fmt.Sprint("c", number), Address: fmt.Sprint("127.0.0.1:", number)}))
+		genesis.Puts = append(genesis.Puts,
+			store.NewObject(&apiv1.Controller{Name: fmt.Sprint("c", number), Address: fmt.Sprint("127.0.0.1:", number)}))
 	}
 	requireNoError(t, consensus.Bootstrap(consensus.BootstrapOptions{
-		DataDirectory: dataDirectory, ClusterID: credentials.ClusterID, ControllerID: 1, StateMachine: store.New(), Command: encodeOldCommand(genesis), FS: m.disk,
+		DataDirectory: dataDirectory, ClusterID: credentials.ClusterID, ControllerID: 1, StateMachine: store.New(),
+		Command: encodeOldCommand(genesis), FS: m.disk,
 	}))
 	m.editLog(func(state *peerv1.LogBatch) {
 		for _, transaction := range transactions {
@@ -183,15 +186,18 @@ func TestConvert(t *testing.T) {
 		{"backup before a possible restart", dropped, Options{Backup: buildBackup(t, 3, putA)}, "", "no write has followed"},
 		{"backup of another state", dropped, Options{Backup: buildBackup(t, 4, putC)}, "", "another state"},
 		{"backup ahead of the log", dropped, Options{Backup: buildBackup(t, 5)}, "", "convert another controller"},
-		{"backup against the statement", dropped, Options{Backup: buildBackup(t, 4, putB), Dropped: &Dropped{}}, "", "another state"},
+		{"backup against the statement", dropped, Options{Backup: buildBackup(t, 4, putB), Dropped: &Dropped{}}, "",
+			"another state"},
 		{"restart between two writes", twoDropped, Options{Backup: buildBackup(t, 6, putB, putC)}, "a=new b=2 base=1 c=3", ""},
-		{"catch-up over the second write", twoDropped, Options{Backup: buildBackup(t, 6, putA, putC)}, "a=2 b=new base=1 c=3", ""},
+		{"catch-up over the second write", twoDropped, Options{Backup: buildBackup(t, 6, putA, putC)}, "a=2 b=new base=1 c=3",
+			""},
 		{"repeated by its client", log{nil, putIf(2, newService("a")), putB, putA}, Options{Dropped: all}, "a=3 b=2 base=1", ""},
 		{"later write of the object", overwritten, Options{Dropped: all}, "", "index=4 touched the same objects"},
 		{"later write, and a repeat", overwritten, Options{Dropped: all, Repeat: []uint64{3}}, "base=1+old", ""},
 		{"later write, and a skip", overwritten, Options{Dropped: all, Skip: []uint64{3}}, "base=1", ""},
 		{
-			"later write of an unchanged object", log{nil, putIf(2, newService("base"), newService("a")), store.Put(newService("base", "later"))},
+			"later write of an unchanged object", log{nil, putIf(2, newService("base"), newService("a")),
+				store.Put(newService("base", "later"))},
 			Options{Dropped: all}, "a=new base=1+later", "",
 		},
 		{"dependent write", dependent, Options{Dropped: all}, "", "delete service a (it depends on a dropped write"},
@@ -224,7 +230,8 @@ func TestConvert(t *testing.T) {
 func TestConvertRefusesIndexOfAnotherWrite(t *testing.T) {
 	m, all := newMember(t, 2, nil, putIf(2, newService("a")), store.Put(newService("b"))), &Dropped{All: true}
 	for _, options := range []Options{
-		{Dropped: &Dropped{Indexes: []uint64{4}}}, {Dropped: all, Skip: []uint64{4}}, {Dropped: all, Skip: []uint64{3}, Repeat: []uint64{3}},
+		{Dropped: &Dropped{Indexes: []uint64{4}}}, {Dropped: all, Skip: []uint64{4}}, {Dropped: all, Skip: []uint64{3},
+			Repeat: []uint64{3}},
 	} {
 		if _, err := m.convert(options); !errors.Is(err, apierror.InvalidArgument) {
 			t.Errorf("options=%+v: error = %v, expected INVALID_ARGUMENT", options, err)

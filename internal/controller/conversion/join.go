@@ -75,7 +75,8 @@ func checkIncluded(history *consensus.History, complete *replay, converted finge
 	if err != nil || isEqual {
 		return err
 	}
-	return apierror.New(apierror.Conflict, "this controller's configuration, with its last write at index=%d, differs from the converted one, "+
-		"with its last write at index=%d. To keep this one, start no controller, move the files in %s/ of each data directory back, "+
-		"and convert this controller. To discard it, pass --force", lastWrite.Index, converted.lastWrite.Index, consensus.ArchiveName)
+	return apierror.New(apierror.Conflict,
+		"this controller's configuration, with its last write at index=%d, differs from the converted one, "+
+			"with its last write at index=%d. To keep this one, start no controller, move the files in %s/ of each data directory back, "+
+			"and convert this controller. To discard it, pass --force", lastWrite.Index, converted.lastWrite.Index, consensus.ArchiveName)
 }

@@ -64,7 +64,8 @@ func splitWrites(served, complete *replay) (missing, kept []write) {
 	return missing, kept
 }
 
-// repeatMissingWrites appends to draft, which continues served, each missing write that is safe or that the operator has chosen.
+// repeatMissingWrites appends to draft, which continues served, each missing write that is safe or
+// that the operator has chosen.
 func repeatMissingWrites(draft *consensus.EpochDraft, served, complete *replay, options Options) ([]MissingWrite, error) {
 	missing, kept := splitWrites(served, complete)
 	if err := checkDecisions(missing, options); err != nil {
@@ -112,7 +113,8 @@ func repeatMissingWrites(draft *consensus.EpochDraft, served, complete *replay, 
 func checkDecisions(missing []write, options Options) error {
 	for _, index := range slices.Concat(options.Repeat, options.Skip) {
 		if !containsIndex(missing, index) {
-			return apierror.New(apierror.InvalidArgument, "index=%d is not a write that the served configuration lacks%s", index, formatList(missing))
+			return apierror.New(apierror.InvalidArgument, "index=%d is not a write that the served configuration lacks%s", index,
+				formatList(missing))
 		}
 		if slices.Contains(options.Repeat, index) && slices.Contains(options.Skip, index) {
 			return apierror.New(apierror.InvalidArgument, "index=%d cannot be both repeated and skipped", index)
@@ -144,14 +146,16 @@ func buildRepeat(original write) ([]byte, error) {
 	return store.EncodeValidCommand(transaction), nil
 }
 
-// describeRisk returns "" if repeating original, with the changes repeated, undoes no later write and contradicts no answer.
+// describeRisk returns "" if repeating original, with the changes repeated, undoes no later write
+// and contradicts no answer.
 func describeRisk(original write, repeated changeSet, kept []write) string {
 	if !original.isDropped {
 		return "it depends on a dropped write, so its client may have been refused"
 	}
 	for _, later := range kept {
 		if later.index > original.index && (original.overlaps(later.changeSet) || repeated.overlaps(later.changeSet)) {
-			return fmt.Sprintf("a repeat would %s, and the write at index=%d touched the same objects", repeated.description, later.index)
+			return fmt.Sprintf("a repeat would %s, and the write at index=%d touched the same objects", repeated.description,
+				later.index)
 		}
 	}
 	return ""

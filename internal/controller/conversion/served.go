@@ -17,7 +17,8 @@ func containsIndex(writes []write, index uint64) bool {
 	return found
 }
 
-// listDroppable returns the writes that may have been dropped. Dropping one can make a later one valid, so it needs a second replay.
+// listDroppable returns the writes that may have been dropped.
+// Dropping one can make a later one valid, so it needs a second replay.
 func listDroppable(history *consensus.History, complete *replay) ([]write, error) {
 	if len(complete.writes) == 0 {
 		return nil, nil
@@ -88,12 +89,14 @@ func selectServed(history *consensus.History, complete *replay, options Options)
 	case err != nil:
 		return nil, err
 	case served == nil:
-		return nil, apierror.New(apierror.Conflict, "the backup at index=%d holds another state than this controller's log gives: "+
-			"convert the controller that wrote the backup, or correct --dropped%s", options.Backup.Index, formatList(droppable))
+		return nil, apierror.New(apierror.Conflict,
+			"the backup at index=%d holds another state than this controller's log gives: "+
+				"convert the controller that wrote the backup, or correct --dropped%s", options.Backup.Index, formatList(droppable))
 	case isAmbiguous:
-		return nil, apierror.New(apierror.Conflict, "the earlier release may have dropped these conditional writes, as it did at each restart. "+
-			"Pass --backup with a backup that no write has followed, "+
-			"or name those that the configuration lacked with --dropped all, none or INDEX,...%s", formatList(droppable))
+		return nil, apierror.New(apierror.Conflict,
+			"the earlier release may have dropped these conditional writes, as it did at each restart. "+
+				"Pass --backup with a backup that no write has followed, "+
+				"or name those that the configuration lacked with --dropped all, none or INDEX,...%s", formatList(droppable))
 	}
 	return served, nil
 }
@@ -115,7 +118,8 @@ func (r *replay) agreesWith(backup *Backup) bool {
 func replayStated(history *consensus.History, droppable []write, options Options) (*replay, error) {
 	for _, index := range options.Dropped.Indexes {
 		if !containsIndex(droppable, index) {
-			return nil, apierror.New(apierror.InvalidArgument, "index=%d is not a write that may have been dropped%s", index, formatList(droppable))
+			return nil, apierror.New(apierror.InvalidArgument, "index=%d is not a write that may have been dropped%s", index,
+				formatList(droppable))
 		}
 	}
 	return replayHistory(history, options.Dropped.contains, options.getBackupIndex())
@@ -126,10 +130,12 @@ func checkBackupIndex(history *consensus.History, backup *Backup) error {
 	case backup == nil:
 		return nil
 	case backup.Index > history.LastIndex():
-		return apierror.New(apierror.Conflict, "the backup has index=%d, and this controller's log ends at index=%d: convert another controller",
+		return apierror.New(apierror.Conflict,
+			"the backup has index=%d, and this controller's log ends at index=%d: convert another controller",
 			backup.Index, history.LastIndex())
 	case backup.Index < history.SnapshotIndex():
-		return apierror.New(apierror.Conflict, "the backup has index=%d, which precedes this controller's snapshot at index=%d: pass a later one, or none",
+		return apierror.New(apierror.Conflict,
+			"the backup has index=%d, which precedes this controller's snapshot at index=%d: pass a later one, or none",
 			backup.Index, history.SnapshotIndex())
 	}
 	return nil

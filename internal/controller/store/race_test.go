@@ -49,15 +49,21 @@ func TestSecondOfTwoConcurrentWritesIsChecked(t *testing.T) {
 		expectedCode  apierror.Code
 		expectedText  string
 	}{
-		{"two tokens with one secret", newIdentityToken("secret", "host"), newIdentityToken("secret", "scanner"), apierror.Conflict, "secret_hash"},
-		{"a token with the secret of a key", newEnrollmentKey("secret"), newIdentityToken("secret", "host"), apierror.Conflict, "secret_hash"},
-		{"a key with the secret of a token", newIdentityToken("secret", "host"), newEnrollmentKey("secret"), apierror.Conflict, "secret_hash"},
-		{"an export after a replacement of keys", newProviderPut(currentKeys, true), newProviderPut(withdrawnKeys, false), apierror.Conflict, "jwks"},
+		{"two tokens with one secret", newIdentityToken("secret", "host"), newIdentityToken("secret", "scanner"),
+			apierror.Conflict, "secret_hash"},
+		{"a token with the secret of a key", newEnrollmentKey("secret"), newIdentityToken("secret", "host"),
+			apierror.Conflict, "secret_hash"},
+		{"a key with the secret of a token", newIdentityToken("secret", "host"), newEnrollmentKey("secret"),
+			apierror.Conflict, "secret_hash"},
+		{"an export after a replacement of keys", newProviderPut(currentKeys, true), newProviderPut(withdrawnKeys, false),
+			apierror.Conflict, "jwks"},
 		{
-			"an attribute after an enrollment without it", newEnrollmentAt("corp", "bob"), Put(&apiv1.Identity{Name: "bob", Attributes: []string{"payroll"}}),
+			"an attribute after an enrollment without it", newEnrollmentAt("corp", "bob"),
+			Put(&apiv1.Identity{Name: "bob", Attributes: []string{"payroll"}}),
 			apierror.Conflict, "would stop its logins",
 		},
-		{"an enrollment after a block at another provider", Put(bob), newEnrollmentAt("second", "robert"), apierror.PermissionDenied, "is blocked"},
+		{"an enrollment after a block at another provider", Put(bob), newEnrollmentAt("second", "robert"),
+			apierror.PermissionDenied, "is blocked"},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			f := newActivatedFixture(t)
@@ -113,7 +119,8 @@ func TestPutThatCreatesStaffWithAttributesStatesSelfEnrolled(t *testing.T) {
 		}
 		f.apply(f.prepare(buildPut(new(false))))
 		if result := f.apply(f.prepare(buildPut(nil))); result.UnchangedCount != 1 || f.Get(identityKind, "bob").GetIdentity().SelfEnrolled != nil {
-			t.Errorf("revision=%d: result = %v for the existing identity, expected no change and no stored self_enrolled", revision, result)
+			t.Errorf("revision=%d: result = %v for the existing identity, expected no change and no stored self_enrolled",
+				revision, result)
 		}
 	}
 }

@@ -3526,7 +3526,7 @@ type SnapshotHeader struct {
 	AccessVersion uint64   `protobuf:"varint,5,opt,name=access_version,json=accessVersion,proto3" json:"access_version,omitempty"`
 	// Present from revision 2 of the store's rules.
 	AuthorityHistory *AuthorityHistory `protobuf:"bytes,6,opt,name=authority_history,json=authorityHistory,proto3" json:"authority_history,omitempty"`
-	// Oldest first. No outcome depends on them, and v0.4.0 drops them.
+	// Oldest first. No outcome depends on them.
 	IdentityDeletions []*IdentityDeletion `protobuf:"bytes,7,rep,name=identity_deletions,json=identityDeletions,proto3" json:"identity_deletions,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache

@@ -209,9 +209,9 @@ type Message struct {
 	EpochTag uint64 `protobuf:"fixed64,1,opt,name=epoch_tag,json=epochTag,proto3" json:"epoch_tag,omitempty"`
 	// The sender's, unsigned. Absent until the sender has the receiver's Status.
 	DiskCounter *v1.DiskCounter `protobuf:"bytes,2,opt,name=disk_counter,json=diskCounter,proto3" json:"disk_counter,omitempty"`
-	// The sender's cluster time, or 0 if unknown. v0.4.0 sends it only with a MsgReadIndexResp or a TimeReply.
+	// The sender's cluster time, or 0 if unknown.
 	TimeNs int64 `protobuf:"varint,3,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
-	// The ticks that the sender's process has counted, in milliseconds. A step of its clock does not raise it. v0.4.0 sends none.
+	// The ticks that the sender's process has counted, in milliseconds. A step of its clock does not raise it.
 	UptimeMs uint64 `protobuf:"varint,14,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
@@ -473,7 +473,7 @@ type Status struct {
 	YourVotingCounter *v1.DiskCounter `protobuf:"bytes,13,opt,name=your_voting_counter,json=yourVotingCounter,proto3" json:"your_voting_counter,omitempty"`
 	// Whether the sender has found that the receiver's committed history differs from its own.
 	YourHistoryDiffers bool `protobuf:"varint,14,opt,name=your_history_differs,json=yourHistoryDiffers,proto3" json:"your_history_differs,omitempty"`
-	// Of the served state. A v0.2.0 controller sends none.
+	// Of the served state.
 	Digest *HistoryDigest `protobuf:"bytes,15,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The sender's Raft term, and the end of its log if it holds a Raft ID.
 	Term         uint64     `protobuf:"varint,16,opt,name=term,proto3" json:"term,omitempty"`
@@ -485,9 +485,9 @@ type Status struct {
 	// The controllers in the latest Raft configuration that the sender's log or credentials hold, which is that of membership_index.
 	MemberIds       []uint32 `protobuf:"varint,30,rep,packed,name=member_ids,json=memberIds,proto3" json:"member_ids,omitempty"`
 	MembershipIndex uint64   `protobuf:"varint,31,opt,name=membership_index,json=membershipIndex,proto3" json:"membership_index,omitempty"`
-	// The hash of the configuration at index. A v0.4.0 controller sends 0.
+	// The hash of the configuration at index.
 	StateHash uint64 `protobuf:"fixed64,50,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"`
-	// The greatest revision of the store's rules that the sender can apply. A v0.4.0 controller sends 0.
+	// The greatest revision of the store's rules that the sender can apply. A peer with less than 2 is refused.
 	MaxRevision uint32 `protobuf:"varint,70,opt,name=max_revision,json=maxRevision,proto3" json:"max_revision,omitempty"`
 	// The voters that the sender reaches are a majority only with some whose disk is full or stalled.
 	NeedsStalledDisk bool `protobuf:"varint,71,opt,name=needs_stalled_disk,json=needsStalledDisk,proto3" json:"needs_stalled_disk,omitempty"`
@@ -945,7 +945,7 @@ type TimeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// A barrier and its reply use LANE_LOG, so the reply shows that every earlier message there has
-	// arrived or is lost. A v0.4.0 controller answers one too, on LANE_CONTROL.
+	// arrived or is lost.
 	Barrier       bool `protobuf:"varint,2,opt,name=barrier,proto3" json:"barrier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
