@@ -122,6 +122,10 @@ func (a *application) newUnblockCommand() *cobra.Command {
 				if !response.RegionDurable {
 					text.WriteLine(regionWarning)
 				}
+				if len(response.UnaskedControllers) > 0 {
+					text.WriteLine("Warning: %s did not answer. A block that no other controller has heard of is not lifted, and needs another unblock.",
+						strings.Join(response.UnaskedControllers, ", "))
+				}
 			})
 		}),
 	}

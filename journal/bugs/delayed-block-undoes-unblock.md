@@ -1,5 +1,7 @@
 # A delayed block request undid a later unblock
 
+Superseded by [Blocks have IDs](../block-ids.md): times no longer order a block with an unblock.
+
 **Found by** a model checking a record of clients' requests, and one testing access and credentials. A request reached one controller after `block` and `unblock` had both exited 0, and the identity was blocked again.
 
 **Cause.** A controller dated a block when it handled the request.

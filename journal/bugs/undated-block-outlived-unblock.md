@@ -1,5 +1,7 @@
 # A block without cluster time undid a later unblock
 
+Superseded by [Blocks have IDs](../block-ids.md): times no longer order a block with an unblock.
+
 **Found by** a model testing access and revocation.
 
 **How it showed.** A controller rebooted in a partition, and took a `block`. The majority then committed an `unblock`. When the partition healed, the identity was blocked again.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"sync/atomic"
 	"time"
@@ -62,7 +63,7 @@ func (c *cluster) newIdentityWrite(prefix string) request {
 
 func newBlock(identity string) request {
 	return func(ctx context.Context, controller endpoint) error {
-		_, err := controller.config.Block(ctx, &apiv1.BlockRequest{Identity: identity})
+		_, err := controller.config.Block(ctx, &apiv1.BlockRequest{Identity: identity, OperationId: rand.Uint64() | 1})
 		return err
 	}
 }

@@ -77,7 +77,7 @@ func (c *Client) sendBlock(ctx context.Context, request *apiv1.BlockRequest) (*a
 // prepareAndBlock first asks the controller for the block's time, so that the request undoes no later unblock if it is delayed.
 func (c *Client) prepareAndBlock(ctx context.Context, e *endpoint, request *apiv1.BlockRequest) (*apiv1.BlockResponse, error) {
 	request = request.CloneVT()
-	request.Prepare, request.Proof = true, c.signBlockRequest(request.Identity, time.Now())
+	request.Prepare, request.Proof = true, c.signBlockRequest(request, time.Now())
 	response, err := e.blockWhenReady(ctx, request)
 	if err != nil || response.DecidedMs == 0 {
 		return response, err
@@ -85,17 +85,17 @@ func (c *Client) prepareAndBlock(ctx context.Context, e *endpoint, request *apiv
 	request = request.CloneVT()
 	request.Prepare, request.DecidedMs = false, response.DecidedMs
 	// The proof is compared with the cluster times of unblocks and deletions, and this machine's clock may be wrong.
-	request.Proof = c.signBlockRequest(request.Identity, time.UnixMilli(response.DecidedMs))
+	request.Proof = c.signBlockRequest(request, time.UnixMilli(response.DecidedMs))
 	return e.blockWhenReady(ctx, request)
 }
 
 // signBlockRequest returns nil for a client of the local socket, which has no credentials.
-func (c *Client) signBlockRequest(identity string, decidedAt time.Time) *apiv1.BlockProof {
+func (c *Client) signBlockRequest(request *apiv1.BlockRequest, decidedAt time.Time) *apiv1.BlockProof {
 	credentials := c.Credentials()
 	if credentials == nil {
 		return nil
 	}
-	return token.SignBlockRequest(credentials.Key, credentials.ClusterID, identity, decidedAt)
+	return token.SignBlockRequest(credentials.Key, credentials.ClusterID, request.Identity, request.OperationId, decidedAt)
 }
 
 // blockWhenReady repeats request for up to connectionTimeout while the controller is starting.
@@ -119,7 +119,7 @@ func (c *Client) buildBlockRequest(ctx context.Context, identity string) (*apiv1
 	if errors.Is(err, apierror.NotFound) {
 		return nil, err
 	}
-	request := &apiv1.BlockRequest{Identity: identity, OperationId: rand.Uint64(), MinIndex: c.Index()}
+	request := &apiv1.BlockRequest{Identity: identity, OperationId: rand.Uint64() | 1, MinIndex: c.Index()}
 	for _, object := range listed.GetObjects() {
 		// A person's provider may know them by a newer name.
 		request.Identity, request.IdentityId = object.GetIdentity().GetName(), object.GetIdentity().GetId()

@@ -127,9 +127,3 @@ func (c *Client) CreateEnrollment(ctx context.Context, request *apiv1.CreateEnro
 func mergeNames(first, second []string) []string {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(first, second))))
 }
-
-// Unblock lifts a block, committed or not. It needs quorum.
-func (c *Client) Unblock(ctx context.Context, identity string) (*apiv1.ApplyResponse, error) {
-	update := &apiv1.Update{Body: &apiv1.Update_SetBlocked{SetBlocked: &apiv1.SetFlag{Name: identity}}}
-	return c.Apply(ctx, &apiv1.ApplyRequest{Transaction: &apiv1.Transaction{Updates: []*apiv1.Update{update}}})
-}

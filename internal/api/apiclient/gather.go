@@ -29,6 +29,7 @@ type memberAnswer struct {
 	endpoint *endpoint
 	status   *apiv1.ClusterStatus
 	block    *apiv1.BlockResponse
+	pending  *apiv1.ListPendingBlocksResponse
 }
 
 // gatherFromMembers is gatherResponses for every reachable member, also one that only another controller's status lists.

@@ -27,6 +27,7 @@ const (
 	viewDomain              = "holdfast view v1\x00"
 	keySetDomain            = "holdfast key set v1\x00"
 	blockRequestDomain      = "holdfast block request v1\x00"
+	blockIDDomain           = "holdfast block ID v1\x00"
 	handshakeDomain         = "holdfast handshake v1\x00"
 )
 
@@ -58,16 +59,26 @@ func encodeBeacon(clusterID string, beacon *wirev1.Beacon) []byte {
 		uint64(beacon.GetTimeMs()), uint64(beacon.GetControllerId()), uint64(beacon.GetKeyId()))
 }
 
-// SignBlockRequest returns an operator's proof that it has asked to block the identity with name.
-func SignBlockRequest(key ed25519.PrivateKey, clusterID, name string, now time.Time) *apiv1.BlockProof {
+// SignBlockRequest returns an operator's proof that it has asked to block the identity with name, under blockID.
+func SignBlockRequest(key ed25519.PrivateKey, clusterID, name string, blockID uint64, now time.Time) *apiv1.BlockProof {
 	proof := &apiv1.BlockProof{Identity: name, TimeMs: now.UnixMilli()}
 	proof.Signature = ed25519.Sign(key, encodeBlockRequest(clusterID, proof))
+	proof.IdSignature = ed25519.Sign(key, encodeBlockID(clusterID, proof, blockID))
 	return proof
 }
 
 // VerifyBlockRequest reports whether publicKey signed proof.
 func VerifyBlockRequest(publicKey ed25519.PublicKey, clusterID string, proof *apiv1.BlockProof) bool {
 	return verifySignature(publicKey, encodeBlockRequest(clusterID, proof), proof.GetSignature())
+}
+
+// VerifyBlockID reports whether publicKey signed proof for blockID.
+func VerifyBlockID(publicKey ed25519.PublicKey, clusterID string, proof *apiv1.BlockProof, blockID uint64) bool {
+	return verifySignature(publicKey, encodeBlockID(clusterID, proof, blockID), proof.GetIdSignature())
+}
+
+func encodeBlockID(clusterID string, proof *apiv1.BlockProof, blockID uint64) []byte {
+	return encodeStatement(blockIDDomain, clusterID, []byte(proof.GetIdentity()), uint64(proof.GetTimeMs()), blockID)
 }
 
 func encodeBlockRequest(clusterID string, proof *apiv1.BlockProof) []byte {

@@ -34,12 +34,13 @@ type rule struct {
 // rules has every route. One that is absent is not served. The log restricts the
 // content of a write with PermissionSupport.
 var rules = map[string]rule{
-	apiv1connect.ConfigServiceListProcedure:             {store.PermissionRead, onBoth},
-	apiv1connect.ConfigServiceExplainProcedure:          {store.PermissionRead, onBoth},
-	apiv1connect.ConfigServiceApplyProcedure:            {store.PermissionSupport, onNetwork},
-	apiv1connect.ConfigServiceResolveRequestProcedure:   {store.PermissionSupport, onNetwork},
-	apiv1connect.ConfigServiceCreateEnrollmentProcedure: {store.PermissionSupport, onBoth},
-	apiv1connect.ConfigServiceBlockProcedure:            {store.PermissionSupport, onNetwork},
+	apiv1connect.ConfigServiceListProcedure:              {store.PermissionRead, onBoth},
+	apiv1connect.ConfigServiceExplainProcedure:           {store.PermissionRead, onBoth},
+	apiv1connect.ConfigServiceApplyProcedure:             {store.PermissionSupport, onNetwork},
+	apiv1connect.ConfigServiceResolveRequestProcedure:    {store.PermissionSupport, onNetwork},
+	apiv1connect.ConfigServiceCreateEnrollmentProcedure:  {store.PermissionSupport, onBoth},
+	apiv1connect.ConfigServiceListPendingBlocksProcedure: {store.PermissionRead, onNetwork},
+	apiv1connect.ConfigServiceBlockProcedure:             {store.PermissionSupport, onNetwork},
 
 	apiv1connect.RuntimeServiceListRoutersProcedure:     {store.PermissionRead, onBoth},
 	apiv1connect.RuntimeServiceListTerminatorsProcedure: {store.PermissionRead, onBoth},

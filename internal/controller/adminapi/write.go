@@ -225,7 +225,16 @@ func (s *Server) Apply(ctx context.Context, request *apiv1.ApplyRequest) (*apiv1
 	}
 	// This follows the hash, so that a retry at a v0.4.1 member has the same content.
 	apicodec.DecodeKeyReplacements(request.Transaction, readAccess(ctx).header)
-	return s.commitAsAdmin(ctx, admin, request.RequestId, request.Transaction, contentHash)
+	// This follows the hash, because a retry may find other blocks.
+	search, err := s.completeUnblocks(ctx, request.Transaction)
+	if err != nil {
+		return nil, err
+	}
+	response, err := s.commitAsAdmin(ctx, admin, request.RequestId, request.Transaction, contentHash)
+	if err == nil {
+		response.UnaskedControllers, response.HasFoundBlock = search.Unasked, search.HasFoundBlock
+	}
+	return response, err
 }
 
 func (s *Server) evaluateDryRun(ctx context.Context, request *apiv1.ApplyRequest) (*apiv1.ApplyResponse, error) {

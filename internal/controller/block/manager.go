@@ -1,16 +1,15 @@
 // Package block enforces emergency denies until the log holds them.
 //
-// A pending block only removes access, so a minority may create one. It is a
-// write with an actor, which the log checks again. It ends when committed state
-// settles it: see settle. The store applies the same rules, so a controller or
-// router that returns late cannot revive a lifted block.
+// A block stays in force until committed state settles it, and a settled block never applies again. Each block has an ID,
+// which the log records when it commits or lifts the block, so a controller or router that returns late cannot revive
+// a lifted block, and no unblock lifts one that it has not seen. A pending block only removes access, so a minority may
+// create one. It is a write with an actor, which the log checks again.
 package block
 
 import (
 	"cmp"
 	"context"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,9 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/singleflight"
 
-	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
-	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
@@ -29,11 +26,7 @@ import (
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
-const (
-	reconcileInterval = 500 * time.Millisecond
-	// maxRequestAge is how long a command waits for a controller. It bounds how far a caller can backdate a block.
-	maxRequestAge = 5 * time.Second
-)
+const reconcileInterval = 500 * time.Millisecond
 
 // Options holds the dependencies of a Manager. All but Clock are required.
 type Options struct {
@@ -196,19 +189,6 @@ func (m *Manager) dropRefused(block *apiv1.PendingBlock, reason error) {
 	m.pending.replaceBlock(block, nil)
 }
 
-// selectDecisionTime returns 0 if cluster time is unknown.
-func selectDecisionTime(snapshot *store.Snapshot, id ids.Identity, status lease.Status) int64 {
-	if status.ClusterTime.IsZero() {
-		return 0
-	}
-	// An applied unblock precedes this block, even if its proposer's cluster time was ahead.
-	decidedMs := status.ClusterTime.UnixMilli()
-	for _, identity := range snapshot.ListSubjectIdentities(id) {
-		decidedMs = max(decidedMs, identity.UnblockedMs+1)
-	}
-	return decidedMs
-}
-
 // commitBlock ends the pending block if the log accepts or rejects it.
 func (m *Manager) commitBlock(ctx context.Context, block *apiv1.PendingBlock) (*apiv1.ApplyResponse, error) {
 	if err := lease.Check(lease.Write, m.options.ReadStatus(), lease.Limits{}); err != nil {
@@ -223,97 +203,6 @@ func (m *Manager) commitBlock(ctx context.Context, block *apiv1.PendingBlock) (*
 		m.pending.replaceBlock(block, nil)
 	}
 	return applied, err
-}
-
-// Block denies target, and for staff every identity of its subject, on the authority
-// of actor. It then commits the block or, failing that, shares it with the reachable peers.
-// An invalid request.Proof is omitted. Without quorum this controller may be behind, so unless request has an ID, it blocks target's name too. target.ID may then be 0.
-func (m *Manager) Block(ctx context.Context, actor *apiv1.Actor, request *apiv1.BlockRequest, target store.Identity) (*apiv1.BlockResponse, error) {
-	proof, isConfirmed := request.Proof, request.IdentityId != 0
-	status, snapshot := m.options.ReadStatus(), m.options.Store.Current()
-	if proof.GetIdentity() != target.Name || !token.VerifyBlockRequest(actor.GetKey(), m.options.Credentials.ClusterID, proof) {
-		proof = nil
-	} else {
-		// Routers hold the block, so it keeps no unknown field of any size.
-		proof = &apiv1.BlockProof{Identity: proof.Identity, TimeMs: proof.TimeMs, Signature: proof.Signature}
-	}
-	decidedMs := selectDecisionTime(snapshot, target.ID, status)
-	if decidedMs != 0 && request.Prepare {
-		return &apiv1.BlockResponse{DecidedMs: decidedMs}, nil
-	}
-	if decidedMs != 0 && request.DecidedMs != 0 {
-		if ageMs := status.ClusterTime.UnixMilli() - request.DecidedMs; ageMs > maxRequestAge.Milliseconds() || request.DecidedMs < 0 {
-			return nil, apierror.New(apierror.Conflict, "the request arrived after age_ms=%d, so an unblock may have followed it; repeat the command", ageMs)
-		}
-		decidedMs = min(decidedMs, request.DecidedMs)
-	}
-	newBlock := func(id ids.Identity, name string) *apiv1.PendingBlock {
-		block := &apiv1.PendingBlock{
-			IdentityId: uint32(cmp.Or(id, ids.UnresolvedIdentity)), Identity: name, Actor: actor, Proof: proof,
-			DecidedMs: decidedMs, Index: snapshot.Index(),
-		}
-		if block.DecidedMs == 0 {
-			block.DecidedAt = m.readLocalTime()
-		}
-		return signBlock(m.options.Credentials, block)
-	}
-	blocks, response := []*apiv1.PendingBlock{newBlock(target.ID, target.Name)}, &apiv1.BlockResponse{}
-	if err := checkBlock(snapshot, blocks[0]); err != nil && !mayExistLater(snapshot, blocks[0], err) {
-		return nil, err
-	}
-	if m.settle(blocks[0]) == Lifted {
-		return nil, apierror.New(apierror.Conflict, "an unblock of %q has followed this request", target.Name)
-	}
-	for _, identity := range snapshot.ListSubjectIdentities(target.ID) {
-		response.Identities = append(response.Identities, identity.Name)
-		if identity.ID != target.ID {
-			blocks = append(blocks, newBlock(identity.ID, identity.Name))
-		}
-	}
-	// A name without an ID may be misspelled, so it is not reported as an identity.
-	if len(response.Identities) == 0 && target.ID != 0 {
-		response.Identities = []string{target.Name}
-	}
-	for _, resolved := range m.resolveNames(blocks) {
-		blocks, response.Identities = append(blocks, resolved), append(response.Identities, resolved.Identity)
-	}
-	if status.Quorum {
-		defer m.withholdBlocks(blocks)()
-	}
-	if err := m.pending.addBlocks(blocks...); err != nil {
-		return nil, err
-	}
-	if status.Quorum {
-		m.Synchronize(ctx)
-	}
-	// If a peer has blocked the actor, reconcile commits the two in order.
-	if !m.pending.containsIdentity(ids.Identity(actor.GetId())) {
-		for _, block := range blocks {
-			applied, err := m.commitBlock(ctx, block)
-			if isRejection(err) {
-				return nil, err
-			} else if err != nil {
-				break
-			}
-			response.Committed = true
-			response.Index = applied.Index
-			response.RegionDurable = applied.RegionDurable
-		}
-	}
-	savedByController := map[string]bool{}
-	if !response.Committed {
-		if !isConfirmed && target.ID != 0 {
-			blocks = append(blocks, newBlock(0, target.Name))
-			if err := m.pending.addBlocks(blocks...); err != nil {
-				return nil, err
-			}
-		}
-		savedByController = m.exchangeBlocks(ctx, blocks)
-	}
-	savedByController[m.options.Credentials.Name] = response.Committed || m.pending.waitUntilSaved()
-	response.Controllers = slices.Sorted(maps.Keys(savedByController))
-	response.Unsaved = slices.DeleteFunc(slices.Clone(response.Controllers), func(name string) bool { return savedByController[name] })
-	return response, nil
 }
 
 // ApplyPending returns the state that snapshot would have once the pending blocks have committed.

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,6 +20,8 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
+
+var lastOperationID atomic.Uint64
 
 // replica is a Manager with a log of its own, which no peer can reach.
 type replica struct {
@@ -88,7 +91,7 @@ func (r *replica) block(actorName, targetName string) *apiv1.PendingBlock {
 	r.t.Helper()
 	r.status.ClusterTime = r.status.ClusterTime.Add(time.Second)
 	actor := r.findIdentity(actorName)
-	if _, err := r.Block(r.t.Context(), &apiv1.Actor{Id: uint32(actor.ID), Key: actor.PublicKey[:]}, &apiv1.BlockRequest{}, r.findIdentity(targetName)); err != nil {
+	if _, err := r.Block(r.t.Context(), &apiv1.Actor{Id: uint32(actor.ID), Key: actor.PublicKey[:]}, newRequest(), r.findIdentity(targetName)); err != nil {
 		r.t.Fatal(err)
 	}
 	if signed := r.ListSigned(); len(signed) > 0 {
@@ -107,6 +110,10 @@ func (r *replica) expectSettlement(description string, block *apiv1.PendingBlock
 func (r *replica) regainQuorum() {
 	r.status.Quorum = true
 	r.reconcile(r.t.Context())
+}
+
+func newRequest() *apiv1.BlockRequest {
+	return &apiv1.BlockRequest{OperationId: lastOperationID.Add(1)}
 }
 
 func newUnblock(name string) *apiv1.Transaction {
@@ -159,6 +166,7 @@ func TestRouterCannotAlterABlock(t *testing.T) {
 	for name, alter := range map[string]func(*apiv1.PendingBlock){
 		"identity":  func(b *apiv1.PendingBlock) { b.IdentityId, b.Identity = uint32(other.ID), other.Name },
 		"time":      func(b *apiv1.PendingBlock) { b.DecidedMs++ },
+		"ID":        func(b *apiv1.PendingBlock) { b.BlockId++ },
 		"index":     func(b *apiv1.PendingBlock) { b.Index-- },
 		"actor":     func(b *apiv1.PendingBlock) { b.Actor = &apiv1.Actor{Id: uint32(other.ID), Key: other.PublicKey[:]} },
 		"no actor":  func(b *apiv1.PendingBlock) { b.Actor = nil },

@@ -22,8 +22,8 @@ func TestOnlyTheActorVouchesForTheBlockOfARemovedController(t *testing.T) {
 		r.apply(store.BuildActivation())
 	}
 	actor := &apiv1.Actor{Id: uint32(removed.findIdentity("admin").ID), Key: key[32:]}
-	proof := token.SignBlockRequest(key, "test", "scanner", removed.status.ClusterTime)
-	if _, err := removed.Block(t.Context(), actor, &apiv1.BlockRequest{Proof: proof, IdentityId: 1}, removed.findIdentity("scanner")); err != nil {
+	proof := token.SignBlockRequest(key, "test", "scanner", 7, removed.status.ClusterTime)
+	if _, err := removed.Block(t.Context(), actor, &apiv1.BlockRequest{Proof: proof, IdentityId: 1, OperationId: 7}, removed.findIdentity("scanner")); err != nil {
 		t.Fatal(err)
 	}
 	block, other := removed.ListSigned()[0], majority.findIdentity("other-admin")
@@ -52,7 +52,10 @@ func TestOnlyTheActorVouchesForTheBlockOfARemovedController(t *testing.T) {
 	}
 	majority.apply(newUnblock("scanner"))
 	majority.status.ClusterTime = majority.status.ClusterTime.Add(time.Minute)
-	majority.expectSettlement("a replay with a later time", forgeBlock(func(b *apiv1.PendingBlock) { b.DecidedMs += 1000 }), Refused)
+	majority.expectSettlement("a replay with a later time", forgeBlock(func(b *apiv1.PendingBlock) { b.DecidedMs += 1000 }), Lifted)
+	for _, blockID := range []uint64{0, 8} {
+		majority.expectSettlement("a replay with another ID", forgeBlock(func(b *apiv1.PendingBlock) { b.BlockId, b.DecidedMs = blockID, b.DecidedMs+1000 }), Refused)
+	}
 }
 
 func TestUndatedBlockKeepsItsTimeOutsideTheFileOfEarlierReleases(t *testing.T) {

@@ -25,7 +25,7 @@ import (
 const (
 	formatVersion = 1
 	fileName      = "blocks.json"
-	// undatedFileName has a copy of each block with decided_at. v0.4.0 does not start with that field in fileName.
+	// undatedFileName has a copy of each block with decided_at. fileName has them without it.
 	undatedFileName = "undated-blocks.json"
 	// maxPending has room for the two blocks, by ID and by name, of each of 10,000 requests.
 	maxPending = 20_000
@@ -35,18 +35,20 @@ const (
 	saveRetryDelay = time.Second
 )
 
-// blockKey separates the blocks of different actors, because the log may refuse one and accept another.
+// blockKey separates the blocks of different actors, because the log may refuse one and accept another,
+// and those of different IDs, because an unblock may lift only one.
 type blockKey struct {
 	identity ids.Identity
 	actorID  uint32
 	actorKey string
 	name     string
+	blockID  uint64
 	// isUndated keeps apart two decisions whose order is not known yet.
 	isUndated bool
 }
 
 func newBlockKey(block *apiv1.PendingBlock) blockKey {
-	return blockKey{getTargetID(block), block.Actor.GetId(), string(block.Actor.GetKey()), block.Identity, block.DecidedMs == 0}
+	return blockKey{getTargetID(block), block.Actor.GetId(), string(block.Actor.GetKey()), block.Identity, block.BlockId, block.DecidedMs == 0}
 }
 
 // set holds the pending blocks. A change is enforced at once and saved in the
@@ -170,7 +172,7 @@ func (s *set) containsIdentity(id ids.Identity) bool {
 	return slices.Contains(s.listIdentities(), id)
 }
 
-// addBlocks keeps the later decision for each identity and actor.
+// addBlocks keeps the later decision for each blockKey.
 func (s *set) addBlocks(blocks ...*apiv1.PendingBlock) (err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -194,7 +196,8 @@ func (s *set) addBlocks(blocks ...*apiv1.PendingBlock) (err error) {
 // compareDecisions treats an unknown time as the present, which errs toward denial.
 func compareDecisions(a, b *apiv1.PendingBlock) int {
 	return cmp.Or(cmp.Compare(cmp.Or(a.DecidedMs, math.MaxInt64), cmp.Or(b.DecidedMs, math.MaxInt64)),
-		cmp.Compare(a.DecidedAt.GetTimeMs(), b.DecidedAt.GetTimeMs()), cmp.Compare(getTargetID(a), getTargetID(b)), cmp.Compare(a.Identity, b.Identity))
+		cmp.Compare(a.DecidedAt.GetTimeMs(), b.DecidedAt.GetTimeMs()), cmp.Compare(getTargetID(a), getTargetID(b)), cmp.Compare(a.Identity, b.Identity),
+		cmp.Compare(a.BlockId, b.BlockId))
 }
 
 // replaceBlock does nothing unless the set still holds block. A nil replacement removes it.

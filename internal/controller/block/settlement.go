@@ -17,7 +17,7 @@ const (
 	Pending Settlement = iota
 	// Committed means that the state holds this block of the identity, or a later one.
 	Committed
-	// Lifted means that an unblock with a later cluster time has committed.
+	// Lifted means that an unblock has named the block, or has followed its commit.
 	Lifted
 	// Refused means that the log does not accept the block: its identity is gone,
 	// or its actor has lost the right to make it.
@@ -45,12 +45,11 @@ func (m *Manager) settle(block *apiv1.PendingBlock) Settlement {
 			}
 		}
 	}
+	if settlement := findOutcome(snapshot, identity, block); settlement != Pending {
+		return settlement
+	}
 	isDated := block.DecidedMs != 0
 	switch {
-	case isDated && identity.UnblockedMs >= block.DecidedMs:
-		return Lifted
-	case isDated && identity.BlockedMs >= block.DecidedMs:
-		return Committed
 	case isDated && isByName(block) && snapshot.FindDeletionTime(block.Identity) >= block.DecidedMs:
 		return Refused
 	case snapshot.Index() < block.Index:
@@ -62,6 +61,33 @@ func (m *Manager) settle(block *apiv1.PendingBlock) Settlement {
 		return Pending
 	}
 	return Refused
+}
+
+// findOutcome returns Committed or Lifted if the log has that outcome of block for identity, and otherwise Pending.
+func findOutcome(snapshot *store.Snapshot, identity store.Identity, block *apiv1.PendingBlock) Settlement {
+	if block.BlockId == 0 {
+		return findOutcomeByTime(identity, block.DecidedMs)
+	}
+	switch {
+	case !snapshot.HasRecordedBlock(identity.ID, block.BlockId):
+		return Pending
+	case identity.Blocked:
+		return Committed
+	}
+	return Lifted
+}
+
+// findOutcomeByTime serves a block from before revision 3 of the store, and a peer's copy of a committed one.
+func findOutcomeByTime(identity store.Identity, decidedMs int64) Settlement {
+	switch {
+	case decidedMs == 0:
+		return Pending
+	case identity.UnblockedMs >= decidedMs:
+		return Lifted
+	case identity.BlockedMs >= decidedMs:
+		return Committed
+	}
+	return Pending
 }
 
 // isByName reports whether block applies to whichever identity had its name when it was decided.
@@ -88,6 +114,9 @@ func checkBlock(snapshot *store.Snapshot, block *apiv1.PendingBlock) error {
 
 func buildTransaction(block *apiv1.PendingBlock) *apiv1.Transaction {
 	flag := &apiv1.SetFlag{Name: block.Identity, Id: uint32(getTargetID(block)), Value: true, DecidedMs: block.DecidedMs}
+	if block.BlockId != 0 {
+		flag.BlockIds = []uint64{block.BlockId}
+	}
 	transaction := &apiv1.Transaction{Updates: []*apiv1.Update{{Body: &apiv1.Update_SetBlocked{SetBlocked: flag}}}}
 	store.SetActor(transaction, block.Actor)
 	return transaction

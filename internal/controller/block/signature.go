@@ -23,6 +23,10 @@ func encodeStatement(clusterID string, block *apiv1.PendingBlock) []byte {
 	for _, field := range []string{clusterID, block.Identity, string(actor.GetKey()), actor.GetClaim().GetClaim(), actor.GetClaim().GetValue()} {
 		statement = append(binary.BigEndian.AppendUint32(statement, uint32(len(field))), field...)
 	}
+	// The last field above has a length, so this suffix is unambiguous.
+	if block.BlockId != 0 {
+		statement = binary.BigEndian.AppendUint64(statement, block.BlockId)
+	}
 	return statement
 }
 
@@ -50,7 +54,9 @@ func (m *Manager) isProvenByActor(snapshot *store.Snapshot, block *apiv1.Pending
 	isTarget := func(identity store.Identity) bool {
 		return isByName(block) && block.Identity == proof.Identity || identity.ID == getTargetID(block) && identity.Name == block.Identity
 	}
-	isLifted := func(identity store.Identity) bool { return identity.UnblockedMs >= proof.TimeMs }
+	// The caller judges a proven ID. Any other could be a new one for a lifted block.
+	hasProvenID := block.BlockId != 0 && token.VerifyBlockID(block.Actor.GetKey(), m.options.Credentials.ClusterID, proof, block.BlockId)
+	isLifted := func(identity store.Identity) bool { return !hasProvenID && identity.UnblockedMs >= proof.TimeMs }
 	if !slices.ContainsFunc(covered, isTarget) || slices.ContainsFunc(covered, isLifted) || snapshot.FindDeletionTime(proof.Identity) >= proof.TimeMs {
 		return false
 	}

@@ -85,7 +85,7 @@ func TestNoBlockHasTheHostIDOfARouter(t *testing.T) {
 func TestOnlyCurrentStateRefusesAnUnknownName(t *testing.T) {
 	stale, other := newReplicas(t)
 	admin := stale.findIdentity("admin")
-	response, err := stale.Block(t.Context(), &apiv1.Actor{Id: uint32(admin.ID), Key: admin.PublicKey[:]}, &apiv1.BlockRequest{}, store.Identity{Name: "newer"})
+	response, err := stale.Block(t.Context(), &apiv1.Actor{Id: uint32(admin.ID), Key: admin.PublicKey[:]}, newRequest(), store.Identity{Name: "newer"})
 	if err != nil || len(response.Identities) > 0 {
 		t.Fatalf("response = %v, error = %v, expected a block with no known identity", response, err)
 	}
@@ -102,6 +102,13 @@ type manualClock struct {
 }
 
 func (c *manualClock) Now() clock.Instant { return c.now }
+
+type rebootingClock struct {
+	manualClock
+	bootID string
+}
+
+func (c *rebootingClock) BootID() string { return c.bootID }
 
 func TestUndatedBlockIsOrderedByItsDecision(t *testing.T) {
 	for _, unblockOffset := range []time.Duration{-10 * time.Second, 10 * time.Second} {
@@ -181,7 +188,7 @@ func TestPeerThatRefusesABlockIsNotReported(t *testing.T) {
 	majority.apply(newDelete("other-admin"))
 	for name, expected := range map[string]int{"other-admin": 1, "admin": 2} {
 		actor := stale.findIdentity(name)
-		response, err := stale.Block(t.Context(), &apiv1.Actor{Id: uint32(actor.ID), Key: actor.PublicKey[:]}, &apiv1.BlockRequest{}, stale.findIdentity("scanner"))
+		response, err := stale.Block(t.Context(), &apiv1.Actor{Id: uint32(actor.ID), Key: actor.PublicKey[:]}, newRequest(), stale.findIdentity("scanner"))
 		if len(response.GetControllers()) != expected {
 			t.Errorf("%s: response=%v error=%v, expected %d controllers", name, response, err, expected)
 		}

@@ -7,7 +7,7 @@ import (
 )
 
 // A controller without cluster time makes an undated block, and records its monotonic clock. The date
-// that the block gets later is that of the decision, so that an unblock in between lifts it.
+// that the block gets later is that of the decision, so that it does not apply to an identity that took the name in between.
 
 func (m *Manager) readLocalTime() *apiv1.LocalTime {
 	return &apiv1.LocalTime{BootId: m.options.Clock.BootID(), TimeMs: time.Duration(m.options.Clock.Now()).Milliseconds()}

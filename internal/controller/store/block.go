@@ -86,19 +86,33 @@ func (e *edit) setBlocked(flag *apiv1.SetFlag) error {
 	}
 	if !flag.Value {
 		e.liftBlock(identity)
-	} else if flag.DecidedMs == 0 || identity.UnblockedMs < flag.DecidedMs {
-		identity.Blocked = new(true)
-		if e.revision >= revisionTrackedAuthority {
-			identity.BlockedMs = max(identity.BlockedMs, flag.DecidedMs)
-		}
+	} else if e.isBlockInForce(identity, flag) {
+		e.imposeBlock(identity, flag.DecidedMs)
 	}
-	return e.write(apiv1.Kind_KIND_IDENTITY, identity)
+	if err := e.write(apiv1.Kind_KIND_IDENTITY, identity); err != nil {
+		return err
+	}
+	return e.recordBlockIDs(ids.Identity(identity.Id), flag.BlockIds)
+}
+
+// From revision 3 on, imposeBlock and liftBlock keep an identity's two times in the order of the log,
+// whatever their clocks. A controller that is behind learns of a committed block by its time.
+func (e *edit) imposeBlock(identity *apiv1.Identity, decidedMs int64) {
+	identity.Blocked = new(true)
+	if e.revision >= Revision3 && decidedMs != 0 {
+		decidedMs = max(decidedMs, identity.UnblockedMs+1)
+	}
+	if e.revision >= revisionTrackedAuthority {
+		identity.BlockedMs = max(identity.BlockedMs, decidedMs)
+	}
 }
 
 func (e *edit) liftBlock(identity *apiv1.Identity) {
-	identity.Blocked = nil
-	identity.BlockedMs = 0
-	identity.UnblockedMs = e.transaction.TimeMs
+	unblockedMs := e.transaction.TimeMs
+	if e.revision >= Revision3 {
+		unblockedMs = max(unblockedMs, identity.BlockedMs, identity.UnblockedMs)
+	}
+	identity.Blocked, identity.BlockedMs, identity.UnblockedMs = nil, 0, unblockedMs
 }
 
 // blockChange is what a transaction did to the block of an identity. Of two changes

@@ -28,14 +28,19 @@ type Identity struct {
 	UnblockedMs int64
 	// BlockedMs is the cluster time of the latest block in force, or 0 if unknown.
 	BlockedMs int64
+	// blockIDs holds the emergency blocks that were committed or lifted.
+	blockIDs blockIDList
 	// Role is granted by the configuration. MappedRole only records what an ID token last granted.
 	Role, MappedRole apiv1.Role
 	// RecordedClaims is shared, and may be nil.
 	RecordedClaims *apiv1.RecordedClaims
 }
 
-// blockTimes holds the fields of Identity that few identities have.
-type blockTimes struct{ blockedMs, unblockedMs int64 }
+// blockHistory holds the fields of Identity that few identities have.
+type blockHistory struct {
+	blockedMs, unblockedMs int64
+	blockIDs               blockIDList
+}
 
 // HasKey reports whether publicKey is the identity's committed key.
 func (i Identity) HasKey(publicKey []byte) bool {
@@ -97,7 +102,7 @@ type identityTable struct {
 	attributes       attributeSets
 	staff            persistent.Vector[*apiv1.Staff]
 	claims           persistent.Vector[*apiv1.RecordedClaims]
-	blockTimes       persistent.Vector[blockTimes]
+	blocks           persistent.Vector[blockHistory]
 	rowCount         int
 	usableAdminCount int
 	hashSum          uint64
@@ -129,11 +134,12 @@ func (t *identityTable) findIdentity(id uint32) (Identity, bool) {
 	if row == nil {
 		return Identity{}, false
 	}
-	times := t.blockTimes.Get(id)
+	blocks := t.blocks.Get(id)
 	return Identity{
 		ID: ids.Identity(id), Name: page.readName(row), Attributes: t.attributes.findAttributes(row.attributeSet),
-		PublicKey: row.publicKey, KeyIndex: row.keyIndex, Staff: t.staff.Get(id), UnblockedMs: times.unblockedMs, BlockedMs: times.blockedMs,
-		Role: row.readRole(roleShift), MappedRole: row.readRole(mappedRoleShift), RecordedClaims: t.claims.Get(id),
+		PublicKey: row.publicKey, KeyIndex: row.keyIndex, Staff: t.staff.Get(id), UnblockedMs: blocks.unblockedMs, BlockedMs: blocks.blockedMs,
+		blockIDs: blocks.blockIDs,
+		Role:     row.readRole(roleShift), MappedRole: row.readRole(mappedRoleShift), RecordedClaims: t.claims.Get(id),
 		Enrolled: row.has(flagEnrolled), SelfEnrolled: row.has(flagSelfEnrolled), Admin: row.has(flagAdmin), Blocked: row.has(flagBlocked),
 	}, true
 }
@@ -161,12 +167,12 @@ func (t *identityTable) findMessage(id uint32) *apiv1.Identity {
 
 // fillMessage overwrites identity, whose PublicKey then aliases row.
 func (t *identityTable) fillMessage(identity *apiv1.Identity, id uint32, page *identityPage, row *identityRow) {
-	times := t.blockTimes.Get(id)
+	blocks := t.blocks.Get(id)
 	*identity = apiv1.Identity{
 		Id: id, Name: page.readName(row), Attributes: t.attributes.findAttributes(row.attributeSet),
 		Admin: trueOrNil(row.has(flagAdmin)), Blocked: trueOrNil(row.has(flagBlocked)),
 		Staff: t.staff.Get(id), SelfEnrolled: trueOrNil(row.has(flagSelfEnrolled)), KeyIndex: row.keyIndex, RecordedClaims: t.claims.Get(id),
-		UnblockedMs: times.unblockedMs, BlockedMs: times.blockedMs, MappedRole: row.readRole(mappedRoleShift),
+		UnblockedMs: blocks.unblockedMs, BlockedMs: blocks.blockedMs, BlockIds: blocks.blockIDs.decode(), MappedRole: row.readRole(mappedRoleShift),
 	}
 	if role := row.readRole(roleShift); role != apiv1.Role_ROLE_UNSPECIFIED {
 		identity.Role = role.Enum()
@@ -249,10 +255,10 @@ func (t *identityTable) putBody(owner persistent.Owner, body Body) bool {
 		next.attributeSet = t.attributes.acquire(owner, identity.Attributes)
 		t.attributes.release(owner, previous.attributeSet)
 	}
-	times := blockTimes{identity.BlockedMs, identity.UnblockedMs}
+	blocks := blockHistory{identity.BlockedMs, identity.UnblockedMs, encodeBlockIDs(identity.BlockIds)}
 	isNew := previous.nameLength == 0
 	hasSameStaff := t.staff.Get(identity.Id).EqualVT(identity.Staff) && t.claims.Get(identity.Id).EqualVT(identity.RecordedClaims)
-	if !isNew && next == previous && hasSameStaff && t.blockTimes.Get(identity.Id) == times {
+	if !isNew && next == previous && hasSameStaff && t.blocks.Get(identity.Id) == blocks {
 		return false
 	}
 	page := t.pages.Edit(owner, identity.Id)
@@ -263,7 +269,7 @@ func (t *identityTable) putBody(owner persistent.Owner, body Body) bool {
 	t.replaceRow(&page.rows[identity.Id%persistent.PageSize], next)
 	t.staff.Set(owner, identity.Id, identity.Staff)
 	t.claims.Set(owner, identity.Id, identity.RecordedClaims)
-	t.blockTimes.Set(owner, identity.Id, times)
+	t.blocks.Set(owner, identity.Id, blocks)
 	t.hashSum += t.hashIdentity(identity.Id) - previousHash
 	if isNew {
 		t.names.Insert(owner, identity.Name, identity.Id, t.findName)
@@ -286,7 +292,7 @@ func (t *identityTable) remove(owner persistent.Owner, id uint32) {
 	t.names.Delete(owner, t.findName(id), t.findName)
 	t.staff.Set(owner, id, nil)
 	t.claims.Set(owner, id, nil)
-	t.blockTimes.Set(owner, id, blockTimes{})
+	t.blocks.Set(owner, id, blockHistory{})
 	page := t.pages.Edit(owner, id)
 	row := &page.rows[id%persistent.PageSize]
 	t.attributes.release(owner, row.attributeSet)

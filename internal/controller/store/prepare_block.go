@@ -77,7 +77,7 @@ func (e *edit) extendBlocksToIssuers() {
 	}
 	for id, staff := range e.identities.staff.Entries() {
 		if flag := flags[e.identifyPerson(staff)]; flag != nil && !staff.EqualVT(e.identities.staff.Get(e.identities.findID(flag.Name))) {
-			addUpdate(&apiv1.SetFlag{Name: e.identities.findName(id), Value: flag.Value, DecidedMs: flag.DecidedMs})
+			addUpdate(&apiv1.SetFlag{Name: e.identities.findName(id), Value: flag.Value, DecidedMs: flag.DecidedMs, BlockIds: flag.BlockIds})
 		}
 	}
 	for _, object := range e.transaction.Puts {

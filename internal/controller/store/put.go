@@ -160,7 +160,7 @@ func (e *edit) mergeIdentity(identity *apiv1.Identity) error {
 	identity.Admin, identity.Blocked = cmp.Or(identity.Admin, stored.Admin), cmp.Or(identity.Blocked, stored.Blocked)
 	identity.Staff, identity.SelfEnrolled = cmp.Or(identity.Staff, stored.Staff), stored.SelfEnrolled
 	identity.Role, identity.MappedRole, identity.RecordedClaims = cmp.Or(identity.Role, stored.Role), stored.MappedRole, stored.RecordedClaims
-	identity.BlockedMs, identity.UnblockedMs = stored.BlockedMs, stored.UnblockedMs
+	identity.BlockedMs, identity.UnblockedMs, identity.BlockIds = stored.BlockedMs, stored.UnblockedMs, stored.BlockIds
 	if stored.GetBlocked() && !identity.GetBlocked() {
 		e.liftBlock(identity)
 	}

@@ -105,6 +105,11 @@ type ApplyResponse struct {
 	// Whether a controller in a second region has applied the write.
 	RegionDurable bool               `protobuf:"varint,2,opt,name=region_durable,json=regionDurable,proto3" json:"region_durable,omitempty"`
 	Result        *TransactionResult `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
+	// The next two are set if the transaction unblocks an identity.
+	// The controllers that could not be asked for their uncommitted blocks. One that only they hold is not lifted.
+	UnaskedControllers []string `protobuf:"bytes,80,rep,name=unasked_controllers,json=unaskedControllers,proto3" json:"unasked_controllers,omitempty"`
+	// Whether a committed or an uncommitted block was found.
+	HasFoundBlock bool `protobuf:"varint,81,opt,name=has_found_block,json=hasFoundBlock,proto3" json:"has_found_block,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -158,6 +163,20 @@ func (x *ApplyResponse) GetResult() *TransactionResult {
 		return x.Result
 	}
 	return nil
+}
+
+func (x *ApplyResponse) GetUnaskedControllers() []string {
+	if x != nil {
+		return x.UnaskedControllers
+	}
+	return nil
+}
+
+func (x *ApplyResponse) GetHasFoundBlock() bool {
+	if x != nil {
+		return x.HasFoundBlock
+	}
+	return false
 }
 
 type ResolveRequestRequest struct {
@@ -1043,7 +1062,8 @@ type BlockRequest struct {
 	// The identity's ID in a linearizable read at min_index, or 0. With it, the block never applies
 	// to a later identity of the same name.
 	IdentityId uint32 `protobuf:"varint,3,opt,name=identity_id,json=identityId,proto3" json:"identity_id,omitempty"`
-	// Random, and equal in the requests that one command sends to each controller. See AuditEvent.operation_id.
+	// The block's ID: random, not 0, and equal in every request and retry of one block. It is required, except that
+	// the controller draws one for a request with prepare or decided_ms. See also AuditEvent.operation_id.
 	OperationId uint64 `protobuf:"fixed64,70,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
 	// Optional. Without it, a pending block that only routers hold ends when its controller is removed.
 	Proof *BlockProof `protobuf:"bytes,71,opt,name=proof,proto3" json:"proof,omitempty"`
@@ -1134,6 +1154,104 @@ func (x *BlockRequest) GetDecidedMs() int64 {
 	return 0
 }
 
+type ListPendingBlocksRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Identity      string                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListPendingBlocksRequest) Reset() {
+	*x = ListPendingBlocksRequest{}
+	mi := &file_holdfast_v1_api_config_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListPendingBlocksRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListPendingBlocksRequest) ProtoMessage() {}
+
+func (x *ListPendingBlocksRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_api_config_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListPendingBlocksRequest.ProtoReflect.Descriptor instead.
+func (*ListPendingBlocksRequest) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_config_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ListPendingBlocksRequest) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
+}
+
+type ListPendingBlocksResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The controller that answered.
+	Controller string `protobuf:"bytes,1,opt,name=controller,proto3" json:"controller,omitempty"`
+	// For SetFlag.block_ids. For staff, they include the blocks of the person's other identities.
+	BlockIds      []uint64 `protobuf:"fixed64,2,rep,packed,name=block_ids,json=blockIds,proto3" json:"block_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListPendingBlocksResponse) Reset() {
+	*x = ListPendingBlocksResponse{}
+	mi := &file_holdfast_v1_api_config_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListPendingBlocksResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListPendingBlocksResponse) ProtoMessage() {}
+
+func (x *ListPendingBlocksResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_api_config_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListPendingBlocksResponse.ProtoReflect.Descriptor instead.
+func (*ListPendingBlocksResponse) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_config_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ListPendingBlocksResponse) GetController() string {
+	if x != nil {
+		return x.Controller
+	}
+	return ""
+}
+
+func (x *ListPendingBlocksResponse) GetBlockIds() []uint64 {
+	if x != nil {
+		return x.BlockIds
+	}
+	return nil
+}
+
 type BlockResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If false, the block is in force at controllers only, and is committed when
@@ -1158,7 +1276,7 @@ type BlockResponse struct {
 
 func (x *BlockResponse) Reset() {
 	*x = BlockResponse{}
-	mi := &file_holdfast_v1_api_config_proto_msgTypes[13]
+	mi := &file_holdfast_v1_api_config_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +1288,7 @@ func (x *BlockResponse) String() string {
 func (*BlockResponse) ProtoMessage() {}
 
 func (x *BlockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_config_proto_msgTypes[13]
+	mi := &file_holdfast_v1_api_config_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,7 +1301,7 @@ func (x *BlockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockResponse.ProtoReflect.Descriptor instead.
 func (*BlockResponse) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_config_proto_rawDescGZIP(), []int{13}
+	return file_holdfast_v1_api_config_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BlockResponse) GetCommitted() bool {
@@ -1245,11 +1363,13 @@ const file_holdfast_v1_api_config_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12:\n" +
 	"\vtransaction\x18\x02 \x01(\v2\x18.holdfast.v1.TransactionR\vtransaction\x12\x17\n" +
 	"\adry_run\x18\x03 \x01(\bR\x06dryRun\x12\x1b\n" +
-	"\tmin_index\x18\x04 \x01(\x04R\bminIndex\"\x84\x01\n" +
+	"\tmin_index\x18\x04 \x01(\x04R\bminIndex\"\xdd\x01\n" +
 	"\rApplyResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12%\n" +
 	"\x0eregion_durable\x18\x02 \x01(\bR\rregionDurable\x126\n" +
-	"\x06result\x18\x03 \x01(\v2\x1e.holdfast.v1.TransactionResultR\x06result\"]\n" +
+	"\x06result\x18\x03 \x01(\v2\x1e.holdfast.v1.TransactionResultR\x06result\x12/\n" +
+	"\x13unasked_controllers\x18P \x03(\tR\x12unaskedControllers\x12&\n" +
+	"\x0fhas_found_block\x18Q \x01(\bR\rhasFoundBlock\"]\n" +
 	"\x15ResolveRequestRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x1a\n" +
@@ -1331,7 +1451,14 @@ const file_holdfast_v1_api_config_proto_rawDesc = "" +
 	"\x05proof\x18G \x01(\v2\x17.holdfast.v1.BlockProofR\x05proof\x12\x18\n" +
 	"\aprepare\x18H \x01(\bR\aprepare\x12\x1d\n" +
 	"\n" +
-	"decided_ms\x18I \x01(\x03R\tdecidedMs\"\xe5\x01\n" +
+	"decided_ms\x18I \x01(\x03R\tdecidedMs\"6\n" +
+	"\x18ListPendingBlocksRequest\x12\x1a\n" +
+	"\bidentity\x18\x01 \x01(\tR\bidentity\"X\n" +
+	"\x19ListPendingBlocksResponse\x12\x1e\n" +
+	"\n" +
+	"controller\x18\x01 \x01(\tR\n" +
+	"controller\x12\x1b\n" +
+	"\tblock_ids\x18\x02 \x03(\x06R\bblockIds\"\xe5\x01\n" +
 	"\rBlockResponse\x12\x1c\n" +
 	"\tcommitted\x18\x01 \x01(\bR\tcommitted\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12 \n" +
@@ -1342,14 +1469,15 @@ const file_holdfast_v1_api_config_proto_rawDesc = "" +
 	"identities\x18\x06 \x03(\tR\n" +
 	"identities\x12\x1d\n" +
 	"\n" +
-	"decided_ms\x18\a \x01(\x03R\tdecidedMs2\xce\x03\n" +
+	"decided_ms\x18\a \x01(\x03R\tdecidedMs2\xb2\x04\n" +
 	"\rConfigService\x12>\n" +
 	"\x05Apply\x12\x19.holdfast.v1.ApplyRequest\x1a\x1a.holdfast.v1.ApplyResponse\x12Y\n" +
 	"\x0eResolveRequest\x12\".holdfast.v1.ResolveRequestRequest\x1a#.holdfast.v1.ResolveRequestResponse\x12;\n" +
 	"\x04List\x12\x18.holdfast.v1.ListRequest\x1a\x19.holdfast.v1.ListResponse\x12_\n" +
 	"\x10CreateEnrollment\x12$.holdfast.v1.CreateEnrollmentRequest\x1a%.holdfast.v1.CreateEnrollmentResponse\x12D\n" +
 	"\aExplain\x12\x1b.holdfast.v1.ExplainRequest\x1a\x1c.holdfast.v1.ExplainResponse\x12>\n" +
-	"\x05Block\x12\x19.holdfast.v1.BlockRequest\x1a\x1a.holdfast.v1.BlockResponseB>Z<github.com/wirrin-logistics/holdfast/proto/holdfast/v1;apiv1b\x06proto3"
+	"\x05Block\x12\x19.holdfast.v1.BlockRequest\x1a\x1a.holdfast.v1.BlockResponse\x12b\n" +
+	"\x11ListPendingBlocks\x12%.holdfast.v1.ListPendingBlocksRequest\x1a&.holdfast.v1.ListPendingBlocksResponseB>Z<github.com/wirrin-logistics/holdfast/proto/holdfast/v1;apiv1b\x06proto3"
 
 var (
 	file_holdfast_v1_api_config_proto_rawDescOnce sync.Once
@@ -1363,61 +1491,65 @@ func file_holdfast_v1_api_config_proto_rawDescGZIP() []byte {
 	return file_holdfast_v1_api_config_proto_rawDescData
 }
 
-var file_holdfast_v1_api_config_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_holdfast_v1_api_config_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_holdfast_v1_api_config_proto_goTypes = []any{
-	(*ApplyRequest)(nil),             // 0: holdfast.v1.ApplyRequest
-	(*ApplyResponse)(nil),            // 1: holdfast.v1.ApplyResponse
-	(*ResolveRequestRequest)(nil),    // 2: holdfast.v1.ResolveRequestRequest
-	(*ResolveRequestResponse)(nil),   // 3: holdfast.v1.ResolveRequestResponse
-	(*ListRequest)(nil),              // 4: holdfast.v1.ListRequest
-	(*ListResponse)(nil),             // 5: holdfast.v1.ListResponse
-	(*CreateEnrollmentRequest)(nil),  // 6: holdfast.v1.CreateEnrollmentRequest
-	(*CreateEnrollmentResponse)(nil), // 7: holdfast.v1.CreateEnrollmentResponse
-	(*EnrollmentGrant)(nil),          // 8: holdfast.v1.EnrollmentGrant
-	(*ExplainRequest)(nil),           // 9: holdfast.v1.ExplainRequest
-	(*ExplainResponse)(nil),          // 10: holdfast.v1.ExplainResponse
-	(*ExplainStep)(nil),              // 11: holdfast.v1.ExplainStep
-	(*BlockRequest)(nil),             // 12: holdfast.v1.BlockRequest
-	(*BlockResponse)(nil),            // 13: holdfast.v1.BlockResponse
-	(*Transaction)(nil),              // 14: holdfast.v1.Transaction
-	(*TransactionResult)(nil),        // 15: holdfast.v1.TransactionResult
-	(*Error)(nil),                    // 16: holdfast.v1.Error
-	(Kind)(0),                        // 17: holdfast.v1.Kind
-	(*Object)(nil),                   // 18: holdfast.v1.Object
-	(*Reference)(nil),                // 19: holdfast.v1.Reference
-	(*EnrollmentKey)(nil),            // 20: holdfast.v1.EnrollmentKey
-	(*OidcClient)(nil),               // 21: holdfast.v1.OidcClient
-	(*DeviceStatus)(nil),             // 22: holdfast.v1.DeviceStatus
-	(*Verdict)(nil),                  // 23: holdfast.v1.Verdict
-	(*BlockProof)(nil),               // 24: holdfast.v1.BlockProof
+	(*ApplyRequest)(nil),              // 0: holdfast.v1.ApplyRequest
+	(*ApplyResponse)(nil),             // 1: holdfast.v1.ApplyResponse
+	(*ResolveRequestRequest)(nil),     // 2: holdfast.v1.ResolveRequestRequest
+	(*ResolveRequestResponse)(nil),    // 3: holdfast.v1.ResolveRequestResponse
+	(*ListRequest)(nil),               // 4: holdfast.v1.ListRequest
+	(*ListResponse)(nil),              // 5: holdfast.v1.ListResponse
+	(*CreateEnrollmentRequest)(nil),   // 6: holdfast.v1.CreateEnrollmentRequest
+	(*CreateEnrollmentResponse)(nil),  // 7: holdfast.v1.CreateEnrollmentResponse
+	(*EnrollmentGrant)(nil),           // 8: holdfast.v1.EnrollmentGrant
+	(*ExplainRequest)(nil),            // 9: holdfast.v1.ExplainRequest
+	(*ExplainResponse)(nil),           // 10: holdfast.v1.ExplainResponse
+	(*ExplainStep)(nil),               // 11: holdfast.v1.ExplainStep
+	(*BlockRequest)(nil),              // 12: holdfast.v1.BlockRequest
+	(*ListPendingBlocksRequest)(nil),  // 13: holdfast.v1.ListPendingBlocksRequest
+	(*ListPendingBlocksResponse)(nil), // 14: holdfast.v1.ListPendingBlocksResponse
+	(*BlockResponse)(nil),             // 15: holdfast.v1.BlockResponse
+	(*Transaction)(nil),               // 16: holdfast.v1.Transaction
+	(*TransactionResult)(nil),         // 17: holdfast.v1.TransactionResult
+	(*Error)(nil),                     // 18: holdfast.v1.Error
+	(Kind)(0),                         // 19: holdfast.v1.Kind
+	(*Object)(nil),                    // 20: holdfast.v1.Object
+	(*Reference)(nil),                 // 21: holdfast.v1.Reference
+	(*EnrollmentKey)(nil),             // 22: holdfast.v1.EnrollmentKey
+	(*OidcClient)(nil),                // 23: holdfast.v1.OidcClient
+	(*DeviceStatus)(nil),              // 24: holdfast.v1.DeviceStatus
+	(*Verdict)(nil),                   // 25: holdfast.v1.Verdict
+	(*BlockProof)(nil),                // 26: holdfast.v1.BlockProof
 }
 var file_holdfast_v1_api_config_proto_depIdxs = []int32{
-	14, // 0: holdfast.v1.ApplyRequest.transaction:type_name -> holdfast.v1.Transaction
-	15, // 1: holdfast.v1.ApplyResponse.result:type_name -> holdfast.v1.TransactionResult
-	16, // 2: holdfast.v1.ResolveRequestResponse.error:type_name -> holdfast.v1.Error
-	17, // 3: holdfast.v1.ListRequest.kinds:type_name -> holdfast.v1.Kind
-	18, // 4: holdfast.v1.ListResponse.objects:type_name -> holdfast.v1.Object
-	19, // 5: holdfast.v1.CreateEnrollmentRequest.reference:type_name -> holdfast.v1.Reference
-	20, // 6: holdfast.v1.CreateEnrollmentRequest.key:type_name -> holdfast.v1.EnrollmentKey
-	21, // 7: holdfast.v1.EnrollmentGrant.oidc_client:type_name -> holdfast.v1.OidcClient
+	16, // 0: holdfast.v1.ApplyRequest.transaction:type_name -> holdfast.v1.Transaction
+	17, // 1: holdfast.v1.ApplyResponse.result:type_name -> holdfast.v1.TransactionResult
+	18, // 2: holdfast.v1.ResolveRequestResponse.error:type_name -> holdfast.v1.Error
+	19, // 3: holdfast.v1.ListRequest.kinds:type_name -> holdfast.v1.Kind
+	20, // 4: holdfast.v1.ListResponse.objects:type_name -> holdfast.v1.Object
+	21, // 5: holdfast.v1.CreateEnrollmentRequest.reference:type_name -> holdfast.v1.Reference
+	22, // 6: holdfast.v1.CreateEnrollmentRequest.key:type_name -> holdfast.v1.EnrollmentKey
+	23, // 7: holdfast.v1.EnrollmentGrant.oidc_client:type_name -> holdfast.v1.OidcClient
 	11, // 8: holdfast.v1.ExplainResponse.steps:type_name -> holdfast.v1.ExplainStep
-	22, // 9: holdfast.v1.ExplainResponse.device:type_name -> holdfast.v1.DeviceStatus
-	23, // 10: holdfast.v1.ExplainResponse.verdict:type_name -> holdfast.v1.Verdict
-	24, // 11: holdfast.v1.BlockRequest.proof:type_name -> holdfast.v1.BlockProof
+	24, // 9: holdfast.v1.ExplainResponse.device:type_name -> holdfast.v1.DeviceStatus
+	25, // 10: holdfast.v1.ExplainResponse.verdict:type_name -> holdfast.v1.Verdict
+	26, // 11: holdfast.v1.BlockRequest.proof:type_name -> holdfast.v1.BlockProof
 	0,  // 12: holdfast.v1.ConfigService.Apply:input_type -> holdfast.v1.ApplyRequest
 	2,  // 13: holdfast.v1.ConfigService.ResolveRequest:input_type -> holdfast.v1.ResolveRequestRequest
 	4,  // 14: holdfast.v1.ConfigService.List:input_type -> holdfast.v1.ListRequest
 	6,  // 15: holdfast.v1.ConfigService.CreateEnrollment:input_type -> holdfast.v1.CreateEnrollmentRequest
 	9,  // 16: holdfast.v1.ConfigService.Explain:input_type -> holdfast.v1.ExplainRequest
 	12, // 17: holdfast.v1.ConfigService.Block:input_type -> holdfast.v1.BlockRequest
-	1,  // 18: holdfast.v1.ConfigService.Apply:output_type -> holdfast.v1.ApplyResponse
-	3,  // 19: holdfast.v1.ConfigService.ResolveRequest:output_type -> holdfast.v1.ResolveRequestResponse
-	5,  // 20: holdfast.v1.ConfigService.List:output_type -> holdfast.v1.ListResponse
-	7,  // 21: holdfast.v1.ConfigService.CreateEnrollment:output_type -> holdfast.v1.CreateEnrollmentResponse
-	10, // 22: holdfast.v1.ConfigService.Explain:output_type -> holdfast.v1.ExplainResponse
-	13, // 23: holdfast.v1.ConfigService.Block:output_type -> holdfast.v1.BlockResponse
-	18, // [18:24] is the sub-list for method output_type
-	12, // [12:18] is the sub-list for method input_type
+	13, // 18: holdfast.v1.ConfigService.ListPendingBlocks:input_type -> holdfast.v1.ListPendingBlocksRequest
+	1,  // 19: holdfast.v1.ConfigService.Apply:output_type -> holdfast.v1.ApplyResponse
+	3,  // 20: holdfast.v1.ConfigService.ResolveRequest:output_type -> holdfast.v1.ResolveRequestResponse
+	5,  // 21: holdfast.v1.ConfigService.List:output_type -> holdfast.v1.ListResponse
+	7,  // 22: holdfast.v1.ConfigService.CreateEnrollment:output_type -> holdfast.v1.CreateEnrollmentResponse
+	10, // 23: holdfast.v1.ConfigService.Explain:output_type -> holdfast.v1.ExplainResponse
+	15, // 24: holdfast.v1.ConfigService.Block:output_type -> holdfast.v1.BlockResponse
+	14, // 25: holdfast.v1.ConfigService.ListPendingBlocks:output_type -> holdfast.v1.ListPendingBlocksResponse
+	19, // [19:26] is the sub-list for method output_type
+	12, // [12:19] is the sub-list for method input_type
 	12, // [12:12] is the sub-list for extension type_name
 	12, // [12:12] is the sub-list for extension extendee
 	0,  // [0:12] is the sub-list for field type_name
@@ -1447,7 +1579,7 @@ func file_holdfast_v1_api_config_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_v1_api_config_proto_rawDesc), len(file_holdfast_v1_api_config_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -92,8 +92,8 @@ type PendingBlock struct {
 	// 2^32-1 in the block of a name, which applies to whichever identity has that name in the log.
 	IdentityId uint32 `protobuf:"varint,1,opt,name=identity_id,json=identityId,proto3" json:"identity_id,omitempty"`
 	Identity   string `protobuf:"bytes,2,opt,name=identity,proto3" json:"identity,omitempty"`
-	// Cluster time of the request, or 0 while that is unknown. Only a later
-	// unblock lifts the block.
+	// Cluster time of the request, or 0 while that is unknown. It orders the block of a name with deletions of that name,
+	// and a block without block_id with unblocks.
 	DecidedMs int64 `protobuf:"varint,3,opt,name=decided_ms,json=decidedMs,proto3" json:"decided_ms,omitempty"`
 	// The log checks the actor again. Absent in a block that v0.2.0 accepted.
 	Actor *Actor `protobuf:"bytes,4,opt,name=actor,proto3" json:"actor,omitempty"`
@@ -105,7 +105,10 @@ type PendingBlock struct {
 	// Set while decided_ms is 0.
 	DecidedAt *LocalTime `protobuf:"bytes,8,opt,name=decided_at,json=decidedAt,proto3" json:"decided_at,omitempty"`
 	// Lets a router deliver the block after signer_id has been removed. signature does not cover it.
-	Proof         *BlockProof `protobuf:"bytes,9,opt,name=proof,proto3" json:"proof,omitempty"`
+	Proof *BlockProof `protobuf:"bytes,9,opt,name=proof,proto3" json:"proof,omitempty"`
+	// Only an unblock that names this ID, or follows its commit, lifts the block. It is 0 in a block
+	// from before revision 3 of the store, and signature covers it otherwise.
+	BlockId       uint64 `protobuf:"fixed64,10,opt,name=block_id,json=blockId,proto3" json:"block_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -203,13 +206,22 @@ func (x *PendingBlock) GetProof() *BlockProof {
 	return nil
 }
 
+func (x *PendingBlock) GetBlockId() uint64 {
+	if x != nil {
+		return x.BlockId
+	}
+	return 0
+}
+
 // BlockProof is an actor's own signature of a request to block a name.
 type BlockProof struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Identity string                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
 	// BlockRequest.decided_ms, or without it the actor's wall clock. The proof does not count after an unblock or a deletion at a later cluster time.
-	TimeMs        int64  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	Signature     []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	TimeMs    int64  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	// Over the same fields and BlockRequest.operation_id. With it, the time of an unblock does not matter.
+	IdSignature   []byte `protobuf:"bytes,4,opt,name=id_signature,json=idSignature,proto3" json:"id_signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,6 +273,13 @@ func (x *BlockProof) GetTimeMs() int64 {
 func (x *BlockProof) GetSignature() []byte {
 	if x != nil {
 		return x.Signature
+	}
+	return nil
+}
+
+func (x *BlockProof) GetIdSignature() []byte {
+	if x != nil {
+		return x.IdSignature
 	}
 	return nil
 }
@@ -327,7 +346,7 @@ const file_holdfast_v1_block_proto_rawDesc = "" +
 	"\rPendingBlocks\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x121\n" +
 	"\x06blocks\x18\x02 \x03(\v2\x19.holdfast.v1.PendingBlockR\x06blocks\x12%\n" +
-	"\x0estarting_index\x18\x03 \x01(\x04R\rstartingIndex\"\xcb\x02\n" +
+	"\x0estarting_index\x18\x03 \x01(\x04R\rstartingIndex\"\xe6\x02\n" +
 	"\fPendingBlock\x12\x1f\n" +
 	"\videntity_id\x18\x01 \x01(\rR\n" +
 	"identityId\x12\x1a\n" +
@@ -340,12 +359,15 @@ const file_holdfast_v1_block_proto_rawDesc = "" +
 	"\tsignature\x18\a \x01(\fR\tsignature\x125\n" +
 	"\n" +
 	"decided_at\x18\b \x01(\v2\x16.holdfast.v1.LocalTimeR\tdecidedAt\x12-\n" +
-	"\x05proof\x18\t \x01(\v2\x17.holdfast.v1.BlockProofR\x05proof\"_\n" +
+	"\x05proof\x18\t \x01(\v2\x17.holdfast.v1.BlockProofR\x05proof\x12\x19\n" +
+	"\bblock_id\x18\n" +
+	" \x01(\x06R\ablockId\"\x82\x01\n" +
 	"\n" +
 	"BlockProof\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"=\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\x12!\n" +
+	"\fid_signature\x18\x04 \x01(\fR\vidSignature\"=\n" +
 	"\tLocalTime\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\tR\x06bootId\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMsB>Z<github.com/wirrin-logistics/holdfast/proto/holdfast/v1;apiv1b\x06proto3"

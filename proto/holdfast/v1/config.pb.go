@@ -552,6 +552,8 @@ type Identity struct {
 	MappedRole Role `protobuf:"varint,12,opt,name=mapped_role,json=mappedRole,proto3,enum=holdfast.v1.Role" json:"mapped_role,omitempty"`
 	// Output only: the greatest decided_ms of a committed block, or 0 if the identity is not blocked.
 	BlockedMs int64 `protobuf:"varint,13,opt,name=blocked_ms,json=blockedMs,proto3" json:"blocked_ms,omitempty"`
+	// Output only: the IDs of the latest 1,024 emergency blocks that were committed or lifted. None of them can apply again.
+	BlockIds []uint64 `protobuf:"fixed64,80,rep,packed,name=block_ids,json=blockIds,proto3" json:"block_ids,omitempty"`
 	// Output only: what the newest recorded ID token of this staff identity's subject said.
 	RecordedClaims *RecordedClaims `protobuf:"bytes,20,opt,name=recorded_claims,json=recordedClaims,proto3" json:"recorded_claims,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -677,6 +679,13 @@ func (x *Identity) GetBlockedMs() int64 {
 		return x.BlockedMs
 	}
 	return 0
+}
+
+func (x *Identity) GetBlockIds() []uint64 {
+	if x != nil {
+		return x.BlockIds
+	}
+	return nil
 }
 
 func (x *Identity) GetRecordedClaims() *RecordedClaims {
@@ -3006,9 +3015,11 @@ type SetFlag struct {
 	Value bool                   `protobuf:"varint,2,opt,name=value,proto3" json:"value,omitempty"`
 	// If nonzero, NOT_FOUND unless the object has this ID.
 	Id uint32 `protobuf:"varint,3,opt,name=id,proto3" json:"id,omitempty"`
-	// The cluster time of an emergency block, or 0. It is skipped unless it is after unblocked_ms,
-	// so that a late commit cannot restore a block that was lifted.
-	DecidedMs     int64 `protobuf:"varint,4,opt,name=decided_ms,json=decidedMs,proto3" json:"decided_ms,omitempty"`
+	// The cluster time of an emergency block, or 0. A block without block_ids is skipped unless this is after unblocked_ms.
+	DecidedMs int64 `protobuf:"varint,4,opt,name=decided_ms,json=decidedMs,proto3" json:"decided_ms,omitempty"`
+	// For set_blocked. With value true, the ID of an emergency block, which is skipped if the identity lists it. With value false,
+	// the uncommitted blocks to lift besides the committed ones. The controller adds those that it and its reachable peers hold.
+	BlockIds      []uint64 `protobuf:"fixed64,80,rep,packed,name=block_ids,json=blockIds,proto3" json:"block_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3069,6 +3080,13 @@ func (x *SetFlag) GetDecidedMs() int64 {
 		return x.DecidedMs
 	}
 	return 0
+}
+
+func (x *SetFlag) GetBlockIds() []uint64 {
+	if x != nil {
+		return x.BlockIds
+	}
+	return nil
 }
 
 type SetSigningKeys struct {
@@ -3823,7 +3841,7 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\roidc_provider\x18\f \x01(\v2\x19.holdfast.v1.OidcProviderH\x00R\foidcProvider\x12\x16\n" +
 	"\x06source\x18\x0f \x01(\tR\x06source\x12#\n" +
 	"\rreplaces_jwks\x18\x10 \x01(\bR\freplacesJwksB\x06\n" +
-	"\x04body\"\xb1\x04\n" +
+	"\x04body\"\xce\x04\n" +
 	"\bIdentity\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1e\n" +
@@ -3843,7 +3861,8 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\vmapped_role\x18\f \x01(\x0e2\x11.holdfast.v1.RoleR\n" +
 	"mappedRole\x12\x1d\n" +
 	"\n" +
-	"blocked_ms\x18\r \x01(\x03R\tblockedMs\x12D\n" +
+	"blocked_ms\x18\r \x01(\x03R\tblockedMs\x12\x1b\n" +
+	"\tblock_ids\x18P \x03(\x06R\bblockIds\x12D\n" +
 	"\x0frecorded_claims\x18\x14 \x01(\v2\x1b.holdfast.v1.RecordedClaimsR\x0erecordedClaimsB\b\n" +
 	"\x06_adminB\n" +
 	"\n" +
@@ -4084,13 +4103,14 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\x0fSetProviderKeys\x12\x1a\n" +
 	"\bprovider\x18\x01 \x01(\tR\bprovider\x12\x16\n" +
 	"\x06issuer\x18\x02 \x01(\tR\x06issuer\x12\x12\n" +
-	"\x04jwks\x18\x03 \x01(\tR\x04jwks\"b\n" +
+	"\x04jwks\x18\x03 \x01(\tR\x04jwks\"\x7f\n" +
 	"\aSetFlag\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\bR\x05value\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\rR\x02id\x12\x1d\n" +
 	"\n" +
-	"decided_ms\x18\x04 \x01(\x03R\tdecidedMs\"]\n" +
+	"decided_ms\x18\x04 \x01(\x03R\tdecidedMs\x12\x1b\n" +
+	"\tblock_ids\x18P \x03(\x06R\bblockIds\"]\n" +
 	"\x0eSetSigningKeys\x12\x1e\n" +
 	"\n" +
 	"controller\x18\x01 \x01(\tR\n" +

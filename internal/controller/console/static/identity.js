@@ -22,12 +22,17 @@ function describeBlock({ identities, committed, controllers, unsaved }) {
     (unsaved.length > 0 ? ` It is not on the disk of ${unsaved.join(", ")}.` : "");
 }
 
+function describeUnblock(identity, { unaskedControllers = [] }) {
+  const warning = ` ${unaskedControllers.join(", ")} did not answer: a block that no other controller has heard of needs another unblock.`;
+  return `Unblocked ${identity}.${unaskedControllers.length > 0 ? warning : ""}`;
+}
+
 // runAction takes "block" or "unblock". It returns a sentence about the outcome, or undefined if the user declines.
 export async function runAction(action, identity) {
   if (!confirm(action === "block" ? `Block ${identity}, and close its connections?` : `Unblock ${identity}?`)) return undefined;
   try {
     const response = await fetchData(action, { identity }, "POST");
-    return action === "block" ? describeBlock(response) : `Unblocked ${identity}.`;
+    return action === "block" ? describeBlock(response) : describeUnblock(identity, response);
   } catch (error) {
     return `The request to ${action} ${identity} is not confirmed (${error.code}): ${error.message}`;
   }

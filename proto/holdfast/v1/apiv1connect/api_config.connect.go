@@ -53,6 +53,9 @@ const (
 	ConfigServiceExplainProcedure = "/holdfast.v1.ConfigService/Explain"
 	// ConfigServiceBlockProcedure is the fully-qualified name of the ConfigService's Block RPC.
 	ConfigServiceBlockProcedure = "/holdfast.v1.ConfigService/Block"
+	// ConfigServiceListPendingBlocksProcedure is the fully-qualified name of the ConfigService's
+	// ListPendingBlocks RPC.
+	ConfigServiceListPendingBlocksProcedure = "/holdfast.v1.ConfigService/ListPendingBlocks"
 )
 
 // ConfigServiceClient is a client for the holdfast.v1.ConfigService service.
@@ -69,6 +72,8 @@ type ConfigServiceClient interface {
 	// Denies an identity at once, with or without quorum. To lift a block, apply
 	// a set_blocked update.
 	Block(context.Context, *v1.BlockRequest) (*v1.BlockResponse, error)
+	// Lists the uncommitted blocks of an identity at this controller, with or without quorum.
+	ListPendingBlocks(context.Context, *v1.ListPendingBlocksRequest) (*v1.ListPendingBlocksResponse, error)
 }
 
 // NewConfigServiceClient constructs a client for the holdfast.v1.ConfigService service. By default,
@@ -118,17 +123,24 @@ func NewConfigServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(configServiceMethods.ByName("Block")),
 			connect.WithClientOptions(opts...),
 		),
+		listPendingBlocks: connect.NewClient[v1.ListPendingBlocksRequest, v1.ListPendingBlocksResponse](
+			httpClient,
+			baseURL+ConfigServiceListPendingBlocksProcedure,
+			connect.WithSchema(configServiceMethods.ByName("ListPendingBlocks")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // configServiceClient implements ConfigServiceClient.
 type configServiceClient struct {
-	apply            *connect.Client[v1.ApplyRequest, v1.ApplyResponse]
-	resolveRequest   *connect.Client[v1.ResolveRequestRequest, v1.ResolveRequestResponse]
-	list             *connect.Client[v1.ListRequest, v1.ListResponse]
-	createEnrollment *connect.Client[v1.CreateEnrollmentRequest, v1.CreateEnrollmentResponse]
-	explain          *connect.Client[v1.ExplainRequest, v1.ExplainResponse]
-	block            *connect.Client[v1.BlockRequest, v1.BlockResponse]
+	apply             *connect.Client[v1.ApplyRequest, v1.ApplyResponse]
+	resolveRequest    *connect.Client[v1.ResolveRequestRequest, v1.ResolveRequestResponse]
+	list              *connect.Client[v1.ListRequest, v1.ListResponse]
+	createEnrollment  *connect.Client[v1.CreateEnrollmentRequest, v1.CreateEnrollmentResponse]
+	explain           *connect.Client[v1.ExplainRequest, v1.ExplainResponse]
+	block             *connect.Client[v1.BlockRequest, v1.BlockResponse]
+	listPendingBlocks *connect.Client[v1.ListPendingBlocksRequest, v1.ListPendingBlocksResponse]
 }
 
 // Apply calls holdfast.v1.ConfigService.Apply.
@@ -185,6 +197,15 @@ func (c *configServiceClient) Block(ctx context.Context, req *v1.BlockRequest) (
 	return nil, err
 }
 
+// ListPendingBlocks calls holdfast.v1.ConfigService.ListPendingBlocks.
+func (c *configServiceClient) ListPendingBlocks(ctx context.Context, req *v1.ListPendingBlocksRequest) (*v1.ListPendingBlocksResponse, error) {
+	response, err := c.listPendingBlocks.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ConfigServiceHandler is an implementation of the holdfast.v1.ConfigService service.
 type ConfigServiceHandler interface {
 	// Needs quorum, unless dry_run is set. An error with a nonzero index is the
@@ -199,6 +220,8 @@ type ConfigServiceHandler interface {
 	// Denies an identity at once, with or without quorum. To lift a block, apply
 	// a set_blocked update.
 	Block(context.Context, *v1.BlockRequest) (*v1.BlockResponse, error)
+	// Lists the uncommitted blocks of an identity at this controller, with or without quorum.
+	ListPendingBlocks(context.Context, *v1.ListPendingBlocksRequest) (*v1.ListPendingBlocksResponse, error)
 }
 
 // NewConfigServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -244,6 +267,12 @@ func NewConfigServiceHandler(svc ConfigServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(configServiceMethods.ByName("Block")),
 		connect.WithHandlerOptions(opts...),
 	)
+	configServiceListPendingBlocksHandler := connect.NewUnaryHandlerSimple(
+		ConfigServiceListPendingBlocksProcedure,
+		svc.ListPendingBlocks,
+		connect.WithSchema(configServiceMethods.ByName("ListPendingBlocks")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/holdfast.v1.ConfigService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ConfigServiceApplyProcedure:
@@ -258,6 +287,8 @@ func NewConfigServiceHandler(svc ConfigServiceHandler, opts ...connect.HandlerOp
 			configServiceExplainHandler.ServeHTTP(w, r)
 		case ConfigServiceBlockProcedure:
 			configServiceBlockHandler.ServeHTTP(w, r)
+		case ConfigServiceListPendingBlocksProcedure:
+			configServiceListPendingBlocksHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -289,4 +320,8 @@ func (UnimplementedConfigServiceHandler) Explain(context.Context, *v1.ExplainReq
 
 func (UnimplementedConfigServiceHandler) Block(context.Context, *v1.BlockRequest) (*v1.BlockResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.ConfigService.Block is not implemented"))
+}
+
+func (UnimplementedConfigServiceHandler) ListPendingBlocks(context.Context, *v1.ListPendingBlocksRequest) (*v1.ListPendingBlocksResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.ConfigService.ListPendingBlocks is not implemented"))
 }
