@@ -10,6 +10,7 @@ if [ -d /run/systemd/system ] && { [ "$1" = remove ] || [ "$1" = 0 ]; }; then
 		fi
 		holdfast tunnel --remove --interface "${HOLDFAST_INTERFACE:-holdfast0}"
 	) || true
+	systemctl stop holdfast-resolver.service
 	systemctl stop 'holdfast-tunnel@*.service'
 	systemctl disable holdfast-tunnel@.service
 	systemctl stop 'holdfast-oidc-sync@*.timer'

@@ -81,12 +81,15 @@ func (a *application) newTunnelCommand() *cobra.Command {
 		"leave a covered `HOST:PORT` or udp://HOST:PORT, such as a router's, to the ordinary network; HOST may be a subnet; repeatable")
 	flags.StringSliceVar(&options.UDPServers, "udp-server", nil,
 		"let the UDP server at `PORT` or FIRST-LAST answer covered addresses over the ordinary network; repeatable")
-	shouldRestore := flags.Bool("restore-dns", false, "only remove what a killed tunnel left in resolv.conf, end its local connections, and exit")
-	shouldRemove := flags.Bool("remove", false, "only unblock the addresses that a stopped tunnel covered, and exit")
+	shouldRestore := flags.Bool("restore-dns", false, "only remove what a killed tunnel left in resolv.conf, and exit")
+	hasExternalResolver := flags.Bool("external-resolver", false, "leave it to a service manager to run holdfast tunnel resolver")
+	shouldRemove := flags.Bool("remove", false, "only end the resolver process of a stopped tunnel, unblock what it covered, and exit")
 	command.MarkFlagsMutuallyExclusive("restore-dns", "remove", "dns-listen")
 	a.setOverlayRun(command, func(ctx context.Context, overlay *sdk.Client, _ []string) error {
 		return serveTunnel(ctx, opened, overlay, options)
 	}, sdk.WithNetwork(&network), manualAckOption).prepareProviderCall = network.traceRequests
+
+	command.AddCommand(a.newResolverCommand())
 
 	runWithOverlay := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -97,16 +100,11 @@ func (a *application) newTunnelCommand() *cobra.Command {
 		case flags.Changed("dns-listen") && !options.DNSListen.IsValid():
 			return newUsageError("--dns-listen is empty")
 		case *shouldRestore:
-			defer intercept.AbortOrphans(options)
-			return intercept.RestoreResolver(options.Interface)
+			return intercept.RestoreResolvConf(options.Interface)
 		case *shouldRemove:
 			return intercept.Remove(options.Interface)
 		}
 		if err := a.requireIdentity(); err != nil {
-			return err
-		}
-		executable, err := os.Executable()
-		if err != nil {
 			return err
 		}
 		credentials, err := pki.LoadCredentials(a.identityFile)
@@ -118,7 +116,11 @@ func (a *application) newTunnelCommand() *cobra.Command {
 		}
 		options.ClusterID, options.ListOwnHosts = credentials.ClusterID, a.listOwnHosts
 		options.LoadCredentials = func() (*pki.Credentials, error) { return pki.LoadCredentials(a.identityFile) }
-		options.RestoreCommand = []string{executable, "tunnel", "--restore-dns", "--interface=" + options.Interface, "--range=" + options.Range.String()}
+		if !*hasExternalResolver {
+			if options.ResolverCommand, err = a.buildResolverCommand(options.Interface); err != nil {
+				return err
+			}
+		}
 		options.NamesFile, options.ServicesFile = a.identityFile+".names", a.identityFile+".services"
 		prepareServerProcess()
 		options.Logger = a.newQueuedLogger()
@@ -127,7 +129,7 @@ func (a *application) newTunnelCommand() *cobra.Command {
 		}
 		network.tunnel = opened
 		err = errors.Join(runWithOverlay(command, arguments), opened.Close())
-		options.Logger.Info("covered addresses stay blocked until the next start", "to_unblock", "holdfast tunnel --remove --interface "+options.Interface)
+		options.Logger.Info("covered addresses and names stay blocked until the next start", "to_unblock", "holdfast tunnel --remove --interface "+options.Interface)
 		return err
 	}
 	return command

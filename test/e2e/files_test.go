@@ -110,6 +110,10 @@ func TestUnitsRestartAfterEveryExit(t *testing.T) {
 		if strings.Contains(text, "RestartPreventExitStatus") || !isRepeated || !strings.Contains(text, " time-sync.target") {
 			t.Errorf("%s: expected Restart=always or a timer, no RestartPreventExitStatus, and time-sync.target", unit)
 		}
+		// Go lists addresses and interfaces with netlink, also to resolve the zone of a link-local address.
+		if !strings.Contains(text, "\nRestrictAddressFamilies=AF_INET AF_INET6 AF_UNIX AF_NETLINK\n") {
+			t.Errorf("%s: expected it to permit AF_NETLINK", unit)
+		}
 		isEarly := strings.Contains(text, "\nBefore=network-pre.target ") && strings.Contains(text, "\nType=notify\n")
 		if filepath.Base(unit) == "holdfast-tunnel.service" && (!isEarly || !strings.Contains(text, "\nCapabilityBoundingSet=CAP_NET_ADMIN CAP_NET_BIND_SERVICE\n")) {
 			t.Errorf("%s: expected it to be ready before the network, and able to serve port 53", unit)

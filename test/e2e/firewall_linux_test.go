@@ -33,7 +33,7 @@ func TestTunnelAndMachinesFirewallKeepEachOther(t *testing.T) {
 	tunnel := s.startTunnel("tunnel")
 	for damage, check := range map[string]string{
 		"nft 'add table inet holdfast-holdfast0 { flags dormant; }'":      "! grep dormant ruleset",
-		"nft flush chain inet holdfast-holdfast0/names match":             "grep -A1 'chain match' ruleset | grep jump",
+		"nft flush table inet holdfast-holdfast0/dns":                     "grep -A2 'chain reroute_' ruleset | grep 'mark set'",
 		"nft insert rule inet holdfast-holdfast0 classify counter accept": "! grep counter ruleset",
 	} {
 		s.laptop.require(damage)
@@ -114,7 +114,7 @@ func TestTunnelLeavesLocalNameServerToLAN(t *testing.T) {
 	waitForAnswer(t, route{nil, "", "10.99.1.2"}, "www.example.", "192.0.2.81")
 }
 
-func TestKnownIssueStoppedTunnelLetsAliasResolve(t *testing.T) {
+func TestStoppedTunnelKeepsAliasFromResolving(t *testing.T) {
 	if !enterNamespaces(t) {
 		return
 	}
@@ -133,10 +133,9 @@ func TestKnownIssueStoppedTunnelLetsAliasResolve(t *testing.T) {
 	tunnel := s.startTunnel("tunnel")
 	requireNoError(t, s.laptop.checkOutput("getent ahostsv4 portal.example", "198.1"))
 	tunnel.Stop()
-	if s.laptop.checkOutput("getent ahostsv4 portal.example", "192.0.2.80") == nil {
-		t.Skip("expected failure: while the tunnel is stopped, an uncovered alias gets its covered target's public address")
+	if output, err := s.laptop.run("getent ahostsv4 portal.example"); err == nil {
+		t.Errorf("output = %q, expected no address for an alias of a covered name", output)
 	}
-	t.Error("the known issue no longer shows")
 }
 
 func TestFormerLANOfStoppedTunnelIsUnreachable(t *testing.T) {
@@ -372,20 +371,4 @@ func TestKnownIssueUpstreamOfLocalForwarderIsIntercepted(t *testing.T) {
 	// A dnsmasq at 127.0.0.2 forwards to this address.
 	requireNoError(t, s.laptop.checkOutput("ip route get 10.20.0.53", "dev holdfast0"))
 	t.Skip("expected failure: a local forwarder's upstream server is intercepted if a service covers it and resolv.conf does not list it")
-}
-
-func TestKnownIssueCrashedGatewayResetsNothingBeforeRestart(t *testing.T) {
-	if !enterNamespaces(t) {
-		return
-	}
-	s := startGatewaySite(t)
-	tunnel := s.startTunnel("tunnel")
-	conn := openIdleConnection(t, route{s.scanner, "", coveredIPv4})
-	tunnel.Kill()
-	_ = conn.SetDeadline(time.Now().Add(exchangeTimeout))
-	_, err := conn.Read(make([]byte, 1))
-	if errors.Is(err, os.ErrDeadlineExceeded) {
-		t.Skip("expected failure: a program behind a gateway that only reads hangs from the tunnel's crash until its restart")
-	}
-	t.Errorf("the known issue no longer shows: Read = %v", err)
 }

@@ -142,8 +142,8 @@ func TestTunnelFollowsResolvedThatStartsLateAndForgets(t *testing.T) {
 type mockScope struct {
 	linkIndex int32
 	// server is an IP:PORT, with the port 0 for the default.
-	server, routingDomain                           string
-	isDown, isFallback, requiresTLS, requiresDNSSEC bool
+	server, routingDomain           string
+	isDown, isFallback, requiresTLS bool
 	// isBeforeVersion246 applies to all scopes. Such a service has only the properties without ports.
 	isBeforeVersion246 bool
 }
@@ -191,9 +191,6 @@ func buildMockProperties(scopes []mockScope) map[int32]map[string]dbus.Variant {
 				"DNSEx":      dbus.MakeVariant([]linkServer{{entry.Family, entry.Address, entry.Port, entry.Name}}),
 				"ScopesMask": dbus.MakeVariant(map[bool]uint64{false: 1}[scope.isDown]), "DefaultRoute": dbus.MakeVariant(scope.routingDomain == ""),
 			}
-		}
-		if scope.requiresDNSSEC {
-			properties[scope.linkIndex]["DNSSEC"] = dbus.MakeVariant("yes")
 		}
 		if scope.requiresTLS {
 			properties[scope.linkIndex]["DNSOverTLS"] = dbus.MakeVariant("yes")
@@ -363,14 +360,6 @@ func TestUncoveredNameKeepsDNSOverTLS(t *testing.T) {
 	}
 }
 
-func TestKnownIssueNameBelowRoutingDomainSkipsDNSSEC(t *testing.T) {
-	if s := startBusSite(t); s != nil {
-		// The server's answer has no signature.
-		s.requireForwarding("192.0.2.80", mockScope{server: "10.99.1.1:0", requiresDNSSEC: true}).waitForProperty(t, "DNSSEC", "no")
-		t.Skip("expected failure: neither the tunnel nor systemd-resolved validates an uncovered name below a covered one")
-	}
-}
-
 func TestTunnelStandsInForFallbackServers(t *testing.T) {
 	if s := startBusSite(t); s != nil {
 		runShell(t, "echo > /run/systemd/resolve/resolv.conf")
@@ -434,9 +423,9 @@ func TestHungResolvedDelaysNoCoverage(t *testing.T) {
 		s.applyManifest(`{"kind": "Service", "name": "intranet", "attributes": ["warehouse"], "addresses": ["intranet", "` + subnet + `.0/24"]}`).requireExit(0)
 		waitUntil(t, convergenceTimeout, "the subnet is covered", func() error { return s.laptop.checkOutput("ip route get "+subnet+".5", "dev holdfast0") })
 	}
-	// Each further call would have held up the routes until its timeout.
-	if count := resolved.waitingCount.Load(); count > 1 {
-		t.Errorf("waiting_count=%d, expected at most 1 call to a hung service", count)
+	// Each further call would have held up the routes until its timeout. The resolver process makes one too.
+	if count := resolved.waitingCount.Load(); count > 2 {
+		t.Errorf("waiting_count=%d, expected at most 1 call of each process to a hung service", count)
 	}
 	resume()
 	resolved.waitForSettings(t)

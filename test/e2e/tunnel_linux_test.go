@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"github.com/miekg/dns"
-	"github.com/vishvananda/netlink"
 )
 
 const (
@@ -367,13 +366,8 @@ func TestEveryNameServerAnswersCoveredNamesThroughTunnel(t *testing.T) {
 		}
 	}
 
-	// A power loss ends the guard process too, so resolv.conf stays as it is, and it empties conntrack.
 	edited := s.laptop.require("cat /etc/resolv.conf")
-	for _, guard := range strings.Fields(s.laptop.require(fmt.Sprintf("cat /proc/%d/task/*/children", tunnel.PID()))) {
-		s.laptop.require("kill -KILL " + guard)
-	}
 	tunnel.Kill()
-	s.laptop.enter(func() error { return netlink.ConntrackTableFlush(netlink.ConntrackTable) })
 	for current, expected := range answers {
 		waitForAnswer(t, current, "www.example.", expected)
 	}
@@ -387,12 +381,17 @@ func TestEveryNameServerAnswersCoveredNamesThroughTunnel(t *testing.T) {
 			}
 		}
 	}
-	requireNoError(t, s.laptop.checkOutput("cat /etc/resolv.conf", edited))
-	requireNoError(t, s.laptop.checkOutput("getent hosts www.example", "192.0.2.80"))
 	// An operator saves a firewall by listing it.
 	s.laptop.require("! command -v nft || { nft list ruleset > ruleset; grep -q holdfast ruleset; unshare --net nft -f ruleset; }")
 	s.removeTunnel()
 	requireNoError(t, s.laptop.checkOutput("getent hosts a.site12.example", "192.0.2.80"))
+	// A power loss leaves resolv.conf as it is, and the boot loads the saved firewall.
+	requireNoError(t, os.WriteFile(s.laptop.resolvConfPath, []byte(edited), 0))
+	s.laptop.require("! command -v nft || nft -f ruleset")
+	for current, expected := range answers {
+		waitForAnswer(t, current, "www.example.", expected)
+	}
+	requireNoError(t, s.laptop.checkOutput("RES_OPTIONS=timeout:1 getent hosts www.example", "192.0.2.80"))
 }
 
 func TestRestartResetsConnectionsOfCrashedTunnel(t *testing.T) {
@@ -400,8 +399,8 @@ func TestRestartResetsConnectionsOfCrashedTunnel(t *testing.T) {
 		return
 	}
 	s := startGatewaySite(t)
-	// With this flag no guard process ends the connections first.
-	tunnel := s.startTunnel("tunnel", "--dns-listen", "127.0.0.1:5353")
+	// With this flag no resolver process ends the connections first.
+	tunnel := s.startTunnel("tunnel", "--external-resolver")
 	waitForEchoes(t, "start", s.listOutboundRoutes())
 	var clients []net.Conn
 	for _, current := range s.listOutboundRoutes() {
@@ -441,7 +440,7 @@ func openIdleConnection(t *testing.T, current route) (conn net.Conn) {
 	return conn
 }
 
-func TestCrashEndsLocalConnectionsBeforeRestart(t *testing.T) {
+func TestCrashResetsConnectionsBeforeRestart(t *testing.T) {
 	if !enterNamespaces(t) {
 		return
 	}
@@ -456,12 +455,15 @@ func TestCrashEndsLocalConnectionsBeforeRestart(t *testing.T) {
 	accepted, err := listener.Accept()
 	requireNoError(t, err)
 	defer accepted.Close()
-	clients := []net.Conn{openIdleConnection(t, route{s.laptop, "", coveredIPv4}), openIdleConnection(t, route{s.laptop, "", coveredIPv6})}
+	var clients []net.Conn
+	for _, current := range s.listOutboundRoutes() {
+		clients = append(clients, openIdleConnection(t, current))
+	}
 	tunnel.Kill()
 	for _, conn := range clients {
 		_ = conn.SetDeadline(time.Now().Add(convergenceTimeout))
-		if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, syscall.ECONNABORTED) {
-			t.Fatalf("server=%s: Read = %v, expected ECONNABORTED", conn.RemoteAddr(), err)
+		if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, syscall.ECONNRESET) {
+			t.Fatalf("server=%s: Read = %v, expected ECONNRESET", conn.RemoteAddr(), err)
 		}
 	}
 	_, err = accepted.Write([]byte("$"))
@@ -500,10 +502,17 @@ func TestSearchDomainDoesNotUncoverName(t *testing.T) {
 		waitForAnswer(t, server, name, "192.0.2.80")
 	}
 	tunnel.Stop()
-	for _, name := range uncovered {
+	for _, name := range uncovered[:3] {
 		waitForAnswer(t, server, name, "192.0.2.80")
 	}
-	if ip, err := queryAddress(server, "intranet.office.example."); err == nil {
-		t.Errorf("a stopped tunnel lets the covered name get address=%s", ip)
+	// The name server has an address for every name, and a resolver tries the search domain after any failure.
+	for _, domain := range []string{"office.example", "hotel.example"} {
+		requireNoError(t, os.WriteFile(s.laptop.resolvConfPath, []byte(laptopResolvConf+"search "+domain+"\n"), 0))
+		for _, name := range []string{"intranet", "wms.corp.example"} {
+			waitUntil(t, convergenceTimeout, "a stopped tunnel keeps "+name+" from resolving in "+domain, func() error {
+				return s.laptop.checkOutput("! getent ahostsv4 "+name, "")
+			})
+		}
+		requireNoError(t, s.laptop.checkOutput("getent ahostsv4 www", "192.0.2.80"))
 	}
 }

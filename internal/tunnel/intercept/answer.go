@@ -1,7 +1,8 @@
 package intercept
 
 import (
-	"cmp"
+	"context"
+	"errors"
 	"math"
 	"net/netip"
 	"slices"
@@ -23,39 +24,44 @@ const (
 // For a covered name only the tunnel answers them, because any other address would bypass it.
 var addressTypes = []uint16{dns.TypeA, dns.TypeAAAA, dns.TypeCNAME, dns.TypeHTTPS, dns.TypeSVCB, dns.TypeANY}
 
+var errNoAddress = errors.New("the name has no address")
+
 // foldName also removes the backslashes that the zone file syntax puts before @ and ', which a service's name may hold.
 func foldName(name string) string { return address.FoldName(nameUnescaper.Replace(name)) }
 
 var nameUnescaper = strings.NewReplacer(`\@`, "@", `\'`, "'")
 
-func (t *Tunnel) isCoveredName(name string) bool { return t.findCoveredName(name) != "" }
+func (r *responder) isCoveredName(name string) bool { return len(r.listCoveredNames(name)) > 0 }
 
-// findCoveredName returns the covered name for which a resolver asks with a folded name, or "".
-// It falls back on the names of earlier runs while the services are unknown.
-func (t *Tunnel) findCoveredName(queried string) string {
-	if t.exclusions.FindName(queried) != "" {
-		return ""
+// listCoveredNames returns the covered names for which a resolver may ask with a folded name, the longest first.
+func (r *responder) listCoveredNames(queried string) []string {
+	if r.source.findExcludedName(queried) != "" {
+		return nil
 	}
-	table := t.coverage.Load()
-	for _, name := range append([]string{queried}, t.searchList.Load().listShortNames(queried)...) {
-		isListed := table != nil && table.HasHost(address.Host{Name: name}) || table == nil && t.names.HasName(name)
-		if isListed && t.exclusions.FindName(name) == "" {
-			return name
-		}
+	// After the failure that a stopped tunnel gives a name, a resolver tries the search domains, which may have a wildcard record.
+	list := *r.searchList.Load()
+	if r.isStopped {
+		list.ndots = unlimitedDots
 	}
-	return ""
+	return slices.DeleteFunc(append([]string{queried}, list.listShortNames(queried)...), func(name string) bool {
+		return !r.source.isListedName(name) || r.source.findExcludedName(name) != ""
+	})
 }
 
-// listAddressRecords returns the records of a covered name for one of addressTypes, and the reply's code.
-func (t *Tunnel) listAddressRecords(client netip.Addr, owner, name string, recordType uint16) (records []dns.RR, rcode int) {
-	if recordType != dns.TypeA && recordType != dns.TypeANY {
-		return nil, dns.RcodeSuccess
+// listAddressRecords returns the records of a covered name for one of addressTypes. The error means SERVFAIL.
+func (r *responder) listAddressRecords(client netip.Addr, owner string, recordType uint16) ([]dns.RR, error) {
+	names := r.listCoveredNames(foldName(owner))
+	switch {
+	case r.isStopped || len(names) == 0:
+		return nil, errNoAddress
+	case recordType != dns.TypeA && recordType != dns.TypeANY:
+		return nil, nil
 	}
-	ip, err := t.names.AssignAddress(client, cmp.Or(t.findCoveredName(name), name))
+	ip, err := r.source.assignAddress(client, names)
 	if err != nil {
-		return nil, dns.RcodeServerFailure
+		return nil, err
 	}
-	return []dns.RR{&dns.A{Hdr: newRecordHeader(owner, dns.TypeA), A: ip.AsSlice()}}, dns.RcodeSuccess
+	return []dns.RR{&dns.A{Hdr: newRecordHeader(owner, dns.TypeA), A: ip.AsSlice()}}, nil
 }
 
 func newRecordHeader(owner string, recordType uint16) dns.RR_Header {
@@ -63,13 +69,13 @@ func newRecordHeader(owner string, recordType uint16) dns.RR_Header {
 }
 
 // answerLocally returns nil for a query that the system's name servers answer.
-func (t *Tunnel) answerLocally(client netip.Addr, query *dns.Msg) *dns.Msg {
+func (r *responder) answerLocally(client netip.Addr, query *dns.Msg) *dns.Msg {
 	if query.Opcode != dns.OpcodeQuery || len(query.Question) != 1 {
 		return nil
 	}
 	question := query.Question[0]
 	name := foldName(question.Name)
-	isInZone := strings.HasSuffix("."+name, "."+address.Zone)
+	isInZone := isInDomain(name, address.Zone)
 	reply := new(dns.Msg).SetReply(query)
 	reply.Authoritative = true
 	reply.RecursionAvailable = true
@@ -77,14 +83,17 @@ func (t *Tunnel) answerLocally(client netip.Addr, query *dns.Msg) *dns.Msg {
 		reply.SetEdns0(dns.DefaultMsgSize, false)
 	}
 	switch reversed := parseReverseName(name); {
-	case t.isCoveredName(name) && (isInZone || slices.Contains(addressTypes, question.Qtype)):
-		reply.Answer, reply.Rcode = t.listAddressRecords(client, question.Name, name, question.Qtype)
-	case isInZone && t.table.Load() == nil:
+	case r.isCoveredName(name) && (isInZone || slices.Contains(addressTypes, question.Qtype)):
+		var err error
+		if reply.Answer, err = r.listAddressRecords(client, question.Name, question.Qtype); err != nil {
+			reply.Rcode = dns.RcodeServerFailure
+		}
+	case isInZone && !r.source.hasServices(), r.isStopped && r.options.Range.Contains(reversed):
 		reply.Rcode = dns.RcodeServerFailure
 	case isInZone:
 		reply.Rcode = dns.RcodeNameError
-	case t.options.Range.Contains(reversed):
-		if target := t.names.FindName(reversed); target == "" {
+	case r.options.Range.Contains(reversed):
+		if target := r.source.findAssignedName(reversed); target == "" {
 			reply.Rcode = dns.RcodeNameError
 		} else if question.Qtype == dns.TypePTR {
 			reply.Answer = []dns.RR{&dns.PTR{Hdr: newRecordHeader(question.Name, dns.TypePTR), Ptr: dns.Fqdn(target)}}
@@ -107,29 +116,33 @@ func parseReverseName(name string) netip.Addr {
 	return ip
 }
 
-// rewriteReply returns nil unless a name server's reply says something about a covered name that would bypass the tunnel:
-// its address as the target of a CNAME, SRV or MX record, an alias for it, or that it does not exist.
-func (t *Tunnel) rewriteReply(client netip.Addr, encoded []byte) *dns.Msg {
+// rewriteReply returns nil unless a name server's reply says something that would bypass the tunnel: a covered name's
+// address as the target of a CNAME, SRV or MX record, an alias for it, that it does not exist, or another address of
+// something covered. It uses only the client, the network and the server of query.
+func (r *responder) rewriteReply(ctx context.Context, query dnsQuery, encoded []byte) *dns.Msg {
 	reply := new(dns.Msg)
-	if reply.Unpack(encoded) != nil || reply.Opcode != dns.OpcodeQuery || len(reply.Question) != 1 || isZoneTransfer(reply) {
+	if reply.Unpack(encoded) != nil || reply.Opcode != dns.OpcodeQuery || len(reply.Question) != 1 {
+		return nil
+	}
+	if isZoneTransfer(reply) || r.isIterative(reply, query.server) {
 		return nil
 	}
 	question := reply.Question[0]
 	var isChanged bool
 	// Another program, such as `holdfast login`, is about to connect to an excluded name.
-	if name := t.exclusions.FindName(foldName(question.Name)); name != "" {
-		t.excludeAnswer(name, listAddresses(reply.Answer))
-		isChanged = t.flattenAnswer(question, reply)
+	if name := r.source.findExcludedName(foldName(question.Name)); name != "" {
+		r.source.excludeAnswer(name, listAddresses(reply.Answer))
+		isChanged = r.flattenAnswer(question, reply)
 	} else {
-		isChanged = t.rewriteAnswer(client, question, reply)
+		isChanged = r.rewriteAnswer(query.client, question, reply)
+		isChanged = r.removeOtherAddresses(ctx, query, reply) || isChanged
 	}
 	var extra []dns.RR
 	for _, record := range reply.Extra {
 		header := record.Header()
-		if name := foldName(header.Name); slices.Contains(addressTypes, header.Rrtype) && t.isCoveredName(name) {
-			records, _ := t.listAddressRecords(client, header.Name, name, header.Rrtype)
-			extra = append(extra, records...)
-			isChanged = true
+		if name := foldName(header.Name); slices.Contains(addressTypes, header.Rrtype) && r.isCoveredName(name) {
+			records, _ := r.listAddressRecords(query.client, header.Name, header.Rrtype)
+			extra, isChanged = append(extra, records...), true
 		} else {
 			extra = append(extra, record)
 		}
@@ -144,14 +157,14 @@ func (t *Tunnel) rewriteReply(client netip.Addr, encoded []byte) *dns.Msg {
 
 // flattenAnswer gives an excluded name the records of its alias's target, and reports whether that changed reply.
 // It does so only if a covered name is among the targets, because a cache would take the records for that name's too.
-func (t *Tunnel) flattenAnswer(question dns.Question, reply *dns.Msg) bool {
+func (r *responder) flattenAnswer(question dns.Question, reply *dns.Msg) bool {
 	hasCoveredTarget, ttl := false, uint32(math.MaxUint32)
 	var records []dns.RR
 	for _, record := range reply.Answer {
 		ttl = min(ttl, record.Header().Ttl)
 		if record.Header().Rrtype == question.Qtype {
 			records = append(records, record)
-		} else if alias, isAlias := record.(*dns.CNAME); isAlias && t.isCoveredName(foldName(alias.Target)) {
+		} else if alias, isAlias := record.(*dns.CNAME); isAlias && r.isCoveredName(foldName(alias.Target)) {
 			hasCoveredTarget = true
 		}
 	}
@@ -166,10 +179,10 @@ func (t *Tunnel) flattenAnswer(question dns.Question, reply *dns.Msg) bool {
 }
 
 // rewriteAnswer ends the chain of CNAME records at its first covered name, and reports whether that changed reply.
-func (t *Tunnel) rewriteAnswer(client netip.Addr, question dns.Question, reply *dns.Msg) bool {
+func (r *responder) rewriteAnswer(client netip.Addr, question dns.Question, reply *dns.Msg) bool {
 	var chain []dns.RR
 	owner := question.Name
-	for !t.isCoveredName(foldName(owner)) {
+	for !r.isCoveredName(foldName(owner)) {
 		alias := findAlias(reply.Answer, owner)
 		if alias == nil || len(chain) == len(reply.Answer) {
 			return false
@@ -179,10 +192,12 @@ func (t *Tunnel) rewriteAnswer(client netip.Addr, question dns.Question, reply *
 	if question.Qtype == dns.TypeCNAME {
 		return false
 	}
-	rcode := dns.RcodeSuccess
 	if slices.Contains(addressTypes, question.Qtype) {
-		var records []dns.RR
-		records, rcode = t.listAddressRecords(client, owner, foldName(owner), question.Qtype)
+		records, err := r.listAddressRecords(client, owner, question.Qtype)
+		if err != nil {
+			failReply(reply)
+			return true
+		}
 		chain = append(chain, records...)
 	} else if findAlias(reply.Answer, owner) == nil && reply.Rcode != dns.RcodeNameError {
 		return false
@@ -194,8 +209,12 @@ func (t *Tunnel) rewriteAnswer(client netip.Addr, question dns.Question, reply *
 			}
 		}
 	}
-	reply.Answer, reply.Ns, reply.Rcode = chain, nil, rcode
+	reply.Answer, reply.Ns, reply.Rcode = chain, nil, dns.RcodeSuccess
 	return true
+}
+
+func failReply(reply *dns.Msg) {
+	reply.Answer, reply.Ns, reply.Rcode = nil, nil, dns.RcodeServerFailure
 }
 
 func isZoneTransfer(message *dns.Msg) bool {
@@ -215,7 +234,7 @@ func listAddresses(records []dns.RR) (addresses []netip.Addr) {
 	for _, record := range records {
 		if recordType := record.Header().Rrtype; recordType == dns.TypeA || recordType == dns.TypeAAAA {
 			if ip, err := netip.ParseAddr(dns.Field(record, 1)); err == nil {
-				addresses = append(addresses, ip)
+				addresses = append(addresses, ip.Unmap())
 			}
 		}
 	}

@@ -66,13 +66,13 @@ func (t *Tunnel) askPastForwarder(ctx context.Context, query dnsQuery) []byte {
 		reply := new(dns.Msg)
 		return reply.Unpack(encoded) == nil && slices.ContainsFunc(listAddresses(reply.Answer), t.options.Range.Contains)
 	}
-	for scopes := t.selectScopes(query, nameServer{}); len(scopes) > 0; scopes = dropFirstServers(scopes) {
+	for scopes := t.selectScopes(query); len(scopes) > 0; scopes = dropFirstServers(scopes) {
 		if encoded := t.resolveAliasTarget(ctx, query, t.askServers(ctx, scopes, query)); !isFromTunnel(encoded) {
 			return encoded
 		}
 	}
 	if server := t.divertedQueries.GetServer(foldName(query.Question[0].Name)); server.IsValid() {
-		return t.nameServers.Load().forwardQuery(ctx, scope{{AddrPort: server}}, query)
+		return t.nameServers.Load().forwardQuery(ctx, scope{{AddrPort: server, isChosenByClient: true}}, query)
 	}
 	return nil
 }

@@ -31,8 +31,13 @@ type linuxDevice struct {
 	readBuffer []byte
 }
 
-func createDevice(name string) (device, error) {
-	created, err := createUnmonitoredTUN(name)
+// openDevice reads and writes a copy of the descriptor of a TUN device. It avoids tun.CreateTUN, which polls the device once a second.
+func openDevice(handle deviceHandle) (device, error) {
+	descriptor, err := unix.FcntlInt(uintptr(handle), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
+	}
+	created, _, err := tun.CreateUnmonitoredTUNFromFD(descriptor)
 	if err != nil {
 		return nil, err
 	}
@@ -52,23 +57,39 @@ func createDevice(name string) (device, error) {
 	return opened, nil
 }
 
-// createUnmonitoredTUN avoids tun.CreateTUN, which polls the device's state once a second.
-func createUnmonitoredTUN(name string) (tun.Device, error) {
+// deviceHandle is the descriptor of a TUN device, which exists while any process has one.
+type deviceHandle int
+
+const noDevice deviceHandle = -1
+
+func createDevice(name string) (deviceHandle, error) {
 	request, err := unix.NewIfreq(name)
 	if err != nil {
-		return nil, err
+		return noDevice, err
 	}
 	descriptor, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return nil, fmt.Errorf("open /dev/net/tun: %w", err)
+		return noDevice, fmt.Errorf("open /dev/net/tun: %w", err)
 	}
 	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI | unix.IFF_VNET_HDR)
 	if err := unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request); err != nil {
 		unix.Close(descriptor)
-		return nil, err
+		return noDevice, err
 	}
-	created, _, err := tun.CreateUnmonitoredTUNFromFD(descriptor)
-	return created, err
+	return deviceHandle(descriptor), nil
+}
+
+// isAttached returns false for noDevice, and once another program has deleted the device.
+func (h deviceHandle) isAttached() bool {
+	return unix.IoctlIfreq(int(h), unix.TUNGETIFF, new(unix.Ifreq)) == nil
+}
+
+// Close does nothing for noDevice.
+func (h *deviceHandle) Close() {
+	if *h != noDevice {
+		unix.Close(int(*h))
+	}
+	*h = noDevice
 }
 
 func (d linuxDevice) ReadPacket() ([]byte, error) {

@@ -1,14 +1,15 @@
 package intercept
 
 import (
-	"cmp"
+	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/netip"
 	"slices"
-
-	"github.com/miekg/dns"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/address"
 	"github.com/wirrin-logistics/holdfast/internal/tunnel"
@@ -16,230 +17,174 @@ import (
 
 const (
 	dnsPort = 53
+	// forwardedQueryPort is where the device takes the redirected queries of other machines.
+	forwardedQueryPort = 54
 	// maxForwardedQueries bounds the queries that await a name server, and maxDNSConnections the clients' TCP connections.
 	maxForwardedQueries = 1024
 	maxDNSConnections   = 256
+	// drainTimeout bounds how long a process that stops waits for the replies to the queries that it has forwarded.
+	drainTimeout      = time.Second
+	drainPollInterval = 5 * time.Millisecond
 )
 
-// redirect says where the tunnel takes the queries that are addressed to a name server.
-// It answers for covered names, and forwards the others to that server alone, so a server that asks another causes no loop.
-type redirect struct {
-	server nameServer
-	// localUDPPort and localTCPPort, unless 0, serve this machine, at each of its addresses: a socket that is bound to an interface cannot reach loopback.
-	localUDPPort, localTCPPort uint16
-	// forwardedTarget, if valid, serves the packets that this machine forwards.
-	forwardedTarget netip.AddrPort
+// redirectPorts take this machine's redirected queries, at each of its addresses:
+// a socket that is bound to an interface cannot reach loopback.
+type redirectPorts struct{ udp, tcp uint16 }
+
+// findServerFunc returns the name server of the queries from client to local, or false if they must be ignored.
+type findServerFunc func(network string, client, local netip.AddrPort) (nameServer, bool)
+
+// findNoServer is the findServerFunc of the tunnel's own addresses.
+func findNoServer(string, netip.AddrPort, netip.AddrPort) (nameServer, bool) {
+	return nameServer{}, true
 }
 
-// dnsService is the tunnel's DNS servers. ListenFor and Close must not be called concurrently.
+// dnsService serves a responder at sockets. It forwards a redirected query only to the server that the client chose,
+// so a server that asks another causes no loop. It is safe for concurrent use.
 type dnsService struct {
-	tunnel               *Tunnel
-	stack                *packetStack
+	*responder
+	// ctx ends every query and connection.
+	ctx                  context.Context
+	cancel               context.CancelFunc
 	queries, connections *tunnel.TaskTable
-	// listeners holds the sockets for each redirected server, and for the zero value those of the tunnel's own addresses.
-	listeners map[nameServer][]io.Closer
-	redirects map[nameServer]redirect
+	// activity is notified at each query.
+	activity chan struct{}
 }
 
-// startDNS serves DNS over UDP and TCP, inside the device and at options.DNSListen.
-func startDNS(t *Tunnel, stack *packetStack) (*dnsService, error) {
+func newDNSService(responder *responder) *dnsService {
 	s := &dnsService{
-		tunnel: t, stack: stack, queries: tunnel.NewTaskTable(maxForwardedQueries), connections: tunnel.NewTaskTable(maxDNSConnections),
-		listeners: map[nameServer][]io.Closer{}, redirects: map[nameServer]redirect{},
+		responder: responder, activity: make(chan struct{}, 1),
+		queries: tunnel.NewTaskTable(maxForwardedQueries), connections: tunnel.NewTaskTable(maxDNSConnections),
 	}
-	stack.takeDatagram = s.answerDiverted
-	if err := stack.AddAddress(t.options.getDNSAddress()); err != nil {
-		return nil, err
-	}
-	inside := netip.AddrPortFrom(t.options.getDNSAddress(), dnsPort)
-	serve := func(listenUDP func() (net.PacketConn, error), listenTCP func() (net.Listener, error)) error {
-		_, udpError := s.servePackets(nameServer{}, listenUDP)
-		_, tcpError := s.serveStreams(nameServer{}, listenTCP)
-		return cmp.Or(udpError, tcpError)
-	}
-	err := serve(func() (net.PacketConn, error) { return stack.ListenUDP(inside) }, func() (net.Listener, error) { return stack.ListenTCP(inside) })
-	if listen := t.options.DNSListen.String(); err == nil && t.options.DNSListen.IsValid() {
-		err = serve(func() (net.PacketConn, error) { return net.ListenPacket(address.UDP, listen) }, func() (net.Listener, error) { return net.Listen(address.TCP, listen) })
-	}
-	if err != nil {
-		s.Close()
-		return nil, fmt.Errorf("serve DNS: %w", err)
-	}
-	return s, nil
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	return s
 }
 
-// answerDiverted takes a query for a covered name that was addressed to a server outside the routes, and answers in that server's place.
-func (s *dnsService) answerDiverted(key tunnel.FlowKey, payload []byte) (isDiverted bool) {
-	if routes := s.tunnel.routes.Load(); key.Destination.Port() != dnsPort || routes == nil || containsAddress(*routes, key.Destination.Addr()) {
-		return false
-	}
-	query := dnsQuery{encoded: slices.Clone(payload), network: address.UDP, client: key.Source.Addr()}
-	go func() {
-		if reply, _ := s.parseQuery(&query); reply != nil {
-			for _, question := range query.Question {
-				s.tunnel.divertedQueries.RecordServer(foldName(question.Name), key.Destination)
-			}
-			s.stack.writeDatagram(key, reply)
-		}
-	}()
-	return true
-}
+// socketGroup holds sockets that are closed together.
+type socketGroup []io.Closer
 
-// servePackets serves the queries for server at a new socket, and returns its address.
-func (s *dnsService) servePackets(server nameServer, listen func() (net.PacketConn, error)) (netip.AddrPort, error) {
-	socket, err := listen()
-	if err != nil {
-		return netip.AddrPort{}, err
-	}
-	s.listeners[server] = append(s.listeners[server], socket)
-	go s.answerPackets(socket, server)
-	return toClientAddress(socket.LocalAddr()), nil
-}
-
-// serveStreams is servePackets for TCP.
-func (s *dnsService) serveStreams(server nameServer, listen func() (net.Listener, error)) (netip.AddrPort, error) {
-	listener, err := listen()
-	if err != nil {
-		return netip.AddrPort{}, err
-	}
-	s.listeners[server] = append(s.listeners[server], listener)
-	go s.answerStreams(listener, server)
-	return toClientAddress(listener.Addr()), nil
-}
-
-// ListenFor is resolverSettings.listenFor.
-func (s *dnsService) ListenFor(servers []nameServer) (redirects []redirect, err error) {
-	for server := range s.redirects {
-		if !slices.Contains(servers, server) {
-			s.closeListeners(server)
-		}
-	}
-	for _, server := range servers {
-		if _, found := s.redirects[server]; !found {
-			if s.redirects[server], err = s.startRedirect(server); err != nil {
-				s.closeListeners(server)
-				return nil, fmt.Errorf("listen for the queries to server=%s: %w", server, err)
-			}
-		}
-		redirects = append(redirects, s.redirects[server])
-	}
-	return redirects, nil
-}
-
-func (s *dnsService) startRedirect(server nameServer) (redirect, error) {
-	var streams, inside netip.AddrPort
-	packets, err := s.servePackets(server, func() (net.PacketConn, error) { return net.ListenPacket(address.UDP, ":0") })
-	// Another port may serve TLS.
-	if err == nil && server.Port() == dnsPort {
-		streams, err = s.serveStreams(server, func() (net.Listener, error) { return net.Listen(address.TCP, ":0") })
-	}
-	if err == nil && server.linkIndex == 0 && server.Addr().Is4() && !server.Addr().IsLoopback() {
-		inside, err = s.servePackets(server, func() (net.PacketConn, error) {
-			return s.stack.ListenUDP(netip.AddrPortFrom(s.tunnel.options.getDNSAddress(), 0))
-		})
-	}
-	return redirect{server, packets.Port(), streams.Port(), inside}, err
-}
-
-func (s *dnsService) closeListeners(server nameServer) {
-	for _, socket := range s.listeners[server] {
+func (g socketGroup) Close() {
+	for _, socket := range g {
 		socket.Close()
 	}
-	delete(s.listeners, server)
-	delete(s.redirects, server)
 }
 
-func (s *dnsService) Close() {
-	for server := range s.listeners {
-		s.closeListeners(server)
+// ServeDevice serves DNS inside the device until stack is closed, and at options.DNSListen until the result is.
+// It must precede stack.ReadPackets.
+func (s *dnsService) ServeDevice(stack *packetStack) (sockets socketGroup, err error) {
+	own, ownIPv6 := s.options.getDNSAddress(), s.options.getDNSIPv6Address()
+	finders := map[netip.AddrPort]findServerFunc{
+		netip.AddrPortFrom(own, dnsPort):                findNoServer,
+		netip.AddrPortFrom(own, forwardedQueryPort):     s.findRedirectedServer,
+		netip.AddrPortFrom(ownIPv6, forwardedQueryPort): s.findRedirectedServer,
 	}
-}
-
-// dnsQuery is a client's message.
-type dnsQuery struct {
-	// Msg is set by parseQuery.
-	*dns.Msg
-	// encoded is what a name server gets, because a signature covers those bytes.
-	encoded []byte
-	network string
-	client  netip.Addr
-}
-
-// parseQuery returns the tunnel's own reply, which is nil for a message that is no query, or else mustForward.
-func (s *dnsService) parseQuery(query *dnsQuery) (reply []byte, mustForward bool) {
-	query.Msg = new(dns.Msg)
-	switch err := query.Unpack(query.encoded); {
-	case len(query.encoded) < dnsHeaderSize || query.Response:
-		return nil, false
-	case err != nil:
-		return encodeReply(new(dns.Msg).SetRcodeFormatError(query.Msg), dns.MinMsgSize), false
+	stack.takeDatagram = func(key tunnel.FlowKey, payload []byte) bool {
+		findServer := finders[key.Destination]
+		if findServer != nil {
+			go s.answerDatagram(key, bytes.Clone(payload), findServer, func(reply []byte) { stack.writeDatagram(key, reply) })
+		}
+		return findServer != nil
 	}
-	if answer := s.tunnel.answerLocally(query.client, query.Msg); answer != nil {
-		return encodeReply(answer, query.getMaxReplySize()), false
-	}
-	if isFromOtherTunnel(query.Msg) {
-		return encodeReply(new(dns.Msg).SetRcode(query.Msg, dns.RcodeRefused), dns.MinMsgSize), false
-	}
-	return nil, true
-}
-
-// selectScopes returns server if that is valid, and otherwise the system's name servers for query.
-func (t *Tunnel) selectScopes(query dnsQuery, server nameServer) (scopes []scope) {
-	if server.IsValid() {
-		return []scope{{server}}
-	}
-	var name string
-	if len(query.Question) > 0 {
-		name = foldName(query.Question[0].Name)
-	}
-	for _, servers := range t.nameServers.Load().selectForwarders(name) {
-		if servers = slices.DeleteFunc(slices.Clone(servers), t.isOwnAddress); len(servers) > 0 {
-			scopes = append(scopes, servers)
+	err = errors.Join(stack.AddAddress(own), stack.AddAddress(ownIPv6))
+	for local, findServer := range finders {
+		listener, listenError := stack.ListenTCP(local)
+		if err = errors.Join(err, listenError); listenError == nil {
+			sockets = append(sockets, listener)
+			go s.answerStreams(listener, findServer)
 		}
 	}
-	return scopes
+	if err == nil && s.options.DNSListen.IsValid() {
+		var listening socketGroup
+		listening, _, err = s.serveSockets(s.options.DNSListen.String(), findNoServer)
+		sockets = append(sockets, listening...)
+	}
+	if err != nil {
+		return sockets, fmt.Errorf("serve DNS: %w", err)
+	}
+	return sockets, nil
 }
 
-// forward returns a reply that concerns no covered name unchanged, and nil for silence.
-func (s *dnsService) forward(query dnsQuery, server nameServer) []byte {
-	pending := s.queries.Start(s.stack.ctx, query.client)
-	scopes := s.tunnel.selectScopes(query, server)
-	encoded, isTaken := s.tunnel.nameServers.Load().askOtherTunnels(pending.Context, scopes, query)
-	if !isTaken {
-		encoded = s.tunnel.askServers(pending.Context, scopes, query)
+// ServeRedirects opens the sockets for this machine's redirected queries, unless options.DNSListen is set.
+func (s *dnsService) ServeRedirects() (socketGroup, redirectPorts, error) {
+	if s.options.DNSListen.IsValid() {
+		return nil, redirectPorts{}, nil
 	}
-	pending.Finish()
-	if reply := s.tunnel.rewriteReply(query.client, encoded); reply != nil {
+	sockets, ports, err := s.serveSockets(":0", s.findRedirectedServer)
+	if err != nil {
+		return nil, redirectPorts{}, fmt.Errorf("listen for redirected DNS queries: %w", err)
+	}
+	return sockets, ports, nil
+}
+
+func (s *dnsService) serveSockets(hostPort string, findServer findServerFunc) (socketGroup, redirectPorts, error) {
+	socket, err := net.ListenPacket(address.UDP, hostPort)
+	if err != nil {
+		return nil, redirectPorts{}, err
+	}
+	listener, err := net.Listen(address.TCP, hostPort)
+	if err != nil {
+		socket.Close()
+		return nil, redirectPorts{}, err
+	}
+	go s.answerPackets(newDNSSocket(socket.(*net.UDPConn)), findServer)
+	go s.answerStreams(listener, findServer)
+	ports := redirectPorts{toClientAddress(socket.LocalAddr()).Port(), toClientAddress(listener.Addr()).Port()}
+	return socketGroup{socket, listener}, ports, nil
+}
+
+// findRedirectedServer is the findServerFunc of redirected queries.
+func (s *dnsService) findRedirectedServer(network string, client, local netip.AddrPort) (nameServer, bool) {
+	original, isRedirected := findOriginalDestination(network, client, local)
+	if !isRedirected || original.Addr() == s.options.getDNSAddress() {
+		return nameServer{}, isRedirected
+	}
+	return s.nameServers.Load().selectLink(original, client.Addr()), true
+}
+
+func (s *dnsService) answerDatagram(key tunnel.FlowKey, payload []byte, findServer findServerFunc, sendReply func([]byte)) {
+	notify(s.activity)
+	pending := s.queries.Start(s.ctx, key.Source.Addr())
+	defer pending.Finish()
+	server, isAccepted := findServer(address.UDP, key.Source, key.Destination)
+	if !isAccepted {
+		return
+	}
+	query := dnsQuery{encoded: payload, network: address.UDP, client: key.Source.Addr(), server: server}
+	reply, mustForward := s.parseQuery(&query)
+	if mustForward {
+		reply = s.forwardQuery(pending.Context, query)
+	}
+	if reply != nil {
+		sendReply(reply)
+	}
+}
+
+// forwardQuery returns a reply that concerns nothing covered unchanged, and nil for silence.
+func (s *dnsService) forwardQuery(ctx context.Context, query dnsQuery) []byte {
+	encoded := s.resolveQuery(ctx, query)
+	if reply := s.rewriteReply(ctx, query, encoded); reply != nil {
 		return encodeReply(reply, query.getMaxReplySize())
 	}
 	return encoded
 }
 
-func encodeReply(reply *dns.Msg, maxSize int) []byte {
-	reply.Truncate(maxSize)
-	reply.Compress = true
-	encoded, _ := reply.Pack()
-	return encoded
+// Drain returns once no query awaits its reply, or after drainTimeout.
+func (s *dnsService) Drain() {
+	// The first wait is for the queries that are still in a socket's queue.
+	for deadline := time.Now().Add(drainTimeout); time.Now().Before(deadline); {
+		if time.Sleep(drainPollInterval); s.queries.Len() == 0 {
+			return
+		}
+	}
 }
 
-func (q dnsQuery) getMaxReplySize() int {
-	if q.network == address.TCP {
-		return dns.MaxMsgSize
-	}
-	return getUDPSize(q.Msg)
-}
-
-func getUDPSize(query *dns.Msg) int {
-	if extension := query.IsEdns0(); extension != nil {
-		return int(extension.UDPSize())
-	}
-	return dns.MinMsgSize
-}
+// Close ends the queries and connections in progress.
+func (s *dnsService) Close() { s.cancel() }
 
 // isOwnAddress reports whether a query to server would come back, as when resolv.conf names options.DNSListen.
-func (t *Tunnel) isOwnAddress(server nameServer) bool {
-	listen := t.options.DNSListen
-	if server.AddrPort == listen || server.Addr() == t.options.getDNSAddress() {
+func (r *responder) isOwnAddress(server nameServer) bool {
+	listen := r.options.DNSListen
+	if server.AddrPort == listen || server.Addr() == r.options.getDNSAddress() {
 		return true
 	}
 	if !listen.Addr().IsUnspecified() || server.Port() != listen.Port() {

@@ -6,15 +6,12 @@ import (
 	"errors"
 	"io"
 	"net"
-	"net/netip"
 	"slices"
 	"sync"
 	"syscall"
 	"time"
 
 	"github.com/miekg/dns"
-	"golang.org/x/net/ipv4"
-	"golang.org/x/net/ipv6"
 
 	"github.com/wirrin-logistics/holdfast/internal/address"
 	"github.com/wirrin-logistics/holdfast/internal/tunnel"
@@ -26,47 +23,20 @@ const (
 	acceptRetryDelay = 50 * time.Millisecond
 )
 
-// answerPackets serves the queries for server, or for the tunnel itself if that is invalid, until socket is closed.
-func (s *dnsService) answerPackets(socket net.PacketConn, server nameServer) {
-	if system, isSystem := socket.(*net.UDPConn); isSystem {
-		// A reply must come from its query's destination. The call for the other IP version fails.
-		_ = ipv4.NewPacketConn(system).SetControlMessage(ipv4.FlagDst, true)
-		_ = ipv6.NewPacketConn(system).SetControlMessage(ipv6.FlagDst, true)
-	}
+// answerPackets serves queries until socket is closed.
+func (s *dnsService) answerPackets(socket *dnsSocket, findServer findServerFunc) {
 	buffer := make([]byte, dns.MaxMsgSize)
 	for {
-		size, client, sendReply, err := readPacket(socket, buffer)
+		payload, key, err := socket.ReadDatagram(buffer)
 		if err != nil {
 			return
 		}
-		query := dnsQuery{encoded: bytes.Clone(buffer[:size]), network: address.UDP, client: toClientAddress(client).Addr()}
-		go func() {
-			reply, mustForward := s.parseQuery(&query)
-			if mustForward {
-				reply = s.forward(query, server)
-			}
-			if reply != nil {
-				sendReply(reply)
-			}
-		}()
+		go s.answerDatagram(key, bytes.Clone(payload), findServer, func(reply []byte) { socket.WriteReply(key, reply) })
 	}
-}
-
-func readPacket(socket net.PacketConn, buffer []byte) (size int, client net.Addr, sendReply func([]byte), err error) {
-	system, isSystem := socket.(*net.UDPConn)
-	if !isSystem {
-		size, client, err = socket.ReadFrom(buffer)
-		return size, client, func(reply []byte) { _, _ = socket.WriteTo(reply, client) }, err
-	}
-	size, session, err := dns.ReadFromSessionUDP(system, buffer)
-	if err != nil {
-		return 0, nil, nil, err
-	}
-	return size, session.RemoteAddr(), func(reply []byte) { _, _ = dns.WriteToSessionUDP(system, reply, session) }, nil
 }
 
 // answerStreams is answerPackets for TCP.
-func (s *dnsService) answerStreams(listener net.Listener, server nameServer) {
+func (s *dnsService) answerStreams(listener net.Listener, findServer findServerFunc) {
 	for {
 		conn, err := listener.Accept()
 		if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
@@ -76,18 +46,28 @@ func (s *dnsService) answerStreams(listener net.Listener, server nameServer) {
 		if err != nil {
 			return
 		}
-		client := toClientAddress(conn.RemoteAddr()).Addr()
-		stream := &dnsStream{service: s, conn: &dns.Conn{Conn: conn}, client: client, task: s.connections.Start(s.stack.ctx, client)}
-		go stream.serve(server)
+		notify(s.activity)
+		client := toClientAddress(conn.RemoteAddr())
+		server, isAccepted := findServer(address.TCP, client, toClientAddress(conn.LocalAddr()))
+		if !isAccepted {
+			conn.Close()
+			continue
+		}
+		stream := &dnsStream{
+			service: s, conn: &dns.Conn{Conn: conn}, task: s.connections.Start(s.ctx, client.Addr()),
+			template: dnsQuery{network: address.TCP, client: client.Addr(), server: server},
+		}
+		go stream.serve()
 	}
 }
 
 // dnsStream is a client's TCP connection.
 type dnsStream struct {
 	service *dnsService
-	client  netip.Addr
-	task    *tunnel.Task
-	conn    *dns.Conn
+	// template holds what all of the connection's queries share.
+	template dnsQuery
+	task     *tunnel.Task
+	conn     *dns.Conn
 	// writeMutex orders the writes to conn.
 	writeMutex sync.Mutex
 	// upstream is nil before the first call of relay. relaying waits for the end of its replies.
@@ -95,12 +75,12 @@ type dnsStream struct {
 	relaying sync.WaitGroup
 }
 
-func (s *dnsStream) serve(server nameServer) {
+func (s *dnsStream) serve() {
 	defer s.task.Finish()
 	context.AfterFunc(s.task.Context, func() { s.conn.Close() })
 	var err error
 	for err == nil {
-		err = s.handleNextQuery(server)
+		err = s.handleNextQuery()
 	}
 	if errors.Is(err, io.EOF) && s.upstream != nil {
 		_ = s.upstream.Conn.(interface{ CloseWrite() error }).CloseWrite()
@@ -108,11 +88,11 @@ func (s *dnsStream) serve(server nameServer) {
 	}
 }
 
-func (s *dnsStream) handleNextQuery(server nameServer) (err error) {
+func (s *dnsStream) handleNextQuery() (err error) {
 	if s.upstream == nil {
 		_ = s.conn.SetReadDeadline(time.Now().Add(dnsIdleTimeout))
 	}
-	query := dnsQuery{network: address.TCP, client: s.client}
+	query := s.template
 	if query.encoded, err = s.conn.ReadMsgHeader(nil); err != nil {
 		return err
 	}
@@ -121,10 +101,10 @@ func (s *dnsStream) handleNextQuery(server nameServer) (err error) {
 	switch {
 	case !mustForward:
 		return s.write(reply)
-	case server.IsValid() || isZoneTransfer(query.Msg):
-		return s.relay(query, server)
+	case query.server.IsValid() || isZoneTransfer(query.Msg):
+		return s.relay(query)
 	}
-	return s.write(s.service.forward(query, server))
+	return s.write(s.service.forwardQuery(s.task.Context, query))
 }
 
 // write does nothing for a nil reply.
@@ -138,9 +118,9 @@ func (s *dnsStream) write(reply []byte) (err error) {
 }
 
 // relay sends query on a connection to a name server that lasts as long as the client's. So queries may overlap, and have several replies.
-func (s *dnsStream) relay(query dnsQuery, server nameServer) error {
+func (s *dnsStream) relay(query dnsQuery) error {
 	if s.upstream == nil {
-		if err := s.connectUpstream(slices.Concat(s.service.tunnel.selectScopes(query, server)...)); err != nil {
+		if err := s.connectUpstream(slices.Concat(s.service.selectScopes(query)...)); err != nil {
 			return err
 		}
 	}
@@ -150,7 +130,7 @@ func (s *dnsStream) relay(query dnsQuery, server nameServer) error {
 
 func (s *dnsStream) connectUpstream(servers []nameServer) error {
 	for _, server := range servers {
-		if socket, err := s.service.tunnel.nameServers.Load().dial(s.task.Context, address.TCP, server); err == nil {
+		if socket, err := s.service.nameServers.Load().dial(s.task.Context, address.TCP, server); err == nil {
 			context.AfterFunc(s.task.Context, func() { socket.Close() })
 			s.upstream = &dns.Conn{Conn: socket}
 			s.relaying.Go(s.relayReplies)
@@ -168,7 +148,7 @@ func (s *dnsStream) relayReplies() {
 			return
 		}
 		s.task.Touch()
-		if reply := s.service.tunnel.rewriteReply(s.client, encoded); reply != nil {
+		if reply := s.service.rewriteReply(s.task.Context, s.template, encoded); reply != nil {
 			encoded = encodeReply(reply, dns.MaxMsgSize)
 		}
 		if s.write(encoded) != nil {

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -43,6 +44,9 @@ type nameServer struct {
 	// linkIndex is the server's link if the routes lead elsewhere, and otherwise 0.
 	linkIndex int
 	tls       tlsSettings
+	dnssec    dnssecSettings
+	// isChosenByClient is set for the original destination of a redirected query.
+	isChosenByClient bool
 }
 
 // tlsSettings describes DNS over TLS. The zero value turns it off.
@@ -67,8 +71,37 @@ type nameServers struct {
 	tunnels map[string][]nameServer
 	// others holds any further server that the system uses.
 	others []nameServer
+	// linkIndexes holds the link of each of the machine's addresses.
+	linkIndexes map[netip.Addr]int
+	// validator is nil unless systemd-resolved validates names.
+	validator *validator
 	// prepareSocket, if set, precedes the connect to a server.
 	prepareSocket func(server nameServer, descriptor uintptr)
+}
+
+// isListed reports whether the system uses server, on any link.
+func (n *nameServers) isListed(server netip.AddrPort) bool {
+	return slices.ContainsFunc(n.listAll(), func(listed nameServer) bool { return removeZone(listed.AddrPort) == removeZone(server) })
+}
+
+func (n *nameServers) listAll() []nameServer {
+	return append(slices.Concat(n.forwarders...), n.others...)
+}
+
+func removeZone(server netip.AddrPort) netip.AddrPort {
+	return netip.AddrPortFrom(server.Addr().WithZone(""), server.Port())
+}
+
+// selectLink returns the way to the original destination of a redirected query. A client that has bound its socket
+// to a link has an address of that link.
+func (n *nameServers) selectLink(original netip.AddrPort, client netip.Addr) nameServer {
+	server, linkIndex := nameServer{AddrPort: original, isChosenByClient: true}, n.linkIndexes[client.WithZone("")]
+	if original.Addr().Is6() && original.Addr().IsLinkLocalUnicast() {
+		server.AddrPort = netip.AddrPortFrom(original.Addr().WithZone(cmp.Or(client.Zone(), strconv.Itoa(linkIndex))), original.Port())
+	} else if slices.Contains(n.others, nameServer{AddrPort: original, linkIndex: linkIndex}) {
+		server.linkIndex = linkIndex
+	}
+	return server
 }
 
 func (n *nameServers) selectForwarders(name string) []scope {
@@ -190,6 +223,9 @@ func (n *nameServers) forwardQuery(ctx context.Context, servers scope, query dns
 
 // exchangeQuery returns nil if server gives no reply before ctx ends. A reply has at least a header.
 func (n *nameServers) exchangeQuery(ctx context.Context, server nameServer, query dnsQuery) []byte {
+	if n.validator.isNeeded(server, query) {
+		return n.validator.resolveQuery(ctx, server, query)
+	}
 	socket, err := n.dial(ctx, query.network, server)
 	if err != nil {
 		return nil

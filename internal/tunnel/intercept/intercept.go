@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"net/netip"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -70,9 +69,19 @@ type Options struct {
 	Gateways names.Group
 	// LoadCredentials returns the current credentials, with which a gateway authenticates to the others.
 	LoadCredentials func() (*pki.Credentials, error)
-	// RestoreCommand is a command line that calls RestoreResolver and AbortOrphans.
-	RestoreCommand []string
-	Logger         *slog.Logger
+	// ResolverCommand is a command line that calls RunResolver. It is empty if a service manager runs that process.
+	ResolverCommand []string
+	Logger          *slog.Logger
+}
+
+// ResolverOptions configures the resolver process, which gets everything else from its tunnel.
+type ResolverOptions struct {
+	Interface string
+	// StateFile keeps what is covered across restarts of this process.
+	StateFile string
+	// ExitsWhenUnused is set if a tunnel has started the process, and so would start another.
+	ExitsWhenUnused bool
+	Logger          *slog.Logger
 }
 
 // Check returns an error for an invalid Interface, Range, DNSListen, Exempt or UDPServers.
@@ -98,6 +107,14 @@ func (o Options) getDeviceAddress() netip.Addr { return o.Range.Addr().Next() }
 
 func (o Options) getDNSAddress() netip.Addr { return o.getDeviceAddress().Next() }
 
+// getDNSIPv6Address is where the device takes the redirected IPv6 queries of other machines.
+func (o Options) getDNSIPv6Address() netip.Addr {
+	return embedSubnet(netip.PrefixFrom(deviceIPv6Address, 96).Masked(), toHostPrefix(o.getDNSAddress())).Addr()
+}
+
+// getRefusingAddress belongs to no name, so it refuses every connection.
+func (o Options) getRefusingAddress() netip.Addr { return o.getDNSAddress().Next() }
+
 // system is the operating system's side of a Tunnel. Its methods are not called concurrently.
 type system interface {
 	// SetRoutes routes sorted, disjoint prefixes to the device, except exempt, which has no names. They stay blocked once it has gone.
@@ -114,29 +131,33 @@ type system interface {
 	ListConnections() []tunnel.FlowKey
 	// ListLocalSubnets returns the addresses of the other interfaces, each with its prefix length while its link is up.
 	ListLocalSubnets() ([]netip.Prefix, error)
-	// SetResolver sends the queries for at least the covered names to the tunnel.
+	// SetResolver sends the system's queries to the tunnel, and prepares the resolver process to take over.
 	SetResolver(settings resolverSettings) error
-	// FilterNames keeps the queries for the addresses of names from the name servers, also once the device has gone.
-	FilterNames(names coveredNames) error
-	// ListNameServers must precede SetResolver and FilterNames, which use what it has read.
+	// ReleaseResolver sends new queries to the resolver process.
+	ReleaseResolver() error
+	// TakeAdvertisedNAT64Prefixes returns the prefixes that routers have advertised since the last call.
+	TakeAdvertisedNAT64Prefixes() nat64Prefixes
+	// ListNameServers must precede SetResolver, which uses what it has read.
 	ListNameServers() nameServers
 	// ReadSearchList must follow ListNameServers.
 	ReadSearchList() searchList
 	// WatchChanges returns a channel that receives a value when something that the other methods read or set may have changed.
 	WatchChanges() <-chan struct{}
-	// Close undoes SetResolver.
+	// Close hands the device, which must be closed, to the resolver process.
 	Close() error
 }
 
 type resolverSettings struct {
-	domains            []string
-	hasSingleLabelName bool
-	// listenFor returns where to redirect the queries for each of servers. It ends the results of earlier calls for other servers.
-	listenFor func(servers []nameServer) ([]redirect, error)
+	coverage dnsCoverage
+	ports    redirectPorts
 }
+
+// errIncompleteResolver is wrapped by an error of SetResolver after which a running tunnel still gets the queries.
+var errIncompleteResolver = errors.New("the resolver settings are incomplete")
 
 // Tunnel intercepts the services of its current table. It is safe for concurrent use.
 type Tunnel struct {
+	responder
 	options Options
 	device  device
 	names   *names.Table
@@ -148,19 +169,19 @@ type Tunnel struct {
 	coverage atomic.Pointer[address.Table]
 	// subnetsInRange holds the services' subnets that are a part of options.Range. It is set before table.
 	subnetsInRange atomic.Pointer[[]netip.Prefix]
-	// routes holds the argument of the last system.SetRoutes.
-	routes atomic.Pointer[[]netip.Prefix]
-	// nameServers holds the last result of system.ListNameServers.
-	nameServers atomic.Pointer[nameServers]
-	// searchList holds the last result of system.ReadSearchList.
-	searchList      atomic.Pointer[searchList]
+	// routes holds the argument of the last system.SetRoutes, and addressCoverage describes it.
+	routes          atomic.Pointer[[]netip.Prefix]
+	addressCoverage atomic.Pointer[addressCoverage]
 	exclusions      *exclusions
-	divertedQueries divertedQueries
 	// hasResolvedNames is set after the first resolveOwnHosts.
 	hasResolvedNames atomic.Bool
 	servicesWriter   servicesWriter
 	// saveRequests starts saveState, and lookupRequests resolveOwnHosts.
 	saveRequests, lookupRequests, viewRequests chan struct{}
+	// discoveryRequests starts discoverNAT64Prefixes.
+	discoveryRequests chan struct{}
+	// ambiguityWarning limits the warnings about names with two meanings.
+	ambiguityWarning rate.Sometimes
 	// rangeWarning limits the warnings about unassigned or ambiguous addresses of options.Range.
 	rangeWarning rate.Sometimes
 
@@ -172,11 +193,12 @@ type Tunnel struct {
 	stack *packetStack
 	// subnets is what to intercept, before exclusions.
 	subnets []netip.Prefix
-	// resolver has no listenFor until the DNS server runs, so that queries may be sent to it.
-	resolver     resolverSettings
-	coveredNames coveredNames
-	views        knownViews
-	ownHosts     OwnHosts
+	// redirectPorts is nil unless the DNS server runs, so that queries may be sent to it.
+	redirectPorts *redirectPorts
+	nat64         nat64State
+	coveredNames  coveredNames
+	views         knownViews
+	ownHosts      OwnHosts
 	// inheritedNodes holds the addresses at which an older release has verified a covered node. They stay exempt at the node's port
 	// while ownHosts lists it, so that an upgrade cuts no other program off. It is replaced, never modified.
 	inheritedNodes map[string][]netip.Addr
@@ -203,8 +225,9 @@ func newTunnel(options Options, device device, system system) *Tunnel {
 		options: options, device: device, system: system, exclusions: newExclusions(),
 		saveRequests: make(chan struct{}, 1), lookupRequests: make(chan struct{}, 1), viewRequests: make(chan struct{}, 1),
 		names: openNames(options), rangeWarning: rate.Sometimes{Interval: time.Minute},
-		resolver: resolverSettings{domains: []string{address.Zone}}, orphans: system.ListConnections(),
+		discoveryRequests: make(chan struct{}, 1), ambiguityWarning: rate.Sometimes{Interval: time.Minute}, orphans: system.ListConnections(),
 	}
+	t.responder.options, t.source = options, t
 	saved, err := loadServices(options)
 	if err == nil {
 		t.adoptViews(saved.knownViews)
@@ -213,6 +236,7 @@ func newTunnel(options Options, device device, system system) *Tunnel {
 	}
 	// The last run's routes need no disk.
 	blocked, _ := system.ListRoutes()
+	blocked = t.nat64.RestorePrefixes(blocked, options.Range)
 	t.subnets = append(t.subnets, slices.DeleteFunc(blocked, func(route netip.Prefix) bool { return containsPrefix(t.subnets, route) })...)
 	t.inheritedNodes = saved.VerifiedNodes
 	if len(saved.AnnouncementSources) > 0 && options.Gateways.IsEmpty() {
@@ -223,14 +247,14 @@ func newTunnel(options Options, device device, system system) *Tunnel {
 	return t
 }
 
-// Close removes the device and the resolver settings. Covered addresses stay blocked until Remove.
+// Close leaves the device and DNS to the resolver process. Covered addresses stay blocked until Remove.
 func (t *Tunnel) Close() error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.system == nil {
 		return nil
 	}
-	err := errors.Join(t.system.Close(), t.device.Close())
+	err := errors.Join(t.device.Close(), t.system.Close())
 	t.system = nil
 	return err
 }
@@ -246,43 +270,36 @@ func (t *Tunnel) Serve(ctx context.Context, dial tunnel.DialFunc, onReady func()
 	}
 	defer stack.Close()
 	stack.ResetOrphans(t.orphans)
-	service, err := startDNS(t, stack)
+	stopDNS, err := t.startDNS(stack)
 	if err != nil {
 		return err
-	}
-	defer service.Close()
-	// Only the first failure is fatal, because it shows a missing privilege.
-	if err := t.startResolver(service); err != nil {
-		return fmt.Errorf("change the resolver settings (--dns-listen leaves them alone): %w", err)
 	}
 	var tasks sync.WaitGroup
 	defer t.saveState()
 	defer tasks.Wait()
 	if err := t.startReplication(ctx, &tasks); err != nil {
+		stopDNS()
 		return err
 	}
 	onReady()
 	tasks.Go(func() { repeatTask(ctx, t.saveRequests, saveRetryInterval, t.saveState) })
 	tasks.Go(func() { repeatTask(ctx, nil, exclusionCheckInterval, t.updateExclusions) })
 	tasks.Go(func() { repeatTask(ctx, t.lookupRequests, resolvedAddressLifetime, func() { t.resolveOwnHosts(ctx) }) })
+	tasks.Go(func() {
+		repeatTask(ctx, t.discoveryRequests, discoveryInterval, func() { t.discoverNAT64Prefixes(ctx) })
+	})
 	group.Go(stack.ReadPackets)
 	group.Go(func() error {
 		t.maintainSystem(ctx)
-		// Resets must reach the programs before the device vanishes.
+		// Resets must reach the programs before the device is closed.
 		// These calls are not deferred, because during a panic they would block on t.mutex or on open connections.
 		stack.WaitForConnections()
+		stopDNS()
 		stack.Close()
 		_ = t.Close()
 		return nil
 	})
 	return group.Wait()
-}
-
-func (t *Tunnel) startResolver(service *dnsService) error {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.stack, t.resolver.listenFor = service.stack, service.ListenFor
-	return t.system.SetResolver(t.resolver)
 }
 
 func (t *Tunnel) maintainSystem(ctx context.Context) {
@@ -371,8 +388,6 @@ func (t *Tunnel) adoptViews(views knownViews) {
 		t.stack.DropOutdatedRoutes(table)
 	}
 	t.subnets = coverage.ListSubnets()
-	t.resolver.domains = coverage.ListDomains()
-	t.resolver.hasSingleLabelName = slices.ContainsFunc(t.coveredNames.exact, func(name string) bool { return !strings.Contains(name, ".") })
 }
 
 func (t *Tunnel) reconcileRoutes() {
@@ -389,30 +404,12 @@ func (t *Tunnel) reconcileRoutes() {
 	if err == nil {
 		var routes []netip.Prefix
 		routes, problems = planRoutes(t.options.Range, t.subnets, localSubnets)
+		routes = t.addTranslatedRoutes(routes, localSubnets)
+		exempt = append(exempt, t.getAddressCoverage().NAT64Prefixes.translateExemptions(exempt)...)
 		t.routes.Store(&routes)
 		problems = append(problems, t.system.SetRoutes(routes, selectExemptions(exempt, routes)), t.system.GuardLANs(listCoveredLANs(t.subnets, localSubnets)))
 	}
 	t.routeWarnings = t.logNewProblems(t.routeWarnings, problems...)
-}
-
-func (t *Tunnel) reconcileResolver() {
-	if t.system == nil || t.resolver.listenFor == nil {
-		return
-	}
-	settings, searched := t.resolver, t.searchList.Load().listQueriedNames(t.coveredNames.exact)
-	settings.domains = mergeNames(settings.domains, searched)
-	problems := []error{t.system.SetResolver(settings)}
-	// While the services are unknown, the last run's filter stays.
-	if table := t.coverage.Load(); table != nil {
-		names := t.coveredNames
-		names.exact = mergeNames(names.exact, searched)
-		isUncovered := func(name string) bool {
-			return !table.HasHost(address.Host{Name: name}) && !slices.Contains(searched, name)
-		}
-		names.excluded = slices.DeleteFunc(t.exclusions.ListQueriedNames(), isUncovered)
-		problems = append(problems, t.system.FilterNames(names))
-	}
-	t.resolverWarnings = t.logNewProblems(t.resolverWarnings, problems...)
 }
 
 // logNewProblems logs the problems that are not in previous, and returns all.
@@ -435,7 +432,7 @@ func (t *Tunnel) findRoute(network string, destination netip.AddrPort) (address.
 	if table == nil {
 		return address.Route{}, false
 	}
-	host := address.Host{IP: destination.Addr()}
+	host := address.Host{IP: t.extractServerAddress(table, destination.Addr())}
 	if t.options.Range.Contains(host.IP) {
 		if containsAddress(*t.subnetsInRange.Load(), host.IP) {
 			t.rangeWarning.Do(func() {
@@ -443,7 +440,7 @@ func (t *Tunnel) findRoute(network string, destination netip.AddrPort) (address.
 			})
 			return address.Route{}, false
 		}
-		if host = (address.Host{Name: t.names.FindName(host.IP)}); host.IsZero() && destination.Addr() != t.options.getDNSAddress() {
+		if host = (address.Host{Name: t.names.FindName(host.IP)}); host.IsZero() && t.options.getRefusingAddress().Less(destination.Addr()) {
 			t.rangeWarning.Do(func() {
 				t.options.Logger.Warn("refusing an address that this tunnel gave to no name: "+
 					"if another gateway did, check --gateways, and if the network uses the range too, choose another --range",

@@ -13,7 +13,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -42,7 +41,6 @@ type fakeSystem struct {
 	nameServers []netip.AddrPort
 	routes      []netip.Prefix
 	exempt      []exemption
-	filter      atomic.Pointer[coveredNames]
 }
 
 func (s *fakeSystem) SetRoutes(prefixes []netip.Prefix, exempt []exemption) error {
@@ -53,10 +51,8 @@ func (s *fakeSystem) SetRoutes(prefixes []netip.Prefix, exempt []exemption) erro
 func (s *fakeSystem) ListExemptions() []exemption { return s.exempt }
 func (*fakeSystem) HasOtherListeners() bool       { return false }
 
-func (s *fakeSystem) FilterNames(names coveredNames) error {
-	s.filter.Store(&names)
-	return nil
-}
+func (*fakeSystem) ReleaseResolver() error                     { return nil }
+func (*fakeSystem) TakeAdvertisedNAT64Prefixes() nat64Prefixes { return nil }
 
 func (*fakeSystem) ListLocalSubnets() ([]netip.Prefix, error) { return nil, nil }
 func (s *fakeSystem) ListRoutes() ([]netip.Prefix, error)     { return s.routes, nil }

@@ -18,25 +18,37 @@ const (
 // rank orders the tunnels of a machine. A redirected query passes through them in that order, so each can answer for its names.
 type rank uint32
 
-// chooseRank avoids the ranks of other tunnels, running or stopped, which are in the priorities of their name filters.
+// chooseRank avoids the ranks of other tunnels, running or stopped, which are in the priorities of their refusal chains.
 // Its first choice depends on interfaceName, for tunnels that start together.
 func chooseRank(interfaceName string) rank {
 	isTaken := map[nftables.ChainPriority]bool{}
 	chains, _ := new(nftables.Conn).ListChainsOfTableFamily(nftables.TableFamilyINet)
 	for _, chain := range chains {
-		if name := chain.Table.Name; chain.Priority != nil && strings.HasPrefix(name, tablePrefix) && name != newNameFilterTable(interfaceName).Name {
+		if name := chain.Table.Name; chain.Priority != nil && strings.HasPrefix(name, tablePrefix) && name != newRefusalTable(interfaceName).Name {
 			isTaken[*chain.Priority] = true
 		}
 	}
 	chosen := rank(crc32.ChecksumIEEE([]byte(interfaceName))-crc32.ChecksumIEEE([]byte(DefaultInterface))) % rankCount
-	for attempt := 0; attempt < rankCount && isTaken[chosen.addTo(nameFilterPriority)]; attempt++ {
+	for attempt := 0; attempt < rankCount && isTaken[chosen.getPriority(refusalStage)]; attempt++ {
 		chosen = (chosen + 1) % rankCount
 	}
 	return chosen
 }
 
-func (r rank) addTo(priority nftables.ChainPriority) nftables.ChainPriority {
-	return priority + nftables.ChainPriority(r)
+// stage orders the tables of one rank. The first that takes a query ends its way through all of them.
+type stage int32
+
+const (
+	tunnelStage stage = iota
+	resolverStage
+	refusalStage
+	stageCount
+)
+
+// getPriority returns a priority that precedes other programs' destination NAT, such as Docker's for its name server.
+func (r rank) getPriority(current stage) nftables.ChainPriority {
+	const firstPriority = -110 - rankCount*int32(stageCount)
+	return nftables.ChainPriority(firstPriority + int32(r)*int32(stageCount) + int32(current))
 }
 
 func (r rank) getMark() uint32 { return forwardedQueryMark | uint32(r)<<rankShift }
@@ -48,9 +60,4 @@ func (r rank) markSocket(descriptor uintptr) {
 
 func (r rank) matchMark() statement {
 	return loadMeta(expr.MetaKeyMARK).hasBits(rank(rankCount-1).getMark(), r.getMark())
-}
-
-// getDiversionMark returns the mark of a query that the name filter sends to the device. The tunnel's own queries are never replies.
-func (r rank) getDiversionMark() (mark, mask uint32) {
-	return r.getMark() | replyMark, rank(rankCount-1).getMark() | replyMark
 }

@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"net/netip"
+	"reflect"
 	"slices"
 	"time"
 
@@ -18,188 +18,290 @@ import (
 )
 
 const (
-	// redirectPriority, plus any rank, precedes other programs' destination NAT, such as Docker's for its name server.
-	redirectPriority = -110 - rankCount
-	// A redirected query has its original destination between these two, which follow every name filter and enclose the machine's firewall.
-	untranslatePriority, retranslatePriority = nameFilterPriority + rankCount, 10000
+	// A redirected query has its original destination between these two, which enclose the machine's firewall.
+	untranslatePriority, retranslatePriority = -70, 10000
 	// leaseDuration is below the 5 s after which a C library asks its next server.
 	leaseDuration        = 4 * time.Second
 	leaseRenewalInterval = time.Second
 )
 
-// unlistedLocalServer stands for the other name servers on this machine. Its redirect takes only the queries that the name filter refuses.
-var unlistedLocalServer = nameServer{AddrPort: netip.AddrPortFrom(netip.IPv6Unspecified(), 0)}
+// queryMatcher describes the packets that are DNS queries for one tunnel to judge: all to port 53, and those to the
+// system's name servers on other ports. Its redirectTables and its refusalTable share it.
+type queryMatcher struct {
+	rank          rank
+	interfaceName string
+	// servers are the system's name servers, without zones.
+	servers []netip.AddrPort
+	// forwardedFamilies holds the IP versions in which the machine forwards packets.
+	forwardedFamilies []ipVersion
+}
 
-// redirectTable brings the tunnel the queries that are addressed to the system's name servers.
+// redirect describes where a process takes queries.
+type redirect struct {
+	queryMatcher
+	ports redirectPorts
+	// readsDevice sends other machines' queries to the device, which the machine's firewall treats as forwarding.
+	readsDevice bool
+}
+
+// actionFunc returns the end of a rule for the queries of an IP version and a transport protocol.
+type actionFunc func(family ipVersion, protocol byte) statement
+
+var ipVersions, dnsProtocols = []ipVersion{ipVersion4, ipVersion6}, []byte{unix.IPPROTO_UDP, unix.IPPROTO_TCP}
+
+// addServerRules adds the rules for the queries to server. A server on another port than 53 may use TCP for TLS.
+func addServerRules(chain *ruleChain, server netip.AddrPort, getAction actionFunc) {
+	for _, protocol := range dnsProtocols {
+		if protocol == unix.IPPROTO_UDP || server.Port() == dnsPort {
+			chain.addRule(matchDestination(server.Addr()), matchPort(protocol, server.Port()), getAction(getIPVersion(server.Addr()), protocol))
+		}
+	}
+}
+
+// addPortRules adds the rules for the queries to port 53 of any address. Other protocols on that UDP port pass.
+func addPortRules(chain *ruleChain, families []ipVersion, getAction actionFunc) {
+	const questionCountOffset = 8 + 4
+	hasOneQuestion := loadTransportBytes(questionCountOffset, 2).equals(0, 1)
+	for _, family := range families {
+		isFamily := loadMeta(expr.MetaKeyNFPROTO).equals(family.protocol)
+		chain.addRule(isFamily, matchPort(unix.IPPROTO_UDP, dnsPort), hasOneQuestion, getAction(family, unix.IPPROTO_UDP))
+		chain.addRule(isFamily, matchPort(unix.IPPROTO_TCP, dnsPort), getAction(family, unix.IPPROTO_TCP))
+	}
+}
+
+// newOutputChain returns a chain for this machine's queries, which so far passes those that have been judged.
+func (m queryMatcher) newOutputChain(name string, current stage) *ruleChain {
+	chain := newBaseChain(name, nftables.ChainTypeNAT, nftables.ChainHookOutput, m.rank.getPriority(current))
+	for sender := m.rank; sender < rankCount; sender++ {
+		chain.addRule(sender.matchMark(), applyVerdict(expr.VerdictAccept))
+	}
+	for _, mark := range []uint32{bypassMark, unjudgedMark} {
+		chain.addRule(loadMeta(expr.MetaKeyMARK).equals(encodeNative(mark)...), applyVerdict(expr.VerdictAccept))
+	}
+	return chain
+}
+
+// newPreroutingChain is newOutputChain for the queries of other machines and of containers.
+func (m queryMatcher) newPreroutingChain(name string, current stage) *ruleChain {
+	chain := newBaseChain(name, nftables.ChainTypeNAT, nftables.ChainHookPrerouting, m.rank.getPriority(current))
+	chain.addRule(loadMeta(expr.MetaKeyMARK).equals(encodeNative(refusedMark)...), applyVerdict(expr.VerdictAccept))
+	return chain
+}
+
+// addOutputRules ends a chain of newOutputChain. A name server behind a tunnel is a service like any other.
+func (m queryMatcher) addOutputRules(chain *ruleChain, getAction actionFunc) {
+	chain.addRule(matchDevice(expr.MetaKeyOIFGROUP), applyVerdict(expr.VerdictAccept))
+	for _, server := range m.servers {
+		if server.Port() != dnsPort {
+			addServerRules(chain, server, getAction)
+		}
+	}
+	addPortRules(chain, ipVersions, getAction)
+}
+
+// addPreroutingRules ends a chain of newPreroutingChain. It leaves the queries to this machine's own servers alone.
+func (m queryMatcher) addPreroutingRules(chain *ruleChain, getAction actionFunc) {
+	addressType := statement{&expr.Fib{Register: register, FlagDADDR: true, ResultADDRTYPE: true}}
+	outputName := statement{&expr.Fib{Register: register, FlagDADDR: true, ResultOIFNAME: true}}
+	paddedName := make([]byte, unix.IFNAMSIZ)
+	copy(paddedName, m.interfaceName)
+	isQuery := loadTransportBytes(destinationPortOffset, 2).equals(encodeBigEndian(dnsPort)...)
+	chain.addRule(isQuery, addressType.compare(expr.CmpOpNeq, encodeNative(unix.RTN_UNICAST)), applyVerdict(expr.VerdictAccept))
+	chain.addRule(isQuery, outputName.equals(paddedName...), applyVerdict(expr.VerdictAccept))
+	addPortRules(chain, m.forwardedFamilies, getAction)
+}
+
+// redirectTable brings a process the queries that are addressed to any name server.
 //
-// So those servers can stay in resolv.conf, where they serve after a power loss, although musl asks all of them
+// So the system's servers can stay in resolv.conf, where they serve after a power loss, although musl asks all of them
 // at once. The kernel lets no other process change this table, and deletes it when the process ends.
-// It acts only under a lease, so that other names resolve while the process is paused.
+// The tunnel's acts only under a lease, so that the resolver process takes the queries while the tunnel is paused.
 type redirectTable struct {
 	options Options
-	rank    rank
+	stage   stage
 	table   *nftables.Table
 	// conn owns the table. It and stopRenewal are nil before the first Set.
 	conn        *nftables.Conn
 	stopRenewal context.CancelFunc
-	redirects   []redirect
+	// current is nil while there is no table.
+	current *redirect
 }
 
-func newRedirectTable(options Options, rank rank) *redirectTable {
+func newRedirectTable(options Options, current stage) *redirectTable {
 	// nft refuses a whole saved ruleset that names an owned table. So no other run has this name,
 	// and nft drops the final space when it loads this run's listing.
 	table := newFirewallTable(fmt.Sprintf("%s/dns-%08x ", options.Interface, rand.Uint32()))
 	table.Flags = nftables.TableFlagOwner
-	return &redirectTable{options: options, rank: rank, table: table}
+	return &redirectTable{options: options, stage: current, table: table}
 }
 
-// Set replaces the table's content.
-func (r *redirectTable) Set(redirects []redirect) (isChanged bool, err error) {
-	if slices.Equal(redirects, r.redirects) {
+// Set replaces the table's content. The rank of expected must not change between calls.
+func (r *redirectTable) Set(expected redirect) (isChanged bool, err error) {
+	if reflect.DeepEqual(&expected, r.current) {
 		return false, nil
 	}
 	if r.conn == nil {
 		if r.conn, err = nftables.New(nftables.AsLasting()); err != nil {
-			return false, err
+			return false, fmt.Errorf("redirect DNS queries with nftables: %w", err)
 		}
 		var ctx context.Context
-		ctx, r.stopRenewal = context.WithCancel(context.Background())
-		go repeatTask(ctx, nil, leaseRenewalInterval, func() { r.renewLease(ctx) })
+		if ctx, r.stopRenewal = context.WithCancel(context.Background()); r.stage == tunnelStage {
+			go repeatTask(ctx, nil, leaseRenewalInterval, func() { r.renewLease(ctx, expected.rank) })
+		}
 	}
-	sets, chains := r.build(redirects)
-	if replaceTable(r.conn, r.table, sets, slices.Concat(chains, buildOriginalDestinationChains(redirects), r.buildLocalDiversionChains(redirects))) != nil {
+	sets, chains := r.build(expected)
+	if replaceTable(r.conn, r.table, sets, append(chains, buildOriginalDestinationChains(expected)...)) != nil {
 		// Some kernels refuse payload writes in a user namespace.
-		sets, chains = r.build(redirects)
+		sets, chains = r.build(expected)
 		err = replaceTable(r.conn, r.table, sets, chains)
 	}
 	if err != nil {
 		return false, fmt.Errorf("redirect DNS queries with nftables: %w", err)
 	}
-	r.redirects = redirects
-	deleteDNSFlows(redirects)
+	if previous := r.current; previous == nil || !reflect.DeepEqual(previous.queryMatcher, expected.queryMatcher) {
+		deleteUnredirectedFlows(expected.servers)
+	}
+	r.current = &expected
 	return true, nil
 }
 
 // renewLease sends an empty datagram, because a transaction would wake every program that watches nftables.
-func (r *redirectTable) renewLease(ctx context.Context) {
-	sender := nameServers{prepareSocket: func(_ nameServer, descriptor uintptr) { r.rank.markSocket(descriptor) }}
-	if socket, err := sender.dial(ctx, address.UDP, nameServer{AddrPort: netip.AddrPortFrom(r.options.getDNSAddress(), dnsPort)}); err == nil {
+func (r *redirectTable) renewLease(ctx context.Context, owner rank) {
+	sender := nameServers{prepareSocket: func(_ nameServer, descriptor uintptr) { owner.markSocket(descriptor) }}
+	if socket, err := sender.dial(ctx, address.UDP, nameServer{AddrPort: r.getOwnServer()}); err == nil {
 		_, _ = socket.Write(nil)
 		socket.Close()
 	}
 }
 
-func (r *redirectTable) build(redirects []redirect) ([]filledSet, []*ruleChain) {
+func (r *redirectTable) getOwnServer() netip.AddrPort {
+	return netip.AddrPortFrom(r.options.getDNSAddress(), dnsPort)
+}
+
+// translateTo takes the statement that loads the new destination address.
+func translateTo(family ipVersion, loadAddress statement, port uint16) statement {
 	const portRegister = unix.NFT_REG_2
+	return slices.Concat(setConnectionMark(redirectedMark), loadAddress, statement{
+		&expr.Immediate{Register: portRegister, Data: encodeBigEndian(port)},
+		&expr.NAT{Type: expr.NATTypeDestNAT, Family: uint32(family.protocol), RegAddrMin: register, RegProtoMin: portRegister},
+	})
+}
+
+func (p redirectPorts) getPort(protocol byte) uint16 {
+	if protocol == unix.IPPROTO_TCP {
+		return p.tcp
+	}
+	return p.udp
+}
+
+func (r *redirectTable) build(expected redirect) (sets []filledSet, chains []*ruleChain) {
+	output, prerouting := expected.newOutputChain("output", r.stage), expected.newPreroutingChain("prerouting", r.stage)
+	if r.stage == tunnelStage {
+		lease, renewal := r.buildLease(expected.rank, output, prerouting)
+		sets, chains = append(sets, lease), append(chains, renewal)
+	}
+	takeLocal := func(family ipVersion, protocol byte) statement {
+		return translateTo(family, family.loadAddress(family.sourceOffset), expected.ports.getPort(protocol))
+	}
+	takeForwarded := func(_ ipVersion, protocol byte) statement {
+		return slices.Concat(setConnectionMark(redirectedMark), loadConstant(encodeBigEndian(expected.ports.getPort(protocol))),
+			statement{&expr.Redir{RegisterProtoMin: register}})
+	}
+	takeOwnLocal, takeOwnForwarded := takeLocal, takeForwarded
+	if expected.readsDevice {
+		targets := map[ipVersion]netip.Addr{ipVersion4: r.options.getDNSAddress(), ipVersion6: r.options.getDNSIPv6Address()}
+		takeForwarded = func(family ipVersion, _ byte) statement {
+			return translateTo(family, loadConstant(targets[family].AsSlice()), forwardedQueryPort)
+		}
+		// A translation to the same address keeps a query from the later tables.
+		takeOwnLocal = func(family ipVersion, _ byte) statement {
+			return translateTo(family, loadConstant(targets[family].AsSlice()), dnsPort)
+		}
+		takeOwnForwarded = takeOwnLocal
+	}
+	addServerRules(output, r.getOwnServer(), takeOwnLocal)
+	expected.addOutputRules(output, takeLocal)
+	if slices.Contains(expected.forwardedFamilies, ipVersion4) {
+		addServerRules(prerouting, r.getOwnServer(), takeOwnForwarded)
+	}
+	// A container has a copy of resolv.conf, which may name an address of this machine.
+	for _, server := range expected.servers {
+		if slices.Contains(expected.forwardedFamilies, getIPVersion(server.Addr())) && !server.Addr().IsLoopback() && !server.Addr().IsLinkLocalUnicast() {
+			addServerRules(prerouting, server, takeForwarded)
+		}
+	}
+	expected.addPreroutingRules(prerouting, takeForwarded)
+	return sets, append(chains, output, prerouting)
+}
+
+// buildLease makes chains pass every query unless renewLease has run within leaseDuration.
+func (r *redirectTable) buildLease(owner rank, chains ...*ruleChain) (lease filledSet, renewal *ruleChain) {
 	// A key cannot be a constant. This one has the same value for every packet that the rules concern.
 	loadKey := loadConntrack(expr.CtKeyDIRECTION)
-	lease := filledSet{
+	lease = filledSet{
 		&nftables.Set{Name: "lease", KeyType: nftables.TypeCTDir, Dynamic: true, HasTimeout: true, Timeout: leaseDuration},
 		[]nftables.SetElement{{Key: []byte{originalDirection}}},
 	}
-	renewal := newBaseChain("renewal", nftables.ChainTypeFilter, nftables.ChainHookOutput, redirectPriority)
-	renewal.addRule(r.rank.matchMark(), loadKey, statement{&expr.Dynset{SrcRegKey: register, SetName: lease.Name, Operation: unix.NFT_DYNSET_OP_UPDATE}})
-
-	output := newBaseChain("output", nftables.ChainTypeNAT, nftables.ChainHookOutput, r.rank.addTo(redirectPriority))
-	for sender := r.rank; sender < rankCount; sender++ {
-		output.addRule(sender.matchMark(), applyVerdict(expr.VerdictAccept))
-	}
-	// A container has a copy of resolv.conf, and its queries are forwarded.
-	prerouting := newBaseChain("prerouting", nftables.ChainTypeNAT, nftables.ChainHookPrerouting, r.rank.addTo(redirectPriority))
-	for _, chain := range []*ruleChain{output, prerouting} {
+	renewal = newBaseChain("renewal", nftables.ChainTypeFilter, nftables.ChainHookOutput, owner.getPriority(tunnelStage))
+	// The resolver process has the same mark, and never sends to this address.
+	renewal.addRule(owner.matchMark(), matchDestination(r.options.getDNSAddress()), loadKey,
+		statement{&expr.Dynset{SrcRegKey: register, SetName: lease.Name, Operation: unix.NFT_DYNSET_OP_UPDATE}})
+	for _, chain := range chains {
 		chain.addRule(loadKey.isNotIn(lease), applyVerdict(expr.VerdictAccept))
 	}
-	input := newBaseChain("input", nftables.ChainTypeFilter, nftables.ChainHookInput, redirectPriority)
-	input.addRule(loadMeta(expr.MetaKeyIIF).equals(encodeNative(loopbackIndex)...), applyVerdict(expr.VerdictAccept))
-	// A rule for one link precedes that for any link.
-	for _, entry := range slices.SortedStableFunc(slices.Values(redirects), func(a, b redirect) int { return b.server.linkIndex - a.server.linkIndex }) {
-		family, matchServer := getIPVersion(entry.server.Addr()), matchDestination(entry.server.Addr())
-		if entry.server.linkIndex != 0 {
-			matchServer = append(matchServer, loadMeta(expr.MetaKeyOIF).equals(encodeNative(uint32(entry.server.linkIndex))...)...)
-		}
-		addTranslation := func(chain *ruleChain, protocol byte, loadAddress statement, port uint16) {
-			chain.addRule(matchServer, matchPort(protocol, entry.server.Port()), setConnectionMark(redirectedMark), loadAddress, statement{
-				&expr.Immediate{Register: portRegister, Data: encodeBigEndian(port)},
-				&expr.NAT{Type: expr.NATTypeDestNAT, Family: uint32(family.protocol), RegAddrMin: register, RegProtoMin: portRegister},
-			})
-		}
-		for protocol, port := range entry.getLocalPortsByProtocol() {
-			if entry.server != unlistedLocalServer {
-				addTranslation(output, protocol, family.loadAddress(family.sourceOffset), port)
-			}
-			input.addRule(matchPort(protocol, port), loadKey.isIn(lease), applyVerdict(expr.VerdictDrop))
-		}
-		if target := entry.forwardedTarget; target.IsValid() {
-			addTranslation(prerouting, unix.IPPROTO_UDP, loadConstant(target.Addr().AsSlice()), target.Port())
-		}
-	}
-	return []filledSet{lease}, []*ruleChain{renewal, output, prerouting, input}
+	return lease, renewal
 }
 
 // buildOriginalDestinationChains lets the machine's firewall judge a local query as its program sent it. The output hook
 // reports the name server's interface even after translation, so the query would match neither a rule for DNS nor one for loopback.
 // The later chains undo the first, which keeps the checksums valid.
-func buildOriginalDestinationChains(redirects []redirect) []*ruleChain {
+func buildOriginalDestinationChains(expected redirect) []*ruleChain {
 	untranslate := newBaseChain("untranslate", nftables.ChainTypeFilter, nftables.ChainHookOutput, untranslatePriority)
 	// A chain in between that changes the mark or the DSCP reroutes the query to the name server, so this one reroutes it too.
-	retranslate := newBaseChain("retranslate", nftables.ChainTypeRoute, nftables.ChainHookOutput, retranslatePriority)
+	retranslate := newBaseChain("retranslate", nftables.ChainTypeRoute, nftables.ChainHookOutput, retranslatePriority+1)
 	// The kernel finds no route to a link-local address for an unbound socket's packet that is already routed to loopback.
 	retranslateLinkLocal := newBaseChain("retranslate_link_local", nftables.ChainTypeFilter, nftables.ChainHookOutput, retranslatePriority)
-	translatedPort := statement{&expr.Ct{Key: expr.CtKeyPROTOSRC, Direction: replyDirection, Register: register}}
-	for _, entry := range redirects {
-		if entry.server == unlistedLocalServer {
-			continue
-		}
-		family := getIPVersion(entry.server.Addr())
-		retranslateChain := retranslate
-		if server := entry.server.Addr(); server.Is6() && server.IsLinkLocalUnicast() {
-			retranslateChain = retranslateLinkLocal
-		}
+	linkLocalMask, linkLocalPrefix := netip.MustParseAddr("ffc0::").AsSlice(), netip.MustParseAddr("fe80::").AsSlice()
+	isLinkLocal := ipVersion6.loadAddress(ipVersion6.destinationOffset).transform(linkLocalMask, make([]byte, len(linkLocalMask))).equals(linkLocalPrefix...)
+	loadTuple := func(key expr.CtKey, direction uint32) statement {
+		return statement{&expr.Ct{Key: key, Register: register, Direction: direction}}
+	}
+	serverPorts := []uint16{dnsPort}
+	for _, server := range expected.servers {
+		serverPorts = appendMissing(serverPorts, server.Port())
+	}
+	for family, addressKey := range map[ipVersion]expr.CtKey{ipVersion4: expr.CtKeyDSTIP, ipVersion6: expr.CtKeyDSTIP6} {
 		setDestination := func(loadAddress statement, port uint16) statement {
 			return slices.Concat(loadConstant(encodeBigEndian(port)).writePayload(expr.PayloadBaseTransportHeader, destinationPortOffset, 2),
 				loadAddress.writePayload(expr.PayloadBaseNetworkHeader, family.destinationOffset, family.addressType.Bytes))
 		}
-		for protocol, port := range entry.getLocalPortsByProtocol() {
-			isRedirected := slices.Concat(loadConntrack(expr.CtKeyMARK).hasBits(redirectedMark, redirectedMark), loadConntrack(expr.CtKeyDIRECTION).equals(originalDirection),
-				loadMeta(expr.MetaKeyNFPROTO).equals(family.protocol), translatedPort.equals(encodeBigEndian(port)...))
-			// nft can load its own listing of translatedPort only after a match of a port.
-			untranslate.addRule(matchPort(protocol, port), isRedirected, setDestination(loadConstant(entry.server.Addr().AsSlice()), entry.server.Port()))
-			retranslateChain.addRule(matchPort(protocol, entry.server.Port()), isRedirected, setDestination(family.loadAddress(family.sourceOffset), port))
+		for _, protocol := range dnsProtocols {
+			for _, serverPort := range serverPorts {
+				port := expected.ports.getPort(protocol)
+				// nft can load its own listing of a tuple's port only after a match of a port.
+				isRedirected := slices.Concat(loadConntrack(expr.CtKeyMARK).hasBits(redirectedMark, redirectedMark),
+					loadConntrack(expr.CtKeyDIRECTION).equals(originalDirection), loadMeta(expr.MetaKeyNFPROTO).equals(family.protocol),
+					loadTuple(expr.CtKeyPROTOSRC, replyDirection).equals(encodeBigEndian(port)...),
+					loadTuple(expr.CtKeyPROTODST, originalDirection).equals(encodeBigEndian(serverPort)...))
+				untranslate.addRule(matchPort(protocol, port), isRedirected, setDestination(loadTuple(addressKey, originalDirection), serverPort))
+				restore := setDestination(family.loadAddress(family.sourceOffset), port)
+				if retranslate.addRule(matchPort(protocol, serverPort), isRedirected, restore); family == ipVersion6 {
+					retranslateLinkLocal.addRule(matchPort(protocol, serverPort), isRedirected, isLinkLocal, restore)
+				}
+			}
 		}
 	}
 	return []*ruleChain{untranslate, retranslate, retranslateLinkLocal}
 }
 
-// buildLocalDiversionChains takes the refused queries to this machine's addresses, which no routing rule can divert to the device.
-// It changes the ports of single packets, because NAT would take the socket's later queries too. Loopback verifies no checksum.
-func (r *redirectTable) buildLocalDiversionChains(redirects []redirect) []*ruleChain {
-	const beforeConntrackPriority = -310
-	index := slices.IndexFunc(redirects, func(entry redirect) bool { return entry.server == unlistedLocalServer })
-	if index < 0 {
-		return nil
-	}
-	port := encodeBigEndian(redirects[index].localUDPPort)
-	mark, mask := r.rank.getDiversionMark()
-	queries := newBaseChain("local_query", nftables.ChainTypeFilter, nftables.ChainHookOutput, retranslatePriority)
-	queries.addRule(matchPort(unix.IPPROTO_UDP, dnsPort), loadMeta(expr.MetaKeyOIF).equals(encodeNative(loopbackIndex)...), loadMeta(expr.MetaKeyMARK).hasBits(mask, mark),
-		loadConstant(port).writePayload(expr.PayloadBaseTransportHeader, destinationPortOffset, 2), setPacketMark(mask, 0), setTrafficClass(0))
-	replies := newBaseChain("local_reply", nftables.ChainTypeFilter, nftables.ChainHookOutput, beforeConntrackPriority)
-	replies.addRule(matchProtocol(unix.IPPROTO_UDP), loadTransportBytes(sourcePortOffset, 2).equals(port...),
-		loadConstant(encodeBigEndian(dnsPort)).writePayload(expr.PayloadBaseTransportHeader, sourcePortOffset, 2))
-	return []*ruleChain{queries, replies}
-}
-
-func (r redirect) getLocalPortsByProtocol() map[byte]uint16 {
-	ports := map[byte]uint16{unix.IPPROTO_UDP: r.localUDPPort, unix.IPPROTO_TCP: r.localTCPPort}
-	maps.DeleteFunc(ports, func(_ byte, port uint16) bool { return port == 0 })
-	return ports
-}
-
+// Close deletes the table. The flows that it has redirected keep their destination.
 func (r *redirectTable) Close() error {
 	if r.conn == nil {
 		return nil
 	}
 	r.stopRenewal()
-	_, err := r.Set(nil)
-	return errors.Join(err, r.conn.CloseLasting())
+	queueDeletion(r.conn, r.table)
+	err := errors.Join(r.conn.Flush(), r.conn.CloseLasting())
+	r.conn, r.current = nil, nil
+	return err
 }

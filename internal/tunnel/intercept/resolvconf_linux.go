@@ -2,14 +2,10 @@ package intercept
 
 import (
 	"errors"
-	"fmt"
-	"io"
 	"net/netip"
 	"os"
-	"os/exec"
 	"slices"
 	"strings"
-	"syscall"
 )
 
 const (
@@ -21,14 +17,11 @@ const (
 
 // resolvConf makes the tunnel the first name server of a plain resolv.conf.
 //
-// Unlike a route, the file outlives the process. So every change is marked in the file
-// itself, where any later process can undo it, and a guard process does so when this one ends.
+// Unlike a route, the file outlives a reboot. So every change is marked in the file
+// itself, where any later process can undo it, and the resolver process does so when the tunnel ends.
 type resolvConf struct {
 	path    string
 	options Options
-	// guard and guardInput are nil until the first change. The guard acts if guardInput ends without a line.
-	guard      *exec.Cmd
-	guardInput io.Writer
 }
 
 // marker holds the comments with which one tunnel marks its changes.
@@ -124,9 +117,6 @@ func (r *resolvConf) ListNameServers() []netip.AddrPort {
 
 // Apply makes the tunnel the first name server.
 func (r *resolvConf) Apply(areOthersRedirected bool) error {
-	if err := r.startGuard(); err != nil {
-		return err
-	}
 	return editFile(r.path, func(content string) string {
 		return newMarker(r.options.Interface).apply(content, r.options.getDNSAddress(), areOthersRedirected)
 	})
@@ -135,39 +125,8 @@ func (r *resolvConf) Apply(areOthersRedirected bool) error {
 // Restore undoes Apply, also that of an earlier process.
 func (r *resolvConf) Restore() error { return newMarker(r.options.Interface).restoreFile(r.path) }
 
-// startGuard starts a shell in its own session, which neither a signal to this process's group nor one to its name reaches.
-func (r *resolvConf) startGuard() error {
-	if r.guard != nil {
-		return nil
-	}
-	const script = `trap '' HUP INT TERM; read -r line || exec "$@"`
-	guard := exec.Command("/bin/sh", append([]string{"-c", script, "sh"}, r.options.RestoreCommand...)...)
-	guard.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
-	input, err := guard.StdinPipe()
-	if err == nil {
-		err = guard.Start()
-	}
-	if err != nil {
-		return fmt.Errorf("start the process that restores %s: %w", r.path, err)
-	}
-	r.guard, r.guardInput = guard, input
-	return nil
-}
-
-func (r *resolvConf) Close() error {
-	if r.guard == nil {
-		return nil
-	}
-	err := r.Restore()
-	// A line tells the guard that nothing is left to do.
-	_, _ = io.WriteString(r.guardInput, "\n")
-	_ = r.guard.Wait()
-	return err
-}
-
-// RestoreResolver removes what the tunnel on an interface has added to resolv.conf, and the state of its redirected queries.
-func RestoreResolver(interfaceName string) error {
-	deleteDNSFlows(nil)
+// RestoreResolvConf removes what the tunnel on an interface has added to resolv.conf.
+func RestoreResolvConf(interfaceName string) error {
 	return newMarker(interfaceName).restoreFile(resolvConfPath)
 }
 

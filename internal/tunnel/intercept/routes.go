@@ -31,6 +31,11 @@ func planRoutes(addressRange netip.Prefix, subnets, localSubnets []netip.Prefix)
 		}
 		routes = append(routes, pieces...)
 	}
+	return mergeRoutes(routes), problems
+}
+
+// mergeRoutes sorts routes, of which there is at least one, and drops those that lie within another.
+func mergeRoutes(routes []netip.Prefix) []netip.Prefix {
 	slices.SortFunc(routes, netip.Prefix.Compare)
 	// Of the routes that start at one address, the widest is first.
 	disjoint := routes[:1]
@@ -39,7 +44,7 @@ func planRoutes(addressRange netip.Prefix, subnets, localSubnets []netip.Prefix)
 			disjoint = append(disjoint, route)
 		}
 	}
-	return disjoint, problems
+	return disjoint
 }
 
 // listCoveredLANs returns the local subnets that planRoutes cuts out of subnets.

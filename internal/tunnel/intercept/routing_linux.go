@@ -22,7 +22,6 @@ const lanTable = routingTable - 1
 
 // The priorities of the routing rules outside rules_linux.go, which all tunnels share. See journal/tunnel-fail-closed.md.
 const (
-	diversionPriority = replyPriority - 1
 	// These two precede the main table. The first takes its routes other than the default.
 	specificRoutePriority, lanPriority = 32763, 32764
 	// lastResortPriority follows the main table.
@@ -136,19 +135,6 @@ func reconcileLANGuard(interfaceName string, prefixes []netip.Prefix) error {
 		}
 	}
 	return reconcileRoutes(lanTable, interfaceName, 0, prefixes)
-}
-
-// reconcileDiversion routes the queries with the diversion mark of owner to the device, in a table that follows routingTable.
-// It ignores errors, because the name filter drops a query that takes another route.
-func reconcileDiversion(owner rank, linkIndex int) {
-	mark, mask := owner.getDiversionMark()
-	for _, anyAddress := range []netip.Addr{netip.IPv4Unspecified(), netip.IPv6Unspecified()} {
-		rule := netlink.NewRule()
-		rule.Priority, rule.Family, rule.Table = diversionPriority, nl.GetIPFamily(anyAddress.AsSlice()), routingTable+1+int(owner)
-		rule.Mark, rule.Mask = mark, &mask
-		_ = netlink.RuleAdd(rule)
-		_ = netlink.RouteAdd(&netlink.Route{Table: rule.Table, Dst: toIPNet(netip.PrefixFrom(anyAddress, 0)), LinkIndex: linkIndex})
-	}
 }
 
 // removeRoutes also removes the shared rules, unless another tunnel has routes.

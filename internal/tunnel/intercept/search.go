@@ -5,6 +5,9 @@ import (
 	"strings"
 )
 
+// unlimitedDots is the ndots with which the search domains apply to every name.
+const unlimitedDots = 256
+
 // searchList describes how the system's resolver completes a name.
 type searchList struct {
 	// domains are folded.

@@ -7,29 +7,38 @@ import (
 	"github.com/miekg/dns"
 )
 
-// findAnsweredService returns the service that port 80 of the first address for wms.site.example leads to, or "".
-// One service covers wms, another covers fullAddress, and the search domain is site.example.
-func findAnsweredService(fullAddress string) string {
+// findAnsweredService returns the service that port 80 of the address for wms.site.example leads to, or "".
+// The search domain is site.example.
+func findAnsweredService(t *testing.T, services ...Service) string {
 	tunnel := newTunnel(Options{Range: DefaultRange, Logger: discardLogger}, nil, &fakeSystem{})
-	tunnel.SetView(View{IsSigned: true, Services: []Service{{"wms", []string{"wms"}, []string{"tcp/80"}}, {"site", []string{fullAddress}, nil}}})
+	tunnel.SetView(View{Services: services, IsSigned: true})
 	reply := tunnel.answerLocally(netip.Addr{}, new(dns.Msg).SetQuestion("wms.site.example.", dns.TypeA))
-	if reply == nil || len(reply.Answer) == 0 {
-		return ""
+	// After a failure a resolver would try a search domain that may have a public address for the name.
+	addresses := listAddresses(reply.Answer)
+	if len(addresses) != 1 || !DefaultRange.Contains(addresses[0]) {
+		t.Fatalf("reply = %s, expected an address of the tunnel", reply)
 	}
-	route, _ := tunnel.findRoute("tcp", netip.AddrPortFrom(listAddresses(reply.Answer)[0], 80))
+	route, _ := tunnel.findRoute("tcp", netip.AddrPortFrom(addresses[0], 80))
 	return route.Service
 }
 
-// After NXDOMAIN a resolver would fail, or try a search domain that has a public address for the name.
-func TestFullNameResolvesBesideCoveredShortName(t *testing.T) {
-	for _, address := range []string{"*.site.example", "wms.site.example"} {
-		if service := findAnsweredService(address); service != "site" {
-			t.Errorf("address=%s: service=%q, expected site", address, service)
-		}
+func TestNameWithTwoMeaningsReachesNeitherService(t *testing.T) {
+	short := Service{"wms", []string{"wms"}, []string{"tcp/80"}}
+	for _, testCase := range []struct {
+		name, expected string
+		services       []Service
+	}{
+		{"short name alone", "wms", []Service{short}},
+		{"wildcard of another service", "", []Service{short, {"site", []string{"*.site.example"}, nil}}},
+		{"full name of another service", "", []Service{short, {"site", []string{"wms.site.example"}, nil}}},
+		{"short name without the port", "", []Service{{"wms", []string{"wms"}, []string{"tcp/22"}}, {"site", []string{"*.site.example"}, nil}}},
+		{"one service with both", "site", []Service{{"site", []string{"wms", "*.site.example"}, nil}}},
+		{"both before a wildcard", "wms", []Service{{"wms", []string{"wms", "wms.site.example"}, nil}, {"site", []string{"*.site.example"}, nil}}},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			if service := findAnsweredService(t, testCase.services...); service != testCase.expected {
+				t.Errorf("service=%q, expected %q", service, testCase.expected)
+			}
+		})
 	}
-}
-
-// See journal/bugs/short-name-reaches-other-service.md.
-func TestKnownIssueShortNameReachesServiceOfSearchDomain(t *testing.T) {
-	expectFailure(t, findAnsweredService("*.site.example") == "site", "a resolver's first query for wms gets the address of the service that covers *.site.example")
 }

@@ -165,8 +165,6 @@ func BuildTable(services []Service, logger *slog.Logger) *address.Table {
 // coveredNames holds sorted, folded names.
 type coveredNames struct {
 	exact, wildcardDomains []string
-	// excluded holds the names that match one of the others, and are not intercepted.
-	excluded []string
 }
 
 func listCoveredNames(services []Service) coveredNames {

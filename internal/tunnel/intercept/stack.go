@@ -137,27 +137,26 @@ func (s *packetStack) DropOutdatedRoutes(table *address.Table) {
 	}
 }
 
-// AddAddress lets servers inside the stack listen at an IPv4 address.
+// AddAddress lets servers inside the stack listen at ip.
 func (s *packetStack) AddAddress(ip netip.Addr) error {
-	added := tcpip.ProtocolAddress{Protocol: ipv4.ProtocolNumber, AddressWithPrefix: toStackAddress(ip).WithPrefix()}
+	added := tcpip.ProtocolAddress{Protocol: getNetworkProtocol(ip), AddressWithPrefix: toStackAddress(ip).WithPrefix()}
 	if err := s.stack.AddProtocolAddress(nicID, added, stack.AddressProperties{}); err != nil {
 		return fmt.Errorf("add address=%s: %s", ip, err)
 	}
 	return nil
 }
 
-// ListenUDP requires AddAddress.
-func (s *packetStack) ListenUDP(local netip.AddrPort) (net.PacketConn, error) {
-	return gonet.DialUDP(s.stack, new(toFullAddress(local)), nil, ipv4.ProtocolNumber)
-}
-
 // ListenTCP requires AddAddress.
 func (s *packetStack) ListenTCP(local netip.AddrPort) (net.Listener, error) {
-	return gonet.ListenTCP(s.stack, toFullAddress(local), ipv4.ProtocolNumber)
+	full := tcpip.FullAddress{NIC: nicID, Addr: toStackAddress(local.Addr()), Port: local.Port()}
+	return gonet.ListenTCP(s.stack, full, getNetworkProtocol(local.Addr()))
 }
 
-func toFullAddress(local netip.AddrPort) tcpip.FullAddress {
-	return tcpip.FullAddress{NIC: nicID, Addr: toStackAddress(local.Addr()), Port: local.Port()}
+func getNetworkProtocol(ip netip.Addr) tcpip.NetworkProtocolNumber {
+	if ip.Is4() {
+		return ipv4.ProtocolNumber
+	}
+	return ipv6.ProtocolNumber
 }
 
 // ReadPackets delivers the device's packets until it is closed.

@@ -7,7 +7,6 @@ import (
 	"net/netip"
 	"os"
 	"slices"
-	"strings"
 
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netlink/nl"
@@ -23,41 +22,65 @@ const (
 
 // linuxSystem compares the kernel's state with the expected one in each call.
 type linuxSystem struct {
-	*resolver
+	*systemDNS
 	*watcher
 	options   Options
 	linkIndex int
 	firewall  *managedTable
 	// listeningPorts holds the TCP ports that the last SetRoutes has found.
 	listeningPorts []uint16
+	// handle and resolver are unset in the resolver process. state is nil before the first SetResolver.
+	handle   deviceHandle
+	resolver *resolverLink
+	state    *resolverState
 }
 
-func openSystem(options Options) (device, system, error) {
-	if err := requireNoInterface(options.Interface); err != nil {
-		return nil, nil, fmt.Errorf("%w, or choose another --interface and --range", err)
+func openSystem(options Options) (_ device, _ system, err error) {
+	s := &linuxSystem{options: options}
+	if s.resolver, s.handle, err = attachResolver(options); err != nil {
+		return nil, nil, fmt.Errorf("interface=%q: %w, or choose another --interface and --range", options.Interface, err)
 	}
-	device, err := createDevice(options.Interface)
+	device, err := s.openDevice()
+	if err != nil {
+		s.resolver.Close()
+		s.handle.Close()
+		return nil, nil, err
+	}
+	s.resolver.Start(s.handle)
+	s.systemDNS = newSystemDNS(options, chooseRank(options.Interface), tunnelStage, s.watcher)
+	if options.DNSListen.IsValid() {
+		s.systemDNS.Revert(s.linkIndex)
+	}
+	s.firewall = s.manageTable(newFirewallTable(options.Interface))
+	return device, s, nil
+}
+
+// openDevice creates the device unless the resolver process has kept it.
+func (s *linuxSystem) openDevice() (opened device, err error) {
+	if !s.handle.isAttached() {
+		s.handle.Close()
+		if err := requireNoInterface(s.options.Interface); err != nil {
+			return nil, fmt.Errorf("%w, or choose another --interface and --range", err)
+		}
+		s.handle, err = createDevice(s.options.Interface)
+	}
 	if errors.Is(err, os.ErrPermission) {
 		err = fmt.Errorf("%w: tunnel needs CAP_NET_ADMIN and access to /dev/net/tun", err)
 	}
-	if err != nil {
-		return nil, nil, fmt.Errorf("create interface=%q: %w", options.Interface, err)
+	if err == nil {
+		opened, err = openDevice(s.handle)
 	}
-	s := &linuxSystem{options: options}
+	if err != nil {
+		return nil, fmt.Errorf("create interface=%q: %w", s.options.Interface, err)
+	}
 	if err = s.configureLink(); err == nil {
 		s.watcher, err = startWatcher()
 	}
 	if err != nil {
-		device.Close()
-		return nil, nil, fmt.Errorf("configure interface=%q: %w", options.Interface, err)
+		opened.Close()
+		return nil, fmt.Errorf("configure interface=%q: %w", s.options.Interface, err)
 	}
-	if options.DNSListen.IsValid() {
-		// An earlier run without that option may have left it. SetRoutes reports a failure of nftables.
-		_ = removeTable(newNameFilterTable(options.Interface))
-	}
-	s.resolver = newResolver(options, s.linkIndex, s.watcher)
-	s.firewall = s.manageTable(newFirewallTable(options.Interface))
-	return device, s, nil
+	return opened, nil
 }
 
 func requireNoInterface(name string) error {
@@ -69,11 +92,14 @@ func requireNoInterface(name string) error {
 
 // Remove undoes everything that a stopped tunnel on an interface has left in the system.
 func Remove(interfaceName string) error {
+	if err := stopResolver(interfaceName); err != nil {
+		return fmt.Errorf("interface=%q: %w", interfaceName, err)
+	}
 	if err := requireNoInterface(interfaceName); err != nil {
 		return err
 	}
-	return errors.Join(removeTable(newFirewallTable(interfaceName)), removeTable(newNameFilterTable(interfaceName)),
-		removeRoutes(interfaceName), RestoreResolver(interfaceName))
+	return errors.Join(removeRefusal(interfaceName), removeTable(newFirewallTable(interfaceName)),
+		removeRoutes(interfaceName), RestoreResolvConf(interfaceName))
 }
 
 func (s *linuxSystem) configureLink() error {
@@ -88,6 +114,13 @@ func (s *linuxSystem) configureLink() error {
 	}
 	if index := slices.IndexFunc(localSubnets, s.options.Range.Overlaps); index >= 0 {
 		return fmt.Errorf("range=%s overlaps this machine's address=%s: choose another --range", s.options.Range, localSubnets[index])
+	}
+	// An earlier run may have had another range.
+	addresses, _ := netlink.AddrList(link, netlink.FAMILY_V4)
+	for _, local := range addresses {
+		if local.IPNet.String() != netip.PrefixFrom(s.options.getDeviceAddress(), s.options.Range.Bits()).String() {
+			_ = netlink.AddrDel(link, &local)
+		}
 	}
 	return errors.Join(netlink.LinkSetMTU(link, deviceMTU), netlink.LinkSetTxQLen(link, deviceQueueLength),
 		setLooseReversePathFilter(s.linkIndex), s.reconcileLink(false))
@@ -185,14 +218,30 @@ func (s *linuxSystem) GuardLANs(prefixes []netip.Prefix) error {
 	return reconcileLANGuard(s.options.Interface, prefixes)
 }
 
-func isForwarding() bool {
-	setting, _ := os.ReadFile("/proc/sys/net/ipv4/ip_forward")
-	return strings.TrimSpace(string(setting)) != "0"
+// SetResolver waits for the resolver process only in its first call.
+func (s *linuxSystem) SetResolver(settings resolverSettings) error {
+	err, isFirstCall := s.systemDNS.Reconcile(settings, s.linkIndex), s.state == nil
+	s.state = &resolverState{resolverVersion, s.options.Interface, s.options.Range, s.options.DNSListen, uint32(s.rank), settings.coverage}
+	if s.resolver.Publish(s.state); isFirstCall {
+		s.resolver.Flush()
+	}
+	return err
+}
+
+func (s *linuxSystem) ReleaseResolver() error {
+	s.resolver.Flush()
+	return s.systemDNS.Release()
 }
 
 func (s *linuxSystem) Close() error {
+	err := s.systemDNS.Release()
+	deleteAbandonedFlows()
+	withdrawDeviceRoutes(s.options, s.linkIndex)
+	s.resolver.Close()
+	s.handle.Close()
+	s.resolved.Close()
 	s.watcher.Close()
-	return s.resolver.Close()
+	return err
 }
 
 func ignoreErrno(err error, expected unix.Errno) error {

@@ -3,6 +3,7 @@
 package intercept
 
 import (
+	"context"
 	"fmt"
 	"net/netip"
 	"runtime"
@@ -12,16 +13,18 @@ var errUnsupported = fmt.Errorf("tunnel needs Linux, and this is %s: use proxy, 
 
 func openSystem(Options) (device, system, error) { return nil, nil, errUnsupported }
 
-// RestoreResolver fails, because only Linux has a tunnel.
-func RestoreResolver(string) error { return errUnsupported }
+// RestoreResolvConf fails, because only Linux has a tunnel.
+func RestoreResolvConf(string) error { return errUnsupported }
 
-// AbortOrphans does nothing, because only Linux has a tunnel.
-func AbortOrphans(Options) {}
+// RunResolver fails, because only Linux has a tunnel.
+func RunResolver(context.Context, ResolverOptions, func()) error { return errUnsupported }
 
 // Remove fails, because only Linux has a tunnel.
 func Remove(string) error { return errUnsupported }
 
-func markForwardedQuery(uintptr) {}
+func findOriginalDestination(string, netip.AddrPort, netip.AddrPort) (netip.AddrPort, bool) {
+	return netip.AddrPort{}, false
+}
 
 func deleteUDPFlow(_, _ netip.AddrPort) {}
 

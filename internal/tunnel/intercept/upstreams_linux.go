@@ -23,6 +23,9 @@ type upstreams struct {
 	// all holds each destination of a query in clear, also on a link that is down.
 	all           []nameServer
 	searchDomains []string
+	// dnssecMode and trustAnchors are the global DNSSEC= and the global negative trust anchors.
+	dnssecMode   string
+	trustAnchors []string
 	// isFallback is set if defaults holds FallbackDNS, which systemd-resolved stops using once the tunnel's device has a server.
 	isFallback bool
 }
@@ -114,10 +117,13 @@ func (l *resolvedLink) readSettings() (resolvedSettings, error) {
 func (s resolvedSettings) buildUpstreams(isLoop func(nameServer) bool) upstreams {
 	const dnsScopeBit = 1
 	result, scopes := upstreams{byDomain: map[string][]scope{}, tunnels: map[string][]nameServer{}}, map[int32]scope{}
+	result.dnssecMode, _ = s.manager["DNSSEC"].Value().(string)
+	result.trustAnchors = s.manager.listNegativeTrustAnchors()
 	addScope := func(linkIndex int32, properties busProperties, entries []managerServer) {
 		var servers scope
 		for _, entry := range entries {
 			if server := entry.toNameServer(properties); server.IsValid() && !isLoop(server) {
+				server.dnssec = properties.decodeDNSSEC(linkIndex)
 				servers = append(servers, server)
 				result.all = appendMissing(result.all, nameServer{AddrPort: server.AddrPort, linkIndex: server.linkIndex})
 			}
@@ -163,6 +169,22 @@ func (s resolvedSettings) buildUpstreams(isLoop func(nameServer) bool) upstreams
 		}
 	}
 	return result
+}
+
+// decodeDNSSEC takes the properties of the link with linkIndex, or the manager's for 0.
+func (p busProperties) decodeDNSSEC(linkIndex int32) dnssecSettings {
+	mode := p["DNSSEC"].Value()
+	if mode != "yes" && mode != "allow-downgrade" {
+		return dnssecSettings{}
+	}
+	return dnssecSettings{isEnabled: true, isRequired: mode == "yes", linkIndex: linkIndex}
+}
+
+func (p busProperties) listNegativeTrustAnchors() (domains []string) {
+	for _, domain := range decodeProperty[string](p, "DNSSECNegativeTrustAnchors") {
+		domains = append(domains, foldName(domain))
+	}
+	return domains
 }
 
 // decodeProperty returns nil for a property that is missing or has another type.
@@ -243,13 +265,4 @@ func isTunnelDevice(linkIndex int) bool {
 func isRoutedThrough(ip netip.Addr, linkIndex int) bool {
 	routes, _ := netlink.RouteGet(ip.AsSlice())
 	return len(routes) > 0 && (routes[0].LinkIndex == linkIndex || routes[0].LinkIndex == loopbackIndex)
-}
-
-func appendMissing[Element comparable](elements []Element, added ...Element) []Element {
-	for _, element := range added {
-		if !slices.Contains(elements, element) {
-			elements = append(elements, element)
-		}
-	}
-	return elements
 }

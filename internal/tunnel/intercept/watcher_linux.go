@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -13,7 +14,7 @@ import (
 )
 
 // watcher reports that the interfaces, routes, firewall or resolver settings may have changed.
-// It does not parse the notifications, because every change leads to the same reconcile.
+// It parses only router advertisements, because every change leads to the same reconcile.
 type watcher struct {
 	changes chan struct{}
 	sources []*os.File
@@ -21,12 +22,15 @@ type watcher struct {
 	inotify int
 	// tableChangeCount is managedTable.changeCount.
 	tableChangeCount atomic.Uint64
+	// advertisedPrefixes holds the NAT64 prefixes that nobody has taken yet. Routers repeat those that do not fit.
+	advertisedPrefixes chan netip.Prefix
 }
 
 func startWatcher() (*watcher, error) {
-	w := &watcher{changes: make(chan struct{}, 1), inotify: -1}
+	w := &watcher{changes: make(chan struct{}, 1), inotify: -1, advertisedPrefixes: make(chan netip.Prefix, maxNAT64Prefixes)}
 	if err := w.subscribe(unix.NETLINK_ROUTE, unix.RTNLGRP_LINK, unix.RTNLGRP_IPV4_IFADDR, unix.RTNLGRP_IPV4_ROUTE, unix.RTNLGRP_IPV4_RULE,
-		unix.RTNLGRP_IPV6_IFADDR, unix.RTNLGRP_IPV6_ROUTE, unix.RTNLGRP_IPV6_RULE, unix.RTNLGRP_IPV4_NETCONF); err != nil {
+		unix.RTNLGRP_IPV6_IFADDR, unix.RTNLGRP_IPV6_ROUTE, unix.RTNLGRP_IPV6_RULE, unix.RTNLGRP_IPV4_NETCONF, unix.RTNLGRP_IPV6_NETCONF,
+		unix.RTNLGRP_ND_USEROPT); err != nil {
 		return nil, fmt.Errorf("subscribe to changes of routes: %w", err)
 	}
 	// The periodic reconcile stands in for these two.
@@ -68,6 +72,12 @@ func (w *watcher) addSource(descriptor int) {
 			}
 			if err != nil || bytes.Contains(buffer[:size], []byte(tablePrefix)) {
 				w.tableChangeCount.Add(1)
+			}
+			for _, prefix := range parseAdvertisedPrefixes(buffer[:size]) {
+				select {
+				case w.advertisedPrefixes <- prefix:
+				default:
+				}
 			}
 			notify(w.changes)
 		}

@@ -52,26 +52,23 @@ func recordLinkSettings(t *testing.T, serversProperty string, tunnelServer netip
 		}
 		link := &resolvedLink{linkIndex: 7, server: tunnelServer}
 		link.conn.Store(conn)
-		if err := link.Reconcile([]string{"wms.corp.example"}, false, found.isFallback); err != nil {
+		link.PlanDomains(dnsCoverage{Names: []string{"wms.corp.example"}}, searchList{})
+		if err := link.Reconcile(found); err != nil {
 			t.Fatal(err)
 		}
 	})
 	return settings
 }
 
-// See journal/bugs/tunnel-misroutes-resolved-queries.md.
-func TestKnownIssueFallbackServersSendEveryNameThroughTunnel(t *testing.T) {
+func TestLinkThatReplacesFallbackServersKeepsDNSSEC(t *testing.T) {
 	tunnelServer := netip.MustParseAddr("198.18.0.2")
 	if settings := recordLinkSettings(t, "DNSEx", tunnelServer); settings["DefaultRoute"] != false {
 		t.Fatalf("settings = %v beside a global server, expected DefaultRoute=false", settings)
 	}
 	settings := recordLinkSettings(t, "FallbackDNSEx", tunnelServer)
-	isDefaultRoute := settings["DefaultRoute"] == true
-	t.Run("DNSSEC", func(t *testing.T) {
-		expectFailure(t, isDefaultRoute && settings["DNSSEC"] == "no", "with only FallbackDNS, every name goes to a link whose DNSSEC is off")
-	})
-	t.Run("pause", func(t *testing.T) {
-		isOnlyServer := reflect.DeepEqual(settings["DNS"], [][]any{{int32(unix.AF_INET), tunnelServer.AsSlice()}})
-		expectFailure(t, isDefaultRoute && isOnlyServer, "with only FallbackDNS, the tunnel is the only server of every name")
-	})
+	for name, expected := range map[string]any{"DefaultRoute": true, "DNSSEC": "yes", "DNSSECNegativeTrustAnchors": []string{"holdfast.internal", "wms.corp.example"}} {
+		if !reflect.DeepEqual(settings[name], expected) {
+			t.Errorf("%s = %v, expected %v", name, settings[name], expected)
+		}
+	}
 }

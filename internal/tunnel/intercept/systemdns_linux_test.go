@@ -86,7 +86,7 @@ func TestEditLeavesFileThatAnotherProgramIsWriting(t *testing.T) {
 	_ = file.Apply(true)
 	mustSucceed(writer.WriteString(expected))
 	writer.Close()
-	if err := file.Close(); err != nil {
+	if err := file.Restore(); err != nil {
 		t.Fatal(err)
 	}
 	if actual := string(mustSucceed(os.ReadFile(file.path))); actual != expected {

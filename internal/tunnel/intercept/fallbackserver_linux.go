@@ -1,0 +1,162 @@
+package intercept
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/address"
+)
+
+// orphanResetDuration is how long the routes to the device outlast a crashed tunnel, so that its clients get their resets.
+const orphanResetDuration = time.Second
+
+// fallbackServer is the DNS server of the resolver process. Its methods must not be called concurrently.
+type fallbackServer struct {
+	system   *linuxSystem
+	coverage savedCoverage
+	service  *dnsService
+	sockets  socketGroup
+	ports    redirectPorts
+	// releaseDevice is nil unless the server reads the device.
+	releaseDevice   func()
+	isTunnelServing atomic.Bool
+}
+
+func newFallbackServer(options Options, owner rank, watcher *watcher) *fallbackServer {
+	s := &fallbackServer{system: &linuxSystem{options: options, watcher: watcher}}
+	s.system.systemDNS = newSystemDNS(options, owner, resolverStage, watcher)
+	s.service = newDNSService(&responder{options: options, source: &s.coverage, isStopped: true})
+	s.coverage.searchList = &s.service.searchList
+	return s
+}
+
+// SetCoverage must precede the first Reconcile.
+func (s *fallbackServer) SetCoverage(coverage dnsCoverage) { s.coverage.current.Store(&coverage) }
+
+// SetTunnelServing says whether the tunnel's redirects precede this server's.
+func (s *fallbackServer) SetTunnelServing(isServing bool) {
+	if !s.isTunnelServing.Swap(isServing) && isServing {
+		notify(s.service.activity)
+	}
+}
+
+// Reconcile serves the redirected queries that the tunnel does not take, and the device unless handle is noDevice.
+func (s *fallbackServer) Reconcile(handle deviceHandle) (err error) {
+	// The servers of the last call suffice for the queries that wait at the device, and a hung systemd-resolved delays the next list.
+	if s.service.nameServers.Load() == nil {
+		s.readSettings()
+	}
+	if handle != noDevice && s.releaseDevice == nil {
+		err = s.takeDevice(handle)
+	}
+	s.readSettings()
+	err = errors.Join(err, s.openSockets())
+	settings := resolverSettings{coverage: *s.coverage.current.Load(), ports: s.ports}
+	if handle != noDevice && s.releaseDevice != nil {
+		return errors.Join(err, s.system.reconcileLink(false), s.system.systemDNS.Reconcile(settings, s.system.linkIndex))
+	}
+	// New queries must avoid the device before the server stops reading it.
+	defer s.ReleaseDevice()
+	s.system.resolved.linkIndex = 0
+	return errors.Join(err, s.system.systemDNS.SetRedirects(settings, false))
+}
+
+func (s *fallbackServer) openSockets() (err error) {
+	if s.sockets != nil {
+		return nil
+	}
+	if s.sockets, s.ports, err = s.service.ServeRedirects(); s.sockets != nil {
+		go s.returnFlows(s.ports)
+	}
+	return err
+}
+
+func (s *fallbackServer) readSettings() {
+	s.service.nameServers.Store(new(s.system.ListNameServers()))
+	s.service.searchList.Store(new(s.system.ReadSearchList()))
+}
+
+// takeDevice answers DNS at the device, refuses everything else, and resets the connections of a crashed tunnel.
+func (s *fallbackServer) takeDevice(handle deviceHandle) error {
+	options := s.system.options
+	if err := s.system.configureLink(); err != nil {
+		return err
+	}
+	device, err := openDevice(handle)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	findNoRoute := func(string, netip.AddrPort) (address.Route, bool) { return address.Route{}, false }
+	stack, err := newPacketStack(ctx, device, findNoRoute, nil, options.Logger)
+	if err != nil {
+		cancel()
+		return errors.Join(err, device.Close())
+	}
+	// The address of --dns-listen may be taken, which need not stop the rest.
+	sockets, err := s.service.ServeDevice(stack)
+	var tasks sync.WaitGroup
+	s.releaseDevice = func() {
+		s.service.Drain()
+		cancel()
+		sockets.Close()
+		stack.Close()
+		device.Close()
+		tasks.Wait()
+	}
+	tasks.Go(func() { _ = stack.ReadPackets() })
+	deleteAbandonedFlows()
+	orphans, linkIndex := s.system.ListConnections(), s.system.linkIndex
+	stack.ResetOrphans(orphans)
+	if len(orphans) == 0 {
+		withdrawDeviceRoutes(options, linkIndex)
+	}
+	tasks.Go(func() {
+		select {
+		case <-ctx.Done():
+		case <-time.After(orphanResetDuration):
+			withdrawDeviceRoutes(options, linkIndex)
+			// The kernel may have closed a killed tunnel's sockets after its connection.
+			deleteAbandonedFlows()
+		}
+	})
+	return err
+}
+
+// ReleaseDevice returns once the server no longer reads the device or changes its routes.
+func (s *fallbackServer) ReleaseDevice() {
+	if s.releaseDevice != nil {
+		s.releaseDevice()
+		s.releaseDevice = nil
+	}
+}
+
+// returnFlows lets the tunnel have the clients that this server has taken during its start or a pause, even if they keep their socket.
+func (s *fallbackServer) returnFlows(ports redirectPorts) {
+	for {
+		select {
+		case <-s.service.ctx.Done():
+			return
+		case <-s.service.activity:
+		}
+		time.Sleep(leaseRenewalInterval)
+		if s.service.Drain(); s.isTunnelServing.Load() {
+			deleteRedirectedFlows(ports)
+		}
+	}
+}
+
+// Close leaves the refusal of queries in place.
+func (s *fallbackServer) Close() {
+	_ = s.system.systemDNS.Release()
+	s.ReleaseDevice()
+	s.service.Drain()
+	s.sockets.Close()
+	s.service.Close()
+	s.system.resolved.Close()
+	deleteAbandonedFlows()
+}

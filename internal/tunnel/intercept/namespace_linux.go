@@ -1,0 +1,51 @@
+package intercept
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+)
+
+// isNamespaceAbandoned reports whether only this process's session keeps its network namespace, and so that namespace's
+// interfaces, from being released: no other process is in it, and no mount names it. It returns false if it cannot tell.
+func isNamespaceAbandoned() bool {
+	own, err := os.Readlink("/proc/self/ns/net")
+	ownSession, sessionError := unix.Getsid(0)
+	directories, _ := filepath.Glob("/proc/[0-9]*")
+	if err != nil || sessionError != nil {
+		return false
+	}
+	hasOtherProcess, isMountNamespaceRead := false, map[string]bool{}
+	for _, directory := range directories {
+		processID, _ := strconv.Atoi(filepath.Base(directory))
+		if session, _ := unix.Getsid(processID); session == ownSession {
+			continue
+		}
+		namespace, err := os.Readlink(directory + "/ns/net")
+		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ESRCH) || err != nil && canInspectProcesses() {
+			continue
+		}
+		if hasOtherProcess = true; err != nil || namespace == own {
+			return false
+		}
+		if mountNamespace, _ := os.Readlink(directory + "/ns/mnt"); !isMountNamespaceRead[mountNamespace] {
+			isMountNamespaceRead[mountNamespace] = true
+			if mounts, _ := os.ReadFile(directory + "/mountinfo"); bytes.Contains(mounts, []byte(own)) {
+				return false
+			}
+		}
+	}
+	return hasOtherProcess
+}
+
+// canInspectProcesses reports whether the only processes hidden from this one are those outside its container.
+func canInspectProcesses() bool {
+	var sets [2]unix.CapUserData
+	err := unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &sets[0])
+	return err == nil && sets[0].Effective&(1<<unix.CAP_SYS_PTRACE) != 0
+}

@@ -1,0 +1,101 @@
+package intercept
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+
+	"github.com/google/nftables"
+	"github.com/google/nftables/expr"
+	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netlink/nl"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// unjudgedMark is the whole mark of a local query that no process has taken. The kernel routes a packet again
+	// only if a chain of type route changes its mark, so such a chain replaces it by refusedMark.
+	unjudgedMark = deviceGroup<<16 | dnsPort<<8
+	refusedMark  = unjudgedMark + 1
+	// refusalPriority is the priority of the routing rule for refusedMark, which all tunnels share.
+	refusalPriority = 5189
+)
+
+func newRefusalTable(interfaceName string) *nftables.Table {
+	return newFirewallTable(interfaceName + "/dns")
+}
+
+// newNameFilterTable returns the table with which v0.4.1 kept covered names from the name servers.
+func newNameFilterTable(interfaceName string) *nftables.Table {
+	return newFirewallTable(interfaceName + "/names")
+}
+
+// refusalTable builds the table that refuses the queries which neither the tunnel nor its resolver process has taken.
+// It outlives both. It only marks a query, and a routing rule refuses it, so that a saved ruleset with this table
+// leaves DNS working on a machine that boots without a tunnel.
+type refusalTable struct {
+	queryMatcher
+	multicastNames dnsCoverage
+}
+
+func (t refusalTable) String() string { return fmt.Sprint(t.queryMatcher, t.multicastNames) }
+
+func (t refusalTable) build(version string) ([]filledSet, []*ruleChain) {
+	setMark := func(mark uint32) statement {
+		return append(loadConstant(encodeNative(mark)), &expr.Meta{Key: expr.MetaKeyMARK, Register: register, SourceRegister: true})
+	}
+	output, prerouting := t.newOutputChain("output_"+version, refusalStage), t.newPreroutingChain("prerouting_"+version, refusalStage)
+	// No rule precedes the routes to this machine. A server here gets no reply to its own queries, or has them judged by a later rank.
+	output.addRule(loadMeta(expr.MetaKeyOIF).equals(encodeNative(loopbackIndex)...), applyVerdict(expr.VerdictAccept))
+	t.addOutputRules(output, func(ipVersion, byte) statement { return setMark(unjudgedMark) })
+	t.addPreroutingRules(prerouting, func(ipVersion, byte) statement { return setMark(refusedMark) })
+	// This follows all destination NAT, and precedes the chains that change single bits of the mark.
+	const reroutePriority = -99
+	reroute := newBaseChain("reroute_"+version, nftables.ChainTypeRoute, nftables.ChainHookOutput, reroutePriority)
+	reroute.addRule(loadMeta(expr.MetaKeyMARK).equals(encodeNative(unjudgedMark)...), setMark(refusedMark))
+	// A redirected query keeps its original destination if its table is deleted while the machine's firewall judges it.
+	postrouting := newBaseChain("postrouting_"+version, nftables.ChainTypeFilter, nftables.ChainHookPostrouting, untranslatePriority)
+	postrouting.addRule(matchDevice(expr.MetaKeyOIFGROUP), applyVerdict(expr.VerdictAccept))
+	postrouting.addRule(loadConntrack(expr.CtKeyMARK).hasBits(redirectedMark, redirectedMark), loadConntrack(expr.CtKeyDIRECTION).equals(originalDirection),
+		loadMeta(expr.MetaKeyOIF).compare(expr.CmpOpNeq, encodeNative(loopbackIndex)),
+		loadTransportBytes(destinationPortOffset, 2).equals(encodeBigEndian(dnsPort)...), applyVerdict(expr.VerdictDrop))
+	return nil, append(buildMulticastChains(t.multicastNames, version), output, prerouting, reroute, postrouting)
+}
+
+func newRefusalRule(family int) *netlink.Rule {
+	rule := netlink.NewRule()
+	rule.Priority, rule.Family, rule.Type, rule.Mark = refusalPriority, family, nl.FR_ACT_PROHIBIT, refusedMark
+	// The firewall changes these bits of a packet for a covered address.
+	rule.Mask = new(^uint32(bypassMark))
+	return rule
+}
+
+func addRefusalRules() (err error) {
+	for _, family := range []int{netlink.FAMILY_V4, netlink.FAMILY_V6} {
+		err = cmp.Or(err, ignoreErrno(ignoreErrno(netlink.RuleAdd(newRefusalRule(family)), unix.EEXIST), unix.EAFNOSUPPORT))
+	}
+	if err != nil {
+		return fmt.Errorf("add the routing rule with priority=%d: %w", refusalPriority, err)
+	}
+	return nil
+}
+
+// removeRefusal lets queries pass again. It keeps the rules while another tunnel has a table for them.
+func removeRefusal(interfaceName string) error {
+	if err := cmp.Or(removeTable(newRefusalTable(interfaceName)), removeTable(newNameFilterTable(interfaceName))); err != nil {
+		return err
+	}
+	tables, _ := new(nftables.Conn).ListTablesOfFamily(nftables.TableFamilyINet)
+	for _, table := range tables {
+		if other, isTunnels := strings.CutPrefix(table.Name, tablePrefix); isTunnels && strings.HasSuffix(other, "/dns") {
+			return nil
+		}
+	}
+	for _, family := range []int{netlink.FAMILY_V4, netlink.FAMILY_V6} {
+		// Without a selector this also matches the rules of v0.4.1.
+		rule := netlink.NewRule()
+		for rule.Priority, rule.Family = refusalPriority, family; netlink.RuleDel(rule) == nil; {
+		}
+	}
+	return nil
+}

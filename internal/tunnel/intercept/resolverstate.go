@@ -1,0 +1,65 @@
+package intercept
+
+import (
+	"net/netip"
+	"slices"
+	"strings"
+	"sync/atomic"
+)
+
+// resolverVersion is the version of resolverState and of the messages that carry it.
+const resolverVersion = 1
+
+// resolverState is what a tunnel tells its resolver process, which saves it for its own restart.
+type resolverState struct {
+	Version   int            `json:"version"`
+	Interface string         `json:"interface"`
+	Range     netip.Prefix   `json:"range"`
+	DNSListen netip.AddrPort `json:"dns_listen"`
+	Rank      uint32         `json:"rank"`
+	Coverage  dnsCoverage    `json:"coverage"`
+}
+
+// savedCoverage is the coverageSource of the resolver process. It assigns no address: only the tunnel may.
+type savedCoverage struct {
+	current    atomic.Pointer[dnsCoverage]
+	searchList *atomic.Pointer[searchList]
+}
+
+func hasSortedName(names []string, name string) bool {
+	_, found := slices.BinarySearch(names, name)
+	return found
+}
+
+func (*savedCoverage) hasServices() bool { return false }
+
+func (c *savedCoverage) isListedName(name string) bool {
+	coverage := c.current.Load()
+	for domain, hasParent := name, true; hasParent; {
+		if _, domain, hasParent = strings.Cut(domain, "."); hasSortedName(coverage.WildcardDomains, domain) {
+			return true
+		}
+	}
+	return hasSortedName(coverage.Names, name)
+}
+
+func (c *savedCoverage) findExcludedName(queried string) string {
+	everyName := searchList{domains: c.searchList.Load().domains, ndots: unlimitedDots}
+	for _, name := range append([]string{queried}, everyName.listShortNames(queried)...) {
+		if hasSortedName(c.current.Load().ExcludedNames, name) {
+			return name
+		}
+	}
+	return ""
+}
+
+// excludeAnswer does nothing, because only the tunnel changes what is routed.
+func (*savedCoverage) excludeAnswer(string, []netip.Addr) {}
+
+func (c *savedCoverage) getAddressCoverage() addressCoverage { return c.current.Load().addressCoverage }
+
+func (*savedCoverage) assignAddress(netip.Addr, []string) (netip.Addr, error) {
+	return netip.Addr{}, errNoAddress
+}
+
+func (*savedCoverage) findAssignedName(netip.Addr) string { return "" }
