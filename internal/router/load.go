@@ -3,13 +3,13 @@ package router
 import (
 	"crypto/tls"
 	"hash/maphash"
-	"runtime"
 	"slices"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/overload"
 	"github.com/wirrin-logistics/holdfast/internal/router/node"
+	"github.com/wirrin-logistics/holdfast/internal/system/resources"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 )
@@ -42,7 +42,7 @@ func (r *Router) sampleUsage(sampledAt clock.Instant) {
 	r.node.Pool.RunAtHeartbeat(func(now clock.Instant) {
 		used, isExact := clock.ReadCPUTime()
 		r.node.Usage = node.Usage{RelayCount: r.hosted.Relays.Len(), QueueDelay: max(r.node.Scheduler.TakeMaxDelay(now), r.node.Handshakes.TakeMaxDelay(now))}
-		if available := now.Sub(sampledAt) * time.Duration(runtime.GOMAXPROCS(0)); isExact && available > 0 {
+		if available := time.Duration(float64(now.Sub(sampledAt)) * resources.ReadCPUCapacity()); isExact && available > 0 {
 			r.node.Usage.CPUPercent = uint32(min(100*(used-usedBefore)/available, 100))
 		}
 		usedBefore, sampledAt = used, now

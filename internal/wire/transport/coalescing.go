@@ -1,10 +1,10 @@
 package transport
 
 import (
-	"runtime"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/system/resources"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
 
@@ -34,8 +34,8 @@ func (m *activityMeter) recordFrame(now clock.Instant, flow protocol.Flow, readC
 		m.isHopBusy = time.Duration(m.switchCount)*activityWindow >= busySwitchCount*elapsed
 		if m.isHopBusy {
 			usedTime, isExact := readCPUTime()
-			// A process has spare CPU below one core, which its lock can use, or below half of its only one.
-			m.isProcessBusy = isExact && usedTime-m.usedTime >= now.Sub(m.sampledAt)*time.Duration(min(runtime.GOMAXPROCS(0), 2))/2
+			// A process has spare CPU below one core, which its lock can use, and below half of its capacity.
+			m.isProcessBusy = isExact && float64(usedTime-m.usedTime) >= float64(now.Sub(m.sampledAt))*min(resources.ReadCPUCapacity()/2, 1)
 			m.usedTime, m.sampledAt = usedTime, now
 		}
 		m.switchCount, m.windowStart = 0, now
