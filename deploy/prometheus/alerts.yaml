@@ -2,12 +2,19 @@
 groups:
   - name: holdfast
     rules:
+      # If a target has a label such as service or region, Prometheus renames the metric's own label to exported_NAME.
+      # So every rule that reads a metric's label first restores it with label_replace.
+      - record: holdfast:router_reachable
+        expr: |
+          label_replace(
+            label_replace(holdfast_router_reachable, "router", "$1", "exported_router", "(.+)"),
+            "region", "$1", "exported_region", "(.+)")
       # A controller that is behind still exports the objects that were deleted since. Quorum outranks
       # the index, which may be higher on a controller that a forced recovery has left out.
       - record: holdfast:controller_behind
         expr: holdfast_quorum * 1e15 + holdfast_log_index < scalar(max(holdfast_quorum * 1e15 + holdfast_log_index))
       - record: holdfast:router_deleted
-        expr: group by (router) (holdfast_router_reachable) unless on (router) (holdfast_router_reachable unless on (instance) holdfast:controller_behind)
+        expr: group by (router) (holdfast:router_reachable) unless on (router) (holdfast:router_reachable unless on (instance) holdfast:controller_behind)
       - alert: HoldfastNoQuorum
         expr: max(holdfast_quorum) == 0
         for: 15s
@@ -23,8 +30,8 @@ groups:
         # A device gets only the leases of the controllers that its router reaches.
         expr: |
           count(
-            max by (router) (holdfast_router_reachable) == 1
-            unless max by (router) (holdfast_router_reachable and on (instance) holdfast_quorum == 1) == 1
+            max by (router) (holdfast:router_reachable) == 1
+            unless max by (router) (holdfast:router_reachable and on (instance) holdfast_quorum == 1) == 1
             unless on (router) holdfast:router_deleted
           ) and max(holdfast_quorum) == 1
         for: 15s
@@ -62,12 +69,12 @@ groups:
         annotations:
           summary: The disk of controller {{ $labels.instance }} is full or stalled, so it stores no write.
       - alert: HoldfastHistoriesDiverged
-        expr: holdfast_suspended{reason="diverged"} == 1
+        expr: holdfast_suspended{reason="diverged"} == 1 or holdfast_suspended{exported_reason="diverged"} == 1
         labels: {severity: critical}
         annotations:
           summary: Controllers hold different committed histories, and writes have stopped. `holdfast cluster status` names both sides.
       - alert: HoldfastDiskUnverified
-        expr: holdfast_suspended{reason="unverified_disk"} == 1
+        expr: holdfast_suspended{reason="unverified_disk"} == 1 or holdfast_suspended{exported_reason="unverified_disk"} == 1
         for: 15s
         labels: {severity: warning}
         annotations:
@@ -91,7 +98,8 @@ groups:
           summary: No router is online, or no two routers have a path. `holdfast cluster status` names the fault.
       - alert: HoldfastRouterUnreachable
         expr: |
-          max by (router, region) (holdfast_router_reachable) == 0
+          max by (router, region) (holdfast:router_reachable) == 0
+          unless on (router) holdfast:router_reachable == 1
           unless on (router) holdfast:router_deleted
           unless on () min(holdfast_network_outage) == 1
         for: 1m
@@ -99,18 +107,20 @@ groups:
         annotations:
           summary: Router {{ $labels.router }} is offline or cut off. `holdfast get devices --router "{{$labels.router}}"` lists its devices.
       - alert: HoldfastRouterDuplicate
-        expr: max by (router) (holdfast_router_duplicate) == 1
+        expr: max by (router) (label_replace(holdfast_router_duplicate, "router", "$1", "exported_router", "(.+)")) == 1
         labels: {severity: warning}
         annotations:
           summary: A second process uses the key of router {{ $labels.router }}. Enroll each router separately.
       - alert: HoldfastRouterIncompatible
-        expr: max by (router) (holdfast_router_incompatible) == 1
+        expr: max by (router) (label_replace(holdfast_router_incompatible, "router", "$1", "exported_router", "(.+)")) == 1
         labels: {severity: warning}
         annotations:
           summary: Router {{ $labels.router }} has an incompatible version. Install the controllers' release on it.
       - alert: HoldfastRouterOverloaded
         # A router's own endpoint has the same metrics, without the label router.
-        expr: max by (router) (holdfast_router_cpu_percent{router!=""}) >= 80 or max by (router) (holdfast_router_queue_delay_ms{router!=""}) >= 50
+        expr: |
+          max by (router) (label_replace(holdfast_router_cpu_percent{router!=""}, "router", "$1", "exported_router", "(.+)")) >= 80
+          or max by (router) (label_replace(holdfast_router_queue_delay_ms{router!=""}, "router", "$1", "exported_router", "(.+)")) >= 50
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -118,7 +128,9 @@ groups:
       - alert: HoldfastCertificateExpiring
         # Only the controller that renewed a router's certificate may know of the new one.
         expr: |
-          max by (kind, name) (holdfast_certificate_remaining_seconds) < 30 * 86400
+          max by (kind, name) (label_replace(
+            label_replace(holdfast_certificate_remaining_seconds, "kind", "$1", "exported_kind", "(.+)"),
+            "name", "$1", "exported_name", "(.+)")) < 30 * 86400
           unless on (kind, name) label_replace(label_replace(holdfast:router_deleted, "name", "$1", "router", "(.*)"), "kind", "router", "", "")
         labels: {severity: warning}
         annotations:
@@ -132,15 +144,17 @@ groups:
       - alert: HoldfastServiceOffline
         # A service that had no host in the last day is unused, not offline.
         expr: |
-          max by (service) (holdfast_service_reachable) == 0
-          and max by (service) (max_over_time(holdfast_service_reachable[1d])) > 0
-          and on (service) (holdfast_service_reachable unless on (instance) holdfast:controller_behind)
+          max by (service) (label_replace(holdfast_service_reachable, "service", "$1", "exported_service", "(.+)")) == 0
+          and max by (service) (label_replace(max_over_time(holdfast_service_reachable[1d]), "service", "$1", "exported_service", "(.+)")) > 0
+          and on (service) label_replace(
+            holdfast_service_reachable unless on (instance) holdfast:controller_behind,
+            "service", "$1", "exported_service", "(.+)")
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: Service {{ $labels.service }} has no host that other sites can reach.
       - alert: HoldfastSheddingLoad
-        expr: sum by (instance) (rate(holdfast_requests_total{code="OVERLOADED"}[5m])) > 1
+        expr: sum by (instance) (rate(holdfast_requests_total{code="OVERLOADED"}[5m]) or rate(holdfast_requests_total{exported_code="OVERLOADED"}[5m])) > 1
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -156,7 +170,7 @@ groups:
         annotations:
           summary: The access log of controller {{ $labels.instance }} has lost events. `holdfast audit --type dropped --no-follow` says why.
       - alert: HoldfastProviderKeyUnknown
-        expr: sum by (provider) (increase(holdfast_oidc_unknown_key_refusals_total[10m])) > 0
+        expr: sum by (provider) (label_replace(increase(holdfast_oidc_unknown_key_refusals_total[10m]), "provider", "$1", "exported_provider", "(.+)")) > 0
         labels: {severity: critical}
         annotations:
           summary: Staff of OIDC provider {{ $labels.provider }} present tokens with an unknown key. Run `holdfast oidc sync "{{$labels.provider}}"`.

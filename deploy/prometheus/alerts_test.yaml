@@ -185,3 +185,39 @@ tests:
                 Controller c1 does not vote, because too few controllers can verify its disk. Start the others.
                 If they cannot return and its data directory was not restored from a copy, run on its host:
                 holdfast cluster trust-disk --data-dir /srv/c1/data
+  - name: the targets have labels that collide with those of the metrics
+    interval: 1m
+    input_series:
+      - {series: 'holdfast_service_reachable{instance="c1", service="holdfast", exported_service="wms"}', values: 1 0x5}
+      - {series: 'holdfast_service_reachable{instance="c1", service="holdfast", exported_service="erp"}', values: 1x6}
+      - {series: 'holdfast_router_reachable{instance="c1", region="east", exported_region="west", router="a", exported_router="edge-1"}', values: 0x6}
+      - {series: 'holdfast_router_reachable{instance="c4", region="central", exported_region="west", router="b", exported_router="edge-1"}', values: 0x6}
+      # Only one controller misses these two. The second has no region.
+      - {series: 'holdfast_router_reachable{instance="c1", region="east", exported_region="west", router="a", exported_router="edge-2"}', values: 0x6}
+      - {series: 'holdfast_router_reachable{instance="c4", region="central", exported_region="west", router="b", exported_router="edge-2"}', values: 1x6}
+      - {series: 'holdfast_router_reachable{instance="c1", region="east", router="a", exported_router="edge-3"}', values: 0x6}
+      - {series: 'holdfast_router_reachable{instance="c4", region="central", router="b", exported_router="edge-3"}', values: 1x6}
+      - {series: 'holdfast_certificate_remaining_seconds{instance="c1", kind="vm", exported_kind="router", name="vm-1", exported_name="edge-1"}', values: 86400x6}
+      - {series: 'holdfast_certificate_remaining_seconds{instance="c1", kind="vm", exported_kind="root", name="vm-1", exported_name="c1"}', values: 99999999x6}
+      - {series: 'holdfast_oidc_unknown_key_refusals_total{instance="c1", provider="aws", exported_provider="corp"}', values: 0+1x6}
+    alert_rule_test:
+      - eval_time: 4m
+        alertname: HoldfastServiceOffline
+        exp_alerts:
+          - exp_labels: {severity: critical, service: wms}
+            exp_annotations: {summary: Service wms has no host that other sites can reach.}
+      - eval_time: 4m
+        alertname: HoldfastRouterUnreachable
+        exp_alerts:
+          - exp_labels: {severity: warning, router: edge-1, region: west}
+            exp_annotations: {summary: Router edge-1 is offline or cut off. `holdfast get devices --router "edge-1"` lists its devices.}
+      - eval_time: 4m
+        alertname: HoldfastCertificateExpiring
+        exp_alerts:
+          - exp_labels: {severity: warning, kind: router, name: edge-1}
+            exp_annotations: {summary: "The router certificate of edge-1 ends in 1d 0h 0m 0s, and has not been renewed."}
+      - eval_time: 4m
+        alertname: HoldfastProviderKeyUnknown
+        exp_alerts:
+          - exp_labels: {severity: critical, provider: corp}
+            exp_annotations: {summary: Staff of OIDC provider corp present tokens with an unknown key. Run `holdfast oidc sync "corp"`.}
