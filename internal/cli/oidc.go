@@ -60,6 +60,9 @@ func (a *application) runDeviceFlow(ctx context.Context, provider *apiv1.OidcCli
 	}
 	tokens, err := login.RunDeviceFlow(ctx, provider, func(prompt login.Prompt) {
 		_ = new(output.Table).Write(a.stderr, nil, func(text *output.Text) {
+			if prompt.RefusedScope != "" {
+				text.WriteLine("The provider refused the scope %s, so this login needs another confirmation without it.", prompt.RefusedScope)
+			}
 			text.WriteLine("Open %s in a browser, and confirm the code %s.", prompt.URL, prompt.UserCode)
 		})
 	})

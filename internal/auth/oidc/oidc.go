@@ -153,7 +153,8 @@ func DescribeClient(provider *apiv1.OidcProvider) *apiv1.OidcClient {
 // findOtherPurpose names the header or claim that marks an access token or an event, or returns "".
 // Those can have the issuer, audience and key of an ID token.
 func findOtherPurpose(tokenType string, claims claimSet) string {
-	if strings.HasSuffix(strings.ToLower(tokenType), "+jwt") {
+	subtype, isExplicit := strings.CutSuffix(strings.TrimPrefix(strings.ToLower(tokenType), "application/"), "+jwt")
+	if isExplicit && subtype != "id_token" {
 		return fmt.Sprintf("typ=%.64q", tokenType)
 	}
 	// Keycloak and Cognito state the purpose. A value of "JWT" only repeats the header.

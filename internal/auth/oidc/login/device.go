@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/oauth2"
@@ -23,13 +24,22 @@ const (
 	defaultCodeLifetime = 15 * time.Minute
 )
 
-// optionalScopes are requested by default, each if the provider supports it.
-var optionalScopes = []string{"email", "profile", "groups", "offline_access"}
-
 // Prompt tells the user where to confirm a login.
-type Prompt struct{ URL, UserCode string }
+type Prompt struct {
+	URL, UserCode string
+	// RefusedScope is set if the user must confirm again, because the provider has refused this default scope.
+	RefusedScope string
+}
+
+// deviceFlow is one login, which may take several confirmations.
+type deviceFlow struct {
+	exchange
+	client     *apiv1.OidcClient
+	discovered metadata
+}
 
 // RunDeviceFlow calls showPrompt, then waits until the user has confirmed or the code has expired.
+// If the provider then refuses a default scope, it starts again without that scope.
 func RunDeviceFlow(ctx context.Context, client *apiv1.OidcClient, showPrompt func(Prompt)) (*Tokens, error) {
 	discovered, err := discoverProvider(ctx, client.Issuer)
 	if err != nil {
@@ -38,47 +48,73 @@ func RunDeviceFlow(ctx context.Context, client *apiv1.OidcClient, showPrompt fun
 	if discovered.DeviceEndpoint == "" {
 		return nil, fmt.Errorf("issuer=%q has no device_authorization_endpoint: enable its device flow, or pass an ID token with --id-token-file", client.Issuer)
 	}
-	tokens := &Tokens{Version: formatVersion, ClientID: client.ClientId, ClientSecret: client.ClientSecret, TokenEndpoint: discovered.TokenEndpoint}
-	config := tokens.buildConfig()
-	config.Endpoint.DeviceAuthURL = discovered.DeviceEndpoint
-	var startOptions, pollOptions []oauth2.AuthCodeOption
-	if client.ClientSecret != "" {
-		startOptions = append(startOptions, oauth2.SetAuthURLParam("client_secret", client.ClientSecret))
+	tokens := &Tokens{
+		Version: formatVersion, ClientID: client.ClientId, ClientSecret: client.ClientSecret, TokenEndpoint: discovered.TokenEndpoint,
+		SendsSecretInHeader: client.ClientSecret != "" && discovered.prefersSecretInHeader(), Scopes: selectScopes(client, discovered),
 	}
-	if slices.Contains(discovered.PKCEMethods, "S256") {
+	flow := &deviceFlow{exchange{tokens: tokens}, client, discovered}
+	ctx = flow.attach(ctx)
+	for refusedScope := ""; ; {
+		authorization, pollOptions, err := flow.requestCode(ctx)
+		if err != nil {
+			return nil, err
+		}
+		showPrompt(Prompt{cmp.Or(authorization.VerificationURIComplete, authorization.VerificationURI), authorization.UserCode, refusedScope})
+		response, err := pollForTokens(ctx, tokens.buildConfig(), authorization, pollOptions)
+		if err == nil {
+			return tokens, tokens.adoptResponse(response, flow.providerTime)
+		}
+		if refusedScope = findRefusedScope(err, tokens.Scopes); refusedScope == "" || len(client.Scopes) > 0 {
+			return nil, flow.describeFailure("complete the device flow", err)
+		}
+		tokens.Scopes = slices.DeleteFunc(tokens.Scopes, func(scope string) bool { return scope == refusedScope })
+	}
+}
+
+// requestCode starts an authorization, without the default scopes that the provider refuses to this client.
+func (f *deviceFlow) requestCode(ctx context.Context) (_ *oauth2.DeviceAuthResponse, pollOptions []oauth2.AuthCodeOption, _ error) {
+	var startOptions []oauth2.AuthCodeOption
+	if slices.Contains(f.discovered.PKCEMethods, "S256") {
 		verifier := oauth2.GenerateVerifier()
 		startOptions, pollOptions = append(startOptions, oauth2.S256ChallengeOption(verifier)), append(pollOptions, oauth2.VerifierOption(verifier))
 	}
 	startFlow := func(scopes ...string) (*oauth2.DeviceAuthResponse, error) {
-		// RFC 8628 has no scope in the token request, so config keeps none.
-		scoped := *config
-		scoped.Scopes = scopes
-		return scoped.DeviceAuth(withHTTPClient(ctx), startOptions...)
+		// RFC 8628 has no scope in the token request, so only this config has any.
+		config := f.tokens.buildConfig()
+		config.Endpoint.DeviceAuthURL, config.Scopes = f.discovered.DeviceEndpoint, scopes
+		return config.DeviceAuth(ctx, startOptions...)
 	}
-	scopes := selectScopes(client, discovered)
-	authorization, err := startFlow(scopes...)
-	if len(client.Scopes) == 0 && isInvalidScope(err) {
+	authorization, err := startFlow(f.tokens.Scopes...)
+	if len(f.client.Scopes) == 0 && isInvalidScope(err) {
 		// Keycloak advertises the scopes of the whole realm, and does not say which one this client lacks.
-		authorization, err = startFlow(slices.DeleteFunc(scopes, func(scope string) bool {
-			if scope == "openid" {
+		f.tokens.Scopes = slices.DeleteFunc(f.tokens.Scopes, func(scope string) bool {
+			if scope == openIDScope {
 				return false
 			}
-			_, err := startFlow("openid", scope)
+			_, err := startFlow(openIDScope, scope)
 			return isInvalidScope(err)
-		})...)
+		})
+		authorization, err = startFlow(f.tokens.Scopes...)
 	}
 	if err != nil {
-		return nil, describeFailure("start the device flow", err)
+		return nil, nil, f.describeFailure("start the device flow", err)
 	}
 	if authorization.DeviceCode == "" || authorization.Interval < 0 || authorization.Interval > maxPollSeconds {
-		return nil, fmt.Errorf("start the device flow: the provider sent no device_code, or an invalid interval=%d", authorization.Interval)
+		return nil, nil, fmt.Errorf("start the device flow: the provider sent no device_code, or an invalid interval=%d", authorization.Interval)
 	}
-	showPrompt(Prompt{URL: cmp.Or(authorization.VerificationURIComplete, authorization.VerificationURI), UserCode: authorization.UserCode})
-	response, err := pollForTokens(withHTTPClient(ctx), config, authorization, pollOptions)
-	if err != nil {
-		return nil, err
+	return authorization, pollOptions, nil
+}
+
+// describeFailure names the field of the OidcProvider that may have caused a refusal.
+func (f *deviceFlow) describeFailure(operation string, err error) error {
+	refusal, _ := errors.AsType[*oauth2.RetrieveError](err)
+	switch {
+	case isInvalidScope(err) || findRefusedScope(err, f.tokens.Scopes) != "":
+		operation += fmt.Sprintf(" with %q, which the field `scopes` of the OidcProvider can change", strings.Join(f.tokens.Scopes, " "))
+	case refusal != nil && refusal.ErrorCode == "invalid_client":
+		operation += " with the `audience` and `client_secret` of the OidcProvider"
 	}
-	return tokens, tokens.adoptResponse(response)
+	return describeFailure(operation, err)
 }
 
 // pollForTokens outlasts transient failures until the code expires, and polls less often after each.
@@ -95,7 +131,7 @@ func pollForTokens(ctx context.Context, config *oauth2.Config, authorization *oa
 		case errors.Is(err, context.DeadlineExceeded) && !time.Now().Before(authorization.Expiry):
 			return nil, apierror.New(apierror.Unauthenticated, "%s", message)
 		case ctx.Err() != nil || !isTransient(err):
-			return nil, describeFailure("complete the device flow", err)
+			return nil, err
 		}
 		message = fmt.Sprintf("%s; %v", expiry, describeFailure("a poll failed", err))
 		authorization.Interval = cmp.Or(authorization.Interval, defaultPollSeconds) + 1
@@ -111,30 +147,6 @@ func isTransient(err error) bool {
 	status := refusal.Response.StatusCode
 	return status >= http.StatusInternalServerError || status == http.StatusTooManyRequests || status == http.StatusRequestTimeout ||
 		refusal.ErrorCode == "temporarily_unavailable" || refusal.ErrorCode == "server_error"
-}
-
-func isInvalidScope(err error) bool {
-	refusal, isAnswer := errors.AsType[*oauth2.RetrieveError](err)
-	return isAnswer && refusal.ErrorCode == "invalid_scope"
-}
-
-func selectScopes(client *apiv1.OidcClient, discovered metadata) []string {
-	scopes := client.Scopes
-	if len(scopes) == 0 {
-		scopes = slices.DeleteFunc(slices.Clone(optionalScopes), func(scope string) bool {
-			// Listing scopes is optional, and of these only groups is not standard. Okta may not list it, and sends
-			// the claim only for it. Entra has no such scope, and may say so only after the user has logged in.
-			isAssumed := len(discovered.Scopes) == 0
-			if scope == "groups" {
-				isAssumed = slices.Contains(client.Claims, scope) && discovered.GraphHost == ""
-			}
-			return !isAssumed && !slices.Contains(discovered.Scopes, scope)
-		})
-	}
-	if slices.Contains(scopes, "openid") {
-		return scopes
-	}
-	return append([]string{"openid"}, scopes...)
 }
 
 // describeFailure makes a provider's refusal UNAUTHENTICATED, and bounds its text.

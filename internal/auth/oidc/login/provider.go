@@ -14,8 +14,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/oauth2"
-
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/oidc"
 )
@@ -36,16 +34,14 @@ func (secureTransport) RoundTrip(request *http.Request) (*http.Response, error) 
 	if !isSecure(request.URL) {
 		return nil, apierror.New(apierror.InvalidArgument, "an OIDC provider's URL must use https, except on a loopback address")
 	}
+	request = request.Clone(request.Context())
+	request.Header.Set("Accept", "application/json, application/jwk-set+json")
 	return http.DefaultTransport.RoundTrip(request)
 }
 
 func isSecure(location *url.URL) bool {
 	address, _ := netip.ParseAddr(location.Hostname())
 	return location.Scheme == "https" || address.IsLoopback() || location.Hostname() == "localhost"
-}
-
-func withHTTPClient(ctx context.Context) context.Context {
-	return context.WithValue(ctx, oauth2.HTTPClient, httpClient)
 }
 
 // metadata is a discovery document.
@@ -56,8 +52,13 @@ type metadata struct {
 	TokenEndpoint  string   `json:"token_endpoint"`
 	Scopes         []string `json:"scopes_supported"`
 	PKCEMethods    []string `json:"code_challenge_methods_supported"`
+	SecretMethods  []string `json:"token_endpoint_auth_methods_supported"`
 	// GraphHost is set by Microsoft Entra only.
 	GraphHost string `json:"msgraph_host"`
+}
+
+func (m metadata) prefersSecretInHeader() bool {
+	return len(m.SecretMethods) == 0 || slices.Contains(m.SecretMethods, secretInHeader) && !slices.Contains(m.SecretMethods, secretInBody)
 }
 
 // keySet keeps the parameters of each key, known or not.

@@ -11,8 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/oauth2"
-
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 )
 
@@ -211,11 +209,10 @@ func (s *Source) refreshTokens(ctx context.Context) (*Tokens, error) {
 	if tokens.RefreshToken == "" {
 		return nil, errors.New("the provider issued no refresh token: allow the scope offline_access")
 	}
-	response, err := tokens.buildConfig().TokenSource(withHTTPClient(ctx), &oauth2.Token{RefreshToken: tokens.RefreshToken}).Token()
-	if err != nil {
-		return nil, describeFailure("refresh", err)
+	isChanged, err := tokens.refresh(ctx)
+	if !isChanged {
+		return nil, err
 	}
-	err = tokens.adoptResponse(response)
 	saveError := tokens.writeFile(s.identityFile)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -5,10 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/url"
 	"time"
 
 	"github.com/gofrs/flock"
 	"golang.org/x/oauth2"
+	"golang.org/x/oauth2/clientcredentials"
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/oidc"
 	"github.com/wirrin-logistics/holdfast/internal/system/atomicfile"
@@ -27,7 +29,11 @@ type Tokens struct {
 	ClientID      string `json:"client_id"`
 	ClientSecret  string `json:"client_secret,omitempty"`
 	TokenEndpoint string `json:"token_endpoint"`
-	IDToken       string `json:"id_token"`
+	// SendsSecretInHeader selects the method by which the provider last accepted ClientSecret.
+	SendsSecretInHeader bool `json:"sends_secret_in_header,omitempty"`
+	// Scopes are those of the login. It may be empty in an older file.
+	Scopes  []string `json:"scopes,omitempty"`
+	IDToken string   `json:"id_token"`
 	// RefreshToken is empty if the provider issued none.
 	RefreshToken string `json:"refresh_token,omitempty"`
 	// ReceivedAt and ExpiresAt are readings of this machine's clock, which may differ from the provider's.
@@ -38,19 +44,40 @@ type Tokens struct {
 // readWallClock drops the monotonic reading, which stops while a laptop sleeps.
 func readWallClock() time.Time { return time.Now().Round(0) }
 
+// buildConfig leaves the secret to an exchange.
 func (t *Tokens) buildConfig() *oauth2.Config {
-	return &oauth2.Config{
-		ClientID: t.ClientID, ClientSecret: t.ClientSecret,
-		Endpoint: oauth2.Endpoint{TokenURL: t.TokenEndpoint, AuthStyle: oauth2.AuthStyleInParams},
+	return &oauth2.Config{ClientID: t.ClientID, Endpoint: oauth2.Endpoint{TokenURL: t.TokenEndpoint, AuthStyle: oauth2.AuthStyleInParams}}
+}
+
+var errNoIDToken = errors.New("the provider's response has no id_token")
+
+// refresh replaces the tokens. isChanged may hold beside an error, and the refresh token must then be saved.
+func (t *Tokens) refresh(ctx context.Context) (isChanged bool, err error) {
+	current := &exchange{tokens: t}
+	// OpenID Connect lets a refresh omit the ID token. Some providers then send one if the request repeats the scopes.
+	for _, scopes := range [][]string{nil, t.Scopes} {
+		// Only this type of package oauth2 can send scopes with a refresh token.
+		config := clientcredentials.Config{
+			ClientID: t.ClientID, TokenURL: t.TokenEndpoint, AuthStyle: oauth2.AuthStyleInParams, Scopes: scopes,
+			EndpointParams: url.Values{"grant_type": {"refresh_token"}, "refresh_token": {t.RefreshToken}},
+		}
+		response, requestError := config.Token(current.attach(ctx))
+		if requestError != nil {
+			return isChanged, errors.Join(err, describeFailure("refresh", requestError))
+		}
+		if isChanged, err = true, t.adoptResponse(response, current.providerTime); !errors.Is(err, errNoIDToken) || len(t.Scopes) == 0 {
+			break
+		}
 	}
+	return isChanged, err
 }
 
 // adoptResponse takes the refresh token even if it fails, because the provider may have revoked the previous one.
-func (t *Tokens) adoptResponse(response *oauth2.Token) error {
+func (t *Tokens) adoptResponse(response *oauth2.Token, providerTime time.Time) error {
 	t.RefreshToken = response.RefreshToken
 	idToken, _ := response.Extra("id_token").(string)
 	if idToken == "" {
-		return errors.New("the provider's response has no id_token")
+		return errNoIDToken
 	}
 	parsed, err := oidc.ParseToken(idToken)
 	if err != nil {
@@ -59,11 +86,22 @@ func (t *Tokens) adoptResponse(response *oauth2.Token) error {
 	issuedAt, expiresAt := parsed.ReadValidity()
 	t.IDToken = idToken
 	t.ReceivedAt = readWallClock()
-	t.ExpiresAt = expiresAt
-	if !issuedAt.IsZero() {
-		t.ExpiresAt = t.ReceivedAt.Add(expiresAt.Sub(issuedAt))
-	}
+	t.ExpiresAt = t.ReceivedAt.Add(estimateLifetime(issuedAt, expiresAt, providerTime, t.ReceivedAt))
 	return nil
+}
+
+// estimateLifetime returns the time until expiresAt by the first of clocks at which the token is valid. The
+// token's whole validity is only the last resort, because a provider may backdate iat or repeat an earlier token.
+func estimateLifetime(issuedAt, expiresAt time.Time, clocks ...time.Time) time.Duration {
+	for _, now := range clocks {
+		if isValid := !now.IsZero() && !now.Before(issuedAt) && now.Before(expiresAt); isValid {
+			return expiresAt.Sub(now)
+		}
+	}
+	if issuedAt.IsZero() {
+		return 0
+	}
+	return expiresAt.Sub(issuedAt)
 }
 
 // isRefreshDue holds in the second half of the ID token's lifetime, and if the clock has been set back.
