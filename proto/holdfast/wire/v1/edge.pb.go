@@ -291,6 +291,7 @@ type EdgeMessage struct {
 	//	*EdgeMessage_RouteFailed
 	//	*EdgeMessage_Reachability
 	//	*EdgeMessage_Load
+	//	*EdgeMessage_OfferOutdated
 	Body          isEdgeMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -493,6 +494,15 @@ func (x *EdgeMessage) GetLoad() *Load {
 	return nil
 }
 
+func (x *EdgeMessage) GetOfferOutdated() *OfferOutdated {
+	if x != nil {
+		if x, ok := x.Body.(*EdgeMessage_OfferOutdated); ok {
+			return x.OfferOutdated
+		}
+	}
+	return nil
+}
+
 type isEdgeMessage_Body interface {
 	isEdgeMessage_Body()
 }
@@ -570,6 +580,10 @@ type EdgeMessage_Load struct {
 	Load *Load `protobuf:"bytes,50,opt,name=load,proto3,oneof"`
 }
 
+type EdgeMessage_OfferOutdated struct {
+	OfferOutdated *OfferOutdated `protobuf:"bytes,51,opt,name=offer_outdated,json=offerOutdated,proto3,oneof"`
+}
+
 func (*EdgeMessage_Error) isEdgeMessage_Body() {}
 
 func (*EdgeMessage_Welcome) isEdgeMessage_Body() {}
@@ -603,6 +617,8 @@ func (*EdgeMessage_RouteFailed) isEdgeMessage_Body() {}
 func (*EdgeMessage_Reachability) isEdgeMessage_Body() {}
 
 func (*EdgeMessage_Load) isEdgeMessage_Body() {}
+
+func (*EdgeMessage_OfferOutdated) isEdgeMessage_Body() {}
 
 type Ping struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -892,7 +908,9 @@ type Resolve struct {
 	// With skip_cache: a host has denied a destination, which a write that only the leader has applied may have added.
 	PrefersLeader bool `protobuf:"varint,90,opt,name=prefers_leader,json=prefersLeader,proto3" json:"prefers_leader,omitempty"`
 	// Delays the offer until a listener has answered a probe, or the probes are overdue.
-	NeedsProbe    bool `protobuf:"varint,80,opt,name=needs_probe,json=needsProbe,proto3" json:"needs_probe,omitempty"`
+	NeedsProbe bool `protobuf:"varint,80,opt,name=needs_probe,json=needsProbe,proto3" json:"needs_probe,omitempty"`
+	// Asks for an OfferOutdated. Early data that has left for one listener cannot go to another, so it needs a current offer.
+	WatchesOffer  bool `protobuf:"varint,13,opt,name=watches_offer,json=watchesOffer,proto3" json:"watches_offer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -983,6 +1001,13 @@ func (x *Resolve) GetNeedsProbe() bool {
 	return false
 }
 
+func (x *Resolve) GetWatchesOffer() bool {
+	if x != nil {
+		return x.WatchesOffer
+	}
+	return false
+}
+
 type Offer struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ServiceId uint32                 `protobuf:"varint,1,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
@@ -994,8 +1019,10 @@ type Offer struct {
 	Reachability *Reachability `protobuf:"bytes,40,opt,name=reachability,proto3" json:"reachability,omitempty"`
 	// With needs_probe: the named listener, or else one that takes new streams, has just answered this router.
 	IsProbeAnswered bool `protobuf:"varint,80,opt,name=is_probe_answered,json=isProbeAnswered,proto3" json:"is_probe_answered,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The ingress will send an OfferOutdated.
+	IsWatched     bool `protobuf:"varint,5,opt,name=is_watched,json=isWatched,proto3" json:"is_watched,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Offer) Reset() {
@@ -1070,6 +1097,58 @@ func (x *Offer) GetIsProbeAnswered() bool {
 	return false
 }
 
+func (x *Offer) GetIsWatched() bool {
+	if x != nil {
+		return x.IsWatched
+	}
+	return false
+}
+
+// OfferOutdated follows a watched Offer once, at the first change of a listener that it would show.
+type OfferOutdated struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ServiceId     uint32                 `protobuf:"varint,1,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OfferOutdated) Reset() {
+	*x = OfferOutdated{}
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OfferOutdated) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OfferOutdated) ProtoMessage() {}
+
+func (x *OfferOutdated) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OfferOutdated.ProtoReflect.Descriptor instead.
+func (*OfferOutdated) Descriptor() ([]byte, []int) {
+	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *OfferOutdated) GetServiceId() uint32 {
+	if x != nil {
+		return x.ServiceId
+	}
+	return 0
+}
+
 // Reachability lists every listener of a service that the ingress does not reach, and replaces the previous
 // list. A device that has been given one gets each change, until it has been given an empty one.
 type Reachability struct {
@@ -1089,7 +1168,7 @@ type Reachability struct {
 
 func (x *Reachability) Reset() {
 	*x = Reachability{}
-	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[7]
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1101,7 +1180,7 @@ func (x *Reachability) String() string {
 func (*Reachability) ProtoMessage() {}
 
 func (x *Reachability) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[7]
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1114,7 +1193,7 @@ func (x *Reachability) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reachability.ProtoReflect.Descriptor instead.
 func (*Reachability) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{7}
+	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Reachability) GetServiceId() uint32 {
@@ -1162,14 +1241,16 @@ type OfferedListener struct {
 	// From the ingress to the egress on the slower route, without queueing.
 	RoundTripUs uint32 `protobuf:"varint,5,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
 	// As in TicketListener, and the ingress has not heard the listener since.
-	IsRetained    bool `protobuf:"varint,20,opt,name=is_retained,json=isRetained,proto3" json:"is_retained,omitempty"`
+	IsRetained bool `protobuf:"varint,20,opt,name=is_retained,json=isRetained,proto3" json:"is_retained,omitempty"`
+	// The listener's egresses may have failed, so the ingress would probe them before it forwards an open.
+	IsSuspect     bool `protobuf:"varint,6,opt,name=is_suspect,json=isSuspect,proto3" json:"is_suspect,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OfferedListener) Reset() {
 	*x = OfferedListener{}
-	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[8]
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1262,7 @@ func (x *OfferedListener) String() string {
 func (*OfferedListener) ProtoMessage() {}
 
 func (x *OfferedListener) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[8]
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1275,7 @@ func (x *OfferedListener) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferedListener.ProtoReflect.Descriptor instead.
 func (*OfferedListener) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{8}
+	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *OfferedListener) GetBinding() uint64 {
@@ -1239,6 +1320,13 @@ func (x *OfferedListener) GetIsRetained() bool {
 	return false
 }
 
+func (x *OfferedListener) GetIsSuspect() bool {
+	if x != nil {
+		return x.IsSuspect
+	}
+	return false
+}
+
 // Unbind withdraws a terminator. From a host, it leaves the listener's circuits open.
 type Unbind struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1255,7 +1343,7 @@ type Unbind struct {
 
 func (x *Unbind) Reset() {
 	*x = Unbind{}
-	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[9]
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1355,7 @@ func (x *Unbind) String() string {
 func (*Unbind) ProtoMessage() {}
 
 func (x *Unbind) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[9]
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1368,7 @@ func (x *Unbind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unbind.ProtoReflect.Descriptor instead.
 func (*Unbind) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{9}
+	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Unbind) GetBinding() uint64 {
@@ -1320,7 +1408,7 @@ type Rebind struct {
 
 func (x *Rebind) Reset() {
 	*x = Rebind{}
-	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[10]
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1420,7 @@ func (x *Rebind) String() string {
 func (*Rebind) ProtoMessage() {}
 
 func (x *Rebind) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[10]
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1433,7 @@ func (x *Rebind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebind.ProtoReflect.Descriptor instead.
 func (*Rebind) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{10}
+	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Rebind) GetBinding() uint64 {
@@ -1364,7 +1452,7 @@ type LostRouters struct {
 
 func (x *LostRouters) Reset() {
 	*x = LostRouters{}
-	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[11]
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1464,7 @@ func (x *LostRouters) String() string {
 func (*LostRouters) ProtoMessage() {}
 
 func (x *LostRouters) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[11]
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1477,7 @@ func (x *LostRouters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostRouters.ProtoReflect.Descriptor instead.
 func (*LostRouters) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{11}
+	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LostRouters) GetRouters() []*RouterIncarnation {
@@ -1412,7 +1500,7 @@ type Routed struct {
 
 func (x *Routed) Reset() {
 	*x = Routed{}
-	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[12]
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1512,7 @@ func (x *Routed) String() string {
 func (*Routed) ProtoMessage() {}
 
 func (x *Routed) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[12]
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1525,7 @@ func (x *Routed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routed.ProtoReflect.Descriptor instead.
 func (*Routed) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{12}
+	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Routed) GetChannel() uint64 {
@@ -1479,7 +1567,7 @@ type RouteFailed struct {
 
 func (x *RouteFailed) Reset() {
 	*x = RouteFailed{}
-	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[13]
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1579,7 @@ func (x *RouteFailed) String() string {
 func (*RouteFailed) ProtoMessage() {}
 
 func (x *RouteFailed) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[13]
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1592,7 @@ func (x *RouteFailed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteFailed.ProtoReflect.Descriptor instead.
 func (*RouteFailed) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{13}
+	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RouteFailed) GetChannel() uint64 {
@@ -1541,7 +1629,7 @@ type CloseChannel struct {
 
 func (x *CloseChannel) Reset() {
 	*x = CloseChannel{}
-	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[14]
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1641,7 @@ func (x *CloseChannel) String() string {
 func (*CloseChannel) ProtoMessage() {}
 
 func (x *CloseChannel) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[14]
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1654,7 @@ func (x *CloseChannel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseChannel.ProtoReflect.Descriptor instead.
 func (*CloseChannel) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{14}
+	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CloseChannel) GetChannel() uint64 {
@@ -1610,7 +1698,7 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\x04keys\x18\r \x01(\v2\x1d.holdfast.wire.v1.KeysRequestH\x00R\x04keys\x123\n" +
 	"\x04path\x18\x0e \x01(\v2\x1d.holdfast.wire.v1.PathRequestH\x00R\x04pathB\x06\n" +
 	"\x04bodyJ\x04\b\b\x10\tJ\x04\b\n" +
-	"\x10\v\"\xe4\a\n" +
+	"\x10\v\"\xae\b\n" +
 	"\vEdgeMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12*\n" +
@@ -1630,7 +1718,8 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\x06rebind\x18\x11 \x01(\v2\x18.holdfast.wire.v1.RebindH\x00R\x06rebind\x12B\n" +
 	"\froute_failed\x18\x12 \x01(\v2\x1d.holdfast.wire.v1.RouteFailedH\x00R\vrouteFailed\x12D\n" +
 	"\freachability\x18( \x01(\v2\x1e.holdfast.wire.v1.ReachabilityH\x00R\freachability\x12,\n" +
-	"\x04load\x182 \x01(\v2\x16.holdfast.wire.v1.LoadH\x00R\x04loadB\x06\n" +
+	"\x04load\x182 \x01(\v2\x16.holdfast.wire.v1.LoadH\x00R\x04load\x12H\n" +
+	"\x0eoffer_outdated\x183 \x01(\v2\x1f.holdfast.wire.v1.OfferOutdatedH\x00R\rofferOutdatedB\x06\n" +
 	"\x04bodyJ\x04\b\n" +
 	"\x10\vJ\x04\b\f\x10\r\"}\n" +
 	"\x04Ping\x12!\n" +
@@ -1658,7 +1747,7 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\x13has_lost_most_links\x18\x82\x01 \x01(\bR\x10hasLostMostLinksB\x0e\n" +
 	"\f_has_session\"\x1f\n" +
 	"\aPresent\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\tR\x05token\"\x81\x02\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\"\xa6\x02\n" +
 	"\aResolve\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
 	"\abinding\x18\x02 \x01(\x06R\abinding\x12\x1d\n" +
@@ -1671,7 +1760,8 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"isFallback\x12%\n" +
 	"\x0eprefers_leader\x18Z \x01(\bR\rprefersLeader\x12\x1f\n" +
 	"\vneeds_probe\x18P \x01(\bR\n" +
-	"needsProbe\"\x83\x02\n" +
+	"needsProbe\x12#\n" +
+	"\rwatches_offer\x18\r \x01(\bR\fwatchesOffer\"\xa2\x02\n" +
 	"\x05Offer\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12?\n" +
@@ -1679,14 +1769,19 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\x05grant\x18\x03 \x01(\fR\x05grant\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12B\n" +
 	"\freachability\x18( \x01(\v2\x1e.holdfast.wire.v1.ReachabilityR\freachability\x12*\n" +
-	"\x11is_probe_answered\x18P \x01(\bR\x0fisProbeAnswered\"\xbb\x01\n" +
+	"\x11is_probe_answered\x18P \x01(\bR\x0fisProbeAnswered\x12\x1d\n" +
+	"\n" +
+	"is_watched\x18\x05 \x01(\bR\tisWatched\".\n" +
+	"\rOfferOutdated\x12\x1d\n" +
+	"\n" +
+	"service_id\x18\x01 \x01(\rR\tserviceId\"\xbb\x01\n" +
 	"\fReachability\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12\x16\n" +
 	"\x06silent\x18\x02 \x03(\x06R\x06silent\x12\x12\n" +
 	"\x04gone\x18\x03 \x03(\x06R\x04gone\x12$\n" +
 	"\x0ehas_new_ticket\x18\x04 \x01(\bR\fhasNewTicket\x12:\n" +
-	"\x19silent_egress_name_hashes\x18\x82\x01 \x03(\aR\x16silentEgressNameHashes\"\xba\x01\n" +
+	"\x19silent_egress_name_hashes\x18\x82\x01 \x03(\aR\x16silentEgressNameHashes\"\xd9\x01\n" +
 	"\x0fOfferedListener\x12\x18\n" +
 	"\abinding\x18\x01 \x01(\x06R\abinding\x12\x1c\n" +
 	"\tstatement\x18\x02 \x01(\fR\tstatement\x12\x12\n" +
@@ -1694,7 +1789,9 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\x06weight\x18\x04 \x01(\rR\x06weight\x12\"\n" +
 	"\rround_trip_us\x18\x05 \x01(\rR\vroundTripUs\x12\x1f\n" +
 	"\vis_retained\x18\x14 \x01(\bR\n" +
-	"isRetained\"\x8e\x01\n" +
+	"isRetained\x12\x1d\n" +
+	"\n" +
+	"is_suspect\x18\x06 \x01(\bR\tisSuspect\"\x8e\x01\n" +
 	"\x06Unbind\x12\x18\n" +
 	"\abinding\x18\x01 \x01(\x06R\abinding\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.holdfast.v1.ErrorR\x05error\x12\x1f\n" +
@@ -1731,7 +1828,7 @@ func file_holdfast_wire_v1_edge_proto_rawDescGZIP() []byte {
 	return file_holdfast_wire_v1_edge_proto_rawDescData
 }
 
-var file_holdfast_wire_v1_edge_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_holdfast_wire_v1_edge_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_holdfast_wire_v1_edge_proto_goTypes = []any{
 	(*DeviceMessage)(nil),     // 0: holdfast.wire.v1.DeviceMessage
 	(*EdgeMessage)(nil),       // 1: holdfast.wire.v1.EdgeMessage
@@ -1740,73 +1837,75 @@ var file_holdfast_wire_v1_edge_proto_goTypes = []any{
 	(*Present)(nil),           // 4: holdfast.wire.v1.Present
 	(*Resolve)(nil),           // 5: holdfast.wire.v1.Resolve
 	(*Offer)(nil),             // 6: holdfast.wire.v1.Offer
-	(*Reachability)(nil),      // 7: holdfast.wire.v1.Reachability
-	(*OfferedListener)(nil),   // 8: holdfast.wire.v1.OfferedListener
-	(*Unbind)(nil),            // 9: holdfast.wire.v1.Unbind
-	(*Rebind)(nil),            // 10: holdfast.wire.v1.Rebind
-	(*LostRouters)(nil),       // 11: holdfast.wire.v1.LostRouters
-	(*Routed)(nil),            // 12: holdfast.wire.v1.Routed
-	(*RouteFailed)(nil),       // 13: holdfast.wire.v1.RouteFailed
-	(*CloseChannel)(nil),      // 14: holdfast.wire.v1.CloseChannel
-	(*LoginRequest)(nil),      // 15: holdfast.wire.v1.LoginRequest
-	(*LookupRequest)(nil),     // 16: holdfast.wire.v1.LookupRequest
-	(*RenewRequest)(nil),      // 17: holdfast.wire.v1.RenewRequest
-	(*BindRequest)(nil),       // 18: holdfast.wire.v1.BindRequest
-	(*KeysRequest)(nil),       // 19: holdfast.wire.v1.KeysRequest
-	(*PathRequest)(nil),       // 20: holdfast.wire.v1.PathRequest
-	(*v1.Error)(nil),          // 21: holdfast.v1.Error
-	(*LoginReply)(nil),        // 22: holdfast.wire.v1.LoginReply
-	(*LookupReply)(nil),       // 23: holdfast.wire.v1.LookupReply
-	(*RenewReply)(nil),        // 24: holdfast.wire.v1.RenewReply
-	(*BindReply)(nil),         // 25: holdfast.wire.v1.BindReply
-	(*KeysReply)(nil),         // 26: holdfast.wire.v1.KeysReply
-	(*PathReply)(nil),         // 27: holdfast.wire.v1.PathReply
-	(*Load)(nil),              // 28: holdfast.wire.v1.Load
-	(*Beacon)(nil),            // 29: holdfast.wire.v1.Beacon
-	(*KeySetVersion)(nil),     // 30: holdfast.wire.v1.KeySetVersion
-	(*RouterIncarnation)(nil), // 31: holdfast.wire.v1.RouterIncarnation
+	(*OfferOutdated)(nil),     // 7: holdfast.wire.v1.OfferOutdated
+	(*Reachability)(nil),      // 8: holdfast.wire.v1.Reachability
+	(*OfferedListener)(nil),   // 9: holdfast.wire.v1.OfferedListener
+	(*Unbind)(nil),            // 10: holdfast.wire.v1.Unbind
+	(*Rebind)(nil),            // 11: holdfast.wire.v1.Rebind
+	(*LostRouters)(nil),       // 12: holdfast.wire.v1.LostRouters
+	(*Routed)(nil),            // 13: holdfast.wire.v1.Routed
+	(*RouteFailed)(nil),       // 14: holdfast.wire.v1.RouteFailed
+	(*CloseChannel)(nil),      // 15: holdfast.wire.v1.CloseChannel
+	(*LoginRequest)(nil),      // 16: holdfast.wire.v1.LoginRequest
+	(*LookupRequest)(nil),     // 17: holdfast.wire.v1.LookupRequest
+	(*RenewRequest)(nil),      // 18: holdfast.wire.v1.RenewRequest
+	(*BindRequest)(nil),       // 19: holdfast.wire.v1.BindRequest
+	(*KeysRequest)(nil),       // 20: holdfast.wire.v1.KeysRequest
+	(*PathRequest)(nil),       // 21: holdfast.wire.v1.PathRequest
+	(*v1.Error)(nil),          // 22: holdfast.v1.Error
+	(*LoginReply)(nil),        // 23: holdfast.wire.v1.LoginReply
+	(*LookupReply)(nil),       // 24: holdfast.wire.v1.LookupReply
+	(*RenewReply)(nil),        // 25: holdfast.wire.v1.RenewReply
+	(*BindReply)(nil),         // 26: holdfast.wire.v1.BindReply
+	(*KeysReply)(nil),         // 27: holdfast.wire.v1.KeysReply
+	(*PathReply)(nil),         // 28: holdfast.wire.v1.PathReply
+	(*Load)(nil),              // 29: holdfast.wire.v1.Load
+	(*Beacon)(nil),            // 30: holdfast.wire.v1.Beacon
+	(*KeySetVersion)(nil),     // 31: holdfast.wire.v1.KeySetVersion
+	(*RouterIncarnation)(nil), // 32: holdfast.wire.v1.RouterIncarnation
 }
 var file_holdfast_wire_v1_edge_proto_depIdxs = []int32{
 	2,  // 0: holdfast.wire.v1.DeviceMessage.ping:type_name -> holdfast.wire.v1.Ping
-	15, // 1: holdfast.wire.v1.DeviceMessage.login:type_name -> holdfast.wire.v1.LoginRequest
-	16, // 2: holdfast.wire.v1.DeviceMessage.lookup:type_name -> holdfast.wire.v1.LookupRequest
-	17, // 3: holdfast.wire.v1.DeviceMessage.renew:type_name -> holdfast.wire.v1.RenewRequest
-	18, // 4: holdfast.wire.v1.DeviceMessage.bind:type_name -> holdfast.wire.v1.BindRequest
-	9,  // 5: holdfast.wire.v1.DeviceMessage.unbind:type_name -> holdfast.wire.v1.Unbind
-	14, // 6: holdfast.wire.v1.DeviceMessage.close:type_name -> holdfast.wire.v1.CloseChannel
+	16, // 1: holdfast.wire.v1.DeviceMessage.login:type_name -> holdfast.wire.v1.LoginRequest
+	17, // 2: holdfast.wire.v1.DeviceMessage.lookup:type_name -> holdfast.wire.v1.LookupRequest
+	18, // 3: holdfast.wire.v1.DeviceMessage.renew:type_name -> holdfast.wire.v1.RenewRequest
+	19, // 4: holdfast.wire.v1.DeviceMessage.bind:type_name -> holdfast.wire.v1.BindRequest
+	10, // 5: holdfast.wire.v1.DeviceMessage.unbind:type_name -> holdfast.wire.v1.Unbind
+	15, // 6: holdfast.wire.v1.DeviceMessage.close:type_name -> holdfast.wire.v1.CloseChannel
 	4,  // 7: holdfast.wire.v1.DeviceMessage.present:type_name -> holdfast.wire.v1.Present
 	5,  // 8: holdfast.wire.v1.DeviceMessage.resolve:type_name -> holdfast.wire.v1.Resolve
-	19, // 9: holdfast.wire.v1.DeviceMessage.keys:type_name -> holdfast.wire.v1.KeysRequest
-	20, // 10: holdfast.wire.v1.DeviceMessage.path:type_name -> holdfast.wire.v1.PathRequest
-	21, // 11: holdfast.wire.v1.EdgeMessage.error:type_name -> holdfast.v1.Error
+	20, // 9: holdfast.wire.v1.DeviceMessage.keys:type_name -> holdfast.wire.v1.KeysRequest
+	21, // 10: holdfast.wire.v1.DeviceMessage.path:type_name -> holdfast.wire.v1.PathRequest
+	22, // 11: holdfast.wire.v1.EdgeMessage.error:type_name -> holdfast.v1.Error
 	3,  // 12: holdfast.wire.v1.EdgeMessage.welcome:type_name -> holdfast.wire.v1.Welcome
-	22, // 13: holdfast.wire.v1.EdgeMessage.login:type_name -> holdfast.wire.v1.LoginReply
-	23, // 14: holdfast.wire.v1.EdgeMessage.lookup:type_name -> holdfast.wire.v1.LookupReply
-	24, // 15: holdfast.wire.v1.EdgeMessage.renew:type_name -> holdfast.wire.v1.RenewReply
-	25, // 16: holdfast.wire.v1.EdgeMessage.bind:type_name -> holdfast.wire.v1.BindReply
-	9,  // 17: holdfast.wire.v1.EdgeMessage.unbound:type_name -> holdfast.wire.v1.Unbind
-	12, // 18: holdfast.wire.v1.EdgeMessage.routed:type_name -> holdfast.wire.v1.Routed
-	14, // 19: holdfast.wire.v1.EdgeMessage.close:type_name -> holdfast.wire.v1.CloseChannel
+	23, // 13: holdfast.wire.v1.EdgeMessage.login:type_name -> holdfast.wire.v1.LoginReply
+	24, // 14: holdfast.wire.v1.EdgeMessage.lookup:type_name -> holdfast.wire.v1.LookupReply
+	25, // 15: holdfast.wire.v1.EdgeMessage.renew:type_name -> holdfast.wire.v1.RenewReply
+	26, // 16: holdfast.wire.v1.EdgeMessage.bind:type_name -> holdfast.wire.v1.BindReply
+	10, // 17: holdfast.wire.v1.EdgeMessage.unbound:type_name -> holdfast.wire.v1.Unbind
+	13, // 18: holdfast.wire.v1.EdgeMessage.routed:type_name -> holdfast.wire.v1.Routed
+	15, // 19: holdfast.wire.v1.EdgeMessage.close:type_name -> holdfast.wire.v1.CloseChannel
 	6,  // 20: holdfast.wire.v1.EdgeMessage.offer:type_name -> holdfast.wire.v1.Offer
-	26, // 21: holdfast.wire.v1.EdgeMessage.keys:type_name -> holdfast.wire.v1.KeysReply
-	27, // 22: holdfast.wire.v1.EdgeMessage.path:type_name -> holdfast.wire.v1.PathReply
-	11, // 23: holdfast.wire.v1.EdgeMessage.lost_routers:type_name -> holdfast.wire.v1.LostRouters
-	10, // 24: holdfast.wire.v1.EdgeMessage.rebind:type_name -> holdfast.wire.v1.Rebind
-	13, // 25: holdfast.wire.v1.EdgeMessage.route_failed:type_name -> holdfast.wire.v1.RouteFailed
-	7,  // 26: holdfast.wire.v1.EdgeMessage.reachability:type_name -> holdfast.wire.v1.Reachability
-	28, // 27: holdfast.wire.v1.EdgeMessage.load:type_name -> holdfast.wire.v1.Load
-	29, // 28: holdfast.wire.v1.Welcome.beacon:type_name -> holdfast.wire.v1.Beacon
-	30, // 29: holdfast.wire.v1.Welcome.key_set:type_name -> holdfast.wire.v1.KeySetVersion
-	8,  // 30: holdfast.wire.v1.Offer.listeners:type_name -> holdfast.wire.v1.OfferedListener
-	7,  // 31: holdfast.wire.v1.Offer.reachability:type_name -> holdfast.wire.v1.Reachability
-	21, // 32: holdfast.wire.v1.Unbind.error:type_name -> holdfast.v1.Error
-	31, // 33: holdfast.wire.v1.LostRouters.routers:type_name -> holdfast.wire.v1.RouterIncarnation
-	21, // 34: holdfast.wire.v1.CloseChannel.error:type_name -> holdfast.v1.Error
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	27, // 21: holdfast.wire.v1.EdgeMessage.keys:type_name -> holdfast.wire.v1.KeysReply
+	28, // 22: holdfast.wire.v1.EdgeMessage.path:type_name -> holdfast.wire.v1.PathReply
+	12, // 23: holdfast.wire.v1.EdgeMessage.lost_routers:type_name -> holdfast.wire.v1.LostRouters
+	11, // 24: holdfast.wire.v1.EdgeMessage.rebind:type_name -> holdfast.wire.v1.Rebind
+	14, // 25: holdfast.wire.v1.EdgeMessage.route_failed:type_name -> holdfast.wire.v1.RouteFailed
+	8,  // 26: holdfast.wire.v1.EdgeMessage.reachability:type_name -> holdfast.wire.v1.Reachability
+	29, // 27: holdfast.wire.v1.EdgeMessage.load:type_name -> holdfast.wire.v1.Load
+	7,  // 28: holdfast.wire.v1.EdgeMessage.offer_outdated:type_name -> holdfast.wire.v1.OfferOutdated
+	30, // 29: holdfast.wire.v1.Welcome.beacon:type_name -> holdfast.wire.v1.Beacon
+	31, // 30: holdfast.wire.v1.Welcome.key_set:type_name -> holdfast.wire.v1.KeySetVersion
+	9,  // 31: holdfast.wire.v1.Offer.listeners:type_name -> holdfast.wire.v1.OfferedListener
+	8,  // 32: holdfast.wire.v1.Offer.reachability:type_name -> holdfast.wire.v1.Reachability
+	22, // 33: holdfast.wire.v1.Unbind.error:type_name -> holdfast.v1.Error
+	32, // 34: holdfast.wire.v1.LostRouters.routers:type_name -> holdfast.wire.v1.RouterIncarnation
+	22, // 35: holdfast.wire.v1.CloseChannel.error:type_name -> holdfast.v1.Error
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_edge_proto_init() }
@@ -1849,6 +1948,7 @@ func file_holdfast_wire_v1_edge_proto_init() {
 		(*EdgeMessage_RouteFailed)(nil),
 		(*EdgeMessage_Reachability)(nil),
 		(*EdgeMessage_Load)(nil),
+		(*EdgeMessage_OfferOutdated)(nil),
 	}
 	file_holdfast_wire_v1_edge_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
@@ -1857,7 +1957,7 @@ func file_holdfast_wire_v1_edge_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_wire_v1_edge_proto_rawDesc), len(file_holdfast_wire_v1_edge_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -319,6 +319,15 @@ func (m *EdgeMessage_Load) CloneVT() isEdgeMessage_Body {
 	return r
 }
 
+func (m *EdgeMessage_OfferOutdated) CloneVT() isEdgeMessage_Body {
+	if m == nil {
+		return (*EdgeMessage_OfferOutdated)(nil)
+	}
+	r := new(EdgeMessage_OfferOutdated)
+	r.OfferOutdated = m.OfferOutdated.CloneVT()
+	return r
+}
+
 func (m *Ping) CloneVT() *Ping {
 	if m == nil {
 		return (*Ping)(nil)
@@ -401,6 +410,7 @@ func (m *Resolve) CloneVT() *Resolve {
 	r.IsFallback = m.IsFallback
 	r.PrefersLeader = m.PrefersLeader
 	r.NeedsProbe = m.NeedsProbe
+	r.WatchesOffer = m.WatchesOffer
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -421,6 +431,7 @@ func (m *Offer) CloneVT() *Offer {
 	r.Index = m.Index
 	r.Reachability = m.Reachability.CloneVT()
 	r.IsProbeAnswered = m.IsProbeAnswered
+	r.IsWatched = m.IsWatched
 	if rhs := m.Listeners; rhs != nil {
 		tmpContainer := make([]*OfferedListener, len(rhs))
 		for k, v := range rhs {
@@ -441,6 +452,23 @@ func (m *Offer) CloneVT() *Offer {
 }
 
 func (m *Offer) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *OfferOutdated) CloneVT() *OfferOutdated {
+	if m == nil {
+		return (*OfferOutdated)(nil)
+	}
+	r := new(OfferOutdated)
+	r.ServiceId = m.ServiceId
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *OfferOutdated) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -487,6 +515,7 @@ func (m *OfferedListener) CloneVT() *OfferedListener {
 	r.Weight = m.Weight
 	r.RoundTripUs = m.RoundTripUs
 	r.IsRetained = m.IsRetained
+	r.IsSuspect = m.IsSuspect
 	if rhs := m.Statement; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1400,6 +1429,31 @@ func (this *EdgeMessage_Load) EqualVT(thatIface isEdgeMessage_Body) bool {
 	return true
 }
 
+func (this *EdgeMessage_OfferOutdated) EqualVT(thatIface isEdgeMessage_Body) bool {
+	that, ok := thatIface.(*EdgeMessage_OfferOutdated)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.OfferOutdated, that.OfferOutdated; p != q {
+		if p == nil {
+			p = &OfferOutdated{}
+		}
+		if q == nil {
+			q = &OfferOutdated{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Ping) EqualVT(that *Ping) bool {
 	if this == that {
 		return true
@@ -1523,6 +1577,9 @@ func (this *Resolve) EqualVT(that *Resolve) bool {
 	if this.IsFallback != that.IsFallback {
 		return false
 	}
+	if this.WatchesOffer != that.WatchesOffer {
+		return false
+	}
 	if this.HasFailed != that.HasFailed {
 		return false
 	}
@@ -1574,6 +1631,9 @@ func (this *Offer) EqualVT(that *Offer) bool {
 	if this.Index != that.Index {
 		return false
 	}
+	if this.IsWatched != that.IsWatched {
+		return false
+	}
 	if !this.Reachability.EqualVT(that.Reachability) {
 		return false
 	}
@@ -1585,6 +1645,25 @@ func (this *Offer) EqualVT(that *Offer) bool {
 
 func (this *Offer) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Offer)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *OfferOutdated) EqualVT(that *OfferOutdated) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.ServiceId != that.ServiceId {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *OfferOutdated) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*OfferOutdated)
 	if !ok {
 		return false
 	}
@@ -1658,6 +1737,9 @@ func (this *OfferedListener) EqualVT(that *OfferedListener) bool {
 		return false
 	}
 	if this.RoundTripUs != that.RoundTripUs {
+		return false
+	}
+	if this.IsSuspect != that.IsSuspect {
 		return false
 	}
 	if this.IsRetained != that.IsRetained {
@@ -2612,6 +2694,33 @@ func (m *EdgeMessage_Load) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *EdgeMessage_OfferOutdated) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *EdgeMessage_OfferOutdated) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.OfferOutdated != nil {
+		size, err := m.OfferOutdated.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x9a
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x9a
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Ping) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2940,6 +3049,16 @@ func (m *Resolve) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.WatchesOffer {
+		i--
+		if m.WatchesOffer {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.IsFallback {
 		i--
 		if m.IsFallback {
@@ -3035,6 +3154,16 @@ func (m *Offer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.IsWatched {
+		i--
+		if m.IsWatched {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Index != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Index))
 		i--
@@ -3058,6 +3187,44 @@ func (m *Offer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x12
 		}
+	}
+	if m.ServiceId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ServiceId))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *OfferOutdated) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *OfferOutdated) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *OfferOutdated) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
 	}
 	if m.ServiceId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ServiceId))
@@ -3185,6 +3352,16 @@ func (m *OfferedListener) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.IsSuspect {
+		i--
+		if m.IsSuspect {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.RoundTripUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoundTripUs))
@@ -3993,6 +4170,20 @@ func (m *EdgeMessage_Load) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *EdgeMessage_OfferOutdated) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.OfferOutdated != nil {
+		l = m.OfferOutdated.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
 func (m *Ping) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4103,6 +4294,9 @@ func (m *Resolve) SizeVT() (n int) {
 	if m.IsFallback {
 		n += 2
 	}
+	if m.WatchesOffer {
+		n += 2
+	}
 	if m.HasFailed {
 		n += 3
 	}
@@ -4138,12 +4332,28 @@ func (m *Offer) SizeVT() (n int) {
 	if m.Index != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Index))
 	}
+	if m.IsWatched {
+		n += 2
+	}
 	if m.Reachability != nil {
 		l = m.Reachability.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsProbeAnswered {
 		n += 3
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *OfferOutdated) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ServiceId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ServiceId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4195,6 +4405,9 @@ func (m *OfferedListener) SizeVT() (n int) {
 	}
 	if m.RoundTripUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RoundTripUs))
+	}
+	if m.IsSuspect {
+		n += 2
 	}
 	if m.IsRetained {
 		n += 3
@@ -5627,6 +5840,47 @@ func (m *EdgeMessage) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.Body = &EdgeMessage_Load{Load: v}
 			}
 			iNdEx = postIndex
+		case 51:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OfferOutdated", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*EdgeMessage_OfferOutdated); ok {
+				if err := oneof.OfferOutdated.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+					return err
+				}
+			} else {
+				v := &OfferOutdated{}
+				if err := v.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+					return err
+				}
+				m.Body = &EdgeMessage_OfferOutdated{OfferOutdated: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6348,6 +6602,26 @@ func (m *Resolve) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsFallback = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WatchesOffer", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WatchesOffer = bool(v != 0)
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasFailed", wireType)
@@ -6573,6 +6847,26 @@ func (m *Offer) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsWatched", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsWatched = bool(v != 0)
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Reachability", wireType)
@@ -6629,6 +6923,84 @@ func (m *Offer) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsProbeAnswered = bool(v != 0)
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *OfferOutdated) UnmarshalVT(dAtA []byte) error {
+	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
+}
+
+func (m *OfferOutdated) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
+	dEpTh--
+	if dEpTh < 0 {
+		return protohelpers.ErrRecursionDepth
+	}
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: OfferOutdated: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: OfferOutdated: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServiceId", wireType)
+			}
+			m.ServiceId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ServiceId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7043,6 +7415,26 @@ func (m *OfferedListener) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSuspect", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSuspect = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsRetained", wireType)
