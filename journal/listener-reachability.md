@@ -1,5 +1,7 @@
 # Learn of a dead host once
 
+A [later decision](false-loss-reports.md) limits what the probes of the routes may stand for.
+
 ## Problem
 
 In v0.3.0 each stream and each silent dial found a dead host by itself, with resolves and repeated opens. A dial with early data waited until the controllers called the host's routers

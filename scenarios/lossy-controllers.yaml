@@ -16,23 +16,23 @@ topology:
     - {between: [east, central], time: 30ms}
     - {between: [central, west], time: 40ms}
     - {between: [east, west], time: 70ms}
-  routers: {access: 5, hosting: 24, transit: 9}
+  routers: {access: 3, hosting: 18, transit: 9}
   routers_per_site: 1
 
 population:
-  identities: 600
+  identities: 300
   site_skew: 0.6
   groups: [{name: stations, share: 1}]
-  hosts: 60
+  hosts: 36
   services:
-    - {name: app, count: 400, hosts_per_service: 2}
-  policies: {count: 12, common_services: 300}
+    - {name: app, count: 700, hosts_per_service: 2}
+  policies: {count: 12, common_services: 600}
 
 traffic:
   service_skew: 0.1
   connects:
     - {kind: warm, group: stations, rate: 20, lifetimes: [{share: 1, mean: 2s}]}
-  probes: {count: 3000, group: stations, period: 5s}
+  probes: {count: 3000, group: stations, period: 6s}
 
 faults:
   - {at: 10s, action: degrade, target: {regions: [east]}, loss: 0.3, for: 20s, narration: East's lines lose packets.}

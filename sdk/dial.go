@@ -11,7 +11,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
 
-// MaxEarlyDataSize bounds the earlyData of DialEarly.
+// MaxEarlyDataSize bounds the earlyData of DialEarly and DialIdempotent.
 const MaxEarlyDataSize = endpoint.MaxEarlyDataSize
 
 // Dial returns a connection to service once one of its hosts has accepted it.
@@ -21,10 +21,18 @@ func (c *Client) Dial(ctx context.Context, service string) (*Conn, error) {
 }
 
 // DialEarly is Dial and a Write of earlyData in one round trip. At most one
-// host receives earlyData, at most once. If the error matches
-// ErrOutcomeUnknown, a host may have received it. After any other error none has.
+// host receives earlyData, at most once, whatever the routers do. If the error matches
+// ErrOutcomeUnknown, a host may have received it. Otherwise none has.
+// The error of a router's refusal may match both its own code and ErrOutcomeUnknown.
 func (c *Client) DialEarly(ctx context.Context, service string, earlyData []byte) (*Conn, error) {
-	return c.dial(ctx, client.DialRequest{Service: service, Network: endpoint.NetworkTCP, EarlyData: earlyData, MayTruncate: true})
+	return c.dial(ctx, client.DialRequest{Service: service, Network: endpoint.NetworkTCP, EarlyData: earlyData})
+}
+
+// DialIdempotent is DialEarly for a request that may be repeated. It tries other hosts and routers as
+// Dial does, so several hosts may receive earlyData. The returned connection leads to one of them.
+// If the dial fails after a host may have received earlyData, the error matches ErrOutcomeUnknown.
+func (c *Client) DialIdempotent(ctx context.Context, service string, earlyData []byte) (*Conn, error) {
+	return c.dial(ctx, client.DialRequest{Service: service, Network: endpoint.NetworkTCP, EarlyData: earlyData, IsIdempotent: true})
 }
 
 // DialPacket returns a flow of datagrams to service. The Conn also implements net.PacketConn.
@@ -54,7 +62,7 @@ func WithOneRoute(ctx context.Context, isSecond bool) context.Context {
 func (c *Client) dial(ctx context.Context, request client.DialRequest) (*Conn, error) {
 	request.OnlyRoute, _ = ctx.Value(routeKey{}).(*protocol.Route)
 	conn := &Conn{driver: c.driver}
-	// unqueued is the early data for which the memory limit had no room.
+	// unqueued is the early data that the open did not carry.
 	var unqueued []byte
 	err := c.await(ctx, func(now clock.Instant, done func(error)) client.Cancel {
 		return c.machine.Dial(now, request, func(channel *client.Channel, err error) {
@@ -83,5 +91,5 @@ func (c *Conn) finishEarlyData(ctx context.Context, data []byte) error {
 		return nil
 	}
 	_ = c.Abort()
-	return fmt.Errorf("%w: a host has received part of the early data: %w", ErrOutcomeUnknown, cmp.Or(ctx.Err(), err))
+	return fmt.Errorf("%w: a host may have received part of the early data: %w", ErrOutcomeUnknown, cmp.Or(ctx.Err(), err))
 }

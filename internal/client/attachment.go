@@ -180,6 +180,12 @@ func (a *Attachment) handleMessage(now clock.Instant, payload []byte) error {
 			t.setReachability(now, body.Reachability, true)
 			m.invalidate(now)
 		}
+	case *wirev1.EdgeMessage_OfferOutdated:
+		for _, t := range m.targets.Values() {
+			if a == m.selection.ingress && uint32(t.serviceID) == body.OfferOutdated.GetServiceId() {
+				t.offerState = offerOutdated
+			}
+		}
 	case *wirev1.EdgeMessage_Load:
 		a.handleLoad(now, body.Load)
 	case *wirev1.EdgeMessage_LostRouters:

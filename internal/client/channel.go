@@ -39,8 +39,10 @@ type Channel struct {
 
 	// wasShed says that the previous open was refused for want of capacity at the ingress.
 	wasShed bool
-	// mayHaveReachedHost is false only if the ingress refused every earlier circuit as unsent.
+	// mayHaveReachedHost is false only if the ingress claims to have refused every earlier circuit unsent.
 	mayHaveReachedHost bool
+	// hasEarlyData says that the stream's open carries data, and hasSentEarlyData that it has left the device.
+	hasEarlyData, hasSentEarlyData bool
 }
 
 // circuit is the part of a Channel that each new circuit replaces.
@@ -141,7 +143,7 @@ func (c *Channel) SendSegment(route protocol.Route, isOpen bool, flags protocol.
 		if !c.hasSentOpen {
 			c.openClass = flags & (protocol.FlagUrgent | protocol.FlagBackground)
 		}
-		c.hasSentOpen = true
+		c.hasSentOpen, c.hasSentEarlyData = true, c.hasEarlyData
 		if c.dial != nil && c.dial.OnlyRoute != nil {
 			header.Route = *c.dial.OnlyRoute
 		}
@@ -214,10 +216,17 @@ func (c *Channel) HandleEnd(now clock.Instant, err error) {
 		r.target.remotes.Delete(r.Binding)
 	}
 	if d := c.dial; d != nil {
-		c.dial = nil
-		d.target.openingCount--
+		c.leaveDial()
 		d.handleFailure(now, err)
 	}
+}
+
+// leaveDial separates the channel from a dial that it has not completed.
+func (c *Channel) leaveDial() {
+	c.machine().config.Timers.Cancel(&c.timer)
+	c.remote.moving.Delete(c)
+	c.dial.target.openingCount--
+	c.dial = nil
 }
 
 // handleNotice takes a message from the ingress about the circuit.
@@ -297,8 +306,8 @@ func (c *Channel) handleTimer(now clock.Instant) {
 	case d == nil:
 		c.attachment.expect(now)
 		c.scheduleCheck(now)
-	case len(d.EarlyData) == 0:
-		// This covers a host that answers probes and no opens. Early data waits, since the host may have it.
+	case !d.isCommitted():
+		// This covers a host that answers probes and no opens. Exclusive data waits, since the host may have it.
 		d.leaveListener(now)
 	case !c.stream.IsAnswered():
 		d.err = c.remote.newSilenceError()
@@ -326,7 +335,11 @@ func (c *Channel) handleClose(now clock.Instant, closed *wirev1.CloseChannel) {
 	if isRefusedDial := isUnsent && c.dial != nil && !c.mayHaveReachedHost; isRefusedDial || !canResume {
 		c.forgetCircuit()
 		c.stream.Detach(now)
-		c.stream.Fail(now, err)
+		if isRefusedDial && c.dial.isCommitted() && c.hasSentEarlyData {
+			c.dial.holdChannel(now, err)
+		} else {
+			c.stream.Fail(now, err)
+		}
 		return
 	}
 	c.wasShed = !c.isAnswered && errors.Is(err, apierror.Overloaded)

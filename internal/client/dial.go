@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -30,10 +29,10 @@ type DialRequest struct {
 	// Network is "tcp" or "udp".
 	Network     string
 	Destination string
-	// EarlyData is retained until the dial ends.
+	// EarlyData is retained until the dial ends. The caller must then write the part beyond Stream.GetWrittenSize.
 	EarlyData []byte
-	// MayTruncate is as in endpoint.DialOptions.
-	MayTruncate bool
+	// IsIdempotent lets EarlyData reach several hosts.
+	IsIdempotent bool
 	// FailsOnRefusal ends the dial once every listener has refused it.
 	FailsOnRefusal bool
 	// OnlyRoute, if not nil, is the one route that the open takes.
@@ -41,7 +40,7 @@ type DialRequest struct {
 }
 
 // dial is one call of Machine.Dial. After its turn it waits in its target or has a channel, and
-// takes another channel only while no host can have received its early data.
+// takes another channel only while no host can have received its exclusive data.
 type dial struct {
 	DialRequest
 	target    *target
@@ -49,6 +48,10 @@ type dial struct {
 	// done is nil once the dial has ended.
 	done    func(*Channel, error)
 	channel *Channel
+	// heldChannel is nil, or the former channel, whose exclusive data the ingress claims not to have forwarded. The dial can open no other.
+	heldChannel *Channel
+	// mayHaveDelivered says that early data has left the device, and that its listener has not refused it.
+	mayHaveDelivered bool
 	// tokenSerial numbers the token of channel's open.
 	tokenSerial uint32
 	// answerTimeout is the silence after which channel should end.
@@ -100,8 +103,8 @@ func (r *DialRequest) validate() error {
 	return nil
 }
 
-// Dial calls done once a host has accepted the stream. At most one host receives the early
-// data. If the error matches OUTCOME_UNKNOWN a host may have, and after any other error none has.
+// Dial calls done once a host has accepted the stream. Unless the early data is idempotent, at most one host
+// receives it. If the error matches OUTCOME_UNKNOWN a host may have, and after any other error none has.
 func (m *Machine) Dial(now clock.Instant, request DialRequest, done func(*Channel, error)) Cancel {
 	if err := cmp.Or(m.validateCall(request.Service), request.validate()); err != nil {
 		done(nil, err)
@@ -121,7 +124,7 @@ func (m *Machine) Dial(now clock.Instant, request DialRequest, done func(*Channe
 func (d *dial) start(now clock.Instant, refusal error) {
 	m := d.target.machine
 	if err := cmp.Or(m.validateCall(d.Service), refusal); err != nil || d.hasEnded() {
-		d.finish(nil, err)
+		d.fail(now, err)
 		return
 	}
 	// removeIfUnused may have removed the target while the dial was queued.
@@ -131,18 +134,6 @@ func (d *dial) start(now clock.Instant, refusal error) {
 		d.wait(now)
 	}
 	m.finishInput(now)
-}
-
-// shouldResolveFirst reports whether the ingress must answer before it gets the early data. If it has failed
-// together with the listener, the dial can then take another of each, and does not end in OUTCOME_UNKNOWN.
-// That costs a round trip to the ingress, so it is done only where that is short. See journal/region-loss.md.
-func (d *dial) shouldResolveFirst(now clock.Instant) bool {
-	t := d.target
-	s := &t.machine.selection
-	hasAlternatives := len(t.offered) > 1 && len(s.routers) > 1
-	isIngressNear := s.ingress.detector.Latency.Minimum() <= maxLANRoundTrip
-	isIngressUnproven := now.Sub(s.ingress.detector.ReceivedAt()) > overdueMargin
-	return len(d.EarlyData) > 0 && hasAlternatives && isIngressNear && isIngressUnproven && t.retry.err == nil
 }
 
 func (d *dial) hasEnded() bool { return d.done == nil }
@@ -160,7 +151,7 @@ func (d *dial) cancel(now clock.Instant, cause error) {
 		d.isCanceled = true
 		d.channel.stream.Fail(now, m.joinLastError(cause, d.err))
 	} else if !d.hasEnded() {
-		d.finish(nil, m.joinLastError(cause, cmp.Or(t.resolveErr, d.err, t.retry.err)))
+		d.fail(now, m.joinLastError(cause, cmp.Or(t.resolveErr, d.err, t.retry.err)))
 		t.waiting = slices.DeleteFunc(t.waiting, (*dial).hasEnded)
 		// A resolve past the ingress's cache makes a controller log that no listener was reachable.
 		if now >= t.nextReportAt && m.canOpen() && t.hasOnlyUnreachable() {
@@ -179,18 +170,30 @@ func (d *dial) finish(channel *Channel, err error) {
 	}
 }
 
+// fail ends a dial that has no channel, unless it has ended.
+func (d *dial) fail(now clock.Instant, err error) {
+	if d.hasEnded() {
+		return
+	}
+	err = d.explainOutcome(err)
+	if d.heldChannel != nil {
+		d.heldChannel.stream.Fail(now, err)
+	}
+	d.finish(nil, err)
+}
+
 // failIfFinal ends a waiting dial if err is final. A denial is at once, but another router may not share the ingress's other errors.
 func (d *dial) failIfFinal(now clock.Instant, err error) {
 	m := d.target.machine
 	d.heldErr = nil
 	switch {
 	case d.hasRenewedOffer && d.isRefused && !isDenial(err) && !m.isClosed:
-		d.finish(nil, d.err)
+		d.fail(now, d.err)
 	case !isFinal(err, now.Sub(d.startedAt)):
 	case isConclusive(err) && (d.target.search.round != nil || m.selection.isSeekingController(now)) && !m.pollDeadline(now, d.startedAt.Add(maxConclusiveDelay)):
 		d.heldErr = err
 	default:
-		d.finish(nil, err)
+		d.fail(now, err)
 	}
 }
 
@@ -198,7 +201,7 @@ func (d *dial) failIfFinal(now clock.Instant, err error) {
 func (d *dial) tryOpen(now clock.Instant) bool {
 	t := d.target
 	for !d.awaitsOffer && !d.awaitsRanges && t.machine.canOpen() && !t.machine.awaitsKeys() && t.isAuthorized() {
-		listener := t.selectListener(d.excluded)
+		listener := d.selectListener(d.excluded)
 		if listener == nil {
 			return d.handleExhaustion(now)
 		}
@@ -209,7 +212,7 @@ func (d *dial) tryOpen(now clock.Instant) bool {
 		case err == nil:
 			return true
 		case errors.Is(err, apierror.InvalidArgument) && listener.statement != nil:
-			d.finish(nil, err)
+			d.fail(now, err)
 			return true
 		default:
 			d.excluded = append(d.excluded, listener.Binding)
@@ -220,9 +223,29 @@ func (d *dial) tryOpen(now clock.Instant) bool {
 	return false
 }
 
+// selectListener returns a listener that the dial may open and that excluded does not hold, or nil.
+func (d *dial) selectListener(excluded []uint64) *offeredListener {
+	if d.heldChannel == nil {
+		return d.target.selectListener(excluded)
+	}
+	held := d.target.findOffered(d.heldChannel.remote.Binding)
+	if held == nil || !d.target.isUsable(held) || slices.Contains(excluded, held.Binding) {
+		return nil
+	}
+	return held
+}
+
 // handleExhaustion runs when no offered listener is left, and reports whether the dial has ended.
 func (d *dial) handleExhaustion(now clock.Instant) bool {
 	t := d.target
+	if d.heldChannel != nil && d.isHeldListenerReplaced() {
+		// A silence is often a false alarm.
+		if binding := d.heldChannel.remote.Binding; t.isUnreachable(binding) && !t.isGone(binding) && !t.machine.pollDeadline(now, d.startedAt.Add(maxConclusiveDelay)) {
+			return false
+		}
+		d.fail(now, d.err)
+		return true
+	}
 	// A closed listener is no host, and no offer may have its successor yet.
 	if d.isRefused && (d.hasSilentAlternative() || apierror.HasReason(d.err, apiv1.ErrorReason_ERROR_REASON_LISTENER_CLOSED)) {
 		d.isRefused = false
@@ -230,7 +253,7 @@ func (d *dial) handleExhaustion(now clock.Instant) bool {
 	// A refused token says nothing about the listener, and the dial is repeated with another.
 	if d.FailsOnRefusal && d.isRefused && !isProofRefusal(d.err) {
 		if d.hasRenewedOffer {
-			d.finish(nil, d.err)
+			d.fail(now, d.err)
 			return true
 		}
 		// The offer, and the ingress's cache, may lack a listener that has started since.
@@ -260,24 +283,43 @@ func (d *dial) hasSilentAlternative() bool {
 	})
 }
 
+// takeChannel returns the held channel, or else one with a new stream to listener.
+func (d *dial) takeChannel(now clock.Instant, listener *offeredListener) (*Channel, error) {
+	if held := d.heldChannel; held != nil {
+		d.heldChannel = nil
+		return held, nil
+	}
+	t := d.target
+	m := t.machine
+	err := t.verifyListener(now, listener)
+	if err != nil {
+		return nil, err
+	}
+	options := endpoint.DialOptions{
+		Listener: listener.statement, Network: d.Network, Destination: d.Destination,
+		EarlyData: d.selectEarlyData(listener), MayTruncate: true,
+	}
+	if !m.session.listsService(t.serviceID) {
+		options.Grant = t.grant
+	}
+	channel := &Channel{route: Route{HostID: listener.statement.HostId}, hasEarlyData: len(options.EarlyData) > 0}
+	if channel.stream, err = m.endpoint.Dial(options, channel); err != nil {
+		return nil, err
+	}
+	channel.remote = t.addStream(listener)
+	channel.timer.Fire = channel.handleTimer
+	return channel, nil
+}
+
 func (d *dial) open(now clock.Instant, listener *offeredListener) error {
 	t := d.target
 	m := t.machine
 	ingress := m.selection.ingress
-	err := t.verifyListener(now, listener)
+	channel, err := d.takeChannel(now, listener)
 	if err != nil {
 		return err
 	}
-	options := endpoint.DialOptions{Listener: listener.statement, Network: d.Network, Destination: d.Destination, EarlyData: d.EarlyData, MayTruncate: d.MayTruncate}
-	if !m.session.listsService(t.serviceID) {
-		options.Grant = t.grant
-	}
-	channel := &Channel{dial: d, route: Route{HostID: listener.statement.HostId}}
-	if channel.stream, err = m.endpoint.Dial(options, channel); err != nil {
-		return err
-	}
-	channel.remote = t.addStream(listener)
-	channel.timer.Fire = channel.handleTimer
+	channel.dial = d
 	d.channel = channel
 	t.openingCount++
 	d.isLeaving = false
@@ -296,9 +338,9 @@ func (d *dial) open(now clock.Instant, listener *offeredListener) error {
 	return nil
 }
 
-// isDecisionOverdue reports whether a host that has a dial without early data, and has yet to confirm it, has not answered a repeated open.
+// isDecisionOverdue reports whether a host that has a dial without exclusive data, and has yet to confirm it, has not answered a repeated open.
 func (d *dial) isDecisionOverdue() bool {
-	return len(d.EarlyData) == 0 && d.channel.stream.IsAnswered() && d.channel.stream.PingCount() > 0
+	return !d.isCommitted() && d.channel.stream.IsAnswered() && d.channel.stream.PingCount() > 0
 }
 
 // leaveListener ends an unanswered open if the service has another listener, now or in a later offer.
@@ -311,7 +353,7 @@ func (d *dial) leaveListener(now clock.Instant) {
 	needsOffer := t.offered == nil || !d.isLeaving && t.offeredAt < now
 	d.err, d.isLeaving = c.remote.newSilenceError(), true
 	// A listener that has failed the dial before is still better than an unreachable one.
-	if c.remote.hasAlternative(d.excluded) || len(d.EarlyData) == 0 && t.isUnreachable(c.remote.Binding) && c.remote.hasAlternative(nil) {
+	if c.remote.hasAlternative(d.excluded) || !d.isCommitted() && t.isUnreachable(c.remote.Binding) && c.remote.hasAlternative(nil) {
 		c.stream.Fail(now, d.err)
 	} else if needsOffer && t.machine.canOpen() {
 		t.resolve(now, false)
@@ -329,15 +371,16 @@ func (d *dial) handleFailure(now clock.Instant, err error) {
 		d.refusers = append(d.refusers, channel.remote.Binding)
 	}
 	isUnanswered := channel.mayHaveReachedHost && !d.isRefused
+	if channel.hasSentEarlyData && !d.isRefused && d.heldChannel == nil {
+		d.mayHaveDelivered = true
+	}
 	switch {
-	case isUnanswered && len(d.EarlyData) > 0:
-		d.finish(nil, fmt.Errorf("%w: a host may have received the early data: %w", apierror.OutcomeUnknown, err))
-	case d.isCanceled || t.machine.isClosed:
-		d.finish(nil, err)
+	case d.mayHaveDelivered && d.hasExclusiveData() || d.isCanceled || t.machine.isClosed:
+		d.fail(now, err)
 	case d.isRefused && d.Destination != "" && !d.hasAwaitedRanges && errors.Is(err, apierror.PermissionDenied) && !isProofRefusal(err):
 		d.awaitsRanges, d.hasAwaitedRanges = true, true
 	case isFinalRefusal(err) || d.recordDenial(err) && (channel.mayHaveReachedHost || d.isRefused || !d.awaitsSearch(now)):
-		d.finish(nil, err)
+		d.fail(now, err)
 	case d.isShed(now, channel.remote.Binding, err):
 		d.postpone(now, now)
 		return

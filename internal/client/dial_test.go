@@ -36,6 +36,7 @@ func (n *testNetwork) answerWith(matches func(*wirev1.DeviceMessage) bool, newEr
 func TestConnectRoundTrips(t *testing.T) {
 	const access = 10 * time.Millisecond
 	n := newTestNetwork(t, access, lan)
+	n.watchesOffers = true
 	host := n.startHost("edge-2")
 	device := n.newDevice(nil, "edge-1")
 	_, cold, err := device.tryDial("request")

@@ -232,7 +232,7 @@ func (m *Machine) Close(now clock.Instant) {
 	for _, each := range m.targets.Values() {
 		m.config.Timers.Cancel(&each.deferred.timer)
 		for _, deferred := range each.deferred.dials {
-			deferred.finish(nil, ErrClosed)
+			deferred.fail(now, ErrClosed)
 		}
 	}
 	for _, listener := range m.listeners.CloneValues() {

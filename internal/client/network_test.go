@@ -20,6 +20,8 @@ import (
 
 // testNetwork runs Machines in simulated time against scripted routers. It is also their clock.
 type testNetwork struct {
+	// watchesOffers makes routers promise to announce the changes of an offer, for a test in which it has none.
+	watchesOffers bool
 	clock.System
 	*testing.T
 	now     clock.Instant

@@ -117,7 +117,7 @@ func (d *dial) admit(now clock.Instant, preferred *offeredListener) *offeredList
 	if blocker.NextAllowedAt(now) == now {
 		blocker = ingress.findListenerLoad(preferred.Binding)
 		excluded := slices.Clip(d.excluded)
-		for listener := preferred; listener != nil; listener = d.target.selectListener(excluded) {
+		for listener := preferred; listener != nil; listener = d.selectListener(excluded) {
 			limit := ingress.findListenerLoad(listener.Binding)
 			if limit.NextAllowedAt(now) == now {
 				limit.Take(now)
@@ -178,7 +178,7 @@ func (d *dial) awaitAdmission(now, allowedAt clock.Instant) bool {
 		return true
 	}
 	deferred.newestFirstUntil = now.Add(overload.Lifetime)
-	d.finish(nil, d.err)
+	d.fail(now, d.err)
 	return false
 }
 

@@ -51,7 +51,7 @@ func (t *target) setReachability(now clock.Instant, reachability *wirev1.Reachab
 				c.dial.isLeaving = false
 			}
 			c.stream.Retransmit(now)
-		case c.dial != nil && (c.dial.isLeaving || len(c.dial.EarlyData) == 0) && t.isUnreachable(binding):
+		case c.dial != nil && (c.dial.isLeaving || !c.dial.isCommitted()) && t.isUnreachable(binding):
 			c.dial.leaveListener(now)
 		}
 	}

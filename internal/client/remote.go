@@ -91,7 +91,7 @@ func (r *remote) reconcile(now clock.Instant) {
 	}
 	// An ingress that a search has chosen may be in another partition, so streams leave a working circuit only after a probe.
 	needsProbe := m.selection.requirement != nil && !slices.ContainsFunc(r.moving.Values(), func(c *Channel) bool { return c.attachment == nil || c.attachment.isSuspect() })
-	ingress.sendResolve(now, &r.retry, &wirev1.Resolve{Service: r.target.name, Binding: r.Binding, NeedsProbe: needsProbe}, func(now clock.Instant, offer *wirev1.Offer, err error) {
+	ingress.sendResolve(now, &r.retry, &wirev1.Resolve{Service: r.target.name, Binding: r.Binding, NeedsProbe: needsProbe, WatchesOffer: true}, func(now clock.Instant, offer *wirev1.Offer, err error) {
 		r.target.applyOffer(now, offer, err)
 		if err == nil && needsProbe && !offer.GetIsProbeAnswered() {
 			err = r.newSilenceError()
@@ -177,7 +177,7 @@ func (c *Channel) mayStillBeAnswered() bool {
 
 // selectAbsenceTimeout returns how long the stream waits for a listener that is offline, or that only this ingress does not reach.
 func (c *Channel) selectAbsenceTimeout() time.Duration {
-	if c.dial != nil && (len(c.dial.EarlyData) == 0 || c.remote.hasAlternative(c.dial.excluded)) {
+	if c.dial != nil && (!c.dial.isCommitted() || c.remote.hasAlternative(c.dial.excluded)) {
 		return 0
 	}
 	if errors.Is(c.remote.absenceCause, apierror.NoTerminator) {

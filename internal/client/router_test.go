@@ -280,7 +280,7 @@ func (n *testNetwork) offer(credentials *pki.Credentials, resolve *wirev1.Resolv
 	if len(n.terminators) == 0 {
 		return newErrorMessage(apierror.New(apierror.NoTerminator, "no host"))
 	}
-	offer := &wirev1.Offer{ServiceId: testServiceID, Index: n.index}
+	offer := &wirev1.Offer{ServiceId: testServiceID, Index: n.index, IsWatched: n.watchesOffers}
 	for _, bound := range n.terminators {
 		if !slices.ContainsFunc(offer.Listeners, func(listed *wirev1.OfferedListener) bool { return ids.Binding(listed.Binding) == bound.binding }) {
 			offer.Listeners = append(offer.Listeners, &wirev1.OfferedListener{Binding: uint64(bound.binding), Statement: bound.statement, Weight: 1, Rank: uint32(len(offer.Listeners)), IsRetained: bound.conn.router.state == routerUnreachable})

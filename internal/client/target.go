@@ -22,14 +22,25 @@ const (
 	failureReportInterval = time.Minute
 )
 
+// offerState says whether an offer still shows what the ingress knows.
+type offerState uint8
+
+const (
+	// offerUnwatched is that of an offer whose changes the ingress does not announce.
+	offerUnwatched offerState = iota
+	offerWatched
+	offerOutdated
+)
+
 // target is a service that the device dials. All its dials share one offer and one retry budget.
 type target struct {
 	machine *Machine
 	name    string
 	// serviceID and offered are from the last offer, which arrived at offeredAt.
-	serviceID ids.Service
-	offered   []*offeredListener
-	offeredAt clock.Instant
+	serviceID  ids.Service
+	offered    []*offeredListener
+	offeredAt  clock.Instant
+	offerState offerState
 	// reachability is the last that the present ingress has sent, or nil.
 	reachability *wirev1.Reachability
 	// useCount counts the dials since then. It is negative if there has been none since the last login.
@@ -182,7 +193,7 @@ func (t *target) resolve(now clock.Instant, skipsCache bool) {
 	if skipsCache {
 		t.cacheSkippedAt = now
 	}
-	ingress.sendResolve(now, &t.retry, &wirev1.Resolve{Service: t.name, SkipCache: skipsCache, PrefersLeader: len(denied) > 0}, func(now clock.Instant, offer *wirev1.Offer, err error) {
+	ingress.sendResolve(now, &t.retry, &wirev1.Resolve{Service: t.name, SkipCache: skipsCache, PrefersLeader: len(denied) > 0, WatchesOffer: true}, func(now clock.Instant, offer *wirev1.Offer, err error) {
 		for _, d := range denied {
 			d.awaitsRanges = errors.Is(err, errMoved)
 		}
@@ -234,7 +245,10 @@ func (t *target) applyOffer(now clock.Instant, offer *wirev1.Offer, err error) {
 	}
 	t.offered = offered
 	t.clearFailure()
-	t.offeredAt = now
+	t.offeredAt, t.offerState = now, offerUnwatched
+	if offer.GetIsWatched() {
+		t.offerState = offerWatched
+	}
 	t.useCount = 0
 	t.retry.hasCausedLogin = false
 	t.setReachability(now, offer.GetReachability(), false)

@@ -1,4 +1,6 @@
-# A compromised ingress can make a client repeat its early data (open)
+# A compromised ingress can make a client repeat its early data
+
+Fixed since: see [the decision](../exclusive-early-data.md), which supersedes this entry.
 
 **Found by** a review of the documented limits against the promises. An ingress that forwards an open, and then claims that it did not, makes the client send the data again as a new stream.
 

@@ -224,6 +224,7 @@ func (t *Ingress) drawThrottled(now clock.Instant, target *listener) bool {
 }
 
 func (t *Ingress) newCongestionRefusal(now clock.Instant, target *listener) *apiv1.Error {
+	target.service.outdateOffers()
 	retryAfter := lateOpenMargin
 	if t.congestion.isPersistent(now) && target.lastOpen.isLate || target.congestion.isPersistent(now) {
 		retryAfter = overload.FinalRetryDelay

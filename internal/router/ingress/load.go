@@ -35,12 +35,16 @@ type listenerLoad struct {
 func (t *Ingress) handleLoad(now clock.Instant, target *listener, path protocol.Path, load *wirev1.Load) {
 	if load.GetBinding() != 0 && target.hasEgress(path) {
 		target.getOrCreateLoad().host = overload.NewReport(now, load)
+		t.outdateUninformedOffers(now, target)
 		return
 	}
 	for _, current := range target.routes.routes {
 		if current.path.Len() >= path.Len() && current.path.Prefix(path.Len()) == path {
 			t.routerLoads[path] = overload.NewReport(now, load)
 		}
+	}
+	for _, user := range target.routes.users.Values() {
+		t.outdateUninformedOffers(now, user)
 	}
 }
 
@@ -110,21 +114,47 @@ func (t *Ingress) hasLevel(now clock.Instant, target *listener) bool {
 	return combined.Process != 0 || target.load != nil && target.load.host.IsActive(now)
 }
 
-// sendLoad tells client of a change in the stricter of the host's level and that of the routes. A frame with flow and
+// findLevel returns the stricter of the level of target's host and that of its routes. hostID is 0 for the latter.
+func (t *Ingress) findLevel(now clock.Instant, target *listener) (level overload.Report, hostID ids.Identity) {
+	level, _ = t.combineRouteLoads(now, target.routes)
+	if target.load != nil && target.load.host.Interval(now) > level.Interval(now) {
+		if level, hostID = target.load.host, target.host; hostID == 0 {
+			level.Process = 0
+		}
+	}
+	return level, hostID
+}
+
+// findSentInterval returns the interval that client was last told for the listener, or 0.
+func (l *listener) findSentInterval(now clock.Instant, client *Client) time.Duration {
+	if l.load == nil {
+		return 0
+	}
+	return l.load.sent[client].Interval(now)
+}
+
+// isUninformed reports whether a device that obeys sentInterval is refused under level.
+func isUninformed(now clock.Instant, level overload.Report, sentInterval time.Duration) bool {
+	return level.Interval(now) > max(2*sentInterval, overload.BurstDuration)
+}
+
+// outdateUninformedOffers makes the devices whose opens to target would be refused ask first, and so learn its level.
+func (t *Ingress) outdateUninformedOffers(now clock.Instant, target *listener) {
+	if level, _ := t.findLevel(now, target); isUninformed(now, level, 0) {
+		target.service.outdateOffersOf(target.service.offerHolders.Select(func(holder *Client) bool {
+			return isUninformed(now, level, target.findSentInterval(now, holder))
+		}))
+	}
+}
+
+// sendLoad tells client of a change in the level of target. A frame with flow and
 // flags follows, so it costs no write. It returns the level, and the interval that client obeyed before.
 func (t *Ingress) sendLoad(now clock.Instant, client *Client, target *listener, flow protocol.Flow, flags protocol.Flags) (level overload.Report, previous time.Duration) {
 	if target.load == nil && len(t.routerLoads) == 0 {
 		return level, 0
 	}
-	level, _ = t.combineRouteLoads(now, target.routes)
-	var hostID ids.Identity
-	if target.load != nil {
-		if previous = target.load.sent[client].Interval(now); target.load.host.Interval(now) > level.Interval(now) {
-			if level, hostID = target.load.host, target.host; hostID == 0 {
-				level.Process = 0
-			}
-		}
-	}
+	level, hostID := t.findLevel(now, target)
+	previous = target.findSentInterval(now, client)
 	if level.Interval(now) != previous {
 		load := level.Encode(now)
 		load.Binding, load.HostId = uint64(target.binding), uint32(hostID)
@@ -137,7 +167,9 @@ func (t *Ingress) sendLoad(now clock.Instant, client *Client, target *listener, 
 // refuseUninformedOpen returns the refusal of an open whose device obeyed under half of the level, or nil. Devices
 // that seldom dial can be all of a node's load, and the others would learn of a rise only from answers that wait in its queue.
 func (t *Ingress) refuseUninformedOpen(now clock.Instant, client *Client, target *listener, channel uint64) *apiv1.Error {
-	if level, previous := t.sendLoad(now, client, target, protocol.Flow{Circuit: channel}, 0); level.Interval(now) > max(2*previous, overload.BurstDuration) {
+	level, previous := t.sendLoad(now, client, target, protocol.Flow{Circuit: channel}, 0)
+	// A device whose offer is still watched had no reason to ask before it sent early data.
+	if isUninformed(now, level, previous) && !target.service.offerHolders.Has(client) {
 		return apierror.ToProto(level.NewRefusal())
 	}
 	return nil

@@ -240,7 +240,7 @@ func (c *Client) openCircuit(now clock.Instant, granted *service, request *open)
 	case !isResumed && (target.weight == 0 || target.computeRank() > granted.findBestRank()),
 		target.weight == 0 && c.refreshedBindings[binding] <= target.disabledAt:
 		refusal = newError(apierror.Rejected, "service %q has a better listener than binding=%x", granted.name, binding)
-	case !isResumption && t.drawDialThrottled(now, target):
+	case !isResumption && !c.takeAdmission(now, target) && t.drawDialThrottled(now, target):
 		refusal = t.newCongestionRefusal(now, target)
 	default:
 		if refusal = t.refuseUninformedOpen(now, c, target, channel); refusal == nil && !isResumed {

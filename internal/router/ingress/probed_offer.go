@@ -10,6 +10,9 @@ import (
 // sendOffer calls reply at once, unless request needs a probe. A cached listener counts as reachable
 // until it is used, so only a new answer shows that a device gains from moving to this router.
 func (c *Client) sendOffer(now clock.Instant, request *wirev1.Resolve, offer *wirev1.Offer, reply func(*wirev1.Offer, *apiv1.Error)) {
+	if request.WatchesOffer && !request.NeedsProbe {
+		c.watchOffer(now, offer)
+	}
 	pendingCount := 0
 	for _, offered := range offer.Listeners {
 		isCandidate := request.NeedsProbe && (offered.Binding == request.Binding || request.Binding == 0 && offered.Weight > 0)

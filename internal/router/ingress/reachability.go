@@ -352,6 +352,7 @@ func (l *listener) setListing(now clock.Instant, isListed, isRetained bool) {
 		return
 	}
 	l.isListed, l.isRetained = isListed, isRetained
+	l.service.outdateOffers()
 	if !l.isOffline() {
 		if l.routes.routes[0].hasFailed() || l.routes.routes[1].hasFailed() {
 			l.routes.requestRoutes(now)

@@ -235,6 +235,8 @@ func (t *routeTable) suspectEgresses(now, heardSince clock.Instant) {
 			if first.path.Len() > 1 && first.roundTrip < nearest && !hasSimilarRoute {
 				entry.isSuspect = true
 				entry.noticeDueAt = dueAt
+				// The caller may be about to report one of the listeners as unreachable.
+				t.runAt(now, entry.outdateHeldOffers)
 				if entry.isNeeded() {
 					// An egress that answers spares the next open its wait.
 					entry.probeRoute(now, 1-index)

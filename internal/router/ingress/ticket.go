@@ -153,7 +153,10 @@ func (s *service) storeListener(now clock.Instant, listed *wirev1.TicketListener
 		if stored.weight > 0 && listed.Weight == 0 {
 			stored.disabledAt = now
 		}
-		stored.rank, stored.weight = min(listed.Rank+rankOffset, retainedRank-1), listed.Weight
+		if rank := min(listed.Rank+rankOffset, retainedRank-1); rank != stored.rank || listed.Weight != stored.weight {
+			stored.rank, stored.weight = rank, listed.Weight
+			s.outdateOffers()
+		}
 	}
 	if !isHeld {
 		s.listeners = append(s.listeners, stored)

@@ -17,6 +17,8 @@ type serviceWatch struct {
 	unreachable []*listener
 	// watchers holds the clients that know of unreachable, or wait for a listener that the ticket lacks.
 	watchers ordered.Map[*Client, *Client]
+	// offerHolders holds the clients whose last offer is watched, and still current.
+	offerHolders ordered.Map[*Client, *Client]
 	// missingAt holds when a controller last found a listener offline that the ticket lacks. That answer serves every device for sweepInterval.
 	missingAt bindingTimes
 }
@@ -71,6 +73,7 @@ func (s *service) setUnreachable(target *listener, isUnreachable, hasNewTicket b
 			}
 		}
 	}
+	s.outdateOffersOf(s.offerHolders.Select(func(holder *Client) bool { return !s.watchers.Has(holder) }))
 	s.notifyClients(hasNewTicket, s.watchers.Values()...)
 }
 
@@ -89,5 +92,8 @@ func (s *service) sweepWatch(now clock.Instant) {
 	maps.DeleteFunc(s.missingAt, func(_ ids.Binding, missingAt clock.Instant) bool { return now.Sub(missingAt) >= protocol.AuditInterval })
 	for _, ended := range s.watchers.Select(func(client *Client) bool { return client.isDetached || len(s.unreachable)+len(s.missingAt) == 0 }) {
 		s.watchers.Delete(ended)
+	}
+	for _, ended := range s.offerHolders.Select(func(client *Client) bool { return client.isDetached }) {
+		s.offerHolders.Delete(ended)
 	}
 }

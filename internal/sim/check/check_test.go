@@ -16,7 +16,10 @@ const (
 	millisecond = time.Millisecond
 )
 
-var east = []ids.Controller{1, 2, 3}
+var (
+	east     = []ids.Controller{1, 2, 3}
+	slowHost = history.Fault{Kind: history.FaultGray, Start: 50 * second, End: 80 * second, Devices: true, Hosts: []ids.Identity{9}}
+)
 
 func newEmptyHistory() *history.History {
 	return &history.History{Runs: []history.Run{{
@@ -147,6 +150,7 @@ func TestRulingsExemptEvents(t *testing.T) {
 			h.Runs[0].Overloads, h.Gaps[0].Stream = []history.Window{{Start: 49 * second, End: 52 * second}}, 1
 		},
 		"a stream may stall across a lossy line": func(h *history.History) { h.Faults[1] = newLossyRegion(20, 31) },
+		"a stream may stall at its slow host":    func(h *history.History) { h.Faults[1], h.Streams[1].Host = slowHost, 9 },
 		"a circuit may be held for 60 s": func(h *history.History) {
 			h.Residues = []history.Residue{{ClosedAt: 301 * second, At: 360 * second, CircuitCount: 1}}
 		},
@@ -282,6 +286,10 @@ var violations = []violation{
 		h.Gaps[0].Stream = 1
 	}},
 	{"stream stalls within a lossy region", "P5", "keeps flowing", func(h *history.History) { h.Faults[1] = newLossyRegion(10, 20, 30) }},
+	{"stream stalls beside a slow host", "P5", "keeps flowing", func(h *history.History) { h.Faults[1] = slowHost }},
+	{"stream hangs at its slow host", "F2", "survives", func(h *history.History) {
+		h.Faults[1], h.Streams[1].Host, h.Gaps[0].End = slowHost, 9, 70*second
+	}},
 	{"stall outlasts a planned overload", "P5", "keeps flowing", func(h *history.History) {
 		h.Runs[0].Overloads, h.Gaps[0].Stream = []history.Window{{Start: 49 * second, End: 51 * second}}, 1
 	}},

@@ -23,7 +23,7 @@ func breaksPaths(fault history.Fault) bool {
 	case impairsLinks(fault.Kind):
 		return len(fault.Routers) > 0 && len(fault.PeerRouters) > 0 || actsOnEndpoints(fault)
 	}
-	return fault.Kind == history.FaultRoam
+	return fault.Kind == history.FaultRoam || fault.Kind == history.FaultGray
 }
 
 // mayStopAnyEndpoint excludes the outage of a data center: the streams of its hosts are
@@ -62,6 +62,8 @@ func (a *Analysis) touchesStream(fault history.Fault, stream history.Stream) boo
 	switch {
 	case len(stream.Path) == 0:
 		return true
+	case fault.Kind == history.FaultGray:
+		return sharesRouter(stream.Path, fault.Routers) || slices.Contains(fault.Hosts, stream.Host)
 	case fault.SparesEndpoints && !mayBeDisplaced:
 		return crossesFault(stream.Path, fault)
 	}
@@ -159,13 +161,20 @@ func (a *Analysis) checkSingleOwner(rule *Rule, countEvents func(history.Ownersh
 	}
 }
 
+// isRecoverable reports whether every stream must survive fault, which breaks paths.
+func isRecoverable(fault history.Fault) bool {
+	if !stopsNodes(fault.Kind) {
+		return fault.Kind == history.FaultRoam || fault.Kind == history.FaultGray
+	}
+	return !mayStopAnyEndpoint(fault) && (fault.Transit || fault.Kind != history.FaultPause)
+}
+
 // checkRepairs requires a stream whose path broke to recover, if routers only
-// stopped and some controller could still route throughout.
+// stopped or were slow, and some controller could still route throughout.
 func (a *Analysis) checkRepairs(rule *Rule) {
 	mustRepair := func(from, to time.Duration) bool {
 		return a.Truth.getServing(from, to) != 0 && !slices.ContainsFunc(a.Faults, func(fault history.Fault) bool {
-			recoverable := fault.Kind == history.FaultRoam || stopsNodes(fault.Kind) && !mayStopAnyEndpoint(fault) && (fault.Transit || fault.Kind != history.FaultPause)
-			return breaksPaths(fault) && !recoverable && fault.Start <= to && fault.End+recoveryAllowance >= from
+			return breaksPaths(fault) && !isRecoverable(fault) && fault.Start <= to && fault.End+recoveryAllowance >= from
 		})
 	}
 	for _, stream := range a.Streams {

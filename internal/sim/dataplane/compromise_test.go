@@ -161,9 +161,6 @@ func (c *compromise) forgeClose(conn *connection, sent frame) {
 	var channel protocol.ChannelHeader
 	if _, err := channel.Parse(sent.payload); sent.kind == protocol.FrameChannel && err == nil {
 		closed := &wirev1.CloseChannel{Channel: channel.Channel, Error: reason, IsUnsent: c.random.IntN(2) == 0}
-		for _, t := range c.transfers {
-			t.hasLyingIngress = t.hasLyingIngress || closed.IsUnsent && t.dialedAt == 0 && t.client.owner == conn.peer.owner.device
-		}
 		conn.queue(frame{kind: protocol.FrameMessage, payload: encode(&wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Close{Close: closed}})})
 		return
 	}

@@ -330,6 +330,9 @@ func (d *device) checkDialOutcome(t *transfer) {
 		return
 	}
 	d.counts["failed dials"]++
+	if errors.Is(t.dialError, apierror.OutcomeUnknown) {
+		d.counts["unknown outcomes"]++
+	}
 	d.checkFailedDial(t)
 	d.checkKnowledge(t)
 	if d.mustDialSucceed(t) {
@@ -338,7 +341,7 @@ func (d *device) checkDialOutcome(t *transfer) {
 }
 
 func (w *world) checkFailedDial(t *transfer) {
-	if t.reader != nil && t.dialError != nil && !errors.Is(t.dialError, apierror.OutcomeUnknown) && !t.hasLyingIngress {
+	if t.reader != nil && t.dialError != nil && !errors.Is(t.dialError, apierror.OutcomeUnknown) {
 		w.fail(invariantDelivery, "%v read early data, but the dial failed with %v", t.reader, t.dialError)
 	}
 }

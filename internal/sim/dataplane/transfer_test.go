@@ -34,9 +34,9 @@ type pattern struct {
 	isKeptOpen bool
 	// clientPeriod and hostPeriod are the times between further writes, or 0.
 	clientPeriod, hostPeriod time.Duration
-	// onlyRoute and failsOnRefusal are as in client.DialRequest.
-	onlyRoute      *protocol.Route
-	failsOnRefusal bool
+	// onlyRoute, failsOnRefusal and isIdempotent are as in client.DialRequest.
+	onlyRoute                    *protocol.Route
+	failsOnRefusal, isIdempotent bool
 }
 
 // transfer is one dial, and the streams that it creates.
@@ -56,8 +56,6 @@ type transfer struct {
 	channel   *dialmachine.Channel
 	// ingressChangeCount is the client's when the dial ended.
 	ingressChangeCount uint64
-	// hasLyingIngress says that a compromised ingress may have lied about not sending the open.
-	hasLyingIngress bool
 	// isAborted says that an application has given up the dial or the stream.
 	isAborted bool
 	cancel    dialmachine.Cancel
@@ -119,7 +117,7 @@ func (d *device) dial(service string, shape pattern) *transfer {
 	d.runStep(func(now clock.Instant) {
 		request := dialmachine.DialRequest{
 			Service: service, Network: endpoint.NetworkTCP, Destination: strconv.Itoa(t.number), EarlyData: t.generatePayload(true, 0, shape.earlySize),
-			OnlyRoute: shape.onlyRoute, FailsOnRefusal: shape.failsOnRefusal,
+			OnlyRoute: shape.onlyRoute, FailsOnRefusal: shape.failsOnRefusal, IsIdempotent: shape.isIdempotent,
 		}
 		t.cancel = d.machine.Dial(now, request, t.finishDial)
 		d.runAfter(dialTimeout, func(now clock.Instant) { t.cancel(now, context.DeadlineExceeded) })
@@ -136,6 +134,7 @@ func (t *transfer) finishDial(channel *dialmachine.Channel, err error) {
 	t.ingressChangeCount = d.machine.Stats().IngressChanges
 	d.checkDialOutcome(t)
 	if err == nil {
+		t.client.writtenSize = int(channel.Stream().GetWrittenSize())
 		t.client.start(channel.Stream(), t.requestSize, t.clientPeriod)
 	}
 }
@@ -274,7 +273,7 @@ func (e *streamEnd) checkRead(data []byte, err error) {
 }
 
 func (e *streamEnd) recordReader() {
-	if e.reader != nil && e.reader != e && !e.hasLyingIngress {
+	if e.reader != nil && e.reader != e && !e.isIdempotent {
 		e.owner.fail(invariantDelivery, "both %v and %v read the client's data", e.reader, e)
 	}
 	e.reader = e

@@ -163,6 +163,8 @@ type Fault struct {
 	DataCenter bool
 	// SparesEndpoints is set for a cut or degradation that leaves each host and each site on the side of its own routers.
 	SparesEndpoints bool
+	// Hosts are those that a FaultGray acts on.
+	Hosts []ids.Identity
 }
 
 // Access is the scenario's ground truth about a dial.
@@ -315,6 +317,8 @@ type Stream struct {
 	// Uncertainty is how long before End a stream on which the device sends nothing may have failed.
 	Uncertainty   time.Duration `history:"coarse"`
 	Interruptions []Interruption
+	// Host is 0 for a service that a router hosts.
+	Host ids.Identity
 }
 
 // StreamKind says which end of a stream sends.

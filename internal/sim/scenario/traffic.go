@@ -40,6 +40,8 @@ const (
 	DialEarly DialMode = "early"
 	// DialPlain writes the request after the host has accepted, as `tunnel` and `proxy` do.
 	DialPlain DialMode = "plain"
+	// DialIdempotent sends the request as early data that may reach several hosts.
+	DialIdempotent DialMode = "idempotent"
 )
 
 // ConnectStream is a Poisson process of connects by one group, or a periodic one.

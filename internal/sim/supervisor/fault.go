@@ -97,6 +97,11 @@ func (s *supervisor) describeEpisode(kind history.FaultKind, episode *timeline.E
 	peers := episode.Peers
 	if episode.Fault.Target.HasAlternative && len(record.Controllers) == 0 {
 		record.Kind = history.FaultGray
+		for _, id := range episode.Nodes {
+			if node := &s.Plan.Nodes[id]; node.Role == scenario.Host {
+				record.Hosts = append(record.Hosts, ids.Identity(node.ObjectID))
+			}
+		}
 		return record
 	}
 	if (episode.Fault.Action.IsNetworkFault() || episode.Fault.Action == scenario.Slow) && len(peers) == 0 {

@@ -164,6 +164,7 @@ func (d *Devices) beginStream(circuit idleCircuit) history.Stream {
 	return history.Stream{
 		ID:    uint64(d.child.Assignment.ProcessIndex)<<32 | d.streamCount.Add(1),
 		Start: circuit.start, Identity: circuit.device.Identity, Service: circuit.service.ID, Path: listPath(circuit.conn),
+		Host: ids.Identity(circuit.conn.Route().HostID),
 	}
 }
 

@@ -50,8 +50,12 @@ func classifyError(err error) apierror.Code {
 
 // dialWithRequest returns a stream to service on which request has been sent.
 func dialWithRequest(ctx context.Context, client *sdk.Client, mode scenario.DialMode, service string, request []byte) (*sdk.Conn, error) {
-	if mode == scenario.DialEarly {
+	switch mode {
+	case scenario.DialEarly:
 		return client.DialEarly(ctx, service, request)
+	case scenario.DialIdempotent:
+		return client.DialIdempotent(ctx, service, request)
+	case scenario.DialPlain:
 	}
 	conn, err := client.Dial(ctx, service)
 	if err != nil {
@@ -67,6 +71,12 @@ func dialWithRequest(ctx context.Context, client *sdk.Client, mode scenario.Dial
 	return conn, nil
 }
 
+// isRepeatable reports whether a dial has failed only because its early data could not go to a second host.
+func isRepeatable(err error) bool {
+	finalErrors := []error{sdk.ErrPermissionDenied, sdk.ErrUnauthenticated, sdk.ErrNotFound, sdk.ErrLeaseExpired, sdk.ErrOverloaded}
+	return errors.Is(err, sdk.ErrOutcomeUnknown) && !slices.Contains(finalErrors, error(apierror.CodeOf(err)))
+}
+
 // sendRequest sends a random request to service, and verifies the reply.
 // The caller carries out the bodies of a requestTransfer. ctx must have a deadline.
 func (d *device) sendRequest(ctx context.Context, client *sdk.Client, mode scenario.DialMode, service *plan.Service, header requestHeader) (result reply) {
@@ -79,7 +89,7 @@ func (d *device) sendRequest(ctx context.Context, client *sdk.Client, mode scena
 	conn, err := dialWithRequest(ctx, client, mode, service.Name, buffers.request)
 	// The SDK never repeats early data that a host may have got. This request is
 	// idempotent, so the device does, within the same deadline.
-	for errors.Is(err, sdk.ErrOutcomeUnknown) && process.Sleep(ctx, repeatDelay) {
+	for isRepeatable(err) && process.Sleep(ctx, repeatDelay) {
 		result.repeatCount++
 		if slices.ContainsFunc(service.Hosts, func(host plan.NodeID) bool { return !child.Truth.IsRunningThroughout(host, attemptStart, child.Now()) }) {
 			result.deadHostRepeatCount++

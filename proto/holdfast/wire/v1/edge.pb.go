@@ -1019,7 +1019,7 @@ type Offer struct {
 	Reachability *Reachability `protobuf:"bytes,40,opt,name=reachability,proto3" json:"reachability,omitempty"`
 	// With needs_probe: the named listener, or else one that takes new streams, has just answered this router.
 	IsProbeAnswered bool `protobuf:"varint,80,opt,name=is_probe_answered,json=isProbeAnswered,proto3" json:"is_probe_answered,omitempty"`
-	// The ingress will send an OfferOutdated.
+	// The ingress will send an OfferOutdated. Otherwise the offer is current only for the dials that wait for it.
 	IsWatched     bool `protobuf:"varint,5,opt,name=is_watched,json=isWatched,proto3" json:"is_watched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1242,7 +1242,7 @@ type OfferedListener struct {
 	RoundTripUs uint32 `protobuf:"varint,5,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
 	// As in TicketListener, and the ingress has not heard the listener since.
 	IsRetained bool `protobuf:"varint,20,opt,name=is_retained,json=isRetained,proto3" json:"is_retained,omitempty"`
-	// The listener's egresses may have failed, so the ingress would probe them before it forwards an open.
+	// With watches_offer: the ingress may refuse the next open, because the listener's egresses may have failed or its paths are congested.
 	IsSuspect     bool `protobuf:"varint,6,opt,name=is_suspect,json=isSuspect,proto3" json:"is_suspect,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

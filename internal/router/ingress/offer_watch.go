@@ -1,0 +1,63 @@
+package ingress
+
+import (
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// A device cannot believe the refusal of an open with early data, so it must know beforehand which opens the ingress may refuse.
+
+// watchOffer marks the listeners of offer whose next open may be refused. It promises the device an
+// OfferOutdated, unless congestion makes the offer good for only one open.
+func (c *Client) watchOffer(now clock.Instant, offer *wirev1.Offer) {
+	t := c.ingress
+	offer.IsWatched = true
+	for _, offered := range offer.Listeners {
+		target := t.tickets.listeners[ids.Binding(offered.Binding)]
+		offered.IsSuspect = target.shouldHoldOpens(now)
+		t.sendLoad(now, c, target, protocol.Flow{}, protocol.FlagUrgent)
+		if t.computeExcess(now, target) > 0 {
+			offer.IsWatched = false
+			delete(c.admittedBindings, target.binding)
+			if t.drawDialThrottled(now, target) {
+				offered.IsSuspect = true
+			} else {
+				c.admittedBindings.record(now, target.binding)
+			}
+		}
+	}
+	if offer.IsWatched {
+		t.tickets.byID.Get(ids.Service(offer.ServiceId)).offerHolders.Set(c, c)
+	}
+}
+
+// takeAdmission reports whether an offer has let the device's next open to target pass the congestion.
+func (c *Client) takeAdmission(now clock.Instant, target *listener) bool {
+	isAdmitted := c.admittedBindings.isRecent(now, target.binding)
+	delete(c.admittedBindings, target.binding)
+	return isAdmitted
+}
+
+// outdateOffers follows a change of a listener. It costs at most one message for each offer that was sent.
+func (s *service) outdateOffers() { s.outdateOffersOf(s.offerHolders.CloneValues()) }
+
+// outdateHeldOffers follows the suspicion of the entry's egresses.
+func (e *routeEntry) outdateHeldOffers(now clock.Instant) {
+	for _, user := range e.users.Values() {
+		if !user.isUnreachable() && user.shouldHoldOpens(now) {
+			user.service.outdateOffers()
+		}
+	}
+}
+
+func (s *service) outdateOffersOf(holders []*Client) {
+	for _, holder := range holders {
+		s.offerHolders.Delete(holder)
+		if !holder.isDetached {
+			notice := &wirev1.EdgeMessage_OfferOutdated{OfferOutdated: &wirev1.OfferOutdated{ServiceId: uint32(s.id)}}
+			holder.conn.SendMessage(protocol.Flow{}, protocol.FlagUrgent, &wirev1.EdgeMessage{Body: notice})
+		}
+	}
+}

@@ -1,0 +1,100 @@
+package sdk_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"os"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/sdk"
+)
+
+// openExampleClient opens the identity file that `holdfast enroll` has written.
+func openExampleClient() *sdk.Client {
+	client, err := sdk.Open(context.Background(), "scanner.pem")
+	if err != nil {
+		log.Fatal(err)
+	}
+	return client
+}
+
+// An HTTP client reaches each service under its name.
+func Example() {
+	client := openExampleClient()
+	defer client.Close()
+
+	dialService := func(ctx context.Context, _, address string) (net.Conn, error) {
+		service, _, err := net.SplitHostPort(address)
+		if err != nil {
+			return nil, err
+		}
+		return client.Dial(ctx, service)
+	}
+	httpClient := &http.Client{Transport: &http.Transport{DialContext: dialService}, Timeout: 10 * time.Second}
+	response, err := httpClient.Get("http://wms/orders")
+	if err != nil {
+		log.Print(err)
+		return
+	}
+	defer response.Body.Close()
+	fmt.Println(response.Status)
+}
+
+// A request that must not be repeated reaches at most one host.
+func ExampleClient_DialEarly() {
+	client := openExampleClient()
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
+	defer cancel()
+
+	conn, err := client.DialEarly(ctx, "wms", []byte("ship order 17\n"))
+	switch {
+	case errors.Is(err, sdk.ErrOutcomeUnknown):
+		log.Printf("order 17 may have shipped: %v", err)
+	case err != nil:
+		log.Printf("order 17 has not shipped: %v", err)
+	default:
+		defer conn.Close()
+		_, _ = io.Copy(os.Stdout, conn)
+	}
+}
+
+// A request that may be repeated goes to another host if the first is silent.
+func ExampleClient_DialIdempotent() {
+	client := openExampleClient()
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
+	defer cancel()
+
+	conn, err := client.DialIdempotent(ctx, "wms", []byte("show order 17\n"))
+	if err != nil {
+		log.Print(err)
+		return
+	}
+	defer conn.Close()
+	_, _ = io.Copy(os.Stdout, conn)
+}
+
+// A host learns the verified name of each client from its address.
+func ExampleClient_Listen() {
+	client := openExampleClient()
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
+	defer cancel()
+
+	listener, err := client.Listen(ctx, "printer")
+	if err != nil {
+		log.Print(err)
+		return
+	}
+	greet := func(writer http.ResponseWriter, request *http.Request) {
+		fmt.Fprintln(writer, "hello,", request.RemoteAddr)
+	}
+	server := &http.Server{Handler: http.HandlerFunc(greet), ReadHeaderTimeout: 10 * time.Second}
+	log.Print(server.Serve(listener))
+}
