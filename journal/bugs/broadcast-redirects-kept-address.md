@@ -1,5 +1,7 @@
 # A LAN device's broadcasts made a kept address mean another name
 
+Superseded by [one allocator for each address](../gateway-names.md).
+
 **Found by.** A model reviewing the fixes of `tunnel`.
 
 **Symptom.** A scanner kept a wildcard name's address across a restart of its gateway. Another device broadcast 200 names and used their addresses, and then announced the scanner's address for another name.

@@ -1,5 +1,7 @@
 # A restart just after a first start left an older UDP flow in clear
 
+Superseded by [declared exemptions](../tunnel-exemptions.md).
+
 **Found by.** A model reviewing [the limit on judging flows by their ports](udp-server-cannot-answer-low-port.md).
 
 **Symptom.** Two UDP flows were older than the tunnel, which was started, and restarted within seconds. Their server spoke first and was then covered. Both flows went on in clear. Without the restart neither did.

@@ -1,5 +1,7 @@
 # A listed name's address came to mean another service
 
+Superseded by [one allocator for each address](../gateway-names.md).
+
 **Found by.** A model testing `tunnel`, its name server and forwarding hosts.
 
 **Symptom.** With `--range` of 256 addresses, 138 names under a wildcard and one restart, the address that a device had kept for a listed name reached the wildcard's service.

@@ -1,5 +1,7 @@
 # A client with a low source port sent in clear
 
+Superseded by [declared exemptions](../tunnel-exemptions.md).
+
 **Found by.** A model testing `tunnel`, its name server and forwarding hosts.
 
 **Symptom.** A connection from port 800 that was older than the tunnel went on in clear. So did a bound client's after conntrack was flushed.

@@ -1,5 +1,7 @@
 # New names stopped a gateway's repetition
 
+Superseded by [one allocator for each address](../gateway-names.md).
+
 **Found by.** A model reviewing [the signed broadcasts](broadcast-redirects-kept-address.md).
 
 **Symptom.** Clients asked for two new names a second. A standby that had run for 19 s refused the addresses of all 20 older names.

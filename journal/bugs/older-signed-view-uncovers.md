@@ -1,5 +1,7 @@
 # In a mixed cluster, a lagging controller uncovered an address
 
+Superseded by [declared exemptions](../tunnel-exemptions.md).
+
 **Found by.** A model reviewing the fixes of `tunnel`.
 
 **Symptom.** Two controllers of v0.4.0 gave a service a new address while the third was down for its upgrade. They failed, the third returned, and the tunnel restarted. Connections to the address left in clear.

@@ -1,5 +1,7 @@
 # A UDP flow that was older than the tunnel went on in clear
 
+Superseded by [declared exemptions](../tunnel-exemptions.md).
+
 **Found by.** A model testing the tunnel.
 
 **Symptom.** On a machine that had tracked no connections, a client exchanged datagrams with a server that sent more often. After the tunnel started, all 40 further datagrams left in clear, from the machine and from a LAN device.

@@ -1,5 +1,7 @@
 # A gateway's repetition restored evicted names at its standby
 
+Superseded by [one allocator for each address](../gateway-names.md).
+
 **Found by.** A model reviewing [the signed broadcasts](broadcast-redirects-kept-address.md).
 
 **Symptom.** A gateway with a full table gave 200 new names an address. After a failover, about 30 of them reached another service's server, and about 20 were refused.

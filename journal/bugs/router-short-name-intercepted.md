@@ -1,5 +1,7 @@
 # The tunnel intercepted its own router
 
+Superseded by [declared exemptions](../tunnel-exemptions.md).
+
 **Found by.** A model testing `tunnel`, its name server and forwarding hosts.
 
 **Symptom.** With `search site12.example`, a service `*.site12.example` and a router at `edge:24101`, a restarted tunnel dialed its own range and never connected.

@@ -1,5 +1,7 @@
 # One compromised router could make a tunnel send covered traffic in clear
 
+Superseded by [declared exemptions](../tunnel-exemptions.md).
+
 **Found by.** A model reading the documented limits against the promises. The forged view was found by the model that fixed the first half.
 
 **Symptom.** A router that announced a covered server's name or address as its own took it out of every tunnel that might use that router. By reading, an ingress could also answer a lookup with an empty view, which uncovered everything.

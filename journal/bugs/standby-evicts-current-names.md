@@ -1,5 +1,7 @@
 # With a full table, a standby refused current addresses
 
+Superseded by [one allocator for each address](../gateway-names.md).
+
 **Found by.** A model reviewing [the fix of the repetition](new-names-stop-repeated-broadcast.md), which caused it. No release had it.
 
 **Symptom.** A gateway with a full table assigned 20 new names a second. After a failover its standby refused 11 to 40 of the 200 newest addresses.

@@ -1,5 +1,7 @@
 # A standby gateway exchanged two listed names' addresses
 
+Superseded by [one allocator for each address](../gateway-names.md).
+
 **Found by.** A model testing the tunnel.
 
 **Symptom.** Two printers' names had the same hash. A gateway that ran while they were created, and a standby that started later, gave them opposite addresses, so after a failover a job reached the other printer.

@@ -1,5 +1,7 @@
 # A standby gateway refused a wildcard name's address
 
+Superseded by [one allocator for each address](../gateway-names.md).
+
 **Found by.** A model testing v0.3.0 behind two gateways.
 
 **Symptom.** A scanner resolved a name under a wildcard at one gateway, and kept the address. After its route moved to the other gateway, every connection was refused.

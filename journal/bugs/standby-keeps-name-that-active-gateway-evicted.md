@@ -1,5 +1,7 @@
 # A standby kept a name that the active gateway had evicted
 
+Superseded by [one allocator for each address](../gateway-names.md).
+
 **Found by.** A model reviewing [the signed broadcasts](broadcast-redirects-kept-address.md).
 
 **Symptom.** A standby served 250 names of a `/23` range. The devices returned to the other gateway, which evicted most of them for 200 new names.

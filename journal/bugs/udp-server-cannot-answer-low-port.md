@@ -1,5 +1,7 @@
 # A UDP server on a high port could not answer a client on a low port
 
+Superseded by [declared exemptions](../tunnel-exemptions.md).
+
 **Found by.** A model reviewing the fixes of `tunnel`.
 
 **Symptom.** A client in a covered subnet sent from port 20000, as behind a NAT, to port 51820 of the tunnel's machine or of a device behind it. No reply arrived. With v0.4.0 it did.

@@ -13,6 +13,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -133,6 +134,55 @@ func TestStoppedTunnelSendsNothingInClearAfterFlushedRuleset(t *testing.T) {
 	tap.requirePlaintexts()
 	waitForEchoes(t, "servers without the firewall", []route{{nil, coveredIPv4, "10.99.1.2"}, {nil, coveredIPv6, "fd99::2"}})
 	s.laptop.require(binaryPath + " --identity " + s.AdminIdentity + " get services")
+}
+
+// See journal/tunnel-exemptions.md.
+func TestKnownIssueSocketBoundToInterfaceLeaksAfterFlushedRuleset(t *testing.T) {
+	skipWithoutNft(t)
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startGatewaySite(t)
+	s.startTunnel("tunnel").Stop()
+	server, err := net.ListenPacket("udp", coveredIPv4+":9")
+	requireNoError(t, err)
+	defer server.Close()
+	isLeaking := func() bool {
+		s.laptop.enter(func() error {
+			bindToDevice := func(_, _ string, socket syscall.RawConn) error {
+				return socket.Control(func(descriptor uintptr) { _ = syscall.BindToDevice(int(descriptor), "eth0") })
+			}
+			if conn, err := (&net.Dialer{Control: bindToDevice}).Dial("udp", coveredIPv4+":9"); err == nil {
+				_, _ = conn.Write([]byte("payload"))
+				conn.Close()
+			}
+			return nil
+		})
+		_ = server.SetReadDeadline(time.Now().Add(exchangeTimeout))
+		_, _, err := server.ReadFrom(make([]byte, 8))
+		return err == nil
+	}
+	if isLeaking() {
+		t.Fatal("a socket that is bound to an interface sends in clear although the firewall is intact")
+	}
+	if s.laptop.require("nft flush ruleset"); isLeaking() {
+		t.Skip("expected failure: after nft flush ruleset, a socket that is bound to an interface reaches a covered address that answers ARP there")
+	}
+	t.Error("the known issue no longer shows")
+}
+
+func TestStrictReversePathFilterAdmitsCoveredNeighbor(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startGatewaySite(t)
+	// The service covers the laptop's next hop, whose ARP requests it must still answer.
+	s.applyManifest(`{"kind": "Service", "name": "hop", "attributes": ["warehouse"], "addresses": ["10.99.1.1"]}`).requireExit(0)
+	s.laptop.startEchoServers("10.99.1.2")
+	s.startTunnel("tunnel", "--udp-server", echoPort)
+	requireNoError(t, s.laptop.checkOutput("ip route get 10.99.1.1", "dev holdfast0"))
+	runShell(t, "ip neighbor flush dev laptop")
+	waitForEchoes(t, "from the next hop", []route{{nil, "10.99.1.1", "10.99.1.2"}})
 }
 
 // checkOlderFlows opens flows from the laptop and the scanner, and then starts the tunnel.

@@ -40,10 +40,11 @@ func exemptConnections(server netip.AddrPort) exemption {
 	return exemption{subnet: toHostPrefix(server.Addr().Unmap()), network: address.TCP, port: server.Port()}
 }
 
+// addHold waits for t.mutex only if the destination is covered. New routes cause another reconcile, which finds a concurrent hold.
 func (t *Tunnel) addHold(added exemption, isNeeded func() bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
 	if t.exclusions.AddHold(added, isNeeded); containsAddress(t.listRoutes(), added.subnet.Addr()) {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
 		t.reconcileRoutes()
 	}
 }

@@ -93,6 +93,9 @@ func (t *Table) loadFiles() (hasJoined bool) {
 		t.options.Logger.Warn("both files with the addresses of names are missing: restart the programs that keep such an address",
 			"path", t.options.Path)
 	}
+	if t.options.Group.IsEmpty() && strings.Join(groups, "") != "" {
+		t.options.Logger.Warn("the last run had --gateways: without it, this one allocates from the other gateways' blocks too")
+	}
 	return slices.Equal(slices.Compact(groups), []string{t.describeMembership()})
 }
 
