@@ -41,6 +41,7 @@ Controllers need no flag. Their addresses are committed already, so the view's s
 A new listener has no rule for up to 5 s. Its SYN-ACK is routed to the device, and nftables, which has seen the SYN arrive, reroutes it. Only the strict filter makes its clients wait.
 
 **Failed attempt.** Exempt packets first got the mark of replies. On the tunnel's own DNS queries that bit meant "divert to the device", so a covered name server answered nothing. They need no mark, since a rule matches them.
+v0.4.1 saved only one of several nodes at one address, since the first exempted all ports. An upgrade of a real installation lost its router that way, so every node that is listed there at the upgrade inherits the exemption.
 A chain named `direction` made the listed ruleset unloadable, which an existing test caught.
 
 ## Cost
@@ -53,9 +54,12 @@ A chain named `direction` made the listed ruleset unloadable, which an existing 
 
 ## What remains
 
-A client that uses a server's port is told apart only by conntrack. When the lookup fails for a socket that is bound to an interface, IPv4 assumes that the destination is on that link, and only nftables stops it.
+A client that uses a server's port is told apart only by conntrack. 
+When the lookup fails for a socket that is bound to an interface, IPv4 assumes that the destination is on that link, and only nftables stops it (`TestKnownIssueSocketBoundToInterfaceLeaksAfterFlushedRuleset`).
+Every rule or route that refuses is such a failure, and one that succeeds must name that interface. An IPsec policy that blocks would work without nftables, but needs a copy of every exemption, and was not built.
 An exempt name has its real address, whose other ports are intercepted only if that address is covered. An attached LAN stays local, as before.
 
 ## Tests
 
-`test/e2e/leak_linux_test.go` captures the uplink and searches every packet for plaintext.
+`test/e2e/leak_linux_test.go` captures the uplink and searches every packet for plaintext. With v0.4.1 it finds 9 of 16 older flows, three of them TCP through the gateway,
+bound TCP, UDP, ICMP, GRE and ESP sockets after a flush, and the other ports of a controller, a router and a name server.

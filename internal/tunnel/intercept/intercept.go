@@ -238,7 +238,7 @@ func newTunnel(options Options, device device, system system) *Tunnel {
 	blocked, _ := system.ListRoutes()
 	blocked = t.nat64.RestorePrefixes(blocked, options.Range)
 	t.subnets = append(t.subnets, slices.DeleteFunc(blocked, func(route netip.Prefix) bool { return containsPrefix(t.subnets, route) })...)
-	t.inheritedNodes = saved.VerifiedNodes
+	t.inheritedNodes = inheritNodes(saved, options)
 	if len(saved.AnnouncementSources) > 0 && options.Gateways.IsEmpty() {
 		options.Logger.Warn("this gateway no longer broadcasts its names: if it has a standby, give both --gateways")
 	}
@@ -349,7 +349,7 @@ func (t *Tunnel) saveState() {
 func (t *Tunnel) requestSave() {
 	if t.table.Load() != nil {
 		t.servicesWriter.unsaved.Store(&servicesFile{
-			Version: servicesFileVersion, ClusterID: t.options.ClusterID, knownViews: t.views, VerifiedNodes: t.inheritedNodes,
+			Version: servicesFileVersion, ClusterID: t.options.ClusterID, knownViews: t.views, InheritedNodes: t.inheritedNodes,
 		})
 		notify(t.saveRequests)
 	}

@@ -3,6 +3,7 @@ package intercept
 import (
 	"context"
 	"maps"
+	"net"
 	"net/netip"
 	"slices"
 	"time"
@@ -63,6 +64,26 @@ func (t *Tunnel) excludeAnswer(name string, addresses []netip.Addr) {
 	if containsAnyAddress(t.listRoutes(), t.exclusions.RecordAnswer(name, addresses)) {
 		t.reconcileRoutes()
 	}
+}
+
+// inheritNodes returns Tunnel.inheritedNodes. An older release exempted every port of a verified host, so each node there inherits its own.
+func inheritNodes(saved servicesFile, options Options) map[string][]netip.Addr {
+	if len(saved.VerifiedNodes) == 0 || options.ListOwnHosts == nil {
+		return saved.InheritedNodes
+	}
+	byHost := map[string][]netip.Addr{}
+	for node, addresses := range saved.VerifiedNodes {
+		host, _, _ := net.SplitHostPort(node)
+		byHost[host] = addresses
+	}
+	inherited := maps.Clone(saved.VerifiedNodes)
+	hosts, _ := options.ListOwnHosts()
+	for _, node := range hosts.listNodes() {
+		if host, _, _ := net.SplitHostPort(node); inherited[node] == nil && byHost[host] != nil {
+			inherited[node] = byHost[host]
+		}
+	}
+	return inherited
 }
 
 // loadExemptions also keeps what the last run exempted for a name, so that no connection to it is reset before the name is resolved.

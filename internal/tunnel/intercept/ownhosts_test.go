@@ -79,7 +79,7 @@ func TestNodeIsExemptOnlyIfSignedDeclaredOrInherited(t *testing.T) {
 		Range: DefaultRange, ServicesFile: filepath.Join(t.TempDir(), "services"), Exempt: []string{"10.20.0.3:7444"},
 		ListOwnHosts: func() (OwnHosts, error) { return hosts, nil }, Logger: slog.New(slog.NewTextHandler(&log, nil)),
 	}
-	const saved = `{"version":1,"verified_nodes":{"10.20.0.4:7444":["10.20.0.4"],"10.20.0.9:7444":["10.20.0.9"]}}`
+	const saved = `{"version":1,"verified_nodes":{"10.20.0.4:7000":["10.20.0.4"],"10.20.0.9:7444":["10.20.0.9"]}}`
 	if err := os.WriteFile(options.ServicesFile, []byte(saved), 0o600); err != nil {
 		t.Fatal(err)
 	}
@@ -98,7 +98,8 @@ func TestNodeIsExemptOnlyIfSignedDeclaredOrInherited(t *testing.T) {
 	if len(started.ViewRequests()) == 0 {
 		t.Error("the unsigned controller has caused no request for a view")
 	}
-	system = &fakeSystem{}
+	// Only the first start inherits.
+	system, hosts.Routers = &fakeSystem{}, append(hosts.Routers, "10.20.0.4:80")
 	newTunnel(options, nil, system)
 	requireExempt(t, system, "10.20.0.1:7443", "10.20.0.3:7444", "10.20.0.4:7444")
 }

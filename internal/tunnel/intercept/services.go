@@ -66,8 +66,8 @@ type servicesFile struct {
 	// ClusterID says whose log Index refers to.
 	ClusterID string `json:"cluster_id,omitempty"`
 	knownViews
-	// VerifiedNodes holds Tunnel.inheritedNodes.
-	VerifiedNodes map[string][]netip.Addr `json:"verified_nodes,omitempty"`
+	// InheritedNodes holds Tunnel.inheritedNodes.
+	InheritedNodes map[string][]netip.Addr `json:"inherited_nodes,omitempty"`
 	olderServicesFields
 }
 
@@ -75,6 +75,8 @@ type servicesFile struct {
 type olderServicesFields struct {
 	// LastSigned is set if the file's own view is unsigned.
 	LastSigned *View `json:"last_signed,omitempty"`
+	// VerifiedNodes holds, for the HOST:PORT of at least one node of each covered host, the addresses at which it has answered.
+	VerifiedNodes map[string][]netip.Addr `json:"verified_nodes,omitempty"`
 	// AnnouncementSources is set at a gateway that has broadcast its names.
 	AnnouncementSources []netip.Addr `json:"announcement_sources,omitempty"`
 }
