@@ -1,5 +1,7 @@
 # `get circuits` omitted the circuits of a lagging owner
 
+What this left open is closed in [answers that cannot be proved complete](../incomplete-answers.md).
+
 **Found by:** A model testing the operator's diagnostics.
 
 **How it showed:** A controller that was cut off from the others owned three live circuits. After a write, the admin's `get circuits` listed none, and exited 0.

@@ -1,5 +1,7 @@
 # The index that one identity file saw could fall
 
+What this left open is closed in [answers that cannot be proved complete](../incomplete-answers.md).
+
 **Found by** two models testing the real programs, and one reading the documented limits.
 
 **How it showed.** `cluster status` printed index 6 and then 4. `export` printed none. A damaged `FILE.state` lost the index, and the writes of unknown outcome.

@@ -1,5 +1,7 @@
 # An older ID token reverted a person's role
 
+Superseded by [the order of ID tokens](../staff-names-and-token-order.md).
+
 **Found by** a model reviewing the fix for a lost mapped role. A person became a helpdesk, and their phone logged in with its older, valid ID token. Their enrollment token was then void, and another helpdesk could block them.
 
 **Cause.** That fix recorded the role of the token presented last for every identity of the subject.

@@ -1,5 +1,7 @@
 # A truncated CSV row erased attributes
 
+What this left open is closed in [answers that cannot be proved complete](../incomplete-answers.md).
+
 **Found by** a model testing the operator's tools. `import` exited 0 and removed an identity's attributes. It also took `Total:`, `3.52099e+14` and a second header with swapped columns as identities, and dropped text under an unnamed column.
 
 **Cause.** An absent cell was read as an empty one, and the other checks matched one spelling each.

@@ -1,5 +1,7 @@
 # A single host survived the loss of every region
 
+What this left open is closed in [answers that cannot be proved complete](../incomplete-answers.md).
+
 **Found by:** A model testing the access log and the operator's diagnostics.
 
 **How it showed:** A host bound through routers of two regions. `cluster what-if` lost its service with no region, and status gave no warning.
