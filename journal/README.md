@@ -1,0 +1,156 @@
+# Journal
+
+Each file records one decision: the problem, the options with their numbers, what failed, and the choice. An entry describes the code of its day.
+The [docs](../docs) describe the present. [bugs/](bugs) has a file for each single bug, which its tests name.
+
+## Consensus and the store
+
+- [The write path](write-path.md)
+- [Write throughput](write-throughput.md)
+- [Log storage](log-storage.md)
+- [Wrong answers about the log](log-answers.md)
+- [A rolled-back disk forked the log](log-fork.md)
+- [Detecting an old disk](disk-counter.md)
+- [Cluster time and the lease after a restart](cluster-time.md)
+- [Forced recovery](forced-recovery.md)
+- [Memory layout of the configuration store](store-layout.md)
+- [Policy decisions without identity-service pairs](policy-index.md)
+- [Which controller gets a write](api-client.md)
+
+## Access and revocation
+
+- [One function for "is this allowed?"](one-access-check.md)
+- [A cache of tickets at the ingress](ticket-cache.md)
+- [Issuing tickets before they are needed](ticket-issuance.md)
+- [Missing knowledge removes nothing](missing-knowledge.md)
+- [A forced recovery that connects do not notice](recovery-revalidation.md)
+- [What a host enforces is a permission too](host-permissions.md)
+- [Lifting an emergency block](emergency-block.md)
+- [Roles, and authority that outlives a request](roles.md)
+- [Staff login and provider keys](staff-login.md)
+- [Certificate chains](certificates.md)
+- [End-to-end encryption](end-to-end-encryption.md)
+- [New TLS keys for a link](link-keys.md)
+
+## Circuits and their owners
+
+- [Departures from the model-checked circuit protocol](circuit-protocol.md). **Superseded in part** by [one-owner-per-ingress](one-owner-per-ingress.md).
+- [Circuit records and revocation](circuit-records.md)
+- [Takeover of everything at once, or only when a path breaks](takeover.md)
+- [One owner for all circuits of an ingress, and a feed of changes for everything else](one-owner-per-ingress.md)
+- [An egress that holds nothing for a circuit](stateless-egress.md)
+- [The structure of the ingress](ingress-structure.md)
+- [What a status tells each router](status-fan-out.md)
+- [Measuring controllers that get no calls](controller-choice.md)
+- [Hedged dials, or failover by timeout alone](hedging.md)
+
+## Failover
+
+- [No router depends on one region](regional-failover.md)
+- [The return of a lost region](region-loss.md)
+- [A region's return](region-return.md)
+- [Backup paths, or reroute by the owner alone](backup-paths.md)
+- [Route failover, windows and memory at the endpoints](route-failover.md)
+- [Lazy or eager repair](lazy-repair.md)
+- [What each kind of repair pacing gains by itself](repair-pacing.md)
+- [How an ingress learns that a distant link failed](link-failure-notices.md)
+- [Learn of a dead host once](listener-reachability.md)
+- [An ingress that is heard, or that dies unnoticed](ingress-failures.md)
+- [A standby attachment](standby.md)
+- [Devices that lose their ingress](displaced-devices.md)
+- [A site without its line](direct-links.md)
+- [What earlier faults leave in an ingress's caches](readiness.md)
+
+## Devices and streams
+
+- [The device as one machine](device-machine.md)
+- [Explicit states in the device](device-states.md)
+- [A smaller endpoint](endpoint-simplification.md)
+- [Resuming a stream, and accepting it once](stream-resumption.md). **Superseded** by [end-to-end-encryption](end-to-end-encryption.md) and [route-failover](route-failover.md).
+- [Loss recovery and congestion response of streams](stream-recovery.md). **Superseded in part** by [route-failover](route-failover.md).
+- [Hosts: health, resets, callers and shares](hosts.md)
+
+## Overload
+
+- [Admission at the bottleneck](admission-at-the-bottleneck.md)
+- [Overload control](overload-control.md). **Superseded in part** by [admission-at-the-bottleneck](admission-at-the-bottleneck.md).
+- [A shortage of CPU must end by itself](overload.md). **Superseded** by [admission-at-the-bottleneck](admission-at-the-bottleneck.md).
+- [A neighbor's latency during a flood](isolation.md). **Superseded in part** by [admission-at-the-bottleneck](admission-at-the-bottleneck.md).
+- [Congestion collapse at full scale](congestion-collapse.md)
+- [Overload behind the ingress](router-overload.md)
+- [Starved links in a saturated process](starved-links.md)
+- [A busy host](busy-host.md)
+- [A host enforces its own level](host-admission.md)
+- [A host's backlog stands at its egress](host-backlog.md)
+- [Refusing input cheaply, and ignoring none](input-limits.md)
+
+## Transport
+
+- [The scheduler and the write path](transport-scheduler.md)
+- [How a hop keeps its queue in the scheduler](transport-window.md)
+- [Lines that lose packets](lossy-lines.md)
+- [A line that is full in both directions](two-way-share.md)
+- [Letting background frames share packets](shared-packets.md)
+- [When a hop waits to share a write](write-coalescing.md)
+- [One event loop for each process](event-loop.md). **Superseded** by [runtime-removal](runtime-removal.md).
+- [Go's poller in place of the event loop](runtime-removal.md)
+
+## Speed and size
+
+- [What a connect costs](connect-cost.md)
+- [What a connect costs a host](host-cost.md)
+- [The cost of a dial and of a login](dial-path.md)
+- [What one core serves](node-capacity.md)
+- [The controller's floors](controller-floors.md)
+- [Throughput of one stream](stream-throughput.md)
+- [What a lightly loaded node costs](wake-ups.md)
+- [The size of the connect path](connect-path-size.md)
+- [The control side of the connect path](control-plane-size.md)
+- [The size of the transport](transport-size.md)
+
+## Tunnel, command line and console
+
+- [The tunnel: routes, names and the packet path](tunnel.md). **Superseded in part** by [tunnel-fail-closed](tunnel-fail-closed.md).
+- [The tunnel fails closed](tunnel-fail-closed.md)
+- [The command line, tunnels and packaging](cli-and-tunnels.md). **Superseded in part** by [hosts](hosts.md).
+- [What a manifest means](manifests.md)
+- [Local files that survive a full disk, `sudo` and a crash](local-files.md)
+- [Windows and Android without their machines](other-platforms.md)
+- [Running the package, the units and the alerts](packaging.md)
+- [The console](console.md)
+- [A console that answers "why can't this scanner connect?"](console-pages.md)
+- [Verdicts, loss predictions and complete lists](operator-verdicts.md)
+- [Presence, and an explanation that uses it](presence.md)
+- [The access log](access-log.md)
+
+## Simulation and testing
+
+- [Simulator: processes, faults and load](simulator-design.md)
+- [Fault injection over real sockets and a real disk](fault-injection.md)
+- [Recording and judging a run](history-and-checkers.md)
+- [What the simulator could not see](simulator-blind-spots.md)
+- [Simulating the loss of a data center](data-center-simulation.md)
+- [Simulating slow machines and lossy lines](gray-faults.md)
+- [Deterministic simulation of consensus](consensus-simulation.md)
+- [Deterministic simulation of the data plane](data-plane-simulation.md)
+- [Deterministic simulation of circuit ownership](ownership-simulation.md). **Superseded** by [data-plane-simulation](data-plane-simulation.md).
+- [Can the checkers fail?](safeguard-removal.md)
+- [Checking the promises from outside](promise-check.md)
+- [Faults on separate machines](real-machine-faults.md)
+- [Two test targets, and one queue for the slow tests](test-targets.md)
+- [A second review of changed tests](test-reviews.md)
+- [A review by reading, random input and fuzzing](code-review.md)
+- [What the code assumes about its libraries](library-assumptions.md)
+
+## Measurements and releases
+
+- [The new data plane at full scale](full-scale.md)
+- [The small scenarios after the redesign of failover and admission](small-scenarios.md)
+- [Measuring a shaped line and a flood](shaped-line-benchmark.md)
+- [Comparing with etcd and Consul](peer-benchmarks.md)
+- [Comparing with Nebula, Tailscale and wireguard-go](overlay-benchmarks.md)
+- [Measuring v0.3.0 against v0.2.0](v0.3-measurements.md)
+- [Measurements from before the fixes of v0.4.1](v0.4-measurements.md)
+- [What the fixes of v0.4.1 cost in speed](cost-of-v0.4.1.md)
+- [The release check of v0.3.0](release-check.md)
+- [Releases](releases.md)
