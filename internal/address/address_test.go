@@ -2,7 +2,6 @@ package address
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 )
@@ -113,9 +112,6 @@ func TestLookupChoosesOneWinner(t *testing.T) {
 		if actual != expected {
 			t.Errorf("Lookup(%s) = %q, expected %q", dialed, actual, expected)
 		}
-	}
-	if domains, expected := table.ListDomains(), []string{"db.site.example", "example", Zone, "site.example"}; !slices.Equal(domains, expected) {
-		t.Errorf("ListDomains = %v, expected %v", domains, expected)
 	}
 }
 

@@ -180,15 +180,3 @@ func (t *Table) ListSubnets() []netip.Prefix {
 	slices.SortFunc(subnets, netip.Prefix.Compare)
 	return subnets
 }
-
-// ListDomains returns Zone and the domain of every name and wildcard, sorted.
-func (t *Table) ListDomains() []string {
-	domains := []string{Zone}
-	for entry := range t.byPattern {
-		if domain := entry.name + strings.TrimPrefix(entry.suffix, "."); domain != "" {
-			domains = append(domains, domain)
-		}
-	}
-	slices.Sort(domains)
-	return slices.Compact(domains)
-}

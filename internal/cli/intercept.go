@@ -124,6 +124,10 @@ func (a *application) newTunnelCommand() *cobra.Command {
 		options.NamesFile, options.ServicesFile = a.identityFile+".names", a.identityFile+".services"
 		prepareServerProcess()
 		options.Logger = a.newQueuedLogger()
+		if !*hasExternalResolver && os.Getenv("NOTIFY_SOCKET") != "" {
+			options.Logger.Warn("systemd ends the resolver process with this unit, so no name will resolve while the unit is stopped: " +
+				"install this release's holdfast-tunnel.service and holdfast-resolver.service")
+		}
 		if opened, err = intercept.Open(options); err != nil {
 			return err
 		}

@@ -361,14 +361,19 @@ func TestKnownIssueQueryOverTLSGetsPublicAddress(t *testing.T) {
 	t.Error("the known issue no longer shows")
 }
 
-func TestKnownIssueUpstreamOfLocalForwarderIsIntercepted(t *testing.T) {
+func TestExemptUpstreamOfLocalForwarderIsReachedAndJudged(t *testing.T) {
 	if !enterNamespaces(t) {
 		return
 	}
 	s := startSite(t)
-	requireNoError(t, os.WriteFile(s.laptop.resolvConfPath, []byte("nameserver 127.0.0.2\n"), 0))
-	s.startTunnel("tunnel")
-	// A dnsmasq at 127.0.0.2 forwards to this address.
-	requireNoError(t, s.laptop.checkOutput("ip route get 10.20.0.53", "dev holdfast0"))
-	t.Skip("expected failure: a local forwarder's upstream server is intercepted if a service covers it and resolv.conf does not list it")
+	runShell(t, "ip address add 10.20.0.53/32 dev lo")
+	socket, err := net.ListenPacket("udp", "10.20.0.53:53")
+	requireNoError(t, err)
+	serveDNS(t, socket, "192.0.2.81")
+	s.startLocalForwarder(route{s.laptop, "", "10.20.0.53"})
+	tunnel := s.startTunnel("tunnel", "--exempt", "udp://10.20.0.53:53")
+	waitForAnswer(t, route{s.laptop, "", "10.20.0.53"}, "wms.corp.example.", "198.1")
+	requireNoError(t, s.laptop.checkOutput("getent ahostsv4 www.example", "192.0.2.81"))
+	tunnel.Stop()
+	requireNoError(t, s.laptop.checkOutput("getent ahostsv4 www.example", "192.0.2.81"))
 }

@@ -183,6 +183,11 @@ func TestEveryQueryIsJudgedOrRefused(t *testing.T) {
 	}
 	s := startGatewaySite(t)
 	routes := s.startUnlistedServers()[:4]
+	// A busy name server's ruleset has such rules, here for one of the servers.
+	s.laptop.require(`! command -v nft || nft 'table ip own {
+		chain sent { type filter hook output priority raw; ip daddr 10.99.9.9 th dport 53 notrack; }
+		chain received { type filter hook prerouting priority raw; ip daddr 10.99.9.9 th dport 53 notrack; ip saddr 10.99.9.9 th sport 53 notrack; }
+		}'`)
 	// An empty prefix means no answer.
 	waitForAnswers := func(stage, coveredPrefix, uncoveredPrefix string) {
 		t.Helper()

@@ -19,11 +19,7 @@ type divertedQueries struct {
 	servers map[string]netip.AddrPort
 }
 
-// RecordServer ignores the servers on loopback, which are forwarders themselves.
 func (d *divertedQueries) RecordServer(name string, server netip.AddrPort) {
-	if !server.IsValid() || server.Addr().IsLoopback() {
-		return
-	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.servers == nil || len(d.servers) == maxDivertedNames {

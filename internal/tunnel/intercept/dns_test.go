@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -201,5 +202,23 @@ func TestAliasOfExcludedNameRevealsNoCoveredAddress(t *testing.T) {
 		if len(reply.Answer) != 1 || reply.Answer[0].Header().Name != "alias.example." || dns.Field(reply.Answer[0], 1) != expected {
 			t.Errorf("answer = %v, expected only address=%s of alias.example", reply.Answer, expected)
 		}
+	}
+}
+
+func TestAliasOfOwnHostResolvesPastLocalForwarder(t *testing.T) {
+	upstream := startNameServer(t, serveZone)
+	var f atomic.Pointer[fixture]
+	// Like unbound, this forwarder asks for the target by itself, and its query is redirected to the tunnel.
+	f.Store(startFixture(t, startNameServer(t, func(writer dns.ResponseWriter, query *dns.Msg) {
+		redirected := dnsQuery{network: "tcp", server: nameServer{AddrPort: upstream}}.deriveQuery("db.site.example.", dns.TypeA)
+		encoded, _ := f.Load().parseQuery(&redirected)
+		target, reply := new(dns.Msg), new(dns.Msg).SetReply(query)
+		_ = target.Unpack(encoded)
+		reply.Answer = append([]dns.RR{mustSucceed(dns.NewRR("alias.example. CNAME db.site.example."))}, target.Answer...)
+		_ = writer.WriteMsg(reply)
+	})))
+	f.Load().exclusions.SetOwnHosts([]string{"alias.example"})
+	if reply := f.Load().exchange(new(dns.Msg).SetQuestion("alias.example.", dns.TypeA)); fmt.Sprint(listAddresses(reply.Answer)) != "[192.0.2.1]" {
+		t.Errorf("reply = %s, expected the target's real address", reply)
 	}
 }

@@ -36,9 +36,13 @@ func newNameFilterTable(interfaceName string) *nftables.Table {
 type refusalTable struct {
 	queryMatcher
 	multicastNames dnsCoverage
+	// forcesTracking needs a kernel with conntrack zones.
+	forcesTracking bool
 }
 
-func (t refusalTable) String() string { return fmt.Sprint(t.queryMatcher, t.multicastNames) }
+func (t refusalTable) String() string {
+	return fmt.Sprint(t.queryMatcher, t.multicastNames, t.forcesTracking)
+}
 
 func (t refusalTable) build(version string) ([]filledSet, []*ruleChain) {
 	setMark := func(mark uint32) statement {
@@ -59,7 +63,27 @@ func (t refusalTable) build(version string) ([]filledSet, []*ruleChain) {
 	postrouting.addRule(loadConntrack(expr.CtKeyMARK).hasBits(redirectedMark, redirectedMark), loadConntrack(expr.CtKeyDIRECTION).equals(originalDirection),
 		loadMeta(expr.MetaKeyOIF).compare(expr.CmpOpNeq, encodeNative(loopbackIndex)),
 		loadTransportBytes(destinationPortOffset, 2).equals(encodeBigEndian(dnsPort)...), applyVerdict(expr.VerdictDrop))
-	return nil, append(buildMulticastChains(t.multicastNames, version), output, prerouting, reroute, postrouting)
+	chains := append(buildMulticastChains(t.multicastNames, version), output, prerouting, reroute, postrouting)
+	if t.forcesTracking {
+		chains = append(chains, t.buildTrackingChains(version)...)
+	}
+	return nil, chains
+}
+
+// buildTrackingChains puts each query in the default conntrack zone before another ruleset can give it notrack,
+// with which it would pass every chain of type nat, or a zone in which findOriginalDestination does not look.
+func (t refusalTable) buildTrackingChains(version string) []*ruleChain {
+	const beforeRawPriority = -350
+	setDefaultZone := func(ipVersion, byte) statement {
+		return append(loadConstant([]byte{0, 0}), &expr.Ct{Key: expr.CtKeyZONE, Register: register, SourceRegister: true})
+	}
+	output, prerouting := t.newOutputChain("track_output_"+version, refusalStage), t.newPreroutingChain("track_prerouting_"+version, refusalStage)
+	t.addOutputRules(output, setDefaultZone)
+	t.addPreroutingRules(prerouting, setDefaultZone)
+	for _, chain := range []*ruleChain{output, prerouting} {
+		chain.Type, chain.Priority = nftables.ChainTypeFilter, nftables.ChainPriorityRef(beforeRawPriority)
+	}
+	return []*ruleChain{output, prerouting}
 }
 
 func newRefusalRule(family int) *netlink.Rule {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"reflect"
@@ -110,6 +111,8 @@ func startSupervised(command []string) error {
 	supervisor := exec.Command("/bin/sh", "-c", `eval "$SUPERVISOR_SCRIPT"`)
 	supervisor.Env = append(os.Environ(), "SUPERVISOR_SCRIPT="+script, "NOTIFY_SOCKET=")
 	supervisor.Dir, supervisor.SysProcAttr = "/", &syscall.SysProcAttr{Setsid: true}
+	// A descriptor that this process has inherited, such as the lock of flock(1), must end with it.
+	_ = unix.CloseRange(uint(unix.Stderr)+1, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC)
 	if err := supervisor.Start(); err != nil {
 		return fmt.Errorf("start the resolver process: %w", err)
 	}

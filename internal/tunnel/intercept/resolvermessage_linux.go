@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// messageTimeout bounds one request to the resolver process, and its reply.
+	// messageTimeout bounds the wait for the resolver process's first reply.
 	messageTimeout = 10 * time.Second
 	// maxMessageSize holds a million names.
 	maxMessageSize = 256 << 20
@@ -75,7 +75,8 @@ func (c resolverConn) authenticatePeer() (processID int, err error) {
 	return int(peer.Pid), nil
 }
 
-// Send leaves handle open, which may be noDevice.
+// Send leaves handle open, which may be noDevice. It has no timeout, because the resolver process takes the end of a
+// connection for the end of its tunnel.
 func (c resolverConn) Send(message resolverMessage, handle deviceHandle) error {
 	message.Version = resolverVersion
 	encoded, err := json.Marshal(message)
@@ -86,7 +87,6 @@ func (c resolverConn) Send(message resolverMessage, handle deviceHandle) error {
 	if handle != noDevice {
 		rights = unix.UnixRights(int(handle))
 	}
-	_ = c.SetWriteDeadline(time.Now().Add(messageTimeout))
 	if _, _, err = c.WriteMsgUnix(binary.BigEndian.AppendUint32(nil, uint32(len(encoded))), rights, nil); err == nil {
 		_, err = c.Write(encoded)
 	}

@@ -90,7 +90,11 @@ func (r *responder) parseQuery(query *dnsQuery) (reply []byte, mustForward bool)
 		return nil, true
 	}
 	if answer := r.answerLocally(query.client, query.Msg); answer != nil {
-		r.divertedQueries.RecordServer(query.getName(), query.server.AddrPort)
+		// The machine's own forwarder could only repeat the tunnel's answer.
+		isForwarder := query.server.Addr().IsLoopback() && r.nameServers.Load().isListed(query.server.AddrPort)
+		if query.server.IsValid() && !isForwarder {
+			r.divertedQueries.RecordServer(query.getName(), query.server.AddrPort)
+		}
 		return encodeReply(answer, query.getMaxReplySize()), false
 	}
 	if isFromOtherTunnel(query.Msg) {

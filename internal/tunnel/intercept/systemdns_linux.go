@@ -27,6 +27,8 @@ type systemDNS struct {
 	refusal   *managedTable
 	// upstreams is from the last ListNameServers.
 	upstreams upstreams
+	// lacksZones is set once the kernel has refused refusalTable.forcesTracking.
+	lacksZones bool
 	// flushedCoverage is what was covered at the last flush of systemd-resolved's cache.
 	flushedCoverage *dnsCoverage
 }
@@ -147,7 +149,7 @@ func (r *systemDNS) Reconcile(settings resolverSettings, linkIndex int) error {
 	redirectError := r.SetRedirects(settings, true)
 	var refusalError error
 	if redirectError == nil {
-		refusalError = r.reconcileRefusal(refusalTable{matcher, selectMulticastNames(settings.coverage)})
+		refusalError = r.reconcileRefusal(refusalTable{matcher, selectMulticastNames(settings.coverage), !r.lacksZones})
 	}
 	err := r.reconcileClients(redirectError)
 	if !reflect.DeepEqual(r.flushedCoverage, &settings.coverage) {
@@ -166,6 +168,11 @@ func (r *systemDNS) reconcileRefusal(expected refusalTable) error {
 		return err
 	}
 	isRebuilt, err := r.refusal.Reconcile(expected.String(), expected.build)
+	if err != nil && expected.forcesTracking {
+		expected.forcesTracking = false
+		isRebuilt, err = r.refusal.Reconcile(expected.String(), expected.build)
+		r.lacksZones = err == nil
+	}
 	if err != nil {
 		return fmt.Errorf("covered names get public answers once the tunnel and its resolver process have ended: nftables: %w", err)
 	}
