@@ -62,7 +62,7 @@ type Options struct {
 	Dial DialFunc
 	// PortFile, if set, keeps the local ports of UDP flows for their callers across a restart.
 	PortFile *PortFile
-	// Logger, if set, records where each forwarded connection goes, which no router or controller sees.
+	// Logger, if set, gets warnings, and records where each forwarded connection goes, which no router or controller sees.
 	Logger *slog.Logger
 }
 
@@ -74,6 +74,9 @@ type Backend struct {
 	forwarding *forwarding
 	admission  admission
 	flows      *flowTable
+	// servers holds what UDP flows have learned, and headerProbes what PROXY headers have.
+	servers      *serverHistory
+	headerProbes *headerProbes
 	// connectFailures starts a health check before the interval has elapsed.
 	connectFailures chan struct{}
 	// establishedCount counts the connections that the server has accepted and has not closed, except those whose download has stalled.
@@ -84,6 +87,7 @@ type Backend struct {
 func NewBackend(options Options) (*Backend, error) {
 	backend := &Backend{
 		options: options, connectFailures: make(chan struct{}, 1), flows: getProcessFlows(),
+		servers: newServerHistory(), headerProbes: newHeaderProbes(),
 		admission: admission{maxOpen: resources.GetDescriptorLimit(maxPorts), maxClosed: maxPorts},
 	}
 	if options.Forward {
@@ -112,33 +116,57 @@ func (b *Backend) Serve(ctx context.Context, client Conn) error {
 	if err != nil {
 		return reject(client, err)
 	}
-	server, err := b.connect(ctx, client, target)
-	if err != nil || target.Network == address.UDP {
-		// The table of flows bounds the established ones.
-		b.admission.release(client.PeerName(), target.Address, false)
+	if target.Network == address.UDP {
+		return b.serveFlow(ctx, client, target)
 	}
+	server, err := b.connect(ctx, client, target)
 	if err != nil {
+		b.admission.release(client.PeerName(), target.Address, false)
 		return reject(client, err)
 	}
 	holdsPort, err := b.relay(ctx, client, server, target)
-	if target.Network == address.TCP {
-		b.admission.release(client.PeerName(), target.Address, holdsPort)
-	} else {
-		b.flows.ports.release(server)
-	}
+	b.admission.release(client.PeerName(), target.Address, holdsPort)
 	return err
 }
 
-// relay serves a client that is connected to server. holdsPort says that server's port is left in TIME_WAIT.
+// serveFlow is Serve for an admitted flow of datagrams.
+func (b *Backend) serveFlow(ctx context.Context, client Conn, target address.Target) error {
+	flow, err := b.openFlow(ctx, client, target)
+	// The table of flows bounds the established ones.
+	b.admission.release(client.PeerName(), target.Address, false)
+	if err != nil {
+		return reject(client, err)
+	}
+	defer flow.releaseSocket()
+	defer context.AfterFunc(ctx, flow.close)()
+	defer b.trackForwarding(client, target, flow.getSocket(), flow.close)()
+	if err := client.Confirm(); err != nil {
+		Abort(client)
+		return err
+	}
+	return flow.run()
+}
+
+// trackForwarding logs a forwarded connection, and calls abort if the service stops covering target before untrack.
+func (b *Backend) trackForwarding(client Conn, target address.Target, server net.Conn, abort func()) (untrack func()) {
+	if b.forwarding == nil {
+		return func() {}
+	}
+	if logger := b.options.Logger; logger != nil {
+		logger.Info("forwarding", "service", b.options.Service, "client", client.PeerName(), "network", target.Network,
+			"destination", target.Address, "server", server.RemoteAddr().String())
+	}
+	return b.forwarding.track(target, abort)
+}
+
+// relay serves a TCP client that is connected to server. holdsPort says that server's port is left in TIME_WAIT.
 func (b *Backend) relay(ctx context.Context, client Conn, server net.Conn, target address.Target) (holdsPort bool, err error) {
 	b.establishedCount.Add(1)
 	stopCounting := sync.OnceFunc(func() { b.establishedCount.Add(-1) })
 	defer stopCounting()
 	abort := func() {
 		Abort(server)
-		if target.Network == address.TCP {
-			Abort(client)
-		}
+		Abort(client)
 	}
 	clientEnd, serverEnd := &endpoint{conn: client}, &endpoint{conn: server, stopCounting: stopCounting}
 	var isUndelivered atomic.Bool
@@ -147,21 +175,12 @@ func (b *Backend) relay(ctx context.Context, client Conn, server net.Conn, targe
 		serverEnd.closeIfComplete()
 		abort()
 	})()
-	if b.forwarding != nil {
-		defer b.forwarding.track(target, abort)()
-		if logger := b.options.Logger; logger != nil {
-			logger.Info("forwarding", "service", b.options.Service, "client", client.PeerName(), "network", target.Network,
-				"destination", target.Address, "server", server.RemoteAddr().String())
-		}
-	}
+	defer b.trackForwarding(client, target, server, abort)()
 
-	var header []byte
 	if b.options.ProxyProtocol {
-		header, err = formatProxyHeader(b.options.Service, client, server)
-	}
-	if err == nil && len(header) > 0 && target.Network == address.TCP {
-		_, err = server.Write(header)
-		serverEnd.writtenSize.Store(uint64(len(header)))
+		var size int
+		size, err = b.writeProxyHeader(ctx, client, server)
+		serverEnd.writtenSize.Store(uint64(size))
 	}
 	if err != nil {
 		Abort(server)
@@ -171,10 +190,6 @@ func (b *Backend) relay(ctx context.Context, client Conn, server net.Conn, targe
 		Abort(server)
 		Abort(client)
 		return false, err
-	}
-	if target.Network == address.UDP {
-		b.flows.add(client.PeerName(), server)
-		return false, b.flows.pipe(client, server, header)
 	}
 	clientEndedFirst, err := runPipe(clientEnd, serverEnd)
 	if isUndelivered.Load() {
@@ -219,7 +234,7 @@ func (b *Backend) hasEstablished() bool { return b.establishedCount.Load() > 0 }
 func (b *Backend) connect(ctx context.Context, client Conn, target address.Target) (net.Conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	isTracked := b.forwarding != nil && target.Network == address.TCP
+	isTracked := b.forwarding != nil
 	var handoff <-chan time.Time
 	var delay time.Duration
 	if isTracked && b.forwarding.reachability.expectsTimeout(target.Address) {
@@ -239,10 +254,7 @@ func (b *Backend) connect(ctx context.Context, client Conn, target address.Targe
 		}
 	})
 	startedAt := time.Now()
-	server, err := b.dialFor(ctx, client.PeerName(), target)
-	for errors.Is(err, syscall.EMFILE) && b.flows.evict() {
-		server, err = b.dialFor(ctx, client.PeerName(), target)
-	}
+	server, err := b.openEvicting(func() (net.Conn, error) { return b.dial(ctx, target, connectTimeout) })
 	stopWatching()
 	if isTracked {
 		b.forwarding.reachability.recordConnect(target.Address, time.Since(startedAt), err)
@@ -252,7 +264,7 @@ func (b *Backend) connect(ctx context.Context, client Conn, target address.Targe
 		case b.connectFailures <- struct{}{}:
 		default:
 		}
-		return nil, apierror.New(apierror.Rejected, "the host cannot reach its target: %v", err)
+		return nil, newUnreachableError(err)
 	}
 	if handoffError != nil {
 		Abort(server)
@@ -262,12 +274,17 @@ func (b *Backend) connect(ctx context.Context, client Conn, target address.Targe
 	return server, nil
 }
 
-func (b *Backend) dialFor(ctx context.Context, caller string, target address.Target) (net.Conn, error) {
-	open := func() (net.Conn, error) { return b.dial(ctx, target, connectTimeout) }
-	if target.Network == address.UDP {
-		return b.flows.ports.dial(caller, b.options.PortFile, open)
+func newUnreachableError(cause error) *apierror.Error {
+	return apierror.New(apierror.Rejected, "the host cannot reach its target: %v", cause)
+}
+
+// openEvicting ends UDP flows while open lacks a file descriptor.
+func (b *Backend) openEvicting(open func() (net.Conn, error)) (net.Conn, error) {
+	socket, err := open()
+	for errors.Is(err, syscall.EMFILE) && b.flows.evict() {
+		socket, err = open()
 	}
-	return open()
+	return socket, err
 }
 
 func (b *Backend) dial(ctx context.Context, target address.Target, timeout time.Duration) (net.Conn, error) {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"slices"
 	"sync"
 
 	"github.com/wirrin-logistics/holdfast/internal/container/fairtable"
@@ -23,6 +22,7 @@ func ReadDatagrams(conn net.Conn, handle func(payload []byte)) error {
 		case err == nil:
 			handle(payload)
 		case isSocket && isTransientICMPError(err):
+			clearErrorQueue(conn)
 		case errors.Is(err, io.EOF), errors.Is(err, net.ErrClosed):
 			return nil
 		default:
@@ -31,81 +31,72 @@ func ReadDatagrams(conn net.Conn, handle func(payload []byte)) error {
 	}
 }
 
-// flowTable holds the server sockets of UDP flows, by caller. A flow has no end, so a new one
+// flowTable holds UDP flows, by caller. A flow has no end, so a new one
 // replaces the idlest of the caller with the most. It is safe for concurrent use.
 type flowTable struct {
-	ports *portLeases
+	// reservedPorts serves the flows whose leases cannot be recorded.
+	ports, reservedPorts *portLeases
 	// mutex is a leaf.
-	mutex   sync.Mutex
-	sockets *fairtable.Table[string, net.Conn, net.Conn]
+	mutex sync.Mutex
+	flows *fairtable.Table[string, *datagramFlow, *datagramFlow]
 }
 
 func newFlowTable(limit int) *flowTable {
-	return &flowTable{ports: newPortLeases(maxPorts), sockets: fairtable.New[string, net.Conn, net.Conn](limit)}
+	table := &flowTable{
+		ports: newPortLeases(maxPorts - maxReservedPorts), reservedPorts: newPortLeases(maxReservedPorts),
+		flows: fairtable.New[string, *datagramFlow, *datagramFlow](limit),
+	}
+	table.reservedPorts.isReserved = true
+	return table
 }
 
 // getProcessFlows is shared by all backends, as are the file descriptors, of which it takes at most half.
 var getProcessFlows = sync.OnceValue(func() *flowTable { return newFlowTable(resources.GetDescriptorLimit(2*maxPorts) / 2) })
 
-func (t *flowTable) add(caller string, server net.Conn) {
+// leasePort returns a socket from open on a port that caller may use. releasePort must follow its Close.
+func (t *flowTable) leasePort(caller string, file *PortFile, open func() (net.Conn, error)) (net.Conn, error) {
+	socket, err := t.ports.dial(caller, file, open)
+	if errors.Is(err, errUnrecorded) {
+		return t.reservedPorts.dial(caller, nil, open)
+	}
+	return socket, err
+}
+
+func (t *flowTable) releasePort(socket net.Conn) {
+	t.ports.release(socket)
+	t.reservedPorts.release(socket)
+}
+
+func (t *flowTable) add(flow *datagramFlow) {
 	t.mutex.Lock()
-	evicted, didEvict := t.sockets.Add(caller, server, server)
+	evicted, didEvict := t.flows.Add(flow.caller, flow, flow)
 	t.mutex.Unlock()
 	if didEvict {
-		evicted.Close()
+		evicted.close()
 	}
 }
 
 // evict frees one descriptor, and reports false if the table is empty.
 func (t *flowTable) evict() bool {
 	t.mutex.Lock()
-	evicted, didEvict := t.sockets.Evict()
+	evicted, didEvict := t.flows.Evict()
 	t.mutex.Unlock()
 	if didEvict {
-		evicted.Close()
+		evicted.close()
 	}
 	return didEvict
 }
 
-func (t *flowTable) touch(server net.Conn) {
-	t.ports.touch(server)
+// touch records a datagram on the socket of flow, and reports false if the flow must leave that port.
+func (t *flowTable) touch(flow *datagramFlow, socket net.Conn) (canKeepPort bool) {
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.sockets.Touch(server)
+	t.flows.Touch(flow)
+	t.mutex.Unlock()
+	return t.ports.touch(socket) && t.reservedPorts.touch(socket)
 }
 
-func (t *flowTable) remove(server net.Conn) {
+func (t *flowTable) remove(flow *datagramFlow) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.sockets.Remove(server)
-}
-
-// pipe copies datagrams both ways until either connection ends, then closes both. It puts header before each
-// datagram to server. A failed write is a lost datagram. Only a closed port aborts client, which tells it so.
-func (t *flowTable) pipe(client Conn, server net.Conn, header []byte) error {
-	defer t.remove(server)
-	replyResult := make(chan error, 1)
-	go func() {
-		defer client.Close()
-		err := ReadDatagrams(server, func(payload []byte) {
-			t.touch(server)
-			_, _ = client.Write(payload)
-		})
-		if isPortUnreachable(err) {
-			Abort(client)
-		}
-		replyResult <- err
-	}()
-	err := ReadDatagrams(client, func(payload []byte) {
-		t.touch(server)
-		if len(header) > 0 {
-			payload = slices.Concat(header, payload)
-		}
-		// A pending ICMP error fails one write without sending its datagram.
-		if _, err := server.Write(payload); isPortUnreachable(err) || isTransientICMPError(err) {
-			_, _ = server.Write(payload)
-		}
-	})
-	server.Close()
-	return errors.Join(err, <-replyResult)
+	t.flows.Remove(flow)
 }

@@ -2,7 +2,6 @@ package relay
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -63,24 +62,39 @@ func (f *forwarding) selectTarget(client Conn) (address.Target, error) {
 	return address.Target{Network: client.Network(), Address: destination.String()}, nil
 }
 
-// dial connects to a result of selectTarget, and to no machine that the ranges do not cover.
-func (f *forwarding) dial(ctx context.Context, network, hostPort string) (net.Conn, error) {
+// qualifyDestination returns the form in which to resolve a result of selectTarget, and a check of each resolved address.
+func (f *forwarding) qualifyDestination(hostPort string) (qualified string, checkServer func(netip.Addr) error, err error) {
 	destination, err := address.ParseDestination(hostPort)
 	if err != nil {
-		return nil, err
+		return "", nil, err
 	}
 	host := destination.Host
 	// A final dot keeps the resolver from adding its search domains. A single label has no other meaning.
 	if strings.Contains(host.Name, ".") {
 		destination.Host.Name += "."
 	}
-	checkSocket := func(family, resolved string, socket syscall.RawConn) error {
-		if server, _ := netip.ParseAddrPort(resolved); !f.loadRanges().CoversResolved(host, server.Addr()) {
+	return destination.String(), func(server netip.Addr) error {
+		if !f.loadRanges().CoversResolved(host, server) {
 			return fmt.Errorf("host=%s has a local or multicast address, which the service does not list", host)
 		}
-		return errors.Join(prepareServerSocket(family, resolved, socket), socket.Control(disableBroadcast))
+		return nil
+	}, nil
+}
+
+// dial connects to a result of selectTarget, and to no machine that the ranges do not cover.
+func (f *forwarding) dial(ctx context.Context, network, hostPort string) (net.Conn, error) {
+	qualified, checkServer, err := f.qualifyDestination(hostPort)
+	if err != nil {
+		return nil, err
 	}
-	return newSocketDialFunc(&net.Dialer{KeepAliveConfig: KeepAlive, Control: checkSocket})(ctx, network, destination.String())
+	checkSocket := func(family, resolved string, socket syscall.RawConn) error {
+		server, _ := netip.ParseAddrPort(resolved)
+		if err := checkServer(server.Addr()); err != nil {
+			return err
+		}
+		return prepareServerSocket(family, resolved, socket)
+	}
+	return newSocketDialFunc(&net.Dialer{KeepAliveConfig: KeepAlive, Control: checkSocket})(ctx, network, qualified)
 }
 
 // track calls abort if the ranges stop covering target before untrack is called.

@@ -184,6 +184,11 @@ func TestHealthURLSendsCredentialsAndProxyHeaderOfTargetPort(t *testing.T) {
 
 // resolveToLoopback makes every name resolve to 127.0.0.1 until the test ends.
 func resolveToLoopback(t *testing.T) {
+	resolveNames(t, func() []string { return []string{"127.0.0.1"} })
+}
+
+// resolveNames makes every name resolve to the IPv4 addresses of listAddresses until the test ends.
+func resolveNames(t *testing.T, listAddresses func() []string) {
 	original := net.DefaultResolver
 	t.Cleanup(func() { net.DefaultResolver = original })
 	net.DefaultResolver = &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
@@ -192,7 +197,11 @@ func resolveToLoopback(t *testing.T) {
 			server := &dns.Conn{Conn: far}
 			if query, err := server.ReadMsg(); err == nil {
 				reply := new(dns.Msg).SetReply(query)
-				reply.Answer = []dns.RR{mustSucceed(dns.NewRR(query.Question[0].Name + " A 127.0.0.1"))}
+				for _, ip := range listAddresses() {
+					if query.Question[0].Qtype == dns.TypeA {
+						reply.Answer = append(reply.Answer, mustSucceed(dns.NewRR(query.Question[0].Name+" A "+ip)))
+					}
+				}
 				_ = server.WriteMsg(reply)
 			}
 		}()

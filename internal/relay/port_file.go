@@ -10,17 +10,21 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/system/atomicfile"
 )
 
 const (
 	// portFileHeader takes the record of port 0 in the first group.
 	portFileHeader = "holdfast ports 1"
+	// bootRecordOffset is that of the record of port 0 in the second group. It holds a hash of the boot ID.
+	bootRecordOffset = portGroupSize
 	// serverGroupCount is the number of records for each port. A hash of the server's address selects one.
 	serverGroupCount = 16
 	portRecordSize   = 16
@@ -36,7 +40,18 @@ const (
 	requiredPortFileTimeout = 10 * time.Second
 )
 
-var errPortsUnknown = fmt.Errorf("its file of UDP ports is unusable, and for %s after its start any port may still receive another identity's replies", replyTimeout)
+var (
+	errPortsUnknown = fmt.Errorf("its file of UDP ports is unusable, and for %s after its start any port may still receive another identity's replies", replyTimeout)
+	errRecentBoot   = fmt.Errorf("for %s after its machine's boot, any UDP port may still receive another identity's replies", replyTimeout)
+	// errUnrecorded means that the flow must use a reserved port.
+	errUnrecorded = errors.New("the file of UDP ports is unusable")
+)
+
+// bootClock counts from the machine's boot.
+type bootClock interface {
+	Now() clock.Instant
+	BootID() string
+}
 
 // portRecord says who may still get replies at one local port from one group of servers.
 type portRecord struct {
@@ -54,12 +69,15 @@ func (r *portRecord) isLive(now time.Time) bool {
 	return remaining > 0 && remaining <= 2*portRecordLifetime
 }
 
+// A port is either reserved, or has a record that outlasts each reply to it. Records are not synced, so they count only within one boot.
+
 // PortFile shows the UDP port leases of a process to the next one, and to others that run beside it. Only the process that has
 // bound a port writes its records, so they need no lock. A nil PortFile records nothing. It is safe for concurrent use.
 type PortFile struct {
 	path, identityFile string
 	logger             *slog.Logger
 	writerID           uint32
+	clock              bootClock
 	// requiredUntil is when the leases of all earlier processes have ended. Before then only the file shows which ports are free.
 	requiredUntil time.Time
 	// calls holds one element for each access in progress.
@@ -74,21 +92,21 @@ type PortFile struct {
 // NewPortFile returns a PortFile that creates path at the first flow, with the owner of identityFile if that exists.
 func NewPortFile(path, identityFile string, logger *slog.Logger) *PortFile {
 	return &PortFile{
-		path: path, identityFile: identityFile, logger: logger, writerID: rand.Uint32(), requiredUntil: time.Now().Add(replyTimeout),
-		calls: make(chan struct{}, maxPortFileCalls), warnings: rate.Sometimes{Interval: time.Hour},
+		path: path, identityFile: identityFile, logger: logger, writerID: rand.Uint32(), clock: clock.System{},
+		requiredUntil: time.Now().Add(replyTimeout), calls: make(chan struct{}, maxPortFileCalls), warnings: rate.Sometimes{Interval: time.Hour},
 	}
 }
 
 // claimPort records or extends a lease of caller, unless another process has leased the port to another caller.
-// If the file fails, it returns an error before requiredUntil, and true afterwards.
+// If the file fails, it returns errUnrecorded from requiredUntil on, when no earlier process has a reserved port either.
 func (f *PortFile) claimPort(caller string, port uint16, server netip.AddrPort) (isClaimed bool, err error) {
 	if f == nil {
 		return true, nil
 	}
 	remaining := time.Until(f.requiredUntil)
 	isClaimed, err = f.updateRecordWithin(max(portFileTimeout, min(remaining, requiredPortFileTimeout)), caller, port, server)
-	if err == nil {
-		return isClaimed, nil
+	if err == nil || errors.Is(err, errRecentBoot) {
+		return isClaimed, err
 	}
 	f.warnings.Do(func() {
 		f.logger.Warn("cannot record UDP ports, so no UDP flow is accepted just after a start", "path", f.path, "refusal_duration", replyTimeout, "error", err)
@@ -96,7 +114,7 @@ func (f *PortFile) claimPort(caller string, port uint16, server netip.AddrPort) 
 	if time.Now().Before(f.requiredUntil) {
 		return false, errPortsUnknown
 	}
-	return true, nil
+	return false, errUnrecorded
 }
 
 func (f *PortFile) updateRecordWithin(duration time.Duration, caller string, port uint16, server netip.AddrPort) (isClaimed bool, err error) {
@@ -180,16 +198,41 @@ func (f *PortFile) openFile() (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	var header [portRecordSize]byte
-	// A power loss can leave zeros.
-	if _, err = file.ReadAt(header[:], 0); errors.Is(err, io.EOF) || err == nil && header == [portRecordSize]byte{} {
-		_, err = file.WriteAt([]byte(portFileHeader), 0)
-	} else if err == nil && string(header[:]) != portFileHeader {
-		err = fmt.Errorf("the file starts with %q, expected %q", header, portFileHeader)
-	}
-	if err != nil {
+	if err := f.adoptFile(file); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	f.file = file
 	return file, nil
+}
+
+// adoptFile marks file as one of this boot. It returns errRecentBoot while a power loss may have dropped live records.
+func (f *PortFile) adoptFile(file *os.File) error {
+	var header, recordedBoot [portRecordSize]byte
+	_, err := file.ReadAt(header[:], 0)
+	isNew := errors.Is(err, io.EOF)
+	// A power loss can leave zeros.
+	switch isBlank := header == [portRecordSize]byte{}; {
+	case err != nil && !isNew:
+		return err
+	case !isNew && !isBlank && string(header[:]) != portFileHeader:
+		return fmt.Errorf("the file starts with %q, expected %q", header, portFileHeader)
+	}
+	if _, err := file.ReadAt(recordedBoot[:], bootRecordOffset); err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	digest := sha256.Sum256([]byte(f.clock.BootID()))
+	boot := [portRecordSize]byte(digest[:])
+	if !isNew && recordedBoot != boot && time.Duration(f.clock.Now()) < replyTimeout {
+		return errRecentBoot
+	}
+	_, bootError := file.WriteAt(boot[:], bootRecordOffset)
+	_, headerError := file.WriteAt([]byte(portFileHeader), 0)
+	if err := errors.Join(bootError, headerError); err != nil || !isNew {
+		return err
+	}
+	// The next boot must find the file. Not every system can sync a directory.
+	if directory, err := os.Open(filepath.Dir(f.path)); err == nil {
+		_, _ = directory.Sync(), directory.Close()
+	}
+	return file.Sync()
 }

@@ -7,9 +7,12 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
 )
 
 func TestPortOfEarlierProcessGoesToNoOtherCaller(t *testing.T) {
@@ -79,9 +82,9 @@ func TestUnusablePortFileRefusesPortsOnlyUntilEarlierLeasesEnd(t *testing.T) {
 			stalled.calls <- struct{}{}
 		}
 		files := map[string]*PortFile{"newer": NewPortFile(path, "", logger), "unwritable": NewPortFile(filepath.Join(path, "child"), "", logger), "stalled": stalled}
-		for _, expected := range []error{errPortsUnknown, nil} {
+		for _, expected := range []error{errPortsUnknown, errUnrecorded} {
 			for name, file := range files {
-				if isClaimed, err := file.claimPort("a", 1, server); !errors.Is(err, expected) || isClaimed != (expected == nil) {
+				if isClaimed, err := file.claimPort("a", 1, server); !errors.Is(err, expected) || isClaimed {
 					t.Errorf("%s file: claimPort = %t, %v, expected error=%v", name, isClaimed, err, expected)
 				}
 			}
@@ -105,26 +108,114 @@ func TestUnwritablePortFileGivesNoPortAfterRestart(t *testing.T) {
 	defer server.Close()
 	// Not even root can open a directory for writing.
 	backend := startUDPBackend(server, NewPortFile(t.TempDir(), "", slog.New(slog.DiscardHandler)))
-	if _, err := backend.dialFor(t.Context(), "second", backend.target); !errors.Is(err, errPortsUnknown) || len(backend.flows.ports.bySocket) > 0 {
+	open := func() (net.Conn, error) { return net.Dial("udp", server.LocalAddr().String()) }
+	if _, err := backend.flows.leasePort("second", backend.options.PortFile, open); !errors.Is(err, errPortsUnknown) || len(backend.flows.ports.bySocket) > 0 {
 		t.Errorf("error=%v lease_count=%d, expected no port that an earlier process may have leased", err, len(backend.flows.ports.bySocket))
 	}
 }
 
-func TestKnownIssuePortFileThatMissedLeasesLetsOtherCallerReusePort(t *testing.T) {
+// requireNoLateReply opens flows of another caller at backend, and has server reply late to each of earlierPorts.
+func requireNoLateReply(t *testing.T, backend *Backend, server net.PacketConn, earlierPorts map[int]bool) {
+	t.Helper()
+	var flows []net.Conn
+	for range len(earlierPorts) {
+		flows = append(flows, mustSucceed(dialBackend(t, backend, &fakeConn{network: "udp", caller: "second"})))
+	}
+	for port := range earlierPorts {
+		mustSucceed(server.WriteTo([]byte("late"), &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: port}))
+	}
+	buffer := make([]byte, 16)
+	for _, flow := range flows {
+		mustSucceed(flow.Write([]byte("request")))
+		_, source, err := server.ReadFrom(buffer)
+		if err != nil {
+			t.Fatal(err)
+		}
+		mustSucceed(server.WriteTo([]byte("own"), source))
+		if reply := string(buffer[:mustSucceed(flow.Read(buffer))]); reply != "own" {
+			t.Fatalf("reply=%q at source=%s, expected only the caller's own", reply, source)
+		}
+	}
+}
+
+func TestLateReplyToUnrecordedPortReachesNoOtherCaller(t *testing.T) {
 	server := mustSucceed(net.ListenPacket("udp", "127.0.0.1:0"))
 	defer server.Close()
 	path, logger := t.TempDir(), slog.New(slog.DiscardHandler)
 	unwritable := NewPortFile(path, "", logger)
 	unwritable.requiredUntil = time.Now()
-	// Two random sets of 1,000 among 28,232 ports are disjoint with a probability below 1e-15.
-	firstPorts := collectSourcePorts(t, startUDPBackend(server, unwritable), server, "first", 1000)
+	// Two random sets of 700 among 28,232 ports have about 17 in common.
+	firstPorts := collectSourcePorts(t, startUDPBackend(server, unwritable), server, "first", 700)
 	if err := os.Remove(path); err != nil {
 		t.Fatal(err)
 	}
-	for port := range collectSourcePorts(t, startUDPBackend(server, NewPortFile(path, "", logger)), server, "second", 1000) {
-		if firstPorts[port] {
-			t.Skipf("expected failure: both callers sent from port=%d, so a late reply to the first would reach the second", port)
+	requireNoLateReply(t, startUDPBackend(server, NewPortFile(path, "", logger)), server, firstPorts)
+}
+
+func TestOpenFlowLeavesPortWhoseRecordCannotBeRenewed(t *testing.T) {
+	server := mustSucceed(net.ListenPacket("udp", "127.0.0.1:0"))
+	defer server.Close()
+	_ = server.SetDeadline(time.Now().Add(20 * time.Second))
+	file := NewPortFile(filepath.Join(t.TempDir(), "ports"), "", slog.New(slog.DiscardHandler))
+	file.requiredUntil = time.Now()
+	backend := startUDPBackend(server, file)
+	flow := mustSucceed(dialBackend(t, backend, &fakeConn{network: "udp", caller: "first"}))
+	for _, hasDiskFailed := range []bool{false, true} {
+		backend.flows.ports.mutex.Lock()
+		for _, lease := range backend.flows.ports.bySocket {
+			lease.recordedAt = lease.recordedAt.Add(-portRefreshInterval)
+		}
+		backend.flows.ports.mutex.Unlock()
+		if hasDiskFailed {
+			file.file.Close()
+		}
+		mustSucceed(flow.Write([]byte("request")))
+		_, source, err := server.ReadFrom(make([]byte, 16))
+		if err != nil || isReservedPort(source.(*net.UDPAddr).AddrPort().Port()) != hasDiskFailed {
+			t.Fatalf("source=%v error=%v, expected is_reserved=%t", source, err, hasDiskFailed)
 		}
 	}
-	t.Error("the known issue no longer shows")
+}
+
+// fakeBoot is a machine that has run for uptime.
+type fakeBoot struct {
+	id     string
+	uptime time.Duration
+}
+
+func (b *fakeBoot) Now() clock.Instant { return clock.Instant(b.uptime) }
+func (b *fakeBoot) BootID() string     { return b.id }
+
+func TestPowerLossGivesNoPortUntilRepliesHaveEnded(t *testing.T) {
+	server := mustSucceed(net.ListenPacket("udp", "127.0.0.1:0"))
+	defer server.Close()
+	path := filepath.Join(t.TempDir(), "ports")
+	startProcess := func(boot *fakeBoot) *Backend {
+		file := NewPortFile(path, "", slog.Default())
+		file.clock = boot
+		return startUDPBackend(server, file)
+	}
+	// Neither the first start nor a restart within its boot waits.
+	first := &fakeBoot{id: "first", uptime: time.Second}
+	for range 2 {
+		collectSourcePorts(t, startProcess(first), server, "first", 10)
+	}
+	// Only what was synced at the file's creation survives.
+	synced := make([]byte, bootRecordOffset+portRecordSize)
+	content := mustSucceed(os.ReadFile(path))
+	copy(synced, content[:portRecordSize])
+	copy(synced[bootRecordOffset:], content[bootRecordOffset:])
+	if err := os.WriteFile(path, synced, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	second := &fakeBoot{id: "second", uptime: replyTimeout - time.Second}
+	var backend *Backend
+	for range 2 {
+		backend = startProcess(second)
+		if _, err := dialBackend(t, backend, &fakeConn{network: "udp", caller: "second"}); err == nil || !strings.Contains(err.Error(), "boot") {
+			t.Fatalf("dial error=%v at uptime=%s, expected a refusal that names the boot", err, second.uptime)
+		}
+	}
+	second.uptime = replyTimeout
+	collectSourcePorts(t, backend, server, "second", 10)
 }

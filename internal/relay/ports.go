@@ -15,7 +15,12 @@ const (
 	replyTimeout = 2 * time.Minute
 	// maxPortAttempts bounds the sockets that one flow opens to find a port that no other caller has leased.
 	maxPortAttempts = 256
+	// Every reservedPortInterval-th port is reserved for the leases that no PortFile has recorded.
+	reservedPortInterval = 8
+	maxReservedPorts     = maxPorts / reservedPortInterval
 )
+
+func isReservedPort(port uint16) bool { return port%reservedPortInterval == 0 }
 
 var errNoFreePort = errors.New("every local UDP port may still receive another identity's replies")
 
@@ -24,6 +29,8 @@ var errNoFreePort = errors.New("every local UDP port may still receive another i
 type portLeases struct {
 	// limit is the number of local ports for one server. A caller may lease twice as many as remain free.
 	limit int
+	// isReserved selects the reserved ports in place of all others.
+	isReserved bool
 
 	// mutex guards the fields below and those of each lease, and is a leaf.
 	mutex    sync.Mutex
@@ -103,7 +110,7 @@ func (p *portLeases) acquire(caller string, socket *net.UDPConn, file *PortFile,
 			return nil
 		}
 		p.remove(reused)
-	case leases.byLocal[local] != nil, local.Port() == server.Port():
+	case leases.byLocal[local] != nil, isReservedPort(local.Port()) != p.isReserved, local.Port() == server.Port():
 		// On the port of a stopped local server, socket would receive its own datagrams and block the server's bind.
 		socket.Close()
 		return nil
@@ -178,18 +185,28 @@ func (p *portLeases) remove(lease *portLease) {
 	}
 }
 
-// touch records a datagram of socket.
-func (p *portLeases) touch(socket net.Conn) {
+// touch records a datagram of socket. It reports false if the lease's file no longer covers that datagram.
+func (p *portLeases) touch(socket net.Conn) (isRecorded bool) {
+	now := time.Now()
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if lease := p.bySocket[socket]; lease != nil {
-		lease.usedAt = time.Now()
-		p.byServer[lease.server].byCaller[lease.caller].MoveToBack(lease.element)
-		if lease.file != nil && lease.usedAt.Sub(lease.recordedAt) >= portRefreshInterval {
-			lease.recordedAt = lease.usedAt
-			go func() { _, _ = lease.claimPort() }()
-		}
+	lease := p.bySocket[socket]
+	if lease == nil {
+		p.mutex.Unlock()
+		return true
 	}
+	lease.usedAt = now
+	p.byServer[lease.server].byCaller[lease.caller].MoveToBack(lease.element)
+	isDue := lease.file != nil && now.Sub(lease.recordedAt) >= portRefreshInterval
+	p.mutex.Unlock()
+	if !isDue {
+		return true
+	}
+	if isRecorded, _ = lease.claimPort(); isRecorded {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		lease.recordedAt = now
+	}
+	return isRecorded
 }
 
 // release starts the expiry of the lease of a closed socket, if it has one.

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"net"
 	"net/netip"
+	"strconv"
 	"strings"
 
 	proxyproto "github.com/pires/go-proxyproto"
@@ -19,6 +20,8 @@ const (
 	TLVAttributes proxyproto.PP2Type = 0xe1
 	// TLVService holds the service's name.
 	TLVService proxyproto.PP2Type = 0xe2
+	// TLVOmittedCount holds, in decimal, how many attributes TLVAttributes leaves out. It is absent if that is complete.
+	TLVOmittedCount proxyproto.PP2Type = 0xe3
 )
 
 // callerPrefix is the unique local prefix fd68:6f6c:6466::/48.
@@ -35,7 +38,8 @@ func DeriveCallerAddress(name string) netip.Addr {
 }
 
 // formatProxyHeader returns the PROXY protocol v2 header for a client that is connected to server.
-func formatProxyHeader(service string, client Conn, server net.Conn) ([]byte, error) {
+// It leaves out the last omittedCount of attributes.
+func formatProxyHeader(service string, client Conn, server net.Conn, attributes []string, omittedCount int) ([]byte, error) {
 	// A test network's addresses may not parse. They then become [::]:0.
 	local, _ := netip.ParseAddrPort(server.LocalAddr().String())
 	remote, _ := netip.ParseAddrPort(server.RemoteAddr().String())
@@ -52,10 +56,13 @@ func formatProxyHeader(service string, client Conn, server net.Conn) ([]byte, er
 		header.DestinationAddr = net.UDPAddrFromAddrPort(destination)
 	}
 	fields := []proxyproto.TLV{{Type: TLVIdentity, Value: []byte(client.PeerName())}}
-	if attributes := client.PeerAttributes(); len(attributes) > 0 {
+	if attributes = attributes[:len(attributes)-omittedCount]; len(attributes) > 0 {
 		fields = append(fields, proxyproto.TLV{Type: TLVAttributes, Value: []byte(strings.Join(attributes, ","))})
 	}
 	fields = append(fields, proxyproto.TLV{Type: TLVService, Value: []byte(service)})
+	if omittedCount > 0 {
+		fields = append(fields, proxyproto.TLV{Type: TLVOmittedCount, Value: []byte(strconv.Itoa(omittedCount))})
+	}
 	if err := header.SetTLVs(fields); err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"syscall"
 )
 
@@ -67,9 +68,15 @@ func hasHiddenError(net.Conn) bool { return false }
 // isPortUnreachable reports whether the peer's machine has answered that nothing listens.
 func isPortUnreachable(err error) bool { return errors.Is(err, syscall.ECONNREFUSED) }
 
+// isHostUnreachable reports whether a router or a firewall has answered that a datagram cannot pass.
+func isHostUnreachable(err error) bool {
+	code, _ := errors.AsType[syscall.Errno](err)
+	return slices.Contains([]syscall.Errno{syscall.EHOSTUNREACH, syscall.ENETUNREACH, syscall.EHOSTDOWN, syscall.ENOPROTOOPT, syscall.EACCES}, code)
+}
+
 // isTransientICMPError reports whether a UDP socket's error describes only one earlier datagram.
 func isTransientICMPError(err error) bool {
-	return errors.Is(err, syscall.EHOSTUNREACH) || errors.Is(err, syscall.ENETUNREACH) || errors.Is(err, syscall.EMSGSIZE)
+	return errors.Is(err, syscall.EMSGSIZE) || errors.Is(err, syscall.EPROTO)
 }
 
 // disableBroadcast undoes Go's default for a UDP socket, so that it cannot send to a subnet's broadcast address.

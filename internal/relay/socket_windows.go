@@ -26,6 +26,11 @@ func isPortUnreachable(err error) bool {
 	return errors.Is(err, windows.WSAECONNREFUSED) || errors.Is(err, windows.WSAECONNRESET)
 }
 
+// isHostUnreachable reports whether a router or a firewall has answered that a datagram cannot pass.
+func isHostUnreachable(err error) bool {
+	return errors.Is(err, windows.WSAEHOSTUNREACH) || errors.Is(err, windows.WSAENETUNREACH)
+}
+
 // isTransientICMPError reports whether a UDP socket's error describes only one earlier datagram.
 func isTransientICMPError(err error) bool { return errors.Is(err, windows.WSAENETRESET) }
 

@@ -1,0 +1,322 @@
+package relay
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/address"
+)
+
+const (
+	// A flow keeps its first datagrams for a server's other addresses: at most maxRetainedSize bytes, for retentionTime.
+	// That covers the 3 s after which Linux reports a neighbor as unreachable.
+	maxRetainedSize = 4 << 10
+	retentionTime   = 5 * time.Second
+	// unreachableGrace is how long ICMP errors other than a closed port may last for a server that has replied.
+	unreachableGrace = 2 * time.Second
+	// silenceLimit is how long a flow sends without a reply before it doubts a server that has replied, and resolves its name again.
+	silenceLimit = 10 * time.Second
+)
+
+// datagramFlow relays the datagrams of one client. It stays with one address of its target
+// until there is evidence against that, and ends when there is evidence against all of them.
+type datagramFlow struct {
+	backend *Backend
+	client  Conn
+	caller  string
+	target  address.Target
+	// ctx ends with the flow.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// socket is written under mutex. close reads it without, since a stalled disk can hold the mutex for seconds.
+	socket atomic.Pointer[net.Conn]
+
+	// mutex guards the fields below. Lock order: mutex, then those of the tables.
+	mutex sync.Mutex
+	// servers holds the target's addresses at resolvedAt. It is nil with Options.Dial.
+	servers    []netip.AddrPort
+	resolvedAt time.Time
+	// unreachable holds the servers that have failed since the last reply.
+	unreachable []netip.AddrPort
+	// failure is set once no server is left.
+	failure error
+	attempt
+}
+
+// attempt is a flow's use of one server.
+type attempt struct {
+	server netip.AddrPort
+	// header precedes each datagram.
+	header     []byte
+	hasReplied bool
+	// isTrial says that the flow has left another server only for its silence.
+	isTrial bool
+	// unansweredSince and unreachableSince date the first datagram and the first ICMP error since the last reply, or are zero.
+	unansweredSince, unreachableSince time.Time
+	// retained holds all datagrams so far, of retainedSize bytes, or is nil.
+	retained     [][]byte
+	retainedSize int
+}
+
+// openFlow returns a flow with a socket, or the error with which to reject client.
+func (b *Backend) openFlow(ctx context.Context, client Conn, target address.Target) (*datagramFlow, error) {
+	f := &datagramFlow{backend: b, client: client, caller: client.PeerName(), target: target, resolvedAt: time.Now()}
+	f.ctx, f.cancel = context.WithCancel(ctx)
+	stopWatching := watchLater(func(stopped <-chan struct{}) {
+		select {
+		case <-client.Done():
+			f.cancel()
+		case <-stopped:
+		}
+	})
+	err := f.connectFirst()
+	if stopWatching(); err != nil {
+		f.cancel()
+		return nil, err
+	}
+	return f, nil
+}
+
+func (f *datagramFlow) connectFirst() (err error) {
+	history := f.backend.servers
+	ranked := []netip.AddrPort{{}}
+	if f.backend.options.Dial == nil {
+		if f.servers, err = f.backend.resolveServers(f.ctx, f.target); err != nil {
+			return newUnreachableError(err)
+		}
+		ranked = history.rankServers(f.servers)
+	}
+	if history.getVerdict(ranked[0]) == verdictUnreachable && history.shouldHandOff(f.caller, f.target.Address) {
+		refusal := newUnreachableError(fmt.Errorf("an ICMP error has answered each address of %s", f.target.Address))
+		refusal.RetryAfter = handoffDelay
+		return refusal
+	}
+	if err := f.connectAny(ranked); err != nil {
+		return newUnreachableError(err)
+	}
+	return nil
+}
+
+// resolveServers returns at least one address of target, and only those that the backend may use.
+func (b *Backend) resolveServers(ctx context.Context, target address.Target) (servers []netip.AddrPort, err error) {
+	hostPort, checkServer := target.Address, func(netip.Addr) error { return nil }
+	if b.forwarding != nil {
+		if hostPort, checkServer, err = b.forwarding.qualifyDestination(hostPort); err != nil {
+			return nil, err
+		}
+	}
+	host, portText, splitError := net.SplitHostPort(hostPort)
+	port, portError := strconv.ParseUint(portText, 10, 16)
+	if err := errors.Join(splitError, portError); err != nil {
+		return nil, err
+	}
+	addresses, err := net.DefaultResolver.LookupIPAddr(ctx, host)
+	for _, resolved := range addresses {
+		ip, _ := netip.AddrFromSlice(resolved.IP)
+		server := netip.AddrPortFrom(ip.Unmap().WithZone(resolved.Zone), uint16(port))
+		if err = checkServer(server.Addr()); err == nil {
+			servers = append(servers, server)
+		}
+	}
+	if len(servers) == 0 {
+		return nil, cmp.Or(err, fmt.Errorf("host=%s has no address", host))
+	}
+	return servers, nil
+}
+
+// connectAny replaces the socket with one to the first of servers that has a route. After an error nothing has changed.
+func (f *datagramFlow) connectAny(servers []netip.AddrPort) error {
+	err := errors.New("no address is left")
+	for _, server := range servers {
+		if err = f.connect(server); err == nil {
+			break
+		}
+	}
+	return err
+}
+
+func (f *datagramFlow) connect(server netip.AddrPort) error {
+	b := f.backend
+	socket, err := b.openEvicting(func() (net.Conn, error) {
+		return b.flows.leasePort(f.caller, b.options.PortFile, func() (net.Conn, error) { return f.openSocket(server) })
+	})
+	if err != nil {
+		return err
+	}
+	var header []byte
+	if b.options.ProxyProtocol {
+		if header, err = formatProxyHeader(b.options.Service, f.client, socket, f.client.PeerAttributes(), 0); err != nil {
+			f.closeSocket(socket)
+			return err
+		}
+	}
+	enableICMPErrors(socket)
+	f.attempt = attempt{server: server, header: header}
+	if previous := f.socket.Swap(&socket); previous != nil {
+		f.closeSocket(*previous)
+	}
+	if f.ctx.Err() != nil {
+		socket.Close()
+	}
+	return nil
+}
+
+func (f *datagramFlow) openSocket(server netip.AddrPort) (net.Conn, error) {
+	if dial := f.backend.options.Dial; dial != nil {
+		return dialTimed(f.ctx, dial, f.target, connectTimeout)
+	}
+	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error {
+		if f.backend.forwarding == nil {
+			return prepareOutgoingSocket(socket)
+		}
+		return errors.Join(prepareOutgoingSocket(socket), socket.Control(disableBroadcast))
+	}}
+	return dialer.DialContext(f.ctx, address.UDP, server.String())
+}
+
+func (f *datagramFlow) getSocket() net.Conn { return *f.socket.Load() }
+
+func (f *datagramFlow) closeSocket(socket net.Conn) {
+	socket.Close()
+	f.backend.flows.releasePort(socket)
+}
+
+// close ends the flow. It is idempotent, and safe for concurrent use.
+func (f *datagramFlow) close() {
+	f.cancel()
+	f.getSocket().Close()
+}
+
+// releaseSocket must follow openFlow, and run if that was called.
+func (f *datagramFlow) releaseSocket() {
+	f.cancel()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.closeSocket(f.getSocket())
+}
+
+// run copies datagrams both ways until either end has ended. A failed write is a lost datagram.
+// Only an unreachable target aborts the client, which tells it so.
+func (f *datagramFlow) run() error {
+	f.backend.flows.add(f)
+	defer f.backend.flows.remove(f)
+	replyResult := make(chan error, 1)
+	go func() {
+		defer f.client.Close()
+		replyResult <- f.copyReplies()
+	}()
+	err := ReadDatagrams(f.client, f.send)
+	f.close()
+	return errors.Join(err, <-replyResult)
+}
+
+// copyReplies follows the flow from each socket to the next.
+func (f *datagramFlow) copyReplies() error {
+	for {
+		socket := f.getSocket()
+		err := ReadDatagrams(socket, func(payload []byte) {
+			_, _ = f.client.Write(payload)
+			f.recordReply(socket)
+		})
+		f.mutex.Lock()
+		isHandled := socket != f.getSocket() || f.handleICMPError(err)
+		failure := f.failure
+		f.mutex.Unlock()
+		if failure != nil {
+			Abort(f.client)
+			return failure
+		}
+		if !isHandled {
+			return err
+		}
+	}
+}
+
+func (f *datagramFlow) recordReply(socket net.Conn) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if socket != f.getSocket() {
+		return
+	}
+	if !f.unansweredSince.IsZero() {
+		f.backend.servers.recordVerdict(f.server, verdictReplied)
+	}
+	f.attempt, f.unreachable = attempt{server: f.server, header: f.header, hasReplied: true}, nil
+	f.keepLease()
+}
+
+// keepLease records a datagram. It moves the flow to another port if the present one can no longer be recorded.
+func (f *datagramFlow) keepLease() {
+	if f.backend.flows.touch(f, f.getSocket()) {
+		return
+	}
+	if err := f.connect(f.server); err != nil {
+		f.fail(err)
+	}
+}
+
+func (f *datagramFlow) fail(cause error) {
+	f.failure = cause
+	f.close()
+}
+
+func (f *datagramFlow) send(payload []byte) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.ctx.Err() != nil {
+		return
+	}
+	f.reviewSilence(payload)
+	f.keepLease()
+	f.write(payload)
+}
+
+// write sends payload once. A pending ICMP error fails one write without sending its datagram, which is then repeated.
+func (f *datagramFlow) write(payload []byte) {
+	for range len(f.servers) + 2 {
+		datagram := payload
+		if len(f.header) > 0 {
+			datagram = slices.Concat(f.header, payload)
+		}
+		_, err := f.getSocket().Write(datagram)
+		if err == nil {
+			f.recordSent(payload)
+			return
+		}
+		if isTransientICMPError(err) {
+			clearErrorQueue(f.getSocket())
+		} else if !f.handleICMPError(err) {
+			return
+		}
+	}
+}
+
+func (f *datagramFlow) recordSent(payload []byte) {
+	if f.unansweredSince.IsZero() {
+		f.unansweredSince = time.Now()
+	}
+	// Each entry also costs a slice header.
+	f.retainedSize = min(f.retainedSize+len(payload)+32, maxRetainedSize+1)
+	if f.canRepeatDatagrams() {
+		f.retained = append(f.retained, bytes.Clone(payload))
+	} else {
+		f.retained = nil
+	}
+}
+
+// canRepeatDatagrams reports whether an ICMP error shows that the server has received nothing of this flow.
+func (f *datagramFlow) canRepeatDatagrams() bool {
+	isRecent := time.Since(f.unansweredSince) < retentionTime
+	return len(f.servers) > 1 && !f.hasReplied && isRecent && f.retainedSize <= maxRetainedSize
+}

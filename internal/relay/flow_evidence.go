@@ -1,0 +1,95 @@
+package relay
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+)
+
+// handleICMPError reports false if err is none. Otherwise it may move the flow to another server, or fail it.
+func (f *datagramFlow) handleICMPError(err error) bool {
+	if !isPortUnreachable(err) && !isHostUnreachable(err) {
+		return false
+	}
+	clearErrorQueue(f.getSocket())
+	if f.unreachableSince.IsZero() {
+		f.unreachableSince = time.Now()
+	}
+	// A route that fails briefly must not end a session.
+	if isHostUnreachable(err) && f.hasReplied && time.Since(f.unreachableSince) < unreachableGrace {
+		return true
+	}
+	if f.server.IsValid() {
+		f.backend.servers.recordVerdict(f.server, verdictUnreachable)
+	}
+	f.unreachable = append(f.unreachable, f.server)
+	var unsent [][]byte
+	if f.canRepeatDatagrams() {
+		unsent = f.retained
+	}
+	if f.connectAny(f.listOtherServers()) != nil {
+		f.fail(err)
+		return true
+	}
+	for _, payload := range unsent {
+		f.write(payload)
+	}
+	return true
+}
+
+// listOtherServers returns the servers to which the flow may move, the most promising first.
+func (f *datagramFlow) listOtherServers() []netip.AddrPort {
+	return slices.DeleteFunc(slices.Clone(f.backend.servers.rankServers(f.servers)), func(server netip.AddrPort) bool {
+		return server == f.server || slices.Contains(f.unreachable, server)
+	})
+}
+
+// reviewSilence may move the flow before it sends payload. Silence alone proves nothing, because some servers
+// only receive. So a flow leaves a silent server only if its name has lost that address, or a client repeats a request.
+func (f *datagramFlow) reviewSilence(payload []byte) {
+	var silence time.Duration
+	if !f.unansweredSince.IsZero() {
+		silence = time.Since(f.unansweredSince)
+	}
+	if f.servers != nil && min(silence, time.Since(f.resolvedAt)) >= silenceLimit {
+		f.resolvedAt = time.Now()
+		go f.resolveAgain()
+	}
+	history := f.backend.servers
+	switch {
+	case len(f.servers) < 2 || f.hasReplied && silence < silenceLimit:
+	case f.isTrial && silence >= minRepeatDelay:
+		history.recordVerdict(f.server, verdictSilent)
+		if !f.startTrial() {
+			// The flow returns to the server that it would start with.
+			f.isTrial = false
+			if first := history.rankServers(f.servers)[0]; first != f.server && !slices.Contains(f.unreachable, first) {
+				_ = f.connect(first)
+			}
+		}
+	case history.recordRequest(f.caller, f.server, payload) && history.getVerdict(f.server) != verdictSilent:
+		history.recordVerdict(f.server, verdictSilent)
+		f.startTrial()
+	}
+}
+
+// startTrial moves the flow to a server that has not failed, and reports false if there is none.
+func (f *datagramFlow) startTrial() bool {
+	f.isTrial = f.connectAny(slices.DeleteFunc(f.listOtherServers(), func(server netip.AddrPort) bool {
+		return f.backend.servers.getVerdict(server) >= verdictSilent
+	})) == nil
+	return f.isTrial
+}
+
+// resolveAgain moves a flow that is still unanswered if its target's name no longer has the server's address.
+func (f *datagramFlow) resolveAgain() {
+	servers, err := f.backend.resolveServers(f.ctx, f.target)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if err != nil || f.ctx.Err() != nil {
+		return
+	}
+	if f.servers = servers; !f.unansweredSince.IsZero() && !slices.Contains(servers, f.server) {
+		_ = f.connectAny(f.listOtherServers())
+	}
+}
