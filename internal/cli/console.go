@@ -12,6 +12,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/controller/console"
 	"github.com/wirrin-logistics/holdfast/internal/controller/console/proxy"
+	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -53,5 +54,5 @@ func (a *application) serveConsole(ctx context.Context, api *apiclient.Client, l
 	})
 	server := &http.Server{Handler: guard, ReadTimeout: 5 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: 64 << 10}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	return server.Serve(listener)
+	return server.Serve(transport.LimitConnections(listener))
 }

@@ -19,13 +19,16 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/adminapi"
 	"github.com/wirrin-logistics/holdfast/internal/controller/presence"
 	"github.com/wirrin-logistics/holdfast/internal/controller/routerapi"
+	"github.com/wirrin-logistics/holdfast/internal/system/resources"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 )
 
 const (
-	// maxAnonymousConnections bounds the HTTP connections with no valid client certificate.
+	// maxAnonymousConnections bounds the HTTP connections with no valid client certificate,
+	// and anonymousDivisor their share of the file descriptors.
 	maxAnonymousConnections = 2048
+	anonymousDivisor        = 4
 	maxHeaderSize           = 16<<10 + oidc.MaxTokenSize
 	maxStreamsPerConnection = 2048
 	// transferTimeout bounds the reading of one request, and a stall while writing a reply.
@@ -74,7 +77,8 @@ func (c *Controller) startListener() error {
 	}
 	c.workers.Go(func() { c.startup.countTicks(c.lifetime) })
 	c.workers.Go(func() {
-		transport.ServeTLS(transport.LogAcceptErrors(c.listener, c.options.Logger), transport.LogVersionMismatches(config, c.options.Logger), c.serveConnection)
+		listener := transport.LogAcceptErrors(transport.KeepHeadroom(c.listener), c.options.Logger)
+		transport.ServeTLS(listener, transport.LogVersionMismatches(config, c.options.Logger), c.serveConnection)
 	})
 	return nil
 }
@@ -150,7 +154,7 @@ func (c *Controller) startMetricsListener(handler http.Handler) error {
 		return fmt.Errorf("listen for metrics: %w", err)
 	}
 	c.metricsAddress = listener.Addr().String()
-	c.serveHTTP(listener, &http.Server{Handler: handler, WriteTimeout: transferTimeout})
+	c.serveHTTP(transport.LimitConnections(listener), &http.Server{Handler: handler, WriteTimeout: transferTimeout})
 	return nil
 }
 
@@ -203,8 +207,9 @@ func (l *handoffListener) handOff(conn *tls.Conn, caller adminapi.Caller) {
 func (l *handoffListener) admitAnonymous(conn *tls.Conn) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	limit := resources.ComputeDescriptorShare(maxAnonymousConnections, anonymousDivisor)
 	for evicted := range l.anonymous {
-		if len(l.anonymous) < maxAnonymousConnections {
+		if len(l.anonymous) < limit {
 			break
 		}
 		delete(l.anonymous, evicted)

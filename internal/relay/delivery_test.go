@@ -48,7 +48,8 @@ func TestUploadInSendQueueIsNotAcknowledgedOutsideLinux(t *testing.T) {
 	// The reset discards the send queue, and leaves the server what had arrived.
 	Abort(socket)
 	receivedSize, _ := io.Copy(io.Discard, server)
-	if <-result; receivedSize == size || stream.isAcknowledged.Load() {
+	t.Logf("Pipe = %v", <-result)
+	if receivedSize == size || stream.isAcknowledged.Load() {
 		t.Errorf("received_size=%d is_acknowledged=%t, expected less than size=%d and no acknowledgment", receivedSize, stream.isAcknowledged.Load(), size)
 	}
 }
@@ -58,7 +59,7 @@ func TestDeliveredUploadIsAcknowledgedIfQueryWorksOutsideLinux(t *testing.T) {
 	mustSucceed(client.Write([]byte("upload")))
 	mustSucceed(io.ReadFull(server, make([]byte, len("upload"))))
 	_ = server.CloseWrite()
-	<-result
+	t.Logf("Pipe = %v", <-result)
 	if err := checkDeliveryQuery(queryDelivery); stream.isAcknowledged.Load() != (err == nil) {
 		t.Errorf("is_acknowledged=%t with the query's error=%v", stream.isAcknowledged.Load(), err)
 	}

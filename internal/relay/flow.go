@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/address"
+	"github.com/wirrin-logistics/holdfast/internal/system/resources"
 )
 
 const (
@@ -177,10 +178,10 @@ func (f *datagramFlow) openSocket(server netip.AddrPort) (net.Conn, error) {
 		return dialTimed(f.ctx, dial, f.target, connectTimeout)
 	}
 	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error {
-		if f.backend.forwarding == nil {
-			return prepareOutgoingSocket(socket)
+		if f.backend.forwarding != nil {
+			_ = socket.Control(disableBroadcast)
 		}
-		return errors.Join(prepareOutgoingSocket(socket), socket.Control(disableBroadcast))
+		return errors.Join(resources.CheckHeadroom(socket), prepareOutgoingSocket(socket))
 	}}
 	return dialer.DialContext(f.ctx, address.UDP, server.String())
 }

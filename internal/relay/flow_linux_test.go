@@ -145,6 +145,9 @@ func TestUnansweredFlowFollowsItsName(t *testing.T) {
 	flow := openClientFlow(t, backend)
 	former.isSilent.Store(true)
 	mustSucceed(flow.Write([]byte("before")))
+	for former.receivedCount.Load() == 0 {
+		time.Sleep(time.Millisecond)
+	}
 	current.Store("127.0.0.3")
 	changeOnlyFlow(backend, func(flow *datagramFlow) {
 		flow.resolvedAt = time.Now().Add(-silenceLimit)

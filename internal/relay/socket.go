@@ -5,6 +5,8 @@ import (
 	"errors"
 	"net"
 	"syscall"
+
+	"github.com/wirrin-logistics/holdfast/internal/system/resources"
 )
 
 // ListenTCP returns a listener whose connections are prepared for Pipe.
@@ -27,6 +29,9 @@ func PrepareSocket(network, address string, rawConn syscall.RawConn) error {
 // prepareServerSocket applies SetResetOnClose before the connect. A canceled dial closes
 // a socket that may have just connected, and its FIN would read as a complete, empty request.
 func prepareServerSocket(network, address string, rawConn syscall.RawConn) error {
+	if err := resources.CheckHeadroom(rawConn); err != nil {
+		return err
+	}
 	return errors.Join(PrepareSocket(network, address, rawConn), prepareOutgoingSocket(rawConn), rawConn.Control(func(descriptor uintptr) {
 		_ = syscall.SetsockoptLinger(socketHandle(descriptor), syscall.SOL_SOCKET, syscall.SO_LINGER, &syscall.Linger{Onoff: 1})
 	}))

@@ -155,7 +155,7 @@ func Start(options Options) (*Router, error) {
 	r.workers.Go(func() { state.SaveChanges(r.ctx, r.driver, r.logger) })
 	serverTLS := transport.LogVersionMismatches(&tls.Config{MinVersion: tls.VersionTLS13, GetConfigForClient: r.admitHandshake}, r.logger)
 	r.workers.Go(func() {
-		transport.ServeTLS(transport.LogAcceptErrors(r.listener, r.logger), serverTLS, r.serveConnection)
+		transport.ServeTLS(transport.LogAcceptErrors(transport.KeepHeadroom(r.listener), r.logger), serverTLS, r.serveConnection)
 	})
 	return r, nil
 }

@@ -6,7 +6,9 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/address"
@@ -25,7 +27,7 @@ const (
 // It returns after ctx ends or the listener is closed, and its connections have ended.
 // The end of ctx aborts open connections; closing the listener does not.
 func Forward(ctx context.Context, listener net.Listener, service string, dial DialFunc, logger *slog.Logger) error {
-	return serveConnections(ctx, listener, computeConnectionLimit(), func(ctx context.Context, incoming net.Conn, touch func()) {
+	return serveConnections(ctx, listener, MaxConnections, func(ctx context.Context, incoming net.Conn, touch func()) {
 		relay.SetResetOnClose(incoming, true)
 		outgoing, err := dial.DialFor(ctx, getClientAddress(incoming), address.TCP, address.Route{Service: service}, logger)
 		if err != nil {
@@ -60,11 +62,17 @@ func serveConnections(ctx context.Context, listener net.Listener, limit int, han
 		conn, err := listener.Accept()
 		switch {
 		case err == nil:
-			task := connections.Start(ctx, getClientAddress(conn).Addr())
+			client := getClientAddress(conn).Addr()
+			own := connections.Start(ctx, client)
+			shared := getProcessConnections().Start(own.Context, client)
 			go func() {
-				defer task.Finish()
-				defer context.AfterFunc(task.Context, func() { relay.Abort(conn) })()
-				handle(task.Context, conn, task.Touch)
+				defer own.Finish()
+				defer shared.Finish()
+				defer context.AfterFunc(shared.Context, func() { relay.Abort(conn) })()
+				handle(shared.Context, conn, func() {
+					own.Touch()
+					shared.Touch()
+				})
 			}()
 		case ctx.Err() != nil, errors.Is(err, net.ErrClosed):
 			return nil
@@ -75,7 +83,5 @@ func serveConnections(ctx context.Context, listener net.Listener, limit int, han
 	}
 }
 
-// computeConnectionLimit leaves an eighth of the file descriptors to the rest of the process.
-func computeConnectionLimit() int {
-	return min(MaxConnections, resources.GetDescriptorLimit(2*MaxConnections)*7/8)
-}
+// getProcessConnections holds the connections of all listeners, and leaves an eighth of the file descriptors to the rest of the process.
+var getProcessConnections = sync.OnceValue(func() *TaskTable { return NewTaskTable(resources.GetDescriptorLimit(math.MaxInt32) / 8 * 7) })

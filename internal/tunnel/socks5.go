@@ -47,7 +47,7 @@ type TableFunc func(ctx context.Context, mustRefresh bool) *address.Table
 // ServeSOCKS5 serves SOCKS5 CONNECT requests for a service's name, or for one of its
 // addresses and ports. It returns under the same conditions as Forward.
 func ServeSOCKS5(ctx context.Context, listener net.Listener, getTable TableFunc, dial DialFunc, logger *slog.Logger) error {
-	return serveConnections(ctx, listener, computeConnectionLimit(), func(ctx context.Context, incoming net.Conn, touch func()) {
+	return serveConnections(ctx, listener, MaxConnections, func(ctx context.Context, incoming net.Conn, touch func()) {
 		outgoing, err := connectSOCKS5(ctx, incoming, getTable, dial, logger)
 		if err != nil {
 			logger.Warn("SOCKS5 request failed", "client", incoming.RemoteAddr().String(), "error", err)

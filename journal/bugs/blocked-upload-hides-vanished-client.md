@@ -1,3 +1,5 @@
+Superseded in part by [stream outcomes](../stream-outcomes.md).
+
 # A blocked upload hid that its client had vanished
 
 **Found by** a model testing the clients and connectors. A device uploaded faster than its server read, and lost its link. After 90 s the server had no reset, through `proxy` or `tunnel`.

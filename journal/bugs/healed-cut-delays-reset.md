@@ -1,3 +1,5 @@
+Superseded in part by [dated closes](../dated-closes.md).
+
 # A healed cut delays the reset of a dead stream
 
 **Found by** a model reviewing the failover fixes, in a recorded load with cuts of a site. Hosts held streams for 52 to 62 s after their clients' end. The promise is 26 s, or 50 s behind an ingress that answers no audit.

@@ -1,3 +1,5 @@
+Superseded in part by [stream outcomes](../stream-outcomes.md).
+
 # A lost last acknowledgment reports a delivered stream as reset (open)
 
 **Found by** a review of the documented limits against the promises.

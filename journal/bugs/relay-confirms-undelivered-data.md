@@ -1,3 +1,5 @@
+Superseded in part by [stream outcomes](../stream-outcomes.md).
+
 # A relay confirmed data that it could still lose
 
 **Found by** the model that fixed [the stop of a router](stopped-router-discards-upload.md). `Shutdown` returned nil for an upload to a stalled server, and `host` or the router cut it at the drain timeout.

@@ -1,3 +1,5 @@
+Superseded in part by [dated attribute statements](../dated-attribute-statements.md).
+
 # A stream that was dialed after an attribute had returned was reset
 
 **Found by** a model checking a record of clients' requests, as a single reset. Over 700 removals and returns with no fault did not repeat it. It repeats if the ingress and the egress miss both writes, and reach a controller after the dial.

@@ -1,3 +1,5 @@
+Superseded in part by [stream outcomes](../stream-outcomes.md).
+
 # `Shutdown` reports a reset for a delivered upload (partly fixed)
 
 **Found by** a model checking clients' records under random faults, four times in three runs.

@@ -1,3 +1,5 @@
+Superseded in part by [udp evidence](../udp-evidence.md).
+
 # One identity received another's late UDP replies
 
 **Found by.** A model testing `tunnel`, its name server and forwarding hosts.

@@ -1,3 +1,5 @@
+Superseded in part by [stream outcomes](../stream-outcomes.md).
+
 # A relay cut a complete upload when its sender left the network
 
 **Found by** a model testing the tunnel. A device uploaded about 1 MB through `proxy`, saw its FIN acknowledged, and lost its link. The server paused for 45 s and sent one status byte. 24 of 32 uploads were cut.

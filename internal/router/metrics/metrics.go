@@ -3,6 +3,7 @@ package metrics
 
 import (
 	"context"
+	"net"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/router"
 	"github.com/wirrin-logistics/holdfast/internal/router/ingress"
+	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 )
 
 var eventNames = [...]string{
@@ -43,9 +45,13 @@ func (r *Registry) Serve(ctx context.Context, address string, readStats func() r
 		prometheus.CollectorFunc(func(output chan<- prometheus.Metric) { r.collect(output, readStats()) }))
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
-	server := &http.Server{Addr: address, Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 5 * time.Minute}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return err
+	}
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 5 * time.Minute}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
-	return server.ListenAndServe()
+	return server.Serve(transport.LimitConnections(listener))
 }
 
 func (r *Registry) collect(output chan<- prometheus.Metric, stats router.Stats) {

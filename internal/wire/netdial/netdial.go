@@ -13,7 +13,6 @@ import (
 	"net"
 	"net/http"
 	"net/url"
-	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -38,15 +37,28 @@ type ProxyError struct{ error }
 
 func (e ProxyError) Unwrap() error { return e.error }
 
-// DialDirect connects to a HOST:PORT without TCP keepalive, because every protocol has its own heartbeat.
+// ControlFunc is net.Dialer.Control.
+type ControlFunc = func(network, address string, socket syscall.RawConn) error
+
+// newDialer takes nil for no control. TCP keepalive is off, because every protocol has its own heartbeat.
+func newDialer(control ControlFunc) *net.Dialer {
+	return &net.Dialer{KeepAlive: -1, Resolver: Resolver, Control: func(network, address string, socket syscall.RawConn) error {
+		if limitSegmentSize(address, socket, control); control == nil {
+			return nil
+		}
+		return control(network, address, socket)
+	}}
+}
+
+// DialDirect connects to a HOST:PORT.
 func DialDirect(ctx context.Context, address string) (net.Conn, error) {
-	return DialStaggered(ctx, &net.Dialer{KeepAlive: -1, Resolver: Resolver}, "tcp", address, nextAddressDelay)
+	return DialStaggered(ctx, newDialer(nil), "tcp", address, nextAddressDelay)
 }
 
 // NewDirectDialer returns DialDirect with another source of addresses, and with control as net.Dialer.Control.
-func NewDirectDialer(lookUp LookupFunc, control func(network, address string, socket syscall.RawConn) error) DialFunc {
+func NewDirectDialer(lookUp LookupFunc, control ControlFunc) DialFunc {
 	return func(ctx context.Context, address string) (net.Conn, error) {
-		return dialResolved(ctx, &net.Dialer{KeepAlive: -1, Control: control}, lookUp, "tcp", address, nextAddressDelay)
+		return dialResolved(ctx, newDialer(control), lookUp, "tcp", address, nextAddressDelay)
 	}
 }
 
@@ -141,11 +153,12 @@ func dialProbed(ctx context.Context, dialDirect DialFunc, address string) (net.C
 	}
 	isNode := false
 	err = tls.Client(probe, &tls.Config{
-		InsecureSkipVerify: true, CurvePreferences: []tls.CurveID{tls.X25519},
+		ServerName: ParseServerName(address), InsecureSkipVerify: true, CurvePreferences: []tls.CurveID{tls.X25519},
 		VerifyConnection: func(state tls.ConnectionState) error {
-			isNode = slices.ContainsFunc(state.PeerCertificates[0].URIs, func(uri *url.URL) bool { return uri.Scheme == "holdfast" })
+			err := CheckNodeCertificate(state.PeerCertificates[0])
+			isNode = err == nil
 			// An error ends the handshake in either case.
-			return errors.New("the certificate is not a Holdfast node's")
+			return cmp.Or(err, io.EOF)
 		},
 	}).HandshakeContext(ctx)
 	probe.Close()

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"io"
 	"net"
 	"net/http"
@@ -60,10 +61,10 @@ func startServer(t *testing.T, handle func(net.Conn)) string {
 	return listener.Addr().String()
 }
 
-// startTLSServer presents a certificate with a URI of scheme.
-func startTLSServer(t *testing.T, scheme string) string {
+// startTLSServer presents a certificate with a URI of scheme, issued by organization.
+func startTLSServer(t *testing.T, scheme, organization string) string {
 	publicKey, key, _ := ed25519.GenerateKey(nil)
-	template := &x509.Certificate{URIs: []*url.URL{{Scheme: scheme, Host: "cluster"}}}
+	template := &x509.Certificate{URIs: []*url.URL{{Scheme: scheme, Host: "cluster"}}, Subject: pkix.Name{Organization: []string{organization}}}
 	leaf, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, key)
 	if err != nil {
 		t.Fatal(err)
@@ -79,7 +80,8 @@ func listFirewalls(t *testing.T) map[string]string {
 		"closes":       startServer(t, func(net.Conn) {}),
 		"is silent":    startServer(t, func(conn net.Conn) { _, _ = io.Copy(io.Discard, conn) }),
 		"sends a page": startServer(t, func(conn net.Conn) { _, _ = io.WriteString(conn, "HTTP/1.1 403 Forbidden\r\n\r\n") }),
-		"inspects TLS": startTLSServer(t, "https"),
+		"inspects TLS": startTLSServer(t, "https", "cluster"),
+		"copies names": startTLSServer(t, "holdfast", "firewall"),
 	}
 }
 
@@ -105,7 +107,7 @@ func TestSlowProxyBeatsAFirewall(t *testing.T) {
 }
 
 func TestDialConnectsDirectlyWhenProxyRefusesOrIsSilent(t *testing.T) {
-	address := startTLSServer(t, "holdfast")
+	address := startTLSServer(t, "holdfast", "cluster")
 	silent := &url.URL{Scheme: "http", Host: listFirewalls(t)["is silent"]}
 	for _, dial := range []DialFunc{startProxy(t, nil, 0), newProxiedDial(silent)} {
 		conn, err := dial(t.Context(), address)

@@ -46,7 +46,7 @@ func TestOneSourceCannotExcludeOthers(t *testing.T) {
 		"one IPv6 network": func(index int) string { return fmt.Sprintf("2001:db8::%x", index) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			limiter := newHandshakeLimiter()
+			limiter := newHandshakeLimiter(maxPendingHandshakes)
 			first := fillLimiter(limiter, formatAddress)
 			if expected := maxPendingHandshakes - reservedHandshakes; len(first) != expected {
 				t.Errorf("one source started %d handshakes, expected %d", len(first), expected)
@@ -66,7 +66,7 @@ func TestOneSourceCannotExcludeOthers(t *testing.T) {
 }
 
 func TestManySourcesWithSeveralHandshakesExcludeNoOther(t *testing.T) {
-	limiter := newHandshakeLimiter()
+	limiter := newHandshakeLimiter(maxPendingHandshakes)
 	var conns []*pendingConn
 	for index := range 1 + reservedHandshakes/sourceHandshakeShare {
 		conns = append(conns, fillLimiter(limiter, func(int) string { return formatDistinctAddress(index) })...)

@@ -1,10 +1,13 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
+	"os"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/wire/netdial"
@@ -19,6 +22,8 @@ const (
 	handshakeRoundTrips = 4
 	// maxHandshakeSize bounds the bytes that a handshake reads. crypto/tls alone buffers 256 KiB of certificates from an unauthenticated peer.
 	maxHandshakeSize = 32 << 10
+	// alertRecordSize is that of a TLS alert that is not encrypted.
+	alertRecordSize = 7
 )
 
 var errHandshakeTooLarge = fmt.Errorf("the peer's handshake exceeds limit=%d bytes", maxHandshakeSize)
@@ -62,9 +67,41 @@ func DialTimedTLS(ctx context.Context, network Dialer, address string, config *t
 
 // StartTLS is DialTLS on a connection to address, which it closes on failure.
 func StartTLS(ctx context.Context, conn net.Conn, address string, config *tls.Config) (*tls.Conn, error) {
-	secured, err := runHandshake(ctx, &socket{Conn: conn}, detectOldServer(config), tls.Client)
+	dialed := &socket{Conn: conn}
+	secured, err := runHandshake(ctx, dialed, prepareClientConfig(address, config), tls.Client)
 	if err != nil {
-		return nil, fmt.Errorf("TLS handshake with %s: %w", address, err)
+		return nil, fmt.Errorf("TLS handshake with %s: %w", address, explainHandshakeError(err, dialed.handshakeSize))
 	}
 	return secured, nil
+}
+
+// prepareClientConfig adds the server's name, by which a firewall may permit the connection, and names the issuer of a foreign certificate.
+func prepareClientConfig(address string, config *tls.Config) *tls.Config {
+	prepared := detectOldServer(config).Clone()
+	prepared.ServerName = cmp.Or(prepared.ServerName, netdial.ParseServerName(address))
+	if verify := prepared.VerifyConnection; verify != nil {
+		prepared.VerifyConnection = func(state tls.ConnectionState) error {
+			err := verify(state)
+			if err == nil || len(state.PeerCertificates) == 0 {
+				return err
+			}
+			if foreign := netdial.CheckNodeCertificate(state.PeerCertificates[0]); foreign != nil {
+				return fmt.Errorf("%w: %w", foreign, err)
+			}
+			return err
+		}
+	}
+	return prepared
+}
+
+// explainHandshakeError adds what may lie behind a failure that follows a TCP connect and receivedSize bytes.
+func explainHandshakeError(err error, receivedSize int) error {
+	alert, isAlert := errors.AsType[*net.OpError](err)
+	switch {
+	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, os.ErrDeadlineExceeded):
+		return fmt.Errorf("%w after received_size=%d: the server is stalled, or the path drops large packets (check its MTU) or filters TLS", err, receivedSize)
+	case isAlert && alert.Op == "remote error" && receivedSize <= alertRecordSize:
+		return fmt.Errorf("%w: the server, or a firewall that inspects TLS, refused the first message", err)
+	}
+	return err
 }

@@ -10,12 +10,14 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/container/fairtable"
+	"github.com/wirrin-logistics/holdfast/internal/system/resources"
 )
 
 const (
-	// maxPendingHandshakes bounds the memory that unauthenticated peers can hold.
+	// maxPendingHandshakes bounds the memory that unauthenticated peers can hold, and handshakeDivisor their share of the descriptors.
 	maxPendingHandshakes = 4096
-	// The last reservedHandshakes are for sources with fewer than
+	handshakeDivisor     = 4
+	// The last reservedHandshakes, or the same share of a lower limit, are for sources with fewer than
 	// sourceHandshakeShare pending, so that one source cannot exclude the others.
 	reservedHandshakes   = 1024
 	sourceHandshakeShare = 4
@@ -23,12 +25,13 @@ const (
 
 // handshakeLimiter holds the connections of pending handshakes by source. It is safe for concurrent use.
 type handshakeLimiter struct {
+	limit   int
 	mutex   sync.Mutex
 	pending *fairtable.Table[netip.Prefix, net.Conn, net.Conn]
 }
 
-func newHandshakeLimiter() *handshakeLimiter {
-	return &handshakeLimiter{pending: fairtable.New[netip.Prefix, net.Conn, net.Conn](maxPendingHandshakes)}
+func newHandshakeLimiter(limit int) *handshakeLimiter {
+	return &handshakeLimiter{limit: limit, pending: fairtable.New[netip.Prefix, net.Conn, net.Conn](limit)}
 }
 
 // ParseSource returns the IPv4 address or the IPv6 /64 network of address.
@@ -46,9 +49,9 @@ func (l *handshakeLimiter) tryAcquire(conn net.Conn) bool {
 	source := ParseSource(conn.RemoteAddr())
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	count, limit := l.pending.CountEntries(source), maxPendingHandshakes
+	count, limit := l.pending.CountEntries(source), l.limit
 	if count >= sourceHandshakeShare {
-		limit -= reservedHandshakes
+		limit -= limit * reservedHandshakes / maxPendingHandshakes
 	}
 	if canEvict := count == 0 && l.pending.CountSources() < l.pending.Len(); l.pending.Len() >= limit && !canEvict {
 		return false
@@ -70,7 +73,7 @@ func (l *handshakeLimiter) release(conn net.Conn) {
 func ServeTLS(listener net.Listener, config *tls.Config, handle func(*tls.Conn)) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	pending := newHandshakeLimiter()
+	pending := newHandshakeLimiter(resources.ComputeDescriptorShare(maxPendingHandshakes, handshakeDivisor))
 	for {
 		conn, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {

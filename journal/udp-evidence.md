@@ -1,0 +1,35 @@
+# What a host knows about UDP servers and ports
+
+## Which address
+
+**Problem.** The host connected a UDP socket to a name's first address, as it does for TCP. That connect always succeeds. With an AAAA record and a server on IPv4, none of 10 flows got a reply.
+Linux also hides "host unreachable" from a UDP socket without `IP_RECVERR`, so a flow stayed with a dead machine, and with a host that could not reach it, for its whole life.
+
+**Rule.** Only a reply, an ICMP error, a client's repetition or the name's new addresses move a flow.
+
+| Option for silence | Verdict |
+|---|---|
+| Send to all addresses until one replies | A dual-stack syslog server gets every message twice |
+| Move after a timeout | A server that only receives loses its traffic to a filtered second address |
+| Probe with TCP, or an empty datagram | The first says nothing about UDP, and the second is not harmless to every server |
+| Divert a datagram that the client itself repeats | Chosen. A sender of identical heartbeats loses at most a second of them each minute, and only if the other address is filtered |
+
+When every address is unreachable, the client's next flow would choose the same host. Withdrawing the service needs a health check to bring it back, and UDP has none.
+Refusing flows with a backoff would delay a sole server's return by seconds. So the host rejects a caller's flow once, and admits the one that comes back.
+
+**Cost.** A client with one host loses about 300 ms on each new flow for up to a minute after an ICMP error. A caller that opens several flows a second has up to half of them admitted to the dead target.
+A server that takes a flow's first datagram, never replies and stops within 5 s can have it repeated to another address.
+
+## Which port
+
+**Problem.** The [file of ports](bugs/udp-reply-reaches-other-identity.md) could miss leases and still work for the next process: after a failed disk was repaired, or after a power loss. A late reply then reached another identity.
+
+**Rule.** A port either has a record, or is one of the reserved eighth, which no process uses in its first 2 minutes. A record is renewed before the datagram that needs it, and a flow whose renewal fails moves to a reserved port.
+Records count only within one boot: the file holds the boot ID, and under another one no port is given out until the machine has been up for 2 minutes.
+
+**Rejected.** Letting recorded leases use reserved ports after 2 minutes: a draining process with a failed disk can outlast that. A sync for each record: it would put a disk's latency in front of every DNS query.
+Uptime without the boot ID: any restart just after a boot would then stop UDP. Marking a clean stop: several processes share the file, and the clock that dates the records may be wrong after a reboot.
+
+**Cost.** A host that has served UDP serves none in the first 2 minutes after a reboot, even a clean one. One server has 24,500 ports in place of 28,000, and 3,500 while the disk fails.
+
+**Tests.** `internal/relay/flow_linux_test.go` and `port_file_test.go`. The power loss is modeled by dropping the file's unsynced content, and the late replies are real datagrams.
