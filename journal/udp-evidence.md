@@ -16,6 +16,7 @@ Linux also hides "host unreachable" from a UDP socket without `IP_RECVERR`, so a
 
 When every address is unreachable, the client's next flow would choose the same host. Withdrawing the service needs a health check to bring it back, and UDP has none.
 Refusing flows with a backoff would delay a sole server's return by seconds. So the host rejects a caller's flow once, and admits the one that comes back.
+The first version took the caller's next flow for that one. With a dead and a live host on real processes, 5 of 20 consecutive flows were still lost, so it must now come at least 250 ms later.
 
 **Cost.** A client with one host loses about 300 ms on each new flow for up to a minute after an ICMP error. A caller that opens several flows a second has up to half of them admitted to the dead target.
 A server that takes a flow's first datagram, never replies and stops within 5 s can have it repeated to another address.

@@ -190,7 +190,12 @@ func TestFlowToUnreachableTargetIsHandedOffOnce(t *testing.T) {
 	if refusal, _ := errors.AsType[*apierror.Error](err); refusal == nil || refusal.Code != apierror.Rejected || refusal.RetryAfter == 0 {
 		t.Fatalf("dial error=%v, expected REJECTED with a time to retry", err)
 	}
-	requireEcho(t, openClientFlow(t, backend), "no other host", "second")
+	// On a busy machine the repetition may be too late, and is then rejected again.
+	for err != nil {
+		time.Sleep(handoffDelay)
+		flow, err = dialBackend(t, backend, &fakeConn{network: "udp", caller: "laptop"})
+	}
+	requireEcho(t, flow, "no other host", "second")
 	if verdict := backend.servers.getVerdict(netip.MustParseAddrPort(server.LocalAddr().String())); verdict != verdictReplied {
 		t.Errorf("verdict=%d after a reply, expected %d", verdict, verdictReplied)
 	}

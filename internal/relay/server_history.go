@@ -16,8 +16,10 @@ const (
 	rankLifetime    = 10 * time.Minute
 	// minRepeatDelay is just below the second after which most clients repeat an unanswered request.
 	minRepeatDelay = 900 * time.Millisecond
-	// maxHandoffAge is how long after its rejection a client's next flow counts as the same dial.
+	// A caller's flow counts as a rejected one's repetition from handoffDelay until maxHandoffAge after that rejection.
 	maxHandoffAge = 4 * handoffDelay
+	// maxHandoffCount bounds the rejections that are kept for one caller and target. Further flows are admitted.
+	maxHandoffCount = 64
 )
 
 // verdict is what a UDP server's address has last shown. A greater one is worse.
@@ -54,8 +56,8 @@ type serverHistory struct {
 	verdicts *fairtable.Table[struct{}, netip.AddrPort, datedVerdict]
 	// requests holds when each was first sent.
 	requests *fairtable.Table[string, requestKey, time.Time]
-	// handoffs holds when a caller's flow was rejected, until it comes back.
-	handoffs *fairtable.Table[string, handoffKey, time.Time]
+	// handoffs holds when a caller's flows were rejected, oldest first, until they come back.
+	handoffs *fairtable.Table[string, handoffKey, []time.Time]
 }
 
 func newServerHistory() *serverHistory {
@@ -63,7 +65,7 @@ func newServerHistory() *serverHistory {
 		seed:     maphash.MakeSeed(),
 		verdicts: fairtable.New[struct{}, netip.AddrPort, datedVerdict](maxScopeCount),
 		requests: fairtable.New[string, requestKey, time.Time](maxScopeCount),
-		handoffs: fairtable.New[string, handoffKey, time.Time](maxScopeCount),
+		handoffs: fairtable.New[string, handoffKey, []time.Time](maxScopeCount),
 	}
 }
 
@@ -126,10 +128,13 @@ func (h *serverHistory) shouldHandOff(caller, target string) bool {
 	key := handoffKey{caller, target}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if rejectedAt, _ := h.handoffs.Get(key); time.Since(rejectedAt) < maxHandoffAge {
-		h.handoffs.Remove(key)
+	rejections, _ := h.handoffs.Get(key)
+	rejections = slices.DeleteFunc(rejections, func(rejectedAt time.Time) bool { return time.Since(rejectedAt) >= maxHandoffAge })
+	isRepetition := len(rejections) > 0 && time.Since(rejections[0]) >= handoffDelay
+	if isRepetition || len(rejections) == maxHandoffCount {
+		h.handoffs.Add(caller, key, rejections[1:])
 		return false
 	}
-	h.handoffs.Add(caller, key, time.Now())
+	h.handoffs.Add(caller, key, append(rejections, time.Now()))
 	return true
 }
