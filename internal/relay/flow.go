@@ -227,8 +227,8 @@ func (f *datagramFlow) copyReplies() error {
 	for {
 		socket := f.getSocket()
 		err := ReadDatagrams(socket, func(payload []byte) {
-			_, _ = f.client.Write(payload)
 			f.recordReply(socket)
+			_, _ = f.client.Write(payload)
 		})
 		f.mutex.Lock()
 		isHandled := socket != f.getSocket() || f.handleICMPError(err)

@@ -79,6 +79,18 @@ func changeOnlyFlow(backend *Backend, change func(flow *datagramFlow)) {
 	change(only)
 }
 
+// waitForServer returns once the one flow of backend uses expected.
+func waitForServer(t *testing.T, backend *Backend, expected *udpServer) {
+	t.Helper()
+	deadline := time.Now().Add(20 * time.Second)
+	for hasMoved := false; !hasMoved; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("the flow has not moved to server=%s", expected.LocalAddr())
+		}
+		changeOnlyFlow(backend, func(flow *datagramFlow) { hasMoved = flow.server.String() == expected.LocalAddr().String() })
+	}
+}
+
 func TestFirstDatagramsReachAddressThatHasServer(t *testing.T) {
 	first, second, backend := startServerPair(t)
 	first.Close()
@@ -91,11 +103,12 @@ func TestFirstDatagramsReachAddressThatHasServer(t *testing.T) {
 }
 
 func TestOpenFlowLeavesAddressWhoseServerHasStopped(t *testing.T) {
-	first, _, backend := startServerPair(t)
+	first, second, backend := startServerPair(t)
 	flow := openClientFlow(t, backend)
 	requireEcho(t, flow, "before")
 	first.Close()
 	mustSucceed(flow.Write([]byte("lost")))
+	waitForServer(t, backend, second)
 	requireEcho(t, flow, "after")
 }
 
@@ -154,9 +167,7 @@ func TestUnansweredFlowFollowsItsName(t *testing.T) {
 		flow.unansweredSince = flow.resolvedAt
 	})
 	mustSucceed(flow.Write([]byte("lost")))
-	for hasMoved := false; !hasMoved; time.Sleep(time.Millisecond) {
-		changeOnlyFlow(backend, func(flow *datagramFlow) { hasMoved = flow.server.String() == moved.LocalAddr().String() })
-	}
+	waitForServer(t, backend, moved)
 	requireEcho(t, flow, "after")
 }
 
@@ -165,8 +176,7 @@ func TestOnlyLastingUnreachableHostEndsAnsweredFlow(t *testing.T) {
 	backend.flows = newFlowTable(maxPorts)
 	flow := openClientFlow(t, backend)
 	for _, duration := range []time.Duration{0, unreachableGrace} {
-		// The flow has recorded the first reply by the time that it passes on the second.
-		requireEcho(t, flow, "first", "second")
+		requireEcho(t, flow, "request")
 		changeOnlyFlow(backend, func(flow *datagramFlow) {
 			flow.unreachableSince = time.Now().Add(-duration)
 			if flow.handleICMPError(syscall.EHOSTUNREACH); (flow.failure != nil) != (duration > 0) {
@@ -195,7 +205,7 @@ func TestFlowToUnreachableTargetIsHandedOffOnce(t *testing.T) {
 		time.Sleep(handoffDelay)
 		flow, err = dialBackend(t, backend, &fakeConn{network: "udp", caller: "laptop"})
 	}
-	requireEcho(t, flow, "no other host", "second")
+	requireEcho(t, flow, "no other host")
 	if verdict := backend.servers.getVerdict(netip.MustParseAddrPort(server.LocalAddr().String())); verdict != verdictReplied {
 		t.Errorf("verdict=%d after a reply, expected %d", verdict, verdictReplied)
 	}
