@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http/httptrace"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -46,9 +47,15 @@ func dialBackend(t *testing.T, backend *Backend, incoming *fakeConn) (net.Conn, 
 	var client net.Conn
 	client, incoming.Conn = net.Pipe()
 	incoming.answers = make(chan error, 1)
-	t.Cleanup(func() { client.Close() })
+	var serving sync.WaitGroup
+	// A flow reads net.DefaultResolver, which a later test may replace.
+	t.Cleanup(func() {
+		if client.Close(); incoming.network == "udp" {
+			serving.Wait()
+		}
+	})
 	_ = client.SetDeadline(time.Now().Add(20 * time.Second))
-	go func() { _ = backend.Serve(t.Context(), incoming) }()
+	serving.Go(func() { _ = backend.Serve(t.Context(), incoming) })
 	return client, <-incoming.answers
 }
 

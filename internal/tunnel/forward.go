@@ -55,7 +55,7 @@ func PipeWithActivity(ctx context.Context, incoming, outgoing net.Conn, touch fu
 // serveConnections makes room for a connection beyond limit by aborting
 // the idlest one of the source address that has the most. handle calls touch whenever its connection carries data.
 func serveConnections(ctx context.Context, listener net.Listener, limit int, handle func(ctx context.Context, conn net.Conn, touch func())) error {
-	connections := NewTaskTable(limit)
+	connections, processConnections := NewTaskTable(limit), getProcessConnections()
 	defer connections.Wait()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	for {
@@ -64,7 +64,7 @@ func serveConnections(ctx context.Context, listener net.Listener, limit int, han
 		case err == nil:
 			client := getClientAddress(conn).Addr()
 			own := connections.Start(ctx, client)
-			shared := getProcessConnections().Start(own.Context, client)
+			shared := processConnections.Start(own.Context, client)
 			go func() {
 				defer own.Finish()
 				defer shared.Finish()

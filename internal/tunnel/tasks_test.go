@@ -3,6 +3,7 @@ package tunnel
 import (
 	"context"
 	"net"
+	"os"
 	"testing"
 
 	"github.com/wirrin-logistics/holdfast/internal/address"
@@ -32,4 +33,23 @@ func TestPendingDialsDisplaceNoEstablishedConnection(t *testing.T) {
 	isEstablished <- true
 	requireEcho(t, dialAddress(t, listener.Addr()))
 	requireEcho(t, idle)
+}
+
+func TestListenersShareDescriptorsOfProcess(t *testing.T) {
+	const limit = 4
+	original, shared := getProcessConnections, NewTaskTable(limit)
+	getProcessConnections = func() *TaskTable { return shared }
+	defer func() { getProcessConnections = original }()
+	var conns []net.Conn
+	for range 2 {
+		listener := listenLoopback(t)
+		go Forward(t.Context(), listener, "wms", dialEchoPipe, discardLogger) //nolint:errcheck // Ends with the test.
+		for range limit - 1 {
+			conns = append(conns, dialAddress(t, listener.Addr()))
+			requireEcho(t, conns[len(conns)-1])
+		}
+	}
+	if _, err := conns[0].Read(make([]byte, 1)); err == nil || os.IsTimeout(err) {
+		t.Errorf("Read = %v on the idlest connection of the first listener, expected a reset", err)
+	}
 }

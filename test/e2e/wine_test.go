@@ -1,11 +1,17 @@
 package e2e
 
 import (
+	"context"
+	"errors"
 	"flag"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/sdk"
 )
 
 var shouldUseWine = flag.Bool("wine", false, "run the Windows executable under Wine")
@@ -61,4 +67,19 @@ func TestWindowsExecutable(t *testing.T) {
 	startProcess(t, c.resolvePath("logs/windows-host.log"), "wine", executable, "host", "--identity", identity, "--service", "wms", "--target", target)
 	startProcess(t, c.resolvePath("logs/windows-proxy.log"), "wine", executable, "proxy", "--identity", identity, "--service", "wms", "--listen", listen)
 	waitForEcho(t, listen)
+
+	// Wine has no query for a socket's send queue, so its host delivers an upload and cannot confirm it.
+	client := c.openClient("scanner")
+	conn, err := client.DialEarly(t.Context(), "wms", []byte("upload"))
+	requireNoError(t, err)
+	requireNoError(t, conn.CloseWrite())
+	if echo, err := io.ReadAll(conn); err != nil || string(echo) != "upload" {
+		t.Errorf("ReadAll = %q, %v; expected the upload and EOF", echo, err)
+	}
+	requireNoError(t, conn.Close())
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := client.Shutdown(ctx); !errors.Is(err, sdk.ErrOutcomeUnknown) || ctx.Err() != nil {
+		t.Errorf("Shutdown = %v, expected ErrOutcomeUnknown before its deadline", err)
+	}
 }

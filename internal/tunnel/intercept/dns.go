@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/address"
+	"github.com/wirrin-logistics/holdfast/internal/system/resources"
 	"github.com/wirrin-logistics/holdfast/internal/tunnel"
 )
 
@@ -22,6 +23,9 @@ const (
 	// maxForwardedQueries bounds the queries that await a name server, and maxDNSConnections the clients' TCP connections.
 	maxForwardedQueries = 1024
 	maxDNSConnections   = 256
+	// queryDivisor and connectionDivisor bound their shares of the file descriptors.
+	queryDivisor      = 4
+	connectionDivisor = 8
 	// drainTimeout bounds how long a process that stops waits for the replies to the queries that it has forwarded.
 	drainTimeout      = time.Second
 	drainPollInterval = 5 * time.Millisecond
@@ -54,7 +58,8 @@ type dnsService struct {
 func newDNSService(responder *responder) *dnsService {
 	s := &dnsService{
 		responder: responder, activity: make(chan struct{}, 1),
-		queries: tunnel.NewTaskTable(maxForwardedQueries), connections: tunnel.NewTaskTable(maxDNSConnections),
+		queries:     tunnel.NewTaskTable(resources.ComputeDescriptorShare(maxForwardedQueries, queryDivisor)),
+		connections: tunnel.NewTaskTable(resources.ComputeDescriptorShare(maxDNSConnections, connectionDivisor)),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
