@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"crypto/rand"
 	"fmt"
 	"os"
 	"regexp"
@@ -8,6 +9,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 )
 
 // startRegionalCluster follows the deployment guide: five controllers in three regions, transitCounts
@@ -89,6 +92,9 @@ func TestRollingUpgrade(t *testing.T) {
 					upgraded.Command[0] = currentPath
 					c.startNodes(upgraded)
 					c.waitForVoters(len(c.Controllers))
+					if upgraded.API != "" {
+						c.writeWithEachCommand(upgraded, previousPath, currentPath)
+					}
 					// A host or a device needs this long to return to a restarted router.
 					time.Sleep(3 * time.Second)
 				}
@@ -97,6 +103,8 @@ func TestRollingUpgrade(t *testing.T) {
 				upgradeNodes(c.Routers)
 			}
 			upgradeNodes(c.Controllers)
+			c.waitForActivation()
+			c.writeWithEachCommand(c.Controllers[0], previousPath, currentPath)
 			burned := slices.DeleteFunc(slices.Concat(c.Controllers, c.Routers), func(each *node) bool {
 				return each.Region != "east" || each.API == "" && !each.Transit
 			})
@@ -116,4 +124,29 @@ func TestRollingUpgrade(t *testing.T) {
 			t.Logf("success_count=%d", successCount)
 		})
 	}
+}
+
+// writeWithEachCommand makes the usual writes with each executable, through upgraded and through the controller
+// that is upgraded last. Members that apply one differently would stop as diverged.
+func (c *cluster) writeWithEachCommand(upgraded *node, paths ...string) {
+	defer func(original string) { binaryPath = original }(binaryPath)
+	for _, binaryPath = range paths {
+		for _, controller := range []*node{upgraded, c.Controllers[len(c.Controllers)-1]} {
+			name := "device-" + strings.ToLower(rand.Text())
+			c.applyManifest("kind: Identity\nname: "+name+"\n", "--controller", controller.API).requireExit(0)
+			c.enroll(name)
+			for _, arguments := range [][]string{{"block", name}, {"unblock", name}, {"delete", "identity", name}} {
+				c.runAsAdmin(arguments...).requireExit(0)
+			}
+		}
+	}
+	c.waitForVoters(len(c.Controllers))
+}
+
+func (c *cluster) waitForActivation() {
+	waitUntil(c.t, convergenceTimeout, "the latest revision is active", func() error {
+		c.runAsAdmin("backup", "--out", c.resolvePath("backup")).requireExit(0)
+		isActive := strings.Contains(c.readFile("backup"), "holdfast-store\x00"+string(rune(store.MaxRevision)))
+		return checkCondition(isActive, "the backup has an earlier revision")
+	})
 }
