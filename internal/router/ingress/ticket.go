@@ -33,7 +33,7 @@ func (s *service) appendHeld(held []*wirev1.HeldTerminator) []*wirev1.HeldTermin
 	return held
 }
 
-// indexVerdicts gives the zero Verdict to the terminators on which a v0.3.0 controller has none.
+// indexVerdicts gives the zero Verdict to the terminators that verdicts does not reach.
 func indexVerdicts(held []*wirev1.HeldTerminator, verdicts []wirev1.Verdict) map[uint64]wirev1.Verdict {
 	byTerminator := make(map[uint64]wirev1.Verdict, len(held))
 	padded := slices.Concat(verdicts, make([]wirev1.Verdict, len(held)))

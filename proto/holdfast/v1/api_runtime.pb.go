@@ -1400,7 +1400,7 @@ type ListCircuitsResponse struct {
 	Circuits  []*CircuitStatus       `protobuf:"bytes,2,rep,name=circuits,proto3" json:"circuits,omitempty"`
 	Truncated bool                   `protobuf:"varint,3,opt,name=truncated,proto3" json:"truncated,omitempty"`
 	// Also those that have no circuit here. A circuit is open only if some controller reports
-	// its ingress as online, and none reports a greater epoch. v0.4.0 sends none.
+	// its ingress as online, and none reports a greater epoch.
 	Ingresses []*IngressEpoch `protobuf:"bytes,4,rep,name=ingresses,proto3" json:"ingresses,omitempty"`
 	// The controller that answered, and every member. v0.4.1 sends neither.
 	Controller string   `protobuf:"bytes,5,opt,name=controller,proto3" json:"controller,omitempty"`
