@@ -73,6 +73,8 @@ type Controller struct {
 	startup          *startup
 	httpConns        *handoffListener
 	apiServer        *http.Server
+	// memberWithKey is the last version of this controller's object that had a usable signing key. It belongs to runSigningKeys.
+	memberWithKey *apiv1.Controller
 	// metricsAddress is empty if there is no metrics listener.
 	metricsAddress string
 
@@ -114,6 +116,7 @@ func Start(options Options) (*Controller, error) {
 		}
 	}
 	c.workers.Go(c.runMaintenance)
+	c.workers.Go(c.runSigningKeys)
 	c.workers.Go(func() { c.logOutages(c.lifetime) })
 	c.workers.Go(func() { c.api.Blocks.Run(c.lifetime) })
 	options.Logger.Info("controller started", "address", c.Address(), "log_index", c.store.Current().Index())

@@ -1,5 +1,7 @@
 # A paused survivor's corrected time stepped back
 
+What this entry leaves open is superseded by [Unknown elapsed time revokes the signing keys](../unknown-elapsed-time.md).
+
 **Found by.** A model reviewing the fix for paused machines. No release had the bug.
 
 **Symptom.** The only survivor missed 15 s, and served the time that routers showed. When two rebooted controllers restored quorum, its time fell by 15 s.

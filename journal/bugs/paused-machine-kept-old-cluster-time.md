@@ -1,5 +1,7 @@
 # A paused virtual machine kept its old cluster time
 
+What this entry leaves open is superseded by [Unknown elapsed time revokes the signing keys](../unknown-elapsed-time.md).
+
 **Found by** a model checking a recorded load against the promises.
 
 **How it showed.** Two ways, each with a boot clock set back in a time namespace. One of two survivors missed two minutes, and 25 of 60 logins then failed

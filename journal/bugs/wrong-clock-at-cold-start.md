@@ -1,4 +1,6 @@
-# A wrong wall clock sets a small cluster's time (open)
+# A wrong wall clock sets a small cluster's time
+
+What this entry leaves open is superseded by [Unknown elapsed time revokes the signing keys](../unknown-elapsed-time.md).
 
 **Found by** the consensus simulation, which has excluded the case since ([cluster time](../cluster-time.md)).
 

@@ -196,6 +196,9 @@ func listConsensusWarnings(raft consensus.Status) []string {
 			warn("controller %s is deleted, but stays in Raft and receives the log until a majority of the other voters is reachable", member.Name)
 		}
 	}
+	if raft.AwaitsKeyRevocation {
+		warn("this controller serves nothing until it has revoked the signing keys, because cluster time may have stood still: that needs quorum and a working disk")
+	}
 	if raft.HasWallConflict {
 		warn("cluster time cannot start, because no router knows it and no two wall clocks agree: correct the clocks, or start another controller")
 	}

@@ -159,6 +159,18 @@ func (m *testMember) listen() {
 
 func (m *testMember) node() *Node { return m.running.Load() }
 
+// confirmKeyRevocations stands for a controller. These members issue no tokens.
+func confirmKeyRevocations(node *Node) {
+	for {
+		select {
+		case request := <-node.KeyRevocations():
+			node.ConfirmKeyRevocation(request)
+		case <-node.Done():
+			return
+		}
+	}
+}
+
 func (m *testMember) tryStart() error {
 	logOutput := io.Discard
 	if testing.Verbose() {
@@ -179,6 +191,9 @@ func (m *testMember) tryStart() error {
 			return nil
 		})),
 	})
+	if err == nil {
+		go confirmKeyRevocations(node)
+	}
 	m.running.Store(node)
 	return err
 }

@@ -145,6 +145,9 @@ func (n *Node) performEffects(effects core.Effects) {
 	if effects.SaveMembership != nil {
 		n.workers.Go(func() { n.saveMembershipRecord(*effects.SaveMembership) })
 	}
+	if effects.RevokeKeys != 0 {
+		n.requestKeyRevocation(effects.RevokeKeys)
+	}
 	if effects.QueryRouters {
 		go n.queryRouters()
 	}

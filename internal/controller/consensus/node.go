@@ -115,6 +115,8 @@ type Node struct {
 	membership    atomic.Pointer[membershipView]
 	// membershipChanged wakes runMembershipWriter.
 	membershipChanged chan struct{}
+	// keyRevocations holds the latest core.Effects.RevokeKeys that has not been received.
+	keyRevocations chan uint64
 
 	ctx  context.Context
 	stop context.CancelCauseFunc
@@ -151,6 +153,7 @@ func Start(options Options) (*Node, error) {
 		closed:      make(chan struct{}),
 
 		membershipChanged: make(chan struct{}, 1),
+		keyRevocations:    make(chan uint64, 1),
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	n.served.Store(&servedIndex{superseded: make(chan struct{})})

@@ -57,6 +57,7 @@ func (c *Core) adjustTime(peerTime int64, sentAt, answeredAt clock.Instant) {
 	if c.time.source != timeFromCluster {
 		c.time.origin, c.time.source = lowest+(highest-lowest)/2, timeFromCluster
 		c.resumeAfterReboot(highest + int64(c.now))
+		c.suspectLostTime()
 	}
 	c.time.origin = min(max(c.time.origin, lowest), highest)
 	c.applyTimeStep()
@@ -241,7 +242,7 @@ func (c *Core) PlanTimeStep(callerWall time.Time) (step time.Duration, target ti
 	case step.Abs() < minTimeStep:
 		step = 0
 	case step < 0:
-		err = apierror.New(apierror.Conflict, "cluster time is ahead of the wall clocks by offset=%s, and a step back would extend sessions and could undo blocks; "+
+		err = apierror.New(apierror.Conflict, "cluster time is ahead of the wall clocks by offset=%s, and a step back would extend sessions; "+
 			"it slews back by 3.6s an hour", -step.Round(time.Second))
 	}
 	return step, target, err
@@ -283,6 +284,9 @@ func (c *Core) coldStartTime() {
 	if routerTime := c.time.origin + int64(c.now); c.time.source == timeFromRouters &&
 		(len(walls) < 3 || confirmEachOther(routerTime, start)) {
 		start = routerTime
+	}
+	if isWitnessed := c.time.source == timeFromRouters || len(walls) > 1 && !isUnconfirmed; isRestart && !isWitnessed {
+		c.requireKeyRevocation("no router or second wall clock confirms how long the cluster was off")
 	}
 	// A restored directory holds no renewal.
 	floor := max(c.disk.metadata.Renewal.GetTimeNs(), c.served.LastWrite.GetTimeMs()*int64(time.Millisecond))

@@ -93,6 +93,8 @@ type Effects struct {
 	Peers []*wirev1.ControllerInfo
 	// SaveMembership, if set, is stored durably outside the data directory, which ends with HandleMembershipSaved.
 	SaveMembership *MembershipRecord
+	// RevokeKeys, if nonzero, asks for a write that revokes every signing key, which ends with HandleKeysRevoked. It replaces an earlier request.
+	RevokeKeys uint64
 }
 
 // Core is not safe for concurrent use.
@@ -121,6 +123,8 @@ type Core struct {
 	catchUp  catchUpState
 	logCopy  logCopyState
 	recovery *recoveryState
+
+	tokenExpiry tokenExpiryState
 
 	peers        []*peer
 	nextStatusAt clock.Instant
@@ -211,6 +215,8 @@ func (c *Core) Tick() {
 	c.tickTime()
 	c.checkMissedTime()
 	c.confirmMissedTime()
+	c.judgeLostTime()
+	c.requestKeyRevocation()
 	c.saveMembership()
 	c.reconcileMembers()
 	c.alignHashBase()
@@ -311,6 +317,7 @@ func (c *Core) Flush() Effects {
 		c.handleReady(c.raft.Ready())
 	}
 	c.answerBarriers()
+	c.checkTokenExpiry()
 	c.startBatch()
 	effects := c.effects
 	c.effects = Effects{Messages: effects.Messages[:0]}

@@ -140,7 +140,7 @@ func (c *Core) updatePeers() {
 func (c *Core) sendMessage(receiver *peer, body *peerv1.Message) { c.sendEnvelope(receiver, body, nil) }
 
 func (c *Core) sendEnvelope(receiver *peer, body *peerv1.Message, raftMessage *raftpb.Message) {
-	body.EpochTag, body.TimeNs = c.EpochTag(), c.getClusterTime()
+	body.EpochTag, body.TimeNs = c.EpochTag(), c.getSharedTime()
 	body.UptimeMs = uint64(c.uptime.Milliseconds())
 	// A new counter would overwrite the evidence that the peer has not shown yet.
 	if receiver.status != nil {

@@ -157,7 +157,7 @@ func (c *Core) handleRaftMessage(envelope Message) {
 	case raftpb.MsgAppResp:
 		c.findOrAddPeer(envelope.Peer).lane.observeAppendResponse(message)
 	case raftpb.MsgReadIndex:
-		if c.time.source != timeFromCluster {
+		if c.getSharedTime() == 0 {
 			return
 		}
 	case raftpb.MsgReadIndexResp:

@@ -172,6 +172,7 @@ func (c *Core) renewLease() {
 		metadata.Renewal = &peerv1.Renewal{
 			BootId: c.config.Clock.BootID(), InstantNs: int64(latest.sentAt),
 			TimeNs: c.time.origin + int64(latest.sentAt), Index: latest.required.index,
+			WallNs: c.config.Clock.Wall().UnixNano() - int64(c.now.Sub(latest.sentAt)),
 		}
 		c.markMetadataDirty()
 	}

@@ -58,6 +58,8 @@ type Status struct {
 	Divergence string
 	// TimeOffset is cluster time minus the median wall clock, or 0 if unknown.
 	TimeOffset time.Duration
+	// AwaitsKeyRevocation means that this controller is not ready until it has revoked the signing keys.
+	AwaitsKeyRevocation bool
 	// HasWallConflict means that cluster time cannot start, because no two wall clocks agree.
 	HasWallConflict bool
 }
@@ -70,7 +72,8 @@ func (c *Core) Status() Status {
 		Epoch: c.Epoch().GetNumber(), DiskStalled: c.isDiskStalled(), FailureTolerance: c.computeFailureTolerance(),
 		IsFirstStart: c.witness.isFirstStart(), IsDiskRolledBack: c.witness.isRolledBack, HasOldMembership: c.hasOldMembership(),
 		Divergence: c.describeDivergence(), TimeOffset: c.measureTimeOffset(),
-		HasWallConflict: c.time.hasWallConflict && c.time.source != timeFromCluster,
+		AwaitsKeyRevocation: c.awaitsKeyRevocation(),
+		HasWallConflict:     c.time.hasWallConflict && c.time.source != timeFromCluster,
 	}
 	for _, controller := range c.listControllers() {
 		id := ids.Controller(controller.Id)

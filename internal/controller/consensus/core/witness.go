@@ -146,7 +146,7 @@ func (c *Core) SetListeningTime(duration time.Duration) {
 func (c *Core) isReady() bool {
 	metadata, renewal := c.disk.metadata, &c.renewal
 	switch {
-	case !metadata.Admitted || metadata.FenceReason != "":
+	case !metadata.Admitted || metadata.FenceReason != "" || c.awaitsKeyRevocation():
 		return false
 	case !renewal.renewed:
 		return c.uptime >= unknownAgeWait

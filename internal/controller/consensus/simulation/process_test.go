@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"syscall"
@@ -34,6 +35,8 @@ type process struct {
 	joining     bool
 	// heardByRouter is set once the router has sent its Hello.
 	heardByRouter bool
+	// keyRevocation is the open core.Effects.RevokeKeys, or 0.
+	keyRevocation uint64
 }
 
 func (p *process) isRunning() bool {
@@ -106,6 +109,11 @@ func (p *process) flush() {
 	if effects.SaveMembership != nil {
 		p.saveMembership(*effects.SaveMembership)
 	}
+	if effects.RevokeKeys != 0 {
+		w.counts["key revocation"]++
+		p.keyRevocation = effects.RevokeKeys
+		p.schedule(0, func() { p.revokeKeys(effects.RevokeKeys) })
+	}
 	if effects.QueryRouters {
 		w.router.answerQuery(p)
 	}
@@ -139,6 +147,25 @@ func (p *process) saveMembership(record core.MembershipRecord) {
 		}
 		p.machine.savedMembership = record
 		p.core.HandleMembershipSaved(record)
+	})
+}
+
+// revokeKeys repeats the write until it is acknowledged, or a later request has replaced request.
+func (p *process) revokeKeys(request uint64) {
+	if p.keyRevocation != request {
+		return
+	}
+	w := p.world
+	w.submitAndNotify(p, core.KindWrite, fmt.Sprint("revocation ", len(w.history.attempts)), commandRevokeKeys, func(response core.Response) {
+		if response.Err != nil {
+			p.schedule(100*time.Millisecond, func() { p.revokeKeys(request) })
+			return
+		}
+		p.schedule(0, func() {
+			if p.core.HandleKeysRevoked(request); p.keyRevocation == request {
+				p.keyRevocation = 0
+			}
+		})
 	})
 }
 

@@ -20,6 +20,7 @@ const (
 	commandAddLast
 	// commandKeepFirst creates a cluster of one, to which commandAddLast adds all others.
 	commandKeepFirst
+	commandRevokeKeys
 )
 
 // appliedCommand is one change of the state. attempt is unique for each submitted command.

@@ -15,6 +15,7 @@ type attempt struct {
 	process     *process
 	kind        core.RequestKind
 	requestID   string
+	command     commandKind
 	submittedAt time.Duration
 	// minIndex is the last acknowledged index of the process's cluster epoch at submittedAt.
 	minIndex uint64
@@ -48,13 +49,20 @@ func (w *world) submitRandomRequest() {
 }
 
 func (w *world) submit(p *process, kind core.RequestKind, requestID string, command commandKind) *attempt {
+	return w.submitAndNotify(p, kind, requestID, command, func(core.Response) {})
+}
+
+func (w *world) submitAndNotify(p *process, kind core.RequestKind, requestID string, command commandKind, notify func(core.Response)) *attempt {
 	history := &w.history
 	submitted := &attempt{
-		number: uint64(len(history.attempts)), process: p, kind: kind, requestID: requestID,
+		number: uint64(len(history.attempts)), command: command, process: p, kind: kind, requestID: requestID,
 		submittedAt: w.now, minIndex: history.getEpoch(p.core.Epoch().GetNumber()).acknowledgedIndex,
 	}
 	history.attempts = append(history.attempts, submitted)
-	request := core.Request{Kind: kind, ID: requestID, Done: func(response core.Response) { w.checkResponse(submitted, response) }}
+	request := core.Request{Kind: kind, ID: requestID, Done: func(response core.Response) {
+		w.checkResponse(submitted, response)
+		notify(response)
+	}}
 	if kind == core.KindWrite {
 		request.Command = encodeCommand(command, submitted.number)
 		request.Command = append(request.Command, slices.Repeat(request.Command[1:], w.commandPadding/8)...)

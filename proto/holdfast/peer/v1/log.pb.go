@@ -624,7 +624,9 @@ type Metadata struct {
 	// The greatest counter heard from each peer.
 	Witnessed []*v1.DiskCounter `protobuf:"bytes,11,rep,name=witnessed,proto3" json:"witnessed,omitempty"`
 	// The controllers whose committed history differs from this one, until the next cluster epoch.
-	DivergedIds   []uint32 `protobuf:"varint,12,rep,packed,name=diverged_ids,json=divergedIds,proto3" json:"diverged_ids,omitempty"`
+	DivergedIds []uint32 `protobuf:"varint,12,rep,packed,name=diverged_ids,json=divergedIds,proto3" json:"diverged_ids,omitempty"`
+	// A random value while the signing keys must be revoked before the controller serves, and otherwise 0.
+	KeyRevocation uint64 `protobuf:"fixed64,80,opt,name=key_revocation,json=keyRevocation,proto3" json:"key_revocation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -743,6 +745,13 @@ func (x *Metadata) GetDivergedIds() []uint32 {
 	return nil
 }
 
+func (x *Metadata) GetKeyRevocation() uint64 {
+	if x != nil {
+		return x.KeyRevocation
+	}
+	return 0
+}
+
 // CounterGap is the range of disk counters that a start skipped, both ends
 // excluded. A witness of such a value has heard a write that this disk lacks.
 type CounterGap struct {
@@ -806,7 +815,9 @@ type Renewal struct {
 	// The index that it vouches for.
 	Index uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
 	// Time after the renewal that the monotonic clock did not count.
-	MissedNs      int64 `protobuf:"varint,5,opt,name=missed_ns,json=missedNs,proto3" json:"missed_ns,omitempty"`
+	MissedNs int64 `protobuf:"varint,5,opt,name=missed_ns,json=missedNs,proto3" json:"missed_ns,omitempty"`
+	// The wall clock at instant_ns, or 0.
+	WallNs        int64 `protobuf:"varint,80,opt,name=wall_ns,json=wallNs,proto3" json:"wall_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -872,6 +883,13 @@ func (x *Renewal) GetIndex() uint64 {
 func (x *Renewal) GetMissedNs() int64 {
 	if x != nil {
 		return x.MissedNs
+	}
+	return 0
+}
+
+func (x *Renewal) GetWallNs() int64 {
+	if x != nil {
+		return x.WallNs
 	}
 	return 0
 }
@@ -1242,7 +1260,7 @@ const file_holdfast_peer_v1_log_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
 	"\x06commit\x18\x03 \x01(\x04R\x06commit\x12!\n" +
-	"\fdisk_counter\x18\x04 \x01(\x04R\vdiskCounterJ\x04\b\x05\x10\x06\"\x84\x04\n" +
+	"\fdisk_counter\x18\x04 \x01(\x04R\vdiskCounterJ\x04\b\x05\x10\x06\"\xab\x04\n" +
 	"\bMetadata\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12#\n" +
@@ -1257,18 +1275,20 @@ const file_holdfast_peer_v1_log_proto_rawDesc = "" +
 	"\fcounter_gaps\x18\n" +
 	" \x03(\v2\x1c.holdfast.peer.v1.CounterGapR\vcounterGaps\x12;\n" +
 	"\twitnessed\x18\v \x03(\v2\x1d.holdfast.wire.v1.DiskCounterR\twitnessed\x12!\n" +
-	"\fdiverged_ids\x18\f \x03(\rR\vdivergedIdsJ\x04\b\x1e\x10\x1f\"4\n" +
+	"\fdiverged_ids\x18\f \x03(\rR\vdivergedIds\x12%\n" +
+	"\x0ekey_revocation\x18P \x01(\x06R\rkeyRevocationJ\x04\b\x1e\x10\x1f\"4\n" +
 	"\n" +
 	"CounterGap\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x04R\x03end\"\x8d\x01\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\"\xa6\x01\n" +
 	"\aRenewal\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\tR\x06bootId\x12\x1d\n" +
 	"\n" +
 	"instant_ns\x18\x02 \x01(\x03R\tinstantNs\x12\x17\n" +
 	"\atime_ns\x18\x03 \x01(\x03R\x06timeNs\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x1b\n" +
-	"\tmissed_ns\x18\x05 \x01(\x03R\bmissedNs\"\x91\x04\n" +
+	"\tmissed_ns\x18\x05 \x01(\x03R\bmissedNs\x12\x17\n" +
+	"\awall_ns\x18P \x01(\x03R\x06wallNs\"\x91\x04\n" +
 	"\x0eSnapshotHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x14\n" +

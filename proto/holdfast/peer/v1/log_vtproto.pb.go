@@ -210,6 +210,7 @@ func (m *Metadata) CloneVT() *Metadata {
 	r.SnapshotIndex = m.SnapshotIndex
 	r.SnapshotTerm = m.SnapshotTerm
 	r.Renewal = m.Renewal.CloneVT()
+	r.KeyRevocation = m.KeyRevocation
 	if rhs := m.Epoch; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.ClusterEpoch }); ok {
 			r.Epoch = vtpb.CloneVT()
@@ -279,6 +280,7 @@ func (m *Renewal) CloneVT() *Renewal {
 	r.TimeNs = m.TimeNs
 	r.Index = m.Index
 	r.MissedNs = m.MissedNs
+	r.WallNs = m.WallNs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -734,6 +736,9 @@ func (this *Metadata) EqualVT(that *Metadata) bool {
 			return false
 		}
 	}
+	if this.KeyRevocation != that.KeyRevocation {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -785,6 +790,9 @@ func (this *Renewal) EqualVT(that *Renewal) bool {
 		return false
 	}
 	if this.MissedNs != that.MissedNs {
+		return false
+	}
+	if this.WallNs != that.WallNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1467,6 +1475,14 @@ func (m *Metadata) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeyRevocation != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.KeyRevocation))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x81
+	}
 	if len(m.DivergedIds) > 0 {
 		var pksize2 int
 		for _, num := range m.DivergedIds {
@@ -1674,6 +1690,13 @@ func (m *Renewal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WallNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WallNs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.MissedNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MissedNs))
@@ -2258,6 +2281,9 @@ func (m *Metadata) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.KeyRevocation != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2299,6 +2325,9 @@ func (m *Renewal) SizeVT() (n int) {
 	}
 	if m.MissedNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MissedNs))
+	}
+	if m.WallNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WallNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4041,6 +4070,16 @@ func (m *Metadata) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DivergedIds", wireType)
 			}
+		case 80:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyRevocation", wireType)
+			}
+			m.KeyRevocation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KeyRevocation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4301,6 +4340,25 @@ func (m *Renewal) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MissedNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WallNs", wireType)
+			}
+			m.WallNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WallNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,0 +1,34 @@
+# Unknown elapsed time revokes the signing keys
+
+**Problem.** A token expires by cluster time. Three cases made that time fall behind, so that earlier tokens outlived their ten minutes: a cold start of one or two controllers with a wrong wall clock,
+a paused leader whose only peer had rebooted or stalled, and a survivor whose routers' correction nobody confirmed. The earlier entries ([cold start](bugs/wrong-clock-at-cold-start.md),
+[pause](bugs/paused-machine-kept-old-cluster-time.md), [survivor](bugs/corrected-time-stepped-back.md)) prove that the true date is unknowable. The promise needs less: only that earlier tokens end.
+
+**Rule.** A member that starts cluster time without a witness, or whose time steps back, is not ready until it has committed a revocation of every signing key. The need is stored with the renewal, in one batch, so a crash cannot skip it.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Step cluster time forward by 20 minutes | It ends every token with no new mechanism, but ID tokens would then be judged 20 minutes late for days. Rejected |
+| Each member rotates its own key when it sees a marker | A dead member's tokens would stay valid. Rejected |
+| The revoker commits every member's next key | Impossible: a key derives from its controller's secret |
+| The revoker gives each peer a key whose private half it discards | Chosen. It needs no new rule in the store, and the key IDs keep rising, which matters because an ID determines the key. A peer replaces its key when it applies the write |
+| Skip the revocation if the new time is 20 minutes past the leader's last renewal | Another member may have renewed later. Rejected |
+| Revoke at any step back of a second | A controller that restarts after a day has drifted by up to 9 s, and would log out every device. The threshold grows with the age of the lease |
+| Revoke whenever a rebooted member's wall clock has counted more than cluster time | One wrong clock among five would log out every device. Half of the reachable clocks must be ahead |
+
+The step back is detected in one place, on the time that the driver is about to publish, so it covers a leader's answer, a router's time and a dropped correction alike.
+
+**A bug on the way.** The request was first emitted by `Flush`, and both drivers use only the tasks of the first `Flush` after a start. A member that crashed before its revocation then stayed unready for good.
+Seed 526 and `TestCrashBeforeTheRevocationDoesNotSkipIt` showed it. A tick emits it now.
+
+## Cost
+
+One login for each device. A sole controller pays it at each reboot after which no router knows the time. If quorum is lost between the suspicion and the commit, that one member serves nothing until quorum returns:
+the simulation's check of logins within the lease exempts exactly that state. Beside a v0.4.1 member only the controller's own key is revoked.
+
+## What stays
+
+A paused machine that no peer, router or wall clock corrects cannot know of its pause. After a reboot, the wall clocks are judged at 2 s of uptime, and the member may serve for a moment before that.
+Certificates, enrollment tokens and ID tokens are still judged by the wrong time.
