@@ -10,25 +10,11 @@ import (
 // ListDenials returns those of removals that still hold in snapshot.
 func ListDenials(snapshot *store.Snapshot, removals []store.Removal) (denials []*wirev1.Denial) {
 	for _, removal := range removals {
-		denial := &wirev1.Denial{IdentityId: uint32(removal.Identity), ServiceId: uint32(removal.Service), RouterId: uint32(removal.Router), IsHost: removal.IsHost, Permissions: removal.Set}
-		var isRestored bool
-		switch {
-		case removal.Set != nil:
-			// A set has its own index, so it overrides no later grant.
-		case removal.Identity == 0:
-			isRestored = snapshot.Service(removal.Service) != nil || snapshot.Router(removal.Router) != nil
-		case removal.Router != 0:
-			isRestored = snapshot.CanUseRouter(removal.Identity, removal.Router)
-		case removal.IsHost:
-			isRestored = snapshot.CanBind(removal.Identity, removal.Service)
-		case removal.Service != 0:
-			isRestored = snapshot.CanDial(removal.Identity, removal.Service)
-		default:
-			if identity, _ := snapshot.Identity(removal.Identity); identity.Enrolled && !identity.Blocked {
-				denial.ValidKeyPrefix = identity.KeyPrefix()
-			}
+		denial := &wirev1.Denial{IdentityId: uint32(removal.Identity), ServiceId: uint32(removal.Service), RouterId: uint32(removal.Router)}
+		if identity, _ := snapshot.Identity(removal.Identity); identity.Enrolled && !identity.Blocked {
+			denial.ValidKeyPrefix = identity.KeyPrefix()
 		}
-		if !isRestored {
+		if snapshot.Service(removal.Service) == nil && snapshot.Router(removal.Router) == nil {
 			denials = append(denials, denial)
 		}
 	}

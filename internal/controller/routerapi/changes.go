@@ -18,8 +18,6 @@ const (
 	maxRoundDenialCount    = 1 << 20
 	maxStatusDenialCount   = 1 << 14
 	firstStatusDenialCount = 1024
-	// denialSize is the number of bytes of a PermissionSet that count as one denial.
-	denialSize = 8
 )
 
 // CollectChanges records the changes of presence for the next statuses. It reports whether those name a router
@@ -87,7 +85,7 @@ func (c *Connection) takeDenials(snapshot *store.Snapshot, isFirst bool) (denial
 		if c.unsentRemovals[0] = batch[count:]; count == len(batch) {
 			c.unsentRemovals[0], c.unsentRemovals = nil, c.unsentRemovals[1:]
 		}
-		limit -= count + batch[0].Set.SizeVT()/denialSize
+		limit -= count
 	}
 	return denials
 }

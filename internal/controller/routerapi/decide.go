@@ -52,6 +52,7 @@ var operations = []operation{
 	{name: "tickets", matches: hasBody[*wirev1.RouterMessage_Tickets], decide: (*Connection).issueTickets, class: schedule.Background, isRequired: true},
 	{name: "report", matches: hasBody[*wirev1.RouterMessage_Circuits], decide: (*Connection).applyCircuitReport, class: schedule.Background, isRequired: true, isCheap: true},
 	{name: "revalidate", matches: hasBody[*wirev1.RouterMessage_Revalidate], decide: (*Connection).checkAccesses, class: schedule.Background, isRequired: true, isCheap: true},
+	{name: "feed", matches: hasBody[*wirev1.RouterMessage_Feed], decide: (*Connection).readFeedPage, class: schedule.Background, isRequired: true},
 	{name: "blocks", matches: hasBody[*wirev1.RouterMessage_Blocks], decide: (*Connection).acceptBlocks, class: schedule.Reroute, isRequired: true},
 }
 

@@ -43,15 +43,17 @@ var (
 
 // fixture is a gateway on loopback with a real store, and a lease that the test sets.
 type fixture struct {
-	t           *testing.T
-	gateway     *Gateway
-	store       *store.Store
-	controller  *pki.Credentials
-	address     string
-	status      atomic.Pointer[lease.Status]
-	commitIndex atomic.Uint64
-	keys        map[uint32]ed25519.PrivateKey
-	routerKeys  map[uint32]*pki.Credentials
+	// subscription goes into each later Hello.
+	subscription *wirev1.FeedSubscription
+	t            *testing.T
+	gateway      *Gateway
+	store        *store.Store
+	controller   *pki.Credentials
+	address      string
+	status       atomic.Pointer[lease.Status]
+	commitIndex  atomic.Uint64
+	keys         map[uint32]ed25519.PrivateKey
+	routerKeys   map[uint32]*pki.Credentials
 
 	mutex     sync.Mutex
 	witnessed []*wirev1.DiskCounter
@@ -208,7 +210,7 @@ func (f *fixture) openConnection(credentials *pki.Credentials, incarnation uint6
 	}
 	f.t.Cleanup(router.conn.Close)
 	router.send(&wirev1.RouterMessage{Body: &wirev1.RouterMessage_Hello{Hello: &wirev1.Hello{
-		Incarnation: incarnation, ChangesIndex: 1, Address: credentials.Name + ":1", Witness: &wirev1.WitnessReport{GreatestCounter: &wirev1.DiskCounter{Counter: 9}},
+		Incarnation: incarnation, ChangesIndex: 1, Feed: f.subscription, Address: credentials.Name + ":1", Witness: &wirev1.WitnessReport{GreatestCounter: &wirev1.DiskCounter{Counter: 9}},
 	}}})
 	go func() {
 		defer close(router.messages)

@@ -89,6 +89,7 @@ type Gateway struct {
 	httpsSources    [httpsLaneCount]source
 	directory       directoryCache
 	changes         changeLog
+	feedPacer       feedPacer
 	waitingRequests *semaphore.Weighted
 	beacon          atomic.Pointer[wirev1.Beacon]
 	// digests is as of the last tick.

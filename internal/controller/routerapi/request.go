@@ -146,6 +146,7 @@ func (r *Request) finish(state *decision.State, reply *wirev1.ControllerMessage,
 		c.gateway.auditDecision(state, r.operation.name, r.device, requestOrigin{c.peer.Name, c.hello.GetIncarnation(), r.message.CallId}, service, err)
 	}
 	if err == nil {
+		r.attachIdentities(state.Snapshot, reply)
 		err = r.sendReply(reply)
 	}
 	if err != nil {

@@ -105,9 +105,10 @@ func (g *Gateway) sendStatus(connections []*Connection) {
 	status := g.buildStatus(&state)
 	message := &wirev1.ControllerMessage{Load: g.scheduler.Load(), Body: &wirev1.ControllerMessage_Status{Status: status}}
 	var batch transport.Batch
+	notices := g.newFeedNotices(state.Snapshot)
 	for _, conn := range connections {
 		if status.Ready {
-			status.Changes = conn.buildChanges(state.Snapshot)
+			status.Changes, status.Feed = conn.buildChanges(state.Snapshot), notices.takeNotice(conn)
 		}
 		_ = conn.wire.SendMessage(&batch, protocol.Flow{}, protocol.FlagUrgent, message)
 	}

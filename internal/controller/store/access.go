@@ -12,6 +12,8 @@ import (
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
+var allActions = [...]apiv1.Action{apiv1.Action_ACTION_DIAL, apiv1.Action_ACTION_BIND, apiv1.Action_ACTION_USE_ROUTER}
+
 // CanDial reports whether identity is unblocked and a policy lets it dial
 // service. Like CanBind and CanUseRouter, it neither locks nor allocates.
 func (s *Snapshot) CanDial(identity ids.Identity, service ids.Service) bool {

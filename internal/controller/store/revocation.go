@@ -4,6 +4,7 @@ import (
 	"iter"
 
 	"github.com/wirrin-logistics/holdfast/internal/container/persistent"
+	"github.com/wirrin-logistics/holdfast/internal/feed"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/policy"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -51,8 +52,6 @@ type revocationHistory struct {
 	entries persistent.Vector[*historyEntry]
 	// count is the number of entries ever added.
 	count uint64
-	// permissionCount and setBytes are at least the number of permissions, and the size of the sets, in entries.
-	permissionCount, setBytes int
 	// loadedIndex is the last index that revoked anything in the state that the store was loaded from, or 0.
 	loadedIndex uint64
 	// completeAfter is an index after which no entry is missing.
@@ -62,13 +61,14 @@ type revocationHistory struct {
 	commonIndex uint64
 	// attributeLosses holds each AttributeLossIndex.
 	attributeLosses persistent.Vector[uint64]
+	// feed has the changes themselves, for routers.
+	feed feed.Log
 }
 
 type historyEntry struct {
 	index       uint64
 	revocations Revocations
-	// subjects, permissions and sets hold the kinds of Removal.
-	subjects, permissions, sets []Removal
+	removals    []Removal
 }
 
 func (h *revocationHistory) add(owner persistent.Owner, entry *historyEntry) {
@@ -78,28 +78,6 @@ func (h *revocationHistory) add(owner persistent.Owner, entry *historyEntry) {
 	}
 	h.entries.Set(owner, slot, entry)
 	h.count++
-	h.permissionCount += len(entry.permissions)
-	if h.setBytes += measureSets(entry.sets); h.permissionCount > 3*maxRemovedPermissions || entry.sets != nil && h.setBytes > 3*maxRemovedSetBytes {
-		h.dropOldPermissions(owner)
-	}
-}
-
-// dropOldPermissions releases the permissions and sets that RemovalsSince no longer returns.
-func (h *revocationHistory) dropOldPermissions(owner persistent.Owner) {
-	h.permissionCount, h.setBytes = 0, 0
-	for age := uint64(1); age <= min(h.count, historyLength); age++ {
-		slot := uint32((h.count - age) % historyLength)
-		entry := *h.entries.Get(slot)
-		if h.permissionCount >= maxRemovedPermissions {
-			entry.permissions = nil
-		}
-		if h.setBytes >= maxRemovedSetBytes {
-			entry.sets = nil
-		}
-		h.permissionCount += len(entry.permissions)
-		h.setBytes += measureSets(entry.sets)
-		h.entries.Set(owner, slot, &entry)
-	}
 }
 
 // listSince yields the entries after index, newest first.
@@ -149,7 +127,8 @@ func (s *Snapshot) RevocationsSince(index uint64) (revocations Revocations) {
 // recordRevocations adds the finished transaction to the history. It skips the structure that the
 // states before and after it share.
 func (e *edit) recordRevocations() {
-	entry, narrowed := &historyEntry{index: e.index}, map[apiv1.Kind][]uint32{}
+	e.recordFeed()
+	entry := &historyEntry{index: e.index}
 	revocations := &entry.revocations
 	old, current := e.base, e.Snapshot
 	revocations.All = areSessionsOutdated(old, current)
@@ -157,19 +136,15 @@ func (e *edit) recordRevocations() {
 		after := current.routers.rows.Get(before.Id)
 		switch {
 		case after == nil:
-			entry.subjects = append(entry.subjects, Removal{Router: ids.Router(before.Id)})
-		case !policy.ContainsAll(after.Attributes, before.Attributes):
-			narrowed[apiv1.Kind_KIND_ROUTER] = append(narrowed[apiv1.Kind_KIND_ROUTER], before.Id)
-		case !isKeyReplaced(before.PublicKey, after.PublicKey):
+			entry.removals = append(entry.removals, Removal{Router: ids.Router(before.Id)})
+		case policy.ContainsAll(after.Attributes, before.Attributes) && !isKeyReplaced(before.PublicKey, after.PublicKey):
 			continue
 		}
 		revocations.Routers = append(revocations.Routers, ids.Router(before.Id))
 	}
 	for before := range old.services.rows.NotSharedWith(&current.services.rows) {
-		if after := current.services.rows.Get(before.Id); after == nil {
-			entry.subjects = append(entry.subjects, Removal{Service: ids.Service(before.Id)})
-		} else if !policy.ContainsAll(after.Attributes, before.Attributes) {
-			narrowed[apiv1.Kind_KIND_SERVICE] = append(narrowed[apiv1.Kind_KIND_SERVICE], before.Id)
+		if current.services.rows.Get(before.Id) == nil {
+			entry.removals = append(entry.removals, Removal{Service: ids.Service(before.Id)})
 		}
 	}
 	for before := range old.policies.rows.NotSharedWith(&current.policies.rows) {
@@ -179,10 +154,9 @@ func (e *edit) recordRevocations() {
 		}
 	}
 	revocations.addServices(old, current)
-	e.recordIdentityLosses(entry, narrowed)
+	e.recordIdentityLosses(entry)
 	if revocations.normalize(); !revocations.IsEmpty() {
 		e.accessVersion = e.index
-		entry.permissions, entry.sets = listRemovedPermissions(old, current, narrowed)
 		e.history.add(e.owner, entry)
 	}
 }
@@ -250,8 +224,8 @@ func (s *Snapshot) AttributeLossIndex(id ids.Identity) uint64 {
 // UnlistedLossIndex returns the last index of a loss that AttributeLossIndex may lack, or 0.
 func (s *Snapshot) UnlistedLossIndex() uint64 { return s.history.loadedIndex }
 
-// recordIdentityLosses updates attributeLosses, and adds the identities that may have lost a permission to entry and narrowed.
-func (e *edit) recordIdentityLosses(entry *historyEntry, narrowed map[apiv1.Kind][]uint32) {
+// recordIdentityLosses updates attributeLosses, and adds the identities that may have lost a permission to entry.
+func (e *edit) recordIdentityLosses(entry *historyEntry) {
 	old, current := &e.base.identities, &e.identities
 	for firstID, page := range old.pages.NotSharedWith(&current.pages) {
 		for offset := range page.rows {
@@ -265,13 +239,12 @@ func (e *edit) recordIdentityLosses(entry *historyEntry, narrowed map[apiv1.Kind
 				!policy.ContainsAll(current.attributes.findAttributes(after.attributeSet), old.attributes.findAttributes(before.attributeSet))
 			if hasLostAttribute {
 				e.history.attributeLosses.Set(e.owner, id, e.index)
-				narrowed[apiv1.Kind_KIND_IDENTITY] = append(narrowed[apiv1.Kind_KIND_IDENTITY], id)
 			} else if after == nil {
 				e.history.attributeLosses.Set(e.owner, id, 0)
 			}
 			isDisabled := after == nil || after.has(flagBlocked) && !before.has(flagBlocked) || before.has(flagEnrolled) && after.keyIndex != before.keyIndex
 			if isDisabled {
-				entry.subjects = append(entry.subjects, Removal{Identity: ids.Identity(id)})
+				entry.removals = append(entry.removals, Removal{Identity: ids.Identity(id)})
 			}
 			if isDisabled || hasLostAttribute || current.staff.Get(id) != nil && old.staff.Get(id) == nil {
 				entry.revocations.Identities = append(entry.revocations.Identities, ids.Identity(id))

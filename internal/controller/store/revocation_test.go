@@ -64,11 +64,7 @@ func TestRemovalsNameWhatWasLost(t *testing.T) {
 		transaction *apiv1.Transaction
 		expected    Removal
 	}{
-		"dial policy":             {newDelete(policyKind, "dial-warehouse"), Removal{Identity: 2, Service: 1}},
-		"bind policy":             {newDelete(policyKind, "bind-wms"), Removal{Identity: 3, Service: 1, IsHost: true}},
-		"router policy":           {newDelete(policyKind, "routers"), Removal{Identity: 2, Router: 1}},
-		"an identity's attribute": {Put(&apiv1.Identity{Name: "scanner"}), Removal{Identity: 2, Service: 1}},
-		"a service's attribute":   {Put(&apiv1.Service{Name: "wms"}), Removal{Identity: 2, Service: 1}},
+		"an identity": {newDelete(identityKind, "scanner"), Removal{Identity: 2}},
 		"a service beside a broad edit": {&apiv1.Transaction{Deletes: []*apiv1.Reference{
 			{Kind: policyKind, Name: "routers"}, {Kind: apiv1.Kind_KIND_SERVICE, Name: "payroll"},
 		}}, Removal{Service: 2}},

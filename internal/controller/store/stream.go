@@ -166,6 +166,7 @@ func ReadSnapshot(reader io.Reader) (*Snapshot, error) {
 	}
 	snapshot.history.completeAfter = snapshot.accessVersion
 	snapshot.history.loadedIndex = snapshot.accessVersion
+	snapshot.history.feed = snapshot.loadFeed()
 	snapshot.viewVersion = snapshot.index
 	snapshot.catalog = snapshot.catalog.Update(snapshot.services.rows)
 	return snapshot, nil

@@ -252,6 +252,7 @@ func (c *call) handleReply(now clock.Instant, index int, reply *wirev1.Controlle
 		c.handlePresenceReply(now, index, reply)
 		return
 	}
+	c.pool.Feed.learnFromTokens(c.Request, reply)
 	reply = c.pool.screenReply(now, &c.Call, reply, 0)
 	failure := reply.GetError()
 	code := apierror.Code(failure.GetCode())

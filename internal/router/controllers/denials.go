@@ -10,6 +10,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/container/fairtable"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/policy"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -62,11 +63,25 @@ func (a *Access) listKeys() [9]Access {
 	}
 }
 
-// Denial is a controller's definite answer. The zero Denial is none.
+// newQuestion returns the input of policy.Check, for an access that was allowed at allowedIndex.
+func (a *Access) newQuestion(allowedIndex uint64) policy.Access {
+	party := policy.Party{ID: a.Identity, KeyPrefix: a.KeyPrefix}
+	question := policy.Access{Index: allowedIndex, Service: a.Service, ServiceNameHash: protocol.HashName(a.ServiceName)}
+	if a.IsHost {
+		question.Host, question.Egress = party, a.Router
+	} else {
+		question.Client, question.Ingress = party, a.Router
+	}
+	return question
+}
+
+// Denial is a controller's definite answer, or the feed's. The zero Denial is none.
 type Denial struct {
 	Index uint64
 	// IsRouterDenial says that only the use of Access.Router is denied.
 	IsRouterDenial bool
+	// IsSuspected says that the denial is not definite, because the feed lacks a change. It refuses only what is new.
+	IsSuspected bool
 }
 
 // NewError returns the refusal of a request.
@@ -97,7 +112,6 @@ type denialEntry struct {
 type DenialTable struct {
 	// entries has the source of Access.getSource.
 	entries *fairtable.Table[ids.Identity, Access, denialEntry]
-	sets    denialSets
 	// latestIndex is the greatest index of any entry.
 	latestIndex uint64
 	nextSweepAt clock.Instant
@@ -129,18 +143,14 @@ func newDenialTable(now clock.Instant, saved []*wirev1.SavedDenial) *DenialTable
 
 func (t *DenialTable) restore(now clock.Instant, saved *wirev1.SavedDenial) (isNew bool) {
 	subject := saved.Denial
-	if subject.Permissions != nil {
-		return t.sets.add(now, subject.Permissions)
-	}
 	return t.put(Access{
 		Party: Party{ids.Identity(subject.IdentityId), saved.KeyPrefix}, IsHost: saved.IsHost, Service: ids.Service(subject.ServiceId),
 		ServiceName: saved.ServiceName, Router: ids.Router(subject.RouterId), Binding: ids.Binding(saved.Binding),
-	}, denialEntry{Denial{saved.Index, saved.IsRouterDenial || subject.RouterId != 0}, subject.ValidKeyPrefix, now.Add(denialRetention)})
+	}, denialEntry{Denial{Index: saved.Index, IsRouterDenial: saved.IsRouterDenial || subject.RouterId != 0}, subject.ValidKeyPrefix, now.Add(denialRetention)})
 }
 
 // listSaved returns what the next start restores.
 func (t *DenialTable) listSaved() (saved []*wirev1.SavedDenial) {
-	saved = t.sets.listSaved()
 	counts := map[ids.Identity]int{}
 	for key, entry := range t.entries.All() {
 		if counts[key.getSource()]++; key.getSource() == 0 || key.getSource() == permissionSource || counts[key.Identity] <= maxSavedRefusalCount {
@@ -178,7 +188,7 @@ func (t *DenialTable) put(key Access, entry denialEntry) (isNew bool) {
 // Find returns the denial that overrides an allow of access from allowedIndex, if there is one.
 func (t *DenialTable) Find(access Access, allowedIndex uint64) (denial Denial, isDenied bool) {
 	if allowedIndex >= t.latestIndex {
-		return t.sets.find(&access, allowedIndex)
+		return Denial{}, false
 	}
 	for _, key := range access.listKeys() {
 		entry, _ := t.entries.Get(key)
@@ -186,12 +196,11 @@ func (t *DenialTable) Find(access Access, allowedIndex uint64) (denial Denial, i
 			return entry.Denial, true
 		}
 	}
-	return t.sets.find(&access, allowedIndex)
+	return Denial{}, false
 }
 
 // Lift ends the denials of access that a controller's allow at index has followed.
 func (t *DenialTable) Lift(access Access, index uint64) {
-	t.sets.lift(&access, index)
 	if t.entries.Len() == 0 {
 		return
 	}
@@ -236,7 +245,6 @@ func (t *DenialTable) removeExpired(now clock.Instant, heardIndex uint64) {
 		return
 	}
 	t.nextSweepAt = now.Add(denialSweepInterval)
-	t.sets.removeSets(func(set *denialSet) bool { return now >= set.expiresAt })
 	t.latestIndex = 0
 	for key, entry := range t.entries.All() {
 		if now >= entry.expiresAt && (!key.isRouterDeletion() || protocol.IsInEarlierEpoch(entry.Index, heardIndex)) {
@@ -247,11 +255,25 @@ func (t *DenialTable) removeExpired(now clock.Instant, heardIndex uint64) {
 	}
 }
 
+// FindDenial returns the denial that overrides an allow of access from allowedIndex: one that the router remembers, or the feed's.
+func (p *Pool) FindDenial(access Access, allowedIndex uint64) (denial Denial, isDenied bool) {
+	if denial, isDenied = p.Denials.Find(access, allowedIndex); isDenied {
+		return denial, true
+	}
+	return p.Feed.FindDenial(access, allowedIndex, nil)
+}
+
+// FindDefiniteDenial is FindDenial for something that is established, which no suspicion ends.
+func (p *Pool) FindDefiniteDenial(access Access, allowedIndex uint64) (denial Denial, isDenied bool) {
+	denial, isDenied = p.FindDenial(access, allowedIndex)
+	return denial, isDenied && !denial.IsSuspected
+}
+
 // recordAnnouncedDenials also saves new denials, so that a crash does not leave the router to a controller that lacks them.
 func (p *Pool) recordAnnouncedDenials(now clock.Instant, index uint64, denials []*wirev1.Denial) (hasNew bool) {
 	t := p.Denials
 	if hasNew = t.recordSubjects(now, index, denials); hasNew && now >= t.nextSaveAt {
-		t.nextSaveAt = now.Add(time.Duration(t.entries.Len()+len(t.sets.sets)) * savePausePerDenial)
+		t.nextSaveAt = now.Add(time.Duration(t.entries.Len()) * savePausePerDenial)
 		p.requestSave()
 	}
 	return hasNew
@@ -270,7 +292,7 @@ func (p *Pool) screenReply(now clock.Instant, request *Call, reply *wirev1.Contr
 	}
 	switch refusal := reply.GetError(); {
 	case refusal.GetReason() == apiv1.ErrorReason_ERROR_REASON_ROUTER_FORBIDDEN:
-		p.Denials.Record(now, Access{Party: access.Party, Router: p.Self}, Denial{refusal.Index, true})
+		p.Denials.Record(now, Access{Party: access.Party, Router: p.Self}, Denial{Index: refusal.Index, IsRouterDenial: true})
 	case apierror.Code(refusal.GetCode()) == apierror.PermissionDenied && (access.Service != 0 || access.ServiceName != ""):
 		p.Denials.Record(now, access, Denial{Index: refusal.Index})
 		if bind != nil {
@@ -283,7 +305,7 @@ func (p *Pool) screenReply(now clock.Instant, request *Call, reply *wirev1.Contr
 		access.Service = ids.Service(cmp.Or(ticket.GetServiceId(), reply.GetBind().GetServiceId()))
 		access.ServiceName = cmp.Or(access.ServiceName, ticket.GetServiceName())
 		index := max(allowedIndex, reply.GetLogin().GetIndex(), reply.GetDial().GetIndex(), reply.GetBind().GetIndex())
-		if denial, isDenied := p.Denials.Find(access, index); isDenied {
+		if denial, isDenied := p.FindDenial(access, index); isDenied {
 			return NewErrorReply(denial.NewError())
 		}
 		p.Denials.Lift(access, index)

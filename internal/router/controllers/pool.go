@@ -14,6 +14,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/container/fairqueue"
 	"github.com/wirrin-logistics/holdfast/internal/container/fairtable"
 	"github.com/wirrin-logistics/holdfast/internal/container/ordered"
+	"github.com/wirrin-logistics/holdfast/internal/feed"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/overload"
 	"github.com/wirrin-logistics/holdfast/internal/router/machine"
@@ -57,6 +58,7 @@ type Pool struct {
 	*machine.Environment
 	*StateStore
 	Denials *DenialTable
+	Feed    *Feed
 	// SavedRootID goes into each Hello.
 	SavedRootID pki.RootID
 	handler     Handler
@@ -123,6 +125,7 @@ func NewPool(now clock.Instant, environment *machine.Environment, state *StateSt
 	p.subscription.timer.Fire = p.sendSubscription
 	p.Denials = newDenialTable(now, p.listDenials())
 	p.listDenials = p.Denials.listSaved
+	p.Feed = newFeed(now, p)
 	p.identities = map[ids.Identity]connectedIdentity{}
 	p.endedBlocks = fairtable.New[ids.Identity, endedBlock, struct{}](maxEndedBlockCount)
 	p.loadCache(now)
@@ -147,6 +150,7 @@ func (p *Pool) Add(now clock.Instant, id ids.Controller, issuerKey []byte, conn 
 	added.Send(protocol.FlagUrgent, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Hello{Hello: &wirev1.Hello{
 		Incarnation: uint64(p.Incarnation), Address: p.Address, Version: version.Number, IsDuplicate: p.isDuplicate,
 		Witness: p.buildWitnessReport(id), ChangesIndex: p.changesIndex, SavedRootId: uint64(p.SavedRootID),
+		Feed: &wirev1.FeedSubscription{FormatVersion: feed.FormatVersion, Index: p.Feed.Index()},
 	}}})
 	added.Send(protocol.FlagUrgent, p.subscription.newMessage(0))
 	return added, nil

@@ -103,6 +103,7 @@ func (p *Pool) handleStatus(now clock.Instant, session *Session, status *wirev1.
 	}
 	if status.Ready {
 		p.recordAcceptance(now, session.id)
+		p.Feed.handleStatus(now, session, status)
 		p.applyChanges(now, status)
 	}
 	return nil

@@ -61,6 +61,8 @@ type Session struct {
 
 	// status is nil until the controller has answered Hello.
 	status *wirev1.Status
+	// feedHead is the last that the controller has announced. It is nil if the controller has no feed.
+	feedHead *wirev1.FeedHead
 	// isTrusted says that the last status was of the router's cluster epoch.
 	isTrusted bool
 	// held has the configurations and blocks that wait for isTrusted.
@@ -119,6 +121,7 @@ func (s *Session) handleReply(now clock.Instant, reply *wirev1.ControllerMessage
 		s.detector.Latency.Observe(now.Sub(request.sentAt))
 		s.sampledAt = now
 	}
+	s.pool.Feed.LearnIdentities(reply.Identities)
 	request.handle(now, reply)
 }
 

@@ -4,29 +4,23 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/system/atomicfile"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 const (
 	stateFormatVersion = 1
 	stateFileName      = "router-state"
-	// saveInterval bounds the writes that disk counters and denials cause.
-	saveInterval = 30 * time.Second
 	// maxEarlierEpochs keeps a Hello within the size that controllers accept.
 	maxEarlierEpochs = 8
 )
@@ -43,27 +37,26 @@ type StateStore struct {
 	listDenials func() []*wirev1.SavedDenial
 	// exportCache returns state.Cache, which is set only during the encoding because it refers to live messages.
 	exportCache func() *wirev1.SavedCache
+	feedFile    *feedFile
 }
 
 // LoadStateStore reads the state in directory, which may be empty or absent. If
 // directory is "", nothing is read or saved.
 func LoadStateStore(directory string, credentials *pki.Credentials) (*StateStore, error) {
 	saved := &wirev1.RouterState{FormatVersion: stateFormatVersion, ClusterId: credentials.ClusterID, RouterId: credentials.ID}
-	store := &StateStore{saveNow: make(chan struct{}, 1), state: saved}
+	store := &StateStore{saveNow: make(chan struct{}, 1), state: saved, feedFile: newFeedFile(credentials.ClusterID)}
 	store.listDenials = func() []*wirev1.SavedDenial { return slices.Concat(saved.Denials, saved.Refusals) }
 	store.exportCache = func() *wirev1.SavedCache { return saved.Cache }
 	if directory == "" {
 		return store, nil
 	}
 	store.path = filepath.Join(directory, stateFileName)
-	content, err := atomicfile.Read(store.path)
-	switch size := len(content) - crc32.Size; {
+	store.feedFile.path = filepath.Join(directory, feedFileName)
+	switch err := readMessageFile(store.path, saved); {
 	case errors.Is(err, fs.ErrNotExist):
 		return store, os.MkdirAll(directory, 0o700)
 	case err != nil:
 		return nil, err
-	case size <= 0 || crc32.ChecksumIEEE(content[:size]) != binary.BigEndian.Uint32(content[size:]) || saved.UnmarshalVT(content[:size]) != nil:
-		return nil, fmt.Errorf("%s is corrupt; delete it, and the router fetches its state from the controllers", store.path)
 	case saved.FormatVersion != stateFormatVersion:
 		return nil, fmt.Errorf("%s has format version %d, and this release reads version %d", store.path, saved.FormatVersion, stateFormatVersion)
 	case saved.ClusterId != credentials.ClusterID || saved.RouterId != credentials.ID:
@@ -75,25 +68,30 @@ func LoadStateStore(directory string, credentials *pki.Credentials) (*StateStore
 	if config := saved.Config; len(config.GetRoots()) > 0 && !slices.ContainsFunc(config.Roots, isOwnRoot) {
 		config.Roots = credentials.Roots
 	}
+	// Without the state, which has the cluster epoch, a saved feed may be of any history.
+	if err := store.feedFile.load(); err != nil {
+		return nil, err
+	}
 	return store, nil
 }
 
 // SaveChanges writes the state in the background until ctx ends, and then once more. It holds lock only to encode it.
 func (s *StateStore) SaveChanges(ctx context.Context, lock sync.Locker, logger *slog.Logger) {
-	for hasEnded := s.path == ""; !hasEnded; {
-		select {
-		case <-s.saveNow:
-		case <-time.After(saveInterval):
-		case <-ctx.Done():
-			hasEnded = true
-		}
+	if s.path == "" {
+		return
+	}
+	var feedSaver sync.WaitGroup
+	defer feedSaver.Wait()
+	feedSaver.Go(func() { s.feedFile.saveChanges(ctx, lock, logger) })
+	for hasEnded := false; !hasEnded; {
+		hasEnded = waitForSave(ctx, s.saveNow)
 		lock.Lock()
 		s.state.Denials, s.state.Refusals = splitRefusals(s.listDenials())
 		s.state.Cache = s.exportCache()
 		content, _ := s.state.MarshalVT() // The generated encoder has no failure case.
 		s.state.Cache = nil
 		lock.Unlock()
-		if err := atomicfile.Write(s.path, binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(content)), atomicfile.Private); err != nil {
+		if err := writeMessageFile(s.path, content); err != nil {
 			logger.Warn("router state is not saved", "error", err)
 		}
 	}
@@ -111,12 +109,7 @@ func splitRefusals(saved []*wirev1.SavedDenial) (subjects, refusals []*wirev1.Sa
 	return subjects, refusals
 }
 
-func (s *StateStore) requestSave() {
-	select {
-	case s.saveNow <- struct{}{}:
-	default:
-	}
-}
+func (s *StateStore) requestSave() { signalSave(s.saveNow) }
 
 // Config returns the current configuration, or nil. It must not be modified.
 func (s *StateStore) Config() *wirev1.RouterConfig { return s.state.Config }

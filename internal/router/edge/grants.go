@@ -34,7 +34,7 @@ func (d *Device) resolveGrant(binding ids.Binding, reply *wirev1.ControllerMessa
 		s.grants.Remove(binding)
 	case isRetained && (code == apierror.Unavailable || code == apierror.NotReady) && !d.host.IsOnline(binding):
 		access := controllers.Access{Party: controllers.Party{Identity: host, KeyPrefix: d.keyPrefix}, IsHost: true, Service: ids.Service(retained.ServiceId), Router: s.Self, Binding: binding}
-		if _, isDenied := s.pool.Denials.Find(access, retained.Index); !isDenied && retained.host == host && s.pool.ClusterTimeMs() < retained.expiryMs {
+		if _, isDenied := s.pool.FindDenial(access, retained.Index); !isDenied && retained.host == host && s.pool.ClusterTimeMs() < retained.expiryMs {
 			return retained.BindReply, nil
 		}
 	}

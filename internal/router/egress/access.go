@@ -71,6 +71,8 @@ type access struct {
 	// isHeld says that frames wait in held for the next verdict.
 	isHeld bool
 	held   []heldFrame
+	// recordRequest is nil unless the ingress has been asked for the client's record.
+	recordRequest *recordRequest
 }
 
 // recordUse follows a frame or an audit that claims index.
@@ -232,6 +234,8 @@ func (e *Egress) applyVerdict(now clock.Instant, entry *access, reply *wirev1.Re
 		if entry != own {
 			e.pool.Denials.Lift(entry.describeClient(), reply.Index)
 		}
+		// The verdict has brought the client's record, with which the feed may know better.
+		e.enforceClientDenial(now, entry)
 		e.releaseHeldFrames(entry, true)
 		if entry == own && entry.terminator.isStatementOutdated && !e.pool.IsOutdatedAnswer(reply.Index) {
 			entry.terminator.requestRebind()
@@ -256,6 +260,12 @@ func isFinalDenial(now clock.Instant, entry *access, reply *wirev1.RevalidateRep
 func (e *Egress) settleWithoutVerdict(now clock.Instant, entry *access) {
 	if entry.denial != nil && entry.floor > entry.denial.Index {
 		entry.denial = nil
+	}
+	if entry.isHeld {
+		e.applyKnownDenial(entry)
+	}
+	if entry.denial == nil && e.awaitClientRecord(now, entry) {
+		return
 	}
 	if entry.denial != nil && entry.isHeld {
 		e.denyAccess(now, entry, entry.denial)
@@ -296,9 +306,12 @@ func (e *Egress) announceCloseOnExpiry(now clock.Instant, entry *access, knownIn
 	}
 }
 
+func (a *access) newReturnHeader() protocol.Header {
+	return protocol.Header{Path: a.path.Reverse(), Kind: protocol.KindMessage, IsReturn: true, Incarnation: a.incarnation, Binding: a.binding}
+}
+
 func (e *Egress) sendToIngress(now clock.Instant, entry *access, message *wirev1.CircuitMessage) {
-	toIngress := protocol.Header{Path: entry.path.Reverse(), Kind: protocol.KindMessage, IsReturn: true, Incarnation: entry.incarnation, Binding: entry.binding}
-	e.links.SendMessage(now, 0, &toIngress, message)
+	e.links.SendMessage(now, 0, new(entry.newReturnHeader()), message)
 }
 
 // sendToHost sends message ahead of the access's held frames.

@@ -18,19 +18,45 @@ func (a *access) describeClient() controllers.Access {
 	return controllers.Access{Party: controllers.Party{Identity: a.identity, KeyPrefix: a.keyPrefix}, Service: ids.Service(a.terminator.presence.ServiceId), Router: a.ingress}
 }
 
-// applyKnownDenial denies entry if the router remembers a denial that is newer than its last verdict and its
-// claim. It reports whether it did. Only a verdict that is as new allows the access again.
-func (e *Egress) applyKnownDenial(entry *access) bool {
-	if entry.denial != nil {
-		return false
+// applyKnownDenial denies entry if the router knows of a denial that is newer than its last verdict and its claim.
+// Only a verdict that is as new allows the access again. A suspicion denies only an entry whose frames are held.
+func (e *Egress) applyKnownDenial(entry *access) (isApplied, isSuspected bool) {
+	if entry.denial != nil || entry.identity == 0 {
+		return false, false
 	}
-	denial, isDenied := e.pool.Denials.Find(entry.describeClient(), max(entry.checkedIndex, entry.claimedIndex))
-	if isDenied {
-		entry.checkedIndex = denial.Index
-		denial.Index = max(denial.Index, entry.floor)
-		entry.denial = denial.NewCloseReason()
+	allowedIndex := max(entry.checkedIndex, entry.claimedIndex)
+	denial, isDenied := e.pool.FindDenial(entry.describeClient(), allowedIndex)
+	if claimed := entry.getClaimedRecord(); claimed != nil && !isDenied {
+		denial, isDenied = e.pool.Feed.FindDenial(entry.describeClient(), allowedIndex, claimed)
 	}
-	return isDenied
+	if !isDenied || denial.IsSuspected && !entry.isHeld {
+		return false, isDenied
+	}
+	entry.checkedIndex = denial.Index
+	denial.Index = max(denial.Index, entry.floor)
+	entry.denial = denial.NewCloseReason()
+	return true, false
+}
+
+// enforceClientDenial is applyKnownDenial, and tells both ends. It reports whether it has denied entry.
+func (e *Egress) enforceClientDenial(now clock.Instant, entry *access) bool {
+	isApplied, _ := e.applyKnownDenial(entry)
+	if isApplied {
+		e.denyAccess(now, entry, entry.denial)
+	}
+	return isApplied
+}
+
+// enforceFeed ends what the feed denies, for want of a controller that does.
+func (e *Egress) enforceFeed(now clock.Instant) {
+	for _, bound := range e.terminators.CloneValues() {
+		e.enforceHostDenial(now, bound)
+	}
+	for _, entry := range e.accesses.Values() {
+		if e.isLive(entry) {
+			e.enforceClientDenial(now, entry)
+		}
+	}
 }
 
 // FindUnsavedDenials returns the bindings with a denied access that no remembered denial or block covers, and that a restart would so allow again.
@@ -40,7 +66,7 @@ func (e *Egress) FindUnsavedDenials() map[ids.Binding]bool {
 		if entry.denial == nil || e.pool.IsBlocked(entry.identity) {
 			continue
 		}
-		if _, isRemembered := e.pool.Denials.Find(entry.describeClient(), entry.claimedIndex); !isRemembered {
+		if _, isRemembered := e.pool.FindDenial(entry.describeClient(), entry.claimedIndex); !isRemembered {
 			found[entry.binding] = true
 		}
 	}
@@ -50,7 +76,7 @@ func (e *Egress) FindUnsavedDenials() map[ids.Binding]bool {
 // enforceHostDenial withdraws bound if a controller has denied it, which no other controller may know of.
 // Only the configuration removes a terminator that the router hosts.
 func (e *Egress) enforceHostDenial(now clock.Instant, bound *terminator) {
-	if denial, isDenied := e.pool.Denials.Find(bound.describeHost(), bound.own.checkedIndex); isDenied && bound.presence.HostId != 0 {
+	if denial, isDenied := e.pool.FindDefiniteDenial(bound.describeHost(), bound.own.checkedIndex); isDenied && bound.presence.HostId != 0 {
 		e.withdrawTerminator(now, bound, denial.NewError())
 	}
 }

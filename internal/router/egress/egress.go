@@ -56,6 +56,8 @@ type Egress struct {
 	ingressCounts map[ids.Router]int
 	// heldSize is the bytes of all frames that wait for a check.
 	heldSize int
+	// recordRequestCount is the number of accesses that wait for their ingress.
+	recordRequestCount int
 	// heldChecks has the accesses whose frames wait, so that they never queue behind checks.
 	checks, heldChecks *controllers.Batcher[*access]
 	history            revocationHistory
@@ -76,6 +78,7 @@ func New(now clock.Instant, environment *machine.Environment, pool *controllers.
 	e.sweepTimer.Fire = e.sweepAccesses
 	e.checks, e.heldChecks = e.newChecks(maxCheckBatchSize, false), e.newChecks(maxHeldBatchSize, true)
 	e.pool.RunAtHeartbeat(e.enforceSessions)
+	e.pool.Feed.RunWhenUnenforced(e.enforceFeed)
 	e.Timers.Schedule(&e.sweepTimer, now.Add(e.DrawDuration(0, protocol.AuditInterval/2)))
 	return e
 }
@@ -132,9 +135,7 @@ func (e *Egress) HandleChanges(now clock.Instant, changes *wirev1.Changes) {
 		isNamed := isAffected(entry.terminator) || controllers.ContainsID(changes.Identities, entry.identity) || controllers.ContainsID(changes.Routers, entry.ingress)
 		switch {
 		case entry.denial != nil || !controllers.MayRevoke(changes, isNamed, entry.checkedIndex) || !e.isLive(entry):
-		case e.applyKnownDenial(entry):
-			e.denyAccess(now, entry, entry.denial)
-		default:
+		case !e.enforceClientDenial(now, entry):
 			e.queueCheck(entry, now)
 		}
 	}

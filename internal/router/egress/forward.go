@@ -12,6 +12,9 @@ import (
 
 // HandleFrame passes a frame from an ingress to its listener.
 func (e *Egress) HandleFrame(now clock.Instant, flags protocol.Flags, header *protocol.Header, body []byte) {
+	if e.takeClientRecord(now, header, body) {
+		return
+	}
 	if header.Kind != protocol.KindOpen || !e.pool.IsBlocked(header.Identity) {
 		e.forwardFrame(now, flags, header, body)
 		return
@@ -88,7 +91,9 @@ func (e *Egress) admitSegment(now clock.Instant, bound *terminator, flags protoc
 	if header.Kind == protocol.KindOpen {
 		// An access that an audit added, or that predates the listener's bind, has had no verdict either.
 		entry.openedAt, needsCheck = now, entry.checkedIndex == 0 && e.history.isOutdated(entry, header.Index)
-		e.applyKnownDenial(entry)
+		if _, isSuspected := e.applyKnownDenial(entry); isSuspected {
+			needsCheck = true
+		}
 	}
 	switch {
 	case e.pool.IsBlocked(header.Identity):

@@ -2,6 +2,7 @@ package ingress
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
@@ -42,7 +43,7 @@ func (l *listener) recordDenial(now clock.Instant, refused controllers.Access, d
 func (l *listener) applyDenials() bool {
 	deniedCount := 0
 	for index, held := range l.terminators {
-		if _, isOverridden := l.pool.Denials.Find(l.describeHost(held.egress), l.index); isOverridden {
+		if _, isOverridden := l.pool.FindDenial(l.describeHost(held.egress), l.index); isOverridden {
 			l.terminators[index].pass = nil
 			deniedCount++
 		}
@@ -55,36 +56,53 @@ func (t *Ingress) enforceDenials(now clock.Instant, denials []*wirev1.Denial) {
 	if len(denials) == 0 {
 		return
 	}
-	for _, cached := range t.tickets.byID.Values() {
-		cached.removeListeners(now, (*listener).applyDenials)
-	}
+	t.removeDeniedListeners(now)
 	isNamed := make(map[ids.Identity]bool, len(denials))
 	for _, denial := range denials {
 		// The circuits of a removed permission are left to their owner.
-		if isSubject := denial.IdentityId == 0 || denial.ServiceId == 0 && denial.RouterId == 0; isSubject && denial.Permissions == nil {
+		if isSubject := (denial.IdentityId == 0) != (denial.ServiceId == 0 && denial.RouterId == 0); isSubject {
 			isNamed[ids.Identity(denial.IdentityId)] = true
 		}
 	}
 	t.runAt(now.Add(ownerGrace), func(now clock.Instant) {
 		// A denial of a service or a router has no identity, and may concern any circuit.
-		for _, each := range t.Circuits.bySequence.Select(func(c *circuit) bool { return isNamed[0] || isNamed[c.client.identity] || isNamed[c.listener.host] }) {
-			denial, isDenied := t.pool.Denials.Find(each.client.describeAccess(each.listener.service), each.index)
-			if !isDenied {
-				denial, isDenied = t.pool.Denials.Find(each.listener.describeHost(each.path.Destination()), each.index)
-			}
-			if isDenied {
-				each.abort(now, denial.NewCloseReason())
-			}
-		}
+		isAffected := func(c *circuit) bool { return isNamed[0] || isNamed[c.client.identity] || isNamed[c.listener.host] }
+		t.closeDeniedCircuits(now, t.Circuits.bySequence.Select(isAffected))
 	})
 }
 
-// recordDroppedServices remembers the services of the session that confirmation, which is from index, no longer lists.
-func (c *Client) recordDroppedServices(now clock.Instant, index uint64, confirmation *wirev1.Confirmation) {
-	for _, id := range c.session.confirmation.GetServiceIds() {
-		if confirmation.IsComplete && index > c.session.index && !controllers.ContainsID(confirmation.ServiceIds, id) {
-			c.pool.Denials.Record(now, controllers.Access{Party: c.getParty(), Service: ids.Service(id)}, controllers.Denial{Index: index})
+// subscribeToFeed enforces the feed's losses. Opens meet them in findUsableTicket.
+func (t *Ingress) subscribeToFeed() {
+	t.pool.Feed.RunAtLoss(t.removeDeniedListeners)
+	t.pool.Feed.RunWhenUnenforced(func(now clock.Instant) { t.closeDeniedCircuits(now, t.Circuits.bySequence.CloneValues()) })
+}
+
+// removeDeniedListeners also asks for their tickets, because a controller may overrule a suspicion.
+func (t *Ingress) removeDeniedListeners(now clock.Instant) {
+	t.tickets.refresh(now, now, t.tickets.byID.Select(func(cached *service) bool {
+		return slices.ContainsFunc(cached.listeners, (*listener).applyDenials) && cached.removeListeners(now, (*listener).applyDenials)
+	}))
+}
+
+func (t *Ingress) closeDeniedCircuits(now clock.Instant, circuits []*circuit) {
+	for _, each := range circuits {
+		denial, isDenied := t.pool.FindDefiniteDenial(each.client.describeAccess(each.listener.service), each.index)
+		if !isDenied {
+			denial, isDenied = t.pool.FindDefiniteDenial(each.listener.describeHost(each.path.Destination()), max(each.index, each.listener.index))
 		}
+		if isDenied {
+			each.abort(now, denial.NewCloseReason())
+		}
+	}
+}
+
+// sendClientRecord answers an egress that needs the record to apply its feed. c may be nil.
+func (c *circuit) sendClientRecord(now clock.Instant, request *protocol.Header) {
+	if c == nil {
+		return
+	}
+	if record := c.client.pool.Feed.FindIdentity(c.client.identity); record != nil {
+		c.client.sendMessage(now, protocol.FlagUrgent, request.NewReply(protocol.KindMessage), &wirev1.CircuitMessage{ClientRecord: record})
 	}
 }
 

@@ -42,7 +42,7 @@ func (c *Client) findUsableTicket(cached *service) *service {
 	if cached == nil || !c.session.allowsService(cached) || c.pool.IsBlocked(c.identity) || c.pool.IsRemoved() {
 		return nil
 	}
-	_, isDenied := c.pool.Denials.Find(c.describeAccess(cached), c.session.index)
+	_, isDenied := c.pool.FindDenial(c.describeAccess(cached), c.session.index)
 	if nowMs := cached.cache.readTimeMs(); isDenied || nowMs == 0 || nowMs >= min(cached.expiryMs, c.session.confirmation.ExpiryMs, c.session.expiryMs) {
 		return nil
 	}

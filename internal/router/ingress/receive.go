@@ -84,6 +84,8 @@ func (t *Ingress) handleMessage(now clock.Instant, source *listener, flags proto
 		source.acknowledgeCloses(now, message.RequestId)
 	case message.CloseOnSessionExpiryIndex != 0 && source.hasEgress(path):
 		source.recordCloseOnExpiry(message.CloseOnSessionExpiryIndex)
+	case message.RequestsClientRecord:
+		t.findCircuit(source, header.Sequence).sendClientRecord(now, header)
 	case message.GetLoad() != nil:
 		t.handleLoad(now, source, path, message.GetLoad())
 	case message.GetDenied().GetError() != nil && source.hasEgress(path):

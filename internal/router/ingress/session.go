@@ -48,26 +48,19 @@ type session struct {
 // allowsService also compares the name, because diverged histories may have given the ID of cached to two services.
 func (s *session) allowsService(cached *service) bool {
 	index, isListed := slices.BinarySearch(s.confirmation.GetServiceIds(), uint32(cached.id))
-	return isListed && (!s.hasNameHashes() || s.confirmation.ServiceNameHashes[index] == protocol.HashName(cached.name))
-}
-
-// hasNameHashes is false if a controller of v0.4.0 has listed the services. It requires a confirmation.
-func (s *session) hasNameHashes() bool {
-	return len(s.confirmation.ServiceNameHashes) == len(s.confirmation.ServiceIds)
+	return isListed && s.confirmation.ServiceNameHashes[index] == protocol.HashName(cached.name)
 }
 
 // addService lists allowed in the confirmation, and replaces any other service with its ID.
 func (s *session) addService(allowed *service) {
-	held, hasNameHashes := s.confirmation, s.hasNameHashes()
+	held := s.confirmation
 	start, isListed := slices.BinarySearch(held.ServiceIds, uint32(allowed.id))
 	end := start
 	if isListed {
 		end++
 	}
 	held.ServiceIds = slices.Replace(held.ServiceIds, start, end, uint32(allowed.id))
-	if hasNameHashes {
-		held.ServiceNameHashes = slices.Replace(held.ServiceNameHashes, start, end, protocol.HashName(allowed.name))
-	}
+	held.ServiceNameHashes = slices.Replace(held.ServiceNameHashes, start, end, protocol.HashName(allowed.name))
 }
 
 // takeResolved lets one open use the answer to the Resolve before it, when the cache is off.
@@ -136,13 +129,15 @@ func (c *Client) storeConfirmation(now clock.Instant, index uint64, confirmation
 	if c.isDetached || confirmation == nil {
 		return
 	}
+	if len(confirmation.ServiceNameHashes) != len(confirmation.ServiceIds) {
+		confirmation.ServiceIds, confirmation.ServiceNameHashes, confirmation.IsComplete = nil, nil, false
+	}
 	c.storeAttributeStatement(now, index, confirmation.AttributeStatement)
 	session := &c.session
 	session.nameHash, session.deniedIndex = confirmation.IdentityNameHash, 0
 	session.expiryMs = max(session.expiryMs, confirmation.SessionExpiryMs)
 	// A controller that is behind replaces no valid confirmation, and one at the same index shortens none.
 	if held := session.confirmation; c.pool.ClusterTimeMs() >= held.GetExpiryMs() || index > session.index {
-		c.recordDroppedServices(now, index, confirmation)
 		if held != nil && slices.ContainsFunc(confirmation.ServiceIds, func(id uint32) bool { return !controllers.ContainsID(held.ServiceIds, id) }) {
 			session.grantIndex = index
 		}

@@ -77,7 +77,7 @@ func TestLateReplyLeavesNoOutdatedTicket(t *testing.T) {
 			s.answerRequest(0, oldDigest)
 		},
 		"an announcement and the refresh pass the prefetch's reply": func(s *ticketSource) {
-			s.client.storeConfirmation(s.now, 1, &wirev1.Confirmation{ServiceIds: []uint32{1}})
+			s.client.storeConfirmation(s.now, 1, &wirev1.Confirmation{ServiceIds: []uint32{1}, ServiceNameHashes: []uint32{0}})
 			s.runFor(time.Millisecond)
 			s.announceDigest(newDigest)
 			s.answerRequest(1, newDigest)
@@ -107,7 +107,7 @@ func TestLateReplyLeavesNoOutdatedTicket(t *testing.T) {
 
 func TestPrefetchIsRepeatedAfterControllerLackedTheService(t *testing.T) {
 	s := newTicketSource(t)
-	s.client.storeConfirmation(s.now, 2, &wirev1.Confirmation{ServiceIds: []uint32{1}})
+	s.client.storeConfirmation(s.now, 2, &wirev1.Confirmation{ServiceIds: []uint32{1}, ServiceNameHashes: []uint32{0}})
 	s.runFor(time.Millisecond)
 	s.deliver(&wirev1.ControllerMessage{RequestId: s.requests[0].RequestId, Body: &wirev1.ControllerMessage_Tickets{Tickets: &wirev1.TicketReply{Index: 1}}})
 	s.ingress.tickets.sweep(s.now)
@@ -119,7 +119,7 @@ func TestPrefetchIsRepeatedAfterControllerLackedTheService(t *testing.T) {
 func TestTicketLastsAsLongAsItsConfirmations(t *testing.T) {
 	f := newFixture(t)
 	for range 3 {
-		f.client.storeConfirmation(f.now, 1, &wirev1.Confirmation{ServiceIds: []uint32{1}})
+		f.client.storeConfirmation(f.now, 1, &wirev1.Confirmation{ServiceIds: []uint32{1}, ServiceNameHashes: []uint32{0}})
 		if f.runFor(ticketRetention - time.Second); f.ingress.Stats().TicketCount != 1 {
 			t.Fatalf("ticket_count=%d within ticketRetention of a confirmation, expected 1", f.ingress.Stats().TicketCount)
 		}

@@ -28,6 +28,7 @@ type controller struct {
 	// appliedCount is the number of log entries in store, and appliedEpoch the cluster epoch of the last.
 	appliedCount int
 	appliedEpoch *wirev1.ClusterEpoch
+	appliedState *committedState
 	// backgroundDelay is how long the requests of the gateway's last class wait.
 	backgroundDelay time.Duration
 	// isolationCount is the number of faults that cut it off from its peers.
@@ -65,13 +66,14 @@ func (c *controller) applyEntry() {
 		c.appliedEpoch = c.clusterEpoch
 	}
 	c.store.Publish(entry.index)
+	c.appliedState = c.oracle.recordState(c.appliedState, entry, c.store.Current())
 }
 
 func (c *controller) renewLease() {
 	if c.now.Sub(c.renewedAt) > time.Second {
 		c.currentSince = c.now
 	}
-	c.renewedAt = c.now
+	c.renewedAt, c.appliedState.currentAt = c.now, c.now
 	c.lease.Store(lease.Record{Ready: true, Renewed: true, RenewedAt: c.now, TimeOrigin: clusterStart})
 }
 
@@ -99,6 +101,7 @@ func (c *controller) followLeader(clock.Instant) {
 	if c.appliedCount < len(c.log) {
 		for c.appliedCount < len(c.log) {
 			c.applyEntry()
+			c.appliedState.currentAt = c.now
 		}
 		c.applyState()
 	}

@@ -64,10 +64,15 @@ func (r *router) observeControllerMessage(message *wirev1.ControllerMessage) {
 		if service == "" && int(dial.ServiceId) <= len(serviceNames) {
 			service = serviceNames[dial.ServiceId-1]
 		}
-		r.recordDenial(permission{apiv1.Action_ACTION_DIAL, r.devices[dial.Device.IdentityId-1], service}, refusal.Index)
+		r.recordRefusal(permission{apiv1.Action_ACTION_DIAL, r.devices[dial.Device.IdentityId-1], service}, refusal.Index)
 	} else if bind := request.GetBind(); bind != nil {
-		r.recordDenial(permission{apiv1.Action_ACTION_BIND, r.devices[bind.Device.IdentityId-1], bind.Service}, refusal.Index)
+		r.recordRefusal(permission{apiv1.Action_ACTION_BIND, r.devices[bind.Device.IdentityId-1], bind.Service}, refusal.Index)
 	}
+}
+
+func (r *router) recordRefusal(refused permission, index uint64) {
+	r.recordDenial(refused, index)
+	r.compareRefusal(refused, index)
 }
 
 // recordDenial does nothing unless state at index holds the revocation of denied.

@@ -109,6 +109,8 @@ func (r *router) maintainControl(c *controller, backoff *liveness.Backoff) {
 			if err := r.node.Pool.Receive(now, session, message); err != nil {
 				r.trace("%s refuses %s: %v", r.name, c.name, err)
 				conn.Close()
+			} else {
+				r.observeStatus(message.GetStatus())
 			}
 			backoff.Reset()
 		}

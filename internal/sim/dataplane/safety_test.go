@@ -100,6 +100,9 @@ type routerRecords struct {
 	interruptedAt map[*controller][]clock.Instant
 	load          loadRecord
 	knowledge     knowledgeRecords
+	// heardIndex is the greatest that a notice of the feed has covered. checkReplica has last run at comparedIndex.
+	heardIndex, comparedIndex uint64
+	nextComparisonAt          clock.Instant
 }
 
 func newRouterRecords() routerRecords {
@@ -153,6 +156,9 @@ func (w *world) observeFrame(conn *connection, sent *frame) {
 		r.records.circuits[header.Sequence] = new(seen)
 		r.checkRevocations(&seen, "opens a circuit")
 		r.checkKnownDenials(&seen, "opens a circuit")
+		r.checkCommitted(&seen, "opens a circuit")
+		r.checkHeardStates(&seen)
+		r.compareOpen(&seen, header.Index)
 	}
 	if conn.peer.owner.device != nil {
 		seen.egress = r
@@ -180,6 +186,7 @@ func (r *router) checkEgressFrame(header *protocol.Header, seen circuitRecord) {
 		r.records.opened[header.Circuit()] = true
 		r.checkExpiry(access.listPermissions(), r.name+" opens a circuit")
 		r.checkKnownDenials(access, "passes an open")
+		r.checkCommitted(access, "passes an open")
 	}
 }
 
@@ -226,6 +233,7 @@ func (r *router) isOwnerReachable() bool {
 // checkPeriodically runs the checks that no event triggers.
 func (r *router) checkPeriodically() {
 	records := &r.records
+	r.checkReplica()
 	hasSettledController := false
 	for _, c := range r.controllers {
 		if c.isRemoved || !r.isConnected(c.process) {

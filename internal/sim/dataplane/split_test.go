@@ -112,7 +112,7 @@ func TestPendingBlockLiftsNoDenialOfHost(t *testing.T) {
 		s.block(s.host, s.getNearestController())
 		s.runFor(3 * time.Second)
 		host := controllers.Party{Identity: s.host.id, KeyPrefix: token.KeyPrefix(s.host.credentials.PublicKey())}
-		if _, isDenied := s.findRouter(1).node.Pool.Denials.Find(controllers.Access{Party: host, IsHost: true, Service: 1}, 1); !isDenied {
+		if _, isDenied := s.findRouter(1).node.Pool.FindDenial(controllers.Access{Party: host, IsHost: true, Service: 1}, 1); !isDenied {
 			t.Errorf("delay=%s: the ingress has lifted the denial of the host's bind", delay)
 		}
 	}

@@ -54,6 +54,7 @@ type world struct {
 	// log holds the committed entries. clusterEpoch is nil before a forced recovery.
 	log          []logEntry
 	clusterEpoch *wirev1.ClusterEpoch
+	oracle       oracle
 	blocks       []*pendingBlock
 	permissions  []permission
 	// revocations holds the permissions that are not in force.

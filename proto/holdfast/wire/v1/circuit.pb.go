@@ -49,8 +49,11 @@ type CircuitMessage struct {
 	CloseOnSessionExpiryIndex uint64 `protobuf:"varint,90,opt,name=close_on_session_expiry_index,json=closeOnSessionExpiryIndex,proto3" json:"close_on_session_expiry_index,omitempty"`
 	// To a listener, in place of a service_statement that fits no frame.
 	StatementFragment *StatementFragment `protobuf:"bytes,91,opt,name=statement_fragment,json=statementFragment,proto3" json:"statement_fragment,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// From an egress that no controller answers, about the circuit in the frame's header. The ingress answers with client_record.
+	RequestsClientRecord bool             `protobuf:"varint,160,opt,name=requests_client_record,json=requestsClientRecord,proto3" json:"requests_client_record,omitempty"`
+	ClientRecord         *IdentityRecords `protobuf:"bytes,161,opt,name=client_record,json=clientRecord,proto3" json:"client_record,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *CircuitMessage) Reset() {
@@ -202,6 +205,20 @@ func (x *CircuitMessage) GetCloseOnSessionExpiryIndex() uint64 {
 func (x *CircuitMessage) GetStatementFragment() *StatementFragment {
 	if x != nil {
 		return x.StatementFragment
+	}
+	return nil
+}
+
+func (x *CircuitMessage) GetRequestsClientRecord() bool {
+	if x != nil {
+		return x.RequestsClientRecord
+	}
+	return false
+}
+
+func (x *CircuitMessage) GetClientRecord() *IdentityRecords {
+	if x != nil {
+		return x.ClientRecord
 	}
 	return nil
 }
@@ -818,7 +835,7 @@ var File_holdfast_wire_v1_circuit_proto protoreflect.FileDescriptor
 
 const file_holdfast_wire_v1_circuit_proto_rawDesc = "" +
 	"\n" +
-	"\x1eholdfast/wire/v1/circuit.proto\x12\x10holdfast.wire.v1\x1a\x17holdfast/v1/error.proto\x1a\x1bholdfast/wire/v1/load.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\xc4\x06\n" +
+	"\x1eholdfast/wire/v1/circuit.proto\x12\x10holdfast.wire.v1\x1a\x17holdfast/v1/error.proto\x1a\x1bholdfast/wire/v1/feed.proto\x1a\x1bholdfast/wire/v1/load.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\xc4\a\n" +
 	"\x0eCircuitMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12/\n" +
@@ -836,7 +853,9 @@ const file_holdfast_wire_v1_circuit_proto_rawDesc = "" +
 	"\x11service_statement\x18( \x01(\fR\x10serviceStatement\x12/\n" +
 	"\x13attribute_statement\x18) \x01(\fR\x12attributeStatement\x12@\n" +
 	"\x1dclose_on_session_expiry_index\x18Z \x01(\x04R\x19closeOnSessionExpiryIndex\x12R\n" +
-	"\x12statement_fragment\x18[ \x01(\v2#.holdfast.wire.v1.StatementFragmentR\x11statementFragmentB\x06\n" +
+	"\x12statement_fragment\x18[ \x01(\v2#.holdfast.wire.v1.StatementFragmentR\x11statementFragment\x125\n" +
+	"\x16requests_client_record\x18\xa0\x01 \x01(\bR\x14requestsClientRecord\x12G\n" +
+	"\rclient_record\x18\xa1\x01 \x01(\v2!.holdfast.wire.v1.IdentityRecordsR\fclientRecordB\x06\n" +
 	"\x04body\"R\n" +
 	"\x10AttributeRequest\x12\x1f\n" +
 	"\videntity_id\x18\x01 \x01(\rR\n" +
@@ -906,8 +925,9 @@ var file_holdfast_wire_v1_circuit_proto_goTypes = []any{
 	(*Denied)(nil),            // 9: holdfast.wire.v1.Denied
 	(*NoListener)(nil),        // 10: holdfast.wire.v1.NoListener
 	(*Load)(nil),              // 11: holdfast.wire.v1.Load
-	(*Route)(nil),             // 12: holdfast.wire.v1.Route
-	(*v1.Error)(nil),          // 13: holdfast.v1.Error
+	(*IdentityRecords)(nil),   // 12: holdfast.wire.v1.IdentityRecords
+	(*Route)(nil),             // 13: holdfast.wire.v1.Route
+	(*v1.Error)(nil),          // 14: holdfast.v1.Error
 }
 var file_holdfast_wire_v1_circuit_proto_depIdxs = []int32{
 	3,  // 0: holdfast.wire.v1.CircuitMessage.audit:type_name -> holdfast.wire.v1.Audit
@@ -920,15 +940,16 @@ var file_holdfast_wire_v1_circuit_proto_depIdxs = []int32{
 	11, // 7: holdfast.wire.v1.CircuitMessage.load:type_name -> holdfast.wire.v1.Load
 	1,  // 8: holdfast.wire.v1.CircuitMessage.attribute_request:type_name -> holdfast.wire.v1.AttributeRequest
 	2,  // 9: holdfast.wire.v1.CircuitMessage.statement_fragment:type_name -> holdfast.wire.v1.StatementFragment
-	4,  // 10: holdfast.wire.v1.Audit.circuits:type_name -> holdfast.wire.v1.AuditedCircuit
-	12, // 11: holdfast.wire.v1.AuditReply.routes:type_name -> holdfast.wire.v1.Route
-	13, // 12: holdfast.wire.v1.Closed.error:type_name -> holdfast.v1.Error
-	13, // 13: holdfast.wire.v1.Denied.error:type_name -> holdfast.v1.Error
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	12, // 10: holdfast.wire.v1.CircuitMessage.client_record:type_name -> holdfast.wire.v1.IdentityRecords
+	4,  // 11: holdfast.wire.v1.Audit.circuits:type_name -> holdfast.wire.v1.AuditedCircuit
+	13, // 12: holdfast.wire.v1.AuditReply.routes:type_name -> holdfast.wire.v1.Route
+	14, // 13: holdfast.wire.v1.Closed.error:type_name -> holdfast.v1.Error
+	14, // 14: holdfast.wire.v1.Denied.error:type_name -> holdfast.v1.Error
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_circuit_proto_init() }
@@ -936,6 +957,7 @@ func file_holdfast_wire_v1_circuit_proto_init() {
 	if File_holdfast_wire_v1_circuit_proto != nil {
 		return
 	}
+	file_holdfast_wire_v1_feed_proto_init()
 	file_holdfast_wire_v1_load_proto_init()
 	file_holdfast_wire_v1_ticket_proto_init()
 	file_holdfast_wire_v1_circuit_proto_msgTypes[0].OneofWrappers = []any{

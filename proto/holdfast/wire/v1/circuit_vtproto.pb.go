@@ -29,6 +29,8 @@ func (m *CircuitMessage) CloneVT() *CircuitMessage {
 	r.RequestId = m.RequestId
 	r.CloseOnSessionExpiryIndex = m.CloseOnSessionExpiryIndex
 	r.StatementFragment = m.StatementFragment.CloneVT()
+	r.RequestsClientRecord = m.RequestsClientRecord
+	r.ClientRecord = m.ClientRecord.CloneVT()
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isCircuitMessage_Body }).CloneVT()
 	}
@@ -390,6 +392,12 @@ func (this *CircuitMessage) EqualVT(that *CircuitMessage) bool {
 		return false
 	}
 	if !this.StatementFragment.EqualVT(that.StatementFragment) {
+		return false
+	}
+	if this.RequestsClientRecord != that.RequestsClientRecord {
+		return false
+	}
+	if !this.ClientRecord.EqualVT(that.ClientRecord) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -948,6 +956,30 @@ func (m *CircuitMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.ClientRecord != nil {
+		size, err := m.ClientRecord.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x8a
+	}
+	if m.RequestsClientRecord {
+		i--
+		if m.RequestsClientRecord {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.StatementFragment != nil {
 		size, err := m.StatementFragment.MarshalToSizedBufferVT(dAtA[:i])
@@ -1787,6 +1819,13 @@ func (m *CircuitMessage) SizeVT() (n int) {
 	}
 	if m.StatementFragment != nil {
 		l = m.StatementFragment.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RequestsClientRecord {
+		n += 3
+	}
+	if m.ClientRecord != nil {
+		l = m.ClientRecord.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -2665,6 +2704,62 @@ func (m *CircuitMessage) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					return err
 				}
 				m.Body = &CircuitMessage_AttributeRequest{AttributeRequest: v}
+			}
+			iNdEx = postIndex
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestsClientRecord", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequestsClientRecord = bool(v != 0)
+		case 161:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClientRecord", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ClientRecord == nil {
+				m.ClientRecord = &IdentityRecords{}
+			}
+			if err := m.ClientRecord.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:

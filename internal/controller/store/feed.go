@@ -1,0 +1,65 @@
+package store
+
+import (
+	"github.com/wirrin-logistics/holdfast/internal/feed"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/policy"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// feedKinds maps the kinds whose every object routers hold.
+var feedKinds = map[apiv1.Kind]wirev1.FeedKind{
+	apiv1.Kind_KIND_POLICY:  wirev1.FeedKind_FEED_KIND_POLICY,
+	apiv1.Kind_KIND_SERVICE: wirev1.FeedKind_FEED_KIND_SERVICE,
+	apiv1.Kind_KIND_ROUTER:  wirev1.FeedKind_FEED_KIND_ROUTER,
+}
+
+// Feed returns what routers replicate of s.
+func (s *Snapshot) Feed() feed.Source {
+	return feed.Source{Log: &s.history.feed, Index: s.index, EpochStartIndex: s.EpochStartIndex(), CommonIndex: s.history.commonIndex}
+}
+
+// newFeedRecord requires one of feedKinds. It returns a deletion for an absent object.
+func (s *Snapshot) newFeedRecord(kind apiv1.Kind, id uint32) *wirev1.FeedRecord {
+	record := &wirev1.FeedRecord{Kind: feedKinds[kind], Id: id}
+	switch {
+	case s.findTable(kind).findName(id) == "":
+		record.IsDeleted = true
+	case kind == apiv1.Kind_KIND_POLICY:
+		return feed.EncodeRule(s.rules.Rule(id))
+	case kind == apiv1.Kind_KIND_SERVICE:
+		service := s.Records().FindService(ids.Service(id))
+		record.Attributes, record.NameHash, record.CloseOnSessionExpiry = service.Attributes, service.NameHash, service.ClosesOnSessionExpiry
+	default:
+		record.Attributes = s.Records().FindRouter(ids.Router(id)).Attributes
+	}
+	return record
+}
+
+// recordFeed adds the finished transaction to the feed. It requires that touched is sorted and has no duplicate.
+func (e *edit) recordFeed() {
+	added := e.history.feed.StartEdit(e.owner, e.index, e.transaction.TimeMs)
+	for _, object := range e.touched {
+		if _, isReplicated := feedKinds[object.kind]; isReplicated {
+			added.PutRecord(e.newFeedRecord(object.kind, object.id))
+		} else if object.kind == apiv1.Kind_KIND_IDENTITY && object.id <= e.base.lastIDs[object.kind] {
+			party := policy.Party{ID: ids.Identity(object.id)}
+			added.ChangeIdentity(e.base.Records().FindIdentity(party), e.Records().FindIdentity(party))
+		}
+	}
+	added.Finish()
+}
+
+// loadFeed returns the feed of a state that has no history.
+func (s *Snapshot) loadFeed() feed.Log {
+	var records []*wirev1.FeedRecord
+	var recordIndex uint64
+	for kind := range feedKinds {
+		recordIndex = max(recordIndex, s.versions[kind])
+		for id := range s.findTable(kind).allIDs() {
+			records = append(records, s.newFeedRecord(kind, id))
+		}
+	}
+	return feed.LoadLog(records, recordIndex, s.versions[apiv1.Kind_KIND_IDENTITY])
+}

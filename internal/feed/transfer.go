@@ -1,0 +1,98 @@
+package feed
+
+import (
+	"fmt"
+
+	"github.com/wirrin-logistics/holdfast/internal/container/persistent"
+	"github.com/wirrin-logistics/holdfast/internal/policy"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// indexedTable is a table with the index of its policies. Copying the struct makes an independent version.
+type indexedTable struct {
+	table
+	rules policy.Index
+}
+
+func (t *indexedTable) applyRecord(owner persistent.Owner, record *wirev1.FeedRecord) error {
+	hasKnownAction := record.Action >= 0 && record.Action <= apiv1.Action_ACTION_USE_ROUTER
+	if record.Kind < policyKind || record.Kind >= kindCount || !hasKnownAction {
+		return fmt.Errorf("the record with id=%d has kind=%d and action=%d, of which one is unknown", record.Id, record.Kind, record.Action)
+	}
+	t.putRecord(owner, record, 0)
+	if record.Kind == policyKind {
+		if t.rules.Remove(owner, record.Id); !record.IsDeleted {
+			t.rules.Add(owner, decodeRule(record))
+		}
+	}
+	return nil
+}
+
+// transfer collects pages beside a Replica, which changes only after the last. So no decision sees a part of an edit.
+type transfer struct {
+	owner           persistent.Owner
+	records         indexedTable
+	identityChanges []*wirev1.IdentityChange
+	identityHorizon uint64
+	// isReset says that the replica's history is not known to be a part of the controller's.
+	isReset bool
+	// head is that of the last page, and at first the one that the controller has announced.
+	head *wirev1.FeedHead
+	// request asks for the next page. It is nil after the last.
+	request *wirev1.FeedRequest
+	// fragment holds the start of an encoded record.
+	fragment []byte
+}
+
+// canContinueAt reports whether a controller at head can send the next page.
+func (t *transfer) canContinueAt(head *wirev1.FeedHead) bool {
+	return head.GetIndex() >= t.head.Index && !protocol.IsInEarlierEpoch(t.head.Index, head.GetIndex())
+}
+
+// addPage takes ownership of page. After an error t must be discarded.
+func (t *transfer) addPage(page *wirev1.FeedPage) error {
+	if !t.canContinueAt(page.GetHead()) {
+		return fmt.Errorf("a page at index=%d does not continue a transfer at index=%d", page.GetHead().GetIndex(), t.head.Index)
+	}
+	if page.StartsSnapshot {
+		t.records = indexedTable{}
+	}
+	t.head, t.request = page.Head, page.Next
+	t.identityChanges = append(t.identityChanges, page.IdentityChanges...)
+	t.identityHorizon = max(t.identityHorizon, page.IdentityHorizon)
+	for _, record := range page.Records {
+		if err := t.records.applyRecord(t.owner, record); err != nil {
+			return err
+		}
+	}
+	return t.addFragment(page)
+}
+
+func (t *transfer) addFragment(page *wirev1.FeedPage) error {
+	if len(page.Fragment) == 0 {
+		return nil
+	}
+	if int(page.FragmentOffset) > len(t.fragment) {
+		return fmt.Errorf("fragment_offset=%d exceeds the %d bytes that have arrived", page.FragmentOffset, len(t.fragment))
+	}
+	t.fragment = append(t.fragment[:page.FragmentOffset], page.Fragment...)
+	if page.Next.GetFragmentOffset() != 0 {
+		return nil
+	}
+	record, encoded := new(wirev1.FeedRecord), t.fragment
+	t.fragment = nil
+	if err := record.UnmarshalVT(encoded); err != nil {
+		return fmt.Errorf("decode the fragments of a record: %w", err)
+	}
+	return t.records.applyRecord(t.owner, record)
+}
+
+// checkDigest follows the last page.
+func (t *transfer) checkDigest() error {
+	if t.records.digest != t.head.Digest {
+		return fmt.Errorf("the records are of another history: index=%d digest=%x expected=%x", t.head.Index, t.records.digest, t.head.Digest)
+	}
+	return nil
+}

@@ -1,0 +1,74 @@
+package controllers
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
+	"github.com/wirrin-logistics/holdfast/internal/feed"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// newSourceAt returns a feed that has only the service with ID 2.
+func newSourceAt(index uint64) feed.Source {
+	return feed.Source{Log: new(feed.LoadLog([]*wirev1.FeedRecord{{Kind: wirev1.FeedKind_FEED_KIND_SERVICE, Id: 2}}, index, 0)), Index: index}
+}
+
+func TestFeedSurvivesRestart(t *testing.T) {
+	w, directory := newWorld(t), t.TempDir()
+	w.pool.path, w.pool.feedFile.path = filepath.Join(directory, stateFileName), filepath.Join(directory, feedFileName)
+	w.controllers[0].status.Index, w.controllers[0].status.Feed = 11, newSourceAt(11).NewNotice(0, 1000)
+	w.runFor(time.Second)
+	saveState(w.pool.StateStore)
+	isDeniedAfterRestart := func(service Access) bool {
+		state, err := LoadStateStore(directory, &pki.Credentials{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, isDenied := NewPool(w.now, &w.Environment, state, w).FindDenial(service, 10)
+		return isDenied
+	}
+	if !isDeniedAfterRestart(Access{Service: 1}) || isDeniedAfterRestart(Access{Service: 2}) {
+		t.Error("expected that the restarted router denies only the service that its feed lacks")
+	}
+	if err := os.WriteFile(w.pool.feedFile.path, []byte("damaged"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := LoadStateStore(directory, &pki.Credentials{}); err == nil || !strings.Contains(err.Error(), feedFileName+" is corrupt; delete it") {
+		t.Errorf("error = %v, expected that it names the damaged file", err)
+	}
+	if err := os.Remove(w.pool.path); err != nil {
+		t.Fatal(err)
+	}
+	if isDeniedAfterRestart(Access{Service: 1}) {
+		t.Error("a router without its state uses a saved feed")
+	}
+}
+
+func TestFeedIsFetchedFromAnotherControllerAfterFailure(t *testing.T) {
+	for name, fail := range map[string]func(*fakeController){
+		"silence": func(c *fakeController) { c.isSilent = true },
+		"error":   func(c *fakeController) { c.refuseAll(apierror.NotReady) },
+	} {
+		w, source := newWorld(t), newSourceAt(11)
+		hasFailed := false
+		for _, c := range w.controllers {
+			c.status.Index, c.status.Feed = 11, &wirev1.FeedNotice{Page: &wirev1.FeedPage{Head: source.NewHead()}}
+			c.answer = func(request *wirev1.RouterMessage) *wirev1.ControllerMessage {
+				if !hasFailed {
+					hasFailed = true
+					fail(c)
+					return c.answer(request)
+				}
+				return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Feed{Feed: source.ReadPage(request.GetFeed(), 1000)}}
+			}
+		}
+		if w.runFor(4 * time.Second); !hasFailed || w.pool.Feed.Index() != 11 {
+			t.Errorf("%s: has_failed=%t index=%d, expected 11", name, hasFailed, w.pool.Feed.Index())
+		}
+	}
+}
