@@ -381,6 +381,24 @@ func TestRouterAtCoveredAddressIsExemptOnlyAtDeclaredPort(t *testing.T) {
 	tap.requirePlaintexts("tcp/7001 to " + clusterIP)
 }
 
+func TestAddedControllerBecomesExemptWithoutNewServices(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startSite(t)
+	s.startTunnel("tunnel")
+	added := s.newNode("controller", "c6", clusterIP+":7006")
+	s.runAsAdmin("cluster", "add", "--member", "c6,west,"+added.API, "--metrics-listen", "off",
+		"--root-key", s.resolvePath("root-key.pem"), "--out", s.directory).requireExit(0)
+	s.startNodes(added)
+	waitUntil(t, convergenceTimeout, "the laptop reaches the added controller", func() error {
+		// This command updates the controllers in the tunnel's identity file.
+		s.runAs("scanner", "services")
+		_, err := s.laptop.run(binaryPath + " --identity " + s.AdminIdentity + " get services --controller " + added.API)
+		return err
+	})
+}
+
 func TestCoveredNameServerIsExemptOnlyForDNS(t *testing.T) {
 	if !enterNamespaces(t) {
 		return

@@ -213,7 +213,8 @@ func (f firewall) build(version string) ([]filledSet, []*ruleChain) {
 	exempt := f.buildExemptions()
 	isNotReply := loadMeta(expr.MetaKeyMARK).hasBits(replyMark, 0)
 	for _, family := range []ipVersion{ipVersion4, ipVersion6} {
-		covered := filledSet{&nftables.Set{Name: family.addressType.Name + "_" + version, KeyType: family.addressType, Interval: true}, listIntervals(family, f.prefixes)}
+		set := &nftables.Set{Name: family.addressType.Name + "_" + version, KeyType: family.addressType, Interval: true}
+		covered := filledSet{set, listIntervals(family, f.prefixes)}
 		sets = append(sets, covered)
 		isCovered := family.loadAddress(family.destinationOffset).isIn(covered)
 		prerouting.addRule(isNewConnection, isConnectSegment, family.loadAddress(family.sourceOffset).isIn(covered), setConnectionMark(acceptedMark))

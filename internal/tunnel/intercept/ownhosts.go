@@ -185,6 +185,9 @@ func (t *Tunnel) isNodeIntercepted(ctx context.Context, node string) bool {
 	if listed.name != "" {
 		addresses, _ = netdial.Resolver.LookupNetIP(ctx, "ip", listed.name)
 	}
+	// A view changes the routes and the exemptions together.
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	exempt := t.exclusions.ListExemptions()
 	return t.isCoveredName(listed.name) || slices.ContainsFunc(addresses, func(ip netip.Addr) bool {
 		isExempt := func(entry exemption) bool { return entry.includes(listed.withAddress(ip.Unmap())) }
