@@ -7,7 +7,9 @@ A last cell that is quoted, or in an ignored column, is still accepted, because 
 
 **`get circuits`.** Failing whenever a member is silent would fail it throughout the outage that the product is built for. So each controller says which ingresses it owns, and how many circuits each last stated.
 The list is incomplete if an online ingress has circuits and no answering owner. That is also true during a takeover, so the client asks again for 4 s first. A member that refuses always counts, because it may be the only one that hears an ingress.
-A site that is cut off together with its controller still shows no circuits: nobody who answers knows of them, and its routers are listed as offline. Beside a controller of v0.4.1 only refusals count.
+A site that is cut off together with its controller still shows no circuits: nobody who answers knows of them, and its routers are listed as offline. Beside a controller of v0.4.1, and for a router of that release, only refusals count.
+The first version took the heartbeat's `circuit_count`, which includes the circuits that end at the router. An egress has no owner, so the command failed whenever a member was silent.
+My test had one router for both ends, and `TestAccessLogHasEachCircuitOnceAcrossTakeoverAndOutage` found it. The heartbeat now has the ingress's own count.
 
 **A lost index.** The status reports it as unknown. The read that restores it runs beside the command, and only local reads and the status wait for it.
 The SDK takes the index only as a hint for judging denials, and promises order only within one `Client`, so it starts with none. Treating every denial as unconfirmed until a login succeeds would never tell a blocked device that it is blocked.

@@ -140,7 +140,8 @@ func hasUnlistedIngress(responses []*apiv1.ListCircuitsResponse) bool {
 		isOwned[ingress.Id] = isOwned[ingress.Id] || ingress.IsOwned && ingress.Epoch == minEpochs[ingress.Id]
 	}
 	return slices.ContainsFunc(ingresses, func(ingress *apiv1.IngressEpoch) bool {
-		return ingress.Online && ingress.CircuitCount > 0 && !isOwned[ingress.Id]
+		// A controller that has missed the latest epoch has an old count too.
+		return ingress.Epoch == minEpochs[ingress.Id] && ingress.CircuitCount > 0 && !isOwned[ingress.Id]
 	})
 }
 

@@ -27,7 +27,7 @@ type RouterStatus struct {
 	// Version is the release that it announced with Address.
 	Version     string
 	Incarnation ids.Incarnation
-	// CircuitCount includes IngressCircuitCount, and the circuits in transit.
+	// CircuitCount includes IngressCircuitCount, and the circuits that pass or end at the router.
 	CircuitCount, IngressCircuitCount uint32
 	DeviceCount                       uint32
 	// CPUPercent and QueueDelayMs are 0 unless Connected.
@@ -81,7 +81,7 @@ func (n *Network) ListRouters() []RouterStatus {
 		load := router.load.Load()
 		if status.Alive {
 			status.CircuitCount, status.DeviceCount = load.GetCircuitCount()+transitCounts[router.id], load.GetDeviceCount()
-			status.IngressCircuitCount = load.GetCircuitCount()
+			status.IngressCircuitCount = load.GetIngressCircuitCount()
 		}
 		if status.Connected {
 			status.Silence = n.readClock().Sub(router.reporter.readLastHeard())

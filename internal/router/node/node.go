@@ -212,7 +212,8 @@ func (h handler) NewHeartbeat() *wirev1.Heartbeat {
 	circuitCount = max(circuitCount, h.Usage.RelayCount)
 	return &wirev1.Heartbeat{
 		CircuitCount: uint32(circuitCount), DeviceCount: uint32(h.Devices.Len()), Epoch: uint64(h.Ingress.Stats().Epoch),
-		CpuPercent: h.Usage.CPUPercent, QueueDelayMs: uint32(h.Usage.QueueDelay.Milliseconds()), TransitUsages: h.Ingress.ListTransitUsages(),
+		IngressCircuitCount: uint32(h.Ingress.Stats().CircuitCount),
+		CpuPercent:          h.Usage.CPUPercent, QueueDelayMs: uint32(h.Usage.QueueDelay.Milliseconds()), TransitUsages: h.Ingress.ListTransitUsages(),
 		ConfigIndex: h.Pool.Config().GetIndex(),
 	}
 }

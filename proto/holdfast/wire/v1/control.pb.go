@@ -1025,9 +1025,11 @@ type Heartbeat struct {
 	// The circuits of this ingress, by each transit router that they cross.
 	TransitUsages []*TransitUsage `protobuf:"bytes,110,rep,name=transit_usages,json=transitUsages,proto3" json:"transit_usages,omitempty"`
 	// RouterConfig.index of the configuration in use, which may be from another controller.
-	ConfigIndex   uint64 `protobuf:"varint,111,opt,name=config_index,json=configIndex,proto3" json:"config_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ConfigIndex uint64 `protobuf:"varint,111,opt,name=config_index,json=configIndex,proto3" json:"config_index,omitempty"`
+	// The part of circuit_count that starts at this router, and so has an owner. v0.4.1 sends none.
+	IngressCircuitCount uint32 `protobuf:"varint,140,opt,name=ingress_circuit_count,json=ingressCircuitCount,proto3" json:"ingress_circuit_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -1105,6 +1107,13 @@ func (x *Heartbeat) GetTransitUsages() []*TransitUsage {
 func (x *Heartbeat) GetConfigIndex() uint64 {
 	if x != nil {
 		return x.ConfigIndex
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetIngressCircuitCount() uint32 {
+	if x != nil {
+		return x.IngressCircuitCount
 	}
 	return 0
 }
@@ -5781,7 +5790,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x13requests_membership\x18- \x01(\bR\x12requestsMembership\x12\"\n" +
 	"\rsaved_root_id\x18F \x01(\x06R\vsavedRootId\x12!\n" +
 	"\fis_duplicate\x18n \x01(\bR\visDuplicate\x127\n" +
-	"\x04feed\x18\xa0\x01 \x01(\v2\".holdfast.wire.v1.FeedSubscriptionR\x04feedJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\x9a\x02\n" +
+	"\x04feed\x18\xa0\x01 \x01(\v2\".holdfast.wire.v1.FeedSubscriptionR\x04feedJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xcf\x02\n" +
 	"\tHeartbeat\x12#\n" +
 	"\rcircuit_count\x18\x01 \x01(\rR\fcircuitCount\x12!\n" +
 	"\fdevice_count\x18\x02 \x01(\rR\vdeviceCount\x12\x1f\n" +
@@ -5790,7 +5799,8 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x0equeue_delay_ms\x18\x04 \x01(\rR\fqueueDelayMs\x12\x14\n" +
 	"\x05epoch\x18\x1e \x01(\x04R\x05epoch\x12E\n" +
 	"\x0etransit_usages\x18n \x03(\v2\x1e.holdfast.wire.v1.TransitUsageR\rtransitUsages\x12!\n" +
-	"\fconfig_index\x18o \x01(\x04R\vconfigIndex\"P\n" +
+	"\fconfig_index\x18o \x01(\x04R\vconfigIndex\x123\n" +
+	"\x15ingress_circuit_count\x18\x8c\x01 \x01(\rR\x13ingressCircuitCount\"P\n" +
 	"\fTransitUsage\x12\x1b\n" +
 	"\trouter_id\x18\x01 \x01(\rR\brouterId\x12#\n" +
 	"\rcircuit_count\x18\x02 \x01(\rR\fcircuitCount\"C\n" +

@@ -477,6 +477,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.QueueDelayMs = m.QueueDelayMs
 	r.Epoch = m.Epoch
 	r.ConfigIndex = m.ConfigIndex
+	r.IngressCircuitCount = m.IngressCircuitCount
 	if rhs := m.TransitUsages; rhs != nil {
 		tmpContainer := make([]*TransitUsage, len(rhs))
 		for k, v := range rhs {
@@ -3309,6 +3310,9 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 		}
 	}
 	if this.ConfigIndex != that.ConfigIndex {
+		return false
+	}
+	if this.IngressCircuitCount != that.IngressCircuitCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7009,6 +7013,13 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IngressCircuitCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IngressCircuitCount))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.ConfigIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfigIndex))
@@ -12221,6 +12232,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	if m.ConfigIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ConfigIndex))
 	}
+	if m.IngressCircuitCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.IngressCircuitCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -16365,6 +16379,25 @@ func (m *Heartbeat) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ConfigIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IngressCircuitCount", wireType)
+			}
+			m.IngressCircuitCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IngressCircuitCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
