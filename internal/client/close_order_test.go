@@ -7,28 +7,21 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
-	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 func TestCloseFollowsUnansweredOpenInItsClass(t *testing.T) {
 	for _, isLost := range []bool{false, true} {
-		n := newTestNetwork(t, lan)
-		n.startHost()
-		device := n.newDevice(nil)
-		var channel *Channel
-		_, err := device.await(30*time.Second, func(done func(error)) Cancel {
-			return device.Dial(n.now, DialRequest{Service: testService, Network: "tcp"}, func(dialed *Channel, err error) {
-				channel = dialed
-				done(err)
-			})
-		})
-		n.requireNoError(err)
-		ingress := channel.attachment
+		n := newTestNetwork(t, lan, lan, lan)
+		n.startHost("edge-3")
+		device := n.newDevice(nil, "edge-1", "edge-2")
+		device.logIn()
+		n.setState(n.routers[2], routerFrozen)
 		device.Dial(n.now, DialRequest{Service: testService, Network: "tcp"}, func(*Channel, error) {})
-		if opening := ingress.channels.Get(channel.number + 1); isLost {
-			opening.handleClose(n.now, &wirev1.CloseChannel{Error: apierror.ToProto(apierror.CircuitLost)})
+		n.expectWithin(time.Second, "the open has left", func() bool { return len(n.circuits) == 1 })
+		if conn := device.getIngressConn(); isLost {
+			conn.closeChannel(conn.lastChannel, apierror.CircuitLost, false)
 		} else {
-			opening.attach(n.now, ingress)
+			device.Roam(n.now, "edge-2", func(error) {})
 		}
 		n.runFor(time.Second)
 		if !slices.Equal(n.closeFlags, []protocol.Flags{0}) {

@@ -3,9 +3,11 @@ package client
 import (
 	"context"
 	"errors"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
@@ -230,8 +232,10 @@ func TestLostStreamsResumeInOneBatch(t *testing.T) {
 	if after := device.Stats(); after.Resolves > before.Resolves+7 || after.DialAttempts != before.DialAttempts {
 		t.Errorf("stats went from %+v to %+v, expected at most 7 resolves and no circuit", before, after)
 	}
-	if device.needsSessionNow() || device.getOrCreateTarget(testService).remotes.Len() != 0 {
-		t.Error("the device still holds the listener")
+	firstStream := weak.Make(channels[0].Stream())
+	clear(channels)
+	if runtime.GC(); device.session.NeedsSessionNow() || firstStream.Value() != nil {
+		t.Error("the device still holds a stream")
 	}
 }
 
@@ -241,7 +245,7 @@ func TestLoggedInDeviceConnectsWithoutController(t *testing.T) {
 	device := n.newDevice(nil)
 	device.dial()
 	// The token is as old as it gets.
-	n.runUntil(time.Hour, func() bool { return device.session.step != loginIdle })
+	n.runUntil(time.Hour, func() bool { return device.sentLoginCount > 1 })
 	n.isDown = true
 	before := device.Stats()
 	for range 30 {

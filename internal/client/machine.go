@@ -1,28 +1,39 @@
-// Package client holds everything between a device and its routers: the choice
-// of routers, the session, dials, bindings, lookups and the certificate.
+// Package client holds everything between a device and its routers.
 //
-// Machine is sans-I/O and deterministic. sdk.Client is its shell, with the sockets
+// Machine is sans-I/O and deterministic. Inputs only record facts. One step then compares what is needed with what
+// exists and starts the difference, so that each request has one retry loop. sdk.Client is the shell, with the sockets
 // and the blocking calls. Package endpoint handles what two endpoints say to each other.
+//
+// Machine only joins four parts, each of which calls only those before it in this list:
+//
+//   - routerselect chooses the routers, and keeps the connections to them.
+//   - session keeps the token, the signing keys, the view and the certificate.
+//   - dialer opens and resumes streams.
+//   - binder keeps listeners bound.
+//
+// A part learns what the later ones need through its read-only Needs, and tells them what has happened
+// through its Event types. parts.go passes both on.
 package client
 
 import (
-	"fmt"
 	"log/slog"
-	"net"
 	"slices"
-	"sync/atomic"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
+	"github.com/wirrin-logistics/holdfast/internal/client/binder"
+	"github.com/wirrin-logistics/holdfast/internal/client/dialer"
+	"github.com/wirrin-logistics/holdfast/internal/client/identity"
+	"github.com/wirrin-logistics/holdfast/internal/client/reconcile"
+	"github.com/wirrin-logistics/holdfast/internal/client/routerselect"
+	"github.com/wirrin-logistics/holdfast/internal/client/session"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/container/ordered"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint"
-	"github.com/wirrin-logistics/holdfast/internal/overload"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-// ErrClosed ends every operation and stream of a closed Machine.
-var ErrClosed = fmt.Errorf("holdfast client: %w", net.ErrClosed)
+const maxServiceNameSize = 1024
 
 // Config is what a Machine needs to start.
 type Config struct {
@@ -49,18 +60,9 @@ type Config struct {
 
 // Output performs a Machine's I/O. No method may block or call the Machine.
 type Output interface {
-	// Connect opens a TCP connection within timeout, which excludes name resolution, and
-	// calls HandleReachable. If that returns a timeout it completes TLS and calls
-	// HandleConnected, then HandleFrame for each frame. Any failure goes to HandleDisconnect.
-	Connect(attachment *Attachment, timeout time.Duration)
-	// FetchIDToken is answered by HandleIDToken.
-	FetchIDToken()
-	// FetchDirectory asks a controller directly for a directory that includes
-	// routers, and is answered by HandleDirectory.
-	FetchDirectory(routers []string)
+	routerselect.Output
+	session.Output
 	SaveCredentials(credentials *pki.Credentials)
-	// ReportLogin follows each attempt, which took elapsed. reply is valid only if err is nil.
-	ReportLogin(elapsed time.Duration, reply *wirev1.LoginReply, err error)
 }
 
 // Stats counts what a Machine has attempted.
@@ -77,171 +79,142 @@ type Stats struct {
 
 // Machine is one identity's attachment to the network. It is not safe for
 // concurrent use, and no callback may call it.
-//
-// Inputs only record facts. reconcile then compares what is needed with what
-// exists and starts the difference, so that each request has one retry loop.
 type Machine struct {
-	config      Config
-	output      Output
-	endpoint    *endpoint.Endpoint
-	credentials atomic.Pointer[pki.Credentials]
-	stats       Stats
-	// knownIndex is the greatest log index that an answer has named. A denial below it is stale.
-	knownIndex uint64
-
-	// timer runs reconcile. isDirty says that an input has made it due.
-	timer             clock.Timer
-	isDirty, isClosed bool
-
-	selection routerSelector
-	session   session
-	keys      keyRefresh
-	view      view
-	directory directory
-	renewal   renewal
-	listeners listenerSet
-	targets   ordered.Map[string, *target]
-	// activeTargets holds those that were waiting when the last reconcile began.
-	activeTargets []*target
-	// dialScheduler starts dials in turns with the input, so that they leave CPU for established streams.
-	dialScheduler overload.Scheduler
-	// headerBuffer is scratch space for one protocol.ChannelHeader.
-	headerBuffer [24]byte
+	loop     *reconcile.Loop
+	identity *identity.Identity
+	endpoint *endpoint.Endpoint
+	selector *routerselect.Selector
+	session  *session.Session
+	dialer   *dialer.Dialer
+	binder   *binder.Binder
 }
 
 // NewMachine returns a Machine that does nothing until its first operation.
 func NewMachine(credentials *pki.Credentials, config Config, output Output) *Machine {
-	m := &Machine{config: config, output: output, knownIndex: config.KnownIndex}
-	m.selection.machine = m
-	m.listeners.routerCount = 1
-	m.timer.Fire = m.reconcile
-	m.dialScheduler = overload.NewScheduler(overload.Config{Node: "the client", MinTurnLength: minDialTurnLength, AfterInput: config.AfterInput})
-	m.credentials.Store(credentials)
-	m.renewal.adoptCertificate(credentials)
-	m.renewal.savedRootID = m.renewal.rootID
-	m.directory.postponeFetch(m)
-	m.selection.listRouters()
-	config.Credentials = m.credentials.Load
-	config.RefreshKeys = m.requestKeys
+	m := &Machine{identity: identity.New(credentials, config.KnownIndex, output.SaveCredentials)}
+	m.loop = reconcile.NewLoop(reconcile.Environment{Clock: config.Clock, Timers: config.Timers, Random: config.Random, Logger: config.Logger}, m.runStep)
+	config.Credentials = m.identity.Credentials
+	config.RefreshKeys = func(now clock.Instant) { m.session.RequestKeys(now) }
 	m.endpoint = endpoint.New(config.Config)
+	needs := new(partNeeds)
+	m.selector = routerselect.New(m.loop, m.identity, routerselect.Config{
+		Routers: config.Routers, IsSaved: config.IsSaved, IngressCheckInterval: config.IngressCheckInterval,
+		Output: output, Needs: needs, HandleEvent: m.handleRouterEvent,
+	})
+	m.session = session.New(m.loop, m.identity, m.selector, m.endpoint, session.Config{
+		NeedsIDToken: config.NeedsIDToken, ReadSavedRootID: config.ReadSavedRootID,
+		Output: output, Needs: needs, HandleEvent: m.handleSessionEvent,
+	})
+	m.dialer = dialer.New(m.loop, m.selector, m.session, m.endpoint, config.AfterInput)
+	m.binder = binder.New(m.loop, m.identity, m.selector, m.session, m.endpoint, config.ReportFailure)
+	*needs = partNeeds{m.session, m.dialer, m.binder}
+	m.selector.Start()
 	return m
 }
 
 // Credentials returns the present credentials. Unlike other methods, it is safe for concurrent use.
-func (m *Machine) Credentials() *pki.Credentials { return m.credentials.Load() }
+func (m *Machine) Credentials() *pki.Credentials { return m.identity.Credentials() }
 
 // Stats returns the counters.
-func (m *Machine) Stats() Stats { return m.stats }
-
-// invalidate makes reconcile run at the end of the present input, or else from the timer.
-func (m *Machine) invalidate(now clock.Instant) {
-	m.isDirty = true
-	m.wakeBy(now)
-}
-
-func (m *Machine) wakeBy(deadline clock.Instant) {
-	if !m.isClosed {
-		m.config.Timers.ScheduleBy(&m.timer, deadline)
+func (m *Machine) Stats() Stats {
+	routers := m.selector.Stats()
+	return Stats{
+		DialAttempts: m.dialer.AttemptCount(), Resolves: routers.Resolves,
+		ConnectionAttempts: routers.ConnectionAttempts, IngressChanges: routers.IngressChanges,
 	}
 }
 
-// pollDeadline reports whether deadline has passed, and otherwise runs reconcile when it does.
-func (m *Machine) pollDeadline(now, deadline clock.Instant) bool {
-	if now < deadline {
-		m.wakeBy(deadline)
+// Router returns the name of the ingress, or "".
+func (m *Machine) Router() string { return m.selector.Router() }
+
+// Connect ends once the device has an ingress and a session.
+func (m *Machine) Connect(now clock.Instant, done func(error)) Cancel {
+	return m.session.Connect(now, done)
+}
+
+// Reauthenticate is as in session.Session.
+func (m *Machine) Reauthenticate(now clock.Instant, done func(error)) Cancel {
+	return m.session.Reauthenticate(now, done)
+}
+
+// Lookup is as in session.Session.
+func (m *Machine) Lookup(now clock.Instant, done func(*wirev1.LookupReply, error)) Cancel {
+	return m.session.Lookup(now, done)
+}
+
+// Watch is as in session.Session.
+func (m *Machine) Watch(now clock.Instant, notify func(*wirev1.LookupReply)) (stop func()) {
+	return m.session.Watch(now, notify)
+}
+
+// Roam is as in routerselect.Selector.
+func (m *Machine) Roam(now clock.Instant, name string, done func(error)) Cancel {
+	return m.selector.Roam(now, name, m.session.ExplainCancellation, done)
+}
+
+// Dial is as in dialer.Dialer.
+func (m *Machine) Dial(now clock.Instant, request DialRequest, done func(*Channel, error)) Cancel {
+	if err := m.validateCall(request.Service); err != nil {
+		done(nil, err)
+		return func(clock.Instant, error) {}
 	}
-	return now >= deadline
+	return m.dialer.Dial(now, request, done)
 }
 
-// finishInput ends each exported method that may have called invalidate.
-func (m *Machine) finishInput(now clock.Instant) {
-	if m.isDirty {
-		m.reconcile(now)
+// Listen is as in binder.Binder.
+func (m *Machine) Listen(now clock.Instant, options ListenOptions, done func(*Listener, error)) Cancel {
+	if err := m.validateCall(options.Service); err != nil {
+		done(nil, err)
+		return func(clock.Instant, error) {}
 	}
+	return m.binder.Listen(now, options, done)
 }
 
-func (m *Machine) reconcile(now clock.Instant) {
-	for m.isDirty = true; m.isDirty && !m.isClosed; {
-		m.isDirty = false
-		m.config.Timers.Cancel(&m.timer)
-		m.activeTargets = m.targets.Select((*target).isWaiting)
-		m.selection.reconcile(now)
-		m.session.reconcile(m, now)
-		m.keys.reconcile(m, now)
-		for _, active := range m.activeTargets {
-			active.reconcile(now)
-		}
-		for _, each := range m.targets.Values() {
-			each.superviseSearches(now)
-		}
-		m.listeners.reconcile(now)
-		for _, a := range m.selection.attachments {
-			a.sendQueuedBinds(now)
-		}
-		m.view.reconcile(m, now)
-		m.directory.reconcile(m, now)
-		m.renewal.reconcile(m, now)
+// validateCall returns why the Machine can neither dial nor host service, or nil.
+func (m *Machine) validateCall(service string) error {
+	if m.loop.IsClosed() {
+		return ErrClosed
 	}
-}
-
-func (m *Machine) isHost() bool { return m.listeners.Len() > 0 }
-
-// needsSessionNow reports whether an application waits for something that needs a session.
-func (m *Machine) needsSessionNow() bool {
-	return len(m.session.waiting) > 0 || m.view.isAwaited() || slices.ContainsFunc(m.activeTargets, (*target).isWaiting)
-}
-
-// hasWaitingCall reports whether an application waits for something that needs a router.
-func (m *Machine) hasWaitingCall() bool {
-	return m.needsSessionNow() || len(m.selection.roams) > 0 || m.listeners.startingCount > 0
-}
-
-// failCalls ends the operations for which err, the outcome of a request from requestedAt, is final, and the streams without a circuit if waiting cannot cure it.
-func (m *Machine) failCalls(now, requestedAt clock.Instant, err error) {
-	m.session.waiting.fail(now, requestedAt, err)
-	m.view.waiting.fail(now, requestedAt, err)
-	for _, each := range m.targets.Values() {
-		each.failDials(now, requestedAt, err)
-		for _, r := range each.remotes.CloneValues() {
-			r.failDetached(now, err)
-		}
+	if service == "" || len(service) > maxServiceNameSize {
+		return apierror.New(apierror.InvalidArgument, "service name size=%d is not in 1..%d", len(service), maxServiceNameSize)
 	}
+	return nil
 }
 
-// drawDuration returns a uniform duration between the fractions low and high of duration.
-func (m *Machine) drawDuration(duration time.Duration, low, high float64) time.Duration {
-	return time.Duration(float64(duration) * (low + (high-low)*m.config.Random.Float64()))
+// ReplaceKey takes the credentials of a new enrollment of the same identity. It ends the session, the bindings and the connections of the former key.
+func (m *Machine) ReplaceKey(now clock.Instant, enrolled *pki.Credentials) {
+	if m.loop.IsClosed() {
+		return
+	}
+	m.loop.Logger.Info("loaded the key of a new enrollment from the identity file")
+	m.identity.ReplaceCredentials(enrolled)
+	m.session.ResetRenewal()
+	m.session.DiscardToken(now, m.session.Serial())
+	m.binder.ReplaceBindings(now, apierror.New(apierror.Unauthenticated, "a new enrollment has replaced the identity's key"))
+	for _, a := range slices.Clone(m.selector.Attachments()) {
+		a.Disconnect(now, nil)
+	}
+	m.session.ResetLogin()
+	m.loop.Run(now)
 }
 
 // CheckShutdown is endpoint.Endpoint.CheckShutdown, and makes the closed streams end as soon as they can.
 func (m *Machine) CheckShutdown(now clock.Instant) (lingeringCount int, err error) {
-	for _, a := range m.selection.attachments {
-		for _, channel := range a.channels.CloneValues() {
-			channel.stream.RequestImmediateAck(now)
-		}
+	for _, a := range m.selector.Attachments() {
+		m.dialer.VisitStreams(a, func(each *endpoint.Stream) { each.RequestImmediateAck(now) })
 	}
 	return m.endpoint.CheckShutdown()
 }
 
 // Close resets every stream, ends every operation and disconnects.
 func (m *Machine) Close(now clock.Instant) {
-	m.isClosed = true
-	m.config.Timers.Cancel(&m.timer)
+	m.loop.Stop()
 	m.failCalls(now, now, ErrClosed)
-	m.selection.roams.fail(now, now, ErrClosed)
-	for _, each := range m.targets.Values() {
-		m.config.Timers.Cancel(&each.deferred.timer)
-		for _, deferred := range each.deferred.dials {
-			deferred.fail(now, ErrClosed)
-		}
-	}
-	for _, listener := range m.listeners.CloneValues() {
-		listener.finish(now, ErrClosed)
-	}
-	for _, a := range slices.Clone(m.selection.attachments) {
-		for _, channel := range a.channels.CloneValues() {
-			channel.stream.Fail(now, ErrClosed)
-		}
-		a.disconnect(now, ErrClosed)
+	m.selector.FailRoams(now, ErrClosed)
+	m.dialer.FailDeferredDials(now, ErrClosed)
+	m.binder.FinishListeners(now, ErrClosed)
+	for _, a := range slices.Clone(m.selector.Attachments()) {
+		m.dialer.VisitStreams(a, func(each *endpoint.Stream) { each.Fail(now, ErrClosed) })
+		a.Disconnect(now, ErrClosed)
 	}
 }

@@ -33,6 +33,17 @@ type testNetwork struct {
 	revokedKey *token.SigningKey
 }
 
+// These are the limits of the parts that the tests expect.
+const (
+	absenceTimeout    = 15 * time.Second
+	holdDownInterval  = 2 * time.Second
+	maxFallbackDetour = 100 * time.Millisecond
+	checkInterval     = 2 * time.Second
+	checkBurst        = 3
+	maxDirectoryAge   = 24 * time.Hour
+	minDialTurnLength = 32
+)
+
 type routerState uint8
 
 const (
@@ -131,6 +142,10 @@ type testDevice struct {
 	logins  []*wirev1.LoginReply
 	// frameCount counts the frames sent, and fetchCount the calls of FetchDirectory.
 	frameCount, handshakeCount, fetchCount int
+	// sentLoginCount counts the logins that have left the device.
+	sentLoginCount int
+	// directoryDelay, unless it is 0, is the time after which a controller lists every router.
+	directoryDelay time.Duration
 	// accepted holds the streams of the device's listeners.
 	accepted []*endpoint.Stream
 }
@@ -193,7 +208,7 @@ func (d *testDevice) runHandshake(r *testRouter, attachment *Attachment, timeout
 	conn := &testConn{device: d, router: r, attachment: attachment}
 	r.conns = append(r.conns, conn)
 	n.schedule(timeout, func() {
-		if attachment.conn == nil {
+		if attachment.Conn() == nil {
 			d.HandleDisconnect(n.now, attachment, context.DeadlineExceeded)
 		}
 	})
@@ -202,12 +217,20 @@ func (d *testDevice) runHandshake(r *testRouter, attachment *Attachment, timeout
 	})
 }
 
+func (d *testDevice) getIngressConn() *testConn { return d.selector.Ingress().Conn().(*testConn) }
+
+func (d *testDevice) getLastToken() string { return d.logins[len(d.logins)-1].Token }
+
 func (d *testDevice) FetchIDToken() {
 	d.network.schedule(time.Millisecond, func() { d.HandleIDToken(d.network.now, "staff", nil) })
 }
 
 func (d *testDevice) FetchDirectory([]string) {
 	d.fetchCount++
+	if n := d.network; d.directoryDelay != 0 {
+		n.schedule(d.directoryDelay, func() { d.HandleDirectory(n.now, n.issueCredentials(), nil) })
+		return
+	}
 	d.network.schedule(time.Millisecond, func() { d.HandleDirectory(d.network.now, nil, errors.New("no controller is reachable")) })
 }
 
@@ -228,6 +251,9 @@ type testConn struct {
 	// heldResolves wait for a login.
 	heldResolves []func()
 	isLoggingIn  bool
+	// lastChannel is that of the newest open, and token the last that the device has presented.
+	lastChannel uint64
+	token       string
 }
 
 func (c *testConn) deliver(arrival *clock.Instant, run func()) {
@@ -249,6 +275,9 @@ func (c *testConn) Send(_ protocol.Flow, frameType protocol.FrameType, flags pro
 }
 
 func (c *testConn) SendMessage(flow protocol.Flow, flags protocol.Flags, message protocol.Message) {
+	if message.(*wirev1.DeviceMessage).GetLogin() != nil {
+		c.device.sentLoginCount++
+	}
 	c.Send(flow, protocol.FrameMessage, flags, nil, encodeMessage(message))
 }
 

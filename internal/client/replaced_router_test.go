@@ -9,17 +9,6 @@ import (
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
-// directoryOutput is an Output whose controller lists every router after delay.
-type directoryOutput struct {
-	*testDevice
-	delay time.Duration
-}
-
-func (o directoryOutput) FetchDirectory([]string) {
-	n := o.network
-	n.schedule(o.delay, func() { o.HandleDirectory(n.now, n.issueCredentials(), nil) })
-}
-
 func TestRefusalOfLastKnownRouterWaitsForDirectory(t *testing.T) {
 	refusal := &apierror.Error{Code: apierror.PermissionDenied, Reason: apiv1.ErrorReason_ERROR_REASON_ROUTER_FORBIDDEN}
 	for name, test := range map[string]struct {
@@ -39,16 +28,15 @@ func TestRefusalOfLastKnownRouterWaitsForDirectory(t *testing.T) {
 			credentials.Routers = credentials.Routers[:1]
 			device := n.startDevice(credentials, nil, test.routerNames...)
 			channel := device.dial()
-			output := directoryOutput{device, 300 * time.Millisecond}
+			device.directoryDelay = 300 * time.Millisecond
 			if test.isControllerSilent {
-				output.delay = time.Hour
+				device.directoryDelay = time.Hour
 			}
-			device.output = output
 			n.routers[0].isForbidden = true
-			if conn := channel.attachment.conn.(*testConn); test.isRemoved {
+			if conn := device.getIngressConn(); test.isRemoved {
 				conn.reply(0, newErrorMessage(refusal))
 			} else {
-				conn.closeChannel(channel.number, refusal, false)
+				conn.closeChannel(conn.lastChannel, refusal, false)
 			}
 			n.runFor(2 * time.Second)
 			if !test.isControllerSilent {
@@ -67,11 +55,12 @@ func TestStreamReturnsToRouterThatIsPermittedAgain(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			n := newTestNetwork(t, lan, lan)
 			host := n.startHost("edge-2")
-			channel := n.startDevice(n.issueCredentials(), nil, routerNames...).dial()
+			device := n.startDevice(n.issueCredentials(), nil, routerNames...)
+			channel := device.dial()
 			for range 4 {
-				conn := channel.attachment.conn.(*testConn)
+				conn := device.getIngressConn()
 				conn.router.isForbidden = true
-				conn.closeChannel(channel.number, refusal, false)
+				conn.closeChannel(conn.lastChannel, refusal, false)
 				n.runFor(10 * time.Second)
 				n.requireNoError(channel.Stream().Err())
 				conn.router.isForbidden = false
@@ -89,12 +78,12 @@ func TestRepeatedRefusalWaitsForDirectory(t *testing.T) {
 	credentials.Routers = credentials.Routers[:2]
 	device := n.startDevice(credentials, nil)
 	channel := device.dial()
-	device.output = directoryOutput{device, 300 * time.Millisecond}
+	device.directoryDelay = 300 * time.Millisecond
 	for range 2 {
 		n.index++
-		conn := channel.attachment.conn.(*testConn)
+		conn := device.getIngressConn()
 		conn.router.isForbidden = true
-		conn.closeChannel(channel.number, &apierror.Error{Code: apierror.PermissionDenied, Reason: apiv1.ErrorReason_ERROR_REASON_ROUTER_FORBIDDEN, Index: n.index}, false)
+		conn.closeChannel(conn.lastChannel, &apierror.Error{Code: apierror.PermissionDenied, Reason: apiv1.ErrorReason_ERROR_REASON_ROUTER_FORBIDDEN, Index: n.index}, false)
 		n.runFor(5 * time.Second)
 		n.requireNoError(channel.Stream().Err())
 	}

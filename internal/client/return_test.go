@@ -1,8 +1,11 @@
 package client
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/client/reconcile"
 )
 
 // The kernel repeats the SYN of a pending attempt, so each one becomes a handshake as soon as the router returns.
@@ -25,7 +28,7 @@ func TestFewClientsHavePendingAttemptsAtLostRouter(t *testing.T) {
 		n.runFor(time.Second)
 		pendingCount := 0
 		for _, client := range clients {
-			if client.selection.routers[0].attachment != nil {
+			if slices.ContainsFunc(client.selector.Attachments(), func(a *Attachment) bool { return a.Router().Name == "edge-1" }) {
 				pendingCount++
 			}
 		}
@@ -34,7 +37,7 @@ func TestFewClientsHavePendingAttemptsAtLostRouter(t *testing.T) {
 		}
 	}
 	n.setState(n.routers[0], routerUp)
-	n.runFor(maxRetryDelay + 2*holdDownInterval)
+	n.runFor(reconcile.MaxRetryDelay + 2*holdDownInterval)
 	for index, client := range clients {
 		if client.Router() != "edge-1" {
 			t.Errorf("client=%d has ingress=%q, expected edge-1", index, client.Router())

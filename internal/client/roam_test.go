@@ -13,7 +13,10 @@ func TestFailedRoamsPinNoRouter(t *testing.T) {
 	device.logIn()
 	device.Roam(n.now, "edge-2", func(error) {})
 	_, err := device.await(time.Second, func(done func(error)) Cancel { return device.Roam(n.now, "edge-3", done) })
-	if pinned := device.selection.pinned; err == nil || pinned != "" {
-		t.Errorf("error=%v pinned=%q, expected a failure and no pinned router", err, pinned)
+	// The device would move to a pinned router once that is up.
+	n.setState(n.routers[1], routerUp)
+	n.setState(n.routers[2], routerUp)
+	if n.runFor(2 * time.Minute); err == nil || device.Router() != "edge-1" {
+		t.Errorf("error=%v ingress=%q, expected a failure and edge-1", err, device.Router())
 	}
 }

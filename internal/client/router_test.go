@@ -35,7 +35,7 @@ var (
 type testController struct {
 	index  uint64
 	isDown bool
-	// listsService says whether tokens list the service.
+	// ListsService says whether tokens list the service.
 	listsService    bool
 	directory       *apiv1.Directory
 	directoryDigest uint64
@@ -125,6 +125,7 @@ func (n *testNetwork) handleFrame(c *testConn, frameType protocol.FrameType, fla
 func (n *testNetwork) forwardSegment(c *testConn, flags protocol.Flags, payload []byte) {
 	var channel protocol.ChannelHeader
 	segment := must(channel.Parse(payload))
+	c.lastChannel = max(c.lastChannel, channel.Channel)
 	if channel.IsOpen && channel.Binding == n.lostBinding {
 		c.closeChannel(channel.Channel, apierror.CircuitLost, false)
 		return
@@ -178,6 +179,8 @@ func (n *testNetwork) handleMessage(c *testConn, message *wirev1.DeviceMessage) 
 		c.reply(message.RequestId, &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Welcome{Welcome: welcome}})
 	case message.GetUnbind() != nil:
 		n.removeTerminator(c, ids.Binding(message.GetUnbind().Binding))
+	case message.GetPresent() != nil:
+		c.token = message.GetPresent().Token
 	case message.RequestId == 0:
 	case message.GetResolve() != nil && c.isLoggingIn:
 		c.heldResolves = append(c.heldResolves, func() { n.handleMessage(c, message) })

@@ -9,7 +9,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
-	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	"github.com/wirrin-logistics/holdfast/internal/client/routerselect"
 )
 
 func TestSilentIngressIsReplaced(t *testing.T) {
@@ -44,7 +44,7 @@ func TestRefusingRouterIsNotRetriedDuringHandshakeWithAnother(t *testing.T) {
 	host := n.startHost("edge-3")
 	device := n.newDevice(nil, "edge-1", "edge-2")
 	stream := device.dial().Stream()
-	n.runFor(2 * lingerTime)
+	n.runFor(2 * routerselect.LingerTime)
 	previousCount := device.Stats().ConnectionAttempts
 	n.setState(n.routers[0], routerRefusing)
 	n.transfer(stream, host.accepted[0])
@@ -153,8 +153,8 @@ func TestPrefersNearestRouterAndReturns(t *testing.T) {
 	n.setState(n.routers[2], routerUp)
 	expectIngress("edge-3", 40*time.Second)
 	n.runFor(time.Minute)
-	if len(device.selection.attachments) != 1 || named.Router() != "edge-1" {
-		t.Errorf("connection_count=%d named_ingress=%q, expected 1 and edge-1", len(device.selection.attachments), named.Router())
+	if len(device.selector.Attachments()) != 1 || named.Router() != "edge-1" {
+		t.Errorf("connection_count=%d named_ingress=%q, expected 1 and edge-1", len(device.selector.Attachments()), named.Router())
 	}
 }
 
@@ -274,28 +274,6 @@ func TestLearnsAddressesThroughRouter(t *testing.T) {
 	}
 	n.setState(n.routers[0], routerRefusing)
 	n.expectWithin(2*time.Second, "the ingress is edge-2", func() bool { return device.Router() == "edge-2" })
-}
-
-func TestStaleControllerErasesNoRelayedAddress(t *testing.T) {
-	n := newTestNetwork(t, lan)
-	credentials := n.issueCredentials()
-	credentials.Controllers = []string{"old:1"}
-	device := n.startDevice(credentials, nil)
-	device.directory.applyRelayed(device.Machine, &apiv1.Directory{Index: 10, Controllers: []string{"new:1"}}, false)
-	for _, step := range []struct {
-		index            uint64
-		listed, expected []string
-	}{
-		{5, []string{"old:1"}, []string{"old:1", "new:1"}},
-		{10, []string{"new:1"}, []string{"new:1"}},
-	} {
-		fetched := *device.Credentials()
-		fetched.Controllers, fetched.ControllersIndex = step.listed, step.index
-		device.HandleDirectory(n.now, &fetched, nil)
-		if actual := device.Credentials().Controllers; !slices.Equal(actual, step.expected) {
-			t.Errorf("after a directory at index=%d: controllers=%v, expected %v", step.index, actual, step.expected)
-		}
-	}
 }
 
 func TestRunsAreDeterministic(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
+	"github.com/wirrin-logistics/holdfast/internal/client/reconcile"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -21,35 +22,6 @@ func (n *testNetwork) publishDirectory(controllers []string, root []byte) {
 		n.directory.Routers = append(n.directory.Routers, &apiv1.RouterAddress{Name: r.Name, Address: r.Address})
 	}
 	n.directoryDigest++
-}
-
-func TestComputeRefreshDelay(t *testing.T) {
-	machine := newTestNetwork(t).newDevice(nil)
-	for _, testCase := range []struct {
-		name             string
-		limit, age       time.Duration
-		earliest, latest time.Duration
-	}{
-		{"healthy refreshes before half of the lifetime", 10 * time.Minute, time.Second, 210 * time.Second, 288 * time.Second},
-		{"degraded refreshes in minutes 7 to 9.5", 10 * time.Minute, 6 * time.Minute, time.Minute, 210 * time.Second},
-		{"degraded refreshes early only once", 10 * time.Minute, 7 * time.Minute, 210 * time.Second, 288 * time.Second},
-		{"healthy with short limits", 5 * time.Second, time.Second, 1750 * time.Millisecond, 2400 * time.Millisecond},
-		{"degraded with short limits", 5 * time.Second, 3 * time.Second, 500 * time.Millisecond, 1750 * time.Millisecond},
-	} {
-		t.Run(testCase.name, func(t *testing.T) {
-			limit := uint32(testCase.limit.Milliseconds())
-			reply := &wirev1.LoginReply{LifetimeMs: limit, LeaseLimitMs: limit, LeaseAgeMs: uint32(testCase.age.Milliseconds())}
-			least, greatest := time.Hour, time.Duration(0)
-			for range 1000 {
-				delay := machine.computeRefreshDelay(reply)
-				least = min(least, delay)
-				greatest = max(greatest, delay)
-			}
-			if least < testCase.earliest || greatest > testCase.latest || greatest-least < (testCase.latest-testCase.earliest)*9/10 {
-				t.Errorf("delays span %s to %s, expected %s to %s", least, greatest, testCase.earliest, testCase.latest)
-			}
-		})
-	}
 }
 
 func TestViewIndexNeverFalls(t *testing.T) {
@@ -114,17 +86,26 @@ func TestAlteredViewLosesItsStatement(t *testing.T) {
 }
 
 func TestWatcherLearnsThatViewGainedStatement(t *testing.T) {
-	device := newTestNetwork(t, lan).newDevice(nil)
+	n := newTestNetwork(t, lan)
+	device := n.newDevice(nil)
 	device.logIn()
 	unsigned, signed := newViewMessage(20, "new").GetLookup(), newViewMessage(20, "new").GetLookup()
 	unsigned.Digest, signed.Digest = token.HashView(signed.View), token.HashView(signed.View)
 	signed.Statement = token.Encode(token.SignViewStatement(testKey, device.Credentials().ClusterID,
 		&wirev1.ViewStatement{IdentityId: device.Credentials().ID, Index: signed.Index, Digest: signed.Digest}))
 	var last *wirev1.LookupReply
-	device.Watch(device.config.Clock.Now(), func(view *wirev1.LookupReply) { last = view })
+	device.Watch(n.now, func(view *wirev1.LookupReply) { last = view })
 	for _, reply := range []*wirev1.LookupReply{unsigned, signed} {
-		if err := device.view.store(device.Machine, reply, nil); err != nil {
-			t.Fatal(err)
+		n.intercept = func(message *wirev1.DeviceMessage) *wirev1.EdgeMessage {
+			if message.GetLookup() == nil {
+				return nil
+			}
+			return &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Lookup{Lookup: reply}}
+		}
+		device.Lookup(n.now, func(_ *wirev1.LookupReply, err error) { n.requireNoError(err) })
+		n.runFor(time.Second)
+		if last == nil {
+			t.Fatal("the watcher has no view")
 		}
 	}
 	if len(last.GetStatement()) == 0 {
@@ -165,7 +146,9 @@ func TestStaffHostRepeatsBindsAfterLogin(t *testing.T) {
 
 func TestRevokedBindResetsStreamsAndReturns(t *testing.T) {
 	t.Run("short", func(t *testing.T) { checkRevokedBindReturns(t, time.Second, 5*time.Second) })
-	t.Run("long", func(t *testing.T) { checkRevokedBindReturns(t, 10*time.Minute, maxRetryDelay+controllerRoundTrip+lan) })
+	t.Run("long", func(t *testing.T) {
+		checkRevokedBindReturns(t, 10*time.Minute, reconcile.MaxRetryDelay+controllerRoundTrip+lan)
+	})
 }
 
 func checkRevokedBindReturns(t *testing.T, revokedDuration, returnTimeout time.Duration) {
@@ -260,6 +243,6 @@ func TestStaffLogInSoonAfterLongOutage(t *testing.T) {
 		}
 		n.runFor(outage)
 		n.intercept = nil
-		n.expectWithin(protocol.DeviceKeepalive*3/4, "the device has a session", device.hasToken)
+		n.expectWithin(protocol.DeviceKeepalive*3/4, "the device has a session", device.session.HasToken)
 	}
 }

@@ -23,10 +23,10 @@ func TestOnlyRouterOnLANIsStandby(t *testing.T) {
 			device.logIn()
 			n.runFor(30 * time.Minute)
 			actual, connectionCount := "", 1
-			if standby := device.selection.standby; standby != nil {
-				actual, connectionCount = standby.router.Name, 2
-				if standby.tokenSerial != device.session.serial {
-					t.Errorf("the standby has token_serial=%d, expected %d", standby.tokenSerial, device.session.serial)
+			if standby := device.selector.Standby(); standby != nil {
+				actual, connectionCount = standby.Router().Name, 2
+				if standby.Conn().(*testConn).token != device.getLastToken() {
+					t.Error("the standby lacks the token of the last login")
 				}
 			}
 			if stats := device.Stats(); actual != testCase.expected || device.handshakeCount != connectionCount || stats.ConnectionAttempts > 4 {
@@ -101,7 +101,7 @@ func TestSlowConnectIsMeasuredAgain(t *testing.T) {
 		n.routers[1].nextConnectDelay = delay
 		device := n.newDevice(nil, "edge-1", "edge-2")
 		device.logIn()
-		if n.runFor(20 * time.Second); device.selection.standby == nil {
+		if n.runFor(20 * time.Second); device.selector.Standby() == nil {
 			t.Errorf("delay=%s: no standby after 20 s", delay)
 		}
 	}

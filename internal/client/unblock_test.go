@@ -20,9 +20,9 @@ func TestStaffHostLogsInJustAfterUnblock(t *testing.T) {
 		n.runFor(duration)
 		n.intercept = nil
 		n.index++
-		welcome := host.selection.ingress.welcome.CloneVT()
+		welcome := host.selector.Ingress().Welcome().CloneVT()
 		welcome.ViewIndex = n.index
-		host.selection.ingress.conn.(*testConn).reply(0, &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Welcome{Welcome: welcome}})
-		n.expectWithin(time.Second, "the host has a session and is bound", func() bool { return host.hasToken() && len(n.terminators) == 1 })
+		host.selector.Ingress().Conn().(*testConn).reply(0, &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Welcome{Welcome: welcome}})
+		n.expectWithin(time.Second, "the host has a session and is bound", func() bool { return host.session.HasToken() && len(n.terminators) == 1 })
 	}
 }

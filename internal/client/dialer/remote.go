@@ -1,0 +1,198 @@
+package dialer
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/client/failure"
+	"github.com/wirrin-logistics/holdfast/internal/client/reconcile"
+	"github.com/wirrin-logistics/holdfast/internal/client/routerselect"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/container/ordered"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+const (
+	// maxDetachedTime is how long a stream waits for a circuit.
+	maxDetachedTime = time.Minute
+	// absenceTimeout is how long a stream without a circuit waits for a listener that is offline.
+	absenceTimeout = 15 * time.Second
+)
+
+// remote is a listener to which the device has streams. Those that need a new
+// circuit wait for one Resolve, and then resume in one batch.
+type remote struct {
+	target *target
+	// The statement names the service, the binding and the host.
+	*wirev1.ListenerStatement
+	// roundTrip is from the ingress to the egress.
+	roundTrip   time.Duration
+	streamCount int
+	// writtenAt is the latest Channel.writtenAt.
+	writtenAt clock.Instant
+
+	// moving holds the streams that have no circuit or one through a former ingress.
+	moving ordered.Map[*Channel, *Channel]
+	// retry spaces the resolves. Only an answer from the listener resets it.
+	retry reconcile.Retry
+	// absentAt is when a resolve first found the listener offline, or 0. absenceCause is that answer.
+	absentAt     clock.Instant
+	absenceCause error
+	// search asks any routers, and egressSearch only the egresses that the ingress does not reach.
+	search, egressSearch routerselect.Search
+	// wasIdle says that no stream had just been written to when the failure of search began.
+	wasIdle bool
+}
+
+// addStream counts a new stream to listener, whose statement is verified.
+func (t *target) addStream(listener *offeredListener) *remote {
+	r := t.remotes.Get(listener.Binding)
+	if r == nil {
+		r = &remote{target: t, ListenerStatement: listener.statement, egressSearch: routerselect.Search{AsksOnlyEgresses: true}}
+		t.remotes.Set(r.Binding, r)
+	}
+	r.roundTrip = time.Duration(listener.RoundTripUs) * time.Microsecond
+	r.absentAt = 0
+	r.streamCount++
+	return r
+}
+
+func (r *remote) isMoving() bool { return r.moving.Len() > 0 }
+
+// failDetached resets the streams that have no circuit, unless waiting may cure err.
+func (r *remote) failDetached(now clock.Instant, err error) {
+	for _, channel := range r.moving.Select(func(c *Channel) bool {
+		return c.attachment == nil && (failure.IsDenial(err) || errors.Is(err, failure.ErrClosed))
+	}) {
+		channel.stream.Fail(now, err)
+	}
+}
+
+func (r *remote) reconcile(now clock.Instant) {
+	dialer := r.target.dialer
+	isForeground := false
+	for _, channel := range r.moving.CloneValues() {
+		switch a := channel.attachment; {
+		case !channel.needsCircuit():
+			r.moving.Delete(channel)
+		case r.absentAt != 0 && !channel.mayStillBeAnswered() && dialer.PollDeadline(now, r.absentAt.Add(channel.selectAbsenceTimeout())):
+			channel.stream.Fail(now, fmt.Errorf("the host has been offline for %s: %w", now.Sub(r.absentAt).Round(time.Second), r.absenceCause))
+		case r.absentAt != 0 && channel.dial != nil && channel.dial.isLeaving && !channel.stream.IsAnswered() && r.hasAlternative(nil):
+			channel.stream.Fail(now, r.newSilenceError())
+		case a != nil:
+			isForeground = isForeground || channel.isQueued || !a.IsHealthy()
+		case dialer.PollDeadline(now, channel.lostAt.Add(maxDetachedTime)):
+			channel.stream.Fail(now, dialer.session.ExplainCancellation(apierror.New(apierror.CircuitLost, "no circuit to service %q for %s", r.target.name, maxDetachedTime), r.retry.Err))
+		default:
+			// An offline host has every device's streams waiting for it, so they ask rarely.
+			isForeground = isForeground || r.absentAt == 0
+		}
+	}
+	ingress := dialer.selector.Ingress()
+	serial := dialer.session.Serial()
+	if !r.isMoving() || ingress == nil || ingress.IsWindowFull() || !dialer.session.HasResumptionToken() || !r.retry.IsDue(dialer.Loop, now, isForeground) {
+		return
+	}
+	// An ingress that a search has chosen may be in another partition, so streams leave a working circuit only after a probe.
+	needsProbe := dialer.selector.HasSearchedIngress() && !slices.ContainsFunc(r.moving.Values(), func(c *Channel) bool { return c.attachment == nil || c.attachment.IsSuspect() })
+	ingress.SendResolve(now, &r.retry, &wirev1.Resolve{Service: r.target.name, Binding: r.Binding, NeedsProbe: needsProbe, WatchesOffer: true}, func(now clock.Instant, offer *wirev1.Offer, err error) {
+		r.target.applyOffer(now, offer, err)
+		if err == nil && needsProbe && !offer.GetIsProbeAnswered() {
+			err = r.newSilenceError()
+		} else if err == nil {
+			err = r.resume(now, ingress)
+		}
+		if err == nil || errors.Is(err, failure.ErrMoved) {
+			return
+		}
+		ingress.RequireController(now, err)
+		if r.isServedByOtherRouter(ingress) {
+			// The listener is online, so absenceTimeout does not start.
+			r.retry.Record(dialer.Loop, now, err)
+		} else {
+			r.recordFailure(now, err, offer.GetReachability() != nil)
+		}
+		if !dialer.session.RenewToken(now, &r.retry, serial, err) {
+			r.failDetached(now, err)
+		}
+	})
+}
+
+func (r *remote) resume(now clock.Instant, ingress *routerselect.Attachment) error {
+	listener := r.target.findOffered(r.Binding)
+	if isUnreachable := r.target.isUnreachable(r.Binding); listener == nil || isUnreachable && listener.IsRetained {
+		return apierror.New(apierror.NoTerminator, "host_id=%d of service %q is offline", r.HostId, r.target.name)
+	} else if isUnreachable {
+		return r.newSilenceError()
+	}
+	r.roundTrip = time.Duration(listener.RoundTripUs) * time.Microsecond
+	r.absentAt = 0
+	r.retry.HasCausedLogin = false
+	for _, channel := range r.moving.Select((*Channel).needsCircuit) {
+		r.moving.Delete(channel)
+		channel.attach(now, ingress)
+	}
+	return nil
+}
+
+// recordFailure delays the next resolve. The listener's absence starts with a new backoff, and ends if no controller can confirm it.
+// isWatched says that the ingress has sent a Reachability, and so will announce the listener's return.
+func (r *remote) recordFailure(now clock.Instant, err error, isWatched bool) {
+	if errors.Is(err, apierror.NoTerminator) || isWatched {
+		r.absenceCause = err
+		if r.absentAt == 0 {
+			r.absentAt = now
+			r.retry.Reset()
+		}
+	} else if errors.Is(err, apierror.Unavailable) {
+		r.absentAt = 0
+	}
+	r.retry.Record(r.target.dialer.Loop, now, err)
+	// The listener is looked for again just before its streams are reset.
+	if lastCheckAt := r.absentAt.Add(absenceTimeout - time.Second); r.absentAt != 0 && now < lastCheckAt {
+		r.retry.BackgroundAt = min(r.retry.BackgroundAt, lastCheckAt)
+		if isWatched {
+			r.retry.ForegroundAt = lastCheckAt
+			r.retry.BackgroundAt = lastCheckAt
+		}
+	}
+}
+
+// hasAlternative reports whether another listener could serve a dial that gives up on this one.
+func (r *remote) hasAlternative(excluded []uint64) bool {
+	other := r.target.selectListener(append(slices.Clip(excluded), r.Binding))
+	return other != nil && !other.IsRetained
+}
+
+// isServedByOtherRouter reports whether streams wait to move to ingress, and each has a working circuit elsewhere.
+func (r *remote) isServedByOtherRouter(ingress *routerselect.Attachment) bool {
+	return r.isMoving() && !slices.ContainsFunc(r.moving.Values(), func(c *Channel) bool { return c.dial != nil || c.attachment == ingress || c.isCircuitFailing() })
+}
+
+// isCircuitFailing reports whether the stream has no circuit, or one on which its listener does not answer.
+func (c *Channel) isCircuitFailing() bool {
+	return c.attachment == nil || c.isReportedUnreachable || c.overdueAt != 0
+}
+
+// mayStillBeAnswered is false for a stream without a circuit, and for a dial to an offline listener through a silent router.
+func (c *Channel) mayStillBeAnswered() bool {
+	return c.attachment != nil && (c.dial == nil || c.attachment.IsHealthy() || !errors.Is(c.remote.absenceCause, apierror.NoTerminator))
+}
+
+// selectAbsenceTimeout returns how long the stream waits for a listener that is offline, or that only this ingress does not reach.
+func (c *Channel) selectAbsenceTimeout() time.Duration {
+	if c.dial != nil && (!c.dial.isCommitted() || c.remote.hasAlternative(c.dial.excluded)) {
+		return 0
+	}
+	if errors.Is(c.remote.absenceCause, apierror.NoTerminator) {
+		return absenceTimeout
+	}
+	return maxDetachedTime
+}
+
+func (r *remote) newSilenceError() error {
+	return apierror.New(apierror.Unavailable, "host_id=%d of service %q does not answer", r.HostId, r.target.name)
+}
