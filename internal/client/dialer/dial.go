@@ -358,65 +358,65 @@ func (d *dial) leaveListener(now clock.Instant) {
 
 // handleFailure runs when the stream of d.channel ends before a host has accepted it.
 func (d *dial) handleFailure(now clock.Instant, err error) {
-	t := d.target
-	channel := d.channel
-	d.channel = nil
-	d.err = err
-	d.isRefused = channel.stream.IsRefused()
-	if d.isRefused && !slices.Contains(d.refusers, channel.remote.Binding) {
-		d.refusers = append(d.refusers, channel.remote.Binding)
+	t, channel := d.target, d.channel
+	open := d.recordFailure(now, err)
+	decision := classifyFailure(open)
+	if decision.isCachedDenial {
+		d.denialCount++
+		t.grant = nil
 	}
-	isUnanswered := channel.mayHaveReachedHost && !d.isRefused
-	if channel.hasSentEarlyData && !d.isRefused && d.heldChannel == nil {
-		d.mayHaveDelivered = true
+	if decision.needsLogin {
+		t.dialer.session.RecordRefusal(d.Service, d.tokenSerial)
 	}
-	switch {
-	case d.mayHaveDelivered && d.hasExclusiveData() || d.isCanceled || t.dialer.IsClosed():
+	switch decision.action {
+	case retryNever:
 		d.fail(now, err)
-	case d.isRefused && d.Destination != "" && !d.hasAwaitedRanges && errors.Is(err, apierror.PermissionDenied) && !failure.IsProofRefusal(err):
-		d.awaitsRanges, d.hasAwaitedRanges = true, true
-	case failure.IsFinalRefusal(err) || d.recordDenial(err) && (channel.mayHaveReachedHost || d.isRefused || !d.awaitsSearch(now)):
-		d.fail(now, err)
-	case d.isShed(now, channel.remote.Binding, err):
+		return
+	case retryAfterAdmission:
 		d.postpone(now, now)
 		return
-	case !d.isRefused && t.isUnreachable(channel.remote.Binding):
-	case isUnanswered:
-		d.timeoutCount++
-		fallthrough
-	case d.isRefused && !failure.IsProofRefusal(err):
+	case retryAfterRanges:
+		d.awaitsRanges, d.hasAwaitedRanges = true, true
+	case retryReachableListener:
+	case retryNextListener:
 		d.excluded = append(d.excluded, channel.remote.Binding)
-	default:
-		// The offer, the grant or the token is out of date.
+		if open.source == sourceUnknown {
+			d.timeoutCount++
+		}
+	case retryNextRouter, retryAfterOffer:
 		t.skipsCache = t.skipsCache || !errors.Is(err, apierror.Rejected)
 		if t.offeredAt <= channel.attachedAt {
 			t.offered = nil
 			t.requestOffer(now, err)
 		}
 	}
-	if !d.hasEnded() {
-		d.wait(now)
-	}
+	d.wait(now)
 }
 
-// awaitsSearch reports whether another router is being asked, and the dial may still wait for it.
-func (d *dial) awaitsSearch(now clock.Instant) bool {
-	return d.target.search.IsAsking() && now.Sub(d.startedAt) < maxConclusiveDelay
-}
-
-// recordDenial reports whether err is a final denial. The first one that rests on a cached
-// offer, grant or token is not: the dial is repeated with new ones.
-func (d *dial) recordDenial(err error) (isFinal bool) {
-	if !failure.IsProofRefusal(err) && (d.isRefused || !failure.IsDenial(err)) {
-		return failure.IsDenial(err)
+// recordFailure takes the channel from the dial, and describes how its open has failed.
+func (d *dial) recordFailure(now clock.Instant, err error) failedOpen {
+	t, channel := d.target, d.channel
+	binding := channel.remote.Binding
+	d.channel, d.err, d.isRefused = nil, err, channel.stream.IsRefused()
+	source := sourceIngress
+	if d.isRefused {
+		source = sourceListener
+	} else if channel.mayHaveReachedHost {
+		source = sourceUnknown
 	}
-	d.denialCount++
-	d.target.grant = nil
-	// A host that lacks a key asks for the keys by itself, unless the token's key has been removed.
-	lacksKey := errors.Is(err, apierror.UnknownKey)
-	needsLogin := lacksKey && d.denialCount%4 == 0 || !lacksKey && d.isRefused && d.denialCount == 1
-	if needsLogin {
-		d.target.dialer.session.RecordRefusal(d.Service, d.tokenSerial)
+	if d.isRefused && !slices.Contains(d.refusers, binding) {
+		d.refusers = append(d.refusers, binding)
 	}
-	return !lacksKey && d.denialCount > 1
+	if channel.hasSentEarlyData && !d.isRefused && d.heldChannel == nil {
+		d.mayHaveDelivered = true
+	}
+	isOutcomeUnknown := d.mayHaveDelivered && d.hasExclusiveData()
+	return failedOpen{
+		err: err, source: source, denialCount: d.denialCount,
+		isAbandoned:           isOutcomeUnknown || d.isCanceled || t.dialer.IsClosed(),
+		mayLackRanges:         d.Destination != "" && !d.hasAwaitedRanges,
+		hasLevel:              t.dialer.hasLevel(now, binding),
+		isListenerUnreachable: t.isUnreachable(binding),
+		awaitsSearch:          t.search.IsAsking() && now.Sub(d.startedAt) < maxConclusiveDelay,
+	}
 }

@@ -2,12 +2,10 @@ package dialer
 
 import (
 	"cmp"
-	"errors"
 	"maps"
 	"slices"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/client/routerselect"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/overload"
@@ -117,10 +115,10 @@ func (d *dial) admit(now clock.Instant, preferred *offeredListener) *offeredList
 	return nil
 }
 
-// isShed reports whether err, with which the open to binding failed, follows from a level.
-func (d *dial) isShed(now clock.Instant, binding uint64, err error) bool {
-	ingress := d.target.dialer.selector.Ingress()
-	return errors.Is(err, apierror.Overloaded) && ingress != nil && (ingress.Load().IsActive(now) || d.target.dialer.getTable(ingress).findListenerLoad(binding).IsActive(now))
+// hasLevel reports whether the ingress, or the listener with binding, limits new dials.
+func (dialer *Dialer) hasLevel(now clock.Instant, binding uint64) bool {
+	ingress := dialer.selector.Ingress()
+	return ingress != nil && (ingress.Load().IsActive(now) || dialer.getTable(ingress).findListenerLoad(binding).IsActive(now))
 }
 
 // postpone makes the dial try again by allowedAt, or fail with err.
