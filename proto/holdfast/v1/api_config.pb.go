@@ -110,6 +110,8 @@ type ApplyResponse struct {
 	UnaskedControllers []string `protobuf:"bytes,80,rep,name=unasked_controllers,json=unaskedControllers,proto3" json:"unasked_controllers,omitempty"`
 	// Whether a committed or an uncommitted block was found.
 	HasFoundBlock bool `protobuf:"varint,81,opt,name=has_found_block,json=hasFoundBlock,proto3" json:"has_found_block,omitempty"`
+	// Set by a dry run: the addresses at which services would tie for some identity.
+	Warnings      []string `protobuf:"bytes,90,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -177,6 +179,13 @@ func (x *ApplyResponse) GetHasFoundBlock() bool {
 		return x.HasFoundBlock
 	}
 	return false
+}
+
+func (x *ApplyResponse) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
 }
 
 type ResolveRequestRequest struct {
@@ -1363,13 +1372,14 @@ const file_holdfast_v1_api_config_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12:\n" +
 	"\vtransaction\x18\x02 \x01(\v2\x18.holdfast.v1.TransactionR\vtransaction\x12\x17\n" +
 	"\adry_run\x18\x03 \x01(\bR\x06dryRun\x12\x1b\n" +
-	"\tmin_index\x18\x04 \x01(\x04R\bminIndex\"\xdd\x01\n" +
+	"\tmin_index\x18\x04 \x01(\x04R\bminIndex\"\xf9\x01\n" +
 	"\rApplyResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12%\n" +
 	"\x0eregion_durable\x18\x02 \x01(\bR\rregionDurable\x126\n" +
 	"\x06result\x18\x03 \x01(\v2\x1e.holdfast.v1.TransactionResultR\x06result\x12/\n" +
 	"\x13unasked_controllers\x18P \x03(\tR\x12unaskedControllers\x12&\n" +
-	"\x0fhas_found_block\x18Q \x01(\bR\rhasFoundBlock\"]\n" +
+	"\x0fhas_found_block\x18Q \x01(\bR\rhasFoundBlock\x12\x1a\n" +
+	"\bwarnings\x18Z \x03(\tR\bwarnings\"]\n" +
 	"\x15ResolveRequestRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x1a\n" +

@@ -580,8 +580,10 @@ type NetworkSummary struct {
 	Verdict *Verdict `protobuf:"bytes,16,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	// Those of the offline services that may be online, at a router with no connection to this controller.
 	UnconfirmedServiceCount uint32 `protobuf:"varint,17,opt,name=unconfirmed_service_count,json=unconfirmedServiceCount,proto3" json:"unconfirmed_service_count,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The link with the greatest round trip among those that are up, within a region or between two.
+	SlowestLink   *LinkStatus `protobuf:"bytes,90,opt,name=slowest_link,json=slowestLink,proto3" json:"slowest_link,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NetworkSummary) Reset() {
@@ -731,6 +733,13 @@ func (x *NetworkSummary) GetUnconfirmedServiceCount() uint32 {
 		return x.UnconfirmedServiceCount
 	}
 	return 0
+}
+
+func (x *NetworkSummary) GetSlowestLink() *LinkStatus {
+	if x != nil {
+		return x.SlowestLink
+	}
+	return nil
 }
 
 // Connectivity says whether routers and links let devices connect. ClusterStatus has the lease.
@@ -1085,10 +1094,11 @@ type RegionLink struct {
 	To          uint32 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
 	LinkCount   uint32 `protobuf:"varint,3,opt,name=link_count,json=linkCount,proto3" json:"link_count,omitempty"`
 	UpLinkCount uint32 `protobuf:"varint,4,opt,name=up_link_count,json=upLinkCount,proto3" json:"up_link_count,omitempty"`
-	// The least among the links that are up.
-	RoundTripUs   uint32 `protobuf:"varint,5,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The least and the greatest among the links that are up.
+	RoundTripUs    uint32 `protobuf:"varint,5,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
+	MaxRoundTripUs uint32 `protobuf:"varint,6,opt,name=max_round_trip_us,json=maxRoundTripUs,proto3" json:"max_round_trip_us,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RegionLink) Reset() {
@@ -1152,6 +1162,13 @@ func (x *RegionLink) GetUpLinkCount() uint32 {
 func (x *RegionLink) GetRoundTripUs() uint32 {
 	if x != nil {
 		return x.RoundTripUs
+	}
+	return 0
+}
+
+func (x *RegionLink) GetMaxRoundTripUs() uint32 {
+	if x != nil {
+		return x.MaxRoundTripUs
 	}
 	return 0
 }
@@ -2078,7 +2095,8 @@ func (x *ListCallersRequest) GetLimit() uint32 {
 
 type ListCallersResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Each identity's newest event, in name order.
+	// One event for each identity that had a circuit open in the period, in name order: its newest
+	// in the period, or else one as in spanning_circuits.
 	Events []*AuditEvent `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
 	// As in ListEventsResponse.
 	Controllers          []string `protobuf:"bytes,2,rep,name=controllers,proto3" json:"controllers,omitempty"`
@@ -2087,8 +2105,12 @@ type ListCallersResponse struct {
 	// The names that sort after the request's. If is_count_partial is set, there may be more.
 	CallerCount    uint32 `protobuf:"varint,5,opt,name=caller_count,json=callerCount,proto3" json:"caller_count,omitempty"`
 	IsCountPartial bool   `protobuf:"varint,6,opt,name=is_count_partial,json=isCountPartial,proto3" json:"is_count_partial,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Up to 100 circuits of the subject that were open throughout the period, and so have no event in it.
+	// Each is its end, or has phase "open" if it is still open. time_ms is then 0 if its start was not read.
+	SpanningCircuits     []*AuditEvent `protobuf:"bytes,7,rep,name=spanning_circuits,json=spanningCircuits,proto3" json:"spanning_circuits,omitempty"`
+	SpanningCircuitCount uint32        `protobuf:"varint,8,opt,name=spanning_circuit_count,json=spanningCircuitCount,proto3" json:"spanning_circuit_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ListCallersResponse) Reset() {
@@ -2161,6 +2183,20 @@ func (x *ListCallersResponse) GetIsCountPartial() bool {
 		return x.IsCountPartial
 	}
 	return false
+}
+
+func (x *ListCallersResponse) GetSpanningCircuits() []*AuditEvent {
+	if x != nil {
+		return x.SpanningCircuits
+	}
+	return nil
+}
+
+func (x *ListCallersResponse) GetSpanningCircuitCount() uint32 {
+	if x != nil {
+		return x.SpanningCircuitCount
+	}
+	return 0
 }
 
 type SearchRequest struct {
@@ -2438,7 +2474,7 @@ const file_holdfast_v1_api_console_proto_rawDesc = "" +
 	"\x0fhosted_services\x18\x03 \x03(\tR\x0ehostedServices\x1a:\n" +
 	"\fOffsetsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xdb\x06\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x97\a\n" +
 	"\x0eNetworkSummary\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1e\n" +
 	"\n" +
@@ -2459,7 +2495,8 @@ const file_holdfast_v1_api_console_proto_rawDesc = "" +
 	"\x12unenrolled_routers\x18\x0e \x03(\tR\x11unenrolledRouters\x126\n" +
 	"\x17unenrolled_router_count\x18\x0f \x01(\rR\x15unenrolledRouterCount\x12.\n" +
 	"\averdict\x18\x10 \x01(\v2\x14.holdfast.v1.VerdictR\averdict\x12:\n" +
-	"\x19unconfirmed_service_count\x18\x11 \x01(\rR\x17unconfirmedServiceCount\"\x8a\x04\n" +
+	"\x19unconfirmed_service_count\x18\x11 \x01(\rR\x17unconfirmedServiceCount\x12:\n" +
+	"\fslowest_link\x18Z \x01(\v2\x17.holdfast.v1.LinkStatusR\vslowestLink\"\x8a\x04\n" +
 	"\fConnectivity\x124\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1e.holdfast.v1.ConnectivityStateR\x05state\x12\x18\n" +
 	"\asummary\x18\x02 \x01(\tR\asummary\x12\x1b\n" +
@@ -2494,7 +2531,7 @@ const file_holdfast_v1_api_console_proto_rawDesc = "" +
 	"\x11online_edge_count\x18\x03 \x01(\rR\x0fonlineEdgeCount\x12.\n" +
 	"\x13degraded_edge_count\x18\x04 \x01(\rR\x11degradedEdgeCount\x12,\n" +
 	"\x12offline_edge_count\x18\x05 \x01(\rR\x10offlineEdgeCount\x12!\n" +
-	"\fdevice_count\x18\x06 \x01(\rR\vdeviceCount\"\x97\x01\n" +
+	"\fdevice_count\x18\x06 \x01(\rR\vdeviceCount\"\xc2\x01\n" +
 	"\n" +
 	"RegionLink\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
@@ -2502,7 +2539,8 @@ const file_holdfast_v1_api_console_proto_rawDesc = "" +
 	"\n" +
 	"link_count\x18\x03 \x01(\rR\tlinkCount\x12\"\n" +
 	"\rup_link_count\x18\x04 \x01(\rR\vupLinkCount\x12\"\n" +
-	"\rround_trip_us\x18\x05 \x01(\rR\vroundTripUs\"\x9e\x01\n" +
+	"\rround_trip_us\x18\x05 \x01(\rR\vroundTripUs\x12)\n" +
+	"\x11max_round_trip_us\x18\x06 \x01(\rR\x0emaxRoundTripUs\"\x9e\x01\n" +
 	"\x0eOfflineService\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x10terminator_count\x18\x02 \x01(\rR\x0fterminatorCount\x12.\n" +
@@ -2595,14 +2633,16 @@ const file_holdfast_v1_api_console_proto_rawDesc = "" +
 	"\x12ListCallersRequest\x120\n" +
 	"\x06filter\x18\x01 \x01(\v2\x18.holdfast.v1.AuditFilterR\x06filter\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"\xfe\x01\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"\xfa\x02\n" +
 	"\x13ListCallersResponse\x12/\n" +
 	"\x06events\x18\x01 \x03(\v2\x17.holdfast.v1.AuditEventR\x06events\x12 \n" +
 	"\vcontrollers\x18\x02 \x03(\tR\vcontrollers\x123\n" +
 	"\x15unreached_controllers\x18\x03 \x03(\tR\x14unreachedControllers\x12\x12\n" +
 	"\x04gaps\x18\x04 \x03(\tR\x04gaps\x12!\n" +
 	"\fcaller_count\x18\x05 \x01(\rR\vcallerCount\x12(\n" +
-	"\x10is_count_partial\x18\x06 \x01(\bR\x0eisCountPartial\"\xc1\x01\n" +
+	"\x10is_count_partial\x18\x06 \x01(\bR\x0eisCountPartial\x12D\n" +
+	"\x11spanning_circuits\x18\a \x03(\v2\x17.holdfast.v1.AuditEventR\x10spanningCircuits\x124\n" +
+	"\x16spanning_circuit_count\x18\b \x01(\rR\x14spanningCircuitCount\"\xc1\x01\n" +
 	"\rSearchRequest\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\tR\x05query\x12\x1b\n" +
 	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\x12A\n" +
@@ -2707,12 +2747,12 @@ var file_holdfast_v1_api_console_proto_goTypes = []any{
 	nil,                             // 34: holdfast.v1.DescribeRouterRequest.OffsetsEntry
 	nil,                             // 35: holdfast.v1.SearchRequest.OffsetsEntry
 	(*Verdict)(nil),                 // 36: holdfast.v1.Verdict
-	(*Identity)(nil),                // 37: holdfast.v1.Identity
-	(*ExplainResponse)(nil),         // 38: holdfast.v1.ExplainResponse
-	(*Service)(nil),                 // 39: holdfast.v1.Service
-	(*Policy)(nil),                  // 40: holdfast.v1.Policy
-	(*RouterStatus)(nil),            // 41: holdfast.v1.RouterStatus
-	(*LinkStatus)(nil),              // 42: holdfast.v1.LinkStatus
+	(*LinkStatus)(nil),              // 37: holdfast.v1.LinkStatus
+	(*Identity)(nil),                // 38: holdfast.v1.Identity
+	(*ExplainResponse)(nil),         // 39: holdfast.v1.ExplainResponse
+	(*Service)(nil),                 // 40: holdfast.v1.Service
+	(*Policy)(nil),                  // 41: holdfast.v1.Policy
+	(*RouterStatus)(nil),            // 42: holdfast.v1.RouterStatus
 	(*DeviceStatus)(nil),            // 43: holdfast.v1.DeviceStatus
 	(*AuditEvent)(nil),              // 44: holdfast.v1.AuditEvent
 	(*AuditFilter)(nil),             // 45: holdfast.v1.AuditFilter
@@ -2731,57 +2771,59 @@ var file_holdfast_v1_api_console_proto_depIdxs = []int32{
 	14, // 9: holdfast.v1.NetworkSummary.offline_services:type_name -> holdfast.v1.OfflineService
 	10, // 10: holdfast.v1.NetworkSummary.connectivity:type_name -> holdfast.v1.Connectivity
 	36, // 11: holdfast.v1.NetworkSummary.verdict:type_name -> holdfast.v1.Verdict
-	0,  // 12: holdfast.v1.Connectivity.state:type_name -> holdfast.v1.ConnectivityState
-	1,  // 13: holdfast.v1.RouterSummary.health:type_name -> holdfast.v1.RouterHealth
-	11, // 14: holdfast.v1.RegionSummary.transit_routers:type_name -> holdfast.v1.RouterSummary
-	15, // 15: holdfast.v1.OfflineService.hosts:type_name -> holdfast.v1.ServiceHost
-	2,  // 16: holdfast.v1.Grant.state:type_name -> holdfast.v1.ServiceState
-	32, // 17: holdfast.v1.DescribeIdentityRequest.offsets:type_name -> holdfast.v1.DescribeIdentityRequest.OffsetsEntry
-	37, // 18: holdfast.v1.IdentityDescription.identity:type_name -> holdfast.v1.Identity
-	38, // 19: holdfast.v1.IdentityDescription.explanation:type_name -> holdfast.v1.ExplainResponse
-	16, // 20: holdfast.v1.IdentityDescription.dial_grants:type_name -> holdfast.v1.Grant
-	16, // 21: holdfast.v1.IdentityDescription.bind_grants:type_name -> holdfast.v1.Grant
-	33, // 22: holdfast.v1.DescribeServiceRequest.offsets:type_name -> holdfast.v1.DescribeServiceRequest.OffsetsEntry
-	39, // 23: holdfast.v1.ServiceDescription.service:type_name -> holdfast.v1.Service
-	2,  // 24: holdfast.v1.ServiceDescription.state:type_name -> holdfast.v1.ServiceState
-	15, // 25: holdfast.v1.ServiceDescription.hosts:type_name -> holdfast.v1.ServiceHost
-	40, // 26: holdfast.v1.ServiceDescription.policies:type_name -> holdfast.v1.Policy
-	36, // 27: holdfast.v1.ServiceDescription.verdict:type_name -> holdfast.v1.Verdict
-	34, // 28: holdfast.v1.DescribeRouterRequest.offsets:type_name -> holdfast.v1.DescribeRouterRequest.OffsetsEntry
-	41, // 29: holdfast.v1.RouterDescription.status:type_name -> holdfast.v1.RouterStatus
-	11, // 30: holdfast.v1.RouterDescription.summary:type_name -> holdfast.v1.RouterSummary
-	42, // 31: holdfast.v1.RouterDescription.links:type_name -> holdfast.v1.LinkStatus
-	43, // 32: holdfast.v1.RouterDescription.devices:type_name -> holdfast.v1.DeviceStatus
-	16, // 33: holdfast.v1.RouterDescription.services:type_name -> holdfast.v1.Grant
-	36, // 34: holdfast.v1.RouterDescription.verdict:type_name -> holdfast.v1.Verdict
-	44, // 35: holdfast.v1.ListEventsResponse.events:type_name -> holdfast.v1.AuditEvent
-	45, // 36: holdfast.v1.ListCallersRequest.filter:type_name -> holdfast.v1.AuditFilter
-	44, // 37: holdfast.v1.ListCallersResponse.events:type_name -> holdfast.v1.AuditEvent
-	35, // 38: holdfast.v1.SearchRequest.offsets:type_name -> holdfast.v1.SearchRequest.OffsetsEntry
-	28, // 39: holdfast.v1.SearchResponse.groups:type_name -> holdfast.v1.SearchGroup
-	46, // 40: holdfast.v1.SearchGroup.kind:type_name -> holdfast.v1.Kind
-	29, // 41: holdfast.v1.SearchGroup.matches:type_name -> holdfast.v1.SearchMatch
-	3,  // 42: holdfast.v1.ConsoleService.GetHistory:input_type -> holdfast.v1.GetHistoryRequest
-	8,  // 43: holdfast.v1.ConsoleService.GetNetwork:input_type -> holdfast.v1.GetNetworkRequest
-	26, // 44: holdfast.v1.ConsoleService.Search:input_type -> holdfast.v1.SearchRequest
-	17, // 45: holdfast.v1.ConsoleService.DescribeIdentity:input_type -> holdfast.v1.DescribeIdentityRequest
-	19, // 46: holdfast.v1.ConsoleService.DescribeService:input_type -> holdfast.v1.DescribeServiceRequest
-	21, // 47: holdfast.v1.ConsoleService.DescribeRouter:input_type -> holdfast.v1.DescribeRouterRequest
-	45, // 48: holdfast.v1.ConsoleService.ListEvents:input_type -> holdfast.v1.AuditFilter
-	24, // 49: holdfast.v1.ConsoleService.ListCallers:input_type -> holdfast.v1.ListCallersRequest
-	4,  // 50: holdfast.v1.ConsoleService.GetHistory:output_type -> holdfast.v1.GetHistoryResponse
-	9,  // 51: holdfast.v1.ConsoleService.GetNetwork:output_type -> holdfast.v1.NetworkSummary
-	27, // 52: holdfast.v1.ConsoleService.Search:output_type -> holdfast.v1.SearchResponse
-	18, // 53: holdfast.v1.ConsoleService.DescribeIdentity:output_type -> holdfast.v1.IdentityDescription
-	20, // 54: holdfast.v1.ConsoleService.DescribeService:output_type -> holdfast.v1.ServiceDescription
-	22, // 55: holdfast.v1.ConsoleService.DescribeRouter:output_type -> holdfast.v1.RouterDescription
-	23, // 56: holdfast.v1.ConsoleService.ListEvents:output_type -> holdfast.v1.ListEventsResponse
-	25, // 57: holdfast.v1.ConsoleService.ListCallers:output_type -> holdfast.v1.ListCallersResponse
-	50, // [50:58] is the sub-list for method output_type
-	42, // [42:50] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	37, // 12: holdfast.v1.NetworkSummary.slowest_link:type_name -> holdfast.v1.LinkStatus
+	0,  // 13: holdfast.v1.Connectivity.state:type_name -> holdfast.v1.ConnectivityState
+	1,  // 14: holdfast.v1.RouterSummary.health:type_name -> holdfast.v1.RouterHealth
+	11, // 15: holdfast.v1.RegionSummary.transit_routers:type_name -> holdfast.v1.RouterSummary
+	15, // 16: holdfast.v1.OfflineService.hosts:type_name -> holdfast.v1.ServiceHost
+	2,  // 17: holdfast.v1.Grant.state:type_name -> holdfast.v1.ServiceState
+	32, // 18: holdfast.v1.DescribeIdentityRequest.offsets:type_name -> holdfast.v1.DescribeIdentityRequest.OffsetsEntry
+	38, // 19: holdfast.v1.IdentityDescription.identity:type_name -> holdfast.v1.Identity
+	39, // 20: holdfast.v1.IdentityDescription.explanation:type_name -> holdfast.v1.ExplainResponse
+	16, // 21: holdfast.v1.IdentityDescription.dial_grants:type_name -> holdfast.v1.Grant
+	16, // 22: holdfast.v1.IdentityDescription.bind_grants:type_name -> holdfast.v1.Grant
+	33, // 23: holdfast.v1.DescribeServiceRequest.offsets:type_name -> holdfast.v1.DescribeServiceRequest.OffsetsEntry
+	40, // 24: holdfast.v1.ServiceDescription.service:type_name -> holdfast.v1.Service
+	2,  // 25: holdfast.v1.ServiceDescription.state:type_name -> holdfast.v1.ServiceState
+	15, // 26: holdfast.v1.ServiceDescription.hosts:type_name -> holdfast.v1.ServiceHost
+	41, // 27: holdfast.v1.ServiceDescription.policies:type_name -> holdfast.v1.Policy
+	36, // 28: holdfast.v1.ServiceDescription.verdict:type_name -> holdfast.v1.Verdict
+	34, // 29: holdfast.v1.DescribeRouterRequest.offsets:type_name -> holdfast.v1.DescribeRouterRequest.OffsetsEntry
+	42, // 30: holdfast.v1.RouterDescription.status:type_name -> holdfast.v1.RouterStatus
+	11, // 31: holdfast.v1.RouterDescription.summary:type_name -> holdfast.v1.RouterSummary
+	37, // 32: holdfast.v1.RouterDescription.links:type_name -> holdfast.v1.LinkStatus
+	43, // 33: holdfast.v1.RouterDescription.devices:type_name -> holdfast.v1.DeviceStatus
+	16, // 34: holdfast.v1.RouterDescription.services:type_name -> holdfast.v1.Grant
+	36, // 35: holdfast.v1.RouterDescription.verdict:type_name -> holdfast.v1.Verdict
+	44, // 36: holdfast.v1.ListEventsResponse.events:type_name -> holdfast.v1.AuditEvent
+	45, // 37: holdfast.v1.ListCallersRequest.filter:type_name -> holdfast.v1.AuditFilter
+	44, // 38: holdfast.v1.ListCallersResponse.events:type_name -> holdfast.v1.AuditEvent
+	44, // 39: holdfast.v1.ListCallersResponse.spanning_circuits:type_name -> holdfast.v1.AuditEvent
+	35, // 40: holdfast.v1.SearchRequest.offsets:type_name -> holdfast.v1.SearchRequest.OffsetsEntry
+	28, // 41: holdfast.v1.SearchResponse.groups:type_name -> holdfast.v1.SearchGroup
+	46, // 42: holdfast.v1.SearchGroup.kind:type_name -> holdfast.v1.Kind
+	29, // 43: holdfast.v1.SearchGroup.matches:type_name -> holdfast.v1.SearchMatch
+	3,  // 44: holdfast.v1.ConsoleService.GetHistory:input_type -> holdfast.v1.GetHistoryRequest
+	8,  // 45: holdfast.v1.ConsoleService.GetNetwork:input_type -> holdfast.v1.GetNetworkRequest
+	26, // 46: holdfast.v1.ConsoleService.Search:input_type -> holdfast.v1.SearchRequest
+	17, // 47: holdfast.v1.ConsoleService.DescribeIdentity:input_type -> holdfast.v1.DescribeIdentityRequest
+	19, // 48: holdfast.v1.ConsoleService.DescribeService:input_type -> holdfast.v1.DescribeServiceRequest
+	21, // 49: holdfast.v1.ConsoleService.DescribeRouter:input_type -> holdfast.v1.DescribeRouterRequest
+	45, // 50: holdfast.v1.ConsoleService.ListEvents:input_type -> holdfast.v1.AuditFilter
+	24, // 51: holdfast.v1.ConsoleService.ListCallers:input_type -> holdfast.v1.ListCallersRequest
+	4,  // 52: holdfast.v1.ConsoleService.GetHistory:output_type -> holdfast.v1.GetHistoryResponse
+	9,  // 53: holdfast.v1.ConsoleService.GetNetwork:output_type -> holdfast.v1.NetworkSummary
+	27, // 54: holdfast.v1.ConsoleService.Search:output_type -> holdfast.v1.SearchResponse
+	18, // 55: holdfast.v1.ConsoleService.DescribeIdentity:output_type -> holdfast.v1.IdentityDescription
+	20, // 56: holdfast.v1.ConsoleService.DescribeService:output_type -> holdfast.v1.ServiceDescription
+	22, // 57: holdfast.v1.ConsoleService.DescribeRouter:output_type -> holdfast.v1.RouterDescription
+	23, // 58: holdfast.v1.ConsoleService.ListEvents:output_type -> holdfast.v1.ListEventsResponse
+	25, // 59: holdfast.v1.ConsoleService.ListCallers:output_type -> holdfast.v1.ListCallersResponse
+	52, // [52:60] is the sub-list for method output_type
+	44, // [44:52] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_v1_api_console_proto_init() }

@@ -178,6 +178,7 @@ func (m *NetworkSummary) CloneVT() *NetworkSummary {
 	r.UnenrolledRouterCount = m.UnenrolledRouterCount
 	r.Verdict = m.Verdict.CloneVT()
 	r.UnconfirmedServiceCount = m.UnconfirmedServiceCount
+	r.SlowestLink = m.SlowestLink.CloneVT()
 	if rhs := m.Regions; rhs != nil {
 		tmpContainer := make([]*RegionSummary, len(rhs))
 		for k, v := range rhs {
@@ -319,6 +320,7 @@ func (m *RegionLink) CloneVT() *RegionLink {
 	r.LinkCount = m.LinkCount
 	r.UpLinkCount = m.UpLinkCount
 	r.RoundTripUs = m.RoundTripUs
+	r.MaxRoundTripUs = m.MaxRoundTripUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -671,6 +673,7 @@ func (m *ListCallersResponse) CloneVT() *ListCallersResponse {
 	r := new(ListCallersResponse)
 	r.CallerCount = m.CallerCount
 	r.IsCountPartial = m.IsCountPartial
+	r.SpanningCircuitCount = m.SpanningCircuitCount
 	if rhs := m.Events; rhs != nil {
 		tmpContainer := make([]*AuditEvent, len(rhs))
 		for k, v := range rhs {
@@ -692,6 +695,13 @@ func (m *ListCallersResponse) CloneVT() *ListCallersResponse {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Gaps = tmpContainer
+	}
+	if rhs := m.SpanningCircuits; rhs != nil {
+		tmpContainer := make([]*AuditEvent, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.SpanningCircuits = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1129,6 +1139,9 @@ func (this *NetworkSummary) EqualVT(that *NetworkSummary) bool {
 	if this.UnconfirmedServiceCount != that.UnconfirmedServiceCount {
 		return false
 	}
+	if !this.SlowestLink.EqualVT(that.SlowestLink) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1304,6 +1317,9 @@ func (this *RegionLink) EqualVT(that *RegionLink) bool {
 		return false
 	}
 	if this.RoundTripUs != that.RoundTripUs {
+		return false
+	}
+	if this.MaxRoundTripUs != that.MaxRoundTripUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1923,6 +1939,26 @@ func (this *ListCallersResponse) EqualVT(that *ListCallersResponse) bool {
 	if this.IsCountPartial != that.IsCountPartial {
 		return false
 	}
+	if len(this.SpanningCircuits) != len(that.SpanningCircuits) {
+		return false
+	}
+	for i, vx := range this.SpanningCircuits {
+		vy := that.SpanningCircuits[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &AuditEvent{}
+			}
+			if q == nil {
+				q = &AuditEvent{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.SpanningCircuitCount != that.SpanningCircuitCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2455,6 +2491,18 @@ func (m *NetworkSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SlowestLink != nil {
+		size, err := m.SlowestLink.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd2
+	}
 	if m.UnconfirmedServiceCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnconfirmedServiceCount))
 		i--
@@ -2906,6 +2954,11 @@ func (m *RegionLink) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxRoundTripUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxRoundTripUs))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.RoundTripUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoundTripUs))
@@ -3844,6 +3897,23 @@ func (m *ListCallersResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SpanningCircuitCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SpanningCircuitCount))
+		i--
+		dAtA[i] = 0x40
+	}
+	if len(m.SpanningCircuits) > 0 {
+		for iNdEx := len(m.SpanningCircuits) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.SpanningCircuits[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3a
+		}
+	}
 	if m.IsCountPartial {
 		i--
 		if m.IsCountPartial {
@@ -4337,6 +4407,10 @@ func (m *NetworkSummary) SizeVT() (n int) {
 	if m.UnconfirmedServiceCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnconfirmedServiceCount))
 	}
+	if m.SlowestLink != nil {
+		l = m.SlowestLink.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4484,6 +4558,9 @@ func (m *RegionLink) SizeVT() (n int) {
 	}
 	if m.RoundTripUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RoundTripUs))
+	}
+	if m.MaxRoundTripUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxRoundTripUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4902,6 +4979,15 @@ func (m *ListCallersResponse) SizeVT() (n int) {
 	}
 	if m.IsCountPartial {
 		n += 2
+	}
+	if len(m.SpanningCircuits) > 0 {
+		for _, e := range m.SpanningCircuits {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.SpanningCircuitCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SpanningCircuitCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6416,6 +6502,42 @@ func (m *NetworkSummary) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 90:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowestLink", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SlowestLink == nil {
+				m.SlowestLink = &LinkStatus{}
+			}
+			if err := m.SlowestLink.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7372,6 +7494,25 @@ func (m *RegionLink) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RoundTripUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxRoundTripUs", wireType)
+			}
+			m.MaxRoundTripUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxRoundTripUs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10247,6 +10388,59 @@ func (m *ListCallersResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsCountPartial = bool(v != 0)
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpanningCircuits", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SpanningCircuits = append(m.SpanningCircuits, &AuditEvent{})
+			if err := m.SpanningCircuits[len(m.SpanningCircuits)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpanningCircuitCount", wireType)
+			}
+			m.SpanningCircuitCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SpanningCircuitCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
