@@ -17,8 +17,6 @@ import (
 	"github.com/wirrin-logistics/holdfast/sdk"
 )
 
-var isViewSigned = sdkhook.IsViewSigned.(func(sdk.View) bool)
-
 func TestServicesFollowPolicy(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clusterOptions{})
@@ -28,7 +26,7 @@ func TestServicesFollowPolicy(t *testing.T) {
 		// The second call is answered by digest.
 		for range 2 {
 			view, err := device.Services(c.newContext())
-			if err != nil || !isViewSigned(view) || view.Index < minIndex || len(view.Services) != len(expected) || (expected != nil && !reflect.DeepEqual(view.Services, expected)) {
+			if err != nil || !sdkhook.IsViewSigned(view) || view.Index < minIndex || len(view.Services) != len(expected) || (expected != nil && !reflect.DeepEqual(view.Services, expected)) {
 				t.Fatalf("view=%+v error=%v, expected %+v at index %d or later", view, err, expected, minIndex)
 			}
 		}
@@ -50,7 +48,7 @@ func TestFirstViewComesWithTheLogin(t *testing.T) {
 			c.StopControllers(0)
 		}
 	}))
-	if view, err := device.Services(c.newContext()); err != nil || len(view.Services) != 1 || !isViewSigned(view) {
+	if view, err := device.Services(c.newContext()); err != nil || len(view.Services) != 1 || !sdkhook.IsViewSigned(view) {
 		t.Errorf("view=%+v error=%v, expected one service and a signature", view, err)
 	}
 }

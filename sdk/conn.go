@@ -7,16 +7,22 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint"
+	"github.com/wirrin-logistics/holdfast/internal/sdkhook"
 	"github.com/wirrin-logistics/holdfast/internal/wire/driver"
 )
 
 // Conn is a reliable byte stream, or a flow of datagrams, to a service or from a
 // client. It implements net.Conn, has no goroutine, and holds no timer or buffer while idle.
 type Conn struct {
+	streamHook
 	conn *endpoint.Conn
 	// driver and channel are nil for an accepted connection.
 	driver  *driver.Driver
 	channel *client.Channel
+}
+
+func newConn(conn *endpoint.Conn) *Conn {
+	return &Conn{streamHook: sdkhook.NewStream(conn), conn: conn}
 }
 
 // Route describes the circuit that a dialed connection uses.

@@ -61,14 +61,14 @@ func WithOneRoute(ctx context.Context, isSecond bool) context.Context {
 
 func (c *Client) dial(ctx context.Context, request client.DialRequest) (*Conn, error) {
 	request.OnlyRoute, _ = ctx.Value(routeKey{}).(*protocol.Route)
-	conn := &Conn{driver: c.driver}
+	var conn *Conn
 	// unqueued is the early data that the open did not carry.
 	var unqueued []byte
 	err := c.await(ctx, func(now clock.Instant, done func(error)) client.Cancel {
 		return c.machine.Dial(now, request, func(channel *client.Channel, err error) {
 			if err == nil {
-				conn.channel = channel
-				conn.conn = endpoint.NewConn(c.driver, channel.Stream())
+				conn = newConn(endpoint.NewConn(c.driver, channel.Stream()))
+				conn.driver, conn.channel = c.driver, channel
 				unqueued = request.EarlyData[channel.Stream().GetWrittenSize():]
 			}
 			done(err)

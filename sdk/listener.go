@@ -64,7 +64,7 @@ func (l *Listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, fmt.Errorf("accept on %q: %w", l.service, err)
 	}
-	return &Conn{conn: conn}, nil
+	return newConn(conn), nil
 }
 
 // Close withdraws the terminators and resets the connections that were not

@@ -12,7 +12,7 @@ import (
 )
 
 type clientOptions struct {
-	client.Config
+	clientHook
 	controller string
 	network    Network
 	// These two may be nil. They are called without the lock.
@@ -90,12 +90,13 @@ func WithMemoryLimit(limit int64) Option {
 }
 
 type listenOptions struct {
-	client.ListenOptions
+	listenHook
 	isManual bool
 }
 
 func newListenOptions(service string, options []ListenOption) listenOptions {
-	settings := listenOptions{ListenOptions: client.ListenOptions{Service: service, Network: endpoint.NetworkTCP, RouterCount: 2}}
+	var settings listenOptions
+	settings.ListenOptions = client.ListenOptions{Service: service, Network: endpoint.NetworkTCP, RouterCount: 2}
 	for _, option := range options {
 		option(&settings)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/secure"
+	"github.com/wirrin-logistics/holdfast/internal/sdkhook"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -26,10 +27,7 @@ type View struct {
 	Index uint64
 	// Services is sorted by name.
 	Services []Service
-	// isSigned is as in sdkhook.IsViewSigned.
-	isSigned bool
-	// controllers is as in sdkhook.ListViewControllers.
-	controllers []string
+	viewHook
 }
 
 // Services returns what the identity may dial. An unchanged view is revalidated
@@ -55,10 +53,10 @@ func decodeView(reply *wirev1.LookupReply) (View, error) {
 	if err := decoded.UnmarshalVT(reply.View); err != nil {
 		return View{}, fmt.Errorf("decode the service view at index=%d: %w", reply.Index, err)
 	}
-	view := View{Index: reply.Index, isSigned: len(reply.Statement) > 0, Services: make([]Service, len(decoded.Services))}
+	view := View{Index: reply.Index, Services: make([]Service, len(decoded.Services))}
 	// The client has removed a statement that it could not verify.
-	if statement := new(wirev1.ViewStatement); secure.ParseUnverified(reply.Statement, statement) {
-		view.controllers = statement.ControllerAddresses
+	if statement := new(wirev1.ViewStatement); len(reply.Statement) > 0 && secure.ParseUnverified(reply.Statement, statement) {
+		view.viewHook = sdkhook.NewViewSignature(statement.ControllerAddresses)
 	}
 	for index, entry := range decoded.Services {
 		view.Services[index] = Service{Name: entry.Name, Attributes: entry.Attributes, Addresses: entry.Addresses, Ports: entry.Ports}

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 
 	"github.com/wirrin-logistics/holdfast/internal/address"
+	"github.com/wirrin-logistics/holdfast/internal/sdkhook"
 	"github.com/wirrin-logistics/holdfast/internal/tunnel/intercept"
 	"github.com/wirrin-logistics/holdfast/sdk"
 )
@@ -30,7 +31,7 @@ func convertView(view sdk.View) intercept.View {
 	for index, service := range view.Services {
 		services[index] = intercept.Service{Name: service.Name, Addresses: service.Addresses, Ports: service.Ports}
 	}
-	return intercept.View{Index: view.Index, Services: services, IsSigned: isViewSigned(view), Controllers: listViewControllers(view)}
+	return intercept.View{Index: view.Index, Services: services, IsSigned: sdkhook.IsViewSigned(view), Controllers: sdkhook.ListViewControllers(view)}
 }
 
 // watchTable is watchServices for a caller that only looks destinations up.

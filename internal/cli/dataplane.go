@@ -11,19 +11,13 @@ import (
 	"github.com/wirrin-logistics/holdfast/sdk"
 )
 
-var (
-	manualAckOption     = sdkhook.ManualAckOption.(sdk.Option)
-	acknowledgeData     = sdkhook.AcknowledgeData.(func(*sdk.Conn))
-	isViewSigned        = sdkhook.IsViewSigned.(func(sdk.View) bool)
-	listViewControllers = sdkhook.ListViewControllers.(func(sdk.View) []string)
-	withTargetProtocol  = sdkhook.WithTargetProtocol.(func(string) sdk.ListenOption)
-)
+var manualAckOption sdk.Option = sdkhook.SetManualAck
 
 // relayedConn is a connection of a client with manualAckOption.
 type relayedConn struct{ *sdk.Conn }
 
 // Acknowledge is called by relay.Pipe.
-func (c relayedConn) Acknowledge() { acknowledgeData(c.Conn) }
+func (c relayedConn) Acknowledge() { sdkhook.AcknowledgeData(c.Conn) }
 
 // newDialFunc adapts the SDK to package tunnel, which does not import it.
 func newDialFunc(overlay *sdk.Client) tunnel.DialFunc {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/address"
 	"github.com/wirrin-logistics/holdfast/internal/relay"
+	"github.com/wirrin-logistics/holdfast/internal/sdkhook"
 	"github.com/wirrin-logistics/holdfast/internal/tunnel"
 	"github.com/wirrin-logistics/holdfast/sdk"
 )
@@ -235,7 +236,7 @@ func newHostedServices(overlay *sdk.Client, backends []relay.Options, listenOpti
 			services[index].Streams = backend
 		default:
 			listen := func(ctx context.Context, isHealthy bool) (tunnel.Listener, error) {
-				onlyProtocol := withTargetProtocol(findOnlyProtocol(backends, options.Service))
+				onlyProtocol := sdkhook.WithTargetProtocol[sdk.ListenOption](findOnlyProtocol(backends, options.Service))
 				bound, err := overlay.Listen(ctx, options.Service, append(slices.Clip(listenOptions), sdk.WithHealth(isHealthy), onlyProtocol)...)
 				if err != nil {
 					return nil, err

@@ -16,6 +16,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/oidc/login"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
+	"github.com/wirrin-logistics/holdfast/internal/sdkhook"
 	"github.com/wirrin-logistics/holdfast/internal/tunnel/intercept"
 	"github.com/wirrin-logistics/holdfast/internal/tunnel/names"
 	"github.com/wirrin-logistics/holdfast/internal/wire/netdial"
@@ -169,8 +170,8 @@ func followControllers(ctx context.Context, opened *intercept.Tunnel, overlay *s
 			return
 		case <-opened.ViewRequests():
 		}
-		if view, err := overlay.Services(ctx); err == nil && !slices.Equal(listViewControllers(view), applied) {
-			applied = listViewControllers(view)
+		if view, err := overlay.Services(ctx); err == nil && !slices.Equal(sdkhook.ListViewControllers(view), applied) {
+			applied = sdkhook.ListViewControllers(view)
 			opened.SetView(convertView(view))
 		}
 	}

@@ -336,7 +336,7 @@ func TestExplainChecksProtocolOfHost(t *testing.T) {
 	c.startNetwork()
 	c.PutObjects(&apiv1.Service{Name: "echo", Addresses: []string{"10.20.0.7"}, Ports: []string{"tcp/53", "udp/53"}})
 	c.enroll(&apiv1.Identity{Name: "scanner"})
-	must(c.openSDK(c.enroll(&apiv1.Identity{Name: "host"})).Listen(ctx, "echo", sdk.WithDatagrams(), sdkhook.WithTargetProtocol.(func(string) sdk.ListenOption)("udp")))
+	must(c.openSDK(c.enroll(&apiv1.Identity{Name: "host"})).Listen(ctx, "echo", sdk.WithDatagrams(), sdkhook.WithTargetProtocol[sdk.ListenOption]("udp")))
 	for destination, expected := range map[string]string{"udp://10.20.0.7:53": "", "10.20.0.7:53": "wrong_protocol"} {
 		c.WaitUntil("the terminator check of "+destination+" has cause="+expected, func() bool {
 			explanation, _ := c.Admin.Explain(ctx, "scanner", destination)

@@ -1,20 +1,66 @@
 // Package sdkhook gives this module's commands the parts of package sdk that are not public API.
-// Package sdk sets each variable when it is initialized. Their types are any because sdk imports this package.
+//
+// Each type of the SDK that has such a part embeds a type of this package under an unexported name. That gives it an
+// unexported method, which only the functions here can call.
 package sdkhook
 
-var (
-	// ManualAckOption is an sdk.Option for a program that passes its streams on. A peer's Shutdown
-	// then waits for AcknowledgeData, and fails if the connection is closed or reset without it.
-	ManualAckOption any
-	// AcknowledgeData is a func(*sdk.Conn). It declares that everything read has reached
-	// its destination. Call it after io.EOF, or before Close. It does nothing while data is unread.
-	AcknowledgeData any
-	// IsViewSigned is a func(sdk.View) bool. It reports whether a controller's signature shows
-	// that no router has altered the view.
-	IsViewSigned any
-	// ListViewControllers is a func(sdk.View) []string. It returns the controllers' addresses that the same signature covers.
-	ListViewControllers any
-	// WithTargetProtocol is a func(protocol string) sdk.ListenOption. It tells `holdfast explain` that a
-	// listener with sdk.WithDatagrams serves only protocol, "tcp" or "udp", and rejects the other.
-	WithTargetProtocol any
+import (
+	"github.com/wirrin-logistics/holdfast/internal/client"
+	"github.com/wirrin-logistics/holdfast/internal/endpoint"
 )
+
+// ClientOptions is embedded in the argument of an sdk.Option.
+type ClientOptions struct{ client.Config }
+
+func (o *ClientOptions) getConfig() *client.Config { return &o.Config }
+
+// SetManualAck is an sdk.Option for a program that passes its streams on. A peer's Shutdown
+// then waits for AcknowledgeData, and fails if the connection is closed or reset without it.
+func SetManualAck[Options interface{ getConfig() *client.Config }](options Options) {
+	options.getConfig().IsAckManual = true
+}
+
+// ListenOptions is embedded in the argument of an sdk.ListenOption.
+type ListenOptions struct{ client.ListenOptions }
+
+func (o *ListenOptions) getListenOptions() *client.ListenOptions { return &o.ListenOptions }
+
+// WithTargetProtocol returns an sdk.ListenOption, which is the first type argument. It tells `holdfast explain`
+// that a listener with sdk.WithDatagrams serves only protocol, "tcp" or "udp", and rejects the other.
+func WithTargetProtocol[Option ~func(Options), Options interface{ getListenOptions() *client.ListenOptions }](protocol string) Option {
+	return func(options Options) { options.getListenOptions().TargetProtocol = protocol }
+}
+
+// Stream is embedded in sdk.Conn.
+type Stream struct{ conn *endpoint.Conn }
+
+// NewStream returns the Stream of conn.
+func NewStream(conn *endpoint.Conn) Stream { return Stream{conn} }
+
+func (s Stream) getConn() *endpoint.Conn { return s.conn }
+
+// AcknowledgeData takes an *sdk.Conn. It declares that everything read has reached its
+// destination. Call it after io.EOF, or before Close. It does nothing while data is unread.
+func AcknowledgeData(conn interface{ getConn() *endpoint.Conn }) { conn.getConn().Acknowledge() }
+
+// ViewSignature is embedded in sdk.View. The zero value is that of an unsigned view.
+type ViewSignature struct {
+	isSigned    bool
+	controllers []string
+}
+
+// NewViewSignature returns that of a signed view, which also covers the addresses of controllers.
+func NewViewSignature(controllers []string) ViewSignature {
+	return ViewSignature{isSigned: true, controllers: controllers}
+}
+
+func (s ViewSignature) getSignature() ViewSignature { return s }
+
+// View is an sdk.View.
+type View interface{ getSignature() ViewSignature }
+
+// IsViewSigned reports whether a controller's signature shows that no router has altered view.
+func IsViewSigned(view View) bool { return view.getSignature().isSigned }
+
+// ListViewControllers returns the controllers' addresses that the same signature covers.
+func ListViewControllers(view View) []string { return view.getSignature().controllers }

@@ -16,7 +16,7 @@ import (
 // delay between those repetitions. It covers a host whose binding has not reached every controller.
 const ConclusiveDelay = 300 * time.Millisecond
 
-// ErrClosed ends every operation and stream of a closed Machine.
+// ErrClosed ends every operation and stream of a closed device.
 var ErrClosed = fmt.Errorf("holdfast client: %w", net.ErrClosed)
 
 // ErrMoved ends the requests to an ingress that has been replaced or lost.
