@@ -101,7 +101,7 @@ func TestRecreatedStaffIdentityGetsItsClaimedAttributes(t *testing.T) {
 	c.commitProvider(provider, &apiv1.ClaimMapping{Claim: "groups", Value: "dispatch", Attributes: []string{"dispatcher"}})
 	idToken := provider.IssueIDToken(oidctest.NewClaims("ana", "dispatch"))
 	c.enrollStaff(idToken, "")
-	exported := &apiv1.Identity{Name: "ana", SelfEnrolled: new(true), Admin: new(true), Staff: c.getObject(apiv1.Kind_KIND_IDENTITY, "ana").GetIdentity().Staff}
+	exported := &apiv1.Identity{Name: "ana", SelfEnrolled: true, Admin: new(true), Staff: c.getObject(apiv1.Kind_KIND_IDENTITY, "ana").GetIdentity().Staff}
 	c.DeleteObject(apiv1.Kind_KIND_IDENTITY, "ana")
 	c.PutObjects(exported)
 	c.enrollStaff(idToken, "")

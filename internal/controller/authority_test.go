@@ -161,7 +161,7 @@ func TestExportedStaffIdentityKeepsItsClaimedAttributes(t *testing.T) {
 	c, provider := startCluster(t, 1), oidctest.Start(t, time.Hour)
 	c.commitProvider(provider, &apiv1.ClaimMapping{Claim: "groups", Value: "dispatch", Attributes: []string{"dispatcher"}})
 	c.enrollStaff(provider.IssueIDToken(oidctest.NewClaims("ana", "dispatch")), "")
-	c.PutObjects(&apiv1.Identity{Name: "ana", SelfEnrolled: new(true), Staff: c.getObject(apiv1.Kind_KIND_IDENTITY, "ana").GetIdentity().Staff})
+	c.PutObjects(&apiv1.Identity{Name: "ana", SelfEnrolled: true, Staff: c.getObject(apiv1.Kind_KIND_IDENTITY, "ana").GetIdentity().Staff})
 	if attributes := c.getObject(apiv1.Kind_KIND_IDENTITY, "ana").GetIdentity().Attributes; !slices.Equal(attributes, []string{"dispatcher"}) {
 		t.Errorf("attributes = %v, expected those of the ID token", attributes)
 	}

@@ -37,6 +37,9 @@ func (c *Client) Apply(ctx context.Context, request *apiv1.ApplyRequest) (*apiv1
 			call.RequestHeader().Set(apicodec.DryRunHeader, "true")
 		}
 		response, err := e.config.Apply(ctx, request)
+		if fallback := apicodec.BuildFallbackRequest(request, err); fallback != nil {
+			response, err = e.config.Apply(ctx, fallback)
+		}
 		return response, apicodec.ExplainOlderController(err, e.address)
 	}
 	if request.DryRun {

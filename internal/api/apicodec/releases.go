@@ -42,11 +42,30 @@ func ExcludeOlderControllers(request *apiv1.ApplyRequest) {
 	request.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, findFieldNumber(request, "transaction"), protowire.BytesType), guardCount))
 }
 
+// BuildFallbackRequest returns request without has_fixed_attributes if err is the refusal of that field by
+// a controller of v0.4.1, which gives every put that meaning. Otherwise it returns nil.
+func BuildFallbackRequest(request *apiv1.ApplyRequest, err error) *apiv1.ApplyRequest {
+	if !isUnknownFieldError(err, &apiv1.Object{}, "has_fixed_attributes") {
+		return nil
+	}
+	fallback := request.CloneVT()
+	for _, object := range fallback.GetTransaction().GetPuts() {
+		object.HasFixedAttributes = false
+	}
+	return fallback
+}
+
+func isUnknownFieldError(err error, message proto.Message, name string) bool {
+	if err == nil {
+		return false
+	}
+	return strings.Contains(err.Error(), describeUnknownField(message.ProtoReflect().Descriptor().Name(), findFieldNumber(message, name)))
+}
+
 // ExplainOlderController returns err, or a clearer error if it is the refusal that
 // ExcludeOlderControllers causes at address.
 func ExplainOlderController(err error, address string) error {
-	guardCount := findFieldNumber(&apiv1.Transaction{}, "guard_count")
-	if err == nil || !strings.Contains(err.Error(), describeUnknownField("Transaction", guardCount)) {
+	if !isUnknownFieldError(err, &apiv1.Transaction{}, "guard_count") {
 		return err
 	}
 	return apierror.New(apierror.Unavailable,

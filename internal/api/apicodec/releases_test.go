@@ -1,6 +1,7 @@
 package apicodec
 
 import (
+	"errors"
 	"net/http"
 	"testing"
 
@@ -40,5 +41,21 @@ func TestExclusionOfOlderControllersKeepsTheContent(t *testing.T) {
 	}
 	if err := proto.Unmarshal(encoded, received); err != nil || !proto.Equal(received, original) {
 		t.Errorf("received=%v error=%v, expected %v", received, err, original)
+	}
+}
+
+func TestFallbackRequestLacksOnlyTheFieldThatThePreviousReleaseRefuses(t *testing.T) {
+	request := &apiv1.ApplyRequest{RequestId: "1", Transaction: &apiv1.Transaction{Puts: []*apiv1.Object{{HasFixedAttributes: true}}}}
+	expected := &apiv1.ApplyRequest{RequestId: "1", Transaction: &apiv1.Transaction{Puts: []*apiv1.Object{{}}}}
+	ExcludeOlderControllers(request)
+	ExcludeOlderControllers(expected)
+	fallback := BuildFallbackRequest(request, errors.New("INVALID_ARGUMENT: unknown field number 17 in Object"))
+	if !proto.Equal(fallback, expected) || !request.Transaction.Puts[0].HasFixedAttributes {
+		t.Errorf("fallback=%v request=%v, expected %v and an unchanged request", fallback, request, expected)
+	}
+	for _, err := range []error{nil, errors.New("INVALID_ARGUMENT: unknown field number 17 in Identity")} {
+		if fallback := BuildFallbackRequest(request, err); fallback != nil {
+			t.Errorf("error=%v: fallback = %v, expected none", err, fallback)
+		}
 	}
 }

@@ -146,6 +146,7 @@ func (d *decoder) decodeObject(node *yaml.Node) error {
 		object.ReplacesJwks = slices.ContainsFunc(entries, func(field entry) bool {
 			return field.key.Value == "jwks" && followAlias(field.value).Kind == yaml.MappingNode
 		})
+		object.HasFixedAttributes = slices.ContainsFunc(entries, deniesSelfEnrollment)
 		d.transaction.Puts = append(d.transaction.Puts, object)
 	}
 	if err := d.decodeFields(message.ProtoReflect(), entries); err != nil {
@@ -158,6 +159,16 @@ func (d *decoder) decodeObject(node *yaml.Node) error {
 		return store.Validate(d.transaction)
 	}
 	return nil
+}
+
+// deniesSelfEnrollment reports whether field is `self_enrolled: false`, which an Identity cannot tell from an omitted field.
+func deniesSelfEnrollment(field entry) bool {
+	if field.key.Value != selfEnrolledField || isNull(field.value) {
+		return false
+	}
+	descriptor := (&apiv1.Identity{}).ProtoReflect().Descriptor().Fields().ByName(selfEnrolledField)
+	value, _ := parseScalar(descriptor, followAlias(field.value))
+	return value.IsValid() && !value.Bool()
 }
 
 func (d *decoder) newMessage(kind *yaml.Node) (proto.Message, error) {

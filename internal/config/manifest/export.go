@@ -22,6 +22,9 @@ import (
 // restore a replaced key nor drain a router again.
 var unexportedFields = []string{"public_key", "exchange_key", "jwks", "draining"}
 
+// selfEnrolledField is false in the document of an Object with has_fixed_attributes.
+const selfEnrolledField = "self_enrolled"
+
 // ambiguousScalar matches what a YAML 1.1 reader may take for a boolean, a number or
 // a time. The library quotes only what YAML 1.2 would misread.
 var ambiguousScalar = regexp.MustCompile(`^(?i:y|n|yes|no|on|off|true|false|null|=|<<)$|^[-+.0-9]`)
@@ -85,13 +88,9 @@ func omitProviderClaims(objects []*apiv1.Object) []*apiv1.Object {
 	for _, object := range objects {
 		switch identity := object.GetIdentity(); {
 		case !identity.GetSelfEnrolled():
-			if identity.GetStaff() != nil && len(identity.Attributes) > 0 {
-				object = object.CloneVT()
-				object.GetIdentity().SelfEnrolled = new(false)
-			}
 		case identity.Staff == nil:
 			object = object.CloneVT()
-			object.GetIdentity().SelfEnrolled = nil
+			object.GetIdentity().SelfEnrolled = false
 		case isNamed[identity.Name] || identity.GetAdmin() || identity.GetBlocked() || identity.GetRole() != apiv1.Role_ROLE_UNSPECIFIED:
 			object = object.CloneVT()
 			object.GetIdentity().Attributes = nil
@@ -126,6 +125,10 @@ func encodeDocument(object *apiv1.Object) (*yaml.Node, error) {
 	}
 	message := body.ProtoReflect()
 	document := encodeMessage(message, unexportedFields)
+	// omitProviderClaims has removed the attributes that ID tokens granted.
+	if identity := object.GetIdentity(); identity.GetStaff() != nil && len(identity.Attributes) > 0 {
+		document.Content = append(document.Content, encodeString(selfEnrolledField), &yaml.Node{Kind: yaml.ScalarNode, Value: "false"})
+	}
 	if hasPastedValue(message.Descriptor(), document) {
 		document.Content = append(document.Content, encodeString(verbatimField), &yaml.Node{Kind: yaml.ScalarNode, Value: "true"})
 	}

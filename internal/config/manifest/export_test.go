@@ -25,10 +25,10 @@ func parseExports(t *testing.T, objects []*apiv1.Object) []*apiv1.Transaction {
 
 func TestExportOmitsProviderKeysAndClaims(t *testing.T) {
 	newStaff := func(name string, admin bool) *apiv1.Identity {
-		return &apiv1.Identity{Name: name, Admin: &admin, Attributes: []string{"group"}, SelfEnrolled: new(true), Staff: &apiv1.Staff{Provider: "corp", Subject: name}}
+		return &apiv1.Identity{Name: name, Admin: &admin, Attributes: []string{"group"}, SelfEnrolled: true, Staff: &apiv1.Staff{Provider: "corp", Subject: name}}
 	}
 	objects := store.Put(&apiv1.OidcProvider{Name: "corp", Issuer: "https://login.example", Audience: "a", Jwks: "withdrawn"},
-		newStaff("plain", false), newStaff("named", false), newStaff("admin", true), &apiv1.Identity{Name: "scanner", Attributes: []string{"fleet"}, SelfEnrolled: new(true)},
+		newStaff("plain", false), newStaff("named", false), newStaff("admin", true), &apiv1.Identity{Name: "scanner", Attributes: []string{"fleet"}, SelfEnrolled: true},
 		&apiv1.Policy{Name: "p", Action: apiv1.Action_ACTION_DIAL, Identities: &apiv1.Selector{Names: []string{"named"}}, Services: &apiv1.Selector{All: true}}).Puts
 	for _, transaction := range parseExports(t, objects) {
 		var summary string
@@ -58,8 +58,22 @@ func TestExportRoundTripsValuesThatLookPasted(t *testing.T) {
 func TestExportStatesThatAManifestGaveStaffItsAttributes(t *testing.T) {
 	staff := &apiv1.Identity{Name: "ana", Attributes: []string{"payroll"}, Staff: &apiv1.Staff{Provider: "corp", Subject: "1"}}
 	for _, transaction := range parseExports(t, store.Put(staff).Puts) {
-		if identity := transaction.Puts[0].GetIdentity(); identity.SelfEnrolled == nil || *identity.SelfEnrolled || len(identity.Attributes) != 1 {
-			t.Errorf("identity = %v, expected self_enrolled=false and the attribute", identity)
+		if object := transaction.Puts[0]; !object.HasFixedAttributes || len(object.GetIdentity().Attributes) != 1 {
+			t.Errorf("object = %v, expected has_fixed_attributes and the attribute", object)
+		}
+	}
+}
+
+func TestOnlySelfEnrolledFalseFixesAttributes(t *testing.T) {
+	for fields, expected := range map[string]bool{
+		"attributes: [a], self_enrolled: false": true,
+		"attributes: [a], self_enrolled: null":  false,
+		"attributes: [a]":                       false,
+		"self_enrolled: true":                   false,
+	} {
+		transaction, err := Parse("f", []byte("{kind: Identity, name: ana, staff: {provider: corp, subject: s}, "+fields+"}"))
+		if err != nil || transaction.Puts[0].HasFixedAttributes != expected {
+			t.Errorf("%s: transaction=%v error=%v, expected has_fixed_attributes=%t", fields, transaction, err, expected)
 		}
 	}
 }

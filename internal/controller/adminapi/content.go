@@ -13,12 +13,12 @@ import (
 )
 
 // hashContent returns a nonzero hash of what messages ask for. It omits the
-// file positions, which a retry from another path changes.
+// file positions, which a retry from another path changes, and has_fixed_attributes, which a retry at a v0.4.1 member lacks.
 func hashContent(messages ...proto.Message) (uint64, error) {
 	digest := sha256.New()
 	for _, message := range messages {
 		content := proto.Clone(message)
-		clearSources(content.ProtoReflect())
+		clearUnhashedFields(content.ProtoReflect())
 		options := protodelim.MarshalOptions{MarshalOptions: proto.MarshalOptions{Deterministic: true}}
 		if _, err := options.MarshalTo(digest, content); err != nil {
 			return 0, apierror.New(apierror.InvalidArgument, "encode the request: %v", err)
@@ -39,18 +39,18 @@ func hashTransaction(transaction *apiv1.Transaction) (uint64, error) {
 	return hashContent(messages...)
 }
 
-func clearSources(message protoreflect.Message) {
+func clearUnhashedFields(message protoreflect.Message) {
 	message.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
 		switch {
-		case field.Name() == "source":
+		case field.Name() == "source", field.Name() == "has_fixed_attributes":
 			message.Clear(field)
 		case field.Message() == nil || field.IsMap():
 		case field.IsList():
 			for index := range value.List().Len() {
-				clearSources(value.List().Get(index).Message())
+				clearUnhashedFields(value.List().Get(index).Message())
 			}
 		default:
-			clearSources(value.Message())
+			clearUnhashedFields(value.Message())
 		}
 		return true
 	})

@@ -171,7 +171,7 @@ func (t *identityTable) fillMessage(identity *apiv1.Identity, id uint32, page *i
 	*identity = apiv1.Identity{
 		Id: id, Name: page.readName(row), Attributes: t.attributes.findAttributes(row.attributeSet),
 		Admin: trueOrNil(row.has(flagAdmin)), Blocked: trueOrNil(row.has(flagBlocked)),
-		Staff: t.staff.Get(id), SelfEnrolled: trueOrNil(row.has(flagSelfEnrolled)), KeyIndex: row.keyIndex, RecordedClaims: t.claims.Get(id),
+		Staff: t.staff.Get(id), SelfEnrolled: row.has(flagSelfEnrolled), KeyIndex: row.keyIndex, RecordedClaims: t.claims.Get(id),
 		UnblockedMs: blocks.unblockedMs, BlockedMs: blocks.blockedMs, BlockIds: blocks.blockIDs.decode(), MappedRole: row.readRole(mappedRoleShift),
 	}
 	if role := row.readRole(roleShift); role != apiv1.Role_ROLE_UNSPECIFIED {

@@ -74,7 +74,7 @@ func (e *edit) preparePuts() error {
 		err := cmp.Or(e.checkSecretUnused(object), e.prepareProviderKeys(object))
 		if identity := object.GetIdentity(); identity != nil {
 			e.keepClaimedAttributes(identity)
-			err = cmp.Or(e.checkNotOrphaned(identity), e.checkAttributesClaimed(identity), e.checkStaffOrigin(identity))
+			err = cmp.Or(e.checkNotOrphaned(identity), e.checkAttributesClaimed(identity), e.checkStaffOrigin(object))
 		}
 		if err != nil {
 			return locateObjectError(err, object)
@@ -181,14 +181,15 @@ func (s *Snapshot) checkAttributesClaimed(identity *apiv1.Identity) error {
 }
 
 // checkStaffOrigin keeps an export of v0.4.0, which lists the attributes that ID tokens granted, from making them permanent.
-func (e *edit) checkStaffOrigin(identity *apiv1.Identity) error {
+func (e *edit) checkStaffOrigin(object *apiv1.Object) error {
+	identity := object.GetIdentity()
 	isNewStaff := identity.Staff != nil && e.identities.findID(identity.Name) == 0
-	isOriginStated := identity.SelfEnrolled != nil && !*identity.SelfEnrolled
-	if !isNewStaff || len(identity.Attributes) == 0 || isOriginStated {
+	if !isNewStaff || len(identity.Attributes) == 0 || object.HasFixedAttributes {
 		return nil
 	}
-	return apierror.New(apierror.Conflict, "should this new staff identity have its attributes whatever its ID token says? If so, add `self_enrolled: false`, "+
-		"and use a command newer than v0.4.1. If the document is from an old export, remove it, and let the person enroll")
+	return apierror.New(apierror.Conflict, "should this new staff identity have its attributes whatever its ID token says? "+
+		"If so, add `self_enrolled: false` and use a command newer than v0.4.1, or set has_fixed_attributes in the API. "+
+		"If the document is from an old export, remove it, and let the person enroll")
 }
 
 // checkNotOrphaned refuses a put of an identity that the deletion of its provider would replace with a new one.

@@ -146,7 +146,7 @@ func (e *edit) mergeIdentity(identity *apiv1.Identity) error {
 	}
 	stored := e.identities.findMessage(identity.Id)
 	if stored == nil {
-		stored = &apiv1.Identity{SelfEnrolled: trueOrNil(e.revision >= revisionAuthorityHistory && hasExportedStaffForm(identity))}
+		stored = &apiv1.Identity{SelfEnrolled: e.revision >= revisionAuthorityHistory && hasExportedStaffForm(identity)}
 	}
 	// The holder of an enrollment key chooses its own name, and could take one that an administrator defines later.
 	gainsRights := !stored.GetAdmin() && identity.GetAdmin() || stored.Role == nil && identity.GetRole() != apiv1.Role_ROLE_UNSPECIFIED

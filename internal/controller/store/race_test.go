@@ -106,20 +106,26 @@ func TestRevisionTwoKeepsTheOutcomeOfARace(t *testing.T) {
 }
 
 func TestPutThatCreatesStaffWithAttributesStatesSelfEnrolled(t *testing.T) {
-	buildPut := func(selfEnrolled *bool) *apiv1.Transaction {
-		return Put(&apiv1.Identity{Name: "bob", Attributes: []string{"former-group"}, Staff: &apiv1.Staff{Provider: "corp", Subject: "2"}, SelfEnrolled: selfEnrolled})
+	buildPut := func(isSelfEnrolled, hasFixedAttributes bool) *apiv1.Transaction {
+		transaction := Put(&apiv1.Identity{
+			Name: "bob", Attributes: []string{"former-group"}, Staff: &apiv1.Staff{Provider: "corp", Subject: "2"},
+			SelfEnrolled: isSelfEnrolled,
+		})
+		transaction.Puts[0].HasFixedAttributes = hasFixedAttributes
+		return transaction
 	}
 	for _, revision := range []uint32{MinRevision, Revision3} {
 		f := newWarehouse(t)
 		f.apply(&apiv1.Transaction{Revision: revision, Puts: Put(newProvider("corp", "A")).Puts})
-		for _, selfEnrolled := range []*bool{nil, new(true)} {
-			if _, err := f.DryRunPrepared(buildPut(selfEnrolled)); !errors.Is(err, apierror.Conflict) {
+		for _, isSelfEnrolled := range []bool{false, true} {
+			if _, err := f.DryRunPrepared(buildPut(isSelfEnrolled, false)); !errors.Is(err, apierror.Conflict) {
 				t.Errorf("revision=%d: error = %v, expected CONFLICT", revision, err)
 			}
 		}
-		f.apply(f.prepare(buildPut(new(false))))
-		if result := f.apply(f.prepare(buildPut(nil))); result.UnchangedCount != 1 || f.Get(identityKind, "bob").GetIdentity().SelfEnrolled != nil {
-			t.Errorf("revision=%d: result = %v for the existing identity, expected no change and no stored self_enrolled",
+		f.apply(f.prepare(buildPut(false, true)))
+		result := f.apply(f.prepare(buildPut(false, false)))
+		if stored := f.Get(identityKind, "bob"); result.UnchangedCount != 1 || stored.GetIdentity().SelfEnrolled || stored.HasFixedAttributes {
+			t.Errorf("revision=%d: result = %v for the existing identity, expected no change and no stored flag",
 				revision, result)
 		}
 	}

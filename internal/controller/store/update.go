@@ -164,7 +164,7 @@ func (e *edit) enrollStaff(request *apiv1.EnrollStaff) error {
 
 func (e *edit) newSelfEnrolledIdentity(name string, attributes []string) (*apiv1.Identity, error) {
 	id, err := e.assignID(apiv1.Kind_KIND_IDENTITY, name, 0)
-	return &apiv1.Identity{Id: id, Name: name, Attributes: sortUnique(attributes), SelfEnrolled: new(true)}, err
+	return &apiv1.Identity{Id: id, Name: name, Attributes: sortUnique(attributes), SelfEnrolled: true}, err
 }
 
 func (e *edit) enrollIdentity(identity *apiv1.Identity, publicKey []byte) error {

@@ -282,9 +282,12 @@ type Object struct {
 	// FILE:LINE, which prefixes errors about this object. It is not stored.
 	Source string `protobuf:"bytes,15,opt,name=source,proto3" json:"source,omitempty"`
 	// Lets a put of an OidcProvider replace or restore keys. It is not stored.
-	ReplacesJwks  bool `protobuf:"varint,16,opt,name=replaces_jwks,json=replacesJwks,proto3" json:"replaces_jwks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReplacesJwks bool `protobuf:"varint,16,opt,name=replaces_jwks,json=replacesJwks,proto3" json:"replaces_jwks,omitempty"`
+	// Lets a put create a staff Identity with attributes, which it then has whatever its ID token says.
+	// A manifest sets it with `self_enrolled: false`. It is not stored.
+	HasFixedAttributes bool `protobuf:"varint,17,opt,name=has_fixed_attributes,json=hasFixedAttributes,proto3" json:"has_fixed_attributes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Object) Reset() {
@@ -446,6 +449,13 @@ func (x *Object) GetReplacesJwks() bool {
 	return false
 }
 
+func (x *Object) GetHasFixedAttributes() bool {
+	if x != nil {
+		return x.HasFixedAttributes
+	}
+	return false
+}
+
 type isObject_Body interface {
 	isObject_Body()
 }
@@ -537,8 +547,7 @@ type Identity struct {
 	Staff *Staff `protobuf:"bytes,7,opt,name=staff,proto3" json:"staff,omitempty"`
 	// An enrollment created the identity, so prune keeps it. A put sets it only
 	// for a new staff identity without attributes, which then gets those of its ID token.
-	// A put that creates staff with attributes must set it to false.
-	SelfEnrolled *bool `protobuf:"varint,8,opt,name=self_enrolled,json=selfEnrolled,proto3,oneof" json:"self_enrolled,omitempty"`
+	SelfEnrolled bool `protobuf:"varint,8,opt,name=self_enrolled,json=selfEnrolled,proto3" json:"self_enrolled,omitempty"`
 	// Output only: the log index at which public_key was set.
 	KeyIndex uint64 `protobuf:"varint,9,opt,name=key_index,json=keyIndex,proto3" json:"key_index,omitempty"`
 	// Output only: the cluster time of the last write that lifted a block, or of the
@@ -640,8 +649,8 @@ func (x *Identity) GetStaff() *Staff {
 }
 
 func (x *Identity) GetSelfEnrolled() bool {
-	if x != nil && x.SelfEnrolled != nil {
-		return *x.SelfEnrolled
+	if x != nil {
+		return x.SelfEnrolled
 	}
 	return false
 }
@@ -3820,7 +3829,7 @@ var File_holdfast_v1_config_proto protoreflect.FileDescriptor
 
 const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\n" +
-	"\x18holdfast/v1/config.proto\x12\vholdfast.v1\"\xb5\x06\n" +
+	"\x18holdfast/v1/config.proto\x12\vholdfast.v1\"\xe7\x06\n" +
 	"\x06Object\x123\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.holdfast.v1.IdentityH\x00R\bidentity\x120\n" +
 	"\aservice\x18\x02 \x01(\v2\x14.holdfast.v1.ServiceH\x00R\aservice\x12-\n" +
@@ -3840,8 +3849,9 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\x0eenrollment_key\x18\v \x01(\v2\x1a.holdfast.v1.EnrollmentKeyH\x00R\renrollmentKey\x12@\n" +
 	"\roidc_provider\x18\f \x01(\v2\x19.holdfast.v1.OidcProviderH\x00R\foidcProvider\x12\x16\n" +
 	"\x06source\x18\x0f \x01(\tR\x06source\x12#\n" +
-	"\rreplaces_jwks\x18\x10 \x01(\bR\freplacesJwksB\x06\n" +
-	"\x04body\"\xce\x04\n" +
+	"\rreplaces_jwks\x18\x10 \x01(\bR\freplacesJwks\x120\n" +
+	"\x14has_fixed_attributes\x18\x11 \x01(\bR\x12hasFixedAttributesB\x06\n" +
+	"\x04body\"\xb7\x04\n" +
 	"\bIdentity\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1e\n" +
@@ -3852,12 +3862,12 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\ablocked\x18\x05 \x01(\bH\x01R\ablocked\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x06 \x01(\fR\tpublicKey\x12(\n" +
-	"\x05staff\x18\a \x01(\v2\x12.holdfast.v1.StaffR\x05staff\x12(\n" +
-	"\rself_enrolled\x18\b \x01(\bH\x02R\fselfEnrolled\x88\x01\x01\x12\x1b\n" +
+	"\x05staff\x18\a \x01(\v2\x12.holdfast.v1.StaffR\x05staff\x12#\n" +
+	"\rself_enrolled\x18\b \x01(\bR\fselfEnrolled\x12\x1b\n" +
 	"\tkey_index\x18\t \x01(\x04R\bkeyIndex\x12!\n" +
 	"\funblocked_ms\x18\n" +
 	" \x01(\x03R\vunblockedMs\x12*\n" +
-	"\x04role\x18\v \x01(\x0e2\x11.holdfast.v1.RoleH\x03R\x04role\x88\x01\x01\x122\n" +
+	"\x04role\x18\v \x01(\x0e2\x11.holdfast.v1.RoleH\x02R\x04role\x88\x01\x01\x122\n" +
 	"\vmapped_role\x18\f \x01(\x0e2\x11.holdfast.v1.RoleR\n" +
 	"mappedRole\x12\x1d\n" +
 	"\n" +
@@ -3866,8 +3876,7 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\x0frecorded_claims\x18\x14 \x01(\v2\x1b.holdfast.v1.RecordedClaimsR\x0erecordedClaimsB\b\n" +
 	"\x06_adminB\n" +
 	"\n" +
-	"\b_blockedB\x10\n" +
-	"\x0e_self_enrolledB\a\n" +
+	"\b_blockedB\a\n" +
 	"\x05_role\"\x8a\x01\n" +
 	"\x05Actor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x10\n" +

@@ -27,6 +27,7 @@ func (m *Object) CloneVT() *Object {
 	r := new(Object)
 	r.Source = m.Source
 	r.ReplacesJwks = m.ReplacesJwks
+	r.HasFixedAttributes = m.HasFixedAttributes
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isObject_Body }).CloneVT()
 	}
@@ -157,6 +158,7 @@ func (m *Identity) CloneVT() *Identity {
 	r.Id = m.Id
 	r.Name = m.Name
 	r.Staff = m.Staff.CloneVT()
+	r.SelfEnrolled = m.SelfEnrolled
 	r.KeyIndex = m.KeyIndex
 	r.UnblockedMs = m.UnblockedMs
 	r.MappedRole = m.MappedRole
@@ -179,10 +181,6 @@ func (m *Identity) CloneVT() *Identity {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.PublicKey = tmpBytes
-	}
-	if rhs := m.SelfEnrolled; rhs != nil {
-		tmpVal := *rhs
-		r.SelfEnrolled = &tmpVal
 	}
 	if rhs := m.Role; rhs != nil {
 		tmpVal := *rhs
@@ -1303,6 +1301,9 @@ func (this *Object) EqualVT(that *Object) bool {
 	if this.ReplacesJwks != that.ReplacesJwks {
 		return false
 	}
+	if this.HasFixedAttributes != that.HasFixedAttributes {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1646,7 +1647,7 @@ func (this *Identity) EqualVT(that *Identity) bool {
 	if !this.Staff.EqualVT(that.Staff) {
 		return false
 	}
-	if p, q := this.SelfEnrolled, that.SelfEnrolled; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+	if this.SelfEnrolled != that.SelfEnrolled {
 		return false
 	}
 	if this.KeyIndex != that.KeyIndex {
@@ -3398,6 +3399,18 @@ func (m *Object) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.HasFixedAttributes {
+		i--
+		if m.HasFixedAttributes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.ReplacesJwks {
 		i--
 		if m.ReplacesJwks {
@@ -3774,9 +3787,9 @@ func (m *Identity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x48
 	}
-	if m.SelfEnrolled != nil {
+	if m.SelfEnrolled {
 		i--
-		if *m.SelfEnrolled {
+		if m.SelfEnrolled {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -6707,6 +6720,9 @@ func (m *Object) SizeVT() (n int) {
 	if m.ReplacesJwks {
 		n += 3
 	}
+	if m.HasFixedAttributes {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6912,7 +6928,7 @@ func (m *Identity) SizeVT() (n int) {
 		l = m.Staff.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.SelfEnrolled != nil {
+	if m.SelfEnrolled {
 		n += 2
 	}
 	if m.KeyIndex != 0 {
@@ -8767,6 +8783,26 @@ func (m *Object) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.ReplacesJwks = bool(v != 0)
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasFixedAttributes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasFixedAttributes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9040,8 +9076,7 @@ func (m *Identity) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
-			b := bool(v != 0)
-			m.SelfEnrolled = &b
+			m.SelfEnrolled = bool(v != 0)
 		case 9:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeyIndex", wireType)
