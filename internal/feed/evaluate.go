@@ -134,22 +134,27 @@ func (v view) FindIdentity(party policy.Party) policy.Identity {
 	return state.Identity
 }
 
-func (v view) FindService(id ids.Service) policy.Service {
-	record := v.records.findRecord(serviceKind, uint32(id))
-	if record == nil || v.lost != nil && v.lost.records[serviceKind].contains(record.Id) {
-		return policy.Service{}
+// findRow returns nil for a record that is absent, or counts as absent.
+func (v view) findRow(kind wirev1.FeedKind, id uint32) *row {
+	if v.lost != nil && v.lost.records[kind].contains(id) {
+		return nil
 	}
-	return policy.Service{
-		Entity: policy.Entity{ID: record.Id, Attributes: record.Attributes}, NameHash: record.NameHash, ClosesOnSessionExpiry: record.CloseOnSessionExpiry,
+	return v.records.findRow(newKey(kind, id))
+}
+
+func (v view) FindService(id ids.Service) (service policy.Service) {
+	if found := v.findRow(serviceKind, uint32(id)); found != nil {
+		service.Entity = policy.Entity{ID: uint32(id), Attributes: found.attributes}
+		service.NameHash, service.ClosesOnSessionExpiry = found.nameHash, found.closesOnSessionExpiry
 	}
+	return service
 }
 
 func (v view) FindRouter(id ids.Router) policy.Entity {
-	record := v.records.findRecord(routerKind, uint32(id))
-	if record == nil || v.lost != nil && v.lost.records[routerKind].contains(record.Id) {
-		return policy.Entity{}
+	if found := v.findRow(routerKind, uint32(id)); found != nil {
+		return policy.Entity{ID: uint32(id), Attributes: found.attributes}
 	}
-	return policy.Entity{ID: record.Id, Attributes: record.Attributes}
+	return policy.Entity{}
 }
 
 func (v view) Allows(action apiv1.Action, identity, target policy.Entity) bool {
@@ -158,11 +163,11 @@ func (v view) Allows(action apiv1.Action, identity, target policy.Entity) bool {
 		return rules.Allows(action, identity, target)
 	}
 	return slices.ContainsFunc(rules.FindRules(action, policy.TargetSide, target), func(id uint32) bool {
-		if v.lost != nil && v.lost.records[policyKind].contains(id) {
-			return false
+		found := v.findRow(policyKind, id)
+		if found == nil || hasAttributes {
+			return found != nil && found.rule.Identities.Matches(identity)
 		}
-		selector := &rules.Rule(id).Identities
-		return selector.Matches(identity) || !hasAttributes && selector.MayMatch(identity.ID)
+		return found.rule.Identities.MayMatch(identity.ID)
 	})
 }
 

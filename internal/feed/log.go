@@ -31,7 +31,7 @@ func LoadLog(records []*wirev1.FeedRecord, recordIndex, identityIndex uint64) Lo
 	loaded := Log{records: history{floor: recordIndex}, identities: history{floor: identityIndex}, changeIndex: changeIndex, lossIndex: changeIndex}
 	owner := persistent.NewOwner()
 	for _, record := range records {
-		loaded.table.putRecord(owner, record, 0)
+		loaded.table.putRow(owner, newKey(record.Kind, record.Id), newRow(record, 0))
 	}
 	return loaded
 }
@@ -63,12 +63,10 @@ func (l *Log) StartEdit(owner persistent.Owner, index uint64, timeMs int64) Edit
 
 // PutRecord takes ownership of record. It ignores one that is unchanged.
 func (e *Edit) PutRecord(record *wirev1.FeedRecord) {
-	before := e.log.table.findRecord(record.Kind, record.Id)
-	if before.EqualVT(record) || before == nil && record.IsDeleted {
-		return
+	key := newKey(record.Kind, record.Id)
+	if before, after := e.log.table.findRow(key), newRow(record, e.index); e.log.table.putRow(e.owner, key, after) {
+		e.addEntry(&e.log.records, &historyEntry{key: key, isLoss: mayRemoveAccess(before, after)})
 	}
-	e.log.table.putRecord(e.owner, record, e.index)
-	e.addEntry(&e.log.records, &historyEntry{key: newKey(record.Kind, record.Id), isLoss: mayRemoveAccess(before, record)})
 }
 
 func (e *Edit) addEntry(changes *history, entry *historyEntry) {

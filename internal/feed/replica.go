@@ -102,7 +102,7 @@ func (r *Replica) startTransfer(head *wirev1.FeedHead) *transfer {
 		start = position{}
 	}
 	return &transfer{
-		owner: persistent.NewOwner(), records: r.records, isReset: isReset, head: head,
+		owner: persistent.NewOwner(), records: r.records, isReset: isReset, head: head, attributeLists: map[string][]string{},
 		request: &wirev1.FeedRequest{Records: start.encode(), Identities: start.encode()},
 	}
 }
@@ -162,8 +162,8 @@ func (r *Replica) Capture() func() *wirev1.SavedFeed {
 	overflow, changes := r.changes.overflow, slices.Clone(r.changes.queue)
 	return func() *wirev1.SavedFeed {
 		page := &wirev1.FeedPage{Head: head, StartsSnapshot: true, IdentityHorizon: horizon}
-		for _, next := range records.scanRows(0) {
-			page.Records = append(page.Records, next.record)
+		for key, next := range records.scanRows(0) {
+			page.Records = append(page.Records, next.encode(key))
 		}
 		if overflow != nil {
 			page.IdentityChanges = append(page.IdentityChanges, overflow.IdentityChange)

@@ -2,6 +2,7 @@ package feed_test
 
 import (
 	"fmt"
+	"runtime"
 	"testing"
 	"time"
 
@@ -248,12 +249,36 @@ func newLargeFixture(b *testing.B, objectCount int) *fixture {
 }
 
 func BenchmarkSnapshot(b *testing.B) {
-	f := newLargeFixture(b, 100_000)
+	b.Run("100,000 policies and services", func(b *testing.B) { measureSnapshot(b, newLargeFixture(b, 100_000)) })
+	b.Run("reference customer", func(b *testing.B) {
+		f := newLargeFixture(b, 1000)
+		f.put(buildList(5000, func(index int) *apiv1.Object {
+			return newService(formatName(index), fmt.Sprint("group-", index/5), "class-app")
+		})...)
+		f.put(buildList(4000, func(index int) *apiv1.Object {
+			return store.NewObject(&apiv1.Router{Name: formatName(index), Attributes: []string{"access"}})
+		})...)
+		measureSnapshot(b, f)
+	})
+}
+
+func measureSnapshot(b *testing.B, f *fixture) {
 	for b.Loop() {
 		f.replica, f.heardIndex = new(feed.Replica), 0
 		size, _ := f.synchronize()
 		b.ReportMetric(float64(size), "wire-bytes")
 	}
+	withReplica := measureHeap()
+	f.replica = nil
+	b.ReportMetric(float64(withReplica-measureHeap()), "heap-bytes")
+	runtime.KeepAlive(f)
+}
+
+func measureHeap() int64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
 }
 
 // BenchmarkNarrowingEdit covers the store's transaction, the notice and the replica.

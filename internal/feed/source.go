@@ -97,7 +97,7 @@ func (r *pageReader) scanRecords() bool {
 		return true
 	}
 	for key, next := range r.Log.table.scanRows(r.scanKey) {
-		if r.scanKey = key; !r.addRow(next) {
+		if r.scanKey = key; !r.addRow(key, next) {
 			return false
 		}
 	}
@@ -108,11 +108,8 @@ func (r *pageReader) scanRecords() bool {
 func (r *pageReader) readRecordChanges() bool {
 	for before, entry := range r.Log.records.listEntries(r.records) {
 		r.records = before
-		current := r.Log.table.rows[entry.key.kind()].Get(entry.key.id())
-		if current == nil {
-			current = &row{record: &wirev1.FeedRecord{Kind: entry.key.kind(), Id: entry.key.id(), IsDeleted: true}}
-		}
-		if hasLaterEntry := current.changeIndex > entry.index; !hasLaterEntry && !r.addRow(current) {
+		current := r.Log.table.findRow(entry.key)
+		if hasLaterEntry := current != nil && current.changeIndex > entry.index; !hasLaterEntry && !r.addRow(entry.key, current) {
 			return false
 		}
 	}
@@ -120,14 +117,15 @@ func (r *pageReader) readRecordChanges() bool {
 	return true
 }
 
-// addRow reports whether the page has got all of added, or its rest.
-func (r *pageReader) addRow(added *row) bool {
+// addRow reports whether the page has got all of added, or its rest. added is nil for a deletion.
+func (r *pageReader) addRow(key recordKey, added *row) bool {
 	if r.remainingSize <= 0 {
 		return false
 	}
-	size := added.record.SizeVT()
+	record := added.encode(key)
+	size := record.SizeVT()
 	if size <= fragmentSize {
-		r.page.Records = append(r.page.Records, added.record)
+		r.page.Records = append(r.page.Records, record)
 		r.remainingSize -= size
 		return true
 	}
@@ -135,7 +133,7 @@ func (r *pageReader) addRow(added *row) bool {
 	if added.hash == r.request.FragmentHash {
 		offset = min(int(r.request.FragmentOffset), size)
 	}
-	encoded, _ := added.record.MarshalVT() // The generated encoder has no failure case.
+	encoded, _ := record.MarshalVT() // The generated encoder has no failure case.
 	end := min(offset+fragmentSize, size)
 	r.page.Fragment, r.page.FragmentOffset, r.remainingSize = encoded[offset:end], uint32(offset), 0
 	if end < size {

@@ -25,13 +25,55 @@ func newKey(kind wirev1.FeedKind, id uint32) recordKey { return recordKey(kind)<
 func (k recordKey) kind() wirev1.FeedKind { return wirev1.FeedKind(k >> 32) }
 func (k recordKey) id() uint32            { return uint32(k) }
 
-// row is immutable.
+// row is a wirev1.FeedRecord in half the memory. It is immutable.
 type row struct {
-	record *wirev1.FeedRecord
+	// rule is nil unless the record is a policy.
+	rule                  *policy.Rule
+	attributes            []string
+	nameHash              uint32
+	closesOnSessionExpiry bool
 	// hash is the record's term of the digest.
 	hash uint64
 	// changeIndex is the index of the record's last change in a Log, or 0.
 	changeIndex uint64
+}
+
+// newRow returns nil for a deletion. It shares memory with record.
+func newRow(record *wirev1.FeedRecord, changeIndex uint64) *row {
+	if record.IsDeleted {
+		return nil
+	}
+	encoded, _ := record.MarshalVT() // The generated encoder has no failure case.
+	hash := sha256.Sum256(encoded)
+	created := &row{
+		attributes: record.Attributes, nameHash: record.NameHash, closesOnSessionExpiry: record.CloseOnSessionExpiry,
+		hash: binary.BigEndian.Uint64(hash[:]), changeIndex: changeIndex,
+	}
+	if record.Kind == policyKind {
+		created.rule = decodeRule(record)
+	}
+	return created
+}
+
+// getHash accepts nil, for an absent record.
+func (r *row) getHash() uint64 {
+	if r == nil {
+		return 0
+	}
+	return r.hash
+}
+
+// encode returns a deletion for nil. The result shares memory with r.
+func (r *row) encode(key recordKey) *wirev1.FeedRecord {
+	record := &wirev1.FeedRecord{Kind: key.kind(), Id: key.id(), IsDeleted: r == nil}
+	switch {
+	case r == nil:
+	case r.rule != nil:
+		return EncodeRule(r.rule)
+	default:
+		record.Attributes, record.NameHash, record.CloseOnSessionExpiry = r.attributes, r.nameHash, r.closesOnSessionExpiry
+	}
+	return record
 }
 
 // table holds the policies, services and routers. Copying the struct makes an independent version.
@@ -41,28 +83,18 @@ type table struct {
 	digest uint64
 }
 
-// findRecord returns nil for an absent record.
-func (t *table) findRecord(kind wirev1.FeedKind, id uint32) *wirev1.FeedRecord {
-	if found := t.rows[kind].Get(id); found != nil {
-		return found.record
-	}
-	return nil
-}
+// findRow returns nil for an absent record.
+func (t *table) findRow(key recordKey) *row { return t.rows[key.kind()].Get(key.id()) }
 
-// putRecord stores record, or applies its deletion.
-func (t *table) putRecord(owner persistent.Owner, record *wirev1.FeedRecord, changeIndex uint64) {
-	rows := &t.rows[record.Kind]
-	if previous := rows.Get(record.Id); previous != nil {
-		t.digest -= previous.hash
+// putRow takes nil for a deletion. It reports whether the record has changed.
+func (t *table) putRow(owner persistent.Owner, key recordKey, stored *row) bool {
+	previousHash := t.findRow(key).getHash()
+	if previousHash == stored.getHash() {
+		return false
 	}
-	var stored *row
-	if !record.IsDeleted {
-		encoded, _ := record.MarshalVT() // The generated encoder has no failure case.
-		hash := sha256.Sum256(encoded)
-		stored = &row{record, binary.BigEndian.Uint64(hash[:]), changeIndex}
-		t.digest += stored.hash
-	}
-	rows.Set(owner, record.Id, stored)
+	t.digest += stored.getHash() - previousHash
+	t.rows[key.kind()].Set(owner, key.id(), stored)
+	return true
 }
 
 // scanRows yields the rows from firstKey on, in ascending order.
@@ -95,17 +127,17 @@ func decodeRule(record *wirev1.FeedRecord) *policy.Rule {
 	return &policy.Rule{ID: record.Id, Action: record.Action, Identities: decodeSelector(record.Identities), Targets: decodeSelector(record.Targets)}
 }
 
-// mayRemoveAccess reports whether policy.Check may deny with after what it allows with before, which may be nil.
-func mayRemoveAccess(before, after *wirev1.FeedRecord) bool {
+// mayRemoveAccess reports whether policy.Check may deny with after what it allows with before. Either may be nil.
+func mayRemoveAccess(before, after *row) bool {
 	switch {
 	case before == nil:
 		return false
-	case after.IsDeleted:
+	case after == nil:
 		return true
-	case after.Kind == policyKind:
-		old, current := decodeRule(before), decodeRule(after)
+	case after.rule != nil:
+		old, current := before.rule, after.rule
 		return current.Action != old.Action || !current.Identities.Covers(&old.Identities) || !current.Targets.Covers(&old.Targets)
 	}
-	needsNewSession := after.CloseOnSessionExpiry && !before.CloseOnSessionExpiry
-	return needsNewSession || !policy.ContainsAll(after.Attributes, before.Attributes)
+	needsNewSession := after.closesOnSessionExpiry && !before.closesOnSessionExpiry
+	return needsNewSession || !policy.ContainsAll(after.attributes, before.attributes)
 }

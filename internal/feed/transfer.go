@@ -2,6 +2,7 @@ package feed
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/wirrin-logistics/holdfast/internal/container/persistent"
 	"github.com/wirrin-logistics/holdfast/internal/policy"
@@ -14,20 +15,6 @@ import (
 type indexedTable struct {
 	table
 	rules policy.Index
-}
-
-func (t *indexedTable) applyRecord(owner persistent.Owner, record *wirev1.FeedRecord) error {
-	hasKnownAction := record.Action >= 0 && record.Action <= apiv1.Action_ACTION_USE_ROUTER
-	if record.Kind < policyKind || record.Kind >= kindCount || !hasKnownAction {
-		return fmt.Errorf("the record with id=%d has kind=%d and action=%d, of which one is unknown", record.Id, record.Kind, record.Action)
-	}
-	t.putRecord(owner, record, 0)
-	if record.Kind == policyKind {
-		if t.rules.Remove(owner, record.Id); !record.IsDeleted {
-			t.rules.Add(owner, decodeRule(record))
-		}
-	}
-	return nil
 }
 
 // transfer collects pages beside a Replica, which changes only after the last. So no decision sees a part of an edit.
@@ -43,7 +30,8 @@ type transfer struct {
 	// request asks for the next page. It is nil after the last.
 	request *wirev1.FeedRequest
 	// fragment holds the start of an encoded record.
-	fragment []byte
+	fragment       []byte
+	attributeLists map[string][]string
 }
 
 // canContinueAt reports whether a controller at head can send the next page.
@@ -63,11 +51,36 @@ func (t *transfer) addPage(page *wirev1.FeedPage) error {
 	t.identityChanges = append(t.identityChanges, page.IdentityChanges...)
 	t.identityHorizon = max(t.identityHorizon, page.IdentityHorizon)
 	for _, record := range page.Records {
-		if err := t.records.applyRecord(t.owner, record); err != nil {
+		if err := t.addRecord(record); err != nil {
 			return err
 		}
 	}
 	return t.addFragment(page)
+}
+
+func (t *transfer) addRecord(record *wirev1.FeedRecord) error {
+	hasKnownAction := record.Action >= 0 && record.Action <= apiv1.Action_ACTION_USE_ROUTER
+	if record.Kind < policyKind || record.Kind >= kindCount || !hasKnownAction {
+		return fmt.Errorf("the record with id=%d has kind=%d and action=%d, of which one is unknown", record.Id, record.Kind, record.Action)
+	}
+	record.Attributes = t.shareAttributes(record.Attributes)
+	added := newRow(record, 0)
+	if t.records.putRow(t.owner, newKey(record.Kind, record.Id), added) && record.Kind == policyKind {
+		if t.records.rules.Remove(t.owner, record.Id); added != nil {
+			t.records.rules.Add(t.owner, added.rule)
+		}
+	}
+	return nil
+}
+
+// shareAttributes returns an earlier list that equals attributes, if there is one. Most routers and services have the same few.
+func (t *transfer) shareAttributes(attributes []string) []string {
+	// No attribute has a zero byte.
+	key := strings.Join(attributes, "\x00")
+	if _, isKnown := t.attributeLists[key]; !isKnown {
+		t.attributeLists[key] = attributes
+	}
+	return t.attributeLists[key]
 }
 
 func (t *transfer) addFragment(page *wirev1.FeedPage) error {
@@ -86,7 +99,7 @@ func (t *transfer) addFragment(page *wirev1.FeedPage) error {
 	if err := record.UnmarshalVT(encoded); err != nil {
 		return fmt.Errorf("decode the fragments of a record: %w", err)
 	}
-	return t.records.applyRecord(t.owner, record)
+	return t.addRecord(record)
 }
 
 // checkDigest follows the last page.

@@ -34,7 +34,7 @@ type Index struct {
 type postings struct {
 	all  bitset
 	byID persistent.Vector[*bitset]
-	// byAttribute maps hashAttribute to an immutable list.
+	// byAttribute maps findPostingBucket to an immutable list.
 	byAttribute persistent.Vector[*attributePostings]
 }
 
@@ -113,7 +113,7 @@ func (p *postings) chooseAttribute(ruleID uint32, attributes []string) (chosen s
 }
 
 func (p *postings) setAttribute(owner persistent.Owner, attribute string, entry attributePostings) {
-	bucket := hashAttribute(attribute)
+	bucket := findPostingBucket(attribute)
 	var head *attributePostings
 	for other := p.byAttribute.Get(bucket); other != nil; other = other.next {
 		if other.attribute != attribute {
@@ -126,11 +126,16 @@ func (p *postings) setAttribute(owner persistent.Owner, attribute string, entry 
 	p.byAttribute.Set(owner, bucket, head)
 }
 
+// postingBucketCount is small, because each router holds an Index, and each used page of buckets takes 0.5 KB.
+const postingBucketCount = 1 << 14
+
+func findPostingBucket(attribute string) uint32 { return hashAttribute(attribute) % postingBucketCount }
+
 // noPostings stands for an attribute that no rule has.
 var noPostings attributePostings
 
 func (p *postings) findByAttribute(attribute string) *attributePostings {
-	for entry := p.byAttribute.Get(hashAttribute(attribute)); entry != nil; entry = entry.next {
+	for entry := p.byAttribute.Get(findPostingBucket(attribute)); entry != nil; entry = entry.next {
 		if entry.attribute == attribute {
 			return entry
 		}

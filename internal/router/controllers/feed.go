@@ -27,7 +27,7 @@ type Feed struct {
 	retryAt clock.Instant
 	backoff liveness.Backoff
 
-	lossHooks, sweepHooks []func(now clock.Instant)
+	sweepHooks []func(now clock.Instant)
 	// sweptIndex is the replica's Index when sweepHooks last ran.
 	sweptIndex uint64
 }
@@ -45,9 +45,6 @@ func newFeed(now clock.Instant, pool *Pool) *Feed {
 	return f
 }
 
-// RunAtLoss calls run whenever the replica has heard of a change that may remove access, and again when that has arrived.
-func (f *Feed) RunAtLoss(run func(now clock.Instant)) { f.lossHooks = append(f.lossHooks, run) }
-
 // RunWhenUnenforced calls run once the replica holds a loss that no responsive controller has, and so none enforces.
 func (f *Feed) RunWhenUnenforced(run func(now clock.Instant)) {
 	f.sweepHooks = append(f.sweepHooks, run)
@@ -57,6 +54,8 @@ func (f *Feed) supervise(now clock.Instant) {
 	f.RemoveExpired(now)
 	if lossIndex := f.AppliedLossIndex(); lossIndex > f.sweptIndex && !f.pool.HasIndex(lossIndex) {
 		f.sweptIndex = f.Index()
+		// No controller could repeat the loss after a restart.
+		f.pool.feedFile.flush()
 		for _, run := range f.sweepHooks {
 			run(now)
 		}
@@ -68,14 +67,14 @@ func (f *Feed) supervise(now clock.Instant) {
 func (f *Feed) handleStatus(now clock.Instant, session *Session, status *wirev1.Status) {
 	if notice := status.Feed; notice.GetPage().GetHead() != nil {
 		session.feedHead = notice.Page.Head
-		f.update(now, session, func() error { return f.ReceiveNotice(now, notice) })
+		f.update(session, func() error { return f.ReceiveNotice(now, notice) })
 		f.fetchPage(now)
 	}
 	f.RenewLease(status.Index, status.TicketExpiryMs)
 }
 
-// update saves what apply changes in the replica, and announces its losses. It reports whether apply has succeeded.
-func (f *Feed) update(now clock.Instant, session *Session, apply func() error) bool {
+// update saves what apply changes in the replica. It reports whether apply has succeeded.
+func (f *Feed) update(session *Session, apply func() error) bool {
 	readLosses := func() [2]uint64 { return [2]uint64{f.LossIndex(), f.AppliedLossIndex()} }
 	previousLosses, previousChangeIndex := readLosses(), f.ChangeIndex()
 	err := apply()
@@ -84,11 +83,6 @@ func (f *Feed) update(now clock.Instant, session *Session, apply func() error) b
 	}
 	if hasLoss := readLosses() != previousLosses; hasLoss || f.ChangeIndex() != previousChangeIndex {
 		f.pool.feedFile.markChanged(hasLoss)
-	}
-	if readLosses() != previousLosses {
-		for _, run := range f.lossHooks {
-			run(now)
-		}
 	}
 	return err == nil
 }
@@ -133,7 +127,7 @@ func (f *Feed) handleReply(now clock.Instant, source *Session, reply *wirev1.Con
 	f.source, f.lastSource, f.hasFailed, f.retryAt = nil, source, false, now
 	page := reply.GetFeed()
 	switch delayMs := reply.GetError().GetRetryAfterMs(); {
-	case page != nil && f.update(now, source, func() error { return f.ReceivePage(now, page) }):
+	case page != nil && f.update(source, func() error { return f.ReceivePage(now, page) }):
 		f.backoff.Reset()
 		if page.Head.GetIndex() > source.feedHead.Index {
 			source.feedHead = page.Head

@@ -15,8 +15,8 @@ import (
 
 const (
 	feedFileName = "router-feed"
-	// feedSaveByteRate bounds the bytes a second that changes of the feed write to disk.
-	feedSaveByteRate = 1 << 20
+	// feedSaveByteRate bounds the bytes a second that edits write to disk. A restart fetches what the file lacks.
+	feedSaveByteRate = 8 << 10
 )
 
 // feedFile saves a router's replica. It is apart from the state file, because it may be large and seldom changes.
@@ -27,11 +27,12 @@ type feedFile struct {
 	// capture is as in feed.Replica. Before the replica exists it returns the file's content, or nil.
 	capture   func() func() *wirev1.SavedFeed
 	isChanged bool
-	saveNow   chan struct{}
+	// saveSoon asks for a write within feedSaveByteRate, and saveNow for one whatever the rate.
+	saveSoon, saveNow chan struct{}
 }
 
 func newFeedFile(clusterID string) *feedFile {
-	file := &feedFile{clusterID: clusterID, saveNow: make(chan struct{}, 1)}
+	file := &feedFile{clusterID: clusterID, saveSoon: make(chan struct{}, 1), saveNow: make(chan struct{}, 1)}
 	file.setContent(nil)
 	return file
 }
@@ -56,9 +57,17 @@ func (f *feedFile) load() error {
 	return nil
 }
 
-// markChanged has the replica saved within saveInterval, or as soon as feedSaveByteRate allows if isUrgent.
-func (f *feedFile) markChanged(isUrgent bool) {
-	if f.isChanged = true; isUrgent {
+// markChanged has the replica saved when feedSaveByteRate allows it, or up to saveInterval later unless it hasLoss.
+func (f *feedFile) markChanged(hasLoss bool) {
+	if f.isChanged = true; hasLoss {
+		signalSave(f.saveSoon)
+	}
+}
+
+// flush has a changed replica saved at once.
+func (f *feedFile) flush() {
+	if f.isChanged {
+		signalSave(f.saveSoon)
 		signalSave(f.saveNow)
 	}
 }
@@ -66,15 +75,12 @@ func (f *feedFile) markChanged(isUrgent bool) {
 // saveChanges is as StateStore.SaveChanges.
 func (f *feedFile) saveChanges(ctx context.Context, lock sync.Locker, logger *slog.Logger) {
 	for hasEnded := false; !hasEnded; {
-		hasEnded = waitForSave(ctx, f.saveNow)
+		hasEnded = waitForSave(ctx, f.saveSoon, saveInterval)
 		size, err := f.save(lock)
 		if err != nil {
 			logger.Warn("the policy feed is not saved", "error", err)
 		}
-		select {
-		case <-time.After(time.Duration(size) * time.Second / feedSaveByteRate):
-		case <-ctx.Done():
-		}
+		waitForSave(ctx, f.saveNow, time.Duration(size)*time.Second/feedSaveByteRate)
 	}
 }
 

@@ -39,11 +39,11 @@ func signalSave(saveNow chan<- struct{}) {
 	}
 }
 
-// waitForSave returns at a signal, after saveInterval or when ctx ends, and reports whether it has.
-func waitForSave(ctx context.Context, saveNow <-chan struct{}) (hasEnded bool) {
+// waitForSave returns at a signal, after timeout or when ctx ends, and reports whether it has.
+func waitForSave(ctx context.Context, saveNow <-chan struct{}, timeout time.Duration) (hasEnded bool) {
 	select {
 	case <-saveNow:
-	case <-time.After(saveInterval):
+	case <-time.After(timeout):
 	case <-ctx.Done():
 		return true
 	}

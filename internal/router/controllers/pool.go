@@ -167,6 +167,7 @@ func (p *Pool) Remove(now clock.Instant, session *Session) {
 	p.sessions = slices.DeleteFunc(slices.Clone(p.sessions), func(other *Session) bool { return other == session })
 	// The controller may have stopped, and its last counter is the one that detects an old disk.
 	p.requestSave()
+	p.feedFile.flush()
 	p.handler.HandleAvailability(now)
 	requests := session.requests
 	session.requests = ordered.Map[uint64, pendingRequest]{}

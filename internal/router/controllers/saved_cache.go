@@ -38,6 +38,7 @@ func (p *Pool) superviseSavedCache() {
 	if shouldSave := p.shouldSaveCache(); shouldSave != p.isCacheSaved {
 		p.unrestoredCache, p.isCacheSaved = nil, shouldSave
 		p.requestSave()
+		p.feedFile.flush()
 	}
 }
 

@@ -84,7 +84,7 @@ func (s *StateStore) SaveChanges(ctx context.Context, lock sync.Locker, logger *
 	defer feedSaver.Wait()
 	feedSaver.Go(func() { s.feedFile.saveChanges(ctx, lock, logger) })
 	for hasEnded := false; !hasEnded; {
-		hasEnded = waitForSave(ctx, s.saveNow)
+		hasEnded = waitForSave(ctx, s.saveNow, saveInterval)
 		lock.Lock()
 		s.state.Denials, s.state.Refusals = splitRefusals(s.listDenials())
 		s.state.Cache = s.exportCache()

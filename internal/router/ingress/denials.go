@@ -51,6 +51,14 @@ func (l *listener) applyDenials() bool {
 	return deniedCount == len(l.terminators)
 }
 
+// hasDeniedPass reports whether the feed denies a pass that the listener still has. l may be nil.
+func (l *listener) hasDeniedPass() bool {
+	return l != nil && slices.ContainsFunc(l.terminators, func(held terminator) bool {
+		_, isDenied := l.pool.Feed.FindDenial(l.describeHost(held.egress), l.index, nil)
+		return isDenied && held.pass != nil
+	})
+}
+
 // enforceDenials ends what the named subjects have, whether or not another controller knows of their denial.
 func (t *Ingress) enforceDenials(now clock.Instant, denials []*wirev1.Denial) {
 	if len(denials) == 0 {
@@ -71,17 +79,16 @@ func (t *Ingress) enforceDenials(now clock.Instant, denials []*wirev1.Denial) {
 	})
 }
 
-// subscribeToFeed enforces the feed's losses. Opens meet them in findUsableTicket.
-func (t *Ingress) subscribeToFeed() {
-	t.pool.Feed.RunAtLoss(t.removeDeniedListeners)
-	t.pool.Feed.RunWhenUnenforced(func(now clock.Instant) { t.closeDeniedCircuits(now, t.Circuits.bySequence.CloneValues()) })
+// enforceFeed ends what the feed denies, for want of a controller that does.
+func (t *Ingress) enforceFeed(now clock.Instant) {
+	t.removeDeniedListeners(now)
+	t.closeDeniedCircuits(now, t.Circuits.bySequence.CloneValues())
 }
 
-// removeDeniedListeners also asks for their tickets, because a controller may overrule a suspicion.
 func (t *Ingress) removeDeniedListeners(now clock.Instant) {
-	t.tickets.refresh(now, now, t.tickets.byID.Select(func(cached *service) bool {
-		return slices.ContainsFunc(cached.listeners, (*listener).applyDenials) && cached.removeListeners(now, (*listener).applyDenials)
-	}))
+	for _, cached := range t.tickets.byID.Values() {
+		cached.removeListeners(now, (*listener).applyDenials)
+	}
 }
 
 func (t *Ingress) closeDeniedCircuits(now clock.Instant, circuits []*circuit) {

@@ -74,7 +74,7 @@ func New(now clock.Instant, router *machine.Environment, pool *controllers.Pool,
 	t.pool.RunAtHeartbeat(t.queueOutdatedSessions)
 	t.pool.RunAtHeartbeat(t.moveDrainingCircuits)
 	t.pool.RunAtHeartbeat(shared.closeTimes.dropExpired)
-	t.subscribeToFeed()
+	t.pool.Feed.RunWhenUnenforced(t.enforceFeed)
 	t.RunPeriodically(now, sweepInterval, t.sweep)
 	return t
 }

@@ -153,7 +153,8 @@ func (c *Client) handleOpen(now clock.Instant, request *open) {
 	access := controllers.Access{Party: c.getParty(), Binding: binding}
 	_, isDenied := c.pool.Denials.Find(access, c.session.index)
 	cached := c.findUsableTicket(t.tickets.byID.Get(key.service))
-	if cached != nil && !isDenied && (key.binding == 0 || cached.canOffer(binding)) && (!t.DisableTicketCache || c.session.takeResolved(now, key.service)) {
+	isAllowed := cached != nil && !isDenied && !cached.findListener(binding).hasDeniedPass()
+	if isAllowed && (key.binding == 0 || cached.canOffer(binding)) && (!t.DisableTicketCache || c.session.takeResolved(now, key.service)) {
 		t.hitCount++
 		c.openCircuit(now, cached, request)
 		return
