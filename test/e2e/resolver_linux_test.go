@@ -165,12 +165,14 @@ func TestUncoveredNamesResolveThroughFaultsOfEitherProcess(t *testing.T) {
 	load.stop()
 
 	// No tunnel runs to tell the next resolver process what is covered.
-	requireNoError(t, syscall.Kill(resolver, syscall.SIGKILL))
-	waitForResolver(t, resolver)
-	for _, current := range routes {
-		waitForAnswer(t, current, "www.example.", "192.0.2.80")
-		if ip, err := queryAddress(current, "wms.corp.example."); err == nil {
-			t.Errorf("%+v: the covered name has address=%s after the resolver's restart", current, ip)
+	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM} {
+		requireNoError(t, syscall.Kill(resolver, signal))
+		resolver = waitForResolver(t, resolver)
+		for _, current := range routes {
+			waitForAnswer(t, current, "www.example.", "192.0.2.80")
+			if ip, err := queryAddress(current, "wms.corp.example."); err == nil {
+				t.Errorf("%+v: the covered name has address=%s after signal=%s", current, ip, signal)
+			}
 		}
 	}
 	s.removeTunnel()
@@ -221,6 +223,24 @@ func TestEveryQueryIsJudgedOrRefused(t *testing.T) {
 	waitForAnswers("both have ended", "", "")
 	s.removeTunnel()
 	waitForAnswers("removed", "192.0.2.80", "192.0.2.80")
+}
+
+func TestHungResolverDoesNotKeepTunnelFromStarting(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startSite(t)
+	s.startTunnel("first").Stop()
+	hung := waitForResolver(t, 0)
+	requireNoError(t, syscall.Kill(hung, syscall.SIGSTOP))
+	tunnel := s.startTunnel("second")
+	waitForResolver(t, hung)
+	requireNoError(t, s.laptop.checkOutput("getent ahostsv4 wms.corp.example", "198.1"))
+	requireNoError(t, s.laptop.checkOutput("! "+binaryPath+" tunnel --identity "+s.resolveIdentity("scanner"), "stop the tunnel that uses it"))
+	tunnel.Stop()
+	// The resolver process creates a deleted device again.
+	s.laptop.require("ip link delete holdfast0")
+	waitForAnswer(t, route{s.laptop, "", "198.18.0.2"}, "www.example.", "192.0.2.80")
 }
 
 func TestResolverServesDNSListenAddressOfStoppedTunnel(t *testing.T) {

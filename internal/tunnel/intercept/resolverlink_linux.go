@@ -133,14 +133,16 @@ func (l *resolverLink) Start(handle deviceHandle) {
 
 func (l *resolverLink) maintain(ctx context.Context, handle deviceHandle) {
 	defer l.disconnect()
-	warning := rate.Sometimes{Interval: time.Hour}
+	// The first attempt may reach a process that is exiting.
+	const toleratedFailureCount = 1
+	failureCount := 0
 	for limiter := rate.NewLimiter(rate.Every(resolverRetryInterval), 2); limiter.Wait(ctx) == nil; l.disconnect() {
 		if l.conn.UnixConn == nil {
 			kept, err := l.connect(ctx)
-			if kept.Close(); err != nil && ctx.Err() == nil {
-				warning.Do(func() {
-					l.options.Logger.Warn("no resolver process answers, so no name will resolve while the tunnel is stopped", "error", err)
-				})
+			if kept.Close(); err == nil || ctx.Err() != nil {
+				failureCount = 0
+			} else if failureCount++; failureCount == toleratedFailureCount+1 {
+				l.options.Logger.Warn("no resolver process answers, so no name will resolve while the tunnel is stopped", "error", err)
 			}
 		}
 		if l.conn.UnixConn != nil {

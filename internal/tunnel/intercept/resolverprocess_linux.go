@@ -228,14 +228,16 @@ func (p *resolverProcess) loadState() *resolverState {
 	}
 	var state resolverState
 	content, err := os.ReadFile(p.options.StateFile)
-	if err == nil {
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err == nil {
 		err = json.Unmarshal(content, &state)
 	}
 	if err == nil && (state.Version != resolverVersion || state.Interface != p.options.Interface) {
 		err = fmt.Errorf("version=%d interface=%q, expected %d and %q", state.Version, state.Interface, resolverVersion, p.options.Interface)
 	}
 	if err = cmp.Or(err, Options{Interface: state.Interface, Range: state.Range, DNSListen: state.DNSListen}.Check()); err != nil {
-		p.options.Logger.Warn("no name resolves until the tunnel starts", "path", p.options.StateFile, "error", err)
+		p.options.Logger.Warn("ignoring the saved names, so none is served until the tunnel starts", "path", p.options.StateFile, "error", err)
 		return nil
 	}
 	return &state
