@@ -111,9 +111,11 @@ The [docs](../docs) describe the present. [bugs/](bugs) has a file for each sing
 ## Tunnel, command line and console
 
 - [The tunnel: routes, names and the packet path](tunnel.md). **Superseded in part** by [tunnel-fail-closed](tunnel-fail-closed.md).
-- [The tunnel fails closed](tunnel-fail-closed.md). **Superseded in part** by the next two.
+- [The tunnel fails closed](tunnel-fail-closed.md). **Superseded in part** by the next three.
+- [A resolver process serves DNS when the tunnel does not](tunnel-resolver.md)
 - [The tunnel infers no exemption](tunnel-exemptions.md)
 - [One allocator for each address of a name](gateway-names.md)
+- [A covered server has other addresses](tunnel-other-addresses.md)
 - [The command line, tunnels and packaging](cli-and-tunnels.md). **Superseded in part** by [hosts](hosts.md).
 - [What a manifest means](manifests.md)
 - [Local files that survive a full disk, `sudo` and a crash](local-files.md)

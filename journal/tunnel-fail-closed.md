@@ -1,6 +1,7 @@
 # The tunnel fails closed
 
 The sections on replies and on a standby are superseded by [declared exemptions](tunnel-exemptions.md) and [one allocator for each address](gateway-names.md).
+Those on name servers and on names while the process is down are superseded by [the resolver process](tunnel-resolver.md).
 
 [The first tunnel](tunnel.md) was built so that a crash leaves nothing behind. That was the wrong goal: while a gateway restarted, a scanner's datagrams went
 to the WAN in clear, and an ICMP redirect kept them there for 5 minutes. It also remembered what it had installed, so a deleted route stayed deleted.

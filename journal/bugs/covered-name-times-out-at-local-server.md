@@ -1,5 +1,7 @@
 # A covered name timed out at an unlisted server on the same machine
 
+The name filter, the guard process and the open issues below are superseded by [the resolver process](../tunnel-resolver.md).
+
 **Found by.** A model testing the connectors under systemd-resolved. v0.4.0 did not have it.
 
 **Symptom.** While `tunnel` ran, a query for a covered name to 127.0.0.54 got no answer.

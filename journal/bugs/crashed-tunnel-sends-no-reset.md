@@ -1,5 +1,7 @@
 # Programs hung after the tunnel crashed
 
+The name filter, the guard process and the open issues below are superseded by [the resolver process](../tunnel-resolver.md).
+
 **Found by.** A model testing `tunnel`, its name server and forwarding hosts.
 
 **Symptom.** The tunnel was killed during a download, and restarted a second later. The program was still blocked in `read` after 90 s.

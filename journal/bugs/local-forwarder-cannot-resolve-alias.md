@@ -1,5 +1,7 @@
 # Behind a local forwarder, an alias of a covered name did not resolve
 
+The name filter, the guard process and the open issues below are superseded by [the resolver process](../tunnel-resolver.md).
+
 **Found by.** A model reviewing the fixes of `tunnel`. v0.4.0 did not have it.
 
 **Symptom.** `resolv.conf` named only an unbound on loopback. It got the alias from its upstream server, asked again for the covered target, and got no answer.

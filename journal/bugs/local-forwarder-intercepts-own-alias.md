@@ -1,5 +1,7 @@
 # Behind a local forwarder, the tunnel intercepted its own OIDC provider
 
+The name filter, the guard process and the open issues below are superseded by [the resolver process](../tunnel-resolver.md).
+
 **Found by.** A model testing the connectors behind unbound. v0.4.0 did not have it.
 
 **Symptom.** The provider's name was an alias of a covered name. It resolved to the tunnel's address, and `login --oidc` got "connection refused".

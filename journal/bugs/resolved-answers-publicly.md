@@ -1,5 +1,7 @@
 # Under systemd-resolved, covered names got public answers
 
+The name filter, the guard process and the open issues below are superseded by [the resolver process](../tunnel-resolver.md).
+
 **Found by.** A model testing `tunnel`, its name server and forwarding hosts.
 
 **Symptom.** With the search domain `office.corp.example` and a service `*.corp.example`, 20 of 20 lookups got the public address. So did an alias of a covered name, and the first lookup after a stop. An uncovered name below a covered one went to the wrong link's server.

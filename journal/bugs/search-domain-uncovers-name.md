@@ -1,5 +1,7 @@
 # A search domain sent a covered name out in clear
 
+The name filter, the guard process and the open issues below are superseded by [the resolver process](../tunnel-resolver.md).
+
 **Found by.** A model testing the connectors under systemd-resolved. v0.4.0 has it too.
 
 **Symptom.** A service covered `wms`, and DHCP gave `search office.example`, where `wms.office.example` existed. `wms` got that address, and the connection left in clear.

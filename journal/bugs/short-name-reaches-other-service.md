@@ -1,4 +1,6 @@
-# A short name reaches the service of its search domain (open)
+# A short name reaches the service of its search domain
+
+The name filter, the guard process and the open issues below are superseded by [the resolver process](../tunnel-resolver.md).
 
 **Found by.** A model reading [the fix for search domains](search-domain-uncovers-name.md).
 

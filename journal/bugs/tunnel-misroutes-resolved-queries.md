@@ -1,5 +1,7 @@
 # Under systemd-resolved, uncovered names lost their server
 
+The name filter, the guard process and the open issues below are superseded by [the resolver process](../tunnel-resolver.md).
+
 **Found by.** A model testing the connectors under systemd-resolved 252.
 
 **Symptom.**

@@ -361,7 +361,7 @@ func TestKnownIssueQueryOverTLSGetsPublicAddress(t *testing.T) {
 	t.Error("the known issue no longer shows")
 }
 
-func TestExemptUpstreamOfLocalForwarderIsReachedAndJudged(t *testing.T) {
+func TestExemptUpstreamOfLocalForwarderIsReachedAndInspected(t *testing.T) {
 	if !enterNamespaces(t) {
 		return
 	}

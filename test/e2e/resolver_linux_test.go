@@ -179,7 +179,7 @@ func TestUncoveredNamesResolveThroughFaultsOfEitherProcess(t *testing.T) {
 	waitUntil(t, convergenceTimeout, "the resolver process has ended", func() error { return checkCondition(findResolver() == 0, "it runs") })
 }
 
-func TestEveryQueryIsJudgedOrRefused(t *testing.T) {
+func TestEveryQueryIsInspectedOrRefused(t *testing.T) {
 	if !enterNamespaces(t) {
 		return
 	}
@@ -264,6 +264,20 @@ func TestResolverServesDNSListenAddressOfStoppedTunnel(t *testing.T) {
 	s.startTunnel("restarted", "--dns-listen", "192.168.50.1:53", "--range", "100.100.0.0/16")
 	waitForAnswer(t, server, "wms.corp.example.", "100.100.")
 	requireNoError(t, s.laptop.checkOutput("! ip address | grep 198.18.0.1", ""))
+}
+
+func TestNameServerBehindTunnelKeepsItsAnswers(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startSite(t)
+	scanner := s.newMachine("scanner", s.laptop, "192.168.50", "")
+	s.laptop.require("echo 1 > /proc/sys/net/ipv4/ip_forward")
+	s.startSiteHost()
+	s.startTunnel("tunnel")
+	for _, client := range []*machine{s.laptop, scanner} {
+		waitForAnswer(t, route{client, "", "10.20.0.53"}, "label.site12.example.", "10.20.0.5")
+	}
 }
 
 func TestShortNameOfOneServiceDoesNotReachAnother(t *testing.T) {

@@ -16,7 +16,9 @@ const orphanResetDuration = time.Second
 
 // fallbackServer is the DNS server of the resolver process. Its methods must not be called concurrently.
 type fallbackServer struct {
+	// system manages only the device.
 	system   *linuxSystem
+	dns      *systemDNS
 	coverage savedCoverage
 	service  *dnsService
 	sockets  socketGroup
@@ -27,8 +29,8 @@ type fallbackServer struct {
 }
 
 func newFallbackServer(options Options, owner rank, watcher *watcher) *fallbackServer {
-	s := &fallbackServer{system: &linuxSystem{options: options, watcher: watcher}}
-	s.system.systemDNS = newSystemDNS(options, owner, resolverStage, watcher)
+	s := &fallbackServer{system: &linuxSystem{options: options}}
+	s.dns = newSystemDNS(options, owner, resolverStage, watcher)
 	s.service = newDNSService(&responder{options: options, source: &s.coverage, isStopped: true})
 	s.coverage.searchList = &s.service.searchList
 	return s
@@ -57,12 +59,12 @@ func (s *fallbackServer) Reconcile(handle deviceHandle) (err error) {
 	err = errors.Join(err, s.openSockets())
 	settings := resolverSettings{coverage: *s.coverage.current.Load(), ports: s.ports}
 	if handle != noDevice && s.releaseDevice != nil {
-		return errors.Join(err, s.system.reconcileLink(false), s.system.systemDNS.Reconcile(settings, s.system.linkIndex))
+		return errors.Join(err, s.system.reconcileLink(false), s.dns.Reconcile(settings, s.system.linkIndex))
 	}
 	// New queries must avoid the device before the server stops reading it.
 	defer s.ReleaseDevice()
-	s.system.resolved.linkIndex = 0
-	return errors.Join(err, s.system.systemDNS.SetRedirects(settings, false))
+	s.dns.resolved.linkIndex = 0
+	return errors.Join(err, s.dns.SetRedirects(settings, false))
 }
 
 func (s *fallbackServer) openSockets() (err error) {
@@ -76,8 +78,8 @@ func (s *fallbackServer) openSockets() (err error) {
 }
 
 func (s *fallbackServer) readSettings() {
-	s.service.nameServers.Store(new(s.system.ListNameServers()))
-	s.service.searchList.Store(new(s.system.ReadSearchList()))
+	s.service.nameServers.Store(new(s.dns.ListNameServers()))
+	s.service.searchList.Store(new(s.dns.ReadSearchList()))
 }
 
 // takeDevice answers DNS at the device, refuses everything else, and resets the connections of a crashed tunnel.
@@ -152,11 +154,11 @@ func (s *fallbackServer) returnFlows(ports redirectPorts) {
 
 // Close leaves the refusal of queries in place.
 func (s *fallbackServer) Close() {
-	_ = s.system.systemDNS.Release()
+	_ = s.dns.Release()
 	s.ReleaseDevice()
 	s.service.Drain()
 	s.sockets.Close()
 	s.service.Close()
-	s.system.resolved.Close()
+	s.dns.resolved.Close()
 	deleteAbandonedFlows()
 }

@@ -1,5 +1,8 @@
 // Package intercept is the tunnel command: it takes the packets for services' addresses
 // from a TUN device, turns them into overlay connections, and answers DNS for services' names.
+//
+// No DNS query passes uninspected between the first start and Remove: it reaches the tunnel, or else the tunnel's
+// resolver process (RunResolver), or else is refused. See journal/tunnel-resolver.md.
 package intercept
 
 import (

@@ -27,7 +27,8 @@ func isNamespaceAbandoned() bool {
 			continue
 		}
 		namespace, err := os.Readlink(directory + "/ns/net")
-		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ESRCH) || err != nil && canInspectProcesses() {
+		hasExited := errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ESRCH)
+		if hasExited || err != nil && canInspectProcesses() {
 			continue
 		}
 		if hasOtherProcess = true; err != nil || namespace == own {

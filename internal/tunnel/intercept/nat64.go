@@ -188,7 +188,8 @@ func (s *nat64State) RestorePrefixes(routes []netip.Prefix, addressRange netip.P
 // It requires t.mutex.
 func (t *Tunnel) addTranslatedRoutes(routes, localSubnets []netip.Prefix) []netip.Prefix {
 	t.nat64.AddPrefixes(t.system.TakeAdvertisedNAT64Prefixes())
-	coverage := addressCoverage{Subnets: slices.DeleteFunc(slices.Clone(routes), func(route netip.Prefix) bool { return route == t.options.Range })}
+	isRange := func(route netip.Prefix) bool { return route == t.options.Range }
+	coverage := addressCoverage{Subnets: slices.DeleteFunc(slices.Clone(routes), isRange)}
 	if slices.ContainsFunc(localSubnets, func(local netip.Prefix) bool { return local.Addr().Is6() && local.Addr().IsGlobalUnicast() }) {
 		coverage.NAT64Prefixes = nat64Prefixes{wellKnownNAT64Prefix}
 	}

@@ -117,10 +117,6 @@ func setPacketMark(mask, value uint32) statement {
 		&expr.Meta{Key: expr.MetaKeyMARK, Register: register, SourceRegister: true})
 }
 
-func setTrafficClass(class uint32) statement {
-	return append(loadConstant(encodeNative(class)), &expr.Meta{Key: expr.MetaKeyPRIORITY, Register: register, SourceRegister: true})
-}
-
 func loadConstant(value []byte) statement {
 	return statement{&expr.Immediate{Register: register, Data: value}}
 }

@@ -16,7 +16,7 @@ func isFromOtherTunnel(query *dns.Msg) bool {
 	return extension != nil && slices.ContainsFunc(extension.Option, func(option dns.EDNS0) bool { return option.Option() == noForwardingOption })
 }
 
-// askOtherTunnels lets the machine's other tunnels answer for their names before query goes to scopes over TLS, past their redirects and name filters.
+// askOtherTunnels lets the machine's other tunnels answer for their names before query goes to scopes over TLS, past their redirects.
 // A silent tunnel takes the query too, with a nil reply, because it may cover the name.
 func (n *nameServers) askOtherTunnels(ctx context.Context, scopes []scope, query dnsQuery) (reply []byte, isTaken bool) {
 	usesTLS := func(server nameServer) bool { return server.tls.port != 0 }

@@ -25,7 +25,7 @@ const (
 	leaseRenewalInterval = time.Second
 )
 
-// queryMatcher describes the packets that are DNS queries for one tunnel to judge: all to port 53, and those to the
+// queryMatcher describes the packets that are DNS queries for one tunnel to inspect: all to port 53, and those to the
 // system's name servers on other ports. Its redirectTables and its refusalTable share it.
 type queryMatcher struct {
 	rank          rank
@@ -69,13 +69,13 @@ func addPortRules(chain *ruleChain, families []ipVersion, getAction actionFunc) 
 	}
 }
 
-// newOutputChain returns a chain for this machine's queries, which so far passes those that have been judged.
+// newOutputChain returns a chain for this machine's queries, which so far passes those that have been inspected.
 func (m queryMatcher) newOutputChain(name string, current stage) *ruleChain {
 	chain := newBaseChain(name, nftables.ChainTypeNAT, nftables.ChainHookOutput, m.rank.getPriority(current))
 	for sender := m.rank; sender < rankCount; sender++ {
 		chain.addRule(sender.matchMark(), applyVerdict(expr.VerdictAccept))
 	}
-	for _, mark := range []uint32{bypassMark, unjudgedMark} {
+	for _, mark := range []uint32{bypassMark, uninspectedMark} {
 		chain.addRule(loadMeta(expr.MetaKeyMARK).equals(encodeNative(mark)...), applyVerdict(expr.VerdictAccept))
 	}
 	return chain
@@ -226,7 +226,7 @@ func (r *redirectTable) build(expected redirect) (sets []filledSet, chains []*ru
 	}
 	// A container has a copy of resolv.conf, which may name an address of this machine.
 	for _, server := range expected.servers {
-		if slices.Contains(expected.forwardedFamilies, getIPVersion(server.Addr())) && !server.Addr().IsLoopback() && !server.Addr().IsLinkLocalUnicast() {
+		if slices.Contains(expected.forwardedFamilies, getIPVersion(server.Addr())) && server.Addr().IsGlobalUnicast() {
 			addServerRules(prerouting, server, takeForwarded)
 		}
 	}
@@ -252,7 +252,7 @@ func (r *redirectTable) buildLease(owner rank, chains ...*ruleChain) (lease fill
 	return lease, renewal
 }
 
-// buildOriginalDestinationChains lets the machine's firewall judge a local query as its program sent it. The output hook
+// buildOriginalDestinationChains lets the machine's firewall filter a local query as its program sent it. The output hook
 // reports the name server's interface even after translation, so the query would match neither a rule for DNS nor one for loopback.
 // The later chains undo the first, which keeps the checksums valid.
 func buildOriginalDestinationChains(expected redirect) []*ruleChain {
@@ -262,7 +262,8 @@ func buildOriginalDestinationChains(expected redirect) []*ruleChain {
 	// The kernel finds no route to a link-local address for an unbound socket's packet that is already routed to loopback.
 	retranslateLinkLocal := newBaseChain("retranslate_link_local", nftables.ChainTypeFilter, nftables.ChainHookOutput, retranslatePriority)
 	linkLocalMask, linkLocalPrefix := netip.MustParseAddr("ffc0::").AsSlice(), netip.MustParseAddr("fe80::").AsSlice()
-	isLinkLocal := ipVersion6.loadAddress(ipVersion6.destinationOffset).transform(linkLocalMask, make([]byte, len(linkLocalMask))).equals(linkLocalPrefix...)
+	isLinkLocal := ipVersion6.loadAddress(ipVersion6.destinationOffset).
+		transform(linkLocalMask, make([]byte, len(linkLocalMask))).equals(linkLocalPrefix...)
 	loadTuple := func(key expr.CtKey, direction uint32) statement {
 		return statement{&expr.Ct{Key: key, Register: register, Direction: direction}}
 	}
@@ -279,8 +280,7 @@ func buildOriginalDestinationChains(expected redirect) []*ruleChain {
 			for _, serverPort := range serverPorts {
 				port := expected.ports.getPort(protocol)
 				// nft can load its own listing of a tuple's port only after a match of a port.
-				isRedirected := slices.Concat(loadConntrack(expr.CtKeyMARK).hasBits(redirectedMark, redirectedMark),
-					loadConntrack(expr.CtKeyDIRECTION).equals(originalDirection), loadMeta(expr.MetaKeyNFPROTO).equals(family.protocol),
+				isRedirected := slices.Concat(matchConnectionMark(redirectedMark), isOriginalDirection, loadMeta(expr.MetaKeyNFPROTO).equals(family.protocol),
 					loadTuple(expr.CtKeyPROTOSRC, replyDirection).equals(encodeBigEndian(port)...),
 					loadTuple(expr.CtKeyPROTODST, originalDirection).equals(encodeBigEndian(serverPort)...))
 				untranslate.addRule(matchPort(protocol, port), isRedirected, setDestination(loadTuple(addressKey, originalDirection), serverPort))

@@ -13,10 +13,10 @@ import (
 )
 
 const (
-	// unjudgedMark is the whole mark of a local query that no process has taken. The kernel routes a packet again
+	// uninspectedMark is the whole mark of a local query that no process has taken. The kernel routes a packet again
 	// only if a chain of type route changes its mark, so such a chain replaces it by refusedMark.
-	unjudgedMark = deviceGroup<<16 | dnsPort<<8
-	refusedMark  = unjudgedMark + 1
+	uninspectedMark = deviceGroup<<16 | dnsPort<<8
+	refusedMark     = uninspectedMark + 1
 	// refusalPriority is the priority of the routing rule for refusedMark, which all tunnels share.
 	refusalPriority = 5189
 )
@@ -49,18 +49,18 @@ func (t refusalTable) build(version string) ([]filledSet, []*ruleChain) {
 		return append(loadConstant(encodeNative(mark)), &expr.Meta{Key: expr.MetaKeyMARK, Register: register, SourceRegister: true})
 	}
 	output, prerouting := t.newOutputChain("output_"+version, refusalStage), t.newPreroutingChain("prerouting_"+version, refusalStage)
-	// No rule precedes the routes to this machine. A server here gets no reply to its own queries, or has them judged by a later rank.
+	// No rule precedes the routes to this machine. A server here gets no reply to its own queries, or has them inspected by a later rank.
 	output.addRule(loadMeta(expr.MetaKeyOIF).equals(encodeNative(loopbackIndex)...), applyVerdict(expr.VerdictAccept))
-	t.addOutputRules(output, func(ipVersion, byte) statement { return setMark(unjudgedMark) })
+	t.addOutputRules(output, func(ipVersion, byte) statement { return setMark(uninspectedMark) })
 	t.addPreroutingRules(prerouting, func(ipVersion, byte) statement { return setMark(refusedMark) })
 	// This follows all destination NAT, and precedes the chains that change single bits of the mark.
 	const reroutePriority = -99
 	reroute := newBaseChain("reroute_"+version, nftables.ChainTypeRoute, nftables.ChainHookOutput, reroutePriority)
-	reroute.addRule(loadMeta(expr.MetaKeyMARK).equals(encodeNative(unjudgedMark)...), setMark(refusedMark))
-	// A redirected query keeps its original destination if its table is deleted while the machine's firewall judges it.
+	reroute.addRule(loadMeta(expr.MetaKeyMARK).equals(encodeNative(uninspectedMark)...), setMark(refusedMark))
+	// A redirected query keeps its original destination if its table is deleted while the machine's firewall filters it.
 	postrouting := newBaseChain("postrouting_"+version, nftables.ChainTypeFilter, nftables.ChainHookPostrouting, untranslatePriority)
 	postrouting.addRule(matchDevice(expr.MetaKeyOIFGROUP), applyVerdict(expr.VerdictAccept))
-	postrouting.addRule(loadConntrack(expr.CtKeyMARK).hasBits(redirectedMark, redirectedMark), loadConntrack(expr.CtKeyDIRECTION).equals(originalDirection),
+	postrouting.addRule(matchConnectionMark(redirectedMark), isOriginalDirection,
 		loadMeta(expr.MetaKeyOIF).compare(expr.CmpOpNeq, encodeNative(loopbackIndex)),
 		loadTransportBytes(destinationPortOffset, 2).equals(encodeBigEndian(dnsPort)...), applyVerdict(expr.VerdictDrop))
 	chains := append(buildMulticastChains(t.multicastNames, version), output, prerouting, reroute, postrouting)
@@ -77,7 +77,8 @@ func (t refusalTable) buildTrackingChains(version string) []*ruleChain {
 	setDefaultZone := func(ipVersion, byte) statement {
 		return append(loadConstant([]byte{0, 0}), &expr.Ct{Key: expr.CtKeyZONE, Register: register, SourceRegister: true})
 	}
-	output, prerouting := t.newOutputChain("track_output_"+version, refusalStage), t.newPreroutingChain("track_prerouting_"+version, refusalStage)
+	output := t.newOutputChain("track_output_"+version, refusalStage)
+	prerouting := t.newPreroutingChain("track_prerouting_"+version, refusalStage)
 	t.addOutputRules(output, setDefaultZone)
 	t.addPreroutingRules(prerouting, setDefaultZone)
 	for _, chain := range []*ruleChain{output, prerouting} {

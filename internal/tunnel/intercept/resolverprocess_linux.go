@@ -24,7 +24,9 @@ const (
 	useCheckInterval = 15 * time.Second
 )
 
-// resolverProcess judges DNS whenever its tunnel does not, so that no query passes unjudged and uncovered names keep
+var errInterfaceInUse = errors.New("the interface is in use: stop the tunnel that uses it")
+
+// resolverProcess inspects DNS whenever its tunnel does not, so that no query passes uninspected and uncovered names keep
 // resolving. Its redirects follow the tunnel's at all times, and it reads the device exactly while no tunnel is attached.
 // Only the goroutine of RunResolver uses it.
 type resolverProcess struct {
@@ -80,8 +82,8 @@ func RunResolver(ctx context.Context, options ResolverOptions, onReady func()) e
 }
 
 func acceptRequests(listener *net.UnixListener, requests chan<- resolverRequest) {
-	// turn is held by the one connection whose requests are served.
-	turn := make(chan struct{}, 1)
+	// semaphore is held by the one connection whose requests are served.
+	semaphore := make(chan struct{}, 1)
 	for {
 		conn, err := listener.AcceptUnix()
 		if errors.Is(err, net.ErrClosed) {
@@ -90,19 +92,19 @@ func acceptRequests(listener *net.UnixListener, requests chan<- resolverRequest)
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		go readRequests(resolverConn{conn}, turn, requests)
+		go readRequests(resolverConn{conn}, semaphore, requests)
 	}
 }
 
-func readRequests(conn resolverConn, turn chan struct{}, requests chan<- resolverRequest) {
+func readRequests(conn resolverConn, semaphore chan struct{}, requests chan<- resolverRequest) {
 	defer conn.Close()
 	_, err := conn.authenticatePeer()
 	if err == nil {
 		select {
-		case turn <- struct{}{}:
-			defer func() { <-turn }()
+		case semaphore <- struct{}{}:
+			defer func() { <-semaphore }()
 		case <-time.After(detachTimeout):
-			err = errors.New("the interface is in use: stop the tunnel that uses it")
+			err = errInterfaceInUse
 		}
 	}
 	if err != nil {
@@ -169,7 +171,7 @@ func (p *resolverProcess) handleRequest(request resolverRequest) (isDone bool) {
 		isDone = p.handleState(&request)
 	case removeRequest:
 		if isDone = p.handle.isAttached() || requireNoInterface(p.options.Interface) == nil; !isDone {
-			reply.Error = "the interface is in use: stop the tunnel that uses it"
+			reply.Error = errInterfaceInUse.Error()
 			break
 		}
 		// Otherwise queries would be refused until Remove gets to it.
@@ -202,18 +204,25 @@ func (p *resolverProcess) handleState(request *resolverRequest) (isOutdated bool
 		p.unsaved <- state
 	}
 	p.reconcile()
+	return hasStartedServing && p.isOutdated(request.Executable)
+}
+
+// isOutdated reports whether a restart would run another program.
+func (p *resolverProcess) isOutdated(tunnelExecutable string) bool {
+	if p.options.ExitsWhenUnused && tunnelExecutable != p.executable {
+		return true
+	}
 	running, runningError := os.Stat("/proc/self/exe")
 	installed, installedError := os.Stat(p.executable)
-	isReplaced := runningError == nil && installedError == nil && !os.SameFile(running, installed)
-	return hasStartedServing && (isReplaced || p.options.ExitsWhenUnused && request.Executable != p.executable)
+	return runningError == nil && installedError == nil && !os.SameFile(running, installed)
 }
 
 func (p *resolverProcess) adoptState(state *resolverState) {
-	previous := p.state
-	if p.state = state; previous != nil && (previous.Range != state.Range || previous.DNSListen != state.DNSListen || previous.Rank != state.Rank) {
+	if p.server != nil && !p.state.hasSameServer(state) {
 		p.server.Close()
 		p.server = nil
 	}
+	p.state = state
 	if p.server == nil {
 		options := Options{Interface: p.options.Interface, Range: state.Range, DNSListen: state.DNSListen, Logger: p.options.Logger}
 		p.server = newFallbackServer(options, rank(state.Rank), p.watcher)

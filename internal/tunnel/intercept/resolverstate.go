@@ -20,6 +20,11 @@ type resolverState struct {
 	Coverage  dnsCoverage    `json:"coverage"`
 }
 
+// hasSameServer reports whether other differs at most in what it covers.
+func (s *resolverState) hasSameServer(other *resolverState) bool {
+	return s.Range == other.Range && s.DNSListen == other.DNSListen && s.Rank == other.Rank
+}
+
 // savedCoverage is the coverageSource of the resolver process. It assigns no address: only the tunnel may.
 type savedCoverage struct {
 	current    atomic.Pointer[dnsCoverage]

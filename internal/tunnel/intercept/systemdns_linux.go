@@ -47,7 +47,8 @@ func (r *systemDNS) ListNameServers() nameServers {
 	r.upstreams = upstreams
 	listed := r.listFileServers()
 	servers := nameServers{
-		forwarders: []scope{listed}, tunnels: upstreams.tunnels, others: upstreams.all, linkIndexes: listLinkIndexes(), prepareSocket: r.prepareSocket,
+		forwarders: []scope{listed}, tunnels: upstreams.tunnels, others: upstreams.all,
+		linkIndexes: listLinkIndexes(), prepareSocket: r.prepareSocket,
 	}
 	// In place of the fallback servers, the list of systemd-resolved has only the tunnel.
 	usesResolved := slices.ContainsFunc(listed, isResolvedStub) || upstreams.isFallback && r.isResolvedFile()

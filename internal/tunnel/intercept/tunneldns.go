@@ -106,7 +106,8 @@ func (t *Tunnel) assignAddress(client netip.Addr, names []string) (netip.Addr, e
 		services, otherServices := table.ListServices(address.Host{Name: names[0]}), table.ListServices(address.Host{Name: other})
 		if !slices.Equal(services, otherServices) {
 			t.ambiguityWarning.Do(func() {
-				t.options.Logger.Warn("refusing a name that a search domain gives two meanings: use SERVICE."+address.Zone+" or ADDRESS.SERVICE."+address.Zone,
+				t.options.Logger.Warn("refusing a name that a search domain gives two meanings: "+
+					"use SERVICE."+address.Zone+" or ADDRESS.SERVICE."+address.Zone,
 					"name", names[0], "services", services, "short_name", other, "services_of_short_name", otherServices)
 			})
 			return t.options.getRefusingAddress(), nil
