@@ -274,8 +274,15 @@ func TestNameServerBehindTunnelKeepsItsAnswers(t *testing.T) {
 	scanner := s.newMachine("scanner", s.laptop, "192.168.50", "")
 	s.laptop.require("echo 1 > /proc/sys/net/ipv4/ip_forward")
 	s.startSiteHost()
-	s.startTunnel("tunnel")
+	// This server has a covered address too, and is outside the tunnel.
+	runShell(t, "ip address add 10.20.0.54/32 dev lo")
+	socket, err := net.ListenPacket("udp", "10.20.0.54:53")
+	requireNoError(t, err)
+	serveDNS(t, socket, "192.0.2.80")
+	s.startTunnel("tunnel", "--exempt", "udp://10.20.0.54:53")
 	for _, client := range []*machine{s.laptop, scanner} {
+		waitForAnswer(t, route{client, "", "10.20.0.54"}, "label.site12.example.", "198.1")
+		waitForAnswer(t, route{client, "", "10.20.0.54"}, "www.example.", "192.0.2.80")
 		waitForAnswer(t, route{client, "", "10.20.0.53"}, "label.site12.example.", "10.20.0.5")
 	}
 }

@@ -32,6 +32,8 @@ type queryMatcher struct {
 	interfaceName string
 	// servers are the system's name servers, without zones.
 	servers []netip.AddrPort
+	// exempt holds the covered addresses whose port 53 is outside the tunnel.
+	exempt []exemption
 	// forwardedFamilies holds the IP versions in which the machine forwards packets.
 	forwardedFamilies []ipVersion
 }
@@ -58,12 +60,12 @@ func addServerRules(chain *ruleChain, server netip.AddrPort, getAction actionFun
 	}
 }
 
-// addPortRules adds the rules for the queries to port 53 of any address. Other protocols on that UDP port pass.
-func addPortRules(chain *ruleChain, families []ipVersion, getAction actionFunc) {
+// addPortRules adds the rules for the queries to port 53 that meet conditions. Other protocols on that UDP port pass.
+func addPortRules(chain *ruleChain, families []ipVersion, getAction actionFunc, conditions ...statement) {
 	const questionCountOffset = 8 + 4
 	hasOneQuestion := loadTransportBytes(questionCountOffset, 2).equals(0, 1)
 	for _, family := range families {
-		isFamily := loadMeta(expr.MetaKeyNFPROTO).equals(family.protocol)
+		isFamily := append(loadMeta(expr.MetaKeyNFPROTO).equals(family.protocol), slices.Concat(conditions...)...)
 		chain.addRule(isFamily, matchPort(unix.IPPROTO_UDP, dnsPort), hasOneQuestion, getAction(family, unix.IPPROTO_UDP))
 		chain.addRule(isFamily, matchPort(unix.IPPROTO_TCP, dnsPort), getAction(family, unix.IPPROTO_TCP))
 	}
@@ -102,12 +104,20 @@ func (m queryMatcher) addOutputRules(chain *ruleChain, getAction actionFunc) {
 // addPreroutingRules ends a chain of newPreroutingChain. It leaves the queries to this machine's own servers alone.
 func (m queryMatcher) addPreroutingRules(chain *ruleChain, getAction actionFunc) {
 	addressType := statement{&expr.Fib{Register: register, FlagDADDR: true, ResultADDRTYPE: true}}
-	outputName := statement{&expr.Fib{Register: register, FlagDADDR: true, ResultOIFNAME: true}}
+	outputName := statement{&expr.Fib{Register: register, FlagDADDR: true, FlagMARK: true, ResultOIFNAME: true}}
 	paddedName := make([]byte, unix.IFNAMSIZ)
 	copy(paddedName, m.interfaceName)
 	isQuery := loadTransportBytes(destinationPortOffset, 2).equals(encodeBigEndian(dnsPort)...)
 	chain.addRule(isQuery, addressType.compare(expr.CmpOpNeq, encodeNative(unix.RTN_UNICAST)), applyVerdict(expr.VerdictAccept))
-	chain.addRule(isQuery, outputName.equals(paddedName...), applyVerdict(expr.VerdictAccept))
+	for _, entry := range m.exempt {
+		if family := getIPVersion(entry.subnet.Addr()); slices.Contains(m.forwardedFamilies, family) {
+			addPortRules(chain, []ipVersion{family}, getAction, matchExemption(entry))
+		}
+	}
+	// This lookup has no ports, so only outboundMark makes it reach routingTable.
+	clearMark := setPacketMark(outboundMark, 0)
+	chain.addRule(isQuery, setPacketMark(outboundMark, outboundMark), outputName.equals(paddedName...), clearMark, applyVerdict(expr.VerdictAccept))
+	chain.addRule(isQuery, clearMark)
 	addPortRules(chain, m.forwardedFamilies, getAction)
 }
 

@@ -207,12 +207,14 @@ func reconcileFamily(family int, owner uint32, expected []routingRule) error {
 }
 
 // ListExemptions omits those of the tunnel's own connections.
-func (s *linuxSystem) ListExemptions() (exempt []exemption) {
+func (s *linuxSystem) ListExemptions() []exemption { return listExemptions(s.options.Interface) }
+
+func listExemptions(interfaceName string) (exempt []exemption) {
 	networks := map[int]string{unix.IPPROTO_TCP: address.TCP, unix.IPPROTO_UDP: address.UDP}
 	for _, family := range []int{netlink.FAMILY_V4, netlink.FAMILY_V6} {
 		rules, _ := listRules(family)
 		for _, rule := range rules {
-			if rule.isOwnedBy(getOwnerMark(s.options.Interface)) && rule.destination.IsValid() && !rule.isLocal {
+			if rule.isOwnedBy(getOwnerMark(interfaceName)) && rule.destination.IsValid() && !rule.isLocal {
 				exempt = append(exempt, exemption{subnet: rule.destination, network: networks[rule.protocol], port: rule.destinationPorts.Start})
 			}
 		}

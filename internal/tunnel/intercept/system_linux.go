@@ -22,14 +22,14 @@ const (
 
 // linuxSystem compares the kernel's state with the expected one in each call.
 type linuxSystem struct {
-	*systemDNS
 	*watcher
 	options   Options
 	linkIndex int
 	firewall  *managedTable
 	// listeningPorts holds the TCP ports that the last SetRoutes has found.
 	listeningPorts []uint16
-	// handle and resolver are unset in the resolver process. state is nil before the first SetResolver.
+	// dns, handle and resolver are unset in the resolver process. state is nil before the first SetResolver.
+	dns      *systemDNS
 	handle   deviceHandle
 	resolver *resolverLink
 	state    *resolverState
@@ -47,9 +47,9 @@ func openSystem(options Options) (_ device, _ system, err error) {
 		return nil, nil, err
 	}
 	s.resolver.Start(s.handle)
-	s.systemDNS = newSystemDNS(options, chooseRank(options.Interface), tunnelStage, s.watcher)
+	s.dns = newSystemDNS(options, chooseRank(options.Interface), tunnelStage, s.watcher)
 	if options.DNSListen.IsValid() {
-		s.systemDNS.Revert(s.linkIndex)
+		s.dns.Revert(s.linkIndex)
 	}
 	s.firewall = s.manageTable(newFirewallTable(options.Interface))
 	return device, s, nil
@@ -218,10 +218,14 @@ func (s *linuxSystem) GuardLANs(prefixes []netip.Prefix) error {
 	return reconcileLANGuard(s.options.Interface, prefixes)
 }
 
+func (s *linuxSystem) ListNameServers() nameServers { return s.dns.ListNameServers() }
+
+func (s *linuxSystem) ReadSearchList() searchList { return s.dns.ReadSearchList() }
+
 // SetResolver waits for the resolver process only in its first call.
 func (s *linuxSystem) SetResolver(settings resolverSettings) error {
-	err, isFirstCall := s.systemDNS.Reconcile(settings, s.linkIndex), s.state == nil
-	s.state = &resolverState{resolverVersion, s.options.Interface, s.options.Range, s.options.DNSListen, uint32(s.rank), settings.coverage}
+	err, isFirstCall := s.dns.Reconcile(settings, s.linkIndex), s.state == nil
+	s.state = &resolverState{resolverVersion, s.options.Interface, s.options.Range, s.options.DNSListen, uint32(s.dns.rank), settings.coverage}
 	if s.resolver.Publish(s.state); isFirstCall {
 		s.resolver.Flush()
 	}
@@ -230,16 +234,16 @@ func (s *linuxSystem) SetResolver(settings resolverSettings) error {
 
 func (s *linuxSystem) ReleaseResolver() error {
 	s.resolver.Flush()
-	return s.systemDNS.Release()
+	return s.dns.Release()
 }
 
 func (s *linuxSystem) Close() error {
-	err := s.systemDNS.Release()
+	err := s.dns.Release()
 	deleteAbandonedFlows()
 	withdrawDeviceRoutes(s.options, s.linkIndex)
 	s.resolver.Close()
 	s.handle.Close()
-	s.resolved.Close()
+	s.dns.resolved.Close()
 	s.watcher.Close()
 	return err
 }

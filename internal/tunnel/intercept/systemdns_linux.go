@@ -118,6 +118,9 @@ func (r *systemDNS) describeQueries() queryMatcher {
 	for _, server := range slices.Concat(r.listFileServers(), r.upstreams.all) {
 		matcher.servers = appendMissing(matcher.servers, removeZone(server.AddrPort))
 	}
+	matcher.exempt = slices.DeleteFunc(listExemptions(r.options.Interface), func(entry exemption) bool {
+		return entry.network != "" && entry.port != dnsPort
+	})
 	for index, path := range []string{"/proc/sys/net/ipv4/ip_forward", "/proc/sys/net/ipv6/conf/all/forwarding"} {
 		if setting, err := os.ReadFile(path); err == nil && strings.TrimSpace(string(setting)) != "0" {
 			matcher.forwardedFamilies = append(matcher.forwardedFamilies, ipVersions[index])
