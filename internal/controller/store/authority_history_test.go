@@ -14,7 +14,7 @@ func newProvider(name, issuer string) *apiv1.OidcProvider {
 }
 
 // newActivatedFixture has the staff identity ana of provider corp and issuer A.
-func newActivatedFixture(t *testing.T) *fixture {
+func newActivatedFixture(t testing.TB) *fixture {
 	f := newWarehouse(t)
 	f.deactivate()
 	f.apply(BuildActivation())

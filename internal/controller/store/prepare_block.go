@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/oidc"
@@ -71,46 +72,60 @@ func (e *edit) extendBlocksToIssuers() {
 	if len(issuers) < 2 {
 		return
 	}
-	flags, isBlocked := e.collectBlockFlags(issuers), e.listBlockedPersons()
-	addUpdate := func(flag *apiv1.SetFlag) {
-		e.transaction.Updates = append(e.transaction.Updates, &apiv1.Update{Body: &apiv1.Update_SetBlocked{SetBlocked: flag}})
-	}
-	for id, staff := range e.identities.staff.Entries() {
-		if flag := flags[e.identifyPerson(staff)]; flag != nil && !staff.EqualVT(e.identities.staff.Get(e.identities.findID(flag.Name))) {
-			addUpdate(&apiv1.SetFlag{Name: e.identities.findName(id), Value: flag.Value, DecidedMs: flag.DecidedMs, BlockIds: flag.BlockIds})
-		}
-	}
+	flags, listBlocked := e.collectBlockFlags(issuers), sync.OnceValue(e.listBlockedPersons)
+	e.copyBlockFlags(flags)
 	for _, object := range e.transaction.Puts {
 		if identity := object.GetIdentity(); identity.GetStaff() != nil && e.identities.findID(identity.Name) == 0 {
 			person := issuerSubject{issuers[identity.Staff.Provider], identity.Staff.Subject}
-			if flag := flags[person]; flag.GetValue() || flag == nil && isBlocked[person] {
+			if flag := flags[person]; flag.GetValue() || flag == nil && listBlocked()[person] {
 				identity.Blocked = new(true)
 			}
 		}
 	}
 }
 
+// copyBlockFlags adds an update with each of flags for its person's identities at other providers.
+func (e *edit) copyBlockFlags(flags map[issuerSubject]*apiv1.SetFlag) {
+	if len(flags) == 0 {
+		return
+	}
+	for id, staff := range e.identities.staff.Entries() {
+		if flag := flags[e.identifyPerson(staff)]; flag != nil && !staff.EqualVT(e.identities.staff.Get(e.identities.findID(flag.Name))) {
+			copied := &apiv1.SetFlag{Name: e.identities.findName(id), Value: flag.Value, DecidedMs: flag.DecidedMs, BlockIds: flag.BlockIds}
+			e.transaction.Updates = append(e.transaction.Updates, &apiv1.Update{Body: &apiv1.Update_SetBlocked{SetBlocked: copied}})
+		}
+	}
+}
+
+// listDeletedBlockedStaff returns the blocked staff identities that the transaction deletes, in order of ID.
+func (e *edit) listDeletedBlockedStaff() (identities []Identity) {
+	for id := range e.deleted[apiv1.Kind_KIND_IDENTITY] {
+		if identity, _ := e.base.identities.findIdentity(id); identity.Blocked && identity.Staff != nil {
+			identities = append(identities, identity)
+		}
+	}
+	slices.SortFunc(identities, func(a, b Identity) int { return cmp.Compare(a.ID, b.ID) })
+	return identities
+}
+
 // checkBlocksRemain refuses to delete the last identity of a blocked person who could then enroll again.
 // A pruned provider may be omitted by mistake, so only its explicit deletion leaves its blocks to retainBlocks.
 func (e *edit) checkBlocksRemain() error {
-	if len(e.deleted[apiv1.Kind_KIND_IDENTITY]) == 0 {
+	deleted := e.listDeletedBlockedStaff()
+	if len(deleted) == 0 {
 		return nil
 	}
 	issuers, remainsBlocked := e.listFinalIssuers(), e.listBlockedPersons()
 	flags := e.collectBlockFlags(issuers)
 	trustedIssuers := slices.Collect(maps.Values(issuers))
-	for id, staff := range e.base.identities.staff.Entries() {
-		if !e.deleted[apiv1.Kind_KIND_IDENTITY][id] {
-			continue
-		}
-		identity, _ := e.base.identities.findIdentity(id)
-		person := e.base.identifyPerson(staff)
+	for _, identity := range deleted {
+		person := e.base.identifyPerson(identity.Staff)
 		isTrusted := slices.Contains(trustedIssuers, person.issuer)
-		if !identity.Blocked || flags[person] != nil || !isTrusted && !e.transaction.Prune {
+		if flags[person] != nil || !isTrusted && !e.transaction.Prune {
 			continue
 		}
 		if !isTrusted {
-			return apierror.New(apierror.Conflict, "pruning would drop the block of identity %q; keep OIDC provider %q in the files, or delete that provider first", identity.Name, staff.Provider)
+			return apierror.New(apierror.Conflict, "pruning would drop the block of identity %q; keep OIDC provider %q in the files, or delete that provider first", identity.Name, identity.Staff.Provider)
 		}
 		if !remainsBlocked[person] {
 			return apierror.New(apierror.Conflict, "deleting identity %q would let its blocked subject enroll again; keep it, or disable the account at the provider and unblock it first", identity.Name)

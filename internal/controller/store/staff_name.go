@@ -26,13 +26,26 @@ func convertNameClaim(value string) string {
 }
 
 // foldName ignores the case of ASCII letters only, because Go's Unicode tables change between releases.
-func foldName(name string) string {
-	return strings.Map(func(character rune) rune {
-		if 'A' <= character && character <= 'Z' {
-			return character - 'A' + 'a'
+func foldName(name string) string { return strings.Map(foldCharacter, name) }
+
+func foldCharacter(character rune) rune {
+	if 'A' <= character && character <= 'Z' {
+		return character - 'A' + 'a'
+	}
+	return character
+}
+
+// hasFoldedPrefix compares as foldName does, and stops at the first difference. The log calls it for every staff identity.
+func hasFoldedPrefix(name, prefix string) bool {
+	if len(name) < len(prefix) {
+		return false
+	}
+	for offset := range len(prefix) {
+		if foldCharacter(rune(name[offset])) != foldCharacter(rune(prefix[offset])) {
+			return false
 		}
-		return character
-	}, name)
+	}
+	return true
 }
 
 // hasPersonName reports whether identityName is personName, or the name of one of that person's devices.
@@ -65,13 +78,15 @@ func (s *Snapshot) selectPersonName(staff *apiv1.Staff, claimedName, deviceSuffi
 
 // checkPersonName refuses the first use of personName by staff if it names anyone else.
 func (s *Snapshot) checkPersonName(staff *apiv1.Staff, personName string) error {
-	holder := s.identities.findID(personName)
+	holder, commonPrefix := s.identities.findID(personName), TrimDeviceName(personName)
 	for id, candidate := range s.identities.staff.Entries() {
-		isNamed := hasPersonName(s.identities.findName(id), personName)
+		name, claimedName := s.identities.findName(id), s.identities.claims.Get(id).GetName()
+		isNamed := hasFoldedPrefix(name, commonPrefix) && hasPersonName(name, personName)
+		isClaimed := len(claimedName) == len(personName) && hasFoldedPrefix(claimedName, personName)
 		if isNamed && s.isSamePerson(staff, candidate) {
 			return nil
 		}
-		if isNamed || foldName(s.identities.claims.Get(id).GetName()) == foldName(personName) && !s.isSamePerson(staff, candidate) {
+		if isNamed || isClaimed && !s.isSamePerson(staff, candidate) {
 			holder = cmp.Or(holder, id)
 		}
 	}
