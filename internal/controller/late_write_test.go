@@ -12,13 +12,17 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/config/bootstrap"
 	"github.com/wirrin-logistics/holdfast/internal/controller"
+	"github.com/wirrin-logistics/holdfast/internal/controller/consensus"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/testcluster"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -138,4 +142,65 @@ func TestReplayRecordsOnlyTheWritesThatTheAccessLogLacks(t *testing.T) {
 	if count := countLines("recorded"); count != 1 {
 		t.Errorf("audit_file has count=%d lines of a write that was replayed twice, expected 1", count)
 	}
+}
+
+// restartWithoutHistory does to a controller what `controller convert --join` does, and waits until it has caught up.
+func (c *testCluster) restartWithoutHistory(index int) {
+	c.StopControllers(index)
+	config := c.LoadConfig(index)
+	history := must(consensus.OpenHistory(nil, config.DataDirectory, must(pki.LoadCredentials(config.CredentialsFile))))
+	requireCode(c.TB, "discard the history", errors.Join(history.Discard(), history.Close()), 0)
+	c.StartControllers()
+}
+
+func TestControllerThatJoinsAConversionReportsNoGap(t *testing.T) {
+	c := startCluster(t, 3)
+	c.PutObjects(&apiv1.Service{Name: "earlier"})
+	c.restartWithoutHistory(2)
+	c.WaitForControllers("every controller has quorum", func(running *controller.Controller) bool { return running.Lease().Quorum })
+	// The controller looks for an old disk four times a second.
+	time.Sleep(time.Second)
+	listed := testcluster.RetryTransient(c, func(ctx context.Context) (*apiv1.ListEventsResponse, error) {
+		return c.connect(c.Plan.Admin, 2).ListEvents(ctx, &apiv1.AuditFilter{})
+	})
+	if len(listed.Gaps) > 0 {
+		t.Errorf("gaps = %q, expected none, because the access log was kept", listed.Gaps)
+	}
+}
+
+func TestFollowedAuditOmitsEarlierWritesThatAControllerCatchesUpOn(t *testing.T) {
+	c := startCluster(t, 3)
+	index := c.PutObjects(&apiv1.Service{Name: "earlier"}).Index
+	c.WaitForControllers("all controllers have applied the write", func(running *controller.Controller) bool { return running.Status().Index >= index })
+	// A reader dates its start too early by the delay of the first answer.
+	time.Sleep(2 * time.Second)
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Second)
+	defer cancel()
+	events, isFollowing := make(chan *apiv1.AuditEvent, 1024), make(chan struct{})
+	announceStart := sync.OnceFunc(func() { close(isFollowing) })
+	go func() {
+		defer close(events)
+		defer announceStart()
+		_ = c.connect(c.Plan.Admin, 2).ReadAudit(ctx, &apiv1.ReadAuditRequest{Follow: true}, apiclient.AuditHandlers{
+			HandleEvents: func(batch []*apiv1.AuditEvent) error {
+				announceStart()
+				for _, event := range batch {
+					events <- event
+				}
+				return nil
+			},
+		})
+	}()
+	<-isFollowing
+	c.restartWithoutHistory(2)
+	c.PutObjects(&apiv1.Service{Name: "later"})
+	for event := range events {
+		switch event.Target {
+		case "put service earlier":
+			t.Errorf("event = %v, expected only writes that follow the start of the reader", event)
+		case "put service later":
+			return
+		}
+	}
+	t.Error("the reader has ended without the later write")
 }

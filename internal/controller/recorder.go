@@ -12,6 +12,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/controller/accesslog"
 	"github.com/wirrin-logistics/holdfast/internal/controller/audit"
+	"github.com/wirrin-logistics/holdfast/internal/controller/consensus"
 	"github.com/wirrin-logistics/holdfast/internal/controller/presence"
 	"github.com/wirrin-logistics/holdfast/internal/controller/routerapi"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
@@ -86,6 +87,11 @@ func (c *Controller) startRecorder() error {
 
 // recordDiskRollback records a gap once consensus finds that the disk is an old copy, which a late witness may show at any time.
 func (c *Controller) recordDiskRollback(ctx context.Context) {
+	// A controller that joins a conversion has discarded only its Raft log.
+	archivePath := filepath.Join(c.options.Config.DataDirectory, consensus.ArchiveName)
+	if _, err := c.options.FS.Stat(archivePath); err == nil && c.node.Status().IsFirstStart {
+		return
+	}
 	for !c.node.Status().IsDiskRolledBack {
 		if ctx.Err() != nil {
 			return

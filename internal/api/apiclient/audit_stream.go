@@ -75,6 +75,8 @@ type auditMerge struct {
 	members    []string
 	failures   []error
 	duplicates *duplicateFilter
+	// startIndex is the greatest log index that a controller had applied when the first streams opened.
+	startIndex uint64
 }
 
 // ReadAudit merges the stored events of all reachable controllers in the order of time, and then
@@ -168,16 +170,20 @@ func (s *auditSource) receiveStreams(ctx context.Context, query *auditQuery, att
 	}
 }
 
+// isUnbounded reports whether the period does not depend on startedAt.
+func (q *auditQuery) isUnbounded() bool {
+	return q.Stored && q.Filter.GetSinceMs() == 0 && q.Filter.GetLimit() == 0
+}
+
 // newResumption asks for what a broken stream has missed. sequence is 0 if that stream did not complete its stored events.
 func (q *auditQuery) newResumption(sequence uint64) *apiv1.ReadAuditRequest {
 	filter := proto.CloneOf(cmp.Or(q.Filter, &apiv1.AuditFilter{}))
-	isUnbounded := q.Stored && filter.SinceMs == 0 && filter.Limit == 0
 	// The limit applies only to the events before startedAt, which the merge has delivered.
 	if sequence != 0 || filter.Limit != 0 {
 		filter.SinceMs, filter.Limit = 0, 0
 	}
 	switch startMs := q.startMs.Load(); {
-	case sequence != 0 || isUnbounded:
+	case sequence != 0 || q.isUnbounded():
 	case startMs != 0:
 		filter.FromMs, filter.SinceMs = max(filter.FromMs, startMs-filter.SinceMs), 0
 	default:
@@ -194,6 +200,7 @@ collect:
 		select {
 		case update := <-opened:
 			m.applyUpdate(update.source, update.auditUpdate)
+			m.startIndex = max(m.startIndex, update.batch.GetIndex())
 			update.source.isReadingStored = update.source.isConnected
 			if update.source.isConnected && windowEnd == nil {
 				windowEnd = time.After(update.source.endpoint.scaleTimeout(2 * gatherWindow))
@@ -337,6 +344,20 @@ func (m *auditMerge) addSources(ctx context.Context, members []*apiv1.MemberStat
 	}
 }
 
+// precedesPeriod reports whether event is that of a write from before the requested period. A controller
+// records such an event when it catches up. The time alone is no proof, because cluster time can be stepped back.
+func (m *auditMerge) precedesPeriod(event *apiv1.AuditEvent) bool {
+	isAppliedWrite := event.Type == "write" && event.ErrorCode == "" && event.OperationId != ""
+	if !isAppliedWrite || event.Index > m.startIndex {
+		return false
+	}
+	fromMs := m.query.Filter.GetFromMs()
+	if !m.query.isUnbounded() {
+		fromMs = max(fromMs, m.query.startMs.Load()-m.query.Filter.GetSinceMs())
+	}
+	return event.TimeMs < fromMs
+}
+
 func (m *auditMerge) deliverNew(ctx context.Context, opened <-chan sourceUpdate, members <-chan []*apiv1.MemberStatus) error {
 	updates := make(chan sourceUpdate)
 	for _, source := range m.sources {
@@ -363,7 +384,9 @@ func (m *auditMerge) deliverNew(ctx context.Context, opened <-chan sourceUpdate,
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		events := slices.DeleteFunc(m.applyUpdate(update.source, update.auditUpdate), m.duplicates.isDuplicate)
+		events := slices.DeleteFunc(m.applyUpdate(update.source, update.auditUpdate), func(event *apiv1.AuditEvent) bool {
+			return m.precedesPeriod(event) || m.duplicates.isDuplicate(event)
+		})
 		if err := m.handlers.HandleEvents(events); err != nil {
 			return err
 		}

@@ -57,6 +57,7 @@ func (s *Server) streamAudit(ctx context.Context, request *apiv1.ReadAuditReques
 	if err := s.authorizeAudit(ctx, request.Filter); err != nil {
 		return err
 	}
+	index := s.Store.Current().Index()
 	var subscription *audit.Subscription
 	if request.Follow {
 		if subscription, err = s.Audit.Subscribe(request.Filter); err != nil {
@@ -65,7 +66,7 @@ func (s *Server) streamAudit(ctx context.Context, request *apiv1.ReadAuditReques
 		defer subscription.Close()
 	}
 	query := s.Audit.NewQuery(request.Filter, request.AfterSequence, subscription)
-	first := &apiv1.AuditBatch{Controller: s.ReadCredentials().Name, Members: s.listMemberNames(), TimeMs: s.Audit.ReadTimeMs()}
+	first := &apiv1.AuditBatch{Controller: s.ReadCredentials().Name, Members: s.listMemberNames(), TimeMs: s.Audit.ReadTimeMs(), Index: index}
 	if request.Stored {
 		first.DeletedUntilMs = query.FindDeletion()
 		if first.Gaps, err = s.listGaps(ctx, query); err != nil {

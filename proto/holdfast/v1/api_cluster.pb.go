@@ -1337,7 +1337,9 @@ type AuditBatch struct {
 	// Set in the first batch: a sentence for each controller whose records of the period were lost.
 	Gaps []string `protobuf:"bytes,6,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	// Set in the first batch: cluster time when the stream opened.
-	TimeMs        int64 `protobuf:"varint,7,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	TimeMs int64 `protobuf:"varint,7,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// Set in the first batch: a log index that the controller had applied before the stream opened.
+	Index         uint64 `protobuf:"varint,8,opt,name=index,proto3" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1417,6 +1419,13 @@ func (x *AuditBatch) GetGaps() []string {
 func (x *AuditBatch) GetTimeMs() int64 {
 	if x != nil {
 		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *AuditBatch) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
 	}
 	return 0
 }
@@ -2159,7 +2168,7 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\x06filter\x18\x01 \x01(\v2\x18.holdfast.v1.AuditFilterR\x06filter\x12\x16\n" +
 	"\x06stored\x18\x02 \x01(\bR\x06stored\x12\x16\n" +
 	"\x06follow\x18\x03 \x01(\bR\x06follow\x12%\n" +
-	"\x0eafter_sequence\x18\x04 \x01(\x04R\rafterSequence\"\xea\x01\n" +
+	"\x0eafter_sequence\x18\x04 \x01(\x04R\rafterSequence\"\x80\x02\n" +
 	"\n" +
 	"AuditBatch\x12/\n" +
 	"\x06events\x18\x01 \x03(\v2\x17.holdfast.v1.AuditEventR\x06events\x12\x1e\n" +
@@ -2170,7 +2179,8 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\x10deleted_until_ms\x18\x03 \x01(\x03R\x0edeletedUntilMs\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04gaps\x18\x06 \x03(\tR\x04gaps\x12\x17\n" +
-	"\atime_ms\x18\a \x01(\x03R\x06timeMs\"\xa2\x06\n" +
+	"\atime_ms\x18\a \x01(\x03R\x06timeMs\x12\x14\n" +
+	"\x05index\x18\b \x01(\x04R\x05index\"\xa2\x06\n" +
 	"\n" +
 	"AuditEvent\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1e\n" +
