@@ -330,6 +330,7 @@ func TestResolverDoesNotKeepAbandonedNamespace(t *testing.T) {
 	}
 	s := startSite(t)
 	s.startTunnel("tunnel").Stop()
+	s.startTunnel("second", "--interface", "holdfast1", "--range", "100.100.0.0/16").Stop()
 	waitForResolver(t, 0)
 	runShell(t, "kill "+s.laptop.pid)
 	waitUntil(t, 2*convergenceTimeout, "the laptop's interface has gone with its namespace", func() error {

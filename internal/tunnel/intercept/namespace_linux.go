@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// isNamespaceAbandoned reports whether only this process's session keeps its network namespace, and so that namespace's
+// isNamespaceAbandoned reports whether only resolver processes keep this network namespace, and so that namespace's
 // interfaces, from being released: no other process is in it, and no mount names it. It returns false if it cannot tell.
 func isNamespaceAbandoned() bool {
 	own, err := os.Readlink("/proc/self/ns/net")
@@ -23,7 +23,7 @@ func isNamespaceAbandoned() bool {
 	hasOtherProcess, isMountNamespaceRead := false, map[string]bool{}
 	for _, directory := range directories {
 		processID, _ := strconv.Atoi(filepath.Base(directory))
-		if session, _ := unix.Getsid(processID); session == ownSession {
+		if session, _ := unix.Getsid(processID); session == ownSession || isSupervisor(session) {
 			continue
 		}
 		namespace, err := os.Readlink(directory + "/ns/net")
@@ -42,6 +42,12 @@ func isNamespaceAbandoned() bool {
 		}
 	}
 	return hasOtherProcess
+}
+
+// isSupervisor reports whether startSupervised has started a process.
+func isSupervisor(processID int) bool {
+	arguments, _ := os.ReadFile("/proc/" + strconv.Itoa(processID) + "/cmdline")
+	return bytes.HasSuffix(arguments, []byte("\x00"+supervisorCommand+"\x00"))
 }
 
 // canInspectProcesses reports whether the only processes hidden from this one are those outside its container.

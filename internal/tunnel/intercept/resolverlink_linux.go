@@ -24,6 +24,8 @@ const (
 	resolverRetryInterval = time.Second
 	// flushTimeout bounds how long a resolver process that hangs delays the tunnel's start or end.
 	flushTimeout = 3 * time.Second
+	// supervisorCommand is the argument of the shell in startSupervised.
+	supervisorCommand = `eval "$SUPERVISOR_SCRIPT"`
 )
 
 // resolverLink is a tunnel's side of its resolver process. It keeps that running, and gives it the device and
@@ -108,7 +110,7 @@ func startSupervised(command []string) error {
 		quoted = append(quoted, "'"+strings.ReplaceAll(argument, "'", `'\''`)+"'")
 	}
 	script := fmt.Sprintf("while [ -x %s ]; do sleep 1 & %s && exit; wait; done", quoted[0], strings.Join(quoted, " "))
-	supervisor := exec.Command("/bin/sh", "-c", `eval "$SUPERVISOR_SCRIPT"`)
+	supervisor := exec.Command("/bin/sh", "-c", supervisorCommand)
 	supervisor.Env = append(os.Environ(), "SUPERVISOR_SCRIPT="+script, "NOTIFY_SOCKET=")
 	supervisor.Dir, supervisor.SysProcAttr = "/", &syscall.SysProcAttr{Setsid: true}
 	// A descriptor that this process has inherited, such as the lock of flock(1), must end with it.
