@@ -66,8 +66,8 @@ func RestoreQuorum(status *apiv1.ClusterStatus, unheard []string) string {
 	}
 	switch oldIndex := slices.IndexFunc(status.Members, (*apiv1.MemberStatus).GetHasOldMembership); {
 	case len(status.Members) == 0:
-		return fmt.Sprintf("Controller %s has an empty data directory, and reaches no controller with quorum. Start the others, "+
-			"or restore the network to them. If their data is lost too, restore a backup.", status.Controller)
+		return fmt.Sprintf("Controller %s has an empty data directory, and needs a controller with quorum to copy from. If this lasts, "+
+			"start the others, or restore the network to them. If their data is lost too, restore a backup.", status.Controller)
 	case len(c.diverged) > 0:
 		return "Compare the diverged sides, and recover from one of them: see \"Resolve diverged histories\" in docs/operations.md."
 	case oldIndex >= 0:
@@ -76,6 +76,8 @@ func RestoreQuorum(status *apiv1.ClusterStatus, unheard []string) string {
 		return strings.TrimSpace(networkStep)
 	case missingCount <= 0 && status.HasClockConflict:
 		return "Correct the controllers' wall clocks, or start another controller: cluster time cannot start while no two clocks agree."
+	case missingCount <= 0 && !slices.Contains(listNames(c.working), status.Controller):
+		return fmt.Sprintf("A majority is up without controller %s, which is catching up. If this lasts, check its disk and its warnings.", status.Controller)
 	case missingCount <= 0:
 		return "A majority is up, and an election takes a few seconds. If this lasts, check the network between the controllers, in both directions."
 	case missingCount <= len(c.unverified):

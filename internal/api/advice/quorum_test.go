@@ -50,6 +50,7 @@ func TestRestoreQuorumNamesAStepThatCanWork(t *testing.T) {
 		{"copy", nil, []string{"is a copy", "Start the other controllers"}, "election"},
 		{"up up up", nil, []string{"election takes"}, "recover"},
 		{"up up up", []string{"c2", "c3"}, []string{"Restore the network between c1 and c2, c3"}, "recover"},
+		{"empty up up", nil, []string{"without controller c1"}, "election"},
 		{"", nil, []string{"empty data directory"}, "recover"},
 	} {
 		step := RestoreQuorum(buildStatus(testCase.states), testCase.unheard)
