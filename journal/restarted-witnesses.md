@@ -35,7 +35,7 @@ and six of the next 20,000 failed, none by losing a write:
 | 11210 | A sole voter asked a learner for entries that the learner had compacted | Ask from the last entry known to be committed |
 | 16204, 22939 | Members waited for a deleted learner, which they no longer accept as a peer | A deleted learner never votes, so nobody waits for it |
 
-SEEDS_NEW
+After these fixes, seeds 1 to 23,000 pass. They drew two unwitnessed old disks 6,328 times, and a copy of a cluster of one 2,341 times.
 
 ## Cost
 

@@ -180,6 +180,15 @@ test("a helpdesk blocks without quorum, and cannot unblock", async () => {
   await waitForText(".actions", /not confirmed \(NO_QUORUM\)/);
 });
 
+test("a restarted controller in a bare majority gets its command", async () => {
+  await showOverview();
+  const { data_dir: dataDirectory } = cluster.nodes.find(({ name }) => name === "c1");
+  cluster.startNodes(["c1"]);
+  await waitForText("#findings", new RegExp(`Start c2, c3\\.[^]*holdfast cluster trust-disk --data-dir ${dataDirectory} on c1`));
+  await cluster.killProcesses(["c1"]);
+  await waitForText("#findings", /Start c1, c2, c3/);
+});
+
 test("the console follows a recovery to new controllers", async () => {
   await showOverview();
   const survivor = cluster.nodes.find(({ name }) => name === "c4");
