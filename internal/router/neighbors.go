@@ -119,6 +119,9 @@ func (r *Router) dialDirectLink(peer ids.Router, address string) {
 	}()
 }
 
+// linkSegments belongs to the process, as its network paths do.
+var linkSegments = transport.NewSegmentSizer()
+
 // dialLink returns nil if it fails. ctx bounds only the handshake. The other end moves its link to any connection whose
 // handshake completes, so the handshake fails unless that end is peer and claimLink then returns true.
 func (r *Router) dialLink(ctx context.Context, peer ids.Router, address string, claimLink func() bool) (conn *driver.Conn, ended <-chan struct{}) {
@@ -138,7 +141,7 @@ func (r *Router) dialLink(ctx context.Context, peer ids.Router, address string, 
 		}
 		return nil
 	}
-	secured, err := transport.DialTLS(ctx, redialer{r.network}, address, config)
+	secured, err := transport.DialTLS(ctx, redialer{linkSegments.WrapDialer(r.network)}, address, config)
 	if err == nil {
 		conn, ended, err = r.startLink(secured)
 	}

@@ -40,10 +40,20 @@ func (e ProxyError) Unwrap() error { return e.error }
 // ControlFunc is net.Dialer.Control.
 type ControlFunc = func(network, address string, socket syscall.RawConn) error
 
+type fullSegmentsKey struct{}
+
+// WithFullSegments returns a context whose dials keep the system's TCP segment size. The caller must detect a path that drops those.
+func WithFullSegments(ctx context.Context) context.Context {
+	return context.WithValue(ctx, fullSegmentsKey{}, true)
+}
+
 // newDialer takes nil for no control. TCP keepalive is off, because every protocol has its own heartbeat.
 func newDialer(control ControlFunc) *net.Dialer {
-	return &net.Dialer{KeepAlive: -1, Resolver: Resolver, Control: func(network, address string, socket syscall.RawConn) error {
-		if limitSegmentSize(address, socket, control); control == nil {
+	return &net.Dialer{KeepAlive: -1, Resolver: Resolver, ControlContext: func(ctx context.Context, network, address string, socket syscall.RawConn) error {
+		if ctx.Value(fullSegmentsKey{}) == nil {
+			limitSegmentSize(address, socket, control)
+		}
+		if control == nil {
 			return nil
 		}
 		return control(network, address, socket)
@@ -147,7 +157,8 @@ func findEnvironmentProxy(address string) (*url.URL, error) {
 // dialProbed connects directly once a first connection has shown a node's certificate. A firewall may
 // accept TCP for any address, and then close, stay silent or answer itself. The caller verifies the node.
 func dialProbed(ctx context.Context, dialDirect DialFunc, address string) (net.Conn, error) {
-	probe, err := dialDirect(ctx, address)
+	// The caller cannot detect a stall of the probe, which therefore has small segments.
+	probe, err := dialDirect(context.WithValue(ctx, fullSegmentsKey{}, nil), address)
 	if err != nil {
 		return nil, err
 	}

@@ -68,6 +68,9 @@ func DialTimedTLS(ctx context.Context, network Dialer, address string, config *t
 // StartTLS is DialTLS on a connection to address, which it closes on failure.
 func StartTLS(ctx context.Context, conn net.Conn, address string, config *tls.Config) (*tls.Conn, error) {
 	dialed := &socket{Conn: conn}
+	if observed, isObserved := conn.(observedConn); isObserved {
+		dialed.Conn, dialed.beforeClose = observed.Conn, observed.beforeClose
+	}
 	secured, err := runHandshake(ctx, dialed, prepareClientConfig(address, config), tls.Client)
 	if err != nil {
 		return nil, fmt.Errorf("TLS handshake with %s: %w", address, explainHandshakeError(err, dialed.handshakeSize))

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"net"
 	"syscall"
 	"time"
 	"unsafe"
@@ -25,6 +26,22 @@ func (s *socket) readKernelState() (state kernelState, isAvailable bool) {
 		}
 	})
 	return state, err == nil && isAvailable
+}
+
+// isStalled reports whether either direction of conn has stopped. It is false once conn is closed.
+func isStalled(conn net.Conn) (result bool) {
+	tcp, isTCP := unwrapTLS(conn).(*net.TCPConn)
+	if !isTCP {
+		return false
+	}
+	// The only error is that of a nil connection.
+	raw, _ := tcp.SyscallConn()
+	_ = raw.Control(func(fileDescriptor uintptr) {
+		if info, err := unix.GetsockoptTCPInfo(int(fileDescriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			result = info.Retransmits >= minStallTimeoutCount || time.Duration(info.Last_data_recv)*time.Millisecond >= minStallSilence
+		}
+	})
+	return result
 }
 
 // ReadSocket is syscall.Read, and never blocks.

@@ -47,6 +47,8 @@ type socket struct {
 	roundTrip     time.Duration
 	// handshakeSize counts the bytes that the handshake has read.
 	handshakeSize int
+	// beforeClose, if set, runs in each Close.
+	beforeClose func()
 
 	// owner is nil until NewConn. Until then every call goes straight to Conn.
 	owner *Conn
@@ -218,8 +220,16 @@ func (s *socket) recordWrite(size int) {
 
 // Close sends no alert if Conn is itself a TLS connection.
 func (s *socket) Close() error {
-	if secured, ok := s.Conn.(*tls.Conn); ok {
-		return secured.NetConn().Close()
+	if s.beforeClose != nil {
+		s.beforeClose()
 	}
-	return s.Conn.Close()
+	return unwrapTLS(s.Conn).Close()
+}
+
+// unwrapTLS returns the socket beneath a connection through an HTTPS proxy, or conn itself.
+func unwrapTLS(conn net.Conn) net.Conn {
+	if secured, ok := conn.(*tls.Conn); ok {
+		return secured.NetConn()
+	}
+	return conn
 }
