@@ -26,11 +26,16 @@ A server that takes a flow's first datagram, never replies and stops within 5 s 
 **Problem.** The [file of ports](bugs/udp-reply-reaches-other-identity.md) could miss leases and still work for the next process: after a failed disk was repaired, or after a power loss. A late reply then reached another identity.
 
 **Rule.** A port either has a record, or is one of the reserved eighth, which no process uses in its first 2 minutes. A record is renewed before the datagram that needs it, and a flow whose renewal fails moves to a reserved port.
-Records count only within one boot: the file holds the boot ID, and under another one no port is given out until the machine has been up for 2 minutes.
+Records count only within one boot. Each boot leaves a second eighth unused, which is all that the next boot uses in its first 2 minutes. Two eighths alternate in that role, so the flows that open then need not move.
+That takes one sync for each process, needs no wall clock, and covers a power loss as it does a clean reboot.
 
 **Rejected.** Letting recorded leases use reserved ports after 2 minutes: a draining process with a failed disk can outlast that. A sync for each record: it would put a disk's latency in front of every DNS query.
 Uptime without the boot ID: any restart just after a boot would then stop UDP. Marking a clean stop: several processes share the file, and the clock that dates the records may be wrong after a reboot.
 
-**Cost.** A host that has served UDP serves none in the first 2 minutes after a reboot, even a clean one. One server has 24,500 ports in place of 28,000, and 3,500 while the disk fails.
+The first version refused all UDP for 2 minutes after any reboot. On Windows and macOS, whose boot ID and clock belong to the process, it would have done so after every restart. They now use the system's uptime.
+
+**Cost.** One server has 21,000 ports in place of 28,000, and 3,500 while the disk fails or just after a boot. A host that ran for under 2 minutes before a reboot refuses UDP for the 2 minutes after it.
+
+**Open.** Two hosts that run at once with an unusable file share the reserved ports. A lock on those ports would stop all UDP of the second host, even to another server. A lock for each lease would hold a descriptor for 2 minutes, and end with its process.
 
 **Tests.** `internal/relay/flow_linux_test.go` and `port_file_test.go`. The power loss is modeled by dropping the file's unsynced content, and the late replies are real datagrams.

@@ -43,7 +43,7 @@ type flowTable struct {
 
 func newFlowTable(limit int) *flowTable {
 	table := &flowTable{
-		ports: newPortLeases(maxPorts - maxReservedPorts), reservedPorts: newPortLeases(maxReservedPorts),
+		ports: newPortLeases(maxPorts - 2*portClassSize), reservedPorts: newPortLeases(portClassSize),
 		flows: fairtable.New[string, *datagramFlow, *datagramFlow](limit),
 	}
 	table.reservedPorts.isReserved = true

@@ -16,14 +16,13 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/system/atomicfile"
 )
 
 const (
 	// portFileHeader takes the record of port 0 in the first group.
 	portFileHeader = "holdfast ports 1"
-	// bootRecordOffset is that of the record of port 0 in the second group. It holds a hash of the boot ID.
+	// bootRecordOffset is that of the record of port 0 in the second group. It holds the bootRecord.
 	bootRecordOffset = portGroupSize
 	// serverGroupCount is the number of records for each port. A hash of the server's address selects one.
 	serverGroupCount = 16
@@ -42,16 +41,10 @@ const (
 
 var (
 	errPortsUnknown = fmt.Errorf("its file of UDP ports is unusable, and for %s after its start any port may still receive another identity's replies", replyTimeout)
-	errRecentBoot   = fmt.Errorf("for %s after its machine's boot, any UDP port may still receive another identity's replies", replyTimeout)
+	errRecentBoot   = fmt.Errorf("it ran only briefly before its machine's boot, and for %s after the boot any UDP port may still receive another identity's replies", replyTimeout)
 	// errUnrecorded means that the flow must use a reserved port.
 	errUnrecorded = errors.New("the file of UDP ports is unusable")
 )
-
-// bootClock counts from the machine's boot.
-type bootClock interface {
-	Now() clock.Instant
-	BootID() string
-}
 
 // portRecord says who may still get replies at one local port from one group of servers.
 type portRecord struct {
@@ -69,7 +62,7 @@ func (r *portRecord) isLive(now time.Time) bool {
 	return remaining > 0 && remaining <= 2*portRecordLifetime
 }
 
-// A port is either reserved, or has a record that outlasts each reply to it. Records are not synced, so they count only within one boot.
+// A port is either reserved, or has a record that outlasts each reply to it. Records are not synced, so they count only within one boot: see bootRecord.
 
 // PortFile shows the UDP port leases of a process to the next one, and to others that run beside it. Only the process that has
 // bound a port writes its records, so they need no lock. A nil PortFile records nothing. It is safe for concurrent use.
@@ -87,12 +80,14 @@ type PortFile struct {
 	// mutex guards file, which is nil until the first flow. The file is closed when the PortFile is collected.
 	mutex sync.Mutex
 	file  *os.File
+	// boot is constant once file is set.
+	boot bootRecord
 }
 
 // NewPortFile returns a PortFile that creates path at the first flow, with the owner of identityFile if that exists.
 func NewPortFile(path, identityFile string, logger *slog.Logger) *PortFile {
 	return &PortFile{
-		path: path, identityFile: identityFile, logger: logger, writerID: rand.Uint32(), clock: clock.System{},
+		path: path, identityFile: identityFile, logger: logger, writerID: rand.Uint32(), clock: systemBootClock{},
 		requiredUntil: time.Now().Add(replyTimeout), calls: make(chan struct{}, maxPortFileCalls), warnings: rate.Sometimes{Interval: time.Hour},
 	}
 }
@@ -165,6 +160,10 @@ func (f *PortFile) updateRecord(caller string, port uint16, server netip.AddrPor
 	group := selectServerGroup(server)
 	earlier := &f.earlier[group]
 	earlier.loadOnce.Do(func() { earlier.loadRecords(io.NewSectionReader(file, group*portGroupSize, portGroupSize)) })
+	if isAllowed, err := f.boot.allowsPort(port, f.isBootRecent()); !isAllowed {
+		earlier.removePort(port)
+		return false, err
+	}
 	offset := group*portGroupSize + int64(port)*portRecordSize
 	var held portRecord
 	if err := binary.Read(io.NewSectionReader(file, offset, portRecordSize), binary.BigEndian, &held); err != nil && !errors.Is(err, io.EOF) {
@@ -205,9 +204,9 @@ func (f *PortFile) openFile() (*os.File, error) {
 	return file, nil
 }
 
-// adoptFile marks file as one of this boot. It returns errRecentBoot while a power loss may have dropped live records.
+// adoptFile marks file as one of this boot, durably, and sets f.boot.
 func (f *PortFile) adoptFile(file *os.File) error {
-	var header, recordedBoot [portRecordSize]byte
+	var header [portRecordSize]byte
 	_, err := file.ReadAt(header[:], 0)
 	isNew := errors.Is(err, io.EOF)
 	// A power loss can leave zeros.
@@ -217,22 +216,25 @@ func (f *PortFile) adoptFile(file *os.File) error {
 	case !isNew && !isBlank && string(header[:]) != portFileHeader:
 		return fmt.Errorf("the file starts with %q, expected %q", header, portFileHeader)
 	}
-	if _, err := file.ReadAt(recordedBoot[:], bootRecordOffset); err != nil && !errors.Is(err, io.EOF) {
-		return err
+	f.boot = bootRecord{BootHash: hashText(f.clock.BootID())}
+	if !isNew {
+		previous, err := readBootRecord(file)
+		if err != nil {
+			return err
+		}
+		f.boot = previous.advance(f.boot.BootHash, f.isBootRecent())
 	}
-	digest := sha256.Sum256([]byte(f.clock.BootID()))
-	boot := [portRecordSize]byte(digest[:])
-	if !isNew && recordedBoot != boot && time.Duration(f.clock.Now()) < replyTimeout {
-		return errRecentBoot
-	}
-	_, bootError := file.WriteAt(boot[:], bootRecordOffset)
+	bootError := writeBootRecord(file, f.boot)
 	_, headerError := file.WriteAt([]byte(portFileHeader), 0)
-	if err := errors.Join(bootError, headerError); err != nil || !isNew {
+	if err := errors.Join(bootError, headerError, file.Sync()); err != nil {
 		return err
 	}
 	// The next boot must find the file. Not every system can sync a directory.
 	if directory, err := os.Open(filepath.Dir(f.path)); err == nil {
 		_, _ = directory.Sync(), directory.Close()
 	}
-	return file.Sync()
+	time.AfterFunc(time.Until(f.requiredUntil), func() { markBootSettled(file, hashText(f.clock.BootID())) })
+	return nil
 }
+
+func (f *PortFile) isBootRecent() bool { return time.Duration(f.clock.Now()) < replyTimeout }

@@ -7,6 +7,8 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"runtime"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -200,14 +202,7 @@ func TestPowerLossGivesNoPortUntilRepliesHaveEnded(t *testing.T) {
 	for range 2 {
 		collectSourcePorts(t, startProcess(first), server, "first", 10)
 	}
-	// Only what was synced at the file's creation survives.
-	synced := make([]byte, bootRecordOffset+portRecordSize)
-	content := mustSucceed(os.ReadFile(path))
-	copy(synced, content[:portRecordSize])
-	copy(synced[bootRecordOffset:], content[bootRecordOffset:])
-	if err := os.WriteFile(path, synced, 0o600); err != nil {
-		t.Fatal(err)
-	}
+	dropUnsyncedRecords(t, path)
 	second := &fakeBoot{id: "second", uptime: replyTimeout - time.Second}
 	var backend *Backend
 	for range 2 {
@@ -218,4 +213,68 @@ func TestPowerLossGivesNoPortUntilRepliesHaveEnded(t *testing.T) {
 	}
 	second.uptime = replyTimeout
 	collectSourcePorts(t, backend, server, "second", 10)
+}
+
+// dropUnsyncedRecords leaves what a power loss may leave of the file at path.
+func dropUnsyncedRecords(t *testing.T, path string) {
+	synced, content := make([]byte, bootRecordOffset+portRecordSize), mustSucceed(os.ReadFile(path))
+	copy(synced, content[:portRecordSize])
+	copy(synced[bootRecordOffset:], content[bootRecordOffset:])
+	if err := os.WriteFile(path, synced, 0o600); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestRebootedHostUsesOnlyPortsThatWereIdleForReplyTimeout(t *testing.T) {
+	path, server := filepath.Join(t.TempDir(), "ports"), netip.MustParseAddrPort("192.0.2.1:53")
+	synctest.Test(t, func(t *testing.T) {
+		type lease struct {
+			caller string
+			usedAt time.Time
+		}
+		leases := map[uint16]lease{}
+		const long, short = replyTimeout + time.Second, 11 * time.Second
+		isPreviousLong := true
+		for index, duration := range []time.Duration{long, long, long, short, short, long, short, long, long} {
+			boot := &fakeBoot{id: strconv.Itoa(index)}
+			file := NewPortFile(path, "", slog.Default())
+			for file.clock = boot; boot.uptime <= duration; boot.uptime += 11 * time.Second {
+				claimedCount := 0
+				for port := uint16(1); port <= 2*portClassCount; port++ {
+					if isClaimed, _ := file.claimPort(boot.id, port, server); !isClaimed {
+						continue
+					}
+					if held, exists := leases[port]; exists && held.caller != boot.id && time.Since(held.usedAt) < replyTimeout {
+						t.Fatalf("boot=%d got port=%d after idle_time=%s, expected at least %s", index, port, time.Since(held.usedAt), replyTimeout)
+					}
+					leases[port] = lease{boot.id, time.Now()}
+					claimedCount++
+				}
+				if expectsPort := isPreviousLong || boot.uptime >= replyTimeout; expectsPort && claimedCount == 0 {
+					t.Fatalf("boot=%d got no port at uptime=%s", index, boot.uptime)
+				}
+				time.Sleep(11 * time.Second)
+			}
+			synctest.Wait()
+			file.file.Close()
+			dropUnsyncedRecords(t, path)
+			isPreviousLong = duration == long
+		}
+	})
+}
+
+func TestRestartedProcessServesUDPAtOnce(t *testing.T) {
+	if (systemBootClock{}).Now() < clock.Instant(replyTimeout) && runtime.GOOS == "linux" {
+		t.Skip("the machine has just booted")
+	}
+	server := mustSucceed(net.ListenPacket("udp", "127.0.0.1:0"))
+	defer server.Close()
+	path := filepath.Join(t.TempDir(), "ports")
+	for index := range 2 {
+		file := NewPortFile(path, "", slog.Default())
+		// Outside Linux each process has its own boot ID.
+		file.clock = &fakeBoot{id: strconv.Itoa(index), uptime: time.Duration(file.clock.Now())}
+		collectSourcePorts(t, startUDPBackend(server, file), server, "first", 1)
+		file.file.Close()
+	}
 }

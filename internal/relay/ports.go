@@ -15,12 +15,13 @@ const (
 	replyTimeout = 2 * time.Minute
 	// maxPortAttempts bounds the sockets that one flow opens to find a port that no other caller has leased.
 	maxPortAttempts = 256
-	// Every reservedPortInterval-th port is reserved for the leases that no PortFile has recorded.
-	reservedPortInterval = 8
-	maxReservedPorts     = maxPorts / reservedPortInterval
+	// A port's class is its number modulo portClassCount. Class 0 is reserved for the leases
+	// that no PortFile has recorded, and each boot leaves one other class to the next.
+	portClassCount = 8
+	portClassSize  = maxPorts / portClassCount
 )
 
-func isReservedPort(port uint16) bool { return port%reservedPortInterval == 0 }
+func isReservedPort(port uint16) bool { return port%portClassCount == 0 }
 
 var errNoFreePort = errors.New("every local UDP port may still receive another identity's replies")
 
