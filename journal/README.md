@@ -55,6 +55,7 @@ The [docs](../docs) describe the present. [bugs/](bugs) has a file for each sing
 - [What each kind of repair pacing gains by itself](repair-pacing.md)
 - [How an ingress learns that a distant link failed](link-failure-notices.md)
 - [Learn of a dead host once](listener-reachability.md)
+- [A controller's report pauses no path that delivers](false-loss-reports.md)
 - [An ingress that is heard, or that dies unnoticed](ingress-failures.md)
 - [A standby attachment](standby.md)
 - [Devices that lose their ingress](displaced-devices.md)
@@ -64,6 +65,8 @@ The [docs](../docs) describe the present. [bugs/](bugs) has a file for each sing
 ## Devices and streams
 
 - [The device as one machine](device-machine.md)
+- [The device as four parts](client-parts.md)
+- [Early data goes to one listener, whatever the ingress claims](exclusive-early-data.md)
 - [Explicit states in the device](device-states.md)
 - [A smaller endpoint](endpoint-simplification.md)
 - [Resuming a stream, and accepting it once](stream-resumption.md). **Superseded** by [end-to-end-encryption](end-to-end-encryption.md) and [route-failover](route-failover.md).

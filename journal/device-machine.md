@@ -1,5 +1,7 @@
 # The device as one machine
 
+The machine has since been [split into parts](client-parts.md).
+
 ## Problem
 
 The SDK of v0.2.0 was 2,900 lines of goroutines with nine mutexes. A dial passed through six retry layers, each stream redialed alone, and each

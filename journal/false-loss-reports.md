@@ -32,6 +32,7 @@ Only what the ingress observes on a path pauses or moves the streams on it. A co
 | Ignore a report about a route that has just delivered | Not built. It leaves out idle streams. |
 | Never replace a working route that has circuits | Not built. After a region's return, routes would not regain their independence of regions. |
 | End the protection when a controller lists the route again | Not built. A healthy controller would end it, and the next request may go to a lossy one. |
+| Also protect the last working route before any report, since an answer can overtake one | Built and dropped. I found no run in three layouts in which a stream stalled without it. |
 
 **Wrong guesses.** My first deterministic test passed on the old code, for two reasons. The egresses' neighbors still vouched for them, so the controllers must lose those too.
 And the hosts wrote as often as the clients, and any frame from a host ends the pause. My first fix looped without delay when an older probe was outstanding and a frame had arrived since.

@@ -92,7 +92,8 @@ type Machine struct {
 // NewMachine returns a Machine that does nothing until its first operation.
 func NewMachine(credentials *pki.Credentials, config Config, output Output) *Machine {
 	m := &Machine{identity: identity.New(credentials, config.KnownIndex, output.SaveCredentials)}
-	m.loop = reconcile.NewLoop(reconcile.Environment{Clock: config.Clock, Timers: config.Timers, Random: config.Random, Logger: config.Logger}, m.runStep)
+	environment := reconcile.Environment{Clock: config.Clock, Timers: config.Timers, Random: config.Random, Logger: config.Logger}
+	m.loop = reconcile.NewLoop(environment, m.runStep)
 	config.Credentials = m.identity.Credentials
 	config.RefreshKeys = func(now clock.Instant) { m.session.RequestKeys(now) }
 	m.endpoint = endpoint.New(config.Config)
@@ -181,7 +182,8 @@ func (m *Machine) validateCall(service string) error {
 	return nil
 }
 
-// ReplaceKey takes the credentials of a new enrollment of the same identity. It ends the session, the bindings and the connections of the former key.
+// ReplaceKey takes the credentials of a new enrollment of the same identity. It ends the session, the bindings and the
+// connections of the former key.
 func (m *Machine) ReplaceKey(now clock.Instant, enrolled *pki.Credentials) {
 	if m.loop.IsClosed() {
 		return

@@ -33,7 +33,8 @@ type Binder struct {
 	listeners ordered.Map[ids.Binding, *Listener]
 	// queuedBinds wait for each attachment's window of requests.
 	queuedBinds map[*routerselect.Attachment]*fifo.Queue[*binding]
-	// isStale says that something has changed on which every listener depends: the session, the keys, or the order or the state of routers.
+	// isStale says that something has changed on which every listener depends: the session, the keys, or the order or
+	// the state of routers.
 	isStale bool
 	// hasBeenDenied says that a bind has been denied, so that routers must announce each change that may permit it.
 	hasBeenDenied bool
@@ -43,7 +44,10 @@ type Binder struct {
 }
 
 // New returns a Binder whose streams end at local. reportFailure may be nil, and must not block.
-func New(loop *reconcile.Loop, owner *identity.Identity, selector *routerselect.Selector, current *session.Session, local *endpoint.Endpoint, reportFailure func(error)) *Binder {
+func New(
+	loop *reconcile.Loop, owner *identity.Identity, selector *routerselect.Selector, current *session.Session,
+	local *endpoint.Endpoint, reportFailure func(error),
+) *Binder {
 	return &Binder{
 		Loop: loop, identity: owner, selector: selector, session: current, endpoint: local, reportFailure: reportFailure,
 		queuedBinds: map[*routerselect.Attachment]*fifo.Queue[*binding]{}, routerCount: 1,

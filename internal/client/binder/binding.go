@@ -84,7 +84,8 @@ func (b *binding) sendBind(now clock.Instant) {
 	}
 	b.isBindOvertaken = false
 	b.refreshAt = now.Add(binder.DrawDuration(protocol.KeySetRefreshInterval, 0.5, 1))
-	b.attachment.SendRequest(now, &b.retry, &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Bind{Bind: bind}}, func(now clock.Instant, reply *wirev1.EdgeMessage, err error) {
+	outgoing := &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Bind{Bind: bind}}
+	b.attachment.SendRequest(now, &b.retry, outgoing, func(now clock.Instant, reply *wirev1.EdgeMessage, err error) {
 		l.invalidate(now)
 		if !b.isBindOvertaken && !errors.Is(err, failure.ErrMoved) {
 			b.handleReply(now, reply.GetBind(), serial, err)
@@ -121,7 +122,8 @@ func (b *binding) handleReply(now clock.Instant, reply *wirev1.BindReply, serial
 			a.RequireController(now, err)
 		}
 		// Controllers may refuse a token that has not expired, as after session_ttl was lowered.
-		isLoggingIn := binder.session.NeedsIDToken() && errors.Is(err, apierror.Unauthenticated) && binder.session.RenewToken(now, &b.retry, serial, err)
+		isSessionRefused := binder.session.NeedsIDToken() && errors.Is(err, apierror.Unauthenticated)
+		isLoggingIn := isSessionRefused && binder.session.RenewToken(now, &b.retry, serial, err)
 		if l.firstBoundAt == 0 && !isLoggingIn {
 			l.failStart(now, err)
 		}

@@ -151,7 +151,8 @@ func (l *Listener) reconcile(now clock.Instant) {
 	if l.state == listenerDraining && l.endpoint.StreamCount() == 0 && l.pollDeadline(now, l.changedAt.Add(drainDelay)) {
 		l.finish(now, failure.ErrClosed)
 	}
-	if awaitsLogin := lacksSession && binder.session.LoginError() == nil; l.state != listenerFinished && !awaitsLogin && binder.endpoint.Trust().IsValid() {
+	awaitsLogin := lacksSession && binder.session.LoginError() == nil
+	if l.state != listenerFinished && !awaitsLogin && binder.endpoint.Trust().IsValid() {
 		l.reconcileBindings(now)
 	}
 	l.updateRouters(now)
@@ -248,7 +249,8 @@ func (l *Listener) finish(now clock.Instant, cause error) {
 	l.state = listenerFinished
 	binder.Timers.Cancel(&l.timer)
 	l.closeEndpoint(now, cause)
-	binder.isStale = binder.isStale || !slices.ContainsFunc(binder.listeners.Values(), func(other *Listener) bool { return other.options.RouterCount >= l.options.RouterCount })
+	needsAsManyRouters := func(other *Listener) bool { return other.options.RouterCount >= l.options.RouterCount }
+	binder.isStale = binder.isStale || !slices.ContainsFunc(binder.listeners.Values(), needsAsManyRouters)
 	if wasStarting {
 		binder.startingCount--
 		l.reportStart(nil, cause)

@@ -193,13 +193,21 @@ func (c *Channel) HandleOverdue(now clock.Instant) {
 	if d := c.dial; d != nil && d.isDecisionOverdue() {
 		c.dialer().Timers.ScheduleBy(&c.timer, now.Add(d.answerTimeout))
 	}
-	if t := c.remote.target; !t.isGone(c.remote.Binding) && c.attachment != nil && !c.isQueued && (c.isAnswered || now >= c.attachedAt.Add(c.attachment.FindAdmissionTimeout(now))) {
+	if t := c.remote.target; !t.isGone(c.remote.Binding) && c.isAnswerDue(now) {
 		c.overdueAt = cmp.Or(c.overdueAt, now)
 		c.attachment.Expect(now)
 		// An offer can show that the listener, and not the ingress, has failed.
 		listener := t.findOffered(c.remote.Binding)
 		c.attachment.CheckForwarding(now, c.overdueAt, c.remote.absentAt == 0 && (listener == nil || !listener.IsRetained))
 	}
+}
+
+// isAnswerDue is false while the stream has no circuit, or its open may still wait in a queue of the ingress.
+func (c *Channel) isAnswerDue(now clock.Instant) bool {
+	if c.attachment == nil || c.isQueued {
+		return false
+	}
+	return c.isAnswered || now >= c.attachedAt.Add(c.attachment.FindAdmissionTimeout(now))
 }
 
 // HandleEnd implements endpoint.Owner.
@@ -352,8 +360,9 @@ func (c *Channel) handleClose(now clock.Instant, closed *wirev1.CloseChannel) {
 	c.handleLoss(now)
 }
 
-// seekOtherRouter runs when the ingress has refused the open with err. Its cache answers resolves, so only an open shows that it
-// lacks a controller, or that it repeats an egress's denial, of the client or of itself, and has no current controller to judge that.
+// seekOtherRouter runs when the ingress has refused the open with err. Its cache answers resolves, so only an open
+// shows that it lacks a controller, or that it repeats an egress's denial, of the client or of itself, and has no
+// current controller to judge that.
 func (c *Channel) seekOtherRouter(now clock.Instant, err error) {
 	t := c.remote.target
 	c.attachment.RequireController(now, err)
@@ -374,7 +383,8 @@ func (c *Channel) handleLoss(now clock.Instant) {
 	}
 }
 
-// requestCircuit adds the stream to the next batch that moves to the ingress. Circuits end in bursts, which the timer turns into one reconcile.
+// requestCircuit adds the stream to the next batch that moves to the ingress. Circuits end in bursts, which the timer
+// turns into one reconcile.
 func (c *Channel) requestCircuit(now clock.Instant) {
 	c.remote.moving.Set(c, c)
 	c.dialer().WakeBy(now)

@@ -64,7 +64,8 @@ type failedOpen struct {
 // retryDecision is the result of classifyFailure.
 type retryDecision struct {
 	action retryAction
-	// isCachedDenial says that the denial may rest on a cached offer, grant or token, and needsLogin that the token must be replaced.
+	// isCachedDenial says that the denial may rest on a cached offer, grant or token, and needsLogin that the token
+	// must be replaced.
 	isCachedDenial, needsLogin bool
 }
 

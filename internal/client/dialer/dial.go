@@ -52,7 +52,8 @@ type dial struct {
 	// done is nil once the dial has ended.
 	done    func(*Channel, error)
 	channel *Channel
-	// heldChannel is nil, or the former channel, whose exclusive data the ingress claims not to have forwarded. The dial can open no other.
+	// heldChannel is nil, or the former channel, whose exclusive data the ingress claims not to have forwarded. The
+	// dial can open no other.
 	heldChannel *Channel
 	// mayHaveDelivered says that early data has left the device, and that its listener has not refused it.
 	mayHaveDelivered bool
@@ -62,7 +63,8 @@ type dial struct {
 	answerTimeout time.Duration
 	// isLeaving says that channel should end as soon as an offer has another listener.
 	isLeaving bool
-	// excluded holds the listeners that have failed this dial. awaitsOffer says that they all have, or that the ingress must answer first.
+	// excluded holds the listeners that have failed this dial. awaitsOffer says that they all have, or that the ingress
+	// must answer first.
 	excluded    []uint64
 	awaitsOffer bool
 	// refusers holds the listeners that have refused this dial.
@@ -178,7 +180,8 @@ func (d *dial) fail(now clock.Instant, err error) {
 	d.finish(nil, err)
 }
 
-// failIfFinal ends a waiting dial if err is final. A denial is at once, but another router may not share the ingress's other errors.
+// failIfFinal ends a waiting dial if err is final. A denial is at once, but another router may not share the ingress's
+// other errors.
 func (d *dial) failIfFinal(now clock.Instant, err error) {
 	dialer := d.target.dialer
 	d.heldErr = nil
@@ -186,17 +189,31 @@ func (d *dial) failIfFinal(now clock.Instant, err error) {
 	case d.hasRenewedOffer && d.isRefused && !failure.IsDenial(err) && !dialer.IsClosed():
 		d.fail(now, d.err)
 	case !failure.IsFinal(err, now.Sub(d.startedAt)):
-	case failure.IsConclusive(err) && (d.target.search.IsAsking() || dialer.selector.IsSeekingController(now)) && !dialer.PollDeadline(now, d.startedAt.Add(maxConclusiveDelay)):
+	case failure.IsConclusive(err) && d.awaitsOtherRouter(now):
 		d.heldErr = err
 	default:
 		d.fail(now, err)
 	}
 }
 
+// awaitsOtherRouter reports whether another router is being asked, and the dial may still wait for it.
+func (d *dial) awaitsOtherRouter(now clock.Instant) bool {
+	dialer := d.target.dialer
+	isAsking := d.target.search.IsAsking() || dialer.selector.IsSeekingController(now)
+	return isAsking && !dialer.PollDeadline(now, d.startedAt.Add(maxConclusiveDelay))
+}
+
+// mayOpen reports whether the dial waits for nothing but a listener.
+func (d *dial) mayOpen() bool {
+	t := d.target
+	awaitsAnswer := d.awaitsOffer || d.awaitsRanges
+	return !awaitsAnswer && t.dialer.canOpen() && !t.dialer.session.AwaitsKeys() && t.isAuthorized()
+}
+
 // tryOpen reports whether the dial has stopped waiting, because it has a channel, is deferred or has ended.
 func (d *dial) tryOpen(now clock.Instant) bool {
 	t := d.target
-	for !d.awaitsOffer && !d.awaitsRanges && t.dialer.canOpen() && !t.dialer.session.AwaitsKeys() && t.isAuthorized() {
+	for d.mayOpen() {
 		listener := d.selectListener(d.excluded)
 		if listener == nil {
 			return d.handleExhaustion(now)
@@ -236,7 +253,7 @@ func (d *dial) handleExhaustion(now clock.Instant) bool {
 	t := d.target
 	if d.heldChannel != nil && d.isHeldListenerReplaced() {
 		// A silence is often a false alarm.
-		if binding := d.heldChannel.remote.Binding; t.isUnreachable(binding) && !t.isGone(binding) && !t.dialer.PollDeadline(now, d.startedAt.Add(maxConclusiveDelay)) {
+		if t.isSilent(d.heldChannel.remote.Binding) && !t.dialer.PollDeadline(now, d.startedAt.Add(maxConclusiveDelay)) {
 			return false
 		}
 		d.fail(now, d.err)
@@ -334,7 +351,8 @@ func (d *dial) open(now clock.Instant, listener *offeredListener) error {
 	return nil
 }
 
-// isDecisionOverdue reports whether a host that has a dial without exclusive data, and has yet to confirm it, has not answered a repeated open.
+// isDecisionOverdue reports whether a host that has a dial without exclusive data, and has yet to confirm it, has not
+// answered a repeated open.
 func (d *dial) isDecisionOverdue() bool {
 	return !d.isCommitted() && d.channel.stream.IsAnswered() && d.channel.stream.PingCount() > 0
 }

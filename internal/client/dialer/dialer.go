@@ -45,7 +45,10 @@ type circuitTable struct {
 }
 
 // New returns a Dialer whose streams end at local. afterInput is as in overload.Config.
-func New(loop *reconcile.Loop, selector *routerselect.Selector, current *session.Session, local *endpoint.Endpoint, afterInput overload.AfterInput) *Dialer {
+func New(
+	loop *reconcile.Loop, selector *routerselect.Selector, current *session.Session,
+	local *endpoint.Endpoint, afterInput overload.AfterInput,
+) *Dialer {
 	return &Dialer{
 		Loop: loop, selector: selector, session: current, endpoint: local, tables: map[*routerselect.Attachment]*circuitTable{},
 		scheduler: overload.NewScheduler(overload.Config{Node: "the client", MinTurnLength: minDialTurnLength, AfterInput: afterInput}),

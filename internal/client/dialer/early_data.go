@@ -56,20 +56,23 @@ func (d *dial) selectEarlyData(listener *offeredListener) []byte {
 	return d.EarlyData
 }
 
-// holdChannel follows the ingress's claim that it has refused the open of the dial's channel, which had exclusive data, with err.
+// holdChannel follows the ingress's claim that it has refused the open of the dial's channel, which had exclusive data,
+// with err.
 func (d *dial) holdChannel(now clock.Instant, err error) {
 	d.heldChannel = d.channel
 	d.channel.leaveDial()
 	d.handleFailure(now, err)
 }
 
-// isHeldListenerReplaced reports whether the offer, which cannot serve the held channel, gives no reason to wait for its listener.
+// isHeldListenerReplaced reports whether the offer, which cannot serve the held channel, gives no reason to wait for
+// its listener.
 func (d *dial) isHeldListenerReplaced() bool {
 	t := d.target
 	return t.offered != nil && (t.findOffered(d.heldChannel.remote.Binding) == nil || t.selectListener(nil) != nil)
 }
 
-// explainOutcome adds OUTCOME_UNKNOWN to err if a host may have the early data. A refusal by the ingress keeps its own code first.
+// explainOutcome adds OUTCOME_UNKNOWN to err if a host may have the early data. A refusal by the ingress keeps its own
+// code first.
 func (d *dial) explainOutcome(err error) error {
 	switch {
 	case d.heldChannel != nil:

@@ -15,16 +15,19 @@ import (
 // idleRepeatDelay is the age at which an idle stream first repeats its open. It repeats again whenever that age has doubled.
 const idleRepeatDelay = 5 * time.Second
 
-// backlogRepeatDelay replaces idleRepeatDelay for any resumption while the ingress answers pings late. It is within protocol.ResumeTimeout.
+// backlogRepeatDelay replaces idleRepeatDelay for any resumption while the ingress answers pings late. It is within
+// protocol.ResumeTimeout.
 const backlogRepeatDelay = 15 * time.Second
 
-// deferredDials holds the dials of a target that wait for the level of the ingress, or of every listener.
-// The oldest goes first, so that a short overload fails none. While dials expire the newest does, so that the admitted ones are fast.
+// deferredDials holds the dials of a target that wait for the level of the ingress, or of every listener. The oldest
+// goes first, so that a short overload fails none. While dials expire the newest does, so that the admitted ones are
+// fast.
 type deferredDials struct {
 	// dials is in order of deferral, and may hold some that have ended.
 	dials []*dial
 	timer clock.Timer
-	// firstAt and lastAt are when the first and the last dial were deferred since the target last had none. acceptedAt is when one last succeeded.
+	// firstAt and lastAt are when the first and the last dial were deferred since the target last had none. acceptedAt
+	// is when one last succeeded.
 	firstAt, lastAt, acceptedAt clock.Instant
 	// newestFirstUntil follows the last expiry of a dial.
 	newestFirstUntil clock.Instant
@@ -136,7 +139,8 @@ func (d *dial) postpone(now, allowedAt clock.Instant) {
 	}
 }
 
-// awaitAdmission runs releaseDials by allowedAt, or fails a dial that has waited too long. It reports whether the dial still waits.
+// awaitAdmission runs releaseDials by allowedAt, or fails a dial that has waited too long. It reports whether the dial
+// still waits.
 func (d *dial) awaitAdmission(now, allowedAt clock.Instant) bool {
 	deferred := &d.target.deferred
 	waitsSince := d.deferredAt

@@ -13,6 +13,9 @@ func (t *target) isUnreachable(binding uint64) bool {
 	return slices.Contains(t.reachability.GetSilent(), binding) || t.isGone(binding)
 }
 
+// isSilent reports whether the listener is unreachable, and may only be paused.
+func (t *target) isSilent(binding uint64) bool { return t.isUnreachable(binding) && !t.isGone(binding) }
+
 // isGone reports whether the ingress has also ruled out itself as the cause.
 func (t *target) isGone(binding uint64) bool {
 	return slices.Contains(t.reachability.GetGone(), binding)

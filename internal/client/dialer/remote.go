@@ -85,7 +85,8 @@ func (r *remote) reconcile(now clock.Instant) {
 		case a != nil:
 			isForeground = isForeground || channel.isQueued || !a.IsHealthy()
 		case dialer.PollDeadline(now, channel.lostAt.Add(maxDetachedTime)):
-			channel.stream.Fail(now, dialer.session.ExplainCancellation(apierror.New(apierror.CircuitLost, "no circuit to service %q for %s", r.target.name, maxDetachedTime), r.retry.Err))
+			cause := apierror.New(apierror.CircuitLost, "no circuit to service %q for %s", r.target.name, maxDetachedTime)
+			channel.stream.Fail(now, dialer.session.ExplainCancellation(cause, r.retry.Err))
 		default:
 			// An offline host has every device's streams waiting for it, so they ask rarely.
 			isForeground = isForeground || r.absentAt == 0
@@ -93,12 +94,15 @@ func (r *remote) reconcile(now clock.Instant) {
 	}
 	ingress := dialer.selector.Ingress()
 	serial := dialer.session.Serial()
-	if !r.isMoving() || ingress == nil || ingress.IsWindowFull() || !dialer.session.HasResumptionToken() || !r.retry.IsDue(dialer.Loop, now, isForeground) {
+	canResolve := ingress != nil && !ingress.IsWindowFull() && dialer.session.HasResumptionToken()
+	if !r.isMoving() || !canResolve || !r.retry.IsDue(dialer.Loop, now, isForeground) {
 		return
 	}
 	// An ingress that a search has chosen may be in another partition, so streams leave a working circuit only after a probe.
-	needsProbe := dialer.selector.HasSearchedIngress() && !slices.ContainsFunc(r.moving.Values(), func(c *Channel) bool { return c.attachment == nil || c.attachment.IsSuspect() })
-	ingress.SendResolve(now, &r.retry, &wirev1.Resolve{Service: r.target.name, Binding: r.Binding, NeedsProbe: needsProbe, WatchesOffer: true}, func(now clock.Instant, offer *wirev1.Offer, err error) {
+	lacksRouter := func(c *Channel) bool { return c.attachment == nil || c.attachment.IsSuspect() }
+	needsProbe := dialer.selector.HasSearchedIngress() && !slices.ContainsFunc(r.moving.Values(), lacksRouter)
+	resolve := &wirev1.Resolve{Service: r.target.name, Binding: r.Binding, NeedsProbe: needsProbe, WatchesOffer: true}
+	ingress.SendResolve(now, &r.retry, resolve, func(now clock.Instant, offer *wirev1.Offer, err error) {
 		r.target.applyOffer(now, offer, err)
 		if err == nil && needsProbe && !offer.GetIsProbeAnswered() {
 			err = r.newSilenceError()
@@ -138,8 +142,8 @@ func (r *remote) resume(now clock.Instant, ingress *routerselect.Attachment) err
 	return nil
 }
 
-// recordFailure delays the next resolve. The listener's absence starts with a new backoff, and ends if no controller can confirm it.
-// isWatched says that the ingress has sent a Reachability, and so will announce the listener's return.
+// recordFailure delays the next resolve. The listener's absence starts with a new backoff, and ends if no controller
+// can confirm it. isWatched says that the ingress has sent a Reachability, and so will announce the listener's return.
 func (r *remote) recordFailure(now clock.Instant, err error, isWatched bool) {
 	if errors.Is(err, apierror.NoTerminator) || isWatched {
 		r.absenceCause = err
@@ -182,7 +186,8 @@ func (c *Channel) mayStillBeAnswered() bool {
 	return c.attachment != nil && (c.dial == nil || c.attachment.IsHealthy() || !errors.Is(c.remote.absenceCause, apierror.NoTerminator))
 }
 
-// selectAbsenceTimeout returns how long the stream waits for a listener that is offline, or that only this ingress does not reach.
+// selectAbsenceTimeout returns how long the stream waits for a listener that is offline, or that only this ingress does
+// not reach.
 func (c *Channel) selectAbsenceTimeout() time.Duration {
 	if c.dial != nil && (!c.dial.isCommitted() || c.remote.hasAlternative(c.dial.excluded)) {
 		return 0

@@ -13,8 +13,9 @@ import (
 const (
 	// A failure lasts for searchDelay and a jitter before the first round, unless it is about to end a dial.
 	searchDelay = time.Second
-	// lateSearchDelay replaces that for streams while the ingress reaches another listener of their service and no partition is likely. Their host has then
-	// probably died with many others, so the round waits until just before absenceTimeout. An idle stream's device is told idleNoticeDelay later.
+	// lateSearchDelay replaces that for streams while the ingress reaches another listener of their service and no
+	// partition is likely. Their host has then probably died with many others, so the round waits until just before
+	// absenceTimeout. An idle stream's device is told idleNoticeDelay later.
 	lateSearchDelay = absenceTimeout - 2*time.Second
 	idleNoticeDelay = 5 * time.Second
 )

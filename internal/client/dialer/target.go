@@ -183,7 +183,8 @@ func (t *target) resolve(now clock.Instant, skipsCache bool) {
 	if skipsCache {
 		t.cacheSkippedAt = now
 	}
-	ingress.SendResolve(now, &t.retry, &wirev1.Resolve{Service: t.name, SkipCache: skipsCache, PrefersLeader: len(denied) > 0, WatchesOffer: true}, func(now clock.Instant, offer *wirev1.Offer, err error) {
+	resolve := &wirev1.Resolve{Service: t.name, SkipCache: skipsCache, PrefersLeader: len(denied) > 0, WatchesOffer: true}
+	ingress.SendResolve(now, &t.retry, resolve, func(now clock.Instant, offer *wirev1.Offer, err error) {
 		for _, d := range denied {
 			d.awaitsRanges = errors.Is(err, failure.ErrMoved)
 		}
@@ -199,7 +200,8 @@ func (t *target) resolve(now clock.Instant, skipsCache bool) {
 			t.resolveErr = err
 		}
 		// If only the refresh of an offer fails, the ingress judges the next open itself.
-		if err == nil || len(t.waiting) == 0 || errors.Is(err, failure.ErrMoved) || followsLogin && (!dialer.session.HasToken() || failure.IsProofRefusal(err)) {
+		hasLoginFailed := followsLogin && (!dialer.session.HasToken() || failure.IsProofRefusal(err))
+		if err == nil || len(t.waiting) == 0 || errors.Is(err, failure.ErrMoved) || hasLoginFailed {
 			return
 		}
 		ingress.RequireController(now, err)
@@ -244,7 +246,9 @@ func (t *target) applyOffer(now clock.Instant, offer *wirev1.Offer, err error) {
 	t.setReachability(now, offer.GetReachability(), false)
 	for _, d := range t.waiting {
 		// A dial tries the same listeners again only if none is new.
-		if d.awaitsOffer && (!d.hasRenewedOffer || !d.isRefused) && !slices.ContainsFunc(offered, func(l *offeredListener) bool { return t.isUsable(l) && !slices.Contains(d.excluded, l.Binding) }) {
+		isUntried := func(l *offeredListener) bool { return t.isUsable(l) && !slices.Contains(d.excluded, l.Binding) }
+		isLastOffer := d.hasRenewedOffer && d.isRefused
+		if d.awaitsOffer && !isLastOffer && !slices.ContainsFunc(offered, isUntried) {
 			d.excluded = nil
 		}
 		d.awaitsOffer = false

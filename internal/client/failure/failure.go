@@ -49,7 +49,8 @@ func IsFinal(err error, elapsed time.Duration) bool {
 	return IsDenial(err) || errors.Is(err, ErrClosed) || (IsConclusive(err) && elapsed >= ConclusiveDelay)
 }
 
-// IsOutdatedDenial reports whether err denies a request from requestedAt, and so may precede a grant on which an operation from startedAt relies.
+// IsOutdatedDenial reports whether err denies a request from requestedAt, and so may precede a grant on which an
+// operation from startedAt relies.
 func IsOutdatedDenial(err error, requestedAt, startedAt clock.Instant) bool {
 	return requestedAt < startedAt && IsDenial(err)
 }

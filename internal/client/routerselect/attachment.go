@@ -22,7 +22,8 @@ type Attachment struct {
 	selector *Selector
 	router   *router
 	state    attachmentState
-	// expectedBy is when an unfinished attempt stops delaying attempts at other routers. usedAt is when the connection was last needed, or 0.
+	// expectedBy is when an unfinished attempt stops delaying attempts at other routers. usedAt is when the connection
+	// was last needed, or 0.
 	expectedBy, usedAt clock.Instant
 	// conn and routerID are set by HandleConnected.
 	conn     protocol.Conn
@@ -56,7 +57,8 @@ type Attachment struct {
 
 	// load is the router's level.
 	load overload.Limit
-	// saturatedAt is when load first deferred a dial, or 0 if one has since met no level. A deferral from spillAt on makes the device leave.
+	// saturatedAt is when load first deferred a dial, or 0 if one has since met no level. A deferral from spillAt on
+	// makes the device leave.
 	saturatedAt, spillAt clock.Instant
 
 	lastRequestID    uint64

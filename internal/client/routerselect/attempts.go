@@ -118,8 +118,9 @@ func (s *Selector) selectRoundTripTTL(r *router) time.Duration {
 	return roundTripTTL >> (12 - 3*r.sampleCount)
 }
 
-// HandleCloseRoundTrip follows a HandleReachable that started no handshake. It reports how long the router
-// took to answer the close of that connection, or 0 if that is unknown. Distance delays both samples equally, and a pause of the device or its radio does not.
+// HandleCloseRoundTrip follows a HandleReachable that started no handshake. It reports how long the router took to
+// answer the close of that connection, or 0 if that is unknown. Distance delays both samples equally, and a pause of
+// the device or its radio does not.
 func (a *Attachment) HandleCloseRoundTrip(roundTrip time.Duration) {
 	r := a.router
 	r.isSampleDoubtful = r.isSampleDoubtful || (roundTrip-r.roundTrip).Abs() > r.roundTrip/4
@@ -127,12 +128,14 @@ func (a *Attachment) HandleCloseRoundTrip(roundTrip time.Duration) {
 
 // needsStandby reports whether a connection to r would give the device the standby that it lacks.
 func (s *Selector) needsStandby(r *router) bool {
-	// The policy edit may have forbidden r too, so only a later lookup shows that it can replace a standby that refuses the session.
+	// The policy edit may have forbidden r too, so only a later lookup shows that it can replace a standby that refuses
+	// the session.
 	isUseful := s.standby == nil || s.standby.isSessionRefused && r.listedAt > s.standby.router.sessionRefusedAt
 	return isUseful && s.ingress != nil && r.isOnLAN() && s.needs.HasToken()
 }
 
-// hasStandby is false for a standby that refuses the session. It is kept until another replaces it, since policy may permit it again.
+// hasStandby is false for a standby that refuses the session. It is kept until another replaces it, since policy may
+// permit it again.
 func (s *Selector) hasStandby() bool { return s.standby != nil && !s.standby.isSessionRefused }
 
 func (s *Selector) postponeAttempts(now clock.Instant) {

@@ -62,7 +62,8 @@ func (d *directory) postponeLookup(s *Selector, now clock.Instant) {
 	d.lookup.BackgroundAt = now.Add(s.DrawDuration(reconcile.MaxRetryDelay, 0.1, 1))
 }
 
-// scheduleSearch follows a new refusal of a router, since the policy edit may have permitted another. One edit may concern every device.
+// scheduleSearch follows a new refusal of a router, since the policy edit may have permitted another. One edit may
+// concern every device.
 func (d *directory) scheduleSearch(s *Selector, now clock.Instant) {
 	d.searchAt = now.Add(s.DrawDuration(reconcile.MaxRetryDelay, 0.1, 1))
 }
@@ -107,8 +108,8 @@ func (d *directory) reconcile(s *Selector, now clock.Instant) {
 	}
 }
 
-// needsOtherRouter reports whether the device is held at a draining router, has been refused by a router, or has long had no standby.
-// A policy may have permitted another router, which changes no digest.
+// needsOtherRouter reports whether the device is held at a draining router, has been refused by a router, or has long
+// had no standby. A policy may have permitted another router, which changes no digest.
 func (d *directory) needsOtherRouter(s *Selector, now clock.Instant) bool {
 	if s.FindAttachment(func(a *Attachment) bool { return a.welcome.GetDraining() && a.IsInUse() }) != nil {
 		return true

@@ -13,7 +13,8 @@ const (
 	// stallTimeout is how long an ingress may pass on nothing while an answer is overdue. It is long,
 	// because a host that is only slow looks the same, and the streams that move add to its load.
 	stallTimeout = 2 * time.Second
-	// The clients that a saturated router holds back leave it at uniform times up to maxSpillDelay, so that no more go than must.
+	// The clients that a saturated router holds back leave it at uniform times up to maxSpillDelay, so that no more go
+	// than must.
 	maxSpillDelay = 12 * time.Second
 )
 
@@ -29,7 +30,8 @@ const (
 	stateHandshaking
 	// stateSilent is the first ready state. The router does not answer, and something depends on it.
 	stateSilent
-	// stateUnusable is that of a router that policy forbids, or that does not hold the session and has no controller to confirm it.
+	// stateUnusable is that of a router that policy forbids, or that does not hold the session and has no controller to
+	// confirm it.
 	stateUnusable
 	// stateIsolated is that of a router that has no link, or does not hear the device.
 	stateIsolated
@@ -37,7 +39,8 @@ const (
 	stateDegraded
 	// stateAvoided is that of a router that seems stalled or saturated.
 	stateAvoided
-	// stateHealthy counts toward the routers that the device needs. One in use may lose its controllers, because its cache still serves.
+	// stateHealthy counts toward the routers that the device needs. One in use may lose its controllers, because its
+	// cache still serves.
 	stateHealthy
 )
 
@@ -53,7 +56,8 @@ func (a *Attachment) IsClosed() bool { return a.state == stateClosed }
 // IsCutOff reports whether the router can carry no stream of the device to another router.
 func (a *Attachment) IsCutOff() bool { return a.state <= stateIsolated }
 
-// hasController reports whether the router reaches a controller whose lease allows what the device needs next. A bind needs none.
+// hasController reports whether the router reaches a controller whose lease allows what the device needs next. A bind
+// needs none.
 func (a *Attachment) hasController() bool {
 	s := a.selector
 	isLeaseExpired := a.welcome.GetIsDialLeaseExpired() || a.welcome.GetIsLoginLeaseExpired() && !s.needs.HasToken()
@@ -96,7 +100,8 @@ func (a *Attachment) IsInUse() bool {
 	return a == a.selector.ingress || a == a.selector.standby || a.CircuitCount+a.BindingCount > 0
 }
 
-// updateState brings a ready attachment's state and ping settings up to date, and runs reconcile when the state may change with no input.
+// updateState brings a ready attachment's state and ping settings up to date, and runs reconcile when the state may
+// change with no input.
 func (a *Attachment) updateState(now clock.Instant) {
 	s := a.selector
 	previous := a.state
@@ -137,7 +142,8 @@ func (a *Attachment) avoid(now clock.Instant, duration time.Duration) {
 	a.selector.Invalidate(now)
 }
 
-// RecordDeferral runs when the router's level holds back a dial. If every router is saturated, the device looks ever more rarely.
+// RecordDeferral runs when the router's level holds back a dial. If every router is saturated, the device looks ever
+// more rarely.
 func (a *Attachment) RecordDeferral(now clock.Instant) {
 	delay := a.selector.DrawDuration(maxSpillDelay, 1.0/6, 1)
 	if a.saturatedAt == 0 {

@@ -35,7 +35,8 @@ type keepalive struct {
 	detectorConfig liveness.Config
 	// isAwaited says that something that the router should have sent is overdue.
 	isAwaited bool
-	// suspectAt is when the detector last began to suspect the router, and recoveredAt when that ended or the first Welcome arrived.
+	// suspectAt is when the detector last began to suspect the router, and recoveredAt when that ended or the first
+	// Welcome arrived.
 	suspectAt, recoveredAt clock.Instant
 	// ping is the newest, sent at pingedAt. pingID is its request ID, or 0 once it is answered.
 	ping     *wirev1.Ping
@@ -147,7 +148,8 @@ func (a *Attachment) computePingDeadline() clock.Instant {
 	return a.pingedAt.Add(time.Duration(a.ping.KeepaliveMs)*time.Millisecond + protocol.KeepaliveGrace/3)
 }
 
-// computeCheckDeadline returns when the router's silence is too long for a pending request or for Config.IngressCheckInterval, or clock.Never.
+// computeCheckDeadline returns when the router's silence is too long for a pending request or for
+// Config.IngressCheckInterval, or clock.Never.
 func (a *Attachment) computeCheckDeadline() clock.Instant {
 	deadline := clock.Never
 	heardAt := a.detector.ReceivedAt()

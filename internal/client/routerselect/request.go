@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	// requestTimeout exceeds the time in which a router tries every controller. It doubles after each expiry, at most MaxDoublings times.
+	// requestTimeout exceeds the time in which a router tries every controller. It doubles after each expiry, at most
+	// MaxDoublings times.
 	requestTimeout = 15 * time.Second
 	MaxDoublings   = 4
 	// maxRequestCount is the window of unanswered binds and resumptions on one connection.
@@ -66,7 +67,8 @@ func (a *Attachment) SendResolve(now clock.Instant, budget *reconcile.Retry, res
 	s := a.selector
 	s.stats.Resolves++
 	resolve.MinIndex = s.identity.KnownIndex()
-	a.SendRequest(now, budget, &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Resolve{Resolve: resolve}}, func(now clock.Instant, reply *wirev1.EdgeMessage, err error) {
+	outgoing := &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Resolve{Resolve: resolve}}
+	a.SendRequest(now, budget, outgoing, func(now clock.Instant, reply *wirev1.EdgeMessage, err error) {
 		s.identity.ObserveIndex(reply.GetOffer().GetIndex())
 		if handle != nil {
 			handle(now, reply.GetOffer(), err)
@@ -87,7 +89,8 @@ func (a *Attachment) IsWindowFull() bool { return a.requests.Len() >= maxRequest
 // RequireController reacts to the failure of a request that cannot wait. The
 // device then leaves the router if its Welcome says that it has no controller.
 func (a *Attachment) RequireController(now clock.Instant, err error) {
-	isUnanswered := errors.Is(err, apierror.Unavailable) || errors.Is(err, apierror.NotReady) || errors.Is(err, apierror.LeaseExpired) && a.selector.needs.NeedsSessionNow()
+	lacksLease := errors.Is(err, apierror.LeaseExpired) && a.selector.needs.NeedsSessionNow()
+	isUnanswered := errors.Is(err, apierror.Unavailable) || errors.Is(err, apierror.NotReady) || lacksLease
 	if isUnanswered && !errors.Is(err, failure.ErrMoved) && a.IsReady() {
 		a.needsController, a.controllerNeededAt = true, now
 		a.RequestWelcome(now)

@@ -55,7 +55,8 @@ func (s *Selector) maintainReserve(now clock.Instant) {
 	}
 	reserve.dueAt = now.Add(reserve.backoff.Next(s.Random))
 	s.WakeBy(reserve.dueAt)
-	if unconnected := slices.DeleteFunc(slices.Clone(s.routers), func(r *router) bool { return r.attachment != nil || r.isForbidden() }); len(unconnected) > 0 {
+	unconnected := slices.DeleteFunc(slices.Clone(s.routers), func(r *router) bool { return r.attachment != nil || r.isForbidden() })
+	if len(unconnected) > 0 {
 		reserve.router = slices.MinFunc(unconnected, func(a, b *router) int {
 			return cmp.Or(ordered.CompareBools(a.isOnLAN(), b.isOnLAN()), cmp.Compare(a.attemptedAt, b.attemptedAt))
 		})

@@ -17,8 +17,8 @@ import (
 const (
 	// forbiddenTime is how long a client that has another router avoids one that policy has refused.
 	forbiddenTime = 5 * time.Minute
-	// denialDirectoryTimeout is how long the refusal of the last known router waits for a directory, or for a router that has failed before.
-	// It is below holdDownInterval, after which that router is no longer forbidden.
+	// denialDirectoryTimeout is how long the refusal of the last known router waits for a directory, or for a router
+	// that has failed before. It is below holdDownInterval, after which that router is no longer forbidden.
 	denialDirectoryTimeout = 1500 * time.Millisecond
 	// Round trips below nearRoundTrip rank equally, as do those within tierRatio of each other.
 	nearRoundTrip = 5 * time.Millisecond
@@ -36,9 +36,11 @@ const (
 // router is a candidate, and what this device has learned about it.
 type router struct {
 	pki.RouterAddress
-	// rank is the index in Selector.routers, and index that in the credentials. fallbackOrder is random, so that displaced clients spread, and -1 for the ingress.
+	// rank is the index in Selector.routers, and index that in the credentials. fallbackOrder is random, so that
+	// displaced clients spread, and -1 for the ingress.
 	rank, index, fallbackOrder int
-	// attachment is nil while there is neither a connection nor an attempt. isPolled says that a host wanted the router back at once when it started the last one.
+	// attachment is nil while there is neither a connection nor an attempt. isPolled says that a host wanted the router
+	// back at once when it started the last one.
 	attachment *Attachment
 	isPolled   bool
 	retry      reconcile.Retry
@@ -141,8 +143,8 @@ func computeTier(roundTrip time.Duration) int {
 	return int(math.Ceil(math.Log(max(1, float64(roundTrip)/float64(nearRoundTrip))) / math.Log(tierRatio)))
 }
 
-// SortRouters must follow a change of Needs.IsHost. It orders routers that were not named: the nearest tier, a client's fallbacks
-// in random order, the others by round trip, then untried ones, then unreachable ones.
+// SortRouters must follow a change of Needs.IsHost. It orders routers that were not named: the nearest tier, a client's
+// fallbacks in random order, the others by round trip, then untried ones, then unreachable ones.
 func (s *Selector) SortRouters() {
 	var nearest time.Duration
 	for _, r := range s.routers {
@@ -223,7 +225,8 @@ func (s *Selector) forbidRouter(now clock.Instant, r *router, cause error) (hasA
 	return s.deferredDenial != nil || slices.ContainsFunc(s.routers, func(other *router) bool { return s.mayServe(now, other) })
 }
 
-// retryFailedRouters follows a new refusal. A device that has the routers that it needs tries no other, so a failure may be an hour old.
+// retryFailedRouters follows a new refusal. A device that has the routers that it needs tries no other, so a failure
+// may be an hour old.
 func (s *Selector) retryFailedRouters(now clock.Instant) {
 	s.refusedAt = now
 	for _, r := range s.routers {
@@ -240,7 +243,8 @@ func (s *Selector) mayServe(now clock.Instant, r *router) bool {
 	return r.isCandidate() || r == s.lastPermitted || !r.isForbidden() && awaitsAttempt && now.Sub(s.refusedAt) < denialDirectoryTimeout
 }
 
-// endOutdatedProhibitions ends those from before the newest refusal, since the write that caused it may have permitted their routers.
+// endOutdatedProhibitions ends those from before the newest refusal, since the write that caused it may have permitted
+// their routers.
 func (s *Selector) endOutdatedProhibitions() {
 	var newestIndex uint64
 	for _, r := range s.routers {

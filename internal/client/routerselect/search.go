@@ -21,7 +21,8 @@ import (
 const (
 	// searchJitter is the longest random delay that is added before the first round.
 	searchJitter = time.Second
-	// Rounds that open connections are minSearchInterval apart at first, and MaxRetryDelay later. Others are searchSpacing apart.
+	// Rounds that open connections are minSearchInterval apart at first, and MaxRetryDelay later. Others are
+	// searchSpacing apart.
 	minSearchInterval = 8 * time.Second
 	searchSpacing     = time.Second
 	// searchWidth is the number of routers up to which a round adds connections.
@@ -50,13 +51,15 @@ func (s *Selector) HasSilentEgress(source QuerySource) bool {
 	return slices.ContainsFunc(s.routers, func(r *router) bool { return source.IsSilentEgress(r.Name) })
 }
 
-// HasSearchedIngress reports whether a search has chosen the ingress, which may then be in another partition than the previous one.
+// HasSearchedIngress reports whether a search has chosen the ingress, which may then be in another partition than the
+// previous one.
 func (s *Selector) HasSearchedIngress() bool { return s.requirement != nil }
 
 // send calls handle with nil if the listener has answered a.
 func (q Query) send(now clock.Instant, a *Attachment, budget *reconcile.Retry, handle func(now clock.Instant, err error)) {
 	a.PresentToken()
-	a.SendResolve(now, budget, &wirev1.Resolve{Service: q.Service, Binding: q.Binding, NeedsProbe: true}, func(now clock.Instant, offer *wirev1.Offer, err error) {
+	resolve := &wirev1.Resolve{Service: q.Service, Binding: q.Binding, NeedsProbe: true}
+	a.SendResolve(now, budget, resolve, func(now clock.Instant, offer *wirev1.Offer, err error) {
 		if err == nil && !offer.GetIsProbeAnswered() {
 			err = apierror.NoPath
 		}
@@ -66,7 +69,8 @@ func (q Query) send(now clock.Instant, a *Attachment, budget *reconcile.Retry, h
 
 // Search schedules the rounds for the dials of one target, or for the streams of one remote.
 type Search struct {
-	// failedAt is when the failure began plus the jitter, or 0. startedAt is when the last round started, and dueAt when the next does.
+	// failedAt is when the failure began plus the jitter, or 0. startedAt is when the last round started, and dueAt
+	// when the next does.
 	failedAt, startedAt, dueAt clock.Instant
 	backoff                    liveness.Backoff
 	// AsksOnlyEgresses limits the rounds to the routers for which QuerySource.IsSilentEgress holds.
@@ -99,7 +103,8 @@ type searchRound struct {
 	isConfirmed bool
 }
 
-// IsPartitionLikely reports whether the ingress or the standby has lost most of its links. The loss of a region leaves both with most.
+// IsPartitionLikely reports whether the ingress or the standby has lost most of its links. The loss of a region leaves
+// both with most.
 func (s *Selector) IsPartitionLikely() bool {
 	return s.isIngressInMinority() || s.standby != nil && s.standby.welcome.GetHasLostMostLinks()
 }
@@ -126,8 +131,9 @@ func (s *Selector) StartRound(now clock.Instant, search *Search, query Query, de
 	var unconnected []*router
 	for _, r := range s.routers {
 		switch a := r.attachment; {
+		case a == s.ingress, search.AsksOnlyEgresses && !query.Source.IsSilentEgress(r.Name):
 		// Policy may have permitted the router again, and otherwise it refuses the query.
-		case a == s.ingress || r.isForbidden() && (a != nil || now.Sub(r.forbiddenAt) < 2*LingerTime) || search.AsksOnlyEgresses && !query.Source.IsSilentEgress(r.Name):
+		case r.isForbidden() && (a != nil || now.Sub(r.forbiddenAt) < 2*LingerTime):
 		case a == nil && now >= r.retry.ForegroundAt:
 			unconnected = append(unconnected, r)
 		case a != nil && (a.isExpected(now) || a.IsReady() && !a.IsSuspect()):
@@ -140,7 +146,8 @@ func (s *Selector) StartRound(now clock.Instant, search *Search, query Query, de
 		if !isFirst {
 			count = max(count, 1)
 		}
-		// The routers of the device's own site are the most likely to share the ingress's partition, and a silent egress the least.
+		// The routers of the device's own site are the most likely to share the ingress's partition, and a silent
+		// egress the least.
 		slices.SortStableFunc(unconnected, func(a, b *router) int {
 			return cmp.Or(
 				ordered.CompareBools(isFirst && !query.Source.IsSilentEgress(a.Name), isFirst && !query.Source.IsSilentEgress(b.Name)),
@@ -178,7 +185,8 @@ func (s *Selector) advanceRounds(now clock.Instant) {
 		if round.ingress != s.ingress || round.isConfirmed || len(round.candidates) == 0 || s.PollDeadline(now, round.deadline) {
 			round.search.round = nil
 			if round.ingress != s.ingress && (!round.isConfirmed || round.selected != s.ingress) {
-				// The device has moved for another reason. The backoff would let the searches that keep succeeding starve this one.
+				// The device has moved for another reason. The backoff would let the searches that keep succeeding
+				// starve this one.
 				round.search.dueAt = now
 				round.search.backoff.Reset()
 			}

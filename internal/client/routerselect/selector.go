@@ -75,7 +75,8 @@ type Selector struct {
 	expectedCount int
 	// err is the last failure of any router.
 	err error
-	// deferredDenial is the refusal of the last known router, or nil. It takes effect with the next directory, or at denialDeadline.
+	// deferredDenial is the refusal of the last known router, or nil. It takes effect with the next directory, or at
+	// denialDeadline.
 	deferredDenial error
 	denialDeadline clock.Instant
 	// hasDeferredDenial says that deferredDenial has been set since a circuit was last answered.
@@ -95,7 +96,8 @@ type Selector struct {
 	stallBackoff          liveness.Backoff
 	// healthCheckService is the service of the last accepted dial, or else of the first dial.
 	healthCheckService string
-	// rounds holds the searches in progress. requirement is the query of the one that chose the ingress, or nil, and requirementRetry spaces its repetitions.
+	// rounds holds the searches in progress. requirement is the query of the one that chose the ingress, or nil, and
+	// requirementRetry spaces its repetitions.
 	rounds           []*searchRound
 	requirement      *Query
 	requirementRetry reconcile.Retry
@@ -239,7 +241,8 @@ func (s *Selector) Reconcile(now clock.Instant) {
 	}
 }
 
-// shouldAdopt reports whether best, which has the greatest state and the best rank in that state, should become the ingress now.
+// shouldAdopt reports whether best, which has the greatest state and the best rank in that state, should become the
+// ingress now.
 func (s *Selector) shouldAdopt(now clock.Instant, best *Attachment) bool {
 	current := s.ingress
 	healthyAt := best.recoveredAt
@@ -261,7 +264,8 @@ func (s *Selector) shouldAdopt(now clock.Instant, best *Attachment) bool {
 	case best.state == current.state:
 		return false
 	case current.IsSuspect() || current.needsController:
-		// A busy line delays both routers, and both may lack controllers. So the other must answer a later question than this one got.
+		// A busy line delays both routers, and both may lack controllers. So the other must answer a later question
+		// than this one got.
 		if best.router.attemptedAt < current.pingedAt && (best.pingID != 0 || best.pingedAt < current.pingedAt) {
 			best.RequestWelcome(now)
 			return false
@@ -301,8 +305,9 @@ func (s *Selector) IsSeekingController(now clock.Instant) bool {
 	})
 }
 
-// verifyRouter reports whether a has offered a reachable listener of the last service that the device has reached, or deadline has passed.
-// A router that has just started may lack links, and one at a site that is cut off may not yet know that it can confirm no session.
+// verifyRouter reports whether a has offered a reachable listener of the last service that the device has reached, or
+// deadline has passed. A router that has just started may lack links, and one at a site that is cut off may not yet
+// know that it can confirm no session.
 func (s *Selector) verifyRouter(now clock.Instant, a *Attachment, deadline clock.Instant) (isVerified bool) {
 	hasService := s.healthCheckService != ""
 	if a.hasOffered || !hasService && s.ingress.IsHealthy() || !s.needs.HasToken() || s.PollDeadline(now, deadline) {
@@ -310,7 +315,8 @@ func (s *Selector) verifyRouter(now clock.Instant, a *Attachment, deadline clock
 	}
 	if hasService && a.healthCheck.IsDue(s.Loop, now, false) {
 		a.PresentToken()
-		a.SendResolve(now, &a.healthCheck, &wirev1.Resolve{Service: s.healthCheckService}, func(now clock.Instant, offer *wirev1.Offer, err error) {
+		resolve := &wirev1.Resolve{Service: s.healthCheckService}
+		a.SendResolve(now, &a.healthCheck, resolve, func(now clock.Instant, offer *wirev1.Offer, err error) {
 			a.hasOffered = slices.ContainsFunc(offer.GetListeners(), func(listener *wirev1.OfferedListener) bool {
 				return listener.Weight > 0 && !slices.Contains(offer.Reachability.GetGone(), listener.Binding)
 			})

@@ -59,17 +59,20 @@ func (s *Session) VerifyListener(now clock.Instant, service string, binding ids.
 func (k *keyRefresh) reconcile(s *Session, now clock.Instant) {
 	ingress := s.selector.Ingress()
 	trust := s.endpoint.Trust()
+	isHost := s.config.Needs.IsHost()
+	usesKeys := isHost || s.HasToken()
 	maxAge := protocol.KeySetLifetime / 2
-	if s.config.Needs.IsHost() {
+	if isHost {
 		maxAge = protocol.KeySetRefreshInterval - protocol.DeviceKeepalive
 	}
 	isForeground := k.isRequested || trust.Age() >= protocol.KeySetLifetime
-	isNeeded := (s.config.Needs.IsHost() || s.HasToken()) && (isForeground || trust.Age() >= maxAge)
+	isNeeded := usesKeys && (isForeground || trust.Age() >= maxAge)
 	if ingress != nil && isNeeded && k.retry.IsDue(s.Loop, now, isForeground) {
 		k.isRequested = false
 		s.sendKeysRequest(now, ingress, &k.retry)
 	}
-	// New keys are fetched before a signature needs them, when no controller may be left. The ingress may reach only controllers that lack them.
+	// New keys are fetched before a signature needs them, when no controller may be left. The ingress may reach only
+	// controllers that lack them.
 	for _, a := range s.selector.Attachments() {
 		if !trust.IsBehind(a.Welcome().GetKeySet()) {
 			if budget := k.announcedRetries[a]; budget != nil {
@@ -79,13 +82,15 @@ func (k *keyRefresh) reconcile(s *Session, now clock.Instant) {
 		}
 		budget := k.getOrCreateRetry(a)
 		isShared := a != ingress && k.isFetchingFrom(s, ingress) && !ingress.IsSuspect()
-		if (s.config.Needs.IsHost() || s.HasToken()) && !isShared && budget.IsDue(s.Loop, now, budget.Err == nil && (s.config.Needs.IsHost() || s.NeedsSessionNow())) {
+		isAwaited := budget.Err == nil && (isHost || s.NeedsSessionNow())
+		if usesKeys && !isShared && budget.IsDue(s.Loop, now, isAwaited) {
 			s.sendKeysRequest(now, a, budget)
 		}
 	}
 }
 
-// AwaitsKeys reports whether dials should wait for the first request for the keys that the ingress has announced. They may revoke the token.
+// AwaitsKeys reports whether dials should wait for the first request for the keys that the ingress has announced. They
+// may revoke the token.
 func (s *Session) AwaitsKeys() bool {
 	return s.keys.isFetchingFrom(s, s.selector.Ingress())
 }
@@ -94,7 +99,8 @@ func (s *Session) sendKeysRequest(now clock.Instant, a *routerselect.Attachment,
 	trust := s.endpoint.Trust()
 	challenge, announced := trust.NewChallenge(), a.Welcome().GetKeySet()
 	request := &wirev1.KeysRequest{Nonce: challenge.Nonce, KeySetHash: challenge.KeySetHash, MinIndex: announced.GetIndex()}
-	a.SendRequest(now, budget, &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Keys{Keys: request}}, func(now clock.Instant, reply *wirev1.EdgeMessage, err error) {
+	outgoing := &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Keys{Keys: request}}
+	a.SendRequest(now, budget, outgoing, func(now clock.Instant, reply *wirev1.EdgeMessage, err error) {
 		if err == nil {
 			err = trust.AcceptKeys(challenge, reply.GetKeys())
 			s.config.HandleEvent(now, TrustChanged{})

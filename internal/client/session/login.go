@@ -32,7 +32,9 @@ func (s *Session) isLoginDue(now clock.Instant) bool {
 		return s.retry.IsDue(s.Loop, now, true)
 	}
 	// A host needs no session, but only a login tells it of renew_before_ms. A staff identity needs a session to renew.
-	isInUse := s.config.NeedsIDToken && s.renewal.isDue || s.HasToken() || s.config.Needs.IsHost() || len(s.view.watchers) > 0 || s.selector.Ingress().CircuitCount > 0
+	isRenewalWaiting := s.config.NeedsIDToken && s.renewal.isDue
+	hasWork := s.config.Needs.IsHost() || s.HasWatcher() || s.selector.Ingress().CircuitCount > 0
+	isInUse := isRenewalWaiting || hasWork || s.HasToken()
 	return isInUse && s.PollDeadline(now, now.Add(s.refreshAt.Sub(s.Clock.Now()))) && s.retry.IsDue(s.Loop, now, false)
 }
 
@@ -52,12 +54,14 @@ func (s *Session) sendLogin(now clock.Instant, ingress *routerselect.Attachment)
 	challenge := s.endpoint.Trust().NewChallenge()
 	login := &wirev1.LoginRequest{
 		Beacon: beacon, Signature: token.SignLogin(credentials.Key, credentials.ClusterID, ingress.RouterID(), beacon),
-		IdToken: s.idToken, WithView: s.view.held == nil && s.view.isAwaited(), Nonce: challenge.Nonce, KeySetHash: challenge.KeySetHash, MinIndex: s.identity.KnownIndex(),
+		IdToken: s.idToken, WithView: s.view.held == nil && s.view.isAwaited(),
+		Nonce: challenge.Nonce, KeySetHash: challenge.KeySetHash, MinIndex: s.identity.KnownIndex(),
 	}
 	usesCachedBeacon := beaconAt < s.startedAt.Add(-time.Second)
 	lookups, requestedAt := slices.Clone(s.view.waiting), now
 	s.step = loginAwaitsReply
-	ingress.SendRequest(now, &s.retry, &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Login{Login: login}}, func(now clock.Instant, message *wirev1.EdgeMessage, err error) {
+	outgoing := &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Login{Login: login}}
+	ingress.SendRequest(now, &s.retry, outgoing, func(now clock.Instant, message *wirev1.EdgeMessage, err error) {
 		if failure.IsProofRefusal(err) {
 			ingress.DiscardBeacon()
 		}

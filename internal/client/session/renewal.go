@@ -26,7 +26,8 @@ type renewal struct {
 	// expiry and rootID are those of the present certificate. savedRootID is that of the one in the identity file.
 	expiry              time.Time
 	rootID, savedRootID pki.RootID
-	// renewedAt is the time of the last renewal, and rotateAt when a router's news of another root makes one due. Each may be 0.
+	// renewedAt is the time of the last renewal, and rotateAt when a router's news of another root makes one due. Each
+	// may be 0.
 	renewedAt, rotateAt clock.Instant
 	isDue               bool
 	retry               reconcile.Retry
@@ -56,7 +57,8 @@ func (s *Session) GetSavedRootID() pki.RootID {
 	return s.renewal.savedRootID
 }
 
-// announceSavedRoot tells the routers once a certificate under another root is saved. Only then may the previous root be retired.
+// announceSavedRoot tells the routers once a certificate under another root is saved. Only then may the previous root
+// be retired.
 func (r *renewal) announceSavedRoot(s *Session, now clock.Instant) {
 	if r.savedRootID == r.rootID || s.config.ReadSavedRootID == nil {
 		return

@@ -306,7 +306,8 @@ func (s *Session) adoptToken(now clock.Instant, issued *issuedToken) {
 	s.config.HandleEvent(now, TokenAdopted{})
 }
 
-// RenewToken discards the token that serial numbers if err, the outcome of a request of budget, refuses it, but not twice in a row. It reports whether it did.
+// RenewToken discards the token that serial numbers if err, the outcome of a request of budget, refuses it, but not
+// twice in a row. It reports whether it did.
 func (s *Session) RenewToken(now clock.Instant, budget *reconcile.Retry, serial uint32, err error) bool {
 	budget.HasCausedLogin = !budget.HasCausedLogin && failure.IsProofRefusal(err)
 	if budget.HasCausedLogin {

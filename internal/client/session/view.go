@@ -15,7 +15,8 @@ import (
 
 // view caches the identity's access at one log index, and keeps it current while anybody watches.
 type view struct {
-	// held is immutable, and nil before the first answer. Its View is an encoded wirev1.ServiceView, and its Statement is valid or empty.
+	// held is immutable, and nil before the first answer. Its View is an encoded wirev1.ServiceView, and its Statement
+	// is valid or empty.
 	held *wirev1.LookupReply
 	// announcedIndex is the greatest index at which a router said that some view changed.
 	announcedIndex uint64
@@ -66,7 +67,8 @@ func (v *view) reconcile(s *Session, now clock.Instant) {
 	if !isForeground {
 		lookup.MinIndex = v.announcedIndex
 	}
-	ingress.SendRequest(now, &v.retry, &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Lookup{Lookup: lookup}}, func(now clock.Instant, reply *wirev1.EdgeMessage, err error) {
+	outgoing := &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Lookup{Lookup: lookup}}
+	ingress.SendRequest(now, &v.retry, outgoing, func(now clock.Instant, reply *wirev1.EdgeMessage, err error) {
 		if err == nil {
 			err = v.store(s, reply.GetLookup(), held)
 		}

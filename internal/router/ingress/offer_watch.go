@@ -7,7 +7,8 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-// A device cannot believe the refusal of an open with early data, so it must know beforehand which opens the ingress may refuse.
+// A device cannot believe the refusal of an open with early data, so it must know beforehand which opens the ingress
+// may refuse.
 
 // watchOffer marks the listeners of offer whose next open may be refused. It promises the device an
 // OfferOutdated, unless congestion makes the offer good for only one open.

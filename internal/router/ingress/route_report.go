@@ -14,7 +14,8 @@ import (
 // that controller's routes, which avoid it, do not replace it.
 
 const (
-	// disputeDuration is how long a route that has not failed is safe from replacement after a controller has reported or omitted it.
+	// disputeDuration is how long a route that has not failed is safe from replacement after a controller has reported
+	// or omitted it.
 	disputeDuration = 2 * rerouteInterval
 	// verifyRetryDelay is the wait for the credit to probe a reported route.
 	verifyRetryDelay = 500 * time.Millisecond
