@@ -20,7 +20,7 @@ var (
 	// quorum for too long. It is first retried for 0.3 s.
 	ErrLeaseExpired error = apierror.LeaseExpired
 	// ErrOutcomeUnknown means that a host may have received the early data of a failed DialEarly or DialIdempotent,
-	// or that the peer of a closed connection may have received all of its data.
+	// or, from Conn.Err and Client.Shutdown, that the peer of a closed connection may have received all of its data.
 	ErrOutcomeUnknown error = apierror.OutcomeUnknown
 	// ErrReset means that a connection ended before its data was complete.
 	ErrReset = stream.ErrReset

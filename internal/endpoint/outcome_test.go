@@ -79,6 +79,23 @@ func TestFailureIsDefiniteOnlyWithProof(t *testing.T) {
 	}
 }
 
+func TestOnlyErrReportsTheOutcomeOfSentData(t *testing.T) {
+	n := newNetwork(t, 1, Config{IsAckManual: true})
+	client, host := n.connect(DialOptions{})
+	must(client.Write(n.now, []byte("upload")))
+	client.CloseWrite(n.now)
+	n.run(time.Second)
+	host.Abort(n.now)
+	n.runUntil(time.Minute, client.HasEnded)
+	_, readError := client.Read(n.now, make([]byte, 1))
+	_, writeError := client.Write(n.now, []byte("more"))
+	for call, err := range map[string]error{"Read": readError, "Write": writeError, "Err": client.Err()} {
+		if isUnknown := call == "Err"; !errors.Is(err, stream.ErrReset) || errors.Is(err, apierror.OutcomeUnknown) != isUnknown {
+			t.Errorf("%s = %v, expected a reset with is_outcome_unknown=%t", call, err, isUnknown)
+		}
+	}
+}
+
 func TestLaterProvenLossDoesNotHideUnknownOutcome(t *testing.T) {
 	n := newNetwork(t, 1, Config{IsAckManual: true})
 	for _, shouldRead := range []bool{true, false} {

@@ -81,7 +81,7 @@ func (m *Machine) reportFailure() error {
 	if m.HasEnded() {
 		m.isFailureReported = true
 	}
-	return m.failure
+	return omitOutcome(m.failure)
 }
 
 // IsWritable reports whether Write would accept a useful amount, or fail.
@@ -99,7 +99,7 @@ func (m *Machine) Write(now clock.Instant, data []byte) (int, error) {
 		return 0, errWriteClosed
 	case m.sender.isDiscarded:
 		m.isFailureReported = true
-		return 0, m.selectDiscardError()
+		return 0, omitOutcome(m.selectDiscardError())
 	case m.isPeerClosed():
 		return 0, errPeerClosed
 	case len(data) == 0 && m.isAccepted && !m.IsPacketFlow():

@@ -23,7 +23,7 @@ var (
 	errPeerClosed  error = &outputError{fmt.Errorf("%w: the peer closed the stream", ErrReset)}
 	errUndelivered error = &outputError{fmt.Errorf("%w: the peer closed the stream before it had received all data", ErrReset)}
 	// errUnconfirmed is the failure of a stream whose peer, a relay, cannot tell what its socket has delivered.
-	errUnconfirmed error = &outputError{fmt.Errorf("%w: the peer closed the stream: %w", ErrReset, errMayBeDelivered)}
+	errUnconfirmed error = &unconfirmedError{&outputError{fmt.Errorf("%w: the peer closed the stream", ErrReset)}}
 	// errMayBeDelivered is part of each failure after which the peer may have all data.
 	errMayBeDelivered = fmt.Errorf("%w: all data may have been delivered", apierror.OutcomeUnknown)
 	// abortCause is the payload of a reset. The local cause stays private.
@@ -34,6 +34,21 @@ var (
 type outputError struct{ error }
 
 func (e *outputError) Unwrap() []error { return []error{e.error, syscall.EPIPE} }
+
+// unconfirmedError is a reset after which the peer may have all data.
+type unconfirmedError struct{ reset error }
+
+func (e *unconfirmedError) Error() string   { return e.reset.Error() + "; " + errMayBeDelivered.Error() }
+func (e *unconfirmedError) Unwrap() []error { return []error{e.reset, errMayBeDelivered} }
+
+// omitOutcome returns failure for Read or Write. Their own call has failed for certain,
+// and a program may take OutcomeUnknown for the failure of a dial.
+func omitOutcome(failure error) error {
+	if unconfirmed, ok := errors.AsType[*unconfirmedError](failure); ok {
+		return unconfirmed.reset
+	}
+	return failure
+}
 
 // EncodeCause returns the payload of a reset or a refusal.
 func EncodeCause(cause error) []byte {
@@ -177,11 +192,11 @@ func (m *Machine) end(now clock.Instant, cause error) {
 // newResetError returns the failure of a stream that cause ends now.
 func (m *Machine) newResetError(cause error) error {
 	failure := fmt.Errorf("%w: %w", ErrReset, cause)
-	if m.IsWriteClosed() && m.isDeliveryUnknown() {
-		failure = fmt.Errorf("%w; %w", failure, errMayBeDelivered)
-	}
 	if m.receiver.endFlags != 0 {
-		return &outputError{failure}
+		failure = &outputError{failure}
+	}
+	if m.IsWriteClosed() && m.isDeliveryUnknown() {
+		return &unconfirmedError{failure}
 	}
 	return failure
 }
@@ -212,10 +227,11 @@ func (m *Machine) recordLoss() {
 	}
 	budget := m.account.Budget
 	budget.lossCount++
-	loss := m.reportFailure()
+	loss := m.failure
+	m.isFailureReported = true
 	if !errors.Is(loss, errUndelivered) && !errors.Is(loss, errMayBeDelivered) && m.isDeliveryUnknown() {
 		// The reset preceded the close.
-		loss = fmt.Errorf("%w; %w", loss, errMayBeDelivered)
+		loss = &unconfirmedError{loss}
 	}
 	if errors.Is(loss, errMayBeDelivered) {
 		budget.unknownCount++
