@@ -139,9 +139,14 @@ func (c *cluster) startProcess(name string, command ...string) *node {
 	return n
 }
 
-// readLogTail returns the end of the output of n, which says why it has exited.
-func (c *cluster) readLogTail(n *node) []byte {
-	content, _ := os.ReadFile(c.resolvePath("logs/" + n.Name + ".log"))
+// describeExit returns the end of the output of n, and of `holdfast dev`, which names the signal that ended a node of its own.
+// A paused node gets SIGHUP from the kernel if the shell that started the test in the background exits.
+func (c *cluster) describeExit(n *node) string {
+	return fmt.Sprintf("%s.log:\n%s\ndev.log:\n%s", n.Name, c.readLogTail(n.Name), c.readLogTail("dev"))
+}
+
+func (c *cluster) readLogTail(name string) []byte {
+	content, _ := os.ReadFile(c.resolvePath("logs/" + name + ".log"))
 	return content[max(0, len(content)-8<<10):]
 }
 

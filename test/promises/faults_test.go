@@ -60,7 +60,7 @@ func (j *injector) logEvent(format string, arguments ...any) {
 func (j *injector) injectFault(kind string, nodes ...*node) {
 	for _, n := range nodes {
 		if !n.IsRunning() {
-			j.logEvent("%s has exited:\n%s", n.Name, j.readLogTail(n))
+			j.logEvent("%s has exited:\n%s", n.Name, j.describeExit(n))
 		}
 		j.expect(checkConvergence, n.IsRunning(), "%s has not exited by itself at %s", n.Name, j.readClock())
 		n.fault = &fault{interval: interval{Start: j.readClock()}, Node: n.Name, Kind: kind, Role: n.role}
@@ -91,7 +91,9 @@ func (j *injector) restoreNodes(disk diskState, nodes ...*node) {
 		}
 		if n.fault.Kind == faultPause {
 			j.logEvent("resume %s", n.Name)
-			j.requireNoError(n.Signal(syscall.SIGCONT))
+			if err := n.Signal(syscall.SIGCONT); err != nil {
+				j.t.Fatalf("resume %s: %v\n%s", n.Name, err, j.describeExit(n))
+			}
 		} else {
 			j.logEvent("start %s, disk=%s", n.Name, disk)
 			if disk != diskIntact && n.DataDirectory != "" {
