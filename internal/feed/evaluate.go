@@ -47,7 +47,8 @@ func (r *Replica) Evaluate(access *policy.Access, claimed *wirev1.IdentityRecord
 		}
 		return Decision{}
 	}
-	best := view{records: &r.records, client: r.findParty(access.Client, access.Index, claimed), host: r.findParty(access.Host, access.Index, nil)}
+	best := view{records: &r.records}
+	best.client, best.host = r.findParty(access.Client, access.Index, claimed), r.findParty(access.Host, access.Index, nil)
 	decision := Decision{}
 	if access.Index == 0 || access.Index < r.head.LossIndex {
 		decision = r.evaluateAtIndex(best, access)

@@ -81,7 +81,8 @@ func (p position) encode() *wirev1.FeedPosition {
 // listEntries yields the entries from first on, each with the position that precedes it.
 func (h *history) listEntries(first position) iter.Seq2[position, *historyEntry] {
 	return func(yield func(position, *historyEntry) bool) {
-		offset := sort.Search(int(h.end-h.start), func(offset int) bool { return h.getEntry(h.start+uint64(offset)).index > first.afterIndex })
+		isAfterFirst := func(offset int) bool { return h.getEntry(h.start+uint64(offset)).index > first.afterIndex }
+		offset := sort.Search(int(h.end-h.start), isAfterFirst)
 		next := first
 		for sequence := h.start + uint64(offset) + uint64(first.skipCount); sequence < h.end; sequence++ {
 			entry := h.getEntry(sequence)

@@ -105,7 +105,8 @@ type identityState struct {
 
 func newKnownState(record *wirev1.IdentityRecord) identityState {
 	entity := policy.Entity{ID: record.Id, Attributes: record.Attributes}
-	return identityState{Identity: policy.Identity{Entity: entity, KeyPrefix: record.KeyPrefix, RequiresSession: record.IsStaff}, hasKey: true, hasAttributes: true}
+	identity := policy.Identity{Entity: entity, KeyPrefix: record.KeyPrefix, RequiresSession: record.IsStaff}
+	return identityState{Identity: identity, hasKey: true, hasAttributes: true}
 }
 
 func newUnknownState(id uint32) identityState {

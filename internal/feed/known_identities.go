@@ -26,7 +26,8 @@ func (a answeredRecord) encode() *wirev1.IdentityRecords {
 
 // knownIdentity holds what answers have said about one identity.
 type knownIdentity struct {
-	// reached is the latest record that is valid from an index that the replica has reached, and ahead a later one. Either may be empty.
+	// reached is the latest record that is valid from an index that the replica has reached,
+	// and ahead a later one. Either may be empty.
 	reached, ahead answeredRecord
 	// state is reached with the changes up to stateIndex. stateIndex is 0 until it is first needed.
 	state      identityState
@@ -48,7 +49,10 @@ func (k *knownIdentity) addRecord(added answeredRecord, replicaIndex uint64) {
 // isReachedFirst reports whether a replica can use a record from a before one from b. The feed
 // has the changes between the two. A new cluster epoch may have undone a record from an earlier one.
 func isReachedFirst(a, b *wirev1.FeedHead) bool {
-	return protocol.IsInEarlierEpoch(b.Index, a.Index) || !protocol.IsInEarlierEpoch(a.Index, b.Index) && a.ChangeIndex < b.ChangeIndex
+	if protocol.IsInEarlierEpoch(a.Index, b.Index) {
+		return false
+	}
+	return protocol.IsInEarlierEpoch(b.Index, a.Index) || a.ChangeIndex < b.ChangeIndex
 }
 
 func (k *knownIdentity) promoteRecord(replicaIndex uint64) {
@@ -155,6 +159,13 @@ func (r *Replica) ListIdentities() (listed []*wirev1.IdentityRecords) {
 	return listed
 }
 
+// RetainIdentity keeps the record of id, if there is one, valid and in memory for another changeRetention.
+func (r *Replica) RetainIdentity(id ids.Identity) {
+	if r.known.findIdentity(uint32(id)) != nil {
+		r.findState(uint32(id), r.known.renewIdentity(uint32(id)), 0)
+	}
+}
+
 // FindIdentity returns a record of id from an answer, or nil. It shares memory with r.
 func (r *Replica) FindIdentity(id ids.Identity) *wirev1.IdentityRecords {
 	known := r.known.findIdentity(uint32(id))
@@ -164,7 +175,8 @@ func (r *Replica) FindIdentity(id ids.Identity) *wirev1.IdentityRecords {
 	return cmp.Or(known.reached, known.ahead).encode()
 }
 
-// findState returns the best knowledge of id at the replica's index. known may be nil. id was allowed at allowedIndex, unless that is 0.
+// findState returns the best knowledge of id at the replica's index. known may be nil.
+// id was allowed at allowedIndex, unless that is 0.
 func (r *Replica) findState(id uint32, known *knownIdentity, allowedIndex uint64) identityState {
 	if known != nil {
 		known.promoteRecord(r.Index())

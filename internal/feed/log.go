@@ -28,7 +28,8 @@ type Log struct {
 // router has changed after recordIndex, and no identity after identityIndex.
 func LoadLog(records []*wirev1.FeedRecord, recordIndex, identityIndex uint64) Log {
 	changeIndex := max(recordIndex, identityIndex)
-	loaded := Log{records: history{floor: recordIndex}, identities: history{floor: identityIndex}, changeIndex: changeIndex, lossIndex: changeIndex}
+	loaded := Log{changeIndex: changeIndex, lossIndex: changeIndex}
+	loaded.records.floor, loaded.identities.floor = recordIndex, identityIndex
 	owner := persistent.NewOwner()
 	for _, record := range records {
 		loaded.table.putRow(owner, newKey(record.Kind, record.Id), newRow(record, 0))

@@ -56,7 +56,8 @@ func (l *Log) listLosses(afterIndex uint64) (lost losses) {
 	}
 	for _, entry := range l.identities.listEntries(position{afterIndex: afterIndex}) {
 		if entry.isLoss {
-			lost.index, lost.identities = max(lost.index, entry.index), append(lost.identities, decodeRanges(entry.identity.Ranges)...)
+			lost.index = max(lost.index, entry.index)
+			lost.identities = append(lost.identities, decodeRanges(entry.identity.Ranges)...)
 		}
 	}
 	// Without the names, every identity has lost access.

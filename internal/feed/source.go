@@ -58,7 +58,8 @@ func (s Source) NewNotice(heardIndex uint64, maxSize int) *wirev1.FeedNotice {
 func (s Source) ReadPage(request *wirev1.FeedRequest, maxSize int) *wirev1.FeedPage {
 	reader := pageReader{
 		Source: s, request: request, page: &wirev1.FeedPage{Head: s.NewHead()}, next: &wirev1.FeedRequest{}, remainingSize: maxSize,
-		records: decodePosition(request.Records), identities: decodePosition(request.Identities), scanKey: recordKey(request.ScanKey),
+		records: decodePosition(request.Records), identities: decodePosition(request.Identities),
+		scanKey: recordKey(request.ScanKey),
 	}
 	reader.chooseStart()
 	if isLast := reader.scanRecords() && reader.readRecordChanges() && reader.readIdentityChanges(); !isLast {
@@ -162,5 +163,7 @@ func (r *pageReader) readIdentityChanges() bool {
 
 // EncodeIdentity returns the record of an enrolled, unblocked identity. It shares memory with identity.
 func EncodeIdentity(identity policy.Identity) *wirev1.IdentityRecord {
-	return &wirev1.IdentityRecord{Id: identity.ID, KeyPrefix: identity.KeyPrefix, Attributes: identity.Attributes, IsStaff: identity.RequiresSession}
+	return &wirev1.IdentityRecord{
+		Id: identity.ID, KeyPrefix: identity.KeyPrefix, Attributes: identity.Attributes, IsStaff: identity.RequiresSession,
+	}
 }

@@ -61,7 +61,7 @@ func (t *transfer) addPage(page *wirev1.FeedPage) error {
 func (t *transfer) addRecord(record *wirev1.FeedRecord) error {
 	hasKnownAction := record.Action >= 0 && record.Action <= apiv1.Action_ACTION_USE_ROUTER
 	if record.Kind < policyKind || record.Kind >= kindCount || !hasKnownAction {
-		return fmt.Errorf("the record with id=%d has kind=%d and action=%d, of which one is unknown", record.Id, record.Kind, record.Action)
+		return fmt.Errorf("unknown kind or action of a record: id=%d kind=%d action=%d", record.Id, record.Kind, record.Action)
 	}
 	record.Attributes = t.shareAttributes(record.Attributes)
 	added := newRow(record, 0)
@@ -105,7 +105,8 @@ func (t *transfer) addFragment(page *wirev1.FeedPage) error {
 // checkDigest follows the last page.
 func (t *transfer) checkDigest() error {
 	if t.records.digest != t.head.Digest {
-		return fmt.Errorf("the records are of another history: index=%d digest=%x expected=%x", t.head.Index, t.records.digest, t.head.Digest)
+		return fmt.Errorf("the records are of another history: index=%d digest=%x expected=%x",
+			t.head.Index, t.records.digest, t.head.Digest)
 	}
 	return nil
 }

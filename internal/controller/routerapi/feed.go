@@ -40,7 +40,8 @@ func (g *Gateway) readFeed(snapshot *store.Snapshot) feed.Source {
 
 // feedSubscriber is one connection's part of the feed.
 type feedSubscriber struct {
-	// heardIndex is the index up to which notices have covered the log, and hasHead says that one was sent. Both belong to the status loop.
+	// heardIndex is the index up to which notices have covered the log, and hasHead says that one was sent.
+	// Both belong to the status loop.
 	heardIndex uint64
 	hasHead    bool
 	// reservedAt is when the connection's next page is due, or 0. feedPacer.mutex guards it.
@@ -138,7 +139,8 @@ func (r *Request) attachIdentities(snapshot *store.Snapshot, reply *wirev1.Contr
 	}
 }
 
-// listAllowedIdentities may repeat an ID, and may return 0. A router learns of no identity whose key it does not know, except the hosts of its tickets.
+// listAllowedIdentities may repeat an ID, and may return 0.
+// A router learns of no identity whose key it does not know, except the hosts of its tickets.
 func listAllowedIdentities(request *wirev1.RouterMessage, reply *wirev1.ControllerMessage) (allowed []uint32) {
 	appendHosts := func(ticket *wirev1.Ticket) {
 		for _, listed := range ticket.GetListeners() {

@@ -121,6 +121,8 @@ func (e *Egress) sweepAccesses(now clock.Instant) {
 		e.unsweptCount--
 		unused := e.accesses.Values()[e.unsweptCount]
 		if idleTime := now.Sub(unused.usedAt); idleTime < accessRetention || unused.denial != nil && idleTime < denialRetention {
+			// Only a change causes another verdict, and with it another record.
+			e.pool.Feed.RetainIdentity(unused.identity)
 			continue
 		}
 		e.releaseHeldFrames(unused, false)

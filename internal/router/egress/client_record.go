@@ -58,7 +58,9 @@ func (e *Egress) takeClientRecord(now clock.Instant, header *protocol.Header, bo
 		return false
 	}
 	record := message.ClientRecord.Records[0]
-	entry := e.accesses.Get(accessKey{binding: header.Binding, keyPrefix: record.KeyPrefix, identity: ids.Identity(record.Id), ingress: header.Ingress()})
+	entry := e.accesses.Get(accessKey{
+		binding: header.Binding, keyPrefix: record.KeyPrefix, identity: ids.Identity(record.Id), ingress: header.Ingress(),
+	})
 	if entry != nil && entry.recordRequest != nil && entry.recordRequest.isPending {
 		entry.recordRequest.answer = message.ClientRecord
 		e.finishRecordRequest(now, entry)

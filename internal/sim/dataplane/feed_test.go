@@ -207,6 +207,18 @@ func TestRouterEndsStreamThatNoControllerEnds(t *testing.T) {
 	}
 }
 
+// The egresses have had their only verdict 45 minutes earlier.
+func TestEgressEndsOldStreamThatNoControllerEnds(t *testing.T) {
+	s := newAttributeScript(t)
+	revoked := s.openStream(idlePattern)
+	s.runFor(time.Minute)
+	s.commit(store.Put(s.clients[1].newIdentityWith("green", "red")))
+	s.runFor(44 * time.Minute)
+	s.cut(s.listRouters(1, 2), s.listProcesses(isController), false)
+	s.announceAndFail(s.removeDialAttribute(), 3, 4)
+	s.expectReset(5*time.Second, revoked.client, revoked.hosts[0])
+}
+
 // The egresses have heard of the edit and have never seen the clients. The ingress has not heard of it, and no controller is left.
 func TestEgressGetsRecordFromIngress(t *testing.T) {
 	s := newAttributeScript(t)
