@@ -93,7 +93,10 @@ func (a *access) raiseFloor(now clock.Instant, index uint64) {
 func (e *Egress) findAccess(bound *terminator, key accessKey) (entry *access, isRebound bool) {
 	entry = e.accesses.Get(key)
 	if isRebound = entry != nil && entry.terminator != bound; isRebound {
-		entry.terminator = bound
+		// A frame that was held for that bind may be a minute old, and its dial has failed.
+		wasHeld := entry.isHeld
+		e.releaseHeldFrames(entry, false)
+		entry.terminator, entry.isHeld = bound, wasHeld
 		entry.checkedIndex = 0
 		e.queueCheck(entry, entry.usedAt)
 	}
