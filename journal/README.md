@@ -20,6 +20,7 @@ The [docs](../docs) describe the present. [bugs/](bugs) has a file for each sing
 ## Access and revocation
 
 - [One function for "is this allowed?"](one-access-check.md)
+- [Routers replicate the inputs of a decision](policy-feed.md)
 - [A cache of tickets at the ingress](ticket-cache.md)
 - [Issuing tickets before they are needed](ticket-issuance.md)
 - [Missing knowledge removes nothing](missing-knowledge.md)

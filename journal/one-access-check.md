@@ -1,5 +1,7 @@
 # One function for "is this allowed?"
 
+The function is now `policy.Check`, which routers [call too](policy-feed.md).
+
 ## Problem
 
 v0.2.0 answered the question in six places: a dial, a bind, the choice of a host, a sweep, an egress's revalidation and `explain`. A dial also

@@ -1,5 +1,7 @@
 # Routers heard of only part of what was removed
 
+[The policy feed](../policy-feed.md) supersedes the lists of permissions and the sets below, and closes what remained.
+
 **Found by** a model testing access and revocation, and one reading the documented limits.
 
 **How it showed.** One transaction deleted 1,500 identities, and then only a stale controller survived. The last deleted device connected. So did a device that was offline when its policy was removed.
