@@ -12,13 +12,16 @@ Linux also hides "host unreachable" from a UDP socket without `IP_RECVERR`, so a
 | Send to all addresses until one replies | A dual-stack syslog server gets every message twice |
 | Move after a timeout | A server that only receives loses its traffic to a filtered second address |
 | Probe with TCP, or an empty datagram | The first says nothing about UDP, and the second is not harmless to every server |
-| Divert a datagram that the client itself repeats | Chosen. A sender of identical heartbeats loses at most a second of them each minute, and only if the other address is filtered |
+| Divert a datagram that the client itself repeats | Chosen. A sender of identical heartbeats loses at most one a minute for each other address, and only if that is filtered |
+
+At first the whole flow moved for the trial's second. On real processes a server that only receives then got 355 of 400 datagrams, where v0.4.1 delivered all, and the flow's port changed.
+So the first socket stays open and carries all but the repetition. That alone lost the second of two queries that a client repeats together, so a server that replies also gets what was sent during its trial.
 
 When every address is unreachable, the client's next flow would choose the same host. Withdrawing the service needs a health check to bring it back, and UDP has none.
 Refusing flows with a backoff would delay a sole server's return by seconds. So the host rejects a caller's flow once, and admits the one that comes back.
 The first version took the caller's next flow for that one. With a dead and a live host on real processes, 5 of 20 consecutive flows were still lost, so it must now come at least 250 ms later.
 
-**Cost.** A client with one host loses about 300 ms on each new flow for up to a minute after an ICMP error. A caller that opens several flows a second has up to half of them admitted to the dead target.
+**Cost.** A client with one host loses about 300 ms on each new flow for up to a minute after an ICMP error. A caller that opens several flows a second has up to half of them admitted to the dead target: with one dead host of two, 290 of 1,200 flows at 200 a second were lost, against 591 in v0.4.1.
 A server that takes a flow's first datagram, never replies and stops within 5 s can have it repeated to another address.
 
 ## Which port

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"os"
 	"slices"
 	"strconv"
 	"sync"
@@ -52,7 +53,18 @@ type datagramFlow struct {
 	unreachable []netip.AddrPort
 	// failure is set once no server is left.
 	failure error
+	// origin is set during a trial, in which socket carries one datagram to another server and origin carries the rest.
+	origin *trialOrigin
 	attempt
+}
+
+// trialOrigin is the server that a flow doubts only for its silence. Its replies wait in socket until the trial ends.
+type trialOrigin struct {
+	socket net.Conn
+	attempt
+	// sent holds the first maxRetainedSize bytes that socket has carried in the trial, for a server that replies.
+	sent     [][]byte
+	sentSize int
 }
 
 // attempt is a flow's use of one server.
@@ -61,8 +73,6 @@ type attempt struct {
 	// header precedes each datagram.
 	header     []byte
 	hasReplied bool
-	// isTrial says that the flow has left another server only for its silence.
-	isTrial bool
 	// unansweredSince and unreachableSince date the first datagram and the first ICMP error since the last reply, or are zero.
 	unansweredSince, unreachableSince time.Time
 	// retained holds all datagrams so far, of retainedSize bytes, or is nil.
@@ -148,6 +158,12 @@ func (f *datagramFlow) connectAny(servers []netip.AddrPort) error {
 }
 
 func (f *datagramFlow) connect(server netip.AddrPort) error {
+	if origin := f.origin; origin != nil && origin.server == server {
+		f.origin = nil
+		_ = origin.socket.SetReadDeadline(time.Time{})
+		f.replaceSocket(origin.socket, origin.attempt)
+		return nil
+	}
 	b := f.backend
 	socket, err := b.openEvicting(func() (net.Conn, error) {
 		return b.flows.leasePort(f.caller, b.options.PortFile, func() (net.Conn, error) { return f.openSocket(server) })
@@ -163,14 +179,23 @@ func (f *datagramFlow) connect(server netip.AddrPort) error {
 		}
 	}
 	enableICMPErrors(socket)
-	f.attempt = attempt{server: server, header: header}
-	if previous := f.socket.Swap(&socket); previous != nil {
+	f.replaceSocket(socket, attempt{server: server, header: header})
+	return nil
+}
+
+// replaceSocket makes copyReplies leave the previous socket, which it closes unless that is the origin's.
+func (f *datagramFlow) replaceSocket(socket net.Conn, next attempt) {
+	f.attempt = next
+	switch previous := f.socket.Swap(&socket); {
+	case previous == nil:
+	case f.origin != nil && *previous == f.origin.socket:
+		_ = (*previous).SetReadDeadline(time.Now())
+	default:
 		f.closeSocket(*previous)
 	}
 	if f.ctx.Err() != nil {
 		socket.Close()
 	}
-	return nil
 }
 
 func (f *datagramFlow) openSocket(server netip.AddrPort) (net.Conn, error) {
@@ -204,6 +229,7 @@ func (f *datagramFlow) releaseSocket() {
 	f.cancel()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	f.closeOrigin()
 	f.closeSocket(f.getSocket())
 }
 
@@ -231,7 +257,8 @@ func (f *datagramFlow) copyReplies() error {
 			_, _ = f.client.Write(payload)
 		})
 		f.mutex.Lock()
-		isHandled := socket != f.getSocket() || f.handleICMPError(err)
+		// A trial may have begun and ended since the deadline passed.
+		isHandled := socket != f.getSocket() || errors.Is(err, os.ErrDeadlineExceeded) || f.handleICMPError(err)
 		failure := f.failure
 		f.mutex.Unlock()
 		if failure != nil {
@@ -255,6 +282,12 @@ func (f *datagramFlow) recordReply(socket net.Conn) {
 	}
 	f.attempt, f.unreachable = attempt{server: f.server, header: f.header, hasReplied: true}, nil
 	f.keepLease()
+	if origin := f.origin; origin != nil {
+		f.closeOrigin()
+		for _, payload := range origin.sent {
+			f.write(payload)
+		}
+	}
 }
 
 // keepLease records a datagram. It moves the flow to another port if the present one can no longer be recorded.
@@ -278,7 +311,9 @@ func (f *datagramFlow) send(payload []byte) {
 	if f.ctx.Err() != nil {
 		return
 	}
-	f.reviewSilence(payload)
+	if f.reviewSilence(payload); f.writeToOrigin(payload) {
+		return
+	}
 	f.keepLease()
 	f.write(payload)
 }
@@ -307,13 +342,17 @@ func (f *datagramFlow) recordSent(payload []byte) {
 	if f.unansweredSince.IsZero() {
 		f.unansweredSince = time.Now()
 	}
-	// Each entry also costs a slice header.
-	f.retainedSize = min(f.retainedSize+len(payload)+32, maxRetainedSize+1)
+	f.retainedSize = addRetainedSize(f.retainedSize, payload)
 	if f.canRepeatDatagrams() {
 		f.retained = append(f.retained, bytes.Clone(payload))
 	} else {
 		f.retained = nil
 	}
+}
+
+// addRetainedSize saturates above maxRetainedSize. Each entry also costs a slice header.
+func addRetainedSize(size int, payload []byte) int {
+	return min(size+len(payload)+32, maxRetainedSize+1)
 }
 
 // canRepeatDatagrams reports whether an ICMP error shows that the server has received nothing of this flow.

@@ -57,28 +57,65 @@ func (f *datagramFlow) reviewSilence(payload []byte) {
 	}
 	history := f.backend.servers
 	switch {
-	case len(f.servers) < 2 || f.hasReplied && silence < silenceLimit:
-	case f.isTrial && silence >= minRepeatDelay:
-		history.recordVerdict(f.server, verdictSilent)
-		if !f.startTrial() {
-			// The flow returns to the server that it would start with.
-			f.isTrial = false
-			if first := history.rankServers(f.servers)[0]; first != f.server && !slices.Contains(f.unreachable, first) {
-				_ = f.connect(first)
-			}
+	case f.origin != nil:
+		if silence >= minRepeatDelay {
+			history.recordVerdict(f.server, verdictSilent)
+			f.continueTrial()
 		}
+	case len(f.servers) < 2 || f.hasReplied && silence < silenceLimit:
 	case history.recordRequest(f.caller, f.server, payload) && history.getVerdict(f.server) != verdictSilent:
 		history.recordVerdict(f.server, verdictSilent)
-		f.startTrial()
+		if f.origin = (&trialOrigin{socket: f.getSocket(), attempt: f.attempt}); !f.connectUntried() {
+			f.origin = nil
+		}
 	}
 }
 
-// startTrial moves the flow to a server that has not failed, and reports false if there is none.
-func (f *datagramFlow) startTrial() bool {
-	f.isTrial = f.connectAny(slices.DeleteFunc(f.listOtherServers(), func(server netip.AddrPort) bool {
+// connectUntried moves the flow to a server that has not failed, and reports false if there is none.
+func (f *datagramFlow) connectUntried() bool {
+	return f.connectAny(slices.DeleteFunc(f.listOtherServers(), func(server netip.AddrPort) bool {
 		return f.backend.servers.getVerdict(server) >= verdictSilent
 	})) == nil
-	return f.isTrial
+}
+
+// continueTrial tries the next server, or ends the trial at the server that a new flow would start with.
+func (f *datagramFlow) continueTrial() {
+	if f.connectUntried() {
+		return
+	}
+	if first := f.backend.servers.rankServers(f.servers)[0]; first != f.server && !slices.Contains(f.unreachable, first) {
+		_ = f.connect(first)
+	}
+	f.closeOrigin()
+}
+
+// writeToOrigin reports false unless a trial has had its datagram. A server that only receives thus misses no other.
+func (f *datagramFlow) writeToOrigin(payload []byte) bool {
+	origin := f.origin
+	if origin == nil || f.unansweredSince.IsZero() {
+		return false
+	}
+	if !f.backend.flows.touch(f, origin.socket) {
+		f.closeOrigin()
+		return false
+	}
+	if _, err := origin.socket.Write(slices.Concat(origin.header, payload)); err != nil {
+		f.closeOrigin()
+		return false
+	}
+	// The origin's retained datagrams are no longer all of the flow's.
+	origin.retained, origin.retainedSize = nil, maxRetainedSize+1
+	if origin.sentSize = addRetainedSize(origin.sentSize, payload); origin.sentSize <= maxRetainedSize {
+		origin.sent = append(origin.sent, slices.Clone(payload))
+	}
+	return true
+}
+
+func (f *datagramFlow) closeOrigin() {
+	if f.origin != nil {
+		f.closeSocket(f.origin.socket)
+		f.origin = nil
+	}
 }
 
 // resolveAgain moves a flow that is still unanswered if its target's name no longer has the server's address.

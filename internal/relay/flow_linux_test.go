@@ -149,6 +149,38 @@ func TestFlowStaysWithServerThatOnlyReceives(t *testing.T) {
 	}
 }
 
+func TestTrialTakesOneDatagramAndKeepsPort(t *testing.T) {
+	first, second, backend := startServerPair(t)
+	first.isSilent.Store(true)
+	second.isSilent.Store(true)
+	flow, sentCount := openClientFlow(t, backend), int64(0)
+	send := func(payload string) {
+		mustSucceed(flow.Write([]byte(payload)))
+		for sentCount++; first.receivedCount.Load()+second.receivedCount.Load() < sentCount; {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	var original net.Addr
+	send("heartbeat")
+	changeOnlyFlow(backend, func(flow *datagramFlow) { original = flow.getSocket().LocalAddr() })
+	time.Sleep(minRepeatDelay)
+	send("heartbeat")
+	for index := range 20 {
+		send(fmt.Sprint("message ", index))
+	}
+	if count := second.receivedCount.Load(); count != 1 {
+		t.Errorf("second_count=%d, expected only the repeated datagram", count)
+	}
+	time.Sleep(minRepeatDelay)
+	first.isSilent.Store(false)
+	requireEcho(t, flow, "after the trial")
+	changeOnlyFlow(backend, func(flow *datagramFlow) {
+		if local := flow.getSocket().LocalAddr(); local.String() != original.String() || flow.origin != nil {
+			t.Errorf("local_address=%s is_in_trial=%t, expected %s and no trial", local, flow.origin != nil, original)
+		}
+	})
+}
+
 func TestUnansweredFlowFollowsItsName(t *testing.T) {
 	var current atomic.Value
 	current.Store("127.0.0.2")
