@@ -1,13 +1,12 @@
 package resources
 
 import (
+	"fmt"
 	"math"
 	"os"
 	"path/filepath"
 	"runtime"
 	"testing"
-
-	"github.com/prometheus/procfs"
 )
 
 func TestFindLeastQuota(t *testing.T) {
@@ -28,14 +27,14 @@ func TestFindLeastQuota(t *testing.T) {
 		"version 1 without quota": {true, "/", "/", map[string]string{"cpu.cfs_quota_us": "-1\n", "cpu.cfs_period_us": "100000\n"}, math.Inf(1)},
 	} {
 		t.Run(name, func(t *testing.T) {
-			mount := &procfs.MountInfo{Root: testCase.mountRoot, MountPoint: t.TempDir(), FSType: "cgroup2"}
-			groups := []procfs.Cgroup{{HierarchyID: 4, Controllers: []string{"memory"}, Path: "/"}, {Path: testCase.groupPath}}
+			mountPoint, system, hierarchy := t.TempDir(), "cgroup2 cgroup2 rw", "0:"
 			if testCase.isVersion1 {
-				mount.FSType, mount.SuperOptions = "cgroup", map[string]string{"cpu": "", "cpuacct": ""}
-				groups[1].HierarchyID, groups[1].Controllers = 1, []string{"cpu", "cpuacct"}
+				system, hierarchy = "cgroup cgroup rw,cpu,cpuacct", "1:cpu,cpuacct"
 			}
+			mounts := parseMounts(fmt.Sprintf("22 1 8:1 / / rw - ext4 /dev/sda1 rw\n30 22 0:26 %s %s rw shared:4 - %s\n", testCase.mountRoot, mountPoint, system))
+			groups := parseGroups(fmt.Sprintf("4:memory:/\n%s:%s\n", hierarchy, testCase.groupPath))
 			for name, content := range testCase.files {
-				path := filepath.Join(mount.MountPoint, name)
+				path := filepath.Join(mountPoint, name)
 				if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 					t.Fatal(err)
 				}
@@ -43,7 +42,7 @@ func TestFindLeastQuota(t *testing.T) {
 					t.Fatal(err)
 				}
 			}
-			if quota := findLeastQuota(groups, []*procfs.MountInfo{mount}); quota != testCase.expected {
+			if quota := findLeastQuota(groups, mounts); quota != testCase.expected {
 				t.Errorf("quota = %v, expected %v", quota, testCase.expected)
 			}
 		})
