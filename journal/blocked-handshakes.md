@@ -51,6 +51,7 @@ It also explains a certificate that no cluster has issued, by its issuer. A fire
 HAProxy closes a connection whose first segment holds part of a header. Cutting every large header would take attributes from the servers that wait for the rest, and a warning alone leaves the connections failing.
 The host therefore asks the server once, with a health check's header whose last byte comes late, and cuts only for a server that refuses it. A TLV counts the omitted attributes.
 The first large header of every 10 minutes waits 250 ms at a tolerant server.
+With 64 attributes, HAProxy and nginx (with a 4 KiB buffer) each served 20 of 20 connections. HAProxy with `maxconn 1` still served at most 1: the probe waits in its backlog, which looks like tolerance.
 
 ## Descriptors
 
