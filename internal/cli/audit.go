@@ -58,6 +58,9 @@ func (a *application) newAuditCommand() *cobra.Command {
 		},
 		RunE: a.withClient(func(ctx context.Context, api *apiclient.Client, _ []string) error {
 			request := &apiv1.ReadAuditRequest{Filter: &filter, Stored: isFinite || since != 0 || filter.Limit != 0, Follow: !isFinite}
+			if since != 0 && filter.Subject != "" && (len(filter.Types) == 0 || slices.Contains(filter.Types, audit.TypeCircuit)) {
+				a.reportSpanningCircuits(ctx, api, &filter)
+			}
 			err := api.ReadAudit(ctx, request, a.newAuditHandlers())
 			if isFinite {
 				return err
@@ -73,6 +76,16 @@ func (a *application) newAuditCommand() *cobra.Command {
 	flags.BoolVar(&isFinite, "no-follow", false, "show stored events, and exit")
 	_ = command.RegisterFlagCompletionFunc("type", cobra.FixedCompletions(audit.Types, cobra.ShellCompDirectiveNoFileComp))
 	return command
+}
+
+// reportSpanningCircuits warns of the circuits that have no event in the period of filter. ReadAudit reports any failure.
+func (a *application) reportSpanningCircuits(ctx context.Context, api *apiclient.Client, filter *apiv1.AuditFilter) {
+	response, _ := api.ListCallers(ctx, &apiv1.ListCallersRequest{Filter: filter, Limit: 1})
+	if count := response.GetSpanningCircuitCount(); count > 0 {
+		first := response.SpanningCircuits[0]
+		fmt.Fprintf(a.stderr, "holdfast: warning: circuits that opened before --since and are still open have no event in it: "+
+			"count=%d, such as that of identity %q to service %q; see holdfast get circuits\n", count, first.Identity, first.Service)
+	}
 }
 
 func (a *application) newAuditHandlers() apiclient.AuditHandlers {

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"hash/maphash"
+	"math"
 	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apicodec"
+	"github.com/wirrin-logistics/holdfast/internal/container/ordered"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -100,6 +102,8 @@ func (c *Client) ListCallers(ctx context.Context, request *apiv1.ListCallersRequ
 	merged := &apiv1.ListCallersResponse{}
 	for _, response := range responses {
 		merged.Events = append(merged.Events, response.Events...)
+		merged.SpanningCircuits = append(merged.SpanningCircuits, response.SpanningCircuits...)
+		merged.SpanningCircuitCount += response.SpanningCircuitCount
 		merged.CallerCount = max(merged.CallerCount, response.CallerCount)
 		merged.IsCountPartial = merged.IsCountPartial || int(response.CallerCount) > len(response.Events)
 		merged.Gaps = mergeNames(merged.Gaps, response.Gaps)
@@ -107,14 +111,27 @@ func (c *Client) ListCallers(ctx context.Context, request *apiv1.ListCallersRequ
 		merged.UnreachedControllers = mergeNames(merged.UnreachedControllers, response.UnreachedControllers)
 	}
 	merged.UnreachedControllers = subtractNames(merged.UnreachedControllers, merged.Controllers)
-	c.newNameResolver().resolveEvents(ctx, merged.Events)
+	c.newNameResolver().resolveEvents(ctx, slices.Concat(merged.Events, merged.SpanningCircuits))
+	mergeSpanningCircuits(merged)
+	untilMs := cmp.Or(request.Filter.GetBefore().GetTimeMs(), math.MaxInt64)
 	slices.SortFunc(merged.Events, func(a, b *apiv1.AuditEvent) int {
-		return cmp.Or(cmp.Compare(a.Identity, b.Identity), cmp.Compare(b.TimeMs, a.TimeMs))
+		return cmp.Or(cmp.Compare(a.Identity, b.Identity), ordered.CompareBools(a.TimeMs >= untilMs, b.TimeMs >= untilMs), cmp.Compare(b.TimeMs, a.TimeMs))
 	})
 	merged.Events = slices.CompactFunc(merged.Events, func(a, b *apiv1.AuditEvent) bool { return a.Identity == b.Identity })
 	merged.CallerCount = max(merged.CallerCount, uint32(len(merged.Events)))
 	merged.Events = merged.Events[:min(len(merged.Events), int(min(cmp.Or(request.Limit, apicodec.DefaultCallerLimit), widened.Limit)))]
 	return merged, nil
+}
+
+// mergeSpanningCircuits keeps the newest event of each circuit, which two controllers may have.
+func mergeSpanningCircuits(merged *apiv1.ListCallersResponse) {
+	events := merged.SpanningCircuits
+	slices.SortFunc(events, func(a, b *apiv1.AuditEvent) int {
+		return cmp.Or(cmp.Compare(a.Circuit, b.Circuit), cmp.Compare(b.TimeMs, a.TimeMs))
+	})
+	distinct := slices.CompactFunc(events, func(a, b *apiv1.AuditEvent) bool { return a.Circuit == b.Circuit })
+	merged.SpanningCircuitCount -= uint32(len(events) - len(distinct))
+	merged.SpanningCircuits = distinct[:min(len(distinct), apicodec.DefaultEventLimit)]
 }
 
 func subtractNames(names, excluded []string) []string {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -79,38 +78,5 @@ func (s *Server) ListEvents(ctx context.Context, filter *apiv1.AuditFilter) (*ap
 	}
 	slices.Reverse(events)
 	response.Events, response.Truncated = events[:min(len(events), limit)], len(events) > limit
-	return response, nil
-}
-
-// ListCallers implements ConsoleService.
-func (s *Server) ListCallers(ctx context.Context, request *apiv1.ListCallersRequest) (*apiv1.ListCallersResponse, error) {
-	filter := proto.CloneOf(cmp.Or(request.Filter, &apiv1.AuditFilter{}))
-	filter.Types, filter.Limit = []string{audit.TypeCircuit}, 0
-	if err := s.authorizeAudit(ctx, filter); err != nil {
-		return nil, err
-	}
-	newest, isIncomplete := map[string]*apiv1.AuditEvent{}, false
-	searched, err := s.searchEvents(ctx, filter, func(batch []*apiv1.AuditEvent) error {
-		for _, event := range batch {
-			isIncomplete = isIncomplete || event.Type == audit.TypeDropped
-			if event.Identity > request.After && event.Service == cmp.Or(filter.Subject, event.Service) {
-				newest[event.Identity] = event
-			}
-		}
-		return nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	response := &apiv1.ListCallersResponse{
-		Controllers: searched.Controllers, UnreachedControllers: searched.UnreachedControllers, Gaps: searched.Gaps, CallerCount: uint32(len(newest)),
-	}
-	if isIncomplete {
-		response.Gaps = append(response.Gaps, "events of this period may be missing: `holdfast audit --type dropped --no-follow` says why")
-	}
-	limit := min(cmp.Or(request.Limit, apicodec.DefaultCallerLimit), apicodec.MaxCallerLimit, response.CallerCount)
-	for _, name := range slices.Sorted(maps.Keys(newest))[:limit] {
-		response.Events = append(response.Events, newest[name])
-	}
 	return response, nil
 }

@@ -8,18 +8,19 @@ import (
 )
 
 const (
-	// chunkLength makes a chunk 4 KiB, which is a size class of the allocator.
-	chunkLength = 64
+	// chunkLength makes a chunk just fit 4 KiB, which is a size class of the allocator.
+	chunkLength = 56
 	// inlineHopCount covers ingress, three transit routers and egress.
 	inlineHopCount = 4
 )
 
-// record is 64 bytes and holds no pointer, so the garbage collector does not scan it.
+// record is 72 bytes and holds no pointer, so the garbage collector does not scan it.
 type record struct {
 	sequence        uint64
 	index           uint64
 	clientKeyPrefix uint64
 	hostKeyPrefix   uint64
+	openedAtMs      int64
 	client          ids.Identity
 	service         ids.Service
 	// target is the ID of a terminator if isHosted is true, and otherwise that of the host.

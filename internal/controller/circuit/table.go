@@ -24,6 +24,8 @@ type Info struct {
 	Service  ids.Service
 	Host     ids.Identity
 	Path     []ids.Router
+	// OpenedAtMs is in cluster time, and 0 if the ingress did not know that.
+	OpenedAtMs int64
 }
 
 // Judge decides whether a circuit may stay open. *decision.State is one.
@@ -134,6 +136,7 @@ func (t *Table) Apply(report *wirev1.CircuitReport, judge Judge) (Outcome, error
 			t.digest += protocol.HashCircuit(reported.Sequence)
 		}
 		t.setPath(entry, reported.Path)
+		entry.openedAtMs = max(reported.OpenedAtMs, 0)
 		entry.setAccess(decision.DecodeAccess(reported.Access, 0, 0))
 		t.recordServiceName(entry.service, reported.ServiceNameHash)
 		t.judgeRecord(entry, judge, &outcome.Denied)
@@ -206,12 +209,13 @@ func (t *Table) List() []Info {
 	for i := range circuits {
 		entry := t.records.at(i)
 		circuits[i] = Info{
-			ID:       ids.Circuit{Ingress: t.ingress, Incarnation: t.incarnation, Sequence: entry.sequence},
-			Epoch:    t.epoch,
-			Identity: entry.client,
-			Service:  entry.service,
-			Host:     entry.host(),
-			Path:     slices.Concat([]ids.Router{t.ingress}, t.readHops(entry)),
+			ID:         ids.Circuit{Ingress: t.ingress, Incarnation: t.incarnation, Sequence: entry.sequence},
+			Epoch:      t.epoch,
+			Identity:   entry.client,
+			Service:    entry.service,
+			Host:       entry.host(),
+			OpenedAtMs: entry.openedAtMs,
+			Path:       slices.Concat([]ids.Router{t.ingress}, t.readHops(entry)),
 		}
 	}
 	return circuits

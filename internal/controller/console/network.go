@@ -7,6 +7,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/container/ordered"
 	"github.com/wirrin-logistics/holdfast/internal/controller/diagnosis"
+	"github.com/wirrin-logistics/holdfast/internal/controller/routing"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -34,7 +35,7 @@ func SummarizeNetwork(view *diagnosis.View, offsets map[string]uint32) *apiv1.Ne
 	}
 	var regionIndexes map[string]uint32
 	summary.Regions, regionIndexes = listRegions(snapshot)
-	summary.Links = countLinks(topology, regionIndexes)
+	summary.Links, summary.SlowestLink = countLinks(topology, regionIndexes), findSlowestLink(view)
 
 	var (
 		faulty     []*apiv1.RouterSummary
@@ -114,9 +115,24 @@ func countLinks(topology *diagnosis.Topology, regionIndexes map[string]uint32) [
 			if total.UpLinkCount++; total.UpLinkCount == 1 || roundTripUs < total.RoundTripUs {
 				total.RoundTripUs = roundTripUs
 			}
+			total.MaxRoundTripUs = max(total.MaxRoundTripUs, roundTripUs)
 		}
 	}
 	return regionLinks
+}
+
+// findSlowestLink returns nil if no link is up.
+func findSlowestLink(view *diagnosis.View) *apiv1.LinkStatus {
+	var slowest routing.LinkStatus
+	for _, link := range view.Topology().Links {
+		if link.Up && (!slowest.Up || link.RoundTrip > slowest.RoundTrip) {
+			slowest = link
+		}
+	}
+	if !slowest.Up {
+		return nil
+	}
+	return view.DescribeLink(slowest)
 }
 
 func addRouter(region *apiv1.RegionSummary, router *apiv1.RouterSummary, deviceCount uint32) {

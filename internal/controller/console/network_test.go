@@ -97,7 +97,8 @@ func TestSummarizeNetwork(t *testing.T) {
 			{Name: "east", TransitRouters: describeTransit("east"), OnlineEdgeCount: 1, DegradedEdgeCount: 1, DeviceCount: 7},
 			{Name: "west", TransitRouters: describeTransit("west"), OfflineEdgeCount: 1, DegradedEdgeCount: 1},
 		},
-		Links: []*apiv1.RegionLink{{From: 0, To: 1, LinkCount: 3, UpLinkCount: 2, RoundTripUs: 60_000}},
+		Links:       []*apiv1.RegionLink{{From: 0, To: 1, LinkCount: 3, UpLinkCount: 2, RoundTripUs: 60_000, MaxRoundTripUs: 70_000}},
+		SlowestLink: &apiv1.LinkStatus{Name: "a-online/transit-west", From: "a-online", To: "transit-west", Up: true, RoundTripUs: 70_000},
 		FaultyRouters: []*apiv1.RouterSummary{
 			{Name: "c-offline", State: "offline", Region: "west", Health: apiv1.RouterHealth_ROUTER_HEALTH_OFFLINE, LinkCount: 1},
 			{Name: "b-isolated", State: "cut off", Region: "west", Health: apiv1.RouterHealth_ROUTER_HEALTH_ISOLATED, LinkCount: 1},

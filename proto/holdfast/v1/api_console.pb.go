@@ -2096,7 +2096,7 @@ func (x *ListCallersRequest) GetLimit() uint32 {
 type ListCallersResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One event for each identity that had a circuit open in the period, in name order: its newest
-	// in the period, or else one as in spanning_circuits.
+	// in the period, or else the open or the end of such a circuit.
 	Events []*AuditEvent `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
 	// As in ListEventsResponse.
 	Controllers          []string `protobuf:"bytes,2,rep,name=controllers,proto3" json:"controllers,omitempty"`
@@ -2106,7 +2106,7 @@ type ListCallersResponse struct {
 	CallerCount    uint32 `protobuf:"varint,5,opt,name=caller_count,json=callerCount,proto3" json:"caller_count,omitempty"`
 	IsCountPartial bool   `protobuf:"varint,6,opt,name=is_count_partial,json=isCountPartial,proto3" json:"is_count_partial,omitempty"`
 	// Up to 100 circuits of the subject that were open throughout the period, and so have no event in it.
-	// Each is its end, or has phase "open" if it is still open. time_ms is then 0 if its start was not read.
+	// Each is its end or, if it is still open, has phase "open" and no source_address.
 	SpanningCircuits     []*AuditEvent `protobuf:"bytes,7,rep,name=spanning_circuits,json=spanningCircuits,proto3" json:"spanning_circuits,omitempty"`
 	SpanningCircuitCount uint32        `protobuf:"varint,8,opt,name=spanning_circuit_count,json=spanningCircuitCount,proto3" json:"spanning_circuit_count,omitempty"`
 	unknownFields        protoimpl.UnknownFields

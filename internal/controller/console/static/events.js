@@ -28,7 +28,8 @@ export function buildEventRequest(subject, type) {
   return { ...buildPeriodFilter(subject), types: [type], limit: eventLimit, ...(timeMs && { before: { timeMs, sequence, controller: controller.join(" ") } }) };
 }
 
-export const buildCallerRequest = (service) => ({ filter: buildPeriodFilter(service), after: readParameters().get("after") ?? "" });
+// buildCallerRequest also fetches the circuits that span the period, so every kind of page sends it.
+export const buildCallerRequest = (kind, name) => ({ filter: buildPeriodFilter(name), after: (kind === "service" && readParameters().get("after")) || "" });
 
 // createPeriodForm keeps the parameters that name the page, and returns every list to its first page.
 export function createPeriodForm() {
@@ -127,8 +128,28 @@ function createOutcomeBadge({ phase, reason }) {
   return reason === "CLOSED" ? createBadge("neutral", "Closed") : createBadge("warning", reason);
 }
 
-export function createCircuitsPanel(kind, result) {
-  return createEventPanel("Connections", kind, result, {
+// addSpanningCircuits appends the circuits that have no event in the period to its last page. callers is the result that has them.
+function addSpanningCircuits(result, callers) {
+  const { response } = result;
+  if (!response || response.truncated) return result;
+  if (!callers.response) {
+    const gap = `connections that were open throughout this period are ${callers.error ? `not available (${callers.error.code})` : "still loading"}`;
+    return { ...result, response: { ...response, gaps: [...response.gaps, gap] } };
+  }
+  const { spanningCircuits, omittedCircuitCount } = callers.response;
+  const omission = omittedCircuitCount > 0 ? [`up to ${formatCount(omittedCircuitCount)} more connections were open throughout this period`] : [];
+  return { ...result, response: { ...response, events: [...response.events, ...spanningCircuits], gaps: [...response.gaps, ...omission] } };
+}
+
+// selectOwnCircuits is selectOwnEvents for a response with callers.
+export function selectOwnCircuits(kind, name, response) {
+  const { spanningCircuits, spanningCircuitCount } = response;
+  const { events } = selectOwnEvents(kind, name, { events: spanningCircuits });
+  return { ...response, spanningCircuits: events, omittedCircuitCount: spanningCircuitCount - spanningCircuits.length };
+}
+
+export function createCircuitsPanel(kind, result, callers) {
+  return createEventPanel("Connections", kind, addSpanningCircuits(result, callers), {
     selectEvents: selectCircuits,
     pageEvents: pageByTime("circuit"),
     columns: {

@@ -1,5 +1,5 @@
 // The router map, and the lists of faulty routers and services.
-import { createElement, createName, createNote, createObjectLink, createObjectLinks, createPanel, createProse, createSVG, formatCount, formatQuantity, formatRoute, formatTime, setChildren, sumBy } from "./dom.js";
+import { createElement, createName, createNote, createObjectLink, createObjectLinks, createPanel, createProse, createSVG, formatCount, formatQuantity, formatRoute, formatTime, setChildren, setKey, sumBy } from "./dom.js";
 import { createListPanel, pageByOffset } from "./paging.js";
 import { createStateBadge, selectRouterStyle, serviceStyles } from "./states.js";
 
@@ -7,6 +7,14 @@ const layout = { halfWidth: 660, fullWidth: 1360, minRegionWidth: 205, gap: 12, 
 
 const countEdges = (region) => region.onlineEdgeCount + region.degradedEdgeCount + region.offlineEdgeCount;
 const describeLinks = (subject) => `${subject.upLinkCount} of ${subject.linkCount}`;
+
+const formatRoundTrip = (roundTripUs) => (roundTripUs / 1000).toFixed(roundTripUs < 10000 ? 1 : 0);
+
+// formatRoundTrips gives the range of a RegionLink. A controller of an earlier release reports only the least.
+function formatRoundTrips({ roundTripUs, maxRoundTripUs }) {
+  if (!maxRoundTripUs) return `≥ ${formatRoundTrip(roundTripUs)} ms`;
+  return `${[...new Set([roundTripUs, maxRoundTripUs].map(formatRoundTrip))].join("–")} ms`;
+}
 
 // createEdgeBar keeps a single faulty router visible among thousands.
 function createEdgeBar(region, y, width) {
@@ -40,12 +48,12 @@ function createRegion(region, { x, y, width, height, transitsPerRow }) {
     countEdges(region) > 0 && createLabel(region.offlineEdgeCount > 0 ? "critical" : faults && "warning", height - 12, faults || "all online"));
 }
 
-// selectLinks keeps all of a small mesh, and the worst faulty links of a larger one.
+// selectLinks keeps all of a small mesh, and of a larger one the most faulty links, then the slowest.
 // Each gets the lowest lane in which it overlaps no other.
 function selectLinks(links) {
   const computeUpFraction = (link) => link.upLinkCount / link.linkCount;
   const selected = links.length <= layout.maxLinkCount ? links
-    : links.filter((link) => computeUpFraction(link) < 1).sort((a, b) => computeUpFraction(a) - computeUpFraction(b)).slice(0, layout.maxLinkCount);
+    : links.toSorted((a, b) => computeUpFraction(a) - computeUpFraction(b) || b.maxRoundTripUs - a.maxRoundTripUs).slice(0, layout.maxLinkCount);
   const placed = [];
   for (const link of selected.toSorted((a, b) => a.to - a.from - (b.to - b.from))) {
     const overlapping = placed.filter((other) => other.from < link.to && link.from < other.to);
@@ -65,7 +73,7 @@ function createMap(regions, links) {
     const inset = (width * 0.3) / link.lane;
     const [left, right, rise] = [link.from * pitch + width / 2 + inset, link.to * pitch + width / 2 - inset, link.lane * layout.lanePitch];
     const severity = link.upLinkCount === link.linkCount ? "good" : link.upLinkCount > 0 ? "warning" : "critical";
-    const roundTrip = link.upLinkCount > 0 ? ` · ${(link.roundTripUs / 1000).toFixed(1)} ms` : "";
+    const roundTrip = link.upLinkCount > 0 ? ` · ${formatRoundTrips(link)}` : "";
     return [
       createSVG("path", { class: `link ${severity}`, d: `M${left},${y}v${10 - rise}q0,-10 10,-10H${right - 10}q10,0 10,10V${y}` }),
       createSVG("text", { class: "link-label", x: (left + right) / 2, y: y - rise - 5, "text-anchor": "middle" }, `${describeLinks(link)} links${roundTrip}`),
@@ -77,6 +85,9 @@ function createMap(regions, links) {
   map.style.minWidth = `${totalWidth * 0.8}px`;
   return map;
 }
+
+const createSlowestLink = ({ from, to, roundTripUs }) => setKey("slowest-link", createElement("p", "",
+  `The slowest link has a round trip of ${formatRoundTrip(roundTripUs)} ms, between `, createObjectLink("router", from), " and ", createObjectLink("router", to), "."));
 
 function createFaultyRouters({ faultyRouters, faultyRouterCount }) {
   const paging = pageByOffset("faultyRouters", faultyRouters.length, faultyRouterCount);
@@ -109,9 +120,10 @@ function createUnusedList(kind, condition, list, names, totalCount) {
 export function renderNetwork(network) {
   const { routerCount } = network.connectivity;
   const links = selectLinks(network.links);
-  const omission = links.length < network.links.length ? ` · ${links.length} faulty of ${network.links.length} region pairs drawn` : "";
+  const omission = links.length < network.links.length ? ` · the ${links.length} worst of ${network.links.length} region pairs drawn` : "";
   setChildren("map-note", `${formatQuantity(routerCount, "router")}, as ${network.controller} sees them${omission}`);
-  setChildren("map", routerCount > 0 ? createMap(network.regions, links) : createNote("No router has enrolled."));
+  setChildren("map", routerCount > 0 ? createMap(network.regions, links) : createNote("No router has enrolled."),
+    network.slowestLink && createSlowestLink(network.slowestLink));
   setChildren("faults", network.faultyRouterCount > 0 && createFaultyRouters(network), network.offlineServiceCount > 0 && createOfflineServices(network));
   setChildren("unused", network.unhostedServiceCount + network.unenrolledRouterCount > 0 && createPanel("Not in use yet", "no outage",
     createUnusedList("service", "never hosted", "unhostedServices", network.unhostedServices, network.unhostedServiceCount),

@@ -1,6 +1,6 @@
 // Shows the overview, or the page that the URL's fragment names.
 import { createElement, createNote, formatRoute, setChildren, setKey } from "./dom.js";
-import { buildCallerRequest, buildEventRequest, createCallersPanel, createCircuitsPanel, createDenialsPanel, createPeriodForm, selectOwnEvents } from "./events.js";
+import { buildCallerRequest, buildEventRequest, createCallersPanel, createCircuitsPanel, createDenialsPanel, createPeriodForm, selectOwnCircuits, selectOwnEvents } from "./events.js";
 import { createIdentitySections, runAction } from "./identity.js";
 import { readOffsets, readParameters } from "./paging.js";
 import { createVerdict } from "./parts.js";
@@ -22,7 +22,7 @@ const eventIntervalMs = 5000;
 const callerIntervalMs = 60000;
 
 function createEventSections(kind, { callers = {}, denial = {}, circuit = {} }) {
-  return kind === "search" ? [] : [createPeriodForm(), kind === "service" && createCallersPanel(callers), createDenialsPanel(kind, denial), createCircuitsPanel(kind, circuit)];
+  return kind === "search" ? [] : [createPeriodForm(), kind === "service" && createCallersPanel(callers), createDenialsPanel(kind, denial), createCircuitsPanel(kind, circuit, callers)];
 }
 
 function createContent({ kind, createSections }, request, results) {
@@ -70,9 +70,8 @@ function showPage(pageKind, results, signal) {
     pollRoute("events", { intervalMs: eventIntervalMs, buildRequest: () => buildEventRequest(name, type), signal, skipsHiddenTab: true },
       (result) => createHandler(type)({ ...result, response: result.response && selectOwnEvents(kind, name, result.response) }));
   }
-  if (kind === "service") {
-    pollRoute("callers", { intervalMs: callerIntervalMs, buildRequest: () => buildCallerRequest(name), signal, skipsHiddenTab: true }, createHandler("callers"));
-  }
+  pollRoute("callers", { intervalMs: callerIntervalMs, buildRequest: () => buildCallerRequest(kind, name), signal, skipsHiddenTab: true },
+    (result) => createHandler("callers")({ ...result, response: result.response && selectOwnCircuits(kind, name, result.response) }));
 }
 
 // startPages calls handleNavigation with the name of the object shown, if any, and a signal that aborts at the next navigation.
@@ -95,6 +94,8 @@ export function startPages(handleNavigation) {
     overview.hidden = !page.hidden;
     document.body.classList.toggle("has-page", !page.hidden);
     if (pageKind) showPage(pageKind, shown.results, polling.signal);
+    // A field that the user has edited keeps its value when the fragment changes its default.
+    for (const form of page.querySelectorAll("form")) form.reset();
     handleNavigation(pageKind && parameters.get(pageKind.kind), polling.signal);
     return isNew;
   }

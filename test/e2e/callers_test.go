@@ -1,0 +1,59 @@
+package e2e
+
+import (
+	"net"
+	"testing"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+func TestCallersIncludeCircuitThatSpansPeriod(t *testing.T) {
+	t.Parallel()
+	c := startDevCluster(t)
+	service := c.startEchoService()
+	api, err := apiclient.Open(c.AdminIdentity, apiclient.Options{})
+	requireNoError(t, err)
+	defer api.Close()
+	conn, err := net.Dial("tcp", service.proxyAddress)
+	requireNoError(t, err)
+	defer conn.Close()
+	requireNoError(t, exchangePayload(conn, []byte("scan"), connectTimeout))
+
+	// Cluster time follows this machine's clock to within marginMs.
+	const marginMs = 1500
+	openedAtMs := time.Now().UnixMilli()
+	time.Sleep(3 * marginMs * time.Millisecond)
+	requireCallers := func(description string, fromMs, untilMs int64, expectedCount uint32) {
+		t.Helper()
+		filter := &apiv1.AuditFilter{Subject: "wms", FromMs: fromMs}
+		if untilMs != 0 {
+			filter.Before = &apiv1.EventCursor{TimeMs: untilMs}
+		}
+		waitUntil(t, convergenceTimeout, description, func() error {
+			response, err := api.ListCallers(t.Context(), &apiv1.ListCallersRequest{Filter: filter})
+			isExpected := response.GetCallerCount() == expectedCount && response.GetSpanningCircuitCount() == expectedCount
+			return checkCondition(err == nil && isExpected, "response = %v, %v; expected count=%d", response, err, expectedCount)
+		})
+	}
+	requirePastPeriods := func() {
+		t.Helper()
+		requireCallers("a period within the circuit has its caller", openedAtMs+marginMs, openedAtMs+2*marginMs, 1)
+		requireCallers("a period before the circuit has none", openedAtMs-120_000, openedAtMs-60_000, 0)
+	}
+	requireCallers("a period with no end has the caller", openedAtMs+marginMs, 0, 1)
+	requireCallers("a future period has none", openedAtMs+3_600_000, 0, 0)
+	requirePastPeriods()
+	c.runAsAdmin("audit", "--subject", "scanner", "--since", "1s", "--no-follow").requireExit(0).requireOutput("still open", `service "wms"`)
+
+	// The next owner has no record of the circuit's start.
+	killNodes(c.findNode(c.listItems("circuits")[0].Owner))
+	requirePastPeriods()
+
+	conn.Close()
+	waitUntil(t, convergenceTimeout, "the circuit has ended", func() error {
+		return checkCondition(len(c.listItems("circuits")) == 0, "a circuit is listed")
+	})
+	requirePastPeriods()
+}
