@@ -127,6 +127,8 @@ The [docs](../docs) describe the present. [bugs/](bugs) has a file for each sing
 - [Running the package, the units and the alerts](packaging.md)
 - [The console](console.md)
 - [A console that answers "why can't this scanner connect?"](console-pages.md)
+- [Circuits that span a period, and the map's round trips](circuits-that-span-a-period.md)
+- [Tied destinations, oversized lists, and usage that looked like a denial](tied-destinations.md)
 - [Verdicts, loss predictions and complete lists](operator-verdicts.md)
 - [Presence, and an explanation that uses it](presence.md)
 - [The access log](access-log.md)

@@ -102,7 +102,8 @@ func (v viewChannel) sendView(reply *wirev1.LookupReply) {
 
 // WatchServices delivers the view as soon as there is one, and again after each
 // change. A slow receiver skips to the newest. The channel is closed when ctx
-// ends or the Client is closed.
+// ends or the Client is closed. While the list is too large to be sent, nothing is
+// delivered: the Client logs an error, and Services returns ErrInvalidArgument.
 func (c *Client) WatchServices(ctx context.Context) <-chan View {
 	views := make(viewChannel, 1)
 	c.driver.Lock()

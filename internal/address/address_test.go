@@ -96,7 +96,7 @@ func TestLookupChoosesOneWinner(t *testing.T) {
 		"10.20.0.1:9101": "subnet 10.20.0.1:9101", "10.20.0.1:9100": "z-narrow-port 10.20.0.1:9100", "10.20.0.7:9100": "single 10.20.0.7:9100",
 		"10.20.0.1:22": "wide 10.20.0.1:22", "11.0.0.1:22": "", "db.site.example:9000": "single db.site.example:9000",
 		"a.site.example:9000": "subnet a.site.example:9000", "a.site.example:80": "wide a.site.example:80", "example:80": "",
-		"192.168.1.5:80": "site-001 192.168.1.5:80", "192-168-1-5.site-137.holdfast.internal:80": "site-137 192.168.1.5:80",
+		"192.168.1.5:80": "", "192-168-1-5.site-137.holdfast.internal:80": "site-137 192.168.1.5:80",
 		"192-168-2-5.site-137.holdfast.internal:80": "", "a.site.example.wide.holdfast.internal:9000": "wide a.site.example:9000",
 		"wms.holdfast.internal:80": "WMS :80", "xn--lager-mnchen-jlb.holdfast.internal:80": "lager-münchen :80",
 		"subnet.holdfast.internal:80": "", "absent.holdfast.internal:80": "",
@@ -106,7 +106,7 @@ func TestLookupChoosesOneWinner(t *testing.T) {
 			t.Fatal(err)
 		}
 		actual := ""
-		if route, found := table.Lookup(TCP, destination); found {
+		if route, err := table.Lookup(TCP, destination); err == nil {
 			actual = route.Service + " " + route.Destination.String()
 		}
 		if actual != expected {

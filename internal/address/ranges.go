@@ -55,6 +55,19 @@ func ParseSubnet(text string) (netip.Prefix, error) {
 	return prefix, nil
 }
 
+// String is the inverse of parsePattern.
+func (p pattern) String() string {
+	switch {
+	case p.suffix != "":
+		return "*" + p.suffix
+	case p.name != "":
+		return p.name
+	case p.prefix.IsSingleIP():
+		return p.prefix.Addr().String()
+	}
+	return p.prefix.String()
+}
+
 func (p pattern) matches(host Host) bool {
 	switch {
 	case p.name != "":
@@ -109,6 +122,8 @@ func ParsePortRange(text string) (PortRange, error) {
 	return PortRange{Network: network, First: first, Last: last}, nil
 }
 
+func (r PortRange) width() uint16 { return r.Last - r.First }
+
 func (r PortRange) contains(network string, port uint16) bool {
 	return r.Network == network && r.First <= port && port <= r.Last
 }
@@ -140,9 +155,12 @@ func ParseRanges(addresses, ports []string) (Ranges, error) {
 	if len(ports) == 0 {
 		ranges.ports = []PortRange{anyTCPPort}
 	}
-	slices.SortStableFunc(ranges.ports, func(a, b PortRange) int { return int(a.Last-a.First) - int(b.Last-b.First) })
+	slices.SortStableFunc(ranges.ports, func(a, b PortRange) int { return int(a.width()) - int(b.width()) })
 	return ranges, nil
 }
+
+// Size returns the number of pairs of an address and a port range.
+func (r Ranges) Size() int { return len(r.patterns) * len(r.ports) }
 
 // findPortRange returns the narrowest range that contains port.
 func (r Ranges) findPortRange(network string, port uint16) (PortRange, bool) {
@@ -177,6 +195,9 @@ func (r Ranges) Covers(network string, destination Destination) bool {
 	return r.CoversHost(destination.Host) && r.CoversPort(network, destination.Port)
 }
 
+// ErrIncomplete matches the error of Resolve for a destination that lacks a part with no default.
+var ErrIncomplete = errors.New("the dial needs a destination as HOST:PORT")
+
 // Resolve returns the HOST:PORT that a forwarding host connects to for a dialed
 // destination, or an error unless the service covers it. A missing host means the
 // service's first single address, and a missing port its only port on network.
@@ -192,7 +213,8 @@ func (r Ranges) Resolve(network, dialed string) (Destination, error) {
 		destination.Port = r.findDefaultPort(network)
 	}
 	if destination.Host.IsZero() || destination.Port == 0 {
-		return Destination{}, fmt.Errorf("destination=%q is incomplete, and the service has no single address and %s port to default to", dialed, network)
+		return Destination{}, fmt.Errorf("%w: destination=%q is incomplete, and the service has no single address and %s port to default to",
+			ErrIncomplete, dialed, network)
 	}
 	if !r.Covers(network, destination) {
 		return Destination{}, fmt.Errorf("destination=%s/%s is outside the service's addresses and ports", network, destination)

@@ -2,6 +2,7 @@ package address
 
 import (
 	"cmp"
+	"errors"
 	"iter"
 	"net/netip"
 	"slices"
@@ -18,7 +19,7 @@ type Service struct {
 //
 // Of the services that cover a destination, the winner has the most specific address
 // (a name before a wildcard, then the longer wildcard or subnet prefix), then the
-// narrowest port range, then the first name in byte order.
+// narrowest port range. If that leaves several, none wins: they may be the servers of different sites.
 type Table struct {
 	byName map[string]*Service
 	// byFoldedName holds the services of each FoldName.
@@ -68,29 +69,28 @@ type Route struct {
 	Destination Destination
 }
 
+// ErrNotCovered is the result of a lookup that matches no service.
+var ErrNotCovered = errors.New("no service covers the destination")
+
 // Lookup returns the route to destination. Besides the services' own addresses it knows
 // SERVICE.holdfast.internal, and ADDRESS.SERVICE.holdfast.internal for an address of one
 // particular service. There an IP address has hyphens for its dots or colons.
-func (t *Table) Lookup(network string, destination Destination) (Route, bool) {
+// Its error is ErrNotCovered or a *TieError.
+func (t *Table) Lookup(network string, destination Destination) (Route, error) {
 	if service, host := t.parseZoneName(destination.Host.Name); service != nil {
-		route := Route{Service: service.Name, Destination: Destination{Host: host, Port: destination.Port}}
-		return route, service.Ranges.CoversPort(network, destination.Port)
+		if !service.Ranges.CoversPort(network, destination.Port) {
+			return Route{}, ErrNotCovered
+		}
+		return Route{Service: service.Name, Destination: Destination{Host: host, Port: destination.Port}}, nil
 	}
 	for services := range t.listCandidates(destination.Host) {
-		var winner *Service
-		var winnerWidth uint16
-		for _, service := range services {
-			ports, found := service.Ranges.findPortRange(network, destination.Port)
-			if width := ports.Last - ports.First; found && (winner == nil || width < winnerWidth) {
-				winner = service
-				winnerWidth = width
-			}
-		}
-		if winner != nil {
-			return Route{Service: winner.Name, Destination: destination}, true
+		if names := selectNarrowest(services, network, destination.Port); len(names) == 1 {
+			return Route{Service: names[0], Destination: destination}, nil
+		} else if len(names) > 1 {
+			return Route{}, &TieError{Network: network, Destination: destination, Services: names}
 		}
 	}
-	return Route{}, false
+	return Route{}, ErrNotCovered
 }
 
 // Covers reports whether the service of route, which another Table may have returned, covers its destination.
@@ -99,7 +99,7 @@ func (t *Table) Covers(network string, route Route) bool {
 	return service != nil && service.Ranges.CoversPort(network, route.Destination.Port) && (host.IsZero() || service.Ranges.CoversHost(host))
 }
 
-// HasHost reports whether Lookup succeeds for host on some port.
+// HasHost reports whether a service covers host on some port.
 func (t *Table) HasHost(host Host) bool {
 	for range t.listCandidates(host) {
 		return true

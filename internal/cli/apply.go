@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -16,15 +17,19 @@ import (
 
 const regionWarning = "Warning: no controller in a second region has confirmed this write."
 
+// warningTimeout bounds the search for warnings after a write.
+const warningTimeout = 3 * time.Second
+
 // writeReport is the output of every command that commits transactions.
 type writeReport struct {
-	Index          uint64 `json:"index"`
-	RegionDurable  bool   `json:"region_durable"`
-	DryRun         bool   `json:"dry_run,omitempty"`
-	CreatedCount   uint32 `json:"created_count"`
-	UpdatedCount   uint32 `json:"updated_count"`
-	DeletedCount   uint32 `json:"deleted_count"`
-	UnchangedCount uint32 `json:"unchanged_count"`
+	Index          uint64   `json:"index"`
+	RegionDurable  bool     `json:"region_durable"`
+	DryRun         bool     `json:"dry_run,omitempty"`
+	CreatedCount   uint32   `json:"created_count"`
+	UpdatedCount   uint32   `json:"updated_count"`
+	DeletedCount   uint32   `json:"deleted_count"`
+	UnchangedCount uint32   `json:"unchanged_count"`
+	Warnings       []string `json:"warnings,omitempty"`
 }
 
 // addResponse accumulates one transaction. A region-durable write implies that
@@ -42,11 +47,14 @@ func (a *application) printWriteReport(report writeReport) error {
 		counts := fmt.Sprintf("%d created, %d updated, %d deleted, %d unchanged", report.CreatedCount, report.UpdatedCount, report.DeletedCount, report.UnchangedCount)
 		if report.DryRun {
 			text.WriteLine("Dry run at index %d: %s. Nothing was written.", report.Index, counts)
-			return
+		} else {
+			text.WriteLine("Committed at index %d: %s.", report.Index, counts)
 		}
-		text.WriteLine("Committed at index %d: %s.", report.Index, counts)
-		if !report.RegionDurable {
+		if !report.DryRun && !report.RegionDurable {
 			text.WriteLine(regionWarning)
+		}
+		for _, warning := range report.Warnings {
+			text.WriteLine("Warning: %s.", warning)
 		}
 	})
 }
@@ -77,7 +85,22 @@ func (a *application) applyAndPrint(ctx context.Context, api *apiclient.Client, 
 	}
 	report := writeReport{DryRun: request.DryRun}
 	report.addResponse(response)
+	report.Warnings = response.Warnings
+	if !request.DryRun && report.CreatedCount+report.UpdatedCount+report.UnchangedCount > 0 {
+		report.Warnings = a.fetchWarnings(ctx, api)
+	}
 	return a.printWriteReport(report)
+}
+
+// fetchWarnings makes an empty dry run. The search is no part of a write, whose acknowledgment it would delay.
+func (a *application) fetchWarnings(ctx context.Context, api *apiclient.Client) []string {
+	ctx, cancel := context.WithTimeout(ctx, api.ScaleTimeout(warningTimeout))
+	defer cancel()
+	response, err := api.Apply(ctx, &apiv1.ApplyRequest{DryRun: true, Transaction: &apiv1.Transaction{}})
+	if err != nil {
+		a.newLogger().Warn("the write is committed, but was not checked for services that cover an address equally: see holdfast cluster status", "error", err)
+	}
+	return response.GetWarnings()
 }
 
 func addRequestIDFlag(command *cobra.Command, requestID *string) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/address"
 	"github.com/wirrin-logistics/holdfast/internal/sdkhook"
@@ -37,4 +38,15 @@ func convertView(view sdk.View) intercept.View {
 // watchTable is watchServices for a caller that only looks destinations up.
 func watchTable(ctx context.Context, overlay *sdk.Client, logger *slog.Logger, update func(*address.Table)) error {
 	return watchServices(ctx, overlay, logger, func(view intercept.View) { update(intercept.BuildTable(view.Services, logger)) })
+}
+
+// fetchTable asks a controller for the services. It logs no problems with them, which is left to a watch.
+func fetchTable(ctx context.Context, overlay *sdk.Client, timeout time.Duration) (*address.Table, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	view, err := overlay.Services(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return intercept.BuildTable(convertView(view).Services, slog.New(slog.DiscardHandler)), nil
 }

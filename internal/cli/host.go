@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -57,6 +58,7 @@ func (a *application) newHostCommand() *cobra.Command {
 	var (
 		uses                         []flagUse
 		backends                     []relay.Options
+		serviceNames                 []string
 		instance, region             string
 		healthInterval, drainTimeout time.Duration
 	)
@@ -99,7 +101,7 @@ func (a *application) newHostCommand() *cobra.Command {
 		defer cancel()
 		context.AfterFunc(ctx, func() { time.AfterFunc(drainTimeout, cancel) })
 		if err := tunnel.Host(ctx, services, drainTimeout, logger); err != nil {
-			return err
+			return explainServiceDenial(err, serviceNames)
 		}
 		// The end of a reply may still be on its way to a slow client.
 		if err := overlay.Shutdown(drainContext); err != nil {
@@ -112,6 +114,11 @@ func (a *application) newHostCommand() *cobra.Command {
 			return fmt.Errorf("--health-interval=%s or --drain-timeout=%s is negative", healthInterval, drainTimeout)
 		}
 		backends, err = parseBackends(uses, healthInterval)
+		for _, use := range uses {
+			if use.name == "service" {
+				serviceNames, err = append(serviceNames, use.value), cmp.Or(err, checkServiceName(use.value))
+			}
+		}
 		return err
 	})
 	return command

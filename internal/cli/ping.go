@@ -3,14 +3,18 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/wirrin-logistics/holdfast/internal/address"
 	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/cli/output"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/sdk"
 )
 
@@ -30,7 +34,10 @@ type pingReply struct {
 }
 
 func (a *application) newPingCommand() *cobra.Command {
-	command := &cobra.Command{Use: "ping SERVICE", Short: "Open circuits to a service and show their path and round trip", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{
+		Use: "ping SERVICE", Short: "Open circuits to a service and show their path and round trip", Args: cobra.ExactArgs(1),
+		Long: "Open circuits to a service and show their path and round trip. SERVICE is a name, or a destination as [udp://]HOST:PORT.",
+	}
 	count := command.Flags().IntP("count", "c", 3, "number of circuits")
 	route := command.Flags().Int("route", 0, "test only route 1 or 2 (default: the faster one)")
 	command.PreRun = func(*cobra.Command, []string) { a.setDefaultLogLevel(slog.LevelWarn) }
@@ -49,11 +56,13 @@ func (a *application) newPingCommand() *cobra.Command {
 		}
 		defer api.Close()
 		replies := make([]pingReply, *count)
-		for index := range replies {
-			if index > 0 {
-				time.Sleep(pingInterval)
-			}
-			if replies[index], err = pingService(ctx, overlay, api, arguments[0]); err != nil {
+		var target pingTarget
+		if target, replies[0], err = pingArgument(ctx, overlay, api, arguments[0]); err != nil {
+			return err
+		}
+		for index := 1; index < len(replies); index++ {
+			time.Sleep(pingInterval)
+			if replies[index], err = pingService(ctx, overlay, api, target); err != nil {
 				return err
 			}
 		}
@@ -67,11 +76,36 @@ func (a *application) newPingCommand() *cobra.Command {
 	return command
 }
 
-func pingService(ctx context.Context, overlay *sdk.Client, api *apiclient.Client, service string) (pingReply, error) {
+// pingArgument makes the first probe. A service's name needs no list of services, unless the name is denied.
+func pingArgument(ctx context.Context, overlay *sdk.Client, api *apiclient.Client, text string) (pingTarget, pingReply, error) {
+	named := pingTarget{address.Route{Service: text}, address.TCP}
+	var denial error
+	if !strings.Contains(text, ":") && store.ValidateName("SERVICE", text) == nil {
+		reply, err := pingService(ctx, overlay, api, named)
+		if !errors.Is(err, sdk.ErrPermissionDenied) {
+			return named, reply, err
+		}
+		denial = err
+	}
+	table, err := fetchTable(ctx, overlay, pingTimeout)
+	if errors.Is(err, sdk.ErrInvalidArgument) {
+		return named, pingReply{}, fmt.Errorf("%q is not the name of a permitted service, and their addresses are unknown: %w", text, err)
+	} else if err != nil {
+		return named, pingReply{}, cmp.Or(denial, err)
+	}
+	target, err := resolvePingTarget(table, text)
+	if err != nil || target == named && denial != nil {
+		return target, pingReply{}, cmp.Or(err, denial)
+	}
+	reply, err := pingService(ctx, overlay, api, target)
+	return target, reply, err
+}
+
+func pingService(ctx context.Context, overlay *sdk.Client, api *apiclient.Client, target pingTarget) (pingReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
 	defer cancel()
 	startTime := time.Now()
-	conn, err := overlay.Dial(ctx, service)
+	conn, err := target.dial(ctx, overlay)
 	if err != nil {
 		return pingReply{}, err
 	}

@@ -1,31 +1,23 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"log/slog"
 	"net"
 	"slices"
-	"sync"
-	"sync/atomic"
-	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wirrin-logistics/holdfast/internal/address"
 	"github.com/wirrin-logistics/holdfast/internal/relay"
+	"github.com/wirrin-logistics/holdfast/internal/sdkhook"
 	"github.com/wirrin-logistics/holdfast/internal/tunnel"
-	"github.com/wirrin-logistics/holdfast/internal/tunnel/intercept"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 	"github.com/wirrin-logistics/holdfast/sdk"
 )
-
-// firstTableTimeout bounds how long a SOCKS5 request waits for the first list of services.
-const firstTableTimeout = tunnel.DialTimeout / 2
-
-// freshTableTimeout bounds how long a SOCKS5 request for an unknown host waits for a newer list.
-const freshTableTimeout = 2 * time.Second
 
 // proxyEntry is one --listen flag.
 type proxyEntry struct {
@@ -38,6 +30,7 @@ func (a *application) newProxyCommand() *cobra.Command {
 	var (
 		services, addresses []string
 		entries             []proxyEntry
+		table               = newServiceTable()
 	)
 	command := &cobra.Command{
 		Use: "proxy (--service NAME | --socks5) --listen [udp://]HOST:PORT", Short: "Make services local ports, or all services a SOCKS5 proxy", Args: cobra.NoArgs,
@@ -52,8 +45,8 @@ func (a *application) newProxyCommand() *cobra.Command {
 	command.MarkFlagsMutuallyExclusive("service", "socks5")
 	a.setOverlayRun(command, func(ctx context.Context, overlay *sdk.Client, _ []string) error {
 		prepareServerProcess()
-		return serveProxy(ctx, overlay, entries, a.newQueuedLogger())
-	}, manualAckOption)
+		return serveProxy(ctx, overlay, entries, table, a.newQueuedLogger())
+	}, manualAckOption, sdkhook.WithViewRefusalObserver[sdk.Option](table.setRefusal))
 	prependCheck(command, func() (err error) {
 		entries, err = parseProxyEntries(services, addresses, *socks5)
 		return err
@@ -79,6 +72,11 @@ func parseProxyEntries(services, addresses []string, isSOCKS5 bool) ([]proxyEntr
 	} else if len(services) == 0 || slices.Contains(services, "") {
 		return nil, newUsageError("--service is empty")
 	}
+	for _, service := range services {
+		if err := checkServiceName(service); err != nil && !isSOCKS5 {
+			return nil, err
+		}
+	}
 	if len(services) != 1 && len(services) != len(addresses) {
 		return nil, newUsageError("%d --service flags have %d --listen flags, expected one for each", len(services), len(addresses))
 	}
@@ -101,17 +99,14 @@ func parseProxyEntries(services, addresses []string, isSOCKS5 bool) ([]proxyEntr
 
 // proxyServer serves the entries of one proxy command.
 type proxyServer struct {
-	overlay *sdk.Client
-	dial    tunnel.DialFunc
-	logger  *slog.Logger
-	table   atomic.Pointer[address.Table]
-	// hasTable is closed once table holds the identity's services instead of none.
-	hasTable chan struct{}
+	dial     tunnel.DialFunc
+	logger   *slog.Logger
+	overlay  *sdk.Client
+	services *serviceTable
 }
 
-func serveProxy(ctx context.Context, overlay *sdk.Client, entries []proxyEntry, logger *slog.Logger) error {
-	p := &proxyServer{overlay: overlay, dial: newDialFunc(overlay), logger: logger, hasTable: make(chan struct{})}
-	p.table.Store(address.NewTable(nil))
+func serveProxy(ctx context.Context, overlay *sdk.Client, entries []proxyEntry, services *serviceTable, logger *slog.Logger) error {
+	p := &proxyServer{overlay: overlay, dial: newDialFunc(overlay), logger: logger, services: services}
 	// Every socket is bound before any is announced, so that a conflict serves nothing.
 	sockets := make([]io.Closer, len(entries))
 	for index, entry := range entries {
@@ -152,36 +147,27 @@ func (p *proxyServer) serve(ctx context.Context, service string, socket io.Close
 func (p *proxyServer) followServices(ctx context.Context, overlay *sdk.Client, entries []proxyEntry) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	announceTable := sync.OnceFunc(func() { close(p.hasTable) })
-	return watchTable(ctx, overlay, p.logger, func(table *address.Table) {
-		p.table.Store(table)
-		announceTable()
+	var usageError error
+	err := watchTable(ctx, overlay, p.logger, func(table *address.Table) {
+		p.services.setTable(table)
 		for _, entry := range entries {
 			if entry.service == "" {
 				return
 			}
 			if found := table.FindService(entry.service); found == nil || found.Name != entry.service {
+				usageError = cmp.Or(usageError, checkLacksPort(entry.service))
 				p.logger.Warn("the service does not exist or no policy lets this identity dial it: see holdfast services", "service", entry.service)
 			}
 		}
 		cancel()
 	})
+	return cmp.Or(err, usageError)
 }
 
-func (p *proxyServer) getTable(ctx context.Context, mustRefresh bool) *address.Table {
+// getTable is a tunnel.TableFunc.
+func (p *proxyServer) getTable(ctx context.Context, mustRefresh bool) (*address.Table, error) {
 	if mustRefresh {
-		ctx, cancel := context.WithTimeout(ctx, freshTableTimeout)
-		defer cancel()
-		if view, err := p.overlay.Services(ctx); err == nil {
-			// The watch stores the same table, and logs its problems.
-			return intercept.BuildTable(convertView(view).Services, slog.New(slog.DiscardHandler))
-		}
-		return p.table.Load()
+		return p.services.fetchTable(ctx, p.overlay)
 	}
-	select {
-	case <-p.hasTable:
-	case <-ctx.Done():
-	case <-time.After(firstTableTimeout):
-	}
-	return p.table.Load()
+	return p.services.waitForTable(ctx)
 }

@@ -52,6 +52,8 @@ type Config struct {
 	ReadSavedRootID func() pki.RootID
 	// ReportFailure, if set, takes the error of each failed bind, which ReplaceKey may cure. It must not block.
 	ReportFailure func(err error)
+	// ObserveViewRefusal is as in session.Config.
+	ObserveViewRefusal func(err error)
 
 	// IngressCheckInterval, if positive, is the longest silence of a router with streams that causes no ping.
 	IngressCheckInterval time.Duration
@@ -103,7 +105,7 @@ func NewMachine(credentials *pki.Credentials, config Config, output Output) *Mac
 		Output: output, Needs: needs, HandleEvent: m.handleRouterEvent,
 	})
 	m.session = session.New(m.loop, m.identity, m.selector, m.endpoint, session.Config{
-		NeedsIDToken: config.NeedsIDToken, ReadSavedRootID: config.ReadSavedRootID,
+		NeedsIDToken: config.NeedsIDToken, ReadSavedRootID: config.ReadSavedRootID, ObserveViewRefusal: config.ObserveViewRefusal,
 		Output: output, Needs: needs, HandleEvent: m.handleSessionEvent,
 	})
 	m.dialer = dialer.New(m.loop, m.selector, m.session, m.endpoint, config.AfterInput)

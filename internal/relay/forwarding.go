@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -56,6 +57,9 @@ func (f *forwarding) loadRanges() *address.Ranges {
 
 func (f *forwarding) selectTarget(client Conn) (address.Target, error) {
 	destination, err := f.loadRanges().Resolve(client.Network(), client.Destination())
+	if errors.Is(err, address.ErrIncomplete) {
+		return address.Target{}, apierror.New(apierror.InvalidArgument, "%v", err)
+	}
 	if err != nil {
 		return address.Target{}, apierror.New(apierror.PermissionDenied, "%v", err)
 	}

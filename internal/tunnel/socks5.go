@@ -32,8 +32,10 @@ const (
 	addressIPv6   = 4
 
 	replySucceeded               = 0
+	replyGeneralFailure          = 1
 	replyNotAllowed              = 2
 	replyHostUnreachable         = 4
+	replyConnectionRefused       = 5
 	replyCommandNotSupported     = 7
 	replyAddressTypeNotSupported = 8
 )
@@ -42,7 +44,8 @@ const socksHandshakeTimeout = 10 * time.Second
 
 // TableFunc returns the services that the identity may dial. It may wait for them until ctx ends.
 // With mustRefresh it asks a controller, because the held ones may not yet show a new grant.
-type TableFunc func(ctx context.Context, mustRefresh bool) *address.Table
+// It always returns a table. An error says why the table may lack services.
+type TableFunc func(ctx context.Context, mustRefresh bool) (*address.Table, error)
 
 // ServeSOCKS5 serves SOCKS5 CONNECT requests for a service's name, or for one of its
 // addresses and ports. It returns under the same conditions as Forward.
@@ -70,20 +73,10 @@ func connectSOCKS5(ctx context.Context, incoming net.Conn, getTable TableFunc, d
 	_ = incoming.SetDeadline(time.Time{})
 	ctx, cancel := context.WithTimeout(ctx, DialTimeout)
 	defer cancel()
-	route, found := request.findRoute(getTable(ctx, false))
-	if !found {
-		route, found = request.findRoute(getTable(ctx, true))
-	}
-	if !found && request.ip.IsValid() {
-		_ = writeReply(incoming, replyAddressTypeNotSupported)
-		return nil, fmt.Errorf("no service covers address=%s port=%d; use socks5h:// so that the client sends the service name", request.ip, request.port)
-	}
-	outgoing, err := dial.DialFor(ctx, getClientAddress(incoming), address.TCP, route, logger)
+	outgoing, reply, err := request.dial(ctx, getTable, func(route address.Route) (net.Conn, error) {
+		return dial.DialFor(ctx, getClientAddress(incoming), address.TCP, route, logger)
+	})
 	if err != nil {
-		reply := byte(replyHostUnreachable)
-		if errors.Is(err, apierror.PermissionDenied) || errors.Is(err, apierror.Unauthenticated) {
-			reply = replyNotAllowed
-		}
 		return nil, errors.Join(err, writeReply(incoming, reply))
 	}
 	relay.SetResetOnClose(incoming, true)
@@ -101,22 +94,58 @@ type connectRequest struct {
 	port uint16
 }
 
-// findRoute prefers a service's name to its addresses. For an unknown name it returns false
-// with a route to a service of that name, on which the dial has the last word.
-func (r connectRequest) findRoute(table *address.Table) (address.Route, bool) {
+// dial returns the connection, or an error and its reply. It dials an unknown name as a service, because the table may be outdated.
+func (r connectRequest) dial(ctx context.Context, getTable TableFunc, dialRoute func(address.Route) (net.Conn, error)) (net.Conn, byte, error) {
+	table, tableError := getTable(ctx, false)
+	route, routeError := r.findRoute(table)
+	if routeError != nil && tableError == nil {
+		table, tableError = getTable(ctx, true)
+		route, routeError = r.findRoute(table)
+	}
+	isUnknown := errors.Is(routeError, address.ErrNotCovered)
+	switch {
+	case routeError == nil:
+	case !isUnknown:
+		return nil, replyConnectionRefused, routeError
+	case r.ip.IsValid() && tableError != nil:
+		return nil, replyGeneralFailure, newLookupError(r.ip.String(), tableError)
+	case r.ip.IsValid():
+		return nil, replyAddressTypeNotSupported,
+			fmt.Errorf("no service covers address=%s port=%d; use socks5h:// so that the client sends the service name", r.ip, r.port)
+	default:
+		route = address.Route{Service: strings.TrimSuffix(r.name, "."), Destination: address.Destination{Port: r.port}}
+	}
+	conn, err := dialRoute(route)
+	switch {
+	case err == nil:
+		return conn, replySucceeded, nil
+	case errors.Is(err, apierror.PermissionDenied) && isUnknown && errors.Is(tableError, apierror.InvalidArgument):
+		// The list is too large, so the name may be an address of a permitted service.
+		return nil, replyGeneralFailure, newLookupError(r.name, tableError)
+	case errors.Is(err, apierror.PermissionDenied), errors.Is(err, apierror.Unauthenticated):
+		return nil, replyNotAllowed, err
+	}
+	return nil, replyHostUnreachable, err
+}
+
+func newLookupError(host string, tableError error) error {
+	return fmt.Errorf("host=%.256q is not the name of a permitted service, and their addresses are unknown: %w", host, tableError)
+}
+
+// findRoute prefers a service's name to its addresses. It has the errors of address.Table.Lookup.
+func (r connectRequest) findRoute(table *address.Table) (address.Route, error) {
 	destination := address.Destination{Host: address.Host{IP: r.ip}, Port: r.port}
 	if r.ip.IsValid() {
 		return table.Lookup(address.TCP, destination)
 	}
 	if service := table.FindService(r.name); service != nil && !strings.HasSuffix(address.FoldName(r.name), "."+address.Zone) {
-		return address.Route{Service: service.Name, Destination: destination}, true
+		return address.Route{Service: service.Name, Destination: destination}, nil
 	}
-	if host, err := address.ParseHost(r.name); err == nil {
-		if route, found := table.Lookup(address.TCP, address.Destination{Host: host, Port: r.port}); found {
-			return route, true
-		}
+	host, err := address.ParseHost(r.name)
+	if err != nil {
+		return address.Route{}, address.ErrNotCovered
 	}
-	return address.Route{Service: strings.TrimSuffix(r.name, "."), Destination: destination}, false
+	return table.Lookup(address.TCP, address.Destination{Host: host, Port: r.port})
 }
 
 func negotiateMethod(conn net.Conn) error {

@@ -85,11 +85,11 @@ func TestServeSOCKS5(t *testing.T) {
 		return net.Dial("tcp", echoServer.Addr().String())
 	}
 	refreshed := address.NewTable([]address.Service{{Name: "new", Ranges: mustSucceed(address.ParseRanges([]string{"new.example", "10.30.0.1"}, nil))}})
-	getTable := func(_ context.Context, mustRefresh bool) *address.Table {
+	getTable := func(_ context.Context, mustRefresh bool) (*address.Table, error) {
 		if mustRefresh {
-			return refreshed
+			return refreshed, nil
 		}
-		return table
+		return table, nil
 	}
 	go func() { _ = ServeSOCKS5(t.Context(), listener, getTable, dial, discardLogger) }()
 	connectTo := func(name string) string { return "\x01\x00\x03" + string(byte(len(name))) + name }

@@ -46,6 +46,13 @@ export function exchangeEcho(address) {
   });
 }
 
+// openEchoConnection resolves to a socket that has had one reply through address.
+export async function openEchoConnection(address) {
+  const socket = connect(parsePort(address), "127.0.0.1", () => socket.write("scan"));
+  await once(socket, "data");
+  return socket;
+}
+
 // enableLoopback refuses to run outside a new network namespace, because partition changes the firewall.
 export function enableLoopback() {
   const names = Object.keys(networkInterfaces());
@@ -149,6 +156,22 @@ export class Cluster {
     const ports = this.nodes.filter(({ name }) => names.includes(name)).map((node) => parsePort(node.api ?? node.address));
     execFileSync("nft", ["-f", this.writeFile("partition.nft", `table inet partition { chain output { type filter hook output priority 0;
       meta skgid ${minorityGroupID} tcp dport { ${ports} } drop; }; }\n`)]);
+  }
+
+  // delayConnections adds roundTripMs to each new connection to the router with name, through a relay that it returns.
+  async delayConnections(name, roundTripMs) {
+    const port = parsePort(this.nodes.find((node) => node.name === name).address);
+    const copyLate = (source, destination) => source.setNoDelay().on("error", () => {})
+      .on("data", (data) => setTimeout(() => destination.write(data), roundTripMs / 2)).on("close", () => destination.destroy());
+    const relay = createServer((incoming) => {
+      const outgoing = connect({ port, host: "127.0.0.1", localAddress: "127.0.0.2" });
+      copyLate(incoming, outgoing);
+      copyLate(outgoing, incoming);
+    }).listen(0, "127.0.0.1");
+    await once(relay, "listening");
+    execFileSync("nft", ["-f", this.writeFile("delay.nft", `table ip delay { chain output { type nat hook output priority -100;
+      ip saddr != 127.0.0.2 tcp dport ${port} redirect to ${relay.address().port}; }; }\n`)]);
+    return relay;
   }
 
   healPartition() {

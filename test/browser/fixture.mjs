@@ -8,6 +8,8 @@ import { allocateAddress, Cluster, exchangeEcho, waitUntil } from "./cluster.mjs
 // require, unlike import, searches NODE_PATH.
 const { chromium } = createRequire(import.meta.url)("playwright-core");
 const outputDirectory = process.env.OUTPUT_DIRECTORY ?? "out/browser";
+// These keep the browser from contacting any host but the console.
+const browserFlags = ["--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking", "--disable-component-update", "--disable-sync"];
 export const desktopViewport = { width: 1440, height: 900 };
 export const phoneViewport = { width: 390, height: 844 };
 export const longName = `labels-${"x".repeat(110)}`;
@@ -42,7 +44,7 @@ export class Fixture {
     }
     this.traffic = setInterval(() => exchangeEcho(this.proxyAddresses["scanner-ok"]), 50);
     mkdirSync(outputDirectory, { recursive: true });
-    this.browser = await chromium.launch({ executablePath: process.env.CHROMIUM ?? "/usr/bin/chromium" });
+    this.browser = await chromium.launch({ executablePath: process.env.CHROMIUM ?? "/usr/bin/chromium", args: browserFlags });
     this.page = await (await this.browser.newContext({ viewport: desktopViewport })).newPage();
     this.page.on("dialog", (dialog) => dialog.accept());
     this.page.on("pageerror", (error) => this.pageErrors.push(error.stack));

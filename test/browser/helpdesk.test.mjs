@@ -1,11 +1,12 @@
 // Drives the console as a helpdesk whose role comes from an OIDC provider, with lists that exceed a page. docs/internals/testing.md says how to run it.
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { generateKeyPairSync, sign } from "node:crypto";
 import { once } from "node:events";
 import { cpSync, rmSync } from "node:fs";
 import { createServer } from "node:http";
 import { after, afterEach, before, test } from "node:test";
-import { enableLoopback, exchangeEcho, minorityGroupID, waitUntil } from "./cluster.mjs";
+import { enableLoopback, exchangeEcho, minorityGroupID, openEchoConnection, waitUntil } from "./cluster.mjs";
 import { Fixture } from "./fixture.mjs";
 
 const importedCount = 20000;
@@ -150,6 +151,52 @@ test("a busy service shows who reached it in a chosen period", async () => {
   await page.selectOption("[name=period]", "day");
   await page.getByRole("button", { name: "Show" }).click();
   await waitForText('section[data-key="Reached by"]', /140 from here on/);
+  await page.goBack();
+  await waitForText('section[data-key="Reached by"]', /None recorded in this period/);
+  assert.equal(await page.inputValue("[name=period]"), "hour");
+  await page.goBack();
+  await waitForText('section[data-key="Reached by"]', /\b40 on this page/);
+  assert.equal(await page.inputValue("[name=until]"), "");
+});
+
+test("a connection that opened before the period is listed", async (context) => {
+  const socket = await openEchoConnection(fixture.proxyAddresses["scanner-west"]);
+  context.after(() => socket.destroy());
+  const fromMs = Math.ceil(Date.now() / 1000) * 1000 + 2000;
+  await waitUntil("the period has begun", () => assert.ok(Date.now() > fromMs + 1000));
+  const until = new Date(fromMs + 3600 * 1000 - new Date().getTimezoneOffset() * 60000).toISOString().slice(0, 19);
+  await openPage({ service: "wms", period: "hour", until });
+  await waitForText('section[data-key="Reached by"]', /scanner-west/);
+  await waitForText('section[data-key="Connections"]', /scanner-west[^]*Opened/);
+  assert.doesNotMatch(await readText('section[data-key="Reached by"]'), /picker/);
+  await fixture.captureScreenshots("open-connection");
+  await openPage({ identity: "scanner-west", period: "hour", until });
+  await waitForText('section[data-key="Connections"]', /wms[^]*Opened/);
+});
+
+test("the map shows a slow link beside a fast one", async (context) => {
+  const relay = await cluster.delayConnections("transit-3", 180);
+  const restartTransit = () => cluster.killProcesses(["transit-3"]).then(() => cluster.startNodes(["transit-3"]));
+  context.after(() => {
+    execFileSync("nft", ["delete", "table", "ip", "delay"]);
+    relay.close();
+    return restartTransit();
+  });
+  await restartTransit();
+  await openPage({});
+  await waitForText("#map", /links · [\d.]+–(1[89]|2\d)\d ms[^]*slowest link has a round trip of (1[89]|2\d)\d ms, between .*transit-3/);
+  await fixture.captureScreenshots("slow-link");
+});
+
+test("an address that two services cover equally is explained", async () => {
+  const sites = ["site-1", "site-2"].map((name) => ({ kind: "Service", name, attributes: ["lan"], addresses: ["192.168.1.0/24"] }));
+  await applyObjects(...sites, { kind: "Policy", name: "lans", action: "dial", identities: { names: ["scanner-off"] }, services: { any_of: ["lan"] } });
+  await openPage({ identity: "scanner-off", service: "192.168.1.50:9100" });
+  await waitForText(".verdict", /cover that address equally[^]*services site-1 and site-2[^]*192-168-1-50.site-1.holdfast.internal/);
+  await fixture.captureScreenshots("tie");
+  await openPage({});
+  await waitForText("#members-panel", /Services site-1 and site-2 cover 192.168.1.0\/24 equally/);
+  await cluster.runAs("admin", "delete", "policy", "lans");
 });
 
 test("a service's page omits the events of an identity with its name", async () => {

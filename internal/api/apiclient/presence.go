@@ -93,7 +93,9 @@ func (c *Client) PredictLoss(ctx context.Context, regions, routers []string) (*a
 }
 
 // configurationCauses are the values of ExplainStep.cause that depend on no presence.
-var configurationCauses = []string{"unknown_identity", "unknown_service", "not_enrolled", "blocked", "no_policy", "no_router_policy"}
+var configurationCauses = []string{
+	"unknown_identity", "unknown_service", "tied_services", "too_many_services", "not_enrolled", "blocked", "no_policy", "no_router_policy",
+}
 
 func hasCause(response *apiv1.ExplainResponse, cause string) bool {
 	return slices.ContainsFunc(response.GetSteps(), func(step *apiv1.ExplainStep) bool { return step.Cause == cause })

@@ -23,6 +23,9 @@ type view struct {
 	retry          reconcile.Retry
 	waiting        reconcile.WaitList
 	watchers       []*func(*wirev1.LookupReply)
+	// refusal is set while the view is too large to be sent. That lasts until it changes after refusedIndex.
+	refusal      error
+	refusedIndex uint64
 }
 
 // Lookup ends with a view that a controller has confirmed since now, or with
@@ -45,17 +48,33 @@ func (s *Session) Watch(now clock.Instant, notify func(*wirev1.LookupReply)) (st
 	}
 }
 
+// setRefusal logs the beginning and the end of a refusal, of which watchers learn nothing else.
+func (v *view) setRefusal(s *Session, err error, index uint64) {
+	switch {
+	case err == nil && v.refusal == nil:
+		return
+	case err == nil:
+		s.Logger.Info("the list of services is available again")
+	case v.refusal == nil:
+		s.Logger.Error("the list of services is unavailable, so only services' names and the addresses of the last list can be dialed", "error", err)
+	}
+	v.refusal, v.refusedIndex = err, index
+	if s.config.ObserveViewRefusal != nil {
+		s.config.ObserveViewRefusal(err)
+	}
+}
+
 // HasWatcher reports whether a call of Watch has not been stopped.
 func (s *Session) HasWatcher() bool { return len(s.view.watchers) > 0 }
 
 // isAwaited reports whether a caller waits for a lookup, or a watcher has nothing yet.
 func (v *view) isAwaited() bool {
-	return len(v.waiting) > 0 || (len(v.watchers) > 0 && v.held == nil)
+	return len(v.waiting) > 0 || (len(v.watchers) > 0 && v.held == nil && v.refusal == nil)
 }
 
 func (v *view) reconcile(s *Session, now clock.Instant) {
 	ingress := s.selector.Ingress()
-	isOutdated := len(v.watchers) > 0 && v.announcedIndex > v.held.GetIndex()
+	isOutdated := len(v.watchers) > 0 && v.announcedIndex > max(v.held.GetIndex(), v.refusedIndex)
 	isForeground := v.isAwaited()
 	if ingress == nil || (!isForeground && !isOutdated) || !s.HasToken() || !v.retry.IsDue(s.Loop, now, isForeground) {
 		return
@@ -74,6 +93,13 @@ func (v *view) reconcile(s *Session, now clock.Instant) {
 		}
 		if err == nil && v.held.GetIndex() < lookup.MinIndex {
 			err = apierror.New(apierror.StaleReplica, "the view has index=%d, expected at least %d", v.held.GetIndex(), lookup.MinIndex)
+		}
+		if errors.Is(err, apierror.InvalidArgument) {
+			// The next attempt waits for a change, and needs no backoff.
+			v.retry.Record(s.Loop, now, nil)
+			v.setRefusal(s, err, max(v.refusedIndex, lookup.MinIndex))
+			v.waiting.Fail(now, requestedAt, err)
+			return
 		}
 		v.retry.Record(s.Loop, now, err)
 		switch {
@@ -107,6 +133,9 @@ func (v *view) store(s *Session, reply, held *wirev1.LookupReply) error {
 			}
 		}
 		v.held = reply
+		if reply.Index >= v.refusedIndex {
+			v.setRefusal(s, nil, 0)
+		}
 		s.identity.ObserveIndex(reply.Index)
 	}
 	return nil

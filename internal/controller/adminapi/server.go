@@ -16,6 +16,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/block"
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus"
 	"github.com/wirrin-logistics/holdfast/internal/controller/console"
+	"github.com/wirrin-logistics/holdfast/internal/controller/diagnosis"
 	"github.com/wirrin-logistics/holdfast/internal/controller/presence"
 	"github.com/wirrin-logistics/holdfast/internal/controller/routerapi"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
@@ -54,6 +55,7 @@ type Server struct {
 
 	admission admission
 	members   memberHistory
+	ties      diagnosis.TieCache
 }
 
 // NewHandler returns the routes of the TLS listener. Each request's context

@@ -38,7 +38,7 @@ func (s *Server) GetStatus(ctx context.Context, _ *apiv1.GetStatusRequest) (*api
 	status.Outage, _ = view.DescribeOutage()
 	status.IsOutageUnconfirmed = view.IsOutageUnconfirmed()
 	status.Ingresses = &apiv1.RouterNames{Names: view.ListHeardIngresses()}
-	status.Warnings = append(status.Warnings, view.ListWarnings()...)
+	status.Warnings = slices.Concat(status.Warnings, view.ListWarnings(), s.ties.ListWarnings(view.Snapshot))
 	if caller.actor != nil {
 		status.Caller, status.CallerRole = caller.Name, view.Snapshot.ResolvePermission(caller.actor).String()
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/audit"
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus"
+	"github.com/wirrin-logistics/holdfast/internal/controller/diagnosis"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -247,12 +248,18 @@ func (s *Server) evaluateDryRun(ctx context.Context, request *apiv1.ApplyRequest
 	}
 	request.Transaction.TimeMs = s.readState().status.ClusterTime.UnixMilli()
 	apicodec.DecodeKeyReplacements(request.Transaction, readAccess(ctx).header)
-	result, err := snapshot.DryRunPrepared(request.Transaction)
+	preview, result, err := snapshot.DryRunPrepared(request.Transaction)
 	if err != nil {
 		// The client would take the index of the simulated write for a committed one.
 		return nil, replaceIndex(err, snapshot.Index())
 	}
-	return &apiv1.ApplyResponse{Index: snapshot.Index(), Result: result}, nil
+	response := &apiv1.ApplyResponse{Index: snapshot.Index(), Result: result}
+	if len(result.Changes) == 0 {
+		response.Warnings = s.ties.ListWarnings(snapshot)
+	} else {
+		response.Warnings = diagnosis.ListTieWarnings(preview)
+	}
+	return response, nil
 }
 
 // ResolveRequest implements ConfigService.

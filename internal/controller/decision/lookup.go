@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
@@ -20,7 +21,26 @@ func (a *Authority) LookUpWithSession(state *State, request *wirev1.LookupReques
 	if err != nil {
 		return nil, err
 	}
+	if err := state.CheckViewSize(&identity); err != nil {
+		return nil, err
+	}
 	return a.signView(state, identity.ID, state.ReadView(identity.ID, request.Digest)), nil
+}
+
+// maxViewSize is the size of the largest reply to a router.
+const maxViewSize = 4 << 20
+
+// CheckViewSize returns an error if a router cannot relay the view of identity.
+func (s *State) CheckViewSize(identity *store.Identity) error {
+	view := s.Snapshot.View(identity.ID)
+	if view == nil {
+		return nil
+	}
+	if encoded, _ := view.Encode(); len(encoded) > maxViewSize {
+		return s.NewError(apierror.InvalidArgument, "identity %q may dial %d services, whose list has size=%d bytes, above limit=%d: narrow its dial policies",
+			identity.Name, len(view.ServiceIDs), len(encoded), maxViewSize)
+	}
+	return nil
 }
 
 // signView adds the statement to reply, unless the controller has no signing key yet.

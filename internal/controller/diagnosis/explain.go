@@ -41,14 +41,16 @@ const noPolicyStep = "An admin can give the identity an attribute that a dial po
 
 // Explain tells why the named identity can or cannot connect to target: a service's name, a destination, or "" for all of its services.
 func (v *View) Explain(identityName, target string) *apiv1.ExplainResponse {
-	serviceName := v.resolveService(identityName, target)
+	serviceName, tie := v.resolveService(identityName, target)
 	response := &apiv1.ExplainResponse{Index: v.Snapshot.Index(), Controller: v.controller, Connectable: true}
 	e := &explainer{View: v, response: response, service: ids.Service(v.Snapshot.ServiceByName(serviceName).GetId())}
 	if serviceName != target {
 		e.protocol, _, _ = address.SplitScheme(target)
 	}
 	defer func() { response.Verdict = e.judgeExplanation() }()
-	response.Service = v.Snapshot.Service(e.service).GetName()
+	if tie == nil {
+		response.Service = v.Snapshot.Service(e.service).GetName()
+	}
 	var exists bool
 	if e.identity, exists = v.Snapshot.IdentityByName(identityName); !exists {
 		e.fail("identity", "unknown_identity", fmt.Sprintf("identity %.256q does not exist", identityName), unknownNameStep)
@@ -72,13 +74,16 @@ func (v *View) Explain(identityName, target string) *apiv1.ExplainResponse {
 		e.checkPresence()
 		return response
 	}
+	if serviceName != target {
+		e.checkDestination(tie)
+	}
 	e.checkRouters()
 	e.checkPresence()
 	e.checkSession()
 	if e.service == 0 {
 		e.checkUplinks()
 		e.checkServices()
-	} else {
+	} else if tie == nil {
 		e.checkPath(e.checkHosts())
 	}
 	e.checkLease()

@@ -1,6 +1,7 @@
 package diagnosis
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,34 +12,73 @@ import (
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
+const oversizedViewStep = "Dial services by name, or have an admin narrow the identity's dial policies."
+
 var errDirectLink = errors.New("only a direct link could join the routers, and no controller knows whether they reach each other")
 
-// resolveService returns the service that text names. If text is a destination instead, it returns the service that
-// the identity's tunnel would select or, if none covers it, the one that would win among all. Otherwise it returns text.
-func (v *View) resolveService(identityName, text string) string {
-	network, rest, err := address.SplitScheme(text)
-	if err != nil || text == "" || v.Snapshot.ServiceByName(text) != nil {
-		return text
-	}
-	destination, err := address.ParseDestination(rest)
-	if err != nil {
-		return text
+// resolveService returns the service that text names. If text is a destination instead, it returns the service that the
+// identity's tunnel would select or, if none covers it, one that would win among all. Otherwise it returns text.
+// If the tunnel would refuse a tie, it returns that too, and the first of its services.
+func (v *View) resolveService(identityName, text string) (string, *address.TieError) {
+	// After an error both return zero values.
+	network, rest, _ := address.SplitScheme(text)
+	destination, _ := address.ParseDestination(rest)
+	if destination.Port == 0 || v.Snapshot.ServiceByName(text) != nil {
+		return text, nil
 	}
 	identity, _ := v.Snapshot.IdentityByName(identityName)
 	var granted, all []address.Service
 	for service := range v.Snapshot.Services() {
-		ranges, _ := address.ParseRanges(service.Addresses, service.Ports) // The store has validated them.
-		all = append(all, address.Service{Name: service.Name, Ranges: ranges})
+		all = append(all, *parseService(service))
 		if len(v.Snapshot.ListGrantingPolicies(apiv1.Action_ACTION_DIAL, identity.ID, ids.Service(service.Id))) > 0 {
 			granted = append(granted, all[len(all)-1])
 		}
 	}
-	for _, services := range [][]address.Service{granted, all} {
-		if route, isFound := address.NewTable(services).Lookup(network, destination); isFound {
-			return route.Service
+	route, err := address.NewTable(granted).Lookup(network, destination)
+	if tie, isTie := errors.AsType[*address.TieError](err); isTie {
+		return tie.Services[0], tie
+	}
+	if err != nil {
+		route, err = address.NewTable(all).Lookup(network, destination)
+	}
+	if tie, isTie := errors.AsType[*address.TieError](err); isTie {
+		return tie.Services[0], nil
+	}
+	return cmp.Or(route.Service, text), nil
+}
+
+// checkDestination fails if the identity's tunnel could not select a service for the request's destination.
+func (e *explainer) checkDestination(tie *address.TieError) {
+	if err := e.State.CheckViewSize(&e.identity); err != nil {
+		e.fail("destination", "too_many_services", apierror.ToProto(err).Message, oversizedViewStep)
+	} else if tie != nil {
+		e.fail("destination", "tied_services", tie.Error(), tieStep)
+	}
+}
+
+// judgeAddresses returns nil unless the identity's tunnel cannot use some addresses of its services.
+func (e *explainer) judgeAddresses() *apiv1.Verdict {
+	if err := e.State.CheckViewSize(&e.identity); err != nil {
+		return &apiv1.Verdict{
+			Severity: warning, Headline: "Online, but it has too many services to dial them by address",
+			Detail: apierror.ToProto(err).Message, NextStep: oversizedViewStep,
 		}
 	}
-	return text
+	var granted []*address.Service
+	if view := e.Snapshot.View(e.identity.ID); view != nil {
+		for _, id := range view.ServiceIDs {
+			granted = append(granted, parseService(e.Snapshot.Service(ids.Service(id))))
+		}
+	}
+	ties := address.FindTies(granted)
+	if len(ties) == 0 {
+		return nil
+	}
+	headline := "Online, but " + ties[0].String()
+	if len(ties) > 1 {
+		headline += fmt.Sprintf(", and %d more of its addresses have such a tie", len(ties)-1)
+	}
+	return &apiv1.Verdict{Severity: warning, Headline: headline, NextStep: tieStep}
 }
 
 func (e *explainer) mayHost() bool {

@@ -19,24 +19,26 @@ const (
 
 // causeHeadlines completes "Cannot connect: ".
 var causeHeadlines = map[string]string{
-	"unknown_identity": "no identity has that name",
-	"unknown_service":  "no service has that name or address",
-	"not_enrolled":     "it is not enrolled",
-	"blocked":          "it is blocked",
-	"no_policy":        "no policy allows it",
-	"no_router_policy": "no policy lets it use a router",
-	"forbidden_router": "no policy lets it use its router",
-	"site_cut_off":     "its site is cut off",
-	"offline":          "it is offline",
-	"no_controller":    "its router reaches no controller",
-	"login_refused":    "its login was refused",
-	"id_token":         "its user must log in",
-	"never_hosted":     "the service has never been hosted",
-	"host_down":        "the host is down",
-	"wrong_protocol":   "the host serves another protocol",
-	"no_path":          "there is no path to the host",
-	"network_down":     "the routers are down",
-	"lease_expired":    "the controllers have been without quorum too long",
+	"unknown_identity":  "no identity has that name",
+	"unknown_service":   "no service has that name or address",
+	"tied_services":     "several of its services cover that address equally",
+	"too_many_services": "it has too many services to dial them by address",
+	"not_enrolled":      "it is not enrolled",
+	"blocked":           "it is blocked",
+	"no_policy":         "no policy allows it",
+	"no_router_policy":  "no policy lets it use a router",
+	"forbidden_router":  "no policy lets it use its router",
+	"site_cut_off":      "its site is cut off",
+	"offline":           "it is offline",
+	"no_controller":     "its router reaches no controller",
+	"login_refused":     "its login was refused",
+	"id_token":          "its user must log in",
+	"never_hosted":      "the service has never been hosted",
+	"host_down":         "the host is down",
+	"wrong_protocol":    "the host serves another protocol",
+	"no_path":           "there is no path to the host",
+	"network_down":      "the routers are down",
+	"lease_expired":     "the controllers have been without quorum too long",
 }
 
 // uncertainHeadlines has the causes under which a dial may work, although no controller has evidence of that.
@@ -72,7 +74,7 @@ func (e *explainer) judgeExplanation() *apiv1.Verdict {
 			NextStep: e.formatExplainStep(response.DeniedServices[0]),
 		}
 	}
-	return &apiv1.Verdict{Severity: good, Headline: "Online, and can connect"}
+	return cmp.Or(e.judgeAddresses(), &apiv1.Verdict{Severity: good, Headline: "Online, and can connect"})
 }
 
 func (e *explainer) formatExplainStep(service string) string {

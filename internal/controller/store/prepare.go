@@ -96,14 +96,14 @@ func (e *edit) checkAuthority() error {
 	return e.checkBlocksRemain()
 }
 
-// DryRunPrepared is DryRun after PrepareTransaction.
-func (s *Snapshot) DryRunPrepared(transaction *apiv1.Transaction) (*apiv1.TransactionResult, error) {
+// DryRunPrepared is DryRun after PrepareTransaction. It also returns the state that would result.
+func (s *Snapshot) DryRunPrepared(transaction *apiv1.Transaction) (*Snapshot, *apiv1.TransactionResult, error) {
 	if s.NeedsPreparation(transaction) && Validate(transaction) == nil {
 		if err := s.PrepareTransaction(transaction); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
-	return s.DryRun(transaction)
+	return s.preview(transaction)
 }
 
 // resolveTerminatorKinds lets a delete of a terminator name a host's terminator too.

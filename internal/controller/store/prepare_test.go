@@ -28,11 +28,11 @@ func TestPutAddsNoAttributeThatALoginWouldRefuse(t *testing.T) {
 		Name: "ana", Staff: &apiv1.Staff{Provider: "corp", Subject: "1"}, PublicKey: deriveKey("ana"), Attributes: []string{"dispatcher", "staff"},
 	}}}))
 	for _, attributes := range [][]string{{"staff", "dispatcher"}, {"staff"}} {
-		if _, err := f.DryRunPrepared(Put(&apiv1.Identity{Name: "ana", Attributes: attributes})); err != nil {
+		if _, _, err := f.DryRunPrepared(Put(&apiv1.Identity{Name: "ana", Attributes: attributes})); err != nil {
 			t.Errorf("attributes=%v: %v", attributes, err)
 		}
 	}
-	if _, err := f.DryRunPrepared(Put(&apiv1.Identity{Name: "ana", Attributes: []string{"staff", "site-12"}})); apierror.CodeOf(err) != apierror.Conflict {
+	if _, _, err := f.DryRunPrepared(Put(&apiv1.Identity{Name: "ana", Attributes: []string{"staff", "site-12"}})); apierror.CodeOf(err) != apierror.Conflict {
 		t.Errorf("error=%v, expected CONFLICT", err)
 	}
 }
@@ -56,7 +56,7 @@ func TestPutRestoresAttributeThatEveryIDTokenGrants(t *testing.T) {
 			t.Fatalf("identity=%+v, expected a self-enrolled one with attributes=%v", identity, attributes)
 		}
 	}
-	if _, err := f.DryRunPrepared(Put(&apiv1.Identity{Name: "ana", Attributes: []string{"accountant"}})); apierror.CodeOf(err) != apierror.Conflict {
+	if _, _, err := f.DryRunPrepared(Put(&apiv1.Identity{Name: "ana", Attributes: []string{"accountant"}})); apierror.CodeOf(err) != apierror.Conflict {
 		t.Errorf("error=%v for an attribute that needs a claim, expected CONFLICT", err)
 	}
 }

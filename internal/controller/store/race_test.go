@@ -118,7 +118,7 @@ func TestPutThatCreatesStaffWithAttributesStatesSelfEnrolled(t *testing.T) {
 		f := newWarehouse(t)
 		f.apply(&apiv1.Transaction{Revision: revision, Puts: Put(newProvider("corp", "A")).Puts})
 		for _, isSelfEnrolled := range []bool{false, true} {
-			if _, err := f.DryRunPrepared(buildPut(isSelfEnrolled, false)); !errors.Is(err, apierror.Conflict) {
+			if _, _, err := f.DryRunPrepared(buildPut(isSelfEnrolled, false)); !errors.Is(err, apierror.Conflict) {
 				t.Errorf("revision=%d: error = %v, expected CONFLICT", revision, err)
 			}
 		}

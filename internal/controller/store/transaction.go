@@ -77,15 +77,21 @@ func (s *Snapshot) Apply(index uint64, transaction *apiv1.Transaction) (*Snapsho
 
 // DryRun returns the result that transaction would have, with its Changes.
 func (s *Snapshot) DryRun(transaction *apiv1.Transaction) (*apiv1.TransactionResult, error) {
+	_, result, err := s.preview(transaction)
+	return result, err
+}
+
+// preview is DryRun, with the objects and policies that would result.
+func (s *Snapshot) preview(transaction *apiv1.Transaction) (*Snapshot, *apiv1.TransactionResult, error) {
 	if err := cmp.Or(validateProviders(transaction), validateAddressSyntax(transaction.Puts)); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	finished, err := s.runTransaction(persistent.NewOwner(), s.index+1, s.cloneIfPrepared(transaction), MinRevision)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	finished.result.Changes = finished.listChanges(math.MaxInt)
-	return finished.result, nil
+	return finished.Snapshot, finished.result, nil
 }
 
 // canApplyInPlace reports whether transaction only creates one identity that is not staff. Every

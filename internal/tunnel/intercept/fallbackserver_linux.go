@@ -93,7 +93,7 @@ func (s *fallbackServer) takeDevice(handle deviceHandle) error {
 		return err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	findNoRoute := func(string, netip.AddrPort) (address.Route, bool) { return address.Route{}, false }
+	findNoRoute := func(string, netip.AddrPort) (address.Route, error) { return address.Route{}, address.ErrNotCovered }
 	stack, err := newPacketStack(ctx, device, findNoRoute, nil, options.Logger)
 	if err != nil {
 		cancel()

@@ -429,11 +429,11 @@ func (t *Tunnel) logNewProblems(previous []string, problems ...error) (current [
 	return current
 }
 
-// findRoute returns false unless a service covers destination.
-func (t *Tunnel) findRoute(network string, destination netip.AddrPort) (address.Route, bool) {
+// findRoute is a routeFunc.
+func (t *Tunnel) findRoute(network string, destination netip.AddrPort) (address.Route, error) {
 	table := t.table.Load()
 	if table == nil {
-		return address.Route{}, false
+		return address.Route{}, address.ErrNotCovered
 	}
 	host := address.Host{IP: t.extractServerAddress(table, destination.Addr())}
 	if t.options.Range.Contains(host.IP) {
@@ -441,7 +441,7 @@ func (t *Tunnel) findRoute(network string, destination netip.AddrPort) (address.
 			t.rangeWarning.Do(func() {
 				t.options.Logger.Warn("refusing an address that may mean a service's or a name's: choose another --range", "address", destination.Addr(), "range", t.options.Range)
 			})
-			return address.Route{}, false
+			return address.Route{}, address.ErrNotCovered
 		}
 		if host = (address.Host{Name: t.names.FindName(host.IP)}); host.IsZero() && t.options.getRefusingAddress().Less(destination.Addr()) {
 			t.rangeWarning.Do(func() {

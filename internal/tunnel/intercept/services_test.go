@@ -75,7 +75,8 @@ func TestRestartKeepsNewestViewAfterFailedSave(t *testing.T) {
 		options.ClusterID = testCase.clusterID
 		restarted := newTunnel(options, nil, &fakeSystem{})
 		restarted.SetView(View{IsSigned: true, Index: testCase.index})
-		if _, found := restarted.findRoute("tcp", netip.AddrPortFrom(ip, 80)); found != testCase.isCovered {
+		_, err := restarted.findRoute("tcp", netip.AddrPortFrom(ip, 80))
+		if found := err == nil; found != testCase.isCovered {
 			t.Errorf("%+v: the name's address has a route: %t", testCase, found)
 		}
 	}

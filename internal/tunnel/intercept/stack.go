@@ -46,8 +46,8 @@ type device interface {
 	WritePacket(offload stack.GSO, headerSize int, parts [][]byte)
 }
 
-// routeFunc returns false unless a service covers destination.
-type routeFunc func(network string, destination netip.AddrPort) (address.Route, bool)
+// routeFunc has the errors of address.Table.Lookup.
+type routeFunc func(network string, destination netip.AddrPort) (address.Route, error)
 
 // packetStack ends the TCP connections and UDP flows that arrive on a TUN device, whatever their destination.
 type packetStack struct {
@@ -69,8 +69,8 @@ type packetStack struct {
 	// streams is the set of the *routedStream of each entry of connections.
 	streams sync.Map
 
-	// datagramWarning limits the warnings about refused datagrams.
-	datagramWarning rate.Sometimes
+	// datagramWarning and tieWarning limit the warnings about refused datagrams.
+	datagramWarning, tieWarning rate.Sometimes
 	// deliveryMutex guards isClosed, and is held during a delivery. A closed stack deadlocks at its second IP fragment.
 	deliveryMutex sync.Mutex
 	isClosed      bool
@@ -80,8 +80,8 @@ func newPacketStack(ctx context.Context, device device, findRoute routeFunc, dia
 	s := &packetStack{
 		ctx: ctx, findRoute: findRoute, dial: dial, logger: logger, takeDatagram: func(tunnel.FlowKey, []byte) bool { return false },
 		connections: tunnel.NewTaskTable(tunnel.MaxConnections), handshakes: tunnel.NewTaskTable(maxHandshakes),
-		datagramWarning: rate.Sometimes{Interval: time.Minute},
-		link:            &deviceLink{Endpoint: channel.New(0, deviceMTU, ""), device: device},
+		datagramWarning: rate.Sometimes{Interval: time.Minute}, tieWarning: rate.Sometimes{Interval: time.Second},
+		link: &deviceLink{Endpoint: channel.New(0, deviceMTU, ""), device: device},
 		stack: stack.New(stack.Options{
 			NetworkProtocols:   []stack.NetworkProtocolFactory{ipv4.NewProtocol, ipv6.NewProtocol},
 			TransportProtocols: []stack.TransportProtocolFactory{tcp.NewProtocol, udp.NewProtocol},
@@ -89,7 +89,10 @@ func newPacketStack(ctx context.Context, device device, findRoute routeFunc, dia
 	}
 	s.flows = &tunnel.Flows{
 		Dial: dial, Reply: s.writeDatagram, Refuse: s.refuseDatagram, Logger: logger,
-		FindRoute: func(key tunnel.FlowKey) (address.Route, bool) { return findRoute(address.UDP, key.Destination) },
+		FindRoute: func(key tunnel.FlowKey) (address.Route, bool) {
+			route, err := findRoute(address.UDP, key.Destination)
+			return route, err == nil
+		},
 	}
 	for _, err := range []tcpip.Error{
 		s.stack.SetTransportProtocolOption(tcp.ProtocolNumber, new(tcpip.TCPSACKEnabled(true))),

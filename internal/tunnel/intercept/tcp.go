@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"log/slog"
 	"net"
 	"net/netip"
 	"os"
@@ -41,9 +42,13 @@ type routedStream struct {
 func (s *packetStack) handleConnect(request *tcp.ForwarderRequest) {
 	id := request.ID()
 	source, destination := toAddrPort(id.RemoteAddress, id.RemotePort), toAddrPort(id.LocalAddress, id.LocalPort)
-	route, found := s.findRoute(address.TCP, destination)
-	if !found {
-		s.logger.Debug("no service covers the destination", "client", source, "destination", destination)
+	route, err := s.findRoute(address.TCP, destination)
+	if err != nil {
+		level := slog.LevelWarn
+		if errors.Is(err, address.ErrNotCovered) {
+			level = slog.LevelDebug
+		}
+		s.logger.Log(s.ctx, level, "refusing a connection", "client", source, "destination", destination, "error", err)
 		request.Complete(true)
 		return
 	}

@@ -110,14 +110,14 @@ func TestUnassignedAddressOfRangeIsExplained(t *testing.T) {
 	started := newTunnel(Options{Range: DefaultRange, ServicesFile: t.TempDir() + "/services", Logger: slog.New(slog.NewTextHandler(&log, nil))}, nil, &fakeSystem{})
 	started.SetView(View{IsSigned: true, Services: nil})
 	for range 2 {
-		started.findRoute(address.TCP, netip.MustParseAddrPort("198.18.0.77:80"))
+		_, _ = started.findRoute(address.TCP, netip.MustParseAddrPort("198.18.0.77:80"))
 	}
 	if strings.Count(log.String(), "--range") != 1 {
 		t.Errorf("log = %q, expected one warning that names --range", &log)
 	}
 }
 
-func routeEverything(string, netip.AddrPort) (address.Route, bool) { return address.Route{}, true }
+func routeEverything(string, netip.AddrPort) (address.Route, error) { return address.Route{}, nil }
 
 func TestSourcePortIsReusableAfterServerClosedFirst(t *testing.T) {
 	client, server := netip.MustParseAddrPort("192.0.2.1:721"), netip.MustParseAddrPort("10.20.0.7:515")

@@ -3,6 +3,7 @@ package intercept
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"net/netip"
 	"slices"
 
@@ -40,11 +41,13 @@ func (s *packetStack) handleDatagram(id stack.TransportEndpointID, packet *stack
 	if s.takeDatagram(key, payload) || s.flows.Send(s.ctx, key, payload) {
 		return true
 	}
-	if _, isCovered := s.findRoute(address.UDP, key.Destination); !isCovered {
+	if _, err := s.findRoute(address.UDP, key.Destination); errors.Is(err, address.ErrNotCovered) {
 		s.datagramWarning.Do(func() {
 			s.logger.Warn("refusing a datagram to a port that no service covers: if it is a server's reply, declare that with --udp-server",
 				"source_port", key.Source.Port(), "destination", key.Destination)
 		})
+	} else if err != nil {
+		s.tieWarning.Do(func() { s.logger.Warn("refusing a datagram", "client", key.Source, "error", err) })
 	}
 	return false
 }
