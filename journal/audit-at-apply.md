@@ -11,6 +11,9 @@ The copies have equal `operation_id`, actor and detail, so the readers of v0.4.1
   A file with the last audited index was rejected: it can reach the disk before the event does.
 - A page of merged events kept the newest copy, and the next page then began with an older copy of the same write. The oldest copy now stays.
 
+- A controller that replaced its disk applied the whole log since the last snapshot, and a followed `audit` printed all of those writes as new. The reader now omits a write whose index
+  and time both precede its start. The index alone would hide a write that falls between the answers of two controllers, and the time alone one after a step back of cluster time.
+
 **Rejected.** A `gap` event for each installed snapshot. The controller that made the snapshot has the events, and readers already name each controller that is unreached or removed, so the gap would be a permanent false warning.
 
 **Tests.** `TestLateWriteOfLostProposerGetsAnEvent` and `TestReplayRecordsOnlyTheWritesThatTheAccessLogLacks`, which both failed before, and `TestPagesOfEventsHoldEachWriteOnce`.

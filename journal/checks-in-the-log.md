@@ -11,4 +11,16 @@ A command that was prepared before the activation and applies after it is prepar
 
 **Found on the way.** A token and a key with one secret in the same transaction passed both checks, because they ran before any put. Each put now checks again.
 
-**Cost.** Every controller runs the checks, on the goroutine that applies the log. Some scan the staff identities. The proposer saves a ReadIndex and a second run of the deletes.
+**Cost.** Every controller runs the checks, on the goroutine that applies the log. The proposer saves a ReadIndex and a second run of the deletes.
+
+At first the checks scanned every staff identity, as they had at the proposer. With 50,000 staff at two providers, a follower's CPU time for one write rose over v0.4.1's
+from 1.2 to 6.6 ms for a token, from 2.7 to 6.9 ms for a device's deletion, and from 6 to 25 ms for a staff enrollment (five real controllers, one run).
+Now a scan runs only if the write has a block, a new staff identity or a blocked one's deletion, and names are compared up to their first difference.
+
+| `BenchmarkApplyAmongStaff` | Before | After |
+|---|---|---|
+| Enrollment token | 2.7 ms | 9 µs |
+| Deletion of a device | 3.5 ms | 17 µs |
+| Staff enrollment | 22 ms | 5.4 ms |
+
+An enrollment still makes several scans. An index by subject and by folded name would remove them.

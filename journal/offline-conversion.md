@@ -31,11 +31,14 @@ a barrier before each conditional write) left 15 known bugs. They share one caus
   a numbering in which the enrolled scanner had another ID. If writes follow the backup, a restart after it now remains a candidate, so the command asks.
 - **Dropped writes are not the only missing ones.** A write that named a dropped object was refused in the served state. Whether its client saw that refusal depends on when the restart came, so the operator always decides it.
 - **A state below revision 2 does not always need conversion.** A member that is killed while it joins may hold only its peers' old snapshot. It starts, and stops only if its state is still too old when it would become ready.
+- **Joining is not an old disk.** Witnesses rightly found that a joined controller had lost its Raft log, and `audit` then warned for good that it had lost records. It keeps its access log, so it now records no gap.
 
 ## Old commands and exports
 
 A request of a v0.4.0 command carries no version, and no header that a documented API client must send. Refusing all of them would break those clients. The controller refuses the two writes whose meaning has changed:
-provider keys without `replaces_jwks`, and new staff with attributes that do not state `self_enrolled: false`. That field had to become optional, because the text of an old export equals an operator's manifest.
+provider keys without `replaces_jwks`, and new staff with attributes that do not state `self_enrolled: false`. The text of an old export equals an operator's manifest, so only a new statement tells them apart.
+The first version made that field optional. Go programs that used it no longer compiled, and the two releases hashed one request differently, so a retry at another controller was a `CONFLICT`.
+The statement is now `Object.has_fixed_attributes`, which the content hash omits. A v0.4.1 controller refuses it as unknown, and the command then repeats the request without it.
 
 A command must also not write to an excluded majority of v0.4.0, which [routers cannot always fence](bugs/retired-root-hides-epoch.md). Asking for the version first would add a round trip to every first write.
 `Apply` instead encodes `guard_count` 0, which v0.4.0 refuses as unknown, and which leaves the content hash the same at v0.4.1.
@@ -45,6 +48,9 @@ It covers no other call, and no release that ignores unknown fields.
 
 `test/formats/testdata/dropped-write` holds three real v0.4.0 controllers that dropped an acknowledged write. `TestConversion` repeats that with real processes.
 `TestConvert` has 24 synthetic logs, and `TestInterruptedConversionCanBeRepeated` crashes at each file operation.
+
+By hand, five real controllers of v0.3.0 and of v0.4.0 were converted under their own routers, host and proxy, and an open stream survived. That included converting a lagging controller, the refusal of `--join`, and the undo.
+Twelve conditional writes with `--prune`, of which one controller had dropped all, gave seven questions and the served IDs.
 
 ## Cost
 
