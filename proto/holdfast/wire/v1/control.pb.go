@@ -3753,7 +3753,7 @@ type LookupReply struct {
 	View []byte `protobuf:"bytes,3,opt,name=view,proto3" json:"view,omitempty"`
 	// With a directory: its routers that have no connection to the controller, so that their address may be old or missing.
 	UnheardRouters []string `protobuf:"bytes,110,rep,name=unheard_routers,json=unheardRouters,proto3" json:"unheard_routers,omitempty"`
-	// With a view: an encoded, Signed ViewStatement. v0.4.0 sends none.
+	// With a view: an encoded, Signed ViewStatement.
 	Statement     []byte `protobuf:"bytes,120,opt,name=statement,proto3" json:"statement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4327,7 +4327,7 @@ type TicketReply struct {
 	Routes  []*RouteEntry `protobuf:"bytes,3,rep,name=routes,proto3" json:"routes,omitempty"`
 	// One for each HeldTerminator of the request.
 	Verdicts []Verdict `protobuf:"varint,60,rep,packed,name=verdicts,proto3,enum=holdfast.wire.v1.Verdict" json:"verdicts,omitempty"`
-	// The bindings of those whose settings disable them. A v0.4.0 controller lists none.
+	// The bindings of those whose settings disable them.
 	DisabledBindings []uint64 `protobuf:"fixed64,61,rep,packed,name=disabled_bindings,json=disabledBindings,proto3" json:"disabled_bindings,omitempty"`
 	// If the request has no service_ids: for each HeldTerminator, what its precedence and cost add to
 	// TicketListener.base_priority. The least sum ranks first.

@@ -41,7 +41,7 @@ type RouterState struct {
 	Backlog *CircuitReport `protobuf:"bytes,40,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	// The subjects that controllers have announced.
 	Denials []*SavedDenial `protobuf:"bytes,41,rep,name=denials,proto3" json:"denials,omitempty"`
-	// The accesses that they have refused. In denials, v0.4.0 would take each for a denial of its whole identity.
+	// The accesses that they have refused.
 	Refusals []*SavedDenial `protobuf:"bytes,80,rep,name=refusals,proto3" json:"refusals,omitempty"`
 	// Set only while no controller answers.
 	Cache         *SavedCache `protobuf:"bytes,81,opt,name=cache,proto3" json:"cache,omitempty"`
