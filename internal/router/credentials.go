@@ -3,7 +3,6 @@ package router
 import (
 	"bytes"
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
@@ -50,10 +49,9 @@ func (r *Router) replaceCredentials(credentials *pki.Credentials) {
 	r.saver.Save(credentials)
 }
 
-// trustRoots replaces the trusted roots with the committed ones.
-func (r *Router) trustRoots(roots [][]byte) {
-	if updated := *r.credentials.Load(); len(roots) > 0 && !slices.EqualFunc(updated.Roots, roots, bytes.Equal) {
-		updated.Roots = roots
+// trustRoots replaces the trusted roots with those of config, unless the credentials hold later ones.
+func (r *Router) trustRoots(config *wirev1.RouterConfig) {
+	if updated := *r.credentials.Load(); updated.ReplaceRoots(config.GetIndex(), config.GetRoots()) {
 		r.replaceCredentials(&updated)
 	}
 }
@@ -72,7 +70,7 @@ func (r *Router) renewIfDue(now clock.Instant) {
 		Need:    controllers.NeedLogin,
 		Request: &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Renew{Renew: &wirev1.RenewRequest{}}},
 		Finish: func(_ clock.Instant, reply *wirev1.ControllerMessage) {
-			renewed, err := r.credentials.Load().WithRenewal(reply.GetRenew().GetChain(), reply.GetRenew().GetRoots())
+			renewed, err := r.credentials.Load().WithIndexedRenewal(reply.GetRenew().GetChain(), reply.GetRenew().GetRoots(), 0)
 			if err = cmp.Or(apierror.FromProto(reply.GetError()), err); err != nil {
 				r.logger.Warn("certificate is not renewed", "error", err)
 			} else {

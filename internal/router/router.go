@@ -172,7 +172,7 @@ func (r *Router) runStep(step func(now clock.Instant)) {
 // handleConfig requires the lock.
 func (r *Router) handleConfig(config *wirev1.RouterConfig, isCurrent bool) {
 	if isCurrent {
-		r.trustRoots(config.GetRoots())
+		r.trustRoots(config)
 		// A deleted router has no config. It keeps dialing, because a restore or a recovery may undo the deletion.
 		if config != nil {
 			r.saveControllerAddresses(config)

@@ -8,8 +8,17 @@
 
 **Fix.** Saved roots that lack the root of the router's own certificate are replaced with those of the credentials.
 
-**What remains.** A state that was saved during a rotation lists both roots, so the retired one is trusted until the router reaches a controller.
+**What remained.** A state that was saved during a rotation lists both roots, so the retired one was trusted until the router reached a controller. The next section closes that.
 
 **Cost.** None.
 
 **Test.** `TestSavedRootsYieldToThoseOfANewerEnrollment`.
+
+## Lists carry their index
+
+Credentials now record the log index of their roots, and ignore an older list: from a saved state, a directory, a renewal, or another process that shares the file (`TestOlderListRestoresNoRetiredRoot`).
+A renewal through a router has no index that a device could trust. It adds only successors of held roots, but it can retire one without raising the index.
+So a directory adds no predecessor of a held root either, unless it is from a later cluster epoch: a restore may trust both roots again.
+
+A directory still removes no root. An admin needs the old one to repeat a rotation that a restore has undone.
+A controller's `credentials.pem` has no index, because its roots follow its own log.

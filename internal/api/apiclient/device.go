@@ -96,7 +96,7 @@ func (c *Client) saveCredentials(credentials *pki.Credentials) (*pki.Credentials
 // addresses if directory is older than they are, or than minIndex.
 func applyDirectory(credentials *pki.Credentials, directory *apiv1.Directory, minIndex uint64) *pki.Credentials {
 	result := *credentials
-	result.Roots = pki.MergeDER(credentials.Roots, directory.GetRoots())
+	result.AddRoots(directory.GetIndex(), directory.GetRoots())
 	result.UpdateRevokedIssuers(ids.GetClusterEpoch(directory.GetIndex()), directory.GetRevokedIssuers())
 	if len(directory.GetControllers()) > 0 && directory.Index >= max(minIndex, credentials.ControllersIndex) {
 		result.Controllers, result.ControllersIndex = directory.Controllers, directory.Index

@@ -19,7 +19,7 @@ func (c *Client) RenewCertificate(ctx context.Context) (*pki.Credentials, error)
 		return nil, err
 	}
 	held := c.Credentials()
-	renewed, err := held.WithRenewal(response.Chain, response.Directory.GetRoots())
+	renewed, err := held.WithIndexedRenewal(response.Chain, response.Directory.GetRoots(), response.Directory.GetIndex())
 	if err != nil {
 		return nil, apierror.New(apierror.Internal, "renewed certificate: %v", err)
 	}

@@ -38,6 +38,8 @@ type Credentials struct {
 	Chain [][]byte
 	// Roots is DER. It has several entries during a rotation of the CA.
 	Roots [][]byte
+	// RootsIndex is the log index of the last list that Roots was updated from, or 0.
+	RootsIndex uint64
 	// RevokedIssuers holds the DER SubjectPublicKeyInfo of removed controllers'
 	// intermediate CAs. ClientTLS refuses controllers that they signed. Routers
 	// and devices keep their certificates, whose keys are in committed state.

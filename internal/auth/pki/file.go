@@ -34,6 +34,7 @@ type fileHeader struct {
 	Version          int             `json:"version"`
 	Controllers      []string        `json:"controllers,omitempty"`
 	ControllersIndex uint64          `json:"controllers_index,omitempty"`
+	RootsIndex       uint64          `json:"roots_index,omitempty"`
 	Routers          []RouterAddress `json:"routers,omitempty"`
 	RevokedIssuers   [][]byte        `json:"revoked_issuers,omitempty"`
 	RevocationEpoch  uint64          `json:"revocation_epoch,omitempty"`
@@ -120,7 +121,7 @@ func (c *Credentials) Encode() []byte {
 	header := fileHeader{
 		Controllers: c.Controllers, ControllersIndex: c.ControllersIndex, Routers: c.Routers,
 		RevokedIssuers: c.RevokedIssuers, RevocationEpoch: c.RevocationEpoch, MemberIssuers: c.MemberIssuers,
-		RaftMembership: c.RaftMembership,
+		RaftMembership: c.RaftMembership, RootsIndex: c.RootsIndex,
 	}
 	return bundle{blockCertificate: c.Chain, blockRoot: c.Roots}.encodeFile(header, keys)
 }
@@ -162,6 +163,7 @@ func ParseCredentials(content []byte) (*Credentials, error) {
 	}
 	credentials.Controllers, credentials.Routers, credentials.RevokedIssuers = header.Controllers, header.Routers, header.RevokedIssuers
 	credentials.ControllersIndex, credentials.RaftMembership = header.ControllersIndex, header.RaftMembership
+	credentials.RootsIndex = header.RootsIndex
 	credentials.RevocationEpoch, credentials.MemberIssuers = header.RevocationEpoch, header.MemberIssuers
 	if credentials.Role == RoleController {
 		if err := credentials.loadControllerKeys(blocks); err != nil {

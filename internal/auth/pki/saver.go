@@ -152,7 +152,7 @@ func mergeCredentials(base, latest, stored *Credentials) *Credentials {
 		merged.Chain = stored.Chain
 	}
 	if isStoredRenewed || !equalDER(stored.Roots, base.Roots) {
-		merged.Roots = MergeDER(latest.Roots, stored.Roots)
+		merged.Roots, merged.RootsIndex = mergeRoots(latest, stored, merged.Chain)
 	}
 	if stored.RevocationEpoch >= latest.RevocationEpoch {
 		merged.UpdateRevokedIssuers(stored.RevocationEpoch, stored.RevokedIssuers)

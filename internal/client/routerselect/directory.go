@@ -186,7 +186,7 @@ func (s *Selector) HandleDirectory(now clock.Instant, fetched *pki.Credentials, 
 	if err == nil {
 		updated := *s.identity.Credentials()
 		d.applyControllers(&updated, fetched)
-		updated.Roots = pki.MergeDER(updated.Roots, fetched.Roots)
+		updated.AddRoots(fetched.RootsIndex, fetched.Roots)
 		updated.UpdateRevokedIssuers(fetched.RevocationEpoch, fetched.RevokedIssuers)
 		if d.applyRouters(s, &updated, fetched.Routers) {
 			d.fetch.Reset()

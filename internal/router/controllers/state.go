@@ -63,9 +63,9 @@ func LoadStateStore(directory string, credentials *pki.Credentials) (*StateStore
 		return nil, fmt.Errorf("%s belongs to router %d of cluster %s, and the credentials to router %d of cluster %s",
 			store.path, saved.RouterId, saved.ClusterId, credentials.ID, credentials.ClusterID)
 	}
-	// Saved roots that lack the certificate's own predate a rotation and a new enrollment.
+	// Saved roots may predate an enrollment. Credentials of v0.4.1 have no index, but roots that lack their own are older.
 	isOwnRoot := func(root []byte) bool { return pki.IdentifyRoot(root) == credentials.ReadRootID() }
-	if config := saved.Config; len(config.GetRoots()) > 0 && !slices.ContainsFunc(config.Roots, isOwnRoot) {
+	if config := saved.Config; config != nil && (config.Index < credentials.RootsIndex || !slices.ContainsFunc(config.Roots, isOwnRoot)) {
 		config.Roots = credentials.Roots
 	}
 	// Without the state, which has the cluster epoch, a saved feed may be of any history.

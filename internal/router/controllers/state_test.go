@@ -62,10 +62,16 @@ func TestSavedRootsYieldToThoseOfANewerEnrollment(t *testing.T) {
 	requireNoError(err)
 	credentials, err := issuer.IssueCredentials(pki.RoleRouter, 7, "edge", pki.GenerateKey(), time.Now())
 	requireNoError(err)
-	for _, testCase := range []struct{ saved, expected [][]byte }{
-		{[][]byte{retired.Certificate}, credentials.Roots},
-		{[][]byte{next.Certificate, current.Certificate}, [][]byte{next.Certificate, current.Certificate}},
+	for _, testCase := range []struct {
+		enrolledIndex   uint64
+		saved, expected [][]byte
+	}{
+		{0, [][]byte{retired.Certificate}, credentials.Roots},
+		{0, [][]byte{next.Certificate, current.Certificate}, [][]byte{next.Certificate, current.Certificate}},
+		{4, [][]byte{next.Certificate, current.Certificate}, [][]byte{next.Certificate, current.Certificate}},
+		{9, [][]byte{current.Certificate, retired.Certificate}, credentials.Roots},
 	} {
+		credentials.RootsIndex = testCase.enrolledIndex
 		directory := t.TempDir()
 		state, err := LoadStateStore(directory, credentials)
 		requireNoError(err)
@@ -76,7 +82,7 @@ func TestSavedRootsYieldToThoseOfANewerEnrollment(t *testing.T) {
 		state, err = LoadStateStore(directory, credentials)
 		requireNoError(err)
 		if !slices.EqualFunc(state.Config().Roots, testCase.expected, bytes.Equal) {
-			t.Errorf("saved_count=%d: the loaded roots are not the expected ones", len(testCase.saved))
+			t.Errorf("enrolled_index=%d saved_count=%d: the loaded roots are not the expected ones", testCase.enrolledIndex, len(testCase.saved))
 		}
 	}
 }
