@@ -116,6 +116,7 @@ type RouterMessage struct {
 	//	*RouterMessage_Blocks
 	//	*RouterMessage_Subscription
 	//	*RouterMessage_Feed
+	//	*RouterMessage_ReadIndex
 	Body isRouterMessage_Body `protobuf_oneof:"body"`
 	// Nonzero in a request for a device: equal at each controller that is asked, and unique in the router's incarnation.
 	CallId        uint64 `protobuf:"varint,70,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
@@ -356,6 +357,15 @@ func (x *RouterMessage) GetFeed() *FeedRequest {
 	return nil
 }
 
+func (x *RouterMessage) GetReadIndex() *ReadIndexRequest {
+	if x != nil {
+		if x, ok := x.Body.(*RouterMessage_ReadIndex); ok {
+			return x.ReadIndex
+		}
+	}
+	return nil
+}
+
 func (x *RouterMessage) GetCallId() uint64 {
 	if x != nil {
 		return x.CallId
@@ -451,6 +461,10 @@ type RouterMessage_Feed struct {
 	Feed *FeedRequest `protobuf:"bytes,160,opt,name=feed,proto3,oneof"`
 }
 
+type RouterMessage_ReadIndex struct {
+	ReadIndex *ReadIndexRequest `protobuf:"bytes,170,opt,name=read_index,json=readIndex,proto3,oneof"`
+}
+
 func (*RouterMessage_Hello) isRouterMessage_Body() {}
 
 func (*RouterMessage_Heartbeat) isRouterMessage_Body() {}
@@ -493,6 +507,8 @@ func (*RouterMessage_Subscription) isRouterMessage_Body() {}
 
 func (*RouterMessage_Feed) isRouterMessage_Body() {}
 
+func (*RouterMessage_ReadIndex) isRouterMessage_Body() {}
+
 type ControllerMessage struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -522,6 +538,7 @@ type ControllerMessage struct {
 	//	*ControllerMessage_Blocks
 	//	*ControllerMessage_Membership
 	//	*ControllerMessage_Feed
+	//	*ControllerMessage_ReadIndex
 	Body          isControllerMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -765,6 +782,15 @@ func (x *ControllerMessage) GetFeed() *FeedPage {
 	return nil
 }
 
+func (x *ControllerMessage) GetReadIndex() *ReadIndexReply {
+	if x != nil {
+		if x, ok := x.Body.(*ControllerMessage_ReadIndex); ok {
+			return x.ReadIndex
+		}
+	}
+	return nil
+}
+
 type isControllerMessage_Body interface {
 	isControllerMessage_Body()
 }
@@ -851,6 +877,10 @@ type ControllerMessage_Feed struct {
 	Feed *FeedPage `protobuf:"bytes,160,opt,name=feed,proto3,oneof"`
 }
 
+type ControllerMessage_ReadIndex struct {
+	ReadIndex *ReadIndexReply `protobuf:"bytes,170,opt,name=read_index,json=readIndex,proto3,oneof"`
+}
+
 func (*ControllerMessage_Error) isControllerMessage_Body() {}
 
 func (*ControllerMessage_Status) isControllerMessage_Body() {}
@@ -890,6 +920,8 @@ func (*ControllerMessage_Blocks) isControllerMessage_Body() {}
 func (*ControllerMessage_Membership) isControllerMessage_Body() {}
 
 func (*ControllerMessage_Feed) isControllerMessage_Body() {}
+
+func (*ControllerMessage_ReadIndex) isControllerMessage_Body() {}
 
 // Hello is a router's first message. A full LinkReport, PresenceReport and
 // DeviceReport follow its answer. A controller accepts it even while it is not ready,
@@ -1246,7 +1278,7 @@ type Status struct {
 	BeaconAgeMs int64 `protobuf:"varint,12,opt,name=beacon_age_ms,json=beaconAgeMs,proto3" json:"beacon_age_ms,omitempty"`
 	// What changed since the previous Status on this connection, up to index. Absent if nothing did.
 	Changes *Changes `protobuf:"bytes,30,opt,name=changes,proto3" json:"changes,omitempty"`
-	// Whether the controller leads, with quorum. Its denial is final.
+	// Whether the controller leads, with quorum. One that has lost its peers says so for up to 2 s more.
 	IsLeader bool `protobuf:"varint,31,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
 	// The last index at which some identity's ServiceView may have changed.
 	ViewIndex uint64 `protobuf:"varint,32,opt,name=view_index,json=viewIndex,proto3" json:"view_index,omitempty"`
@@ -1436,6 +1468,97 @@ func (x *Status) GetFeed() *FeedNotice {
 	return nil
 }
 
+// ReadIndexRequest asks which index includes every write that has been acknowledged. v0.4.1 answers INVALID_ARGUMENT.
+type ReadIndexRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadIndexRequest) Reset() {
+	*x = ReadIndexRequest{}
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadIndexRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadIndexRequest) ProtoMessage() {}
+
+func (x *ReadIndexRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadIndexRequest.ProtoReflect.Descriptor instead.
+func (*ReadIndexRequest) Descriptor() ([]byte, []int) {
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{7}
+}
+
+type ReadIndexReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The controller has applied the log up to this index.
+	Index uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// A ReadIndex round has proved that index includes every write that was acknowledged before the request arrived.
+	IsConfirmed   bool `protobuf:"varint,2,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadIndexReply) Reset() {
+	*x = ReadIndexReply{}
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadIndexReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadIndexReply) ProtoMessage() {}
+
+func (x *ReadIndexReply) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadIndexReply.ProtoReflect.Descriptor instead.
+func (*ReadIndexReply) Descriptor() ([]byte, []int) {
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ReadIndexReply) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ReadIndexReply) GetIsConfirmed() bool {
+	if x != nil {
+		return x.IsConfirmed
+	}
+	return false
+}
+
 // Changes tells a router which of its cached answers to ask for again. Apart from
 // denials it is a hint.
 type Changes struct {
@@ -1471,7 +1594,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[7]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1483,7 +1606,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[7]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1496,7 +1619,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{7}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Changes) GetRevocationIndex() uint64 {
@@ -1600,7 +1723,7 @@ type Denial struct {
 
 func (x *Denial) Reset() {
 	*x = Denial{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[8]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1612,7 +1735,7 @@ func (x *Denial) String() string {
 func (*Denial) ProtoMessage() {}
 
 func (x *Denial) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[8]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1625,7 +1748,7 @@ func (x *Denial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Denial.ProtoReflect.Descriptor instead.
 func (*Denial) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{8}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Denial) GetIdentityId() uint32 {
@@ -1674,7 +1797,7 @@ type IndexRange struct {
 
 func (x *IndexRange) Reset() {
 	*x = IndexRange{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[9]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1809,7 @@ func (x *IndexRange) String() string {
 func (*IndexRange) ProtoMessage() {}
 
 func (x *IndexRange) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[9]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1822,7 @@ func (x *IndexRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRange.ProtoReflect.Descriptor instead.
 func (*IndexRange) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{9}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *IndexRange) GetAfter() uint64 {
@@ -1731,7 +1854,7 @@ type ServiceChange struct {
 
 func (x *ServiceChange) Reset() {
 	*x = ServiceChange{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[10]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1743,7 +1866,7 @@ func (x *ServiceChange) String() string {
 func (*ServiceChange) ProtoMessage() {}
 
 func (x *ServiceChange) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[10]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1756,7 +1879,7 @@ func (x *ServiceChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceChange.ProtoReflect.Descriptor instead.
 func (*ServiceChange) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{10}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ServiceChange) GetServiceId() uint32 {
@@ -1800,7 +1923,7 @@ type RouterIncarnation struct {
 
 func (x *RouterIncarnation) Reset() {
 	*x = RouterIncarnation{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[11]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1812,7 +1935,7 @@ func (x *RouterIncarnation) String() string {
 func (*RouterIncarnation) ProtoMessage() {}
 
 func (x *RouterIncarnation) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[11]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1825,7 +1948,7 @@ func (x *RouterIncarnation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouterIncarnation.ProtoReflect.Descriptor instead.
 func (*RouterIncarnation) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{11}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RouterIncarnation) GetRouterId() uint32 {
@@ -1863,7 +1986,7 @@ type BlockList struct {
 
 func (x *BlockList) Reset() {
 	*x = BlockList{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[12]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1875,7 +1998,7 @@ func (x *BlockList) String() string {
 func (*BlockList) ProtoMessage() {}
 
 func (x *BlockList) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[12]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1888,7 +2011,7 @@ func (x *BlockList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockList.ProtoReflect.Descriptor instead.
 func (*BlockList) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{12}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BlockList) GetBlocks() []*RelayedBlock {
@@ -1928,7 +2051,7 @@ type RelayedBlock struct {
 
 func (x *RelayedBlock) Reset() {
 	*x = RelayedBlock{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[13]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1940,7 +2063,7 @@ func (x *RelayedBlock) String() string {
 func (*RelayedBlock) ProtoMessage() {}
 
 func (x *RelayedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[13]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1953,7 +2076,7 @@ func (x *RelayedBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedBlock.ProtoReflect.Descriptor instead.
 func (*RelayedBlock) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{13}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RelayedBlock) GetIdentityId() uint32 {
@@ -2015,7 +2138,7 @@ type RouterConfig struct {
 
 func (x *RouterConfig) Reset() {
 	*x = RouterConfig{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[14]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2027,7 +2150,7 @@ func (x *RouterConfig) String() string {
 func (*RouterConfig) ProtoMessage() {}
 
 func (x *RouterConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[14]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2040,7 +2163,7 @@ func (x *RouterConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouterConfig.ProtoReflect.Descriptor instead.
 func (*RouterConfig) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{14}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RouterConfig) GetIndex() uint64 {
@@ -2138,7 +2261,7 @@ type ControllerInfo struct {
 
 func (x *ControllerInfo) Reset() {
 	*x = ControllerInfo{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[15]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2150,7 +2273,7 @@ func (x *ControllerInfo) String() string {
 func (*ControllerInfo) ProtoMessage() {}
 
 func (x *ControllerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[15]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2163,7 +2286,7 @@ func (x *ControllerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerInfo.ProtoReflect.Descriptor instead.
 func (*ControllerInfo) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{15}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ControllerInfo) GetId() uint32 {
@@ -2231,7 +2354,7 @@ type LinkPeer struct {
 
 func (x *LinkPeer) Reset() {
 	*x = LinkPeer{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[16]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2243,7 +2366,7 @@ func (x *LinkPeer) String() string {
 func (*LinkPeer) ProtoMessage() {}
 
 func (x *LinkPeer) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[16]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2256,7 +2379,7 @@ func (x *LinkPeer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkPeer.ProtoReflect.Descriptor instead.
 func (*LinkPeer) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{16}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LinkPeer) GetId() uint32 {
@@ -2320,7 +2443,7 @@ type HostedTerminator struct {
 
 func (x *HostedTerminator) Reset() {
 	*x = HostedTerminator{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[17]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2332,7 +2455,7 @@ func (x *HostedTerminator) String() string {
 func (*HostedTerminator) ProtoMessage() {}
 
 func (x *HostedTerminator) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[17]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2345,7 +2468,7 @@ func (x *HostedTerminator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostedTerminator.ProtoReflect.Descriptor instead.
 func (*HostedTerminator) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{17}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HostedTerminator) GetServiceId() uint32 {
@@ -2422,7 +2545,7 @@ type LinkReport struct {
 
 func (x *LinkReport) Reset() {
 	*x = LinkReport{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[18]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2434,7 +2557,7 @@ func (x *LinkReport) String() string {
 func (*LinkReport) ProtoMessage() {}
 
 func (x *LinkReport) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[18]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2447,7 +2570,7 @@ func (x *LinkReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkReport.ProtoReflect.Descriptor instead.
 func (*LinkReport) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{18}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LinkReport) GetFull() bool {
@@ -2476,7 +2599,7 @@ type LinkState struct {
 
 func (x *LinkState) Reset() {
 	*x = LinkState{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[19]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2488,7 +2611,7 @@ func (x *LinkState) String() string {
 func (*LinkState) ProtoMessage() {}
 
 func (x *LinkState) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[19]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2501,7 +2624,7 @@ func (x *LinkState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkState.ProtoReflect.Descriptor instead.
 func (*LinkState) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{19}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LinkState) GetPeerId() uint32 {
@@ -2544,7 +2667,7 @@ type PresenceReport struct {
 
 func (x *PresenceReport) Reset() {
 	*x = PresenceReport{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[20]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2556,7 +2679,7 @@ func (x *PresenceReport) String() string {
 func (*PresenceReport) ProtoMessage() {}
 
 func (x *PresenceReport) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[20]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2569,7 +2692,7 @@ func (x *PresenceReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PresenceReport.ProtoReflect.Descriptor instead.
 func (*PresenceReport) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{20}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PresenceReport) GetFull() bool {
@@ -2619,7 +2742,7 @@ type Presence struct {
 
 func (x *Presence) Reset() {
 	*x = Presence{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[21]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2631,7 +2754,7 @@ func (x *Presence) String() string {
 func (*Presence) ProtoMessage() {}
 
 func (x *Presence) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[21]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2644,7 +2767,7 @@ func (x *Presence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Presence.ProtoReflect.Descriptor instead.
 func (*Presence) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{21}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Presence) GetServiceId() uint32 {
@@ -2757,7 +2880,7 @@ type DeviceReport struct {
 
 func (x *DeviceReport) Reset() {
 	*x = DeviceReport{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[22]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2769,7 +2892,7 @@ func (x *DeviceReport) String() string {
 func (*DeviceReport) ProtoMessage() {}
 
 func (x *DeviceReport) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[22]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2782,7 +2905,7 @@ func (x *DeviceReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceReport.ProtoReflect.Descriptor instead.
 func (*DeviceReport) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{22}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DeviceReport) GetFull() bool {
@@ -2821,7 +2944,7 @@ type DeviceState struct {
 
 func (x *DeviceState) Reset() {
 	*x = DeviceState{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[23]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2833,7 +2956,7 @@ func (x *DeviceState) String() string {
 func (*DeviceState) ProtoMessage() {}
 
 func (x *DeviceState) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[23]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2846,7 +2969,7 @@ func (x *DeviceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceState.ProtoReflect.Descriptor instead.
 func (*DeviceState) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{23}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DeviceState) GetIdentityId() uint32 {
@@ -2926,7 +3049,7 @@ type Device struct {
 
 func (x *Device) Reset() {
 	*x = Device{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[24]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2938,7 +3061,7 @@ func (x *Device) String() string {
 func (*Device) ProtoMessage() {}
 
 func (x *Device) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[24]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2951,7 +3074,7 @@ func (x *Device) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Device.ProtoReflect.Descriptor instead.
 func (*Device) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{24}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Device) GetIdentityId() uint32 {
@@ -3003,7 +3126,7 @@ type LoginRequest struct {
 
 func (x *LoginRequest) Reset() {
 	*x = LoginRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[25]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3015,7 +3138,7 @@ func (x *LoginRequest) String() string {
 func (*LoginRequest) ProtoMessage() {}
 
 func (x *LoginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[25]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3028,7 +3151,7 @@ func (x *LoginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoginRequest.ProtoReflect.Descriptor instead.
 func (*LoginRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{25}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LoginRequest) GetDevice() *Device {
@@ -3115,7 +3238,7 @@ type LoginReply struct {
 
 func (x *LoginReply) Reset() {
 	*x = LoginReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[26]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3127,7 +3250,7 @@ func (x *LoginReply) String() string {
 func (*LoginReply) ProtoMessage() {}
 
 func (x *LoginReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[26]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3140,7 +3263,7 @@ func (x *LoginReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoginReply.ProtoReflect.Descriptor instead.
 func (*LoginReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{26}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LoginReply) GetToken() string {
@@ -3245,7 +3368,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[27]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3257,7 +3380,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[27]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3270,7 +3393,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{27}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Confirmation) GetSessionExpiryMs() int64 {
@@ -3339,7 +3462,7 @@ type ConfirmRequest struct {
 
 func (x *ConfirmRequest) Reset() {
 	*x = ConfirmRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[28]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3351,7 +3474,7 @@ func (x *ConfirmRequest) String() string {
 func (*ConfirmRequest) ProtoMessage() {}
 
 func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[28]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3364,7 +3487,7 @@ func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{28}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ConfirmRequest) GetSessions() []*SessionCheck {
@@ -3387,7 +3510,7 @@ type SessionCheck struct {
 
 func (x *SessionCheck) Reset() {
 	*x = SessionCheck{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[29]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3399,7 +3522,7 @@ func (x *SessionCheck) String() string {
 func (*SessionCheck) ProtoMessage() {}
 
 func (x *SessionCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[29]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3412,7 +3535,7 @@ func (x *SessionCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionCheck.ProtoReflect.Descriptor instead.
 func (*SessionCheck) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{29}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SessionCheck) GetDevice() *Device {
@@ -3447,7 +3570,7 @@ type ConfirmReply struct {
 
 func (x *ConfirmReply) Reset() {
 	*x = ConfirmReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[30]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3459,7 +3582,7 @@ func (x *ConfirmReply) String() string {
 func (*ConfirmReply) ProtoMessage() {}
 
 func (x *ConfirmReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[30]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3472,7 +3595,7 @@ func (x *ConfirmReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmReply.ProtoReflect.Descriptor instead.
 func (*ConfirmReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{30}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ConfirmReply) GetIndex() uint64 {
@@ -3499,7 +3622,7 @@ type SessionVerdict struct {
 
 func (x *SessionVerdict) Reset() {
 	*x = SessionVerdict{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[31]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3511,7 +3634,7 @@ func (x *SessionVerdict) String() string {
 func (*SessionVerdict) ProtoMessage() {}
 
 func (x *SessionVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[31]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3524,7 +3647,7 @@ func (x *SessionVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionVerdict.ProtoReflect.Descriptor instead.
 func (*SessionVerdict) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{31}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SessionVerdict) GetConfirmation() *Confirmation {
@@ -3555,7 +3678,7 @@ type KeysRequest struct {
 
 func (x *KeysRequest) Reset() {
 	*x = KeysRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[32]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3567,7 +3690,7 @@ func (x *KeysRequest) String() string {
 func (*KeysRequest) ProtoMessage() {}
 
 func (x *KeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[32]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3580,7 +3703,7 @@ func (x *KeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysRequest.ProtoReflect.Descriptor instead.
 func (*KeysRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{32}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *KeysRequest) GetNonce() []byte {
@@ -3616,7 +3739,7 @@ type KeysReply struct {
 
 func (x *KeysReply) Reset() {
 	*x = KeysReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[33]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3628,7 +3751,7 @@ func (x *KeysReply) String() string {
 func (*KeysReply) ProtoMessage() {}
 
 func (x *KeysReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[33]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3641,7 +3764,7 @@ func (x *KeysReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysReply.ProtoReflect.Descriptor instead.
 func (*KeysReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{33}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *KeysReply) GetTime() *Signed {
@@ -3675,7 +3798,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[34]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3687,7 +3810,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[34]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3700,7 +3823,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{34}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *LookupRequest) GetDevice() *Device {
@@ -3761,7 +3884,7 @@ type LookupReply struct {
 
 func (x *LookupReply) Reset() {
 	*x = LookupReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[35]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3773,7 +3896,7 @@ func (x *LookupReply) String() string {
 func (*LookupReply) ProtoMessage() {}
 
 func (x *LookupReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[35]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3786,7 +3909,7 @@ func (x *LookupReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupReply.ProtoReflect.Descriptor instead.
 func (*LookupReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{35}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *LookupReply) GetIndex() uint64 {
@@ -3839,7 +3962,7 @@ type ViewStatement struct {
 
 func (x *ViewStatement) Reset() {
 	*x = ViewStatement{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[36]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3851,7 +3974,7 @@ func (x *ViewStatement) String() string {
 func (*ViewStatement) ProtoMessage() {}
 
 func (x *ViewStatement) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[36]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3864,7 +3987,7 @@ func (x *ViewStatement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ViewStatement.ProtoReflect.Descriptor instead.
 func (*ViewStatement) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{36}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ViewStatement) GetIdentityId() uint32 {
@@ -3905,7 +4028,7 @@ type ServiceView struct {
 
 func (x *ServiceView) Reset() {
 	*x = ServiceView{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[37]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3917,7 +4040,7 @@ func (x *ServiceView) String() string {
 func (*ServiceView) ProtoMessage() {}
 
 func (x *ServiceView) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[37]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3930,7 +4053,7 @@ func (x *ServiceView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceView.ProtoReflect.Descriptor instead.
 func (*ServiceView) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{37}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ServiceView) GetServices() []*ServiceEntry {
@@ -3952,7 +4075,7 @@ type ServiceEntry struct {
 
 func (x *ServiceEntry) Reset() {
 	*x = ServiceEntry{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[38]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3964,7 +4087,7 @@ func (x *ServiceEntry) String() string {
 func (*ServiceEntry) ProtoMessage() {}
 
 func (x *ServiceEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[38]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3977,7 +4100,7 @@ func (x *ServiceEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceEntry.ProtoReflect.Descriptor instead.
 func (*ServiceEntry) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{38}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ServiceEntry) GetName() string {
@@ -4031,7 +4154,7 @@ type DialRequest struct {
 
 func (x *DialRequest) Reset() {
 	*x = DialRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[39]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4043,7 +4166,7 @@ func (x *DialRequest) String() string {
 func (*DialRequest) ProtoMessage() {}
 
 func (x *DialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[39]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4056,7 +4179,7 @@ func (x *DialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialRequest.ProtoReflect.Descriptor instead.
 func (*DialRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{39}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *DialRequest) GetDevice() *Device {
@@ -4133,7 +4256,7 @@ type DialReply struct {
 
 func (x *DialReply) Reset() {
 	*x = DialReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[40]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4145,7 +4268,7 @@ func (x *DialReply) String() string {
 func (*DialReply) ProtoMessage() {}
 
 func (x *DialReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[40]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4158,7 +4281,7 @@ func (x *DialReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialReply.ProtoReflect.Descriptor instead.
 func (*DialReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{40}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *DialReply) GetIndex() uint64 {
@@ -4215,7 +4338,7 @@ type TicketRequest struct {
 
 func (x *TicketRequest) Reset() {
 	*x = TicketRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[41]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4227,7 +4350,7 @@ func (x *TicketRequest) String() string {
 func (*TicketRequest) ProtoMessage() {}
 
 func (x *TicketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[41]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4240,7 +4363,7 @@ func (x *TicketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TicketRequest.ProtoReflect.Descriptor instead.
 func (*TicketRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{41}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *TicketRequest) GetServiceIds() []uint32 {
@@ -4270,7 +4393,7 @@ type HeldTerminator struct {
 
 func (x *HeldTerminator) Reset() {
 	*x = HeldTerminator{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[42]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4282,7 +4405,7 @@ func (x *HeldTerminator) String() string {
 func (*HeldTerminator) ProtoMessage() {}
 
 func (x *HeldTerminator) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[42]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4295,7 +4418,7 @@ func (x *HeldTerminator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldTerminator.ProtoReflect.Descriptor instead.
 func (*HeldTerminator) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{42}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *HeldTerminator) GetAccess() *Access {
@@ -4338,7 +4461,7 @@ type TicketReply struct {
 
 func (x *TicketReply) Reset() {
 	*x = TicketReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[43]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4350,7 +4473,7 @@ func (x *TicketReply) String() string {
 func (*TicketReply) ProtoMessage() {}
 
 func (x *TicketReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[43]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4363,7 +4486,7 @@ func (x *TicketReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TicketReply.ProtoReflect.Descriptor instead.
 func (*TicketReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{43}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *TicketReply) GetIndex() uint64 {
@@ -4420,7 +4543,7 @@ type RouteRequest struct {
 
 func (x *RouteRequest) Reset() {
 	*x = RouteRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[44]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4432,7 +4555,7 @@ func (x *RouteRequest) String() string {
 func (*RouteRequest) ProtoMessage() {}
 
 func (x *RouteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[44]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4445,7 +4568,7 @@ func (x *RouteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteRequest.ProtoReflect.Descriptor instead.
 func (*RouteRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{44}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RouteRequest) GetKeys() []*RouteKey {
@@ -4472,7 +4595,7 @@ type RouteReply struct {
 
 func (x *RouteReply) Reset() {
 	*x = RouteReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[45]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4484,7 +4607,7 @@ func (x *RouteReply) String() string {
 func (*RouteReply) ProtoMessage() {}
 
 func (x *RouteReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[45]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4497,7 +4620,7 @@ func (x *RouteReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteReply.ProtoReflect.Descriptor instead.
 func (*RouteReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{45}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RouteReply) GetRoutes() []*RouteEntry {
@@ -4521,7 +4644,7 @@ type PathRequest struct {
 
 func (x *PathRequest) Reset() {
 	*x = PathRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[46]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4533,7 +4656,7 @@ func (x *PathRequest) String() string {
 func (*PathRequest) ProtoMessage() {}
 
 func (x *PathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[46]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4546,7 +4669,7 @@ func (x *PathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathRequest.ProtoReflect.Descriptor instead.
 func (*PathRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{46}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *PathRequest) GetDevice() *Device {
@@ -4581,7 +4704,7 @@ type PathReply struct {
 
 func (x *PathReply) Reset() {
 	*x = PathReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[47]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4593,7 +4716,7 @@ func (x *PathReply) String() string {
 func (*PathReply) ProtoMessage() {}
 
 func (x *PathReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[47]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4606,7 +4729,7 @@ func (x *PathReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathReply.ProtoReflect.Descriptor instead.
 func (*PathReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{47}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *PathReply) GetRoute() *Route {
@@ -4633,7 +4756,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[48]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4645,7 +4768,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[48]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4658,7 +4781,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{48}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Link) GetFrom() uint32 {
@@ -4702,7 +4825,7 @@ type BindRequest struct {
 
 func (x *BindRequest) Reset() {
 	*x = BindRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[49]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4714,7 +4837,7 @@ func (x *BindRequest) String() string {
 func (*BindRequest) ProtoMessage() {}
 
 func (x *BindRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[49]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4727,7 +4850,7 @@ func (x *BindRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BindRequest.ProtoReflect.Descriptor instead.
 func (*BindRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{49}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *BindRequest) GetDevice() *Device {
@@ -4832,7 +4955,7 @@ type BindReply struct {
 
 func (x *BindReply) Reset() {
 	*x = BindReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[50]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4844,7 +4967,7 @@ func (x *BindReply) String() string {
 func (*BindReply) ProtoMessage() {}
 
 func (x *BindReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[50]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4857,7 +4980,7 @@ func (x *BindReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BindReply.ProtoReflect.Descriptor instead.
 func (*BindReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{50}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *BindReply) GetServiceId() uint32 {
@@ -4926,13 +5049,16 @@ type Access struct {
 	IngressId     uint32 `protobuf:"varint,6,opt,name=ingress_id,json=ingressId,proto3" json:"ingress_id,omitempty"`
 	TerminatorId  uint32 `protobuf:"varint,7,opt,name=terminator_id,json=terminatorId,proto3" json:"terminator_id,omitempty"`
 	HostKeyPrefix uint64 `protobuf:"fixed64,8,opt,name=host_key_prefix,json=hostKeyPrefix,proto3" json:"host_key_prefix,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// protocol.HashName of the service, or 0. Diverged histories may have given service_id to two services.
+	// A CircuitRecord has it in a field of its own.
+	ServiceNameHash uint32 `protobuf:"fixed32,9,opt,name=service_name_hash,json=serviceNameHash,proto3" json:"service_name_hash,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Access) Reset() {
 	*x = Access{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[51]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4944,7 +5070,7 @@ func (x *Access) String() string {
 func (*Access) ProtoMessage() {}
 
 func (x *Access) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[51]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4957,7 +5083,7 @@ func (x *Access) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Access.ProtoReflect.Descriptor instead.
 func (*Access) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{51}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Access) GetIdentityId() uint32 {
@@ -5016,6 +5142,13 @@ func (x *Access) GetHostKeyPrefix() uint64 {
 	return 0
 }
 
+func (x *Access) GetServiceNameHash() uint32 {
+	if x != nil {
+		return x.ServiceNameHash
+	}
+	return 0
+}
+
 type CircuitRecord struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
@@ -5039,7 +5172,7 @@ type CircuitRecord struct {
 
 func (x *CircuitRecord) Reset() {
 	*x = CircuitRecord{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[52]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5051,7 +5184,7 @@ func (x *CircuitRecord) String() string {
 func (*CircuitRecord) ProtoMessage() {}
 
 func (x *CircuitRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[52]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5064,7 +5197,7 @@ func (x *CircuitRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CircuitRecord.ProtoReflect.Descriptor instead.
 func (*CircuitRecord) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{52}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *CircuitRecord) GetSequence() uint64 {
@@ -5151,7 +5284,7 @@ type EndedCircuit struct {
 
 func (x *EndedCircuit) Reset() {
 	*x = EndedCircuit{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[53]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5163,7 +5296,7 @@ func (x *EndedCircuit) String() string {
 func (*EndedCircuit) ProtoMessage() {}
 
 func (x *EndedCircuit) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[53]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5176,7 +5309,7 @@ func (x *EndedCircuit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedCircuit.ProtoReflect.Descriptor instead.
 func (*EndedCircuit) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{53}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *EndedCircuit) GetCircuit() *CircuitRecord {
@@ -5257,7 +5390,7 @@ type CircuitReport struct {
 
 func (x *CircuitReport) Reset() {
 	*x = CircuitReport{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[54]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5269,7 +5402,7 @@ func (x *CircuitReport) String() string {
 func (*CircuitReport) ProtoMessage() {}
 
 func (x *CircuitReport) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[54]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5282,7 +5415,7 @@ func (x *CircuitReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CircuitReport.ProtoReflect.Descriptor instead.
 func (*CircuitReport) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{54}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *CircuitReport) GetEpoch() uint64 {
@@ -5338,7 +5471,7 @@ type CircuitReply struct {
 
 func (x *CircuitReply) Reset() {
 	*x = CircuitReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[55]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5350,7 +5483,7 @@ func (x *CircuitReply) String() string {
 func (*CircuitReply) ProtoMessage() {}
 
 func (x *CircuitReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[55]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5363,7 +5496,7 @@ func (x *CircuitReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CircuitReply.ProtoReflect.Descriptor instead.
 func (*CircuitReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{55}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *CircuitReply) GetIsDigestWrong() bool {
@@ -5395,7 +5528,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[56]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5407,7 +5540,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[56]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5420,7 +5553,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{56}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Revoke) GetIndex() uint64 {
@@ -5463,7 +5596,7 @@ type RevalidateRequest struct {
 
 func (x *RevalidateRequest) Reset() {
 	*x = RevalidateRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[57]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5475,7 +5608,7 @@ func (x *RevalidateRequest) String() string {
 func (*RevalidateRequest) ProtoMessage() {}
 
 func (x *RevalidateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[57]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5488,7 +5621,7 @@ func (x *RevalidateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevalidateRequest.ProtoReflect.Descriptor instead.
 func (*RevalidateRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{57}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *RevalidateRequest) GetAccesses() []*Access {
@@ -5527,7 +5660,7 @@ type RevalidateReply struct {
 
 func (x *RevalidateReply) Reset() {
 	*x = RevalidateReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[58]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5539,7 +5672,7 @@ func (x *RevalidateReply) String() string {
 func (*RevalidateReply) ProtoMessage() {}
 
 func (x *RevalidateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[58]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5552,7 +5685,7 @@ func (x *RevalidateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevalidateReply.ProtoReflect.Descriptor instead.
 func (*RevalidateReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{58}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *RevalidateReply) GetIndex() uint64 {
@@ -5617,7 +5750,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[59]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5629,7 +5762,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[59]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5642,7 +5775,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{59}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *RenewRequest) GetDevice() *Device {
@@ -5670,7 +5803,7 @@ type RenewReply struct {
 
 func (x *RenewReply) Reset() {
 	*x = RenewReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[60]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5682,7 +5815,7 @@ func (x *RenewReply) String() string {
 func (*RenewReply) ProtoMessage() {}
 
 func (x *RenewReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[60]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5695,7 +5828,7 @@ func (x *RenewReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewReply.ProtoReflect.Descriptor instead.
 func (*RenewReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{60}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *RenewReply) GetChain() [][]byte {
@@ -5716,7 +5849,7 @@ var File_holdfast_wire_v1_control_proto protoreflect.FileDescriptor
 
 const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1eholdfast/wire/v1/control.proto\x12\x10holdfast.wire.v1\x1a\x17holdfast/v1/error.proto\x1a\x1eholdfast/wire/v1/cluster.proto\x1a\x1bholdfast/wire/v1/feed.proto\x1a\x1bholdfast/wire/v1/load.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\x9f\n" +
+	"\x1eholdfast/wire/v1/control.proto\x12\x10holdfast.wire.v1\x1a\x17holdfast/v1/error.proto\x1a\x1eholdfast/wire/v1/cluster.proto\x1a\x1bholdfast/wire/v1/feed.proto\x1a\x1bholdfast/wire/v1/load.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\xe5\n" +
 	"\n" +
 	"\rRouterMessage\x12\x1d\n" +
 	"\n" +
@@ -5743,10 +5876,12 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\adevices\x18$ \x01(\v2\x1e.holdfast.wire.v1.DeviceReportH\x00R\adevices\x125\n" +
 	"\x06blocks\x18% \x01(\v2\x1b.holdfast.wire.v1.BlockListH\x00R\x06blocks\x12D\n" +
 	"\fsubscription\x18& \x01(\v2\x1e.holdfast.wire.v1.SubscriptionH\x00R\fsubscription\x124\n" +
-	"\x04feed\x18\xa0\x01 \x01(\v2\x1d.holdfast.wire.v1.FeedRequestH\x00R\x04feed\x12\x17\n" +
+	"\x04feed\x18\xa0\x01 \x01(\v2\x1d.holdfast.wire.v1.FeedRequestH\x00R\x04feed\x12D\n" +
+	"\n" +
+	"read_index\x18\xaa\x01 \x01(\v2\".holdfast.wire.v1.ReadIndexRequestH\x00R\treadIndex\x12\x17\n" +
 	"\acall_id\x18F \x01(\x04R\x06callIdB\x06\n" +
 	"\x04bodyJ\x04\b\n" +
-	"\x10\x0e\"\x8e\n" +
+	"\x10\x0e\"\xd2\n" +
 	"\n" +
 	"\x11ControllerMessage\x12\x1d\n" +
 	"\n" +
@@ -5778,7 +5913,9 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18- \x01(\v2!.holdfast.wire.v1.MembershipProofH\x00R\n" +
 	"membership\x121\n" +
-	"\x04feed\x18\xa0\x01 \x01(\v2\x1a.holdfast.wire.v1.FeedPageH\x00R\x04feedB\x06\n" +
+	"\x04feed\x18\xa0\x01 \x01(\v2\x1a.holdfast.wire.v1.FeedPageH\x00R\x04feed\x12B\n" +
+	"\n" +
+	"read_index\x18\xaa\x01 \x01(\v2 .holdfast.wire.v1.ReadIndexReplyH\x00R\treadIndexB\x06\n" +
 	"\x04bodyJ\x04\b\n" +
 	"\x10\x0e\"\xfa\x02\n" +
 	"\x05Hello\x12 \n" +
@@ -5830,7 +5967,11 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\fheard_digest\x18< \x01(\x06R\vheardDigest\x128\n" +
 	"\akey_set\x18P \x01(\v2\x1f.holdfast.wire.v1.KeySetVersionR\x06keySet\x121\n" +
 	"\x04feed\x18\xa0\x01 \x01(\v2\x1c.holdfast.wire.v1.FeedNoticeR\x04feedJ\x04\b\n" +
-	"\x10\v\"\x99\x04\n" +
+	"\x10\v\"\x12\n" +
+	"\x10ReadIndexRequest\"I\n" +
+	"\x0eReadIndexReply\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12!\n" +
+	"\fis_confirmed\x18\x02 \x01(\bR\visConfirmed\"\x99\x04\n" +
 	"\aChanges\x12)\n" +
 	"\x10revocation_index\x18\x01 \x01(\x04R\x0frevocationIndex\x12\x1e\n" +
 	"\n" +
@@ -6137,7 +6278,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\taddresses\x18\x04 \x03(\tR\taddresses\x12\x14\n" +
 	"\x05ports\x18\x05 \x03(\tR\x05ports\x12)\n" +
 	"\x10requires_session\x18\x06 \x01(\bR\x0frequiresSession\x12*\n" +
-	"\x11session_expiry_ms\x18\a \x01(\x03R\x0fsessionExpiryMs\"\x93\x02\n" +
+	"\x11session_expiry_ms\x18\a \x01(\x03R\x0fsessionExpiryMs\"\xbf\x02\n" +
 	"\x06Access\x12\x1f\n" +
 	"\videntity_id\x18\x01 \x01(\rR\n" +
 	"identityId\x12.\n" +
@@ -6149,7 +6290,8 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"ingress_id\x18\x06 \x01(\rR\tingressId\x12#\n" +
 	"\rterminator_id\x18\a \x01(\rR\fterminatorId\x12&\n" +
-	"\x0fhost_key_prefix\x18\b \x01(\x06R\rhostKeyPrefix\"\xea\x02\n" +
+	"\x0fhost_key_prefix\x18\b \x01(\x06R\rhostKeyPrefix\x12*\n" +
+	"\x11service_name_hash\x18\t \x01(\aR\x0fserviceNameHash\"\xea\x02\n" +
 	"\rCircuitRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x120\n" +
 	"\x06access\x18\x03 \x01(\v2\x18.holdfast.wire.v1.AccessR\x06access\x12\x12\n" +
@@ -6230,7 +6372,7 @@ func file_holdfast_wire_v1_control_proto_rawDescGZIP() []byte {
 }
 
 var file_holdfast_wire_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_holdfast_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
+var file_holdfast_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
 var file_holdfast_wire_v1_control_proto_goTypes = []any{
 	(Verdict)(0),              // 0: holdfast.wire.v1.Verdict
 	(*RouterMessage)(nil),     // 1: holdfast.wire.v1.RouterMessage
@@ -6240,193 +6382,197 @@ var file_holdfast_wire_v1_control_proto_goTypes = []any{
 	(*TransitUsage)(nil),      // 5: holdfast.wire.v1.TransitUsage
 	(*Subscription)(nil),      // 6: holdfast.wire.v1.Subscription
 	(*Status)(nil),            // 7: holdfast.wire.v1.Status
-	(*Changes)(nil),           // 8: holdfast.wire.v1.Changes
-	(*Denial)(nil),            // 9: holdfast.wire.v1.Denial
-	(*IndexRange)(nil),        // 10: holdfast.wire.v1.IndexRange
-	(*ServiceChange)(nil),     // 11: holdfast.wire.v1.ServiceChange
-	(*RouterIncarnation)(nil), // 12: holdfast.wire.v1.RouterIncarnation
-	(*BlockList)(nil),         // 13: holdfast.wire.v1.BlockList
-	(*RelayedBlock)(nil),      // 14: holdfast.wire.v1.RelayedBlock
-	(*RouterConfig)(nil),      // 15: holdfast.wire.v1.RouterConfig
-	(*ControllerInfo)(nil),    // 16: holdfast.wire.v1.ControllerInfo
-	(*LinkPeer)(nil),          // 17: holdfast.wire.v1.LinkPeer
-	(*HostedTerminator)(nil),  // 18: holdfast.wire.v1.HostedTerminator
-	(*LinkReport)(nil),        // 19: holdfast.wire.v1.LinkReport
-	(*LinkState)(nil),         // 20: holdfast.wire.v1.LinkState
-	(*PresenceReport)(nil),    // 21: holdfast.wire.v1.PresenceReport
-	(*Presence)(nil),          // 22: holdfast.wire.v1.Presence
-	(*DeviceReport)(nil),      // 23: holdfast.wire.v1.DeviceReport
-	(*DeviceState)(nil),       // 24: holdfast.wire.v1.DeviceState
-	(*Device)(nil),            // 25: holdfast.wire.v1.Device
-	(*LoginRequest)(nil),      // 26: holdfast.wire.v1.LoginRequest
-	(*LoginReply)(nil),        // 27: holdfast.wire.v1.LoginReply
-	(*Confirmation)(nil),      // 28: holdfast.wire.v1.Confirmation
-	(*ConfirmRequest)(nil),    // 29: holdfast.wire.v1.ConfirmRequest
-	(*SessionCheck)(nil),      // 30: holdfast.wire.v1.SessionCheck
-	(*ConfirmReply)(nil),      // 31: holdfast.wire.v1.ConfirmReply
-	(*SessionVerdict)(nil),    // 32: holdfast.wire.v1.SessionVerdict
-	(*KeysRequest)(nil),       // 33: holdfast.wire.v1.KeysRequest
-	(*KeysReply)(nil),         // 34: holdfast.wire.v1.KeysReply
-	(*LookupRequest)(nil),     // 35: holdfast.wire.v1.LookupRequest
-	(*LookupReply)(nil),       // 36: holdfast.wire.v1.LookupReply
-	(*ViewStatement)(nil),     // 37: holdfast.wire.v1.ViewStatement
-	(*ServiceView)(nil),       // 38: holdfast.wire.v1.ServiceView
-	(*ServiceEntry)(nil),      // 39: holdfast.wire.v1.ServiceEntry
-	(*DialRequest)(nil),       // 40: holdfast.wire.v1.DialRequest
-	(*DialReply)(nil),         // 41: holdfast.wire.v1.DialReply
-	(*TicketRequest)(nil),     // 42: holdfast.wire.v1.TicketRequest
-	(*HeldTerminator)(nil),    // 43: holdfast.wire.v1.HeldTerminator
-	(*TicketReply)(nil),       // 44: holdfast.wire.v1.TicketReply
-	(*RouteRequest)(nil),      // 45: holdfast.wire.v1.RouteRequest
-	(*RouteReply)(nil),        // 46: holdfast.wire.v1.RouteReply
-	(*PathRequest)(nil),       // 47: holdfast.wire.v1.PathRequest
-	(*PathReply)(nil),         // 48: holdfast.wire.v1.PathReply
-	(*Link)(nil),              // 49: holdfast.wire.v1.Link
-	(*BindRequest)(nil),       // 50: holdfast.wire.v1.BindRequest
-	(*BindReply)(nil),         // 51: holdfast.wire.v1.BindReply
-	(*Access)(nil),            // 52: holdfast.wire.v1.Access
-	(*CircuitRecord)(nil),     // 53: holdfast.wire.v1.CircuitRecord
-	(*EndedCircuit)(nil),      // 54: holdfast.wire.v1.EndedCircuit
-	(*CircuitReport)(nil),     // 55: holdfast.wire.v1.CircuitReport
-	(*CircuitReply)(nil),      // 56: holdfast.wire.v1.CircuitReply
-	(*Revoke)(nil),            // 57: holdfast.wire.v1.Revoke
-	(*RevalidateRequest)(nil), // 58: holdfast.wire.v1.RevalidateRequest
-	(*RevalidateReply)(nil),   // 59: holdfast.wire.v1.RevalidateReply
-	(*RenewRequest)(nil),      // 60: holdfast.wire.v1.RenewRequest
-	(*RenewReply)(nil),        // 61: holdfast.wire.v1.RenewReply
-	nil,                       // 62: holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
-	(*WitnessReport)(nil),     // 63: holdfast.wire.v1.WitnessReport
-	(*FeedRequest)(nil),       // 64: holdfast.wire.v1.FeedRequest
-	(*Load)(nil),              // 65: holdfast.wire.v1.Load
-	(*IdentityRecords)(nil),   // 66: holdfast.wire.v1.IdentityRecords
-	(*v1.Error)(nil),          // 67: holdfast.v1.Error
-	(*WitnessRequest)(nil),    // 68: holdfast.wire.v1.WitnessRequest
-	(*MembershipProof)(nil),   // 69: holdfast.wire.v1.MembershipProof
-	(*FeedPage)(nil),          // 70: holdfast.wire.v1.FeedPage
-	(*FeedSubscription)(nil),  // 71: holdfast.wire.v1.FeedSubscription
-	(*Beacon)(nil),            // 72: holdfast.wire.v1.Beacon
-	(*DiskCounter)(nil),       // 73: holdfast.wire.v1.DiskCounter
-	(*ClusterEpoch)(nil),      // 74: holdfast.wire.v1.ClusterEpoch
-	(*KeySetVersion)(nil),     // 75: holdfast.wire.v1.KeySetVersion
-	(*FeedNotice)(nil),        // 76: holdfast.wire.v1.FeedNotice
-	(*CertifiedKeySet)(nil),   // 77: holdfast.wire.v1.CertifiedKeySet
-	(*Signed)(nil),            // 78: holdfast.wire.v1.Signed
-	(*Ticket)(nil),            // 79: holdfast.wire.v1.Ticket
-	(*RouteEntry)(nil),        // 80: holdfast.wire.v1.RouteEntry
-	(*RouteKey)(nil),          // 81: holdfast.wire.v1.RouteKey
-	(*Route)(nil),             // 82: holdfast.wire.v1.Route
-	(v1.ErrorCode)(0),         // 83: holdfast.v1.ErrorCode
+	(*ReadIndexRequest)(nil),  // 8: holdfast.wire.v1.ReadIndexRequest
+	(*ReadIndexReply)(nil),    // 9: holdfast.wire.v1.ReadIndexReply
+	(*Changes)(nil),           // 10: holdfast.wire.v1.Changes
+	(*Denial)(nil),            // 11: holdfast.wire.v1.Denial
+	(*IndexRange)(nil),        // 12: holdfast.wire.v1.IndexRange
+	(*ServiceChange)(nil),     // 13: holdfast.wire.v1.ServiceChange
+	(*RouterIncarnation)(nil), // 14: holdfast.wire.v1.RouterIncarnation
+	(*BlockList)(nil),         // 15: holdfast.wire.v1.BlockList
+	(*RelayedBlock)(nil),      // 16: holdfast.wire.v1.RelayedBlock
+	(*RouterConfig)(nil),      // 17: holdfast.wire.v1.RouterConfig
+	(*ControllerInfo)(nil),    // 18: holdfast.wire.v1.ControllerInfo
+	(*LinkPeer)(nil),          // 19: holdfast.wire.v1.LinkPeer
+	(*HostedTerminator)(nil),  // 20: holdfast.wire.v1.HostedTerminator
+	(*LinkReport)(nil),        // 21: holdfast.wire.v1.LinkReport
+	(*LinkState)(nil),         // 22: holdfast.wire.v1.LinkState
+	(*PresenceReport)(nil),    // 23: holdfast.wire.v1.PresenceReport
+	(*Presence)(nil),          // 24: holdfast.wire.v1.Presence
+	(*DeviceReport)(nil),      // 25: holdfast.wire.v1.DeviceReport
+	(*DeviceState)(nil),       // 26: holdfast.wire.v1.DeviceState
+	(*Device)(nil),            // 27: holdfast.wire.v1.Device
+	(*LoginRequest)(nil),      // 28: holdfast.wire.v1.LoginRequest
+	(*LoginReply)(nil),        // 29: holdfast.wire.v1.LoginReply
+	(*Confirmation)(nil),      // 30: holdfast.wire.v1.Confirmation
+	(*ConfirmRequest)(nil),    // 31: holdfast.wire.v1.ConfirmRequest
+	(*SessionCheck)(nil),      // 32: holdfast.wire.v1.SessionCheck
+	(*ConfirmReply)(nil),      // 33: holdfast.wire.v1.ConfirmReply
+	(*SessionVerdict)(nil),    // 34: holdfast.wire.v1.SessionVerdict
+	(*KeysRequest)(nil),       // 35: holdfast.wire.v1.KeysRequest
+	(*KeysReply)(nil),         // 36: holdfast.wire.v1.KeysReply
+	(*LookupRequest)(nil),     // 37: holdfast.wire.v1.LookupRequest
+	(*LookupReply)(nil),       // 38: holdfast.wire.v1.LookupReply
+	(*ViewStatement)(nil),     // 39: holdfast.wire.v1.ViewStatement
+	(*ServiceView)(nil),       // 40: holdfast.wire.v1.ServiceView
+	(*ServiceEntry)(nil),      // 41: holdfast.wire.v1.ServiceEntry
+	(*DialRequest)(nil),       // 42: holdfast.wire.v1.DialRequest
+	(*DialReply)(nil),         // 43: holdfast.wire.v1.DialReply
+	(*TicketRequest)(nil),     // 44: holdfast.wire.v1.TicketRequest
+	(*HeldTerminator)(nil),    // 45: holdfast.wire.v1.HeldTerminator
+	(*TicketReply)(nil),       // 46: holdfast.wire.v1.TicketReply
+	(*RouteRequest)(nil),      // 47: holdfast.wire.v1.RouteRequest
+	(*RouteReply)(nil),        // 48: holdfast.wire.v1.RouteReply
+	(*PathRequest)(nil),       // 49: holdfast.wire.v1.PathRequest
+	(*PathReply)(nil),         // 50: holdfast.wire.v1.PathReply
+	(*Link)(nil),              // 51: holdfast.wire.v1.Link
+	(*BindRequest)(nil),       // 52: holdfast.wire.v1.BindRequest
+	(*BindReply)(nil),         // 53: holdfast.wire.v1.BindReply
+	(*Access)(nil),            // 54: holdfast.wire.v1.Access
+	(*CircuitRecord)(nil),     // 55: holdfast.wire.v1.CircuitRecord
+	(*EndedCircuit)(nil),      // 56: holdfast.wire.v1.EndedCircuit
+	(*CircuitReport)(nil),     // 57: holdfast.wire.v1.CircuitReport
+	(*CircuitReply)(nil),      // 58: holdfast.wire.v1.CircuitReply
+	(*Revoke)(nil),            // 59: holdfast.wire.v1.Revoke
+	(*RevalidateRequest)(nil), // 60: holdfast.wire.v1.RevalidateRequest
+	(*RevalidateReply)(nil),   // 61: holdfast.wire.v1.RevalidateReply
+	(*RenewRequest)(nil),      // 62: holdfast.wire.v1.RenewRequest
+	(*RenewReply)(nil),        // 63: holdfast.wire.v1.RenewReply
+	nil,                       // 64: holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
+	(*WitnessReport)(nil),     // 65: holdfast.wire.v1.WitnessReport
+	(*FeedRequest)(nil),       // 66: holdfast.wire.v1.FeedRequest
+	(*Load)(nil),              // 67: holdfast.wire.v1.Load
+	(*IdentityRecords)(nil),   // 68: holdfast.wire.v1.IdentityRecords
+	(*v1.Error)(nil),          // 69: holdfast.v1.Error
+	(*WitnessRequest)(nil),    // 70: holdfast.wire.v1.WitnessRequest
+	(*MembershipProof)(nil),   // 71: holdfast.wire.v1.MembershipProof
+	(*FeedPage)(nil),          // 72: holdfast.wire.v1.FeedPage
+	(*FeedSubscription)(nil),  // 73: holdfast.wire.v1.FeedSubscription
+	(*Beacon)(nil),            // 74: holdfast.wire.v1.Beacon
+	(*DiskCounter)(nil),       // 75: holdfast.wire.v1.DiskCounter
+	(*ClusterEpoch)(nil),      // 76: holdfast.wire.v1.ClusterEpoch
+	(*KeySetVersion)(nil),     // 77: holdfast.wire.v1.KeySetVersion
+	(*FeedNotice)(nil),        // 78: holdfast.wire.v1.FeedNotice
+	(*CertifiedKeySet)(nil),   // 79: holdfast.wire.v1.CertifiedKeySet
+	(*Signed)(nil),            // 80: holdfast.wire.v1.Signed
+	(*Ticket)(nil),            // 81: holdfast.wire.v1.Ticket
+	(*RouteEntry)(nil),        // 82: holdfast.wire.v1.RouteEntry
+	(*RouteKey)(nil),          // 83: holdfast.wire.v1.RouteKey
+	(*Route)(nil),             // 84: holdfast.wire.v1.Route
+	(v1.ErrorCode)(0),         // 85: holdfast.v1.ErrorCode
 }
 var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	3,   // 0: holdfast.wire.v1.RouterMessage.hello:type_name -> holdfast.wire.v1.Hello
 	4,   // 1: holdfast.wire.v1.RouterMessage.heartbeat:type_name -> holdfast.wire.v1.Heartbeat
-	19,  // 2: holdfast.wire.v1.RouterMessage.links:type_name -> holdfast.wire.v1.LinkReport
-	21,  // 3: holdfast.wire.v1.RouterMessage.presence:type_name -> holdfast.wire.v1.PresenceReport
-	26,  // 4: holdfast.wire.v1.RouterMessage.login:type_name -> holdfast.wire.v1.LoginRequest
-	35,  // 5: holdfast.wire.v1.RouterMessage.lookup:type_name -> holdfast.wire.v1.LookupRequest
-	40,  // 6: holdfast.wire.v1.RouterMessage.dial:type_name -> holdfast.wire.v1.DialRequest
-	50,  // 7: holdfast.wire.v1.RouterMessage.bind:type_name -> holdfast.wire.v1.BindRequest
-	58,  // 8: holdfast.wire.v1.RouterMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateRequest
-	60,  // 9: holdfast.wire.v1.RouterMessage.renew:type_name -> holdfast.wire.v1.RenewRequest
-	63,  // 10: holdfast.wire.v1.RouterMessage.witness:type_name -> holdfast.wire.v1.WitnessReport
-	42,  // 11: holdfast.wire.v1.RouterMessage.tickets:type_name -> holdfast.wire.v1.TicketRequest
-	45,  // 12: holdfast.wire.v1.RouterMessage.routes:type_name -> holdfast.wire.v1.RouteRequest
-	55,  // 13: holdfast.wire.v1.RouterMessage.circuits:type_name -> holdfast.wire.v1.CircuitReport
-	29,  // 14: holdfast.wire.v1.RouterMessage.confirm:type_name -> holdfast.wire.v1.ConfirmRequest
-	33,  // 15: holdfast.wire.v1.RouterMessage.keys:type_name -> holdfast.wire.v1.KeysRequest
-	47,  // 16: holdfast.wire.v1.RouterMessage.path:type_name -> holdfast.wire.v1.PathRequest
-	23,  // 17: holdfast.wire.v1.RouterMessage.devices:type_name -> holdfast.wire.v1.DeviceReport
-	13,  // 18: holdfast.wire.v1.RouterMessage.blocks:type_name -> holdfast.wire.v1.BlockList
+	21,  // 2: holdfast.wire.v1.RouterMessage.links:type_name -> holdfast.wire.v1.LinkReport
+	23,  // 3: holdfast.wire.v1.RouterMessage.presence:type_name -> holdfast.wire.v1.PresenceReport
+	28,  // 4: holdfast.wire.v1.RouterMessage.login:type_name -> holdfast.wire.v1.LoginRequest
+	37,  // 5: holdfast.wire.v1.RouterMessage.lookup:type_name -> holdfast.wire.v1.LookupRequest
+	42,  // 6: holdfast.wire.v1.RouterMessage.dial:type_name -> holdfast.wire.v1.DialRequest
+	52,  // 7: holdfast.wire.v1.RouterMessage.bind:type_name -> holdfast.wire.v1.BindRequest
+	60,  // 8: holdfast.wire.v1.RouterMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateRequest
+	62,  // 9: holdfast.wire.v1.RouterMessage.renew:type_name -> holdfast.wire.v1.RenewRequest
+	65,  // 10: holdfast.wire.v1.RouterMessage.witness:type_name -> holdfast.wire.v1.WitnessReport
+	44,  // 11: holdfast.wire.v1.RouterMessage.tickets:type_name -> holdfast.wire.v1.TicketRequest
+	47,  // 12: holdfast.wire.v1.RouterMessage.routes:type_name -> holdfast.wire.v1.RouteRequest
+	57,  // 13: holdfast.wire.v1.RouterMessage.circuits:type_name -> holdfast.wire.v1.CircuitReport
+	31,  // 14: holdfast.wire.v1.RouterMessage.confirm:type_name -> holdfast.wire.v1.ConfirmRequest
+	35,  // 15: holdfast.wire.v1.RouterMessage.keys:type_name -> holdfast.wire.v1.KeysRequest
+	49,  // 16: holdfast.wire.v1.RouterMessage.path:type_name -> holdfast.wire.v1.PathRequest
+	25,  // 17: holdfast.wire.v1.RouterMessage.devices:type_name -> holdfast.wire.v1.DeviceReport
+	15,  // 18: holdfast.wire.v1.RouterMessage.blocks:type_name -> holdfast.wire.v1.BlockList
 	6,   // 19: holdfast.wire.v1.RouterMessage.subscription:type_name -> holdfast.wire.v1.Subscription
-	64,  // 20: holdfast.wire.v1.RouterMessage.feed:type_name -> holdfast.wire.v1.FeedRequest
-	65,  // 21: holdfast.wire.v1.ControllerMessage.load:type_name -> holdfast.wire.v1.Load
-	66,  // 22: holdfast.wire.v1.ControllerMessage.identities:type_name -> holdfast.wire.v1.IdentityRecords
-	67,  // 23: holdfast.wire.v1.ControllerMessage.error:type_name -> holdfast.v1.Error
-	7,   // 24: holdfast.wire.v1.ControllerMessage.status:type_name -> holdfast.wire.v1.Status
-	15,  // 25: holdfast.wire.v1.ControllerMessage.config:type_name -> holdfast.wire.v1.RouterConfig
-	57,  // 26: holdfast.wire.v1.ControllerMessage.revoke:type_name -> holdfast.wire.v1.Revoke
-	27,  // 27: holdfast.wire.v1.ControllerMessage.login:type_name -> holdfast.wire.v1.LoginReply
-	36,  // 28: holdfast.wire.v1.ControllerMessage.lookup:type_name -> holdfast.wire.v1.LookupReply
-	41,  // 29: holdfast.wire.v1.ControllerMessage.dial:type_name -> holdfast.wire.v1.DialReply
-	51,  // 30: holdfast.wire.v1.ControllerMessage.bind:type_name -> holdfast.wire.v1.BindReply
-	59,  // 31: holdfast.wire.v1.ControllerMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateReply
-	61,  // 32: holdfast.wire.v1.ControllerMessage.renew:type_name -> holdfast.wire.v1.RenewReply
-	68,  // 33: holdfast.wire.v1.ControllerMessage.witness:type_name -> holdfast.wire.v1.WitnessRequest
-	44,  // 34: holdfast.wire.v1.ControllerMessage.tickets:type_name -> holdfast.wire.v1.TicketReply
-	46,  // 35: holdfast.wire.v1.ControllerMessage.routes:type_name -> holdfast.wire.v1.RouteReply
-	56,  // 36: holdfast.wire.v1.ControllerMessage.circuits:type_name -> holdfast.wire.v1.CircuitReply
-	31,  // 37: holdfast.wire.v1.ControllerMessage.confirm:type_name -> holdfast.wire.v1.ConfirmReply
-	34,  // 38: holdfast.wire.v1.ControllerMessage.keys:type_name -> holdfast.wire.v1.KeysReply
-	48,  // 39: holdfast.wire.v1.ControllerMessage.path:type_name -> holdfast.wire.v1.PathReply
-	13,  // 40: holdfast.wire.v1.ControllerMessage.blocks:type_name -> holdfast.wire.v1.BlockList
-	69,  // 41: holdfast.wire.v1.ControllerMessage.membership:type_name -> holdfast.wire.v1.MembershipProof
-	70,  // 42: holdfast.wire.v1.ControllerMessage.feed:type_name -> holdfast.wire.v1.FeedPage
-	63,  // 43: holdfast.wire.v1.Hello.witness:type_name -> holdfast.wire.v1.WitnessReport
-	71,  // 44: holdfast.wire.v1.Hello.feed:type_name -> holdfast.wire.v1.FeedSubscription
-	5,   // 45: holdfast.wire.v1.Heartbeat.transit_usages:type_name -> holdfast.wire.v1.TransitUsage
-	72,  // 46: holdfast.wire.v1.Status.beacon:type_name -> holdfast.wire.v1.Beacon
-	73,  // 47: holdfast.wire.v1.Status.disk_counter:type_name -> holdfast.wire.v1.DiskCounter
-	74,  // 48: holdfast.wire.v1.Status.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
-	8,   // 49: holdfast.wire.v1.Status.changes:type_name -> holdfast.wire.v1.Changes
-	75,  // 50: holdfast.wire.v1.Status.key_set:type_name -> holdfast.wire.v1.KeySetVersion
-	76,  // 51: holdfast.wire.v1.Status.feed:type_name -> holdfast.wire.v1.FeedNotice
-	11,  // 52: holdfast.wire.v1.Changes.presence:type_name -> holdfast.wire.v1.ServiceChange
-	12,  // 53: holdfast.wire.v1.Changes.lost_routers:type_name -> holdfast.wire.v1.RouterIncarnation
-	49,  // 54: holdfast.wire.v1.Changes.lost_links:type_name -> holdfast.wire.v1.Link
-	10,  // 55: holdfast.wire.v1.Changes.lost:type_name -> holdfast.wire.v1.IndexRange
-	9,   // 56: holdfast.wire.v1.Changes.denials:type_name -> holdfast.wire.v1.Denial
-	14,  // 57: holdfast.wire.v1.BlockList.blocks:type_name -> holdfast.wire.v1.RelayedBlock
-	9,   // 58: holdfast.wire.v1.BlockList.denials:type_name -> holdfast.wire.v1.Denial
-	16,  // 59: holdfast.wire.v1.RouterConfig.controllers:type_name -> holdfast.wire.v1.ControllerInfo
-	17,  // 60: holdfast.wire.v1.RouterConfig.peers:type_name -> holdfast.wire.v1.LinkPeer
-	18,  // 61: holdfast.wire.v1.RouterConfig.hosted:type_name -> holdfast.wire.v1.HostedTerminator
-	20,  // 62: holdfast.wire.v1.LinkReport.links:type_name -> holdfast.wire.v1.LinkState
-	22,  // 63: holdfast.wire.v1.PresenceReport.terminators:type_name -> holdfast.wire.v1.Presence
-	24,  // 64: holdfast.wire.v1.DeviceReport.devices:type_name -> holdfast.wire.v1.DeviceState
-	25,  // 65: holdfast.wire.v1.LoginRequest.device:type_name -> holdfast.wire.v1.Device
-	72,  // 66: holdfast.wire.v1.LoginRequest.beacon:type_name -> holdfast.wire.v1.Beacon
-	36,  // 67: holdfast.wire.v1.LoginReply.view:type_name -> holdfast.wire.v1.LookupReply
-	77,  // 68: holdfast.wire.v1.LoginReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
-	28,  // 69: holdfast.wire.v1.LoginReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	30,  // 70: holdfast.wire.v1.ConfirmRequest.sessions:type_name -> holdfast.wire.v1.SessionCheck
-	25,  // 71: holdfast.wire.v1.SessionCheck.device:type_name -> holdfast.wire.v1.Device
-	32,  // 72: holdfast.wire.v1.ConfirmReply.sessions:type_name -> holdfast.wire.v1.SessionVerdict
-	28,  // 73: holdfast.wire.v1.SessionVerdict.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	67,  // 74: holdfast.wire.v1.SessionVerdict.error:type_name -> holdfast.v1.Error
-	78,  // 75: holdfast.wire.v1.KeysReply.time:type_name -> holdfast.wire.v1.Signed
-	77,  // 76: holdfast.wire.v1.KeysReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
-	25,  // 77: holdfast.wire.v1.LookupRequest.device:type_name -> holdfast.wire.v1.Device
-	39,  // 78: holdfast.wire.v1.ServiceView.services:type_name -> holdfast.wire.v1.ServiceEntry
-	25,  // 79: holdfast.wire.v1.DialRequest.device:type_name -> holdfast.wire.v1.Device
-	43,  // 80: holdfast.wire.v1.DialRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
-	28,  // 81: holdfast.wire.v1.DialReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	79,  // 82: holdfast.wire.v1.DialReply.ticket:type_name -> holdfast.wire.v1.Ticket
-	80,  // 83: holdfast.wire.v1.DialReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	0,   // 84: holdfast.wire.v1.DialReply.verdicts:type_name -> holdfast.wire.v1.Verdict
-	43,  // 85: holdfast.wire.v1.TicketRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
-	52,  // 86: holdfast.wire.v1.HeldTerminator.access:type_name -> holdfast.wire.v1.Access
-	79,  // 87: holdfast.wire.v1.TicketReply.tickets:type_name -> holdfast.wire.v1.Ticket
-	80,  // 88: holdfast.wire.v1.TicketReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	0,   // 89: holdfast.wire.v1.TicketReply.verdicts:type_name -> holdfast.wire.v1.Verdict
-	81,  // 90: holdfast.wire.v1.RouteRequest.keys:type_name -> holdfast.wire.v1.RouteKey
-	80,  // 91: holdfast.wire.v1.RouteReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	25,  // 92: holdfast.wire.v1.PathRequest.device:type_name -> holdfast.wire.v1.Device
-	82,  // 93: holdfast.wire.v1.PathReply.route:type_name -> holdfast.wire.v1.Route
-	25,  // 94: holdfast.wire.v1.BindRequest.device:type_name -> holdfast.wire.v1.Device
-	52,  // 95: holdfast.wire.v1.CircuitRecord.access:type_name -> holdfast.wire.v1.Access
-	53,  // 96: holdfast.wire.v1.EndedCircuit.circuit:type_name -> holdfast.wire.v1.CircuitRecord
-	83,  // 97: holdfast.wire.v1.EndedCircuit.reason:type_name -> holdfast.v1.ErrorCode
-	53,  // 98: holdfast.wire.v1.CircuitReport.circuits:type_name -> holdfast.wire.v1.CircuitRecord
-	54,  // 99: holdfast.wire.v1.CircuitReport.ended:type_name -> holdfast.wire.v1.EndedCircuit
-	57,  // 100: holdfast.wire.v1.CircuitReply.revoke:type_name -> holdfast.wire.v1.Revoke
-	52,  // 101: holdfast.wire.v1.RevalidateRequest.accesses:type_name -> holdfast.wire.v1.Access
-	62,  // 102: holdfast.wire.v1.RevalidateReply.attribute_statements:type_name -> holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
-	25,  // 103: holdfast.wire.v1.RenewRequest.device:type_name -> holdfast.wire.v1.Device
-	104, // [104:104] is the sub-list for method output_type
-	104, // [104:104] is the sub-list for method input_type
-	104, // [104:104] is the sub-list for extension type_name
-	104, // [104:104] is the sub-list for extension extendee
-	0,   // [0:104] is the sub-list for field type_name
+	66,  // 20: holdfast.wire.v1.RouterMessage.feed:type_name -> holdfast.wire.v1.FeedRequest
+	8,   // 21: holdfast.wire.v1.RouterMessage.read_index:type_name -> holdfast.wire.v1.ReadIndexRequest
+	67,  // 22: holdfast.wire.v1.ControllerMessage.load:type_name -> holdfast.wire.v1.Load
+	68,  // 23: holdfast.wire.v1.ControllerMessage.identities:type_name -> holdfast.wire.v1.IdentityRecords
+	69,  // 24: holdfast.wire.v1.ControllerMessage.error:type_name -> holdfast.v1.Error
+	7,   // 25: holdfast.wire.v1.ControllerMessage.status:type_name -> holdfast.wire.v1.Status
+	17,  // 26: holdfast.wire.v1.ControllerMessage.config:type_name -> holdfast.wire.v1.RouterConfig
+	59,  // 27: holdfast.wire.v1.ControllerMessage.revoke:type_name -> holdfast.wire.v1.Revoke
+	29,  // 28: holdfast.wire.v1.ControllerMessage.login:type_name -> holdfast.wire.v1.LoginReply
+	38,  // 29: holdfast.wire.v1.ControllerMessage.lookup:type_name -> holdfast.wire.v1.LookupReply
+	43,  // 30: holdfast.wire.v1.ControllerMessage.dial:type_name -> holdfast.wire.v1.DialReply
+	53,  // 31: holdfast.wire.v1.ControllerMessage.bind:type_name -> holdfast.wire.v1.BindReply
+	61,  // 32: holdfast.wire.v1.ControllerMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateReply
+	63,  // 33: holdfast.wire.v1.ControllerMessage.renew:type_name -> holdfast.wire.v1.RenewReply
+	70,  // 34: holdfast.wire.v1.ControllerMessage.witness:type_name -> holdfast.wire.v1.WitnessRequest
+	46,  // 35: holdfast.wire.v1.ControllerMessage.tickets:type_name -> holdfast.wire.v1.TicketReply
+	48,  // 36: holdfast.wire.v1.ControllerMessage.routes:type_name -> holdfast.wire.v1.RouteReply
+	58,  // 37: holdfast.wire.v1.ControllerMessage.circuits:type_name -> holdfast.wire.v1.CircuitReply
+	33,  // 38: holdfast.wire.v1.ControllerMessage.confirm:type_name -> holdfast.wire.v1.ConfirmReply
+	36,  // 39: holdfast.wire.v1.ControllerMessage.keys:type_name -> holdfast.wire.v1.KeysReply
+	50,  // 40: holdfast.wire.v1.ControllerMessage.path:type_name -> holdfast.wire.v1.PathReply
+	15,  // 41: holdfast.wire.v1.ControllerMessage.blocks:type_name -> holdfast.wire.v1.BlockList
+	71,  // 42: holdfast.wire.v1.ControllerMessage.membership:type_name -> holdfast.wire.v1.MembershipProof
+	72,  // 43: holdfast.wire.v1.ControllerMessage.feed:type_name -> holdfast.wire.v1.FeedPage
+	9,   // 44: holdfast.wire.v1.ControllerMessage.read_index:type_name -> holdfast.wire.v1.ReadIndexReply
+	65,  // 45: holdfast.wire.v1.Hello.witness:type_name -> holdfast.wire.v1.WitnessReport
+	73,  // 46: holdfast.wire.v1.Hello.feed:type_name -> holdfast.wire.v1.FeedSubscription
+	5,   // 47: holdfast.wire.v1.Heartbeat.transit_usages:type_name -> holdfast.wire.v1.TransitUsage
+	74,  // 48: holdfast.wire.v1.Status.beacon:type_name -> holdfast.wire.v1.Beacon
+	75,  // 49: holdfast.wire.v1.Status.disk_counter:type_name -> holdfast.wire.v1.DiskCounter
+	76,  // 50: holdfast.wire.v1.Status.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
+	10,  // 51: holdfast.wire.v1.Status.changes:type_name -> holdfast.wire.v1.Changes
+	77,  // 52: holdfast.wire.v1.Status.key_set:type_name -> holdfast.wire.v1.KeySetVersion
+	78,  // 53: holdfast.wire.v1.Status.feed:type_name -> holdfast.wire.v1.FeedNotice
+	13,  // 54: holdfast.wire.v1.Changes.presence:type_name -> holdfast.wire.v1.ServiceChange
+	14,  // 55: holdfast.wire.v1.Changes.lost_routers:type_name -> holdfast.wire.v1.RouterIncarnation
+	51,  // 56: holdfast.wire.v1.Changes.lost_links:type_name -> holdfast.wire.v1.Link
+	12,  // 57: holdfast.wire.v1.Changes.lost:type_name -> holdfast.wire.v1.IndexRange
+	11,  // 58: holdfast.wire.v1.Changes.denials:type_name -> holdfast.wire.v1.Denial
+	16,  // 59: holdfast.wire.v1.BlockList.blocks:type_name -> holdfast.wire.v1.RelayedBlock
+	11,  // 60: holdfast.wire.v1.BlockList.denials:type_name -> holdfast.wire.v1.Denial
+	18,  // 61: holdfast.wire.v1.RouterConfig.controllers:type_name -> holdfast.wire.v1.ControllerInfo
+	19,  // 62: holdfast.wire.v1.RouterConfig.peers:type_name -> holdfast.wire.v1.LinkPeer
+	20,  // 63: holdfast.wire.v1.RouterConfig.hosted:type_name -> holdfast.wire.v1.HostedTerminator
+	22,  // 64: holdfast.wire.v1.LinkReport.links:type_name -> holdfast.wire.v1.LinkState
+	24,  // 65: holdfast.wire.v1.PresenceReport.terminators:type_name -> holdfast.wire.v1.Presence
+	26,  // 66: holdfast.wire.v1.DeviceReport.devices:type_name -> holdfast.wire.v1.DeviceState
+	27,  // 67: holdfast.wire.v1.LoginRequest.device:type_name -> holdfast.wire.v1.Device
+	74,  // 68: holdfast.wire.v1.LoginRequest.beacon:type_name -> holdfast.wire.v1.Beacon
+	38,  // 69: holdfast.wire.v1.LoginReply.view:type_name -> holdfast.wire.v1.LookupReply
+	79,  // 70: holdfast.wire.v1.LoginReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
+	30,  // 71: holdfast.wire.v1.LoginReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	32,  // 72: holdfast.wire.v1.ConfirmRequest.sessions:type_name -> holdfast.wire.v1.SessionCheck
+	27,  // 73: holdfast.wire.v1.SessionCheck.device:type_name -> holdfast.wire.v1.Device
+	34,  // 74: holdfast.wire.v1.ConfirmReply.sessions:type_name -> holdfast.wire.v1.SessionVerdict
+	30,  // 75: holdfast.wire.v1.SessionVerdict.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	69,  // 76: holdfast.wire.v1.SessionVerdict.error:type_name -> holdfast.v1.Error
+	80,  // 77: holdfast.wire.v1.KeysReply.time:type_name -> holdfast.wire.v1.Signed
+	79,  // 78: holdfast.wire.v1.KeysReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
+	27,  // 79: holdfast.wire.v1.LookupRequest.device:type_name -> holdfast.wire.v1.Device
+	41,  // 80: holdfast.wire.v1.ServiceView.services:type_name -> holdfast.wire.v1.ServiceEntry
+	27,  // 81: holdfast.wire.v1.DialRequest.device:type_name -> holdfast.wire.v1.Device
+	45,  // 82: holdfast.wire.v1.DialRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
+	30,  // 83: holdfast.wire.v1.DialReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	81,  // 84: holdfast.wire.v1.DialReply.ticket:type_name -> holdfast.wire.v1.Ticket
+	82,  // 85: holdfast.wire.v1.DialReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	0,   // 86: holdfast.wire.v1.DialReply.verdicts:type_name -> holdfast.wire.v1.Verdict
+	45,  // 87: holdfast.wire.v1.TicketRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
+	54,  // 88: holdfast.wire.v1.HeldTerminator.access:type_name -> holdfast.wire.v1.Access
+	81,  // 89: holdfast.wire.v1.TicketReply.tickets:type_name -> holdfast.wire.v1.Ticket
+	82,  // 90: holdfast.wire.v1.TicketReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	0,   // 91: holdfast.wire.v1.TicketReply.verdicts:type_name -> holdfast.wire.v1.Verdict
+	83,  // 92: holdfast.wire.v1.RouteRequest.keys:type_name -> holdfast.wire.v1.RouteKey
+	82,  // 93: holdfast.wire.v1.RouteReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	27,  // 94: holdfast.wire.v1.PathRequest.device:type_name -> holdfast.wire.v1.Device
+	84,  // 95: holdfast.wire.v1.PathReply.route:type_name -> holdfast.wire.v1.Route
+	27,  // 96: holdfast.wire.v1.BindRequest.device:type_name -> holdfast.wire.v1.Device
+	54,  // 97: holdfast.wire.v1.CircuitRecord.access:type_name -> holdfast.wire.v1.Access
+	55,  // 98: holdfast.wire.v1.EndedCircuit.circuit:type_name -> holdfast.wire.v1.CircuitRecord
+	85,  // 99: holdfast.wire.v1.EndedCircuit.reason:type_name -> holdfast.v1.ErrorCode
+	55,  // 100: holdfast.wire.v1.CircuitReport.circuits:type_name -> holdfast.wire.v1.CircuitRecord
+	56,  // 101: holdfast.wire.v1.CircuitReport.ended:type_name -> holdfast.wire.v1.EndedCircuit
+	59,  // 102: holdfast.wire.v1.CircuitReply.revoke:type_name -> holdfast.wire.v1.Revoke
+	54,  // 103: holdfast.wire.v1.RevalidateRequest.accesses:type_name -> holdfast.wire.v1.Access
+	64,  // 104: holdfast.wire.v1.RevalidateReply.attribute_statements:type_name -> holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
+	27,  // 105: holdfast.wire.v1.RenewRequest.device:type_name -> holdfast.wire.v1.Device
+	106, // [106:106] is the sub-list for method output_type
+	106, // [106:106] is the sub-list for method input_type
+	106, // [106:106] is the sub-list for extension type_name
+	106, // [106:106] is the sub-list for extension extendee
+	0,   // [0:106] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_control_proto_init() }
@@ -6460,6 +6606,7 @@ func file_holdfast_wire_v1_control_proto_init() {
 		(*RouterMessage_Blocks)(nil),
 		(*RouterMessage_Subscription)(nil),
 		(*RouterMessage_Feed)(nil),
+		(*RouterMessage_ReadIndex)(nil),
 	}
 	file_holdfast_wire_v1_control_proto_msgTypes[1].OneofWrappers = []any{
 		(*ControllerMessage_Error)(nil),
@@ -6482,6 +6629,7 @@ func file_holdfast_wire_v1_control_proto_init() {
 		(*ControllerMessage_Blocks)(nil),
 		(*ControllerMessage_Membership)(nil),
 		(*ControllerMessage_Feed)(nil),
+		(*ControllerMessage_ReadIndex)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -6489,7 +6637,7 @@ func file_holdfast_wire_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_wire_v1_control_proto_rawDesc), len(file_holdfast_wire_v1_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   62,
+			NumMessages:   64,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

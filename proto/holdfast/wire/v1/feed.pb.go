@@ -623,9 +623,11 @@ type FeedRecord struct {
 	NameHash             uint32 `protobuf:"fixed32,5,opt,name=name_hash,json=nameHash,proto3" json:"name_hash,omitempty"`
 	CloseOnSessionExpiry bool   `protobuf:"varint,6,opt,name=close_on_session_expiry,json=closeOnSessionExpiry,proto3" json:"close_on_session_expiry,omitempty"`
 	// Of a policy.
-	Action        v1.Action     `protobuf:"varint,7,opt,name=action,proto3,enum=holdfast.v1.Action" json:"action,omitempty"`
-	Identities    *FeedSelector `protobuf:"bytes,8,opt,name=identities,proto3" json:"identities,omitempty"`
-	Targets       *FeedSelector `protobuf:"bytes,9,opt,name=targets,proto3" json:"targets,omitempty"`
+	Action     v1.Action     `protobuf:"varint,7,opt,name=action,proto3,enum=holdfast.v1.Action" json:"action,omitempty"`
+	Identities *FeedSelector `protobuf:"bytes,8,opt,name=identities,proto3" json:"identities,omitempty"`
+	Targets    *FeedSelector `protobuf:"bytes,9,opt,name=targets,proto3" json:"targets,omitempty"`
+	// Of an enrolled edge router, for direct links: the first 16 bytes of its public key.
+	KeyPrefix     []byte `protobuf:"bytes,10,opt,name=key_prefix,json=keyPrefix,proto3" json:"key_prefix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -719,6 +721,13 @@ func (x *FeedRecord) GetIdentities() *FeedSelector {
 func (x *FeedRecord) GetTargets() *FeedSelector {
 	if x != nil {
 		return x.Targets
+	}
+	return nil
+}
+
+func (x *FeedRecord) GetKeyPrefix() []byte {
+	if x != nil {
+		return x.KeyPrefix
 	}
 	return nil
 }
@@ -1153,7 +1162,7 @@ const file_holdfast_wire_v1_feed_proto_rawDesc = "" +
 	"\vafter_index\x18\x01 \x01(\x04R\n" +
 	"afterIndex\x12\x1d\n" +
 	"\n" +
-	"skip_count\x18\x02 \x01(\rR\tskipCount\"\x86\x03\n" +
+	"skip_count\x18\x02 \x01(\rR\tskipCount\"\xa5\x03\n" +
 	"\n" +
 	"FeedRecord\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.holdfast.wire.v1.FeedKindR\x04kind\x12\x0e\n" +
@@ -1169,7 +1178,10 @@ const file_holdfast_wire_v1_feed_proto_rawDesc = "" +
 	"\n" +
 	"identities\x18\b \x01(\v2\x1e.holdfast.wire.v1.FeedSelectorR\n" +
 	"identities\x128\n" +
-	"\atargets\x18\t \x01(\v2\x1e.holdfast.wire.v1.FeedSelectorR\atargets\"`\n" +
+	"\atargets\x18\t \x01(\v2\x1e.holdfast.wire.v1.FeedSelectorR\atargets\x12\x1d\n" +
+	"\n" +
+	"key_prefix\x18\n" +
+	" \x01(\fR\tkeyPrefix\"`\n" +
 	"\fFeedSelector\x12\x10\n" +
 	"\x03all\x18\x01 \x01(\bR\x03all\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\rR\x03ids\x12\x15\n" +

@@ -215,6 +215,11 @@ func (m *FeedRecord) CloneVT() *FeedRecord {
 		copy(tmpContainer, rhs)
 		r.Attributes = tmpContainer
 	}
+	if rhs := m.KeyPrefix; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.KeyPrefix = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -660,6 +665,9 @@ func (this *FeedRecord) EqualVT(that *FeedRecord) bool {
 		return false
 	}
 	if !this.Targets.EqualVT(that.Targets) {
+		return false
+	}
+	if string(this.KeyPrefix) != string(that.KeyPrefix) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1417,6 +1425,13 @@ func (m *FeedRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.KeyPrefix) > 0 {
+		i -= len(m.KeyPrefix)
+		copy(dAtA[i:], m.KeyPrefix)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.KeyPrefix)))
+		i--
+		dAtA[i] = 0x52
+	}
 	if m.Targets != nil {
 		size, err := m.Targets.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2107,6 +2122,10 @@ func (m *FeedRecord) SizeVT() (n int) {
 	}
 	if m.Targets != nil {
 		l = m.Targets.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.KeyPrefix)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -3879,6 +3898,40 @@ func (m *FeedRecord) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			if err := m.Targets.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyPrefix", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KeyPrefix = append(m.KeyPrefix[:0], dAtA[iNdEx:postIndex]...)
+			if m.KeyPrefix == nil {
+				m.KeyPrefix = []byte{}
 			}
 			iNdEx = postIndex
 		default:
