@@ -25,6 +25,8 @@ type Replica struct {
 	transfer *transfer
 	// isDiverged says that the last transfer ended with another digest than its controller's.
 	isDiverged bool
+	// divergenceIndex is the index at which the records of another history last replaced those of r, or 0.
+	divergenceIndex uint64
 }
 
 // Index returns the log index of the state that r equals, or 0.
@@ -35,6 +37,9 @@ func (r *Replica) LossIndex() uint64 { return max(r.head.GetLossIndex(), r.pendi
 
 // AppliedLossIndex is LossIndex without the losses that have only been announced.
 func (r *Replica) AppliedLossIndex() uint64 { return r.head.GetLossIndex() }
+
+// DivergenceIndex returns the index at which r last changed to a diverged history, or 0. No loss names what that removed.
+func (r *Replica) DivergenceIndex() uint64 { return r.divergenceIndex }
 
 // ChangeIndex returns an index after which the replica's state has no change.
 func (r *Replica) ChangeIndex() uint64 { return r.head.GetChangeIndex() }
@@ -115,6 +120,9 @@ func (r *Replica) addPage(now clock.Instant, current *transfer, page *wirev1.Fee
 		return fmt.Errorf("the replica has gained a change at index=%d, which the history of index=%d may lack", r.head.ChangeIndex, current.head.Index)
 	}
 	err := current.checkDigest()
+	if r.isDiverged && err == nil {
+		r.divergenceIndex = current.head.Index
+	}
 	if r.isDiverged = err != nil; err == nil {
 		r.commitTransfer(now, current)
 	}

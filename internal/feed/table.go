@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"iter"
@@ -32,6 +33,8 @@ type row struct {
 	attributes            []string
 	nameHash              uint32
 	closesOnSessionExpiry bool
+	// keyPrefix is nil unless the record is an enrolled edge router.
+	keyPrefix *[routerKeyPrefixSize]byte
 	// hash is the record's term of the digest.
 	hash uint64
 	// changeIndex is the index of the record's last change in a Log, or 0.
@@ -52,7 +55,18 @@ func newRow(record *wirev1.FeedRecord, changeIndex uint64) *row {
 	if record.Kind == policyKind {
 		created.rule = decodeRule(record)
 	}
+	if len(record.KeyPrefix) == routerKeyPrefixSize {
+		created.keyPrefix = (*[routerKeyPrefixSize]byte)(record.KeyPrefix)
+	}
 	return created
+}
+
+// getKeyPrefix accepts nil, for an absent record.
+func (r *row) getKeyPrefix() []byte {
+	if r == nil || r.keyPrefix == nil {
+		return nil
+	}
+	return r.keyPrefix[:]
 }
 
 // getHash accepts nil, for an absent record.
@@ -72,6 +86,7 @@ func (r *row) encode(key recordKey) *wirev1.FeedRecord {
 		return EncodeRule(r.rule)
 	default:
 		record.Attributes, record.NameHash, record.CloseOnSessionExpiry = r.attributes, r.nameHash, r.closesOnSessionExpiry
+		record.KeyPrefix = r.getKeyPrefix()
 	}
 	return record
 }
@@ -127,7 +142,7 @@ func decodeRule(record *wirev1.FeedRecord) *policy.Rule {
 	return &policy.Rule{ID: record.Id, Action: record.Action, Identities: decodeSelector(record.Identities), Targets: decodeSelector(record.Targets)}
 }
 
-// mayRemoveAccess reports whether policy.Check may deny with after what it allows with before. Either may be nil.
+// mayRemoveAccess reports whether policy.Check or AllowsDirectLink may deny with after what it allows with before. Either may be nil.
 func mayRemoveAccess(before, after *row) bool {
 	switch {
 	case before == nil:
@@ -139,5 +154,6 @@ func mayRemoveAccess(before, after *row) bool {
 		return current.Action != old.Action || !current.Identities.Covers(&old.Identities) || !current.Targets.Covers(&old.Targets)
 	}
 	needsNewSession := after.closesOnSessionExpiry && !before.closesOnSessionExpiry
-	return needsNewSession || !policy.ContainsAll(after.attributes, before.attributes)
+	hasLostKey := before.keyPrefix != nil && !bytes.Equal(after.getKeyPrefix(), before.getKeyPrefix())
+	return needsNewSession || hasLostKey || !policy.ContainsAll(after.attributes, before.attributes)
 }

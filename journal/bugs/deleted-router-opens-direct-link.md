@@ -1,5 +1,7 @@
 # A deleted router could open a direct link (partly open)
 
+[Committed keys](../direct-link-keys.md) have since closed the cases of a replaced key and of a restore.
+
 **Found by** a model comparing the journal with the code. [Direct links](../direct-links.md) argued that a router which can ask a controller accepts none, and that had stopped being true.
 
 **How it showed.** In the data plane simulation, a cut-off router accepted a direct link from a router whose deletion a controller had announced to it, and kept such a link open. A dial over it still needs a ticket and a token.

@@ -1,5 +1,7 @@
 # A deposed leader had the last word on a denial
 
+Superseded by [confirmed denials](../confirmed-denials.md), which closes what is open here.
+
 **Found by** a model checking clients' records against the promises.
 
 **How it showed.** The leader lost its peers, but not its routers. The new leader acknowledged a dial policy, and the next dial got `PERMISSION_DENIED` at the routers that preferred the old leader:

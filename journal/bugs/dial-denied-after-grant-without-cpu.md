@@ -1,5 +1,7 @@
 # A dial just after its grant was denied while the leader stood still
 
+Superseded by [confirmed denials](../confirmed-denials.md), which closes what is open here.
+
 **Found by** the checker of a recorded load, in 2 of 10 runs that shared 25 cores at a load of 380. One dial in each got `PERMISSION_DENIED` after the write that permits it was acknowledged.
 
 **Cause.** A router puts a follower's denial to the leader. But a call that already had an error stopped waiting for a controller as soon as that one was *overdue*, which is 20 ms beyond its usual latency.

@@ -1,5 +1,7 @@
 # One history's permission opened the other history's service
 
+The case of the egress has [since been closed](../direct-link-keys.md#an-egress-and-diverged-histories).
+
 **Found by.** A model fixing [state that outlives its epoch](state-outlives-its-epoch.md), in the data plane simulation.
 
 **Symptom.** While diverged controllers both served, a client dialed a service that neither history let it dial.

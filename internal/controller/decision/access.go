@@ -91,6 +91,8 @@ func DecodeAccess(message *wirev1.Access, ingress, egress ids.Router) Access {
 		Host:    Party{ID: ids.Identity(message.GetHostId()), KeyPrefix: message.GetHostKeyPrefix()},
 		Ingress: ingress,
 		Egress:  egress,
+
+		ServiceNameHash: message.GetServiceNameHash(),
 		// A record that names no service, or neither a host nor a terminator, must not skip those checks.
 		Service: cmp.Or(ids.Service(message.GetServiceId()), absentService),
 	}

@@ -34,7 +34,7 @@ func (g *Gateway) CollectChanges() (outdatesRoutes, outdatesTickets bool) {
 // announceChanges collects changes, and starts an early round of the statuses that carry them.
 func (g *Gateway) announceChanges() {
 	outdatesRoutes, outdatesTickets := g.CollectChanges()
-	// Until a router knows the new leader, a controller that lacks its writes has the last word on a denial.
+	// A router asks the leader about a denied login, and one of v0.4.1 about every denial.
 	isLeader := g.isLeader(new(g.ReadState()))
 	isElected := isLeader && !g.wasLeader
 	g.wasLeader = isLeader

@@ -220,6 +220,8 @@ func (c *Connection) Receive(payload []byte, batch *transport.Batch) (err error)
 		c.observeConfigIndex(body.Heartbeat.ConfigIndex)
 		c.observeEpoch(ids.Epoch(body.Heartbeat.Epoch))
 		err = received.sendReply(&wirev1.ControllerMessage{})
+	case *wirev1.RouterMessage_ReadIndex:
+		received.answerReadIndex()
 	case *wirev1.RouterMessage_Devices:
 		c.observeDevices(body.Devices)
 	case *wirev1.RouterMessage_Links:

@@ -69,6 +69,8 @@ func (*fireRouter) Close()                          {}
 func (*fireRouter) Submit(request *Request)         { request.Run(nil, nil) }
 func (*fireRouter) RunAtIndex(_ uint64, run func()) { run() }
 
+func (*fireRouter) RunAfterReadIndex(run func(isConfirmed bool)) { run(true) }
+
 // fireNetwork runs the steps of one gateway on a simulated clock, with the topology of data-center-fire.yaml.
 type fireNetwork struct {
 	*fixture

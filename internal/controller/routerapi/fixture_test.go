@@ -1,6 +1,7 @@
 package routerapi
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/tls"
 	"errors"
@@ -52,8 +53,10 @@ type fixture struct {
 	address      string
 	status       atomic.Pointer[lease.Status]
 	commitIndex  atomic.Uint64
-	keys         map[uint32]ed25519.PrivateKey
-	routerKeys   map[uint32]*pki.Credentials
+	// readIndex runs each ReadIndex round. It is set before the first.
+	readIndex  atomic.Pointer[func() error]
+	keys       map[uint32]ed25519.PrivateKey
+	routerKeys map[uint32]*pki.Credentials
 
 	mutex     sync.Mutex
 	witnessed []*wirev1.DiskCounter
@@ -72,6 +75,8 @@ func (f *fixture) ObserveRouter(_ ids.Router, report *wirev1.WitnessReport) {
 }
 
 func (f *fixture) ReadProgress() (bool, uint64) { return true, f.commitIndex.Load() }
+
+func (f *fixture) ReadIndex(context.Context) (uint64, error) { return 0, (*f.readIndex.Load())() }
 
 func (f *fixture) ListSigned() []*apiv1.PendingBlock {
 	f.mutex.Lock()

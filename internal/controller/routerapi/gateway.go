@@ -37,7 +37,7 @@ const (
 	maxStepPause = 500 * time.Millisecond
 )
 
-// Witness exchanges signed facts with consensus. No method may block.
+// Witness exchanges signed facts with consensus. Only ReadIndex may block.
 type Witness interface {
 	// DiskCounter may return nil.
 	DiskCounter() *wirev1.DiskCounter
@@ -47,6 +47,8 @@ type Witness interface {
 	ObserveRouter(ids.Router, *wirev1.WitnessReport)
 	// ReadProgress returns whether this controller leads, and the greatest index that it knows to be committed.
 	ReadProgress() (isLeader bool, commitIndex uint64)
+	// ReadIndex returns once the store includes every write that was acknowledged before the call, or fails for lack of quorum.
+	ReadIndex(ctx context.Context) (uint64, error)
 }
 
 // Observer receives what routers report about devices and circuits. Its methods must not block,
@@ -90,6 +92,7 @@ type Gateway struct {
 	directory       directoryCache
 	changes         changeLog
 	feedPacer       feedPacer
+	reads           readQueue
 	waitingRequests *semaphore.Weighted
 	beacon          atomic.Pointer[wirev1.Beacon]
 	// digests is as of the last tick.

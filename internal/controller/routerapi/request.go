@@ -30,6 +30,9 @@ type Executor interface {
 	Submit(request *Request)
 	// RunAtIndex calls run when the store reaches index, or after at most decision.IndexWaitTimeout.
 	RunAtIndex(index uint64, run func())
+	// RunAfterReadIndex calls run after a Witness.ReadIndex that starts later, and that other callers may share.
+	// Without quorum it calls run at once. isConfirmed says that the round has succeeded.
+	RunAfterReadIndex(run func(isConfirmed bool))
 }
 
 // Request is a router's message on its way through an Executor.

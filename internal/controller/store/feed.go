@@ -33,6 +33,9 @@ func (s *Snapshot) newFeedRecord(kind apiv1.Kind, id uint32) *wirev1.FeedRecord 
 		record.Attributes, record.NameHash, record.CloseOnSessionExpiry = service.Attributes, service.NameHash, service.ClosesOnSessionExpiry
 	default:
 		record.Attributes = s.Records().FindRouter(ids.Router(id)).Attributes
+		if router := s.Router(ids.Router(id)); !router.Transit {
+			record.KeyPrefix = feed.TruncateRouterKey(router.PublicKey)
+		}
 	}
 	return record
 }

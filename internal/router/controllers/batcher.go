@@ -35,6 +35,8 @@ type BatchOptions[Item comparable] struct {
 	// HandleReply applies a reply, which may be an error, and returns the index at
 	// which it was decided. After 0 the items are asked for again, with backoff.
 	HandleReply func(now clock.Instant, items []Item, request *wirev1.RouterMessage, reply *wirev1.ControllerMessage) (index uint64)
+	// HandleAllows, if set, is as in Call.
+	HandleAllows func(now clock.Instant, items []Item, reply *wirev1.ControllerMessage)
 	// IsOvertaken, if set, reports whether news that arrived since requestedAt contradicts the answer for item.
 	IsOvertaken func(item Item, requestedAt clock.Instant) bool
 	// IsIncomplete, if set, reports whether a controller that hears other routers should be asked about item too.
@@ -144,6 +146,11 @@ func (b *Batcher[Item]) sendBatch(requestedAt clock.Instant, items []Item, asked
 	request, isFirst := b.NewRequest(items), len(*asked) == 0
 	b.pool.Call(requestedAt, Call{
 		Need: b.Need, MinIndex: b.pool.revocationIndex, Request: request, IsAwaited: b.IsAwaited, Opinions: asked,
+		HandleAllows: func(now clock.Instant, reply *wirev1.ControllerMessage) {
+			if b.HandleAllows != nil {
+				b.HandleAllows(now, items, reply)
+			}
+		},
 		Finish: func(now clock.Instant, reply *wirev1.ControllerMessage) {
 			b.pendingCount--
 			index := b.HandleReply(now, items, request, reply)

@@ -1,8 +1,8 @@
 package controllers
 
 import (
+	"cmp"
 	"crypto/sha256"
-	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -122,17 +122,10 @@ func (p *Pool) requestJudgment(now clock.Instant, judge *Session, finish func(no
 	})
 }
 
-func (p *Pool) findLeader() *Session {
-	if index := slices.IndexFunc(p.sessions, func(session *Session) bool { return session.IsResponsive() && session.status.IsLeader }); index >= 0 {
-		return p.sessions[index]
-	}
-	return nil
-}
-
-// JudgeBlocks calls resume once the leader has judged the pending blocks, one of which an unblock may just have
-// lifted. It calls it at once if identity has none, or no leader is responsive.
+// JudgeBlocks calls resume once a controller that has applied every acknowledged write has judged the pending blocks,
+// one of which an unblock may just have lifted, or no controller has quorum. It calls it at once if identity has none.
 func (p *Pool) JudgeBlocks(now clock.Instant, identity ids.Identity, resume func(now clock.Instant)) {
-	if !p.IsBlocked(identity) || len(p.blockWaiters) >= maxBlockWaiterCount || p.findLeader() == nil {
+	if !p.IsBlocked(identity) || len(p.blockWaiters) >= maxBlockWaiterCount {
 		resume(now)
 		return
 	}
@@ -157,12 +150,14 @@ func (p *Pool) serveBlockWaiters(now clock.Instant) {
 			p.serveBlockWaiters(now)
 		}
 	}
-	if leader := p.findLeader(); leader != nil {
-		p.Timers.Schedule(timeout, now.Add(protocol.StatusInterval))
-		p.requestJudgment(now, leader, timeout.Fire)
-	} else {
-		timeout.Fire(now)
-	}
+	p.reader.readIndex(now, func(now clock.Instant, result readResult) {
+		if judge := cmp.Or(result.source, result.unsupportedLeader); judge != nil && !judge.isClosed {
+			p.Timers.Schedule(timeout, now.Add(protocol.StatusInterval))
+			p.requestJudgment(now, judge, timeout.Fire)
+		} else {
+			timeout.Fire(now)
+		}
+	})
 }
 
 // settleBlocks drops the offered blocks that the controller's committed state has settled.

@@ -46,7 +46,7 @@ type Call struct {
 	// MinIndex prefers the controllers that have reached it.
 	MinIndex uint64
 	// IsAwaited says that frames wait for the answer. The request overtakes background work,
-	// and goes first to the leader, which alone knows of every acknowledged write.
+	// and goes first to the leader. A denial among its verdicts is confirmed as that of a dial is.
 	IsAwaited bool
 	// Device waits for the answer. If it is nil, the request's latency is not measured,
 	// and unless IsAwaited is set it travels in the data class.
@@ -54,6 +54,8 @@ type Call struct {
 	Request *wirev1.RouterMessage
 	// Opinions, if set, excludes the controllers that it covers at the start, and gains the one whose answer Finish gets.
 	Opinions *Opinions
+	// HandleAllows, if set, gets each reply whose denials of held frames are not final yet, so that its allows need not wait.
+	HandleAllows ReplyHandler
 	// Finish is called once, with the reply or an error message, and never from within Pool.Call.
 	Finish ReplyHandler
 }
@@ -76,10 +78,7 @@ type call struct {
 	timer     clock.Timer
 	// failure is the most informative error so far, or nil.
 	failure *apiv1.Error
-	// provisional is a follower's reply that denies held frames, or nil. It is the result unless a better informed controller answers.
-	provisional *wirev1.ControllerMessage
-	// leaderOverload is the leader's OVERLOADED, or nil.
-	leaderOverload *apiv1.Error
+	denialState
 	// unaware holds the controllers that know of no listener or no path.
 	unaware Opinions
 	// allowedIndex is the greatest index at which one of them has allowed the request.
@@ -89,7 +88,7 @@ type call struct {
 
 // Call asks the preferred controller. It asks another, in another region if
 // possible, when the reply is late or another may know better. So a silent
-// controller costs one hedge delay, and a denial by one that is behind is not final.
+// controller costs one hedge delay, and a denial is final only as denialState says.
 func (p *Pool) Call(now clock.Instant, request Call) {
 	if request.Device != nil {
 		p.lastCallID++
@@ -109,9 +108,13 @@ func (p *Pool) Call(now clock.Instant, request Call) {
 
 // advance asks the next controller, waits for a reply or fails.
 func (c *call) advance(now clock.Instant, mayAsk bool) {
+	if IsDenial(c.failure) && c.awaitReadIndex(now) {
+		c.pool.Timers.Cancel(&c.timer)
+		return
+	}
 	target := c.selectTarget(now)
 	switch {
-	case now.Sub(c.startedAt) >= requestTimeout:
+	case now.Sub(c.startedAt) >= requestTimeout, IsDenial(c.failure) && c.isDenialConfirmed():
 		c.fail(now)
 	case target != nil && mayAsk:
 		c.askController(now, target)
@@ -124,12 +127,12 @@ func (c *call) advance(now clock.Instant, mayAsk bool) {
 
 // shouldAwaitReply reports whether the attempt may still improve the call's result.
 // A call that has an error waits for a silent controller only if that error is a missing lease,
-// or a denial that the controller can overrule as the leader.
+// or a denial that the controller must confirm.
 func (c *call) shouldAwaitReply(sent attempt) bool {
 	needsLease := apierror.Code(c.failure.GetCode()) == apierror.LeaseExpired && c.isCapable(sent.target)
-	needsLeader := IsDenial(c.failure) && sent.target.status.IsLeader
-	mayBeAlive := c.failure == nil || needsLease || needsLeader || !sent.target.isOverdue()
-	return sent.isPending && sent.target.IsResponsive() && mayBeAlive && c.mayHaveNewerIndex(sent.target)
+	needsConfirmation := IsDenial(c.failure) && (c.readIndex != 0 || c.defersToLeader && sent.target.status.IsLeader)
+	mayBeAlive := c.failure == nil || needsLease || needsConfirmation || !sent.target.isOverdue()
+	return sent.isPending && sent.target.IsResponsive() && mayBeAlive && c.mayOverruleDenial(sent.target)
 }
 
 func (c *call) askController(now clock.Instant, target *Session) {
@@ -153,24 +156,10 @@ func (c *call) askController(now clock.Instant, target *Session) {
 	c.pool.Timers.Schedule(&c.timer, now.Add(min(latency.Timeout(margin), latency.Minimum()+controlTimers.IdleInterval)))
 }
 
-// mayHaveNewerIndex reports whether candidate's answer can replace the call's error.
-func (c *call) mayHaveNewerIndex(candidate *Session) bool {
-	return !IsDenial(c.failure) || candidate.status.IsLeader || candidate.status.Index > c.failure.Index
-}
-
-// isFinalDenier reports whether a denial by target at index ends a call. A leader that is cut off from its peers
-// keeps reporting that role for a while, so no other controller may be ahead, or report the role at the same index.
-// An index of 0 is unknown, and proves no controller ahead.
-func (p *Pool) isFinalDenier(target *Session, index uint64) bool {
-	return target.status.IsLeader && !p.hasResponsive(func(other *Session) bool {
-		return index != 0 && other != target && (other.status.Index > index || other.status.IsLeader && other.status.Index == index)
-	})
-}
-
 // isInformed reports whether candidate knows of every revocation that the router has heard of.
 // A current controller's reported index may be one status old.
 func (p *Pool) isInformed(candidate *Session) bool {
-	return candidate.status.Index >= p.revocationIndex || candidate.isYoungerThan(currentAge)
+	return candidate.getAppliedIndex() >= p.revocationIndex || candidate.isYoungerThan(currentAge)
 }
 
 // selectTarget asks no controller that could allow what is revoked, while an informed one can answer and has not.
@@ -178,8 +167,8 @@ func (c *call) selectTarget(now clock.Instant) *Session {
 	needsInformed := !c.hasInformedOpinion() && c.pool.hasResponsive(func(other *Session) bool { return c.pool.isInformed(other) && c.isCapable(other) && !other.isOverdue() })
 	var best *Session
 	for _, candidate := range c.pool.sessions {
-		wasAsked := slices.ContainsFunc(c.attempts, func(sent attempt) bool { return sent.target == candidate })
-		if wasAsked || !candidate.IsResponsive() || candidate.pendingSize >= maxSessionSize || !c.mayHaveNewerIndex(candidate) {
+		wasAsked := slices.ContainsFunc(c.attempts[c.staleAttemptCount:], func(sent attempt) bool { return sent.target == candidate })
+		if wasAsked || !candidate.IsResponsive() || candidate.pendingSize >= maxSessionSize || !c.mayOverruleDenial(candidate) {
 			continue
 		}
 		if needsInformed && !c.pool.isInformed(candidate) || c.Opinions != nil && c.Opinions.covers(candidate) {
@@ -223,8 +212,7 @@ func (c *call) handleTimer(now clock.Instant) {
 		late := &c.attempts[count-1]
 		if target := late.target; target.conn.LastReceived() < late.checkedAt {
 			target.overdueAt = now
-			target.detector.Expect(now)
-			c.pool.Timers.ScheduleBy(&target.timer, target.detector.Deadline())
+			target.expectAnswer(now)
 		} else {
 			// The controller is slow and not silent, so a hedge adds load.
 			mayAsk = c.pool.spendRetry()
@@ -253,14 +241,20 @@ func (c *call) handleReply(now clock.Instant, index int, reply *wirev1.Controlle
 		return
 	}
 	c.pool.Feed.learnFromTokens(c.Request, reply)
+	answerIndex := getAnswerIndex(reply)
 	reply = c.pool.screenReply(now, &c.Call, reply, 0)
 	failure := reply.GetError()
 	code := apierror.Code(failure.GetCode())
 	switch {
-	case reply == nil || !c.mayHaveNewerIndex(answered.target):
-	case c.IsAwaited && len(reply.GetRevalidate().GetDenied()) > 0 && !c.pool.isFinalDenier(answered.target, reply.GetRevalidate().Index) && c.pool.findLeader() != nil:
-		c.provisional, c.failure = reply, Denial{Index: reply.GetRevalidate().Index}.NewError()
-	case failure == nil || code == apierror.InvalidArgument || IsDenial(failure) && c.pool.isFinalDenier(answered.target, failure.Index):
+	case reply == nil || c.isAnswerOutdated(answered.target, answerIndex):
+	case IsDenial(failure):
+		c.failure, c.deniedIndex, c.verdicts = failure, answerIndex, nil
+	case c.IsAwaited && len(reply.GetRevalidate().GetDenied()) > 0:
+		c.failure, c.deniedIndex, c.verdicts = Denial{Index: answerIndex}.NewError(), answerIndex, reply
+		if c.HandleAllows != nil {
+			c.HandleAllows(now, reply)
+		}
+	case failure == nil || code == apierror.InvalidArgument:
 		if c.Opinions != nil {
 			c.Opinions.add(answered.target)
 		}
@@ -277,18 +271,12 @@ func (c *call) handleReply(now clock.Instant, index int, reply *wirev1.Controlle
 		c.allowedIndex = max(c.allowedIndex, failure.Index)
 		mayAsk = c.pool.HasOtherOpinion(&c.unaware) || c.pool.spendRetry()
 	case apierror.Overloaded:
-		if answered.target.status.IsLeader {
-			c.leaderOverload = failure
+		if answered.target.status.IsLeader || c.readIndex != 0 {
+			c.overload = failure
 		}
 		mayAsk = c.pool.spendRetry()
 	}
 	c.advance(now, mayAsk)
-}
-
-// IsDenial reports whether failure follows from the configuration at its index.
-func IsDenial(failure *apiv1.Error) bool {
-	code := apierror.Code(failure.GetCode())
-	return code == apierror.PermissionDenied || code == apierror.Unauthenticated || code == apierror.NotFound
 }
 
 // rankFailure prefers the error of a controller that could evaluate the request.
@@ -307,17 +295,11 @@ func rankFailure(failure *apiv1.Error) int {
 }
 
 func (c *call) fail(now clock.Instant) {
-	if c.provisional != nil {
-		c.finish(now, c.provisional)
+	if c.verdicts != nil {
+		c.finish(now, c.verdicts)
 		return
 	}
-	// The leader may know of a later grant. Pool.Denials holds the follower's denial, so no cache allows the request meanwhile.
-	isRecordedDenial := apierror.Code(c.failure.GetCode()) == apierror.PermissionDenied && (c.Request.GetDial() != nil || c.Request.GetBind() != nil)
-	// After any error except a denial, the caller would use an earlier controller's allow.
-	hasEarlierAllow := c.Opinions != nil && len(*c.Opinions) > 0
-	if isRecordedDenial && !hasEarlierAllow && c.leaderOverload != nil {
-		c.failure = c.leaderOverload
-	}
+	c.replaceUnconfirmedDenial()
 	if c.failure == nil {
 		c.failure = apierror.ToProto(apierror.New(apierror.Unavailable, "no controller answers the router in time: asked_count=%d", len(c.attempts)))
 	}

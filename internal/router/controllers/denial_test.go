@@ -9,6 +9,15 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
+// newWorldOfV041 has controllers that confirm no index, so the router goes by the leader that their statuses name.
+func newWorldOfV041(t *testing.T) *world {
+	w := newWorld(t)
+	for _, controller := range w.controllers {
+		controller.isV041 = true
+	}
+	return w
+}
+
 func TestFollowersDenialIsNotFinalBesideOverloadedLeader(t *testing.T) {
 	device := &wirev1.Device{IdentityId: 1}
 	dial := &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Dial{Dial: &wirev1.DialRequest{Service: "wms"}}}
@@ -23,7 +32,7 @@ func TestFollowersDenialIsNotFinalBesideOverloadedLeader(t *testing.T) {
 		"leader answers first": {dial, 0, apierror.PermissionDenied, apierror.Overloaded},
 		"unrecorded denial":    {dial, 2, apierror.Unauthenticated, apierror.Unauthenticated},
 	} {
-		w := newWorld(t)
+		w := newWorldOfV041(t)
 		for _, controller := range w.controllers {
 			controller.refuseAll(test.denial)
 		}
@@ -46,7 +55,7 @@ func TestFollowersDenialIsNotFinalBesideOverloadedLeader(t *testing.T) {
 
 // An ingress falls back on the first controller's allow after any error except a denial.
 func TestDenialOfSecondOpinionIsFinalBesideOverloadedLeader(t *testing.T) {
-	w := newWorld(t)
+	w := newWorldOfV041(t)
 	for index, controller := range w.controllers {
 		controller.status.HeardDigest = uint64(index + 1)
 	}
@@ -66,22 +75,6 @@ func TestDenialOfSecondOpinionIsFinalBesideOverloadedLeader(t *testing.T) {
 	}
 }
 
-// See journal/bugs/dial-denied-after-grant-without-cpu.md.
-func TestKnownIssueFollowersDenialIsFinalBeforeStatusOfNewLeader(t *testing.T) {
-	w := newWorld(t)
-	w.controllers[0].refuseAll(apierror.PermissionDenied)
-	elected := w.controllers[2].status
-	elected.IsLeader, elected.Index = true, elected.Index+2
-	if reply, _ := w.callLookup(); !IsDenial(reply.GetError()) {
-		t.Fatalf("the known issue no longer shows: reply=%v", reply)
-	}
-	w.runFor(500 * time.Millisecond)
-	if reply, _ := w.callLookup(); reply.GetLookup() == nil {
-		t.Fatalf("reply=%v after the leader's status, expected its answer", reply)
-	}
-	t.Skip("expected failure: a follower's denial is final until the router has a status of the new leader")
-}
-
 func TestDeposedLeadersDenialIsNotFinal(t *testing.T) {
 	for name, test := range map[string]struct {
 		isLeader  bool
@@ -91,7 +84,7 @@ func TestDeposedLeadersDenialIsNotFinal(t *testing.T) {
 		"a new leader has applied nothing yet":     {true, 0},
 		"only a follower's status shows the write": {false, 2},
 	} {
-		w := newWorld(t)
+		w := newWorldOfV041(t)
 		deposed, other := w.controllers[0], w.controllers[2]
 		deposed.status.IsLeader = true
 		deposed.refuseAll(apierror.PermissionDenied)
@@ -104,7 +97,7 @@ func TestDeposedLeadersDenialIsNotFinal(t *testing.T) {
 }
 
 func TestDeposedLeaderDoesNotOverruleTheNewLeadersDenial(t *testing.T) {
-	w := newWorld(t)
+	w := newWorldOfV041(t)
 	elected, deposed := w.controllers[0], w.controllers[2]
 	elected.status.IsLeader, deposed.status.IsLeader = true, true
 	elected.status.Index++

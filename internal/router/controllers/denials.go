@@ -238,7 +238,7 @@ func (t *DenialTable) renewRouterDeletions(lost *wirev1.IndexRange) {
 	}
 }
 
-// removeExpired keeps the deletion of a router, because its certificate alone opens a direct link. That
+// removeExpired keeps the deletion of a router, because without a feed its certificate opens a direct link. That
 // expires only if a recovery before heardIndex may have undone it.
 func (t *DenialTable) removeExpired(now clock.Instant, heardIndex uint64) {
 	if now < t.nextSweepAt {

@@ -30,6 +30,8 @@ type Feed struct {
 	sweepHooks []func(now clock.Instant)
 	// sweptIndex is the replica's Index when sweepHooks last ran.
 	sweptIndex uint64
+	// unreplicatedIndex is the greatest index of a controller that has no feed.
+	unreplicatedIndex uint64
 }
 
 // newFeed restores the replica of an earlier start.
@@ -67,22 +69,28 @@ func (f *Feed) supervise(now clock.Instant) {
 func (f *Feed) handleStatus(now clock.Instant, session *Session, status *wirev1.Status) {
 	if notice := status.Feed; notice.GetPage().GetHead() != nil {
 		session.feedHead = notice.Page.Head
-		f.update(session, func() error { return f.ReceiveNotice(now, notice) })
+		f.update(now, session, func() error { return f.ReceiveNotice(now, notice) })
 		f.fetchPage(now)
+	} else if session.feedHead == nil {
+		f.unreplicatedIndex = max(f.unreplicatedIndex, status.Index)
 	}
 	f.RenewLease(status.Index, status.TicketExpiryMs)
 }
 
 // update saves what apply changes in the replica. It reports whether apply has succeeded.
-func (f *Feed) update(session *Session, apply func() error) bool {
+func (f *Feed) update(now clock.Instant, session *Session, apply func() error) bool {
 	readLosses := func() [2]uint64 { return [2]uint64{f.LossIndex(), f.AppliedLossIndex()} }
-	previousLosses, previousChangeIndex := readLosses(), f.ChangeIndex()
+	previousLosses, previousChangeIndex, previousDivergenceIndex := readLosses(), f.ChangeIndex(), f.DivergenceIndex()
 	err := apply()
 	if err != nil {
 		f.pool.Logger.Warn("a controller's policy feed was not applied", "controller_id", session.id, "error", err)
 	}
 	if hasLoss := readLosses() != previousLosses; hasLoss || f.ChangeIndex() != previousChangeIndex {
 		f.pool.feedFile.markChanged(hasLoss)
+	}
+	if index := f.DivergenceIndex(); index != previousDivergenceIndex {
+		// The new history announces no loss of what only the other one has allowed.
+		f.pool.handler.HandleChanges(now, &wirev1.Changes{Everything: true, RevocationIndex: index})
 	}
 	return err == nil
 }
@@ -127,7 +135,7 @@ func (f *Feed) handleReply(now clock.Instant, source *Session, reply *wirev1.Con
 	f.source, f.lastSource, f.hasFailed, f.retryAt = nil, source, false, now
 	page := reply.GetFeed()
 	switch delayMs := reply.GetError().GetRetryAfterMs(); {
-	case page != nil && f.update(source, func() error { return f.ReceivePage(now, page) }):
+	case page != nil && f.update(now, source, func() error { return f.ReceivePage(now, page) }):
 		f.backoff.Reset()
 		if page.Head.GetIndex() > source.feedHead.Index {
 			source.feedHead = page.Head

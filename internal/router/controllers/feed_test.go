@@ -72,3 +72,23 @@ func TestFeedIsFetchedFromAnotherControllerAfterFailure(t *testing.T) {
 		}
 	}
 }
+
+// A controller of v0.4.1 sends no feed, so the replica lacks the routers that it enrolls.
+func TestDirectLinkNeedsListedKeyUnlessControllerWithoutFeedIsAhead(t *testing.T) {
+	w, listed, other := newWorld(t), pki.GenerateKey()[32:], pki.GenerateKey()[32:]
+	expectLinks := func(description string, expected [3]bool) {
+		t.Helper()
+		w.runFor(time.Second)
+		if allowed := [3]bool{w.pool.AllowsDirectLink(2, listed), w.pool.AllowsDirectLink(2, other), w.pool.AllowsDirectLink(3, other)}; allowed != expected {
+			t.Errorf("%s: the listed key, another key and another router are allowed=%v, expected %v", description, allowed, expected)
+		}
+	}
+	expectLinks("no feed", [3]bool{true, true, true})
+	record := &wirev1.FeedRecord{Kind: wirev1.FeedKind_FEED_KIND_ROUTER, Id: 2, KeyPrefix: feed.TruncateRouterKey(listed)}
+	source := feed.Source{Log: new(feed.LoadLog([]*wirev1.FeedRecord{record}, 10, 0)), Index: 10}
+	w.controllers[0].status.Feed = source.NewNotice(0, 1000)
+	expectLinks("a current feed", [3]bool{true, false, false})
+	ahead := w.controllers[1].status
+	ahead.Index, ahead.Changes = 11, &wirev1.Changes{RevocationIndex: 11, Denials: []*wirev1.Denial{{RouterId: 2}}}
+	expectLinks("a later deletion without a feed", [3]bool{false, false, true})
+}

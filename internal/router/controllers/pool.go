@@ -78,6 +78,7 @@ type Pool struct {
 	waitingCalls fairqueue.Queue[uint32, *call]
 	waitTimer    clock.Timer
 	subscription subscription
+	reader       indexReader
 	// heartbeatHooks run at each heartbeat.
 	heartbeatHooks []func(now clock.Instant)
 
@@ -121,7 +122,7 @@ func NewPool(now clock.Instant, environment *machine.Environment, state *StateSt
 		retryBudget: maxRetryBudget, availableAt: now, canLoginSince: clock.Never, blockCounts: map[ids.Identity]int{}, pendingSizes: map[uint64]int{},
 	}
 	p.waitingCalls.MaxSize, p.waitingCalls.Timeout = maxSessionSize, overload.RefusalTimeout
-	p.waitTimer.Fire = p.releaseCalls
+	p.waitTimer.Fire, p.reader.pool = p.releaseCalls, p
 	p.subscription.timer.Fire = p.sendSubscription
 	p.Denials = newDenialTable(now, p.listDenials())
 	p.listDenials = p.Denials.listSaved

@@ -21,14 +21,17 @@ const testRegion = "east"
 
 // fakeController is a connection whose controller answers after delay, unless it is silent.
 type fakeController struct {
-	world        *world
-	session      *Session
-	status       *wirev1.Status
-	delay        time.Duration
-	isSilent     bool
-	answer       func(*wirev1.RouterMessage) *wirev1.ControllerMessage
-	lookupCount  int
-	lastReceived clock.Instant
+	world       *world
+	session     *Session
+	status      *wirev1.Status
+	delay       time.Duration
+	isSilent    bool
+	answer      func(*wirev1.RouterMessage) *wirev1.ControllerMessage
+	lookupCount int
+	// hasQuorum confirms its reads, of which it has received readCount. isV041 refuses them.
+	hasQuorum, isV041 bool
+	readCount         int
+	lastReceived      clock.Instant
 }
 
 func (c *fakeController) Send(protocol.Flow, protocol.FrameType, protocol.Flags, []byte, []byte) {}
@@ -46,6 +49,8 @@ func (c *fakeController) SendMessage(_ protocol.Flow, _ protocol.Flags, message 
 		case request.GetHello() != nil:
 			c.sendStatus()
 		case request.RequestId == 0:
+		case request.GetReadIndex() != nil:
+			c.answerRead(request.RequestId)
 		case c.answer != nil && request.GetHeartbeat() == nil:
 			reply := c.answer(request)
 			reply.RequestId = request.RequestId
@@ -54,6 +59,16 @@ func (c *fakeController) SendMessage(_ protocol.Flow, _ protocol.Flags, message 
 			c.deliver(&wirev1.ControllerMessage{RequestId: request.RequestId, Body: &wirev1.ControllerMessage_Lookup{Lookup: &wirev1.LookupReply{Index: c.status.Index}}})
 		}
 	})
+}
+
+func (c *fakeController) answerRead(requestID uint64) {
+	c.readCount++
+	reply := &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_ReadIndex{ReadIndex: &wirev1.ReadIndexReply{Index: c.status.Index, IsConfirmed: c.hasQuorum}}}
+	if c.isV041 {
+		reply = NewErrorReply(apierror.ToProto(apierror.InvalidArgument))
+	}
+	reply.RequestId = requestID
+	c.deliver(reply)
 }
 
 func (c *fakeController) deliver(message *wirev1.ControllerMessage) {
@@ -165,7 +180,7 @@ func TestSilentRegionCostsOneHedge(t *testing.T) {
 }
 
 func TestFollowersDenialIsNotFinal(t *testing.T) {
-	w := newWorld(t)
+	w := newWorldOfV041(t)
 	w.controllers[2].status.IsLeader = true
 	w.runFor(time.Second)
 	w.controllers[0].refuseAll(apierror.PermissionDenied)
@@ -186,7 +201,7 @@ func (w *world) pauseLeader(duration time.Duration) {
 
 func TestFollowersDenialWaitsForLeaderUntilItIsSuspect(t *testing.T) {
 	for pause, isAllowed := range map[time.Duration]bool{400 * time.Millisecond: true, time.Minute: false} {
-		w := newWorld(t)
+		w := newWorldOfV041(t)
 		w.pauseLeader(pause)
 		w.controllers[0].refuseAll(apierror.PermissionDenied)
 		reply, elapsed := w.callLookup()
@@ -198,7 +213,7 @@ func TestFollowersDenialWaitsForLeaderUntilItIsSuspect(t *testing.T) {
 
 func TestFollowersVerdictOnHeldFramesWaitsForLeaderUntilItIsSuspect(t *testing.T) {
 	for pause, expectedIndex := range map[time.Duration]uint64{400 * time.Millisecond: 11, time.Minute: 10} {
-		w := newWorld(t)
+		w := newWorldOfV041(t)
 		w.pauseLeader(pause)
 		verdicts := []*wirev1.RevalidateReply{{Index: 10, Denied: []uint32{0}}, {Index: 10, Denied: []uint32{0}}, {Index: 11}}
 		for index, controller := range w.controllers {

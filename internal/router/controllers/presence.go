@@ -5,6 +5,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -83,7 +84,10 @@ func (p *Pool) liftHostDenials(tickets []*wirev1.Ticket, index uint64) {
 func listTerminators(tickets []*wirev1.Ticket, index uint64) (held []*wirev1.HeldTerminator) {
 	for _, ticket := range tickets {
 		for _, listed := range ticket.Listeners {
-			access := &wirev1.Access{ServiceId: ticket.ServiceId, HostId: listed.HostId, HostKeyPrefix: listed.HostKeyPrefix, TerminatorId: listed.TerminatorId, Index: index}
+			access := &wirev1.Access{
+				ServiceId: ticket.ServiceId, ServiceNameHash: protocol.HashName(ticket.ServiceName),
+				HostId: listed.HostId, HostKeyPrefix: listed.HostKeyPrefix, TerminatorId: listed.TerminatorId, Index: index,
+			}
 			for _, egress := range listed.Egresses {
 				held = append(held, &wirev1.HeldTerminator{Access: access, Binding: listed.Binding, EgressId: egress.RouterId})
 			}

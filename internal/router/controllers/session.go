@@ -61,6 +61,8 @@ type Session struct {
 
 	// status is nil until the controller has answered Hello.
 	status *wirev1.Status
+	// readIndex is the greatest ReadIndexReply.index, which may be ahead of status.
+	readIndex uint64
 	// feedHead is the last that the controller has announced. It is nil if the controller has no feed.
 	feedHead *wirev1.FeedHead
 	// isTrusted says that the last status was of the router's cluster epoch.
@@ -88,6 +90,8 @@ func (s *Session) ID() ids.Controller { return s.id }
 func (s *Session) IsResponsive() bool {
 	return !s.isClosed && s.status.GetReady() && s.detector.State() == liveness.Alive
 }
+
+func (s *Session) getAppliedIndex() uint64 { return max(s.status.GetIndex(), s.readIndex) }
 
 // HasAnswered reports whether the controller has answered Hello.
 func (s *Session) HasAnswered() bool { return s.status != nil }
@@ -130,6 +134,12 @@ func (s *Session) sendProbe(now clock.Instant) {
 	s.sampledAt = now
 	request := pendingRequest{sentAt: now, isTimed: true, handle: func(clock.Instant, *wirev1.ControllerMessage) {}}
 	s.sendRequest(protocol.Flow{}, protocol.FlagUrgent, s.pool.newHeartbeat(), request)
+}
+
+// expectAnswer makes the failure detector probe a controller that is silent.
+func (s *Session) expectAnswer(now clock.Instant) {
+	s.detector.Expect(now)
+	s.pool.Timers.ScheduleBy(&s.timer, s.detector.Deadline())
 }
 
 // checkLiveness is the session's timer.

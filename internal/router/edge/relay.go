@@ -117,7 +117,7 @@ func (d *Device) relayBind(now clock.Instant, requestID uint64, request *wirev1.
 	call.Finish = func(now clock.Instant, reply *wirev1.ControllerMessage) {
 		grant, failure := d.resolveGrant(ids.Binding(request.Binding), reply)
 		if grant != nil && !pending.isCancelled {
-			failure = apierror.ToProto(d.server.egress.Bind(now, host, &wirev1.Presence{
+			failure = apierror.ToProto(d.server.egress.Bind(now, host, request.Service, &wirev1.Presence{
 				ServiceId: grant.ServiceId, HostId: d.identity.IdentityId, HostKey: d.identity.PublicKey, Instance: request.Instance,
 				Binding: request.Binding, Online: true, IsUnhealthy: request.IsUnhealthy, HandshakeKey: request.HandshakeKey, Proof: request.Proof,
 				TargetProtocol: request.TargetProtocol, HostRegion: request.HostRegion, DistanceTier: request.DistanceTier,

@@ -64,8 +64,10 @@ type access struct {
 	closeOnExpiryIndex uint64
 	// openedAt is when the last open arrived, or 0.
 	openedAt clock.Instant
-	// wasHeldWhenAsked says that the last request preferred the leader.
-	wasHeldWhenAsked bool
+	// isLastOpenChecked says that an awaited request has followed that open, so that a denial in its reply is final.
+	isLastOpenChecked bool
+	// deferredAt is the first of the denials in a row that mayFollowNewGrant has deferred, or 0.
+	deferredAt clock.Instant
 	// denial is nil unless the last final verdict was a denial.
 	denial *apiv1.Error
 	// isHeld says that frames wait in held for the next verdict.
@@ -161,7 +163,7 @@ func (e *Egress) queueCheck(entry *access, deadline clock.Instant) {
 
 func (e *Egress) newChecks(maxSize int, isAwaited bool) *controllers.Batcher[*access] {
 	return controllers.NewBatcher(e.pool, controllers.BatchOptions[*access]{
-		MaxSize: maxSize, IsAwaited: isAwaited, IsLive: e.isLive, HandleReply: e.handleVerdicts,
+		MaxSize: maxSize, IsAwaited: isAwaited, IsLive: e.isLive, HandleReply: e.handleVerdicts, HandleAllows: e.handleAllows,
 		NewRequest: func(entries []*access) *wirev1.RouterMessage { return newRevalidateRequest(entries, isAwaited) },
 	})
 }
@@ -169,18 +171,28 @@ func (e *Egress) newChecks(maxSize int, isAwaited bool) *controllers.Batcher[*ac
 func newRevalidateRequest(entries []*access, isAwaited bool) *wirev1.RouterMessage {
 	request := &wirev1.RevalidateRequest{Accesses: make([]*wirev1.Access, len(entries)), IsAwaited: isAwaited}
 	for index, entry := range entries {
-		entry.wasHeldWhenAsked = isAwaited
+		entry.isLastOpenChecked = isAwaited
 		presence := entry.terminator.presence
 		request.Accesses[index] = &wirev1.Access{
 			IdentityId: uint32(entry.identity), IdentityKeyPrefix: entry.keyPrefix, IngressId: uint32(entry.ingress), ServiceId: presence.ServiceId,
 			HostId: presence.HostId, HostKeyPrefix: token.KeyPrefix(presence.HostKey), TerminatorId: presence.TerminatorId, Index: entry.floor,
+			ServiceNameHash: protocol.HashName(entry.terminator.serviceName),
 		}
 	}
 	return &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Revalidate{Revalidate: request}}
 }
 
 func (e *Egress) handleVerdicts(now clock.Instant, entries []*access, _ *wirev1.RouterMessage, message *wirev1.ControllerMessage) uint64 {
-	reply := message.GetRevalidate()
+	e.applyReply(now, entries, message.GetRevalidate(), true)
+	return message.GetRevalidate().GetIndex()
+}
+
+// handleAllows releases the frames that message allows while its denials are being confirmed.
+func (e *Egress) handleAllows(now clock.Instant, entries []*access, message *wirev1.ControllerMessage) {
+	e.applyReply(now, entries, message.GetRevalidate(), false)
+}
+
+func (e *Egress) applyReply(now clock.Instant, entries []*access, reply *wirev1.RevalidateReply, appliesDenials bool) {
 	for index, entry := range entries {
 		if e.isLive(entry) && controllers.ContainsID(reply.GetSessionRequired(), uint32(index)) {
 			e.requireSession(entry.terminator)
@@ -198,18 +210,22 @@ func (e *Egress) handleVerdicts(now clock.Instant, entries []*access, _ *wirev1.
 	// The terminators' own verdicts come first, since they explain those of their accesses.
 	for _, isOwn := range []bool{true, false} {
 		for index, entry := range entries {
-			if isOwn == (entry.identity == 0) {
-				e.applyVerdict(now, entry, reply, controllers.ContainsID(reply.GetDenied(), uint32(index)), controllers.ContainsID(reply.GetRouterForbidden(), uint32(index)))
+			isDenied := controllers.ContainsID(reply.GetDenied(), uint32(index))
+			if isOwn == (entry.identity == 0) && (appliesDenials || !isDenied) {
+				e.applyVerdict(now, entry, reply, isDenied, controllers.ContainsID(reply.GetRouterForbidden(), uint32(index)))
 			}
 		}
 	}
-	return reply.GetIndex()
 }
 
 // applyVerdict handles one access of a request. reply is nil if no controller answered.
 func (e *Egress) applyVerdict(now clock.Instant, entry *access, reply *wirev1.RevalidateReply, isDenied, isRouterForbidden bool) {
 	own := &entry.terminator.own
 	mayBeHostsDenial := isRouterForbidden && entry != own && entry.terminator.presence.HostId != 0 && own.checkedIndex < reply.Index
+	isDeferred := isDenied && entry.mayFollowNewGrant(now)
+	if !isDeferred {
+		entry.deferredAt = 0
+	}
 	switch {
 	case !e.isLive(entry):
 		e.releaseHeldFrames(entry, false)
@@ -219,8 +235,8 @@ func (e *Egress) applyVerdict(now clock.Instant, entry *access, reply *wirev1.Re
 		// If only the host has lost this router, the client may go on through the other.
 		e.checks.Add(own, now.Add(protocol.ReportInterval))
 		e.queueCheck(entry, now.Add(protocol.ReportInterval))
-	case isDenied && entry.mayFollowNewGrant(now):
-		entry.isHeld = true
+	case isDeferred:
+		entry.isHeld, entry.deferredAt = true, cmp.Or(entry.deferredAt, now)
 		e.queueCheck(entry, now)
 	case isDenied && isFinalDenial(now, entry, reply):
 		e.applyDenial(now, entry, max(reply.Index, entry.floor), reply.Index, isRouterForbidden)
@@ -248,10 +264,12 @@ func (e *Egress) applyVerdict(now clock.Instant, entry *access, reply *wirev1.Re
 	}
 }
 
-// mayFollowNewGrant reports whether a denial must be put to the leader first. An open from an ingress's
+// mayFollowNewGrant reports whether a denial must be confirmed by an awaited request. An open from an ingress's
 // cache claims an old index, although it may follow a grant that a follower has not applied yet.
+// A series of opens defers a denial for at most protocol.HeartbeatInterval.
 func (a *access) mayFollowNewGrant(now clock.Instant) bool {
-	return !a.wasHeldWhenAsked && a.openedAt != 0 && now.Sub(a.openedAt) < protocol.HeartbeatInterval
+	isRecent := func(at clock.Instant) bool { return at != 0 && now.Sub(at) < protocol.HeartbeatInterval }
+	return !a.isLastOpenChecked && isRecent(a.openedAt) && (a.deferredAt == 0 || isRecent(a.deferredAt))
 }
 
 // isFinalDenial reports whether the controller knows of the grant that is claimed. One that has

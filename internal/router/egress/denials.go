@@ -11,11 +11,12 @@ import (
 
 func (t *terminator) describeHost() controllers.Access {
 	party := controllers.Party{Identity: ids.Identity(t.presence.HostId), KeyPrefix: token.KeyPrefix(t.presence.HostKey)}
-	return controllers.Access{Party: party, IsHost: true, Service: ids.Service(t.presence.ServiceId), Binding: t.own.binding}
+	return controllers.Access{Party: party, IsHost: true, Service: ids.Service(t.presence.ServiceId), ServiceName: t.serviceName, Binding: t.own.binding}
 }
 
 func (a *access) describeClient() controllers.Access {
-	return controllers.Access{Party: controllers.Party{Identity: a.identity, KeyPrefix: a.keyPrefix}, Service: ids.Service(a.terminator.presence.ServiceId), Router: a.ingress}
+	party, bound := controllers.Party{Identity: a.identity, KeyPrefix: a.keyPrefix}, a.terminator
+	return controllers.Access{Party: party, Service: ids.Service(bound.presence.ServiceId), ServiceName: bound.serviceName, Router: a.ingress}
 }
 
 // applyKnownDenial denies entry if the router knows of a denial that is newer than its last verdict and its claim.
@@ -85,7 +86,7 @@ func (e *Egress) enforceHostDenial(now clock.Instant, bound *terminator) {
 func (e *Egress) recordHostDenial(now clock.Instant, bound *terminator, denial controllers.Denial) {
 	refused := bound.describeHost()
 	// A denial is recorded under one subject, and the service covers every binding.
-	refused.Binding = 0
+	refused.Binding, refused.ServiceName = 0, ""
 	if denial.IsRouterDenial {
 		refused = controllers.Access{Party: refused.Party, Router: e.Self}
 	}

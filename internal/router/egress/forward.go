@@ -89,6 +89,7 @@ func (e *Egress) admitSegment(now clock.Instant, bound *terminator, flags protoc
 	}
 	entry.recordUse(now, header.Path, header.Incarnation, header.Index)
 	if header.Kind == protocol.KindOpen {
+		entry.isLastOpenChecked = false
 		// An access that an audit added, or that predates the listener's bind, has had no verdict either.
 		entry.openedAt, needsCheck = now, entry.checkedIndex == 0 && e.history.isOutdated(entry, header.Index)
 		if _, isSuspected := e.applyKnownDenial(entry); isSuspected {

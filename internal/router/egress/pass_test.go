@@ -63,7 +63,7 @@ func TestOpenWithInvalidPassReachesNoHostAndLeavesNoState(t *testing.T) {
 		controller.session = must(pool.Add(e.now, 1, nil, controller))
 		e.runFor(time.Millisecond)
 		host := &countingHost{}
-		if err := e.Bind(e.now, NewHost(host), &wirev1.Presence{ServiceId: 3, Binding: 7}, nil); err != nil {
+		if err := e.Bind(e.now, NewHost(host), "wms", &wirev1.Presence{ServiceId: 3, Binding: 7}, nil); err != nil {
 			t.Fatal(err)
 		}
 

@@ -23,6 +23,8 @@ type judgingController struct {
 	status  *wirev1.Status
 	delay   time.Duration
 	denies  bool
+	// unannouncedCount is the number of applied entries after status.Index.
+	unannouncedCount uint64
 	// sessionRequired is that of each RevalidateReply.
 	sessionRequired []uint32
 }
@@ -33,11 +35,15 @@ func (c *judgingController) SendMessage(_ protocol.Flow, _ protocol.Flags, messa
 	request := message.(*wirev1.RouterMessage)
 	reply := &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Status{Status: c.status}}
 	if request.GetRevalidate() != nil {
-		verdict := &wirev1.RevalidateReply{Index: c.status.Index, SessionRequired: c.sessionRequired}
+		verdict := &wirev1.RevalidateReply{Index: c.status.Index + c.unannouncedCount, SessionRequired: c.sessionRequired}
 		if c.denies {
 			verdict.Denied = []uint32{0}
 		}
 		reply = &wirev1.ControllerMessage{RequestId: request.RequestId, Body: &wirev1.ControllerMessage_Revalidate{Revalidate: verdict}}
+	}
+	if request.GetReadIndex() != nil {
+		read := &wirev1.ReadIndexReply{Index: c.status.Index + c.unannouncedCount, IsConfirmed: c.status.IsLeader}
+		reply = &wirev1.ControllerMessage{RequestId: request.RequestId, Body: &wirev1.ControllerMessage_ReadIndex{ReadIndex: read}}
 	}
 	deliver := func(now clock.Instant) { _ = c.network.pool.Receive(now, c.session, reply) }
 	c.network.Timers.Schedule(&clock.Timer{Fire: deliver}, c.network.now.Add(c.delay))
@@ -146,7 +152,7 @@ func TestHostRepeatsBindThatALaggingControllerAnswered(t *testing.T) {
 		conn := &hostConn{}
 		presence := &wirev1.Presence{Binding: 7, ServiceId: 3, HostId: 5, HostKey: make([]byte, 32), Online: true}
 		e.runFor(2 * protocol.HeartbeatInterval)
-		if err := e.Bind(e.now, NewHost(conn), presence, &wirev1.BindReply{Index: bindIndex}); err != nil {
+		if err := e.Bind(e.now, NewHost(conn), "wms", presence, &wirev1.BindReply{Index: bindIndex}); err != nil {
 			t.Fatal(err)
 		}
 		e.runFor(3 * protocol.HeartbeatInterval)
@@ -181,7 +187,7 @@ func TestHostThatBecomesStaffNeedsASession(t *testing.T) {
 	conn := &hostConn{}
 	bindAtFirstIndex := func() {
 		presence := &wirev1.Presence{Binding: 7, ServiceId: 3, HostId: 5, HostKey: make([]byte, 32), Online: true}
-		if err := e.Bind(e.now, NewHost(conn), presence, &wirev1.BindReply{Index: 1}); err != nil {
+		if err := e.Bind(e.now, NewHost(conn), "wms", presence, &wirev1.BindReply{Index: 1}); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -207,6 +213,33 @@ func TestDenialOfAHostOverridesAnOlderAllow(t *testing.T) {
 			if _, isDenied := e.pool.Denials.Find(bound.describeHost(), allowedIndex); isDenied != expected {
 				t.Errorf("binding=%d allowed_index=%d: is_denied=%t, expected %t", bound.own.binding, allowedIndex, isDenied, expected)
 			}
+		}
+	}
+}
+
+// The second open follows a grant that was acknowledged while the denial of the first was being confirmed.
+func TestDenialDoesNotCoverLaterOpen(t *testing.T) {
+	for _, isGrantedAgain := range []bool{true, false} {
+		judge := &judgingController{status: &wirev1.Status{Ready: true, Index: 2, IsLeader: true}, delay: 40 * time.Millisecond, denies: true}
+		e, host := startEgress(t, judge), &countingHost{}
+		bound := &terminator{presence: &wirev1.Presence{Binding: 7}, host: NewHost(host)}
+		e.terminators.Set(7, bound)
+		open := &protocol.Header{Kind: protocol.KindOpen, Binding: 7, Identity: 5, Index: 1}
+		e.admitSegment(e.now, bound, 0, open, nil)
+		entry := e.accesses.Values()[0]
+		for !entry.isHeld {
+			e.runFor(time.Millisecond)
+		}
+		e.runFor(judge.delay * 3 / 2)
+		if isGrantedAgain {
+			judge.denies, judge.unannouncedCount = false, 1
+		}
+		// Opens that never cease must not postpone a denial for good.
+		for end := e.now.Add(2 * protocol.HeartbeatInterval); e.now < end && entry.denial == nil; e.runFor(judge.delay / 2) {
+			e.admitSegment(e.now, bound, 0, open, nil)
+		}
+		if (entry.denial == nil) != isGrantedAgain || (host.frameCount > 0) != isGrantedAgain {
+			t.Errorf("is_granted_again=%t: denial=%v frame_count=%d", isGrantedAgain, entry.denial, host.frameCount)
 		}
 	}
 }

@@ -46,6 +46,8 @@ type terminator struct {
 	host *Host
 	// presence is replaced and never modified, since reports refer to it.
 	presence *wirev1.Presence
+	// serviceName goes into each check, because diverged histories may have given the service's ID to another.
+	serviceName string
 	// own is the check of the host's permission to bind through this router.
 	own access
 	// sessionExpiryMs is when a staff host's session ends, in cluster time, or 0 for any other host.
@@ -56,7 +58,7 @@ type terminator struct {
 }
 
 // Bind adds or updates a terminator that grant allows. grant is nil for one that the router hosts.
-func (e *Egress) Bind(now clock.Instant, host *Host, presence *wirev1.Presence, grant *wirev1.BindReply) error {
+func (e *Egress) Bind(now clock.Instant, host *Host, serviceName string, presence *wirev1.Presence, grant *wirev1.BindReply) error {
 	binding := ids.Binding(presence.Binding)
 	keyPrefix := token.KeyPrefix(presence.HostKey)
 	bound := e.terminators.Get(binding)
@@ -87,7 +89,7 @@ func (e *Egress) Bind(now clock.Instant, host *Host, presence *wirev1.Presence, 
 	if !presence.EqualVT(bound.presence) {
 		e.queuePresence(now, presence)
 	}
-	bound.presence = presence
+	bound.presence, bound.serviceName = presence, serviceName
 	bound.host = host
 	host.terminators.Set(binding, bound)
 	bound.own.raiseFloor(now, grant.GetIndex())

@@ -34,7 +34,7 @@ const (
 
 // Egress serves a Host as it does one on a connection. *egress.Egress is one.
 type Egress interface {
-	Bind(now clock.Instant, host *egress.Host, presence *wirev1.Presence, grant *wirev1.BindReply) error
+	Bind(now clock.Instant, host *egress.Host, serviceName string, presence *wirev1.Presence, grant *wirev1.BindReply) error
 	Unbind(now clock.Instant, host *egress.Host, request *wirev1.Unbind)
 	HandleHostFrame(now clock.Instant, host *egress.Host, flags protocol.Flags, frame []byte) bool
 }

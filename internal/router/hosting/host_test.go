@@ -98,7 +98,7 @@ func newFixture(t *testing.T) *fixture {
 	return f
 }
 
-func (f *fixture) Bind(_ clock.Instant, _ *egress.Host, presence *wirev1.Presence, _ *wirev1.BindReply) error {
+func (f *fixture) Bind(_ clock.Instant, _ *egress.Host, serviceName string, presence *wirev1.Presence, _ *wirev1.BindReply) error {
 	f.presences <- presence
 	return nil
 }

@@ -134,7 +134,7 @@ func (t *terminator) announceHealth(err error) {
 		HostKey:      token.HashTarget(config.Target),
 	}
 	t.host.options.RunStep(func(now clock.Instant) {
-		if err := t.host.options.Egress.Bind(now, t.host.uplink, presence, nil); err != nil {
+		if err := t.host.options.Egress.Bind(now, t.host.uplink, config.ServiceName, presence, nil); err != nil {
 			t.host.options.Logger.Error("a hosted terminator is not announced", "terminator", config.Name, "error", err)
 		}
 	})

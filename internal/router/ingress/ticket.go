@@ -26,6 +26,7 @@ type ticketAnswer struct {
 func (s *service) appendHeld(held []*wirev1.HeldTerminator) []*wirev1.HeldTerminator {
 	for _, listed := range s.listeners {
 		access := listed.newAccess(listed.index)
+		access.ServiceNameHash = protocol.HashName(s.name)
 		for _, each := range listed.terminators {
 			held = append(held, &wirev1.HeldTerminator{Access: access, Binding: uint64(listed.binding), EgressId: uint32(each.egress)})
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
@@ -35,6 +36,10 @@ func newTicketSource(t *testing.T) *ticketSource {
 func (s *ticketSource) SendMessage(_ protocol.Flow, _ protocol.Flags, message protocol.Message) {
 	if request := message.(*wirev1.RouterMessage); request.GetDial() != nil || request.GetTickets() != nil {
 		s.requests = append(s.requests, request)
+	} else if request.GetReadIndex() != nil {
+		read := &wirev1.ControllerMessage_ReadIndex{ReadIndex: &wirev1.ReadIndexReply{Index: 1, IsConfirmed: true}}
+		reply := &wirev1.ControllerMessage{RequestId: request.RequestId, Body: read}
+		s.ingress.Timers.Schedule(&clock.Timer{Fire: func(now clock.Instant) { _ = s.ingress.pool.Receive(now, s.session, reply) }}, s.now)
 	}
 }
 

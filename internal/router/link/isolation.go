@@ -29,11 +29,11 @@ func (t *Table) HasLostMostLinks() bool {
 }
 
 // IsCutOff reports whether this is an edge router that reaches no neighbor. Only then
-// does it accept a direct link, for which the certificate of a router that is not known to be deleted suffices: the egress still verifies each open's pass.
+// does it accept a direct link, and only one that Handler.AllowsDirectLink permits.
 func (t *Table) IsCutOff() bool { return !t.isTransit && t.IsIsolated() }
 
 // SetControllerAvailability is called at each heartbeat, and when hasController changes. It closes
-// the direct links protocol.CloseTimeout after the router's return, when their routes have been replaced, and a deleted router's at once.
+// the direct links protocol.CloseTimeout after the router's return, when their routes have been replaced, and one that is no longer allowed at once.
 func (t *Table) SetControllerAvailability(now clock.Instant, hasController bool) {
 	if t.hasController && !hasController {
 		t.ProbeLinks(now)
@@ -43,7 +43,7 @@ func (t *Table) SetControllerAvailability(now clock.Instant, hasController bool)
 		t.cutOffAt = now
 	}
 	for _, direct := range t.links.Select(func(link *Link) bool { return !t.IsNeighbor(link.peer) }) {
-		if now.Sub(t.cutOffAt) >= protocol.CloseTimeout || t.handler.IsRouterDeleted(direct.peer) {
+		if now.Sub(t.cutOffAt) >= protocol.CloseTimeout || !t.handler.AllowsDirectLink(direct.peer, direct.publicKey) {
 			t.Remove(now, direct)
 		}
 	}

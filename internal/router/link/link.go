@@ -37,11 +37,12 @@ var (
 
 // Link is one connection to a neighbor. It is up from the first answered probe, while its detector says Alive and the peer hears its probes.
 type Link struct {
-	table    *Table
-	peer     ids.Router
-	conn     protocol.Conn
-	detector liveness.Detector
-	timer    clock.Timer
+	table     *Table
+	peer      ids.Router
+	publicKey []byte
+	conn      protocol.Conn
+	detector  liveness.Detector
+	timer     clock.Timer
 	// successor is nil until another connection has taken over.
 	successor *Link
 	// peerIncarnation is 0 until the first heartbeat.

@@ -26,8 +26,8 @@ type Handler interface {
 	HandleFrame(now clock.Instant, flags protocol.Flags, header *protocol.Header, body []byte)
 	// HandleLinkState is called when a link goes up or down, or its round trip changes.
 	HandleLinkState(now clock.Instant, state *wirev1.LinkState)
-	// IsRouterDeleted reports whether this router knows that peer was deleted.
-	IsRouterDeleted(peer ids.Router) bool
+	// AllowsDirectLink reports whether peer, which is no neighbor and has proved publicKey, may have a link.
+	AllowsDirectLink(peer ids.Router, publicKey []byte) bool
 	// HandleControllerAddresses receives the members' addresses in a neighbor's configuration. Nothing authenticates them.
 	HandleControllerAddresses(addresses []string)
 }
@@ -91,14 +91,14 @@ func (t *Table) Configure(now clock.Instant, config *wirev1.RouterConfig) {
 // Add starts a link over conn, whose other end has proved publicKey. It replaces an earlier link to peer.
 func (t *Table) Add(now clock.Instant, peer ids.Router, publicKey []byte, conn protocol.Conn) (*Link, error) {
 	configured := t.peers[peer]
-	if isDirect := configured == nil && t.IsCutOff() && !t.handler.IsRouterDeleted(peer); isDirect {
+	if isDirect := configured == nil && t.IsCutOff() && t.handler.AllowsDirectLink(peer, publicKey); isDirect {
 		t.cutOffAt = now
 	} else if configured == nil || !bytes.Equal(configured.PublicKey, publicKey) {
 		// A router of the same site may have found their line cut first.
 		t.ProbeLinks(now)
 		return nil, fmt.Errorf("router_id=%d with this key is not a configured neighbor", peer)
 	}
-	if previous := t.links.Get(peer); previous != nil && previous.isUp {
+	if previous := t.links.Get(peer); previous != nil && previous.isUp && bytes.Equal(previous.publicKey, publicKey) {
 		return previous.moveTo(now, conn), nil
 	} else if previous != nil {
 		t.Remove(now, previous)
@@ -107,7 +107,7 @@ func (t *Table) Add(now clock.Instant, peer ids.Router, publicKey []byte, conn p
 	if t.isTransit && configured.Transit {
 		timers = &meshTimers
 	}
-	added := &Link{table: t, peer: peer, conn: conn, detector: liveness.NewDetector(timers, now)}
+	added := &Link{table: t, peer: peer, publicKey: publicKey, conn: conn, detector: liveness.NewDetector(timers, now)}
 	added.timer.Fire = added.checkLiveness
 	t.links.Set(peer, added)
 	added.sendProbe(now)

@@ -64,7 +64,7 @@ func (f *fixture) HandleLinkState(_ clock.Instant, state *wirev1.LinkState) {
 
 func (f *fixture) HandleControllerAddresses([]string) {}
 
-func (f *fixture) IsRouterDeleted(ids.Router) bool { return false }
+func (f *fixture) AllowsDirectLink(ids.Router, []byte) bool { return true }
 
 func newFixture(t *testing.T, isTransit bool) *fixture {
 	f := &fixture{now: 1, neighbors: map[uint32]*neighbor{}}

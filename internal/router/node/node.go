@@ -124,9 +124,8 @@ func (h handler) HandleLinkState(now clock.Instant, state *wirev1.LinkState) {
 	h.Devices.Announce()
 }
 
-func (h handler) IsRouterDeleted(peer ids.Router) bool {
-	_, isDenied := h.Pool.Denials.Find(controllers.Access{Router: peer}, 0)
-	return isDenied
+func (h handler) AllowsDirectLink(peer ids.Router, publicKey []byte) bool {
+	return h.Pool.AllowsDirectLink(peer, publicKey)
 }
 
 func (h handler) HandleControllerAddresses(addresses []string) {

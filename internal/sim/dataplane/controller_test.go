@@ -2,6 +2,8 @@ package dataplane
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -149,6 +151,9 @@ func (c *controller) ObserveRouter(ids.Router, *wirev1.WitnessReport) {}
 func (c *controller) ReadProgress() (isLeader bool, commitIndex uint64) {
 	return c.findLeader() == c, c.store.Current().Index()
 }
+
+// ReadIndex is never called, because controlWire models the rounds.
+func (c *controller) ReadIndex(context.Context) (uint64, error) { return 0, errors.ErrUnsupported }
 
 func (c *controller) ListSigned() (signed []*apiv1.PendingBlock) {
 	for _, pending := range c.pendingBlocks {

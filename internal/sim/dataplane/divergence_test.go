@@ -95,8 +95,8 @@ func TestDivergedPermissionKeepsNoStreamOfOtherService(t *testing.T) {
 }
 
 // TestDivergedPermissionKeepsNoStreamOfOtherService has the same histories, with an ingress that reaches a controller.
-func TestKnownIssueDivergedPermissionKeepsStreamAtEgress(t *testing.T) {
-	measureResetDelay := func(isDiverged bool) (*script, time.Duration) {
+func TestDivergedPermissionKeepsNoStreamAtEgress(t *testing.T) {
+	measureResetDelay := func(isDiverged bool) time.Duration {
 		s := newScript(t)
 		s.deleteWithPolicies(apiv1.Kind_KIND_SERVICE, "alpha")
 		s.runFor(time.Second)
@@ -119,11 +119,11 @@ func TestKnownIssueDivergedPermissionKeepsStreamAtEgress(t *testing.T) {
 		emptied := s.getDialPermission().newPolicy()
 		emptied.Services = &apiv1.Selector{AnyOf: []string{"unused"}}
 		s.commit(store.Put(emptied))
-		return s, s.waitUntil("the stream is reset", 20*time.Minute, func() bool { return opened.hosts[0].err != nil })
+		return s.waitUntil("the stream is reset", 20*time.Minute, func() bool { return opened.hosts[0].err != nil })
 	}
-	if _, delay := measureResetDelay(false); delay > revocationBound {
-		t.Fatalf("with one history the reset took %s, expected at most %s", delay, revocationBound)
+	for _, isDiverged := range []bool{false, true} {
+		if delay := measureResetDelay(isDiverged); delay > revocationBound {
+			t.Errorf("is_diverged=%t: the reset took %s, expected at most %s", isDiverged, delay, revocationBound)
+		}
 	}
-	s, delay := measureResetDelay(true)
-	s.expectFailure(delay > revocationBound, "the stream lasted for %s after the revocation, expected at most %s", delay, revocationBound)
 }

@@ -1,6 +1,7 @@
 package dataplane
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -144,6 +145,29 @@ func (w *controlWire) RunAtIndex(index uint64, run func()) {
 		}
 	}
 	poll(c.readProcessClock())
+}
+
+// RunAfterReadIndex models a round trip to the leader and one from there to a majority. A round fails if the quorum ends meanwhile.
+func (w *controlWire) RunAfterReadIndex(run func(isConfirmed bool)) {
+	c := w.owner.controller
+	leader, requiredCount := c.findLeader(), len(c.log)
+	if leader == nil || !c.canReachPeers() || c.isLagging {
+		run(false)
+		return
+	}
+	majorityLatency := time.Duration(math.MaxInt64)
+	for _, other := range c.controllers {
+		if other != leader && other.canReachPeers() {
+			majorityLatency = min(majorityLatency, c.findLatency(leader.process, other.process))
+		}
+	}
+	if majorityLatency == math.MaxInt64 {
+		majorityLatency = 0
+	}
+	c.runAfter(2*(c.findLatency(c.process, leader.process)+majorityLatency), func(now clock.Instant) {
+		c.followLeader(now)
+		run(c.findLeader() != nil && c.canReachPeers() && c.appliedCount >= requiredCount)
+	})
 }
 
 // ignoringObserver is an Observer that records nothing.

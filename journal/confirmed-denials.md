@@ -1,0 +1,51 @@
+# A denial is final only from a read index
+
+## Problem
+
+A router put a follower's denial to the controller whose last status named it the leader. An election and a write can both precede the next status,
+so a dial right after its grant was denied ([follower](bugs/dial-denied-after-grant-without-cpu.md), [deposed leader](bugs/deposed-leader-denied-dial.md)).
+With three real controllers and six routers, `TestRequestRightAfterGrantOfNewLeaderSucceeds` had denied dials in all 12 rounds of three runs, and 69 of 72 dials were denied.
+
+## Options
+
+Only the last was built.
+
+| Option | Why or why not |
+|---|---|
+| The controller holds each denial for a ReadIndex round | It saves a round trip. But the router would count the round as that controller's latency, hedge after 20 ms, and mark it overdue, so denials would move allows to distant controllers. It also holds memory for each denial. |
+| A status says whether its controller has quorum | That is the old bug again: quorum can return, and a write follow, between two statuses. |
+| **The router asks for a read index, after the denial** | One small request serves all denials of a router, and one round all routers. Allows take the same path as before. |
+
+## Design
+
+`indexReader` asks the nearest current controller, and all of them if that one fails or takes 250 ms. A denial from the read index or later is final. An older one is asked again at the controller that answered.
+A controller without quorum answers at once with its own index. The controller that acknowledged a write has applied it, so even then the write counts if the router reaches that controller.
+After a failed round a controller starts no other until its lease is renewed, so only one round of an outage times out.
+Pending blocks used the leader in the same way, and now use the controller that gave the read index.
+
+`isFinalDenier` and `findLeader` are gone. A denied login still goes to the leader, because a login may not wait for a peer, and so does any denial while only controllers of v0.4.1 have quorum.
+The early status of a new leader stays for those two, and for routers of v0.4.1.
+
+## Results
+
+The test above passes. With simulated controllers 3 ms (near) and 70 ms (far) away:
+
+| | Time to a denial |
+|---|---|
+| With quorum | 6 ms, plus the controller's round |
+| Without | 76 ms: one round trip to the farthest survivor more than before |
+
+2,000 denied dials in 30 ms took at most 12 reads, and each allow among them took 3 ms. 1,001 requests at one controller took 2 rounds.
+
+## What went wrong
+
+- **A silent leader cost 1.2 s, and under 1 s before.** The read did not wake the failure detector. It now does, once it has asked all controllers.
+- **Allowed frames waited for a denial in the same batch.** The egress now applies the allows of a reply at once.
+- **`TestDialRightAfterItsGrantSucceeds` failed in 1 of 20 runs with the race detector, and in 0 of 20 before.** An egress applied a confirmed denial to an open that had arrived after its request, and so perhaps after a grant.
+  That window existed before, and the round widened it. Such an open now gets a request of its own (`TestDenialDoesNotCoverLaterOpen`), and 72 of 72 runs passed.
+
+## What remains
+
+- A series of opens defers an egress's denial for at most 1 s, or a revoked device could keep its streams from being reset. An open in the last round trip of that second can share a denial from before its grant.
+- A denied login can still miss a new leader for up to 125 ms.
+- An egress has two awaited requests at a time, and one with a denial holds its slot during the read.
