@@ -27,6 +27,8 @@ An honest ingress refuses an open because the device's offer is old, or because 
 | **Outdate only the offers of devices that do not know the level** | Chosen: 6,773 requests. A device's knowledge can expire just before the level does, so the ingress does not refuse the holder of a current offer as uninformed. |
 
 A held stream whose listener is only silent waits up to 0.75 s, since 2 of 12,645 dials behind an overloaded egress otherwise failed on a false alarm.
+One of 1,000 random runs then failed a dial that raced with the close of a listener. So a held stream goes to its listener even if that has lost its weight:
+a closed or unhealthy one refuses it, which frees the data. One that was disabled in that instant accepts it, as it would have an instant earlier.
 An ingress of v0.4.1 announces no change, so a device resolves before each `DialEarly` there.
 
 ## Cost

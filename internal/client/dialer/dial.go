@@ -242,7 +242,8 @@ func (d *dial) selectListener(excluded []uint64) *offeredListener {
 		return d.target.selectListener(excluded)
 	}
 	held := d.target.findOffered(d.heldChannel.remote.Binding)
-	if held == nil || !d.target.isUsable(held) || slices.Contains(excluded, held.Binding) {
+	// A listener that has just closed or become unhealthy has no weight, and frees the data with its own refusal.
+	if held == nil || d.target.isUnreachable(held.Binding) || slices.Contains(excluded, held.Binding) {
 		return nil
 	}
 	return held
@@ -338,9 +339,10 @@ func (d *dial) open(now clock.Instant, listener *offeredListener) error {
 	d.isLeaving = false
 	d.tokenSerial = dialer.session.Serial()
 	ingress.PresentToken()
-	// This keeps the ingress from refusing the listener for its rank.
-	if slices.ContainsFunc(t.offered, func(other *offeredListener) bool { return other.Rank < listener.Rank && t.isUsable(other) }) {
-		ingress.SendResolve(now, new(reconcile.Retry), &wirev1.Resolve{Service: t.name, Binding: listener.Binding, IsFallback: true}, nil)
+	// This keeps the ingress from refusing the listener for its rank or its weight.
+	isBetter := func(other *offeredListener) bool { return other.Rank < listener.Rank && t.isUsable(other) }
+	if listener.Weight == 0 || slices.ContainsFunc(t.offered, isBetter) {
+		ingress.SendResolve(now, new(reconcile.Retry), &wirev1.Resolve{Service: t.name, Binding: listener.Binding, IsFallback: listener.Weight > 0}, nil)
 	}
 	d.answerTimeout = (routerselect.ReplyMargin + 3*channel.attach(now, ingress)) << min(d.timeoutCount, routerselect.MaxDoublings)
 	dialer.Timers.Schedule(&channel.timer, now.Add(d.answerTimeout))

@@ -61,3 +61,21 @@ func TestFailedIdempotentDialSaysThatHostMayHaveData(t *testing.T) {
 		t.Errorf("dial error = %v, expected OUTCOME_UNKNOWN", failed.dialError)
 	}
 }
+
+// Without a cache, the ingress learns of the close from the answer to the open, and refuses that. The listener then proves that it took nothing.
+func TestDialJustAfterCloseOfListenerReachesOtherHost(t *testing.T) {
+	for delay := time.Duration(0); delay <= time.Second; delay += 50 * time.Millisecond {
+		s := newScript(t, func(s *script) {
+			s.isCacheOff = true
+			s.addDevice("alpha", 1, 2)
+			s.client = s.addDevice("", 1)
+		})
+		s.expectRequest(time.Second)
+		s.runFor(time.Second)
+		s.hosts[1].runStep(func(now clock.Instant) { s.hosts[1].listener.Close(now) })
+		s.runFor(delay)
+		if dialed := s.dialAndWait(s.client, requestPattern); dialed.dialError != nil {
+			t.Errorf("delay=%s: %v", delay, dialed.dialError)
+		}
+	}
+}
