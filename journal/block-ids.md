@@ -15,7 +15,7 @@ An unblock lifts the committed blocks, and names the pending ones that it can fi
 | Two lists, in force and lifted | One | A block that commits between an unblock's search and its commit is concurrent with it, so lifting it is a valid order |
 | One list for the cluster | One for each identity | A caller that reuses an ID for another identity would have its block dropped silently |
 | Who searches | The controller, in `Apply` | A program that applies `set_blocked` keeps working. The command asks the controllers that the majority does not reach, and applies again if they hold a block |
-| Exit code with a silent controller | 4 only if no block was found | Exit 4 for every unblock during an outage would break scripts in the usual case, in which the silent controller holds a copy of the lifted block. The command warns instead |
+| Exit code with a silent controller | 4 only if no block was found | Exit 4 for every unblock during an outage would break scripts in the usual case, in which the silent controller holds a copy of the lifted block. The command warns instead. No answer can prove that a silent controller holds no other block, so no rule gives exit 4 to only the doubtful cases |
 | Exit code if nothing is blocked | 0 | It is true, and a repeated unblock stays harmless |
 | IDs for stored blocks, from a hash | No | One that was lifted before the upgrade has no record, and would return. Blocks without an ID keep the rule of times |
 | Delete the dating of undated blocks | No | The block of a name must not apply to an identity that took the name later, and only a time can tell that. Blocks before revision 3 need it too |

@@ -23,12 +23,18 @@ The step back is detected in one place, on the time that the driver is about to 
 **A bug on the way.** The request was first emitted by `Flush`, and both drivers use only the tasks of the first `Flush` after a start. A member that crashed before its revocation then stayed unready for good.
 Seed 526 and `TestCrashBeforeTheRevocationDoesNotSkipIt` showed it. A tick emits it now.
 
+**A regression that a review found.** The first version required the revocation at once, with or without quorum. Of two survivors, one that rebooted with its wall clock 30 s ahead,
+or beside a peer whose clocks had lost 5 s, then served nothing for the rest of the outage, where v0.4.1 served. That protected nothing, because the other survivor went on accepting the same tokens.
+A member without a leader now postpones the revocation (`TestOneWrongClockStopsNoLoginsWithoutQuorum`). Keeping the routers' time instead of the peer's was rejected: one wrong router would then date new tokens.
+The random seeds had not shown the bug, because their check of logins exempts an open revocation. Without that exemption 3 of 1,500 seeds fail, each within 0.2 s of a renewal.
+With an exemption of one second, 2 of 8,000 fail, and both lose quorum within 110 ms of the request. So the exemption stays.
+
 ## Cost
 
 One login for each device. A sole controller pays it at each reboot after which no router knows the time. If quorum is lost between the suspicion and the commit, that one member serves nothing until quorum returns:
-the simulation's check of logins within the lease exempts exactly that state. Beside a v0.4.1 member only the controller's own key is revoked.
+the simulation's check of logins within the lease exempts exactly that state. A peer that loses quorum between the revocation and its own new key issues no session until quorum returns. Beside a v0.4.1 member only the controller's own key is revoked.
 
 ## What stays
 
-A paused machine that no peer, router or wall clock corrects cannot know of its pause. After a reboot, the wall clocks are judged at 2 s of uptime, and the member may serve for a moment before that.
+A paused machine that no peer, router or wall clock corrects cannot know of its pause. After a reboot, the wall clocks are judged at 2 s of uptime, or once there is a leader, and the member may serve before that. A restart forgets a step back whose revocation was postponed.
 Certificates, enrollment tokens and ID tokens are still judged by the wrong time.

@@ -2,9 +2,12 @@ package core
 
 // A token expires by cluster time, so it outlives its lifetime if that time stands still or steps back. A member that
 // cannot rule this out has every signing key revoked. Until then it serves nothing, and gives no peer its time.
+// A revocation needs quorum, so a member without a leader postpones it: one wrong clock must not silence a survivor.
 
 import (
 	"time"
+
+	"go.etcd.io/raft/v3"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 )
@@ -22,6 +25,8 @@ type tokenExpiryState struct {
 	renewedAt    clock.Instant
 	// requested is the last Effects.RevokeKeys of this process.
 	requested uint64
+	// stepBack is the last step back of servedOrigin for which no revocation has been required yet.
+	stepBack time.Duration
 	// wallSuspicion is how far this member's wall clock found cluster time behind after a reboot, until the peers' clocks have had their say.
 	wallSuspicion time.Duration
 }
@@ -58,11 +63,15 @@ func (c *Core) checkTokenExpiry() {
 	state, origin := &c.tokenExpiry, c.LeaseRecord().TimeOrigin
 	if !origin.IsZero() {
 		if lost := state.servedOrigin.Sub(origin); exceedsClockError(lost, c.now.Sub(state.renewedAt)) {
-			c.requireKeyRevocation("this controller's cluster time has stepped back", "step", lost.Round(time.Millisecond))
+			state.stepBack = lost
 		}
 		if state.servedOrigin, state.renewedAt = origin, c.now; c.renewal.renewed {
 			state.renewedAt = c.renewal.renewedAt
 		}
+	}
+	if state.stepBack != 0 && c.election.leader != raft.None {
+		c.requireKeyRevocation("this controller's cluster time has stepped back", "step", state.stepBack.Round(time.Millisecond))
+		state.stepBack = 0
 	}
 }
 
@@ -88,7 +97,7 @@ func (c *Core) suspectLostTime() {
 // judgeLostTime acts on suspectLostTime, unless most wall clocks contradict this member's.
 func (c *Core) judgeLostTime() {
 	suspicion := c.tokenExpiry.wallSuspicion
-	if suspicion == 0 || c.uptime < witnessWait {
+	if suspicion == 0 || c.uptime < witnessWait || c.election.leader == raft.None {
 		return
 	}
 	c.tokenExpiry.wallSuspicion = 0

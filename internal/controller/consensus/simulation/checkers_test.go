@@ -252,7 +252,7 @@ func (w *world) checkLease(p *process) {
 		w.reportViolation("P4 cluster time", "controller %d has a cluster time with offset=%s", m.id, offset)
 	}
 	stored := m.disk.log.GetMetadata().GetRenewal()
-	// P4 takes precedence while earlier tokens may outlive their lifetime.
+	// P4 takes precedence while a revocation is open. TestOneWrongClockStopsNoLoginsWithoutQuorum checks that none begins without a leader.
 	if stored != nil && !p.core.Status().AwaitsKeyRevocation && !m.degraded && !w.isRemovable(m) && (stored.BootId == m.BootID() || w.router.knowsTime) &&
 		w.now-max(p.startedAt, p.pausedUntil, w.router.learnedTimeAt) > 3*time.Second && w.getTrueTime().Sub(time.Unix(0, stored.TimeNs)) < 9*time.Minute+50*time.Second {
 		if !status.Quorum {

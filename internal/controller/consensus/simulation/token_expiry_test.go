@@ -161,3 +161,39 @@ func TestCorrectedTimeThatStepsBackExtendsNoToken(t *testing.T) {
 	w.advance(token.trueExpiry - w.now)
 	w.presentToken(t, token, time.Second, w.machines...)
 }
+
+// A revocation needs quorum, so a survivor that required one would serve nothing for the rest of the outage.
+func TestOneWrongClockStopsNoLoginsWithoutQuorum(t *testing.T) {
+	for name, breakClock := range map[string]func(w *world, survivor *machine){
+		"the survivor's wall clock is ahead": func(_ *world, survivor *machine) { survivor.wallOffset = 30 * time.Second },
+		"the other survivor's clocks are behind": func(w *world, survivor *machine) {
+			other := w.machines[3]
+			w.pauseMachine(other, 5*time.Second)
+			other.wallOffset = -5 * time.Second
+			w.setIsolated(other, true)
+			w.schedule(time.Second, func() { w.setIsolated(other, false) })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := witnessMembers(startMembers(5))
+			for _, m := range w.machines[:3] {
+				m.crash()
+			}
+			survivor := w.machines[4]
+			survivor.crash()
+			survivor.boot()
+			breakClock(w, survivor)
+			survivor.start()
+			w.advance(10 * time.Second)
+			if err := lease.Check(lease.Login, survivor.process.readLease(), limits); err != nil {
+				t.Error(err)
+			}
+			for _, m := range w.machines[:3] {
+				m.start()
+			}
+			if w.advance(10 * time.Second); !survivor.process.readLease().Ready {
+				t.Errorf("lease=%+v after the return of quorum, expected a ready member", survivor.process.readLease())
+			}
+		})
+	}
+}

@@ -15,8 +15,9 @@ import (
 )
 
 // startWitnessedMembers is startThreeMembers with routers that keep counters and time.
-func startWitnessedMembers() *world {
-	w := startThreeMembers()
+func startWitnessedMembers() *world { return witnessMembers(startThreeMembers()) }
+
+func witnessMembers(w *world) *world {
 	w.profile.routerKeepsCounter, w.profile.routerKeepsTime = true, true
 	w.repeat(250*time.Millisecond, func() {
 		for _, m := range w.machines {
