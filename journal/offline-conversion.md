@@ -31,6 +31,8 @@ a barrier before each conditional write) left 15 known bugs. They share one caus
   a numbering in which the enrolled scanner had another ID. If writes follow the backup, a restart after it now remains a candidate, so the command asks.
 - **Dropped writes are not the only missing ones.** A write that named a dropped object was refused in the served state. Whether its client saw that refusal depends on when the restart came, so the operator always decides it.
 - **A state below revision 2 does not always need conversion.** A member that is killed while it joins may hold only its peers' old snapshot. It starts, and stops only if its state is still too old when it would become ready.
+- **An operator may run one command at every controller,** as for any other migration. Five controllers then became sole voters of rival epochs, and each acknowledged writes.
+  `--source NAME` now names the one to convert, so the same command succeeds at only one.
 - **Joining is not an old disk.** Witnesses rightly found that a joined controller had lost its Raft log, and `audit` then warned for good that it had lost records. It keeps its access log, so it now records no gap.
 
 ## Old commands and exports

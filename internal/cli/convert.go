@@ -18,7 +18,7 @@ import (
 const convertHelp = `Convert the data of a release before v0.4.1, once for the whole cluster.
 
 1. Pause writes, and take a backup with the earlier release. Then stop and upgrade every controller.
-2. At one controller, run this command with --backup FILE --confirm.
+2. At one controller, run this command with --source NAME --backup FILE --confirm, where NAME is that controller's.
 3. At each other controller, run the command that it prints.
 4. Start the controllers.
 
@@ -26,6 +26,7 @@ Run it as the user of the controller. The former log and snapshot stay in the da
 
 type convertFlags struct {
 	configFile, backupFile, fingerprint string
+	sourceName                          string
 	dropped, repeated, skipped          []string
 	isConfirmed, isDryRun, isForced     bool
 }
@@ -43,18 +44,22 @@ func (a *application) newConvertCommand() *cobra.Command {
 			if f.isForced && !isJoin {
 				return newUsageError("--force requires --join")
 			}
-			config, _, err := loadController(f.configFile)
+			config, credentials, err := loadController(f.configFile)
 			if err != nil {
 				return err
 			}
 			if isJoin {
 				return a.joinConversion(config, f)
 			}
+			if err := f.checkSource(credentials.Name); err != nil {
+				return err
+			}
 			return a.convertController(config, f)
 		},
 	}
 	flags := command.Flags()
 	addRequiredString(command, &f.configFile, "config", "the controller's config `FILE`")
+	flags.StringVar(&f.sourceName, "source", "", "the `NAME` of the one controller that is converted, which must be this one")
 	flags.StringVar(&f.backupFile, "backup", "",
 		"a backup `FILE` from just before the stop, which shows the configuration that was served")
 	flags.StringSliceVar(&f.dropped, "dropped", nil,
@@ -66,10 +71,22 @@ func (a *application) newConvertCommand() *cobra.Command {
 	flags.BoolVar(&f.isForced, "force", false, "with --join, discard writes that the converted controller lacks")
 	flags.BoolVar(&f.isDryRun, "dry-run", false, "check, and change nothing")
 	flags.BoolVar(&f.isConfirmed, "confirm", false, "attest that all controllers are off, and convert")
-	for _, name := range []string{"backup", "dropped", "repeat", "skip"} {
+	for _, name := range []string{"source", "backup", "dropped", "repeat", "skip"} {
 		command.MarkFlagsMutuallyExclusive("join", name)
 	}
 	return command
+}
+
+// checkSource keeps a command that is run at every controller from converting several, which would all accept writes.
+func (f convertFlags) checkSource(controllerName string) error {
+	switch {
+	case f.sourceName == controllerName, f.sourceName == "" && f.isDryRun:
+		return nil
+	case f.sourceName == "":
+		return newUsageError("only one controller of a cluster may be converted: name it with --source, or pass --join at the others")
+	}
+	return newUsageError("--source is %q, but this is controller %q: run the command with --join that the conversion of %q prints",
+		f.sourceName, controllerName, f.sourceName)
 }
 
 func parseIndexes(flagName string, texts []string) (indexes []uint64, err error) {

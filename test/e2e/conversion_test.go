@@ -3,6 +3,8 @@ package e2e
 import (
 	"fmt"
 	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 )
 
@@ -48,8 +50,8 @@ func TestConversion(t *testing.T) {
 	}
 	first := c.Controllers[0]
 	runController(first, "run").requireOutput("holdfast controller convert")
-	runController(first, "convert", "--confirm").requireOutput("create service dropped", "--backup")
-	converted := runController(first, "convert", "--confirm", "--backup", c.resolvePath("backup"), "-o", "json")
+	runController(first, "convert", "--source", first.Name, "--confirm").requireOutput("create service dropped", "--backup")
+	converted := runController(first, "convert", "--source", first.Name, "--confirm", "--backup", c.resolvePath("backup"), "-o", "json")
 	fingerprint := decodeOutput[struct{ Fingerprint string }](converted).Fingerprint
 	for _, controller := range c.Controllers[1:] {
 		runController(controller, "convert", "--confirm", "--join", fingerprint).requireExit(0)
@@ -66,4 +68,22 @@ func TestConversion(t *testing.T) {
 	c.runAsAdmin("get", "service", "dropped", "--linearizable").requireExit(0)
 	c.startHost(startEchoServer(t, "127.0.0.1:0").Addr().String())
 	waitForEcho(t, c.startProxy("scanner"))
+}
+
+// Two converted controllers would both accept writes.
+func TestOneConvertCommandAtEveryControllerConvertsOnlyOne(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	requireNoError(t, os.CopyFS(directory, os.DirFS("../formats/testdata/dropped-write")))
+	for _, flags := range [][]string{nil, {"--source", "c2"}} {
+		for _, name := range []string{"c1", "c2", "c3"} {
+			arguments := []string{"controller", "convert", "--config", filepath.Join(directory, name, "controller.yaml"), "--dropped", "all", "--confirm"}
+			result := runHoldfast(t, append(arguments, flags...)...)
+			if slices.Contains(flags, name) {
+				result.requireExit(0)
+			} else if result.requireOutput("--source"); result.ExitCode == 0 {
+				t.Errorf("flags=%q have converted controller %s", flags, name)
+			}
+		}
+	}
 }

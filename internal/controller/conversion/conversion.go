@@ -64,8 +64,8 @@ func CheckState(state *store.Snapshot) error {
 	if state.ActiveRevision() >= store.MinRevision || !hasPeers(state) {
 		return nil
 	}
-	return fmt.Errorf("%w: stop every controller, run `holdfast controller convert --config FILE --confirm` at one of them, "+
-		"and run the command that it prints at the others", ErrRequired)
+	return fmt.Errorf("%w: stop every controller, run `holdfast controller convert --config FILE --source NAME --confirm` "+
+		"at one of them, and run the command that it prints at the others", ErrRequired)
 }
 
 // CheckHistory refuses to start from history, whose replay has given state, if it needs conversion.
@@ -84,7 +84,7 @@ func CheckHistory(history *consensus.History, state *store.Snapshot) error {
 	}
 	if _, err = selectServed(history, complete, Options{}); errors.Is(err, apierror.Conflict) {
 		return fmt.Errorf("%w, because a conditional write may have been dropped: "+
-			"run `holdfast controller convert --config FILE --confirm`", ErrRequired)
+			"run `holdfast controller convert --config FILE --source NAME --confirm`", ErrRequired)
 	}
 	return err
 }
