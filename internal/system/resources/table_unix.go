@@ -17,7 +17,7 @@ func GetDescriptorLimit(limit int) int {
 	if unix.Getrlimit(unix.RLIMIT_NOFILE, &resource) != nil {
 		return limit
 	}
-	return int(min(resource.Cur, uint64(limit)))
+	return int(min(uint64(resource.Cur), uint64(limit))) //nolint:unconvert // The field is signed on FreeBSD.
 }
 
 // growDescriptorTable gives the table its final size. Linux doubles it as it fills, and each time blocks every
