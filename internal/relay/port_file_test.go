@@ -7,7 +7,6 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
-	"runtime"
 	"strconv"
 	"strings"
 	"testing"
@@ -263,17 +262,21 @@ func TestRebootedHostUsesOnlyPortsThatWereIdleForReplyTimeout(t *testing.T) {
 	})
 }
 
-func TestRestartedProcessServesUDPAtOnce(t *testing.T) {
-	if (systemBootClock{}).Now() < clock.Instant(replyTimeout) && runtime.GOOS == "linux" {
-		t.Skip("the machine has just booted")
+func TestUptimeCountsFromBootOutsideLinux(t *testing.T) {
+	uptime, processAge := time.Duration(systemBootClock{}.Now()), time.Duration(clock.ReadProcessClock())
+	if uptime < processAge+time.Second {
+		t.Errorf("uptime=%s, expected more than process_age=%s", uptime, processAge)
 	}
+}
+
+func TestRestartedProcessServesUDPAtOnce(t *testing.T) {
 	server := mustSucceed(net.ListenPacket("udp", "127.0.0.1:0"))
 	defer server.Close()
 	path := filepath.Join(t.TempDir(), "ports")
 	for index := range 2 {
 		file := NewPortFile(path, "", slog.Default())
 		// Outside Linux each process has its own boot ID.
-		file.clock = &fakeBoot{id: strconv.Itoa(index), uptime: time.Duration(file.clock.Now())}
+		file.clock = &fakeBoot{id: strconv.Itoa(index), uptime: replyTimeout}
 		collectSourcePorts(t, startUDPBackend(server, file), server, "first", 1)
 		file.file.Close()
 	}
