@@ -35,6 +35,7 @@ The test above passes. With simulated controllers 3 ms (near) and 70 ms (far) aw
 | With quorum | 6 ms, plus the controller's round |
 | Without | 76 ms: one round trip to the farthest survivor more than before |
 
+With real controllers on loopback, the first denial after two of three had stopped took 429 to 464 ms, and each later one under 1 ms (three runs).
 2,000 denied dials in 30 ms took at most 12 reads, and each allow among them took 3 ms. 1,001 requests at one controller took 2 rounds.
 
 ## What went wrong

@@ -26,3 +26,4 @@ A controller of v0.4.1 sends no feed. While one is ahead of the replica, the old
 
 Each `Access` that a router sends now has the hash of its service's name. I expected that alone to fix `TestDivergedPermissionKeepsNoStreamAtEgress`, and the stream still lasted 71 s:
 the other history had never granted the access, so it announced no loss, and the egress never asked. A router now checks everything again when a diverged history replaces its replica.
+With that, the simulated stream ends even if the controller ignores the hash, so `TestAccessToOtherServiceWithSameIDIsDenied` covers the hash by itself.

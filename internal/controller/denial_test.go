@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller"
@@ -87,6 +88,26 @@ func TestRequestRightAfterGrantOfNewLeaderSucceeds(t *testing.T) {
 		c.waitForReplication()
 		c.WaitForControllers("all controllers have quorum", func(running *controller.Controller) bool { return running.Lease().Quorum })
 	}
+}
+
+// The first denials arrive while the survivor still reports quorum.
+func TestDenialNeedsNoQuorum(t *testing.T) {
+	c := startCluster(t, 3)
+	c.startNetwork()
+	c.DeleteObject(apiv1.Kind_KIND_POLICY, "dial")
+	c.DeleteObject(apiv1.Kind_KIND_POLICY, "bind")
+	device := c.openSDK(c.enroll(&apiv1.Identity{Name: "scanner"}))
+	requireCode(t, "dial with quorum", dialService(t, device, "echo"), apierror.PermissionDenied)
+	c.waitForReplication()
+	c.StopControllers(0, 1)
+	var durations []time.Duration
+	for range 5 {
+		startedAt := time.Now()
+		requireCode(t, "dial", dialService(t, device, "echo"), apierror.PermissionDenied)
+		durations = append(durations, time.Since(startedAt))
+	}
+	t.Logf("durations=%v", durations)
+	requireCode(t, "bind", discard(device.Listen(t.Context(), "echo")), apierror.PermissionDenied)
 }
 
 func dialService(t *testing.T, device *sdk.Client, service string) error {
