@@ -12,7 +12,7 @@ build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
 
 # Compiles the CLI and the SDK for the platforms that the tests do not run on.
-CROSS_PLATFORMS := windows/amd64 darwin/arm64 android/arm64 linux/arm
+CROSS_PLATFORMS := windows/amd64 darwin/arm64 android/arm64 linux/arm freebsd/amd64
 cross:
 	for platform in $(CROSS_PLATFORMS); do \
 		CGO_ENABLED=0 GOOS=$${platform%/*} GOARCH=$${platform#*/} go build ./cmd/holdfast ./sdk || exit; \

@@ -2,4 +2,4 @@
 package version
 
 // Number is the release that this source tree builds. .goreleaser.yaml repeats it.
-const Number = "0.4.1"
+const Number = "0.5.0-dev"
