@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"reflect"
 	"runtime"
 	"strings"
 	"testing"
@@ -233,9 +234,14 @@ func TestLostStreamsResumeInOneBatch(t *testing.T) {
 		t.Errorf("stats went from %+v to %+v, expected at most 7 resolves and no circuit", before, after)
 	}
 	firstStream := weak.Make(channels[0].Stream())
+	// Package dialer exports nothing that leads to its record of the listener.
+	remote := weak.Make((*byte)(reflect.ValueOf(channels[0]).Elem().FieldByName("remote").UnsafePointer()))
+	if remote.Value() == nil {
+		t.Fatal("Channel.remote is nil, expected the record of the listener")
+	}
 	clear(channels)
-	if runtime.GC(); device.session.NeedsSessionNow() || firstStream.Value() != nil {
-		t.Error("the device still holds a stream")
+	if runtime.GC(); device.session.NeedsSessionNow() || firstStream.Value() != nil || remote.Value() != nil {
+		t.Error("the device still holds a stream or the listener")
 	}
 }
 
