@@ -37,6 +37,11 @@ Only what the ingress observes on a path pauses or moves the streams on it. A co
 **Wrong guesses.** My first deterministic test passed on the old code, for two reasons. The egresses' neighbors still vouched for them, so the controllers must lose those too.
 And the hosts wrote as often as the clients, and any frame from a host ends the pause. My first fix looped without delay when an older probe was outstanding and a frame had arrived since.
 
+**Found by a later test.** The protection ends 60 s after a report, while the controller can stay wrong. When the stream's other route then failed, each answer had one new route and omitted the stream's.
+The first new route counted as working before it had delivered anything, so the second replaced the stream's route, which had the lower index. That stalled the stream in 6 of 240 runs, 4 of them with the reports withheld.
+Between two routes that both count as working, the one with the latest arrival now stays. An answer with two new routes still replaces both, if no report protects them.
+With the reports withheld and a transit router killed at 47 times around them, no such answer stalled a stream.
+
 ## Results
 
 | | Before | After |

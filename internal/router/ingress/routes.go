@@ -53,6 +53,15 @@ func (r *route) isWorking() bool {
 	return r.path.Len() > 0 && !r.hasFailed() && (!r.isUnconfirmed || r.receivedAt != 0)
 }
 
+// isSaferThan reports whether r is more likely to deliver than other. A new route counts as working before it has
+// delivered anything, so the latest arrival decides between equals.
+func (r *route) isSaferThan(now clock.Instant, other *route) bool {
+	if r.isUsable(now) == other.isUsable(now) && r.isWorking() == other.isWorking() {
+		return r.isWorking() && !r.isDraining && r.receivedAt > other.receivedAt
+	}
+	return r.isUsable(now) && !other.isUsable(now) || r.isWorking() && !other.isWorking()
+}
+
 func (r *route) encode() *wirev1.Route {
 	return &wirev1.Route{Routers: r.path.IDs(), RoundTripUs: uint32(r.roundTrip.Microseconds())}
 }
@@ -197,7 +206,7 @@ func (e *routeEntry) replaceRoutes(now clock.Instant, received []*wirev1.Route) 
 	case len(added) == 2 && !sharesEgress(first, added[0]) && (sharesEgress(first, added[1]) || sharesEgress(second, added[0])):
 		// Devices remember by index which route has failed, so a dead egress must not take the index of the live one.
 		e.routes = [2]route{added[1], added[0]}
-	case len(added) == 1 && (isKept[0] || !isKept[1] && (first.isUsable(now) && !second.isUsable(now) || first.isWorking() && !second.isWorking())):
+	case len(added) == 1 && (isKept[0] || !isKept[1] && first.isSaferThan(now, &second)):
 		// A route that the controller omits stays if it works: that controller may see less of the network than this router reaches.
 		e.routes[1] = added[0]
 	default:

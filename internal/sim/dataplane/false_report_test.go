@@ -85,8 +85,18 @@ func TestFalseReportOfLostEgressesPausesNoStream(t *testing.T) {
 	}
 }
 
-// The stream stays within region 0. The controllers lose some routers of that region, and offer routes through
+// misleadControllers makes the controllers lose the routers unheard of region 0, and so offer routes through
 // region 1, on which nothing arrives.
+func (f *fireScript) misleadControllers(unheard ...int) {
+	for _, distant := range f.listRouters(7, 8) {
+		for _, near := range f.listRouters(1, 5, 6, 9, 10) {
+			f.findCondition(distant, near).lossRate = 1
+		}
+	}
+	f.cut(append(f.listRouters(7, 8), f.listProcesses(isController)...), f.listRouters(unheard...), false)
+}
+
+// The stream stays within region 0.
 func TestFalseReportOfLostRoutersMovesNoStream(t *testing.T) {
 	for _, unheard := range [][]int{{5}, {6}, {9}, {10}, {5, 6}, {9, 10}, {5, 9}, {5, 10}, {5, 6, 9}, {5, 6, 10}, {5, 6, 9, 10}} {
 		for _, idleTime := range []time.Duration{time.Second, 5 * time.Second, 18 * time.Second, 100 * time.Second} {
@@ -94,15 +104,26 @@ func TestFalseReportOfLostRoutersMovesNoStream(t *testing.T) {
 				f := newFireScript(t, func(s *script) { s.client = s.addDevice("", 1) })
 				opened := f.openStream(idlePattern)
 				f.runFor(time.Second)
-				for _, distant := range f.listRouters(7, 8) {
-					for _, near := range f.listRouters(1, 5, 6, 9, 10) {
-						f.findCondition(distant, near).lossRate = 1
-					}
-				}
-				f.cut(append(f.listRouters(7, 8), f.listProcesses(isController)...), f.listRouters(unheard...), false)
+				f.misleadControllers(unheard...)
 				f.runFor(idleTime)
 				f.expectDeliveries([]*transfer{opened}, 40*time.Second, 100*time.Millisecond)
 			})
 		}
+	}
+}
+
+// The stream's other route fails long after the false report. Each answer then has one new route, and omits the stream's.
+func TestRepairOfOtherRouteMovesNoStream(t *testing.T) {
+	for _, restartedID := range []int{7, 8} {
+		t.Run(fmt.Sprint("restarted_id=", restartedID), func(t *testing.T) {
+			f := newFireScript(t, func(s *script) { s.client = s.addDevice("", 1) })
+			opened := f.openStream(idlePattern)
+			f.runFor(time.Second)
+			f.misleadControllers(5, 6, 9)
+			f.runFor(100 * time.Second)
+			f.expectDelivery(opened.client, 100*time.Millisecond)
+			restartProcess(f.findRouter(restartedID).process)
+			f.expectDeliveries([]*transfer{opened}, 40*time.Second, 100*time.Millisecond)
+		})
 	}
 }
