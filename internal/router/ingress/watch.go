@@ -73,7 +73,10 @@ func (s *service) setUnreachable(target *listener, isUnreachable, hasNewTicket b
 			}
 		}
 	}
-	s.outdateOffersOf(s.offerHolders.Select(func(holder *Client) bool { return !s.watchers.Has(holder) }))
+	// Each current offer marks a retained listener, so no early data goes to it.
+	if !isUnreachable || !target.isRetained {
+		s.outdateOffersOf(s.offerHolders.Select(func(holder *Client) bool { return !s.watchers.Has(holder) }))
+	}
 	s.notifyClients(hasNewTicket, s.watchers.Values()...)
 }
 

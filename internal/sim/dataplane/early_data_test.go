@@ -7,6 +7,8 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 var idempotentPattern = pattern{earlySize: 256, replySize: 1000, isIdempotent: true}
@@ -77,5 +79,32 @@ func TestDialJustAfterCloseOfListenerReachesOtherHost(t *testing.T) {
 		if dialed := s.dialAndWait(s.client, requestPattern); dialed.dialError != nil {
 			t.Errorf("delay=%s: %v", delay, dialed.dialError)
 		}
+	}
+}
+
+// An offer after the fire marks the lost listener as retained, so the probe that then finds it silent is no news.
+func TestFireOutdatesEachOfferOnce(t *testing.T) {
+	f := newFireScript(t, addClients(10))
+	noticeCount := 0
+	f.findRouter(1).filter = func(conn *connection, sent frame) {
+		message := new(wirev1.EdgeMessage)
+		isEdgeMessage := isDevice(conn.peer.owner) && sent.kind == protocol.FrameMessage && message.UnmarshalVT(sent.payload) == nil
+		if isEdgeMessage && message.GetOfferOutdated() != nil {
+			noticeCount++
+		}
+		conn.queue(sent)
+	}
+	f.burnDataCenter()
+	f.runFor(15 * time.Second)
+	holderCount := noticeCount
+	for range 3 {
+		for _, client := range f.clients {
+			client.dial("alpha", requestPattern)
+		}
+		f.runFor(time.Second)
+	}
+	if holderCount == 0 || holderCount > len(f.clients) || noticeCount != holderCount {
+		t.Errorf("notice_count=%d before the dials and %d after, expected at most one for each of %d clients",
+			holderCount, noticeCount, len(f.clients))
 	}
 }
