@@ -61,8 +61,9 @@ func TestRollingUpgrade(t *testing.T) {
 		t.Skip("HOLDFAST_PREVIOUS_BINARY is not set")
 	}
 	t.Cleanup(func() { binaryPath = currentPath })
-	for _, areRoutersFirst := range []bool{false, true} {
-		t.Run(fmt.Sprint("are_routers_first=", areRoutersFirst), func(t *testing.T) {
+	// The documented order upgrades some controllers, the routers, and then the other controllers.
+	for _, earlyControllerCount := range []int{2, 0, 5} {
+		t.Run(fmt.Sprint("controllers_before_routers=", earlyControllerCount), func(t *testing.T) {
 			binaryPath = previousPath
 			c := startRegionalCluster(t, map[string]int{"east": 8, "central": 2, "west": 2})
 			target := startEchoServer(t, "127.0.0.1:0").Addr().String()
@@ -97,12 +98,15 @@ func TestRollingUpgrade(t *testing.T) {
 					}
 					// A host or a device needs this long to return to a restarted router.
 					time.Sleep(3 * time.Second)
+					c.waitForUpgradeWarning(previousPath)
 				}
 			}
-			if areRoutersFirst {
+			areRoutersLast := earlyControllerCount == len(c.Controllers)
+			upgradeNodes(c.Controllers[:earlyControllerCount])
+			if !areRoutersLast {
 				upgradeNodes(c.Routers)
 			}
-			upgradeNodes(c.Controllers)
+			upgradeNodes(c.Controllers[earlyControllerCount:])
 			c.waitForActivation()
 			c.writeWithEachCommand(c.Controllers[0], previousPath, currentPath)
 			burned := slices.DeleteFunc(slices.Concat(c.Controllers, c.Routers), func(each *node) bool {
@@ -113,7 +117,7 @@ func TestRollingUpgrade(t *testing.T) {
 			requireProgress("traffic flows without the east's data center")
 			resumeNodes(burned...)
 			c.waitForQuorum(c.Controllers...)
-			if !areRoutersFirst {
+			if areRoutersLast {
 				upgradeNodes(c.Routers)
 			}
 			requireProgress("no operation failed")
@@ -141,6 +145,23 @@ func (c *cluster) writeWithEachCommand(upgraded *node, paths ...string) {
 		}
 	}
 	c.waitForVoters(len(c.Controllers))
+}
+
+// waitForUpgradeWarning expects the warning exactly while previousPath runs some router and at most one controller.
+func (c *cluster) waitForUpgradeWarning(previousPath string) {
+	countPrevious := func(nodes []*node) int {
+		return len(slices.DeleteFunc(slices.Clone(nodes), func(each *node) bool { return each.Command[0] != previousPath }))
+	}
+	routerCount := countPrevious(c.Routers)
+	isExpected := routerCount > 0 && countPrevious(c.Controllers) <= 1
+	waitUntil(c.t, convergenceTimeout, "status reports the progress of the upgrade", func() error {
+		warnings := decodeOutput[struct{ Warnings []string }](c.runAsAdmin("cluster", "status")).Warnings
+		index := slices.IndexFunc(warnings, func(warning string) bool { return strings.Contains(warning, "without a policy feed") })
+		if index < 0 && !isExpected || index >= 0 && isExpected && strings.HasPrefix(warnings[index], fmt.Sprint(routerCount, " router")) {
+			return nil
+		}
+		return fmt.Errorf("warnings=%q is_expected=%t router_count=%d", warnings, isExpected, routerCount)
+	})
 }
 
 func (c *cluster) waitForActivation() {

@@ -66,6 +66,9 @@ func (c *Client) GetStatus(ctx context.Context) (*apiv1.ClusterStatus, error) {
 		}
 		best.HasClockConflict = best.HasClockConflict || view.HasClockConflict
 		best.PendingBlocks = mergeNames(best.PendingBlocks, view.PendingBlocks)
+		if best.UpgradeWarning == "" && view.UpgradeWarning != "" {
+			best.UpgradeWarning, best.Warnings = view.UpgradeWarning, append(best.Warnings, view.UpgradeWarning)
+		}
 		for _, warning := range view.ProviderWarnings {
 			if !slices.Contains(best.ProviderWarnings, warning) {
 				best.ProviderWarnings = append(best.ProviderWarnings, warning)

@@ -1,6 +1,7 @@
 package apiclient
 
 import (
+	"slices"
 	"testing"
 
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -27,4 +28,27 @@ func TestStatusAdvisesNoReplacementOfControllerThatAnswers(t *testing.T) {
 		return
 	}
 	t.Error("no status had the answers of both controllers")
+}
+
+func TestStatusHasUpgradeWarningThatTheLeaderLacks(t *testing.T) {
+	const warning = "upgrade router edge-1"
+	fakes, identityFile := startFakes(t, 3)
+	for index, name := range []string{"c1", "c2", "c3"} {
+		status := &fakes[index].status
+		status.Controller, status.Leader, status.Quorum = name, "c1", true
+		if name != status.Leader {
+			status.UpgradeWarning, status.Warnings = warning, []string{warning}
+		}
+	}
+	c := must(Open(identityFile, Options{}))
+	defer c.Close()
+	// A busy machine may miss some answers.
+	var status *apiv1.ClusterStatus
+	for range 100 {
+		status, _ = c.GetStatus(t.Context())
+		if status.GetController() == "c1" && slices.Equal(status.Warnings, []string{warning}) {
+			return
+		}
+	}
+	t.Errorf("controller=%q warnings=%q, expected c1 and only %q", status.GetController(), status.GetWarnings(), warning)
 }

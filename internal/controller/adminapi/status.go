@@ -11,6 +11,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus"
 	"github.com/wirrin-logistics/holdfast/internal/controller/diagnosis"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/version"
 	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
@@ -39,10 +40,23 @@ func (s *Server) GetStatus(ctx context.Context, _ *apiv1.GetStatusRequest) (*api
 	status.IsOutageUnconfirmed = view.IsOutageUnconfirmed()
 	status.Ingresses = &apiv1.RouterNames{Names: view.ListHeardIngresses()}
 	status.Warnings = slices.Concat(status.Warnings, view.ListWarnings(), s.ties.ListWarnings(view.Snapshot))
+	if status.UpgradeWarning = view.DescribeUpgradeOrder(listPreviousControllers(s.Node.Status())); status.UpgradeWarning != "" {
+		status.Warnings = append(status.Warnings, status.UpgradeWarning)
+	}
 	if caller.actor != nil {
 		status.Caller, status.CallerRole = caller.Name, view.Snapshot.ResolvePermission(caller.actor).String()
 	}
 	return status, nil
+}
+
+// listPreviousControllers names the reachable members that run the previous release.
+func listPreviousControllers(raft consensus.Status) (names []string) {
+	for _, member := range raft.Members {
+		if member.Reachable && member.MaxRevision < store.Revision3 {
+			names = append(names, member.Name)
+		}
+	}
+	return names
 }
 
 // adviseRepair returns ClusterStatus.next_step.

@@ -68,6 +68,7 @@ type routerState struct {
 
 	address     string
 	version     string
+	lacksFeed   bool
 	incarnation ids.Incarnation
 	// reporter is nil while the router has no control connection.
 	reporter *Reporter
@@ -225,7 +226,7 @@ func (n *Network) Connect(id ids.Router, hello *wirev1.Hello, readLastHeard func
 		return nil, false
 	}
 	addressChanged = router.isTransit && router.address != hello.Address
-	router.address, router.version = hello.Address, hello.Version
+	router.address, router.version, router.lacksFeed = hello.Address, hello.Version, hello.Feed == nil
 	if router.reporter != nil {
 		router.failure.lastHeardAt = router.reporter.readLastHeard()
 	}

@@ -25,7 +25,9 @@ type RouterStatus struct {
 	// Address is the last one that the router announced.
 	Address string
 	// Version is the release that it announced with Address.
-	Version     string
+	Version string
+	// LacksFeed means that this release subscribes to no policy feed.
+	LacksFeed   bool
 	Incarnation ids.Incarnation
 	// CircuitCount includes IngressCircuitCount, and the circuits that pass or end at the router.
 	CircuitCount, IngressCircuitCount uint32
@@ -76,7 +78,7 @@ func (n *Network) ListRouters() []RouterStatus {
 	for _, router := range n.sortedRouters {
 		status := RouterStatus{
 			ID: router.id, Connected: router.reporter != nil, Alive: router.view.Load().isAlive,
-			Address: router.address, Version: router.version, Incarnation: router.incarnation,
+			Address: router.address, Version: router.version, LacksFeed: router.lacksFeed, Incarnation: router.incarnation,
 		}
 		load := router.load.Load()
 		if status.Alive {

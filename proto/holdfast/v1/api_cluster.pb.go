@@ -171,6 +171,9 @@ type ClusterStatus struct {
 	Stranded *StrandedRouters `protobuf:"bytes,91,opt,name=stranded,proto3" json:"stranded,omitempty"`
 	// Set by `cluster status` if its state file has lost the highest index seen. index is then 0.
 	IsIndexUnknown bool `protobuf:"varint,140,opt,name=is_index_unknown,json=isIndexUnknown,proto3" json:"is_index_unknown,omitempty"`
+	// The one of warnings that names routers to upgrade before the last controller. A controller of
+	// the previous release sets none, so the Go client takes it from any that it reaches.
+	UpgradeWarning string `protobuf:"bytes,170,opt,name=upgrade_warning,json=upgradeWarning,proto3" json:"upgrade_warning,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -392,6 +395,13 @@ func (x *ClusterStatus) GetIsIndexUnknown() bool {
 		return x.IsIndexUnknown
 	}
 	return false
+}
+
+func (x *ClusterStatus) GetUpgradeWarning() string {
+	if x != nil {
+		return x.UpgradeWarning
+	}
+	return ""
 }
 
 type RouterNames struct {
@@ -2064,7 +2074,7 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\x05saved\x18\x01 \x01(\bR\x05saved\x121\n" +
 	"\x06blocks\x18\x02 \x03(\v2\x19.holdfast.v1.PendingBlockR\x06blocks\x12\x18\n" +
 	"\arefused\x18\x03 \x01(\bR\arefused\"\x12\n" +
-	"\x10GetStatusRequest\"\x96\b\n" +
+	"\x10GetStatusRequest\"\xc0\b\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12#\n" +
@@ -2097,7 +2107,8 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\anetwork\x18\x19 \x01(\v2\x14.holdfast.v1.VerdictR\anetwork\x126\n" +
 	"\tingresses\x18Z \x01(\v2\x18.holdfast.v1.RouterNamesR\tingresses\x128\n" +
 	"\bstranded\x18[ \x01(\v2\x1c.holdfast.v1.StrandedRoutersR\bstranded\x12)\n" +
-	"\x10is_index_unknown\x18\x8c\x01 \x01(\bR\x0eisIndexUnknown\"#\n" +
+	"\x10is_index_unknown\x18\x8c\x01 \x01(\bR\x0eisIndexUnknown\x12(\n" +
+	"\x0fupgrade_warning\x18\xaa\x01 \x01(\tR\x0eupgradeWarning\"#\n" +
 	"\vRouterNames\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"\x9f\x01\n" +
 	"\x0fStrandedRouters\x12\x18\n" +

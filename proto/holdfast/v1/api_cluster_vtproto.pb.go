@@ -89,6 +89,7 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 	r.Ingresses = m.Ingresses.CloneVT()
 	r.Stranded = m.Stranded.CloneVT()
 	r.IsIndexUnknown = m.IsIndexUnknown
+	r.UpgradeWarning = m.UpgradeWarning
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*MemberStatus, len(rhs))
 		for k, v := range rhs {
@@ -801,6 +802,9 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 		return false
 	}
 	if this.IsIndexUnknown != that.IsIndexUnknown {
+		return false
+	}
+	if this.UpgradeWarning != that.UpgradeWarning {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1660,6 +1664,15 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.UpgradeWarning) > 0 {
+		i -= len(m.UpgradeWarning)
+		copy(dAtA[i:], m.UpgradeWarning)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UpgradeWarning)))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd2
 	}
 	if m.IsIndexUnknown {
 		i--
@@ -3516,6 +3529,10 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	if m.IsIndexUnknown {
 		n += 3
 	}
+	l = len(m.UpgradeWarning)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5077,6 +5094,38 @@ func (m *ClusterStatus) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsIndexUnknown = bool(v != 0)
+		case 170:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UpgradeWarning", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UpgradeWarning = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
