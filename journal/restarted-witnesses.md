@@ -6,7 +6,7 @@ on its disk names the later members. [The earlier entry](bugs/old-disk-in-bare-m
 unattended, which was a sentence in the operations guide and no promise, and it overlooked that `credentials.pem` lies outside the data directory.
 
 **Rule.** A peer is a witness only if it has renewed its lease since its own start. A restarted member votes if such peers meet every majority, if it has heard every member,
-or if the operator vouches. The same predicate, `includesEveryHolder`, now decides both the start of Raft and each vote until the first renewal. Before, a vote
+or if the operator vouches. Each vote until the first renewal is checked too. Before, a vote
 only asked whether any peer was ahead, so the bound from a holder vanished when that holder came back empty.
 
 **The membership record.** Each controller writes the Raft IDs of the members to its credentials file after the log has synced them, and the leader promotes no learner before its own record is durable.
@@ -48,8 +48,18 @@ Status had no `Next` line without quorum, the console told the operator to wait 
 Three places each had their own idea of the state. One function, `advice.RestoreQuorum`, now sorts the members by what keeps them from voting. A controller applies it to its own view
 for its log, and a client to the merged views, so that it never suggests a recovery beside members that answer it.
 
+## A forgotten acknowledgement
+
+The first version let a member vote for any log that covered those of three current peers. That left a case which was found by reading, and which no seed drew. A acknowledges a write, is restored from a copy,
+and hears B, C and D, which lack the write. The leader, which A does not hear, then reaches B, counts A's old acknowledgement, and confirms the write. With the leader and B gone, A, C and D elect a log without it.
+`TestForgottenAcknowledgementLosesNoWrite` scripts that, and the write was lost.
+
+The first guess was that this needs crash vectors (Michael et al., "Recovering Shared Objects Without Stable Storage"). It does not. Three current peers of five are a majority themselves, so they never need A's vote.
+They now only let A follow a leader, and A votes once it has caught up with one. If that is the old leader, it shows A the lost counter. A new one was elected without A, so with B or the old leader.
+
+The cost is `trust-disk` in three more cases: a second controller fails between A's start and its catching up, one of the three cannot write to its disk, or one of four members is down.
+
 ## What stays
 
-An acknowledgement that a member sent just before its crash may still count at a leader that the restarted member does not hear, and that leader may reach a witness only afterwards.
-That needs a restore, a restart and a one-sided cut within one leadership, and a delayed append. No seed has drawn it. Closing it takes crash vectors
-(Michael et al., "Recovering Shared Objects Without Stable Storage"), in which each acknowledgement carries the restarts that its sender knows of.
+A member that forgets a vote for a candidate that it then does not hear could vote again in that term, if it first catches up with the leader of the earlier term.
+That needs a restore and a restart within one election, and a vote request that is delayed past both. It was found by reading, and has no test.

@@ -2,8 +2,11 @@ package core
 
 // A disk may be an old copy after any start, and so may the disks of any number of peers. A restarted member
 // therefore votes only for a log that is as up to date as that of some member which holds each write that it may
-// have forgotten. It has heard such a member if it has heard every member, or if the peers that have renewed their
-// lease since their own start include a member of every majority.
+// have forgotten. It has heard such a member if it has heard every member.
+//
+// If the peers that have renewed their lease since their own start include a member of every majority, it may follow
+// a leader, and votes once it has caught up with that. Their logs do not bound its vote: a leader that it has not heard
+// may still count an acknowledgement that it has forgotten, and complete that majority later.
 
 import (
 	"slices"
@@ -58,7 +61,7 @@ func (c *Core) verifyDisk() {
 	routersHadTime := witness.hasBareMajority && c.uptime-witness.bareMajorityAt >= witnessWait
 	// A cluster of one has only routers as witnesses, and none on its first start.
 	isAlone := len(c.listPossibleVoters()) == 1 && routersHadTime || c.isFirstStartOfSoleVoter() && c.uptime >= firstStartWait
-	if isAlone || witness.vouched && routersHadTime || c.includesEveryHolder(isHeard) {
+	if isAlone || witness.vouched && routersHadTime || c.hasCurrentWitnesses() || c.includesEveryMember(isHeard) {
 		witness.needsNoTestimony = isAlone
 		c.acceptDisk()
 	}
@@ -68,16 +71,16 @@ func (c *Core) isFirstStartOfSoleVoter() bool {
 	return c.witness.isFirstStart() && c.countVoters(isAnyMember) == 1 && !c.hasOldMembership()
 }
 
-// includesEveryHolder reports whether the heard peers that match include an intact holder
-// of each write and vote from before this process, unless every holder has lost it.
-func (c *Core) includesEveryHolder(matches func(*peer) bool) bool {
+// hasCurrentWitnesses reports whether every majority includes a heard peer whose disk is no old copy.
+func (c *Core) hasCurrentWitnesses() bool {
+	voterCount := len(c.listPossibleVoters())
+	return c.countPossibleVoters(func(p *peer) bool { return c.isLogHolder(p) && p.testimony.isCurrent }) >= voterCount-voterCount/2
+}
+
+// includesEveryMember reports whether every other member was heard and matches. They then include an
+// intact holder of each write and vote from before this process, unless every holder has lost it.
+func (c *Core) includesEveryMember(matches func(*peer) bool) bool {
 	possibleVoters := c.listPossibleVoters()
-	currentCount := c.countPossibleVoters(func(p *peer) bool {
-		return c.isLogHolder(p) && p.testimony.isCurrent && matches(p)
-	})
-	if currentCount >= len(possibleVoters)-len(possibleVoters)/2 {
-		return true
-	}
 	isMissing := func(id ids.Controller) bool {
 		p := c.findPeer(id)
 		return id != c.config.Self && (p == nil || !isHeard(p) || !matches(p))
@@ -145,7 +148,7 @@ func (c *Core) markVerified() {
 
 // mayElect reports whether this member may vote for a candidate whose log ends at logEnd. Until it has caught up with
 // a leader, its peers' logs stand in for entries that its disk may have lost. A peer with a later log is disregarded
-// only if it cannot supply that log, and the remaining peers or the operator's word suffice.
+// only if it cannot supply that log, and the operator has vouched for the disk.
 func (c *Core) mayElect(logEnd position) bool {
 	if c.renewal.hasRenewedSinceStart || c.witness.needsNoTestimony {
 		return true
@@ -154,7 +157,7 @@ func (c *Core) mayElect(logEnd position) bool {
 	if slices.ContainsFunc(c.peers, func(p *peer) bool { return !isCovered(p) && c.canSupplyLog(p) }) {
 		return false
 	}
-	return c.witness.vouched || c.includesEveryHolder(isCovered)
+	return c.witness.vouched || c.includesEveryMember(isCovered)
 }
 
 // isAwaitingWitness reports whether only more members or TrustDisk can let this member vote.

@@ -65,6 +65,46 @@ func TestTwoOldDisksLoseNoWrite(t *testing.T) {
 	}
 }
 
+// The leader counts an acknowledgement that the restored member has forgotten, and its append reaches a witness only after that has testified.
+func TestForgottenAcknowledgementLosesNoWrite(t *testing.T) {
+	w := startMembers(5)
+	leader, restored, lateHolder, witnesses := w.machines[0], w.machines[1], w.machines[2], w.machines[2:]
+	setCut := func(from *machine, receivers []*machine, isActive bool) {
+		for _, to := range receivers {
+			w.network.cuts[from.id][to.id].active = isActive
+		}
+	}
+	setCut(restored, witnesses, true)
+	restored.oldDisk = restored.disk.clone()
+	write := w.submit(leader.process, core.KindWrite, "in flight", commandPut)
+	w.advance(time.Millisecond)
+	setCut(leader, witnesses, true)
+	w.advance(100 * time.Millisecond)
+	if len(restored.disk.log.Entries) <= len(lateHolder.disk.log.Entries) {
+		t.Fatal("the entry did not reach only the member that is restored next")
+	}
+	restored.restoreOldDisk()
+	setCut(leader, []*machine{restored}, true)
+	setCut(restored, witnesses, false)
+	restored.start()
+	w.advance(200 * time.Millisecond)
+	setCut(leader, []*machine{lateHolder}, false)
+	if w.advance(time.Second); write.response == nil || write.response.Err != nil {
+		t.Fatalf("response = %+v, expected an acknowledgement", write.response)
+	}
+	leader.crash()
+	lateHolder.crash()
+	w.advance(10 * time.Second)
+	if err := w.tryRead(restored, time.Second); err == nil {
+		t.Errorf("a read succeeded without a holder of index=%d", write.response.Outcome.Index)
+	}
+	w.network.cuts = [idLimit][idLimit]cut{}
+	leader.start()
+	lateHolder.start()
+	w.advance(15 * time.Second)
+	w.requireWrite(t, restored)
+}
+
 // Both copies name the same two members, so they would confirm each other.
 func TestOldDisksOfBothSurvivorsLoseNoWrite(t *testing.T) {
 	w, first, second := startTwoSurvivors()
