@@ -1,6 +1,7 @@
 package apiclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,6 +23,7 @@ const blockLookupTimeout = time.Second
 
 // Block denies identity at every controller that the client reaches, because those may be unable to
 // reach each other. If only some refuse, the block stays in force at the others, and the error names both.
+// If another person who has that name is not blocked, the block stays in force too, and the error names that person.
 func (c *Client) Block(ctx context.Context, identity string) (*apiv1.BlockResponse, error) {
 	request, err := c.buildBlockRequest(ctx, identity)
 	if err != nil {
@@ -32,11 +34,21 @@ func (c *Client) Block(ctx context.Context, identity string) (*apiv1.BlockRespon
 		request.MinIndex = math.MaxUint64
 	}
 	response, err := c.sendBlock(ctx, request)
+	if err == nil && len(response.UnblockedNamesakes) > 0 {
+		return nil, newNamesakeError(identity, response)
+	}
 	if err == nil && !response.Committed && len(response.Identities) == 0 {
 		return nil, apierror.New(apierror.OutcomeUnknown, "no reachable controller knows an identity %q: check the spelling. "+
 			"The name is blocked at %s, in case it was created by a write that they have missed", identity, strings.Join(response.Controllers, ", "))
 	}
 	return response, err
+}
+
+// newNamesakeError has no code, because those of a refusal promise that nothing has changed.
+func newNamesakeError(name string, response *apiv1.BlockResponse) error {
+	return fmt.Errorf("the block of %s is in force (committed=%t), but the name %q also stands for other people, "+
+		"who still have access; to deny them too, block these identities: %s",
+		cmp.Or(strings.Join(response.Identities, ", "), name), response.Committed, name, strings.Join(response.UnblockedNamesakes, ", "))
 }
 
 // sendBlock merges the answers of the reachable controllers to request.
@@ -64,6 +76,7 @@ func (c *Client) sendBlock(ctx context.Context, request *apiv1.BlockRequest) (*a
 		merged.Committed = merged.Committed || response.Committed
 		merged.RegionDurable = merged.RegionDurable || response.RegionDurable
 		merged.Identities = mergeNames(merged.Identities, response.Identities)
+		merged.UnblockedNamesakes = mergeNames(merged.UnblockedNamesakes, response.UnblockedNamesakes)
 		merged.Index = max(merged.Index, response.Index)
 		merged.Controllers = mergeNames(merged.Controllers, response.Controllers)
 		merged.Unsaved = mergeNames(merged.Unsaved, response.Unsaved)
@@ -119,7 +132,7 @@ func (c *Client) buildBlockRequest(ctx context.Context, identity string) (*apiv1
 	if errors.Is(err, apierror.NotFound) {
 		return nil, err
 	}
-	request := &apiv1.BlockRequest{Identity: identity, OperationId: rand.Uint64() | 1, MinIndex: c.Index()}
+	request := &apiv1.BlockRequest{Identity: identity, RequestedName: identity, OperationId: rand.Uint64() | 1, MinIndex: c.Index()}
 	for _, object := range listed.GetObjects() {
 		// A person's provider may know them by a newer name.
 		request.Identity, request.IdentityId = object.GetIdentity().GetName(), object.GetIdentity().GetId()

@@ -1,6 +1,7 @@
 package adminapi
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -316,6 +317,10 @@ func (s *Server) Block(ctx context.Context, request *apiv1.BlockRequest) (*apiv1
 	}
 	if response.GetDecidedMs() != 0 {
 		return response, nil
+	}
+	if err == nil {
+		name, blockedNames := cmp.Or(request.RequestedName, request.Identity), slices.Concat(response.Identities, s.Blocks.ListPending())
+		response.UnblockedNamesakes = s.Store.Current().ListUnblockedNamesakes(name, blockedNames)
 	}
 	names := append([]string{identity.Name}, response.GetIdentities()...)
 	slices.Sort(names)

@@ -60,13 +60,17 @@ type Snapshot struct {
 	lastDeletionID uint32
 	// unknownKeys is shared by the snapshots that have the same providers. It is not replicated.
 	unknownKeys *oidc.UnknownKeys
-	// roleChanges is shared by a snapshot and its successors. It is not replicated.
-	roleChanges chan roleChange
+	// roleChanges and presentedNames are shared by a snapshot and its successors. They are not replicated.
+	roleChanges    chan roleChange
+	presentedNames *presentedNames
 }
 
 // Empty returns the snapshot at index 0.
 func Empty() *Snapshot {
-	return &Snapshot{catalog: policy.NewCatalog(), unknownKeys: &oidc.UnknownKeys{}, roleChanges: make(chan roleChange, maxRoleChangeCount)}
+	return &Snapshot{
+		catalog: policy.NewCatalog(), unknownKeys: &oidc.UnknownKeys{}, roleChanges: make(chan roleChange, maxRoleChangeCount),
+		presentedNames: &presentedNames{entries: map[ids.Identity]*apiv1.RecordedClaims{}},
+	}
 }
 
 // findTable requires a known kind.

@@ -82,7 +82,7 @@ func (s *Snapshot) checkPersonName(staff *apiv1.Staff, personName string) error 
 	for id, candidate := range s.identities.staff.Entries() {
 		name, claimedName := s.identities.findName(id), s.identities.claims.Get(id).GetName()
 		isNamed := hasFoldedPrefix(name, commonPrefix) && hasPersonName(name, personName)
-		isClaimed := len(claimedName) == len(personName) && hasFoldedPrefix(claimedName, personName)
+		isClaimed := isSameName(claimedName, personName)
 		if isNamed && s.isSamePerson(staff, candidate) {
 			return nil
 		}

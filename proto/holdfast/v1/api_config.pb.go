@@ -1079,7 +1079,10 @@ type BlockRequest struct {
 	// Asks only for BlockResponse.decided_ms. A controller that has no cluster time blocks at once.
 	Prepare bool `protobuf:"varint,72,opt,name=prepare,proto3" json:"prepare,omitempty"`
 	// The answer of this controller to prepare, at most 5 s ago. It keeps a delayed request from undoing a later unblock.
-	DecidedMs     int64 `protobuf:"varint,73,opt,name=decided_ms,json=decidedMs,proto3" json:"decided_ms,omitempty"`
+	DecidedMs int64 `protobuf:"varint,73,opt,name=decided_ms,json=decidedMs,proto3" json:"decided_ms,omitempty"`
+	// The name that the operator gave, which may be the provider's name for identity. The default is identity.
+	// See BlockResponse.unblocked_namesakes.
+	RequestedName string `protobuf:"bytes,140,opt,name=requested_name,json=requestedName,proto3" json:"requested_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1161,6 +1164,13 @@ func (x *BlockRequest) GetDecidedMs() int64 {
 		return x.DecidedMs
 	}
 	return 0
+}
+
+func (x *BlockRequest) GetRequestedName() string {
+	if x != nil {
+		return x.RequestedName
+	}
+	return ""
 }
 
 type ListPendingBlocksRequest struct {
@@ -1278,9 +1288,12 @@ type BlockResponse struct {
 	// The identity and, for staff, the other identities of its subject.
 	Identities []string `protobuf:"bytes,6,rep,name=identities,proto3" json:"identities,omitempty"`
 	// If nonzero, nothing was blocked yet: send the request again with this value, and without prepare.
-	DecidedMs     int64 `protobuf:"varint,7,opt,name=decided_ms,json=decidedMs,proto3" json:"decided_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DecidedMs int64 `protobuf:"varint,7,opt,name=decided_ms,json=decidedMs,proto3" json:"decided_ms,omitempty"`
+	// One identity of each other person who has the requested name, here or at the provider, and is not blocked.
+	// Unless it is empty, someone of that name still has access.
+	UnblockedNamesakes []string `protobuf:"bytes,140,rep,name=unblocked_namesakes,json=unblockedNamesakes,proto3" json:"unblocked_namesakes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *BlockResponse) Reset() {
@@ -1360,6 +1373,13 @@ func (x *BlockResponse) GetDecidedMs() int64 {
 		return x.DecidedMs
 	}
 	return 0
+}
+
+func (x *BlockResponse) GetUnblockedNamesakes() []string {
+	if x != nil {
+		return x.UnblockedNamesakes
+	}
+	return nil
 }
 
 var File_holdfast_v1_api_config_proto protoreflect.FileDescriptor
@@ -1451,7 +1471,7 @@ const file_holdfast_v1_api_config_proto_rawDesc = "" +
 	"\x06passed\x18\x02 \x01(\bR\x06passed\x12\x16\n" +
 	"\x06detail\x18\x03 \x01(\tR\x06detail\x12\x14\n" +
 	"\x05cause\x18\x04 \x01(\tR\x05cause\x12\x1b\n" +
-	"\tnext_step\x18\x05 \x01(\tR\bnextStep\"\xf3\x01\n" +
+	"\tnext_step\x18\x05 \x01(\tR\bnextStep\"\x9b\x02\n" +
 	"\fBlockRequest\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x1b\n" +
 	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\x12\x1f\n" +
@@ -1461,14 +1481,15 @@ const file_holdfast_v1_api_config_proto_rawDesc = "" +
 	"\x05proof\x18G \x01(\v2\x17.holdfast.v1.BlockProofR\x05proof\x12\x18\n" +
 	"\aprepare\x18H \x01(\bR\aprepare\x12\x1d\n" +
 	"\n" +
-	"decided_ms\x18I \x01(\x03R\tdecidedMs\"6\n" +
+	"decided_ms\x18I \x01(\x03R\tdecidedMs\x12&\n" +
+	"\x0erequested_name\x18\x8c\x01 \x01(\tR\rrequestedName\"6\n" +
 	"\x18ListPendingBlocksRequest\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\"X\n" +
 	"\x19ListPendingBlocksResponse\x12\x1e\n" +
 	"\n" +
 	"controller\x18\x01 \x01(\tR\n" +
 	"controller\x12\x1b\n" +
-	"\tblock_ids\x18\x02 \x03(\x06R\bblockIds\"\xe5\x01\n" +
+	"\tblock_ids\x18\x02 \x03(\x06R\bblockIds\"\x97\x02\n" +
 	"\rBlockResponse\x12\x1c\n" +
 	"\tcommitted\x18\x01 \x01(\bR\tcommitted\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12 \n" +
@@ -1479,7 +1500,8 @@ const file_holdfast_v1_api_config_proto_rawDesc = "" +
 	"identities\x18\x06 \x03(\tR\n" +
 	"identities\x12\x1d\n" +
 	"\n" +
-	"decided_ms\x18\a \x01(\x03R\tdecidedMs2\xb2\x04\n" +
+	"decided_ms\x18\a \x01(\x03R\tdecidedMs\x120\n" +
+	"\x13unblocked_namesakes\x18\x8c\x01 \x03(\tR\x12unblockedNamesakes2\xb2\x04\n" +
 	"\rConfigService\x12>\n" +
 	"\x05Apply\x12\x19.holdfast.v1.ApplyRequest\x1a\x1a.holdfast.v1.ApplyResponse\x12Y\n" +
 	"\x0eResolveRequest\x12\".holdfast.v1.ResolveRequestRequest\x1a#.holdfast.v1.ResolveRequestResponse\x12;\n" +

@@ -391,6 +391,7 @@ func (m *BlockRequest) CloneVT() *BlockRequest {
 	r.Proof = m.Proof.CloneVT()
 	r.Prepare = m.Prepare
 	r.DecidedMs = m.DecidedMs
+	r.RequestedName = m.RequestedName
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -464,6 +465,11 @@ func (m *BlockResponse) CloneVT() *BlockResponse {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Identities = tmpContainer
+	}
+	if rhs := m.UnblockedNamesakes; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnblockedNamesakes = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1053,6 +1059,9 @@ func (this *BlockRequest) EqualVT(that *BlockRequest) bool {
 	if this.DecidedMs != that.DecidedMs {
 		return false
 	}
+	if this.RequestedName != that.RequestedName {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1154,6 +1163,15 @@ func (this *BlockResponse) EqualVT(that *BlockResponse) bool {
 	}
 	if this.DecidedMs != that.DecidedMs {
 		return false
+	}
+	if len(this.UnblockedNamesakes) != len(that.UnblockedNamesakes) {
+		return false
+	}
+	for i, vx := range this.UnblockedNamesakes {
+		vy := that.UnblockedNamesakes[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2165,6 +2183,15 @@ func (m *BlockRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RequestedName) > 0 {
+		i -= len(m.RequestedName)
+		copy(dAtA[i:], m.RequestedName)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RequestedName)))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.DecidedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DecidedMs))
 		i--
@@ -2342,6 +2369,17 @@ func (m *BlockResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.UnblockedNamesakes) > 0 {
+		for iNdEx := len(m.UnblockedNamesakes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnblockedNamesakes[iNdEx])
+			copy(dAtA[i:], m.UnblockedNamesakes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnblockedNamesakes[iNdEx])))
+			i--
+			dAtA[i] = 0x8
+			i--
+			dAtA[i] = 0xe2
+		}
 	}
 	if m.DecidedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DecidedMs))
@@ -2842,6 +2880,10 @@ func (m *BlockRequest) SizeVT() (n int) {
 	if m.DecidedMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DecidedMs))
 	}
+	l = len(m.RequestedName)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2912,6 +2954,12 @@ func (m *BlockResponse) SizeVT() (n int) {
 	}
 	if m.DecidedMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DecidedMs))
+	}
+	if len(m.UnblockedNamesakes) > 0 {
+		for _, s := range m.UnblockedNamesakes {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5653,6 +5701,38 @@ func (m *BlockRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestedName", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RequestedName = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6120,6 +6200,38 @@ func (m *BlockResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnblockedNamesakes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnblockedNamesakes = append(m.UnblockedNamesakes, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
