@@ -104,7 +104,7 @@ func newClient(credentials *pki.Credentials, identityFile string, options []Opti
 	config := c.options.Config
 	config.NeedsIDToken = c.options.idTokenSource != nil
 	if config.IsSaved {
-		config.KnownIndex = apiclient.LoadIndex(identityFile, credentials.ClusterID)
+		config.KnownIndex, config.IsIndexLost = apiclient.LoadIndex(identityFile, credentials.ClusterID)
 	}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.saver = pki.NewSaver(identityFile, credentials, config.Logger)

@@ -42,6 +42,8 @@ type Config struct {
 	endpoint.Config
 	// KnownIndex is a log index at which the identity had its key, or 0.
 	KnownIndex uint64
+	// IsIndexLost says that an earlier process may have seen a greater index than KnownIndex.
+	IsIndexLost bool
 	// Routers, if set, names the only routers to use, in order of preference.
 	Routers []string
 	// NeedsIDToken makes each login start with Output.FetchIDToken.
@@ -94,6 +96,7 @@ type Machine struct {
 // NewMachine returns a Machine that does nothing until its first operation.
 func NewMachine(credentials *pki.Credentials, config Config, output Output) *Machine {
 	m := &Machine{identity: identity.New(credentials, config.KnownIndex, output.SaveCredentials)}
+	m.identity.SetIndexLost(config.IsIndexLost)
 	environment := reconcile.Environment{Clock: config.Clock, Timers: config.Timers, Random: config.Random, Logger: config.Logger}
 	m.loop = reconcile.NewLoop(environment, m.runStep)
 	config.Credentials = m.identity.Credentials

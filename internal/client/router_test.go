@@ -36,7 +36,9 @@ type testController struct {
 	index  uint64
 	isDown bool
 	// ListsService says whether tokens list the service.
-	listsService    bool
+	listsService bool
+	// leaseAge is that of the controller that answers a login.
+	leaseAge        time.Duration
 	directory       *apiv1.Directory
 	directoryDigest uint64
 	requiredRootID  uint64
@@ -252,6 +254,7 @@ func (n *testNetwork) issueSession(credentials *pki.Credentials, login *wirev1.L
 		issued.KeySetHash = token.HashKeySet(keys)
 	}
 	reply := &wirev1.LoginReply{Token: must(token.IssueSession(key, issued)), LifetimeMs: uint32(testTokenLifetime.Milliseconds()), Index: n.index, KeySet: keySet}
+	reply.LeaseAgeMs = uint32(n.leaseAge.Milliseconds())
 	if login.WithView {
 		reply.View = newViewMessage(n.index, testService).GetLookup()
 	}

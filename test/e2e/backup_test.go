@@ -15,7 +15,7 @@ func TestBackupRecordsItsIndex(t *testing.T) {
 		ClusterID string `json:"cluster_id"`
 		Index     uint64
 	}](c.runWithIdentity(identityFile, []string{"backup", "--out", c.resolvePath("nightly.backup")}))
-	if recorded := apiclient.LoadIndex(identityFile, saved.ClusterID); recorded < saved.Index {
+	if recorded, _ := apiclient.LoadIndex(identityFile, saved.ClusterID); recorded < saved.Index {
 		t.Errorf("recorded index=%d, expected the backup's index=%d", recorded, saved.Index)
 	}
 }

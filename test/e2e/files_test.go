@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 )
 
@@ -161,6 +162,11 @@ func TestDamagedStateAndCopyDoNotLowerIndex(t *testing.T) {
 	}](c.runAsAdmin("cluster", "status"))
 	if status.Index != 0 || !status.IsIndexUnknown {
 		t.Errorf("status = %+v, expected an unknown index", status)
+	}
+	credentials, err := pki.LoadCredentials(c.AdminIdentity)
+	requireNoError(t, err)
+	if _, isLost := apiclient.LoadIndex(c.AdminIdentity, credentials.ClusterID); !isLost {
+		t.Error("the SDK would start with a known index")
 	}
 	c.runAsAdmin("login").requireExit(0)
 	c.runAsAdmin("block", "scanner").requireExit(0)

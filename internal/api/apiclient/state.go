@@ -94,8 +94,10 @@ func loadState(identityFile, clusterID string) *state {
 
 // LoadIndex returns the highest log index that the users of identityFile have
 // seen, starting with that of its enrollment. It is 0 without a readable state file.
-func LoadIndex(identityFile, clusterID string) uint64 {
-	return loadState(identityFile, clusterID).readIndex()
+// isLost says that damage to the file and its copy may have lost a greater one.
+func LoadIndex(identityFile, clusterID string) (index uint64, isLost bool) {
+	record := loadState(identityFile, clusterID).record
+	return record.Index, record.IsIndexLost
 }
 
 // readState is readFile, except that errDamagedState comes with the record of the copy.

@@ -12,6 +12,7 @@ type Identity struct {
 	credentials atomic.Pointer[pki.Credentials]
 	save        func(*pki.Credentials)
 	knownIndex  uint64
+	isIndexLost bool
 }
 
 // New returns an Identity that passes each replacement of credentials to save. knownIndex may be 0.
@@ -35,3 +36,9 @@ func (i *Identity) KnownIndex() uint64 { return i.knownIndex }
 
 // ObserveIndex records the log index of an answer.
 func (i *Identity) ObserveIndex(index uint64) { i.knownIndex = max(i.knownIndex, index) }
+
+// IsIndexLost reports whether an earlier process may have seen a greater index than KnownIndex. Any denial may then be stale.
+func (i *Identity) IsIndexLost() bool { return i.isIndexLost }
+
+// SetIndexLost sets the result of IsIndexLost.
+func (i *Identity) SetIndexLost(isLost bool) { i.isIndexLost = isLost }

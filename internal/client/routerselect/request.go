@@ -111,5 +111,9 @@ func (a *Attachment) ConvertError(now clock.Instant, message *apiv1.Error) error
 	if message.Reason == apiv1.ErrorReason_ERROR_REASON_ROUTER_FORBIDDEN && s.forbidRouter(now, a.router, err) {
 		return apierror.New(apierror.Unavailable, "router %q answered %v", a.router.Name, err)
 	}
+	if message.Index != 0 && s.identity.IsIndexLost() {
+		return apierror.New(apierror.Unavailable, "a controller at index=%d answered %v; it may be behind, because the identity's .state file "+
+			"was damaged and the highest index seen is lost: delete that file to accept the answer", message.Index, err)
+	}
 	return err
 }

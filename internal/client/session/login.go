@@ -108,6 +108,10 @@ func (s *Session) acceptLogin(now clock.Instant, ingress *routerselect.Attachmen
 	}
 	s.refreshAt = receivedAt.Add(s.computeRefreshDelay(reply))
 	ingress.RecordLogin()
+	if time.Duration(reply.LeaseAgeMs)*time.Millisecond < degradedLeaseAge {
+		// From here on, denials are judged by the index of a controller with quorum.
+		s.identity.SetIndexLost(false)
+	}
 	// A controller that is behind lacks the latest grants, so its token waits for the end of the one that has them.
 	if s.HasToken() && len(s.refusers) == 0 && reply.Index < s.index && !slices.Equal(verified.ServiceIDs, s.serviceIDs) {
 		s.successor = issued
