@@ -107,7 +107,7 @@ func TestWriteDoesNotWaitForTheRestorationOfALostIndex(t *testing.T) {
 	close(written)
 	requireCode(t, "write", err, 0)
 	c.WaitUntil("the index is restored", func() bool {
-		admin.RestoreIndex(ctx)
+		admin.StartRestoringIndex(ctx)
 		return admin.AwaitIndex() == nil
 	})
 }

@@ -137,8 +137,8 @@ func (c *Client) Index() uint64 { return c.state.readIndex() }
 // ObserveIndex records an index that the caller learned elsewhere.
 func (c *Client) ObserveIndex(index uint64) { c.state.raiseIndex(index) }
 
-// RestoreIndex makes a linearizable read if the state file has lost the highest index seen. Until one succeeds, local reads are refused.
-func (c *Client) RestoreIndex(ctx context.Context) {
+// restoreIndex makes a linearizable read if the state file has lost the highest index seen. Until one succeeds, local reads are refused.
+func (c *Client) restoreIndex(ctx context.Context) {
 	if c.state.checkIndex() == nil {
 		return
 	}
@@ -147,11 +147,11 @@ func (c *Client) RestoreIndex(ctx context.Context) {
 	}
 }
 
-// StartRestoringIndex runs RestoreIndex in the background, and must precede the client's other requests.
+// StartRestoringIndex runs restoreIndex in the background, and must precede the client's other requests.
 // Only local reads wait for it, so that it delays no write or refusal.
 func (c *Client) StartRestoringIndex(ctx context.Context) {
 	if c.state.checkIndex() != nil {
-		c.restoration.Go(func() { c.RestoreIndex(ctx) })
+		c.restoration.Go(func() { c.restoreIndex(ctx) })
 	}
 }
 

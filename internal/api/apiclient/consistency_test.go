@@ -194,7 +194,7 @@ func TestLostIndexRefusesLocalReadsUntilRestored(t *testing.T) {
 	}
 	// A busy machine may miss the deadline of a linearizable read.
 	for attempt := 0; attempt < 100 && c.state.checkIndex() != nil; attempt++ {
-		c.RestoreIndex(t.Context())
+		c.restoreIndex(t.Context())
 	}
 	if restored := openClient(t, identityFile); restored.Index() != 12 || restored.state.checkIndex() != nil {
 		t.Errorf("record=%+v, expected index=12 and is_index_lost=false", restored.state.record)
