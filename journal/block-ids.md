@@ -30,3 +30,8 @@ and that controller would have taken it for lifted. The store now keeps an ident
 
 Eight bytes for each block, at most 1,024 for an identity. An unblock takes one more round of calls, and 0.9 s if a controller is silent.
 A block that no reachable controller has heard of survives an unblock, and needs a second one. A `Block` request with no ID, `prepare` or `decided_ms` is refused.
+
+## What stays
+
+Clocks still order the block of a name with a deletion of that name (`TestKnownIssueDriftLetsADeletionVoidALaterBlockOfTheName`). A margin for the clocks' error would only move the error:
+it would block a replacement that was enrolled just after the block.

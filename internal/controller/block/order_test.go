@@ -128,3 +128,17 @@ func TestBlockFromBeforeTheActivationHasNoIDAndIsLiftedByTime(t *testing.T) {
 	majority.unblock("scanner")
 	majority.expectSettlement("after the unblock", block, Lifted)
 }
+
+// The two sides of a partition differ by up to 0.1% of its length. See journal/block-ids.md.
+func TestKnownIssueDriftLetsADeletionVoidALaterBlockOfTheName(t *testing.T) {
+	cutOff, majority := newActivatedReplicas(t)
+	majority.status.ClusterTime = cutOff.status.ClusterTime.Add(time.Second)
+	majority.apply(newDelete("scanner"))
+	majority.apply(store.Put(&apiv1.Identity{Name: "scanner"}))
+	cutOff.block("admin", "scanner")
+	cutOff.shareWith(majority)
+	if majority.regainQuorum(); !majority.findIdentity("scanner").Blocked {
+		t.Skip("expected failure: only clocks order the block of a name with a deletion of that name")
+	}
+	t.Error("the known issue no longer shows")
+}
