@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/address"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/sdkhook"
 	"github.com/wirrin-logistics/holdfast/internal/tunnel/intercept"
 	"github.com/wirrin-logistics/holdfast/sdk"
@@ -35,9 +36,25 @@ func convertView(view sdk.View) intercept.View {
 	return intercept.View{Index: view.Index, Services: services, IsSigned: sdkhook.IsViewSigned(view), Controllers: sdkhook.ListViewControllers(view)}
 }
 
-// watchTable is watchServices for a caller that only looks destinations up.
+var errUnsignedView = apierror.New(apierror.Unavailable, "the list of services has no controller's signature")
+
+// buildSignedTable refuses an unsigned view, with which a router could send an address to another service.
+func buildSignedTable(view intercept.View, logger *slog.Logger) (*address.Table, error) {
+	if !view.IsSigned {
+		return nil, errUnsignedView
+	}
+	return intercept.BuildTable(view.Services, logger), nil
+}
+
+// watchTable is watchServices for a caller that only looks destinations up. It skips unsigned views.
 func watchTable(ctx context.Context, overlay *sdk.Client, logger *slog.Logger, update func(*address.Table)) error {
-	return watchServices(ctx, overlay, logger, func(view intercept.View) { update(intercept.BuildTable(view.Services, logger)) })
+	return watchServices(ctx, overlay, logger, func(view intercept.View) {
+		if table, err := buildSignedTable(view, logger); err != nil {
+			logger.Warn("ignoring a list of services", "log_index", view.Index, "error", err)
+		} else {
+			update(table)
+		}
+	})
 }
 
 // fetchTable asks a controller for the services. It logs no problems with them, which is left to a watch.
@@ -48,5 +65,5 @@ func fetchTable(ctx context.Context, overlay *sdk.Client, timeout time.Duration)
 	if err != nil {
 		return nil, err
 	}
-	return intercept.BuildTable(convertView(view).Services, slog.New(slog.DiscardHandler)), nil
+	return buildSignedTable(convertView(view), slog.New(slog.DiscardHandler))
 }
