@@ -254,3 +254,38 @@ func TestParseGroupNamesCauseOfError(t *testing.T) {
 		}
 	}
 }
+
+func TestAddressesKeepTheirNamesWhileGatewaysAreAddedAndRemoved(t *testing.T) {
+	lan := newTestLAN(t)
+	running, assigned := map[rune]testGateway{}, map[netip.Addr]string{}
+	for step, members := range []string{"ab", "abc", "bc", "bcd"} {
+		for identity, gateway := range running {
+			if !strings.ContainsRune(members, identity) {
+				gateway.stop()
+				delete(running, identity)
+			}
+		}
+		// The gateways that still have the former list go on allocating.
+		allocate := func(restarted rune) {
+			for identity, gateway := range running {
+				for ip, name := range assignNames(gateway.Table, firstClient, fmt.Sprintf("%d-%c-%c", step, restarted, identity), 4) {
+					if earlier, isTaken := assigned[ip]; isTaken {
+						t.Fatalf("address=%s means name=%q and name=%q", ip, earlier, name)
+					}
+					assigned[ip] = name
+				}
+			}
+		}
+		for _, identity := range members {
+			if gateway, isRunning := running[identity]; isRunning {
+				gateway.stop()
+			}
+			running[identity] = lan.start(identity, members)
+			allocate(identity)
+		}
+		for _, gateway := range running {
+			lan.waitForJoin(gateway)
+			lan.waitForNames(gateway, assigned)
+		}
+	}
+}
