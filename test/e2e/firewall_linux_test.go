@@ -222,22 +222,6 @@ func TestRedirectedQueriesSurviveRerouting(t *testing.T) {
 	})
 }
 
-func TestKnownIssueForwardFirewallDropsRedirectedQueries(t *testing.T) {
-	skipWithoutNft(t)
-	if !enterNamespaces(t) {
-		return
-	}
-	s := startGatewaySite(t)
-	server := route{s.scanner, "", "10.99.1.1"}
-	s.laptop.require("nft 'table inet own { chain forwarded { type filter hook forward priority 0; policy drop; ct direction reply accept; oifname eth0 accept; }; }'")
-	waitForAnswer(t, server, "www.example.", "192.0.2.80")
-	s.startTunnel("tunnel")
-	if _, err := queryAddress(server, "www.example."); err != nil {
-		t.Skip("expected failure: a firewall that forwards nothing to the tunnel's device stops a LAN device's queries for uncovered names")
-	}
-	t.Error("the known issue no longer shows")
-}
-
 func TestLocalForwarderResolvesAliasTarget(t *testing.T) {
 	if !enterNamespaces(t) {
 		return

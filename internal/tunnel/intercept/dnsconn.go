@@ -54,10 +54,10 @@ func (s *dnsService) answerStreams(listener net.Listener, findServer findServerF
 			continue
 		}
 		stream := &dnsStream{
-			service: s, conn: &dns.Conn{Conn: conn}, task: s.connections.Start(s.ctx, client.Addr()),
+			service: s, task: s.connections.Start(s.ctx, client.Addr()),
 			template: dnsQuery{network: address.TCP, client: client.Addr(), server: server},
 		}
-		go stream.serve()
+		go stream.serve(newBufferedConn(conn))
 	}
 }
 
@@ -75,9 +75,13 @@ type dnsStream struct {
 	relaying sync.WaitGroup
 }
 
-func (s *dnsStream) serve() {
+func (s *dnsStream) serve(client bufferedConn) {
 	defer s.task.Finish()
-	context.AfterFunc(s.task.Context, func() { s.conn.Close() })
+	context.AfterFunc(s.task.Context, func() { client.Close() })
+	if s.template.server.IsValid() && s.relayOtherProtocol(client) {
+		return
+	}
+	s.conn = &dns.Conn{Conn: client}
 	var err error
 	for err == nil {
 		err = s.handleNextQuery()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
@@ -28,11 +29,13 @@ type ipVersion struct {
 	protocol                        byte
 	addressType                     nftables.SetDatatype
 	sourceOffset, destinationOffset uint32
+	// destinationKey selects the destination address of a conntrack tuple.
+	destinationKey expr.CtKey
 }
 
 var (
-	ipVersion4 = ipVersion{unix.NFPROTO_IPV4, nftables.TypeIPAddr, 12, 16}
-	ipVersion6 = ipVersion{unix.NFPROTO_IPV6, nftables.TypeIP6Addr, 8, 24}
+	ipVersion4 = ipVersion{unix.NFPROTO_IPV4, nftables.TypeIPAddr, 12, 16, expr.CtKeyDSTIP}
+	ipVersion6 = ipVersion{unix.NFPROTO_IPV6, nftables.TypeIP6Addr, 8, 24, expr.CtKeyDSTIP6}
 )
 
 func getIPVersion(ip netip.Addr) ipVersion {
@@ -83,6 +86,11 @@ func loadConntrack(key expr.CtKey) statement {
 	return statement{&expr.Ct{Key: key, Register: register}}
 }
 
+// loadDestinationType loads the type of the route to the destination, such as unix.RTN_LOCAL.
+func loadDestinationType() statement {
+	return statement{&expr.Fib{Register: register, FlagDADDR: true, ResultADDRTYPE: true}}
+}
+
 func loadTransportBytes(offset, length uint32) statement {
 	return statement{&expr.Payload{DestRegister: register, Base: expr.PayloadBaseTransportHeader, Offset: offset, Len: length}}
 }
@@ -99,6 +107,12 @@ func (s statement) isIn(set filledSet) statement {
 
 func (s statement) isNotIn(set filledSet) statement {
 	return append(slices.Clip(s), &expr.Lookup{SourceRegister: register, SetName: set.Name, Invert: true})
+}
+
+// addTo adds the loaded value to a dynamic set, or restarts its timeout. A timeout of 0 stands for the set's.
+func (s statement) addTo(set filledSet, timeout time.Duration) statement {
+	update := &expr.Dynset{SrcRegKey: register, SetName: set.Name, Operation: unix.NFT_DYNSET_OP_UPDATE, Timeout: timeout}
+	return append(slices.Clip(s), update)
 }
 
 // transform replaces the loaded value by value&mask ^ xor.
@@ -132,6 +146,11 @@ func setConnectionMark(bit uint32) statement { return replaceConnectionMark(bit,
 func replaceConnectionMark(mask, value uint32) statement {
 	return append(loadConntrack(expr.CtKeyMARK).transform(encodeNative(^mask), encodeNative(value)),
 		&expr.Ct{Key: expr.CtKeyMARK, Register: register, SourceRegister: true})
+}
+
+// setDefaultZone makes a later choice of a conntrack zone, and notrack, do nothing.
+func setDefaultZone() statement {
+	return append(loadConstant([]byte{0, 0}), &expr.Ct{Key: expr.CtKeyZONE, Register: register, SourceRegister: true})
 }
 
 func applyVerdict(kind expr.VerdictKind) statement { return statement{&expr.Verdict{Kind: kind}} }

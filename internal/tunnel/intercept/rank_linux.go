@@ -53,9 +53,14 @@ func (r rank) getPriority(current stage) nftables.ChainPriority {
 
 func (r rank) getMark() uint32 { return forwardedQueryMark | uint32(r)<<rankShift }
 
+// getTrafficClass identifies the tunnel's own queries after another ruleset has overwritten their mark.
+// Its low 4 bits, by which a queue selects a band, are 0.
+func (r rank) getTrafficClass() uint32 { return deviceGroup<<16 | uint32(r)<<4 }
+
 // markSocket identifies a socket's packets as the tunnel's own queries. It needs CAP_NET_ADMIN, without which nothing is redirected.
 func (r rank) markSocket(descriptor uintptr) {
 	_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_MARK, int(r.getMark()))
+	_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_PRIORITY, int(r.getTrafficClass()))
 }
 
 func (r rank) matchMark() statement {

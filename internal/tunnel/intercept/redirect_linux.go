@@ -76,6 +76,7 @@ func (m queryMatcher) newOutputChain(name string, current stage) *ruleChain {
 	chain := newBaseChain(name, nftables.ChainTypeNAT, nftables.ChainHookOutput, m.rank.getPriority(current))
 	for sender := m.rank; sender < rankCount; sender++ {
 		chain.addRule(sender.matchMark(), applyVerdict(expr.VerdictAccept))
+		chain.addRule(loadMeta(expr.MetaKeyPRIORITY).equals(encodeNative(sender.getTrafficClass())...), applyVerdict(expr.VerdictAccept))
 	}
 	for _, mark := range []uint32{bypassMark, uninspectedMark} {
 		chain.addRule(loadMeta(expr.MetaKeyMARK).equals(encodeNative(mark)...), applyVerdict(expr.VerdictAccept))
@@ -103,12 +104,11 @@ func (m queryMatcher) addOutputRules(chain *ruleChain, getAction actionFunc) {
 
 // addPreroutingRules ends a chain of newPreroutingChain. It leaves the queries to this machine's own servers alone.
 func (m queryMatcher) addPreroutingRules(chain *ruleChain, getAction actionFunc) {
-	addressType := statement{&expr.Fib{Register: register, FlagDADDR: true, ResultADDRTYPE: true}}
 	outputName := statement{&expr.Fib{Register: register, FlagDADDR: true, FlagMARK: true, ResultOIFNAME: true}}
 	paddedName := make([]byte, unix.IFNAMSIZ)
 	copy(paddedName, m.interfaceName)
 	isQuery := loadTransportBytes(destinationPortOffset, 2).equals(encodeBigEndian(dnsPort)...)
-	chain.addRule(isQuery, addressType.compare(expr.CmpOpNeq, encodeNative(unix.RTN_UNICAST)), applyVerdict(expr.VerdictAccept))
+	chain.addRule(isQuery, loadDestinationType().compare(expr.CmpOpNeq, encodeNative(unix.RTN_UNICAST)), applyVerdict(expr.VerdictAccept))
 	for _, entry := range m.exempt {
 		if family := getIPVersion(entry.subnet.Addr()); slices.Contains(m.forwardedFamilies, family) {
 			addPortRules(chain, []ipVersion{family}, getAction, matchExemption(entry))
@@ -159,11 +159,13 @@ func (r *redirectTable) Set(expected redirect) (isChanged bool, err error) {
 			go repeatTask(ctx, nil, leaseRenewalInterval, func() { r.renewLease(ctx, expected.rank) })
 		}
 	}
-	sets, chains := r.build(expected)
-	if replaceTable(r.conn, r.table, sets, append(chains, buildOriginalDestinationChains(expected)...)) != nil {
-		// Some kernels refuse payload writes in a user namespace.
-		sets, chains = r.build(expected)
-		err = replaceTable(r.conn, r.table, sets, chains)
+	// Some kernels refuse payload writes in a user namespace, and some lack conntrack zones.
+	original, zones := buildOriginalDestinationChains(expected), r.buildReplyZoneChains(expected.ports)
+	for _, optional := range [][]*ruleChain{slices.Concat(original, zones), zones, original, nil} {
+		sets, chains := r.build(expected)
+		if err = replaceTable(r.conn, r.table, sets, append(chains, optional...)); err == nil {
+			break
+		}
 	}
 	if err != nil {
 		return false, fmt.Errorf("redirect DNS queries with nftables: %w", err)
@@ -197,6 +199,12 @@ func translateTo(family ipVersion, loadAddress statement, port uint16) statement
 	})
 }
 
+// redirectTo sends another machine's query to a port of the interface on which it has arrived.
+func redirectTo(port uint16) statement {
+	redirection := statement{&expr.Redir{RegisterProtoMin: register}}
+	return slices.Concat(setConnectionMark(redirectedMark), loadConstant(encodeBigEndian(port)), redirection)
+}
+
 func (p redirectPorts) getPort(protocol byte) uint16 {
 	if protocol == unix.IPPROTO_TCP {
 		return p.tcp
@@ -213,16 +221,17 @@ func (r *redirectTable) build(expected redirect) (sets []filledSet, chains []*ru
 	takeLocal := func(family ipVersion, protocol byte) statement {
 		return translateTo(family, family.loadAddress(family.sourceOffset), expected.ports.getPort(protocol))
 	}
-	takeForwarded := func(_ ipVersion, protocol byte) statement {
-		return slices.Concat(setConnectionMark(redirectedMark), loadConstant(encodeBigEndian(expected.ports.getPort(protocol))),
-			statement{&expr.Redir{RegisterProtoMin: register}})
-	}
+	takeForwarded := func(_ ipVersion, protocol byte) statement { return redirectTo(expected.ports.getPort(protocol)) }
 	takeOwnLocal, takeOwnForwarded := takeLocal, takeForwarded
 	if expected.readsDevice {
 		targets := map[ipVersion]netip.Addr{ipVersion4: r.options.getDNSAddress(), ipVersion6: r.options.getDNSIPv6Address()}
-		takeForwarded = func(family ipVersion, _ byte) statement {
-			return translateTo(family, loadConstant(targets[family].AsSlice()), forwardedQueryPort)
+		paths := map[ipVersion]*forwardedQueryPaths{}
+		for _, family := range expected.forwardedFamilies {
+			paths[family] = newForwardedQueryPaths(family)
+			pathSets, pathChains := paths[family].build(targets[family], expected.ports)
+			sets, chains = append(sets, pathSets...), append(chains, pathChains...)
 		}
+		takeForwarded = func(family ipVersion, protocol byte) statement { return jumpTo(paths[family].choices[protocol]) }
 		// A translation to the same address keeps a query from the later tables.
 		takeOwnLocal = func(family ipVersion, _ byte) statement {
 			return translateTo(family, loadConstant(targets[family].AsSlice()), dnsPort)
@@ -254,12 +263,27 @@ func (r *redirectTable) buildLease(owner rank, chains ...*ruleChain) (lease fill
 	}
 	renewal = newBaseChain("renewal", nftables.ChainTypeFilter, nftables.ChainHookOutput, owner.getPriority(tunnelStage))
 	// The resolver process has the same mark, and never sends to this address.
-	renewal.addRule(owner.matchMark(), matchDestination(r.options.getDNSAddress()), loadKey,
-		statement{&expr.Dynset{SrcRegKey: register, SetName: lease.Name, Operation: unix.NFT_DYNSET_OP_UPDATE}})
+	renewal.addRule(owner.matchMark(), matchDestination(r.options.getDNSAddress()), loadKey.addTo(lease, 0))
 	for _, chain := range chains {
 		chain.addRule(loadKey.isNotIn(lease), applyVerdict(expr.VerdictAccept))
 	}
 	return lease, renewal
+}
+
+// buildReplyZoneChains puts the replies to redirected queries in the conntrack zone that refusalTable gives those.
+func (r *redirectTable) buildReplyZoneChains(ports redirectPorts) []*ruleChain {
+	output := newBaseChain("track_output", nftables.ChainTypeFilter, nftables.ChainHookOutput, beforeRawPriority)
+	prerouting := newBaseChain("track_prerouting", nftables.ChainTypeFilter, nftables.ChainHookPrerouting, beforeRawPriority)
+	matchSourcePort := func(protocol byte, port uint16) statement {
+		return append(matchProtocol(protocol), loadTransportBytes(sourcePortOffset, 2).equals(encodeBigEndian(port)...)...)
+	}
+	for _, protocol := range dnsProtocols {
+		output.addRule(matchSourcePort(protocol, ports.getPort(protocol)), setDefaultZone())
+		for _, server := range []netip.Addr{r.options.getDNSAddress(), r.options.getDNSIPv6Address()} {
+			prerouting.addRule(matchSource(server), matchSourcePort(protocol, forwardedQueryPort), setDefaultZone())
+		}
+	}
+	return []*ruleChain{output, prerouting}
 }
 
 // buildOriginalDestinationChains lets the machine's firewall filter a local query as its program sent it. The output hook
@@ -281,7 +305,7 @@ func buildOriginalDestinationChains(expected redirect) []*ruleChain {
 	for _, server := range expected.servers {
 		serverPorts = appendMissing(serverPorts, server.Port())
 	}
-	for family, addressKey := range map[ipVersion]expr.CtKey{ipVersion4: expr.CtKeyDSTIP, ipVersion6: expr.CtKeyDSTIP6} {
+	for _, family := range ipVersions {
 		setDestination := func(loadAddress statement, port uint16) statement {
 			return slices.Concat(loadConstant(encodeBigEndian(port)).writePayload(expr.PayloadBaseTransportHeader, destinationPortOffset, 2),
 				loadAddress.writePayload(expr.PayloadBaseNetworkHeader, family.destinationOffset, family.addressType.Bytes))
@@ -293,7 +317,7 @@ func buildOriginalDestinationChains(expected redirect) []*ruleChain {
 				isRedirected := slices.Concat(matchConnectionMark(redirectedMark), isOriginalDirection, loadMeta(expr.MetaKeyNFPROTO).equals(family.protocol),
 					loadTuple(expr.CtKeyPROTOSRC, replyDirection).equals(encodeBigEndian(port)...),
 					loadTuple(expr.CtKeyPROTODST, originalDirection).equals(encodeBigEndian(serverPort)...))
-				untranslate.addRule(matchPort(protocol, port), isRedirected, setDestination(loadTuple(addressKey, originalDirection), serverPort))
+				untranslate.addRule(matchPort(protocol, port), isRedirected, setDestination(loadTuple(family.destinationKey, originalDirection), serverPort))
 				restore := setDestination(family.loadAddress(family.sourceOffset), port)
 				if retranslate.addRule(matchPort(protocol, serverPort), isRedirected, restore); family == ipVersion6 {
 					retranslateLinkLocal.addRule(matchPort(protocol, serverPort), isRedirected, isLinkLocal, restore)

@@ -3,6 +3,7 @@ package intercept
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/google/nftables"
@@ -19,6 +20,8 @@ const (
 	refusedMark     = uninspectedMark + 1
 	// refusalPriority is the priority of the routing rule for refusedMark, which all tunnels share.
 	refusalPriority = 5189
+	// beforeRawPriority precedes the chains in which other rulesets choose a conntrack zone.
+	beforeRawPriority = -350
 )
 
 func newRefusalTable(interfaceName string) *nftables.Table {
@@ -73,14 +76,11 @@ func (t refusalTable) build(version string) ([]filledSet, []*ruleChain) {
 // buildTrackingChains puts each query in the default conntrack zone before another ruleset can give it notrack,
 // with which it would pass every chain of type nat, or a zone in which findOriginalDestination does not look.
 func (t refusalTable) buildTrackingChains(version string) []*ruleChain {
-	const beforeRawPriority = -350
-	setDefaultZone := func(ipVersion, byte) statement {
-		return append(loadConstant([]byte{0, 0}), &expr.Ct{Key: expr.CtKeyZONE, Register: register, SourceRegister: true})
-	}
+	getAction := func(ipVersion, byte) statement { return setDefaultZone() }
 	output := t.newOutputChain("track_output_"+version, refusalStage)
 	prerouting := t.newPreroutingChain("track_prerouting_"+version, refusalStage)
-	t.addOutputRules(output, setDefaultZone)
-	t.addPreroutingRules(prerouting, setDefaultZone)
+	t.addOutputRules(output, getAction)
+	t.addPreroutingRules(prerouting, getAction)
 	for _, chain := range []*ruleChain{output, prerouting} {
 		chain.Type, chain.Priority = nftables.ChainTypeFilter, nftables.ChainPriorityRef(beforeRawPriority)
 	}
@@ -105,16 +105,31 @@ func addRefusalRules() (err error) {
 	return nil
 }
 
+// listRefusingInterfaces returns the interface of each tunnel that has a refusalTable.
+func listRefusingInterfaces() (interfaceNames []string) {
+	tables, _ := new(nftables.Conn).ListTablesOfFamily(nftables.TableFamilyINet)
+	for _, table := range tables {
+		name, hasPrefix := strings.CutPrefix(table.Name, tablePrefix)
+		if name, hasSuffix := strings.CutSuffix(name, "/dns"); hasPrefix && hasSuffix {
+			interfaceNames = append(interfaceNames, name)
+		}
+	}
+	return interfaceNames
+}
+
+// ListAbandonedInterfaces returns the interfaces whose tunnel and resolver process have both ended.
+// Each makes the machine refuse every query, also those of other tunnels.
+func ListAbandonedInterfaces() []string {
+	return slices.DeleteFunc(listRefusingInterfaces(), func(name string) bool { return requireNoInterface(name) != nil })
+}
+
 // removeRefusal lets queries pass again. It keeps the rules while another tunnel has a table for them.
 func removeRefusal(interfaceName string) error {
 	if err := cmp.Or(removeTable(newRefusalTable(interfaceName)), removeTable(newNameFilterTable(interfaceName))); err != nil {
 		return err
 	}
-	tables, _ := new(nftables.Conn).ListTablesOfFamily(nftables.TableFamilyINet)
-	for _, table := range tables {
-		if other, isTunnels := strings.CutPrefix(table.Name, tablePrefix); isTunnels && strings.HasSuffix(other, "/dns") {
-			return nil
-		}
+	if len(listRefusingInterfaces()) > 0 {
+		return nil
 	}
 	for _, family := range []int{netlink.FAMILY_V4, netlink.FAMILY_V6} {
 		// Without a selector this also matches the rules of v0.4.1.

@@ -1,0 +1,94 @@
+package e2e
+
+import "testing"
+
+// skipIfPublicAddress ends the test of a known issue, which shows if server gives a covered name its public address.
+func skipIfPublicAddress(t *testing.T, server route, issue string) {
+	t.Helper()
+	waitForAnswer(t, server, "wms.corp.example.", "192.0.2.80")
+	t.Skip("expected failure: " + issue)
+}
+
+func TestKnownIssueLocalNameServerAnswersAfterBothProcessesEnd(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startSite(t)
+	server := route{s.laptop, "", "127.0.0.2"}
+	serveDNS(t, s.laptop.listenPacket("127.0.0.2:53"), "192.0.2.80")
+	tunnel := s.startTunnel("tunnel")
+	waitForAnswer(t, server, "wms.corp.example.", "198.1")
+	tunnel.Stop()
+	killResolverGroup(t)
+	skipIfPublicAddress(t, server, "without either process, a name server on the machine answers a covered name from its own data")
+}
+
+func TestKnownIssueFlushedRulesetPassesQueriesAfterBothProcessesEnd(t *testing.T) {
+	skipWithoutNft(t)
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startSite(t)
+	s.startTunnel("tunnel").Stop()
+	killResolverGroup(t)
+	s.laptop.require("nft flush ruleset")
+	skipIfPublicAddress(t, route{s.laptop, "", "10.99.1.1"}, "without either process, nft flush ruleset lets every query pass")
+}
+
+func TestKnownIssueGatewaysOwnNameServerGivesPublicAddress(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startGatewaySite(t)
+	serveDNS(t, s.laptop.listenPacket("192.168.50.1:53"), "192.0.2.80")
+	s.startTunnel("tunnel")
+	skipIfPublicAddress(t, route{s.scanner, "", "192.168.50.1"},
+		"a recursive or authoritative server on the gateway gives other machines a covered name's public address")
+}
+
+func TestKnownIssueGlobalServerWithAllowDowngradeSkipsDNSSEC(t *testing.T) {
+	s := startValidatingSite(t, "DNS=10.99.9.9\nDNSSEC=allow-downgrade")
+	if s == nil {
+		return
+	}
+	s.requireLookups("without the tunnel", map[string]string{"www.example": "192.0.2.80"})
+	s.requireLookups("without the tunnel", map[string]string{"forged.wms.corp.example": ""})
+	s.startTunnel("tunnel")
+	s.requireLookups("running", map[string]string{"forged.wms.corp.example": "192.0.2.66"})
+	t.Skip("expected failure: under DNSSEC=allow-downgrade, a global server's answer for a name below a covered one is not validated")
+}
+
+func TestKnownIssueStoppedTunnelMissesNewNAT64Prefix(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startGatewaySite(t)
+	const translated = "2001:db8:65::a14:5"
+	runShell(t, "ip address add "+translated+"/128 dev lo nodad; ip address add fe80::1/64 dev laptop nodad")
+	s.laptop.require("echo 2 > /proc/sys/net/ipv6/conf/eth0/accept_ra")
+	detector := startLeakDetector(t)
+	s.startTunnel("tunnel").Stop()
+	advertiseNAT64Prefix(t, "2001:db8:65::")
+	// A running tunnel would have covered the prefix during this lookup.
+	s.requireLookups("stopped", map[string]string{"www.example": "192.0.2.80"})
+	waitUntil(t, convergenceTimeout, "the known issue shows", func() error {
+		return checkCondition(len(detector.listLeaks("stopped", []route{{s.laptop, "", translated}})) > 0, "nothing left in clear")
+	})
+	t.Skip("expected failure: a covered address under a NAT64 prefix that is advertised while the tunnel is stopped is reached in clear")
+}
+
+func TestKnownIssueForwardFirewallMissesNameServerOfTunnelsClient(t *testing.T) {
+	skipWithoutNft(t)
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startGatewaySite(t)
+	server := route{s.scanner, "", "10.99.1.1"}
+	s.setGatewayFirewall("oifname holdfast0 accept", "")
+	s.startTunnel("tunnel")
+	waitForAnswer(t, server, "www.example.", "192.0.2.80")
+	// This is the documented remedy.
+	s.laptop.require("nft 'table inet early { chain received { type filter hook prerouting priority raw; ip daddr 10.99.1.1 drop; }; }'")
+	requireNoAnswer(t, server)
+	t.Skip("expected failure: a client that may use the tunnel reaches a name server that the forward firewall denies it")
+}

@@ -1,0 +1,178 @@
+package e2e
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"testing"
+	"time"
+)
+
+// setGatewayFirewall replaces the rules of the laptop's forward and input hooks. The former drops by default.
+func (s *gatewaySite) setGatewayFirewall(forwardRules, inputRules string) {
+	s.laptop.require(fmt.Sprintf(`nft 'table inet own; delete table inet own; table inet own {
+		chain forwarded { type filter hook forward priority 0; policy drop; ct direction reply accept; %s }
+		chain received { type filter hook input priority 0; %s }; }'`, forwardRules+"\n", inputRules+"\n"))
+}
+
+// requireNoAnswer sends more queries than the tunnel has paths for them.
+func requireNoAnswer(t *testing.T, current route) {
+	t.Helper()
+	for range 4 {
+		if ip, err := queryAddress(current, "www.example."); err == nil {
+			t.Fatalf("%s answers with address=%s, expected no answer", current.destination, ip)
+		}
+	}
+}
+
+func TestClientThatFirewallKeepsFromTunnelKeepsItsNameServers(t *testing.T) {
+	skipWithoutNft(t)
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startGatewaySite(t)
+	s.startUnlistedServers()
+	s.setGatewayFirewall("ip daddr 10.99.2.1 drop; oifname eth0 accept", "")
+	socket, err := net.ListenPacket("udp", "10.99.2.1:53")
+	requireNoError(t, err)
+	serveDNS(t, socket, "192.0.2.80")
+	tunnel := s.startTunnel("tunnel")
+	for _, server := range []string{"10.99.9.9", "fd99::1", "10.99.1.1"} {
+		current := route{s.scanner, "", server}
+		waitUntil(t, convergenceTimeout, server+" answers", func() error {
+			ip, err := queryAddress(current, "wms.corp.example.")
+			if ip == "192.0.2.80" {
+				t.Errorf("%s gives a covered name its public address", server)
+			}
+			return err
+		})
+		// No further query is lost.
+		for range 100 {
+			ip, err := queryAddress(current, "www.example.")
+			requireNoError(t, checkCondition(ip == "192.0.2.80", "server=%s: address=%q error=%v", server, ip, err))
+		}
+	}
+	conn, err := route{s.scanner, "", "10.99.9.9"}.dial("tcp", "53")
+	requireNoError(t, err)
+	_, err = exchangeQuery(conn, "www.example.")
+	requireNoError(t, err)
+	// The firewall denies this server, with or without the tunnel.
+	requireNoAnswer(t, route{s.scanner, "", "10.99.2.1"})
+	s.laptop.require("nft list ruleset > ruleset; nft -c -f ruleset")
+	tunnel.Kill()
+	waitForAnswer(t, route{s.scanner, "", "10.99.9.9"}, "www.example.", "192.0.2.80")
+}
+
+func TestKnownIssueForwardAndInputFirewallsDropRedirectedQueries(t *testing.T) {
+	skipWithoutNft(t)
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startGatewaySite(t)
+	server := route{s.scanner, "", "10.99.1.1"}
+	const dropInput = "iifname scanner drop"
+	s.setGatewayFirewall("oifname eth0 accept", dropInput)
+	waitForAnswer(t, server, "www.example.", "192.0.2.80")
+	s.startTunnel("tunnel")
+	requireNoAnswer(t, server)
+	s.setGatewayFirewall("accept", dropInput)
+	waitForAnswer(t, server, "www.example.", "192.0.2.80")
+	t.Skip("expected failure: a client that may reach neither the tunnel's device nor the gateway's ports gets no answer from any name server")
+}
+
+func TestOtherProtocolsOnTCPPort53PassUnchanged(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startGatewaySite(t)
+	runShell(t, "ip address add 10.99.9.8/32 dev lo")
+	s.startUnlistedServers()
+	greetings := map[string]string{"10.99.9.8": "", "10.99.2.1": "220 ready\r\n"}
+	for ip, greeting := range greetings {
+		listener, err := net.Listen("tcp", ip+":53")
+		requireNoError(t, err)
+		defer listener.Close()
+		go func() {
+			for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+				_, _ = io.WriteString(conn, greeting)
+				request, _ := io.ReadAll(conn)
+				_, _ = conn.Write(request)
+				conn.Close()
+			}
+		}()
+	}
+	request := append([]byte("SSH-2.0-client\r\n"), s.job...)
+	s.startTunnel("tunnel")
+	for _, client := range []*machine{s.laptop, s.scanner} {
+		for ip, greeting := range greetings {
+			conn, err := route{client, "", ip}.dial("tcp", "53")
+			requireNoError(t, err)
+			_ = conn.SetDeadline(time.Now().Add(convergenceTimeout))
+			_, err = io.ReadFull(conn, make([]byte, len(greeting)))
+			requireNoError(t, err)
+			_, err = conn.Write(request)
+			requireNoError(t, err)
+			requireNoError(t, conn.(*net.TCPConn).CloseWrite())
+			if reply, err := io.ReadAll(conn); err != nil || !bytes.Equal(reply, request) {
+				t.Errorf("%s to %s: reply has size=%d error=%v, expected size=%d", client.name, ip, len(reply), err, len(request))
+			}
+			conn.Close()
+		}
+		// A query is inspected even if the tunnel has waited for the server's greeting.
+		conn, err := route{client, "", "10.99.9.9"}.dial("tcp", "53")
+		requireNoError(t, err)
+		time.Sleep(time.Second)
+		if ip, err := exchangeQuery(conn, "wms.corp.example."); err != nil || ip == "192.0.2.80" {
+			t.Errorf("%s: a late query gets address=%q error=%v, expected one of the tunnel", client.name, ip, err)
+		}
+	}
+}
+
+func TestNameServerBehindLocalNATIsInspected(t *testing.T) {
+	skipWithoutNft(t)
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startSite(t)
+	// Docker sets up a container's name server like this.
+	serveDNS(t, s.laptop.listenPacket("127.0.0.11:40053"), "192.0.2.81")
+	s.laptop.require(`nft 'table ip docker {
+		chain sent { type nat hook output priority -100; ip daddr 127.0.0.11 udp dport 53 dnat to 127.0.0.11:40053; }
+		chain routed { type nat hook postrouting priority 100; ip saddr 127.0.0.11 udp sport 40053 snat to :53; }
+		}'`)
+	requireNoError(t, os.WriteFile(s.laptop.resolvConfPath, []byte("nameserver 127.0.0.11\noptions ndots:0\n"), 0))
+	tunnel := s.startTunnel("tunnel")
+	s.requireLookups("running", map[string]string{"db": "192.0.2.81", "wms.corp.example": "198.1"})
+	waitForAnswer(t, route{s.laptop, "", "127.0.0.11"}, "wms.corp.example.", "198.1")
+	tunnel.Stop()
+	s.requireLookups("stopped", map[string]string{"db": "192.0.2.81", "wms.corp.example": ""})
+	s.removeTunnel()
+	s.requireLookups("removed", map[string]string{"db": "192.0.2.81", "wms.corp.example": "192.0.2.81"})
+}
+
+func TestNamesResolveBesideFirewallThatSetsMarksOrZones(t *testing.T) {
+	skipWithoutNft(t)
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startGatewaySite(t)
+	routes := append(s.startUnlistedServers(), route{s.laptop, "", "198.18.0.2"}, route{s.scanner, "", "198.18.0.2"})
+	for index, rules := range []string{
+		"priority mangle; ct state new ct mark set 7; meta mark set ct mark",
+		"priority raw; ct zone set 5",
+	} {
+		s.laptop.require(fmt.Sprintf(`nft 'table inet own; delete table inet own; table inet own {
+			chain sent { type route hook output %s; }; chain received { type filter hook prerouting %[1]s; }; }'`, rules))
+		tunnel := s.startTunnel(fmt.Sprint("tunnel-", index))
+		for _, current := range routes {
+			waitForAnswer(t, current, "www.example.", "192.0.2.80")
+			waitForAnswer(t, current, "wms.corp.example.", "198.1")
+		}
+		tunnel.Stop()
+		for _, current := range routes {
+			waitForAnswer(t, current, "www.example.", "192.0.2.80")
+		}
+	}
+}
