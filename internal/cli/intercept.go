@@ -103,6 +103,7 @@ func (a *application) newTunnelCommand() *cobra.Command {
 		case *shouldRestore:
 			return intercept.RestoreResolvConf(options.Interface)
 		case *shouldRemove:
+			defer warnOfAbandonedTunnels(a.newLogger(), options.Interface)
 			return intercept.Remove(options.Interface)
 		}
 		if err := a.requireIdentity(); err != nil {
@@ -133,8 +134,13 @@ func (a *application) newTunnelCommand() *cobra.Command {
 			return err
 		}
 		network.tunnel = opened
+		warnOfAbandonedTunnels(options.Logger, options.Interface)
 		err = errors.Join(runWithOverlay(command, arguments), opened.Close())
-		options.Logger.Info("covered addresses and names stay blocked until the next start", "to_unblock", "holdfast tunnel --remove --interface "+options.Interface)
+		message := "covered addresses and names stay blocked until the next start"
+		if !options.DNSListen.IsValid() {
+			message += ", and every other name too if the resolver process ends"
+		}
+		options.Logger.Info(message, "to_unblock", formatRemoveCommand(options.Interface))
 		return err
 	}
 	return command

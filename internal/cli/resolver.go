@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"log/slog"
 	"os"
 	"path/filepath"
 
@@ -32,7 +33,7 @@ func (a *application) newResolverCommand() *cobra.Command {
 		if command.Context().Err() == nil {
 			return err
 		}
-		options.Logger.Info("while the tunnel is stopped too, no name resolves", "to_unblock", "holdfast tunnel --remove --interface "+options.Interface)
+		options.Logger.Info("while the tunnel is stopped too, no name resolves", "to_unblock", formatRemoveCommand(options.Interface))
 		if options.ExitsWhenUnused {
 			// The supervisor restarts the process unless it succeeds.
 			return errors.New("stopped by a signal")
@@ -48,4 +49,18 @@ func (a *application) buildResolverCommand(interfaceName string) ([]string, erro
 	identityFile, err := filepath.Abs(a.identityFile)
 	command := []string{executable, "tunnel", "resolver", "--exit-when-unused", "--interface=" + interfaceName, "--identity=" + identityFile}
 	return command, errors.Join(executableError, err)
+}
+
+func formatRemoveCommand(interfaceName string) string {
+	return "holdfast tunnel --remove --interface " + interfaceName
+}
+
+// warnOfAbandonedTunnels names each tunnel, other than that of ownInterface, which keeps every name from resolving.
+func warnOfAbandonedTunnels(logger *slog.Logger, ownInterface string) {
+	for _, name := range intercept.ListAbandonedInterfaces() {
+		if name != ownInterface {
+			logger.Warn("no name resolves, because another tunnel and its resolver process have ended",
+				"interface", name, "to_unblock", formatRemoveCommand(name))
+		}
+	}
 }

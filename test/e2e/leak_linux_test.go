@@ -171,6 +171,18 @@ func TestKnownIssueSocketBoundToInterfaceLeaksAfterFlushedRuleset(t *testing.T) 
 	t.Error("the known issue no longer shows")
 }
 
+func TestStrictReversePathFilterAdmitsRouterThatOnlyOtherTunnelCovers(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startGatewaySite(t)
+	s.startTunnel("first")
+	// This identity may dial nothing.
+	s.laptop.start("second", binaryPath, "tunnel", "--identity", s.resolveIdentity("server"), "--interface", "holdfast1", "--range", "100.100.0.0/16")
+	s.waitForLog("second", "intercepting")
+	waitForEchoes(t, "both run", s.listOutboundRoutes())
+}
+
 func TestStrictReversePathFilterAdmitsCoveredNeighbor(t *testing.T) {
 	if !enterNamespaces(t) {
 		return

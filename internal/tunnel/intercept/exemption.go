@@ -139,10 +139,15 @@ func exemptNameServers(servers []nameServer) (exempt []exemption) {
 	return exempt
 }
 
-// selectExemptions returns those that concern routes, sorted and without duplicates.
-func selectExemptions(exempt []exemption, routes []netip.Prefix) []exemption {
+// selectExemptions returns those that concern routes, sorted and without duplicates. The tunnel's own connections
+// need theirs in allRoutes, because all tunnels share one routing table.
+func selectExemptions(exempt []exemption, routes, allRoutes []netip.Prefix) []exemption {
 	exempt = slices.DeleteFunc(exempt, func(entry exemption) bool {
-		return !slices.ContainsFunc(routes, entry.subnet.Overlaps) || max(entry.port, entry.sourcePort) > maxRulePort
+		relevant := routes
+		if entry.sourcePort != 0 {
+			relevant = allRoutes
+		}
+		return !slices.ContainsFunc(relevant, entry.subnet.Overlaps) || max(entry.port, entry.sourcePort) > maxRulePort
 	})
 	slices.SortFunc(exempt, func(a, b exemption) int { return strings.Compare(a.String(), b.String()) })
 	return slices.Compact(exempt)

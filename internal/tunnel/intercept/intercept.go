@@ -130,6 +130,8 @@ type system interface {
 	GuardLANs(prefixes []netip.Prefix) error
 	// ListRoutes returns the prefixes of the last SetRoutes, which an earlier process may have called.
 	ListRoutes() ([]netip.Prefix, error)
+	// ListAllRoutes is ListRoutes for all tunnels of the machine, running or stopped.
+	ListAllRoutes() []netip.Prefix
 	// ListConnections returns the TCP connections to the prefixes of ListRoutes, as far as the system tracks them.
 	ListConnections() []tunnel.FlowKey
 	// ListLocalSubnets returns the addresses of the other interfaces, each with its prefix length while its link is up.
@@ -175,7 +177,9 @@ type Tunnel struct {
 	// routes holds the argument of the last system.SetRoutes, and addressCoverage describes it.
 	routes          atomic.Pointer[[]netip.Prefix]
 	addressCoverage atomic.Pointer[addressCoverage]
-	exclusions      *exclusions
+	// allRoutes holds routes and those of the machine's other tunnels.
+	allRoutes  atomic.Pointer[[]netip.Prefix]
+	exclusions *exclusions
 	// hasResolvedNames is set after the first resolveOwnHosts.
 	hasResolvedNames atomic.Bool
 	servicesWriter   servicesWriter
@@ -410,7 +414,10 @@ func (t *Tunnel) reconcileRoutes() {
 		routes = t.addTranslatedRoutes(routes, localSubnets)
 		exempt = append(exempt, t.getAddressCoverage().NAT64Prefixes.translateExemptions(exempt)...)
 		t.routes.Store(&routes)
-		problems = append(problems, t.system.SetRoutes(routes, selectExemptions(exempt, routes)), t.system.GuardLANs(listCoveredLANs(t.subnets, localSubnets)))
+		allRoutes := slices.Concat(routes, t.system.ListAllRoutes())
+		t.allRoutes.Store(&allRoutes)
+		exempt = selectExemptions(exempt, routes, allRoutes)
+		problems = append(problems, t.system.SetRoutes(routes, exempt), t.system.GuardLANs(listCoveredLANs(t.subnets, localSubnets)))
 	}
 	t.routeWarnings = t.logNewProblems(t.routeWarnings, problems...)
 }

@@ -43,7 +43,8 @@ func exemptConnections(server netip.AddrPort) exemption {
 
 // addHold waits for t.mutex only if the destination is covered. New routes cause another reconcile, which finds a concurrent hold.
 func (t *Tunnel) addHold(added exemption, isNeeded func() bool) {
-	if t.exclusions.AddHold(added, isNeeded); containsAddress(t.listRoutes(), added.subnet.Addr()) {
+	t.exclusions.AddHold(added, isNeeded)
+	if routes := t.allRoutes.Load(); routes != nil && containsAddress(*routes, added.subnet.Addr()) {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		t.reconcileRoutes()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net"
 	"os"
 	"os/exec"
 	"reflect"
@@ -231,6 +232,20 @@ func (l *resolverLink) Flush() {
 
 // Close makes the resolver process take over.
 func (l *resolverLink) Close() { l.stop() }
+
+// excludeResolver is stopResolver, and holds the process's address until release. Otherwise a process that is being
+// restarted would restore what Remove deletes.
+func excludeResolver(interfaceName string) (release func(), err error) {
+	for deadline := time.Now().Add(flushTimeout); ; time.Sleep(resolverPollInterval) {
+		if listener, err := net.ListenUnix("unix", getResolverAddress(interfaceName)); err == nil {
+			return func() { listener.Close() }, nil
+		}
+		// After the deadline, the address belongs to another program.
+		if err := stopResolver(interfaceName); err != nil || time.Now().After(deadline) {
+			return func() {}, err
+		}
+	}
+}
 
 // stopResolver ends the resolver process of an interface, if there is one. It fails while a tunnel is attached.
 func stopResolver(interfaceName string) error {

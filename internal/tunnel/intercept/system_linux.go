@@ -92,9 +92,11 @@ func requireNoInterface(name string) error {
 
 // Remove undoes everything that a stopped tunnel on an interface has left in the system.
 func Remove(interfaceName string) error {
-	if err := stopResolver(interfaceName); err != nil {
+	release, err := excludeResolver(interfaceName)
+	if err != nil {
 		return fmt.Errorf("interface=%q: %w", interfaceName, err)
 	}
+	defer release()
 	if err := requireNoInterface(interfaceName); err != nil {
 		return err
 	}
@@ -191,6 +193,14 @@ func (s *linuxSystem) ListLocalSubnets() ([]netip.Prefix, error) {
 
 func (s *linuxSystem) ListRoutes() ([]netip.Prefix, error) {
 	return listBlockedPrefixes(s.options.Interface)
+}
+
+func (*linuxSystem) ListAllRoutes() (prefixes []netip.Prefix) {
+	routes, _ := listRoutes(routingTable)
+	for key := range routes {
+		prefixes = append(prefixes, key.prefix)
+	}
+	return prefixes
 }
 
 func (s *linuxSystem) SetRoutes(prefixes []netip.Prefix, exempt []exemption) error {

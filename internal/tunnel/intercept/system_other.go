@@ -29,3 +29,6 @@ func findOriginalDestination(string, netip.AddrPort, netip.AddrPort) (netip.Addr
 func deleteUDPFlow(_, _ netip.AddrPort) {}
 
 func prepareOwnSocket(uintptr, bool) (localPort uint16) { return 0 }
+
+// ListAbandonedInterfaces returns none, because only Linux has a tunnel.
+func ListAbandonedInterfaces() []string { return nil }
