@@ -3,6 +3,7 @@ package e2e
 import (
 	"net"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/miekg/dns"
@@ -58,7 +59,9 @@ func TestDeclaredUpstreamOfLocalForwarderIsExempt(t *testing.T) {
 	s.startLocalForwarder(route{s.laptop, "", clusterIP})
 	s.startTunnel("tunnel", "--exempt", "udp://"+clusterIP+":53")
 	waitForAnswer(t, route{s.laptop, "", "127.0.0.2"}, "www.example.", "192.0.2.84")
-	if ip, _ := queryAddress(route{s.laptop, "", clusterIP}, "wms.corp.example."); ip == "192.0.2.84" {
-		t.Error("the exempt server gives a covered name its public address")
+	for _, server := range []string{clusterIP, "127.0.0.2"} {
+		if ip, err := queryAddress(route{s.laptop, "", server}, "wms.corp.example."); !strings.HasPrefix(ip, "198.1") {
+			t.Errorf("server=%s gives a covered name address=%q error=%v, expected one of the tunnel", server, ip, err)
+		}
 	}
 }
