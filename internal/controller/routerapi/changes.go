@@ -62,6 +62,9 @@ func (c *Connection) buildChanges(snapshot *store.Snapshot) *wirev1.Changes {
 		changes.Routers = protocol.ConvertIDs[uint32](revocations.Routers)
 		c.unsentRemovals = append(snapshot.RemovalsSince(c.changesIndex), c.unsentRemovals...)
 	}
+	if c.lacksFeed() {
+		c.gateway.lostPermissions.queueRemovals(c.gateway.options.ReadClock(), c, snapshot)
+	}
 	if changes.Denials = c.takeDenials(snapshot, changes.RevocationIndex != 0); len(changes.Denials) > 0 {
 		changes.RevocationIndex = snapshot.RevocationIndex()
 	}

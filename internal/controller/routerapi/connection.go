@@ -80,7 +80,9 @@ type Connection struct {
 	cursor       changeCursor
 	// unsentRemovals holds those up to changesIndex that later statuses must carry.
 	unsentRemovals [][]store.Removal
-	feed           feedSubscriber
+	// permissionsIndex is the log index up to which the router has had, or unsentRemovals holds, the lostPermissions.
+	permissionsIndex uint64
+	feed             feedSubscriber
 
 	// pushMutex guards sentConfig, which is a digest. It precedes the locks of routing.Network.
 	pushMutex  sync.Mutex
@@ -126,7 +128,8 @@ func (g *Gateway) Accept(peer pki.Peer, hello *wirev1.Hello, wire Wire, executor
 	c := &Connection{
 		gateway: g, wire: wire, executor: executor, peer: peer, id: ids.Router(peer.ID),
 		hello: hello, released: make(chan struct{}),
-		changesIndex: hello.ChangesIndex, cursor: g.changes.newCursor(), feed: feedSubscriber{heardIndex: hello.Feed.GetIndex()},
+		changesIndex: hello.ChangesIndex, permissionsIndex: hello.ChangesIndex,
+		cursor: g.changes.newCursor(), feed: feedSubscriber{heardIndex: hello.Feed.GetIndex()},
 	}
 	c.lanes.ID = uint64(peer.ID)
 	g.options.Witness.ObserveRouter(c.id, hello.Witness)

@@ -63,7 +63,7 @@ func (g *Gateway) newFeedNotices(snapshot *store.Snapshot) feedNotices {
 // takeNotice returns what the router has not been told, or nil.
 func (n feedNotices) takeNotice(conn *Connection) *wirev1.FeedNotice {
 	subscriber := &conn.feed
-	if conn.hello.GetFeed() == nil || subscriber.hasHead && subscriber.heardIndex >= n.source.Index {
+	if conn.lacksFeed() || subscriber.hasHead && subscriber.heardIndex >= n.source.Index {
 		return nil
 	}
 	heardIndex := min(subscriber.heardIndex, n.source.Index)
@@ -115,7 +115,7 @@ func (c *Connection) readFeedPage(state *decision.State, message *wirev1.RouterM
 
 // attachIdentities adds the records of the identities that reply allows, as far as they fit in its frame.
 func (r *Request) attachIdentities(snapshot *store.Snapshot, reply *wirev1.ControllerMessage) {
-	if r.conn.hello.GetFeed() == nil {
+	if r.conn.lacksFeed() {
 		return
 	}
 	allowed := listAllowedIdentities(&r.message, reply)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -76,5 +77,43 @@ func TestOnlySubscriberGetsFeed(t *testing.T) {
 	}
 	if status := subscriber.receive(hasEdit).GetStatus(); status.Feed != nil {
 		t.Errorf("notice=%v, expected none while the index stays", status.Feed)
+	}
+}
+
+// Without these, a router of v0.4.1 would obey a controller that has missed the edit.
+func TestOnlyRouterWithoutFeedGetsLostPermissions(t *testing.T) {
+	f := newFixture(t)
+	older := f.connectRouter(egressID)
+	f.subscription = &wirev1.FeedSubscription{FormatVersion: 1, Index: 1}
+	subscriber := f.connectRouter(ingressID)
+	for _, router := range []*testRouter{older, subscriber} {
+		// The second is from the status loop.
+		for range 2 {
+			router.receive(func(message *wirev1.ControllerMessage) bool { return message.GetStatus() != nil })
+		}
+	}
+	edit := newDeletion(apiv1.Kind_KIND_POLICY, "bind")
+	edit.Puts = store.Put(
+		&apiv1.Identity{Name: "device"},
+		&apiv1.Policy{Name: "use-egress", Action: apiv1.Action_ACTION_USE_ROUTER, Identities: selectNames("other"), Routers: selectNames("egress")},
+	).Puts
+	f.apply(edit)
+	expected := []*wirev1.Denial{
+		{IdentityId: deviceID, ServiceId: serviceID}, {IdentityId: deviceID, ServiceId: hostedServiceID},
+		{IdentityId: hostID, ServiceId: serviceID, IsHost: true}, {IdentityId: hostID, RouterId: egressID},
+	}
+	hasDenials := func(changes *wirev1.Changes) bool { return len(changes.GetDenials()) > 0 }
+	if changes := older.receiveChanges(hasDenials); !slices.EqualFunc(changes.Denials, expected, (*wirev1.Denial).EqualVT) {
+		t.Errorf("denials=%v, expected %v", changes.Denials, expected)
+	}
+	if changes := subscriber.receiveChanges(func(changes *wirev1.Changes) bool { return changes.GetRevocationIndex() == 2 }); hasDenials(changes) {
+		t.Errorf("denials=%v, expected none beside the feed", changes.Denials)
+	}
+
+	// A router that connects later gets those that no grant has restored.
+	f.apply(store.Put(&apiv1.Identity{Name: "device", Attributes: []string{"device"}}))
+	f.subscription = nil
+	if changes := f.connectRouter(firstTransitID).receiveChanges(hasDenials); !slices.EqualFunc(changes.Denials, expected[2:], (*wirev1.Denial).EqualVT) {
+		t.Errorf("denials=%v after a grant, expected %v", changes.Denials, expected[2:])
 	}
 }

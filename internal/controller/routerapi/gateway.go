@@ -92,6 +92,7 @@ type Gateway struct {
 	directory       directoryCache
 	changes         changeLog
 	feedPacer       feedPacer
+	lostPermissions lostPermissions
 	reads           readQueue
 	waitingRequests *semaphore.Weighted
 	beacon          atomic.Pointer[wirev1.Beacon]

@@ -92,6 +92,7 @@ func (g *Gateway) RunTick(now clock.Instant) {
 
 // SendStatuses sends a Status on each of connections, and closes those whose router is no longer valid.
 func (g *Gateway) SendStatuses(connections []*Connection) {
+	g.lostPermissions.advance(g.options.ReadClock(), g.options.Store.Current())
 	g.sendStatus(connections)
 	// A state from before the connections were listed might lack a router.
 	state := g.ReadState()

@@ -6,10 +6,13 @@ import "github.com/wirrin-logistics/holdfast/internal/ids"
 const maxRemovalCount = 100_000
 
 // Removal is a subject that a transaction has deleted, blocked or rekeyed. It has one ID.
+// One from ListLostPermissions has Identity and another ID, and is the permission on that service or router.
 type Removal struct {
 	Identity ids.Identity
 	Service  ids.Service
 	Router   ids.Router
+	// IsHost says that the permission was to bind Service. Otherwise it was to dial.
+	IsHost bool
 }
 
 // RemovalsSince returns the removals of each transaction after index, newest first.

@@ -1709,7 +1709,7 @@ func (x *Changes) GetDenials() []*Denial {
 // Denial names one deleted, blocked or rekeyed subject. It overrides every allow from a lesser index.
 type Denial struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One of these three is set. A controller of v0.4.1 also names a removed permission, by identity_id and one other.
+	// One of these three is set. If the controller or the router is of v0.4.1, identity_id and one other name a removed permission.
 	IdentityId uint32 `protobuf:"varint,1,opt,name=identity_id,json=identityId,proto3" json:"identity_id,omitempty"`
 	ServiceId  uint32 `protobuf:"varint,2,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
 	RouterId   uint32 `protobuf:"varint,3,opt,name=router_id,json=routerId,proto3" json:"router_id,omitempty"`
