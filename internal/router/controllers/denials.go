@@ -305,7 +305,11 @@ func (p *Pool) screenReply(now clock.Instant, request *Call, reply *wirev1.Contr
 		access.Service = ids.Service(cmp.Or(ticket.GetServiceId(), reply.GetBind().GetServiceId()))
 		access.ServiceName = cmp.Or(access.ServiceName, ticket.GetServiceName())
 		index := max(allowedIndex, reply.GetLogin().GetIndex(), reply.GetDial().GetIndex(), reply.GetBind().GetIndex())
-		if denial, isDenied := p.FindDenial(access, index); isDenied {
+		if denial, isDenied := p.FindDenial(access, index); isDenied && denial.IsSuspected && bind != nil {
+			// A denial would withdraw the listener that this bind renews, and reset its streams.
+			return NewErrorReply(apierror.ToProto(apierror.New(apierror.StaleReplica,
+				"the controller has missed an edit that may forbid this bind: index=%d min_index=%d", index, denial.Index)))
+		} else if isDenied {
 			return NewErrorReply(denial.NewError())
 		}
 		p.Denials.Lift(access, index)

@@ -2,6 +2,7 @@ package egress
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
@@ -38,6 +39,7 @@ type accessKey struct {
 
 type heldFrame struct {
 	flags   protocol.Flags
+	isOpen  bool
 	flow    protocol.Flow
 	encoded []byte
 }
@@ -257,7 +259,7 @@ func (e *Egress) applyVerdict(now clock.Instant, entry *access, reply *wirev1.Re
 		}
 		// The verdict has brought the client's record, with which the feed may know better.
 		e.enforceClientDenial(now, entry)
-		e.releaseHeldFrames(entry, true)
+		e.releaseUnsuspectedFrames(entry)
 		if entry == own && entry.terminator.isStatementOutdated && !e.pool.IsOutdatedAnswer(reply.Index) {
 			entry.terminator.requestRebind()
 		}
@@ -293,7 +295,7 @@ func (e *Egress) settleWithoutVerdict(now clock.Instant, entry *access) {
 	if entry.denial != nil && entry.isHeld {
 		e.denyAccess(now, entry, entry.denial)
 	}
-	e.releaseHeldFrames(entry, true)
+	e.releaseUnsuspectedFrames(entry)
 }
 
 func (e *Egress) applyDenial(now clock.Instant, entry *access, coveredIndex, checkedIndex uint64, isRouterForbidden bool) {
@@ -353,12 +355,21 @@ func (e *Egress) holdFrame(now clock.Instant, entry *access, flags protocol.Flag
 	}
 	if len(entry.held) < maxHeldFrameCount && e.heldSize < maxHeldSize {
 		encoded := append(header.Append(nil), body...)
-		entry.held = append(entry.held, heldFrame{flags: flags, flow: header.Flow(), encoded: encoded})
+		entry.held = append(entry.held, heldFrame{flags: flags, isOpen: header.Kind == protocol.KindOpen, flow: header.Flow(), encoded: encoded})
 		e.heldSize += len(encoded)
 	}
 	if !e.pool.IsAvailable() {
 		e.settleWithoutVerdict(now, entry)
 	}
+}
+
+func (e *Egress) dropHeldOpens(entry *access) {
+	entry.held = slices.DeleteFunc(entry.held, func(frame heldFrame) bool {
+		if frame.isOpen {
+			e.heldSize -= len(frame.encoded)
+		}
+		return frame.isOpen
+	})
 }
 
 func (e *Egress) releaseHeldFrames(entry *access, isAllowed bool) {

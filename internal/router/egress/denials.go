@@ -19,18 +19,34 @@ func (a *access) describeClient() controllers.Access {
 	return controllers.Access{Party: party, Service: ids.Service(bound.presence.ServiceId), ServiceName: bound.serviceName, Router: a.ingress}
 }
 
-// applyKnownDenial denies entry if the router knows of a denial that is newer than its last verdict and its claim.
-// Only a verdict that is as new allows the access again. A suspicion denies only an entry whose frames are held.
-func (e *Egress) applyKnownDenial(entry *access) (isApplied, isSuspected bool) {
+// findKnownDenial returns a denial of entry that is newer than its last verdict and its claim, unless it has one already.
+func (e *Egress) findKnownDenial(entry *access) (denial controllers.Denial, isDenied bool) {
 	if entry.denial != nil || entry.identity == 0 {
-		return false, false
+		return controllers.Denial{}, false
 	}
 	allowedIndex := max(entry.checkedIndex, entry.claimedIndex)
-	denial, isDenied := e.pool.FindDenial(entry.describeClient(), allowedIndex)
+	denial, isDenied = e.pool.FindDenial(entry.describeClient(), allowedIndex)
 	if claimed := entry.getClaimedRecord(); claimed != nil && !isDenied {
-		denial, isDenied = e.pool.Feed.FindDenial(entry.describeClient(), allowedIndex, claimed)
+		return e.pool.Feed.FindDenial(entry.describeClient(), allowedIndex, claimed)
 	}
-	if !isDenied || denial.IsSuspected && !entry.isHeld {
+	return denial, isDenied
+}
+
+// releaseUnsuspectedFrames passes on the held frames, except the opens of an access that the feed suspects.
+// Those get no answer, because a Denied would end the access's other streams too.
+func (e *Egress) releaseUnsuspectedFrames(entry *access) {
+	if len(entry.held) > 0 {
+		if denial, isDenied := e.findKnownDenial(entry); isDenied && denial.IsSuspected {
+			e.dropHeldOpens(entry)
+		}
+	}
+	e.releaseHeldFrames(entry, true)
+}
+
+// applyKnownDenial denies entry if findKnownDenial has a definite denial. Only a verdict that is as new allows the access again.
+func (e *Egress) applyKnownDenial(entry *access) (isApplied, isSuspected bool) {
+	denial, isDenied := e.findKnownDenial(entry)
+	if !isDenied || denial.IsSuspected {
 		return false, isDenied
 	}
 	entry.checkedIndex = denial.Index
