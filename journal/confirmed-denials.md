@@ -50,3 +50,8 @@ With real controllers on loopback, the first denial after two of three had stopp
 - A series of opens defers an egress's denial for at most 1 s, or a revoked device could keep its streams from being reset. An open in the last round trip of that second can share a denial from before its grant.
 - A denied login can still miss a new leader for up to 125 ms.
 - An egress has two awaited requests at a time, and one with a denial holds its slot during the read.
+
+## On real processes
+
+With five controllers and a denied dial every 250 ms, the slowest denial took 0.83 s after the leader was paused, and 0.77 s after it was paused with two others. v0.4.1 took 0.72 s in both cases.
+After a kill, and without quorum, none took over 0.1 s. Each is one or two runs on a busy machine.

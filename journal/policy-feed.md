@@ -97,4 +97,37 @@ The seeded simulation alone misses half of these, as it did [earlier removals](c
 
 ## Cost
 
-A stolen router [reveals the rules](../docs/security.md#what-a-stolen-router-reveals). A router of v0.4.1 hears of removed permissions only from controllers of its own release.
+A stolen router [reveals the rules](../docs/security.md#what-a-stolen-router-reveals). A router of v0.4.1 hears of at most 16,384 removed permissions from an upgraded controller.
+
+## What a second tester found
+
+Real clusters of five controllers were edited while one controller was cut off, and the other four were then killed. Ten pairs of a client and a service lost or kept a dial, bind or `use_router` permission in different ways.
+The feed gave the right answer for each, also after a crash of the ingress. So it did after a forced recovery and a restore that undid grants and revocations, and with an old, foreign or missing `router-feed`. A corrupt file stops the router with a clear error, as `router-state` does.
+
+| Find | Cause | Fix |
+|---|---|---|
+| Routers of v0.4.1 beside upgraded controllers let three revoked clients back in. With v0.4.1 alone they let in none. | The pairs had been deleted, and only the order of the upgrade protected those routers. A fleet takes days to upgrade. | The status loop compares two snapshots at most twice a second, in 2^19 steps, and only while such routers connect. The sets for over 16,384 pairs were not restored: their search takes seconds. |
+| A suspected host lost all streams within 3 minutes | The survivor's allow of a renewed bind became `PERMISSION_DENIED`, which withdraws the listener | It becomes `STALE_REPLICA` |
+| One new dial of a suspected client reset its other streams | The egress answered with `Denied`, which covers the whole access | The egress drops only the opens. That dial then ends at its timeout. |
+
+No test had kept a stream open through a suspicion. An edit of 5,000 identities in 5,000 ways did make a survivor refuse new dials that the edit had left allowed, as the rules permit.
+The unexcused `LEASE_EXPIRED` of `stale-minority` are not the feed's: with one seed, v0.4.1 had 30 and this release 19.
+
+## Plan for opening circuits from the replica
+
+`Pool.FindDenial` asks the table of denials and then the feed. The verdict `Allowed` and its expiry are computed and checked in every simulation, but open nothing.
+The replica allows 98.5% to 99.97% of the ends of circuits that the cached answers open. The rest are answers from ahead of it, or across a gap.
+Each step below can be released alone, and should turn its count in `feed_comparison_test.go` into a failure.
+
+| Step | Needs | Deletes |
+|---|---|---|
+| 1. The ingress decides the client's side by `Evaluate`. Any other verdict asks a controller, whose allow stands while it is ahead of the replica; otherwise each open after a grant misses for up to 0.5 s. Frames claim the replica's index. | The router verifies tokens, so the signing keys, `session_ttl` and `max_isolation` join the feed. Prefetching needs a catalog over the replica. `Welcome.grant_index` and attribute statements need a new trigger, such as the feed naming a connected identity. | `ConfirmRequest` and the checks of sessions, retained and saved sessions. Controllers answer older routers for one more release. |
+| 2. Routers close circuits at every loss, and not only when no controller does. The owner's sweep stays. | The applied losses as a filter, or each loss scans all circuits. A grace of 1 s, because a revocation that a former owner announces late, and that is undone, must close nothing. | |
+| 3. The egress decides by `Evaluate` | A record that it can trust: the signed token on the first open of an access, or else one `Revalidate` for each unknown identity | The egress's history of changes, most of its checks of accesses, and `FindUnsavedDenials` |
+| 4. The ingress judges listeners by `Evaluate` | Host settings and router-hosted terminators join the feed. The verdicts on presence wait for versioned records of listeners. | The verdicts that deny a listener, and the informed controller's judgment |
+| 5. The table of denials goes | A refusal from ahead of the replica is held until the replica reaches it. A client at a stale ingress keeps the index of an egress's `Denied`. Deleted routers and settled blocks come from the feed. | `DenialTable` and `SavedDenial` |
+| 6. One release later, the lists in statuses go. `RevocationsSince` stays for the owner's sweep. | No router of v0.4.1 | `RemovalsSince`, `ListLostPermissions`, `ListDenials`, and the fields of `Changes` that name revocations |
+
+For a router to serve from the feed after a restart, its lease must be saved with the boot clock. For a neighbor to supply the feed, the head must be signed. Hosts get no feed.
+A lookup by name needs the names and addresses of services, which a stolen router would then reveal.
+Also not built: a metric for a router's feed index, deltas within one policy, and a comparison of the changes of identities between diverged histories.
