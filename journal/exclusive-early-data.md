@@ -46,3 +46,23 @@ Dials with early data in the deterministic simulation, with the same tests and s
 | Sustained overload | about 33,300 | 14,661, 13,835 | 1,385, 1,963 |
 
 The fires' devices made 1,635 requests in place of 1,629. A device's first dial after a revocation usually matches both `PERMISSION_DENIED` and `OUTCOME_UNKNOWN`, because no notice precedes it.
+
+## What later tests found
+
+**Notices.** In the deterministic simulation, 60 devices of one ingress held offers for 12 services with two hosts each. A warm dial took the same time as in v0.4.1.
+
+| Change | v0.4.1 | With notices |
+|---|---|---|
+| Restart of an egress or of each controller, death of a transit router | no message | no message |
+| Restart of one host | 60 refusals, 60 offers | 60 notices, 60 offers |
+| Fire, then rounds of 720 dials | 720 refusals, 720 reports of reachability; the first round took 131 ms a dial | 1,440 notices, 1,440 offers; 49 ms |
+
+A notice causes no request until the device next dials. The fire cost two for each offer: the first new offer made the ingress probe the retained listener, whose silence outdated that offer again.
+That second notice is no longer sent, because no early data goes to a retained listener.
+
+**Real processes.** Two hosts recorded each request of about 16,000 dials a run, through kills and closes of hosts, kills of routers, revocations and stalled egresses.
+That covered the ticket cache on and off, and an ingress, a host or a client of v0.4.1. No request of `DialEarly` arrived twice, and none arrived after an error without `OUTCOME_UNKNOWN`.
+Behind the stalled egresses, `DialIdempotent` delivered one request up to five times. With only `DialEarly` there, 12,133 to 16,892 of 18,000 dials succeeded, and 8,436 to 17,989 with v0.4.1. Three runs each do not separate the two.
+
+**Without the ticket cache,** an ingress learns of some changes only from the answer to an open. In the simulation, a dial 20 ms after a host's exit, or any first dial after the sole host had turned unhealthy, matched `OUTCOME_UNKNOWN`, where v0.4.1 retried or failed definitely.
+Leaving those offers unwatched would avoid that. It is not built, because each dial would take a second round trip to the ingress.

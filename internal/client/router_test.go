@@ -35,7 +35,7 @@ var (
 type testController struct {
 	index  uint64
 	isDown bool
-	// ListsService says whether tokens list the service.
+	// listsService says whether tokens list the service.
 	listsService bool
 	// leaseAge is that of the controller that answers a login.
 	leaseAge        time.Duration
