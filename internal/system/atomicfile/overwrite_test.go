@@ -13,7 +13,9 @@ import (
 
 // recordingFile is a file in memory that lists what a crash at any moment could leave.
 type recordingFile struct {
-	content     []byte
+	content []byte
+	// synced is content as of the last Sync. A later step may reach the disk without the steps between.
+	synced      []byte
 	crashStates [][]byte
 }
 
@@ -21,7 +23,7 @@ func (f *recordingFile) WriteAt(data []byte, offset int64) (int, error) {
 	const sectorSize = 512
 	end := int(offset) + len(data)
 	// Sectors reach the disk in any order, and the file's size may precede them.
-	backward := append(slices.Clone(f.content), make([]byte, max(0, end-len(f.content)))...)
+	backward := append(slices.Clone(f.synced), make([]byte, max(0, end-len(f.synced)))...)
 	for start := (end - 1) / sectorSize * sectorSize; start > int(offset); start -= sectorSize {
 		copy(backward[start:], data[start-int(offset):])
 		f.crashStates = append(f.crashStates, slices.Clone(backward))
@@ -35,17 +37,20 @@ func (f *recordingFile) WriteAt(data []byte, offset int64) (int, error) {
 	return len(data), nil
 }
 
-func (f *recordingFile) Sync() error { return nil }
+func (f *recordingFile) Sync() error {
+	f.synced = slices.Clone(f.content)
+	return nil
+}
 
 func (f *recordingFile) Truncate(size int64) error {
 	f.content = f.content[:size]
-	f.crashStates = append(f.crashStates, slices.Clone(f.content))
+	f.crashStates = append(f.crashStates, slices.Clone(f.content), slices.Clone(f.synced[:min(int(size), len(f.synced))]))
 	return nil
 }
 
 // listCrashStates overwrites stored with content, and checks each state that a crash could leave.
 func listCrashStates(t *testing.T, stored, content []byte) [][]byte {
-	file, old := &recordingFile{content: slices.Clone(stored)}, recoverContent(stored)
+	file, old := &recordingFile{content: slices.Clone(stored), synced: slices.Clone(stored)}, recoverContent(stored)
 	requireNoError(t, overwriteContent(file, stored, content))
 	if !bytes.Equal(file.content, content) {
 		t.Fatalf("the file has %d bytes after the overwrite, expected the new %d", len(file.content), len(content))
