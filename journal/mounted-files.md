@@ -17,6 +17,9 @@ The fallback is in `atomicfile.Write`, so it covers every file that is replaced:
 **A wrong first version.** The marker and the record were one write. A model of a disk that stores sectors in any order left the record's tail without the marker at its first step, and the reader
 then took 8,258 bytes for the old content. The marker is now synced first. A power loss inside those 26 bytes can still leave a fragment after the old content, which PEM ignores and the other formats detect.
 
+That model ignored `Sync`, so the test still passed with the marker's sync removed. It now loses unsynced writes.
+A controller and a router with mounted credentials were also killed at each of their first four syncs after `rotate-ca`. Each started again from the file.
+
 **Readers take no lock,** because a paused writer would stop them. They read until two results are equal. Writers use `flock` on the file itself.
 
 **What is refused.** A backup is streamed and is read as a stream, so it could not recover from a record. `backup` refuses a mount point before it starts. A mount whose source was replaced by

@@ -13,6 +13,20 @@ The controller checks at every revision, and the log repeats the check from revi
 **Cost.** A recreated account needs an admin to delete the old identities. One human at two issuers needs two names. Each enrollment scans the staff identities a few times.
 Names that were shared before, or that a provider exchanges between two enrolled people, cannot be repaired automatically. The status lists them.
 
+## A block of a shared name
+
+**Problem.** For such a name, `block` covered one person and exited 0. Only the status said so.
+
+| Option | Why not |
+|---|---|
+| Refuse the block | After an exchange of two addresses both names are shared, so neither person could be blocked. |
+| Block everyone of that name | The operator could never block one of them alone, and an unblock needs quorum. |
+| **Block the identity of that name, and fail while another person of that name is not blocked** | Chosen. The error names the other identity. |
+
+The first version returned `CONFLICT`, which promises that nothing has changed. The error now has no code, like that of a block that only some controllers accept.
+Recording a new name is a write, so each controller also keeps in memory the names that it has seen at logins. An exchange during an outage is thus noticed too.
+A name that the provider has changed, and that no ID token has shown yet, is unknowable.
+
 ## ID tokens were dated against cluster time
 
 **Problem.** A token counted as old if its `iat` preceded the last change of role by a minute. Entra backdates `iat` by five, so a demotion was ignored. The times were in memory only, so a snapshot or an edit of a provider let an old token undo a promotion.
@@ -24,6 +38,7 @@ Names that were shared before, or that a provider exchanges between two enrolled
 - Two tokens of the same second are taken in the order of arrival.
 
 **Cost.** One background write for each staff subject after the upgrade, and one for each new token of a person with a role. Until revision 3 is active nothing is stored, and the last token presented sets the role.
+A login only queues that write. An admin request waits for it: with both followers paused just before, `cluster status` and `get` took 0.5 s, and a login 0.03 s.
 
 ## The client assumed one provider
 
@@ -35,6 +50,7 @@ Names that were shared before, or that a provider exchanges between two enrolled
 | A token lasts `exp - iat` from its arrival | `iat` may be earlier | Uses the response's `Date`, then the local clock. A token of 10 minutes was taken for 15 |
 | A name claim is a valid name | Any string | Replaces the ASCII characters that a name cannot have. Allowing `#` would have collided with the access log's `#ID` |
 
-`prompt=consent`, which OpenID Connect asks for with `offline_access`, is not sent: RFC 8628 has no such parameter. All of this was tested against mocks, and against no real provider.
+`prompt=consent`, which OpenID Connect asks for with `offline_access`, is not sent: RFC 8628 has no such parameter. Besides the mocks, enrollment and refresh were run against npm's oidc-provider 9.18.0,
+with a public client, each method for the secret, a client with fewer scopes than advertised, and rotating refresh tokens.
 
-**Tests.** `internal/controller/staff_claims_test.go`, `TestLoginAndRefreshAtStrictProviders`, `TestBackdatedIDTokenExpiresOnTime`.
+**Tests.** `internal/controller/staff_claims_test.go`, `internal/controller/namesake_test.go`, `TestLoginAndRefreshAtStrictProviders`, `TestBackdatedIDTokenExpiresOnTime`.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -20,8 +21,9 @@ type listing struct {
 	Index     uint64           `json:"index"`
 	Items     []json.Marshaler `json:"items"`
 	Truncated bool             `json:"truncated,omitempty"`
-	// MissingOwners is as in ListCircuitsResponse.
-	MissingOwners []string `json:"missing_owners,omitempty"`
+	// MissingOwners and UnansweredControllers are as in ListCircuitsResponse.
+	MissingOwners         []string `json:"missing_owners,omitempty"`
+	UnansweredControllers []string `json:"unanswered_controllers,omitempty"`
 
 	// formatRow returns the table cells of Items[index].
 	formatRow func(index int) []any
@@ -83,7 +85,12 @@ func (a *application) newGetCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if isNameFound := request.Name != "" && len(result.Items) > 0; len(result.MissingOwners) > 0 && !isNameFound {
+			isNameFound := request.Name != "" && len(result.Items) > 0
+			if len(result.UnansweredControllers) > 0 && !isNameFound {
+				fmt.Fprintf(a.stderr, "holdfast: warning: no list from %s, so circuits are omitted if their ingress reaches no other controller\n",
+					strings.Join(result.UnansweredControllers, ", "))
+			}
+			if len(result.MissingOwners) > 0 && !isNameFound {
 				return cmp.Or[error](a.printListing(result, kind.header), apierror.New(apierror.Unavailable,
 					"the list is incomplete, because these controllers may own more circuits: %s", strings.Join(result.MissingOwners, ", ")))
 			}

@@ -176,7 +176,7 @@ func listCircuits(ctx context.Context, api *apiclient.Client, request listReques
 	result := newListing(response.GetIndex(), response.GetCircuits(), func(circuit *apiv1.CircuitStatus) []any {
 		return []any{circuit.Id, circuit.Service, circuit.Identity, circuit.Owner, circuit.Epoch, formatPath(circuit.Path)}
 	}).withTruncated(response.GetTruncated())
-	result.MissingOwners = response.GetMissingOwners()
+	result.MissingOwners, result.UnansweredControllers = response.GetMissingOwners(), response.GetUnansweredControllers()
 	return result, err
 }
 

@@ -12,8 +12,8 @@ What this left open is closed in [answers that cannot be proved complete](../inc
 The state has a checksum and a second file, which replaces a damaged one.
 
 **Both files damaged.** At first a command then warned and started at index 0. Now the state records the loss, and a command restores the index with a linearizable read, which is at least any seen before.
-Without quorum it refuses local reads and names the file. The commands for an outage still run, so `cluster status` may then print a lesser index. The SDK starts at index 0, as without a file (`TestKnownIssueDamagedStateAndCopyLowerIndex`).
-The restoring read precedes a write, so without quorum the write waits for two refusals (`TestKnownIssueDamagedStateAndCopyDelayRefusalOfWrite`).
+Without quorum it refuses local reads and names the file. The commands for an outage still run, so `cluster status` may then print a lesser index. The SDK starts at index 0, as without a file.
+The restoring read precedes a write, so without quorum the write waits for two refusals.
 
 **Test.** `TestStaleControllerRefusesClientThatHasSeenMore`, `TestDamagedStateIsReadFromItsCopy`, `TestLostIndexRefusesLocalReadsUntilRestored`.
 

@@ -48,8 +48,10 @@ func TestCallersIncludeCircuitThatSpansPeriod(t *testing.T) {
 	c.runAsAdmin("audit", "--subject", "scanner", "--since", "1s", "--no-follow").requireExit(0).requireOutput("still open", `service "wms"`)
 
 	// The next owner has no record of the circuit's start.
-	killNodes(c.findNode(c.listItems("circuits")[0].Owner))
+	owner := c.listItems("circuits")[0].Owner
+	killNodes(c.findNode(owner))
 	requirePastPeriods()
+	c.runAsAdmin("get", "circuits").requireOutput("no list from "+owner, `"unanswered_controllers"`)
 
 	conn.Close()
 	waitUntil(t, convergenceTimeout, "the circuit has ended", func() error {

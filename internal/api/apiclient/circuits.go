@@ -27,7 +27,7 @@ const (
 //
 // Only its ingress knows whether a circuit is open. It tells one owner at a time, and states its epoch to every
 // controller. So a record counts by its epoch, whatever its owner's index. The index is that of the newest names.
-// The list is complete unless it has MissingOwners, or the client is restricted to one controller.
+// The list is complete unless it has MissingOwners or UnansweredControllers, or the client is restricted to one controller.
 func (c *Client) ListCircuits(ctx context.Context, request *apiv1.ListRuntimeRequest) (*apiv1.ListCircuitsResponse, error) {
 	request = c.addMinIndex(request)
 	merged, err := c.gatherFromOwners(ctx, request)
@@ -110,6 +110,9 @@ func (c *Client) gatherCircuits(ctx context.Context, request *apiv1.ListRuntimeR
 	merged, unanswered := mergeCircuits(responses), responses[0].Members
 	for _, response := range responses {
 		unanswered = subtractNames(unanswered, []string{response.Controller})
+	}
+	if !c.isPinned && c.Credentials() != nil {
+		merged.UnansweredControllers = unanswered
 	}
 	for _, name := range slices.Sorted(maps.Keys(refusals)) {
 		// A removed controller may still run, and refuse every request.

@@ -1407,8 +1407,10 @@ type ListCircuitsResponse struct {
 	Members    []string `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
 	// Set by the Go client: the controllers that own circuits, or may own some, and did not list them, each with the cause.
 	MissingOwners []string `protobuf:"bytes,7,rep,name=missing_owners,json=missingOwners,proto3" json:"missing_owners,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set by the Go client: the members that gave no list. The circuits of a router that only they hear are absent.
+	UnansweredControllers []string `protobuf:"bytes,8,rep,name=unanswered_controllers,json=unansweredControllers,proto3" json:"unanswered_controllers,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ListCircuitsResponse) Reset() {
@@ -1486,6 +1488,13 @@ func (x *ListCircuitsResponse) GetMembers() []string {
 func (x *ListCircuitsResponse) GetMissingOwners() []string {
 	if x != nil {
 		return x.MissingOwners
+	}
+	return nil
+}
+
+func (x *ListCircuitsResponse) GetUnansweredControllers() []string {
+	if x != nil {
+		return x.UnansweredControllers
 	}
 	return nil
 }
@@ -1942,7 +1951,7 @@ const file_holdfast_v1_api_runtime_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\tR\x02to\x12\x0e\n" +
 	"\x02up\x18\x04 \x01(\bR\x02up\x12\"\n" +
-	"\rround_trip_us\x18\x05 \x01(\rR\vroundTripUs\"\x9c\x02\n" +
+	"\rround_trip_us\x18\x05 \x01(\rR\vroundTripUs\"\xd3\x02\n" +
 	"\x14ListCircuitsResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x126\n" +
 	"\bcircuits\x18\x02 \x03(\v2\x1a.holdfast.v1.CircuitStatusR\bcircuits\x12\x1c\n" +
@@ -1952,7 +1961,8 @@ const file_holdfast_v1_api_runtime_proto_rawDesc = "" +
 	"controller\x18\x05 \x01(\tR\n" +
 	"controller\x12\x18\n" +
 	"\amembers\x18\x06 \x03(\tR\amembers\x12%\n" +
-	"\x0emissing_owners\x18\a \x03(\tR\rmissingOwners\"\x8c\x01\n" +
+	"\x0emissing_owners\x18\a \x03(\tR\rmissingOwners\x125\n" +
+	"\x16unanswered_controllers\x18\b \x03(\tR\x15unansweredControllers\"\x8c\x01\n" +
 	"\fIngressEpoch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +

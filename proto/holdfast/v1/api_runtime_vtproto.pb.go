@@ -475,6 +475,11 @@ func (m *ListCircuitsResponse) CloneVT() *ListCircuitsResponse {
 		copy(tmpContainer, rhs)
 		r.MissingOwners = tmpContainer
 	}
+	if rhs := m.UnansweredControllers; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnansweredControllers = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1322,6 +1327,15 @@ func (this *ListCircuitsResponse) EqualVT(that *ListCircuitsResponse) bool {
 	}
 	for i, vx := range this.MissingOwners {
 		vy := that.MissingOwners[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.UnansweredControllers) != len(that.UnansweredControllers) {
+		return false
+	}
+	for i, vx := range this.UnansweredControllers {
+		vy := that.UnansweredControllers[i]
 		if vx != vy {
 			return false
 		}
@@ -2715,6 +2729,15 @@ func (m *ListCircuitsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnansweredControllers) > 0 {
+		for iNdEx := len(m.UnansweredControllers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnansweredControllers[iNdEx])
+			copy(dAtA[i:], m.UnansweredControllers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnansweredControllers[iNdEx])))
+			i--
+			dAtA[i] = 0x42
+		}
+	}
 	if len(m.MissingOwners) > 0 {
 		for iNdEx := len(m.MissingOwners) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.MissingOwners[iNdEx])
@@ -3606,6 +3629,12 @@ func (m *ListCircuitsResponse) SizeVT() (n int) {
 	}
 	if len(m.MissingOwners) > 0 {
 		for _, s := range m.MissingOwners {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.UnansweredControllers) > 0 {
+		for _, s := range m.UnansweredControllers {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -7227,6 +7256,38 @@ func (m *ListCircuitsResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.MissingOwners = append(m.MissingOwners, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnansweredControllers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnansweredControllers = append(m.UnansweredControllers, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
