@@ -1,5 +1,7 @@
 # A resolver process serves DNS when the tunnel does not
 
+The last section revises two of the costs below.
+
 ## The problem
 
 While the tunnel was stopped, only nftables told covered names from others, by the bytes of a question. Six known issues followed from that or from a guess:
@@ -88,3 +90,30 @@ With 60 wildcards, three alternating runs on a busy machine, medians of 1,500 qu
 - A forward firewall that does not permit the device now stops forwarded queries to every server, not only to listed ones. Local sockets would only move that problem to the input firewall.
 - A name with two meanings reaches neither service.
 - A local user who takes the abstract socket address first keeps the resolver from starting. The tunnel gives it nothing, and logs a warning.
+
+## What a second tester found
+
+Each of these showed on real processes, and has a test in `test/e2e`.
+
+| Find | Cause | Fix |
+|---|---|---|
+| A firewall that overwrites marks in `mangle` stopped every uncovered name on 8 of 8 routes. v0.4.1 lost 2 of them. | All `nat` chains run in one hook at priority -100, whatever their own priority. So the tunnel's query had lost its mark, and was redirected to the tunnel. | Its sockets also set a traffic class. |
+| A firewall with a conntrack zone stopped DNS on 6 of 8 routes, and v0.4.1 on none. | A query was put in zone 0, and its reply was not. | The replies get zone 0 too. |
+| `--remove` during a restart of the resolver process reported success, and covered names still failed. | The new process read the routes before they were deleted, and restored the rest. | `--remove` holds the process's socket address while it works. |
+| SSH on port 53 got DNS errors. | | A connection is relayed unchanged if the header's record counts cannot fit in its length, or the server sends first. A question count of 1 was rejected as the test: a TLS hello of 512 bytes has it. |
+| Removing the package without systemd left the tunnel in place. | | The script always runs `--remove`. |
+
+With `rp_filter=1`, a second tunnel lost a router that only the first covers. Its own connections now get a routing rule for the routes of any tunnel.
+
+### A forward firewall that denies the device
+
+The docs tell operators to restrict a gateway's clients with its firewall, and such a client lost every name server.
+
+| Option | Result |
+|---|---|
+| Pass its queries uninspected, or through the old name filter | Rejected on paper: a wrong rule would give public addresses to clients that should use the tunnel. |
+| Send them to a local socket at once | Rejected on paper: a client that may forward nothing would get a relay to any name server. |
+| Inspect queries after the firewall, with NFQUEUE or `dup` | Not built. It would lose no query and keep every forward rule, but replaces the path of all forwarded queries. It is the better design. |
+| **Learn the firewall's verdict** | Four dynamic sets. After a dropped query the next keeps its destination, and is dropped behind the firewall. If it got that far, the pair of client and server uses a socket. In the test each server answered the third query, and then 100 of 100. |
+
+A client that may use the device still reaches name servers that the forward rules deny it, because a probe would cost every such client a query. A client that may use neither the device nor the machine's ports still gets no answer.

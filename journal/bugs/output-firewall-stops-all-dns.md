@@ -15,7 +15,7 @@
 **Cost.** Two more chains for each packet that the machine sends; not measured. Where the kernel refuses payload writes, the table is built without them, and the bug remains.
 
 **Still open.** The same review found two more regressions. One is [fixed](local-forwarder-cannot-resolve-alias.md).
-A forward firewall that does not permit the tunnel's device drops a LAN's redirected queries, now under systemd-resolved too (`TestKnownIssueForwardFirewallDropsRedirectedQueries`). It fails closed.
+A forward firewall that does not permit the tunnel's device drops a LAN's redirected queries, now under systemd-resolved too. It fails closed. [A later change](../tunnel-resolver.md#a-forward-firewall-that-denies-the-device) narrows that.
 The forward hook reports the real route, so the two enclosing chains cannot hide the device there. Copying the query after the firewall would not do either: the answer enters by the device, and a rule for replies usually names the WAN interface.
 Rewriting replies in place with a netfilter queue might. None of these was built.
 
