@@ -16,6 +16,8 @@ Linux also hides "host unreachable" from a UDP socket without `IP_RECVERR`, so a
 
 At first the whole flow moved for the trial's second. On real processes a server that only receives then got 355 of 400 datagrams, where v0.4.1 delivered all, and the flow's port changed.
 So the first socket stays open and carries all but the repetition. That alone lost the second of two queries that a client repeats together, so a server that replies also gets what was sent during its trial.
+Nothing read the first socket during a trial, and only the client's next datagram ended one. So the reply of a slow server, or a datagram that it pushed between two keepalives, waited for that datagram, or for ever.
+That reply now ends the trial: `TestLateReplyEndsTrial` timed out after 20 s before.
 
 When every address is unreachable, the client's next flow would choose the same host. Withdrawing the service needs a health check to bring it back, and UDP has none.
 Refusing flows with a backoff would delay a sole server's return by seconds. So the host rejects a caller's flow once, and admits the one that comes back.

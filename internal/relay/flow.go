@@ -58,9 +58,11 @@ type datagramFlow struct {
 	attempt
 }
 
-// trialOrigin is the server that a flow doubts only for its silence. Its replies wait in socket until the trial ends.
+// trialOrigin is the server that a flow doubts only for its silence. Its reply ends the trial.
 type trialOrigin struct {
 	socket net.Conn
+	// isWatched is set once awaitOriginReply has taken socket over from copyReplies.
+	isWatched bool
 	attempt
 	// sent holds the first maxRetainedSize bytes that socket has carried in the trial, for a server that replies.
 	sent     [][]byte
@@ -251,7 +253,7 @@ func (f *datagramFlow) run() error {
 // copyReplies follows the flow from each socket to the next.
 func (f *datagramFlow) copyReplies() error {
 	for {
-		socket := f.getSocket()
+		socket := f.selectReplySocket()
 		err := ReadDatagrams(socket, func(payload []byte) {
 			f.recordReply(socket)
 			_, _ = f.client.Write(payload)

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"net"
 	"net/netip"
 	"slices"
 	"time"
@@ -109,6 +110,38 @@ func (f *datagramFlow) writeToOrigin(payload []byte) bool {
 		origin.sent = append(origin.sent, slices.Clone(payload))
 	}
 	return true
+}
+
+// selectReplySocket returns the socket that copyReplies reads next. In a trial another goroutine reads the origin's.
+func (f *datagramFlow) selectReplySocket() net.Conn {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if origin := f.origin; origin != nil && !origin.isWatched {
+		origin.isWatched = true
+		_ = origin.socket.SetReadDeadline(time.Time{})
+		go f.awaitOriginReply(origin.socket)
+	}
+	return f.getSocket()
+}
+
+// awaitOriginReply relays one datagram of socket, and returns the flow to socket if that is still the origin's.
+// Otherwise only the client's next datagram would end the trial.
+func (f *datagramFlow) awaitOriginReply(socket net.Conn) {
+	var buffer readBuffer
+	defer buffer.release()
+	payload, err := buffer.read(socket)
+	if err != nil {
+		// The next datagram repeats an ICMP error.
+		clearErrorQueue(socket)
+		return
+	}
+	f.mutex.Lock()
+	if origin := f.origin; origin != nil && origin.socket == socket {
+		_ = f.connect(origin.server)
+	}
+	f.mutex.Unlock()
+	f.recordReply(socket)
+	_, _ = f.client.Write(payload)
 }
 
 func (f *datagramFlow) closeOrigin() {

@@ -242,3 +242,28 @@ func TestFlowToUnreachableTargetIsHandedOffOnce(t *testing.T) {
 		t.Errorf("verdict=%d after a reply, expected %d", verdict, verdictReplied)
 	}
 }
+
+func TestLateReplyEndsTrial(t *testing.T) {
+	first, second, backend := startServerPair(t)
+	first.isSilent.Store(true)
+	second.isSilent.Store(true)
+	flow := openClientFlow(t, backend)
+	var original net.Addr
+	mustSucceed(flow.Write([]byte("request")))
+	for first.receivedCount.Load() == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	changeOnlyFlow(backend, func(flow *datagramFlow) { original = flow.getSocket().LocalAddr() })
+	time.Sleep(minRepeatDelay)
+	mustSucceed(flow.Write([]byte("request")))
+	waitForServer(t, backend, second)
+	for range 2 {
+		mustSucceed(first.WriteTo([]byte("late"), original))
+		buffer := make([]byte, 64)
+		if size, err := flow.Read(buffer); err != nil || string(buffer[:size]) != "late" {
+			t.Fatalf("Read = %q, %v; expected the late reply before the client sends again", buffer[:size], err)
+		}
+	}
+	first.isSilent.Store(false)
+	requireEcho(t, flow, "next")
+}
