@@ -87,20 +87,19 @@ func (a *application) applyAndPrint(ctx context.Context, api *apiclient.Client, 
 	report.addResponse(response)
 	report.Warnings = response.Warnings
 	if !request.DryRun && report.CreatedCount+report.UpdatedCount+report.UnchangedCount > 0 {
-		report.Warnings = a.fetchWarnings(ctx, api)
+		if report.Warnings, err = fetchTieWarnings(ctx, api); err != nil {
+			a.newLogger().Warn("the write is committed, but was not checked for services that cover an address equally: see holdfast cluster status", "error", err)
+		}
 	}
 	return a.printWriteReport(report)
 }
 
-// fetchWarnings makes an empty dry run. The search is no part of a write, whose acknowledgment it would delay.
-func (a *application) fetchWarnings(ctx context.Context, api *apiclient.Client) []string {
+// fetchTieWarnings makes an empty dry run. The search is no part of a write, whose acknowledgment it would delay.
+func fetchTieWarnings(ctx context.Context, api *apiclient.Client) ([]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, api.ScaleTimeout(warningTimeout))
 	defer cancel()
 	response, err := api.Apply(ctx, &apiv1.ApplyRequest{DryRun: true, Transaction: &apiv1.Transaction{}})
-	if err != nil {
-		a.newLogger().Warn("the write is committed, but was not checked for services that cover an address equally: see holdfast cluster status", "error", err)
-	}
-	return response.GetWarnings()
+	return response.GetWarnings(), err
 }
 
 func addRequestIDFlag(command *cobra.Command, requestID *string) {

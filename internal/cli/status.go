@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wirrin-logistics/holdfast/internal/api/advice"
 	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/cli/output"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -32,6 +33,12 @@ func (a *application) newStatusCommand() *cobra.Command {
 				return err
 			}
 			defer a.refreshControllers(ctx, api)
+			if index := slices.Index(status.Warnings, advice.UnfinishedTieSearch); index >= 0 {
+				// A dry run waits longer for the search than a status does.
+				if warnings, err := fetchTieWarnings(ctx, api); err == nil {
+					status.Warnings = slices.Replace(status.Warnings, index, index+1, warnings...)
+				}
+			}
 			status.Network = judgeStranded(status, <-verdicts)
 			// The status must work when every reachable controller is behind. Each member's row has its own index.
 			if lostIndexError != nil {

@@ -39,7 +39,7 @@ func (s *Server) GetStatus(ctx context.Context, _ *apiv1.GetStatusRequest) (*api
 	status.Outage, _ = view.DescribeOutage()
 	status.IsOutageUnconfirmed = view.IsOutageUnconfirmed()
 	status.Ingresses = &apiv1.RouterNames{Names: view.ListHeardIngresses()}
-	status.Warnings = slices.Concat(status.Warnings, view.ListWarnings(), s.ties.ListWarnings(view.Snapshot))
+	status.Warnings = slices.Concat(status.Warnings, view.ListWarnings(), s.ties.ListRecentWarnings(ctx, view.Snapshot))
 	if status.UpgradeWarning = view.DescribeUpgradeOrder(listPreviousControllers(s.Node.Status())); status.UpgradeWarning != "" {
 		status.Warnings = append(status.Warnings, status.UpgradeWarning)
 	}

@@ -15,7 +15,6 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/audit"
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus"
-	"github.com/wirrin-logistics/holdfast/internal/controller/diagnosis"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -256,9 +255,9 @@ func (s *Server) evaluateDryRun(ctx context.Context, request *apiv1.ApplyRequest
 	}
 	response := &apiv1.ApplyResponse{Index: snapshot.Index(), Result: result}
 	if len(result.Changes) == 0 {
-		response.Warnings = s.ties.ListWarnings(snapshot)
+		response.Warnings = s.ties.ListWarnings(ctx, snapshot, false)
 	} else {
-		response.Warnings = diagnosis.ListTieWarnings(preview)
+		response.Warnings = s.ties.ListWarnings(ctx, preview, true)
 	}
 	return response, nil
 }

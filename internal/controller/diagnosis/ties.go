@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/wirrin-logistics/holdfast/internal/address"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
@@ -28,12 +27,8 @@ func parseService(service *apiv1.Service) *address.Service {
 	return &address.Service{Name: service.Name, Ranges: ranges}
 }
 
-// ListTieWarnings describes the addresses at which services tie for some identity.
+// describeTies describes the addresses at which candidates tie for some identity.
 // Services that no identity may dial together, as those of separate sites, cause none.
-func ListTieWarnings(snapshot *store.Snapshot) []string {
-	return describeTies(snapshot, listTieCandidates(snapshot))
-}
-
 func describeTies(snapshot *store.Snapshot, candidates tieCandidates) (warnings []string) {
 	// An address is described once, and so are the services that tie at many.
 	seenAddresses, seenServices := map[string]bool{}, map[string]bool{}
@@ -92,27 +87,4 @@ func describeDialer(snapshot *store.Snapshot, group store.DialGroup) string {
 		return "an identity with " + formatNames("attribute", group.Attributes)
 	}
 	return "any identity"
-}
-
-// TieCache holds ListTieWarnings of one configuration. Its zero value is empty. It is safe for concurrent use.
-type TieCache struct {
-	// mutex is a leaf. It is held during a search, so that concurrent callers share one.
-	mutex sync.Mutex
-	// candidates outlasts warnings, which every enrollment outdates.
-	candidates                       tieCandidates
-	warnings                         []string
-	candidateVersion, warningVersion uint64
-}
-
-// ListWarnings requires a committed snapshot. The caller must not modify the result.
-func (c *TieCache) ListWarnings(snapshot *store.Snapshot) []string {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if version := max(snapshot.Version(apiv1.Kind_KIND_SERVICE), snapshot.EpochStartIndex()); version != c.candidateVersion {
-		c.candidateVersion, c.candidates = version, listTieCandidates(snapshot)
-	}
-	if version := max(snapshot.Version(apiv1.Kind_KIND_IDENTITY), snapshot.ViewVersion()); version != c.warningVersion {
-		c.warningVersion, c.warnings = version, describeTies(snapshot, c.candidates)
-	}
-	return c.warnings
 }

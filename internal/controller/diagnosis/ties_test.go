@@ -61,9 +61,9 @@ func TestTieWarnings(t *testing.T) {
 			f := newFleet(t)
 			f.addSites(50, 2, 10)
 			var cache TieCache
-			cache.ListWarnings(f.snapshot)
+			cache.ListWarnings(t.Context(), f.snapshot, false)
 			f.put(testCase.added...)
-			warnings := cache.ListWarnings(f.snapshot)
+			warnings := cache.ListWarnings(t.Context(), f.snapshot, false)
 			if len(warnings) != min(len(testCase.expected), 1) || !strings.Contains(strings.Join(warnings, ""), testCase.expected) {
 				t.Errorf("warnings = %q, expected %q", warnings, testCase.expected)
 			}
@@ -77,7 +77,7 @@ func TestTieWarningsAreBounded(t *testing.T) {
 	for index := range 100 {
 		f.put(&apiv1.Service{Name: fmt.Sprint("copy-", index), Attributes: []string{"common"}, Addresses: []string{fmt.Sprintf("host-%d.example", index)}})
 	}
-	if warnings := ListTieWarnings(f.snapshot); len(warnings) != maxTieWarnings+1 || !strings.HasPrefix(warnings[maxTieWarnings], "further") {
+	if warnings := describeTies(f.snapshot, listTieCandidates(f.snapshot)); len(warnings) != maxTieWarnings+1 || !strings.HasPrefix(warnings[maxTieWarnings], "further") {
 		t.Errorf("warnings = %q, expected %d and a note", warnings, maxTieWarnings)
 	}
 }
@@ -107,7 +107,7 @@ func BenchmarkListTieWarnings(b *testing.B) {
 			f := newFleet(b)
 			f.addSites(siteCount, 60, 19*siteCount)
 			for b.Loop() {
-				if warnings := ListTieWarnings(f.snapshot); len(warnings) > 0 {
+				if warnings := describeTies(f.snapshot, listTieCandidates(f.snapshot)); len(warnings) > 0 {
 					b.Fatalf("warnings = %q, expected none", warnings)
 				}
 			}
