@@ -22,7 +22,7 @@ Thousands of sites share a subnet by design, so the warning needs the policies. 
 | Reduce the services first, then group identities | Chosen. |
 
 One pass keeps the services that share an address and have overlapping port ranges of one width. Identities are then grouped by the policies that grant
-any of those, with one evaluation for each distinct set of attributes. A policy that selects nobody yet counts through its least attributes, since
+any of those, with one evaluation for each distinct set of attributes. A policy that selects nobody yet counts through its least attributes, and so does an enrollment key, since
 manifests are usually applied before devices enroll. A randomized test compares the search with `Lookup` on every port.
 
 `BenchmarkListTieWarnings`, with no tie to find, on three shared cores:
@@ -39,6 +39,23 @@ It does not notice that longer prefixes hide a tied subnet entirely, and then wa
 That time must not delay a write's acknowledgment, which has a bound of 1 s. So only a dry run searches, and `apply` follows its write with an empty one.
 `cluster status` reads a cache.
 
+### The cache was not enough
+
+Every write outdated it, and each caller searched under its mutex. `block` reads the status too. On real processes, with 100,000 services that share
+20 addresses among 5,000 sites, on three cores (one run each):
+
+| | Search for each caller | Limited search |
+|---|---|---|
+| 30 `apply` commands in sequence: median, and the controller's CPU time | 602 ms, 17.6 s | 33 ms, 1.3 s |
+| Status beside 15 writes a second and 8 pollers: median, maximum | 771 ms, 1,694 ms | 28 ms, 147 ms |
+| `block` beside them | 955 ms | 61 ms |
+
+The `cluster status` command also omitted the controllers that answered late. Writes through the API were not delayed in either version.
+
+One search now runs at a time, for a tenth of the time after a burst of 1 s. A status waits 100 ms for it, and otherwise takes a result of the last minute or says
+that there is none. A dry run waits 2 s, and takes only a current result. So a lone command is exact, and in a stream of them most say that they were not checked.
+An incremental search was not built: an edit of one policy can still change every group of identities.
+
 ## A list that no router can relay
 
 The reply to a lookup is limited to 4 MiB. 60,001 services with one name and one port fit, and 80,001 took 4,480,023 bytes. The watch treated the refusal as transient,
@@ -54,3 +71,6 @@ and one by address fails in 1 to 4 ms with the cause. Paging the list remains th
 A controller denies an unknown service as it denies a forbidden one, so that names cannot be probed. Answering `INVALID_ARGUMENT` there for `NAME:PORT` was rejected:
 a colon is legal in a name, and a controller that is behind would give a final answer about a new service. So `ping`, `proxy` and `host` recognize the mistake themselves.
 A forwarding host did answer a dial with no destination with `PERMISSION_DENIED`, and now answers `INVALID_ARGUMENT`.
+
+The first version took every denied name with a port for a mistake. A proxy of several services then exited because one of them, `db:5432`, was not granted yet.
+It now needs evidence: the identity may dial the part before the port. And `ping` dials such a name if the list is unavailable.

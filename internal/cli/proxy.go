@@ -155,7 +155,10 @@ func (p *proxyServer) followServices(ctx context.Context, overlay *sdk.Client, e
 				return
 			}
 			if found := table.FindService(entry.service); found == nil || found.Name != entry.service {
-				usageError = cmp.Or(usageError, checkLacksPort(entry.service))
+				// A service whose own name has a port may be granted later.
+				if name, _, err := net.SplitHostPort(entry.service); err == nil && table.FindService(name) != nil {
+					usageError = cmp.Or(usageError, checkLacksPort(entry.service))
+				}
 				p.logger.Warn("the service does not exist or no policy lets this identity dial it: see holdfast services", "service", entry.service)
 			}
 		}

@@ -113,6 +113,33 @@ func TestBadUsageIsNoDenial(t *testing.T) {
 	c.waitForLog("proxy-scanner", "INVALID_ARGUMENT")
 }
 
+func TestServiceNameMayHavePort(t *testing.T) {
+	t.Parallel()
+	c := startDevCluster(t)
+	const service = `{"kind": "Service", "name": "db:5432", "attributes": ["%s"]}`
+	c.applyManifest(fmt.Sprintf(service, "unused")).requireExit(0)
+	proxyAddress := c.startListener("scanner", "proxy", "--service", "db:5432")
+	c.waitForLog("proxy-scanner", "no policy lets this identity dial it")
+
+	c.applyManifest(fmt.Sprintf(service, "warehouse")).requireExit(0)
+	target := startEchoServer(t, "127.0.0.1:0").Addr().String()
+	c.startBackground("db-host", "host", "--identity", c.resolveIdentity("server"), "--service", "db:5432", "--target", target)
+	waitUntil(t, convergenceTimeout, "the proxy serves the service", func() error {
+		conn, err := net.Dial("tcp", proxyAddress)
+		if err != nil {
+			return err
+		}
+		defer conn.Close()
+		return exchangePayload(conn, []byte("query"), connectTimeout)
+	})
+	c.applyOversizedList()
+	waitUntil(t, convergenceTimeout, "the list is refused", func() error {
+		output := c.runAs("scanner", "ping", "127.0.0.1:80").Stderr
+		return checkCondition(strings.Contains(output, oversizedCause), "stderr = %q, expected %q", output, oversizedCause)
+	})
+	c.runAs("scanner", "ping", "db:5432", "--count", "1").requireExit(0)
+}
+
 // applyOversizedList grants the scanner services whose list exceeds what a router relays.
 func (c *cluster) applyOversizedList() {
 	var manifest strings.Builder

@@ -46,8 +46,9 @@ type tieSearch struct {
 
 func newTieSearch(snapshot *store.Snapshot) *tieSearch {
 	serviceVersion := max(snapshot.Version(apiv1.Kind_KIND_SERVICE), snapshot.EpochStartIndex())
+	dialerVersion := max(snapshot.Version(apiv1.Kind_KIND_IDENTITY), snapshot.Version(apiv1.Kind_KIND_ENROLLMENT_KEY))
 	return &tieSearch{
-		serviceVersion: serviceVersion, version: max(serviceVersion, snapshot.Version(apiv1.Kind_KIND_IDENTITY), snapshot.ViewVersion()),
+		serviceVersion: serviceVersion, version: max(serviceVersion, dialerVersion, snapshot.ViewVersion()),
 		currentAt: time.Now(), done: make(chan struct{}),
 	}
 }

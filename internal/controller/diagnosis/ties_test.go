@@ -51,6 +51,9 @@ func TestTieWarnings(t *testing.T) {
 			"services site-3 and site-4 cover 192.168.1.0/24 equally, as on tcp/1, and identity site-3-device-1 may"},
 		{"a policy awaits its first identity", []proto.Message{newDialPolicy("support", selectAny("support"), selectAny("lan"))},
 			"and 47 more cover 192.168.1.0/24 equally, as on tcp/1, and an identity with attribute support may"},
+		{"an enrollment key awaits its first device", []proto.Message{
+			&apiv1.EnrollmentKey{Name: "rovers", SecretHash: newKey(1), Attributes: []string{"site-1", "site-2"}, ExpiryMs: 1},
+		}, "services site-1 and site-2 cover 192.168.1.0/24 equally, as on tcp/1, and an identity with attributes site-1"},
 		{"every site meets a common service", []proto.Message{&apiv1.Service{Name: "hq", Attributes: []string{"common"}, Addresses: []string{"192.168.1.0/24"}}},
 			"services hq and site-0 cover"},
 		{"a narrower range wins", []proto.Message{

@@ -49,7 +49,8 @@ func (s *Snapshot) GroupDialers(services []ids.Service) iter.Seq[DialGroup] {
 	}
 }
 
-// listDistinctDialers yields the unblocked identities that dial policies can tell apart, and then the least attributes that each of rules selects.
+// listDistinctDialers yields the unblocked identities that dial policies can tell apart,
+// and then the least attributes that each of rules selects, and those of each enrollment key.
 func (s *Snapshot) listDistinctDialers(rules []uint32) iter.Seq[policy.Entity] {
 	return func(yield func(policy.Entity) bool) {
 		if len(rules) == 0 {
@@ -63,6 +64,9 @@ func (s *Snapshot) listDistinctDialers(rules []uint32) iter.Seq[policy.Entity] {
 				named[id] = true
 			}
 			attributeSets = append(slices.AppendSeq(attributeSets, slices.Chunk(selector.AnyOf, 1)), selector.AllOf)
+		}
+		for key := range s.keys.inNameOrder() {
+			attributeSets = append(attributeSets, key.Attributes)
 		}
 		seenSets := map[uint32]bool{}
 		for id := range s.identities.allIDs() {
