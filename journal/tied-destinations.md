@@ -52,8 +52,9 @@ Every write outdated it, and each caller searched under its mutex. `block` reads
 
 The `cluster status` command also omitted the controllers that answered late. Writes through the API were not delayed in either version.
 
-One search now runs at a time, for a tenth of the time after a burst of 1 s. A status waits 100 ms for it, and otherwise takes a result of the last minute or says
-that there is none. A dry run waits 2 s, and takes only a current result. So a lone command is exact, and in a stream of them most say that they were not checked.
+One search now runs at a time, for a tenth of the time after a burst of 1 s. A status waits 100 ms for it, and otherwise says so, upon which the command asks with a dry run.
+That waits 2 s, and takes only a current result. At the rate limit a status takes a result of the last minute instead, or the console would always show the notice.
+Taking one at any time was a wrong guess: a lone `cluster status` then omitted a tie that was 25 s old. So a lone command is exact, and in a stream of them most say that they were not checked.
 An incremental search was not built: an edit of one policy can still change every group of identities.
 
 ## A list that no router can relay

@@ -15,7 +15,7 @@ const (
 	// After a burst of tieSearchBurst, searches run for one part in tieSearchShare of the time.
 	tieSearchBurst = time.Second
 	tieSearchShare = 10
-	// A status is part of a block, so it waits only briefly for a search, and then takes a result of up to maxTieResultAge.
+	// A status is part of a block, so it waits only briefly for a search.
 	statusTieTimeout = 100 * time.Millisecond
 	maxTieResultAge  = time.Minute
 	dryRunTieTimeout = 2 * time.Second
@@ -53,14 +53,16 @@ func newTieSearch(snapshot *store.Snapshot) *tieSearch {
 	}
 }
 
-// ListRecentWarnings describes the ties of a committed snapshot, or of one that was the latest within maxTieResultAge.
+// ListRecentWarnings describes the ties of a committed snapshot. While searches are near their rate limit,
+// and so cannot catch up, it may describe one that was the latest within maxTieResultAge.
 func (c *TieCache) ListRecentWarnings(ctx context.Context, snapshot *store.Snapshot) []string {
 	if warnings, isFinished := c.awaitSearch(ctx, snapshot, false, statusTieTimeout); isFinished {
 		return warnings
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if time.Since(c.last.currentAt) > maxTieResultAge {
+	isRateLimited := time.Until(c.refilledAt) > tieSearchBurst*tieSearchShare/2
+	if !isRateLimited || time.Since(c.last.currentAt) > maxTieResultAge {
 		return []string{advice.UnfinishedTieSearch}
 	}
 	return slices.Clone(c.last.warnings)

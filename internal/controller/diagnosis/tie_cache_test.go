@@ -51,6 +51,11 @@ func TestStatusDoesNotWaitForLongTieSearch(t *testing.T) {
 	cache.ListWarnings(t.Context(), f.snapshot, false)
 	cache.running = newTieSearch(f.snapshot)
 	f.put(&apiv1.Identity{Name: "added"})
+	cache.refilledAt = time.Now()
+	if warnings := cache.ListRecentWarnings(t.Context(), f.snapshot); !isUnfinished(warnings) {
+		t.Errorf("warnings = %q below the rate limit, expected that the search is unfinished", warnings)
+	}
+	cache.refilledAt = time.Now().Add(time.Hour)
 	if warnings := cache.ListRecentWarnings(t.Context(), f.snapshot); !isRivalWarning(warnings) {
 		t.Errorf("warnings = %q, expected those of the last search", warnings)
 	}
