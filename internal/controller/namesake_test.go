@@ -8,6 +8,7 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/oidc/oidctest"
+	"github.com/wirrin-logistics/holdfast/internal/controller"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -72,4 +73,25 @@ func TestBlockWithoutQuorumKnowsANameFromALogin(t *testing.T) {
 		requireCode(t, "login", discard(c.connectStaff(bob, idToken).Login(t.Context(), idToken)), 0)
 	}
 	c.requireNamesake("ada@corp", "bob@corp")
+}
+
+// Without quorum the name is only in memory, until the person's next login. See journal/staff-names-and-token-order.md.
+func TestKnownIssueRestartWithoutQuorumForgetsANewName(t *testing.T) {
+	c := startCluster(t, 3)
+	provider := c.startProvider()
+	c.enrollStaff(issueNamedToken(provider, "1", "ada@corp", time.Minute), "")
+	bob := c.enrollStaff(issueNamedToken(provider, "2", "bob@corp", time.Minute), "")
+	c.loseQuorum(1, 2)
+	idToken := issueNamedToken(provider, "2", "ada@corp", 0)
+	requireCode(t, "login", discard(c.connectStaff(bob, idToken).Login(t.Context(), idToken)), 0)
+	c.StopControllers(0)
+	c.StartController(0, controller.Options{})
+	c.WaitUntil("the block is in force", func() bool {
+		_, err := c.Admin.Block(t.Context(), "ada@corp")
+		if err != nil && strings.HasSuffix(err.Error(), ": bob@corp") {
+			t.Fatal("the known issue no longer shows")
+		}
+		return err == nil
+	})
+	t.Skip("expected failure: the block succeeds, and names no other person")
 }
