@@ -106,7 +106,7 @@ The feed gave the right answer for each, also after a crash of the ingress. So i
 
 | Find | Cause | Fix |
 |---|---|---|
-| Routers of v0.4.1 beside upgraded controllers let three revoked clients back in. With v0.4.1 alone they let in none. | The pairs had been deleted, and only the order of the upgrade protected those routers. A fleet takes days to upgrade. | The status loop compares two snapshots at most twice a second, in 2^19 steps, and only while such routers connect. The sets for over 16,384 pairs were not restored: their search takes seconds. |
+| Routers of v0.4.1 beside upgraded controllers let three revoked clients back in. With v0.4.1 alone they let in none. | The pairs had been deleted, and only the order of the upgrade protected those routers. A fleet takes days to upgrade. | The status loop compares two snapshots at most twice a second, in 2^19 steps, and only while such routers connect. Among 300,000 identities a search took 12 to 56 ms. The sets for over 16,384 pairs were not restored: their search takes seconds. |
 | A suspected host lost all streams within 3 minutes | The survivor's allow of a renewed bind became `PERMISSION_DENIED`, which withdraws the listener | It becomes `STALE_REPLICA` |
 | One new dial of a suspected client reset its other streams | The egress answered with `Denied`, which covers the whole access | The egress drops only the opens. That dial then ends at its timeout. |
 

@@ -7,7 +7,7 @@ import (
 )
 
 // DescribeUpgradeOrder returns a warning if connected routers have no policy feed, and have lost or are about to lose
-// the last controller that tells them of removed permissions. previousControllers names the reachable ones that do.
+// the last controller that tells them of broad policy edits. previousControllers names the reachable ones that do.
 func (v *View) DescribeUpgradeOrder(previousControllers []string) string {
 	var routers []ids.Router
 	for id, router := range v.Routers {
@@ -20,9 +20,9 @@ func (v *View) DescribeUpgradeOrder(previousControllers []string) string {
 	}
 	subject := formatCount(len(routers), "router") + " of the previous release, without a policy feed,"
 	if len(previousControllers) == 0 {
-		return fmt.Sprintf("%s may obey a controller that has missed a policy edit, because no controller of that release is reachable: upgrade %s",
+		return fmt.Sprintf("%s may obey a controller that has missed a broad policy edit, because no controller of that release is reachable: upgrade %s",
 			subject, v.formatRouters(routers))
 	}
-	return fmt.Sprintf("%s can learn of removed permissions only from controller %s: upgrade %s before that controller",
+	return fmt.Sprintf("%s can learn of broad policy edits only from controller %s: upgrade %s before that controller",
 		subject, previousControllers[0], v.formatRouters(routers))
 }
