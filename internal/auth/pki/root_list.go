@@ -29,7 +29,8 @@ func (c *Credentials) AddRoots(index uint64, roots [][]byte) {
 	if heldPosition >= 0 && ids.GetClusterEpoch(index) == ids.GetClusterEpoch(c.RootsIndex) {
 		roots = roots[:heldPosition]
 	}
-	c.Roots, c.RootsIndex = MergeDER(c.Roots, roots), index
+	// The additions come first, because c.Roots may be the list of another call.
+	c.Roots, c.RootsIndex = MergeDER(roots, c.Roots), index
 }
 
 // WithIndexedRenewal is WithRenewal for roots from index, which is 0 if it is unknown.
@@ -51,7 +52,10 @@ func mergeRoots(latest, stored *Credentials, chain [][]byte) (roots [][]byte, in
 	if stored.RootsIndex > latest.RootsIndex {
 		newer, older = stored, latest
 	}
-	if _, err := newer.WithChain(chain, newer.Roots); err == nil && newer.RootsIndex > older.RootsIndex && older.RootsIndex != 0 {
+	// A relayed renewal adds a root and raises no index, so the list with the greater index may lack that root.
+	ownRootID := IdentifyIssuerRoot(chain[min(1, len(chain)):])
+	hasOwnRoot := slices.ContainsFunc(newer.Roots, func(root []byte) bool { return IdentifyRoot(root) == ownRootID })
+	if hasOwnRoot && newer.RootsIndex > older.RootsIndex && older.RootsIndex != 0 {
 		return newer.Roots, newer.RootsIndex
 	}
 	return MergeDER(newer.Roots, older.Roots), newer.RootsIndex

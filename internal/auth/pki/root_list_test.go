@@ -64,3 +64,32 @@ func TestOnlyANewEpochAddsAPredecessor(t *testing.T) {
 		}
 	}
 }
+
+// The SDK updates a copy of its credentials from a directory, and then its own from that copy.
+func TestSuccessorPassesFromCredentialsToCredentials(t *testing.T) {
+	r := newRootRotation()
+	held, fetched := *r.device, *r.device
+	fetched.AddRoots(21, [][]byte{r.next, r.current})
+	held.AddRoots(fetched.RootsIndex, fetched.Roots)
+	if !equalDER(held.Roots, [][]byte{r.next, r.current}) {
+		t.Errorf("root_count=%d, expected the successor and then the held root", len(held.Roots))
+	}
+}
+
+// One process has fetched a directory before a rotation, and the other has renewed through a router since.
+func TestSharedFileKeepsRootOfItsCertificate(t *testing.T) {
+	now := time.Now()
+	previous := must(NewRoot(now))
+	current, key := must(previous.NewSuccessor(now)), GenerateKey()
+	issue := func(root *Root) *Credentials {
+		return must(must(root.IssueController(1, "c1", nil, now)).IssueCredentials(RoleIdentity, 7, "scanner", key, now))
+	}
+	base := issue(previous)
+	base.RootsIndex = 20
+	latest := *base
+	latest.AddRoots(30, [][]byte{previous.Certificate})
+	stored := must(base.WithRelayedChain(issue(current).Chain, [][]byte{current.Certificate, previous.Certificate}))
+	if merged := mergeCredentials(base, &latest, stored); !equalDER(merged.Chain, stored.Chain) || !containsDER(merged.Roots, current.Certificate) {
+		t.Errorf("root_count=%d, expected the renewed certificate and its root", len(merged.Roots))
+	}
+}
