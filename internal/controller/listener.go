@@ -131,17 +131,16 @@ func (c *Controller) serveConnection(conn *tls.Conn) {
 	}
 }
 
-// serveClient verifies the certificate of an HTTP client against the current state, which the credentials follow with a delay.
+// serveClient verifies the certificate of an HTTP client, and passes its connection to the API.
 func (c *Controller) serveClient(conn *tls.Conn) {
-	isReady, verifier := c.Lease().Ready, *c.credentials.Load()
-	verifier.Roots = verifier.SelectRoots(c.store.Current().Settings().GetRoots())
-	peer, err := verifier.VerifyPeer(conn.ConnectionState())
+	isReady, verifier := c.Lease().Ready, &clientVerifier{controller: c, conn: conn}
+	peer, err := verifier.verifyPeer()
 	if errors.Is(err, pki.ErrUntrusted) && !isReady {
 		// The roots may be old, and a denial would keep the client from asking another controller.
 		_ = conn.NetConn().Close()
 		return
 	}
-	c.httpConns.handOff(conn, adminapi.Caller{Peer: peer, Err: err})
+	c.httpConns.handOff(conn, adminapi.Caller{Peer: peer, Err: err, Recheck: verifier.recheckPeer})
 }
 
 // startMetricsListener uses the real network, like the local socket.

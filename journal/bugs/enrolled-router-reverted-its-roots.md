@@ -22,3 +22,13 @@ So a directory adds no predecessor of a held root either, unless it is from a la
 
 A directory still removes no root. An admin needs the old one to repeat a rotation that a restore has undone.
 A controller's `credentials.pem` has no index, because its roots follow its own log.
+
+## What testing the index found
+
+- **A running device took no new root from a directory.** The SDK updates a copy of its credentials, and then its own from that copy. The copy had the new root last, where it passed for a predecessor.
+  The renewal that follows a rotation hid this. Additions now come first (`TestSuccessorPassesFromCredentialsToCredentials`).
+- **A shared file could lose the root of its own certificate.** One process had the greater index from a directory before the rotation, and the other a relayed renewal, which has none.
+  The check that the chain verifies passed by the cross-signature. The list must now hold the certificate's own root (`TestSharedFileKeepsRootOfItsCertificate`).
+- **A controller that is not ready can still give a wrong answer later.** With an empty data directory it accepted an HTTP connection under the retired root in its `credentials.pem`, and served a login on it after catching up.
+  An index would not help, since the file is simply old, and a connection that predates the retirement did the same. Each request now verifies the certificate again if the committed roots have changed (`TestNoConnectionKeepsRetiredRoot`).
+  The connections of routers, and of devices to routers, are still verified only at the handshake. They need a committed key, so the retired root's key alone opens nothing.

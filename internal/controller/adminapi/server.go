@@ -152,6 +152,8 @@ func checkBeforeBody(next http.Handler, check func(*http.Request) error) http.Ha
 type Caller struct {
 	Peer pki.Peer
 	Err  error
+	// Recheck, if set, returns why the roots that are trusted now no longer verify Peer, or nil.
+	Recheck func() error
 }
 
 type callerKey struct{}
@@ -165,6 +167,8 @@ func readPeer(ctx context.Context) (pki.Peer, error) {
 	caller, found := ctx.Value(callerKey{}).(Caller)
 	if !found {
 		caller.Err = pki.ErrNoCertificate
+	} else if caller.Err == nil && caller.Recheck != nil {
+		caller.Err = caller.Recheck()
 	}
 	if caller.Err != nil {
 		return pki.Peer{}, apierror.New(apierror.Unauthenticated, "this procedure requires a valid client certificate: %.512v", caller.Err)
