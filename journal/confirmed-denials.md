@@ -23,8 +23,8 @@ A controller without quorum answers at once with its own index. The controller t
 After a failed round a controller starts no other until its lease is renewed, so only one round of an outage times out.
 Pending blocks used the leader in the same way, and now use the controller that gave the read index.
 
-`isFinalDenier` and `findLeader` are gone. A denied login still goes to the leader, because a login may not wait for a peer, and so does any denial while only controllers of v0.4.1 have quorum.
-The early status of a new leader stays for those two, and for routers of v0.4.1.
+`isFinalDenier` and `findLeader` are gone. A denial still goes to the leader while only controllers of v0.4.1 have quorum.
+The early status of a new leader stays for routers of v0.4.1.
 
 ## Results
 
@@ -44,14 +44,31 @@ With real controllers on loopback, the first denial after two of three had stopp
 - **Allowed frames waited for a denial in the same batch.** The egress now applies the allows of a reply at once.
 - **`TestDialRightAfterItsGrantSucceeds` failed in 1 of 20 runs with the race detector, and in 0 of 20 before.** An egress applied a confirmed denial to an open that had arrived after its request, and so perhaps after a grant.
   That window existed before, and the round widened it. Such an open now gets a request of its own (`TestDenialDoesNotCoverLaterOpen`), and 72 of 72 runs passed.
+- **Logins were exempt at first, because a login may not wait for a peer.** That promise is about the capacity for allowed logins, and a deposed leader denied 7 of 24 logins just after an unblock
+  (`TestLoginRightAfterUnblockOfNewLeaderSucceeds`, real controllers). A denied login now waits for the read, and an allowed one starts none.
+- **Two denied accesses stopped all other held frames of an egress.** Their requests kept both slots of the window during the read: an allow took 761 ms beside a silent controller, in place of 3 ms
+  (`TestDeniedBatchesDelayNoAllowedItem`, simulated). A request now leaves the window with its first answer, and up to 1,024 wait for their reads outside it.
+
+## On real processes
+
+Five controllers on loopback, ten denied and ten allowed dials a second, and faults by `SIGSTOP`. The table has the slowest denial of one run. The median was 3 to 5 ms throughout, and no allowed dial took over 25 ms.
+
+| Fault | v0.4.1 | With reads |
+|---|---|---|
+| None | 7 ms | 11 ms |
+| The leader stops | 739 ms | 810 ms |
+| The leader and two followers stop | 728 ms | 1,261 ms |
+| Three followers stop | 23 ms | 1,270 ms |
+| From 5 s after the loss of quorum | 9 ms | 8 ms |
+
+Only the denials of the first 1.3 s without quorum are slow: until a round has failed, a router cannot tell that outage from an election.
+In a mixed cluster the median rose to 170 ms, which looked like a regression. It also did with v0.4.1 alone: that run had first granted and revoked the access.
+
+Another series had fewer dials. With five controllers and a denied dial every 250 ms, the slowest denial took 0.83 s after the leader was paused, and 0.77 s after it was paused with two others. v0.4.1 took 0.72 s in both cases.
+After a kill, and without quorum, none took over 0.1 s. Each is one or two runs on a busy machine.
 
 ## What remains
 
 - A series of opens defers an egress's denial for at most 1 s, or a revoked device could keep its streams from being reset. An open in the last round trip of that second can share a denial from before its grant.
-- A denied login can still miss a new leader for up to 125 ms.
-- An egress has two awaited requests at a time, and one with a denial holds its slot during the read.
-
-## On real processes
-
-With five controllers and a denied dial every 250 ms, the slowest denial took 0.83 s after the leader was paused, and 0.77 s after it was paused with two others. v0.4.1 took 0.72 s in both cases.
-After a kill, and without quorum, none took over 0.1 s. Each is one or two runs on a busy machine.
+  So can an open that crosses the egress's `Denied` message, which names an identity and an index, and no circuit. Both need an ingress that still allows the access from its cache.
+  A fix needs that message to name the opens that it covers (`TestKnownIssueDeferredDenialCoversOpenAfterGrant`).

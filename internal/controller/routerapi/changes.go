@@ -34,7 +34,7 @@ func (g *Gateway) CollectChanges() (outdatesRoutes, outdatesTickets bool) {
 // announceChanges collects changes, and starts an early round of the statuses that carry them.
 func (g *Gateway) announceChanges() {
 	outdatesRoutes, outdatesTickets := g.CollectChanges()
-	// A router asks the leader about a denied login, and one of v0.4.1 about every denial.
+	// A router of v0.4.1 asks the leader about every denial.
 	isLeader := g.isLeader(new(g.ReadState()))
 	isElected := isLeader && !g.wasLeader
 	g.wasLeader = isLeader

@@ -13,6 +13,8 @@ import (
 const (
 	// maxPendingBatches is a Batcher's window of unanswered requests.
 	maxPendingBatches = 2
+	// maxConfirmingBatches bounds the requests that have left the window, and wait only for their denials to be final.
+	maxConfirmingBatches = 1024
 	// passBurst is the number of passes that need not keep BatchOptions.Interval.
 	passBurst = 5
 	// Each heartbeat asks for minOptionalCount optional items, and for one more of each optionalDivisor that wait.
@@ -52,8 +54,9 @@ type Batcher[Item comparable] struct {
 	// queued waits for timer or for room in the window, deferred for a better informed controller, and optional for its turn.
 	queued, deferred, optional ordered.Map[Item, Item]
 	timer                      clock.Timer
-	pendingCount               int
-	backoff                    liveness.Backoff
+	// pendingCount is the number of requests in the window. confirmingCount is as in maxConfirmingBatches.
+	pendingCount, confirmingCount int
+	backoff                       liveness.Backoff
 	// earlyCount counts the items that AddIfIdle has added since the last heartbeat.
 	earlyCount int
 	// isBlocked says that items which were due did not fit in the window. Others wait for timer.
@@ -143,16 +146,27 @@ func (b *Batcher[Item]) sendBatches(now clock.Instant) {
 
 func (b *Batcher[Item]) sendBatch(requestedAt clock.Instant, items []Item, asked *Opinions) {
 	b.pendingCount++
-	request, isFirst := b.NewRequest(items), len(*asked) == 0
+	request, isFirst, isConfirming := b.NewRequest(items), len(*asked) == 0, false
 	b.pool.Call(requestedAt, Call{
 		Need: b.Need, MinIndex: b.pool.revocationIndex, Request: request, IsAwaited: b.IsAwaited, Opinions: asked,
 		HandleAllows: func(now clock.Instant, reply *wirev1.ControllerMessage) {
 			if b.HandleAllows != nil {
 				b.HandleAllows(now, items, reply)
 			}
+			// Other items may be allowed, so they must not wait for this request's read index.
+			if !isConfirming && b.confirmingCount < maxConfirmingBatches {
+				isConfirming = true
+				b.pendingCount--
+				b.confirmingCount++
+				b.resumeIfBlocked(now)
+			}
 		},
 		Finish: func(now clock.Instant, reply *wirev1.ControllerMessage) {
-			b.pendingCount--
+			if isConfirming {
+				b.confirmingCount--
+			} else {
+				b.pendingCount--
+			}
 			index := b.HandleReply(now, items, request, reply)
 			// The first answer stands if no other controller gives one.
 			if index != 0 || isFirst {
@@ -163,11 +177,16 @@ func (b *Batcher[Item]) sendBatch(requestedAt clock.Instant, items []Item, asked
 					b.sendBatch(now, items, asked)
 				}
 			}
-			if b.isBlocked {
-				b.pool.Timers.ScheduleBy(&b.timer, max(now, b.retryAt))
-			}
+			b.resumeIfBlocked(now)
 		},
 	})
+}
+
+// resumeIfBlocked follows a request's exit from the window.
+func (b *Batcher[Item]) resumeIfBlocked(now clock.Instant) {
+	if b.isBlocked {
+		b.pool.Timers.ScheduleBy(&b.timer, max(now, b.retryAt))
+	}
 }
 
 // requeueItems follows an answer at index, or a failure if that is 0.

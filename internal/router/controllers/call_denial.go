@@ -30,7 +30,7 @@ type denialState struct {
 	readIndex uint64
 	// staleAttemptCount is the number of attempts that preceded readIndex. Their controllers may be asked again.
 	staleAttemptCount int
-	// defersToLeader says that the leader's answer replaces a read, for a login or beside controllers of v0.4.1.
+	// defersToLeader says that the leader's answer replaces a read, because the leader is of v0.4.1.
 	defersToLeader bool
 	// overload is the OVERLOADED of a controller that could have overruled the denial, or nil.
 	overload *apiv1.Error
@@ -50,11 +50,7 @@ func getAnswerIndex(reply *wirev1.ControllerMessage) uint64 {
 
 // awaitReadIndex starts the read that the call's first denial needs, and reports whether that read is pending.
 func (c *call) awaitReadIndex(now clock.Instant) bool {
-	switch {
-	case c.phase != readNotStarted:
-	case c.Request.GetLogin() != nil:
-		c.phase, c.defersToLeader = readFinished, true
-	default:
+	if c.phase == readNotStarted {
 		c.phase = readPending
 		c.pool.reader.readIndex(now, c.handleReadResult)
 	}

@@ -112,13 +112,31 @@ func TestDeniedCallsShareReadsAndDelayNoAllow(t *testing.T) {
 	}
 }
 
-func TestDeniedLoginStartsNoRead(t *testing.T) {
-	w := newDenyingWorld(t, true)
-	var reply *wirev1.ControllerMessage
+func (w *world) callLogin() (reply *wirev1.ControllerMessage, elapsed time.Duration) {
+	startedAt := w.now
 	login := &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Login{Login: &wirev1.LoginRequest{}}}
-	w.startCall(login, func(_ clock.Instant, answer *wirev1.ControllerMessage) { reply = answer })
-	if w.runFor(w.controllers[0].delay); !IsDenial(reply.GetError()) || w.countReads() != 0 {
-		t.Errorf("reply=%v read_count=%d, expected a denial and no read", reply, w.countReads())
+	w.startCall(login, func(now clock.Instant, answer *wirev1.ControllerMessage) { reply, elapsed = answer, now.Sub(startedAt) })
+	w.runFor(time.Second)
+	return reply, elapsed
+}
+
+func TestAllowedLoginStartsNoRead(t *testing.T) {
+	w := newDenyingWorld(t, true)
+	w.controllers[0].status.Index = 12
+	if reply, elapsed := w.callLogin(); reply == nil || reply.GetError() != nil || elapsed != w.controllers[0].delay || w.countReads() != 0 {
+		t.Errorf("reply=%v after %s with read_count=%d, expected the near controller's allow and no read", reply, elapsed, w.countReads())
+	}
+}
+
+// No status has announced the election or the unblock.
+func TestDeposedLeadersDenialOfLoginIsNotFinal(t *testing.T) {
+	w := newDenyingWorld(t, false)
+	w.controllers[0].status.IsLeader = true
+	w.runFor(2 * time.Second)
+	elected := w.controllers[2]
+	elected.hasQuorum, elected.status.IsLeader, elected.status.Index = true, true, 12
+	if reply, _ := w.callLogin(); reply == nil || reply.GetError() != nil {
+		t.Errorf("reply=%v, expected the answer at index 12", reply)
 	}
 }
 
@@ -151,5 +169,45 @@ func TestAllowedVerdictsDoNotWaitForRead(t *testing.T) {
 	})
 	if w.runFor(time.Second); allowedAt.Sub(startedAt) != w.controllers[0].delay || finishedAt <= allowedAt {
 		t.Errorf("allowed after %s and finished after %s, expected the first answer and a later end", allowedAt.Sub(startedAt), finishedAt.Sub(startedAt))
+	}
+}
+
+// A controller is silent, so the reads for two denied items take long. Each of them was asked for in a batch of its own.
+func TestDeniedBatchesDelayNoAllowedItem(t *testing.T) {
+	const allowedItem = 3
+	w := newDenyingWorld(t, false)
+	for _, controller := range w.controllers {
+		controller.answer = func(request *wirev1.RouterMessage) *wirev1.ControllerMessage {
+			verdict := &wirev1.RevalidateReply{Index: 10}
+			if request.GetRevalidate().GetAccesses()[0].IdentityId != allowedItem {
+				verdict.Denied = []uint32{0}
+			}
+			return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Revalidate{Revalidate: verdict}}
+		}
+	}
+	w.controllers[2].isSilent = true
+	finishedAt := map[uint32]clock.Instant{}
+	checks := NewBatcher(w.pool, BatchOptions[uint32]{
+		MaxSize: 1, IsAwaited: true, IsLive: func(uint32) bool { return true },
+		NewRequest: func(items []uint32) *wirev1.RouterMessage {
+			request := &wirev1.RevalidateRequest{Accesses: []*wirev1.Access{{IdentityId: items[0]}}}
+			return &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Revalidate{Revalidate: request}}
+		},
+		HandleReply: func(now clock.Instant, items []uint32, _ *wirev1.RouterMessage, reply *wirev1.ControllerMessage) uint64 {
+			finishedAt[items[0]] = now
+			return reply.GetRevalidate().GetIndex()
+		},
+	})
+	checks.Add(1, w.now)
+	checks.Add(2, w.now)
+	w.runFor(time.Millisecond)
+	addedAt := w.now
+	checks.Add(allowedItem, addedAt)
+	w.runFor(3 * time.Second)
+	if elapsed, limit := finishedAt[allowedItem].Sub(addedAt), 2*w.controllers[0].delay; len(finishedAt) != 3 || elapsed > limit {
+		t.Errorf("finished_count=%d, and the allow took %s, expected 3 and at most %s", len(finishedAt), elapsed, limit)
+	}
+	if checks.pendingCount != 0 || checks.confirmingCount != 0 {
+		t.Errorf("pending_count=%d confirming_count=%d, expected 0 and 0", checks.pendingCount, checks.confirmingCount)
 	}
 }
