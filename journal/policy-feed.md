@@ -34,7 +34,7 @@ The 150 deletions now grow the ingress by 13 to 15 MiB.
 | A narrowing edit, through store, notice and replica | | 70 bytes, 72 to 164 µs |
 | One decision | | 0.2 µs, no allocation |
 
-A warm connect makes about seven decisions if its answers predate the last loss, and otherwise none. That was not measured from end to end. No run had more than 55 real routers.
+A warm connect makes about seven decisions if its answers predate the last loss, and otherwise none. That was not measured from end to end. None of these runs had more than 55 real routers.
 
 ## Options
 
@@ -111,7 +111,8 @@ The feed gave the right answer for each, also after a crash of the ingress. So i
 | One new dial of a suspected client reset its other streams | The egress answered with `Denied`, which covers the whole access | The egress drops only the opens. That dial then ends at its timeout. |
 
 No test had kept a stream open through a suspicion. An edit of 5,000 identities in 5,000 ways did make a survivor refuse new dials that the edit had left allowed, as the rules permit.
-The unexcused `LEASE_EXPIRED` of `stale-minority` are not the feed's: with one seed, v0.4.1 had 30 and this release 19.
+The unexcused `LEASE_EXPIRED` of `stale-minority` predate the feed. They fall in the 2 s around the majority's return: with two seeds v0.4.1 had 30 and 17 (a void run), and this release 19 and 50.
+In four cold starts of 200 routers and three controllers on four busy cores, 230, 21, 0 and 5 dials failed, and with v0.4.1 6, 30, 2 and 67. The first was not explained, and did not recur.
 
 ## Plan for opening circuits from the replica
 
