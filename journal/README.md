@@ -10,28 +10,37 @@ The [docs](../docs) describe the present. [bugs/](bugs) has a file for each sing
 - [Log storage](log-storage.md)
 - [Wrong answers about the log](log-answers.md)
 - [A rolled-back disk forked the log](log-fork.md)
-- [Detecting an old disk](disk-counter.md)
+- [Detecting an old disk](disk-counter.md). **Superseded in part** by [restarted-witnesses](restarted-witnesses.md).
 - [Cluster time and the lease after a restart](cluster-time.md)
 - [Forced recovery](forced-recovery.md)
 - [Memory layout of the configuration store](store-layout.md)
 - [Policy decisions without identity-service pairs](policy-index.md)
 - [Which controller gets a write](api-client.md)
+- [A restarted disk is no witness](restarted-witnesses.md)
+- [Unknown elapsed time revokes the signing keys](unknown-elapsed-time.md)
+- [Old data is converted once, offline, at one controller](offline-conversion.md)
+- [The log makes every check that depends on the state](checks-in-the-log.md)
 
 ## Access and revocation
 
 - [One function for "is this allowed?"](one-access-check.md)
-- [Routers replicate the inputs of a decision](policy-feed.md)
 - [A cache of tickets at the ingress](ticket-cache.md)
 - [Issuing tickets before they are needed](ticket-issuance.md)
 - [Missing knowledge removes nothing](missing-knowledge.md)
 - [A forced recovery that connects do not notice](recovery-revalidation.md)
 - [What a host enforces is a permission too](host-permissions.md)
-- [Lifting an emergency block](emergency-block.md)
+- [Lifting an emergency block](emergency-block.md). **Superseded in part** by [block-ids](block-ids.md).
 - [Roles, and authority that outlives a request](roles.md)
 - [Staff login and provider keys](staff-login.md)
 - [Certificate chains](certificates.md)
 - [End-to-end encryption](end-to-end-encryption.md)
 - [New TLS keys for a link](link-keys.md)
+- [Routers replicate the inputs of a decision](policy-feed.md)
+- [A denial is final only from a read index](confirmed-denials.md)
+- [Blocks have IDs](block-ids.md)
+- [A direct link needs a committed key](direct-link-keys.md)
+- [An attribute statement says when it was current](dated-attribute-statements.md)
+- [Staff names, and the order of ID tokens](staff-names-and-token-order.md)
 
 ## Circuits and their owners
 
@@ -56,23 +65,26 @@ The [docs](../docs) describe the present. [bugs/](bugs) has a file for each sing
 - [What each kind of repair pacing gains by itself](repair-pacing.md)
 - [How an ingress learns that a distant link failed](link-failure-notices.md)
 - [Learn of a dead host once](listener-reachability.md)
-- [A controller's report pauses no path that delivers](false-loss-reports.md)
 - [An ingress that is heard, or that dies unnoticed](ingress-failures.md)
 - [A standby attachment](standby.md)
 - [Devices that lose their ingress](displaced-devices.md)
 - [A site without its line](direct-links.md)
 - [What earlier faults leave in an ingress's caches](readiness.md)
+- [A controller's report pauses no path that delivers](false-loss-reports.md)
 
 ## Devices and streams
 
-- [The device as one machine](device-machine.md)
-- [The device as four parts](client-parts.md)
-- [Early data goes to one listener, whatever the ingress claims](exclusive-early-data.md)
+- [The device as one machine](device-machine.md). **Superseded in part** by [client-parts](client-parts.md).
 - [Explicit states in the device](device-states.md)
 - [A smaller endpoint](endpoint-simplification.md)
 - [Resuming a stream, and accepting it once](stream-resumption.md). **Superseded** by [end-to-end-encryption](end-to-end-encryption.md) and [route-failover](route-failover.md).
 - [Loss recovery and congestion response of streams](stream-recovery.md). **Superseded in part** by [route-failover](route-failover.md).
 - [Hosts: health, resets, callers and shares](hosts.md)
+- [The device as four parts](client-parts.md)
+- [Early data goes to one listener, whatever the ingress claims](exclusive-early-data.md)
+- [A stream's end needs proof, or its outcome is unknown](stream-outcomes.md)
+- [The ingress dates each close](dated-closes.md)
+- [What a host knows about UDP servers and ports](udp-evidence.md)
 
 ## Overload
 
@@ -98,6 +110,7 @@ The [docs](../docs) describe the present. [bugs/](bugs) has a file for each sing
 - [When a hop waits to share a write](write-coalescing.md)
 - [One event loop for each process](event-loop.md). **Superseded** by [runtime-removal](runtime-removal.md).
 - [Go's poller in place of the event loop](runtime-removal.md)
+- [Firewalls, small MTUs and low descriptor limits](blocked-handshakes.md)
 
 ## Speed and size
 
@@ -115,11 +128,7 @@ The [docs](../docs) describe the present. [bugs/](bugs) has a file for each sing
 ## Tunnel, command line and console
 
 - [The tunnel: routes, names and the packet path](tunnel.md). **Superseded in part** by [tunnel-fail-closed](tunnel-fail-closed.md).
-- [The tunnel fails closed](tunnel-fail-closed.md). **Superseded in part** by the next three.
-- [A resolver process serves DNS when the tunnel does not](tunnel-resolver.md)
-- [The tunnel infers no exemption](tunnel-exemptions.md)
-- [One allocator for each address of a name](gateway-names.md)
-- [A covered server has other addresses](tunnel-other-addresses.md)
+- [The tunnel fails closed](tunnel-fail-closed.md). **Superseded in part** by [tunnel-resolver](tunnel-resolver.md) and [tunnel-exemptions](tunnel-exemptions.md) and [gateway-names](gateway-names.md).
 - [The command line, tunnels and packaging](cli-and-tunnels.md). **Superseded in part** by [hosts](hosts.md).
 - [What a manifest means](manifests.md)
 - [Local files that survive a full disk, `sudo` and a crash](local-files.md)
@@ -127,11 +136,18 @@ The [docs](../docs) describe the present. [bugs/](bugs) has a file for each sing
 - [Running the package, the units and the alerts](packaging.md)
 - [The console](console.md)
 - [A console that answers "why can't this scanner connect?"](console-pages.md)
-- [Circuits that span a period, and the map's round trips](circuits-that-span-a-period.md)
-- [Tied destinations, oversized lists, and usage that looked like a denial](tied-destinations.md)
 - [Verdicts, loss predictions and complete lists](operator-verdicts.md)
 - [Presence, and an explanation that uses it](presence.md)
 - [The access log](access-log.md)
+- [A resolver process serves DNS when the tunnel does not](tunnel-resolver.md)
+- [The tunnel infers no exemption](tunnel-exemptions.md)
+- [One allocator for each address of a name](gateway-names.md)
+- [A covered server has other addresses](tunnel-other-addresses.md)
+- [Tied destinations, oversized lists, and usage that looked like a denial](tied-destinations.md)
+- [Files that cannot be renamed over](mounted-files.md)
+- [Answers that cannot be proved complete](incomplete-answers.md)
+- [Every controller audits each write that it applies](audit-at-apply.md)
+- [Circuits that span a period, and the map's round trips](circuits-that-span-a-period.md)
 
 ## Simulation and testing
 
@@ -164,3 +180,4 @@ The [docs](../docs) describe the present. [bugs/](bugs) has a file for each sing
 - [What the fixes of v0.4.1 cost in speed](cost-of-v0.4.1.md)
 - [The release check of v0.3.0](release-check.md)
 - [Releases](releases.md)
+- [What fixing the known bugs by rule costs in the fire](cost-of-rules.md)
