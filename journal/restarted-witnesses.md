@@ -59,7 +59,24 @@ They now only let A follow a leader, and A votes once it has caught up with one.
 
 The cost is `trust-disk` in three more cases: a second controller fails between A's start and its catching up, one of the three cannot write to its disk, or one of four members is down.
 
-## What stays
+## A forgotten vote
 
-A member that forgets a vote for a candidate that it then does not hear could vote again in that term, if it first catches up with the leader of the earlier term.
-That needs a restore and a restart within one election, and a vote request that is delayed past both. It was found by reading, and has no test.
+This loss is open. It was found by reading, and `TestKnownIssueRestoreDuringAnElectionForgetsAVote` reproduces it. L leads term 3. A votes for X in term 4, and X's request to B is delayed.
+A is restored from a copy, and hears L, B and C, which are current and in term 3. It follows L. B then gets the request, and X wins with A's lost vote. Two violations follow:
+
+- L, A and C elect C in term 4, which then has two leaders.
+- L, A and C acknowledge a write in term 3 that X lacks. When the network healed and L was stopped, the checker "P1 committed prefix" reported another history.
+
+The second needs no second vote: A has forgotten its promise to reject term 3. With an intact disk the same schedule shows neither.
+The test fits the restore into an election of 0.9 s, with X cut off from A, L and C, and with no router that has heard A's last counter.
+
+No fix was built. These options were judged by reading:
+
+| Option | Result |
+|---|---|
+| Grant no vote in a term that the member or its witnesses had reached at verification | `acceptDisk` already does that. No witness has reached term 4 |
+| Grant no vote in the next term either | It stops only the first violation, and only if X is one term ahead |
+| Report in `Status` the greatest term of a granted pre-vote or of a leadership transfer, and start there | A witness of five has granted one, so it needs no clock. That term must survive the witness's own restart, which adds a sync to each pre-vote and a stored field. A failed pre-vote makes a later restart depose the leader |
+| A candidate drops votes that arrive 2 s after its request, and a member that has not heard every peer uses only testimony from 2 s after its start | Each restart beside a dead member takes 2 s longer, a `Status` must prove when it was sent, and safety depends on a clock that a suspended machine stops |
+| Crash vectors: a vote names the processes that its sender has heard, and the candidate drops the votes of earlier ones | It needs no clock, but a new field in every vote, which v0.4.1 peers do not send |
+| Always wait for every member | Every restart beside a dead member needs `trust-disk` |

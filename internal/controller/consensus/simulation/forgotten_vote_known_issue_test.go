@@ -1,0 +1,94 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/core"
+)
+
+// forgottenVote is a cluster of five in which restored has lost its vote for candidate, and follows leader again.
+// The vote request to lateVoter, which completes the candidate's majority, arrives at requestArrivesAt.
+type forgottenVote struct {
+	*world
+	leader, restored, candidate, lateVoter, follower *machine
+	requestArrivesAt                                 time.Duration
+}
+
+// startForgottenVote restarts the voter with its own disk if isRestored is false.
+func startForgottenVote(t *testing.T, isRestored bool) forgottenVote {
+	t.Helper()
+	w := startMembers(5)
+	w.advance(time.Second)
+	s := forgottenVote{
+		world: w, leader: w.machines[0], candidate: w.machines[1], lateVoter: w.machines[2],
+		restored: w.machines[3], follower: w.machines[4], requestArrivesAt: w.now + 900*time.Millisecond,
+	}
+	s.restored.oldDisk = s.restored.disk.clone()
+	for _, receiver := range []*machine{s.leader, s.lateVoter, s.follower} {
+		w.network.cuts[s.candidate.id][receiver.id].active = true
+		w.network.cuts[s.restored.id][receiver.id].active = true
+	}
+	w.network.cuts[s.candidate.id][s.lateVoter.id].heldUntil = s.requestArrivesAt
+	s.requestTransfer(s.candidate)
+	w.advance(60 * time.Millisecond)
+	if vote := s.restored.disk.log.HardState.Vote; vote != s.candidate.disk.log.Metadata.RaftId {
+		t.Fatalf("vote = %x, expected the candidate", vote)
+	}
+	// A transfer to the leader itself cancels the first one, so that it accepts writes again.
+	s.requestTransfer(s.leader)
+	if s.restored.crash(); isRestored {
+		s.restored.restoreOldDisk()
+	}
+	w.network.cuts[s.restored.id] = [idLimit]cut{}
+	w.network.cuts[s.candidate.id][s.restored.id].active = true
+	w.network.cuts[s.leader.id][s.lateVoter.id].active = true
+	s.restored.start()
+	w.advance(600 * time.Millisecond)
+	return s
+}
+
+func (s forgottenVote) requestTransfer(target *machine) {
+	s.leader.process.deliver(func() { s.leader.process.core.TransferLeader(target.id) })
+}
+
+func (s forgottenVote) deliverVoteRequest() {
+	s.advance(s.requestArrivesAt + 100*time.Millisecond - s.now)
+}
+
+func (s forgottenVote) electsTwoLeadersInOneTerm() bool {
+	s.network.cuts[s.follower.id][s.lateVoter.id].active = true
+	s.network.cuts[s.follower.id][s.candidate.id].active = true
+	s.requestTransfer(s.follower)
+	s.deliverVoteRequest()
+	first, second := s.candidate.process.core.Status(), s.follower.process.core.Status()
+	return first.Leader == s.candidate.id && second.Leader == s.follower.id && first.Term == second.Term
+}
+
+func (s forgottenVote) electsLeaderWithoutAcknowledgedWrite() bool {
+	write := s.submit(s.leader.process, core.KindWrite, "write", commandPut)
+	s.deliverVoteRequest()
+	if write.response == nil || write.response.Err != nil {
+		return false
+	}
+	command := s.history.getEpoch(0).applied["write"]
+	return s.candidate.process.core.Status().Leader == s.candidate.id && !s.candidate.disk.holdsCommand(command)
+}
+
+// See "A forgotten vote" in journal/restarted-witnesses.md.
+func TestKnownIssueRestoreDuringAnElectionForgetsAVote(t *testing.T) {
+	for name, violatesSafety := range map[string]func(forgottenVote) bool{
+		"one term has two leaders":               forgottenVote.electsTwoLeadersInOneTerm,
+		"the leader lacks an acknowledged write": forgottenVote.electsLeaderWithoutAcknowledgedWrite,
+	} {
+		t.Run(name, func(t *testing.T) {
+			if violatesSafety(startForgottenVote(t, false)) {
+				t.Fatal("the violation also occurs after a restart with an intact disk")
+			}
+			if !violatesSafety(startForgottenVote(t, true)) {
+				t.Fatal("the known issue no longer shows")
+			}
+			t.Skip("expected failure: a candidate counts a vote that a restored disk has lost")
+		})
+	}
+}
