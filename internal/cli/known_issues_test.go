@@ -31,6 +31,9 @@ type fakeController struct {
 	apiv1connect.UnimplementedConfigServiceHandler
 	// writeError answers Apply.
 	writeError apierror.Code
+	// refusalDelay precedes the answer to Apply and to ListServices.
+	refusalDelay time.Duration
+	readCount    atomic.Int64
 
 	t            *testing.T
 	identityFile string
@@ -38,10 +41,22 @@ type fakeController struct {
 	lastSource atomic.Pointer[string]
 }
 
+type fakeDeviceService struct {
+	apiv1connect.UnimplementedDeviceServiceHandler
+	controller *fakeController
+}
+
+func (f fakeDeviceService) ListServices(context.Context, *apiv1.ListServicesRequest) (*apiv1.ListServicesResponse, error) {
+	f.controller.readCount.Add(1)
+	time.Sleep(f.controller.refusalDelay)
+	return nil, apicodec.EncodeError(apierror.NoQuorum)
+}
+
 func (f *fakeController) Apply(_ context.Context, request *apiv1.ApplyRequest) (*apiv1.ApplyResponse, error) {
 	if puts := request.Transaction.GetPuts(); len(puts) > 0 {
 		f.lastSource.Store(&puts[len(puts)-1].Source)
 	}
+	time.Sleep(f.refusalDelay)
 	return nil, apicodec.EncodeError(f.writeError)
 }
 
@@ -55,6 +70,7 @@ func (f *fakeController) startServer(t *testing.T) {
 	listener, mux := requireValue(net.Listen("tcp", "127.0.0.1:0")), http.NewServeMux()
 	mux.HandleFunc("/healthz", func(http.ResponseWriter, *http.Request) {})
 	mux.Handle(apiv1connect.NewConfigServiceHandler(f))
+	mux.Handle(apiv1connect.NewDeviceServiceHandler(fakeDeviceService{controller: f}))
 	credentials.Controllers = []string{listener.Addr().String()}
 	f.t, f.identityFile = t, filepath.Join(t.TempDir(), "admin.pem")
 	if err := requireValue(credentials.IssueCredentials(pki.RoleIdentity, 1, "admin", pki.GenerateKey(), time.Now())).Save(f.identityFile); err != nil {

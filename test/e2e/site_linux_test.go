@@ -192,7 +192,7 @@ func TestTunnelFollowsPolicyAndLeavesNothingBehind(t *testing.T) {
 	})
 	requireNoError(t, s.laptop.checkOutput("getent hosts label.site12.example", "192.0.2.80"))
 	// The routes change just after the answers.
-	waitUntil(t, convergenceTimeout, "the removed subnet has no route", func() error { return s.laptop.checkOutput("ip route get 10.20.0.6", "dev eth0") })
+	waitUntil(t, exchangeTimeout, "the removed subnet has no route", func() error { return s.laptop.checkOutput("ip route get 10.20.0.6", "dev eth0") })
 
 	requireNoError(t, os.WriteFile(s.laptop.resolvConfPath, []byte(laptopResolvConf), 0))
 	waitUntil(t, convergenceTimeout, "names resolve after resolv.conf was rewritten", func() error { return s.laptop.checkOutput("getent hosts new.example", "198.1") })

@@ -128,6 +128,14 @@ func TestAllowedLoginStartsNoRead(t *testing.T) {
 	}
 }
 
+func TestDeniedLoginStartsOneRead(t *testing.T) {
+	const limit = 7 * time.Millisecond
+	w := newDenyingWorld(t, true)
+	if reply, elapsed := w.callLogin(); !IsDenial(reply.GetError()) || elapsed > limit || w.countReads() != 1 {
+		t.Errorf("reply=%v after %s with read_count=%d, expected a denial within %s and one read", reply, elapsed, w.countReads(), limit)
+	}
+}
+
 // No status has announced the election or the unblock.
 func TestDeposedLeadersDenialOfLoginIsNotFinal(t *testing.T) {
 	w := newDenyingWorld(t, false)
