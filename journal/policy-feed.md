@@ -99,7 +99,7 @@ The seeded simulation alone misses half of these, as it did [earlier removals](c
 
 A stolen router [reveals the rules](../docs/security.md#what-a-stolen-router-reveals). A router of v0.4.1 hears of at most 16,384 removed permissions from an upgraded controller.
 
-## What a second tester found
+## What independent tests found
 
 Real clusters of five controllers were edited while one controller was cut off, and the other four were then killed. Ten pairs of a client and a service lost or kept a dial, bind or `use_router` permission in different ways.
 The feed gave the right answer for each, also after a crash of the ingress. So it did after a forced recovery and a restore that undid grants and revocations, and with an old, foreign or missing `router-feed`. A corrupt file stops the router with a clear error, as `router-state` does.

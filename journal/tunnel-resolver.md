@@ -53,7 +53,7 @@ LLMNR and multicast DNS have no server to forward to, so the part of the name fi
 - The resolver stopped reading the device before it had moved new queries to its sockets. One restart lost 4 queries under load, and none in the run after the fix.
 - The name filter also saw packets that another ruleset had given `notrack`, and a `nat` chain does not. The test got the public address. An earlier chain now sets zone 0, after which `notrack` does nothing.
 - A forwarded query to a name server behind the tunnel was redirected too. `fib` looks a route up without ports, and such a packet skips the tunnel's table, so the rule now sets the outbound mark for that lookup.
-- A resolver that runs until `--remove` keeps a network namespace alive: 50 scripts left 50 processes. It now exits once nothing else uses the namespace. The first version of that check gave up at one unreadable process.
+- A resolver that runs until `--remove` keeps a network namespace alive: 50 test runs left 50 processes. It now exits once nothing else uses the namespace. The first version of that check gave up at one unreadable process.
 - The old guard ignored SIGTERM. A process that stays cannot, or a shutdown would wait for its timeout. The supervising shell ends at SIGTERM, and restarts only a resolver that was signaled alone.
 
 ## Measured
@@ -91,7 +91,7 @@ With 60 wildcards, three alternating runs on a busy machine, medians of 1,500 qu
 - A name with two meanings reaches neither service.
 - A local user who takes the abstract socket address first keeps the resolver from starting. The tunnel gives it nothing, and logs a warning.
 
-## What a second tester found
+## What independent tests found
 
 Each of these showed on real processes, and has a test in `test/e2e`.
 
