@@ -1,0 +1,37 @@
+# A cut-off egress enforces a block that the ingress has seen end
+
+**Open.** v0.4.1 has it too.
+
+**Found by** a recorded load with faults. Two controllers and one of a host's two routers were cut from the majority. The minority accepted a block of a client
+as pending, and the majority committed an unblock that named it. About 4 s later, two streams that the host had already answered were reset with
+`PERMISSION_DENIED: identity_id=14 is blocked`, although their ingress reached the majority.
+
+**Cause.** Only a controller tells a router that a pending block has ended, so an egress that reaches only the minority keeps enforcing it.
+An open goes to both of the host's routers. The informed one delivers it, and the cut-off one refuses its copy in `admitSegment`. It sends `Denied` to the ingress
+and to the host, with the greatest index, since a pending block overrides every grant. Each then resets all streams of that identity between this ingress and this listener,
+on either route. `Denied` does not name the block, so the ingress cannot tell one that it has seen end from a new one.
+
+The random simulations did not report it, because `mayHaveUnknownBlock` excuses a failure until every router has seen the block end.
+
+**Test.** `TestKnownIssueCutOffEgressEnforcesLiftedBlock`. In simulated time:
+
+| Case | Streams that fail, of 10 |
+|---|---|
+| 3 s after the unblock | 10 |
+| The same on v0.4.1 | 10 |
+| 10 minutes later | 10 |
+| After a restart of the cut-off router, which saves its blocks | 10 |
+| 3 s after that router has stopped | 0 |
+| 10 s after it can reach the majority again | 0 |
+
+**Tried.** The ingress ignored such a `Denied` if `HasEndedBlock` was true. The client then saw no failure in 10 streams, but the host still reset its end of 9,
+because it gets its own `Denied`. It is also unsafe: `HasEndedBlock` is true for an identity, so the ingress would ignore a second block that only the egress knows.
+
+**Rejected without a trial.** The egress could admit a frame whose index is above the block's `pendingIndex`. But a majority that has never heard of the block
+also issues greater indexes, and the block must hold then.
+
+**What a fix needs.** `Denied` must name its blocks, for example by the digests of `endedBlock`. An ingress that has seen all of them end must keep the circuit and avoid that egress,
+and the host must keep its streams in that case only. The egress cannot drop the block on the ingress's word, since a compromised router could then lift blocks.
+That changes the protocol of the ingress, the egress and the host, on the path that enforces blocks. The present failure denies too much and admits nobody, so it stays.
+
+**What to do.** Restore the router's connection to the majority, or stop that router.
