@@ -98,9 +98,7 @@ func (r *remote) reconcile(now clock.Instant) {
 	if !r.isMoving() || !canResolve || !r.retry.IsDue(dialer.Loop, now, isForeground) {
 		return
 	}
-	// An ingress that a search has chosen may be in another partition, so streams leave a working circuit only after a probe.
-	lacksRouter := func(c *Channel) bool { return c.attachment == nil || c.attachment.IsSuspect() }
-	needsProbe := dialer.selector.HasSearchedIngress() && !slices.ContainsFunc(r.moving.Values(), lacksRouter)
+	needsProbe := r.needsProbe(ingress)
 	resolve := &wirev1.Resolve{Service: r.target.name, Binding: r.Binding, NeedsProbe: needsProbe, WatchesOffer: true}
 	ingress.SendResolve(now, &r.retry, resolve, func(now clock.Instant, offer *wirev1.Offer, err error) {
 		r.target.applyOffer(now, offer, err)
@@ -123,6 +121,20 @@ func (r *remote) reconcile(now clock.Instant) {
 			r.failDetached(now, err)
 		}
 	})
+}
+
+// needsProbe reports whether the streams keep their circuits until the listener has answered a probe from ingress.
+// An ingress that a search has chosen may be in another partition. One that replaces a router with no link may have
+// none either, and if it has no controller, the token may expire before the streams have resumed.
+func (r *remote) needsProbe(ingress *routerselect.Attachment) bool {
+	channels := r.moving.Values()
+	if slices.ContainsFunc(channels, func(c *Channel) bool { return c.attachment == nil || c.attachment.IsSuspect() }) {
+		return false
+	}
+	leavesIsolatedRouter := slices.ContainsFunc(channels, func(c *Channel) bool {
+		return c.attachment != ingress && c.attachment.Welcome().GetIsIsolated()
+	})
+	return r.target.dialer.selector.HasSearchedIngress() || leavesIsolatedRouter && !ingress.Welcome().GetHasController()
 }
 
 func (r *remote) resume(now clock.Instant, ingress *routerselect.Attachment) error {
