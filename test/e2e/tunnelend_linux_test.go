@@ -15,7 +15,8 @@ func TestSignalsToTunnelsProcessGroupLeaveUncoveredNamesResolving(t *testing.T) 
 	s := startSite(t)
 	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGHUP, syscall.SIGTERM, syscall.SIGQUIT} {
 		logName := fmt.Sprint("tunnel-", int(signal))
-		tunnel := s.laptop.start(logName, "setsid", binaryPath, "tunnel", "--identity", s.resolveIdentity("scanner"))
+		// A test under nohup would otherwise pass on its disposition to ignore SIGHUP.
+		tunnel := s.laptop.start(logName, "env", "--default-signal", "setsid", binaryPath, "tunnel", "--identity", s.resolveIdentity("scanner"))
 		s.waitForLog(logName, "intercepting")
 		requireNoError(t, syscall.Kill(-tunnel.PID(), signal))
 		tunnel.WaitForExit()
