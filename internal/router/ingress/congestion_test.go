@@ -21,7 +21,7 @@ func TestLateOpensOfSeveralIdentitiesAndHostsThrottleListenersOnTheirRoutes(t *t
 		ingress := &Ingress{environment: &environment{Environment: new(machine.Environment)}}
 		now, routes := clock.Instant(time.Hour), new(routeEntry)
 		for index := range 50 {
-			target := &listener{host: ids.Identity(1 + index%testCase.hostCount), isListed: true, routes: routes}
+			target := &listener{host: ids.Identity(1 + index%testCase.hostCount), listenerPresence: listenerPresence{isListed: true}, routes: routes}
 			ingress.watchOpen(&circuit{client: &Client{identity: ids.Identity(1 + index%testCase.identityCount)}, listener: target, openedAt: now})
 			now = now.Add(200 * time.Millisecond)
 			ingress.Timers.Advance(now)
@@ -34,7 +34,7 @@ func TestLateOpensOfSeveralIdentitiesAndHostsThrottleListenersOnTheirRoutes(t *t
 			t.Errorf("%s: excess=%.1f for another listener, expected is_throttled=%t", name, excess, testCase.isExpected)
 		}
 		// A timely answer exempts its own listener at once, so only one whose last open was late shows the score of the ingress.
-		late := &listener{routes: routes, lastOpen: routes.lastOpen}
+		late := &listener{routes: routes, listenerAdmission: listenerAdmission{lastOpen: routes.lastOpen}}
 		if excess := ingress.computeExcess(now, late); (excess > 0) != testCase.isExpected {
 			t.Errorf("%s: excess=%.1f for a late listener, expected is_throttled=%t", name, excess, testCase.isExpected)
 		}

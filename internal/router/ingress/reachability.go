@@ -346,32 +346,6 @@ func (l *listener) setReachability(now clock.Instant, state reachability) {
 	l.releaseOpens(now)
 }
 
-// setListing applies what a ticket or an announcement says about the listener.
-func (l *listener) setListing(now clock.Instant, isListed, isRetained bool) {
-	if l.isListed == isListed && l.isRetained == isRetained {
-		return
-	}
-	l.isListed, l.isRetained = isListed, isRetained
-	l.service.outdateOffers()
-	if !l.isOffline() {
-		if l.routes.routes[0].hasFailed() || l.routes.routes[1].hasFailed() {
-			l.routes.requestRoutes(now)
-		}
-		l.reprobe(now)
-	} else if l.offlineAt = now; l.hasCircuits() && l.monitor.firstProbeAt == 0 {
-		// It may be draining, or gone.
-		l.probe(now)
-	} else if isRetained && l.monitor.firstProbeAt != 0 && l.monitor.state < listenerCutOff {
-		// The margin of earlier false alarms no longer applies.
-		l.Timers.ScheduleBy(&l.monitor.timer, max(now, l.monitor.firstProbeAt.Add(l.routes.findLongestRoundTrip()+answerMargin)))
-	}
-	delete(l.service.missingAt, l.binding)
-	l.service.giveUpOpens()
-	if l.service.watchers.Len() > 0 && (!l.isOffline() || l.service.findBestRank() >= unreachableRank) {
-		l.service.notifyClients(true, l.service.watchers.Values()...)
-	}
-}
-
 // shouldHoldOpens reports whether early data must wait for a probe, so that it can still go to another listener,
 // or the dial can end with a definite error. An egress that only restarts returns within protocol.EgressRetention.
 func (l *listener) shouldHoldOpens(now clock.Instant) bool {
