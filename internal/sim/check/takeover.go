@@ -24,6 +24,8 @@ type Takeover struct {
 	// last circuit had closed or had a new owner's acknowledgment. Either is
 	// history.Forever if that did not happen before End.
 	Detected, Completed time.Duration
+	// HalfCompleted and MostlyCompleted are when that was first true of 50% and 90% of CircuitCount, or history.Forever.
+	HalfCompleted, MostlyCompleted time.Duration
 }
 
 // MeasureTakeovers returns one Takeover for each time that owners stopped.
@@ -47,6 +49,7 @@ func (a *Analysis) MeasureTakeovers() []Takeover {
 
 func (a *Analysis) replayOwnership(takeover *Takeover) {
 	takeover.Detected, takeover.Completed = history.Forever, history.Forever
+	takeover.HalfCompleted, takeover.MostlyCompleted = history.Forever, history.Forever
 	liveCount := 0
 	for _, ownership := range a.ownerships {
 		if ownership.At >= takeover.End-a.run.Skew {
@@ -63,6 +66,12 @@ func (a *Analysis) replayOwnership(takeover *Takeover) {
 		if ownership.Orphaned > 0 {
 			// At is the summary's last event, so this errs early.
 			takeover.Detected = min(takeover.Detected, max(takeover.Start, ownership.At-summaryInterval))
+		}
+		if 2*liveCount <= takeover.CircuitCount {
+			takeover.HalfCompleted = min(takeover.HalfCompleted, ownership.At)
+		}
+		if 10*liveCount <= takeover.CircuitCount {
+			takeover.MostlyCompleted = min(takeover.MostlyCompleted, ownership.At)
 		}
 		if liveCount > 0 {
 			takeover.Completed = history.Forever

@@ -83,6 +83,10 @@ type MachineSample struct {
 	ProcessorCount int
 	// Steal is the time that the hypervisor withheld.
 	Busy, Steal time.Duration `history:"coarse"`
+	// Kernel is the part of Busy in system calls and interrupts. DiskWait is idle time with a disk request outstanding.
+	Kernel, DiskWait time.Duration `history:"coarse"`
+	// Shard is the first one on the machine.
+	Shard int
 }
 
 // Prediction describes the effect of the outage at At, as the cluster predicted it and by the ground truth.

@@ -213,6 +213,10 @@ type Connect struct {
 	// Host and Path, ingress first, are those of the reply. They are set only if IsSlow.
 	Host ids.Identity
 	Path []ids.Router
+	// HostRoundTrip is the scenario's round trip to the host that replied.
+	HostRoundTrip time.Duration `history:"coarse"`
+	// LeastRoundTrip is that to the nearest running host, and ControllerRoundTrip, for a cold connect, that to the nearest running controller.
+	LeastRoundTrip, ControllerRoundTrip time.Duration `history:"coarse"`
 }
 
 // A connect that takes longer than these misses the strictest goal of the reference scenarios.
@@ -412,6 +416,10 @@ type ProcessSample struct {
 	PeakRSSBytes uint64
 	// CPU is cumulative since the process started.
 	CPU time.Duration `history:"coarse"`
+	// KernelCPU is the part of CPU that system calls took.
+	KernelCPU time.Duration `history:"coarse"`
+	// RunQueueWait sums the time for which the threads that still exist were runnable and had no processor.
+	RunQueueWait time.Duration `history:"coarse"`
 }
 
 // Incident is something that the scenario did not call for, such as the crash

@@ -37,11 +37,16 @@ func newDistribution(samples []time.Duration) Distribution {
 	}
 	slices.Sort(samples)
 	succeeded, _ := slices.BinarySearch(samples, history.Forever)
-	getPercentile := func(perMille int) *float64 { return toFigure(samples[(len(samples)*perMille+999)/1000-1]) }
+	getPercentile := func(perMille int) *float64 { return toFigure(findPercentile(samples, perMille)) }
 	return Distribution{
 		Count: len(samples), Failed: len(samples) - succeeded,
 		P50Ms: getPercentile(500), P99Ms: getPercentile(990), P999Ms: getPercentile(999), MaxMs: getPercentile(1000),
 	}
+}
+
+// findPercentile returns the element of nearest rank in sorted, which is not empty.
+func findPercentile[Element any](sorted []Element, perMille int) Element {
+	return sorted[(len(sorted)*perMille+999)/1000-1]
 }
 
 // Latency is the time to the first reply byte. Attempted includes the

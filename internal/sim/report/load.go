@@ -68,7 +68,8 @@ func measureLoad(recorded *history.History, start, end time.Duration) Load {
 type cpuInterval struct {
 	role       string
 	start, end time.Duration
-	used       time.Duration
+	// kernel is a part of used.
+	used, kernel, runQueueWait time.Duration
 }
 
 func listCPUIntervals(samples []history.ProcessSample) (intervals []cpuInterval) {
@@ -85,16 +86,23 @@ func listCPUIntervals(samples []history.ProcessSample) (intervals []cpuInterval)
 		if sample.Controller != 0 {
 			role = "controller"
 		}
-		intervals = append(intervals, cpuInterval{role, previous.At, sample.At, sample.CPU - previous.CPU})
+		intervals = append(intervals, cpuInterval{
+			role, previous.At, sample.At, sample.CPU - previous.CPU, sample.KernelCPU - previous.KernelCPU, max(0, sample.RunQueueWait-previous.RunQueueWait),
+		})
 	}
 	return intervals
 }
 
 func measureCores(samples []history.ProcessSample, start, end time.Duration) map[string]float64 {
+	return averageIntervals(listCPUIntervals(samples), start, end, func(interval cpuInterval) time.Duration { return interval.used })
+}
+
+// averageIntervals returns, for each role, the mean of getTime for each second from start to end.
+func averageIntervals(intervals []cpuInterval, start, end time.Duration, getTime func(cpuInterval) time.Duration) map[string]float64 {
 	cores := map[string]float64{}
-	for _, interval := range listCPUIntervals(samples) {
+	for _, interval := range intervals {
 		if overlap := min(end, interval.end) - max(start, interval.start); overlap > 0 {
-			cores[interval.role] += float64(interval.used) / float64(interval.end-interval.start) * float64(overlap) / float64(end-start)
+			cores[interval.role] += float64(getTime(interval)) / float64(interval.end-interval.start) * float64(overlap) / float64(end-start)
 		}
 	}
 	return cores

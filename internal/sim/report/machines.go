@@ -16,6 +16,11 @@ type Machine struct {
 	// StealCores is the mean time that the hypervisor withheld, and PeakStealCores that of the worst sample.
 	StealCores     float64 `json:"steal_cores"`
 	PeakStealCores float64 `json:"peak_steal_cores"`
+	// KernelCores is a part of BusyCores, and DiskWaitCores is idle time with a disk request outstanding.
+	KernelCores   float64 `json:"kernel_cores"`
+	DiskWaitCores float64 `json:"disk_wait_cores"`
+	// Shard is the first one on the machine.
+	Shard int `json:"shard"`
 }
 
 // measureMachines returns the machines in order of falling steal time.
@@ -28,10 +33,12 @@ func measureMachines(samples []history.MachineSample, start, end time.Duration) 
 		}
 		index := slices.IndexFunc(machines, func(machine Machine) bool { return machine.Name == sample.Machine })
 		if index < 0 {
-			index, machines = len(machines), append(machines, Machine{Name: sample.Machine, ProcessorCount: sample.ProcessorCount})
+			index, machines = len(machines), append(machines, Machine{Name: sample.Machine, ProcessorCount: sample.ProcessorCount, Shard: sample.Shard})
 		}
 		machine, weight, length := &machines[index], float64(overlap)/float64(end-start), float64(sample.End-sample.Start)
 		machine.BusyCores += weight * float64(sample.Busy) / length
+		machine.KernelCores += weight * float64(sample.Kernel) / length
+		machine.DiskWaitCores += weight * float64(sample.DiskWait) / length
 		machine.StealCores += weight * float64(sample.Steal) / length
 		machine.PeakStealCores = max(machine.PeakStealCores, float64(sample.Steal)/length)
 	}

@@ -146,7 +146,7 @@ func (r *Report) findFailures() {
 // check ran. A missed target does not fail a run.
 func (r *Report) Passed() bool { return !r.Void && len(r.Failures) == 0 }
 
-// Save writes report.json, report.html, latency.svg, latency.txt and slow.txt to directory.
+// Save writes report.json, report.html, latency.svg, latency.txt, slow.txt and time.txt to directory.
 func (r *Report) Save(directory string) error {
 	encoded, err := json.MarshalIndent(r, "", "  ")
 	if err != nil {
@@ -157,6 +157,10 @@ func (r *Report) Save(directory string) error {
 		return err
 	}
 	slowTable, err := formatSlowTable(r.analysis.History)
+	if err != nil {
+		return err
+	}
+	timeTables, err := formatTimeTables(r.analysis)
 	if err != nil {
 		return err
 	}
@@ -171,7 +175,10 @@ func (r *Report) Save(directory string) error {
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return err
 	}
-	for name, content := range map[string][]byte{"report.json": append(encoded, '\n'), "report.html": page.Bytes(), "latency.svg": plot.Bytes(), "latency.txt": table, "slow.txt": slowTable} {
+	for name, content := range map[string][]byte{
+		"report.json": append(encoded, '\n'), "report.html": page.Bytes(), "latency.svg": plot.Bytes(),
+		"latency.txt": table, "slow.txt": slowTable, "time.txt": timeTables,
+	} {
 		if err := os.WriteFile(filepath.Join(directory, name), content, 0o644); err != nil {
 			return err
 		}

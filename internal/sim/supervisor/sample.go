@@ -49,10 +49,15 @@ func (s *supervisor) sampleMachine(ctx context.Context) {
 			return
 		}
 		total := stat.CPUTotal
-		current := history.MachineSample{End: s.Now(), Busy: toDuration(total.User + total.Nice + total.System + total.IRQ + total.SoftIRQ), Steal: toDuration(total.Steal)}
+		current := history.MachineSample{
+			End: s.Now(), Kernel: toDuration(total.System + total.IRQ + total.SoftIRQ), Steal: toDuration(total.Steal), DiskWait: toDuration(total.Iowait),
+		}
+		current.Busy = current.Kernel + toDuration(total.User+total.Nice)
 		if at > 0 {
 			history.Append(s.recorder, history.MachineSample{
-				Start: previous.End, End: current.End, Machine: name, ProcessorCount: len(stat.CPU), Busy: current.Busy - previous.Busy, Steal: current.Steal - previous.Steal,
+				Start: previous.End, End: current.End, Machine: name, Shard: s.options.Shard, ProcessorCount: len(stat.CPU),
+				Busy: current.Busy - previous.Busy, Kernel: current.Kernel - previous.Kernel,
+				Steal: current.Steal - previous.Steal, DiskWait: current.DiskWait - previous.DiskWait,
 			})
 		}
 		previous = current
@@ -71,7 +76,21 @@ func readProcessSample(processID int) (history.ProcessSample, error) {
 		return history.ProcessSample{}, err
 	}
 	status, err := source.NewStatus()
-	return history.ProcessSample{RSSBytes: status.VmRSS, PeakRSSBytes: status.VmHWM, CPU: toDuration(stat.CPUTime())}, err
+	return history.ProcessSample{
+		RSSBytes: status.VmRSS, PeakRSSBytes: status.VmHWM, CPU: toDuration(stat.CPUTime()),
+		KernelCPU: toDuration(procfs.ProcStat{STime: stat.STime}.CPUTime()), RunQueueWait: sumRunQueueWait(processID),
+	}, err
+}
+
+// sumRunQueueWait skips a thread that exits while it is read.
+func sumRunQueueWait(processID int) (total time.Duration) {
+	threads, _ := procfs.AllThreads(processID)
+	for _, thread := range threads {
+		if stat, err := thread.Schedstat(); err == nil {
+			total += time.Duration(stat.WaitingNanoseconds)
+		}
+	}
+	return total
 }
 
 func (s *slot) recordSample(sample process.Sample) {

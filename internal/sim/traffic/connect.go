@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/sim/history"
 	"github.com/wirrin-logistics/holdfast/internal/sim/plan"
 	"github.com/wirrin-logistics/holdfast/internal/sim/process"
@@ -184,8 +183,8 @@ func (d *Devices) connect(ctx context.Context, next *arrival) {
 	record.WrongReply = result.isWrong()
 	record.OpenAttempts = uint32(next.client.Stats().DialAttempts - initialOpenCount)
 	record.RepeatCount, record.DeadHostRepeatCount = result.repeatCount, result.deadHostRepeatCount
-	if result.err == nil && record.IsSlow() {
-		record.Host, record.Path = ids.Identity(result.conn.Route().HostID), listPath(result.conn)
+	if result.err == nil {
+		d.recordRoute(&record, next, result.conn)
 	}
 	record.ConnectionAttempts = source.connectionAttemptCount.Load() - initialAttemptCount
 	// The answer was due within the round trips of an undisturbed connect. A
