@@ -35,7 +35,7 @@ type Decision struct {
 }
 
 // Evaluate applies policy.Check to the replica. It returns Unknown at once if access.Index is not 0 and no
-// loss follows it. It knows nothing of pending blocks, and takes a router-hosted terminator as configured.
+// loss follows it. It knows nothing of pending blocks.
 // claimed may be nil. Its one record is the client's, for this call and only if the replica has none.
 func (r *Replica) Evaluate(access *policy.Access, claimed *wirev1.IdentityRecords) Decision {
 	if access.Index != 0 && access.Index >= r.LossIndex() {
@@ -171,6 +171,3 @@ func (v view) Allows(action apiv1.Action, identity, target policy.Entity) bool {
 		return found.rule.Identities.MayMatch(identity.ID)
 	})
 }
-
-// HostsTerminator is true, because such a terminator is part of its router's own configuration.
-func (v view) HostsTerminator(ids.Router, ids.Service, uint32, uint64) bool { return true }

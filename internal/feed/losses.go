@@ -19,6 +19,7 @@ type losses struct {
 func (l *losses) addMessage(message *wirev1.FeedLosses) {
 	for kind, encoded := range [kindCount][]uint32{
 		policyKind: message.PolicyRanges, serviceKind: message.ServiceRanges, routerKind: message.RouterRanges,
+		terminatorKind: message.TerminatorRanges,
 	} {
 		l.records[kind] = append(decodeRanges(encoded), l.records[kind]...).cover(maxLossRanges)
 	}
@@ -34,6 +35,7 @@ func (l *losses) encode() *wirev1.FeedLosses {
 	return &wirev1.FeedLosses{
 		Index: l.index, PolicyRanges: l.records[policyKind].encode(), ServiceRanges: l.records[serviceKind].encode(),
 		RouterRanges: l.records[routerKind].encode(), IdentityRanges: l.identities.encode(),
+		TerminatorRanges: l.records[terminatorKind].encode(),
 	}
 }
 

@@ -12,10 +12,12 @@ import (
 )
 
 const (
-	policyKind  = wirev1.FeedKind_FEED_KIND_POLICY
-	serviceKind = wirev1.FeedKind_FEED_KIND_SERVICE
-	routerKind  = wirev1.FeedKind_FEED_KIND_ROUTER
-	kindCount   = routerKind + 1
+	policyKind       = wirev1.FeedKind_FEED_KIND_POLICY
+	serviceKind      = wirev1.FeedKind_FEED_KIND_SERVICE
+	routerKind       = wirev1.FeedKind_FEED_KIND_ROUTER
+	terminatorKind   = wirev1.FeedKind_FEED_KIND_TERMINATOR
+	hostSettingsKind = wirev1.FeedKind_FEED_KIND_HOST_SETTINGS
+	kindCount        = hostSettingsKind + 1
 )
 
 // recordKey orders the records by kind and then by ID, as in FeedRequest.scan_key.
@@ -35,6 +37,8 @@ type row struct {
 	closesOnSessionExpiry bool
 	// keyPrefix is nil unless the record is an enrolled edge router.
 	keyPrefix *[routerKeyPrefixSize]byte
+	// listener is nil unless the record is a terminator or host settings.
+	listener *wirev1.FeedListener
 	// hash is the record's term of the digest.
 	hash uint64
 	// changeIndex is the index of the record's last change in a Log, or 0.
@@ -50,7 +54,7 @@ func newRow(record *wirev1.FeedRecord, changeIndex uint64) *row {
 	hash := sha256.Sum256(encoded)
 	created := &row{
 		attributes: record.Attributes, nameHash: record.NameHash, closesOnSessionExpiry: record.CloseOnSessionExpiry,
-		hash: binary.BigEndian.Uint64(hash[:]), changeIndex: changeIndex,
+		listener: record.Listener, hash: binary.BigEndian.Uint64(hash[:]), changeIndex: changeIndex,
 	}
 	if record.Kind == policyKind {
 		created.rule = decodeRule(record)
@@ -86,12 +90,12 @@ func (r *row) encode(key recordKey) *wirev1.FeedRecord {
 		return EncodeRule(r.rule)
 	default:
 		record.Attributes, record.NameHash, record.CloseOnSessionExpiry = r.attributes, r.nameHash, r.closesOnSessionExpiry
-		record.KeyPrefix = r.getKeyPrefix()
+		record.KeyPrefix, record.Listener = r.getKeyPrefix(), r.listener
 	}
 	return record
 }
 
-// table holds the policies, services and routers. Copying the struct makes an independent version.
+// table holds the records of every FeedKind. Copying the struct makes an independent version.
 type table struct {
 	rows [kindCount]persistent.Vector[*row]
 	// digest is as in FeedHead.
@@ -147,6 +151,8 @@ func mayRemoveAccess(before, after *row) bool {
 	switch {
 	case before == nil:
 		return false
+	case before.listener != nil:
+		return hasLostTerminator(before.listener, after.getListener())
 	case after == nil:
 		return true
 	case after.rule != nil:

@@ -11,10 +11,11 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-// indexedTable is a table with the index of its policies. Copying the struct makes an independent version.
+// indexedTable is a table with the indexes of its policies and host settings. Copying the struct makes an independent version.
 type indexedTable struct {
 	table
-	rules policy.Index
+	rules        policy.Index
+	hostSettings persistent.NameIndex
 }
 
 // transfer collects pages beside a Replica, which changes only after the last. So no decision sees a part of an edit.
@@ -65,6 +66,10 @@ func (t *transfer) addRecord(record *wirev1.FeedRecord) error {
 	}
 	record.Attributes = t.shareAttributes(record.Attributes)
 	added := newRow(record, 0)
+	if record.Kind == hostSettingsKind {
+		t.records.putHostSettings(t.owner, record.Id, added)
+		return nil
+	}
 	if t.records.putRow(t.owner, newKey(record.Kind, record.Id), added) && record.Kind == policyKind {
 		if t.records.rules.Remove(t.owner, record.Id); added != nil {
 			t.records.rules.Add(t.owner, added.rule)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/feed"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/policy"
@@ -10,14 +11,24 @@ import (
 
 // feedKinds maps the kinds whose every object routers hold.
 var feedKinds = map[apiv1.Kind]wirev1.FeedKind{
-	apiv1.Kind_KIND_POLICY:  wirev1.FeedKind_FEED_KIND_POLICY,
-	apiv1.Kind_KIND_SERVICE: wirev1.FeedKind_FEED_KIND_SERVICE,
-	apiv1.Kind_KIND_ROUTER:  wirev1.FeedKind_FEED_KIND_ROUTER,
+	apiv1.Kind_KIND_POLICY:        wirev1.FeedKind_FEED_KIND_POLICY,
+	apiv1.Kind_KIND_SERVICE:       wirev1.FeedKind_FEED_KIND_SERVICE,
+	apiv1.Kind_KIND_ROUTER:        wirev1.FeedKind_FEED_KIND_ROUTER,
+	apiv1.Kind_KIND_TERMINATOR:    wirev1.FeedKind_FEED_KIND_TERMINATOR,
+	apiv1.Kind_KIND_HOST_SETTINGS: wirev1.FeedKind_FEED_KIND_HOST_SETTINGS,
 }
 
 // Feed returns what routers replicate of s.
 func (s *Snapshot) Feed() feed.Source {
 	return feed.Source{Log: &s.history.feed, Index: s.index, EpochStartIndex: s.EpochStartIndex(), CommonIndex: s.history.commonIndex}
+}
+
+// FindListenerSettings returns the settings of host or, if that is 0, of the router-hosted terminator with terminatorID.
+func (s *Snapshot) FindListenerSettings(service ids.Service, host ids.Identity, terminatorID uint32) *wirev1.ListenerSettings {
+	if host == 0 {
+		return feed.EncodeSettings(s.TerminatorByID(terminatorID))
+	}
+	return feed.EncodeSettings(s.HostSettings(service, host))
 }
 
 // newFeedRecord requires one of feedKinds. It returns a deletion for an absent object.
@@ -31,6 +42,15 @@ func (s *Snapshot) newFeedRecord(kind apiv1.Kind, id uint32) *wirev1.FeedRecord 
 	case kind == apiv1.Kind_KIND_SERVICE:
 		service := s.Records().FindService(ids.Service(id))
 		record.Attributes, record.NameHash, record.CloseOnSessionExpiry = service.Attributes, service.NameHash, service.ClosesOnSessionExpiry
+	case kind == apiv1.Kind_KIND_TERMINATOR:
+		terminator := s.TerminatorByID(id)
+		record.Listener = &wirev1.FeedListener{
+			ServiceId: terminator.ServiceId, RouterId: terminator.RouterId,
+			TargetHash: token.KeyPrefix(token.HashTarget(terminator.Target)), Settings: feed.EncodeSettings(terminator),
+		}
+	case kind == apiv1.Kind_KIND_HOST_SETTINGS:
+		settings := s.hostSettings.rows.Get(id)
+		record.Listener = &wirev1.FeedListener{ServiceId: settings.ServiceId, HostId: settings.HostId, Settings: feed.EncodeSettings(settings)}
 	default:
 		record.Attributes = s.Records().FindRouter(ids.Router(id)).Attributes
 		if router := s.Router(ids.Router(id)); !router.Transit {

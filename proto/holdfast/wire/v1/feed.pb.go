@@ -28,10 +28,12 @@ const (
 type FeedKind int32
 
 const (
-	FeedKind_FEED_KIND_UNSPECIFIED FeedKind = 0
-	FeedKind_FEED_KIND_POLICY      FeedKind = 1
-	FeedKind_FEED_KIND_SERVICE     FeedKind = 2
-	FeedKind_FEED_KIND_ROUTER      FeedKind = 3
+	FeedKind_FEED_KIND_UNSPECIFIED   FeedKind = 0
+	FeedKind_FEED_KIND_POLICY        FeedKind = 1
+	FeedKind_FEED_KIND_SERVICE       FeedKind = 2
+	FeedKind_FEED_KIND_ROUTER        FeedKind = 3
+	FeedKind_FEED_KIND_TERMINATOR    FeedKind = 4
+	FeedKind_FEED_KIND_HOST_SETTINGS FeedKind = 5
 )
 
 // Enum value maps for FeedKind.
@@ -41,12 +43,16 @@ var (
 		1: "FEED_KIND_POLICY",
 		2: "FEED_KIND_SERVICE",
 		3: "FEED_KIND_ROUTER",
+		4: "FEED_KIND_TERMINATOR",
+		5: "FEED_KIND_HOST_SETTINGS",
 	}
 	FeedKind_value = map[string]int32{
-		"FEED_KIND_UNSPECIFIED": 0,
-		"FEED_KIND_POLICY":      1,
-		"FEED_KIND_SERVICE":     2,
-		"FEED_KIND_ROUTER":      3,
+		"FEED_KIND_UNSPECIFIED":   0,
+		"FEED_KIND_POLICY":        1,
+		"FEED_KIND_SERVICE":       2,
+		"FEED_KIND_ROUTER":        3,
+		"FEED_KIND_TERMINATOR":    4,
+		"FEED_KIND_HOST_SETTINGS": 5,
 	}
 )
 
@@ -394,13 +400,14 @@ func (x *FeedNotice) GetLosses() *FeedLosses {
 type FeedLosses struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last of those changes.
-	Index          uint64   `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	PolicyRanges   []uint32 `protobuf:"varint,2,rep,packed,name=policy_ranges,json=policyRanges,proto3" json:"policy_ranges,omitempty"`
-	ServiceRanges  []uint32 `protobuf:"varint,3,rep,packed,name=service_ranges,json=serviceRanges,proto3" json:"service_ranges,omitempty"`
-	RouterRanges   []uint32 `protobuf:"varint,4,rep,packed,name=router_ranges,json=routerRanges,proto3" json:"router_ranges,omitempty"`
-	IdentityRanges []uint32 `protobuf:"varint,5,rep,packed,name=identity_ranges,json=identityRanges,proto3" json:"identity_ranges,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Index            uint64   `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	PolicyRanges     []uint32 `protobuf:"varint,2,rep,packed,name=policy_ranges,json=policyRanges,proto3" json:"policy_ranges,omitempty"`
+	ServiceRanges    []uint32 `protobuf:"varint,3,rep,packed,name=service_ranges,json=serviceRanges,proto3" json:"service_ranges,omitempty"`
+	RouterRanges     []uint32 `protobuf:"varint,4,rep,packed,name=router_ranges,json=routerRanges,proto3" json:"router_ranges,omitempty"`
+	IdentityRanges   []uint32 `protobuf:"varint,5,rep,packed,name=identity_ranges,json=identityRanges,proto3" json:"identity_ranges,omitempty"`
+	TerminatorRanges []uint32 `protobuf:"varint,30,rep,packed,name=terminator_ranges,json=terminatorRanges,proto3" json:"terminator_ranges,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FeedLosses) Reset() {
@@ -464,6 +471,13 @@ func (x *FeedLosses) GetRouterRanges() []uint32 {
 func (x *FeedLosses) GetIdentityRanges() []uint32 {
 	if x != nil {
 		return x.IdentityRanges
+	}
+	return nil
+}
+
+func (x *FeedLosses) GetTerminatorRanges() []uint32 {
+	if x != nil {
+		return x.TerminatorRanges
 	}
 	return nil
 }
@@ -610,7 +624,7 @@ func (x *FeedPosition) GetSkipCount() uint32 {
 	return 0
 }
 
-// FeedRecord is the part of a policy, a service or a router that decisions depend on.
+// FeedRecord is the part of a configured object that decisions depend on.
 type FeedRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  FeedKind               `protobuf:"varint,1,opt,name=kind,proto3,enum=holdfast.wire.v1.FeedKind" json:"kind,omitempty"`
@@ -627,7 +641,9 @@ type FeedRecord struct {
 	Identities *FeedSelector `protobuf:"bytes,8,opt,name=identities,proto3" json:"identities,omitempty"`
 	Targets    *FeedSelector `protobuf:"bytes,9,opt,name=targets,proto3" json:"targets,omitempty"`
 	// Of an enrolled edge router, for direct links: the first 16 bytes of its public key.
-	KeyPrefix     []byte `protobuf:"bytes,10,opt,name=key_prefix,json=keyPrefix,proto3" json:"key_prefix,omitempty"`
+	KeyPrefix []byte `protobuf:"bytes,10,opt,name=key_prefix,json=keyPrefix,proto3" json:"key_prefix,omitempty"`
+	// Of a terminator that a router hosts, or of host settings.
+	Listener      *FeedListener `protobuf:"bytes,30,opt,name=listener,proto3" json:"listener,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -732,6 +748,153 @@ func (x *FeedRecord) GetKeyPrefix() []byte {
 	return nil
 }
 
+func (x *FeedRecord) GetListener() *FeedListener {
+	if x != nil {
+		return x.Listener
+	}
+	return nil
+}
+
+// FeedListener is what the configuration says about the listeners of one service at one host or router.
+type FeedListener struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ServiceId uint32                 `protobuf:"varint,1,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
+	// Of host settings.
+	HostId uint32 `protobuf:"varint,2,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
+	// Of a terminator. target_hash is the token.KeyPrefix of its token.HashTarget.
+	RouterId      uint32            `protobuf:"varint,3,opt,name=router_id,json=routerId,proto3" json:"router_id,omitempty"`
+	TargetHash    uint64            `protobuf:"fixed64,4,opt,name=target_hash,json=targetHash,proto3" json:"target_hash,omitempty"`
+	Settings      *ListenerSettings `protobuf:"bytes,5,opt,name=settings,proto3" json:"settings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedListener) Reset() {
+	*x = FeedListener{}
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedListener) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedListener) ProtoMessage() {}
+
+func (x *FeedListener) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedListener.ProtoReflect.Descriptor instead.
+func (*FeedListener) Descriptor() ([]byte, []int) {
+	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FeedListener) GetServiceId() uint32 {
+	if x != nil {
+		return x.ServiceId
+	}
+	return 0
+}
+
+func (x *FeedListener) GetHostId() uint32 {
+	if x != nil {
+		return x.HostId
+	}
+	return 0
+}
+
+func (x *FeedListener) GetRouterId() uint32 {
+	if x != nil {
+		return x.RouterId
+	}
+	return 0
+}
+
+func (x *FeedListener) GetTargetHash() uint64 {
+	if x != nil {
+		return x.TargetHash
+	}
+	return 0
+}
+
+func (x *FeedListener) GetSettings() *ListenerSettings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+// ListenerSettings is what the API's Terminator and HostSettings have in common. It is absent for the defaults.
+type ListenerSettings struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cost          uint32                 `protobuf:"varint,1,opt,name=cost,proto3" json:"cost,omitempty"`
+	Precedence    v1.Precedence          `protobuf:"varint,2,opt,name=precedence,proto3,enum=holdfast.v1.Precedence" json:"precedence,omitempty"`
+	IsDisabled    bool                   `protobuf:"varint,3,opt,name=is_disabled,json=isDisabled,proto3" json:"is_disabled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListenerSettings) Reset() {
+	*x = ListenerSettings{}
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListenerSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListenerSettings) ProtoMessage() {}
+
+func (x *ListenerSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListenerSettings.ProtoReflect.Descriptor instead.
+func (*ListenerSettings) Descriptor() ([]byte, []int) {
+	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ListenerSettings) GetCost() uint32 {
+	if x != nil {
+		return x.Cost
+	}
+	return 0
+}
+
+func (x *ListenerSettings) GetPrecedence() v1.Precedence {
+	if x != nil {
+		return x.Precedence
+	}
+	return v1.Precedence(0)
+}
+
+func (x *ListenerSettings) GetIsDisabled() bool {
+	if x != nil {
+		return x.IsDisabled
+	}
+	return false
+}
+
 // FeedSelector is a selector with IDs in place of names. Each list is sorted.
 type FeedSelector struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -745,7 +908,7 @@ type FeedSelector struct {
 
 func (x *FeedSelector) Reset() {
 	*x = FeedSelector{}
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[8]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +920,7 @@ func (x *FeedSelector) String() string {
 func (*FeedSelector) ProtoMessage() {}
 
 func (x *FeedSelector) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[8]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +933,7 @@ func (x *FeedSelector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedSelector.ProtoReflect.Descriptor instead.
 func (*FeedSelector) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{8}
+	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FeedSelector) GetAll() bool {
@@ -815,7 +978,7 @@ type IdentityRecord struct {
 
 func (x *IdentityRecord) Reset() {
 	*x = IdentityRecord{}
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[9]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +990,7 @@ func (x *IdentityRecord) String() string {
 func (*IdentityRecord) ProtoMessage() {}
 
 func (x *IdentityRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[9]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +1003,7 @@ func (x *IdentityRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentityRecord.ProtoReflect.Descriptor instead.
 func (*IdentityRecord) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{9}
+	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *IdentityRecord) GetId() uint32 {
@@ -882,7 +1045,7 @@ type IdentityRecords struct {
 
 func (x *IdentityRecords) Reset() {
 	*x = IdentityRecords{}
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[10]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +1057,7 @@ func (x *IdentityRecords) String() string {
 func (*IdentityRecords) ProtoMessage() {}
 
 func (x *IdentityRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[10]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +1070,7 @@ func (x *IdentityRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentityRecords.ProtoReflect.Descriptor instead.
 func (*IdentityRecords) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{10}
+	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *IdentityRecords) GetHead() *FeedHead {
@@ -948,7 +1111,7 @@ type IdentityChange struct {
 
 func (x *IdentityChange) Reset() {
 	*x = IdentityChange{}
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[11]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +1123,7 @@ func (x *IdentityChange) String() string {
 func (*IdentityChange) ProtoMessage() {}
 
 func (x *IdentityChange) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[11]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +1136,7 @@ func (x *IdentityChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentityChange.ProtoReflect.Descriptor instead.
 func (*IdentityChange) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{11}
+	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *IdentityChange) GetIndex() uint64 {
@@ -1054,7 +1217,7 @@ type SavedFeed struct {
 
 func (x *SavedFeed) Reset() {
 	*x = SavedFeed{}
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[12]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1229,7 @@ func (x *SavedFeed) String() string {
 func (*SavedFeed) ProtoMessage() {}
 
 func (x *SavedFeed) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[12]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1242,7 @@ func (x *SavedFeed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedFeed.ProtoReflect.Descriptor instead.
 func (*SavedFeed) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{12}
+	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SavedFeed) GetFormatVersion() uint32 {
@@ -1141,14 +1304,15 @@ const file_holdfast_wire_v1_feed_proto_rawDesc = "" +
 	"\x04page\x18\x02 \x01(\v2\x1a.holdfast.wire.v1.FeedPageR\x04page\x12\x1f\n" +
 	"\vis_complete\x18\x03 \x01(\bR\n" +
 	"isComplete\x124\n" +
-	"\x06losses\x18\x04 \x01(\v2\x1c.holdfast.wire.v1.FeedLossesR\x06losses\"\xbc\x01\n" +
+	"\x06losses\x18\x04 \x01(\v2\x1c.holdfast.wire.v1.FeedLossesR\x06losses\"\xe9\x01\n" +
 	"\n" +
 	"FeedLosses\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12#\n" +
 	"\rpolicy_ranges\x18\x02 \x03(\rR\fpolicyRanges\x12%\n" +
 	"\x0eservice_ranges\x18\x03 \x03(\rR\rserviceRanges\x12#\n" +
 	"\rrouter_ranges\x18\x04 \x03(\rR\frouterRanges\x12'\n" +
-	"\x0fidentity_ranges\x18\x05 \x03(\rR\x0eidentityRanges\"\x88\x02\n" +
+	"\x0fidentity_ranges\x18\x05 \x03(\rR\x0eidentityRanges\x12+\n" +
+	"\x11terminator_ranges\x18\x1e \x03(\rR\x10terminatorRanges\"\x88\x02\n" +
 	"\vFeedRequest\x128\n" +
 	"\arecords\x18\x01 \x01(\v2\x1e.holdfast.wire.v1.FeedPositionR\arecords\x12>\n" +
 	"\n" +
@@ -1162,7 +1326,7 @@ const file_holdfast_wire_v1_feed_proto_rawDesc = "" +
 	"\vafter_index\x18\x01 \x01(\x04R\n" +
 	"afterIndex\x12\x1d\n" +
 	"\n" +
-	"skip_count\x18\x02 \x01(\rR\tskipCount\"\xa5\x03\n" +
+	"skip_count\x18\x02 \x01(\rR\tskipCount\"\xe1\x03\n" +
 	"\n" +
 	"FeedRecord\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.holdfast.wire.v1.FeedKindR\x04kind\x12\x0e\n" +
@@ -1181,7 +1345,23 @@ const file_holdfast_wire_v1_feed_proto_rawDesc = "" +
 	"\atargets\x18\t \x01(\v2\x1e.holdfast.wire.v1.FeedSelectorR\atargets\x12\x1d\n" +
 	"\n" +
 	"key_prefix\x18\n" +
-	" \x01(\fR\tkeyPrefix\"`\n" +
+	" \x01(\fR\tkeyPrefix\x12:\n" +
+	"\blistener\x18\x1e \x01(\v2\x1e.holdfast.wire.v1.FeedListenerR\blistener\"\xc4\x01\n" +
+	"\fFeedListener\x12\x1d\n" +
+	"\n" +
+	"service_id\x18\x01 \x01(\rR\tserviceId\x12\x17\n" +
+	"\ahost_id\x18\x02 \x01(\rR\x06hostId\x12\x1b\n" +
+	"\trouter_id\x18\x03 \x01(\rR\brouterId\x12\x1f\n" +
+	"\vtarget_hash\x18\x04 \x01(\x06R\n" +
+	"targetHash\x12>\n" +
+	"\bsettings\x18\x05 \x01(\v2\".holdfast.wire.v1.ListenerSettingsR\bsettings\"\x80\x01\n" +
+	"\x10ListenerSettings\x12\x12\n" +
+	"\x04cost\x18\x01 \x01(\rR\x04cost\x127\n" +
+	"\n" +
+	"precedence\x18\x02 \x01(\x0e2\x17.holdfast.v1.PrecedenceR\n" +
+	"precedence\x12\x1f\n" +
+	"\vis_disabled\x18\x03 \x01(\bR\n" +
+	"isDisabled\"`\n" +
 	"\fFeedSelector\x12\x10\n" +
 	"\x03all\x18\x01 \x01(\bR\x03all\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\rR\x03ids\x12\x15\n" +
@@ -1215,12 +1395,14 @@ const file_holdfast_wire_v1_feed_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12.\n" +
 	"\x04page\x18\x03 \x01(\v2\x1a.holdfast.wire.v1.FeedPageR\x04page\x124\n" +
-	"\x06losses\x18\x04 \x01(\v2\x1c.holdfast.wire.v1.FeedLossesR\x06losses*h\n" +
+	"\x06losses\x18\x04 \x01(\v2\x1c.holdfast.wire.v1.FeedLossesR\x06losses*\x9f\x01\n" +
 	"\bFeedKind\x12\x19\n" +
 	"\x15FEED_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10FEED_KIND_POLICY\x10\x01\x12\x15\n" +
 	"\x11FEED_KIND_SERVICE\x10\x02\x12\x14\n" +
-	"\x10FEED_KIND_ROUTER\x10\x03BDZBgithub.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1;wirev1b\x06proto3"
+	"\x10FEED_KIND_ROUTER\x10\x03\x12\x18\n" +
+	"\x14FEED_KIND_TERMINATOR\x10\x04\x12\x1b\n" +
+	"\x17FEED_KIND_HOST_SETTINGS\x10\x05BDZBgithub.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1;wirev1b\x06proto3"
 
 var (
 	file_holdfast_wire_v1_feed_proto_rawDescOnce sync.Once
@@ -1235,7 +1417,7 @@ func file_holdfast_wire_v1_feed_proto_rawDescGZIP() []byte {
 }
 
 var file_holdfast_wire_v1_feed_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_holdfast_wire_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_holdfast_wire_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_holdfast_wire_v1_feed_proto_goTypes = []any{
 	(FeedKind)(0),            // 0: holdfast.wire.v1.FeedKind
 	(*FeedSubscription)(nil), // 1: holdfast.wire.v1.FeedSubscription
@@ -1246,35 +1428,41 @@ var file_holdfast_wire_v1_feed_proto_goTypes = []any{
 	(*FeedRequest)(nil),      // 6: holdfast.wire.v1.FeedRequest
 	(*FeedPosition)(nil),     // 7: holdfast.wire.v1.FeedPosition
 	(*FeedRecord)(nil),       // 8: holdfast.wire.v1.FeedRecord
-	(*FeedSelector)(nil),     // 9: holdfast.wire.v1.FeedSelector
-	(*IdentityRecord)(nil),   // 10: holdfast.wire.v1.IdentityRecord
-	(*IdentityRecords)(nil),  // 11: holdfast.wire.v1.IdentityRecords
-	(*IdentityChange)(nil),   // 12: holdfast.wire.v1.IdentityChange
-	(*SavedFeed)(nil),        // 13: holdfast.wire.v1.SavedFeed
-	(v1.Action)(0),           // 14: holdfast.v1.Action
+	(*FeedListener)(nil),     // 9: holdfast.wire.v1.FeedListener
+	(*ListenerSettings)(nil), // 10: holdfast.wire.v1.ListenerSettings
+	(*FeedSelector)(nil),     // 11: holdfast.wire.v1.FeedSelector
+	(*IdentityRecord)(nil),   // 12: holdfast.wire.v1.IdentityRecord
+	(*IdentityRecords)(nil),  // 13: holdfast.wire.v1.IdentityRecords
+	(*IdentityChange)(nil),   // 14: holdfast.wire.v1.IdentityChange
+	(*SavedFeed)(nil),        // 15: holdfast.wire.v1.SavedFeed
+	(v1.Action)(0),           // 16: holdfast.v1.Action
+	(v1.Precedence)(0),       // 17: holdfast.v1.Precedence
 }
 var file_holdfast_wire_v1_feed_proto_depIdxs = []int32{
 	2,  // 0: holdfast.wire.v1.FeedPage.head:type_name -> holdfast.wire.v1.FeedHead
 	8,  // 1: holdfast.wire.v1.FeedPage.records:type_name -> holdfast.wire.v1.FeedRecord
-	12, // 2: holdfast.wire.v1.FeedPage.identity_changes:type_name -> holdfast.wire.v1.IdentityChange
+	14, // 2: holdfast.wire.v1.FeedPage.identity_changes:type_name -> holdfast.wire.v1.IdentityChange
 	6,  // 3: holdfast.wire.v1.FeedPage.next:type_name -> holdfast.wire.v1.FeedRequest
 	3,  // 4: holdfast.wire.v1.FeedNotice.page:type_name -> holdfast.wire.v1.FeedPage
 	5,  // 5: holdfast.wire.v1.FeedNotice.losses:type_name -> holdfast.wire.v1.FeedLosses
 	7,  // 6: holdfast.wire.v1.FeedRequest.records:type_name -> holdfast.wire.v1.FeedPosition
 	7,  // 7: holdfast.wire.v1.FeedRequest.identities:type_name -> holdfast.wire.v1.FeedPosition
 	0,  // 8: holdfast.wire.v1.FeedRecord.kind:type_name -> holdfast.wire.v1.FeedKind
-	14, // 9: holdfast.wire.v1.FeedRecord.action:type_name -> holdfast.v1.Action
-	9,  // 10: holdfast.wire.v1.FeedRecord.identities:type_name -> holdfast.wire.v1.FeedSelector
-	9,  // 11: holdfast.wire.v1.FeedRecord.targets:type_name -> holdfast.wire.v1.FeedSelector
-	2,  // 12: holdfast.wire.v1.IdentityRecords.head:type_name -> holdfast.wire.v1.FeedHead
-	10, // 13: holdfast.wire.v1.IdentityRecords.records:type_name -> holdfast.wire.v1.IdentityRecord
-	3,  // 14: holdfast.wire.v1.SavedFeed.page:type_name -> holdfast.wire.v1.FeedPage
-	5,  // 15: holdfast.wire.v1.SavedFeed.losses:type_name -> holdfast.wire.v1.FeedLosses
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	16, // 9: holdfast.wire.v1.FeedRecord.action:type_name -> holdfast.v1.Action
+	11, // 10: holdfast.wire.v1.FeedRecord.identities:type_name -> holdfast.wire.v1.FeedSelector
+	11, // 11: holdfast.wire.v1.FeedRecord.targets:type_name -> holdfast.wire.v1.FeedSelector
+	9,  // 12: holdfast.wire.v1.FeedRecord.listener:type_name -> holdfast.wire.v1.FeedListener
+	10, // 13: holdfast.wire.v1.FeedListener.settings:type_name -> holdfast.wire.v1.ListenerSettings
+	17, // 14: holdfast.wire.v1.ListenerSettings.precedence:type_name -> holdfast.v1.Precedence
+	2,  // 15: holdfast.wire.v1.IdentityRecords.head:type_name -> holdfast.wire.v1.FeedHead
+	12, // 16: holdfast.wire.v1.IdentityRecords.records:type_name -> holdfast.wire.v1.IdentityRecord
+	3,  // 17: holdfast.wire.v1.SavedFeed.page:type_name -> holdfast.wire.v1.FeedPage
+	5,  // 18: holdfast.wire.v1.SavedFeed.losses:type_name -> holdfast.wire.v1.FeedLosses
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_feed_proto_init() }
@@ -1288,7 +1476,7 @@ func file_holdfast_wire_v1_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_wire_v1_feed_proto_rawDesc), len(file_holdfast_wire_v1_feed_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
