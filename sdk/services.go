@@ -7,9 +7,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/endpoint/secure"
 	"github.com/wirrin-logistics/holdfast/internal/sdkhook"
-	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 // Service is a service that the identity may dial.
@@ -30,14 +28,14 @@ type View struct {
 	viewHook
 }
 
-// Services returns what the identity may dial. An unchanged view is revalidated
-// by digest. If every reachable controller is behind the cached view, Services
-// returns that view.
+// Services returns what the identity may dial. The first call fetches the list in
+// pages, and later ones only its changes. If every reachable controller is behind
+// the cached view, Services returns that view.
 func (c *Client) Services(ctx context.Context) (View, error) {
-	var reply *wirev1.LookupReply
+	var list *client.ServiceList
 	err := c.await(ctx, func(now clock.Instant, done func(error)) client.Cancel {
-		return c.machine.Lookup(now, func(view *wirev1.LookupReply, err error) {
-			reply = view
+		return c.machine.Lookup(now, func(view *client.ServiceList, err error) {
+			list = view
 			c.refreshUnreadViews(view)
 			done(err)
 		})
@@ -45,31 +43,27 @@ func (c *Client) Services(ctx context.Context) (View, error) {
 	if err != nil {
 		return View{}, fmt.Errorf("list services: %w", err)
 	}
-	return decodeView(reply)
+	return newView(list), nil
 }
 
-func decodeView(reply *wirev1.LookupReply) (View, error) {
-	var decoded wirev1.ServiceView
-	if err := decoded.UnmarshalVT(reply.View); err != nil {
-		return View{}, fmt.Errorf("decode the service view at index=%d: %w", reply.Index, err)
+// newView shares no slice with list.
+func newView(list *client.ServiceList) View {
+	view := View{Index: list.Index, Services: make([]Service, len(list.Services))}
+	if list.Statement != nil {
+		view.viewHook = sdkhook.NewViewSignature(list.Statement.ControllerAddresses)
 	}
-	view := View{Index: reply.Index, Services: make([]Service, len(decoded.Services))}
-	// The client has removed a statement that it could not verify.
-	if statement := new(wirev1.ViewStatement); len(reply.Statement) > 0 && secure.ParseUnverified(reply.Statement, statement) {
-		view.viewHook = sdkhook.NewViewSignature(statement.ControllerAddresses)
+	for index, entry := range list.Services {
+		view.Services[index] = Service{Name: entry.Name, Attributes: slices.Clone(entry.Attributes), Addresses: slices.Clone(entry.Addresses), Ports: slices.Clone(entry.Ports)}
 	}
-	for index, entry := range decoded.Services {
-		view.Services[index] = Service{Name: entry.Name, Attributes: entry.Attributes, Addresses: entry.Addresses, Ports: entry.Ports}
-	}
-	return view, nil
+	return view
 }
 
-// refreshUnreadViews must precede each delivery of reply, so that no watcher gets a lower index afterwards. It requires the lock.
-func (c *Client) refreshUnreadViews(reply *wirev1.LookupReply) {
-	if reply.GetIndex() <= c.deliveredIndex {
+// refreshUnreadViews must precede each delivery of list, so that no watcher gets a lower index afterwards. It requires the lock.
+func (c *Client) refreshUnreadViews(list *client.ServiceList) {
+	if list == nil || list.Index <= c.deliveredIndex {
 		return
 	}
-	c.deliveredIndex = reply.Index
+	c.deliveredIndex = list.Index
 	var outdated []viewChannel
 	for _, views := range c.watchers {
 		if views.discardUnread() {
@@ -77,7 +71,7 @@ func (c *Client) refreshUnreadViews(reply *wirev1.LookupReply) {
 		}
 	}
 	for _, views := range outdated {
-		views.sendView(reply)
+		views.sendView(list)
 	}
 }
 
@@ -93,26 +87,23 @@ func (v viewChannel) discardUnread() (hadUnread bool) {
 	}
 }
 
-func (v viewChannel) sendView(reply *wirev1.LookupReply) {
-	if view, err := decodeView(reply); err == nil {
-		v.discardUnread()
-		v <- view
-	}
+func (v viewChannel) sendView(list *client.ServiceList) {
+	v.discardUnread()
+	v <- newView(list)
 }
 
 // WatchServices delivers the view as soon as there is one, and again after each
 // change. A slow receiver skips to the newest. The channel is closed when ctx
-// ends or the Client is closed. While the list is too large to be sent, nothing is
-// delivered: the Client logs an error, and Services returns ErrInvalidArgument.
+// ends or the Client is closed.
 func (c *Client) WatchServices(ctx context.Context) <-chan View {
 	views := make(viewChannel, 1)
 	c.driver.Lock()
 	defer c.driver.Unlock()
 	c.watchers = append(c.watchers, views)
-	stop := c.machine.Watch(c.driver.Now(), func(reply *wirev1.LookupReply) {
+	stop := c.machine.Watch(c.driver.Now(), func(list *client.ServiceList) {
 		views.discardUnread()
-		c.refreshUnreadViews(reply)
-		views.sendView(reply)
+		c.refreshUnreadViews(list)
+		views.sendView(list)
 	})
 	go func() {
 		select {

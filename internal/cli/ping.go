@@ -80,8 +80,7 @@ func (a *application) newPingCommand() *cobra.Command {
 func pingArgument(ctx context.Context, overlay *sdk.Client, api *apiclient.Client, text string) (pingTarget, pingReply, error) {
 	named := pingTarget{address.Route{Service: text}, address.TCP}
 	var denial error
-	isName := store.ValidateName("SERVICE", text) == nil
-	if isName && !strings.Contains(text, ":") {
+	if store.ValidateName("SERVICE", text) == nil && !strings.Contains(text, ":") {
 		reply, err := pingService(ctx, overlay, api, named)
 		if !errors.Is(err, sdk.ErrPermissionDenied) {
 			return named, reply, err
@@ -89,15 +88,7 @@ func pingArgument(ctx context.Context, overlay *sdk.Client, api *apiclient.Clien
 		denial = err
 	}
 	table, err := fetchTable(ctx, overlay, pingTimeout)
-	if errors.Is(err, sdk.ErrInvalidArgument) {
-		if isName && denial == nil {
-			// A service's name may have a colon.
-			if reply, err := pingService(ctx, overlay, api, named); !errors.Is(err, sdk.ErrPermissionDenied) {
-				return named, reply, err
-			}
-		}
-		return named, pingReply{}, fmt.Errorf("%q is not the name of a permitted service, and their addresses are unknown: %w", text, err)
-	} else if err != nil {
+	if err != nil {
 		return named, pingReply{}, cmp.Or(denial, err)
 	}
 	target, err := resolvePingTarget(table, text)

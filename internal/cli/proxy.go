@@ -13,7 +13,6 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/address"
 	"github.com/wirrin-logistics/holdfast/internal/relay"
-	"github.com/wirrin-logistics/holdfast/internal/sdkhook"
 	"github.com/wirrin-logistics/holdfast/internal/tunnel"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 	"github.com/wirrin-logistics/holdfast/sdk"
@@ -30,7 +29,6 @@ func (a *application) newProxyCommand() *cobra.Command {
 	var (
 		services, addresses []string
 		entries             []proxyEntry
-		table               = newServiceTable()
 	)
 	command := &cobra.Command{
 		Use: "proxy (--service NAME | --socks5) --listen [udp://]HOST:PORT", Short: "Make services local ports, or all services a SOCKS5 proxy", Args: cobra.NoArgs,
@@ -45,8 +43,8 @@ func (a *application) newProxyCommand() *cobra.Command {
 	command.MarkFlagsMutuallyExclusive("service", "socks5")
 	a.setOverlayRun(command, func(ctx context.Context, overlay *sdk.Client, _ []string) error {
 		prepareServerProcess()
-		return serveProxy(ctx, overlay, entries, table, a.newQueuedLogger())
-	}, manualAckOption, sdkhook.WithViewRefusalObserver[sdk.Option](table.setRefusal))
+		return serveProxy(ctx, overlay, entries, a.newQueuedLogger())
+	}, manualAckOption)
 	prependCheck(command, func() (err error) {
 		entries, err = parseProxyEntries(services, addresses, *socks5)
 		return err
@@ -105,8 +103,8 @@ type proxyServer struct {
 	services *serviceTable
 }
 
-func serveProxy(ctx context.Context, overlay *sdk.Client, entries []proxyEntry, services *serviceTable, logger *slog.Logger) error {
-	p := &proxyServer{overlay: overlay, dial: newDialFunc(overlay), logger: logger, services: services}
+func serveProxy(ctx context.Context, overlay *sdk.Client, entries []proxyEntry, logger *slog.Logger) error {
+	p := &proxyServer{overlay: overlay, dial: newDialFunc(overlay), logger: logger, services: newServiceTable()}
 	// Every socket is bound before any is announced, so that a conflict serves nothing.
 	sockets := make([]io.Closer, len(entries))
 	for index, entry := range entries {

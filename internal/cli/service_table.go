@@ -21,11 +21,10 @@ const (
 
 var errNoList = apierror.New(apierror.Unavailable, "no controller has sent the list of services yet")
 
-// serviceTable holds the last list of services, and why no newer one can be sent. It is safe for concurrent use.
+// serviceTable holds the last list of services. It is safe for concurrent use.
 type serviceTable struct {
-	table   atomic.Pointer[address.Table]
-	refusal atomic.Pointer[error]
-	// hasAnswer is closed by announceAnswer, at the first list or the first refusal.
+	table atomic.Pointer[address.Table]
+	// hasAnswer is closed by announceAnswer, at the first list.
 	hasAnswer      chan struct{}
 	announceAnswer func()
 }
@@ -34,7 +33,6 @@ func newServiceTable() *serviceTable {
 	s := &serviceTable{hasAnswer: make(chan struct{})}
 	s.announceAnswer = sync.OnceFunc(func() { close(s.hasAnswer) })
 	s.table.Store(address.NewTable(nil))
-	s.refusal.Store(new(error))
 	return s
 }
 
@@ -43,16 +41,11 @@ func (s *serviceTable) setTable(table *address.Table) {
 	s.announceAnswer()
 }
 
-func (s *serviceTable) setRefusal(err error) {
-	s.refusal.Store(&err)
-	s.announceAnswer()
-}
-
 // waitForTable has the results of a tunnel.TableFunc.
 func (s *serviceTable) waitForTable(ctx context.Context) (*address.Table, error) {
 	select {
 	case <-s.hasAnswer:
-		return s.table.Load(), *s.refusal.Load()
+		return s.table.Load(), nil
 	case <-ctx.Done():
 	case <-time.After(firstTableTimeout):
 	}
@@ -64,5 +57,5 @@ func (s *serviceTable) fetchTable(ctx context.Context, overlay *sdk.Client) (*ad
 	if table, err := fetchTable(ctx, overlay, freshTableTimeout); err == nil {
 		return table, nil
 	}
-	return s.table.Load(), *s.refusal.Load()
+	return s.table.Load(), nil
 }

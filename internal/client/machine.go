@@ -30,7 +30,6 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/client/session"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint"
-	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 const maxServiceNameSize = 1024
@@ -54,8 +53,6 @@ type Config struct {
 	ReadSavedRootID func() pki.RootID
 	// ReportFailure, if set, takes the error of each failed bind, which ReplaceKey may cure. It must not block.
 	ReportFailure func(err error)
-	// ObserveViewRefusal is as in session.Config.
-	ObserveViewRefusal func(err error)
 
 	// IngressCheckInterval, if positive, is the longest silence of a router with streams that causes no ping.
 	IngressCheckInterval time.Duration
@@ -108,7 +105,7 @@ func NewMachine(credentials *pki.Credentials, config Config, output Output) *Mac
 		Output: output, Needs: needs, HandleEvent: m.handleRouterEvent,
 	})
 	m.session = session.New(m.loop, m.identity, m.selector, m.endpoint, session.Config{
-		NeedsIDToken: config.NeedsIDToken, ReadSavedRootID: config.ReadSavedRootID, ObserveViewRefusal: config.ObserveViewRefusal,
+		NeedsIDToken: config.NeedsIDToken, ReadSavedRootID: config.ReadSavedRootID,
 		Output: output, Needs: needs, HandleEvent: m.handleSessionEvent,
 	})
 	m.dialer = dialer.New(m.loop, m.selector, m.session, m.endpoint, config.AfterInput)
@@ -143,13 +140,16 @@ func (m *Machine) Reauthenticate(now clock.Instant, done func(error)) Cancel {
 	return m.session.Reauthenticate(now, done)
 }
 
+// ServiceList is as in package session.
+type ServiceList = session.ServiceList
+
 // Lookup is as in session.Session.
-func (m *Machine) Lookup(now clock.Instant, done func(*wirev1.LookupReply, error)) Cancel {
+func (m *Machine) Lookup(now clock.Instant, done func(*ServiceList, error)) Cancel {
 	return m.session.Lookup(now, done)
 }
 
 // Watch is as in session.Session.
-func (m *Machine) Watch(now clock.Instant, notify func(*wirev1.LookupReply)) (stop func()) {
+func (m *Machine) Watch(now clock.Instant, notify func(*ServiceList)) (stop func()) {
 	return m.session.Watch(now, notify)
 }
 

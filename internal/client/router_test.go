@@ -263,7 +263,7 @@ func (n *testNetwork) issueSession(credentials *pki.Credentials, login *wirev1.L
 
 func newViewMessage(index uint64, service string) *wirev1.EdgeMessage {
 	encoded := encodeMessage(&wirev1.ServiceView{Services: []*wirev1.ServiceEntry{{Name: service}}})
-	return &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Lookup{Lookup: &wirev1.LookupReply{Index: index, Digest: []byte(service), View: encoded}}}
+	return &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Lookup{Lookup: &wirev1.LookupReply{Index: index, Digest: token.HashView(encoded), View: encoded}}}
 }
 
 func (n *testNetwork) answerKeys(request *wirev1.KeysRequest) *wirev1.EdgeMessage {

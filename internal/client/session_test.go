@@ -34,17 +34,17 @@ func TestViewIndexNeverFalls(t *testing.T) {
 			request = message.GetLookup()
 			return reply
 		}
-		var view *wirev1.LookupReply
+		var view *ServiceList
 		_, err := device.await(time.Minute, func(done func(error)) Cancel {
-			return device.Lookup(n.now, func(received *wirev1.LookupReply, err error) {
+			return device.Lookup(n.now, func(received *ServiceList, err error) {
 				view = received
 				done(err)
 			})
 		})
-		if err != nil || view.Index != 20 || !bytes.Equal(view.View, newViewMessage(20, "new").GetLookup().View) {
+		if err != nil || view.Index != 20 || len(view.Services) != 1 || view.Services[0].Name != "new" {
 			t.Fatalf("after reply %v: view=%+v error=%v, expected the view at index 20", reply, view, err)
 		}
-		if index > 0 && (request.MinIndex != 20 || string(request.Digest) != "new") {
+		if index > 0 && (request.MinIndex != 20 || !bytes.Equal(request.Digest, newViewMessage(20, "new").GetLookup().Digest)) {
 			t.Errorf("request=%v, expected min_index=20 and the cached digest", request)
 		}
 	}
@@ -67,15 +67,14 @@ func TestAlteredViewLosesItsStatement(t *testing.T) {
 		device.logIn()
 		message, key := newViewMessage(20, "new"), testKey
 		reply := message.GetLookup()
-		reply.Digest = token.HashView(reply.View)
 		statement := &wirev1.ViewStatement{IdentityId: device.Credentials().ID, Index: reply.Index, Digest: reply.Digest}
 		alter(reply, statement, &key)
 		reply.Statement = token.Encode(token.SignViewStatement(key, device.Credentials().ClusterID, statement))
 		n.intercept = func(*wirev1.DeviceMessage) *wirev1.EdgeMessage { return message }
 		var isSigned bool
 		_, err := device.await(time.Minute, func(done func(error)) Cancel {
-			return device.Lookup(n.now, func(received *wirev1.LookupReply, err error) {
-				isSigned = len(received.GetStatement()) > 0
+			return device.Lookup(n.now, func(received *ServiceList, err error) {
+				isSigned = received != nil && received.Statement != nil
 				done(err)
 			})
 		})
@@ -90,11 +89,10 @@ func TestWatcherLearnsThatViewGainedStatement(t *testing.T) {
 	device := n.newDevice(nil)
 	device.logIn()
 	unsigned, signed := newViewMessage(20, "new").GetLookup(), newViewMessage(20, "new").GetLookup()
-	unsigned.Digest, signed.Digest = token.HashView(signed.View), token.HashView(signed.View)
 	signed.Statement = token.Encode(token.SignViewStatement(testKey, device.Credentials().ClusterID,
 		&wirev1.ViewStatement{IdentityId: device.Credentials().ID, Index: signed.Index, Digest: signed.Digest}))
-	var last *wirev1.LookupReply
-	device.Watch(n.now, func(view *wirev1.LookupReply) { last = view })
+	var last *ServiceList
+	device.Watch(n.now, func(view *ServiceList) { last = view })
 	for _, reply := range []*wirev1.LookupReply{unsigned, signed} {
 		n.intercept = func(message *wirev1.DeviceMessage) *wirev1.EdgeMessage {
 			if message.GetLookup() == nil {
@@ -102,13 +100,13 @@ func TestWatcherLearnsThatViewGainedStatement(t *testing.T) {
 			}
 			return &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Lookup{Lookup: reply}}
 		}
-		device.Lookup(n.now, func(_ *wirev1.LookupReply, err error) { n.requireNoError(err) })
+		device.Lookup(n.now, func(_ *ServiceList, err error) { n.requireNoError(err) })
 		n.runFor(time.Second)
 		if last == nil {
 			t.Fatal("the watcher has no view")
 		}
 	}
-	if len(last.GetStatement()) == 0 {
+	if last.Statement == nil {
 		t.Errorf("view = %v, expected a statement", last)
 	}
 }

@@ -126,7 +126,7 @@ func (s *identityState) applyChange(change *heldChange) {
 		s.KeyPrefix, s.hasKey = change.KeyPrefix, true
 	}
 	if s.hasAttributes && len(change.AddedAttributes)+len(change.RemovedAttributes) > 0 {
-		attributes := append(subtractAttributes(s.Attributes, change.RemovedAttributes), change.AddedAttributes...)
+		attributes := append(policy.Subtract(s.Attributes, change.RemovedAttributes), change.AddedAttributes...)
 		slices.Sort(attributes)
 		s.Attributes = slices.Compact(attributes)
 	}

@@ -94,8 +94,8 @@ func (e *Edit) ChangeIdentity(before, after policy.Identity) {
 // describeChange overwrites change, and reports whether there is one.
 func describeChange(change *wirev1.IdentityChange, before, after policy.Identity) bool {
 	change.IsDisabled, change.IsStaff = after.IsBlocked, after.RequiresSession
-	change.AddedAttributes = subtractAttributes(after.Attributes, before.Attributes)
-	change.RemovedAttributes = subtractAttributes(before.Attributes, after.Attributes)
+	change.AddedAttributes = policy.Subtract(after.Attributes, before.Attributes)
+	change.RemovedAttributes = policy.Subtract(before.Attributes, after.Attributes)
 	isRekeyed := after.KeyPrefix != before.KeyPrefix
 	if isRekeyed {
 		change.KeyPrefix = after.KeyPrefix
@@ -104,16 +104,6 @@ func describeChange(change *wirev1.IdentityChange, before, after policy.Identity
 	change.IsLoss = isRekeyed || isNewlyBlocked || isNewlyStaff || len(change.RemovedAttributes) > 0
 	hasNewFlags := after.IsBlocked != before.IsBlocked || after.RequiresSession != before.RequiresSession
 	return change.IsLoss || hasNewFlags || len(change.AddedAttributes) > 0
-}
-
-// subtractAttributes returns those of attributes that removed lacks. Both are sorted.
-func subtractAttributes(attributes, removed []string) (remaining []string) {
-	for _, attribute := range attributes {
-		if _, isRemoved := slices.BinarySearch(removed, attribute); !isRemoved {
-			remaining = append(remaining, attribute)
-		}
-	}
-	return remaining
 }
 
 // findGroup does not retain change.

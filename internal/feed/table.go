@@ -131,11 +131,8 @@ func (t *table) scanRows(firstKey recordKey) iter.Seq2[recordKey, *row] {
 
 // EncodeRule returns the record of a policy. It shares memory with rule.
 func EncodeRule(rule *policy.Rule) *wirev1.FeedRecord {
-	encodeSelector := func(selector *policy.Selector) *wirev1.FeedSelector {
-		return &wirev1.FeedSelector{All: selector.All, Ids: selector.IDs, AnyOf: selector.AnyOf, AllOf: selector.AllOf}
-	}
 	return &wirev1.FeedRecord{
-		Kind: policyKind, Id: rule.ID, Action: rule.Action, Identities: encodeSelector(&rule.Identities), Targets: encodeSelector(&rule.Targets),
+		Kind: policyKind, Id: rule.ID, Action: rule.Action, Identities: rule.Identities.Encode(), Targets: rule.Targets.Encode(),
 	}
 }
 

@@ -15,13 +15,22 @@ func hashAttribute(attribute string) uint32 {
 	return uint32(maphash.String(attributeSeed, attribute) % attributeBucketCount)
 }
 
+// catalogVersion holds one version of the services and the rules. It is immutable.
+type catalogVersion struct {
+	services persistent.Vector[*apiv1.Service]
+	// byAttribute maps hashAttribute to the IDs of the services that have such an attribute.
+	byAttribute persistent.Vector[*bitset]
+	rules       Index
+	// digest is the sum of the hashes of the services and the dial rules.
+	digest uint64
+}
+
 // Catalog indexes one version of the services by attribute, and caches the views under one version
 // of the rules. A write costs the size of its change, and a view the size of its result.
 // It is safe for concurrent use.
 type Catalog struct {
-	services persistent.Vector[*apiv1.Service]
-	// byAttribute maps hashAttribute to the IDs of the services that have such an attribute.
-	byAttribute persistent.Vector[*bitset]
+	catalogVersion
+	history catalogHistory
 	// byRules is keyed by an identity's dial rules.
 	byRules viewCache
 	// bySelection is keyed by a set of service IDs, so that different rules with equal effect share a
@@ -32,10 +41,9 @@ type Catalog struct {
 // NewCatalog returns a catalog with no services.
 func NewCatalog() *Catalog { return &Catalog{bySelection: &viewCache{}} }
 
-// Update returns the catalog for services and for any new version of the rules. It does not modify
-// c, and services must not be edited in place afterwards.
-func (c *Catalog) Update(services persistent.Vector[*apiv1.Service]) *Catalog {
-	next := &Catalog{services: services, byAttribute: c.byAttribute, bySelection: c.bySelection}
+// Update returns the catalog for services and rules. It does not modify c, and neither argument may be edited in place afterwards.
+func (c *Catalog) Update(services persistent.Vector[*apiv1.Service], rules Index) *Catalog {
+	next := &Catalog{catalogVersion: catalogVersion{services: services, byAttribute: c.byAttribute, rules: rules}, history: c.history, bySelection: c.bySelection}
 	removed := groupByAttribute(&c.services, &services)
 	added := groupByAttribute(&services, &c.services)
 	owner := persistent.NewOwner()
@@ -49,6 +57,11 @@ func (c *Catalog) Update(services persistent.Vector[*apiv1.Service]) *Catalog {
 	}
 	for bucket, words := range added {
 		next.byAttribute.Set(owner, bucket, new(mergeWords(append(words, next.findByBucket(bucket)...))))
+	}
+	removedHash, removedSize := c.sumUnshared(&next.catalogVersion)
+	addedHash, _ := next.sumUnshared(&c.catalogVersion)
+	if next.digest = c.digest - removedHash + addedHash; next.digest != c.digest {
+		next.history.addVersion(owner, c.catalogVersion, removedSize)
 	}
 	return next
 }
@@ -65,7 +78,7 @@ func groupByAttribute(services, other *persistent.Vector[*apiv1.Service]) map[ui
 	return groups
 }
 
-func (c *Catalog) findByBucket(bucket uint32) bitset {
+func (c *catalogVersion) findByBucket(bucket uint32) bitset {
 	if set := c.byAttribute.Get(bucket); set != nil {
 		return *set
 	}
@@ -73,12 +86,12 @@ func (c *Catalog) findByBucket(bucket uint32) bitset {
 }
 
 // ListSelected returns the ascending IDs of the services that selector selects.
-func (c *Catalog) ListSelected(selector *Selector) []uint32 {
+func (c *catalogVersion) ListSelected(selector *Selector) []uint32 {
 	return mergeWords(c.appendSelected(nil, selector)).list()
 }
 
 // appendSelected appends to words the IDs of the services that selector selects.
-func (c *Catalog) appendSelected(words []word, selector *Selector) []word {
+func (c *catalogVersion) appendSelected(words []word, selector *Selector) []word {
 	if selector.All {
 		for service := range c.services.All() {
 			words = appendID(words, service.Id)

@@ -1,6 +1,11 @@
 package policy
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
 
 // Entity is an identity, a service or a router, as a selector sees it.
 type Entity struct {
@@ -46,6 +51,29 @@ func (s *Selector) Covers(other *Selector) bool {
 	default:
 		return s.Matches(Entity{Attributes: other.AllOf})
 	}
+}
+
+// subtract returns a selector for at least what s selects and other does not, and at most what s selects.
+func (s *Selector) subtract(other *Selector) *Selector {
+	if other.Covers(s) {
+		return &Selector{}
+	}
+	return &Selector{All: s.All, IDs: Subtract(s.IDs, other.IDs), AnyOf: Subtract(s.AnyOf, other.AnyOf), AllOf: s.AllOf}
+}
+
+// Encode returns a message that shares memory with s.
+func (s *Selector) Encode() *wirev1.FeedSelector {
+	return &wirev1.FeedSelector{All: s.All, Ids: s.IDs, AnyOf: s.AnyOf, AllOf: s.AllOf}
+}
+
+// Subtract returns the elements of set that removed lacks. Both are sorted.
+func Subtract[T cmp.Ordered](set, removed []T) (remaining []T) {
+	for _, element := range set {
+		if _, isRemoved := slices.BinarySearch(removed, element); !isRemoved {
+			remaining = append(remaining, element)
+		}
+	}
+	return remaining
 }
 
 // ContainsAll reports whether subset is a subset of set. Both are sorted, without duplicates.

@@ -46,18 +46,18 @@ func (v *View) Encode() (encoded, digest []byte) {
 	return v.encoded, v.digest
 }
 
-// View returns the view of identity. All calls on one Catalog must pass the same rules.
-func (c *Catalog) View(index *Index, identity Entity) *View {
+// View returns the view of identity.
+func (c *Catalog) View(identity Entity) *View {
 	var wordBuffer [64]word
 	var keyBuffer [encodedWordSize * len(wordBuffer)]byte
-	rules := index.matchRules(wordBuffer[:], apiv1.Action_ACTION_DIAL, IdentitySide, identity)
+	rules := c.rules.matchRules(wordBuffer[:], apiv1.Action_ACTION_DIAL, IdentitySide, identity)
 	rulesKey := rules.appendEncoded(keyBuffer[:0])
 	if view := c.byRules.get(rulesKey); view != nil {
 		return view
 	}
 	var words []word
 	for _, id := range rules.list() {
-		words = c.appendSelected(words, &index.Rule(id).Targets)
+		words = c.appendSelected(words, &c.rules.Rule(id).Targets)
 	}
 	selection := mergeWords(words)
 	selectionKey := selection.appendEncoded(nil)

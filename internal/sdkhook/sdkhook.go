@@ -20,11 +20,6 @@ func SetManualAck[Options interface{ getConfig() *client.Config }](options Optio
 	options.getConfig().IsAckManual = true
 }
 
-// WithViewRefusalObserver returns an sdk.Option, which is the first type argument. It sets client.Config.ObserveViewRefusal.
-func WithViewRefusalObserver[Option ~func(Options), Options interface{ getConfig() *client.Config }](observe func(error)) Option {
-	return func(options Options) { options.getConfig().ObserveViewRefusal = observe }
-}
-
 // ListenOptions is embedded in the argument of an sdk.ListenOption.
 type ListenOptions struct{ client.ListenOptions }
 

@@ -119,9 +119,6 @@ func (r connectRequest) dial(ctx context.Context, getTable TableFunc, dialRoute 
 	switch {
 	case err == nil:
 		return conn, replySucceeded, nil
-	case errors.Is(err, apierror.PermissionDenied) && isUnknown && errors.Is(tableError, apierror.InvalidArgument):
-		// The list is too large, so the name may be an address of a permitted service.
-		return nil, replyGeneralFailure, newLookupError(r.name, tableError)
 	case errors.Is(err, apierror.PermissionDenied), errors.Is(err, apierror.Unauthenticated):
 		return nil, replyNotAllowed, err
 	}

@@ -5,7 +5,6 @@ import (
 	"net"
 	"strings"
 	"testing"
-	"time"
 
 	"golang.org/x/net/proxy"
 )
@@ -132,16 +131,12 @@ func TestServiceNameMayHavePort(t *testing.T) {
 		defer conn.Close()
 		return exchangePayload(conn, []byte("query"), connectTimeout)
 	})
-	c.applyOversizedList()
-	waitUntil(t, convergenceTimeout, "the list is refused", func() error {
-		output := c.runAs("scanner", "ping", "127.0.0.1:80").Stderr
-		return checkCondition(strings.Contains(output, oversizedCause), "stderr = %q, expected %q", output, oversizedCause)
-	})
+	c.applyLargeList()
 	c.runAs("scanner", "ping", "db:5432", "--count", "1").requireExit(0)
 }
 
-// applyOversizedList grants the scanner services whose list exceeds what a router relays.
-func (c *cluster) applyOversizedList() {
+// applyLargeList grants the scanner services whose list exceeds a frame of 4 MiB.
+func (c *cluster) applyLargeList() {
 	var manifest strings.Builder
 	label := strings.Repeat("x", 60)
 	for service := range 400 {
@@ -154,48 +149,35 @@ func (c *cluster) applyOversizedList() {
 	c.applyManifest(manifest.String()).requireExit(0)
 }
 
-const oversizedCause = "services, whose list has size="
-
-func TestProxyReportsOversizedList(t *testing.T) {
+func TestProxyServesListBeyondOneFrame(t *testing.T) {
 	t.Parallel()
 	c := startDevCluster(t)
+	c.applyLargeList()
+	// The service of these addresses has the greatest ID, so it is in the last page.
 	port := c.startForwardingSite()
 	c.startHost("127.0.0.1:" + port)
-	c.applyOversizedList()
 	proxyAddress := c.startListener("scanner", "proxy", "--socks5")
-	c.waitForLog("proxy-scanner", oversizedCause)
-	waitUntil(t, convergenceTimeout, "a dial by name does not wait for the list", func() error {
-		startTime := time.Now()
-		err := exchangeThroughSOCKS5(proxyAddress, "wms:80")
-		return checkCondition(err == nil && time.Since(startTime) < 2*time.Second, "error = %v after %s", err, time.Since(startTime))
-	})
-	for _, destination := range []string{"127.0.0.1:" + port, "127-0-0-1.lan.holdfast.internal:" + port} {
-		requireNoError(t, checkErrorText(exchangeThroughSOCKS5(proxyAddress, destination), "general SOCKS server failure"))
+	for _, destination := range []string{"wms:80", "127.0.0.1:" + port, "127-0-0-1.lan.holdfast.internal:" + port} {
+		waitUntil(t, convergenceTimeout, "the proxy serves "+destination, func() error { return exchangeThroughSOCKS5(proxyAddress, destination) })
 	}
-	log := c.readFile("logs/proxy-scanner.log")
-	requireNoError(t, checkCondition(!strings.Contains(log, "PERMISSION_DENIED"), "the proxy logged a denial: %s", log))
-	c.runAs("scanner", "ping", "127.0.0.1:"+port).requireOutput(oversizedCause)
-	c.runAs("scanner", "ping", "wms", "--count", "1").requireExit(0)
-	c.runAsAdmin("explain", "scanner", "127.0.0.1:"+port).requireOutput("too_many_services", oversizedCause)
-
-	c.applyManifest(`{"kind": "Policy", "name": "scanners-dial-warehouse", "action": "dial",
-	 "identities": {"any_of": ["scanner"]}, "services": {"names": ["lan"]}}`).requireExit(0)
-	waitUntil(t, convergenceTimeout, "the list has arrived", func() error { return exchangeThroughSOCKS5(proxyAddress, "127.0.0.1:"+port) })
+	c.runAs("scanner", "ping", "127.0.0.1:"+port, "--count", "1").requireExit(0)
+	c.runAs("scanner", "services").requireOutput("bulk-0", "lan")
 }
 
-func TestTunnelKeepsItsServicesWhenListBecomesOversized(t *testing.T) {
+func TestTunnelInterceptsListBeyondOneFrame(t *testing.T) {
 	if !enterNamespaces(t) {
 		return
 	}
 	s := startSite(t)
 	s.startSiteHost()
 	tunnel := s.startTunnel("tunnel")
-	s.applyOversizedList()
-	s.waitForLog("tunnel", oversizedCause)
+	s.applyLargeList()
+	s.applyManifest(`{"kind": "Service", "name": "later", "attributes": ["warehouse"], "addresses": ["10.77.0.1"]}`).requireExit(0)
+	waitUntil(t, convergenceTimeout, "the new address is intercepted", func() error { return s.laptop.checkOutput("ip route get 10.77.0.1", "dev holdfast0") })
 	waitUntil(t, convergenceTimeout, "a job is printed", func() error { return s.checkPrinting(s.laptop, "10.20.0.5") })
 	tunnel.Kill()
 	s.laptop.start("restarted", binaryPath, "tunnel", "--identity", s.resolveIdentity("scanner"))
-	s.waitForLog("restarted", oversizedCause)
+	s.waitForLog("restarted", "intercepting")
 	requireNoError(t, s.laptop.checkOutput("ip route get 10.20.0.5", "dev holdfast0"))
 	waitUntil(t, convergenceTimeout, "a job is printed", func() error { return s.checkPrinting(s.laptop, "label.site12.example") })
 }

@@ -94,7 +94,7 @@ func (c *Client) PredictLoss(ctx context.Context, regions, routers []string) (*a
 
 // configurationCauses are the values of ExplainStep.cause that depend on no presence.
 var configurationCauses = []string{
-	"unknown_identity", "unknown_service", "tied_services", "too_many_services", "not_enrolled", "blocked", "no_policy", "no_router_policy",
+	"unknown_identity", "unknown_service", "tied_services", "not_enrolled", "blocked", "no_policy", "no_router_policy",
 }
 
 func hasCause(response *apiv1.ExplainResponse, cause string) bool {

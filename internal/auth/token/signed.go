@@ -123,7 +123,7 @@ func VerifyViewStatement(signed *wirev1.Signed, clusterID string, resolveKey Key
 	return verifyMessage(viewDomain, signed, clusterID, resolveKey, &wirev1.ViewStatement{})
 }
 
-// HashView returns the digest of an encoded wirev1.ServiceView.
+// HashView returns the digest of an encoded wirev1.ServiceView or wirev1.ViewPage.
 func HashView(encoded []byte) []byte {
 	const digestSize = 16
 	hash := sha256.Sum256(encoded)

@@ -54,7 +54,7 @@ func (s *Session) sendLogin(now clock.Instant, ingress *routerselect.Attachment)
 	challenge := s.endpoint.Trust().NewChallenge()
 	login := &wirev1.LoginRequest{
 		Beacon: beacon, Signature: token.SignLogin(credentials.Key, credentials.ClusterID, ingress.RouterID(), beacon),
-		IdToken: s.idToken, WithView: s.view.held == nil && s.view.isAwaited(),
+		IdToken: s.idToken, WithView: s.view.held == nil && s.view.partial == nil && s.view.isAwaited(), AcceptsViewPage: true,
 		Nonce: challenge.Nonce, KeySetHash: challenge.KeySetHash, MinIndex: s.identity.KnownIndex(),
 	}
 	usesCachedBeacon := beaconAt < s.startedAt.Add(-time.Second)
@@ -80,8 +80,11 @@ func (s *Session) sendLogin(now clock.Instant, ingress *routerselect.Attachment)
 			ingress.RequireController(now, err)
 		}
 		s.finishLogin(now, requestedAt, reply, err)
-		// A missing or invalid view is left to a lookup.
-		if err == nil && s.view.store(s, reply.View, nil) == nil {
+		if err != nil || reply.View == nil {
+			return
+		}
+		// An incomplete or invalid view is left to a lookup.
+		if isComplete, _ := s.view.store(s, reply.View, noServices, noServices); isComplete {
 			s.view.waiting.SucceedCovered(lookups)
 		}
 	})

@@ -43,10 +43,8 @@ type Config struct {
 	NeedsIDToken bool
 	// ReadSavedRootID, if set, names the root of the last certificate that is durably saved. It must not block.
 	ReadSavedRootID func() pki.RootID
-	// ObserveViewRefusal, if set, takes each refusal to send a view that is too large, and nil once one arrives. It must not block.
-	ObserveViewRefusal func(err error)
-	Output             Output
-	Needs              Needs
+	Output          Output
+	Needs           Needs
 	// HandleEvent is called as each event happens.
 	HandleEvent func(now clock.Instant, event Event)
 }

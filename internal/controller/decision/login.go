@@ -16,9 +16,6 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-// maxLoginViewSize keeps a login's reply small. A device looks up a larger view when it needs it.
-const maxLoginViewSize = 32 << 10
-
 // LoginThroughRouter issues a session for a signed login proof.
 func (a *Authority) LoginThroughRouter(state *State, routerID ids.Router, request *wirev1.LoginRequest) (*wirev1.LoginReply, error) {
 	identity, err := state.AuthorizeDevice(lease.Login, request.Device, routerID)
@@ -37,11 +34,7 @@ func (a *Authority) LoginThroughRouter(state *State, routerID ids.Router, reques
 	}
 	serviceIDs := reply.Confirmation.ServiceIds
 	reply.Grants, err = a.signGrants(state, request.Device, serviceIDs[min(len(serviceIDs), token.MaxListedServices):], reply.Confirmation.SessionExpiryMs)
-	if request.WithView {
-		if view := state.ReadView(identity.ID, nil); len(view.View) <= maxLoginViewSize {
-			reply.View = a.signView(state, identity.ID, view)
-		}
-	}
+	reply.View = a.readLoginView(state, identity.ID, request)
 	return reply, err
 }
 

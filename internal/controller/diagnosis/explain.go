@@ -74,8 +74,8 @@ func (v *View) Explain(identityName, target string) *apiv1.ExplainResponse {
 		e.checkPresence()
 		return response
 	}
-	if serviceName != target {
-		e.checkDestination(tie)
+	if tie != nil {
+		e.fail("destination", "tied_services", tie.Error(), tieStep)
 	}
 	e.checkRouters()
 	e.checkPresence()

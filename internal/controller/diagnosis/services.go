@@ -12,8 +12,6 @@ import (
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
-const oversizedViewStep = "Dial services by name, or have an admin narrow the identity's dial policies."
-
 var errDirectLink = errors.New("only a direct link could join the routers, and no controller knows whether they reach each other")
 
 // resolveService returns the service that text names. If text is a destination instead, it returns the service that the
@@ -47,23 +45,8 @@ func (v *View) resolveService(identityName, text string) (string, *address.TieEr
 	return cmp.Or(route.Service, text), nil
 }
 
-// checkDestination fails if the identity's tunnel could not select a service for the request's destination.
-func (e *explainer) checkDestination(tie *address.TieError) {
-	if err := e.State.CheckViewSize(&e.identity); err != nil {
-		e.fail("destination", "too_many_services", apierror.ToProto(err).Message, oversizedViewStep)
-	} else if tie != nil {
-		e.fail("destination", "tied_services", tie.Error(), tieStep)
-	}
-}
-
 // judgeAddresses returns nil unless the identity's tunnel cannot use some addresses of its services.
 func (e *explainer) judgeAddresses() *apiv1.Verdict {
-	if err := e.State.CheckViewSize(&e.identity); err != nil {
-		return &apiv1.Verdict{
-			Severity: warning, Headline: "Online, but it has too many services to dial them by address",
-			Detail: apierror.ToProto(err).Message, NextStep: oversizedViewStep,
-		}
-	}
 	var granted []*address.Service
 	if view := e.Snapshot.View(e.identity.ID); view != nil {
 		for _, id := range view.ServiceIDs {

@@ -10,6 +10,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/policy"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 var allActions = [...]apiv1.Action{apiv1.Action_ACTION_DIAL, apiv1.Action_ACTION_BIND, apiv1.Action_ACTION_USE_ROUTER}
@@ -91,7 +92,16 @@ func (s *Snapshot) View(identity ids.Identity) *policy.View {
 	if !isActive {
 		return nil
 	}
-	return s.catalog.View(&s.rules, entity)
+	return s.catalog.View(entity)
+}
+
+// ReadViewPage is as in policy.Catalog. It returns nil if identity is absent or blocked.
+func (s *Snapshot) ReadViewPage(identity ids.Identity, held *wirev1.ViewPosition, maxSize int) *wirev1.ViewPage {
+	entity, isActive := s.identities.findEntity(uint32(identity))
+	if !isActive {
+		return nil
+	}
+	return s.catalog.ReadViewPage(entity, held, maxSize)
 }
 
 func getTargetKind(action apiv1.Action) apiv1.Kind {

@@ -143,7 +143,7 @@ func benchmarkReads(b *testing.B, snapshot *Snapshot, random *rand.Rand) {
 	b.Run("First1000ViewsAfterEdit", func(b *testing.B) {
 		for b.Loop() {
 			edited := *snapshot
-			edited.catalog = edited.catalog.Update(edited.services.rows)
+			edited.catalog = edited.catalog.Update(edited.services.rows, edited.rules)
 			for range 1000 {
 				edited.View(drawIdentity())
 			}

@@ -168,7 +168,7 @@ func ReadSnapshot(reader io.Reader) (*Snapshot, error) {
 	snapshot.history.loadedIndex = snapshot.accessVersion
 	snapshot.history.feed = snapshot.loadFeed()
 	snapshot.viewVersion = snapshot.index
-	snapshot.catalog = snapshot.catalog.Update(snapshot.services.rows)
+	snapshot.catalog = snapshot.catalog.Update(snapshot.services.rows, snapshot.rules)
 	return snapshot, nil
 }
 

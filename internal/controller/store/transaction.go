@@ -175,7 +175,7 @@ func (e *edit) recordChanges() {
 		}
 	}
 	if e.versions[apiv1.Kind_KIND_SERVICE] == e.index || e.versions[apiv1.Kind_KIND_POLICY] == e.index {
-		e.catalog = e.catalog.Update(e.services.rows)
+		e.catalog = e.catalog.Update(e.services.rows, e.rules)
 		e.viewVersion = e.index
 	}
 	if e.versions[apiv1.Kind_KIND_OIDC_PROVIDER] == e.index {

@@ -1,19 +1,19 @@
 package dataplane
 
 import (
-	"bytes"
 	"crypto/ed25519"
+	"fmt"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/wirrin-logistics/holdfast/internal/client/session"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
-	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 // commitSigningKeys gives every controller exactly the signing keys with keyIDs.
@@ -67,15 +67,15 @@ func TestRecoveryUndoesKeyRotationAtHost(t *testing.T) {
 
 func TestRecoveryUndoesChangeOfWatchedView(t *testing.T) {
 	s := newScript(t)
-	var digest []byte
+	var listed string
 	s.client.runStep(func(now clock.Instant) {
-		s.client.machine.Watch(now, func(view *wirev1.LookupReply) { digest = view.Digest })
+		s.client.machine.Watch(now, func(list *session.ServiceList) { listed = fmt.Sprint(list.Services) })
 	})
 	s.runFor(time.Second)
-	expected := digest
+	expected := listed
 	s.loseWrites(func() {
 		s.commit(store.Put(&apiv1.Service{Name: "alpha", Addresses: []string{"alpha.example"}, Ports: []string{"tcp/80"}}))
-		s.waitUntil("the view has the address", 5*time.Second, func() bool { return !bytes.Equal(digest, expected) })
+		s.waitUntil("the view has the address", 5*time.Second, func() bool { return listed != expected })
 	})
-	s.waitUntil("the view lacks the address", 2*time.Second, func() bool { return bytes.Equal(digest, expected) })
+	s.waitUntil("the view lacks the address", 2*time.Second, func() bool { return listed == expected })
 }

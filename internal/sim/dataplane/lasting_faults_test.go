@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/client/session"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
-	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 // TestSimulation checks liveness after its faults have ended. These runs check it while theirs last.
@@ -67,7 +67,7 @@ func (r *lastingRun) silenceControllers() {
 	}
 	client := drawItem(r.world, r.clients...)
 	client.runStep(func(now clock.Instant) {
-		cancel := client.machine.Lookup(now, func(*wirev1.LookupReply, error) {})
+		cancel := client.machine.Lookup(now, func(*session.ServiceList, error) {})
 		client.runAfter(dialTimeout, func(now clock.Instant) { cancel(now, context.DeadlineExceeded) })
 	})
 }

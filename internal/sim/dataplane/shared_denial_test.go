@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/client/session"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 // grantDuringReply calls start, and grants lost while the reply to its request is held back on the way to receivers. It then calls start again.
@@ -61,7 +61,7 @@ func TestCallAfterGrantSharesNoEarlierDenial(t *testing.T) {
 			var errs []error
 			s.grantDuringReply(lost, s.listRouters(1, 2), []*process{s.client.process}, func() {
 				s.client.runStep(func(now clock.Instant) {
-					s.client.machine.Lookup(now, func(_ *wirev1.LookupReply, err error) { errs = append(errs, err) })
+					s.client.machine.Lookup(now, func(_ *session.ServiceList, err error) { errs = append(errs, err) })
 				})
 			})
 			if len(errs) != 2 || !errors.Is(errs[0], apierror.PermissionDenied) || errs[1] != nil {

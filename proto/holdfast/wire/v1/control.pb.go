@@ -3115,6 +3115,8 @@ type LoginRequest struct {
 	IdToken string `protobuf:"bytes,4,opt,name=id_token,json=idToken,proto3" json:"id_token,omitempty"`
 	// Asks for LoginReply.view, which saves a cold device a lookup.
 	WithView bool `protobuf:"varint,5,opt,name=with_view,json=withView,proto3" json:"with_view,omitempty"`
+	// With with_view: the view may come as its first page. v0.4.1 does not set it.
+	AcceptsViewPage bool `protobuf:"varint,130,opt,name=accepts_view_page,json=acceptsViewPage,proto3" json:"accepts_view_page,omitempty"`
 	// The token repeats it, with the time and the hash of the KeySet.
 	Nonce []byte `protobuf:"bytes,6,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// The hash of the device's KeySet, if it has one.
@@ -3185,6 +3187,13 @@ func (x *LoginRequest) GetIdToken() string {
 func (x *LoginRequest) GetWithView() bool {
 	if x != nil {
 		return x.WithView
+	}
+	return false
+}
+
+func (x *LoginRequest) GetAcceptsViewPage() bool {
+	if x != nil {
+		return x.AcceptsViewPage
 	}
 	return false
 }
@@ -3786,8 +3795,10 @@ type LookupRequest struct {
 	Device   *Device                `protobuf:"bytes,1,opt,name=device,proto3" json:"device,omitempty"`
 	Token    string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
 	MinIndex uint64                 `protobuf:"varint,3,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
-	// Digest of the view that the device holds.
+	// Digest of the whole view that the device holds, if it came in one reply.
 	Digest []byte `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
+	// Asks for the ViewPage that follows it. v0.4.1 sends none, ignores it, and answers with the whole view.
+	Position *ViewPosition `protobuf:"bytes,130,opt,name=position,proto3" json:"position,omitempty"`
 	// Asks for the directory in place of the view. It needs no token.
 	Directory bool `protobuf:"varint,5,opt,name=directory,proto3" json:"directory,omitempty"`
 	// Routers that the directory should list by name, beside the best ones.
@@ -3854,6 +3865,13 @@ func (x *LookupRequest) GetDigest() []byte {
 	return nil
 }
 
+func (x *LookupRequest) GetPosition() *ViewPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
 func (x *LookupRequest) GetDirectory() bool {
 	if x != nil {
 		return x.Directory
@@ -3876,8 +3894,10 @@ type LookupReply struct {
 	View []byte `protobuf:"bytes,3,opt,name=view,proto3" json:"view,omitempty"`
 	// With a directory: its routers that have no connection to the controller, so that their address may be old or missing.
 	UnheardRouters []string `protobuf:"bytes,110,rep,name=unheard_routers,json=unheardRouters,proto3" json:"unheard_routers,omitempty"`
-	// With a view: an encoded, Signed ViewStatement.
-	Statement     []byte `protobuf:"bytes,120,opt,name=statement,proto3" json:"statement,omitempty"`
+	// With a view or a page: an encoded, Signed ViewStatement.
+	Statement []byte `protobuf:"bytes,120,opt,name=statement,proto3" json:"statement,omitempty"`
+	// An encoded ViewPage, in place of digest and view.
+	Page          []byte `protobuf:"bytes,130,opt,name=page,proto3" json:"page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3947,6 +3967,13 @@ func (x *LookupReply) GetStatement() []byte {
 	return nil
 }
 
+func (x *LookupReply) GetPage() []byte {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
 // ViewStatement, when Signed, shows that no router has altered an identity's ServiceView.
 type ViewStatement struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -3956,8 +3983,10 @@ type ViewStatement struct {
 	Digest []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The committed HOST:PORT of each controller, which a tunnel exempts. v0.4.1 sends none.
 	ControllerAddresses []string `protobuf:"bytes,4,rep,name=controller_addresses,json=controllerAddresses,proto3" json:"controller_addresses,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The same hash of a ViewPage, in place of digest, so that a page never passes for a whole view.
+	PageDigest    []byte `protobuf:"bytes,5,opt,name=page_digest,json=pageDigest,proto3" json:"page_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ViewStatement) Reset() {
@@ -4018,6 +4047,140 @@ func (x *ViewStatement) GetControllerAddresses() []string {
 	return nil
 }
 
+func (x *ViewStatement) GetPageDigest() []byte {
+	if x != nil {
+		return x.PageDigest
+	}
+	return nil
+}
+
+// ViewPosition names the part of a view that a device holds. The empty message names nothing.
+type ViewPosition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A hash of all services, all dial policies and the identity's attributes. It is equal on all controllers.
+	Version uint64 `protobuf:"fixed64,1,opt,name=version,proto3" json:"version,omitempty"`
+	// The device holds exactly the view's services with a lesser ID. The greatest uint32 means the whole view.
+	EndId         uint32 `protobuf:"varint,2,opt,name=end_id,json=endId,proto3" json:"end_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ViewPosition) Reset() {
+	*x = ViewPosition{}
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ViewPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ViewPosition) ProtoMessage() {}
+
+func (x *ViewPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ViewPosition.ProtoReflect.Descriptor instead.
+func (*ViewPosition) Descriptor() ([]byte, []int) {
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *ViewPosition) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ViewPosition) GetEndId() uint32 {
+	if x != nil {
+		return x.EndId
+	}
+	return 0
+}
+
+// ViewPage turns what a device holds at base into what it holds at position.
+type ViewPage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The request's position. It is absent if the page starts from nothing.
+	Base *ViewPosition `protobuf:"bytes,1,opt,name=base,proto3" json:"base,omitempty"`
+	// Services from its end_id on are dropped.
+	Position *ViewPosition `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	// New and changed services.
+	Services      []*ServiceEntry `protobuf:"bytes,3,rep,name=services,proto3" json:"services,omitempty"`
+	RemovedIds    []uint32        `protobuf:"varint,4,rep,packed,name=removed_ids,json=removedIds,proto3" json:"removed_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ViewPage) Reset() {
+	*x = ViewPage{}
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ViewPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ViewPage) ProtoMessage() {}
+
+func (x *ViewPage) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ViewPage.ProtoReflect.Descriptor instead.
+func (*ViewPage) Descriptor() ([]byte, []int) {
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *ViewPage) GetBase() *ViewPosition {
+	if x != nil {
+		return x.Base
+	}
+	return nil
+}
+
+func (x *ViewPage) GetPosition() *ViewPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *ViewPage) GetServices() []*ServiceEntry {
+	if x != nil {
+		return x.Services
+	}
+	return nil
+}
+
+func (x *ViewPage) GetRemovedIds() []uint32 {
+	if x != nil {
+		return x.RemovedIds
+	}
+	return nil
+}
+
 type ServiceView struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Sorted by name.
@@ -4028,7 +4191,7 @@ type ServiceView struct {
 
 func (x *ServiceView) Reset() {
 	*x = ServiceView{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[39]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4040,7 +4203,7 @@ func (x *ServiceView) String() string {
 func (*ServiceView) ProtoMessage() {}
 
 func (x *ServiceView) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[39]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4053,7 +4216,7 @@ func (x *ServiceView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceView.ProtoReflect.Descriptor instead.
 func (*ServiceView) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{39}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ServiceView) GetServices() []*ServiceEntry {
@@ -4064,18 +4227,20 @@ func (x *ServiceView) GetServices() []*ServiceEntry {
 }
 
 type ServiceEntry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Attributes    []string               `protobuf:"bytes,2,rep,name=attributes,proto3" json:"attributes,omitempty"`
-	Addresses     []string               `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`
-	Ports         []string               `protobuf:"bytes,4,rep,name=ports,proto3" json:"ports,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Name       string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Attributes []string               `protobuf:"bytes,2,rep,name=attributes,proto3" json:"attributes,omitempty"`
+	Addresses  []string               `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	Ports      []string               `protobuf:"bytes,4,rep,name=ports,proto3" json:"ports,omitempty"`
+	// Only in a ViewPage.
+	Id            uint32 `protobuf:"varint,5,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServiceEntry) Reset() {
 	*x = ServiceEntry{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[40]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4087,7 +4252,7 @@ func (x *ServiceEntry) String() string {
 func (*ServiceEntry) ProtoMessage() {}
 
 func (x *ServiceEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[40]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4100,7 +4265,7 @@ func (x *ServiceEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceEntry.ProtoReflect.Descriptor instead.
 func (*ServiceEntry) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{40}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ServiceEntry) GetName() string {
@@ -4131,6 +4296,13 @@ func (x *ServiceEntry) GetPorts() []string {
 	return nil
 }
 
+func (x *ServiceEntry) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
 // DialRequest is a miss of the ingress's cache. A denial of the session has the
 // code UNAUTHENTICATED or the reason ROUTER_FORBIDDEN.
 type DialRequest struct {
@@ -4154,7 +4326,7 @@ type DialRequest struct {
 
 func (x *DialRequest) Reset() {
 	*x = DialRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[41]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4166,7 +4338,7 @@ func (x *DialRequest) String() string {
 func (*DialRequest) ProtoMessage() {}
 
 func (x *DialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[41]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4179,7 +4351,7 @@ func (x *DialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialRequest.ProtoReflect.Descriptor instead.
 func (*DialRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{41}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *DialRequest) GetDevice() *Device {
@@ -4256,7 +4428,7 @@ type DialReply struct {
 
 func (x *DialReply) Reset() {
 	*x = DialReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[42]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4268,7 +4440,7 @@ func (x *DialReply) String() string {
 func (*DialReply) ProtoMessage() {}
 
 func (x *DialReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[42]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4281,7 +4453,7 @@ func (x *DialReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialReply.ProtoReflect.Descriptor instead.
 func (*DialReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{42}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *DialReply) GetIndex() uint64 {
@@ -4338,7 +4510,7 @@ type TicketRequest struct {
 
 func (x *TicketRequest) Reset() {
 	*x = TicketRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[43]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4350,7 +4522,7 @@ func (x *TicketRequest) String() string {
 func (*TicketRequest) ProtoMessage() {}
 
 func (x *TicketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[43]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4363,7 +4535,7 @@ func (x *TicketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TicketRequest.ProtoReflect.Descriptor instead.
 func (*TicketRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{43}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *TicketRequest) GetServiceIds() []uint32 {
@@ -4393,7 +4565,7 @@ type HeldTerminator struct {
 
 func (x *HeldTerminator) Reset() {
 	*x = HeldTerminator{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[44]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4405,7 +4577,7 @@ func (x *HeldTerminator) String() string {
 func (*HeldTerminator) ProtoMessage() {}
 
 func (x *HeldTerminator) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[44]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4418,7 +4590,7 @@ func (x *HeldTerminator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldTerminator.ProtoReflect.Descriptor instead.
 func (*HeldTerminator) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{44}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *HeldTerminator) GetAccess() *Access {
@@ -4461,7 +4633,7 @@ type TicketReply struct {
 
 func (x *TicketReply) Reset() {
 	*x = TicketReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[45]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4473,7 +4645,7 @@ func (x *TicketReply) String() string {
 func (*TicketReply) ProtoMessage() {}
 
 func (x *TicketReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[45]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4486,7 +4658,7 @@ func (x *TicketReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TicketReply.ProtoReflect.Descriptor instead.
 func (*TicketReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{45}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *TicketReply) GetIndex() uint64 {
@@ -4543,7 +4715,7 @@ type RouteRequest struct {
 
 func (x *RouteRequest) Reset() {
 	*x = RouteRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[46]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4555,7 +4727,7 @@ func (x *RouteRequest) String() string {
 func (*RouteRequest) ProtoMessage() {}
 
 func (x *RouteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[46]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4568,7 +4740,7 @@ func (x *RouteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteRequest.ProtoReflect.Descriptor instead.
 func (*RouteRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{46}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RouteRequest) GetKeys() []*RouteKey {
@@ -4595,7 +4767,7 @@ type RouteReply struct {
 
 func (x *RouteReply) Reset() {
 	*x = RouteReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[47]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4607,7 +4779,7 @@ func (x *RouteReply) String() string {
 func (*RouteReply) ProtoMessage() {}
 
 func (x *RouteReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[47]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4620,7 +4792,7 @@ func (x *RouteReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteReply.ProtoReflect.Descriptor instead.
 func (*RouteReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{47}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *RouteReply) GetRoutes() []*RouteEntry {
@@ -4644,7 +4816,7 @@ type PathRequest struct {
 
 func (x *PathRequest) Reset() {
 	*x = PathRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[48]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4656,7 +4828,7 @@ func (x *PathRequest) String() string {
 func (*PathRequest) ProtoMessage() {}
 
 func (x *PathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[48]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4669,7 +4841,7 @@ func (x *PathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathRequest.ProtoReflect.Descriptor instead.
 func (*PathRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{48}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *PathRequest) GetDevice() *Device {
@@ -4704,7 +4876,7 @@ type PathReply struct {
 
 func (x *PathReply) Reset() {
 	*x = PathReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[49]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4716,7 +4888,7 @@ func (x *PathReply) String() string {
 func (*PathReply) ProtoMessage() {}
 
 func (x *PathReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[49]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4729,7 +4901,7 @@ func (x *PathReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathReply.ProtoReflect.Descriptor instead.
 func (*PathReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{49}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *PathReply) GetRoute() *Route {
@@ -4756,7 +4928,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[50]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4768,7 +4940,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[50]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4781,7 +4953,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{50}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Link) GetFrom() uint32 {
@@ -4825,7 +4997,7 @@ type BindRequest struct {
 
 func (x *BindRequest) Reset() {
 	*x = BindRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[51]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4837,7 +5009,7 @@ func (x *BindRequest) String() string {
 func (*BindRequest) ProtoMessage() {}
 
 func (x *BindRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[51]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4850,7 +5022,7 @@ func (x *BindRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BindRequest.ProtoReflect.Descriptor instead.
 func (*BindRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{51}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *BindRequest) GetDevice() *Device {
@@ -4955,7 +5127,7 @@ type BindReply struct {
 
 func (x *BindReply) Reset() {
 	*x = BindReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[52]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4967,7 +5139,7 @@ func (x *BindReply) String() string {
 func (*BindReply) ProtoMessage() {}
 
 func (x *BindReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[52]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4980,7 +5152,7 @@ func (x *BindReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BindReply.ProtoReflect.Descriptor instead.
 func (*BindReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{52}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *BindReply) GetServiceId() uint32 {
@@ -5058,7 +5230,7 @@ type Access struct {
 
 func (x *Access) Reset() {
 	*x = Access{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[53]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5070,7 +5242,7 @@ func (x *Access) String() string {
 func (*Access) ProtoMessage() {}
 
 func (x *Access) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[53]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5083,7 +5255,7 @@ func (x *Access) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Access.ProtoReflect.Descriptor instead.
 func (*Access) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{53}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Access) GetIdentityId() uint32 {
@@ -5172,7 +5344,7 @@ type CircuitRecord struct {
 
 func (x *CircuitRecord) Reset() {
 	*x = CircuitRecord{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[54]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5184,7 +5356,7 @@ func (x *CircuitRecord) String() string {
 func (*CircuitRecord) ProtoMessage() {}
 
 func (x *CircuitRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[54]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5197,7 +5369,7 @@ func (x *CircuitRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CircuitRecord.ProtoReflect.Descriptor instead.
 func (*CircuitRecord) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{54}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *CircuitRecord) GetSequence() uint64 {
@@ -5284,7 +5456,7 @@ type EndedCircuit struct {
 
 func (x *EndedCircuit) Reset() {
 	*x = EndedCircuit{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[55]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5296,7 +5468,7 @@ func (x *EndedCircuit) String() string {
 func (*EndedCircuit) ProtoMessage() {}
 
 func (x *EndedCircuit) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[55]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5309,7 +5481,7 @@ func (x *EndedCircuit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedCircuit.ProtoReflect.Descriptor instead.
 func (*EndedCircuit) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{55}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *EndedCircuit) GetCircuit() *CircuitRecord {
@@ -5390,7 +5562,7 @@ type CircuitReport struct {
 
 func (x *CircuitReport) Reset() {
 	*x = CircuitReport{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[56]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5402,7 +5574,7 @@ func (x *CircuitReport) String() string {
 func (*CircuitReport) ProtoMessage() {}
 
 func (x *CircuitReport) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[56]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5415,7 +5587,7 @@ func (x *CircuitReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CircuitReport.ProtoReflect.Descriptor instead.
 func (*CircuitReport) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{56}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *CircuitReport) GetEpoch() uint64 {
@@ -5471,7 +5643,7 @@ type CircuitReply struct {
 
 func (x *CircuitReply) Reset() {
 	*x = CircuitReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[57]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5483,7 +5655,7 @@ func (x *CircuitReply) String() string {
 func (*CircuitReply) ProtoMessage() {}
 
 func (x *CircuitReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[57]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5496,7 +5668,7 @@ func (x *CircuitReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CircuitReply.ProtoReflect.Descriptor instead.
 func (*CircuitReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{57}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *CircuitReply) GetIsDigestWrong() bool {
@@ -5528,7 +5700,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[58]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5540,7 +5712,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[58]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5553,7 +5725,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{58}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Revoke) GetIndex() uint64 {
@@ -5596,7 +5768,7 @@ type RevalidateRequest struct {
 
 func (x *RevalidateRequest) Reset() {
 	*x = RevalidateRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[59]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5608,7 +5780,7 @@ func (x *RevalidateRequest) String() string {
 func (*RevalidateRequest) ProtoMessage() {}
 
 func (x *RevalidateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[59]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5621,7 +5793,7 @@ func (x *RevalidateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevalidateRequest.ProtoReflect.Descriptor instead.
 func (*RevalidateRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{59}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *RevalidateRequest) GetAccesses() []*Access {
@@ -5660,7 +5832,7 @@ type RevalidateReply struct {
 
 func (x *RevalidateReply) Reset() {
 	*x = RevalidateReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[60]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5672,7 +5844,7 @@ func (x *RevalidateReply) String() string {
 func (*RevalidateReply) ProtoMessage() {}
 
 func (x *RevalidateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[60]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5685,7 +5857,7 @@ func (x *RevalidateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevalidateReply.ProtoReflect.Descriptor instead.
 func (*RevalidateReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{60}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *RevalidateReply) GetIndex() uint64 {
@@ -5750,7 +5922,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[61]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5762,7 +5934,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[61]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5775,7 +5947,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{61}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *RenewRequest) GetDevice() *Device {
@@ -5803,7 +5975,7 @@ type RenewReply struct {
 
 func (x *RenewReply) Reset() {
 	*x = RenewReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[62]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5815,7 +5987,7 @@ func (x *RenewReply) String() string {
 func (*RenewReply) ProtoMessage() {}
 
 func (x *RenewReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[62]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5828,7 +6000,7 @@ func (x *RenewReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewReply.ProtoReflect.Descriptor instead.
 func (*RenewReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{62}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *RenewReply) GetChain() [][]byte {
@@ -6120,13 +6292,14 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x122\n" +
 	"\x15certificate_expiry_ms\x18\x03 \x01(\x03R\x13certificateExpiryMs\x12\x12\n" +
-	"\x04name\x18Z \x01(\tR\x04name\"\x9d\x02\n" +
+	"\x04name\x18Z \x01(\tR\x04name\"\xca\x02\n" +
 	"\fLoginRequest\x120\n" +
 	"\x06device\x18\x01 \x01(\v2\x18.holdfast.wire.v1.DeviceR\x06device\x120\n" +
 	"\x06beacon\x18\x02 \x01(\v2\x18.holdfast.wire.v1.BeaconR\x06beacon\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x19\n" +
 	"\bid_token\x18\x04 \x01(\tR\aidToken\x12\x1b\n" +
-	"\twith_view\x18\x05 \x01(\bR\bwithView\x12\x14\n" +
+	"\twith_view\x18\x05 \x01(\bR\bwithView\x12+\n" +
+	"\x11accepts_view_page\x18\x82\x01 \x01(\bR\x0facceptsViewPage\x12\x14\n" +
 	"\x05nonce\x18\x06 \x01(\fR\x05nonce\x12 \n" +
 	"\fkey_set_hash\x18\a \x01(\fR\n" +
 	"keySetHash\x12\x1b\n" +
@@ -6177,35 +6350,49 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\tmin_index\x18P \x01(\x04R\bminIndex\"u\n" +
 	"\tKeysReply\x12,\n" +
 	"\x04time\x18\x01 \x01(\v2\x18.holdfast.wire.v1.SignedR\x04time\x12:\n" +
-	"\akey_set\x18\x02 \x01(\v2!.holdfast.wire.v1.CertifiedKeySetR\x06keySet\"\xc4\x01\n" +
+	"\akey_set\x18\x02 \x01(\v2!.holdfast.wire.v1.CertifiedKeySetR\x06keySet\"\x81\x02\n" +
 	"\rLookupRequest\x120\n" +
 	"\x06device\x18\x01 \x01(\v2\x18.holdfast.wire.v1.DeviceR\x06device\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1b\n" +
 	"\tmin_index\x18\x03 \x01(\x04R\bminIndex\x12\x16\n" +
-	"\x06digest\x18\x04 \x01(\fR\x06digest\x12\x1c\n" +
+	"\x06digest\x18\x04 \x01(\fR\x06digest\x12;\n" +
+	"\bposition\x18\x82\x01 \x01(\v2\x1e.holdfast.wire.v1.ViewPositionR\bposition\x12\x1c\n" +
 	"\tdirectory\x18\x05 \x01(\bR\tdirectory\x12\x18\n" +
-	"\arouters\x18\x06 \x03(\tR\arouters\"\x96\x01\n" +
+	"\arouters\x18\x06 \x03(\tR\arouters\"\xab\x01\n" +
 	"\vLookupReply\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x12\n" +
 	"\x04view\x18\x03 \x01(\fR\x04view\x12'\n" +
 	"\x0funheard_routers\x18n \x03(\tR\x0eunheardRouters\x12\x1c\n" +
-	"\tstatement\x18x \x01(\fR\tstatement\"\x91\x01\n" +
+	"\tstatement\x18x \x01(\fR\tstatement\x12\x13\n" +
+	"\x04page\x18\x82\x01 \x01(\fR\x04page\"\xb2\x01\n" +
 	"\rViewStatement\x12\x1f\n" +
 	"\videntity_id\x18\x01 \x01(\rR\n" +
 	"identityId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x121\n" +
-	"\x14controller_addresses\x18\x04 \x03(\tR\x13controllerAddresses\"I\n" +
+	"\x14controller_addresses\x18\x04 \x03(\tR\x13controllerAddresses\x12\x1f\n" +
+	"\vpage_digest\x18\x05 \x01(\fR\n" +
+	"pageDigest\"?\n" +
+	"\fViewPosition\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x06R\aversion\x12\x15\n" +
+	"\x06end_id\x18\x02 \x01(\rR\x05endId\"\xd7\x01\n" +
+	"\bViewPage\x122\n" +
+	"\x04base\x18\x01 \x01(\v2\x1e.holdfast.wire.v1.ViewPositionR\x04base\x12:\n" +
+	"\bposition\x18\x02 \x01(\v2\x1e.holdfast.wire.v1.ViewPositionR\bposition\x12:\n" +
+	"\bservices\x18\x03 \x03(\v2\x1e.holdfast.wire.v1.ServiceEntryR\bservices\x12\x1f\n" +
+	"\vremoved_ids\x18\x04 \x03(\rR\n" +
+	"removedIds\"I\n" +
 	"\vServiceView\x12:\n" +
-	"\bservices\x18\x01 \x03(\v2\x1e.holdfast.wire.v1.ServiceEntryR\bservices\"v\n" +
+	"\bservices\x18\x01 \x03(\v2\x1e.holdfast.wire.v1.ServiceEntryR\bservices\"\x86\x01\n" +
 	"\fServiceEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
 	"\n" +
 	"attributes\x18\x02 \x03(\tR\n" +
 	"attributes\x12\x1c\n" +
 	"\taddresses\x18\x03 \x03(\tR\taddresses\x12\x14\n" +
-	"\x05ports\x18\x04 \x03(\tR\x05ports\"\xac\x02\n" +
+	"\x05ports\x18\x04 \x03(\tR\x05ports\x12\x0e\n" +
+	"\x02id\x18\x05 \x01(\rR\x02id\"\xac\x02\n" +
 	"\vDialRequest\x120\n" +
 	"\x06device\x18\x01 \x01(\v2\x18.holdfast.wire.v1.DeviceR\x06device\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x18\n" +
@@ -6372,7 +6559,7 @@ func file_holdfast_wire_v1_control_proto_rawDescGZIP() []byte {
 }
 
 var file_holdfast_wire_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_holdfast_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
+var file_holdfast_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
 var file_holdfast_wire_v1_control_proto_goTypes = []any{
 	(Verdict)(0),              // 0: holdfast.wire.v1.Verdict
 	(*RouterMessage)(nil),     // 1: holdfast.wire.v1.RouterMessage
@@ -6414,52 +6601,54 @@ var file_holdfast_wire_v1_control_proto_goTypes = []any{
 	(*LookupRequest)(nil),     // 37: holdfast.wire.v1.LookupRequest
 	(*LookupReply)(nil),       // 38: holdfast.wire.v1.LookupReply
 	(*ViewStatement)(nil),     // 39: holdfast.wire.v1.ViewStatement
-	(*ServiceView)(nil),       // 40: holdfast.wire.v1.ServiceView
-	(*ServiceEntry)(nil),      // 41: holdfast.wire.v1.ServiceEntry
-	(*DialRequest)(nil),       // 42: holdfast.wire.v1.DialRequest
-	(*DialReply)(nil),         // 43: holdfast.wire.v1.DialReply
-	(*TicketRequest)(nil),     // 44: holdfast.wire.v1.TicketRequest
-	(*HeldTerminator)(nil),    // 45: holdfast.wire.v1.HeldTerminator
-	(*TicketReply)(nil),       // 46: holdfast.wire.v1.TicketReply
-	(*RouteRequest)(nil),      // 47: holdfast.wire.v1.RouteRequest
-	(*RouteReply)(nil),        // 48: holdfast.wire.v1.RouteReply
-	(*PathRequest)(nil),       // 49: holdfast.wire.v1.PathRequest
-	(*PathReply)(nil),         // 50: holdfast.wire.v1.PathReply
-	(*Link)(nil),              // 51: holdfast.wire.v1.Link
-	(*BindRequest)(nil),       // 52: holdfast.wire.v1.BindRequest
-	(*BindReply)(nil),         // 53: holdfast.wire.v1.BindReply
-	(*Access)(nil),            // 54: holdfast.wire.v1.Access
-	(*CircuitRecord)(nil),     // 55: holdfast.wire.v1.CircuitRecord
-	(*EndedCircuit)(nil),      // 56: holdfast.wire.v1.EndedCircuit
-	(*CircuitReport)(nil),     // 57: holdfast.wire.v1.CircuitReport
-	(*CircuitReply)(nil),      // 58: holdfast.wire.v1.CircuitReply
-	(*Revoke)(nil),            // 59: holdfast.wire.v1.Revoke
-	(*RevalidateRequest)(nil), // 60: holdfast.wire.v1.RevalidateRequest
-	(*RevalidateReply)(nil),   // 61: holdfast.wire.v1.RevalidateReply
-	(*RenewRequest)(nil),      // 62: holdfast.wire.v1.RenewRequest
-	(*RenewReply)(nil),        // 63: holdfast.wire.v1.RenewReply
-	nil,                       // 64: holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
-	(*WitnessReport)(nil),     // 65: holdfast.wire.v1.WitnessReport
-	(*FeedRequest)(nil),       // 66: holdfast.wire.v1.FeedRequest
-	(*Load)(nil),              // 67: holdfast.wire.v1.Load
-	(*IdentityRecords)(nil),   // 68: holdfast.wire.v1.IdentityRecords
-	(*v1.Error)(nil),          // 69: holdfast.v1.Error
-	(*WitnessRequest)(nil),    // 70: holdfast.wire.v1.WitnessRequest
-	(*MembershipProof)(nil),   // 71: holdfast.wire.v1.MembershipProof
-	(*FeedPage)(nil),          // 72: holdfast.wire.v1.FeedPage
-	(*FeedSubscription)(nil),  // 73: holdfast.wire.v1.FeedSubscription
-	(*Beacon)(nil),            // 74: holdfast.wire.v1.Beacon
-	(*DiskCounter)(nil),       // 75: holdfast.wire.v1.DiskCounter
-	(*ClusterEpoch)(nil),      // 76: holdfast.wire.v1.ClusterEpoch
-	(*KeySetVersion)(nil),     // 77: holdfast.wire.v1.KeySetVersion
-	(*FeedNotice)(nil),        // 78: holdfast.wire.v1.FeedNotice
-	(*CertifiedKeySet)(nil),   // 79: holdfast.wire.v1.CertifiedKeySet
-	(*Signed)(nil),            // 80: holdfast.wire.v1.Signed
-	(*Ticket)(nil),            // 81: holdfast.wire.v1.Ticket
-	(*RouteEntry)(nil),        // 82: holdfast.wire.v1.RouteEntry
-	(*RouteKey)(nil),          // 83: holdfast.wire.v1.RouteKey
-	(*Route)(nil),             // 84: holdfast.wire.v1.Route
-	(v1.ErrorCode)(0),         // 85: holdfast.v1.ErrorCode
+	(*ViewPosition)(nil),      // 40: holdfast.wire.v1.ViewPosition
+	(*ViewPage)(nil),          // 41: holdfast.wire.v1.ViewPage
+	(*ServiceView)(nil),       // 42: holdfast.wire.v1.ServiceView
+	(*ServiceEntry)(nil),      // 43: holdfast.wire.v1.ServiceEntry
+	(*DialRequest)(nil),       // 44: holdfast.wire.v1.DialRequest
+	(*DialReply)(nil),         // 45: holdfast.wire.v1.DialReply
+	(*TicketRequest)(nil),     // 46: holdfast.wire.v1.TicketRequest
+	(*HeldTerminator)(nil),    // 47: holdfast.wire.v1.HeldTerminator
+	(*TicketReply)(nil),       // 48: holdfast.wire.v1.TicketReply
+	(*RouteRequest)(nil),      // 49: holdfast.wire.v1.RouteRequest
+	(*RouteReply)(nil),        // 50: holdfast.wire.v1.RouteReply
+	(*PathRequest)(nil),       // 51: holdfast.wire.v1.PathRequest
+	(*PathReply)(nil),         // 52: holdfast.wire.v1.PathReply
+	(*Link)(nil),              // 53: holdfast.wire.v1.Link
+	(*BindRequest)(nil),       // 54: holdfast.wire.v1.BindRequest
+	(*BindReply)(nil),         // 55: holdfast.wire.v1.BindReply
+	(*Access)(nil),            // 56: holdfast.wire.v1.Access
+	(*CircuitRecord)(nil),     // 57: holdfast.wire.v1.CircuitRecord
+	(*EndedCircuit)(nil),      // 58: holdfast.wire.v1.EndedCircuit
+	(*CircuitReport)(nil),     // 59: holdfast.wire.v1.CircuitReport
+	(*CircuitReply)(nil),      // 60: holdfast.wire.v1.CircuitReply
+	(*Revoke)(nil),            // 61: holdfast.wire.v1.Revoke
+	(*RevalidateRequest)(nil), // 62: holdfast.wire.v1.RevalidateRequest
+	(*RevalidateReply)(nil),   // 63: holdfast.wire.v1.RevalidateReply
+	(*RenewRequest)(nil),      // 64: holdfast.wire.v1.RenewRequest
+	(*RenewReply)(nil),        // 65: holdfast.wire.v1.RenewReply
+	nil,                       // 66: holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
+	(*WitnessReport)(nil),     // 67: holdfast.wire.v1.WitnessReport
+	(*FeedRequest)(nil),       // 68: holdfast.wire.v1.FeedRequest
+	(*Load)(nil),              // 69: holdfast.wire.v1.Load
+	(*IdentityRecords)(nil),   // 70: holdfast.wire.v1.IdentityRecords
+	(*v1.Error)(nil),          // 71: holdfast.v1.Error
+	(*WitnessRequest)(nil),    // 72: holdfast.wire.v1.WitnessRequest
+	(*MembershipProof)(nil),   // 73: holdfast.wire.v1.MembershipProof
+	(*FeedPage)(nil),          // 74: holdfast.wire.v1.FeedPage
+	(*FeedSubscription)(nil),  // 75: holdfast.wire.v1.FeedSubscription
+	(*Beacon)(nil),            // 76: holdfast.wire.v1.Beacon
+	(*DiskCounter)(nil),       // 77: holdfast.wire.v1.DiskCounter
+	(*ClusterEpoch)(nil),      // 78: holdfast.wire.v1.ClusterEpoch
+	(*KeySetVersion)(nil),     // 79: holdfast.wire.v1.KeySetVersion
+	(*FeedNotice)(nil),        // 80: holdfast.wire.v1.FeedNotice
+	(*CertifiedKeySet)(nil),   // 81: holdfast.wire.v1.CertifiedKeySet
+	(*Signed)(nil),            // 82: holdfast.wire.v1.Signed
+	(*Ticket)(nil),            // 83: holdfast.wire.v1.Ticket
+	(*RouteEntry)(nil),        // 84: holdfast.wire.v1.RouteEntry
+	(*RouteKey)(nil),          // 85: holdfast.wire.v1.RouteKey
+	(*Route)(nil),             // 86: holdfast.wire.v1.Route
+	(v1.ErrorCode)(0),         // 87: holdfast.v1.ErrorCode
 }
 var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	3,   // 0: holdfast.wire.v1.RouterMessage.hello:type_name -> holdfast.wire.v1.Hello
@@ -6468,57 +6657,57 @@ var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	23,  // 3: holdfast.wire.v1.RouterMessage.presence:type_name -> holdfast.wire.v1.PresenceReport
 	28,  // 4: holdfast.wire.v1.RouterMessage.login:type_name -> holdfast.wire.v1.LoginRequest
 	37,  // 5: holdfast.wire.v1.RouterMessage.lookup:type_name -> holdfast.wire.v1.LookupRequest
-	42,  // 6: holdfast.wire.v1.RouterMessage.dial:type_name -> holdfast.wire.v1.DialRequest
-	52,  // 7: holdfast.wire.v1.RouterMessage.bind:type_name -> holdfast.wire.v1.BindRequest
-	60,  // 8: holdfast.wire.v1.RouterMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateRequest
-	62,  // 9: holdfast.wire.v1.RouterMessage.renew:type_name -> holdfast.wire.v1.RenewRequest
-	65,  // 10: holdfast.wire.v1.RouterMessage.witness:type_name -> holdfast.wire.v1.WitnessReport
-	44,  // 11: holdfast.wire.v1.RouterMessage.tickets:type_name -> holdfast.wire.v1.TicketRequest
-	47,  // 12: holdfast.wire.v1.RouterMessage.routes:type_name -> holdfast.wire.v1.RouteRequest
-	57,  // 13: holdfast.wire.v1.RouterMessage.circuits:type_name -> holdfast.wire.v1.CircuitReport
+	44,  // 6: holdfast.wire.v1.RouterMessage.dial:type_name -> holdfast.wire.v1.DialRequest
+	54,  // 7: holdfast.wire.v1.RouterMessage.bind:type_name -> holdfast.wire.v1.BindRequest
+	62,  // 8: holdfast.wire.v1.RouterMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateRequest
+	64,  // 9: holdfast.wire.v1.RouterMessage.renew:type_name -> holdfast.wire.v1.RenewRequest
+	67,  // 10: holdfast.wire.v1.RouterMessage.witness:type_name -> holdfast.wire.v1.WitnessReport
+	46,  // 11: holdfast.wire.v1.RouterMessage.tickets:type_name -> holdfast.wire.v1.TicketRequest
+	49,  // 12: holdfast.wire.v1.RouterMessage.routes:type_name -> holdfast.wire.v1.RouteRequest
+	59,  // 13: holdfast.wire.v1.RouterMessage.circuits:type_name -> holdfast.wire.v1.CircuitReport
 	31,  // 14: holdfast.wire.v1.RouterMessage.confirm:type_name -> holdfast.wire.v1.ConfirmRequest
 	35,  // 15: holdfast.wire.v1.RouterMessage.keys:type_name -> holdfast.wire.v1.KeysRequest
-	49,  // 16: holdfast.wire.v1.RouterMessage.path:type_name -> holdfast.wire.v1.PathRequest
+	51,  // 16: holdfast.wire.v1.RouterMessage.path:type_name -> holdfast.wire.v1.PathRequest
 	25,  // 17: holdfast.wire.v1.RouterMessage.devices:type_name -> holdfast.wire.v1.DeviceReport
 	15,  // 18: holdfast.wire.v1.RouterMessage.blocks:type_name -> holdfast.wire.v1.BlockList
 	6,   // 19: holdfast.wire.v1.RouterMessage.subscription:type_name -> holdfast.wire.v1.Subscription
-	66,  // 20: holdfast.wire.v1.RouterMessage.feed:type_name -> holdfast.wire.v1.FeedRequest
+	68,  // 20: holdfast.wire.v1.RouterMessage.feed:type_name -> holdfast.wire.v1.FeedRequest
 	8,   // 21: holdfast.wire.v1.RouterMessage.read_index:type_name -> holdfast.wire.v1.ReadIndexRequest
-	67,  // 22: holdfast.wire.v1.ControllerMessage.load:type_name -> holdfast.wire.v1.Load
-	68,  // 23: holdfast.wire.v1.ControllerMessage.identities:type_name -> holdfast.wire.v1.IdentityRecords
-	69,  // 24: holdfast.wire.v1.ControllerMessage.error:type_name -> holdfast.v1.Error
+	69,  // 22: holdfast.wire.v1.ControllerMessage.load:type_name -> holdfast.wire.v1.Load
+	70,  // 23: holdfast.wire.v1.ControllerMessage.identities:type_name -> holdfast.wire.v1.IdentityRecords
+	71,  // 24: holdfast.wire.v1.ControllerMessage.error:type_name -> holdfast.v1.Error
 	7,   // 25: holdfast.wire.v1.ControllerMessage.status:type_name -> holdfast.wire.v1.Status
 	17,  // 26: holdfast.wire.v1.ControllerMessage.config:type_name -> holdfast.wire.v1.RouterConfig
-	59,  // 27: holdfast.wire.v1.ControllerMessage.revoke:type_name -> holdfast.wire.v1.Revoke
+	61,  // 27: holdfast.wire.v1.ControllerMessage.revoke:type_name -> holdfast.wire.v1.Revoke
 	29,  // 28: holdfast.wire.v1.ControllerMessage.login:type_name -> holdfast.wire.v1.LoginReply
 	38,  // 29: holdfast.wire.v1.ControllerMessage.lookup:type_name -> holdfast.wire.v1.LookupReply
-	43,  // 30: holdfast.wire.v1.ControllerMessage.dial:type_name -> holdfast.wire.v1.DialReply
-	53,  // 31: holdfast.wire.v1.ControllerMessage.bind:type_name -> holdfast.wire.v1.BindReply
-	61,  // 32: holdfast.wire.v1.ControllerMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateReply
-	63,  // 33: holdfast.wire.v1.ControllerMessage.renew:type_name -> holdfast.wire.v1.RenewReply
-	70,  // 34: holdfast.wire.v1.ControllerMessage.witness:type_name -> holdfast.wire.v1.WitnessRequest
-	46,  // 35: holdfast.wire.v1.ControllerMessage.tickets:type_name -> holdfast.wire.v1.TicketReply
-	48,  // 36: holdfast.wire.v1.ControllerMessage.routes:type_name -> holdfast.wire.v1.RouteReply
-	58,  // 37: holdfast.wire.v1.ControllerMessage.circuits:type_name -> holdfast.wire.v1.CircuitReply
+	45,  // 30: holdfast.wire.v1.ControllerMessage.dial:type_name -> holdfast.wire.v1.DialReply
+	55,  // 31: holdfast.wire.v1.ControllerMessage.bind:type_name -> holdfast.wire.v1.BindReply
+	63,  // 32: holdfast.wire.v1.ControllerMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateReply
+	65,  // 33: holdfast.wire.v1.ControllerMessage.renew:type_name -> holdfast.wire.v1.RenewReply
+	72,  // 34: holdfast.wire.v1.ControllerMessage.witness:type_name -> holdfast.wire.v1.WitnessRequest
+	48,  // 35: holdfast.wire.v1.ControllerMessage.tickets:type_name -> holdfast.wire.v1.TicketReply
+	50,  // 36: holdfast.wire.v1.ControllerMessage.routes:type_name -> holdfast.wire.v1.RouteReply
+	60,  // 37: holdfast.wire.v1.ControllerMessage.circuits:type_name -> holdfast.wire.v1.CircuitReply
 	33,  // 38: holdfast.wire.v1.ControllerMessage.confirm:type_name -> holdfast.wire.v1.ConfirmReply
 	36,  // 39: holdfast.wire.v1.ControllerMessage.keys:type_name -> holdfast.wire.v1.KeysReply
-	50,  // 40: holdfast.wire.v1.ControllerMessage.path:type_name -> holdfast.wire.v1.PathReply
+	52,  // 40: holdfast.wire.v1.ControllerMessage.path:type_name -> holdfast.wire.v1.PathReply
 	15,  // 41: holdfast.wire.v1.ControllerMessage.blocks:type_name -> holdfast.wire.v1.BlockList
-	71,  // 42: holdfast.wire.v1.ControllerMessage.membership:type_name -> holdfast.wire.v1.MembershipProof
-	72,  // 43: holdfast.wire.v1.ControllerMessage.feed:type_name -> holdfast.wire.v1.FeedPage
+	73,  // 42: holdfast.wire.v1.ControllerMessage.membership:type_name -> holdfast.wire.v1.MembershipProof
+	74,  // 43: holdfast.wire.v1.ControllerMessage.feed:type_name -> holdfast.wire.v1.FeedPage
 	9,   // 44: holdfast.wire.v1.ControllerMessage.read_index:type_name -> holdfast.wire.v1.ReadIndexReply
-	65,  // 45: holdfast.wire.v1.Hello.witness:type_name -> holdfast.wire.v1.WitnessReport
-	73,  // 46: holdfast.wire.v1.Hello.feed:type_name -> holdfast.wire.v1.FeedSubscription
+	67,  // 45: holdfast.wire.v1.Hello.witness:type_name -> holdfast.wire.v1.WitnessReport
+	75,  // 46: holdfast.wire.v1.Hello.feed:type_name -> holdfast.wire.v1.FeedSubscription
 	5,   // 47: holdfast.wire.v1.Heartbeat.transit_usages:type_name -> holdfast.wire.v1.TransitUsage
-	74,  // 48: holdfast.wire.v1.Status.beacon:type_name -> holdfast.wire.v1.Beacon
-	75,  // 49: holdfast.wire.v1.Status.disk_counter:type_name -> holdfast.wire.v1.DiskCounter
-	76,  // 50: holdfast.wire.v1.Status.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
+	76,  // 48: holdfast.wire.v1.Status.beacon:type_name -> holdfast.wire.v1.Beacon
+	77,  // 49: holdfast.wire.v1.Status.disk_counter:type_name -> holdfast.wire.v1.DiskCounter
+	78,  // 50: holdfast.wire.v1.Status.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
 	10,  // 51: holdfast.wire.v1.Status.changes:type_name -> holdfast.wire.v1.Changes
-	77,  // 52: holdfast.wire.v1.Status.key_set:type_name -> holdfast.wire.v1.KeySetVersion
-	78,  // 53: holdfast.wire.v1.Status.feed:type_name -> holdfast.wire.v1.FeedNotice
+	79,  // 52: holdfast.wire.v1.Status.key_set:type_name -> holdfast.wire.v1.KeySetVersion
+	80,  // 53: holdfast.wire.v1.Status.feed:type_name -> holdfast.wire.v1.FeedNotice
 	13,  // 54: holdfast.wire.v1.Changes.presence:type_name -> holdfast.wire.v1.ServiceChange
 	14,  // 55: holdfast.wire.v1.Changes.lost_routers:type_name -> holdfast.wire.v1.RouterIncarnation
-	51,  // 56: holdfast.wire.v1.Changes.lost_links:type_name -> holdfast.wire.v1.Link
+	53,  // 56: holdfast.wire.v1.Changes.lost_links:type_name -> holdfast.wire.v1.Link
 	12,  // 57: holdfast.wire.v1.Changes.lost:type_name -> holdfast.wire.v1.IndexRange
 	11,  // 58: holdfast.wire.v1.Changes.denials:type_name -> holdfast.wire.v1.Denial
 	16,  // 59: holdfast.wire.v1.BlockList.blocks:type_name -> holdfast.wire.v1.RelayedBlock
@@ -6530,49 +6719,53 @@ var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	24,  // 65: holdfast.wire.v1.PresenceReport.terminators:type_name -> holdfast.wire.v1.Presence
 	26,  // 66: holdfast.wire.v1.DeviceReport.devices:type_name -> holdfast.wire.v1.DeviceState
 	27,  // 67: holdfast.wire.v1.LoginRequest.device:type_name -> holdfast.wire.v1.Device
-	74,  // 68: holdfast.wire.v1.LoginRequest.beacon:type_name -> holdfast.wire.v1.Beacon
+	76,  // 68: holdfast.wire.v1.LoginRequest.beacon:type_name -> holdfast.wire.v1.Beacon
 	38,  // 69: holdfast.wire.v1.LoginReply.view:type_name -> holdfast.wire.v1.LookupReply
-	79,  // 70: holdfast.wire.v1.LoginReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
+	81,  // 70: holdfast.wire.v1.LoginReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
 	30,  // 71: holdfast.wire.v1.LoginReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
 	32,  // 72: holdfast.wire.v1.ConfirmRequest.sessions:type_name -> holdfast.wire.v1.SessionCheck
 	27,  // 73: holdfast.wire.v1.SessionCheck.device:type_name -> holdfast.wire.v1.Device
 	34,  // 74: holdfast.wire.v1.ConfirmReply.sessions:type_name -> holdfast.wire.v1.SessionVerdict
 	30,  // 75: holdfast.wire.v1.SessionVerdict.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	69,  // 76: holdfast.wire.v1.SessionVerdict.error:type_name -> holdfast.v1.Error
-	80,  // 77: holdfast.wire.v1.KeysReply.time:type_name -> holdfast.wire.v1.Signed
-	79,  // 78: holdfast.wire.v1.KeysReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
+	71,  // 76: holdfast.wire.v1.SessionVerdict.error:type_name -> holdfast.v1.Error
+	82,  // 77: holdfast.wire.v1.KeysReply.time:type_name -> holdfast.wire.v1.Signed
+	81,  // 78: holdfast.wire.v1.KeysReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
 	27,  // 79: holdfast.wire.v1.LookupRequest.device:type_name -> holdfast.wire.v1.Device
-	41,  // 80: holdfast.wire.v1.ServiceView.services:type_name -> holdfast.wire.v1.ServiceEntry
-	27,  // 81: holdfast.wire.v1.DialRequest.device:type_name -> holdfast.wire.v1.Device
-	45,  // 82: holdfast.wire.v1.DialRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
-	30,  // 83: holdfast.wire.v1.DialReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	81,  // 84: holdfast.wire.v1.DialReply.ticket:type_name -> holdfast.wire.v1.Ticket
-	82,  // 85: holdfast.wire.v1.DialReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	0,   // 86: holdfast.wire.v1.DialReply.verdicts:type_name -> holdfast.wire.v1.Verdict
-	45,  // 87: holdfast.wire.v1.TicketRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
-	54,  // 88: holdfast.wire.v1.HeldTerminator.access:type_name -> holdfast.wire.v1.Access
-	81,  // 89: holdfast.wire.v1.TicketReply.tickets:type_name -> holdfast.wire.v1.Ticket
-	82,  // 90: holdfast.wire.v1.TicketReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	0,   // 91: holdfast.wire.v1.TicketReply.verdicts:type_name -> holdfast.wire.v1.Verdict
-	83,  // 92: holdfast.wire.v1.RouteRequest.keys:type_name -> holdfast.wire.v1.RouteKey
-	82,  // 93: holdfast.wire.v1.RouteReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	27,  // 94: holdfast.wire.v1.PathRequest.device:type_name -> holdfast.wire.v1.Device
-	84,  // 95: holdfast.wire.v1.PathReply.route:type_name -> holdfast.wire.v1.Route
-	27,  // 96: holdfast.wire.v1.BindRequest.device:type_name -> holdfast.wire.v1.Device
-	54,  // 97: holdfast.wire.v1.CircuitRecord.access:type_name -> holdfast.wire.v1.Access
-	55,  // 98: holdfast.wire.v1.EndedCircuit.circuit:type_name -> holdfast.wire.v1.CircuitRecord
-	85,  // 99: holdfast.wire.v1.EndedCircuit.reason:type_name -> holdfast.v1.ErrorCode
-	55,  // 100: holdfast.wire.v1.CircuitReport.circuits:type_name -> holdfast.wire.v1.CircuitRecord
-	56,  // 101: holdfast.wire.v1.CircuitReport.ended:type_name -> holdfast.wire.v1.EndedCircuit
-	59,  // 102: holdfast.wire.v1.CircuitReply.revoke:type_name -> holdfast.wire.v1.Revoke
-	54,  // 103: holdfast.wire.v1.RevalidateRequest.accesses:type_name -> holdfast.wire.v1.Access
-	64,  // 104: holdfast.wire.v1.RevalidateReply.attribute_statements:type_name -> holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
-	27,  // 105: holdfast.wire.v1.RenewRequest.device:type_name -> holdfast.wire.v1.Device
-	106, // [106:106] is the sub-list for method output_type
-	106, // [106:106] is the sub-list for method input_type
-	106, // [106:106] is the sub-list for extension type_name
-	106, // [106:106] is the sub-list for extension extendee
-	0,   // [0:106] is the sub-list for field type_name
+	40,  // 80: holdfast.wire.v1.LookupRequest.position:type_name -> holdfast.wire.v1.ViewPosition
+	40,  // 81: holdfast.wire.v1.ViewPage.base:type_name -> holdfast.wire.v1.ViewPosition
+	40,  // 82: holdfast.wire.v1.ViewPage.position:type_name -> holdfast.wire.v1.ViewPosition
+	43,  // 83: holdfast.wire.v1.ViewPage.services:type_name -> holdfast.wire.v1.ServiceEntry
+	43,  // 84: holdfast.wire.v1.ServiceView.services:type_name -> holdfast.wire.v1.ServiceEntry
+	27,  // 85: holdfast.wire.v1.DialRequest.device:type_name -> holdfast.wire.v1.Device
+	47,  // 86: holdfast.wire.v1.DialRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
+	30,  // 87: holdfast.wire.v1.DialReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	83,  // 88: holdfast.wire.v1.DialReply.ticket:type_name -> holdfast.wire.v1.Ticket
+	84,  // 89: holdfast.wire.v1.DialReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	0,   // 90: holdfast.wire.v1.DialReply.verdicts:type_name -> holdfast.wire.v1.Verdict
+	47,  // 91: holdfast.wire.v1.TicketRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
+	56,  // 92: holdfast.wire.v1.HeldTerminator.access:type_name -> holdfast.wire.v1.Access
+	83,  // 93: holdfast.wire.v1.TicketReply.tickets:type_name -> holdfast.wire.v1.Ticket
+	84,  // 94: holdfast.wire.v1.TicketReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	0,   // 95: holdfast.wire.v1.TicketReply.verdicts:type_name -> holdfast.wire.v1.Verdict
+	85,  // 96: holdfast.wire.v1.RouteRequest.keys:type_name -> holdfast.wire.v1.RouteKey
+	84,  // 97: holdfast.wire.v1.RouteReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	27,  // 98: holdfast.wire.v1.PathRequest.device:type_name -> holdfast.wire.v1.Device
+	86,  // 99: holdfast.wire.v1.PathReply.route:type_name -> holdfast.wire.v1.Route
+	27,  // 100: holdfast.wire.v1.BindRequest.device:type_name -> holdfast.wire.v1.Device
+	56,  // 101: holdfast.wire.v1.CircuitRecord.access:type_name -> holdfast.wire.v1.Access
+	57,  // 102: holdfast.wire.v1.EndedCircuit.circuit:type_name -> holdfast.wire.v1.CircuitRecord
+	87,  // 103: holdfast.wire.v1.EndedCircuit.reason:type_name -> holdfast.v1.ErrorCode
+	57,  // 104: holdfast.wire.v1.CircuitReport.circuits:type_name -> holdfast.wire.v1.CircuitRecord
+	58,  // 105: holdfast.wire.v1.CircuitReport.ended:type_name -> holdfast.wire.v1.EndedCircuit
+	61,  // 106: holdfast.wire.v1.CircuitReply.revoke:type_name -> holdfast.wire.v1.Revoke
+	56,  // 107: holdfast.wire.v1.RevalidateRequest.accesses:type_name -> holdfast.wire.v1.Access
+	66,  // 108: holdfast.wire.v1.RevalidateReply.attribute_statements:type_name -> holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
+	27,  // 109: holdfast.wire.v1.RenewRequest.device:type_name -> holdfast.wire.v1.Device
+	110, // [110:110] is the sub-list for method output_type
+	110, // [110:110] is the sub-list for method input_type
+	110, // [110:110] is the sub-list for extension type_name
+	110, // [110:110] is the sub-list for extension extendee
+	0,   // [0:110] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_control_proto_init() }
@@ -6637,7 +6830,7 @@ func file_holdfast_wire_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_wire_v1_control_proto_rawDesc), len(file_holdfast_wire_v1_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   64,
+			NumMessages:   66,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,6 @@
+package protocol
+
+import "math"
+
+// EndOfView is the ViewPosition.end_id of a whole view.
+const EndOfView = math.MaxUint32
