@@ -61,7 +61,7 @@ The cost is `trust-disk` in three more cases: a second controller fails between 
 
 ## A forgotten vote
 
-This loss is open. It was found by reading, and `TestKnownIssueRestoreDuringAnElectionForgetsAVote` reproduces it. L leads term 3. A votes for X in term 4, and X's request to B is delayed.
+This loss was found by reading, and `TestRestoreDuringAnElectionViolatesNoSafety` scripts it. [Confirmed votes](confirmed-votes.md) closed it. L leads term 3. A votes for X in term 4, and X's request to B is delayed.
 A is restored from a copy, and hears L, B and C, which are current and in term 3. It follows L. B then gets the request, and X wins with A's lost vote. Two violations follow:
 
 - L, A and C elect C in term 4, which then has two leaders.
@@ -70,7 +70,7 @@ A is restored from a copy, and hears L, B and C, which are current and in term 3
 The second needs no second vote: A has forgotten its promise to reject term 3. With an intact disk the same schedule shows neither.
 The test fits the restore into an election of 0.9 s, with X cut off from A, L and C, and with no router that has heard A's last counter.
 
-No fix was built. These options were judged by reading:
+These options were judged by reading, and none of them was built:
 
 | Option | Result |
 |---|---|

@@ -35,6 +35,9 @@ type electionState struct {
 	campaignAt      clock.Instant
 	// electedAt is the uptime at the last change of leader.
 	electedAt time.Duration
+	ballot    ballot
+	// hasYielded means that the last campaign was given up for a rival's.
+	hasYielded bool
 }
 
 // getController returns the controller that holds or held raftID.
@@ -79,7 +82,7 @@ func (c *Core) stopRaft() {
 	c.raft, c.catchUp.snapshots = nil, nil
 	// A later cluster epoch may never reach the term that an unapplied round waits for.
 	c.renewal.rounds, c.renewal.unapplied = nil, nil
-	c.election.leader, c.election.isLeader = 0, false
+	c.election.leader, c.election.isLeader, c.election.ballot = 0, false, ballot{}
 }
 
 func (c *Core) getTerm() uint64 { return c.raft.BasicStatus().GetTerm() }
@@ -110,8 +113,26 @@ func (c *Core) tickRaft() {
 	}
 	c.resetElectionTimer(electionTimeout)
 	_ = c.raft.ForgetLeader()
+	c.election.hasYielded = false
 	if member := c.findMember(c.config.Self); member != nil && !member.Learner && !c.isDiskStalled() && c.mayElect(c.log.getEnd()) {
 		_ = c.raft.Campaign()
+	}
+}
+
+// yieldToRival keeps this member from splitting the vote with the sender of preVote, which would cost another
+// electionTimeout. A follower postpones its campaign. Of two pre-candidates, the one with the greater Raft ID gives up its own.
+func (c *Core) yieldToRival(preVote *raftpb.Message) {
+	status, plannedAt := c.raft.BasicStatus(), c.election.campaignAt
+	if preVote.GetTerm() <= status.GetTerm() || (position{preVote.GetIndex(), preVote.GetLogTerm()}).isBehind(c.log.getEnd()) {
+		return
+	}
+	switch {
+	case status.RaftState == raft.StateFollower:
+		c.resetElectionTimer(fastElectionTimeout)
+		c.election.campaignAt = max(c.election.campaignAt, plannedAt)
+	case status.RaftState == raft.StatePreCandidate && preVote.GetFrom() < status.ID:
+		c.resetElectionTimer(fastElectionTimeout)
+		c.election.hasYielded = true
 	}
 }
 
@@ -151,7 +172,18 @@ func (c *Core) handleRaftMessage(envelope Message) {
 			return
 		}
 		isVoteRequest := message.GetType() == raftpb.MsgVote || message.GetType() == raftpb.MsgPreVote
-		if isVoteRequest && !c.mayElect(position{message.GetIndex(), message.GetLogTerm()}) {
+		if isVoteRequest && !c.admitVoteRequest(message) {
+			return
+		}
+		if message.GetType() == raftpb.MsgPreVote {
+			c.yieldToRival(message)
+		}
+	case raftpb.MsgPreVoteResp:
+		if c.election.hasYielded && !message.GetReject() {
+			return
+		}
+	case raftpb.MsgVoteResp:
+		if !c.admitVoteResponse(message) {
 			return
 		}
 	case raftpb.MsgAppResp:

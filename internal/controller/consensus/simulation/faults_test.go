@@ -27,7 +27,7 @@ func (w *world) injectFault() {
 	choose(w,
 		w.restart, w.restart, w.reboot, w.restartMany, w.pause, w.partition, w.partition, w.isolate, w.cutLinks,
 		w.stallDisk, w.fillDisk, w.wipeDisk, w.rollBackDisk, w.rollBackDisk, w.rollBackBesideRestartedWitnesses, w.restartRouters, w.stepWallClock,
-		w.suspendAll, w.suspendAll, w.transferLeader, w.recoverSurvivors, w.trustIntactDisk,
+		w.suspendAll, w.suspendAll, w.transferLeader, w.recoverSurvivors, w.trustIntactDisk, w.restoreVoterDuringElection,
 	)(target, duration)
 }
 
@@ -99,6 +99,28 @@ func (w *world) applyCut(duration time.Duration, isCut func(from, to *machine) b
 			}
 		}
 	}
+}
+
+// setCuts gives state to the directions that isCut selects, for exactly duration.
+func (w *world) setCuts(duration time.Duration, state cut, isCut func(from, to *machine) bool) {
+	for _, from := range w.machines {
+		for _, to := range w.machines {
+			if from != to && isCut(from, to) {
+				w.network.cuts[from.id][to.id] = state
+				w.schedule(duration, func() { w.network.cuts[from.id][to.id] = cut{} })
+			}
+		}
+	}
+}
+
+// findLeader returns a running machine that leads with quorum, or nil.
+func (w *world) findLeader() *machine {
+	for _, m := range w.machines {
+		if p := m.process; p.isRunning() && p.core.Status().Leader == m.id && p.readLease().Quorum {
+			return m
+		}
+	}
+	return nil
 }
 
 func (w *world) partition(target *machine, duration time.Duration) {

@@ -90,6 +90,11 @@ func (w *world) growFromOne() {
 	first := w.machines[0]
 	w.degradeOthers(first)
 	w.advance(2 * time.Second)
+	// Unless a router knows the time, a sole controller revokes its keys after a reboot.
+	if w.drawChance(0.3) {
+		w.reboot(first, 0)
+		w.advance(4 * time.Second)
+	}
 	copied := choose(w, first.oldDisk, first.disk.clone())
 	for first.process.state.memberCount < len(w.machines) {
 		w.submit(first.process, core.KindWrite, "growth", commandAddLast)

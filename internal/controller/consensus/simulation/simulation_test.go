@@ -140,7 +140,7 @@ func TestSeeds(t *testing.T) {
 		"acknowledged write", "linearizable read", "NO_QUORUM", "OUTCOME_UNKNOWN", "login without quorum", "state older than 10 minutes",
 		"state older than 20 minutes", "empty disk", "old disk", "rejoined", "snapshot copied", "recovery", "adopted write", "fenced", "wall-clock step",
 		"old disk without a witness", "old disk beside restarted witnesses", "old disk of a sole voter", "wall-clock step without routers",
-		"two old disks", "copy of a cluster of one", "trust-disk", "key revocation",
+		"two old disks", "copy of a cluster of one", "trust-disk", "key revocation", "forgotten vote",
 	} {
 		if seedCount >= 200 && counts[name] == 0 {
 			t.Errorf("no run had the event %q", name)

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -16,7 +17,7 @@ type forgottenVote struct {
 }
 
 // startForgottenVote restarts the voter with its own disk if isRestored is false.
-func startForgottenVote(t *testing.T, isRestored bool) forgottenVote {
+func startForgottenVote(t *testing.T, isRestored, hearsCandidate bool) forgottenVote {
 	t.Helper()
 	w := startMembers(5)
 	w.advance(time.Second)
@@ -42,6 +43,9 @@ func startForgottenVote(t *testing.T, isRestored bool) forgottenVote {
 	}
 	w.network.cuts[s.restored.id] = [idLimit]cut{}
 	w.network.cuts[s.candidate.id][s.restored.id].active = true
+	if hearsCandidate {
+		w.network.cuts[s.candidate.id][s.restored.id].heldUntil = s.requestArrivesAt
+	}
 	w.network.cuts[s.leader.id][s.lateVoter.id].active = true
 	s.restored.start()
 	w.advance(600 * time.Millisecond)
@@ -53,7 +57,7 @@ func (s forgottenVote) requestTransfer(target *machine) {
 }
 
 func (s forgottenVote) deliverVoteRequest() {
-	s.advance(s.requestArrivesAt + 100*time.Millisecond - s.now)
+	s.advance(s.requestArrivesAt + 300*time.Millisecond - s.now)
 }
 
 func (s forgottenVote) electsTwoLeadersInOneTerm() bool {
@@ -75,20 +79,51 @@ func (s forgottenVote) electsLeaderWithoutAcknowledgedWrite() bool {
 	return s.candidate.process.core.Status().Leader == s.candidate.id && !s.candidate.disk.holdsCommand(command)
 }
 
-// See "A forgotten vote" in journal/restarted-witnesses.md.
-func TestKnownIssueRestoreDuringAnElectionForgetsAVote(t *testing.T) {
+func TestRestoreDuringAnElectionViolatesNoSafety(t *testing.T) {
 	for name, violatesSafety := range map[string]func(forgottenVote) bool{
 		"one term has two leaders":               forgottenVote.electsTwoLeadersInOneTerm,
 		"the leader lacks an acknowledged write": forgottenVote.electsLeaderWithoutAcknowledgedWrite,
 	} {
-		t.Run(name, func(t *testing.T) {
-			if violatesSafety(startForgottenVote(t, false)) {
-				t.Fatal("the violation also occurs after a restart with an intact disk")
+		for _, isRestored := range []bool{false, true} {
+			// The restored member is cut off from the candidate, or receives the request to confirm a vote that it has lost.
+			for _, hearsCandidate := range []bool{false, true} {
+				s := startForgottenVote(t, isRestored, hearsCandidate)
+				if violatesSafety(s) {
+					t.Errorf("isRestored=%t hearsCandidate=%t: %s", isRestored, hearsCandidate, name)
+				}
+				s.network.cuts = [idLimit][idLimit]cut{}
+				s.advance(15 * time.Second)
+				s.requireWrite(t, s.candidate)
 			}
-			if !violatesSafety(startForgottenVote(t, true)) {
-				t.Fatal("the known issue no longer shows")
-			}
-			t.Skip("expected failure: a candidate counts a vote that a restored disk has lost")
-		})
+		}
 	}
+}
+
+// restoreVoterDuringElection lets target vote for a candidate whose other requests are delayed, and restores target's disk meanwhile.
+func (w *world) restoreVoterDuringElection(target *machine, duration time.Duration) {
+	leader := w.findLeader()
+	others := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m == target || m == leader })
+	if leader == nil || leader == target || len(others) < 2 {
+		return
+	}
+	w.random.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	candidate, lateVoter, copied := others[0], others[1], target.disk.clone()
+	voteDuration, delay := 150*time.Millisecond+2*w.profile.diskLatency, 700*time.Millisecond+w.drawDuration(time.Second)
+	w.setCuts(voteDuration, cut{active: true}, func(from, to *machine) bool { return from == target && to != candidate })
+	w.setCuts(delay+duration, cut{active: true}, func(from, to *machine) bool { return from == candidate && to != target && to != lateVoter })
+	w.setCuts(delay, cut{active: true, heldUntil: w.now + delay}, func(from, to *machine) bool { return from == candidate && to == lateVoter })
+	p := leader.process
+	p.deliver(func() { p.core.TransferLeader(candidate.id) })
+	w.schedule(voteDuration, func() {
+		p.deliver(func() { p.core.TransferLeader(leader.id) })
+		hasVoted := target.disk.log.GetHardState().GetVote() == candidate.disk.readCounter().RaftId && target.disk.log.GetHardState().GetTerm() > copied.log.GetHardState().GetTerm()
+		if !w.faulty || !hasVoted || !w.restoreDisk(target, copied, 0) {
+			return
+		}
+		w.counts["forgotten vote"]++
+		w.router.restart()
+		w.setCuts(delay+duration, cut{active: true}, func(from, to *machine) bool {
+			return from == candidate && to == target || from != candidate && to == lateVoter && from != target
+		})
+	})
 }
