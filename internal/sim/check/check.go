@@ -1,5 +1,5 @@
 // Package check judges a history against the promises P1 to P5 and the failure
-// modes F1 to F3.
+// modes F1 to F4.
 //
 // A rule blames the product only if no clock skew within the run's bound
 // explains the event, and only for what the scenario's ground truth made possible.
@@ -48,6 +48,8 @@ type Rule struct {
 	EventCount     int      `json:"event_count"`
 	ViolationCount int      `json:"violation_count"`
 	Examples       []string `json:"examples,omitempty"`
+	// Measurements describes what a rule with a time limit has measured.
+	Measurements []string `json:"measurements,omitempty"`
 
 	// isUndecided means that the history ends too early to show that the rule held.
 	isUndecided bool
@@ -131,12 +133,14 @@ func Analyze(recorded *history.History) *Analysis {
 	return analysis
 }
 
-// RunChecks returns the verdicts P1 to P5 and F1 to F3, in that order.
+type checker struct {
+	name, promise string
+	check         func(*Result)
+}
+
+// RunChecks returns the verdicts P1 to P5 and F1 to F3, in that order, and then F4 if one controller of each region votes.
 func (a *Analysis) RunChecks() []Result {
-	checkers := []struct {
-		name, promise string
-		check         func(*Result)
-	}{
+	checkers := []checker{
 		{"P1", "Writes are durable and atomic, and are refused within 1 s without quorum", a.checkWrites},
 		{"P2", "Reads show a committed prefix, and their index never goes backward", a.checkReads},
 		{"P3", "Logins and new circuits continue with any one controller", a.checkAvailability},
@@ -145,6 +149,9 @@ func (a *Analysis) RunChecks() []Result {
 		{"F1", "A login storm succeeds without quorum", a.checkLoginStorm},
 		{"F2", "Survivors take over and reroute orphaned circuits", a.checkTakeovers},
 		{"F3", "Services return when hosting routers restart without quorum", a.checkRouterRestarts},
+	}
+	if a.run.HasVoterPerRegion {
+		checkers = append(checkers, checker{"F4", "Logins and writes outlast the loss of a region, with no operator", a.checkUnattendedLoss})
 	}
 	results := make([]Result, len(checkers))
 	var group sync.WaitGroup

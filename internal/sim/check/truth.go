@@ -27,6 +27,8 @@ type state struct {
 	isolated controllerSet
 	// quorate controllers certainly have quorum.
 	quorate controllerSet
+	// voting holds the regions that certainly have a voter, if Run.HasVoterPerRegion.
+	voting controllerSet
 	// reachable controllers certainly answer every router and administrator.
 	reachable controllerSet
 	// slowDisk controllers have a disk fault.
@@ -51,8 +53,10 @@ func newTruth(recorded *history.History) *Truth {
 		boundaries = append(boundaries, fault.Start, fault.End, fault.End+recoveryAllowance)
 	}
 	slices.Sort(boundaries)
+	previous := state{voting: truth.all}
 	for _, start := range slices.Compact(boundaries) {
-		truth.states = append(truth.states, truth.computeState(start))
+		previous = truth.computeState(start, previous.voting)
+		truth.states = append(truth.states, previous)
 	}
 	return truth
 }
@@ -83,7 +87,7 @@ func impairsLinks(kind history.FaultKind) bool {
 	return kind == history.FaultCut || kind == history.FaultDegrade
 }
 
-func (t *Truth) computeState(now time.Duration) state {
+func (t *Truth) computeState(now time.Duration, voting controllerSet) state {
 	result := state{start: now, running: t.all, reachable: t.all}
 	undisturbed, members := t.all, t.all
 	memberships := []controllerSet{t.all}
@@ -139,16 +143,53 @@ func (t *Truth) computeState(now time.Duration) state {
 			}
 		}
 	}
-	if holdsMajority(undisturbed, members) {
+	if t.run.HasVoterPerRegion {
+		result.quorate, result.voting = t.findRegionalQuorum(undisturbed, members, voting)
+	} else if holdsMajority(undisturbed, members) {
 		result.quorate = undisturbed & members
 	}
 	for index := range cutFrom {
 		component := findComponent(index, result.running, cutFrom)
-		if !slices.ContainsFunc(memberships, func(members controllerSet) bool { return holdsMajority(component, members) }) {
+		if !t.mayHaveQuorum(component, memberships) {
 			result.isolated |= 1 << index
 		}
 	}
 	return result
+}
+
+// mayHaveQuorum reports whether component is a majority of some membership. The first of memberships is that of the start.
+func (t *Truth) mayHaveQuorum(component controllerSet, memberships []controllerSet) bool {
+	if t.run.HasVoterPerRegion {
+		// Any two regions may hold the last voters, and one may hold the sole voter of a recovery.
+		return len(t.listRegions(component)) >= 2 || component != 0 && slices.ContainsFunc(t.faults, func(fault history.Fault) bool { return fault.Kind == history.FaultRecover })
+	}
+	return slices.ContainsFunc(memberships, func(members controllerSet) bool { return holdsMajority(component, members) })
+}
+
+// listRegions divides set by region.
+func (t *Truth) listRegions(set controllerSet) map[string]controllerSet {
+	regions := map[string]controllerSet{}
+	for index, controller := range t.run.Controllers {
+		if set&(1<<index) != 0 {
+			regions[controller.Region] |= 1 << index
+		}
+	}
+	return regions
+}
+
+// findRegionalQuorum returns state.quorate and state.voting. Any controller of a region may be its voter, and a region
+// that was disturbed may have none until the others have quorum.
+func (t *Truth) findRegionalQuorum(undisturbed, members, wasVoting controllerSet) (quorate, voting controllerSet) {
+	var intact controllerSet
+	for _, region := range t.listRegions(members) {
+		if region&^undisturbed == 0 {
+			intact |= region
+		}
+	}
+	if intact == members || len(t.listRegions(intact&wasVoting)) > len(t.listRegions(members&^intact)) {
+		return undisturbed & members, intact
+	}
+	return 0, intact & wasVoting
 }
 
 func getSmallerSet(a, b controllerSet) controllerSet {

@@ -83,6 +83,8 @@ type Run struct {
 	LatencyGoals     []LatencyGoal
 	// Overloads are the windows in which the scenario means to exhaust the processors.
 	Overloads []Window
+	// HasVoterPerRegion means that one controller of each region votes.
+	HasVoterPerRegion bool
 }
 
 // IsOverloaded reports whether [from, to] lies within one of Overloads.
@@ -102,7 +104,7 @@ type Window struct {
 	Start, End time.Duration
 }
 
-// Controller is a voting member at the start of the run.
+// Controller is a member at the start of the run.
 type Controller struct {
 	ID           ids.Controller
 	Name, Region string

@@ -118,6 +118,8 @@ type Fault struct {
 	Target Target        `yaml:"target"`
 	// For undoes the action, on the same nodes, after this time.
 	For time.Duration `yaml:"for"`
+	// KillsLeader fails the run unless Target includes the controller that leads just before the fault.
+	KillsLeader bool `yaml:"kills_leader"`
 	// Narration is printed when the fault happens.
 	Narration string `yaml:"narration"`
 

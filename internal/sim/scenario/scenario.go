@@ -44,6 +44,8 @@ type Topology struct {
 	// LocalRoundTrip applies between two nodes of one region.
 	LocalRoundTrip time.Duration `yaml:"local_round_trip"`
 	RoundTrips     []RoundTrip   `yaml:"round_trips"`
+	// VoterPlacement is the cluster's setting. Empty means VotersAll.
+	VoterPlacement VoterPlacement `yaml:"voter_placement"`
 	// LeaderRegion holds the leader at offset 0. Empty means any region.
 	LeaderRegion   string       `yaml:"leader_region"`
 	Routers        RouterCounts `yaml:"routers"`
@@ -56,6 +58,15 @@ type Topology struct {
 	// SiteLineMbit limits each site's traffic with the outside, in Mbit/s each way. 0 means no limit.
 	SiteLineMbit float64 `yaml:"site_line_mbit"`
 }
+
+// VoterPlacement says which controllers vote.
+type VoterPlacement string
+
+// The values of ClusterSettings.voter_placement.
+const (
+	VotersAll       VoterPlacement = "all"
+	VotersPerRegion VoterPlacement = "per_region"
+)
 
 // Region is a failure domain.
 type Region struct {
@@ -157,6 +168,7 @@ func (s *Scenario) applyDefaults() {
 	setDefault(&s.Limits.SessionTTL, maxLimit)
 	setDefault(&s.Limits.MaxIsolation, maxLimit)
 	setDefault(&s.Topology.RoutersPerSite, 1)
+	setDefault(&s.Topology.VoterPlacement, VotersAll)
 	setDefault(&s.Topology.Uplinks, Uplinks{Count: 3})
 	setDefault(&s.Population.Hosts, s.Topology.Routers.Hosting)
 	setDefault(&s.Population.Policies.Count, 1)

@@ -45,6 +45,7 @@ func TestParseNamesTheProblem(t *testing.T) {
 		{"unknown dial", "rate: 667", "rate: 667\n      dial: late", `dial="late" must be`},
 		{"slow with no share", "action: kill", "action: slow", "running_share=0 must be"},
 		{"outage with an alternative", "role: hosting, share", "has_alternative: true, role: hosting, share", "needs action slow or degrade"},
+		{"unknown voter placement", "uplinks: 3", "voter_placement: some", `voter_placement="some" must be`},
 		{"unknown check", "require: [P1,", "require: [P9,", `unknown check "P9"`},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {

@@ -35,7 +35,7 @@ const (
 
 var (
 	namePattern = regexp.MustCompile(`^[a-z][a-z0-9_-]{0,39}$`)
-	checkNames  = []string{"P1", "P2", "P3", "P4", "P5", "F1", "F2", "F3"}
+	checkNames  = []string{"P1", "P2", "P3", "P4", "P5", "F1", "F2", "F3", "F4"}
 )
 
 // validator collects every problem, so that one attempt reports all of them.
@@ -146,6 +146,8 @@ func (v *validator) validateTopology() {
 		v.requireRegions(path, roundTrip.Between...)
 		v.require(roundTrip.Time >= 0, "%s.time=%s must not be negative", path, roundTrip.Time)
 	}
+	v.require(topology.VoterPlacement == VotersAll || topology.VoterPlacement == VotersPerRegion,
+		"topology.voter_placement=%q must be all or per_region", topology.VoterPlacement)
 	if topology.LeaderRegion != "" {
 		index := topology.FindRegion(topology.LeaderRegion)
 		v.require(index >= 0 && topology.Regions[index].Controllers > 0, "topology.leader_region=%q must name a region with a controller", topology.LeaderRegion)

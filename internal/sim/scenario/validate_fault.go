@@ -54,6 +54,7 @@ func (v *validator) validateFault(path string, fault *Fault) {
 		v.require(false, "%s: unknown action %q", path, fault.Action)
 	}
 	v.require(slices.Contains([]Disk{"", DiskIntact, DiskEmpty, DiskBackup}, fault.Disk), "%s.disk=%q must be intact, empty or backup", path, fault.Disk)
+	v.require(!fault.KillsLeader || fault.Action.IsOutage(), "%s.kills_leader needs action kill, power_off or pause", path)
 	v.require(fault.Over >= 0, "%s.over=%s must not be negative", path, fault.Over)
 	v.require(!fault.NewAddress || fault.Target.Role.IsRouter() || fault.Target.Role == AnyRouter, "%s.new_address needs a router role in target", path)
 	v.validateTarget(path+".target", &fault.Target, fault.Action)

@@ -247,7 +247,7 @@ func (s *supervisor) describeRun() history.Run {
 		Scenario: source.Name, Seed: s.Spec.Seed, Scale: s.Spec.Scale, Duration: source.Duration, Skew: s.Spec.Skew,
 		SessionTTL: source.Limits.SessionTTL, MaxIsolation: source.Limits.MaxIsolation,
 		FileCount: s.Spec.Layout.ShardCount, RequiredChecks: source.Require, IsTicketCacheOff: s.Spec.IsTicketCacheOff,
-		RemovesEndpoints: source.RemovesEndpoints(),
+		RemovesEndpoints: source.RemovesEndpoints(), HasVoterPerRegion: source.Topology.VoterPlacement == scenario.VotersPerRegion,
 	}
 	for _, planned := range s.Layout.Processes {
 		if planned.Role != scenario.Controller {
