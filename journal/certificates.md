@@ -30,3 +30,18 @@ The list now applies to controllers only. Impersonating a router to a device end
 The handshake used to refuse a foreign certificate. In TLS 1.3 the client has finished by then, so its first write raced with the
 alert: under `-race` on 2 cores, 7 of 48 calls reported `UNAVAILABLE` (connection reset) in place of `UNAUTHENTICATED`. The API now
 completes the handshake, treats the connection as anonymous and answers with an HTTP error that names the cause.
+
+## A connection ends with its root
+
+Only HTTP connections were verified again after `retire-ca`. Links, control connections, devices' connections and those between gateways lasted, also a device's to a router that a stolen intermediate had certified.
+`PeerMonitor` now holds the issuers of each such connection, and closes it when they no longer lead to a trusted root.
+
+| Option | Result |
+|---|---|
+| Close at once | Nobody reconnects after a renewal, so an ordinary retirement would cut every link and both routers of every host in one instant. |
+| Compare the intermediate's authority key ID with the roots | A stolen root can write any ID there. |
+| Spare a device that says that it has renewed | It proves nothing, and helps only one of five kinds of connection. |
+| **Close 2 to 10 s later, at random, and replace each link at a change of the roots** | Chosen. |
+
+**Cost.** Each link is replaced twice in a rotation, and each device that was connected before it reconnects once. A dial that is in flight then is treated as after any lost connection.
+The first version kept the parsed certificates and crashed: the transport clears that slice to save memory. It now keeps one interned copy of each list of issuers.

@@ -36,9 +36,10 @@ type Client struct {
 	// identityFile is empty for a Client from New.
 	identityFile string
 	// driver is the lock of machine, observed, watchers and deliveredIndex.
-	driver  *driver.Driver
-	machine *client.Machine
-	saver   *pki.Saver
+	driver      *driver.Driver
+	machine     *client.Machine
+	saver       *pki.Saver
+	routerPeers pki.PeerMonitor
 	// lifetime ends with Close, and bounds all background work.
 	lifetime context.Context
 	cancel   context.CancelFunc

@@ -77,6 +77,7 @@ func (c *Client) connectRouter(attachment *client.Attachment, timeout time.Durat
 	// A new goroutine does not inherit the handshake's large stack.
 	go func() {
 		defer c.connectionCount.Add(-1)
+		defer c.routerPeers.Watch(secured.ConnectionState(), conn.Close)()
 		c.reportDisconnect(attachment, conn.ReadFrames(func(frame transport.Frame) error {
 			conn.RunAsReader(func(now clock.Instant) {
 				c.driver.RecordInput(conn.LastReceived())
@@ -146,7 +147,10 @@ func (c *Client) requestDirectory(credentials *pki.Credentials, routers []string
 	return api.RefreshDirectory(ctx, routers...)
 }
 
-func (o output) SaveCredentials(credentials *pki.Credentials) { o.saver.Save(credentials) }
+func (o output) SaveCredentials(credentials *pki.Credentials) {
+	o.routerPeers.SetRoots(credentials.Roots)
+	o.saver.Save(credentials)
+}
 
 // ReportLogin calls the observer for one login after another.
 func (o output) ReportLogin(elapsed time.Duration, reply *wirev1.LoginReply, err error) {

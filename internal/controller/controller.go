@@ -65,6 +65,7 @@ type Controller struct {
 	credentials atomic.Pointer[pki.Credentials]
 	serverTLS   atomic.Pointer[tls.Config]
 	saver       *pki.Saver
+	routerPeers pki.PeerMonitor
 	// savedCredentials is what the credentials file holds once saver has written it.
 	// savedMutex guards it, and is taken before the locks of saver.
 	savedCredentials *pki.Credentials
@@ -109,7 +110,7 @@ func Start(options Options) (*Controller, error) {
 	c.savedCredentials = options.Credentials
 	c.saver = pki.NewSaver(options.Config.CredentialsFile, options.Credentials, options.Logger)
 	c.closers = append(c.closers, c.saver.Close)
-	for _, step := range []func() error{c.startListener, c.startConsensus, c.startRecorder, c.startServices, c.finishStartup, c.startLocalSocket} {
+	for _, step := range []func() error{c.startListener, c.startConsensus, c.startRecorder, c.startPresentedNames, c.startServices, c.finishStartup, c.startLocalSocket} {
 		if err := step(); err != nil {
 			c.Close()
 			return nil, err

@@ -38,6 +38,7 @@ func (c *Controller) refreshCredentials() error {
 		return nil
 	}
 	c.credentials.Store(refreshed)
+	c.routerPeers.SetRoots(refreshed.Roots)
 	c.serverTLS.Store(refreshed.ControllerServerTLS(protocol.Peer, protocols))
 	c.gateway.Load().SetCredentials(refreshed)
 	c.node.SetCredentials(refreshed)

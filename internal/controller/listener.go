@@ -118,6 +118,7 @@ func (c *Controller) serveConnection(conn *tls.Conn) {
 			greeting.Close()
 			return
 		}
+		defer c.routerPeers.Watch(conn.ConnectionState(), greeting.Close)()
 		c.serveRouter(greeting)
 	case adminapi.IsOtherControlProtocol(negotiated):
 		if peer, err := pki.ReadPeer(conn.ConnectionState()); err == nil && peer.Role == pki.RoleRouter && c.api.ObservePeer(peer) {

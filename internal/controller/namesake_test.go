@@ -75,8 +75,7 @@ func TestBlockWithoutQuorumKnowsANameFromALogin(t *testing.T) {
 	c.requireNamesake("ada@corp", "bob@corp")
 }
 
-// Without quorum the name is only in memory, until the person's next login. See journal/staff-names-and-token-order.md.
-func TestKnownIssueRestartWithoutQuorumForgetsANewName(t *testing.T) {
+func TestRestartWithoutQuorumKeepsANameFromALogin(t *testing.T) {
 	c := startCluster(t, 3)
 	provider := c.startProvider()
 	c.enrollStaff(issueNamedToken(provider, "1", "ada@corp", time.Minute), "")
@@ -88,10 +87,9 @@ func TestKnownIssueRestartWithoutQuorumForgetsANewName(t *testing.T) {
 	c.StartController(0, controller.Options{})
 	c.WaitUntil("the block is in force", func() bool {
 		_, err := c.Admin.Block(t.Context(), "ada@corp")
-		if err != nil && strings.HasSuffix(err.Error(), ": bob@corp") {
-			t.Fatal("the known issue no longer shows")
+		if err == nil {
+			t.Fatal("the block has succeeded, expected an error that names bob@corp")
 		}
-		return err == nil
+		return strings.HasSuffix(err.Error(), ": bob@corp")
 	})
-	t.Skip("expected failure: the block succeeds, and names no other person")
 }

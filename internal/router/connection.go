@@ -23,8 +23,9 @@ var (
 	controlLimits = transport.Limits{MaxFrameSize: 64 << 20, MaxQueueSize: 16 << 20}
 )
 
-// serveUntilEnd is ReadFrames for a connection that closes with ctx.
-func serveUntilEnd(ctx context.Context, conn *driver.Conn, handleFrame func(transport.Frame) error) error {
+// serveUntilEnd is ReadFrames for a connection that closes with ctx, and with the root of its handshake.
+func (r *Router) serveUntilEnd(ctx context.Context, secured *tls.Conn, conn *driver.Conn, handleFrame func(transport.Frame) error) error {
+	defer r.peers.Watch(secured.ConnectionState(), conn.Close)()
 	defer context.AfterFunc(ctx, conn.Close)()
 	return conn.ReadFrames(handleFrame)
 }
@@ -63,7 +64,7 @@ func (r *Router) serveDevice(secured *tls.Conn) error {
 	if err != nil {
 		return err
 	}
-	err = serveUntilEnd(r.ctx, conn, func(frame transport.Frame) error {
+	err = r.serveUntilEnd(r.ctx, secured, conn, func(frame transport.Frame) error {
 		r.runReaderStep(conn, func(now clock.Instant) { r.node.Devices.Receive(now, device, frame.Type, frame.Flags, frame.Payload) })
 		return nil
 	})

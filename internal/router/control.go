@@ -95,7 +95,7 @@ func (r *Router) serveControl(ctx context.Context, address string) (hasAnswered 
 	}
 	defer conn.Close()
 	r.runStep(func(clock.Instant) { r.presented[session] = presented })
-	err = serveUntilEnd(ctx, conn, func(frame transport.Frame) error {
+	err = r.serveUntilEnd(ctx, secured, conn, func(frame transport.Frame) error {
 		message := new(wirev1.ControllerMessage)
 		err := frame.DecodeMessage(message)
 		if err == nil {

@@ -47,6 +47,10 @@ func (r *Router) replaceCredentials(credentials *pki.Credentials) {
 	r.credentials.Store(credentials)
 	r.serverTLS.Store(credentials.ServerTLS(protocol.Edge, protocol.Link))
 	r.saver.Save(credentials)
+	if r.peers.SetRoots(credentials.Roots) {
+		close(r.rootsChanged)
+		r.rootsChanged = make(chan struct{})
+	}
 }
 
 // trustRoots replaces the trusted roots with those of config, unless the credentials hold later ones.

@@ -84,7 +84,8 @@ func (r *Router) needsConnection(dialer *linkDialer) bool {
 func (r *Router) maintainLink(ctx context.Context, dialer *linkDialer, address string) {
 	for backoff := (liveness.Backoff{Min: 25 * time.Millisecond, Max: 500 * time.Millisecond}); ctx.Err() == nil; backoff.Wait(ctx) {
 		var shouldDial, hasClaim bool
-		if r.runStep(func(clock.Instant) { shouldDial = r.needsConnection(dialer) }); !shouldDial {
+		var rootsChanged <-chan struct{}
+		if r.runStep(func(clock.Instant) { shouldDial, rootsChanged = r.needsConnection(dialer), r.rootsChanged }); !shouldDial {
 			continue
 		}
 		conn, ended := r.dialLink(ctx, dialer.peer, address, func() bool {
@@ -101,7 +102,7 @@ func (r *Router) maintainLink(ctx context.Context, dialer *linkDialer, address s
 			continue
 		}
 		startedAt := time.Now()
-		if waitUntilKeysExpire(conn, ended, r.linkKeyLifetime) {
+		if waitUntilKeysExpire(conn, ended, rootsChanged, r.linkKeyLifetime) {
 			r.runStep(func(clock.Instant) { dialer.needsKeys = true })
 		}
 		if time.Since(startedAt) > protocol.CloseTimeout {
@@ -168,7 +169,7 @@ func (r *Router) startLink(secured *tls.Conn) (*driver.Conn, <-chan struct{}, er
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
-		_ = serveUntilEnd(r.ctx, conn, func(frame transport.Frame) error {
+		_ = r.serveUntilEnd(r.ctx, secured, conn, func(frame transport.Frame) error {
 			r.handleLinkFrame(added, conn, frame)
 			return nil
 		})

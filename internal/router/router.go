@@ -80,6 +80,7 @@ type Router struct {
 	credentials atomic.Pointer[pki.Credentials]
 	serverTLS   atomic.Pointer[tls.Config]
 	saver       *pki.Saver
+	peers       pki.PeerMonitor
 	hosted      *hosting.Host
 
 	// driver guards node and the fields below.
@@ -92,6 +93,8 @@ type Router struct {
 	// controllerDialers holds the function that stops the connection loop of each address.
 	controllerDialers map[string]context.CancelFunc
 	linkDialers       map[ids.Router]*linkDialer
+	// rootsChanged is closed and replaced when the trusted roots change.
+	rootsChanged chan struct{}
 	// presented describes the certificate of each control connection.
 	presented map[*controllers.Session]presentedCertificate
 	// nextReplacementAt is the earliest time at which the next of them may be replaced.
@@ -111,7 +114,7 @@ func Start(options Options) (*Router, error) {
 	r := &Router{
 		network: cmp.Or[transport.Network](options.Network, transport.TCP{}), logger: cmp.Or(options.Logger, slog.Default()).With("router_id", credentials.ID),
 		linkKeyLifetime: cmp.Or(options.LinkKeyLifetime, defaultLinkKeyLifetime), controllerDialers: map[string]context.CancelFunc{}, linkDialers: map[ids.Router]*linkDialer{},
-		presented: map[*controllers.Session]presentedCertificate{},
+		presented: map[*controllers.Session]presentedCertificate{}, rootsChanged: make(chan struct{}),
 	}
 	if r.listener, err = r.network.Listen(options.ListenAddress); err != nil {
 		return nil, err
@@ -120,6 +123,7 @@ func Start(options Options) (*Router, error) {
 	r.address = cmp.Or(options.AdvertiseAddress, r.listener.Addr().String())
 	r.saver = pki.NewSaver(options.CredentialsFile, credentials, r.logger)
 	r.credentials.Store(credentials)
+	r.peers.SetRoots(credentials.Roots)
 	r.serverTLS.Store(credentials.ServerTLS(protocol.Edge, protocol.Link))
 	machineClock := cmp.Or[clock.Clock](options.Clock, clock.System{})
 	r.node = node.New(clock.ReadProcessClock(), node.Options{

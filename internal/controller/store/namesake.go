@@ -1,6 +1,8 @@
 package store
 
 import (
+	"encoding/json"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -9,33 +11,84 @@ import (
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
-// presentedNames holds the name in the newest ID token that each renamed identity has presented at this controller.
+// PresentedNames holds the name in the newest ID token that each renamed identity has presented at this controller.
 // Recording a name takes quorum, and a block must know it sooner. It has at most one entry for each staff identity.
-type presentedNames struct {
+type PresentedNames struct {
 	// mutex is a leaf in every lock order.
 	mutex   sync.Mutex
-	entries map[ids.Identity]*apiv1.RecordedClaims
+	entries map[ids.Identity]presentedName
+	changed chan struct{}
+}
+
+type presentedName struct {
+	Name       string `json:"name"`
+	IssuedAtMs int64  `json:"issued_at_ms"`
+}
+
+const presentedNamesVersion = 1
+
+type presentedNamesFile struct {
+	Version int                            `json:"version"`
+	Names   map[ids.Identity]presentedName `json:"names"`
+}
+
+// PresentedNames returns the names that all snapshots of s share.
+func (s *Store) PresentedNames() *PresentedNames { return s.Current().presentedNames }
+
+// Changed returns a channel that holds an element after an identity has presented another name.
+func (p *PresentedNames) Changed() <-chan struct{} { return p.changed }
+
+// Encode returns the input of Decode.
+func (p *PresentedNames) Encode() []byte {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	content, _ := json.Marshal(presentedNamesFile{presentedNamesVersion, p.entries})
+	return content
+}
+
+// Decode replaces the names. It must precede every login.
+func (p *PresentedNames) Decode(content []byte) error {
+	var saved presentedNamesFile
+	if err := json.Unmarshal(content, &saved); err != nil {
+		return err
+	}
+	if saved.Version != presentedNamesVersion || saved.Names == nil {
+		return fmt.Errorf("version=%d name_count=%d, expected version=%d with names", saved.Version, len(saved.Names), presentedNamesVersion)
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.entries = saved.Names
+	return nil
 }
 
 // observeName ignores a token that is older than the one before.
-func (p *presentedNames) observeName(identity *Identity, user *oidc.User) {
+func (p *PresentedNames) observeName(identity *Identity, user *oidc.User) {
 	name := convertNameClaim(user.Name)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	held := p.entries[identity.ID]
-	isKnown := held == nil && (name == identity.RecordedClaims.GetName() || name == TrimDeviceName(identity.Name))
-	if isKnown || user.IssuedAtMs < held.GetIssuedAtMs() || ValidateName("name", name) != nil {
+	held, isHeld := p.entries[identity.ID]
+	isKnown := !isHeld && (name == identity.RecordedClaims.GetName() || name == TrimDeviceName(identity.Name))
+	if isKnown || user.IssuedAtMs < held.IssuedAtMs || ValidateName("name", name) != nil {
 		return
 	}
-	p.entries[identity.ID] = &apiv1.RecordedClaims{Name: name, IssuedAtMs: user.IssuedAtMs}
+	p.entries[identity.ID] = presentedName{name, user.IssuedAtMs}
+	if name != held.Name {
+		select {
+		case p.changed <- struct{}{}:
+		default:
+		}
+	}
 }
 
 // listPresenters returns the identities whose presented name is name. It drops the entries that snapshot supersedes.
-func (p *presentedNames) listPresenters(snapshot *Snapshot, name string) (presenters []ids.Identity) {
+func (p *PresentedNames) listPresenters(snapshot *Snapshot, name string) (presenters []ids.Identity) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for id, presented := range p.entries {
-		if identity, found := snapshot.Identity(id); !found || presented.IssuedAtMs < identity.RecordedClaims.GetIssuedAtMs() {
+		identity, found := snapshot.Identity(id)
+		// After a restart, snapshot may precede the identity's creation.
+		isDeleted := !found && uint32(id) <= snapshot.LastID(apiv1.Kind_KIND_IDENTITY)
+		if isDeleted || presented.IssuedAtMs < identity.RecordedClaims.GetIssuedAtMs() {
 			delete(p.entries, id)
 		} else if isSameName(presented.Name, name) {
 			presenters = append(presenters, id)

@@ -62,14 +62,14 @@ type Snapshot struct {
 	unknownKeys *oidc.UnknownKeys
 	// roleChanges and presentedNames are shared by a snapshot and its successors. They are not replicated.
 	roleChanges    chan roleChange
-	presentedNames *presentedNames
+	presentedNames *PresentedNames
 }
 
 // Empty returns the snapshot at index 0.
 func Empty() *Snapshot {
 	return &Snapshot{
 		catalog: policy.NewCatalog(), unknownKeys: &oidc.UnknownKeys{}, roleChanges: make(chan roleChange, maxRoleChangeCount),
-		presentedNames: &presentedNames{entries: map[ids.Identity]*apiv1.RecordedClaims{}},
+		presentedNames: &PresentedNames{entries: map[ids.Identity]presentedName{}, changed: make(chan struct{}, 1)},
 	}
 }
 

@@ -125,6 +125,7 @@ func (s *Store) Capture() func(io.Writer) error {
 func (s *Store) Restore(reader io.Reader) error {
 	snapshot, err := ReadSnapshot(reader)
 	if err == nil {
+		snapshot.presentedNames = s.working.presentedNames
 		s.working, s.controllers = snapshot, nil
 	}
 	return err

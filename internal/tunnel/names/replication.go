@@ -52,7 +52,17 @@ func (t *Table) Replicate(ctx context.Context, transport Transport) {
 		tasks.Go(func() { t.followPeer(ctx, transport, peer) })
 	}
 	context.AfterFunc(ctx, func() { transport.Listener.Close() })
+	go t.followRoots(ctx, transport)
 	t.acceptPeers(ctx, transport, &tasks)
+}
+
+// followRoots ends the connections under a root that the gateway no longer trusts.
+func (t *Table) followRoots(ctx context.Context, transport Transport) {
+	for ; ctx.Err() == nil; sleep(ctx, heartbeatInterval) {
+		if credentials, err := transport.LoadCredentials(); err == nil {
+			t.peerMonitor.SetRoots(credentials.Roots)
+		}
+	}
 }
 
 // acceptPeers serves a bounded number of connections for each listed address, and none for any other.
@@ -97,6 +107,7 @@ func (t *Table) servePeer(ctx context.Context, transport Transport, conn net.Con
 	if err := authenticate(secured, credentials, t.options.Group.listIdentities()); err != nil {
 		return err
 	}
+	defer t.peerMonitor.Watch(secured.ConnectionState(), func() { conn.Close() })()
 	lines := []byte(t.options.Group.describeLayout(t.options.Range) + "\n")
 	for sentCount := 0; ctx.Err() == nil; lines = lines[:0] {
 		unsent, saved := t.listSavedEntries(sentCount)
@@ -180,6 +191,7 @@ func (t *Table) copyFromPeer(ctx context.Context, transport Transport, peer Gate
 	if err := authenticate(secured, credentials, []string{peer.Identity}); err != nil {
 		return outcomeFailed, err
 	}
+	defer t.peerMonitor.Watch(secured.ConnectionState(), func() { conn.Close() })()
 	return outcomeFailed, t.readEntries(secured, onComplete)
 }
 

@@ -2,8 +2,10 @@ package names
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"net"
 	"net/netip"
@@ -11,6 +13,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -287,5 +290,24 @@ func TestAddressesKeepTheirNamesWhileGatewaysAreAddedAndRemoved(t *testing.T) {
 			lan.waitForJoin(gateway)
 			lan.waitForNames(gateway, assigned)
 		}
+	}
+}
+
+func TestGatewayClosesConnectionUnderDroppedRoot(t *testing.T) {
+	lan := newTestLAN(t)
+	listed := []string{"a=" + getListedAddress('a'), "b=" + getListedAddress('b')}
+	table := Open(Options{Range: smallRange, Group: mustSucceed(ParseGroup(listed, "a")), Logger: discardLogger})
+	listener := mustSucceed(net.Listen("tcp", "127.0.0.1:0"))
+	var credentials atomic.Pointer[pki.Credentials]
+	credentials.Store(issueCredentials(lan.authority, pki.RoleIdentity, 'a'))
+	go table.Replicate(t.Context(), Transport{listener, lan.dial, func() (*pki.Credentials, error) { return credentials.Load(), nil }})
+	config := issueCredentials(lan.authority, pki.RoleIdentity, 'b').ClientTLS(protocolName, pki.RoleIdentity)
+	conn := mustSucceed(tls.Dial("tcp", listener.Addr().String(), config))
+	defer conn.Close()
+	_ = conn.SetDeadline(time.Now().Add(heartbeatInterval + testTimeout))
+	mustSucceed(conn.Read(make([]byte, 1)))
+	credentials.Store(issueCredentials(newAuthority(), pki.RoleIdentity, 'a'))
+	if _, err := io.Copy(io.Discard, conn); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatal("the connection has outlasted its root")
 	}
 }

@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 )
 
 const (
@@ -60,6 +62,7 @@ type Table struct {
 	// started is closed once each other gateway has been tried.
 	started        chan struct{}
 	refusalWarning rate.Sometimes
+	peerMonitor    pki.PeerMonitor
 
 	// fileMutex guards files. It precedes mutex.
 	fileMutex sync.Mutex
