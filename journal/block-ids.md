@@ -31,7 +31,15 @@ and that controller would have taken it for lifted. The store now keeps an ident
 Eight bytes for each block, at most 1,024 for an identity. An unblock takes one more round of calls, and 0.9 s if a controller is silent.
 A block that no reachable controller has heard of survives an unblock, and needs a second one. A `Block` request with no ID, `prepare` or `decided_ms` is refused.
 
-## What stays
+## A block of a name, and a deletion
 
-Clocks still order the block of a name with a deletion of that name (`TestKnownIssueDriftLetsADeletionVoidALaterBlockOfTheName`). A margin for the clocks' error would only move the error:
-it would block a replacement that was enrolled just after the block.
+Clocks order the block of a name with a deletion of that name. The first version compared them exactly, and so could drop a confirmed block. It rejected a margin because that "only moves the error".
+That is true, and was the wrong conclusion: the two errors are not alike. A dropped block gives access silently, and a block of a replacement shows in `get identities` and ends with `unblock`.
+
+| Option | Result |
+|---|---|
+| A deletion voids only the blocks whose IDs it has seen, as an unblock does | Not built. A replacement enrolled hours after a block that the majority had not heard of would be blocked when the partition heals. |
+| **A deletion voids only a block that it certainly follows** | Without quorum the block of a name is dated 100 ms and 0.125% of the lease's age later. No format changes, because the margin is in `decided_ms`. |
+
+With no message between the sides, "block, then replace" and "replace, then block" differ only in the clocks, so some window must get one answer for both. After an hour's partition it is 4.6 s, plus the actual drift.
+A forward step of cluster time on the majority's side during the partition is outside that bound. `TestDeletionVoidsOnlyABlockThatItCertainlyFollows` dropped the block at leads of 0 and 3.6 s before.

@@ -130,15 +130,18 @@ func TestBlockFromBeforeTheActivationHasNoIDAndIsLiftedByTime(t *testing.T) {
 }
 
 // The two sides of a partition differ by up to 0.1% of its length. See journal/block-ids.md.
-func TestKnownIssueDriftLetsADeletionVoidALaterBlockOfTheName(t *testing.T) {
-	cutOff, majority := newActivatedReplicas(t)
-	majority.status.ClusterTime = cutOff.status.ClusterTime.Add(time.Second)
-	majority.apply(newDelete("scanner"))
-	majority.apply(store.Put(&apiv1.Identity{Name: "scanner"}))
-	cutOff.block("admin", "scanner")
-	cutOff.shareWith(majority)
-	if majority.regainQuorum(); !majority.findIdentity("scanner").Blocked {
-		t.Skip("expected failure: only clocks order the block of a name with a deletion of that name")
+func TestDeletionVoidsOnlyABlockThatItCertainlyFollows(t *testing.T) {
+	const partitionLength = time.Hour
+	for deletionLead, expected := range map[time.Duration]bool{0: true, partitionLength / 1000: true, partitionLength / 500: false} {
+		cutOff, majority := newActivatedReplicas(t)
+		cutOff.status.AgeKnown, cutOff.status.Age = true, partitionLength
+		cutOff.block("admin", "scanner")
+		majority.status.ClusterTime = cutOff.status.ClusterTime.Add(deletionLead)
+		majority.apply(newDelete("scanner"))
+		majority.apply(store.Put(&apiv1.Identity{Name: "scanner"}))
+		cutOff.shareWith(majority)
+		if majority.regainQuorum(); majority.findIdentity("scanner").Blocked != expected {
+			t.Errorf("deletion_lead=%s: blocked=%t, expected %t", deletionLead, !expected, expected)
+		}
 	}
-	t.Error("the known issue no longer shows")
 }

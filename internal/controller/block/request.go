@@ -19,6 +19,9 @@ import (
 // maxRequestAge is how long a command waits for a controller. It bounds how far a caller can backdate a block.
 const maxRequestAge = 5 * time.Second
 
+// maxEstimateError allows for a follower's estimate of the leader's time at its last renewal.
+const maxEstimateError = 100 * time.Millisecond
+
 // Block denies target, and for staff every identity of its subject, on the authority
 // of actor. It then commits the block or, failing that, shares it with the reachable peers.
 // An invalid request.Proof is omitted. Without quorum this controller may be behind, so unless request has an ID, it blocks target's name too. target.ID may then be 0.
@@ -27,7 +30,10 @@ func (m *Manager) Block(ctx context.Context, actor *apiv1.Actor, request *apiv1.
 		return nil, apierror.New(apierror.InvalidArgument, "operation_id is required: send a random nonzero number, and the same in each retry of this block")
 	}
 	status, snapshot := m.options.ReadStatus(), m.options.Store.Current()
-	decidedMs := selectDecisionTime(snapshot, target.ID, status)
+	decidedMs, isConfirmed := selectDecisionTime(snapshot, target.ID, status), request.IdentityId != 0
+	if decidedMs != 0 && !isConfirmed && !status.Quorum {
+		decidedMs += boundClockLag(snapshot, status.Age)
+	}
 	if decidedMs != 0 && request.Prepare {
 		return &apiv1.BlockResponse{DecidedMs: decidedMs}, nil
 	}
@@ -37,7 +43,7 @@ func (m *Manager) Block(ctx context.Context, actor *apiv1.Actor, request *apiv1.
 		}
 		decidedMs = min(decidedMs, request.DecidedMs)
 	}
-	blockID, isConfirmed := selectBlockID(snapshot, request), request.IdentityId != 0
+	blockID := selectBlockID(snapshot, request)
 	proof := m.selectProof(actor, request.Proof, target, blockID)
 	newBlock := func(id ids.Identity, name string) *apiv1.PendingBlock {
 		block := &apiv1.PendingBlock{
@@ -119,6 +125,15 @@ func selectDecisionTime(snapshot *store.Snapshot, id ids.Identity, status lease.
 		decidedMs = max(decidedMs, identity.UnblockedMs+1)
 	}
 	return decidedMs
+}
+
+// boundClockLag returns the milliseconds by which a clock without renewals for age may be behind the majority's. The block of
+// a name is dated that much later, so that no earlier deletion voids it. It returns 0 while times also order blocks with unblocks.
+func boundClockLag(snapshot *store.Snapshot, age time.Duration) int64 {
+	if snapshot.ActiveRevision() < store.Revision3 {
+		return 0
+	}
+	return (maxEstimateError + age/lease.DriftDivisor).Milliseconds()
 }
 
 // checkPreparedTime refuses a request that was delayed since its preparation, so that its caller may have given up.

@@ -31,8 +31,12 @@ func (m *Manager) dateBlock(block *apiv1.PendingBlock) *apiv1.PendingBlock {
 		return block
 	}
 	dated, now := block.CloneVT(), m.readLocalTime()
-	if clusterTime := m.options.ReadStatus().ClusterTime; !clusterTime.IsZero() {
-		dated.DecidedMs, dated.DecidedAt = clusterTime.UnixMilli()-m.measureAge(block), nil
+	if status := m.options.ReadStatus(); !status.ClusterTime.IsZero() {
+		ageMs := m.measureAge(block)
+		dated.DecidedMs, dated.DecidedAt = status.ClusterTime.UnixMilli()-ageMs, nil
+		if isByName(block) && block.BlockId != 0 {
+			dated.DecidedMs += boundClockLag(m.options.Store.Current(), status.Age+time.Duration(ageMs)*time.Millisecond)
+		}
 		return signBlock(m.options.Credentials, dated)
 	}
 	if block.DecidedAt.GetBootId() == now.BootId {

@@ -25,6 +25,9 @@ type Status struct {
 	ClusterTime time.Time
 }
 
+// DriftDivisor bounds the error of a clock without renewals to 0.125% of their age: the leader's slew, and drift.
+const DriftDivisor = 800
+
 // Record is the input from which Status is derived at any later instant.
 type Record struct {
 	Ready bool

@@ -10,13 +10,12 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 )
 
 const (
 	// maxLostTime is the step back that the slack of a token's lifetime covers.
 	maxLostTime = 2 * time.Second
-	// driftDivisor bounds the error of a clock without renewals to 0.125% of their age: the leader's slew, and drift.
-	driftDivisor = 800
 )
 
 type tokenExpiryState struct {
@@ -56,7 +55,9 @@ func (c *Core) getSharedTime() int64 {
 	return c.getClusterTime()
 }
 
-func exceedsClockError(lost, age time.Duration) bool { return lost > maxLostTime+age/driftDivisor }
+func exceedsClockError(lost, age time.Duration) bool {
+	return lost > maxLostTime+age/lease.DriftDivisor
+}
 
 // checkTokenExpiry runs at each Flush, before the driver reads LeaseRecord.
 func (c *Core) checkTokenExpiry() {
