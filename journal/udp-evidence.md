@@ -41,6 +41,9 @@ The first version refused all UDP for 2 minutes after any reboot. On Windows and
 
 **Cost.** One server has 21,000 ports in place of 28,000, and 3,500 while the disk fails or just after a boot. A host that ran for under 2 minutes before a reboot refuses UDP for the 2 minutes after it.
 
-**Open.** Two hosts that run at once with an unusable file share the reserved ports. A lock on those ports would stop all UDP of the second host, even to another server. A lock for each lease would hold a descriptor for 2 minutes, and end with its process.
+**Two hosts with one unusable file** shared the reserved ports. Those now belong to the one process that holds a lock named after the file's path, from 2 minutes after it took the lock.
+The lock is a bound socket, because the disk is what has failed. The second host refuses new flows while its disk fails, also to another server. That cost first ruled the lock out, but a refusal is better than a reply to the wrong caller.
+A lock for each lease would hold a descriptor for 2 minutes, and end with its process. Dividing the reserved ports would leave a lone host a fraction of its 3,500.
+Hosts with different files have no common record at all, and need different source addresses if they serve one server.
 
 **Tests.** `internal/relay/flow_linux_test.go` and `port_file_test.go`. The power loss is modeled by dropping the file's unsynced content, and the late replies are real datagrams.

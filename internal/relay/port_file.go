@@ -73,6 +73,7 @@ type PortFile struct {
 	clock              bootClock
 	// requiredUntil is when the leases of all earlier processes have ended. Before then only the file shows which ports are free.
 	requiredUntil time.Time
+	reservedPorts *reservedPortLock
 	// calls holds one element for each access in progress.
 	calls    chan struct{}
 	warnings rate.Sometimes
@@ -87,18 +88,19 @@ type PortFile struct {
 // NewPortFile returns a PortFile that creates path at the first flow, with the owner of identityFile if that exists.
 func NewPortFile(path, identityFile string, logger *slog.Logger) *PortFile {
 	return &PortFile{
-		path: path, identityFile: identityFile, logger: logger, writerID: rand.Uint32(), clock: systemBootClock{},
+		path: path, identityFile: identityFile, logger: logger, writerID: rand.Uint32(), clock: systemBootClock{}, reservedPorts: newReservedPortLock(path),
 		requiredUntil: time.Now().Add(replyTimeout), calls: make(chan struct{}, maxPortFileCalls), warnings: rate.Sometimes{Interval: time.Hour},
 	}
 }
 
 // claimPort records or extends a lease of caller, unless another process has leased the port to another caller.
-// If the file fails, it returns errUnrecorded from requiredUntil on, when no earlier process has a reserved port either.
+// If the file fails, it returns errUnrecorded from requiredUntil on, when no earlier process has a reserved port either,
+// unless a process that runs beside this one may have one.
 func (f *PortFile) claimPort(caller string, port uint16, server netip.AddrPort) (isClaimed bool, err error) {
 	if f == nil {
 		return true, nil
 	}
-	remaining := time.Until(f.requiredUntil)
+	remaining, hasReservedPorts := time.Until(f.requiredUntil), f.reservedPorts.tryAcquire(time.Now())
 	isClaimed, err = f.updateRecordWithin(max(portFileTimeout, min(remaining, requiredPortFileTimeout)), caller, port, server)
 	if err == nil || errors.Is(err, errRecentBoot) {
 		return isClaimed, err
@@ -108,6 +110,9 @@ func (f *PortFile) claimPort(caller string, port uint16, server netip.AddrPort) 
 	})
 	if time.Now().Before(f.requiredUntil) {
 		return false, errPortsUnknown
+	}
+	if !hasReservedPorts {
+		return false, errReservedPortsTaken
 	}
 	return false, errUnrecorded
 }

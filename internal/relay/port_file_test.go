@@ -78,7 +78,7 @@ func TestUnusablePortFileRefusesPortsOnlyUntilEarlierLeasesEnd(t *testing.T) {
 		t.Fatal(err)
 	}
 	synctest.Test(t, func(t *testing.T) {
-		stalled := NewPortFile(path, "", logger)
+		stalled := NewPortFile(path+".stalled", "", logger)
 		for range maxPortFileCalls {
 			stalled.calls <- struct{}{}
 		}
