@@ -10,7 +10,11 @@
 
 `ListCallers` now reads the log from the period's start to now, since a later end carries its duration, and adds the open circuits.
 The owner's record grew from 64 to 72 bytes, within the 100 of `TestLiveBytesPerCircuit`. A period in the past reads more of the log than before.
-A circuit that spanned the period and whose router then crashed has no end, and stays unknown.
+
+A circuit whose router then crashed has no end, and was omitted at first. The missing rule: an owner drops no record without an event. It now writes one with the phase `lost`, dated when it last heard the router,
+and until then the search uses its records up to that time. An invented `end` was rejected: the router may only be cut off from this owner, and readers would drop the real one as a duplicate.
+The events are encoded by one background task, because a lost region has millions, and what exceeds the queue is counted. If the owner dies with the router, nobody has the record.
+So a `dropped` event after the period now marks the answer as incomplete too, which it will sometimes do needlessly. `TestCallersIncludeCircuitWhoseRouterCrashed` listed no caller before.
 
 `audit` prints stored events, and an invented one would reach programs that ship or deduplicate them. With `--subject` and `--since` it warns of such circuits instead.
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
@@ -37,6 +38,9 @@ type recorder struct {
 	audit       *audit.Log
 	devices     *presence.Table
 	failedDials repeatFilter
+	// lostCircuitMutex limits lostCircuitTasks to one processor.
+	lostCircuitTasks sync.WaitGroup
+	lostCircuitMutex sync.Mutex
 }
 
 func (c *Controller) startRecorder() error {
@@ -76,6 +80,7 @@ func (c *Controller) startRecorder() error {
 	}
 	c.startDiskWorkers(log.RunWriters, func(ctx context.Context) { c.recorder.devices.Run(ctx, file, c.store.Current) },
 		func(ctx context.Context) { log.FollowDeletions(ctx, c.store, namesPath, logger) })
+	c.closers = append(c.closers, c.recorder.lostCircuitTasks.Wait)
 	replayed := c.writeAuditor.Attach(log)
 	c.startDiskWorkers(c.recordDiskRollback, func(ctx context.Context) {
 		if err := log.RecordMissingWrites(ctx, replayed); err != nil && ctx.Err() == nil {
@@ -160,6 +165,15 @@ func (r *recorder) ObserveDisconnect(router ids.Router, silence time.Duration) {
 }
 
 func (r *recorder) recordEvent(event routerapi.AuditEvent) {
+	if table := event.LostCircuits; table != nil {
+		heardAtMs := r.audit.ReadTimeMs() - event.Silence.Milliseconds()
+		// The gateway holds its mutex, and a lost region has millions of circuits.
+		r.lostCircuitTasks.Go(func() {
+			r.lostCircuitMutex.Lock()
+			defer r.lostCircuitMutex.Unlock()
+			r.audit.RecordLostCircuits(r.store.Current(), table.List(), heardAtMs)
+		})
+	}
 	holder := presence.Holder{Role: pki.RoleIdentity, ID: uint32(event.IdentityID)}
 	if event.HasBadCredentials {
 		r.devices.RecordRefusal(holder, apierror.ToProto(event.Err).Message)

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -18,7 +19,7 @@ import (
 )
 
 // ListCallers implements ConsoleService. A circuit that is open throughout the period has no event in it,
-// so the search also reads the ends that follow the period, and the circuits that are still open.
+// so the search also reads the ends that follow the period, the circuits that were lost with their routers, and those that are still open.
 func (s *Server) ListCallers(ctx context.Context, request *apiv1.ListCallersRequest) (*apiv1.ListCallersResponse, error) {
 	filter := proto.CloneOf(cmp.Or(request.Filter, &apiv1.AuditFilter{}))
 	filter.Types, filter.Limit = []string{audit.TypeCircuit}, 0
@@ -35,7 +36,7 @@ func (s *Server) ListCallers(ctx context.Context, request *apiv1.ListCallersRequ
 	}
 	if search.fromMs <= nowMs && search.fromMs < search.untilMs {
 		// These precede the log, so that a circuit which ends meanwhile is in one of them.
-		search.open = s.listOpenCircuits(filter.Subject, search.untilMs)
+		search.open = s.listOpenCircuits(filter.Subject, time.Duration(nowMs-search.fromMs)*time.Millisecond, search.untilMs)
 		filter.Before = nil
 	}
 	searched, err := s.searchEvents(ctx, filter, search.addStoredEvents)
@@ -43,7 +44,7 @@ func (s *Server) ListCallers(ctx context.Context, request *apiv1.ListCallersRequ
 		return nil, err
 	}
 	for _, event := range search.open {
-		search.addCircuit(event, event.TimeMs)
+		search.addCircuit(event, event.TimeMs-int64(event.GetDurationMs()))
 	}
 	response := &apiv1.ListCallersResponse{
 		Controllers: searched.Controllers, UnreachedControllers: searched.UnreachedControllers, Gaps: searched.Gaps,
@@ -63,7 +64,7 @@ func (s *Server) ListCallers(ctx context.Context, request *apiv1.ListCallersRequ
 type callerSearch struct {
 	service, after  string
 	fromMs, untilMs int64
-	// open holds, by their IDs, the open circuits of which the log has shown no event.
+	// open holds, by their IDs, the open circuits of which the log has shown no event, and the lost ones of which it has shown no end.
 	open map[string]*apiv1.AuditEvent
 	// newest holds each caller's event.
 	newest        map[string]*apiv1.AuditEvent
@@ -76,9 +77,15 @@ type callerSearch struct {
 func (c *callerSearch) addStoredEvents(events []*apiv1.AuditEvent) error {
 	for _, event := range events {
 		delete(c.open, event.Circuit)
-		if event.Type == audit.TypeDropped {
-			c.isIncomplete = c.isIncomplete || event.TimeMs < c.untilMs
-		} else if startMs := event.TimeMs - int64(event.GetDurationMs()); startMs < c.untilMs {
+		switch startMs := event.TimeMs - int64(event.GetDurationMs()); {
+		case event.Type == audit.TypeDropped:
+			// A loss after the period may be that of a circuit's end.
+			c.isIncomplete = true
+		case startMs >= c.untilMs:
+		case event.Phase == audit.PhaseLost:
+			// Another owner may still get its end.
+			c.open[event.Circuit] = event
+		default:
 			c.addCircuit(event, startMs)
 		}
 	}
@@ -101,11 +108,12 @@ func (c *callerSearch) addCircuit(event *apiv1.AuditEvent, startMs int64) {
 }
 
 // listOpenCircuits returns an event for each circuit of subject that this controller owns, and that opened before untilMs.
-func (s *Server) listOpenCircuits(subject string, untilMs int64) map[string]*apiv1.AuditEvent {
+// It omits those of a router that has stopped, and has been silent for longer than maxSilence.
+func (s *Server) listOpenCircuits(subject string, maxSilence time.Duration, untilMs int64) map[string]*apiv1.AuditEvent {
 	view := s.ReadView()
 	snapshot, isCurrent := view.Snapshot, map[ids.Router]bool{}
 	for _, ingress := range s.Gateway.ListIngressEpochs() {
-		isCurrent[ingress.Router] = ingress.IsOwned && view.MayBeRunning(ingress.Router, ingress.Incarnation)
+		isCurrent[ingress.Router] = ingress.IsOwned && (ingress.Silence <= maxSilence || view.MayBeRunning(ingress.Router, ingress.Incarnation))
 	}
 	hasSubject := matchSubject(snapshot, subject)
 	events := map[string]*apiv1.AuditEvent{}

@@ -1,8 +1,11 @@
 package audit
 
 import (
+	"cmp"
+
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/accesslog"
+	"github.com/wirrin-logistics/holdfast/internal/controller/circuit"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
@@ -14,6 +17,7 @@ import (
 const (
 	PhaseOpen    = "open"
 	PhaseEnd     = "end"
+	PhaseLost    = "lost"
 	ReasonClosed = "CLOSED"
 )
 
@@ -74,6 +78,21 @@ func (l *Log) RecordCircuits(snapshot *store.Snapshot, ingress ids.Router, incar
 			TimeMs: encoder.nowMs, Type: TypeDropped, Router: encoder.event.Router,
 			Detail: "the router has restarted after a crash or a full disk, so any circuits that it had not reported are missing",
 		})
+	}
+	l.publish(encoder.records, l.accessWriter)
+}
+
+// RecordLostCircuits records that circuits of one ingress were open at heardAtMs, and may never get an end.
+func (l *Log) RecordLostCircuits(snapshot *store.Snapshot, circuits []circuit.Info, heardAtMs int64) {
+	encoder := &circuitEncoder{log: l, snapshot: snapshot, nowMs: l.ReadTimeMs(), event: apiv1.AuditEvent{Type: TypeCircuit, Phase: PhaseLost}}
+	for _, info := range circuits {
+		record := &wirev1.CircuitRecord{
+			Access:     &wirev1.Access{IdentityId: uint32(info.Identity), ServiceId: uint32(info.Service), HostId: uint32(info.Host)},
+			OpenedAtMs: cmp.Or(info.OpenedAtMs, heardAtMs), Path: []uint32{uint32(info.Path[len(info.Path)-1])},
+		}
+		ageMs := max(heardAtMs-record.OpenedAtMs, 0)
+		encoder.event.Router, encoder.event.DurationMs = l.FindName(snapshot, apiv1.Kind_KIND_ROUTER, uint32(info.ID.Ingress)), new(uint64(ageMs))
+		encoder.appendEvent(record, info.ID, ageMs)
 	}
 	l.publish(encoder.records, l.accessWriter)
 }

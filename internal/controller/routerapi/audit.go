@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/controller/circuit"
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/controller/routing"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -50,6 +52,9 @@ type AuditEvent struct {
 	OperationID string
 	// HasBadCredentials is set for a denied login that the configuration permits.
 	HasBadCredentials bool
+	// LostCircuits is set for AuditLostCircuits if the gateway had records, which belong to the receiver. They were open Silence ago.
+	LostCircuits *circuit.Table
+	Silence      time.Duration
 }
 
 // requestOrigin identifies a router's call at every controller. It is zero for a request that no router has relayed.
@@ -84,14 +89,16 @@ func (g *Gateway) auditDecision(state *decision.State, operation string, device 
 	g.options.Audit(event)
 }
 
-// auditLostCircuits precedes the loss of the records of router, whose mutex it requires.
+// auditLostCircuits moves the records of router to the audit log. It requires router.mutex.
 func (g *Gateway) auditLostCircuits(router *ingress) {
 	if router.table != nil && router.table.Len() > 0 {
 		g.options.Audit(AuditEvent{
 			Kind: AuditLostCircuits, Router: g.options.Store.Current().FormatRouterName(router.id),
 			// The router may only be cut off from this controller, so Count, which is of lost events, stays 0.
-			Operation: fmt.Sprintf("the router has left this controller with %d circuits open; if it has crashed, they have no end", router.table.Len()),
+			Operation:    fmt.Sprintf("the router has left this controller with %d circuits open; if it has crashed, they have no end", router.table.Len()),
+			LostCircuits: router.table, Silence: router.measureSilence(g.options.ReadClock()),
 		})
+		router.table = circuit.NewTable(router.id, router.table.Incarnation())
 	}
 }
 
@@ -134,5 +141,5 @@ func (g *Gateway) auditRemovedRouters(now clock.Instant) {
 func (g *Gateway) wasHeardAtLastTick(id ids.Router, now clock.Instant) bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return g.ingresses.Has(id) && now.Sub(g.ingresses.Get(id).heardAt) <= routing.OverdueSilence+2*protocol.StatusInterval
+	return g.ingresses.Has(id) && g.ingresses.Get(id).measureSilence(now) <= routing.OverdueSilence+2*protocol.StatusInterval
 }

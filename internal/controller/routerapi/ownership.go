@@ -25,8 +25,8 @@ const revokeInterval = time.Second
 type ingress struct {
 	id           ids.Router
 	duplicateLog rate.Sometimes
-	// heardAt is the last receipt that a tick has seen. Gateway.mutex guards it.
-	heardAt clock.Instant
+	// heardAt is the clock.Instant of the last receipt that a tick has seen.
+	heardAt atomic.Int64
 
 	// A report reads its decision.State and records its circuits under one hold of
 	// mutex, so a sweep either sees the records or preceded that state.
@@ -35,6 +35,10 @@ type ingress struct {
 	// conn is nil while the router is disconnected, since disconnectedAt. It is also read without mutex.
 	conn           atomic.Pointer[Connection]
 	disconnectedAt clock.Instant
+}
+
+func (r *ingress) measureSilence(now clock.Instant) time.Duration {
+	return now.Sub(clock.Instant(r.heardAt.Load()))
 }
 
 // applyCircuitReport makes this controller the owner of the reported circuits.

@@ -181,7 +181,7 @@ func (g *Gateway) dropExpiredIngresses(now clock.Instant) {
 	defer g.mutex.Unlock()
 	for _, router := range g.ingresses.CloneValues() {
 		if conn := router.conn.Load(); conn != nil {
-			router.heardAt = conn.wire.LastReceived()
+			router.heardAt.Store(int64(conn.wire.LastReceived()))
 		}
 		if !router.mutex.TryLock() {
 			continue

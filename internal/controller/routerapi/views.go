@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/circuit"
@@ -62,6 +63,8 @@ type IngressEpoch struct {
 	IsPending bool
 	// IsOwned means that this controller is the owner at Epoch.
 	IsOwned bool
+	// Silence is the time since the ingress was last heard.
+	Silence time.Duration
 }
 
 // ListIngressEpochs has an element for each ingress of Circuits, and for those whose circuits have another owner.
@@ -69,7 +72,9 @@ func (g *Gateway) ListIngressEpochs() (epochs []IngressEpoch) {
 	for _, router := range g.listIngresses() {
 		router.mutex.Lock()
 		conn := router.conn.Load()
-		epochs = append(epochs, IngressEpoch{router.id, router.table.Incarnation(), router.table.Epoch(), conn != nil && !conn.hasStatedEpoch, router.table.IsOwned()})
+		epochs = append(epochs, IngressEpoch{
+			router.id, router.table.Incarnation(), router.table.Epoch(), conn != nil && !conn.hasStatedEpoch, router.table.IsOwned(), router.measureSilence(g.options.ReadClock()),
+		})
 		router.mutex.Unlock()
 	}
 	return epochs

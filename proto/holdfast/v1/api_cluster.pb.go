@@ -1465,7 +1465,8 @@ type AuditEvent struct {
 	Router string `protobuf:"bytes,13,opt,name=router,proto3" json:"router,omitempty"`
 	// The rest is set for a circuit. Its ID and phase identify the event at every controller.
 	Circuit string `protobuf:"bytes,14,opt,name=circuit,proto3" json:"circuit,omitempty"`
-	// open or end. A circuit that ends before its open is reported has only an end.
+	// open, end or lost. A circuit that ends before its open is reported has only an end.
+	// lost is the last time at which an owner knew of a circuit whose router then left it. It has duration_ms.
 	Phase string `protobuf:"bytes,15,opt,name=phase,proto3" json:"phase,omitempty"`
 	// The hosting identity, or the router that hosts the terminator.
 	Host          string `protobuf:"bytes,16,opt,name=host,proto3" json:"host,omitempty"`

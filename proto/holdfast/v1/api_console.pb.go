@@ -2106,7 +2106,7 @@ type ListCallersResponse struct {
 	CallerCount    uint32 `protobuf:"varint,5,opt,name=caller_count,json=callerCount,proto3" json:"caller_count,omitempty"`
 	IsCountPartial bool   `protobuf:"varint,6,opt,name=is_count_partial,json=isCountPartial,proto3" json:"is_count_partial,omitempty"`
 	// Up to 100 circuits of the subject that were open throughout the period, and so have no event in it.
-	// Each is its end or, if it is still open, has phase "open" and no source_address.
+	// Each is its end, its loss or, if it is still open, has phase "open" and no source_address.
 	SpanningCircuits     []*AuditEvent `protobuf:"bytes,7,rep,name=spanning_circuits,json=spanningCircuits,proto3" json:"spanning_circuits,omitempty"`
 	SpanningCircuitCount uint32        `protobuf:"varint,8,opt,name=spanning_circuit_count,json=spanningCircuitCount,proto3" json:"spanning_circuit_count,omitempty"`
 	unknownFields        protoimpl.UnknownFields
