@@ -2,8 +2,6 @@ package decision
 
 import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
-	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/policy"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -36,23 +34,4 @@ func isUndone(snapshot *store.Snapshot, removal store.Removal) bool {
 		return snapshot.CanBind(removal.Identity, removal.Service)
 	}
 	return removal.Service != 0 && snapshot.CanDial(removal.Identity, removal.Service)
-}
-
-// JudgeTerminator returns VERDICT_UNSPECIFIED if policy allows held. A denial is definite only if the log holds it, and
-// the snapshot has reached the index that allowed held. Routers enforce pending blocks themselves.
-func (s *State) JudgeTerminator(held *wirev1.HeldTerminator) wirev1.Verdict {
-	access := DecodeAccess(held.Access, 0, ids.Router(held.EgressId))
-	if s.Allows(&access) {
-		return wirev1.Verdict_VERDICT_UNSPECIFIED
-	}
-	// A router takes VERDICT_UNKNOWN for an allow of the log, so a pending block must not hide a denial.
-	committed := *s
-	committed.Blocks = new(Blocks)
-	switch denial := committed.Check(&access); {
-	case denial == policy.NotDenied || s.Snapshot.Index() < access.Index:
-		return wirev1.Verdict_VERDICT_UNKNOWN
-	case denial.IsRouterDenial():
-		return wirev1.Verdict_VERDICT_ROUTER_DENIED
-	}
-	return wirev1.Verdict_VERDICT_DENIED
 }

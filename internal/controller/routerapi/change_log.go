@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/controller/routing"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -24,8 +25,8 @@ type changeLog struct {
 	// mutex is a leaf. It also guards every changeCursor.
 	mutex   sync.Mutex
 	entries []logged[*wirev1.Changes]
-	// presence holds the last change of each service in entries.
-	presence map[uint32]logged[*wirev1.ServiceChange]
+	// presence holds the changes of each service in entries, oldest first.
+	presence map[uint32][]logged[*wirev1.ServiceChange]
 	// sequence is that of the last entry.
 	sequence int
 }
@@ -67,7 +68,11 @@ func (l *changeLog) update(changes *wirev1.Changes, now clock.Instant) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for len(l.entries) > 0 && now.Sub(l.entries[0].addedAt) > changeRetention {
-		maps.DeleteFunc(l.presence, func(_ uint32, last logged[*wirev1.ServiceChange]) bool { return last.sequence == l.entries[0].sequence })
+		for _, change := range l.entries[0].change.Presence {
+			if l.presence[change.ServiceId] = l.presence[change.ServiceId][1:]; len(l.presence[change.ServiceId]) == 0 {
+				delete(l.presence, change.ServiceId)
+			}
+		}
 		l.entries = l.entries[1:]
 	}
 	if changes == nil {
@@ -76,7 +81,7 @@ func (l *changeLog) update(changes *wirev1.Changes, now clock.Instant) {
 	l.sequence++
 	l.entries = append(l.entries, logged[*wirev1.Changes]{changes, l.sequence, now})
 	for _, change := range changes.Presence {
-		l.presence[change.ServiceId] = logged[*wirev1.ServiceChange]{change, l.sequence, now}
+		l.presence[change.ServiceId] = append(l.presence[change.ServiceId], logged[*wirev1.ServiceChange]{change, l.sequence, now})
 	}
 }
 
@@ -98,11 +103,36 @@ func (l *changeLog) advance(cursor *changeCursor) (merged *wirev1.Changes, isCom
 	}
 	if newCount > 0 || cursor.toldCount < len(services) {
 		for index, id := range services {
-			if last, isFound := l.presence[id]; isFound && (last.sequence > cursor.sequence || index >= cursor.toldCount) {
-				merged.Presence = append(merged.Presence, last.change)
+			afterSequence := cursor.sequence
+			if index >= cursor.toldCount {
+				afterSequence = 0
+			}
+			if change := mergeServiceChanges(l.presence[id], afterSequence); change != nil {
+				merged.Presence = append(merged.Presence, change)
 			}
 		}
 	}
 	cursor.sequence, cursor.toldCount = l.sequence, len(cursor.services)
 	return merged, newCount <= len(l.entries)
+}
+
+// mergeServiceChanges returns the changes after afterSequence as one, or nil. That has no records if they do not fit.
+func mergeServiceChanges(changes []logged[*wirev1.ServiceChange], afterSequence int) *wirev1.ServiceChange {
+	first, recordCount := len(changes), 0
+	for ; first > 0 && changes[first-1].sequence > afterSequence; first-- {
+		recordCount += len(changes[first-1].change.Records)
+	}
+	switch changes = changes[first:]; {
+	case len(changes) == 0:
+		return nil
+	case recordCount > routing.MaxAnnouncedRecords:
+		return &wirev1.ServiceChange{ServiceId: changes[0].change.ServiceId}
+	case len(changes) == 1:
+		return changes[0].change
+	}
+	merged := &wirev1.ServiceChange{ServiceId: changes[0].change.ServiceId}
+	for _, each := range changes {
+		merged.Records = append(merged.Records, each.change.Records...)
+	}
+	return merged
 }

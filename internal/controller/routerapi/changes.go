@@ -44,13 +44,19 @@ func (g *Gateway) announceChanges() {
 }
 
 // buildChanges returns what the router has not been told, or nil.
-func (c *Connection) buildChanges(snapshot *store.Snapshot) *wirev1.Changes {
+func (c *Connection) buildChanges(state *decision.State) *wirev1.Changes {
+	snapshot := state.Snapshot
 	changes, isComplete := c.gateway.changes.advance(&c.cursor)
 	if !isComplete || len(changes.Presence) > maxPresenceChanges {
 		// A router ignores a revocation index that it has heard, so the revocations wait for the next status.
 		changes.Everything = true
 		changes.Presence = nil
 		return changes
+	}
+	if c.lacksFeed() {
+		for index, change := range changes.Presence {
+			changes.Presence[index] = c.gateway.network.SummarizeChange(state, change)
+		}
 	}
 	if revocations := snapshot.RevocationsSince(c.changesIndex); !revocations.IsEmpty() {
 		changes.RevocationIndex = snapshot.RevocationIndex()

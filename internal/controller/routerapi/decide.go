@@ -133,15 +133,19 @@ func (c *Connection) decideDial(state *decision.State, message *wirev1.RouterMes
 	if err != nil {
 		return nil, err
 	}
-	reply.Verdicts = batch.JudgeHeld(dial.Held)
-	if err := batch.CheckOffer(&offer); err != nil && !offer.LeavesHeldListener(dial.Held, reply.Verdicts) {
+	if err := batch.CheckOffer(&offer); err != nil && !batch.LeavesHeldListener(&offer, dial.Held) {
 		if g.network.IsWarmingUp() {
 			return nil, state.NewError(apierror.NotReady, "routers are still connecting: %v", err)
 		}
 		return nil, err
 	}
-	reply.Ticket = offer.Ticket
-	reply.Routes = batch.Routes
+	reply.Ticket, reply.Routes = offer.Ticket, batch.Routes
+	if c.lacksFeed() {
+		offer.SummarizeOffer()
+		reply.Verdicts = batch.JudgeHeld(dial.Held).Verdicts
+	} else {
+		reply.HeldRecords = batch.ReadUnlistedRecords(dial.Held, offer.Ticket)
+	}
 	return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Dial{Dial: reply}}, nil
 }
 
@@ -153,9 +157,9 @@ func (c *Connection) issueTickets(state *decision.State, message *wirev1.RouterM
 		return nil, err
 	}
 	batch := g.network.NewTicketBatch(state, g.Authority, c.id)
-	reply := &wirev1.TicketReply{Index: state.Snapshot.Index(), Verdicts: batch.JudgeHeld(request.Held), DisabledBindings: batch.ListDisabled(request.Held)}
-	if len(request.ServiceIds) == 0 {
-		reply.SettingsPriorities = batch.ListSettingsPriorities(request.Held)
+	reply := new(wirev1.TicketReply)
+	if c.lacksFeed() {
+		reply = batch.JudgeHeld(request.Held)
 	}
 	for _, id := range request.ServiceIds {
 		if state.Snapshot.Service(ids.Service(id)) == nil {
@@ -165,9 +169,14 @@ func (c *Connection) issueTickets(state *decision.State, message *wirev1.RouterM
 		if err != nil {
 			return nil, err
 		}
+		if c.lacksFeed() {
+			offer.SummarizeOffer()
+		}
 		reply.Tickets = append(reply.Tickets, offer.Ticket)
 	}
-	reply.Routes = batch.Routes
+	if reply.Index, reply.Routes = state.Snapshot.Index(), batch.Routes; !c.lacksFeed() {
+		reply.HeldRecords = batch.ReadUnlistedRecords(request.Held, reply.Tickets...)
+	}
 	return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Tickets{Tickets: reply}}, nil
 }
 

@@ -109,7 +109,7 @@ func (g *Gateway) sendStatus(connections []*Connection) {
 	notices := g.newFeedNotices(state.Snapshot)
 	for _, conn := range connections {
 		if status.Ready {
-			status.Changes, status.Feed = conn.buildChanges(state.Snapshot), notices.takeNotice(conn)
+			status.Changes, status.Feed = conn.buildChanges(&state), notices.takeNotice(conn)
 		}
 		_ = conn.wire.SendMessage(&batch, protocol.Flow{}, protocol.FlagUrgent, message)
 	}

@@ -67,6 +67,7 @@ func (n *Network) noteLoss(router *routerState, lastHeardAt clock.Instant) {
 		return
 	}
 	router.failure.isLossAnnounced = true
+	n.invalidateServices(router)
 	lost := &wirev1.RouterIncarnation{RouterId: uint32(router.id), Incarnation: uint64(router.incarnation)}
 	now, aliveUntil := n.readClock(), router.failure.aliveUntil
 	if router.view.Load().isAlive {
@@ -88,7 +89,7 @@ func (n *Network) setIncarnation(router *routerState, incarnation ids.Incarnatio
 		return
 	}
 	n.noteLoss(router, router.failure.lastHeardAt)
-	router.incarnation = incarnation
+	router.incarnation, router.reportedVersion, router.hasReported = incarnation, 0, false
 	router.failure.isLossAnnounced = false
 	if router.view.Load().isAlive {
 		n.retainTerminators(router)
@@ -176,8 +177,9 @@ func (n *Network) CollectChanges(state *decision.State) *wirev1.Changes {
 	}
 	n.recheckRevokedHosts(state)
 	for id, service := range n.watchedServices {
-		hasExcluded, isEmpty := n.refreshSelection(state, service).hasExcluded, len(service.listeners) == 0
-		if hasExcluded || isEmpty && now.Sub(service.changedAt) <= hostReturnTimeout {
+		n.recordRevokedHosts(state, service)
+		isEmpty := len(service.listeners) == 0
+		if isEmpty && now.Sub(service.changedAt) <= hostReturnTimeout {
 			continue
 		}
 		if delete(n.watchedServices, id); isEmpty {
@@ -194,13 +196,10 @@ func (n *Network) CollectChanges(state *decision.State) *wirev1.Changes {
 	}
 	clear(n.lostLinks)
 	if n.IsWarmingUp() {
-		// A digest of a partial view would make every router ask for a ticket that is worse than its own.
+		// A partial view would make every router ask for routes that are worse than its own.
 		n.notices.HasNewLinks, changes.HasNewLinks = changes.HasNewLinks, false
 	} else {
-		for _, id := range slices.Sorted(maps.Keys(n.changedServices)) {
-			changes.Presence = append(changes.Presence, n.refreshSelection(state, n.getOrCreateService(id)).change)
-		}
-		clear(n.changedServices)
+		changes.Presence = n.collectRecords(now, state)
 	}
 	if changes.SizeVT() == 0 {
 		return nil

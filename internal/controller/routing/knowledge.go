@@ -1,18 +1,13 @@
 package routing
 
 import (
-	"cmp"
 	"hash/fnv"
 	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
-	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
-
-// maxAnnouncedTerminators bounds each list of a ServiceChange. It is what a ticket can hold.
-const maxAnnouncedTerminators = 2 * maxTicketListeners
 
 // isHeard reports whether the controller knows the router's present terminators.
 func (r *routerView) isHeard(now clock.Instant) bool {
@@ -44,59 +39,6 @@ func (n *Network) ComputeDigests() *Digests {
 		}
 	}
 	return digests
-}
-
-// JudgeHeld returns the verdict on each of held.
-func (b *TicketBatch) JudgeHeld(held []*wirev1.HeldTerminator) []wirev1.Verdict {
-	verdicts := make([]wirev1.Verdict, len(held))
-	for index, terminator := range held {
-		verdicts[index] = cmp.Or(b.state.JudgeTerminator(terminator), b.judgeEgress(b.network.findRouter(ids.Router(terminator.EgressId))))
-	}
-	return verdicts
-}
-
-// ListDisabled returns the bindings of held whose settings disable them.
-func (b *TicketBatch) ListDisabled(held []*wirev1.HeldTerminator) (bindings []uint64) {
-	for _, terminator := range held {
-		if b.findHeldSettings(terminator).GetDisabled() {
-			bindings = append(bindings, terminator.Binding)
-		}
-	}
-	return bindings
-}
-
-// ListSettingsPriorities returns TicketReply.settings_priorities.
-func (b *TicketBatch) ListSettingsPriorities(held []*wirev1.HeldTerminator) []int64 {
-	priorities := make([]int64, len(held))
-	for index, terminator := range held {
-		priorities[index] = computeSettingsPriority(b.findHeldSettings(terminator)).encode()
-	}
-	return priorities
-}
-
-func (b *TicketBatch) findHeldSettings(held *wirev1.HeldTerminator) terminatorSettings {
-	access := held.GetAccess()
-	return findSettings(b.state, ids.Service(access.GetServiceId()), ids.Identity(access.GetHostId()), access.GetTerminatorId())
-}
-
-func (b *TicketBatch) judgeEgress(router *routerState) wirev1.Verdict {
-	if router != nil && router.view.Load().isHeard(b.now) {
-		return wirev1.Verdict_VERDICT_UNSPECIFIED
-	}
-	b.network.mutex.Lock()
-	defer b.network.mutex.Unlock()
-	if router != nil && router.isLost() {
-		return wirev1.Verdict_VERDICT_LOST
-	}
-	return wirev1.Verdict_VERDICT_UNKNOWN
-}
-
-// LeavesHeldListener reports whether the ingress may reach a listener of held, although offer has no route.
-func (o *Offer) LeavesHeldListener(held []*wirev1.HeldTerminator, verdicts []wirev1.Verdict) bool {
-	isListed := func(terminator *wirev1.HeldTerminator) bool {
-		return slices.ContainsFunc(o.Ticket.Listeners, func(listed *wirev1.TicketListener) bool { return listed.Binding == terminator.Binding })
-	}
-	return slices.Contains(verdicts, wirev1.Verdict_VERDICT_UNKNOWN) || o.hasListener && slices.ContainsFunc(held, isListed)
 }
 
 // MayHaveOtherProcess reports whether a connected neighbor has a link to another incarnation of the router, or the controller cannot know yet.

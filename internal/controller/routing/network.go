@@ -45,7 +45,7 @@ type routerView struct {
 type routerConfig struct {
 	id                    ids.Router
 	region                region
-	nameHash              uint32
+	nameHash, regionHash  uint32
 	isTransit, isDraining bool
 	// plannedUplinks is Route.egress_uplinks.
 	plannedUplinks []uint32
@@ -70,6 +70,9 @@ type routerState struct {
 	version     string
 	lacksFeed   bool
 	incarnation ids.Incarnation
+	// terminators holds the changes of incarnation up to reportedVersion, if hasReported.
+	reportedVersion uint64
+	hasReported     bool
 	// reporter is nil while the router has no control connection.
 	reporter *Reporter
 	// isReporting means that links is from the connected router. Only then does a missing link mean "down".
@@ -103,15 +106,17 @@ type Network struct {
 	services sync.Map
 	// presenceVersion counts the changes to any router's address or liveness.
 	presenceVersion atomic.Uint64
-	// watchedServices holds the services that have changed, have no listener, or have one that a later state may allow.
+	// watchedServices holds the services that have changed, or have no listener.
 	watchedServices map[ids.Service]*serviceState
 	// revokedHosts was last checked in a state with recheckedViewVersion.
 	revokedHosts         map[revokedHost]struct{}
 	recheckedViewVersion uint64
-	// notices accumulates what the next CollectChanges returns. That adds lostLinks and changedServices.
-	notices         *wirev1.Changes
-	lostLinks       map[linkKey]struct{}
-	changedServices map[ids.Service]struct{}
+	// notices accumulates what the next CollectChanges returns. That adds lostLinks and the records of announcer.
+	notices   *wirev1.Changes
+	lostLinks map[linkKey]struct{}
+	announcer announcer
+	// changedEgresses holds the routers whose egressState may have changed.
+	changedEgresses map[*routerState]struct{}
 	// readyAt is when the controller was first ready, or 0. arrivedAt is the last first report of a router.
 	readyAt, arrivedAt clock.Instant
 	// isWarm is set once.
@@ -124,7 +129,7 @@ type Network struct {
 func NewNetwork(credentials *pki.Credentials, readClock func() clock.Instant) *Network {
 	network := &Network{
 		credentials: credentials, readClock: readClock, watchedServices: map[ids.Service]*serviceState{}, revokedHosts: map[revokedHost]struct{}{},
-		notices: &wirev1.Changes{}, lostLinks: map[linkKey]struct{}{}, changedServices: map[ids.Service]struct{}{},
+		notices: &wirev1.Changes{}, lostLinks: map[linkKey]struct{}{}, announcer: newAnnouncer(), changedEgresses: map[*routerState]struct{}{},
 	}
 	network.routers.Store(&map[ids.Router]*routerState{})
 	return network
@@ -189,7 +194,7 @@ func (n *Network) configureRouter(committed *apiv1.Router) *routerState {
 	if router != nil && router.committed == committed {
 		return router
 	}
-	config.nameHash = protocol.HashName(committed.Name)
+	config.nameHash, config.regionHash = protocol.HashName(committed.Name), protocol.HashName(committed.Region)
 	config.readPassKey = sync.OnceValues(func() (*token.PassKey, error) {
 		return token.DerivePassKey(n.credentials.ExchangeKey(), committed.ExchangeKey, n.credentials.ClusterID)
 	})

@@ -20,6 +20,10 @@ type revokedHost struct {
 
 // recordRevokedHosts remembers the recently removed terminators of service that state denies.
 func (n *Network) recordRevokedHosts(state *decision.State, service *serviceState) {
+	if service.checkedIndex == state.Snapshot.Index() {
+		return
+	}
+	service.checkedIndex = state.Snapshot.Index()
 	if committed := state.Snapshot.Service(service.id); committed != nil {
 		service.name = committed.Name
 	}

@@ -2,7 +2,6 @@ package routing
 
 import (
 	"crypto/ed25519"
-	"slices"
 	"sync/atomic"
 	"unicode/utf8"
 
@@ -10,7 +9,6 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -19,6 +17,8 @@ const (
 	maxTerminatorCount = 1 << 20
 	maxInstanceLength  = 256
 	maxProtocolLength  = 16
+	// maxRemovedAccesses bounds serviceState.removedAccesses.
+	maxRemovedAccesses = 32
 )
 
 type terminatorKey struct {
@@ -27,12 +27,17 @@ type terminatorKey struct {
 	binding ids.Binding
 }
 
-// terminator is one listener at one router. Only isOrphaned changes, under Network.mutex.
+// terminator is one listener at one router. Only isOrphaned and announcedState change, under Network.mutex.
 type terminator struct {
 	key      terminatorKey
 	listener *listener
 	router   *routerState
 	instance string
+	// incarnation and version are those of the report.
+	incarnation ids.Incarnation
+	version     uint64
+	// announcedState is the egressState of the last announcement.
+	announcedState egressState
 	// isOrphaned means that an earlier incarnation of the router announced it.
 	isOrphaned bool
 	// isDraining means that the listener only resumes its streams.
@@ -59,13 +64,12 @@ type serviceState struct {
 	name string
 	// changedAt is the last change of presence, and lostAt when the service last lost a listener or a revoked host was permitted again, or 0.
 	changedAt, lostAt clock.Instant
-	// withdrawn holds the protocol.HashTerminator of the terminators that were removed in the current series of changes.
-	withdrawn []uint64
-	// removedAccesses holds the access of each of those terminators that a device hosted.
+	// removedAccesses holds the accesses of the devices' terminators that were removed in the current series of changes.
 	removedAccesses []decision.Access
-	// selection is nil from a change of presence until the next refreshSelection. change is that of the last one.
+	// checkedIndex is the index at which they were last checked, or 0 after a change.
+	checkedIndex uint64
+	// selection is nil from a change of presence until the next ticket.
 	selection atomic.Pointer[selection]
-	change    *wirev1.ServiceChange
 }
 
 // findService returns nil if the service has no state.
@@ -77,7 +81,7 @@ func (n *Network) findService(id ids.Service) *serviceState {
 
 func (n *Network) getOrCreateService(id ids.Service) *serviceState {
 	if n.findService(id) == nil {
-		n.watchedServices[id] = &serviceState{id: id, change: &wirev1.ServiceChange{ServiceId: uint32(id)}, listeners: map[decision.ListenerClaim]*listener{}}
+		n.watchedServices[id] = &serviceState{id: id, listeners: map[decision.ListenerClaim]*listener{}}
 		n.services.Store(id, n.watchedServices[id])
 	}
 	return n.findService(id)
@@ -86,17 +90,15 @@ func (n *Network) getOrCreateService(id ids.Service) *serviceState {
 func (n *Network) invalidateService(service *serviceState) {
 	now := n.readClock()
 	if now.Sub(service.changedAt) > hostReturnTimeout {
-		service.withdrawn, service.removedAccesses = nil, nil
+		service.removedAccesses = nil
 	}
-	service.changedAt = now
+	service.changedAt, service.checkedIndex = now, 0
 	service.selection.Store(nil)
 	n.watchedServices[service.id] = service
-	if n.IsWarmingUp() && !n.isQuiet {
-		n.changedServices[service.id] = struct{}{}
-	}
 }
 
 func (n *Network) invalidateServices(router *routerState) {
+	n.changedEgresses[router] = struct{}{}
 	for key := range router.terminators {
 		n.invalidateService(n.findService(key.service))
 	}
@@ -125,8 +127,10 @@ func (r *Reporter) ReportPresence(report *wirev1.PresenceReport) (err error) {
 		}
 		if report.Full {
 			router.presenceReporter.Store(r)
+			router.reportedVersion, router.hasReported = 0, true
 			network.removeTerminators(router, func(announced *terminator) bool { return !listed[announced.key] && !announced.isOrphaned })
 		}
+		router.reportedVersion = max(router.reportedVersion, report.Version)
 	})
 	return err
 }
@@ -158,8 +162,10 @@ func (n *Network) putTerminator(router *routerState, key terminatorKey, presence
 	}
 	added := &terminator{
 		key: key, listener: service.listeners[claim], router: router, instance: presence.Instance, isDraining: presence.IsDraining, isUnhealthy: presence.IsUnhealthy,
+		incarnation: router.incarnation, version: presence.Version,
 		targetProtocol: presence.TargetProtocol, location: HostLocation{presence.HostRegion, presence.DistanceTier},
 	}
+	added.announcedState = added.readEgressState()
 	switch existing := router.terminators[key]; {
 	case existing == nil:
 	case *existing == *added:
@@ -175,11 +181,9 @@ func (n *Network) putTerminator(router *routerState, key terminatorKey, presence
 	}
 	router.terminators[key] = added
 	added.listener.terminators[router.id] = added
-	service.withdrawn = slices.DeleteFunc(service.withdrawn, func(hash uint64) bool { return hash == added.computeHash() })
+	n.markChanged(added)
 	n.invalidateService(service)
 }
-
-func (t *terminator) computeHash() uint64 { return protocol.HashTerminator(t.key.binding, t.router.id) }
 
 func (n *Network) removeTerminators(router *routerState, isRemoved func(*terminator) bool) {
 	for key, announced := range router.terminators {
@@ -198,9 +202,9 @@ func (n *Network) removeTerminator(router *routerState, key terminatorKey) {
 	if !removed.isOrphaned {
 		service.lostAt = service.changedAt
 	}
-	service.withdrawn = append(service.withdrawn[max(0, len(service.withdrawn)+1-maxAnnouncedTerminators):], removed.computeHash())
+	n.markChanged(removed)
 	if key.host != 0 {
-		service.removedAccesses = append(service.removedAccesses[max(0, len(service.removedAccesses)+1-maxAnnouncedTerminators):], removed.listener.NewAccess(router.id))
+		service.removedAccesses = append(service.removedAccesses[max(0, len(service.removedAccesses)+1-maxRemovedAccesses):], removed.listener.NewAccess(router.id))
 	}
 	delete(router.terminators, key)
 	delete(removed.listener.terminators, router.id)

@@ -9,6 +9,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
+	"github.com/wirrin-logistics/holdfast/internal/discovery"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -16,7 +17,8 @@ import (
 )
 
 const (
-	maxTicketListeners = 16
+	// maxTicketRegions bounds Ticket.distances.
+	maxTicketRegions = 64
 	// maxExaminedListeners bounds the search of a full ticket for one listener that has a route.
 	maxExaminedListeners = 256
 	// hostRetryDelay is the retry delay of NO_TERMINATOR while a listener may return.
@@ -52,6 +54,9 @@ type Offer struct {
 	Route *wirev1.Route
 	// hasListener means that a listener takes the dial and has an egress that is present, whether or not it has a route.
 	hasListener bool
+	// listed holds the member of selection for each listener of Ticket.
+	selection *selection
+	listed    []rankedCandidate
 }
 
 // BuildOffer lists the listeners of a service that exists, by precedence and nearness. The ticket
@@ -63,64 +68,60 @@ func (b *TicketBatch) BuildOffer(id ids.Service, binding ids.Binding) (Offer, er
 		return Offer{}, err
 	}
 	listeners := b.network.readSelection(b.state, id)
-	offer := Offer{Ticket: &wirev1.Ticket{
+	offer := Offer{selection: listeners, Ticket: &wirev1.Ticket{
 		ServiceId:            service.Id,
 		ServiceName:          service.Name,
 		ExpiryMs:             statement.ExpiryMs,
 		ServiceStatement:     statement.Encoded,
-		PresenceDigest:       listeners.change.PresenceDigest,
-		IsPartial:            len(listeners.candidates) > maxTicketListeners,
+		IsPartial:            len(listeners.candidates) > discovery.TicketSize,
 		CloseOnSessionExpiry: service.CloseOnSessionExpiry,
 	}}
 	if b.ingress == nil {
 		return offer, nil
 	}
-	ranked, rank := b.sortCandidates(listeners.candidates), uint32(0)
-	for index, member := range ranked {
-		if index > 0 && member.priority != ranked[index-1].priority {
-			rank++
-		}
+	offer.Ticket.Distances = b.listDistances(listeners)
+	for index, member := range b.sortCandidates(listeners) {
 		isNamed := member.listener.Binding == binding
-		if isNamed || len(offer.Ticket.Listeners) < maxTicketListeners || offer.Route == nil && index < maxExaminedListeners {
-			err = cmp.Or(err, b.addListener(&offer, member, rank, isNamed))
+		if isNamed || len(offer.Ticket.Listeners) < discovery.TicketSize || offer.Route == nil && index < maxExaminedListeners {
+			err = cmp.Or(err, b.addListener(&offer, member, isNamed))
 		}
 	}
 	return offer, err
 }
 
-// rankedCandidate has a priority that includes the distance from one ingress.
+// rankedCandidate has the priority for one ingress.
 type rankedCandidate struct {
 	*candidate
-	priority priority
-	// order differs for each ingress, so that the listeners of one priority share the load even if they do not all fit.
-	order uint64
+	priority discovery.Priority
 }
 
-func (b *TicketBatch) sortCandidates(candidates []*candidate) []rankedCandidate {
-	ranked := make([]rankedCandidate, len(candidates))
-	for index, member := range candidates {
-		distance := int64(maxRoundTripUs)
-		for _, through := range member.egresses {
-			switch {
-			case through.rank > member.egresses[0].rank:
-			case through.id == b.ingress.id:
-				// At an equal priority, the ingress's own listeners come first.
-				distance = -1
-			default:
-				distance = min(distance, b.graph.findDistance(b.ingress.region, through.region))
-			}
-		}
-		order := protocol.HashCircuit(uint64(member.listener.Binding) ^ protocol.HashCircuit(uint64(b.ingress.id)))
-		ranked[index] = rankedCandidate{member, priority{member.priority.rank, member.priority.cost + distance}, order}
+func (b *TicketBatch) sortCandidates(listeners *selection) []rankedCandidate {
+	ranker := discovery.Ranker{Ingress: b.ingress.id, FindDistanceUs: func(regionHash uint32) int64 {
+		return b.graph.findDistance(b.ingress.region, listeners.regions[regionHash])
+	}}
+	ranked := make([]rankedCandidate, len(listeners.candidates))
+	for index, member := range listeners.candidates {
+		ranked[index] = rankedCandidate{member, ranker.ComputePriority(member.settings, member.records...)}
 	}
-	slices.SortFunc(ranked, func(a, b rankedCandidate) int {
-		return cmp.Or(cmp.Compare(a.priority.rank, b.priority.rank), cmp.Compare(a.priority.cost, b.priority.cost), cmp.Compare(a.order, b.order))
-	})
+	slices.SortFunc(ranked, func(a, b rankedCandidate) int { return a.priority.Compare(b.priority) })
 	return ranked
 }
 
+// listDistances returns the known distances to the nearest regions of listeners.
+func (b *TicketBatch) listDistances(listeners *selection) (distances []*wirev1.RegionDistance) {
+	for hash, name := range listeners.regions {
+		if distance := b.graph.findDistance(b.ingress.region, name); distance < maxRoundTripUs {
+			distances = append(distances, &wirev1.RegionDistance{RegionHash: hash, RoundTripUs: uint32(distance)})
+		}
+	}
+	slices.SortFunc(distances, func(a, b *wirev1.RegionDistance) int {
+		return cmp.Or(cmp.Compare(a.RoundTripUs, b.RoundTripUs), cmp.Compare(a.RegionHash, b.RegionHash))
+	})
+	return distances[:min(len(distances), maxTicketRegions)]
+}
+
 // addListener skips a forged listener. To a full ticket it adds only the named one, or a usable one.
-func (b *TicketBatch) addListener(offer *Offer, member rankedCandidate, rank uint32, isNamed bool) error {
+func (b *TicketBatch) addListener(offer *Offer, member rankedCandidate, isNamed bool) error {
 	statement, err := b.signer.SignListener(b.state, member.listener)
 	if apierror.CodeOf(err) == apierror.InvalidArgument {
 		return nil
@@ -138,14 +139,14 @@ func (b *TicketBatch) addListener(offer *Offer, member rankedCandidate, rank uin
 		entry = b.findEntry(key, nil)
 	}
 	isPresent := slices.ContainsFunc(egresses, func(through egress) bool { return through.isPresent })
-	takesDial := isPresent && (isNamed || !member.isDisabled() && !member.isUnhealthy)
+	takesDial := isPresent && (isNamed || !member.priority.Class.Has(discovery.Disabled|discovery.Unhealthy))
 	routes := entry.Routes
 	if len(routes) == 0 {
 		routes = entry.DirectRoutes
 	}
 	isUsable := takesDial && len(routes) > 0
 	offer.hasListener = offer.hasListener || takesDial
-	if len(ticket.Listeners) >= maxTicketListeners && !isNamed && !isUsable {
+	if len(ticket.Listeners) >= discovery.TicketSize && !isNamed && !isUsable {
 		return nil
 	}
 	if !isKnown {
@@ -157,29 +158,25 @@ func (b *TicketBatch) addListener(offer *Offer, member rankedCandidate, rank uin
 	}
 	// A statement that is reused expires a little before the deadline.
 	ticket.ExpiryMs = min(ticket.ExpiryMs, statement.ExpiryMs)
-	ticket.Listeners = append(ticket.Listeners, b.describeListener(member, egresses, statement, rank))
+	ticket.Listeners = append(ticket.Listeners, b.describeListener(member, egresses, statement))
+	offer.listed = append(offer.listed, member)
 	return nil
 }
 
-func (b *TicketBatch) describeListener(member rankedCandidate, egresses []egress, statement *decision.Statement, rank uint32) *wirev1.TicketListener {
+func (b *TicketBatch) describeListener(member rankedCandidate, egresses []egress, statement *decision.Statement) *wirev1.TicketListener {
 	claim := &member.listener.ListenerClaim
 	listed := &wirev1.TicketListener{
 		HostId:        uint32(claim.Host),
 		Binding:       uint64(claim.Binding),
 		Statement:     statement.Encoded,
-		Rank:          rank,
-		BasePriority:  new(member.priority.encode() - member.settingsPriority.encode()),
+		Settings:      member.settings,
 		Egresses:      make([]*wirev1.TicketEgress, len(egresses)),
-		IsRetained:    !slices.ContainsFunc(egresses, egress.isLive),
 		HostNameHash:  protocol.HashName(b.state.Snapshot.FormatIdentityName(claim.Host)),
 		TerminatorId:  claim.Terminator,
 		HostKeyPrefix: token.KeyPrefix([]byte(claim.HostKey)),
 	}
 	if claim.Host == 0 {
 		listed.HostNameHash = protocol.HashName(b.state.Snapshot.FormatRouterName(claim.Router))
-	}
-	if !member.isDisabled() {
-		listed.Weight = 1
 	}
 	pass := token.Pass{
 		Controller: ids.Controller(b.network.credentials.ID),
@@ -189,7 +186,9 @@ func (b *TicketBatch) describeListener(member rankedCandidate, egresses []egress
 		ExpiresAt:  time.UnixMilli(statement.ExpiryMs),
 	}
 	for i, through := range egresses {
-		listed.Egresses[i] = &wirev1.TicketEgress{RouterId: uint32(through.id), Tag: member.computeTag(through), IsUnheard: !through.isHeard(b.now), NameHash: through.nameHash}
+		record := through.record.CloneVT()
+		record.IsUnheard = through.isOrphaned || !through.isHeard(b.now)
+		listed.Egresses[i] = &wirev1.TicketEgress{RouterId: uint32(through.id), NameHash: through.nameHash, Record: record}
 		if key, err := through.readPassKey(); err == nil {
 			listed.Egresses[i].Pass = key.AppendSealed(make([]byte, 0, token.PassSize), pass)
 		}
@@ -205,7 +204,7 @@ func (b *TicketBatch) selectEgresses(member *candidate) []egress {
 		for _, through := range egresses {
 			costs[through.id] = infiniteCost
 			if found := b.findPath(b.network.readRouter(through.id), allowAll); found != nil {
-				costs[through.id] = found.cost + int64(through.rank)*drainingCostUs
+				costs[through.id] = found.cost + int64(discovery.ClassifyEgress(through.record))*drainingCostUs
 			}
 		}
 		slices.SortStableFunc(egresses, func(a, b egress) int { return cmp.Compare(costs[a.id], costs[b.id]) })
@@ -231,8 +230,13 @@ func (b *TicketBatch) CheckOffer(offer *Offer) error {
 	lostAt := b.network.getOrCreateService(ids.Service(offer.Ticket.ServiceId)).lostAt
 	b.network.mutex.Unlock()
 	hasLostListener := lostAt != 0 && b.now.Sub(lostAt) <= hostReturnTimeout
-	if hasLostListener || slices.ContainsFunc(offer.Ticket.Listeners, func(listed *wirev1.TicketListener) bool { return listed.Weight > 0 && listed.IsRetained }) {
+	if hasLostListener || slices.ContainsFunc(offer.listed, rankedCandidate.mayReturn) {
 		err.RetryAfter = hostRetryDelay
 	}
 	return err
+}
+
+// mayReturn reports whether the listener is only retained, and would take dials.
+func (c rankedCandidate) mayReturn() bool {
+	return c.priority.Class&(discovery.Offline|discovery.Disabled) == discovery.Offline
 }

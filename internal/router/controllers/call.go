@@ -237,7 +237,7 @@ func (c *call) handleReply(now clock.Instant, index int, reply *wirev1.Controlle
 		return
 	}
 	if answered.isPresenceOnly {
-		c.handlePresenceReply(now, index, reply)
+		c.handlePresenceReply(now, answered.target, reply)
 		return
 	}
 	c.pool.Feed.learnFromTokens(c.Request, reply)

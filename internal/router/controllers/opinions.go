@@ -9,20 +9,20 @@ type Opinions []opinionSource
 type opinionSource struct {
 	session     *Session
 	heardDigest uint64
-	// judgedIndex is the index at which another controller has allowed the answer's listeners, or 0.
-	judgedIndex uint64
+	// informedIndex is the last revocation that an earlier answer to the question knew of, or 0.
+	informedIndex uint64
 }
 
 func (o *Opinions) add(session *Session) {
 	*o = append(*o, opinionSource{session: session, heardDigest: session.status.GetHeardDigest()})
 }
 
-// FindPermissionIndex returns the index at which policy allowed the listeners of the last answer, which is from answerIndex.
+// FindPermissionIndex returns the index up to which the answers cover every revocation. The last is from answerIndex.
 func (o *Opinions) FindPermissionIndex(answerIndex uint64) uint64 {
 	if len(*o) == 0 {
 		return answerIndex
 	}
-	return max(answerIndex, (*o)[len(*o)-1].judgedIndex)
+	return max(answerIndex, (*o)[len(*o)-1].informedIndex)
 }
 
 // covers reports whether candidate would only repeat an answer.

@@ -46,6 +46,8 @@ type Egress struct {
 	// unreported holds the changes that presenceTimer sends to the controllers.
 	unreported    []*wirev1.Presence
 	presenceTimer clock.Timer
+	// presenceVersion is that of the last change.
+	presenceVersion uint64
 
 	accesses ordered.Map[accessKey, *access]
 	// The current sweep has yet to see the first unsweptCount accesses.

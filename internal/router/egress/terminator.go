@@ -84,7 +84,7 @@ func (e *Egress) Bind(now clock.Instant, host *Host, serviceName string, presenc
 		delete(e.exited, binding)
 	default:
 		bound.host.terminators.Delete(binding)
-		presence.IsDraining = bound.presence.IsDraining
+		presence.IsDraining, presence.Version = bound.presence.IsDraining, bound.presence.Version
 	}
 	if !presence.EqualVT(bound.presence) {
 		e.queuePresence(now, presence)
@@ -202,13 +202,16 @@ func (e *Egress) enforceSessions(now clock.Instant) {
 	}
 }
 
+// queuePresence gives presence, which no report may refer to yet, the next version.
 func (e *Egress) queuePresence(now clock.Instant, presence *wirev1.Presence) {
+	e.presenceVersion++
+	presence.Version = e.presenceVersion
 	e.unreported = append(e.unreported, presence)
 	e.Timers.ScheduleBy(&e.presenceTimer, now)
 }
 
 func (e *Egress) reportChanges(clock.Instant) {
-	sendPresence(e.pool.Broadcast, false, e.unreported)
+	e.sendPresence(e.pool.Broadcast, false, e.unreported)
 	e.unreported = nil
 }
 
@@ -218,14 +221,16 @@ func (e *Egress) ReportPresence(session *controllers.Session) {
 	for _, bound := range e.terminators.Select(func(bound *terminator) bool { return bound.presence.Online }) {
 		online = append(online, bound.presence)
 	}
-	sendPresence(session.Send, true, online)
+	e.sendPresence(session.Send, true, online)
 }
 
-// sendPresence marks only the first batch as full, and sends that even if it is empty.
-func sendPresence(send func(protocol.Flags, *wirev1.RouterMessage), isFull bool, terminators []*wirev1.Presence) {
+// sendPresence marks only the first batch as full, and sends that even if it is empty. Only the last has a version.
+func (e *Egress) sendPresence(send func(protocol.Flags, *wirev1.RouterMessage), isFull bool, terminators []*wirev1.Presence) {
 	for ; isFull || len(terminators) > 0; isFull = false {
 		report := &wirev1.PresenceReport{Full: isFull, Terminators: terminators[:min(len(terminators), maxPresenceBatchSize)]}
-		terminators = terminators[len(report.Terminators):]
+		if terminators = terminators[len(report.Terminators):]; len(terminators) == 0 {
+			report.Version = e.presenceVersion
+		}
 		send(protocol.FlagUrgent, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Presence{Presence: report}})
 	}
 }

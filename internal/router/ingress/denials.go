@@ -2,7 +2,6 @@ package ingress
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
@@ -28,35 +27,6 @@ func (c *Client) describeAccess(cached *service) controllers.Access {
 func (l *listener) describeHost(egress ids.Router) controllers.Access {
 	party := controllers.Party{Identity: l.host, KeyPrefix: l.hostKeyPrefix}
 	return controllers.Access{Party: party, IsHost: true, Service: l.service.id, Router: egress, Binding: l.binding}
-}
-
-// recordDenial completes refused with the host, which may bind again with a new binding. A router's own listener has only its binding.
-func (l *listener) recordDenial(now clock.Instant, refused controllers.Access, denial controllers.Denial) {
-	if l.host == 0 {
-		refused = controllers.Access{IsHost: true, Binding: l.binding}
-	}
-	refused.Party = l.describeHost(0).Party
-	l.pool.Denials.Record(now, refused, denial)
-}
-
-// applyDenials removes each pass that a newer denial overrides, and reports whether none is left.
-func (l *listener) applyDenials() bool {
-	deniedCount := 0
-	for index, held := range l.terminators {
-		if _, isOverridden := l.pool.FindDenial(l.describeHost(held.egress), l.index); isOverridden {
-			l.terminators[index].pass = nil
-			deniedCount++
-		}
-	}
-	return deniedCount == len(l.terminators)
-}
-
-// hasDeniedPass reports whether the feed denies a pass that the listener still has. l may be nil.
-func (l *listener) hasDeniedPass() bool {
-	return l != nil && slices.ContainsFunc(l.terminators, func(held terminator) bool {
-		_, isDenied := l.pool.Feed.FindDenial(l.describeHost(held.egress), l.index, nil)
-		return isDenied && held.pass != nil
-	})
 }
 
 // enforceDenials ends what the named subjects have, whether or not another controller knows of their denial.

@@ -131,6 +131,9 @@ func (c *Client) sendDial(requestedAt clock.Instant, key dialKey, asked *control
 				switch {
 				case stored.name != reply.Ticket.ServiceName:
 					answer = controllers.NewErrorReply(newError(apierror.Unavailable, "controllers with diverged histories have given service_id=%d to two services", stored.id))
+				case len(stored.listeners) == 0 && reply.Confirmation == nil:
+					// The feed denies every listener of a controller that is behind.
+					answer = controllers.NewErrorReply(newError(apierror.NoTerminator, "service %q has no online terminator", stored.name))
 				// A reply without a confirmation only adds listeners to a dial that an informed controller has allowed.
 				case reply.Confirmation == nil || c.session.confirmation == nil || c.session.allowsService(stored):
 					granted = answer
@@ -152,7 +155,8 @@ func (c *Client) sendDial(requestedAt clock.Instant, key dialKey, asked *control
 
 func (c *ticketCache) storeDialReply(now, requestedAt clock.Instant, request *wirev1.DialRequest, reply *wirev1.DialReply) *service {
 	stored := c.getOrCreate(now, ids.Service(reply.Ticket.ServiceId))
-	stored.store(now, &ticketAnswer{Ticket: reply.Ticket, index: reply.Index, verdicts: indexVerdicts(request.Held, reply.Verdicts)})
+	unlisted := indexRecords(append(reply.HeldRecords, deriveHeldRecords(request.Held, reply.Verdicts)...))
+	stored.store(now, &ticketAnswer{Ticket: reply.Ticket, index: reply.Index, unlisted: unlisted})
 	c.routes.store(now, reply.Routes, false)
 	if stored.isOvertaken(requestedAt) {
 		c.refreshes.Add(stored, now)
@@ -173,7 +177,7 @@ func (c *Client) storeDialReply(now, requestedAt clock.Instant, request *wirev1.
 // mayFailDial reports whether, after answer, a device would get no reachable listener, or one that may be gone.
 func (s *service) mayFailDial(answer *wirev1.Ticket) bool {
 	return s.findBestRank() >= retainedRank || slices.ContainsFunc(answer.Listeners, func(listed *wirev1.TicketListener) bool {
-		return !listed.IsRetained && isUnheard(listed) && s.findListener(ids.Binding(listed.Binding)) != nil
+		return mayBeGone(listed) && s.findListener(ids.Binding(listed.Binding)) != nil
 	})
 }
 

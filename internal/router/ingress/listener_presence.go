@@ -1,15 +1,21 @@
 package ingress
 
 import (
+	"slices"
+
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/discovery"
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 // listenerPresence is what controllers have said about whether a listener is online, and how it ranks.
 type listenerPresence struct {
-	// rank and weight are from the last answer that listed the listener.
+	// settings holds at settingsIndex. It is nil for the defaults.
+	settings      *wirev1.ListenerSettings
+	settingsIndex uint64
+	// rank and weight are from the last rankListeners.
 	rank, weight uint32
 	// isListed says that the service's current ticket lists the listener.
 	isListed bool
@@ -30,6 +36,18 @@ func (p *listenerPresence) isOffline() bool { return !p.isListed || p.isRetained
 func (l *listener) isOffered() bool {
 	hasRoute := l.routes.routes[0].path.Len()+l.routes.routes[1].path.Len() > 0
 	return l.isListed && hasRoute && l.service.cache.nowMs < l.expiryMs && !l.pool.IsBlocked(l.host)
+}
+
+func (l *listener) hasOnlyOfflineRecords() bool {
+	return !slices.ContainsFunc(l.terminators, func(each terminator) bool { return !discovery.IsOffline(each.record) })
+}
+
+// setRecord retains a listener that has no other egress, and restores it with the first that returns.
+func (l *listener) setRecord(now clock.Instant, index int, record *discovery.Record) {
+	previous := l.terminators[index].record
+	if l.terminators[index].record = record; discovery.IsOffline(previous) != discovery.IsOffline(record) {
+		l.setListing(now, true, l.hasOnlyOfflineRecords())
+	}
 }
 
 // setListing applies what a ticket or an announcement says about the listener.

@@ -35,9 +35,12 @@ func (t *Ingress) ExportCache(saved *wirev1.SavedCache) {
 
 func (s *service) exportTicket() *wirev1.SavedTicket {
 	saved := &wirev1.SavedTicket{Index: s.index, Ticket: &wirev1.Ticket{
-		ServiceId: uint32(s.id), ServiceName: s.name, ExpiryMs: s.expiryMs, PresenceDigest: s.presenceDigest,
+		ServiceId: uint32(s.id), ServiceName: s.name, ExpiryMs: s.expiryMs,
 		CloseOnSessionExpiry: s.closesOnSessionExpiry, ServiceStatement: s.statement.encoded,
 	}}
+	for hash, distanceUs := range s.cache.distancesUs {
+		saved.Ticket.Distances = append(saved.Ticket.Distances, &wirev1.RegionDistance{RegionHash: hash, RoundTripUs: distanceUs})
+	}
 	for _, held := range s.listeners {
 		// A ticket has the setting only for the whole service, and one egress's word must not extend to other listeners.
 		if s.closeOnExpiryIndexes[held.binding] != 0 {
@@ -45,10 +48,10 @@ func (s *service) exportTicket() *wirev1.SavedTicket {
 		}
 		listed := &wirev1.TicketListener{
 			HostId: uint32(held.host), HostKeyPrefix: held.hostKeyPrefix, HostNameHash: held.hostNameHash, TerminatorId: held.terminatorID,
-			Binding: uint64(held.binding), Statement: held.statement, Rank: held.rank, Weight: held.weight, IsRetained: held.isRetained,
+			Binding: uint64(held.binding), Statement: held.statement, Settings: held.settings,
 		}
 		for _, each := range held.terminators {
-			listed.Egresses = append(listed.Egresses, &wirev1.TicketEgress{RouterId: uint32(each.egress), Pass: each.pass, Tag: each.tag, NameHash: each.nameHash})
+			listed.Egresses = append(listed.Egresses, &wirev1.TicketEgress{RouterId: uint32(each.egress), Pass: each.pass, Record: each.record, NameHash: each.nameHash})
 		}
 		saved.Listeners = append(saved.Listeners, &wirev1.SavedListener{Listener: listed, Index: held.index, ExpiryMs: held.expiryMs})
 	}
@@ -86,7 +89,8 @@ func (t *Ingress) RestoreCache(now clock.Instant, saved *wirev1.SavedCache) {
 		cached := t.tickets.getOrCreate(now, ids.Service(ticket.Ticket.GetServiceId()))
 		cached.store(now, &ticketAnswer{Ticket: ticket.Ticket, index: ticket.Index})
 		for _, listed := range ticket.Listeners {
-			cached.storeListener(now, listed.Listener, &ticketAnswer{Ticket: &wirev1.Ticket{ExpiryMs: listed.ExpiryMs}, index: listed.Index}, 0)
+			deriveListedRecords(&wirev1.Ticket{Listeners: []*wirev1.TicketListener{listed.Listener}})
+			cached.storeListener(now, listed.Listener, &ticketAnswer{Ticket: &wirev1.Ticket{ExpiryMs: listed.ExpiryMs}, index: listed.Index})
 		}
 		cached.removeListeners(now, (*listener).applyDenials)
 	}

@@ -34,8 +34,8 @@ type service struct {
 	name  string
 	// index is the greatest log index of any answer, and 0 until the first arrives.
 	index uint64
-	// settingsIndex is the last index at which the service or its host settings may have changed.
-	settingsIndex uint64
+	// rankedIndex is the feed's ChangeIndex at the last rankListeners.
+	rankedIndex uint64
 	// expiryMs is the latest of any answer, or 0 for a ticket that must not be used. Each listener has its own.
 	expiryMs int64
 	// The ticket is refreshed after refreshMs, once a new one would expire after minNextExpiryMs.
@@ -44,16 +44,12 @@ type service struct {
 	// closeOnExpiryIndexes holds each listener's CircuitMessage.close_on_session_expiry_index, while that exceeds index.
 	closeOnExpiryIndexes map[ids.Binding]uint64
 	statement            serviceStatement
-	// presenceDigest is from the last answer. announcedDigest is the last that a controller announced, at announcedAt.
-	presenceDigest, announcedDigest uint64
-	announcedAt                     clock.Instant
 	// isOutdated says that a listener was announced which the ticket lacks. It is refreshed from the next heartbeat on if it is in use, and otherwise from the next sweep.
 	isOutdated bool
 	// isIncomplete says that the last answer's controller does not hear an egress of some listener.
 	isIncomplete bool
 	listeners    []*listener
-	// withdrawn holds the protocol.HashTerminator of the latest terminators that their routers have withdrawn.
-	withdrawn []uint64
+	serviceNews
 	serviceWatch
 	// circuitCount includes the circuits to listeners that the ticket no longer lists.
 	circuitCount int
@@ -78,23 +74,9 @@ func (s *service) findBestRank() uint32 {
 	return best
 }
 
-// isOvertaken reports whether the ticket, which was requested at requestedAt, may be older than the last
-// announcement. A status can pass a reply, and no controller repeats an announcement.
-func (s *service) isOvertaken(requestedAt clock.Instant) bool {
-	return s.announcedAt > requestedAt && s.announcedDigest != s.presenceDigest
-}
-
-// isImprovable reports whether the ticket's controller knew too little, or a listener has left one of its two egresses for good.
-func (s *service) isImprovable() bool {
-	return s.isIncomplete || s.announcedDigest != s.presenceDigest && slices.ContainsFunc(s.listeners, func(listed *listener) bool {
-		return len(listed.terminators) == 2 && listed.terminators[0].isLost != listed.terminators[1].isLost
-	})
-}
-
 // needsOtherOpinion reports whether a controller that hears other routers may know more.
 func (s *service) needsOtherOpinion() bool {
-	lacksAnnounced := s.announcedDigest != 0 && s.announcedDigest != s.presenceDigest
-	return s.expiryMs != 0 && (s.isIncomplete || lacksAnnounced || s.findBestRank() >= retainedRank)
+	return s.expiryMs != 0 && (s.isIncomplete || s.lacksNews(0) || s.findBestRank() >= retainedRank)
 }
 
 func (s *service) isInUse(now clock.Instant) bool {
@@ -127,6 +109,7 @@ func (s *service) requestAlternatives(now clock.Instant) {
 func (s *service) store(now clock.Instant, answer *ticketAnswer) {
 	c := s.cache
 	nowMs := s.cache.readTimeMs()
+	deriveListedRecords(answer.Ticket)
 	// Diverged histories have given the ID to two services. The history that an operator keeps gets the greater indexes.
 	if s.name != "" && s.name != answer.ServiceName {
 		if answer.index <= s.index {
@@ -146,12 +129,14 @@ func (s *service) store(now clock.Instant, answer *ticketAnswer) {
 	s.index = max(s.index, answer.index)
 	maps.DeleteFunc(s.closeOnExpiryIndexes, func(binding ids.Binding, index uint64) bool { return index <= s.index || c.listeners[binding] == nil })
 	s.expiryMs = max(s.expiryMs, answer.ExpiryMs)
-	s.presenceDigest = answer.PresenceDigest
 	s.refreshMs = nowMs + lifetimeMs/4 + c.Random.Int64N(1+lifetimeMs/5)
 	s.minNextExpiryMs = answer.ExpiryMs + lifetimeMs/10
-	// The controller may have answered before it noticed what another has announced.
-	s.setOutdated(now, s.isOutdated && s.presenceDigest != s.announcedDigest && now.Sub(s.announcedAt) < lossNoticeTimeout)
+	for _, distance := range answer.Distances {
+		c.distancesUs[distance.RegionHash] = distance.RoundTripUs
+	}
 	s.mergeListeners(now, answer)
+	// The controller may have answered before it noticed what another has announced.
+	s.setOutdated(now, s.isOutdated && s.lacksNews(now.Add(-lossNoticeTimeout)))
 	s.storeStatement(now, answer.index, answer.ServiceStatement)
 }
 
@@ -184,16 +169,15 @@ type ticketCache struct {
 	// listenerCounts counts them by host.
 	listenerCounts map[ids.Identity]int
 	refreshes      *controllers.Batcher[*service]
-	// uncachedChangeAt is when a controller last announced the listeners of a service that byID lacked.
-	uncachedChangeAt clock.Instant
-	// uncachedSettingsIndex is the greatest service.settingsIndex of any service, cached or not.
-	uncachedSettingsIndex uint64
+	// distancesUs holds the last RegionDistance of each region, so that listeners from different answers compare.
+	distancesUs map[uint32]uint32
 	// nowMs is the last readTimeMs, which precedes each use of a ticket. It spares each listener a reading of the clock.
 	nowMs int64
 }
 
 func newTicketCache(routes *routeTable) *ticketCache {
 	c := &ticketCache{environment: routes.environment, routes: routes, byName: map[string]*service{}, listeners: map[ids.Binding]*listener{}, listenerCounts: map[ids.Identity]int{}}
+	c.distancesUs = map[uint32]uint32{}
 	c.refreshes = controllers.NewBatcher(c.pool, controllers.BatchOptions[*service]{
 		Need: controllers.NeedDial, MaxSize: maxTicketBatchSize, NewRequest: newTicketRequest, HandleReply: c.handleReply,
 		IsLive: func(cached *service) bool { return c.byID.Has(cached.id) }, IsOvertaken: (*service).isOvertaken, IsIncomplete: (*service).needsOtherOpinion,
@@ -208,7 +192,7 @@ func (c *ticketCache) readTimeMs() int64 {
 
 func (c *ticketCache) getOrCreate(now clock.Instant, id ids.Service) *service {
 	if !c.byID.Has(id) {
-		c.byID.Set(id, &service{cache: c, id: id, settingsIndex: c.uncachedSettingsIndex, usedAt: now, announcedAt: c.uncachedChangeAt, requestedAt: -clock.Instant(protocol.HeartbeatInterval)})
+		c.byID.Set(id, &service{cache: c, id: id, usedAt: now, requestedAt: -clock.Instant(protocol.HeartbeatInterval)})
 		c.pool.Subscribe(now, id)
 	}
 	return c.byID.Get(id)
@@ -248,12 +232,12 @@ func (c *ticketCache) handleReply(now clock.Instant, services []*service, reques
 	if reply == nil {
 		return 0
 	}
-	verdicts := indexVerdicts(request.GetTickets().Held, reply.Verdicts)
+	unlisted := indexRecords(append(reply.HeldRecords, deriveHeldRecords(request.GetTickets().Held, reply.Verdicts)...))
 	exists := map[ids.Service]bool{}
 	for _, ticket := range reply.Tickets {
 		if cached := c.byID.Get(ids.Service(ticket.ServiceId)); cached != nil {
 			exists[cached.id] = true
-			cached.store(now, &ticketAnswer{Ticket: ticket, index: reply.Index, verdicts: verdicts})
+			cached.store(now, &ticketAnswer{Ticket: ticket, index: reply.Index, unlisted: unlisted})
 		}
 	}
 	for _, cached := range services {
@@ -266,37 +250,12 @@ func (c *ticketCache) handleReply(now clock.Instant, services []*service, reques
 	return reply.Index
 }
 
-// applyPresence asks at once for a ticket that cannot be offered as it is, and for a few that lack a listener.
-func (c *ticketCache) applyPresence(now clock.Instant, changes []*wirev1.ServiceChange) {
-	var unusable []*service
-	for _, change := range changes {
-		cached := c.byID.Get(ids.Service(change.ServiceId))
-		if cached == nil {
-			c.uncachedChangeAt = now
-			continue
-		}
-		cached.announcedDigest, cached.announcedAt = change.PresenceDigest, now
-		isUsable, hasNews := cached.applyAnnouncement(now, change)
-		cached.setOutdated(now, cached.isOutdated || hasNews)
-		if !isUsable && (hasNews || cached.presenceDigest != change.PresenceDigest) {
-			unusable = append(unusable, cached)
-		} else if hasNews {
-			// The line may be cut before the next sweep.
-			c.refreshes.AddIfIdle(cached, now)
-		}
-	}
-	c.refresh(now, now, unusable)
-}
-
 // recheck asks again for the tickets that changes may have revoked.
 func (c *ticketCache) recheck(now clock.Instant, changes *wirev1.Changes) {
-	if changes.Everything || len(changes.Services) > 0 {
-		c.uncachedSettingsIndex = max(c.uncachedSettingsIndex, changes.RevocationIndex)
-	}
 	c.refresh(now, now, c.byID.Select(func(cached *service) bool {
 		isNamed := controllers.ContainsID(changes.Services, cached.id)
 		if isNamed || changes.Everything {
-			cached.settingsIndex = max(cached.settingsIndex, changes.RevocationIndex)
+			cached.rankListeners(now)
 		}
 		return controllers.MayRevoke(changes, isNamed, cached.index) || slices.ContainsFunc(cached.listeners, func(listed *listener) bool {
 			isEgressNamed := controllers.ContainsID(changes.Routers, listed.routes.key[0]) || controllers.ContainsID(changes.Routers, listed.routes.key[1])
@@ -309,12 +268,15 @@ func (c *ticketCache) recheck(now clock.Instant, changes *wirev1.Changes) {
 func (c *ticketCache) sweep(now clock.Instant) {
 	for _, cached := range c.byID.CloneValues() {
 		cached.sweepWatch(now)
+		if cached.rankedIndex != c.pool.Feed.ChangeIndex() {
+			cached.rankListeners(now)
+		}
 		if cached.circuitCount == 0 && now.Sub(cached.usedAt) >= ticketRetention {
 			cached.clearListing(now)
 			c.byID.Delete(cached.id)
 			c.pool.Unsubscribe(cached.id)
 			c.refreshes.Remove(cached)
-		} else if cached.isOutdated && cached.expiryMs != 0 || cached.announcedAt != 0 && now.Sub(cached.announcedAt) < protocol.AuditInterval && cached.isImprovable() {
+		} else if cached.isOutdated && cached.expiryMs != 0 || cached.announcedAt != 0 && now.Sub(cached.announcedAt) < protocol.AuditInterval && cached.isImprovable(now) {
 			c.refreshes.AddOptional(cached)
 		}
 	}

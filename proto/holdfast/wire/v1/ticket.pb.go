@@ -751,15 +751,17 @@ type Ticket struct {
 	ExpiryMs int64 `protobuf:"varint,3,opt,name=expiry_ms,json=expiryMs,proto3" json:"expiry_ms,omitempty"`
 	// At most 16, best first, and the one that the request names. Empty if none is online.
 	Listeners []*TicketListener `protobuf:"bytes,4,rep,name=listeners,proto3" json:"listeners,omitempty"`
-	// Equal at all controllers that know the same listeners and egresses. See ServiceChange.
+	// For an ingress of v0.4.1: equal at all controllers that know the same listeners and egresses.
 	PresenceDigest       uint64 `protobuf:"fixed64,5,opt,name=presence_digest,json=presenceDigest,proto3" json:"presence_digest,omitempty"`
 	CloseOnSessionExpiry bool   `protobuf:"varint,6,opt,name=close_on_session_expiry,json=closeOnSessionExpiry,proto3" json:"close_on_session_expiry,omitempty"`
 	// Whether the service has listeners that did not fit.
 	IsPartial bool `protobuf:"varint,7,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
 	// An encoded Signed ServiceStatement, which the ingress passes on to the listeners.
 	ServiceStatement []byte `protobuf:"bytes,40,opt,name=service_statement,json=serviceStatement,proto3" json:"service_statement,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// To the regions of the service's egresses, as far as the controller knows them.
+	Distances     []*RegionDistance `protobuf:"bytes,180,rep,name=distances,proto3" json:"distances,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ticket) Reset() {
@@ -848,25 +850,35 @@ func (x *Ticket) GetServiceStatement() []byte {
 	return nil
 }
 
+func (x *Ticket) GetDistances() []*RegionDistance {
+	if x != nil {
+		return x.Distances
+	}
+	return nil
+}
+
 type TicketListener struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	HostId  uint32                 `protobuf:"varint,1,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
 	Binding uint64                 `protobuf:"fixed64,2,opt,name=binding,proto3" json:"binding,omitempty"`
 	// An encoded Signed ListenerStatement.
 	Statement []byte `protobuf:"bytes,3,opt,name=statement,proto3" json:"statement,omitempty"`
-	// A device chooses among the listeners of the least rank, at random by weight.
-	Rank uint32 `protobuf:"varint,4,opt,name=rank,proto3" json:"rank,omitempty"`
-	// 0 for a listener that only resumes its streams.
-	Weight uint32 `protobuf:"varint,5,opt,name=weight,proto3" json:"weight,omitempty"`
 	// One or two, by ascending router ID. Their IDs are the key of a RouteEntry.
 	Egresses []*TicketEgress `protobuf:"bytes,6,rep,name=egresses,proto3" json:"egresses,omitempty"`
 	// As in Access.
 	TerminatorId  uint32 `protobuf:"varint,7,opt,name=terminator_id,json=terminatorId,proto3" json:"terminator_id,omitempty"`
 	HostKeyPrefix uint64 `protobuf:"fixed64,8,opt,name=host_key_prefix,json=hostKeyPrefix,proto3" json:"host_key_prefix,omitempty"`
-	// Every egress is offline, and is listed only for protocol.EgressRetention.
-	IsRetained bool `protobuf:"varint,20,opt,name=is_retained,json=isRetained,proto3" json:"is_retained,omitempty"`
 	// As in CircuitRecord.
 	HostNameHash uint32 `protobuf:"fixed32,80,opt,name=host_name_hash,json=hostNameHash,proto3" json:"host_name_hash,omitempty"`
+	// As they are at the index of the answer.
+	Settings *ListenerSettings `protobuf:"bytes,180,opt,name=settings,proto3" json:"settings,omitempty"`
+	// The remaining fields replace settings and the records, if the controller or the ingress is of v0.4.1.
+	// A device chooses among the listeners of the least rank, at random by weight.
+	Rank uint32 `protobuf:"varint,4,opt,name=rank,proto3" json:"rank,omitempty"`
+	// 0 for a listener that only resumes its streams.
+	Weight uint32 `protobuf:"varint,5,opt,name=weight,proto3" json:"weight,omitempty"`
+	// Every egress is offline, and is listed only for protocol.EgressRetention.
+	IsRetained bool `protobuf:"varint,20,opt,name=is_retained,json=isRetained,proto3" json:"is_retained,omitempty"`
 	// Orders the listeners by everything but their precedence and cost. See TicketReply.settings_priorities.
 	BasePriority  *int64 `protobuf:"zigzag64,130,opt,name=base_priority,json=basePriority,proto3,oneof" json:"base_priority,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -924,20 +936,6 @@ func (x *TicketListener) GetStatement() []byte {
 	return nil
 }
 
-func (x *TicketListener) GetRank() uint32 {
-	if x != nil {
-		return x.Rank
-	}
-	return 0
-}
-
-func (x *TicketListener) GetWeight() uint32 {
-	if x != nil {
-		return x.Weight
-	}
-	return 0
-}
-
 func (x *TicketListener) GetEgresses() []*TicketEgress {
 	if x != nil {
 		return x.Egresses
@@ -959,18 +957,39 @@ func (x *TicketListener) GetHostKeyPrefix() uint64 {
 	return 0
 }
 
-func (x *TicketListener) GetIsRetained() bool {
-	if x != nil {
-		return x.IsRetained
-	}
-	return false
-}
-
 func (x *TicketListener) GetHostNameHash() uint32 {
 	if x != nil {
 		return x.HostNameHash
 	}
 	return 0
+}
+
+func (x *TicketListener) GetSettings() *ListenerSettings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+func (x *TicketListener) GetRank() uint32 {
+	if x != nil {
+		return x.Rank
+	}
+	return 0
+}
+
+func (x *TicketListener) GetWeight() uint32 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
+}
+
+func (x *TicketListener) GetIsRetained() bool {
+	if x != nil {
+		return x.IsRetained
+	}
+	return false
 }
 
 func (x *TicketListener) GetBasePriority() int64 {
@@ -985,12 +1004,14 @@ type TicketEgress struct {
 	RouterId uint32                 `protobuf:"varint,1,opt,name=router_id,json=routerId,proto3" json:"router_id,omitempty"`
 	// A token.Pass, sealed for this router.
 	Pass []byte `protobuf:"bytes,2,opt,name=pass,proto3" json:"pass,omitempty"`
+	// The protocol.HashName of the router's name.
+	NameHash uint32          `protobuf:"fixed32,130,opt,name=name_hash,json=nameHash,proto3" json:"name_hash,omitempty"`
+	Record   *ListenerRecord `protobuf:"bytes,180,opt,name=record,proto3" json:"record,omitempty"`
+	// The remaining fields replace record, if the controller or the ingress is of v0.4.1.
 	// Identifies the terminator and its priority, whether or not its router is live. Equal at all controllers.
 	Tag uint64 `protobuf:"fixed64,60,opt,name=tag,proto3" json:"tag,omitempty"`
-	// The controller does not hear the router, so the terminator may be gone.
-	IsUnheard bool `protobuf:"varint,61,opt,name=is_unheard,json=isUnheard,proto3" json:"is_unheard,omitempty"`
-	// The protocol.HashName of the router's name.
-	NameHash      uint32 `protobuf:"fixed32,130,opt,name=name_hash,json=nameHash,proto3" json:"name_hash,omitempty"`
+	// As in ListenerRecord.
+	IsUnheard     bool `protobuf:"varint,61,opt,name=is_unheard,json=isUnheard,proto3" json:"is_unheard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1039,6 +1060,20 @@ func (x *TicketEgress) GetPass() []byte {
 	return nil
 }
 
+func (x *TicketEgress) GetNameHash() uint32 {
+	if x != nil {
+		return x.NameHash
+	}
+	return 0
+}
+
+func (x *TicketEgress) GetRecord() *ListenerRecord {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
 func (x *TicketEgress) GetTag() uint64 {
 	if x != nil {
 		return x.Tag
@@ -1051,13 +1086,6 @@ func (x *TicketEgress) GetIsUnheard() bool {
 		return x.IsUnheard
 	}
 	return false
-}
-
-func (x *TicketEgress) GetNameHash() uint32 {
-	if x != nil {
-		return x.NameHash
-	}
-	return 0
 }
 
 // RouteKey names a listener's egresses. first is less than second, or second is 0.
@@ -1278,7 +1306,7 @@ var File_holdfast_wire_v1_ticket_proto protoreflect.FileDescriptor
 
 const file_holdfast_wire_v1_ticket_proto_rawDesc = "" +
 	"\n" +
-	"\x1dholdfast/wire/v1/ticket.proto\x12\x10holdfast.wire.v1\"|\n" +
+	"\x1dholdfast/wire/v1/ticket.proto\x12\x10holdfast.wire.v1\x1a\x1bholdfast/wire/v1/feed.proto\x1a\x1fholdfast/wire/v1/listener.proto\"|\n" +
 	"\x06Signed\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12#\n" +
 	"\rcontroller_id\x18\x02 \x01(\rR\fcontrollerId\x12\x15\n" +
@@ -1342,7 +1370,7 @@ const file_holdfast_wire_v1_ticket_proto_rawDesc = "" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12 \n" +
 	"\fkey_set_hash\x18\x03 \x01(\fR\n" +
-	"keySetHash\"\xd3\x02\n" +
+	"keySetHash\"\x94\x03\n" +
 	"\x06Ticket\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12!\n" +
@@ -1353,28 +1381,31 @@ const file_holdfast_wire_v1_ticket_proto_rawDesc = "" +
 	"\x17close_on_session_expiry\x18\x06 \x01(\bR\x14closeOnSessionExpiry\x12\x1d\n" +
 	"\n" +
 	"is_partial\x18\a \x01(\bR\tisPartial\x12+\n" +
-	"\x11service_statement\x18( \x01(\fR\x10serviceStatement\"\x9a\x03\n" +
+	"\x11service_statement\x18( \x01(\fR\x10serviceStatement\x12?\n" +
+	"\tdistances\x18\xb4\x01 \x03(\v2 .holdfast.wire.v1.RegionDistanceR\tdistances\"\xdb\x03\n" +
 	"\x0eTicketListener\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\rR\x06hostId\x12\x18\n" +
 	"\abinding\x18\x02 \x01(\x06R\abinding\x12\x1c\n" +
-	"\tstatement\x18\x03 \x01(\fR\tstatement\x12\x12\n" +
-	"\x04rank\x18\x04 \x01(\rR\x04rank\x12\x16\n" +
-	"\x06weight\x18\x05 \x01(\rR\x06weight\x12:\n" +
+	"\tstatement\x18\x03 \x01(\fR\tstatement\x12:\n" +
 	"\begresses\x18\x06 \x03(\v2\x1e.holdfast.wire.v1.TicketEgressR\begresses\x12#\n" +
 	"\rterminator_id\x18\a \x01(\rR\fterminatorId\x12&\n" +
-	"\x0fhost_key_prefix\x18\b \x01(\x06R\rhostKeyPrefix\x12\x1f\n" +
+	"\x0fhost_key_prefix\x18\b \x01(\x06R\rhostKeyPrefix\x12$\n" +
+	"\x0ehost_name_hash\x18P \x01(\aR\fhostNameHash\x12?\n" +
+	"\bsettings\x18\xb4\x01 \x01(\v2\".holdfast.wire.v1.ListenerSettingsR\bsettings\x12\x12\n" +
+	"\x04rank\x18\x04 \x01(\rR\x04rank\x12\x16\n" +
+	"\x06weight\x18\x05 \x01(\rR\x06weight\x12\x1f\n" +
 	"\vis_retained\x18\x14 \x01(\bR\n" +
-	"isRetained\x12$\n" +
-	"\x0ehost_name_hash\x18P \x01(\aR\fhostNameHash\x12)\n" +
+	"isRetained\x12)\n" +
 	"\rbase_priority\x18\x82\x01 \x01(\x12H\x00R\fbasePriority\x88\x01\x01B\x10\n" +
-	"\x0e_base_priority\"\x8e\x01\n" +
+	"\x0e_base_priority\"\xc9\x01\n" +
 	"\fTicketEgress\x12\x1b\n" +
 	"\trouter_id\x18\x01 \x01(\rR\brouterId\x12\x12\n" +
-	"\x04pass\x18\x02 \x01(\fR\x04pass\x12\x10\n" +
+	"\x04pass\x18\x02 \x01(\fR\x04pass\x12\x1c\n" +
+	"\tname_hash\x18\x82\x01 \x01(\aR\bnameHash\x129\n" +
+	"\x06record\x18\xb4\x01 \x01(\v2 .holdfast.wire.v1.ListenerRecordR\x06record\x12\x10\n" +
 	"\x03tag\x18< \x01(\x06R\x03tag\x12\x1d\n" +
 	"\n" +
-	"is_unheard\x18= \x01(\bR\tisUnheard\x12\x1c\n" +
-	"\tname_hash\x18\x82\x01 \x01(\aR\bnameHash\"8\n" +
+	"is_unheard\x18= \x01(\bR\tisUnheard\"8\n" +
 	"\bRouteKey\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x16\n" +
 	"\x06second\x18\x02 \x01(\rR\x06second\"\xcc\x01\n" +
@@ -1423,19 +1454,25 @@ var file_holdfast_wire_v1_ticket_proto_goTypes = []any{
 	(*RouteKey)(nil),           // 13: holdfast.wire.v1.RouteKey
 	(*RouteEntry)(nil),         // 14: holdfast.wire.v1.RouteEntry
 	(*Route)(nil),              // 15: holdfast.wire.v1.Route
+	(*RegionDistance)(nil),     // 16: holdfast.wire.v1.RegionDistance
+	(*ListenerSettings)(nil),   // 17: holdfast.wire.v1.ListenerSettings
+	(*ListenerRecord)(nil),     // 18: holdfast.wire.v1.ListenerRecord
 }
 var file_holdfast_wire_v1_ticket_proto_depIdxs = []int32{
 	7,  // 0: holdfast.wire.v1.KeySet.keys:type_name -> holdfast.wire.v1.PublicSigningKey
 	11, // 1: holdfast.wire.v1.Ticket.listeners:type_name -> holdfast.wire.v1.TicketListener
-	12, // 2: holdfast.wire.v1.TicketListener.egresses:type_name -> holdfast.wire.v1.TicketEgress
-	13, // 3: holdfast.wire.v1.RouteEntry.key:type_name -> holdfast.wire.v1.RouteKey
-	15, // 4: holdfast.wire.v1.RouteEntry.routes:type_name -> holdfast.wire.v1.Route
-	15, // 5: holdfast.wire.v1.RouteEntry.direct_routes:type_name -> holdfast.wire.v1.Route
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	16, // 2: holdfast.wire.v1.Ticket.distances:type_name -> holdfast.wire.v1.RegionDistance
+	12, // 3: holdfast.wire.v1.TicketListener.egresses:type_name -> holdfast.wire.v1.TicketEgress
+	17, // 4: holdfast.wire.v1.TicketListener.settings:type_name -> holdfast.wire.v1.ListenerSettings
+	18, // 5: holdfast.wire.v1.TicketEgress.record:type_name -> holdfast.wire.v1.ListenerRecord
+	13, // 6: holdfast.wire.v1.RouteEntry.key:type_name -> holdfast.wire.v1.RouteKey
+	15, // 7: holdfast.wire.v1.RouteEntry.routes:type_name -> holdfast.wire.v1.Route
+	15, // 8: holdfast.wire.v1.RouteEntry.direct_routes:type_name -> holdfast.wire.v1.Route
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_ticket_proto_init() }
@@ -1443,6 +1480,8 @@ func file_holdfast_wire_v1_ticket_proto_init() {
 	if File_holdfast_wire_v1_ticket_proto != nil {
 		return
 	}
+	file_holdfast_wire_v1_feed_proto_init()
+	file_holdfast_wire_v1_listener_proto_init()
 	file_holdfast_wire_v1_ticket_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -319,6 +319,13 @@ func (m *Ticket) CloneVT() *Ticket {
 		copy(tmpBytes, rhs)
 		r.ServiceStatement = tmpBytes
 	}
+	if rhs := m.Distances; rhs != nil {
+		tmpContainer := make([]*RegionDistance, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Distances = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -337,12 +344,13 @@ func (m *TicketListener) CloneVT() *TicketListener {
 	r := new(TicketListener)
 	r.HostId = m.HostId
 	r.Binding = m.Binding
-	r.Rank = m.Rank
-	r.Weight = m.Weight
 	r.TerminatorId = m.TerminatorId
 	r.HostKeyPrefix = m.HostKeyPrefix
-	r.IsRetained = m.IsRetained
 	r.HostNameHash = m.HostNameHash
+	r.Settings = m.Settings.CloneVT()
+	r.Rank = m.Rank
+	r.Weight = m.Weight
+	r.IsRetained = m.IsRetained
 	if rhs := m.Statement; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -376,9 +384,10 @@ func (m *TicketEgress) CloneVT() *TicketEgress {
 	}
 	r := new(TicketEgress)
 	r.RouterId = m.RouterId
+	r.NameHash = m.NameHash
+	r.Record = m.Record.CloneVT()
 	r.Tag = m.Tag
 	r.IsUnheard = m.IsUnheard
-	r.NameHash = m.NameHash
 	if rhs := m.Pass; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -849,6 +858,23 @@ func (this *Ticket) EqualVT(that *Ticket) bool {
 	if string(this.ServiceStatement) != string(that.ServiceStatement) {
 		return false
 	}
+	if len(this.Distances) != len(that.Distances) {
+		return false
+	}
+	for i, vx := range this.Distances {
+		vy := that.Distances[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &RegionDistance{}
+			}
+			if q == nil {
+				q = &RegionDistance{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -912,6 +938,9 @@ func (this *TicketListener) EqualVT(that *TicketListener) bool {
 	if p, q := this.BasePriority, that.BasePriority; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if !this.Settings.EqualVT(that.Settings) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -941,6 +970,9 @@ func (this *TicketEgress) EqualVT(that *TicketEgress) bool {
 		return false
 	}
 	if this.NameHash != that.NameHash {
+		return false
+	}
+	if !this.Record.EqualVT(that.Record) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1714,6 +1746,20 @@ func (m *Ticket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Distances) > 0 {
+		for iNdEx := len(m.Distances) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Distances[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xb
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
 	if len(m.ServiceStatement) > 0 {
 		i -= len(m.ServiceStatement)
 		copy(dAtA[i:], m.ServiceStatement)
@@ -1810,6 +1856,18 @@ func (m *TicketListener) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Settings != nil {
+		size, err := m.Settings.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.BasePriority != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(*m.BasePriority)<<1)^uint64((*m.BasePriority>>63))))
@@ -1921,6 +1979,18 @@ func (m *TicketEgress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Record != nil {
+		size, err := m.Record.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.NameHash != 0 {
 		i -= 4
@@ -2490,6 +2560,12 @@ func (m *Ticket) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.Distances) > 0 {
+		for _, e := range m.Distances {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2537,6 +2613,10 @@ func (m *TicketListener) SizeVT() (n int) {
 	if m.BasePriority != nil {
 		n += 2 + protohelpers.SizeOfZigzag(uint64(*m.BasePriority))
 	}
+	if m.Settings != nil {
+		l = m.Settings.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2562,6 +2642,10 @@ func (m *TicketEgress) SizeVT() (n int) {
 	}
 	if m.NameHash != 0 {
 		n += 6
+	}
+	if m.Record != nil {
+		l = m.Record.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4555,6 +4639,40 @@ func (m *Ticket) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.ServiceStatement = []byte{}
 			}
 			iNdEx = postIndex
+		case 180:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Distances", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Distances = append(m.Distances, &RegionDistance{})
+			if err := m.Distances[len(m.Distances)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4830,6 +4948,42 @@ func (m *TicketListener) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			v2 := int64(v)
 			m.BasePriority = &v2
+		case 180:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Settings", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Settings == nil {
+				m.Settings = &ListenerSettings{}
+			}
+			if err := m.Settings.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4982,6 +5136,42 @@ func (m *TicketEgress) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.NameHash = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 180:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Record", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Record == nil {
+				m.Record = &ListenerRecord{}
+			}
+			if err := m.Record.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,192 @@
+package ingress
+
+import (
+	"slices"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/discovery"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// Controllers announce each changed record. The ingress applies it to the ticket that it holds, and
+// asks for a new one only if that would list a listener which it lacks.
+
+const (
+	// maxNewsCount bounds serviceNews.news.
+	maxNewsCount = 2 * maxListenerCount
+	// minCompetitiveCount is the number of listeners, up to the cutoff, below which a partial ticket is replaced.
+	minCompetitiveCount = discovery.TicketSize / 2
+)
+
+// serviceNews is what the ingress knows of a service's listeners beside its ticket.
+type serviceNews struct {
+	// news holds the latest announced or withdrawn records, oldest first.
+	news []receivedRecord
+	// announcedAt is the time of the last announcement, and overflowedAt of the last whose records did not fit.
+	announcedAt, overflowedAt clock.Instant
+	// cutoff is the last listener that a partial ticket lists by priority, or nil. Those that it omits ranked behind.
+	cutoff *rankedRecords
+}
+
+type receivedRecord struct {
+	*discovery.Record
+	receivedAt clock.Instant
+}
+
+// rankedRecords is the input of discovery.Ranker.
+type rankedRecords struct {
+	settings *wirev1.ListenerSettings
+	records  []*discovery.Record
+}
+
+func (n *serviceNews) findNews(record *discovery.Record) int {
+	return slices.IndexFunc(n.news, func(other receivedRecord) bool {
+		return other.Binding == record.Binding && other.EgressId == record.EgressId
+	})
+}
+
+func (n *serviceNews) recordNews(now clock.Instant, record *discovery.Record) {
+	if index := n.findNews(record); index >= 0 {
+		n.news = slices.Delete(n.news, index, index+1)
+	}
+	n.news = append(n.news[max(0, len(n.news)+1-maxNewsCount):], receivedRecord{record, now})
+}
+
+// findHeld returns the listed listener that has the terminator of record, and the index of that. Otherwise it returns nil.
+func (s *service) findHeld(record *discovery.Record) (*listener, int) {
+	if held := s.cache.listeners[ids.Binding(record.Binding)]; held != nil && held.service == s && held.isListed {
+		if index := slices.IndexFunc(held.terminators, func(each terminator) bool { return uint32(each.egress) == record.EgressId }); index >= 0 {
+			return held, index
+		}
+	}
+	return nil, 0
+}
+
+// findRecord returns what the ingress knows of the terminator of record, or nil.
+func (s *service) findRecord(record *discovery.Record) *discovery.Record {
+	if held, index := s.findHeld(record); held != nil {
+		return held.terminators[index].record
+	}
+	if index := s.findNews(record); index >= 0 {
+		return s.news[index].Record
+	}
+	return nil
+}
+
+// storeCutoff follows each answer. It also drops the news of a third egress, which the controller has passed over.
+func (s *service) storeCutoff(ticket *wirev1.Ticket) {
+	if s.cutoff = nil; ticket.IsPartial && len(ticket.Listeners) >= discovery.TicketSize {
+		last := ticket.Listeners[discovery.TicketSize-1]
+		s.cutoff = &rankedRecords{settings: last.Settings}
+		for _, egress := range last.Egresses {
+			s.cutoff.records = append(s.cutoff.records, egress.Record)
+		}
+	}
+	s.news = slices.DeleteFunc(s.news, func(each receivedRecord) bool {
+		held, _ := s.findHeld(each.Record)
+		return held == nil && !discovery.IsOffline(each.Record) && slices.ContainsFunc(ticket.Listeners, func(listed *wirev1.TicketListener) bool {
+			return listed.Binding == each.Binding && len(listed.Egresses) == len(routeKey{})
+		})
+	})
+}
+
+// precedesCutoff reports whether a new ticket would list a listener with priority.
+func (s *service) precedesCutoff(priority discovery.Priority) bool {
+	return s.cutoff == nil || priority.Compare(s.cache.computePriority(s.cutoff.settings, s.cutoff.records...)) <= 0
+}
+
+// lacksTerminator reports whether a new ticket would list the terminator of record, and the present one does not.
+func (s *service) lacksTerminator(record *discovery.Record) bool {
+	if held, _ := s.findHeld(record); held != nil || discovery.IsOffline(record) {
+		return false
+	}
+	if _, isKnown := s.cache.distancesUs[record.RegionHash]; !isKnown {
+		return true
+	}
+	settings := s.cache.pool.Feed.FindSettings(s.id, ids.Identity(record.HostId), record.TerminatorId)
+	return s.precedesCutoff(s.cache.computePriority(settings, record))
+}
+
+// lacksNews reports whether the ticket lacks a terminator that was announced after since.
+func (s *service) lacksNews(since clock.Instant) bool {
+	return slices.ContainsFunc(s.news, func(each receivedRecord) bool { return each.receivedAt > since && s.lacksTerminator(each.Record) })
+}
+
+// isOvertaken reports whether the ticket, which was requested at requestedAt, may be older than the last
+// announcement. A status can pass a reply, and no controller repeats an announcement.
+func (s *service) isOvertaken(requestedAt clock.Instant) bool {
+	// The liveness of an egress has no version.
+	isContradicted := func(each receivedRecord) bool {
+		held, index := s.findHeld(each.Record)
+		return each.receivedAt > requestedAt && held != nil && discovery.IsOffline(each.Record) != discovery.IsOffline(held.terminators[index].record)
+	}
+	return s.overflowedAt > requestedAt || s.lacksNews(requestedAt) || slices.ContainsFunc(s.news, isContradicted)
+}
+
+// countCompetitive returns the number of listeners that take dials, and that no omitted one is known to outrank.
+func (s *service) countCompetitive() (count int) {
+	for _, held := range s.listeners {
+		if held.weight > 0 && held.isOffered() && !held.hasOnlyOfflineRecords() && s.precedesCutoff(held.computePriority()) {
+			count++
+		}
+	}
+	return count
+}
+
+// applyRecords reports whether a new ticket would offer a listener that this one does not, and whether an egress has withdrawn one that it offers.
+func (s *service) applyRecords(now clock.Instant, records []*discovery.Record) (hasNews, hasWithdrawal bool) {
+	for _, record := range records {
+		merged := discovery.Merge(s.findRecord(record), record)
+		s.recordNews(now, merged)
+		if held, index := s.findHeld(record); held != nil {
+			held.setRecord(now, index, merged)
+			// A listener that was listed while its egresses were lost may have no route.
+			hasNews = hasNews || !discovery.IsOffline(merged) && !held.isOffered()
+			hasWithdrawal = hasWithdrawal || merged.IsWithdrawn
+		} else {
+			hasNews = hasNews || s.lacksTerminator(merged)
+		}
+	}
+	s.rankListeners(now)
+	return hasNews, hasWithdrawal
+}
+
+// applyPresence asks at once for a ticket that cannot be offered as it is, and for a few that lack a listener.
+func (c *ticketCache) applyPresence(now clock.Instant, changes []*wirev1.ServiceChange) {
+	var unusable []*service
+	for _, change := range changes {
+		cached := c.byID.Get(ids.Service(change.ServiceId))
+		if cached == nil {
+			continue
+		}
+		if cached.announcedAt = now; len(change.Records) == 0 {
+			cached.overflowedAt = now
+			cached.applyLostTerminators(now, change.LostTerminators)
+			unusable = append(unusable, cached)
+			continue
+		}
+		hasNews, hasWithdrawal := cached.applyRecords(now, change.Records)
+		competitiveCount := cached.countCompetitive()
+		hasNews = hasNews || cached.cutoff != nil && competitiveCount < minCompetitiveCount
+		cached.setOutdated(now, cached.isOutdated || hasNews)
+		if competitiveCount == 0 && (hasNews || hasWithdrawal) {
+			unusable = append(unusable, cached)
+		} else if hasNews {
+			// The line may be cut before the next sweep.
+			c.refreshes.AddIfIdle(cached, now)
+		}
+	}
+	c.refresh(now, now, unusable)
+}
+
+// isImprovable reports whether the ticket's controller knew too little, or a listener has left one of its two egresses for good.
+func (s *service) isImprovable(now clock.Instant) bool {
+	hasLeft := func(record *discovery.Record) bool {
+		return record.IsWithdrawn || discovery.IsOffline(record) && now.Sub(s.announcedAt) > protocol.EgressRetention
+	}
+	return s.isIncomplete || slices.ContainsFunc(s.listeners, func(listed *listener) bool {
+		return !listed.hasOnlyOfflineRecords() && slices.ContainsFunc(listed.terminators, func(each terminator) bool { return hasLeft(each.record) })
+	})
+}

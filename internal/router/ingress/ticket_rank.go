@@ -1,0 +1,58 @@
+package ingress
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/discovery"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// unknownDistance is the distance to a region that no controller has measured.
+const unknownDistance = 10 * time.Second
+
+func (c *ticketCache) computePriority(settings *wirev1.ListenerSettings, records ...*discovery.Record) discovery.Priority {
+	return discovery.Ranker{Ingress: c.Self, FindDistanceUs: func(regionHash uint32) int64 {
+		if distanceUs, isKnown := c.distancesUs[regionHash]; isKnown {
+			return int64(distanceUs)
+		}
+		return unknownDistance.Microseconds()
+	}}.ComputePriority(settings, records...)
+}
+
+// computePriority takes the settings from the ticket or from the feed, whichever has the greater index.
+func (l *listener) computePriority() discovery.Priority {
+	if feed := l.pool.Feed; feed.ChangeIndex() > l.settingsIndex && !l.isRankedByController() {
+		l.settings, l.settingsIndex = feed.FindSettings(l.service.id, l.host, l.terminatorID), feed.Index()
+	}
+	records := make([]*discovery.Record, 0, len(routeKey{}))
+	for _, each := range l.terminators {
+		records = append(records, each.record)
+	}
+	return l.service.cache.computePriority(l.settings, records...)
+}
+
+// rankListeners follows each change of the records or the settings of the ticket's listeners.
+func (s *service) rankListeners(now clock.Instant) {
+	s.rankedIndex = s.cache.pool.Feed.ChangeIndex()
+	priorities := make([]discovery.Priority, len(s.listeners))
+	for index, listed := range s.listeners {
+		priorities[index] = listed.computePriority()
+		// A frame from the listener overrules the controllers, so computeRank adds this.
+		priorities[index].Class &^= discovery.Offline
+	}
+	isSameRank := func(a, b discovery.Priority) bool { return a.CompareRank(b) == 0 }
+	ascending := slices.CompactFunc(slices.SortedFunc(slices.Values(priorities), discovery.Priority.CompareRank), isSameRank)
+	for index, listed := range s.listeners {
+		rank, _ := slices.BinarySearchFunc(ascending, priorities[index], discovery.Priority.CompareRank)
+		weight := discovery.ComputeWeight(priorities[index].Class)
+		if listed.weight > 0 && weight == 0 {
+			listed.disabledAt = now
+		}
+		if uint32(rank) != listed.rank || weight != listed.weight {
+			listed.rank, listed.weight = uint32(rank), weight
+			s.outdateOffers()
+		}
+	}
+}
