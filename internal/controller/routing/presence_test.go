@@ -8,6 +8,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/discovery"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -77,17 +78,26 @@ func TestRetryDelaySaysWhetherWaitingMayHelp(t *testing.T) {
 	}
 }
 
+// summarizeChanges returns the changes of presence as a router of v0.4.1 gets them.
+func (n *testNetwork) summarizeChanges(changes *wirev1.Changes) (summaries []*wirev1.ServiceChange) {
+	for _, change := range changes.Presence {
+		summaries = append(summaries, n.SummarizeChange(n.readState(), change))
+	}
+	return summaries
+}
+
 func TestQuickRestartOfAnEgressChangesNoTicket(t *testing.T) {
 	const ingress, first, second = 3, 4, 5
 	n := newTestNetwork(t, 2, slices.Repeat([]string{"east"}, 5)...)
 	n.addLinks(1, 1000, ingress, first, second)
 	n.addLinks(2, 1000, ingress, first, second)
 	n.bindHost(1, first, second)
-	digest := n.collectAfter(0).Presence[0].PresenceDigest
+	digest := n.summarizeChanges(n.collectAfter(0))[0].PresenceDigest
 	expectDigest := func(description string, changes *wirev1.Changes) {
 		t.Helper()
-		if offer, err := n.buildOffer(ingress, 0); err != nil || offer.Ticket.PresenceDigest != digest ||
-			slices.ContainsFunc(changes.Presence, func(change *wirev1.ServiceChange) bool { return change.PresenceDigest != digest }) {
+		offer, err := n.buildOffer(ingress, 0)
+		if offer.SummarizeOffer(); err != nil || offer.Ticket.PresenceDigest != digest ||
+			slices.ContainsFunc(n.summarizeChanges(changes), func(change *wirev1.ServiceChange) bool { return change.PresenceDigest != digest }) {
 			t.Fatalf("%s: offer = %v, error = %v, changes = %v, expected digest %x", description, offer.Ticket, err, changes, digest)
 		}
 	}
@@ -105,7 +115,7 @@ func TestQuickRestartOfAnEgressChangesNoTicket(t *testing.T) {
 	n.crash(first)
 	n.collectAfter(0)
 	changes := n.collectAfter(protocol.EgressRetention)
-	if offer, _ := n.buildOffer(ingress, 0); len(changes.Presence) != 1 || changes.Presence[0].PresenceDigest == digest || len(offer.Ticket.Listeners[0].Egresses) != 1 {
+	if offer, _ := n.buildOffer(ingress, 0); len(changes.Presence) != 1 || n.summarizeChanges(changes)[0].PresenceDigest == digest || len(offer.Ticket.Listeners[0].Egresses) != 1 {
 		t.Errorf("after the retention, changes = %v, ticket = %v, expected one egress", changes, offer.Ticket)
 	}
 }
@@ -160,6 +170,7 @@ func TestSelectionOrder(t *testing.T) {
 	expectFirst := func(description string, expected uint32) *wirev1.Ticket {
 		t.Helper()
 		offer, err := n.buildOffer(ingress, 0)
+		offer.SummarizeOffer()
 		if listeners := offer.Ticket.Listeners; err != nil || listeners[0].HostId != expected || len(listeners) > 1 && listeners[1].Rank <= listeners[0].Rank {
 			t.Fatalf("%s: ticket = %v, error = %v, expected host %d alone at the least rank", description, offer.Ticket, err, expected)
 		}
@@ -195,7 +206,7 @@ func TestManyListenersShareTheIngresses(t *testing.T) {
 	listed := map[uint32]bool{}
 	for ingress := uint32(3); ingress <= routerCount; ingress++ {
 		offer, err := n.buildOffer(ingress, 50)
-		if n.check(err); !offer.Ticket.IsPartial || len(offer.Ticket.Listeners) > maxTicketListeners+1 || !listsBinding(offer.Ticket, 50) {
+		if n.check(err); !offer.Ticket.IsPartial || len(offer.Ticket.Listeners) > discovery.TicketSize+1 || !listsBinding(offer.Ticket, 50) {
 			t.Fatalf("ticket = %v, expected a partial one with binding 50", offer.Ticket)
 		}
 		for _, listener := range offer.Ticket.Listeners {
@@ -213,7 +224,7 @@ func TestListenerThatALaterIndexAllowsIsAnnounced(t *testing.T) {
 	n.collectAfter(0)
 	n.expectDial("the controller is behind the bind", 1, apierror.NoTerminator)
 	n.put(&apiv1.Identity{Id: 2, Name: "h2", PublicKey: newKey(2)})
-	if changes := n.collectAfter(0); len(changes.Presence) != 1 || changes.Presence[0].PresenceDigest == 0 {
+	if changes := n.collectAfter(0); len(changes.Presence) != 1 || changes.Presence[0].Records[0].HostId != 2 {
 		t.Errorf("changes = %v, expected the service", changes)
 	}
 	n.expectDial("the controller has caught up", 1, nil)
@@ -256,7 +267,7 @@ func TestHostsOfASilentRegionAreOfflineBeforeItsConnectionsClose(t *testing.T) {
 	n.reportLink(nearTransit, &wirev1.LinkState{PeerId: farTransit})
 	n.collectAfter(0)
 	n.collectAfter(0)
-	if offer, _ := n.buildOffer(ingress, 0); len(offer.Ticket.Listeners) != 1 || !offer.Ticket.Listeners[0].IsRetained {
+	if offer, _ := n.buildOffer(ingress, 0); len(offer.Ticket.Listeners) != 1 || !discovery.IsOffline(offer.Ticket.Listeners[0].Egresses[0].Record) {
 		t.Errorf("ticket = %v, expected one listener with no live egress", offer.Ticket)
 	}
 }

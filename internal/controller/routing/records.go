@@ -31,11 +31,13 @@ type egressState struct {
 	liveness   wirev1.EgressLiveness
 	isDraining bool
 	regionHash uint32
+	// isListed is false once tickets omit the egress. An ingress may then replace it.
+	isListed bool
 }
 
 // readEgressState requires Network.mutex, as do the other functions that describe a record.
 func (r *routerState) readEgressState() egressState {
-	state := egressState{isDraining: r.isDraining, regionHash: r.regionHash}
+	state := egressState{isDraining: r.isDraining, regionHash: r.regionHash, isListed: r.view.Load().isAlive || r.failure.retainedUntil != 0}
 	if r.isLost() {
 		state.liveness = discovery.Lost
 	} else if r.view.Load().isAlive {

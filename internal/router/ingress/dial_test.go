@@ -28,7 +28,7 @@ func TestResolvesThatShareASlowRequestAreBounded(t *testing.T) {
 		if waitingCount < MaxCircuitCount || waitingCount > 2*MaxCircuitCount || len(s.requests) != 1 {
 			t.Fatalf("waiting_count=%d request_count=%d, expected %d to %d, and 1", waitingCount, len(s.requests), MaxCircuitCount, 2*MaxCircuitCount)
 		}
-		if s.answerRequest(0, 1); offerCount != waitingCount {
+		if s.answerRequest(0, newRecord(1, 1)); offerCount != waitingCount {
 			t.Fatalf("offer_count=%d, expected %d", offerCount, waitingCount)
 		}
 	}
@@ -45,7 +45,7 @@ func TestLaterResolveSharesNoDenial(t *testing.T) {
 	if s.deliver(denial); len(s.requests) != 2 {
 		t.Fatalf("request_count=%d, expected 2", len(s.requests))
 	}
-	if s.answerRequest(1, 1); !slices.Equal(isOffered, []bool{false, true, true}) {
+	if s.answerRequest(1, newRecord(1, 1)); !slices.Equal(isOffered, []bool{false, true, true}) {
 		t.Errorf("is_offered=%v, expected a denial of only the first resolve", isOffered)
 	}
 }

@@ -3,6 +3,7 @@ package ingress
 import (
 	"slices"
 
+	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/discovery"
 	"github.com/wirrin-logistics/holdfast/internal/feed"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -20,6 +21,8 @@ type terminator struct {
 	nameHash uint32
 	// record is never nil.
 	record *discovery.Record
+	// changedAt is when an announcement last made record offline or online, or 0.
+	changedAt clock.Instant
 }
 
 // listenerPermission is the controllers' proof that a listener may be dialed. Nothing that the ingress observes changes it.

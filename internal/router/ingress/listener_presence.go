@@ -46,6 +46,7 @@ func (l *listener) hasOnlyOfflineRecords() bool {
 func (l *listener) setRecord(now clock.Instant, index int, record *discovery.Record) {
 	previous := l.terminators[index].record
 	if l.terminators[index].record = record; discovery.IsOffline(previous) != discovery.IsOffline(record) {
+		l.terminators[index].changedAt = now
 		l.setListing(now, true, l.hasOnlyOfflineRecords())
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/ids"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -17,7 +18,7 @@ func TestLostListenerNeedsNoProbeCredit(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
-			lost := f.ingress.tickets.getOrCreate(f.now, 1).storeListener(f.now, &wirev1.TicketListener{Binding: 1, Egresses: []*wirev1.TicketEgress{{RouterId: 2}}}, &ticketAnswer{Ticket: new(wirev1.Ticket)}, 0)
+			lost := f.storeListener(1)
 			f.runFor(time.Second)
 			f.client.addCircuit(f.now, lost, 1)
 			for range 2 * probeBurst {
@@ -39,7 +40,7 @@ func TestLostListenerNeedsNoProbeCredit(t *testing.T) {
 func TestProbesWithoutLinkCostNoCredit(t *testing.T) {
 	f := newFixture(t)
 	for binding := range uint64(100) {
-		silent := f.ingress.tickets.getOrCreate(f.now, 1).storeListener(f.now, &wirev1.TicketListener{Binding: binding + 1, Egresses: []*wirev1.TicketEgress{{RouterId: 2}}}, &ticketAnswer{Ticket: new(wirev1.Ticket)}, 0)
+		silent := f.storeListener(binding + 1)
 		silent.isListed = true
 		silent.routes.replaceRoutes(f.now, []*wirev1.Route{{Routers: []uint32{1, 3, 2}}})
 		silent.probe(f.now)
@@ -48,4 +49,10 @@ func TestProbesWithoutLinkCostNoCredit(t *testing.T) {
 	if debt := f.ingress.probeCredit.ComputeDebt(f.now, probeRate); debt != 0 {
 		t.Errorf("debt=%.0f, expected 0", debt)
 	}
+}
+
+func (f *fixture) storeListener(binding uint64) *listener {
+	ticket := &wirev1.Ticket{Listeners: []*wirev1.TicketListener{{Binding: binding, Egresses: []*wirev1.TicketEgress{{RouterId: 2}}}}}
+	f.ingress.tickets.getOrCreate(f.now, 1).store(f.now, &ticketAnswer{Ticket: ticket})
+	return f.ingress.tickets.listeners[ids.Binding(binding)]
 }

@@ -183,10 +183,10 @@ func (c *ticketCache) applyPresence(now clock.Instant, changes []*wirev1.Service
 
 // isImprovable reports whether the ticket's controller knew too little, or a listener has left one of its two egresses for good.
 func (s *service) isImprovable(now clock.Instant) bool {
-	hasLeft := func(record *discovery.Record) bool {
-		return record.IsWithdrawn || discovery.IsOffline(record) && now.Sub(s.announcedAt) > protocol.EgressRetention
+	hasLeft := func(held terminator) bool {
+		return held.record.IsWithdrawn || discovery.IsOffline(held.record) && now.Sub(held.changedAt) >= protocol.EgressRetention
 	}
 	return s.isIncomplete || slices.ContainsFunc(s.listeners, func(listed *listener) bool {
-		return !listed.hasOnlyOfflineRecords() && slices.ContainsFunc(listed.terminators, func(each terminator) bool { return hasLeft(each.record) })
+		return !listed.hasOnlyOfflineRecords() && slices.ContainsFunc(listed.terminators, hasLeft)
 	})
 }

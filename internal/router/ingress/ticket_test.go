@@ -1,11 +1,13 @@
 package ingress
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/discovery"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
@@ -50,8 +52,17 @@ func (s *ticketSource) deliver(message *wirev1.ControllerMessage) {
 	s.runFor(time.Millisecond)
 }
 
-func (s *ticketSource) announceDigest(digest uint64) {
-	s.ingress.HandleChanges(s.now, &wirev1.Changes{Presence: []*wirev1.ServiceChange{{ServiceId: 1, PresenceDigest: digest}}})
+// newRecord returns a record of the listener with binding at router 2, from a controller that hears it.
+func newRecord(binding, version uint64) *discovery.Record {
+	return &discovery.Record{Binding: binding, EgressId: 2, Incarnation: 1, Version: version, HostId: uint32(binding), Liveness: discovery.Live}
+}
+
+func newWithdrawal(binding, version uint64) *discovery.Record {
+	return &discovery.Record{Binding: binding, EgressId: 2, Incarnation: 1, Version: version, IsWithdrawn: true}
+}
+
+func (s *ticketSource) announceRecords(records ...*discovery.Record) {
+	s.ingress.HandleChanges(s.now, &wirev1.Changes{Presence: []*wirev1.ServiceChange{{ServiceId: 1, Records: records}}})
 	s.runFor(time.Millisecond)
 }
 
@@ -60,11 +71,15 @@ func (s *ticketSource) resolveService() {
 	s.runFor(time.Millisecond)
 }
 
-// answerRequest answers requests[index] with a ticket that has digest.
-func (s *ticketSource) answerRequest(index int, digest uint64) {
+// answerRequest answers requests[index] with a ticket that lists records.
+func (s *ticketSource) answerRequest(index int, records ...*discovery.Record) {
 	request := s.requests[index]
 	s.requests = append(s.requests[:index], s.requests[index+1:]...)
-	ticket := &wirev1.Ticket{ServiceId: 1, ServiceName: "alpha", ExpiryMs: 1_800_001_000_000, PresenceDigest: digest}
+	ticket := &wirev1.Ticket{ServiceId: 1, ServiceName: "alpha", ExpiryMs: 1_800_001_000_000}
+	for _, record := range records {
+		egress := &wirev1.TicketEgress{RouterId: record.EgressId, Record: record}
+		ticket.Listeners = append(ticket.Listeners, &wirev1.TicketListener{HostId: record.HostId, Binding: record.Binding, Egresses: []*wirev1.TicketEgress{egress}})
+	}
 	reply := &wirev1.ControllerMessage{RequestId: request.RequestId}
 	reply.Body = &wirev1.ControllerMessage_Tickets{Tickets: &wirev1.TicketReply{Index: 1, Tickets: []*wirev1.Ticket{ticket}}}
 	if request.GetDial() != nil {
@@ -73,40 +88,73 @@ func (s *ticketSource) answerRequest(index int, digest uint64) {
 	s.deliver(reply)
 }
 
+// listOnline returns the bindings of the ticket's listeners that are not offline.
+func (s *ticketSource) listOnline() (bindings []ids.Binding) {
+	for _, listed := range s.ingress.tickets.byID.Get(1).listeners {
+		if !listed.isOffline() {
+			bindings = append(bindings, listed.binding)
+		}
+	}
+	return bindings
+}
+
+// Listener 2 replaces listener 1, and each reply of the test lists only one of them.
 func TestLateReplyLeavesNoOutdatedTicket(t *testing.T) {
-	const oldDigest, newDigest = 11, 12
+	replaced, successor := newRecord(1, 1), newRecord(2, 3)
+	prefetch := func(s *ticketSource) {
+		s.client.storeConfirmation(s.now, 1, &wirev1.Confirmation{ServiceIds: []uint32{1}, ServiceNameHashes: []uint32{0}})
+		s.runFor(time.Millisecond)
+	}
 	for name, arrange := range map[string]func(*ticketSource){
-		"an announcement passes the first dial's reply": func(s *ticketSource) {
+		"the subscription repeats an announcement that has passed the first dial's reply": func(s *ticketSource) {
 			s.resolveService()
-			s.announceDigest(newDigest)
-			s.answerRequest(0, oldDigest)
+			s.announceRecords(newWithdrawal(1, 2), successor)
+			s.answerRequest(0, replaced)
+			s.announceRecords(newWithdrawal(1, 2), successor)
+		},
+		"an announcement passes the prefetch's reply": func(s *ticketSource) {
+			prefetch(s)
+			s.announceRecords(newWithdrawal(1, 2), successor)
+			s.answerRequest(0, replaced)
 		},
 		"an announcement and the refresh pass the prefetch's reply": func(s *ticketSource) {
-			s.client.storeConfirmation(s.now, 1, &wirev1.Confirmation{ServiceIds: []uint32{1}, ServiceNameHashes: []uint32{0}})
-			s.runFor(time.Millisecond)
-			s.announceDigest(newDigest)
-			s.answerRequest(1, newDigest)
-			s.answerRequest(0, oldDigest)
-		},
-		"an announcement of the cached digest passes a dial's reply": func(s *ticketSource) {
-			s.resolveService()
-			s.answerRequest(0, newDigest)
-			s.resolveService()
-			s.announceDigest(newDigest)
-			s.answerRequest(0, oldDigest)
+			prefetch(s)
+			s.announceRecords(newWithdrawal(1, 2), successor)
+			s.answerRequest(1, successor)
+			s.answerRequest(0, replaced)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newTicketSource(t)
 			arrange(s)
-			if len(s.requests) != 1 {
-				t.Fatalf("request_count=%d after an outdated ticket, expected 1", len(s.requests))
+			if online := s.listOnline(); slices.Contains(online, 1) {
+				t.Errorf("online=%v after an outdated ticket, expected that binding 1 stays withdrawn", online)
 			}
-			s.answerRequest(0, newDigest)
-			if digest := s.ingress.tickets.byID.Get(1).presenceDigest; digest != newDigest || len(s.requests) != 0 {
-				t.Errorf("digest=%d request_count=%d, expected %d and 0", digest, len(s.requests), newDigest)
+			for range 2 {
+				if len(s.requests) > 0 {
+					s.answerRequest(0, successor)
+				}
+			}
+			if online := s.listOnline(); !slices.Equal(online, []ids.Binding{2}) || len(s.requests) != 0 {
+				t.Errorf("online=%v request_count=%d, expected binding 2 and no request", online, len(s.requests))
 			}
 		})
+	}
+}
+
+func TestLateReplyDoesNotUndoAnnouncedLossOfEgress(t *testing.T) {
+	s := newTicketSource(t)
+	s.resolveService()
+	s.answerRequest(0, newRecord(1, 1))
+	s.resolveService()
+	lost := newRecord(1, 1)
+	lost.IsUnheard, lost.Liveness = true, discovery.Lost
+	s.announceRecords(lost)
+	if s.answerRequest(0, newRecord(1, 1)); len(s.requests) != 1 {
+		t.Fatalf("request_count=%d after an outdated ticket, expected 1", len(s.requests))
+	}
+	if s.answerRequest(0, lost); len(s.listOnline()) != 0 || len(s.requests) != 0 {
+		t.Errorf("online=%v request_count=%d, expected neither", s.listOnline(), len(s.requests))
 	}
 }
 

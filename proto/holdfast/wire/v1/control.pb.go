@@ -28,7 +28,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Verdict is what a controller knows of a HeldTerminator.
+// Verdict is what a controller knows of a HeldTerminator, if it or the ingress is of v0.4.1.
 type Verdict int32
 
 const (
@@ -1573,8 +1573,7 @@ type Changes struct {
 	Services []uint32 `protobuf:"varint,4,rep,packed,name=services,proto3" json:"services,omitempty"`
 	// Routers that were deleted, or that someone may no longer use.
 	Routers []uint32 `protobuf:"varint,5,rep,packed,name=routers,proto3" json:"routers,omitempty"`
-	// Services whose listeners changed. An egress that restarts within
-	// protocol.EgressRetention is no change.
+	// Services whose listeners changed.
 	Presence []*ServiceChange `protobuf:"bytes,6,rep,name=presence,proto3" json:"presence,omitempty"`
 	// Routers that failed or restarted.
 	LostRouters []*RouterIncarnation `protobuf:"bytes,7,rep,name=lost_routers,json=lostRouters,proto3" json:"lost_routers,omitempty"`
@@ -1842,6 +1841,9 @@ func (x *IndexRange) GetBefore() uint64 {
 type ServiceChange struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ServiceId uint32                 `protobuf:"varint,1,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
+	// The records that have changed, oldest first. If there are none, they did not fit, and the ingress asks for the ticket.
+	Records []*ListenerRecord `protobuf:"bytes,180,rep,name=records,proto3" json:"records,omitempty"`
+	// The remaining fields replace records, if the controller or the ingress is of v0.4.1.
 	// As in Ticket.
 	PresenceDigest uint64 `protobuf:"fixed64,2,opt,name=presence_digest,json=presenceDigest,proto3" json:"presence_digest,omitempty"`
 	// The TicketEgress.tag of each terminator whose router is live. Empty if there are none, or too many.
@@ -1887,6 +1889,13 @@ func (x *ServiceChange) GetServiceId() uint32 {
 		return x.ServiceId
 	}
 	return 0
+}
+
+func (x *ServiceChange) GetRecords() []*ListenerRecord {
+	if x != nil {
+		return x.Records
+	}
+	return nil
 }
 
 func (x *ServiceChange) GetPresenceDigest() uint64 {
@@ -2658,9 +2667,11 @@ func (x *LinkState) GetPeerIncarnation() uint64 {
 // PresenceReport announces terminators. The controller checks each against
 // its own bind policy whenever it selects one, so a report is never refused.
 type PresenceReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Full          bool                   `protobuf:"varint,1,opt,name=full,proto3" json:"full,omitempty"`
-	Terminators   []*Presence            `protobuf:"bytes,2,rep,name=terminators,proto3" json:"terminators,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Full        bool                   `protobuf:"varint,1,opt,name=full,proto3" json:"full,omitempty"`
+	Terminators []*Presence            `protobuf:"bytes,2,rep,name=terminators,proto3" json:"terminators,omitempty"`
+	// The reports so far hold every change up to this Presence.version. It is 0 if a part of this report follows.
+	Version       uint64 `protobuf:"varint,180,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2709,6 +2720,13 @@ func (x *PresenceReport) GetTerminators() []*Presence {
 	return nil
 }
 
+func (x *PresenceReport) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type Presence struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ServiceId uint32                 `protobuf:"varint,1,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
@@ -2734,8 +2752,10 @@ type Presence struct {
 	// As in BindRequest.
 	TargetProtocol string `protobuf:"bytes,90,opt,name=target_protocol,json=targetProtocol,proto3" json:"target_protocol,omitempty"`
 	// As in BindRequest.
-	HostRegion    string `protobuf:"bytes,91,opt,name=host_region,json=hostRegion,proto3" json:"host_region,omitempty"`
-	DistanceTier  uint32 `protobuf:"varint,92,opt,name=distance_tier,json=distanceTier,proto3" json:"distance_tier,omitempty"`
+	HostRegion   string `protobuf:"bytes,91,opt,name=host_region,json=hostRegion,proto3" json:"host_region,omitempty"`
+	DistanceTier uint32 `protobuf:"varint,92,opt,name=distance_tier,json=distanceTier,proto3" json:"distance_tier,omitempty"`
+	// Greater than that of each earlier change to any terminator of the router's incarnation. v0.4.1 sends none.
+	Version       uint64 `protobuf:"varint,180,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2864,6 +2884,13 @@ func (x *Presence) GetHostRegion() string {
 func (x *Presence) GetDistanceTier() uint32 {
 	if x != nil {
 		return x.DistanceTier
+	}
+	return 0
+}
+
+func (x *Presence) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
 	}
 	return 0
 }
@@ -4421,7 +4448,8 @@ type DialReply struct {
 	// An encoded Signed Grant, if the token does not list the service.
 	Grant []byte `protobuf:"bytes,6,opt,name=grant,proto3" json:"grant,omitempty"`
 	// As in TicketReply.
-	Verdicts      []Verdict `protobuf:"varint,60,rep,packed,name=verdicts,proto3,enum=holdfast.wire.v1.Verdict" json:"verdicts,omitempty"`
+	HeldRecords   []*ListenerRecord `protobuf:"bytes,180,rep,name=held_records,json=heldRecords,proto3" json:"held_records,omitempty"`
+	Verdicts      []Verdict         `protobuf:"varint,60,rep,packed,name=verdicts,proto3,enum=holdfast.wire.v1.Verdict" json:"verdicts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4487,6 +4515,13 @@ func (x *DialReply) GetRoutes() []*RouteEntry {
 func (x *DialReply) GetGrant() []byte {
 	if x != nil {
 		return x.Grant
+	}
+	return nil
+}
+
+func (x *DialReply) GetHeldRecords() []*ListenerRecord {
+	if x != nil {
+		return x.HeldRecords
 	}
 	return nil
 }
@@ -4620,6 +4655,9 @@ type TicketReply struct {
 	// One for each service that exists.
 	Tickets []*Ticket     `protobuf:"bytes,2,rep,name=tickets,proto3" json:"tickets,omitempty"`
 	Routes  []*RouteEntry `protobuf:"bytes,3,rep,name=routes,proto3" json:"routes,omitempty"`
+	// One for each HeldTerminator of the request that tickets does not list.
+	HeldRecords []*ListenerRecord `protobuf:"bytes,180,rep,name=held_records,json=heldRecords,proto3" json:"held_records,omitempty"`
+	// The remaining fields replace held_records, if the controller or the ingress is of v0.4.1.
 	// One for each HeldTerminator of the request.
 	Verdicts []Verdict `protobuf:"varint,60,rep,packed,name=verdicts,proto3,enum=holdfast.wire.v1.Verdict" json:"verdicts,omitempty"`
 	// The bindings of those whose settings disable them.
@@ -4678,6 +4716,13 @@ func (x *TicketReply) GetTickets() []*Ticket {
 func (x *TicketReply) GetRoutes() []*RouteEntry {
 	if x != nil {
 		return x.Routes
+	}
+	return nil
+}
+
+func (x *TicketReply) GetHeldRecords() []*ListenerRecord {
+	if x != nil {
+		return x.HeldRecords
 	}
 	return nil
 }
@@ -6021,7 +6066,7 @@ var File_holdfast_wire_v1_control_proto protoreflect.FileDescriptor
 
 const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1eholdfast/wire/v1/control.proto\x12\x10holdfast.wire.v1\x1a\x17holdfast/v1/error.proto\x1a\x1eholdfast/wire/v1/cluster.proto\x1a\x1bholdfast/wire/v1/feed.proto\x1a\x1bholdfast/wire/v1/load.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\xe5\n" +
+	"\x1eholdfast/wire/v1/control.proto\x12\x10holdfast.wire.v1\x1a\x17holdfast/v1/error.proto\x1a\x1eholdfast/wire/v1/cluster.proto\x1a\x1bholdfast/wire/v1/feed.proto\x1a\x1fholdfast/wire/v1/listener.proto\x1a\x1bholdfast/wire/v1/load.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\xe5\n" +
 	"\n" +
 	"\rRouterMessage\x12\x1d\n" +
 	"\n" +
@@ -6174,10 +6219,11 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"IndexRange\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
-	"\x06before\x18\x02 \x01(\x04R\x06before\"\x9f\x01\n" +
+	"\x06before\x18\x02 \x01(\x04R\x06before\"\xdc\x01\n" +
 	"\rServiceChange\x12\x1d\n" +
 	"\n" +
-	"service_id\x18\x01 \x01(\rR\tserviceId\x12'\n" +
+	"service_id\x18\x01 \x01(\rR\tserviceId\x12;\n" +
+	"\arecords\x18\xb4\x01 \x03(\v2 .holdfast.wire.v1.ListenerRecordR\arecords\x12'\n" +
 	"\x0fpresence_digest\x18\x02 \x01(\x06R\x0epresenceDigest\x12\x1b\n" +
 	"\tlive_tags\x18< \x03(\x06R\bliveTags\x12)\n" +
 	"\x10lost_terminators\x18= \x03(\x06R\x0flostTerminators\"q\n" +
@@ -6247,10 +6293,11 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\apeer_id\x18\x01 \x01(\rR\x06peerId\x12\x0e\n" +
 	"\x02up\x18\x02 \x01(\bR\x02up\x12\"\n" +
 	"\rround_trip_us\x18\x03 \x01(\rR\vroundTripUs\x12)\n" +
-	"\x10peer_incarnation\x18\x04 \x01(\x06R\x0fpeerIncarnation\"b\n" +
+	"\x10peer_incarnation\x18\x04 \x01(\x06R\x0fpeerIncarnation\"}\n" +
 	"\x0ePresenceReport\x12\x12\n" +
 	"\x04full\x18\x01 \x01(\bR\x04full\x12<\n" +
-	"\vterminators\x18\x02 \x03(\v2\x1a.holdfast.wire.v1.PresenceR\vterminators\"\xbe\x03\n" +
+	"\vterminators\x18\x02 \x03(\v2\x1a.holdfast.wire.v1.PresenceR\vterminators\x12\x19\n" +
+	"\aversion\x18\xb4\x01 \x01(\x04R\aversion\"\xd9\x03\n" +
 	"\bPresence\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12\x17\n" +
@@ -6269,7 +6316,8 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x0ftarget_protocol\x18Z \x01(\tR\x0etargetProtocol\x12\x1f\n" +
 	"\vhost_region\x18[ \x01(\tR\n" +
 	"hostRegion\x12#\n" +
-	"\rdistance_tier\x18\\ \x01(\rR\fdistanceTier\"[\n" +
+	"\rdistance_tier\x18\\ \x01(\rR\fdistanceTier\x12\x19\n" +
+	"\aversion\x18\xb4\x01 \x01(\x04R\aversion\"[\n" +
 	"\fDeviceReport\x12\x12\n" +
 	"\x04full\x18\x01 \x01(\bR\x04full\x127\n" +
 	"\adevices\x18\x02 \x03(\v2\x1d.holdfast.wire.v1.DeviceStateR\adevices\"\xc1\x02\n" +
@@ -6403,13 +6451,14 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\tmin_index\x18\v \x01(\x04R\bminIndex\x124\n" +
 	"\x04held\x18< \x03(\v2 .holdfast.wire.v1.HeldTerminatorR\x04held\x12\x1d\n" +
 	"\n" +
-	"has_failed\x18F \x01(\bR\thasFailedJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\b\x10\v\"\xa0\x02\n" +
+	"has_failed\x18F \x01(\bR\thasFailedJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\b\x10\v\"\xe6\x02\n" +
 	"\tDialReply\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12B\n" +
 	"\fconfirmation\x18\x03 \x01(\v2\x1e.holdfast.wire.v1.ConfirmationR\fconfirmation\x120\n" +
 	"\x06ticket\x18\x04 \x01(\v2\x18.holdfast.wire.v1.TicketR\x06ticket\x124\n" +
 	"\x06routes\x18\x05 \x03(\v2\x1c.holdfast.wire.v1.RouteEntryR\x06routes\x12\x14\n" +
-	"\x05grant\x18\x06 \x01(\fR\x05grant\x125\n" +
+	"\x05grant\x18\x06 \x01(\fR\x05grant\x12D\n" +
+	"\fheld_records\x18\xb4\x01 \x03(\v2 .holdfast.wire.v1.ListenerRecordR\vheldRecords\x125\n" +
 	"\bverdicts\x18< \x03(\x0e2\x19.holdfast.wire.v1.VerdictR\bverdictsJ\x04\b\x01\x10\x02\"f\n" +
 	"\rTicketRequest\x12\x1f\n" +
 	"\vservice_ids\x18\x01 \x03(\rR\n" +
@@ -6418,11 +6467,12 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x0eHeldTerminator\x120\n" +
 	"\x06access\x18\x01 \x01(\v2\x18.holdfast.wire.v1.AccessR\x06access\x12\x18\n" +
 	"\abinding\x18\x02 \x01(\x06R\abinding\x12\x1b\n" +
-	"\tegress_id\x18\x03 \x01(\rR\begressId\"\xa3\x02\n" +
+	"\tegress_id\x18\x03 \x01(\rR\begressId\"\xe9\x02\n" +
 	"\vTicketReply\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x122\n" +
 	"\atickets\x18\x02 \x03(\v2\x18.holdfast.wire.v1.TicketR\atickets\x124\n" +
-	"\x06routes\x18\x03 \x03(\v2\x1c.holdfast.wire.v1.RouteEntryR\x06routes\x125\n" +
+	"\x06routes\x18\x03 \x03(\v2\x1c.holdfast.wire.v1.RouteEntryR\x06routes\x12D\n" +
+	"\fheld_records\x18\xb4\x01 \x03(\v2 .holdfast.wire.v1.ListenerRecordR\vheldRecords\x125\n" +
 	"\bverdicts\x18< \x03(\x0e2\x19.holdfast.wire.v1.VerdictR\bverdicts\x12+\n" +
 	"\x11disabled_bindings\x18= \x03(\x06R\x10disabledBindings\x120\n" +
 	"\x13settings_priorities\x18\x82\x01 \x03(\x12R\x12settingsPriorities\"i\n" +
@@ -6642,13 +6692,14 @@ var file_holdfast_wire_v1_control_proto_goTypes = []any{
 	(*ClusterEpoch)(nil),      // 78: holdfast.wire.v1.ClusterEpoch
 	(*KeySetVersion)(nil),     // 79: holdfast.wire.v1.KeySetVersion
 	(*FeedNotice)(nil),        // 80: holdfast.wire.v1.FeedNotice
-	(*CertifiedKeySet)(nil),   // 81: holdfast.wire.v1.CertifiedKeySet
-	(*Signed)(nil),            // 82: holdfast.wire.v1.Signed
-	(*Ticket)(nil),            // 83: holdfast.wire.v1.Ticket
-	(*RouteEntry)(nil),        // 84: holdfast.wire.v1.RouteEntry
-	(*RouteKey)(nil),          // 85: holdfast.wire.v1.RouteKey
-	(*Route)(nil),             // 86: holdfast.wire.v1.Route
-	(v1.ErrorCode)(0),         // 87: holdfast.v1.ErrorCode
+	(*ListenerRecord)(nil),    // 81: holdfast.wire.v1.ListenerRecord
+	(*CertifiedKeySet)(nil),   // 82: holdfast.wire.v1.CertifiedKeySet
+	(*Signed)(nil),            // 83: holdfast.wire.v1.Signed
+	(*Ticket)(nil),            // 84: holdfast.wire.v1.Ticket
+	(*RouteEntry)(nil),        // 85: holdfast.wire.v1.RouteEntry
+	(*RouteKey)(nil),          // 86: holdfast.wire.v1.RouteKey
+	(*Route)(nil),             // 87: holdfast.wire.v1.Route
+	(v1.ErrorCode)(0),         // 88: holdfast.v1.ErrorCode
 }
 var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	3,   // 0: holdfast.wire.v1.RouterMessage.hello:type_name -> holdfast.wire.v1.Hello
@@ -6710,62 +6761,65 @@ var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	53,  // 56: holdfast.wire.v1.Changes.lost_links:type_name -> holdfast.wire.v1.Link
 	12,  // 57: holdfast.wire.v1.Changes.lost:type_name -> holdfast.wire.v1.IndexRange
 	11,  // 58: holdfast.wire.v1.Changes.denials:type_name -> holdfast.wire.v1.Denial
-	16,  // 59: holdfast.wire.v1.BlockList.blocks:type_name -> holdfast.wire.v1.RelayedBlock
-	11,  // 60: holdfast.wire.v1.BlockList.denials:type_name -> holdfast.wire.v1.Denial
-	18,  // 61: holdfast.wire.v1.RouterConfig.controllers:type_name -> holdfast.wire.v1.ControllerInfo
-	19,  // 62: holdfast.wire.v1.RouterConfig.peers:type_name -> holdfast.wire.v1.LinkPeer
-	20,  // 63: holdfast.wire.v1.RouterConfig.hosted:type_name -> holdfast.wire.v1.HostedTerminator
-	22,  // 64: holdfast.wire.v1.LinkReport.links:type_name -> holdfast.wire.v1.LinkState
-	24,  // 65: holdfast.wire.v1.PresenceReport.terminators:type_name -> holdfast.wire.v1.Presence
-	26,  // 66: holdfast.wire.v1.DeviceReport.devices:type_name -> holdfast.wire.v1.DeviceState
-	27,  // 67: holdfast.wire.v1.LoginRequest.device:type_name -> holdfast.wire.v1.Device
-	76,  // 68: holdfast.wire.v1.LoginRequest.beacon:type_name -> holdfast.wire.v1.Beacon
-	38,  // 69: holdfast.wire.v1.LoginReply.view:type_name -> holdfast.wire.v1.LookupReply
-	81,  // 70: holdfast.wire.v1.LoginReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
-	30,  // 71: holdfast.wire.v1.LoginReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	32,  // 72: holdfast.wire.v1.ConfirmRequest.sessions:type_name -> holdfast.wire.v1.SessionCheck
-	27,  // 73: holdfast.wire.v1.SessionCheck.device:type_name -> holdfast.wire.v1.Device
-	34,  // 74: holdfast.wire.v1.ConfirmReply.sessions:type_name -> holdfast.wire.v1.SessionVerdict
-	30,  // 75: holdfast.wire.v1.SessionVerdict.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	71,  // 76: holdfast.wire.v1.SessionVerdict.error:type_name -> holdfast.v1.Error
-	82,  // 77: holdfast.wire.v1.KeysReply.time:type_name -> holdfast.wire.v1.Signed
-	81,  // 78: holdfast.wire.v1.KeysReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
-	27,  // 79: holdfast.wire.v1.LookupRequest.device:type_name -> holdfast.wire.v1.Device
-	40,  // 80: holdfast.wire.v1.LookupRequest.position:type_name -> holdfast.wire.v1.ViewPosition
-	40,  // 81: holdfast.wire.v1.ViewPage.base:type_name -> holdfast.wire.v1.ViewPosition
-	40,  // 82: holdfast.wire.v1.ViewPage.position:type_name -> holdfast.wire.v1.ViewPosition
-	43,  // 83: holdfast.wire.v1.ViewPage.services:type_name -> holdfast.wire.v1.ServiceEntry
-	43,  // 84: holdfast.wire.v1.ServiceView.services:type_name -> holdfast.wire.v1.ServiceEntry
-	27,  // 85: holdfast.wire.v1.DialRequest.device:type_name -> holdfast.wire.v1.Device
-	47,  // 86: holdfast.wire.v1.DialRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
-	30,  // 87: holdfast.wire.v1.DialReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	83,  // 88: holdfast.wire.v1.DialReply.ticket:type_name -> holdfast.wire.v1.Ticket
-	84,  // 89: holdfast.wire.v1.DialReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	0,   // 90: holdfast.wire.v1.DialReply.verdicts:type_name -> holdfast.wire.v1.Verdict
-	47,  // 91: holdfast.wire.v1.TicketRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
-	56,  // 92: holdfast.wire.v1.HeldTerminator.access:type_name -> holdfast.wire.v1.Access
-	83,  // 93: holdfast.wire.v1.TicketReply.tickets:type_name -> holdfast.wire.v1.Ticket
-	84,  // 94: holdfast.wire.v1.TicketReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	0,   // 95: holdfast.wire.v1.TicketReply.verdicts:type_name -> holdfast.wire.v1.Verdict
-	85,  // 96: holdfast.wire.v1.RouteRequest.keys:type_name -> holdfast.wire.v1.RouteKey
-	84,  // 97: holdfast.wire.v1.RouteReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	27,  // 98: holdfast.wire.v1.PathRequest.device:type_name -> holdfast.wire.v1.Device
-	86,  // 99: holdfast.wire.v1.PathReply.route:type_name -> holdfast.wire.v1.Route
-	27,  // 100: holdfast.wire.v1.BindRequest.device:type_name -> holdfast.wire.v1.Device
-	56,  // 101: holdfast.wire.v1.CircuitRecord.access:type_name -> holdfast.wire.v1.Access
-	57,  // 102: holdfast.wire.v1.EndedCircuit.circuit:type_name -> holdfast.wire.v1.CircuitRecord
-	87,  // 103: holdfast.wire.v1.EndedCircuit.reason:type_name -> holdfast.v1.ErrorCode
-	57,  // 104: holdfast.wire.v1.CircuitReport.circuits:type_name -> holdfast.wire.v1.CircuitRecord
-	58,  // 105: holdfast.wire.v1.CircuitReport.ended:type_name -> holdfast.wire.v1.EndedCircuit
-	61,  // 106: holdfast.wire.v1.CircuitReply.revoke:type_name -> holdfast.wire.v1.Revoke
-	56,  // 107: holdfast.wire.v1.RevalidateRequest.accesses:type_name -> holdfast.wire.v1.Access
-	66,  // 108: holdfast.wire.v1.RevalidateReply.attribute_statements:type_name -> holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
-	27,  // 109: holdfast.wire.v1.RenewRequest.device:type_name -> holdfast.wire.v1.Device
-	110, // [110:110] is the sub-list for method output_type
-	110, // [110:110] is the sub-list for method input_type
-	110, // [110:110] is the sub-list for extension type_name
-	110, // [110:110] is the sub-list for extension extendee
-	0,   // [0:110] is the sub-list for field type_name
+	81,  // 59: holdfast.wire.v1.ServiceChange.records:type_name -> holdfast.wire.v1.ListenerRecord
+	16,  // 60: holdfast.wire.v1.BlockList.blocks:type_name -> holdfast.wire.v1.RelayedBlock
+	11,  // 61: holdfast.wire.v1.BlockList.denials:type_name -> holdfast.wire.v1.Denial
+	18,  // 62: holdfast.wire.v1.RouterConfig.controllers:type_name -> holdfast.wire.v1.ControllerInfo
+	19,  // 63: holdfast.wire.v1.RouterConfig.peers:type_name -> holdfast.wire.v1.LinkPeer
+	20,  // 64: holdfast.wire.v1.RouterConfig.hosted:type_name -> holdfast.wire.v1.HostedTerminator
+	22,  // 65: holdfast.wire.v1.LinkReport.links:type_name -> holdfast.wire.v1.LinkState
+	24,  // 66: holdfast.wire.v1.PresenceReport.terminators:type_name -> holdfast.wire.v1.Presence
+	26,  // 67: holdfast.wire.v1.DeviceReport.devices:type_name -> holdfast.wire.v1.DeviceState
+	27,  // 68: holdfast.wire.v1.LoginRequest.device:type_name -> holdfast.wire.v1.Device
+	76,  // 69: holdfast.wire.v1.LoginRequest.beacon:type_name -> holdfast.wire.v1.Beacon
+	38,  // 70: holdfast.wire.v1.LoginReply.view:type_name -> holdfast.wire.v1.LookupReply
+	82,  // 71: holdfast.wire.v1.LoginReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
+	30,  // 72: holdfast.wire.v1.LoginReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	32,  // 73: holdfast.wire.v1.ConfirmRequest.sessions:type_name -> holdfast.wire.v1.SessionCheck
+	27,  // 74: holdfast.wire.v1.SessionCheck.device:type_name -> holdfast.wire.v1.Device
+	34,  // 75: holdfast.wire.v1.ConfirmReply.sessions:type_name -> holdfast.wire.v1.SessionVerdict
+	30,  // 76: holdfast.wire.v1.SessionVerdict.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	71,  // 77: holdfast.wire.v1.SessionVerdict.error:type_name -> holdfast.v1.Error
+	83,  // 78: holdfast.wire.v1.KeysReply.time:type_name -> holdfast.wire.v1.Signed
+	82,  // 79: holdfast.wire.v1.KeysReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
+	27,  // 80: holdfast.wire.v1.LookupRequest.device:type_name -> holdfast.wire.v1.Device
+	40,  // 81: holdfast.wire.v1.LookupRequest.position:type_name -> holdfast.wire.v1.ViewPosition
+	40,  // 82: holdfast.wire.v1.ViewPage.base:type_name -> holdfast.wire.v1.ViewPosition
+	40,  // 83: holdfast.wire.v1.ViewPage.position:type_name -> holdfast.wire.v1.ViewPosition
+	43,  // 84: holdfast.wire.v1.ViewPage.services:type_name -> holdfast.wire.v1.ServiceEntry
+	43,  // 85: holdfast.wire.v1.ServiceView.services:type_name -> holdfast.wire.v1.ServiceEntry
+	27,  // 86: holdfast.wire.v1.DialRequest.device:type_name -> holdfast.wire.v1.Device
+	47,  // 87: holdfast.wire.v1.DialRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
+	30,  // 88: holdfast.wire.v1.DialReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	84,  // 89: holdfast.wire.v1.DialReply.ticket:type_name -> holdfast.wire.v1.Ticket
+	85,  // 90: holdfast.wire.v1.DialReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	81,  // 91: holdfast.wire.v1.DialReply.held_records:type_name -> holdfast.wire.v1.ListenerRecord
+	0,   // 92: holdfast.wire.v1.DialReply.verdicts:type_name -> holdfast.wire.v1.Verdict
+	47,  // 93: holdfast.wire.v1.TicketRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
+	56,  // 94: holdfast.wire.v1.HeldTerminator.access:type_name -> holdfast.wire.v1.Access
+	84,  // 95: holdfast.wire.v1.TicketReply.tickets:type_name -> holdfast.wire.v1.Ticket
+	85,  // 96: holdfast.wire.v1.TicketReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	81,  // 97: holdfast.wire.v1.TicketReply.held_records:type_name -> holdfast.wire.v1.ListenerRecord
+	0,   // 98: holdfast.wire.v1.TicketReply.verdicts:type_name -> holdfast.wire.v1.Verdict
+	86,  // 99: holdfast.wire.v1.RouteRequest.keys:type_name -> holdfast.wire.v1.RouteKey
+	85,  // 100: holdfast.wire.v1.RouteReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	27,  // 101: holdfast.wire.v1.PathRequest.device:type_name -> holdfast.wire.v1.Device
+	87,  // 102: holdfast.wire.v1.PathReply.route:type_name -> holdfast.wire.v1.Route
+	27,  // 103: holdfast.wire.v1.BindRequest.device:type_name -> holdfast.wire.v1.Device
+	56,  // 104: holdfast.wire.v1.CircuitRecord.access:type_name -> holdfast.wire.v1.Access
+	57,  // 105: holdfast.wire.v1.EndedCircuit.circuit:type_name -> holdfast.wire.v1.CircuitRecord
+	88,  // 106: holdfast.wire.v1.EndedCircuit.reason:type_name -> holdfast.v1.ErrorCode
+	57,  // 107: holdfast.wire.v1.CircuitReport.circuits:type_name -> holdfast.wire.v1.CircuitRecord
+	58,  // 108: holdfast.wire.v1.CircuitReport.ended:type_name -> holdfast.wire.v1.EndedCircuit
+	61,  // 109: holdfast.wire.v1.CircuitReply.revoke:type_name -> holdfast.wire.v1.Revoke
+	56,  // 110: holdfast.wire.v1.RevalidateRequest.accesses:type_name -> holdfast.wire.v1.Access
+	66,  // 111: holdfast.wire.v1.RevalidateReply.attribute_statements:type_name -> holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
+	27,  // 112: holdfast.wire.v1.RenewRequest.device:type_name -> holdfast.wire.v1.Device
+	113, // [113:113] is the sub-list for method output_type
+	113, // [113:113] is the sub-list for method input_type
+	113, // [113:113] is the sub-list for extension type_name
+	113, // [113:113] is the sub-list for extension extendee
+	0,   // [0:113] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_control_proto_init() }
@@ -6775,6 +6829,7 @@ func file_holdfast_wire_v1_control_proto_init() {
 	}
 	file_holdfast_wire_v1_cluster_proto_init()
 	file_holdfast_wire_v1_feed_proto_init()
+	file_holdfast_wire_v1_listener_proto_init()
 	file_holdfast_wire_v1_load_proto_init()
 	file_holdfast_wire_v1_ticket_proto_init()
 	file_holdfast_wire_v1_control_proto_msgTypes[0].OneofWrappers = []any{

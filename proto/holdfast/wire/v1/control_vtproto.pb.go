@@ -738,6 +738,13 @@ func (m *ServiceChange) CloneVT() *ServiceChange {
 	r := new(ServiceChange)
 	r.ServiceId = m.ServiceId
 	r.PresenceDigest = m.PresenceDigest
+	if rhs := m.Records; rhs != nil {
+		tmpContainer := make([]*ListenerRecord, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Records = tmpContainer
+	}
 	if rhs := m.LiveTags; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1035,6 +1042,7 @@ func (m *PresenceReport) CloneVT() *PresenceReport {
 	}
 	r := new(PresenceReport)
 	r.Full = m.Full
+	r.Version = m.Version
 	if rhs := m.Terminators; rhs != nil {
 		tmpContainer := make([]*Presence, len(rhs))
 		for k, v := range rhs {
@@ -1069,6 +1077,7 @@ func (m *Presence) CloneVT() *Presence {
 	r.TargetProtocol = m.TargetProtocol
 	r.HostRegion = m.HostRegion
 	r.DistanceTier = m.DistanceTier
+	r.Version = m.Version
 	if rhs := m.HostKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1671,6 +1680,13 @@ func (m *DialReply) CloneVT() *DialReply {
 		copy(tmpBytes, rhs)
 		r.Grant = tmpBytes
 	}
+	if rhs := m.HeldRecords; rhs != nil {
+		tmpContainer := make([]*ListenerRecord, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.HeldRecords = tmpContainer
+	}
 	if rhs := m.Verdicts; rhs != nil {
 		tmpContainer := make([]Verdict, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1753,6 +1769,13 @@ func (m *TicketReply) CloneVT() *TicketReply {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Routes = tmpContainer
+	}
+	if rhs := m.HeldRecords; rhs != nil {
+		tmpContainer := make([]*ListenerRecord, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.HeldRecords = tmpContainer
 	}
 	if rhs := m.Verdicts; rhs != nil {
 		tmpContainer := make([]Verdict, len(rhs))
@@ -3868,6 +3891,23 @@ func (this *ServiceChange) EqualVT(that *ServiceChange) bool {
 			return false
 		}
 	}
+	if len(this.Records) != len(that.Records) {
+		return false
+	}
+	for i, vx := range this.Records {
+		vy := that.Records[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &ListenerRecord{}
+			}
+			if q == nil {
+				q = &ListenerRecord{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -4306,6 +4346,9 @@ func (this *PresenceReport) EqualVT(that *PresenceReport) bool {
 			}
 		}
 	}
+	if this.Version != that.Version {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -4362,6 +4405,9 @@ func (this *Presence) EqualVT(that *Presence) bool {
 		return false
 	}
 	if this.DistanceTier != that.DistanceTier {
+		return false
+	}
+	if this.Version != that.Version {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5168,6 +5214,23 @@ func (this *DialReply) EqualVT(that *DialReply) bool {
 			return false
 		}
 	}
+	if len(this.HeldRecords) != len(that.HeldRecords) {
+		return false
+	}
+	for i, vx := range this.HeldRecords {
+		vy := that.HeldRecords[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &ListenerRecord{}
+			}
+			if q == nil {
+				q = &ListenerRecord{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -5313,6 +5376,23 @@ func (this *TicketReply) EqualVT(that *TicketReply) bool {
 		vy := that.SettingsPriorities[i]
 		if vx != vy {
 			return false
+		}
+	}
+	if len(this.HeldRecords) != len(that.HeldRecords) {
+		return false
+	}
+	for i, vx := range this.HeldRecords {
+		vy := that.HeldRecords[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &ListenerRecord{}
+			}
+			if q == nil {
+				q = &ListenerRecord{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -8151,6 +8231,20 @@ func (m *ServiceChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Records) > 0 {
+		for iNdEx := len(m.Records) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Records[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xb
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
 	if len(m.LostTerminators) > 0 {
 		for iNdEx := len(m.LostTerminators) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -8913,6 +9007,13 @@ func (m *PresenceReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Version != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.Terminators) > 0 {
 		for iNdEx := len(m.Terminators) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Terminators[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -8967,6 +9068,13 @@ func (m *Presence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Version != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.DistanceTier != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DistanceTier))
@@ -10556,6 +10664,20 @@ func (m *DialReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.HeldRecords) > 0 {
+		for iNdEx := len(m.HeldRecords) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.HeldRecords[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xb
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
 	if len(m.Verdicts) > 0 {
 		var pksize2 int
 		for _, num := range m.Verdicts {
@@ -10776,6 +10898,20 @@ func (m *TicketReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.HeldRecords) > 0 {
+		for iNdEx := len(m.HeldRecords) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.HeldRecords[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xb
+			i--
+			dAtA[i] = 0xa2
+		}
 	}
 	if len(m.SettingsPriorities) > 0 {
 		var pksize2 int
@@ -13145,6 +13281,12 @@ func (m *ServiceChange) SizeVT() (n int) {
 	if len(m.LostTerminators) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.LostTerminators)*8)) + len(m.LostTerminators)*8
 	}
+	if len(m.Records) > 0 {
+		for _, e := range m.Records {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -13452,6 +13594,9 @@ func (m *PresenceReport) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Version != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Version))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -13509,6 +13654,9 @@ func (m *Presence) SizeVT() (n int) {
 	}
 	if m.DistanceTier != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DistanceTier))
+	}
+	if m.Version != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Version))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14122,6 +14270,12 @@ func (m *DialReply) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if len(m.HeldRecords) > 0 {
+		for _, e := range m.HeldRecords {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -14206,6 +14360,12 @@ func (m *TicketReply) SizeVT() (n int) {
 			l += protohelpers.SizeOfZigzag(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.HeldRecords) > 0 {
+		for _, e := range m.HeldRecords {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -19181,6 +19341,40 @@ func (m *ServiceChange) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostTerminators", wireType)
 			}
+		case 180:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Records", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Records = append(m.Records, &ListenerRecord{})
+			if err := m.Records[len(m.Records)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21182,6 +21376,25 @@ func (m *PresenceReport) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
+			}
+			m.Version = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Version |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21581,6 +21794,25 @@ func (m *Presence) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DistanceTier |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
+			}
+			m.Version = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Version |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -25733,6 +25965,40 @@ func (m *DialReply) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Verdicts", wireType)
 			}
+		case 180:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldRecords", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HeldRecords = append(m.HeldRecords, &ListenerRecord{})
+			if err := m.HeldRecords[len(m.HeldRecords)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -26371,6 +26637,40 @@ func (m *TicketReply) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SettingsPriorities", wireType)
 			}
+		case 180:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldRecords", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HeldRecords = append(m.HeldRecords, &ListenerRecord{})
+			if err := m.HeldRecords[len(m.HeldRecords)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
