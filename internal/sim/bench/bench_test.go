@@ -63,8 +63,26 @@ func TestEachBenchmarkVerifiesAnswers(t *testing.T) {
 	}
 }
 
+func TestEditBenchmarksVerifyAccess(t *testing.T) {
+	for arguments, expected := range map[string]string{
+		"policies --identities 600 --policies 10 --routers 2 --devices 4 --rate 10": `"revocations":{"attempted":2,"failed":0,`,
+		"denials --devices 4 --services 3":                                          `"deletions":{"attempted":3,"failed":0,`,
+		"services --services 5000 --watchers 2 --hosts 1":                           `"new_service":{"ingress_received_bytes":`,
+	} {
+		t.Run(arguments, func(t *testing.T) {
+			var output bytes.Buffer
+			if err := executeCommand(&output, strings.Fields("bench "+arguments+" --cpus 1024 --duration 1s -o json")...); err != nil {
+				t.Fatal(err)
+			}
+			if !strings.Contains(strings.Join(strings.Fields(output.String()), ""), expected) {
+				t.Errorf("result = %s, expected %s", &output, expected)
+			}
+		})
+	}
+}
+
 func TestInvalidOptionsAreRefused(t *testing.T) {
-	for _, arguments := range []string{"", "other", "dial --cpus 0", "dial --scale 11", "dial --rate -1", "dial --duration 0s", "dial --https", "dial --miss-share 2", "dial --survivors 0", "dial -o csv"} {
+	for _, arguments := range []string{"", "other", "dial --cpus 0", "dial --scale 11", "dial --rate -1", "dial --duration 0s", "dial --https", "dial --miss-share 2", "dial --survivors 0", "dial -o csv", "policies --rate 0", "services --controllers 6"} {
 		if executeCommand(io.Discard, strings.Fields("bench "+arguments)...) == nil {
 			t.Errorf("bench %s: expected an error", arguments)
 		}

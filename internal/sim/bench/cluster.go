@@ -57,14 +57,14 @@ func buildPlan(scale float64, seed uint64) (*plan.Plan, error) {
 	return plan.Build(source, scale, seed)
 }
 
-// startCluster starts five members for the write benchmark, and otherwise one.
+// startCluster starts the members that controllerCount asks for.
 func (b *benchmark) startCluster(ctx context.Context) (_ *cluster, err error) {
 	c := &cluster{}
 	if c.plan, err = buildPlan(b.scale, b.seed); err != nil {
 		return nil, err
 	}
 	if b.kind != kindWrite {
-		c.plan.Controllers = c.plan.Controllers[:1]
+		c.plan.Controllers = c.plan.Controllers[:max(1, b.controllerCount)]
 	}
 	if c.ports, err = dev.ReservePorts(); err != nil {
 		return nil, err
@@ -135,22 +135,24 @@ func (c *cluster) close() {
 	c.ports.Release()
 }
 
+// applyBatch commits objects as a step of set-up.
+func (c *cluster) applyBatch(ctx context.Context, objects []*apiv1.Object) error {
+	request := &apiv1.ApplyRequest{RequestId: apiclient.NewRequestID(), Transaction: &apiv1.Transaction{Puts: objects}}
+	return retryUntilSuccess(ctx, func() error {
+		_, err := c.admin.Apply(ctx, request)
+		return err
+	})
+}
+
 func (b *benchmark) loadConfiguration(ctx context.Context) error {
 	identities, err := b.cluster.BuildIdentities(ctx)
 	if err != nil {
 		return err
 	}
-	applyBatch := func(objects []*apiv1.Object) error {
-		request := &apiv1.ApplyRequest{RequestId: apiclient.NewRequestID(), Transaction: &apiv1.Transaction{Puts: objects}}
-		return retryUntilSuccess(ctx, func() error {
-			_, err := b.cluster.admin.Apply(ctx, request)
-			return err
-		})
-	}
 	startedAt := time.Now()
 	for batch := range slices.Chunk(identities, bulkBatchLength) {
 		batchStartedAt := time.Now()
-		if err := applyBatch(batch); err != nil {
+		if err := b.cluster.applyBatch(ctx, batch); err != nil {
 			return fmt.Errorf("apply identities: %w", err)
 		}
 		if len(batch) == min(bulkBatchLength, len(identities)) {
@@ -161,7 +163,7 @@ func (b *benchmark) loadConfiguration(ctx context.Context) error {
 	b.result.BulkObjectsPerSecond = math.Round(float64(len(identities)) / time.Since(startedAt).Seconds())
 	b.logger.Info("identities are committed", "count", len(identities), "duration", time.Since(startedAt))
 	for batch := range slices.Chunk(b.cluster.BuildNetwork(), bulkBatchLength) {
-		if err := applyBatch(batch); err != nil {
+		if err := b.cluster.applyBatch(ctx, batch); err != nil {
 			return fmt.Errorf("apply services, policies and routers: %w", err)
 		}
 	}

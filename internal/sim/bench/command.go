@@ -1,5 +1,5 @@
 // Package bench finds the highest open-loop rate that a real controller
-// process sustains, and verifies every answer on the way.
+// process sustains, measures what edits cost real routers and devices, and verifies every answer on the way.
 package bench
 
 import (
@@ -27,6 +27,8 @@ const (
 	defaultMissShare = 0.06
 
 	minScale, maxScale = 0.001, 10
+	// maxControllerCount is that of the reference scenario.
+	maxControllerCount = 5
 )
 
 type options struct {
@@ -34,6 +36,8 @@ type options struct {
 	cpuCount int
 	scale    float64
 	seed     uint64
+	// controllerCount is the number of members, or 0 for five under writes and otherwise one.
+	controllerCount int
 	// circuitCount is negative for the scaled reference value.
 	circuitCount int
 	// survivorCount is the number of controllers that share the load, of which one runs.
@@ -75,29 +79,33 @@ func NewCommand() *cobra.Command {
 	flags.BoolVar(&settings.https, "https", false, "for login: use one new HTTPS connection per login instead of routers")
 	flags.BoolVar(&settings.roofline, "roofline", true, "for dial and login: also measure the rate of the unavoidable work alone")
 	flags.StringVar(&settings.profileFile, "profile", "", "write a CPU profile of the controller during the reported measurement to this file, and a heap profile to FILE.heap")
-	command.AddCommand(newServeCommand(), newRooflineCommand())
+	command.AddCommand(newServeCommand(), newServeRouterCommand(), newRooflineCommand(), newPoliciesCommand(), newDenialsCommand(), newServicesCommand())
 	return command
 }
 
 // bindCommand makes command execute run, and adds the flags that apply to any server.
 func (o *options) bindCommand(command *cobra.Command, run func(*benchmark, context.Context) error) {
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		o.logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
-		result, err := runBenchmark(command.Context(), o, run)
+		result, err := runBenchmark(command, o, run)
 		if err != nil {
 			return err
 		}
 		return writeResult(command.OutOrStdout(), o.format, result)
 	}
 	o.survivorCount = 1
+	o.bindCommonFlags(command, "processors for the controller; for write, all five members share them")
 	flags := command.Flags()
-	flags.IntVar(&o.cpuCount, "cpus", 8, "processors for the controller; for write, all five members share them")
 	flags.Float64Var(&o.scale, "scale", 1, "multiplies the reference population; routers grow to 10,000 at scale 10")
 	flags.Uint64Var(&o.seed, "seed", 1, "seed of the population and the arrivals")
 	flags.Float64Var(&o.rate, "rate", 0, "measure this rate per second instead of searching for the highest")
-	flags.DurationVar(&o.duration, "duration", 10*time.Second, "length of the reported measurement")
 	flags.BoolVar(&o.overload, "overload", false, "afterwards offer a multiple of the rate, and measure goodput and recovery")
 	flags.Float64Var(&o.overloadFactor, "factor", 3, "the multiple that --overload offers")
+}
+
+func (o *options) bindCommonFlags(command *cobra.Command, cpuUsage string) {
+	flags := command.Flags()
+	flags.IntVar(&o.cpuCount, "cpus", 8, cpuUsage)
+	flags.DurationVar(&o.duration, "duration", 10*time.Second, "length of the reported measurement")
 	flags.StringVarP(&o.format, "output", "o", "table", "table, json or yaml")
 }
 
@@ -105,6 +113,8 @@ func (o *options) validate() error {
 	switch {
 	case o.cpuCount < 1:
 		return fmt.Errorf("--cpus=%d must be at least 1", o.cpuCount)
+	case o.controllerCount > maxControllerCount:
+		return fmt.Errorf("--controllers=%d must be at most %d", o.controllerCount, maxControllerCount)
 	case o.survivorCount < 1:
 		return fmt.Errorf("--survivors=%d must be at least 1", o.survivorCount)
 	case !(o.scale >= minScale && o.scale <= maxScale):
@@ -169,7 +179,7 @@ type result struct {
 }
 
 // writeResult prints YAML for the table format too, which is one figure per line.
-func writeResult(destination io.Writer, format string, measured *result) error {
+func writeResult(destination io.Writer, format string, measured any) error {
 	encoding := output.YAML
 	if format == "json" {
 		encoding = output.JSON

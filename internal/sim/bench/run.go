@@ -2,10 +2,13 @@ package bench
 
 import (
 	"context"
+	"log/slog"
 	"math"
 	"os"
 	"runtime/debug"
 	"time"
+
+	"github.com/spf13/cobra"
 )
 
 const (
@@ -37,7 +40,8 @@ type benchmark struct {
 }
 
 // runBenchmark divides the processors, and gives run a temporary directory.
-func runBenchmark(ctx context.Context, settings *options, run func(*benchmark, context.Context) error) (_ *result, err error) {
+func runBenchmark(command *cobra.Command, settings *options, run func(*benchmark, context.Context) error) (_ *result, err error) {
+	settings.logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 	b := &benchmark{options: settings, result: result{Benchmark: settings.kind, Scale: settings.scale}}
 	if b.serverCPUs, b.result.GeneratorCPUs, err = PartitionCPUs(b.cpuCount); err != nil {
 		return nil, err
@@ -48,7 +52,7 @@ func runBenchmark(ctx context.Context, settings *options, run func(*benchmark, c
 		return nil, err
 	}
 	defer os.RemoveAll(b.directory)
-	return &b.result, run(b, ctx)
+	return &b.result, run(b, command.Context())
 }
 
 func (b *benchmark) measureHoldfast(ctx context.Context) (err error) {
