@@ -140,9 +140,14 @@ func TestViews(t *testing.T) {
 	if len(records) != 1 || records[0].GetTerminatorRecord().HostId != hostID {
 		t.Fatalf("records = %v, expected the host's", records)
 	}
-	f.apply(store.Put(records[0]))
+	committed := records[0]
+	f.apply(store.Put(committed))
 	if records = f.gateway.BuildRecordBatch(10).Puts; len(records) != 0 {
 		t.Errorf("records = %v, expected none after the commit", records)
+	}
+	f.apply(newDeletion(apiv1.Kind_KIND_TERMINATOR_RECORD, store.ObjectName(committed)))
+	if records = f.gateway.BuildRecordBatch(10).Puts; len(records) != 1 {
+		t.Errorf("records = %v, expected the deleted one again", records)
 	}
 	f.apply(newDeletion(apiv1.Kind_KIND_POLICY, "bind"))
 	_, err := f.gateway.FindPath(ingressID, serviceID)

@@ -21,7 +21,8 @@ type recordOwner struct {
 // BuildRecordBatch returns a transaction that commits up to limit provisional terminators. At the
 // limit for one host, a record takes the slot of one that is withdrawn.
 func (g *Gateway) BuildRecordBatch(limit int) *apiv1.Transaction {
-	transaction, terminators := &apiv1.Transaction{}, g.ListTerminators()
+	state := g.ReadState()
+	transaction, terminators := &apiv1.Transaction{}, g.network.ListProvisionalServices(&state)
 	recordable := slices.DeleteFunc(slices.Clone(terminators), func(status routing.TerminatorStatus) bool {
 		return !status.Provisional || !status.Allowed || !status.Online
 	})
@@ -51,15 +52,19 @@ func (g *Gateway) BuildRecordBatch(limit int) *apiv1.Transaction {
 	return transaction
 }
 
-// countRecords also names the records that a connected router no longer announces.
+// countRecords covers the services of announced. It also names the records that a connected router no longer announces.
 func (g *Gateway) countRecords(announced []routing.TerminatorStatus) (counts map[recordOwner]int, withdrawn map[recordOwner][]string) {
-	isAnnounced := map[string]bool{}
+	isAnnounced, isCovered := map[string]bool{}, map[ids.Service]bool{}
 	for _, status := range announced {
 		isAnnounced[store.TerminatorRecordName(status.Service, status.Host, status.Router, status.Instance)] = true
+		isCovered[status.Service] = true
 	}
 	counts, withdrawn = map[recordOwner]int{}, map[recordOwner][]string{}
 	for record := range g.options.Store.Current().TerminatorRecords() {
 		owner := recordOwner{ids.Service(record.ServiceId), ids.Identity(record.HostId)}
+		if !isCovered[owner.service] {
+			continue
+		}
 		if counts[owner]++; !isAnnounced[record.Name] && g.findConnection(ids.Router(record.RouterId)) != nil {
 			withdrawn[owner] = append(withdrawn[owner], record.Name)
 		}

@@ -119,6 +119,7 @@ type Network struct {
 	changedEgresses map[*routerState]struct{}
 	// readyAt is when the controller was first ready, or 0. arrivedAt is the last first report of a router.
 	readyAt, arrivedAt clock.Instant
+	provisional        provisionalServices
 	// isWarm is set once.
 	isWarm atomic.Bool
 	// isQuiet is true while a report is applied that announces nothing.

@@ -154,6 +154,7 @@ func checkPresence(presence *wirev1.Presence, terminatorCount int) error {
 
 func (n *Network) putTerminator(router *routerState, key terminatorKey, presence *wirev1.Presence) {
 	service := n.getOrCreateService(key.service)
+	n.provisional.addService(key.service)
 	claim := decision.ListenerClaim{Service: key.service, Binding: key.binding, Host: key.host, HostKey: string(presence.HostKey), HandshakeKey: string(presence.HandshakeKey)}
 	if key.host == 0 {
 		claim.Router, claim.Terminator = router.id, presence.TerminatorId

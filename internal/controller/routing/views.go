@@ -137,28 +137,35 @@ func (n *Network) ListLinks(plan *Plan) []LinkStatus {
 
 // ListTerminators describes the terminators in no particular order. It omits those of a closed listener.
 func (n *Network) ListTerminators(state *decision.State) (statuses []TerminatorStatus) {
-	for id, router := range *n.routers.Load() {
+	for _, router := range *n.routers.Load() {
 		// The mutex is held for one router at a time, so that tickets do not wait for the whole list.
 		n.mutex.Lock()
 		for _, announced := range router.terminators {
-			claim := &announced.listener.ListenerClaim
-			if access := claim.NewAccess(id); !announced.isDraining {
-				statuses = append(statuses, TerminatorStatus{
-					Service:        claim.Service,
-					Host:           claim.Host,
-					Router:         id,
-					Instance:       announced.instance,
-					Online:         router.view.Load().isAlive && !announced.isOrphaned && !announced.isUnhealthy,
-					Allowed:        state.Allows(&access),
-					Provisional:    claim.Host != 0 && !state.Snapshot.HasTerminatorRecord(claim.Service, claim.Host, id, announced.instance),
-					TargetProtocol: announced.targetProtocol,
-					Location:       announced.location,
-				})
-			}
+			statuses = announced.appendStatus(statuses, state)
 		}
 		n.mutex.Unlock()
 	}
 	return statuses
+}
+
+// appendStatus omits a closed listener. It requires Network.mutex.
+func (t *terminator) appendStatus(statuses []TerminatorStatus, state *decision.State) []TerminatorStatus {
+	if t.isDraining {
+		return statuses
+	}
+	claim := &t.listener.ListenerClaim
+	access := claim.NewAccess(t.router.id)
+	return append(statuses, TerminatorStatus{
+		Service:        claim.Service,
+		Host:           claim.Host,
+		Router:         t.router.id,
+		Instance:       t.instance,
+		Online:         t.router.view.Load().isAlive && !t.isOrphaned && !t.isUnhealthy,
+		Allowed:        state.Allows(&access),
+		Provisional:    claim.Host != 0 && !state.Snapshot.HasTerminatorRecord(claim.Service, claim.Host, t.router.id, t.instance),
+		TargetProtocol: t.targetProtocol,
+		Location:       t.location,
+	})
 }
 
 // ListHostedServices returns the service of each terminator that a router has announced.

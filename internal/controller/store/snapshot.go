@@ -185,6 +185,11 @@ func (s *Snapshot) TerminatorRecords() iter.Seq[*apiv1.TerminatorRecord] {
 	return s.records.inNameOrder()
 }
 
+// ListTerminatorRecordsMissingFrom yields at least the records that other lacks, at a cost in proportion to the edits between the two.
+func (s *Snapshot) ListTerminatorRecordsMissingFrom(other *Snapshot) iter.Seq[*apiv1.TerminatorRecord] {
+	return s.records.rows.NotSharedWith(&other.records.rows)
+}
+
 // HostSettings looks up the settings of one host for one service.
 func (s *Snapshot) HostSettings(service ids.Service, host ids.Identity) *apiv1.HostSettings {
 	if s.hostSettings.size() == 0 {
