@@ -35,3 +35,8 @@ func (l *Lateness) RecordGrace(now Instant, grace time.Duration) {
 func (l *Lateness) Grace(now Instant) time.Duration {
 	return l.grace >> max(now.Sub(l.recordedAt)/graceHalfLife, 0)
 }
+
+// Explains reports whether the process has recently been late by enough to cause an answer's delay itself.
+func (l *Lateness) Explains(now Instant, delay time.Duration) bool {
+	return delay > normalLateness && l.Grace(now) >= min(graceFactor/2*(delay-normalLateness), MaxGrace)
+}

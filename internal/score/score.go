@@ -54,15 +54,16 @@ type Score struct {
 // RecordLatency adds the time that an answer took, and reports whether IsAvoided has changed.
 func (s *Score) RecordLatency(now clock.Instant, latency time.Duration) (hasChanged bool) {
 	s.baseline.record(now, max(latency, time.Microsecond))
-	return s.recordDelay(now, latency-s.Baseline())
+	return s.RecordDelay(now, latency-s.Baseline())
 }
 
 // RecordFailure adds an attempt that failed, or that is unanswered after Timeout. It reports whether IsAvoided has changed.
 func (s *Score) RecordFailure(now clock.Instant) (hasChanged bool) {
-	return s.recordDelay(now, MaxDelay)
+	return s.RecordDelay(now, MaxDelay)
 }
 
-func (s *Score) recordDelay(now clock.Instant, delay time.Duration) (hasChanged bool) {
+// RecordDelay is RecordLatency for a caller that knows the baseline, and passes the time beyond it.
+func (s *Score) RecordDelay(now clock.Instant, delay time.Duration) (hasChanged bool) {
 	s.delay += (min(max(delay, 0), MaxDelay) - s.delay) / sampleWeight
 	if s.delay >= recoveryDelay {
 		s.delayedAt = now

@@ -31,6 +31,7 @@ type Attachment struct {
 	// certificateExpiry is read before the handshake, so the certificate that the router saw ends no earlier.
 	certificateExpiry time.Time
 	keepalive
+	slowness
 
 	// welcome is the last one, or nil. beacon is the last that any had, and arrived at beaconAt on Loop.Clock.
 	welcome  *wirev1.Welcome
@@ -155,6 +156,7 @@ func (a *Attachment) handleWelcome(now clock.Instant, requestID uint64, welcome 
 		a.pingID = 0
 		// The bound keeps one pause of the router from slowing detection for minutes.
 		sample := min(now.Sub(a.pingedAt), 2*a.detector.Timeout(now))
+		a.scorePing(now)
 		a.detector.Latency.Observe(sample)
 		s.recordRoundTrip(now, a.router, min(sample, a.router.roundTrip))
 	}
@@ -172,6 +174,7 @@ func (a *Attachment) handleWelcome(now clock.Instant, requestID uint64, welcome 
 	a.welcome = welcome
 	s.config.HandleEvent(now, WelcomeReceived{Attachment: a, Previous: previous})
 	a.checkStandbySession(now)
+	a.updateSlowness(now)
 	// Leases end at every router together, so only a device that keeps asking searches for a valid one.
 	isLeaseUnneeded := welcome.GetHasController() && now.Sub(a.controllerNeededAt) >= LingerTime
 	a.needsController = a.needsController && !a.hasController() && !isLeaseUnneeded

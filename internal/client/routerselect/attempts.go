@@ -229,6 +229,7 @@ func (s *Selector) needsHandshake(now clock.Instant, r *router) bool {
 func (s *Selector) removeAttachment(now clock.Instant, a *Attachment, cause error) {
 	r := a.router
 	r.attachment = nil
+	r.slowUntil = min(r.slowUntil, now.Add(slownessTTL))
 	s.attachments = slices.DeleteFunc(s.attachments, func(other *Attachment) bool { return other == a })
 	if s.standby == a {
 		s.standby = nil

@@ -37,7 +37,7 @@ const (
 	stateIsolated
 	// stateDegraded is that of a router that is dismissed, or has failed a request for want of a controller.
 	stateDegraded
-	// stateAvoided is that of a router that seems stalled or saturated.
+	// stateAvoided is that of a router that seems stalled or saturated, or is slow while another may be faster.
 	stateAvoided
 	// stateHealthy counts toward the routers that the device needs. One in use may lose its controllers, because its
 	// cache still serves.
@@ -109,6 +109,7 @@ func (a *Attachment) updateState(now clock.Instant) {
 	if keepaliveMs, isWatching := s.selectPingSettings(); keepaliveMs != a.ping.KeepaliveMs || isWatching != a.ping.Watch {
 		a.sendPing(now)
 	}
+	a.sendDueProbe(now)
 	switch {
 	case a.IsSuspect() && (a.isAwaited || a.CircuitCount+a.BindingCount > 0 && s.PollDeadline(now, a.suspectAt.Add(holdDownInterval))):
 		a.state = stateSilent
@@ -118,7 +119,7 @@ func (a *Attachment) updateState(now clock.Instant) {
 		a.state = stateIsolated
 	case a.IsDismissed() || a.needsController && !a.hasController():
 		a.state = stateDegraded
-	case !s.PollDeadline(now, a.avoidedUntil):
+	case !s.PollDeadline(now, a.avoidedUntil), a.isOutperformed(now):
 		a.state = stateAvoided
 	default:
 		a.state = stateHealthy

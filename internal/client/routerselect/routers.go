@@ -57,6 +57,8 @@ type router struct {
 	forbiddenAt, forbiddenUntil clock.Instant
 	// forbiddenIndex is the log index of the last refusal, or 0 if it had none.
 	forbiddenIndex uint64
+	// slowUntil is clock.Never while the attachment is slow. After its end, it is when the router is worth another try.
+	slowUntil clock.Instant
 	// sessionRefusedAt is when Attachment.isSessionRefused was last set, or 0.
 	sessionRefusedAt clock.Instant
 	// listedAt is when the last lookup whose answer listed the router was sent, or 0.

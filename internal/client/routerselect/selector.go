@@ -250,6 +250,9 @@ func (s *Selector) shouldAdopt(now clock.Instant, best *Attachment) bool {
 		healthyAt = max(healthyAt, best.avoidedUntil)
 	}
 	switch {
+	case current == nil && best.isOutperformed(now) && !s.PollDeadline(now, best.recoveredAt.Add(probeMargin)):
+		// connectRouters starts an attempt at another router meanwhile.
+		return false
 	case current == nil:
 		// The device waits for a better router that is about to be ready.
 		isGood := best.IsHealthy() || best == s.standby
@@ -273,7 +276,7 @@ func (s *Selector) shouldAdopt(now clock.Instant, best *Attachment) bool {
 		// After a silence of both, the first to answer is no better.
 		return best.suspectAt <= current.detector.ReceivedAt() || s.PollDeadline(now, best.recoveredAt.Add(probeMargin))
 	}
-	return current.IsDismissed() || s.verifyRouter(now, best, healthyAt.Add(holdDownInterval))
+	return current.IsDismissed() || best.isProvenFaster(now, current) && s.verifyRouter(now, best, healthyAt.Add(holdDownInterval))
 }
 
 // verifyReplacement reports whether the ingress does not work, or next has shown that it does as much.

@@ -146,6 +146,7 @@ func (g *Gateway) buildStatus(state *decision.State) *wirev1.Status {
 		HeardDigest:     g.digests.Load().Heard,
 		IsWarmingUp:     g.network.IsWarmingUp(),
 		TicketExpiryMs:  state.ServeDeadlineMs(),
+		SlowLinks:       g.network.ListSlowLinks(),
 	}
 	if status.Beacon != nil {
 		status.BeaconAgeMs = max(0, state.Status.ClusterTime.UnixMilli()-status.Beacon.TimeMs)

@@ -187,6 +187,7 @@ func (n *Network) CollectChanges(state *decision.State) *wirev1.Changes {
 		}
 	}
 	n.advanceWarmUp(state, now)
+	n.publishSlowLinks()
 	changes := n.notices
 	n.notices = &wirev1.Changes{}
 	for _, key := range slices.SortedFunc(maps.Keys(n.lostLinks), compareLinkKeys) {

@@ -5,8 +5,10 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/score"
 )
 
 // Costs are in microseconds of round trip.
@@ -19,6 +21,8 @@ const (
 	crossingCostUs = hopCostUs
 	// drainingCostUs makes a draining or suspect router the last resort.
 	drainingCostUs = 2 * maxRoundTripUs
+	// slowCostUs is the longest detour that a path takes to avoid a slow router or link.
+	slowCostUs = int64(score.MaxDelay / time.Microsecond)
 	// infiniteCost can be added to itself without overflow.
 	infiniteCost = math.MaxInt64 / 4
 )
@@ -48,6 +52,8 @@ type transit struct {
 type attachment struct {
 	*transit
 	roundTripUs uint32
+	// isLinkSlow is about the link alone, and routerView.isSlow about the transit router.
+	isLinkSlow bool
 }
 
 // tree holds the last step of the best path to each transit router.
@@ -107,7 +113,7 @@ func (g *graph) listLinks(router *routerView) []attachment {
 	links := make([]attachment, 0, len(router.uplinks))
 	for _, link := range router.uplinks {
 		if peer := g.byID[link.transit]; peer != nil {
-			links = append(links, attachment{peer, link.roundTripUs})
+			links = append(links, attachment{peer, link.roundTripUs, link.delayMs != 0})
 		}
 	}
 	return links
@@ -149,10 +155,21 @@ func (g *graph) search(sources []attachment, allows hopFilter) tree {
 
 // computeCost returns the cost of the link, and of passing through its transit router.
 func (a attachment) computeCost() int64 {
+	cost := a.computeLinkCost() + hopCostUs
 	if a.isLastResort() {
-		return int64(a.roundTripUs) + hopCostUs + drainingCostUs
+		cost += drainingCostUs
 	}
-	return int64(a.roundTripUs) + hopCostUs
+	if a.isSlow {
+		cost += slowCostUs
+	}
+	return cost
+}
+
+func (a attachment) computeLinkCost() int64 {
+	if a.isLinkSlow {
+		return int64(a.roundTripUs) + slowCostUs
+	}
+	return int64(a.roundTripUs)
 }
 
 func (g *graph) findDistance(from, to region) int64 {

@@ -22,11 +22,14 @@ const (
 type linkReport struct {
 	roundTripUs     uint32
 	peerIncarnation ids.Incarnation
+	delayMs         uint32
 }
 
 type uplink struct {
 	transit     ids.Router
 	roundTripUs uint32
+	// delayMs is the greater LinkState.delay_ms of the two ends.
+	delayMs uint32
 }
 
 // linkKey has the lesser ID first.
@@ -56,7 +59,7 @@ func (r *Reporter) ReportLinks(report *wirev1.LinkReport) (err error) {
 				network.noteLinkChange(router, peerID, link.Up)
 			}
 			if delete(links, peerID); link.Up && peerID != router.id {
-				links[peerID] = linkReport{min(link.RoundTripUs, maxRoundTripUs), ids.Incarnation(link.PeerIncarnation)}
+				links[peerID] = linkReport{min(link.RoundTripUs, maxRoundTripUs), ids.Incarnation(link.PeerIncarnation), link.DelayMs}
 			}
 			if peer := network.findRouter(peerID); peer != nil && !isFull {
 				network.refreshRouter(peer)
@@ -126,7 +129,8 @@ func evaluateLink(a, b *routerState) (roundTripUs uint32, up bool) {
 
 func (r *routerState) newView() *routerView {
 	return &routerView{
-		routerConfig: r.routerConfig, isSuspect: r.failure.isSuspect, incarnation: r.incarnation, address: r.address, presenceReporter: &r.presenceReporter,
+		routerConfig: r.routerConfig, isSuspect: r.failure.isSuspect, isSlow: r.reporter != nil && r.load.Load().GetDelayMs() != 0,
+		incarnation: r.incarnation, address: r.address, presenceReporter: &r.presenceReporter,
 	}
 }
 
@@ -149,8 +153,9 @@ func (n *Network) refreshRouter(router *routerState) {
 		next.uplinks, next.usesLastUplinks = router.lastUplinks, true
 	}
 	router.view.Store(next)
+	n.trackSlowness(router, next)
 	hasOtherLiveness := isAlive != previous.isAlive || next.isSuspect != previous.isSuspect
-	if router.isTransit && (hasOtherUplinks || hasOtherLiveness) {
+	if router.isTransit && (hasOtherUplinks || hasOtherLiveness || next.isSlow != previous.isSlow) {
 		n.graph.Store(nil)
 	}
 	if hasOtherLiveness || next.address != previous.address {
@@ -188,7 +193,7 @@ func (n *Network) inferIncarnation(router *routerState) bool {
 func (n *Network) listUplinks(router *routerState) (uplinks []uplink) {
 	for _, peer := range n.transitRouters {
 		if roundTripUs, up := evaluateLink(router, peer); up {
-			uplinks = append(uplinks, uplink{peer.id, roundTripUs})
+			uplinks = append(uplinks, uplink{peer.id, roundTripUs, max(router.links[peer.id].delayMs, peer.links[router.id].delayMs)})
 		}
 	}
 	if router.isTransit || len(uplinks) <= maxUplinkCount {

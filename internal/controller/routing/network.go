@@ -30,7 +30,9 @@ type routerView struct {
 	// isAlive means connected to this controller, or linked to a router that vouches for it.
 	isAlive bool
 	// isSuspect means that the router is silent, and that a neighbor has lost its link to it.
-	isSuspect   bool
+	isSuspect bool
+	// isSlow means that the router has reported a delay of its own.
+	isSlow      bool
 	incarnation ids.Incarnation
 	address     string
 	// uplinks holds the links to transit routers. If usesLastUplinks is set they are
@@ -102,6 +104,9 @@ type Network struct {
 	routerVersion uint64
 	// graph is nil from a change of the core until the next readGraph.
 	graph atomic.Pointer[graph]
+	// slowRouters holds the routers that are slow, or have a slow uplink. slowLinks is Status.slow_links as of the last CollectChanges.
+	slowRouters map[ids.Router]*routerState
+	slowLinks   atomic.Pointer[[]*wirev1.SlowLink]
 	// services maps an ids.Service to its *serviceState.
 	services sync.Map
 	// presenceVersion counts the changes to any router's address or liveness.
@@ -131,6 +136,7 @@ func NewNetwork(credentials *pki.Credentials, readClock func() clock.Instant) *N
 	network := &Network{
 		credentials: credentials, readClock: readClock, watchedServices: map[ids.Service]*serviceState{}, revokedHosts: map[revokedHost]struct{}{},
 		notices: &wirev1.Changes{}, lostLinks: map[linkKey]struct{}{}, announcer: newAnnouncer(), changedEgresses: map[*routerState]struct{}{},
+		slowRouters: map[ids.Router]*routerState{},
 	}
 	network.routers.Store(&map[ids.Router]*routerState{})
 	return network
@@ -270,6 +276,9 @@ func (r *Reporter) update(change func()) {
 // ReportLoad records a heartbeat.
 func (r *Reporter) ReportLoad(heartbeat *wirev1.Heartbeat) {
 	r.router.load.Store(heartbeat)
+	if isSlow := heartbeat.DelayMs != 0; isSlow != r.router.view.Load().isSlow {
+		r.update(func() { r.network.refreshRouter(r.router) })
+	}
 }
 
 // ReportDuplicate records the refusal of a second process with the router's key, such as a cloned disk image.

@@ -60,10 +60,10 @@ func (f *routeFinder) findPath(egress *routerView, allows hopFilter) *path {
 	search.exits = slices.DeleteFunc(f.graph.attach(egress), func(exit attachment) bool { return exit.id != egress.id && !allows(exit.routerView, egress) })
 	entries := slices.DeleteFunc(slices.Clone(f.entries), func(entry attachment) bool { return entry.id != f.ingress.id && !allows(f.ingress, entry.routerView) })
 	for _, entry := range entries {
-		search.compareExits(entry.readTree(), entry.roundTripUs)
+		search.compareExits(entry.readTree(), entry)
 	}
 	if search.last == nil && len(entries) > 0 && len(search.exits) > 0 {
-		search.compareExits(f.graph.search(entries, allows), 0)
+		search.compareExits(f.graph.search(entries, allows), attachment{})
 	}
 	if search.last == nil {
 		return nil
@@ -84,11 +84,11 @@ func computeEgressCost(egress *routerView) int64 {
 	return 0
 }
 
-// compareExits considers the path of paths to each exit, after a first link of entryUs.
-func (s *pathSearch) compareExits(paths tree, entryUs uint32) {
+// compareExits considers the path of paths to each exit, after the link of entry.
+func (s *pathSearch) compareExits(paths tree, entry attachment) {
 	for _, exit := range s.exits {
 		last := &paths[exit.index]
-		cost := last.cost + int64(entryUs+exit.roundTripUs)
+		cost := last.cost + entry.computeLinkCost() + exit.computeLinkCost()
 		if cost >= s.best.cost {
 			continue
 		}
@@ -96,7 +96,7 @@ func (s *pathSearch) compareExits(paths tree, entryUs uint32) {
 			cost += crossingCostUs
 		}
 		if cost < s.best.cost && s.allowsCorePath(last) {
-			s.last, s.best = last, path{cost: cost, roundTripUs: entryUs + last.roundTripUs + exit.roundTripUs}
+			s.last, s.best = last, path{cost: cost, roundTripUs: entry.roundTripUs + last.roundTripUs + exit.roundTripUs}
 		}
 	}
 }

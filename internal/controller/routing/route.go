@@ -58,7 +58,7 @@ func (f *routeFinder) findPaths(key routeKey, allows hopFilter) []*path {
 }
 
 // findDisjointPath returns a path to egress that shares no link and no other router with kept. With avoidsRegions,
-// its transit routers are neither a last resort nor in a region of those of kept.
+// its transit routers are neither slow, a last resort nor in a region of those of kept.
 func (f *routeFinder) findDisjointPath(kept *path, egress *routerView, allows hopFilter, avoidsRegions bool) *path {
 	inner, hasSameEgress := kept.listInner(), kept.egress().id == egress.id
 	if hasSameEgress && egress.id == f.ingress.id || avoidsRegions && len(inner) == 0 {
@@ -70,7 +70,7 @@ func (f *routeFinder) findDisjointPath(kept *path, egress *routerView, allows ho
 		}
 		checksRegion := avoidsRegions && to.id != egress.id
 		isShared := slices.ContainsFunc(inner, func(other *routerView) bool { return other.id == to.id || checksRegion && other.region == to.region })
-		return !isShared && (!checksRegion || !to.isLastResort()) && allows(from, to)
+		return !isShared && (!checksRegion || !to.isLastResort() && !to.isSlow) && allows(from, to)
 	})
 }
 

@@ -36,7 +36,7 @@ type Handler interface {
 	HandleConfig(now clock.Instant, config *wirev1.RouterConfig, isCurrent bool)
 	// HandleChanges receives each change to the configuration once, and each controller's news of presence.
 	HandleChanges(now clock.Instant, changes *wirev1.Changes)
-	// HandleAvailability is called when a controller starts or stops being responsive, and at each heartbeat.
+	// HandleAvailability is called when a controller starts or stops being responsive or lists other slow links, and at each heartbeat.
 	HandleAvailability(now clock.Instant)
 	HandleRevoke(now clock.Instant, sender ids.Controller, command *wirev1.Revoke)
 	// HandleBlock is called when IsBlocked becomes true for identity.

@@ -92,7 +92,11 @@ func (p *Pool) handleStatus(now clock.Instant, session *Session, status *wirev1.
 		p.Logger.Info("connected to controller", "controller_id", session.id, "log_index", status.Index)
 		p.handler.ReportPresence(now, session)
 	}
-	session.status = status
+	hasOtherSlowLinks := !slices.EqualFunc(session.status.GetSlowLinks(), status.SlowLinks, (*wirev1.SlowLink).EqualVT)
+	session.scoreStatus(now)
+	if session.status = status; hasOtherSlowLinks {
+		p.handler.HandleAvailability(now)
+	}
 	if status.Index >= p.settledIndex {
 		session.behindSince = 0
 	} else if session.behindSince == 0 && !session.isYoungerThan(currentAge) && p.HasIndex(p.settledIndex) {

@@ -8,6 +8,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/container/ordered"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/overload"
+	"github.com/wirrin-logistics/holdfast/internal/score"
 	"github.com/wirrin-logistics/holdfast/internal/wire/liveness"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -48,6 +49,8 @@ type Session struct {
 	conn     protocol.Conn
 	detector liveness.Detector
 	timer    clock.Timer
+	// monitor scores the answers to timed requests, and the gaps between statuses.
+	monitor score.Monitor
 	// issuerKey is that of the controller's certificate.
 	issuerKey []byte
 	// preference orders equally near controllers. It is random for each router,
@@ -71,6 +74,8 @@ type Session struct {
 	held []*wirev1.ControllerMessage
 	// sampledAt is when the latency was last measured, or Hello was sent.
 	sampledAt clock.Instant
+	// statusAt is when the last status arrived.
+	statusAt clock.Instant
 	// suspectAt is when the controller was last found silent, or 0. A request from before then measures the outage.
 	suspectAt clock.Instant
 	// overdueAt is when a call was last found unanswered in complete silence.
@@ -125,6 +130,9 @@ func (s *Session) handleReply(now clock.Instant, reply *wirev1.ControllerMessage
 		s.detector.Latency.Observe(now.Sub(request.sentAt))
 		s.sampledAt = now
 	}
+	if request.isTimed {
+		s.scoreAnswer(now, request.sentAt)
+	}
 	s.pool.Feed.LearnIdentities(reply.Identities)
 	request.handle(now, reply)
 }
@@ -168,10 +176,11 @@ func (s *Session) isOverdue() bool {
 	return s.conn.LastReceived() < s.overdueAt || s.detector.IsProbing()
 }
 
-// isSampleDue is true at each heartbeat while the latency estimate still holds a queue.
+// isSampleDue is true at each heartbeat while the latency estimate still holds a queue, or the controller may be slow.
 func (s *Session) isSampleDue(now clock.Instant) bool {
 	latency := &s.detector.Latency
-	return now.Sub(s.sampledAt) >= sampleInterval || latency.Timeout(0) > 2*latency.Minimum()+protocol.StatusInterval/2 && s.requests.Len() == 0
+	isDoubtful := s.monitor.IsAvoided() || s.monitor.NeedsProbes() || latency.Timeout(0) > 2*latency.Minimum()+protocol.StatusInterval/2
+	return now.Sub(s.sampledAt) >= sampleInterval || isDoubtful && s.requests.Len() == 0
 }
 
 func (s *Session) isYoungerThan(limit time.Duration) bool {
@@ -182,7 +191,11 @@ func (s *Session) isYoungerThan(limit time.Duration) bool {
 func (s *Session) isOutdated() bool { return s.pool.hasCurrent && !s.isYoungerThan(staleAge) }
 
 // measureDistance returns the latency in units of distanceStep. Within the router's region only queueing counts.
+// A slow controller is as far as its late answers make it.
 func (s *Session) measureDistance(latency time.Duration) time.Duration {
+	if s.monitor.IsAvoided() {
+		latency += score.MaxDelay
+	}
 	if s.status.Region == s.pool.Config().GetRegion() {
 		return (latency - s.detector.Latency.Minimum()) / distanceStep
 	}

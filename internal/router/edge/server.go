@@ -146,6 +146,7 @@ func (s *Server) newWelcome() *wirev1.Welcome {
 	welcome, _ := s.pool.Summarize()
 	welcome.Draining = s.pool.Config().GetDraining()
 	welcome.IsIsolated, welcome.HasLostMostLinks = s.links.IsIsolated(), s.links.HasLostMostLinks()
+	welcome.DelayMs = s.DelayMs
 	welcome.RequiredRootId = uint64(s.identifyRequiredRoot())
 	return welcome
 }
@@ -169,14 +170,15 @@ func (d *Device) announceSession() {
 	}
 }
 
-// Announce tells every device of the first beacon, of a controller's return, of new signing keys, of draining and of lost links, and those that watch of a new view index.
+// Announce tells every device of the first beacon, of a controller's return, of new signing keys, of draining, of lost links and of slowness, and those that watch of a new view index.
 func (s *Server) Announce() {
 	welcome := s.newWelcome()
 	// A device does not start to use a router that it believes to have no controller.
 	hasGainedController := welcome.HasController && (!s.announced.HasController || s.announced.IsLoginLeaseExpired && !welcome.IsLoginLeaseExpired)
 	hasNewKeys := welcome.KeySet.GetIndex() > s.announced.KeySet.GetIndex() && !bytes.Equal(welcome.KeySet.HashPrefix, s.announced.KeySet.GetHashPrefix())
+	hasOtherConnectivity := welcome.IsIsolated != s.announced.IsIsolated || welcome.HasLostMostLinks != s.announced.HasLostMostLinks || welcome.DelayMs != s.announced.DelayMs
 	concernsAll := hasGainedController || hasNewKeys || welcome.Draining != s.announced.Draining || welcome.Beacon != nil && s.announced.Beacon == nil ||
-		welcome.IsIsolated != s.announced.IsIsolated || welcome.HasLostMostLinks != s.announced.HasLostMostLinks
+		hasOtherConnectivity
 	s.announced.HasController, s.announced.IsLoginLeaseExpired = welcome.HasController, welcome.IsLoginLeaseExpired
 	if !concernsAll && welcome.ViewIndex <= s.announced.ViewIndex {
 		return

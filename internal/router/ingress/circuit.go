@@ -39,7 +39,7 @@ type circuit struct {
 	isAnsweredInTime, isResumption bool
 	// nextSteerAt is when the stream may be told to leave a slow route, or 0 if it has used none.
 	nextSteerAt clock.Instant
-	// movedAt is when the stream was last told to leave a draining router, or 0.
+	// movedAt is when the stream was last told to leave a draining router or a slow route, or 0.
 	movedAt clock.Instant
 	// reportedEpoch is the last epoch in whose digest the circuit was counted.
 	reportedEpoch ids.Epoch
@@ -166,6 +166,10 @@ func (c *circuit) selectOpenRoutes(now clock.Instant, isRepeat bool, size int) (
 	switch loaded, isSmall := t.findLoadedRoute(now, c), size <= protocol.MaxDuplicatedOpenSize; {
 	case loaded >= 0 && !isRepeat:
 		return loaded, false
+	case !isRepeat && entry.drawAvoided(now, 0):
+		return 1, false
+	case !isRepeat && entry.drawAvoided(now, 1):
+		return 0, false
 	case isSmall && t.computeExcess(now, c.listener) > 0:
 		return entry.selectRoute(now, t.Random.IntN(2)), false
 	default:
@@ -201,19 +205,21 @@ func (c *circuit) sendOnRoute(now clock.Instant, isOpen bool, flags protocol.Fla
 	return false
 }
 
-// steer follows a segment on the route with index. It moves a stream that a failure
-// has left on a much slower route, once a probe has shown that the faster one works.
+// steer follows a segment on the route with index. It moves a stream off a route that is avoided at once, and one
+// that a failure has left on a much longer route once a probe has shown that the shorter one works.
 func (c *circuit) steer(now clock.Instant, index int) {
 	entry := c.listener.routes
 	switch faster := &entry.routes[1-index]; {
-	case !isMuchSlower(entry.routes[index].roundTrip, faster.roundTrip) || !faster.isPreferred(now):
+	case entry.isAvoided(now, index):
+		c.leaveSlowRoute(now, index)
+	case !isMuchSlower(entry.routes[index].roundTrip, faster.roundTrip) || !faster.isPreferred(now) || entry.isSlow(1-index):
 	case c.nextSteerAt == 0:
 		// The device avoids the route that it has left for as long as the ingress would.
 		c.nextSteerAt = now.Add(downTime)
 	case now < c.nextSteerAt:
 	case faster.probe.answeredAt == 0 || now.Sub(faster.probe.answeredAt) >= rerouteInterval || faster.probe.sentAt != 0:
 		entry.probeRoute(now, 1-index)
-	case faster.probe.slowAnswerCount == 0:
+	case !faster.probe.monitor.IsInBurst():
 		c.nextSteerAt = now.Add(rerouteInterval)
 		c.reportRouteFailure(index)
 	}
@@ -253,6 +259,9 @@ func (c *circuit) deliverSegment(now clock.Instant, flags protocol.Flags, path p
 	}
 	t.sendLoad(now, c.client, c.listener, flow, flags)
 	c.client.conn.Send(flow, protocol.FrameChannel, flags, channel.Append(t.scratch[:0]), segment)
+	if flags&protocol.FlagBackground == 0 && channel.Route < protocol.RouteBoth && c.listener.routes.isAvoided(now, int(channel.Route)) {
+		c.leaveSlowRoute(now, int(channel.Route))
+	}
 }
 
 func (c *circuit) switchPath(now clock.Instant, path protocol.Path) {

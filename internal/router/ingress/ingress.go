@@ -115,6 +115,7 @@ func (t *Ingress) probeIdleListeners(now clock.Instant) {
 func (t *Ingress) HandleAvailability(now clock.Instant) {
 	t.Circuits.superviseOwner(now)
 	t.routes.superviseDirectRoutes(now)
+	t.UpdateSlowLinks(now)
 	if t.pool.IsAvailable() && !t.wasAvailable {
 		t.tickets.refresh(now, now.Add(t.DrawDuration(0, protocol.HeartbeatInterval)), t.tickets.byID.CloneValues())
 		t.routes.refreshAll()

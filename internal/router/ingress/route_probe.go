@@ -5,6 +5,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/score"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
 
@@ -12,8 +13,6 @@ const (
 	// routeProbeTimeout is how long a route may leave a probe unanswered. By then controllers have
 	// announced a dead router, so the hints, which also name healthy ones, are seldom needed.
 	routeProbeTimeout = 1500 * time.Millisecond
-	// A route is replaced after maxSlowAnswerCount slow answers in a row.
-	maxSlowAnswerCount = 3
 	// rerouteInterval is the least time between two moves for speed alone, of one route entry or of one circuit.
 	rerouteInterval = 30 * time.Second
 )
@@ -27,9 +26,9 @@ type routeProbe struct {
 	answeredAt, firstHopAnsweredAt clock.Instant
 	// firstHopSentAt is when the oldest probe left that the second router may still answer, or 0.
 	firstHopSentAt clock.Instant
-	// slowAnswerCount counts the slow answers since the last that was not. They may cause a request from nextRerouteAt on.
-	slowAnswerCount uint8
-	nextRerouteAt   clock.Instant
+	// monitor scores the delays that no slow link and no level explains. They may cause a request from nextRerouteAt on.
+	monitor       score.Monitor
+	nextRerouteAt clock.Instant
 }
 
 // isSilent reports whether nothing has arrived in the timeout after a probe.
@@ -80,10 +79,7 @@ func (t *routeTable) handleProbeAnswer(now clock.Instant, sequence uint64, path 
 		if answered.path != path || probe.sentAt == 0 {
 			continue
 		}
-		probe.slowAnswerCount = min(probe.slowAnswerCount+1, maxSlowAnswerCount)
-		if hasLevel || now.Sub(probe.sentAt) <= answered.roundTrip*3/2+answerMargin {
-			probe.slowAnswerCount = 0
-		}
+		entry.scoreProbe(now, index, hasLevel)
 		answered.receivedAt = now
 		probe.answeredAt = now
 		probe.sentAt = 0
@@ -91,29 +87,20 @@ func (t *routeTable) handleProbeAnswer(now clock.Instant, sequence uint64, path 
 		for _, user := range entry.users.Select((*listener).isUnreachable) {
 			user.discardRouteProbes(now)
 		}
-		if probe.slowAnswerCount == maxSlowAnswerCount && now >= probe.nextRerouteAt {
-			probe.nextRerouteAt = now.Add(rerouteInterval)
-			answered.disputedUntil = 0
-			t.avoidRouters(now, path)
-			entry.requestRoutes(now)
-		}
 	}
 }
 
-// checkProbe follows the timeout of the probe that left at sentAt. It repeats one that was answered slowly, and fails
-// a route that stayed silent while the other delivered. If both are silent the egresses are the likely cause.
+// checkProbe follows the timeout of the probe that left at sentAt. It fails a route that
+// stayed silent while the other delivered. If both are silent the egresses are the likely cause.
 func (e *routeEntry) checkProbe(now clock.Instant, index int, sentAt clock.Instant) {
-	switch probed := &e.routes[index]; {
-	case e.users.Len() == 0:
-	case probed.probe.sentAt == sentAt:
-		probed.probe.sentAt = 0
-		probed.probe.answeredAt = 0
-		probed.probe.slowAnswerCount = 0
-		if e.table.Timers.Lateness.Grace(now) < routeProbeTimeout && probed.receivedAt < sentAt && e.routes[1-index].receivedAt >= sentAt && probed.isUsable(now) {
-			e.table.avoidRouters(now, probed.path)
-			e.failRoute(now, index)
-		}
-	case probed.probe.slowAnswerCount > 0 && probed.probe.slowAnswerCount < maxSlowAnswerCount:
-		e.probeRoute(now, index)
+	probed := &e.routes[index]
+	if e.users.Len() == 0 || probed.probe.sentAt != sentAt {
+		return
+	}
+	probed.probe.sentAt, probed.probe.answeredAt = 0, 0
+	isOnlySilentRoute := probed.receivedAt < sentAt && e.routes[1-index].receivedAt >= sentAt
+	if isOnlySilentRoute && e.table.Timers.Lateness.Grace(now) < routeProbeTimeout && probed.isUsable(now) {
+		e.table.avoidRouters(now, probed.path)
+		e.failRoute(now, index)
 	}
 }

@@ -90,7 +90,7 @@ func (e *routeEntry) keepDisputedRoutes(now clock.Instant, received []*wirev1.Ro
 	var kept []*wirev1.Route
 	isAnyOmitted := false
 	for index, current := range e.routes {
-		if !current.isDisputed(now) || !e.isInUse() {
+		if !current.isDisputed(now) || !e.isInUse() || e.isSlow(index) {
 			continue
 		}
 		kept = append(kept, current.encode())

@@ -38,10 +38,12 @@ type routeTable struct {
 	egressUplinks map[ids.Router][]uint32
 	// lostAt holds when each link of a route was last found down.
 	lostAt map[protocol.Hop]clock.Instant
+	// slowLinks holds when each wirev1.SlowLink recovered, or clock.Never, until it has its full share again.
+	slowLinks map[protocol.Hop]clock.Instant
 }
 
 func newRouteTable(shared *environment) *routeTable {
-	t := &routeTable{environment: shared, directPeers: map[ids.Router]*directPeer{}, egressUplinks: map[ids.Router][]uint32{}, lostAt: map[protocol.Hop]clock.Instant{}}
+	t := &routeTable{environment: shared, directPeers: map[ids.Router]*directPeer{}, egressUplinks: map[ids.Router][]uint32{}, lostAt: map[protocol.Hop]clock.Instant{}, slowLinks: map[protocol.Hop]clock.Instant{}}
 	t.refreshes = controllers.NewBatcher(t.pool, controllers.BatchOptions[*routeEntry]{
 		MaxSize: maxRouteBatchSize, Interval: protocol.HeartbeatInterval, IsLive: (*routeEntry).isNeeded,
 		IsIncomplete: func(entry *routeEntry) bool { return entry.isPartlyKnown },
@@ -95,7 +97,7 @@ func (t *routeTable) store(now clock.Instant, entries []*wirev1.RouteEntry, wasR
 		isAccepted := !entry.isComplete() || now < max(entry.routes[0].downUntil, entry.routes[1].downUntil) || t.areLinksStable(now) && entry.isImprovedBy(received)
 		if wasRequested {
 			entry.answeredAt = now
-			isAccepted = received.IsRedundant || !entry.isRedundant || entry.needsReplacement() || len(t.avoidedRouters) > 0
+			isAccepted = received.IsRedundant || !entry.isRedundant || entry.needsReplacement() || entry.hasAvoidableDelay() || len(t.avoidedRouters) > 0
 		}
 		if isAccepted && len(received.Routes) > 0 && !entry.isDrainOnlySwapped(received) {
 			routes := entry.keepDisputedRoutes(now, received.Routes)
@@ -125,7 +127,7 @@ func (t *routeTable) sweep(now clock.Instant) {
 	maps.DeleteFunc(t.lostAt, func(hop protocol.Hop, _ clock.Instant) bool { return !t.isRecentlyLost(now, hop) })
 	for _, entry := range t.entries.Values() {
 		isOld := now.Sub(entry.answeredAt) >= rerouteInterval
-		isDue := (isOld || entry.answeredAt.Sub(max(t.newLinksAt, t.linkUpAt)) < downTime) && entry.isImprovable() || isOld && entry.needsReplacement()
+		isDue := (isOld || entry.answeredAt.Sub(max(t.newLinksAt, t.linkUpAt)) < downTime) && entry.isImprovable() || isOld && (entry.needsReplacement() || entry.hasAvoidableDelay())
 		if isDue && t.areLinksStable(now) && entry.isNeeded() {
 			t.refreshes.AddOptional(entry)
 		}

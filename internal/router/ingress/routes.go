@@ -226,6 +226,9 @@ func (e *routeEntry) replaceRoutes(now clock.Instant, received []*wirev1.Route) 
 // handleChange also announces a route that is only faster, since the ingress no longer notices a failure of the one that it replaced.
 func (e *routeEntry) handleChange(now clock.Instant) {
 	e.table.Timers.ScheduleBy(&e.announcement, max(now, e.nextAnnounceAt))
+	if e.hasAvoidableDelay() {
+		e.table.refreshes.AddOptional(e)
+	}
 	for _, user := range e.users.Values() {
 		user.reprobe(now)
 		if user.isListed {

@@ -56,7 +56,7 @@ func (e *routeEntry) replaceBrokenRoutes(now clock.Instant) {
 			continue
 		}
 		if spares := t.listSpareRoutes(now, current); len(spares) > 0 {
-			e.routes[index] = slices.MinFunc(spares, func(a, b route) int { return compareSpareRoutes(a, b, e.routes[1-index].path) })
+			e.routes[index] = slices.MinFunc(spares, func(a, b route) int { return t.compareSpareRoutes(a, b, e.routes[1-index].path) })
 			hasChanged = true
 		}
 	}
@@ -86,9 +86,10 @@ func (t *routeTable) probeSilentEntries(now, heardSince clock.Instant) {
 }
 
 // compareSpareRoutes prefers few routers, because only the first link is known to be up, and then a first link that other does not use.
-func compareSpareRoutes(a, b route, other protocol.Path) int {
+func (t *routeTable) compareSpareRoutes(a, b route, other protocol.Path) int {
 	return cmp.Or(
 		ordered.CompareBools(a.isDraining, b.isDraining),
+		ordered.CompareBools(t.crossesSlowLink(a.path), t.crossesSlowLink(b.path)),
 		cmp.Compare(a.path.Len(), b.path.Len()),
 		ordered.CompareBools(a.path.At(1) == other.At(1), b.path.At(1) == other.At(1)),
 		cmp.Compare(a.roundTrip, b.roundTrip),

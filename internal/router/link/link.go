@@ -8,6 +8,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/score"
 	"github.com/wirrin-logistics/holdfast/internal/wire/liveness"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -18,7 +19,7 @@ const (
 	sampleInterval = 30 * time.Second
 	// silenceMargin is the time beyond the round trip after which an answer is late, although the link stays up.
 	silenceMargin      = 50 * time.Millisecond
-	maxSlowSampleCount = 8
+	maxLongSampleCount = 8
 	// A heartbeat is the sender's incarnation, its clock in a probe or else 0, and the answered probe's clock or 0.
 	// A sender that is late appends its grace in milliseconds. The controllers' addresses may follow a grace.
 	heartbeatSize = 24
@@ -58,8 +59,12 @@ type Link struct {
 	// sampleFrom is the time of the oldest probe that measures the round trip and not an outage.
 	// It is clock.Never from an outage to the next answer, and 0 once the next probe has given a sample.
 	sampleFrom clock.Instant
-	// slowSampleCount counts the samples in a row that were far above roundTrip.
-	slowSampleCount int
+	// longSampleCount counts the samples in a row that were far above roundTrip, and all close to longSample.
+	longSampleCount int
+	longSample      time.Duration
+	// monitor is shared by the successive connections to peer. sampleAt is when it needs a probe, or clock.Never.
+	monitor  *score.Monitor
+	sampleAt clock.Instant
 	// markedSilentAt is when MarkSilentLinks last marked the link.
 	markedSilentAt clock.Instant
 	// sentAddresses is the last Table.controllerAddresses that a heartbeat on conn has carried.
@@ -103,7 +108,7 @@ func (l *Link) sendHeartbeat(now, probe, answer clock.Instant) {
 }
 
 func (l *Link) sendProbe(now clock.Instant) {
-	l.probedAt = now
+	l.probedAt, l.sampleAt = now, clock.Never
 	if l.answerDueAt == 0 {
 		l.answerDueAt = now.Add(3 * l.detector.Latency.Timeout(edgeTimers.MinMargin))
 		l.table.Timers.ScheduleBy(&l.timer, l.answerDueAt)
@@ -137,15 +142,20 @@ func (l *Link) handleHeartbeat(now clock.Instant, payload []byte) {
 			l.sampleFrom = 0
 			l.observeRoundTrip(min(now.Sub(answer), protocol.CloseTimeout))
 		}
+		l.scoreAnswer(now, answer)
 	}
 }
 
 // observeRoundTrip restarts the estimate of a line that has become much longer, which its minimum would follow only in hours.
 func (l *Link) observeRoundTrip(sample time.Duration) {
-	if l.slowSampleCount++; sample <= l.roundTrip*3/2+silenceMargin {
-		l.slowSampleCount = 0
-	} else if l.slowSampleCount == maxSlowSampleCount {
-		l.slowSampleCount = 0
+	switch l.longSampleCount++; {
+	case sample <= l.roundTrip*3/2+silenceMargin:
+		l.longSampleCount, l.longSample = 0, 0
+	case (sample - l.longSample).Abs() > sample/4:
+		// Stalls and retransmissions vary, and distance does not.
+		l.longSampleCount, l.longSample = 1, sample
+	case l.longSampleCount == maxLongSampleCount:
+		l.longSampleCount = 0
 		l.detector.Latency = liveness.Estimator{}
 	}
 	l.detector.Latency.Observe(sample)
@@ -155,7 +165,7 @@ func (l *Link) observeRoundTrip(sample time.Duration) {
 func (l *Link) checkLiveness(now clock.Instant) {
 	l.detector.Receive(l.conn.LastReceived())
 	l.detector.Grace = max(l.table.Timers.Lateness.Grace(now), l.peerLateness.Grace(now))
-	if l.detector.Check(now) || now.Sub(l.probedAt) >= sampleInterval {
+	if l.detector.Check(now) || now >= min(l.sampleAt, l.probedAt.Add(sampleInterval)) {
 		l.sendProbe(now)
 	}
 	l.checkAnswer(now)
@@ -183,7 +193,7 @@ func (l *Link) checkAnswer(now clock.Instant) {
 
 // updateState schedules the next check, and reports a change to the handler.
 func (l *Link) updateState(now clock.Instant) {
-	l.table.Timers.Schedule(&l.timer, min(l.detector.Deadline(), cmp.Or(l.answerDueAt, clock.Never)))
+	l.table.Timers.Schedule(&l.timer, min(l.detector.Deadline(), l.sampleAt, cmp.Or(l.answerDueAt, clock.Never)))
 	isUp := l.detector.State() == liveness.Alive && l.detector.Latency.HasSample() && !l.hasLostProbe
 	roundTrip := l.detector.Latency.Minimum()
 	hasMoved := isUp && (roundTrip-l.roundTrip).Abs() > max(3*time.Millisecond, l.roundTrip/4)
@@ -205,6 +215,6 @@ func (l *Link) announce(now clock.Instant, isUp bool) {
 func (l *Link) describe() *wirev1.LinkState {
 	return &wirev1.LinkState{
 		PeerId: uint32(l.peer), Up: l.isUp,
-		RoundTripUs: uint32(max(1, l.roundTrip.Microseconds())), PeerIncarnation: uint64(l.peerIncarnation),
+		RoundTripUs: uint32(max(1, l.roundTrip.Microseconds())), PeerIncarnation: uint64(l.peerIncarnation), DelayMs: l.monitor.AvoidedDelayMs(),
 	}
 }

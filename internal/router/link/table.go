@@ -5,6 +5,7 @@ package link
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/container/ordered"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/router/machine"
+	"github.com/wirrin-logistics/holdfast/internal/score"
 	"github.com/wirrin-logistics/holdfast/internal/wire/liveness"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -26,6 +28,8 @@ type Handler interface {
 	HandleFrame(now clock.Instant, flags protocol.Flags, header *protocol.Header, body []byte)
 	// HandleLinkState is called when a link goes up or down, or its round trip changes.
 	HandleLinkState(now clock.Instant, state *wirev1.LinkState)
+	// HandleLinkDelay is called when a link that is up becomes slow, or recovers.
+	HandleLinkDelay(now clock.Instant, state *wirev1.LinkState)
 	// AllowsDirectLink reports whether peer, which is no neighbor and has proved publicKey, may have a link.
 	AllowsDirectLink(peer ids.Router, publicKey []byte) bool
 	// HandleControllerAddresses receives the members' addresses in a neighbor's configuration. Nothing authenticates them.
@@ -46,6 +50,8 @@ type Table struct {
 	isTransit bool
 	peers     map[ids.Router]*wirev1.LinkPeer
 	links     ordered.Map[ids.Router, *Link]
+	// monitors outlast the connections, which a lossy line breaks.
+	monitors map[ids.Router]*score.Monitor
 	// controllerAddresses is from the configuration too, separated by spaces.
 	controllerAddresses string
 	// hops maps an ids.Router to its hop. It is empty unless isTransit.
@@ -65,7 +71,7 @@ type Table struct {
 
 // NewTable returns a Table with no peers.
 func NewTable(environment *machine.Environment, handler Handler) *Table {
-	return &Table{Environment: environment, handler: handler}
+	return &Table{Environment: environment, handler: handler, monitors: map[ids.Router]*score.Monitor{}}
 }
 
 // Configure replaces the set of peers, and closes the links that it no longer allows.
@@ -80,6 +86,7 @@ func (t *Table) Configure(now clock.Instant, config *wirev1.RouterConfig) {
 	for _, peer := range config.GetPeers() {
 		t.peers[ids.Router(peer.Id)] = peer
 	}
+	maps.DeleteFunc(t.monitors, func(peer ids.Router, _ *score.Monitor) bool { return !t.IsNeighbor(peer) })
 	for _, link := range t.links.CloneValues() {
 		if config == nil || !bytes.Equal(t.peers[link.peer].GetPublicKey(), previous[link.peer].GetPublicKey()) {
 			t.Remove(now, link)
@@ -107,7 +114,10 @@ func (t *Table) Add(now clock.Instant, peer ids.Router, publicKey []byte, conn p
 	if t.isTransit && configured.Transit {
 		timers = &meshTimers
 	}
-	added := &Link{table: t, peer: peer, publicKey: publicKey, conn: conn, detector: liveness.NewDetector(timers, now)}
+	if t.monitors[peer] == nil {
+		t.monitors[peer] = new(score.Monitor)
+	}
+	added := &Link{table: t, peer: peer, publicKey: publicKey, conn: conn, monitor: t.monitors[peer], detector: liveness.NewDetector(timers, now)}
 	added.timer.Fire = added.checkLiveness
 	t.links.Set(peer, added)
 	added.sendProbe(now)

@@ -62,6 +62,10 @@ func (f *fixture) HandleLinkState(_ clock.Instant, state *wirev1.LinkState) {
 	f.states = append(f.states, state)
 }
 
+func (f *fixture) HandleLinkDelay(now clock.Instant, state *wirev1.LinkState) {
+	f.HandleLinkState(now, state)
+}
+
 func (f *fixture) HandleControllerAddresses([]string) {}
 
 func (f *fixture) AllowsDirectLink(ids.Router, []byte) bool { return true }

@@ -37,6 +37,8 @@ type Environment struct {
 	Settings
 	// Timers runs on the process clock, as does every parameter named now.
 	Timers clock.Queue
+	// DelayMs is Welcome.delay_ms.
+	DelayMs uint32
 	// Scheduler admits opens, and requests to controllers.
 	Scheduler overload.Scheduler
 	// LateOpens and IdleResumptions admit opens that must all be served, so that refusing one would only add load: those from other routers

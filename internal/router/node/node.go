@@ -15,6 +15,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/router/ingress"
 	"github.com/wirrin-logistics/holdfast/internal/router/link"
 	"github.com/wirrin-logistics/holdfast/internal/router/machine"
+	"github.com/wirrin-logistics/holdfast/internal/score"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -69,6 +70,9 @@ type Node struct {
 	// Usage is from the last heartbeat.
 	Usage Usage
 
+	// stalls scores the lateness of the router's own timers.
+	stalls score.Monitor
+
 	handleConfig              func(config *wirev1.RouterConfig, isCurrent bool)
 	handleControllerAddresses func(addresses []string)
 }
@@ -90,6 +94,7 @@ func New(now clock.Instant, options Options) *Node {
 	n.Egress = egress.New(now, environment, n.Pool, n.Links)
 	n.Devices = edge.NewServer(environment, n.Pool, n.Links, n.Ingress, n.Egress)
 	n.Links.Configure(now, options.State.Config())
+	n.watchStalls(now)
 	return n
 }
 
@@ -121,7 +126,16 @@ func (h handler) HandleLinkState(now clock.Instant, state *wirev1.LinkState) {
 		h.Pool.Broadcast(protocol.FlagUrgent, newLinkMessage(&wirev1.LinkReport{Links: []*wirev1.LinkState{state}}))
 	}
 	h.Ingress.HandleLinkState(now, state)
+	h.updateDelay()
 	h.Devices.Announce()
+}
+
+func (h handler) HandleLinkDelay(now clock.Instant, state *wirev1.LinkState) {
+	if h.Links.IsNeighbor(ids.Router(state.PeerId)) {
+		h.Pool.Broadcast(protocol.FlagUrgent, newLinkMessage(&wirev1.LinkReport{Links: []*wirev1.LinkState{state}}))
+	}
+	h.Ingress.UpdateSlowLinks(now)
+	h.updateDelay()
 }
 
 func (h handler) AllowsDirectLink(peer ids.Router, publicKey []byte) bool {
@@ -163,6 +177,7 @@ func (h handler) HandleChanges(now clock.Instant, changes *wirev1.Changes) {
 func (h handler) HandleAvailability(now clock.Instant) {
 	h.Links.SetControllerAvailability(now, h.Pool.IsAvailable())
 	h.Ingress.HandleAvailability(now)
+	h.updateDelay()
 	h.Devices.Announce()
 }
 
@@ -213,6 +228,6 @@ func (h handler) NewHeartbeat() *wirev1.Heartbeat {
 		CircuitCount: uint32(circuitCount), DeviceCount: uint32(h.Devices.Len()), Epoch: uint64(h.Ingress.Stats().Epoch),
 		IngressCircuitCount: uint32(h.Ingress.Stats().CircuitCount),
 		CpuPercent:          h.Usage.CPUPercent, QueueDelayMs: uint32(h.Usage.QueueDelay.Milliseconds()), TransitUsages: h.Ingress.ListTransitUsages(),
-		ConfigIndex: h.Pool.Config().GetIndex(),
+		ConfigIndex: h.Pool.Config().GetIndex(), DelayMs: h.DelayMs, IsStalling: h.stalls.IsAvoided(), SlowControllers: h.Pool.ListSlowControllers(),
 	}
 }

@@ -365,6 +365,7 @@ func (m *Welcome) CloneVT() *Welcome {
 	r.IsDialLeaseExpired = m.IsDialLeaseExpired
 	r.GrantIndex = m.GrantIndex
 	r.HasLostMostLinks = m.HasLostMostLinks
+	r.DelayMs = m.DelayMs
 	if rhs := m.HasSession; rhs != nil {
 		tmpVal := *rhs
 		r.HasSession = &tmpVal
@@ -1525,6 +1526,9 @@ func (this *Welcome) EqualVT(that *Welcome) bool {
 		return false
 	}
 	if this.HasLostMostLinks != that.HasLostMostLinks {
+		return false
+	}
+	if this.DelayMs != that.DelayMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2813,6 +2817,13 @@ func (m *Welcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DelayMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DelayMs))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.HasLostMostLinks {
 		i--
@@ -4253,6 +4264,9 @@ func (m *Welcome) SizeVT() (n int) {
 	}
 	if m.HasLostMostLinks {
 		n += 3
+	}
+	if m.DelayMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DelayMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6351,6 +6365,25 @@ func (m *Welcome) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.HasLostMostLinks = bool(v != 0)
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DelayMs", wireType)
+			}
+			m.DelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DelayMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

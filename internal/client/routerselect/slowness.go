@@ -1,0 +1,111 @@
+package routerselect
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/score"
+)
+
+// A router is slow if its Welcome says so, since a device that seldom dials has no samples of its own, or if the device's pings are late.
+// The device leaves it only for one that is faster, so a sole router is always used.
+
+const (
+	// maxLeaveDelay spreads the moves of the devices that a router tells at once.
+	maxLeaveDelay = 500 * time.Millisecond
+	// slownessTTL is how long a router that was slow is no alternative after its connection has ended.
+	slownessTTL = time.Minute
+	// maxSlowDetour is how much farther a router may be that replaces a slow one.
+	maxSlowDetour = score.MaxDelay / 2
+)
+
+// slowness is the part of an Attachment that scores its router.
+type slowness struct {
+	// monitor scores the pings. probeAt is when it needs one, or 0.
+	monitor score.Monitor
+	probeAt clock.Instant
+	// leaveAt is when the device acts on the last start of slowness, and returnAt on the last end.
+	leaveAt, returnAt clock.Instant
+	// testedAt is when the last burst began that tests the router as a replacement, or 0.
+	testedAt clock.Instant
+}
+
+func (r *router) isSlow(now clock.Instant) bool { return now < r.slowUntil }
+
+// scorePing follows the answer to the newest ping.
+func (a *Attachment) scorePing(now clock.Instant) {
+	s := a.selector
+	roundTrip := a.detector.Latency.Minimum()
+	// The first ping also waits for the router's side of the handshake.
+	isSample := a.IsReady() && s.HasAlternative()
+	if isSample && !s.Timers.Lateness.Explains(now, now.Sub(a.pingedAt)-roundTrip) && !a.load.IsActive(now) {
+		a.monitor.RecordProbe(now, a.pingedAt, roundTrip)
+	}
+	a.scheduleProbe(now)
+}
+
+// scheduleProbe leaves the samples to the keepalive unless they decide a move: the router's own verdict needs none, and its level forbids them.
+func (a *Attachment) scheduleProbe(now clock.Instant) {
+	a.probeAt = 0
+	if a.monitor.IsInBurst() && a.welcome.GetDelayMs() == 0 && !a.load.IsActive(now) {
+		a.probeAt = a.monitor.DrawProbeTime(now, a.selector.Random)
+		a.selector.WakeBy(a.probeAt)
+	}
+}
+
+func (a *Attachment) sendDueProbe(now clock.Instant) {
+	if a.probeAt != 0 && a.pingID == 0 && a.selector.PollDeadline(now, a.probeAt) {
+		a.probeAt = 0
+		a.sendPing(now)
+	}
+}
+
+// updateSlowness follows each Welcome.
+func (a *Attachment) updateSlowness(now clock.Instant) {
+	s, r := a.selector, a.router
+	switch isSlow := a.welcome.GetDelayMs() != 0 || a.monitor.IsAvoided(); {
+	case isSlow == (r.slowUntil == clock.Never):
+		if !isSlow {
+			r.slowUntil = 0
+		}
+	case isSlow:
+		r.slowUntil = clock.Never
+		if a == s.ingress {
+			a.leaveAt = now.Add(s.DrawDuration(maxLeaveDelay, 0.2, 1))
+			s.Logger.Info("the router is slow", "router", r.Name, "reported_delay_ms", a.welcome.GetDelayMs(), "ping_delay_ms", a.monitor.AvoidedDelayMs())
+		}
+	default:
+		r.slowUntil = 0
+		a.returnAt = now.Add(s.DrawDuration(score.ReturnDuration, 0, 1))
+	}
+}
+
+// isOutperformed reports whether the router is slow, or has only just recovered, and another is faster or may be.
+// More slow routers than the device needs suggest a common cause, such as its own network, so it then tries no further one.
+func (a *Attachment) isOutperformed(now clock.Instant) bool {
+	s := a.selector
+	if !a.router.isSlow(now) {
+		return a != s.ingress && s.ingress != nil && s.ingress.IsHealthy() && !s.PollDeadline(now, a.returnAt)
+	}
+	maySearch := countFunc(s.routers, func(r *router) bool { return r.isSlow(now) }) <= s.needs.GetRouterCount()
+	return s.PollDeadline(now, a.leaveAt) && slices.ContainsFunc(s.routers, func(r *router) bool {
+		isConnected := r.attachment != nil && r.attachment.state >= stateAvoided
+		isReachable := isConnected || maySearch && r.isCandidate() && !r.isImpaired()
+		return isReachable && !r.isSlow(now) && r.roundTrip < a.router.roundTrip+maxSlowDetour
+	})
+}
+
+// isProvenFaster reports whether a may replace current, if that is slow. A router on the LAN that reports no delay is better than one that does.
+// Otherwise the cause may be on the way to both, so a must first answer a burst of pings in time.
+func (a *Attachment) isProvenFaster(now clock.Instant, current *Attachment) bool {
+	if current.state != stateAvoided || !current.router.isSlow(now) || current.welcome.GetDelayMs() != 0 && a.router.isOnLAN() {
+		return true
+	}
+	if a.testedAt < current.leaveAt || a.testedAt == 0 {
+		a.testedAt = now
+		a.monitor.StartBurst(now)
+		a.scheduleProbe(now)
+	}
+	return a.probeAt == 0 && a.pingID == 0
+}

@@ -1,0 +1,54 @@
+package controllers
+
+import (
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// scoreAnswer follows the reply to a timed request from sentAt.
+func (s *Session) scoreAnswer(now, sentAt clock.Instant) {
+	s.scoreLatency(now, sentAt, s.detector.Latency.Minimum())
+}
+
+// scoreStatus counts a late status, which is the only sample of a controller that gets no calls.
+// One that is in time proves little, since it leaves when the controller runs.
+func (s *Session) scoreStatus(now clock.Instant) {
+	dueAt := s.statusAt.Add(protocol.StatusInterval)
+	if s.statusAt != 0 && now.Sub(dueAt) >= protocol.StatusInterval/5 {
+		s.scoreLatency(now, dueAt, 0)
+	}
+	s.statusAt = now
+}
+
+func (s *Session) scoreLatency(now, sentAt clock.Instant, roundTrip time.Duration) {
+	p := s.pool
+	if !p.Timers.Lateness.Explains(now, now.Sub(sentAt)-roundTrip) && s.monitor.RecordProbe(now, sentAt, roundTrip) {
+		p.Logger.Info("controller speed changed", "controller_id", s.id, "slow", s.monitor.IsAvoided(), "delay_ms", s.monitor.AvoidedDelayMs())
+	}
+}
+
+// ListSlowControllers returns Heartbeat.slow_controllers.
+func (p *Pool) ListSlowControllers() (slow []*wirev1.SlowController) {
+	for _, session := range p.sessions {
+		if session.monitor.IsAvoided() && session.IsResponsive() {
+			slow = append(slow, &wirev1.SlowController{ControllerId: uint32(session.id), DelayMs: session.monitor.AvoidedDelayMs()})
+		}
+	}
+	return slow
+}
+
+// ListSlowLinks returns the Status.slow_links of every responsive controller, so it may repeat one.
+func (p *Pool) ListSlowLinks() (links []*wirev1.SlowLink) {
+	for _, session := range p.sessions {
+		if session.IsResponsive() {
+			links = append(links, session.status.SlowLinks...)
+		}
+	}
+	return links
+}
+
+// BroadcastHeartbeat sends one ahead of its time.
+func (p *Pool) BroadcastHeartbeat() { p.Broadcast(protocol.FlagUrgent, p.newHeartbeat()) }

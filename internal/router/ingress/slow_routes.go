@@ -1,0 +1,132 @@
+package ingress
+
+import (
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/score"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+)
+
+// A route is slow if it crosses a link or a router that has scored as slow where it is measured, or if its own probes are late.
+// It is avoided while the entry's other route is not slow and not much longer. Slowness never fails a route.
+
+// newSlowLink returns the key of the link between a and b. If a is 0, it stands for every link of b.
+func newSlowLink(a, b ids.Router) protocol.Hop { return protocol.Hop{From: min(a, b), To: max(a, b)} }
+
+// UpdateSlowLinks reads the verdicts on this router's own links, and those that controllers relay.
+func (t *Ingress) UpdateSlowLinks(now clock.Instant) {
+	current := linkSet{}
+	for _, peer := range t.links.ListSlowPeers() {
+		current[newSlowLink(t.Self, peer)] = true
+	}
+	for _, link := range t.pool.ListSlowLinks() {
+		current[newSlowLink(ids.Router(link.From), ids.Router(link.To))] = true
+	}
+	t.routes.setSlowLinks(now, current)
+}
+
+func (t *routeTable) setSlowLinks(now clock.Instant, current linkSet) {
+	hasNewLink := false
+	for link := range current {
+		hasNewLink = hasNewLink || t.slowLinks[link] != clock.Never
+		t.slowLinks[link] = clock.Never
+	}
+	for link, recoveredAt := range t.slowLinks {
+		if recoveredAt == clock.Never && !current[link] {
+			// The sweep then asks for the routes that the link had.
+			t.slowLinks[link], t.newLinksAt = now, now
+		} else if now.Sub(recoveredAt) >= score.ReturnDuration {
+			delete(t.slowLinks, link)
+		}
+	}
+	if !hasNewLink {
+		return
+	}
+	for _, entry := range t.entries.Select((*routeEntry).hasAvoidableDelay) {
+		if entry.isAvoided(now, 0) || entry.isAvoided(now, 1) {
+			t.refreshes.AddOptional(entry)
+		} else if t.DelayMs == 0 {
+			entry.requestRoutes(now)
+		}
+	}
+}
+
+// findRecoveryTime returns the latest value of slowLinks on path, or 0.
+func (t *routeTable) findRecoveryTime(path protocol.Path) (recoveredAt clock.Instant) {
+	for index := 1; index < path.Len() && len(t.slowLinks) > 0; index++ {
+		router := path.At(index)
+		recoveredAt = max(recoveredAt, t.slowLinks[newSlowLink(0, router)], t.slowLinks[newSlowLink(path.At(index-1), router)])
+	}
+	return recoveredAt
+}
+
+func (t *routeTable) crossesSlowLink(path protocol.Path) bool {
+	return t.findRecoveryTime(path) == clock.Never
+}
+
+// hasAvoidableDelay reports whether other routes to the same egresses may be faster.
+func (e *routeEntry) hasAvoidableDelay() bool {
+	t := e.table
+	for index := range e.routes {
+		if path := e.routes[index].path; t.crossesSlowLink(path) && t.slowLinks[newSlowLink(0, path.Destination())] != clock.Never {
+			return true
+		}
+	}
+	return false
+}
+
+func (e *routeEntry) isSlow(index int) bool {
+	return e.routes[index].probe.monitor.IsAvoided() || e.table.crossesSlowLink(e.routes[index].path)
+}
+
+// hasAlternative reports whether the other route is better than a slow one at index.
+func (e *routeEntry) hasAlternative(now clock.Instant, index int) bool {
+	other := &e.routes[1-index]
+	isSound := other.isPreferred(now) && other.isWorking() && !e.isSlow(1-index)
+	return isSound && other.roundTrip < e.routes[index].roundTrip+score.MaxDelay
+}
+
+func (e *routeEntry) isAvoided(now clock.Instant, index int) bool {
+	return e.isSlow(index) && e.hasAlternative(now, index)
+}
+
+// drawAvoided reports whether a new open should leave out the route at index, which regains its share gradually.
+func (e *routeEntry) drawAvoided(now clock.Instant, index int) bool {
+	candidate := &e.routes[index]
+	share := candidate.probe.monitor.ComputeShare(now)
+	if recoveredAt := e.table.findRecoveryTime(candidate.path); recoveredAt != 0 {
+		share = min(share, score.ComputeReturnShare(now.Sub(recoveredAt)))
+	}
+	if candidate.probe.monitor.IsAvoided() && now.Sub(candidate.probe.answeredAt) >= score.ProbeInterval {
+		// Only answers end the avoidance, and an entry that is not used needs none.
+		e.probeRoute(now, index)
+	}
+	return share < 1 && e.hasAlternative(now, index) && e.table.Random.Float64() >= share
+}
+
+// scoreProbe follows the answer to the probe of the route at index. A delay that nothing explains makes the route's transit routers hints.
+func (e *routeEntry) scoreProbe(now clock.Instant, index int, hasLevel bool) {
+	t, probed := e.table, &e.routes[index]
+	probe, expected := &probed.probe, probed.roundTrip*3/2
+	if hasLevel || t.crossesSlowLink(probed.path) || t.Timers.Lateness.Explains(now, now.Sub(probe.sentAt)-expected) {
+		expected = now.Sub(probe.sentAt)
+	}
+	probe.monitor.RecordProbe(now, probe.sentAt, expected)
+	if probe.monitor.IsAvoided() && now >= probe.nextRerouteAt {
+		probe.nextRerouteAt = now.Add(rerouteInterval)
+		t.avoidRouters(now, probed.path)
+		e.requestRoutes(now)
+	}
+	if probe.monitor.IsInBurst() && t.allowsProbe(now, false) {
+		t.runAt(probe.monitor.DrawProbeTime(now, t.Random), func(now clock.Instant) { e.probeRoute(now, index) })
+	}
+}
+
+// leaveSlowRoute follows a segment on the avoided route at index. The device avoids a route that it has left for downTime.
+func (c *circuit) leaveSlowRoute(now clock.Instant, index int) {
+	isDue := c.movedAt == 0 || now.Sub(c.movedAt) >= downTime
+	if level, _ := c.client.ingress.findRouteLoad(now, c.path); isDue && c.listener.monitor.absentAt[1-index] == 0 && !level.IsActive(now) {
+		c.movedAt = now
+		c.reportRouteFailure(index)
+	}
+}

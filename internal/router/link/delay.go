@@ -1,0 +1,70 @@
+package link
+
+import (
+	"cmp"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+)
+
+// A link is slow while its probes are late, whether the peer stalls or TCP repeats lost packets. It stays up and in use:
+// the verdict only orders routes and routers.
+
+// scoreAnswer follows the answer to the probe from sentAt.
+func (l *Link) scoreAnswer(now, sentAt clock.Instant) {
+	t := l.table
+	roundTrip := l.detector.Latency.Minimum()
+	hasChanged := !t.Timers.Lateness.Explains(now, now.Sub(sentAt)-roundTrip) && l.monitor.RecordProbe(now, sentAt, roundTrip)
+	l.sampleAt = l.monitor.DrawProbeTime(now, t.Random)
+	if !hasChanged {
+		return
+	}
+	t.Logger.Info("link speed changed", "peer_id", l.peer, "slow", l.monitor.IsAvoided(), "delay_ms", l.monitor.AvoidedDelayMs())
+	if l.monitor.IsAvoided() && !t.isTransit {
+		// The cause may be the WAN link that they all share.
+		for _, other := range t.links.Values() {
+			other.monitor.StartBurst(now)
+			other.sampleAt = min(other.sampleAt, other.monitor.DrawProbeTime(now, t.Random))
+			t.Timers.ScheduleBy(&other.timer, other.sampleAt)
+		}
+	}
+	if l.isUp {
+		t.handler.HandleLinkDelay(now, l.describe())
+	}
+}
+
+// ListSlowPeers returns the routers whose links are slow.
+func (t *Table) ListSlowPeers() (peers []ids.Router) {
+	for _, link := range t.links.Values() {
+		if link.monitor.IsAvoided() {
+			peers = append(peers, link.peer)
+		}
+	}
+	return peers
+}
+
+// FindUplinkDelayMs returns the least delay of the slow links of an edge router, or 0 if a link that is up answers in time.
+// One such link reaches every other router, through the links between transit routers.
+func (t *Table) FindUplinkDelayMs() (delayMs uint32) {
+	if t.isTransit {
+		return 0
+	}
+	slowCount, doubtfulCount := 0, 0
+	for _, link := range t.links.Values() {
+		switch linkDelayMs := link.monitor.AvoidedDelayMs(); {
+		case !t.IsNeighbor(link.peer):
+		case linkDelayMs != 0:
+			slowCount++
+			delayMs = min(cmp.Or(delayMs, linkDelayMs), linkDelayMs)
+		case !link.isUp:
+		case link.monitor.NeedsProbes():
+			doubtfulCount++
+		default:
+			return 0
+		}
+	}
+	if slowCount < doubtfulCount {
+		return 0
+	}
+	return delayMs
+}
