@@ -259,7 +259,7 @@ func (c *circuit) deliverSegment(now clock.Instant, flags protocol.Flags, path p
 	}
 	t.sendLoad(now, c.client, c.listener, flow, flags)
 	c.client.conn.Send(flow, protocol.FrameChannel, flags, channel.Append(t.scratch[:0]), segment)
-	if flags&protocol.FlagBackground == 0 && channel.Route < protocol.RouteBoth && c.listener.routes.isAvoided(now, int(channel.Route)) {
+	if flags&protocol.FlagBackground == 0 && channel.Route != protocol.RouteLearned && c.listener.routes.isAvoided(now, int(channel.Route)) {
 		c.leaveSlowRoute(now, int(channel.Route))
 	}
 }

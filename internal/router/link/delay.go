@@ -10,6 +10,16 @@ import (
 // A link is slow while its probes are late, whether the peer stalls or TCP repeats lost packets. It stays up and in use:
 // the verdict only orders routes and routers.
 
+// framesPerSample keeps the probes of a busy link, and their answers, under 3% of its frames.
+const framesPerSample = 64
+
+// sampleTraffic follows each routed frame, so that a link is sampled in proportion to what its delay would cost.
+func (l *Link) sampleTraffic(now clock.Instant) {
+	if l.unsampledCount++; l.unsampledCount >= framesPerSample && l.answerDueAt == 0 && now.Sub(l.probedAt) >= edgeTimers.MinMargin {
+		l.sendProbe(now)
+	}
+}
+
 // scoreAnswer follows the answer to the probe from sentAt.
 func (l *Link) scoreAnswer(now, sentAt clock.Instant) {
 	t := l.table

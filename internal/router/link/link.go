@@ -65,6 +65,8 @@ type Link struct {
 	// monitor is shared by the successive connections to peer. sampleAt is when it needs a probe, or clock.Never.
 	monitor  *score.Monitor
 	sampleAt clock.Instant
+	// unsampledCount counts the frames that have arrived since the last probe.
+	unsampledCount int
 	// markedSilentAt is when MarkSilentLinks last marked the link.
 	markedSilentAt clock.Instant
 	// sentAddresses is the last Table.controllerAddresses that a heartbeat on conn has carried.
@@ -108,7 +110,7 @@ func (l *Link) sendHeartbeat(now, probe, answer clock.Instant) {
 }
 
 func (l *Link) sendProbe(now clock.Instant) {
-	l.probedAt, l.sampleAt = now, clock.Never
+	l.probedAt, l.sampleAt, l.unsampledCount = now, clock.Never, 0
 	if l.answerDueAt == 0 {
 		l.answerDueAt = now.Add(3 * l.detector.Latency.Timeout(edgeTimers.MinMargin))
 		l.table.Timers.ScheduleBy(&l.timer, l.answerDueAt)

@@ -183,6 +183,8 @@ func (t *Table) Receive(now clock.Instant, link *Link, frameType protocol.FrameT
 	isHeartbeat := frameType == protocol.FrameHeartbeat && len(payload) >= heartbeatSize
 	if isHeartbeat {
 		link.handleHeartbeat(now, payload)
+	} else {
+		link.sampleTraffic(now)
 	}
 	link.updateState(now)
 	if !isHeartbeat && (frameType != protocol.FrameRouted || !t.receiveRouted(now, link, flags, payload)) {

@@ -1,0 +1,100 @@
+package dataplane
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+const (
+	// reactionTime is the time from a gray fault after which no request or write may be late. It includes the last stall before the verdict.
+	reactionTime = 5 * time.Second
+	// timelyLatency is well above the longest path without a fault, and below a retransmission timeout plus the shortest.
+	timelyLatency = 150 * time.Millisecond
+)
+
+// pathLoad is a site's traffic: the first client dials 20 times a second and has a stream, and each other client dials once a second.
+type pathLoad struct {
+	*script
+	stream *transfer
+}
+
+func newPathLoad(t *testing.T) *pathLoad {
+	l := &pathLoad{script: newScript(t, addClients(2))}
+	l.stream = l.openStream(pattern{isKeptOpen: true, clientPeriod: 100 * time.Millisecond, hostPeriod: 100 * time.Millisecond})
+	l.waitUntil("the host reads", time.Second, func() bool { return l.stream.reader != nil })
+	l.measure(5 * time.Second)
+	return l
+}
+
+// measure runs the load for duration, and returns the time that each request took and the longest delay of the stream.
+// A request that has not ended counts with its age.
+func (l *pathLoad) measure(duration time.Duration) (latencies []time.Duration, streamDelay time.Duration) {
+	const step = 5 * time.Millisecond
+	var pending []*transfer
+	l.stream.client.longestDelay, l.stream.reader.longestDelay = 0, 0
+	for elapsed := time.Duration(0); elapsed < duration; elapsed += step {
+		for index, client := range l.clients {
+			if elapsed%time.Second == 0 || index == 0 && elapsed%(50*time.Millisecond) == 0 {
+				pending = append(pending, client.dial("alpha", requestPattern))
+			}
+		}
+		l.runFor(step)
+		pending = slices.DeleteFunc(pending, func(request *transfer) bool {
+			if request.client.hasReadEOF {
+				latencies = append(latencies, l.now.Sub(request.startedAt))
+			}
+			return request.client.hasReadEOF
+		})
+	}
+	for _, request := range pending {
+		latencies = append(latencies, l.now.Sub(request.startedAt))
+	}
+	return latencies, max(l.stream.client.longestDelay, l.stream.reader.longestDelay)
+}
+
+func (l *pathLoad) expectTimely(duration time.Duration) {
+	l.t.Helper()
+	latencies, streamDelay := l.measure(duration)
+	if longest := slices.Max(latencies); longest > timelyLatency || streamDelay > timelyLatency {
+		l.t.Errorf("the longest of %d requests took %s and a write %s, expected at most %s", len(latencies), longest, streamDelay, timelyLatency)
+	}
+}
+
+func (l *pathLoad) listTransitRouters() []*process {
+	return l.listProcesses(func(p *process) bool { return p.router != nil && p.router.isTransit() })
+}
+
+// grayPathFaults each leave a healthy alternative.
+var grayPathFaults = map[string]func(l *pathLoad) (undo func()){
+	"slow ingress": func(l *pathLoad) func() { return l.findRouter(1).slowDown(graySlowness) },
+	"slow transit": func(l *pathLoad) func() { return l.findHop(l.stream, 1).slowDown(graySlowness) },
+	"slow egress":  func(l *pathLoad) func() { return l.findHop(l.stream, -1).slowDown(graySlowness) },
+	"lossy uplinks of the ingress": func(l *pathLoad) func() {
+		return l.findRouter(1).losePackets(0.2, l.listProcesses(func(p *process) bool { return !isDevice(p) }))
+	},
+	"lossy uplinks of the egress": func(l *pathLoad) func() { return l.findHop(l.stream, -1).losePackets(0.2, l.listTransitRouters()) },
+	"lossy first link": func(l *pathLoad) func() {
+		return l.findRouter(1).losePackets(0.2, []*process{l.findHop(l.stream, 1).process})
+	},
+	"lossy last link": func(l *pathLoad) func() {
+		return l.findHop(l.stream, -1).losePackets(0.2, []*process{l.findHop(l.stream, -2).process})
+	},
+}
+
+func TestDialsAndStreamsLeaveSlowPath(t *testing.T) {
+	for name, startFault := range grayPathFaults {
+		for suffix, hasController := range map[string]bool{"": true, " with no controller": false} {
+			t.Run(name+suffix, func(t *testing.T) {
+				l := newPathLoad(t)
+				if !hasController {
+					l.crashControllers()
+					l.measure(10 * time.Second)
+				}
+				startFault(l)
+				l.measure(reactionTime)
+				l.expectTimely(20 * time.Second)
+			})
+		}
+	}
+}
