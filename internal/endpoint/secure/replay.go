@@ -5,8 +5,8 @@ import (
 	"sort"
 )
 
-// maxRangeCount bounds a NumberSet.
-const maxRangeCount = 256
+// maxRangeCount bounds a NumberSet. An overloaded ingress admits the opens of a burst out of order, and a merged gap would fail those that wait.
+const maxRangeCount = 1024
 
 // NumberSet records stream numbers as ranges. When it is full it adds the numbers
 // between its two lowest ranges, so it may hold too many but never too few.

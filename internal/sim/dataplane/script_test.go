@@ -28,6 +28,7 @@ func newScript(t *testing.T, configure ...func(*script)) *script {
 	s := &script{world: newWorld(t, seed), t: t}
 	if os.Getenv("HOLDFAST_TRACE") != "" {
 		s.enableTrace()
+		s.tracesFrames = os.Getenv("HOLDFAST_TRACE") == "frames"
 	}
 	s.client = s.addDevice("", 1, 2)
 	s.host = s.addDevice("alpha", 3, 4)
