@@ -86,7 +86,9 @@ func (l *listener) computeTimeout(now clock.Instant, roundTrip time.Duration) ti
 func (l *listener) awaitAnswer(now clock.Instant) {
 	l.monitor.isAwaited = true
 	if !l.monitor.timer.IsScheduled() {
-		l.Timers.Schedule(&l.monitor.timer, now.Add(l.computeTimeout(now, l.routes.findBestRoundTrip(now))))
+		// Whole milliseconds keep the listeners that one burst awaits in step, so that their notices to a device share a write.
+		dueAt := now.Add(l.computeTimeout(now, l.routes.findBestRoundTrip(now)))
+		l.Timers.Schedule(&l.monitor.timer, clock.Instant(time.Duration(dueAt).Round(time.Millisecond)))
 	}
 }
 
