@@ -7,8 +7,8 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 )
 
-// A link is slow while its probes are late, whether the peer stalls or TCP repeats lost packets. It stays up and in use:
-// the verdict only orders routes and routers.
+// A link is slow while its probes are late although both routers are on time, as when TCP repeats lost packets. A router scores its
+// own lateness, since only it can tell a stall from an overload. A slow link stays up and in use: the verdict only orders routes and routers.
 
 // framesPerSample keeps the probes of a busy link, and their answers, under 3% of its frames.
 const framesPerSample = 64
@@ -24,7 +24,9 @@ func (l *Link) sampleTraffic(now clock.Instant) {
 func (l *Link) scoreAnswer(now, sentAt clock.Instant) {
 	t := l.table
 	roundTrip := l.detector.Latency.Minimum()
-	hasChanged := !t.Timers.Lateness.Explains(now, now.Sub(sentAt)-roundTrip) && l.monitor.RecordProbe(now, sentAt, roundTrip)
+	delay := now.Sub(sentAt) - roundTrip
+	isExplained := t.Timers.Lateness.Explains(now, delay) || l.peerLateness.Explains(now, delay)
+	hasChanged := !isExplained && l.monitor.RecordProbe(now, sentAt, roundTrip)
 	l.sampleAt = l.monitor.DrawProbeTime(now, t.Random)
 	if !hasChanged {
 		return

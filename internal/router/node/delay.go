@@ -7,14 +7,22 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 )
 
-// stallCheckInterval is the time between two samples of a router whose timers are on time. A sample sends nothing.
-const stallCheckInterval = 400 * time.Millisecond
+const (
+	// stallCheckInterval is the time between two samples of a router whose timers are on time. A sample sends nothing.
+	stallCheckInterval = 400 * time.Millisecond
+	// maxQueueDelay is the lateness of a full router that is no stall. Such a router limits its load, and moving all of that would overload the next.
+	maxQueueDelay = 6 * roundDuration
+)
 
 // watchStalls scores the lateness of a timer. The router sees all of its own stalls, where each neighbor and device sees a few.
 func (n *Node) watchStalls(now clock.Instant) {
 	timer, dueAt := new(clock.Timer), now.Add(stallCheckInterval)
 	timer.Fire = func(now clock.Instant) {
-		if n.stalls.RecordProbe(now, dueAt, 0) {
+		var queueDelay time.Duration
+		if n.Scheduler.TakeLoad(now).GetIntervalUs() != 0 || n.measureRound(now) > 0 {
+			queueDelay = maxQueueDelay
+		}
+		if n.stalls.RecordProbe(now, dueAt, queueDelay) {
 			n.updateDelay()
 		}
 		dueAt = min(n.stalls.DrawProbeTime(now, n.Random), now.Add(stallCheckInterval))

@@ -100,7 +100,7 @@ func New(now clock.Instant, options Options) *Node {
 
 // Advance runs the timers that are due, and delivers the frames that the router sent to itself.
 func (n *Node) Advance(now clock.Instant) {
-	n.Timers.Lateness.Record(now, max(n.Scheduler.MeasureRound(now), n.Handshakes.MeasureRound(now)))
+	n.Timers.Lateness.Record(now, n.measureRound(now))
 	for {
 		n.Links.DeliverLocalFrames(now)
 		if n.Timers.Deadline() > now {
@@ -108,6 +108,10 @@ func (n *Node) Advance(now clock.Instant) {
 		}
 		n.Timers.Advance(now)
 	}
+}
+
+func (n *Node) measureRound(now clock.Instant) time.Duration {
+	return max(n.Scheduler.MeasureRound(now), n.Handshakes.MeasureRound(now))
 }
 
 // handler passes the events of links and controllers to the other parts.
