@@ -1060,8 +1060,14 @@ type Heartbeat struct {
 	ConfigIndex uint64 `protobuf:"varint,111,opt,name=config_index,json=configIndex,proto3" json:"config_index,omitempty"`
 	// The part of circuit_count that starts at this router, and so has an owner. v0.4.1 sends none.
 	IngressCircuitCount uint32 `protobuf:"varint,140,opt,name=ingress_circuit_count,json=ingressCircuitCount,proto3" json:"ingress_circuit_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// As in Welcome.
+	DelayMs uint32 `protobuf:"varint,210,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
+	// Whether the cause of delay_ms is the router's own stalls, and not its uplinks.
+	IsStalling bool `protobuf:"varint,211,opt,name=is_stalling,json=isStalling,proto3" json:"is_stalling,omitempty"`
+	// The controllers whose answers to this router are slow.
+	SlowControllers []*SlowController `protobuf:"bytes,212,rep,name=slow_controllers,json=slowControllers,proto3" json:"slow_controllers,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -1148,6 +1154,27 @@ func (x *Heartbeat) GetIngressCircuitCount() uint32 {
 		return x.IngressCircuitCount
 	}
 	return 0
+}
+
+func (x *Heartbeat) GetDelayMs() uint32 {
+	if x != nil {
+		return x.DelayMs
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetIsStalling() bool {
+	if x != nil {
+		return x.IsStalling
+	}
+	return false
+}
+
+func (x *Heartbeat) GetSlowControllers() []*SlowController {
+	if x != nil {
+		return x.SlowControllers
+	}
+	return nil
 }
 
 // TransitUsage counts the circuits of one ingress that cross one transit router.
@@ -1293,7 +1320,9 @@ type Status struct {
 	// Absent while the controller has no committed signing key.
 	KeySet *KeySetVersion `protobuf:"bytes,80,opt,name=key_set,json=keySet,proto3" json:"key_set,omitempty"`
 	// For a router that has subscribed: in the first ready Status, and whenever index has changed.
-	Feed          *FeedNotice `protobuf:"bytes,160,opt,name=feed,proto3" json:"feed,omitempty"`
+	Feed *FeedNotice `protobuf:"bytes,160,opt,name=feed,proto3" json:"feed,omitempty"`
+	// The slow routers and links that a route may cross beyond its first link, in ascending order.
+	SlowLinks     []*SlowLink `protobuf:"bytes,210,rep,name=slow_links,json=slowLinks,proto3" json:"slow_links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1464,6 +1493,13 @@ func (x *Status) GetKeySet() *KeySetVersion {
 func (x *Status) GetFeed() *FeedNotice {
 	if x != nil {
 		return x.Feed
+	}
+	return nil
+}
+
+func (x *Status) GetSlowLinks() []*SlowLink {
+	if x != nil {
+		return x.SlowLinks
 	}
 	return nil
 }
@@ -2602,8 +2638,10 @@ type LinkState struct {
 	Up              bool                   `protobuf:"varint,2,opt,name=up,proto3" json:"up,omitempty"`
 	RoundTripUs     uint32                 `protobuf:"varint,3,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
 	PeerIncarnation uint64                 `protobuf:"fixed64,4,opt,name=peer_incarnation,json=peerIncarnation,proto3" json:"peer_incarnation,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// While the link is slow, the mean time of a probe beyond the round trip. Otherwise 0.
+	DelayMs       uint32 `protobuf:"varint,210,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LinkState) Reset() {
@@ -2660,6 +2698,13 @@ func (x *LinkState) GetRoundTripUs() uint32 {
 func (x *LinkState) GetPeerIncarnation() uint64 {
 	if x != nil {
 		return x.PeerIncarnation
+	}
+	return 0
+}
+
+func (x *LinkState) GetDelayMs() uint32 {
+	if x != nil {
+		return x.DelayMs
 	}
 	return 0
 }
@@ -4963,6 +5008,112 @@ func (x *PathReply) GetIncarnation() uint64 {
 	return 0
 }
 
+// SlowLink is a link, whose lesser ID is from. If from is 0, it stands for every link of the router to.
+type SlowLink struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          uint32                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            uint32                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SlowLink) Reset() {
+	*x = SlowLink{}
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlowLink) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlowLink) ProtoMessage() {}
+
+func (x *SlowLink) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlowLink.ProtoReflect.Descriptor instead.
+func (*SlowLink) Descriptor() ([]byte, []int) {
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *SlowLink) GetFrom() uint32 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *SlowLink) GetTo() uint32 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+type SlowController struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	ControllerId uint32                 `protobuf:"varint,1,opt,name=controller_id,json=controllerId,proto3" json:"controller_id,omitempty"`
+	// The mean time of an answer beyond the round trip.
+	DelayMs       uint32 `protobuf:"varint,2,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SlowController) Reset() {
+	*x = SlowController{}
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlowController) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlowController) ProtoMessage() {}
+
+func (x *SlowController) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlowController.ProtoReflect.Descriptor instead.
+func (*SlowController) Descriptor() ([]byte, []int) {
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *SlowController) GetControllerId() uint32 {
+	if x != nil {
+		return x.ControllerId
+	}
+	return 0
+}
+
+func (x *SlowController) GetDelayMs() uint32 {
+	if x != nil {
+		return x.DelayMs
+	}
+	return 0
+}
+
 type Link struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	From          uint32                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
@@ -4973,7 +5124,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[52]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4985,7 +5136,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[52]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4998,7 +5149,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{52}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Link) GetFrom() uint32 {
@@ -5042,7 +5193,7 @@ type BindRequest struct {
 
 func (x *BindRequest) Reset() {
 	*x = BindRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[53]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5054,7 +5205,7 @@ func (x *BindRequest) String() string {
 func (*BindRequest) ProtoMessage() {}
 
 func (x *BindRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[53]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5067,7 +5218,7 @@ func (x *BindRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BindRequest.ProtoReflect.Descriptor instead.
 func (*BindRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{53}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *BindRequest) GetDevice() *Device {
@@ -5172,7 +5323,7 @@ type BindReply struct {
 
 func (x *BindReply) Reset() {
 	*x = BindReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[54]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5184,7 +5335,7 @@ func (x *BindReply) String() string {
 func (*BindReply) ProtoMessage() {}
 
 func (x *BindReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[54]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5197,7 +5348,7 @@ func (x *BindReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BindReply.ProtoReflect.Descriptor instead.
 func (*BindReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{54}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *BindReply) GetServiceId() uint32 {
@@ -5275,7 +5426,7 @@ type Access struct {
 
 func (x *Access) Reset() {
 	*x = Access{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[55]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5287,7 +5438,7 @@ func (x *Access) String() string {
 func (*Access) ProtoMessage() {}
 
 func (x *Access) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[55]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5300,7 +5451,7 @@ func (x *Access) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Access.ProtoReflect.Descriptor instead.
 func (*Access) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{55}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Access) GetIdentityId() uint32 {
@@ -5389,7 +5540,7 @@ type CircuitRecord struct {
 
 func (x *CircuitRecord) Reset() {
 	*x = CircuitRecord{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[56]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5401,7 +5552,7 @@ func (x *CircuitRecord) String() string {
 func (*CircuitRecord) ProtoMessage() {}
 
 func (x *CircuitRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[56]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5414,7 +5565,7 @@ func (x *CircuitRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CircuitRecord.ProtoReflect.Descriptor instead.
 func (*CircuitRecord) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{56}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *CircuitRecord) GetSequence() uint64 {
@@ -5501,7 +5652,7 @@ type EndedCircuit struct {
 
 func (x *EndedCircuit) Reset() {
 	*x = EndedCircuit{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[57]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5513,7 +5664,7 @@ func (x *EndedCircuit) String() string {
 func (*EndedCircuit) ProtoMessage() {}
 
 func (x *EndedCircuit) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[57]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5526,7 +5677,7 @@ func (x *EndedCircuit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedCircuit.ProtoReflect.Descriptor instead.
 func (*EndedCircuit) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{57}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *EndedCircuit) GetCircuit() *CircuitRecord {
@@ -5607,7 +5758,7 @@ type CircuitReport struct {
 
 func (x *CircuitReport) Reset() {
 	*x = CircuitReport{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[58]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5619,7 +5770,7 @@ func (x *CircuitReport) String() string {
 func (*CircuitReport) ProtoMessage() {}
 
 func (x *CircuitReport) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[58]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5632,7 +5783,7 @@ func (x *CircuitReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CircuitReport.ProtoReflect.Descriptor instead.
 func (*CircuitReport) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{58}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *CircuitReport) GetEpoch() uint64 {
@@ -5688,7 +5839,7 @@ type CircuitReply struct {
 
 func (x *CircuitReply) Reset() {
 	*x = CircuitReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[59]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5700,7 +5851,7 @@ func (x *CircuitReply) String() string {
 func (*CircuitReply) ProtoMessage() {}
 
 func (x *CircuitReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[59]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5713,7 +5864,7 @@ func (x *CircuitReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CircuitReply.ProtoReflect.Descriptor instead.
 func (*CircuitReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{59}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *CircuitReply) GetIsDigestWrong() bool {
@@ -5745,7 +5896,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[60]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5757,7 +5908,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[60]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5770,7 +5921,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{60}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Revoke) GetIndex() uint64 {
@@ -5813,7 +5964,7 @@ type RevalidateRequest struct {
 
 func (x *RevalidateRequest) Reset() {
 	*x = RevalidateRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[61]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5825,7 +5976,7 @@ func (x *RevalidateRequest) String() string {
 func (*RevalidateRequest) ProtoMessage() {}
 
 func (x *RevalidateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[61]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5838,7 +5989,7 @@ func (x *RevalidateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevalidateRequest.ProtoReflect.Descriptor instead.
 func (*RevalidateRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{61}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *RevalidateRequest) GetAccesses() []*Access {
@@ -5877,7 +6028,7 @@ type RevalidateReply struct {
 
 func (x *RevalidateReply) Reset() {
 	*x = RevalidateReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[62]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5889,7 +6040,7 @@ func (x *RevalidateReply) String() string {
 func (*RevalidateReply) ProtoMessage() {}
 
 func (x *RevalidateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[62]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5902,7 +6053,7 @@ func (x *RevalidateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevalidateReply.ProtoReflect.Descriptor instead.
 func (*RevalidateReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{62}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *RevalidateReply) GetIndex() uint64 {
@@ -5967,7 +6118,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[63]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5979,7 +6130,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[63]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5992,7 +6143,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{63}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *RenewRequest) GetDevice() *Device {
@@ -6020,7 +6171,7 @@ type RenewReply struct {
 
 func (x *RenewReply) Reset() {
 	*x = RenewReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[64]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6032,7 +6183,7 @@ func (x *RenewReply) String() string {
 func (*RenewReply) ProtoMessage() {}
 
 func (x *RenewReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[64]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6045,7 +6196,7 @@ func (x *RenewReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewReply.ProtoReflect.Descriptor instead.
 func (*RenewReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{64}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *RenewReply) GetChain() [][]byte {
@@ -6144,7 +6295,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x13requests_membership\x18- \x01(\bR\x12requestsMembership\x12\"\n" +
 	"\rsaved_root_id\x18F \x01(\x06R\vsavedRootId\x12!\n" +
 	"\fis_duplicate\x18n \x01(\bR\visDuplicate\x127\n" +
-	"\x04feed\x18\xa0\x01 \x01(\v2\".holdfast.wire.v1.FeedSubscriptionR\x04feedJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xcf\x02\n" +
+	"\x04feed\x18\xa0\x01 \x01(\v2\".holdfast.wire.v1.FeedSubscriptionR\x04feedJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xdb\x03\n" +
 	"\tHeartbeat\x12#\n" +
 	"\rcircuit_count\x18\x01 \x01(\rR\fcircuitCount\x12!\n" +
 	"\fdevice_count\x18\x02 \x01(\rR\vdeviceCount\x12\x1f\n" +
@@ -6154,14 +6305,18 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x05epoch\x18\x1e \x01(\x04R\x05epoch\x12E\n" +
 	"\x0etransit_usages\x18n \x03(\v2\x1e.holdfast.wire.v1.TransitUsageR\rtransitUsages\x12!\n" +
 	"\fconfig_index\x18o \x01(\x04R\vconfigIndex\x123\n" +
-	"\x15ingress_circuit_count\x18\x8c\x01 \x01(\rR\x13ingressCircuitCount\"P\n" +
+	"\x15ingress_circuit_count\x18\x8c\x01 \x01(\rR\x13ingressCircuitCount\x12\x1a\n" +
+	"\bdelay_ms\x18\xd2\x01 \x01(\rR\adelayMs\x12 \n" +
+	"\vis_stalling\x18\xd3\x01 \x01(\bR\n" +
+	"isStalling\x12L\n" +
+	"\x10slow_controllers\x18\xd4\x01 \x03(\v2 .holdfast.wire.v1.SlowControllerR\x0fslowControllers\"P\n" +
 	"\fTransitUsage\x12\x1b\n" +
 	"\trouter_id\x18\x01 \x01(\rR\brouterId\x12#\n" +
 	"\rcircuit_count\x18\x02 \x01(\rR\fcircuitCount\"C\n" +
 	"\fSubscription\x12\x12\n" +
 	"\x04full\x18\x01 \x01(\bR\x04full\x12\x1f\n" +
 	"\vservice_ids\x18\x02 \x03(\rR\n" +
-	"serviceIds\"\x9a\x06\n" +
+	"serviceIds\"\xd6\x06\n" +
 	"\x06Status\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x14\n" +
@@ -6183,7 +6338,9 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\ris_warming_up\x18# \x01(\bR\visWarmingUp\x12!\n" +
 	"\fheard_digest\x18< \x01(\x06R\vheardDigest\x128\n" +
 	"\akey_set\x18P \x01(\v2\x1f.holdfast.wire.v1.KeySetVersionR\x06keySet\x121\n" +
-	"\x04feed\x18\xa0\x01 \x01(\v2\x1c.holdfast.wire.v1.FeedNoticeR\x04feedJ\x04\b\n" +
+	"\x04feed\x18\xa0\x01 \x01(\v2\x1c.holdfast.wire.v1.FeedNoticeR\x04feed\x12:\n" +
+	"\n" +
+	"slow_links\x18\xd2\x01 \x03(\v2\x1a.holdfast.wire.v1.SlowLinkR\tslowLinksJ\x04\b\n" +
 	"\x10\v\"\x12\n" +
 	"\x10ReadIndexRequest\"I\n" +
 	"\x0eReadIndexReply\x12\x14\n" +
@@ -6288,12 +6445,13 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"LinkReport\x12\x12\n" +
 	"\x04full\x18\x01 \x01(\bR\x04full\x121\n" +
-	"\x05links\x18\x02 \x03(\v2\x1b.holdfast.wire.v1.LinkStateR\x05links\"\x83\x01\n" +
+	"\x05links\x18\x02 \x03(\v2\x1b.holdfast.wire.v1.LinkStateR\x05links\"\x9f\x01\n" +
 	"\tLinkState\x12\x17\n" +
 	"\apeer_id\x18\x01 \x01(\rR\x06peerId\x12\x0e\n" +
 	"\x02up\x18\x02 \x01(\bR\x02up\x12\"\n" +
 	"\rround_trip_us\x18\x03 \x01(\rR\vroundTripUs\x12)\n" +
-	"\x10peer_incarnation\x18\x04 \x01(\x06R\x0fpeerIncarnation\"}\n" +
+	"\x10peer_incarnation\x18\x04 \x01(\x06R\x0fpeerIncarnation\x12\x1a\n" +
+	"\bdelay_ms\x18\xd2\x01 \x01(\rR\adelayMs\"}\n" +
 	"\x0ePresenceReport\x12\x12\n" +
 	"\x04full\x18\x01 \x01(\bR\x04full\x12<\n" +
 	"\vterminators\x18\x02 \x03(\v2\x1a.holdfast.wire.v1.PresenceR\vterminators\x12\x19\n" +
@@ -6489,7 +6647,13 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\ravoid_routers\x18\x03 \x03(\rR\favoidRouters\"\\\n" +
 	"\tPathReply\x12-\n" +
 	"\x05route\x18\x01 \x01(\v2\x17.holdfast.wire.v1.RouteR\x05route\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"*\n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\".\n" +
+	"\bSlowLink\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\rR\x02to\"P\n" +
+	"\x0eSlowController\x12#\n" +
+	"\rcontroller_id\x18\x01 \x01(\rR\fcontrollerId\x12\x19\n" +
+	"\bdelay_ms\x18\x02 \x01(\rR\adelayMs\"*\n" +
 	"\x04Link\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\rR\x02to\"\x8f\x03\n" +
@@ -6609,7 +6773,7 @@ func file_holdfast_wire_v1_control_proto_rawDescGZIP() []byte {
 }
 
 var file_holdfast_wire_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_holdfast_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
+var file_holdfast_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
 var file_holdfast_wire_v1_control_proto_goTypes = []any{
 	(Verdict)(0),              // 0: holdfast.wire.v1.Verdict
 	(*RouterMessage)(nil),     // 1: holdfast.wire.v1.RouterMessage
@@ -6664,42 +6828,44 @@ var file_holdfast_wire_v1_control_proto_goTypes = []any{
 	(*RouteReply)(nil),        // 50: holdfast.wire.v1.RouteReply
 	(*PathRequest)(nil),       // 51: holdfast.wire.v1.PathRequest
 	(*PathReply)(nil),         // 52: holdfast.wire.v1.PathReply
-	(*Link)(nil),              // 53: holdfast.wire.v1.Link
-	(*BindRequest)(nil),       // 54: holdfast.wire.v1.BindRequest
-	(*BindReply)(nil),         // 55: holdfast.wire.v1.BindReply
-	(*Access)(nil),            // 56: holdfast.wire.v1.Access
-	(*CircuitRecord)(nil),     // 57: holdfast.wire.v1.CircuitRecord
-	(*EndedCircuit)(nil),      // 58: holdfast.wire.v1.EndedCircuit
-	(*CircuitReport)(nil),     // 59: holdfast.wire.v1.CircuitReport
-	(*CircuitReply)(nil),      // 60: holdfast.wire.v1.CircuitReply
-	(*Revoke)(nil),            // 61: holdfast.wire.v1.Revoke
-	(*RevalidateRequest)(nil), // 62: holdfast.wire.v1.RevalidateRequest
-	(*RevalidateReply)(nil),   // 63: holdfast.wire.v1.RevalidateReply
-	(*RenewRequest)(nil),      // 64: holdfast.wire.v1.RenewRequest
-	(*RenewReply)(nil),        // 65: holdfast.wire.v1.RenewReply
-	nil,                       // 66: holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
-	(*WitnessReport)(nil),     // 67: holdfast.wire.v1.WitnessReport
-	(*FeedRequest)(nil),       // 68: holdfast.wire.v1.FeedRequest
-	(*Load)(nil),              // 69: holdfast.wire.v1.Load
-	(*IdentityRecords)(nil),   // 70: holdfast.wire.v1.IdentityRecords
-	(*v1.Error)(nil),          // 71: holdfast.v1.Error
-	(*WitnessRequest)(nil),    // 72: holdfast.wire.v1.WitnessRequest
-	(*MembershipProof)(nil),   // 73: holdfast.wire.v1.MembershipProof
-	(*FeedPage)(nil),          // 74: holdfast.wire.v1.FeedPage
-	(*FeedSubscription)(nil),  // 75: holdfast.wire.v1.FeedSubscription
-	(*Beacon)(nil),            // 76: holdfast.wire.v1.Beacon
-	(*DiskCounter)(nil),       // 77: holdfast.wire.v1.DiskCounter
-	(*ClusterEpoch)(nil),      // 78: holdfast.wire.v1.ClusterEpoch
-	(*KeySetVersion)(nil),     // 79: holdfast.wire.v1.KeySetVersion
-	(*FeedNotice)(nil),        // 80: holdfast.wire.v1.FeedNotice
-	(*ListenerRecord)(nil),    // 81: holdfast.wire.v1.ListenerRecord
-	(*CertifiedKeySet)(nil),   // 82: holdfast.wire.v1.CertifiedKeySet
-	(*Signed)(nil),            // 83: holdfast.wire.v1.Signed
-	(*Ticket)(nil),            // 84: holdfast.wire.v1.Ticket
-	(*RouteEntry)(nil),        // 85: holdfast.wire.v1.RouteEntry
-	(*RouteKey)(nil),          // 86: holdfast.wire.v1.RouteKey
-	(*Route)(nil),             // 87: holdfast.wire.v1.Route
-	(v1.ErrorCode)(0),         // 88: holdfast.v1.ErrorCode
+	(*SlowLink)(nil),          // 53: holdfast.wire.v1.SlowLink
+	(*SlowController)(nil),    // 54: holdfast.wire.v1.SlowController
+	(*Link)(nil),              // 55: holdfast.wire.v1.Link
+	(*BindRequest)(nil),       // 56: holdfast.wire.v1.BindRequest
+	(*BindReply)(nil),         // 57: holdfast.wire.v1.BindReply
+	(*Access)(nil),            // 58: holdfast.wire.v1.Access
+	(*CircuitRecord)(nil),     // 59: holdfast.wire.v1.CircuitRecord
+	(*EndedCircuit)(nil),      // 60: holdfast.wire.v1.EndedCircuit
+	(*CircuitReport)(nil),     // 61: holdfast.wire.v1.CircuitReport
+	(*CircuitReply)(nil),      // 62: holdfast.wire.v1.CircuitReply
+	(*Revoke)(nil),            // 63: holdfast.wire.v1.Revoke
+	(*RevalidateRequest)(nil), // 64: holdfast.wire.v1.RevalidateRequest
+	(*RevalidateReply)(nil),   // 65: holdfast.wire.v1.RevalidateReply
+	(*RenewRequest)(nil),      // 66: holdfast.wire.v1.RenewRequest
+	(*RenewReply)(nil),        // 67: holdfast.wire.v1.RenewReply
+	nil,                       // 68: holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
+	(*WitnessReport)(nil),     // 69: holdfast.wire.v1.WitnessReport
+	(*FeedRequest)(nil),       // 70: holdfast.wire.v1.FeedRequest
+	(*Load)(nil),              // 71: holdfast.wire.v1.Load
+	(*IdentityRecords)(nil),   // 72: holdfast.wire.v1.IdentityRecords
+	(*v1.Error)(nil),          // 73: holdfast.v1.Error
+	(*WitnessRequest)(nil),    // 74: holdfast.wire.v1.WitnessRequest
+	(*MembershipProof)(nil),   // 75: holdfast.wire.v1.MembershipProof
+	(*FeedPage)(nil),          // 76: holdfast.wire.v1.FeedPage
+	(*FeedSubscription)(nil),  // 77: holdfast.wire.v1.FeedSubscription
+	(*Beacon)(nil),            // 78: holdfast.wire.v1.Beacon
+	(*DiskCounter)(nil),       // 79: holdfast.wire.v1.DiskCounter
+	(*ClusterEpoch)(nil),      // 80: holdfast.wire.v1.ClusterEpoch
+	(*KeySetVersion)(nil),     // 81: holdfast.wire.v1.KeySetVersion
+	(*FeedNotice)(nil),        // 82: holdfast.wire.v1.FeedNotice
+	(*ListenerRecord)(nil),    // 83: holdfast.wire.v1.ListenerRecord
+	(*CertifiedKeySet)(nil),   // 84: holdfast.wire.v1.CertifiedKeySet
+	(*Signed)(nil),            // 85: holdfast.wire.v1.Signed
+	(*Ticket)(nil),            // 86: holdfast.wire.v1.Ticket
+	(*RouteEntry)(nil),        // 87: holdfast.wire.v1.RouteEntry
+	(*RouteKey)(nil),          // 88: holdfast.wire.v1.RouteKey
+	(*Route)(nil),             // 89: holdfast.wire.v1.Route
+	(v1.ErrorCode)(0),         // 90: holdfast.v1.ErrorCode
 }
 var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	3,   // 0: holdfast.wire.v1.RouterMessage.hello:type_name -> holdfast.wire.v1.Hello
@@ -6709,117 +6875,119 @@ var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	28,  // 4: holdfast.wire.v1.RouterMessage.login:type_name -> holdfast.wire.v1.LoginRequest
 	37,  // 5: holdfast.wire.v1.RouterMessage.lookup:type_name -> holdfast.wire.v1.LookupRequest
 	44,  // 6: holdfast.wire.v1.RouterMessage.dial:type_name -> holdfast.wire.v1.DialRequest
-	54,  // 7: holdfast.wire.v1.RouterMessage.bind:type_name -> holdfast.wire.v1.BindRequest
-	62,  // 8: holdfast.wire.v1.RouterMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateRequest
-	64,  // 9: holdfast.wire.v1.RouterMessage.renew:type_name -> holdfast.wire.v1.RenewRequest
-	67,  // 10: holdfast.wire.v1.RouterMessage.witness:type_name -> holdfast.wire.v1.WitnessReport
+	56,  // 7: holdfast.wire.v1.RouterMessage.bind:type_name -> holdfast.wire.v1.BindRequest
+	64,  // 8: holdfast.wire.v1.RouterMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateRequest
+	66,  // 9: holdfast.wire.v1.RouterMessage.renew:type_name -> holdfast.wire.v1.RenewRequest
+	69,  // 10: holdfast.wire.v1.RouterMessage.witness:type_name -> holdfast.wire.v1.WitnessReport
 	46,  // 11: holdfast.wire.v1.RouterMessage.tickets:type_name -> holdfast.wire.v1.TicketRequest
 	49,  // 12: holdfast.wire.v1.RouterMessage.routes:type_name -> holdfast.wire.v1.RouteRequest
-	59,  // 13: holdfast.wire.v1.RouterMessage.circuits:type_name -> holdfast.wire.v1.CircuitReport
+	61,  // 13: holdfast.wire.v1.RouterMessage.circuits:type_name -> holdfast.wire.v1.CircuitReport
 	31,  // 14: holdfast.wire.v1.RouterMessage.confirm:type_name -> holdfast.wire.v1.ConfirmRequest
 	35,  // 15: holdfast.wire.v1.RouterMessage.keys:type_name -> holdfast.wire.v1.KeysRequest
 	51,  // 16: holdfast.wire.v1.RouterMessage.path:type_name -> holdfast.wire.v1.PathRequest
 	25,  // 17: holdfast.wire.v1.RouterMessage.devices:type_name -> holdfast.wire.v1.DeviceReport
 	15,  // 18: holdfast.wire.v1.RouterMessage.blocks:type_name -> holdfast.wire.v1.BlockList
 	6,   // 19: holdfast.wire.v1.RouterMessage.subscription:type_name -> holdfast.wire.v1.Subscription
-	68,  // 20: holdfast.wire.v1.RouterMessage.feed:type_name -> holdfast.wire.v1.FeedRequest
+	70,  // 20: holdfast.wire.v1.RouterMessage.feed:type_name -> holdfast.wire.v1.FeedRequest
 	8,   // 21: holdfast.wire.v1.RouterMessage.read_index:type_name -> holdfast.wire.v1.ReadIndexRequest
-	69,  // 22: holdfast.wire.v1.ControllerMessage.load:type_name -> holdfast.wire.v1.Load
-	70,  // 23: holdfast.wire.v1.ControllerMessage.identities:type_name -> holdfast.wire.v1.IdentityRecords
-	71,  // 24: holdfast.wire.v1.ControllerMessage.error:type_name -> holdfast.v1.Error
+	71,  // 22: holdfast.wire.v1.ControllerMessage.load:type_name -> holdfast.wire.v1.Load
+	72,  // 23: holdfast.wire.v1.ControllerMessage.identities:type_name -> holdfast.wire.v1.IdentityRecords
+	73,  // 24: holdfast.wire.v1.ControllerMessage.error:type_name -> holdfast.v1.Error
 	7,   // 25: holdfast.wire.v1.ControllerMessage.status:type_name -> holdfast.wire.v1.Status
 	17,  // 26: holdfast.wire.v1.ControllerMessage.config:type_name -> holdfast.wire.v1.RouterConfig
-	61,  // 27: holdfast.wire.v1.ControllerMessage.revoke:type_name -> holdfast.wire.v1.Revoke
+	63,  // 27: holdfast.wire.v1.ControllerMessage.revoke:type_name -> holdfast.wire.v1.Revoke
 	29,  // 28: holdfast.wire.v1.ControllerMessage.login:type_name -> holdfast.wire.v1.LoginReply
 	38,  // 29: holdfast.wire.v1.ControllerMessage.lookup:type_name -> holdfast.wire.v1.LookupReply
 	45,  // 30: holdfast.wire.v1.ControllerMessage.dial:type_name -> holdfast.wire.v1.DialReply
-	55,  // 31: holdfast.wire.v1.ControllerMessage.bind:type_name -> holdfast.wire.v1.BindReply
-	63,  // 32: holdfast.wire.v1.ControllerMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateReply
-	65,  // 33: holdfast.wire.v1.ControllerMessage.renew:type_name -> holdfast.wire.v1.RenewReply
-	72,  // 34: holdfast.wire.v1.ControllerMessage.witness:type_name -> holdfast.wire.v1.WitnessRequest
+	57,  // 31: holdfast.wire.v1.ControllerMessage.bind:type_name -> holdfast.wire.v1.BindReply
+	65,  // 32: holdfast.wire.v1.ControllerMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateReply
+	67,  // 33: holdfast.wire.v1.ControllerMessage.renew:type_name -> holdfast.wire.v1.RenewReply
+	74,  // 34: holdfast.wire.v1.ControllerMessage.witness:type_name -> holdfast.wire.v1.WitnessRequest
 	48,  // 35: holdfast.wire.v1.ControllerMessage.tickets:type_name -> holdfast.wire.v1.TicketReply
 	50,  // 36: holdfast.wire.v1.ControllerMessage.routes:type_name -> holdfast.wire.v1.RouteReply
-	60,  // 37: holdfast.wire.v1.ControllerMessage.circuits:type_name -> holdfast.wire.v1.CircuitReply
+	62,  // 37: holdfast.wire.v1.ControllerMessage.circuits:type_name -> holdfast.wire.v1.CircuitReply
 	33,  // 38: holdfast.wire.v1.ControllerMessage.confirm:type_name -> holdfast.wire.v1.ConfirmReply
 	36,  // 39: holdfast.wire.v1.ControllerMessage.keys:type_name -> holdfast.wire.v1.KeysReply
 	52,  // 40: holdfast.wire.v1.ControllerMessage.path:type_name -> holdfast.wire.v1.PathReply
 	15,  // 41: holdfast.wire.v1.ControllerMessage.blocks:type_name -> holdfast.wire.v1.BlockList
-	73,  // 42: holdfast.wire.v1.ControllerMessage.membership:type_name -> holdfast.wire.v1.MembershipProof
-	74,  // 43: holdfast.wire.v1.ControllerMessage.feed:type_name -> holdfast.wire.v1.FeedPage
+	75,  // 42: holdfast.wire.v1.ControllerMessage.membership:type_name -> holdfast.wire.v1.MembershipProof
+	76,  // 43: holdfast.wire.v1.ControllerMessage.feed:type_name -> holdfast.wire.v1.FeedPage
 	9,   // 44: holdfast.wire.v1.ControllerMessage.read_index:type_name -> holdfast.wire.v1.ReadIndexReply
-	67,  // 45: holdfast.wire.v1.Hello.witness:type_name -> holdfast.wire.v1.WitnessReport
-	75,  // 46: holdfast.wire.v1.Hello.feed:type_name -> holdfast.wire.v1.FeedSubscription
+	69,  // 45: holdfast.wire.v1.Hello.witness:type_name -> holdfast.wire.v1.WitnessReport
+	77,  // 46: holdfast.wire.v1.Hello.feed:type_name -> holdfast.wire.v1.FeedSubscription
 	5,   // 47: holdfast.wire.v1.Heartbeat.transit_usages:type_name -> holdfast.wire.v1.TransitUsage
-	76,  // 48: holdfast.wire.v1.Status.beacon:type_name -> holdfast.wire.v1.Beacon
-	77,  // 49: holdfast.wire.v1.Status.disk_counter:type_name -> holdfast.wire.v1.DiskCounter
-	78,  // 50: holdfast.wire.v1.Status.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
-	10,  // 51: holdfast.wire.v1.Status.changes:type_name -> holdfast.wire.v1.Changes
-	79,  // 52: holdfast.wire.v1.Status.key_set:type_name -> holdfast.wire.v1.KeySetVersion
-	80,  // 53: holdfast.wire.v1.Status.feed:type_name -> holdfast.wire.v1.FeedNotice
-	13,  // 54: holdfast.wire.v1.Changes.presence:type_name -> holdfast.wire.v1.ServiceChange
-	14,  // 55: holdfast.wire.v1.Changes.lost_routers:type_name -> holdfast.wire.v1.RouterIncarnation
-	53,  // 56: holdfast.wire.v1.Changes.lost_links:type_name -> holdfast.wire.v1.Link
-	12,  // 57: holdfast.wire.v1.Changes.lost:type_name -> holdfast.wire.v1.IndexRange
-	11,  // 58: holdfast.wire.v1.Changes.denials:type_name -> holdfast.wire.v1.Denial
-	81,  // 59: holdfast.wire.v1.ServiceChange.records:type_name -> holdfast.wire.v1.ListenerRecord
-	16,  // 60: holdfast.wire.v1.BlockList.blocks:type_name -> holdfast.wire.v1.RelayedBlock
-	11,  // 61: holdfast.wire.v1.BlockList.denials:type_name -> holdfast.wire.v1.Denial
-	18,  // 62: holdfast.wire.v1.RouterConfig.controllers:type_name -> holdfast.wire.v1.ControllerInfo
-	19,  // 63: holdfast.wire.v1.RouterConfig.peers:type_name -> holdfast.wire.v1.LinkPeer
-	20,  // 64: holdfast.wire.v1.RouterConfig.hosted:type_name -> holdfast.wire.v1.HostedTerminator
-	22,  // 65: holdfast.wire.v1.LinkReport.links:type_name -> holdfast.wire.v1.LinkState
-	24,  // 66: holdfast.wire.v1.PresenceReport.terminators:type_name -> holdfast.wire.v1.Presence
-	26,  // 67: holdfast.wire.v1.DeviceReport.devices:type_name -> holdfast.wire.v1.DeviceState
-	27,  // 68: holdfast.wire.v1.LoginRequest.device:type_name -> holdfast.wire.v1.Device
-	76,  // 69: holdfast.wire.v1.LoginRequest.beacon:type_name -> holdfast.wire.v1.Beacon
-	38,  // 70: holdfast.wire.v1.LoginReply.view:type_name -> holdfast.wire.v1.LookupReply
-	82,  // 71: holdfast.wire.v1.LoginReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
-	30,  // 72: holdfast.wire.v1.LoginReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	32,  // 73: holdfast.wire.v1.ConfirmRequest.sessions:type_name -> holdfast.wire.v1.SessionCheck
-	27,  // 74: holdfast.wire.v1.SessionCheck.device:type_name -> holdfast.wire.v1.Device
-	34,  // 75: holdfast.wire.v1.ConfirmReply.sessions:type_name -> holdfast.wire.v1.SessionVerdict
-	30,  // 76: holdfast.wire.v1.SessionVerdict.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	71,  // 77: holdfast.wire.v1.SessionVerdict.error:type_name -> holdfast.v1.Error
-	83,  // 78: holdfast.wire.v1.KeysReply.time:type_name -> holdfast.wire.v1.Signed
-	82,  // 79: holdfast.wire.v1.KeysReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
-	27,  // 80: holdfast.wire.v1.LookupRequest.device:type_name -> holdfast.wire.v1.Device
-	40,  // 81: holdfast.wire.v1.LookupRequest.position:type_name -> holdfast.wire.v1.ViewPosition
-	40,  // 82: holdfast.wire.v1.ViewPage.base:type_name -> holdfast.wire.v1.ViewPosition
-	40,  // 83: holdfast.wire.v1.ViewPage.position:type_name -> holdfast.wire.v1.ViewPosition
-	43,  // 84: holdfast.wire.v1.ViewPage.services:type_name -> holdfast.wire.v1.ServiceEntry
-	43,  // 85: holdfast.wire.v1.ServiceView.services:type_name -> holdfast.wire.v1.ServiceEntry
-	27,  // 86: holdfast.wire.v1.DialRequest.device:type_name -> holdfast.wire.v1.Device
-	47,  // 87: holdfast.wire.v1.DialRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
-	30,  // 88: holdfast.wire.v1.DialReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	84,  // 89: holdfast.wire.v1.DialReply.ticket:type_name -> holdfast.wire.v1.Ticket
-	85,  // 90: holdfast.wire.v1.DialReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	81,  // 91: holdfast.wire.v1.DialReply.held_records:type_name -> holdfast.wire.v1.ListenerRecord
-	0,   // 92: holdfast.wire.v1.DialReply.verdicts:type_name -> holdfast.wire.v1.Verdict
-	47,  // 93: holdfast.wire.v1.TicketRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
-	56,  // 94: holdfast.wire.v1.HeldTerminator.access:type_name -> holdfast.wire.v1.Access
-	84,  // 95: holdfast.wire.v1.TicketReply.tickets:type_name -> holdfast.wire.v1.Ticket
-	85,  // 96: holdfast.wire.v1.TicketReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	81,  // 97: holdfast.wire.v1.TicketReply.held_records:type_name -> holdfast.wire.v1.ListenerRecord
-	0,   // 98: holdfast.wire.v1.TicketReply.verdicts:type_name -> holdfast.wire.v1.Verdict
-	86,  // 99: holdfast.wire.v1.RouteRequest.keys:type_name -> holdfast.wire.v1.RouteKey
-	85,  // 100: holdfast.wire.v1.RouteReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	27,  // 101: holdfast.wire.v1.PathRequest.device:type_name -> holdfast.wire.v1.Device
-	87,  // 102: holdfast.wire.v1.PathReply.route:type_name -> holdfast.wire.v1.Route
-	27,  // 103: holdfast.wire.v1.BindRequest.device:type_name -> holdfast.wire.v1.Device
-	56,  // 104: holdfast.wire.v1.CircuitRecord.access:type_name -> holdfast.wire.v1.Access
-	57,  // 105: holdfast.wire.v1.EndedCircuit.circuit:type_name -> holdfast.wire.v1.CircuitRecord
-	88,  // 106: holdfast.wire.v1.EndedCircuit.reason:type_name -> holdfast.v1.ErrorCode
-	57,  // 107: holdfast.wire.v1.CircuitReport.circuits:type_name -> holdfast.wire.v1.CircuitRecord
-	58,  // 108: holdfast.wire.v1.CircuitReport.ended:type_name -> holdfast.wire.v1.EndedCircuit
-	61,  // 109: holdfast.wire.v1.CircuitReply.revoke:type_name -> holdfast.wire.v1.Revoke
-	56,  // 110: holdfast.wire.v1.RevalidateRequest.accesses:type_name -> holdfast.wire.v1.Access
-	66,  // 111: holdfast.wire.v1.RevalidateReply.attribute_statements:type_name -> holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
-	27,  // 112: holdfast.wire.v1.RenewRequest.device:type_name -> holdfast.wire.v1.Device
-	113, // [113:113] is the sub-list for method output_type
-	113, // [113:113] is the sub-list for method input_type
-	113, // [113:113] is the sub-list for extension type_name
-	113, // [113:113] is the sub-list for extension extendee
-	0,   // [0:113] is the sub-list for field type_name
+	54,  // 48: holdfast.wire.v1.Heartbeat.slow_controllers:type_name -> holdfast.wire.v1.SlowController
+	78,  // 49: holdfast.wire.v1.Status.beacon:type_name -> holdfast.wire.v1.Beacon
+	79,  // 50: holdfast.wire.v1.Status.disk_counter:type_name -> holdfast.wire.v1.DiskCounter
+	80,  // 51: holdfast.wire.v1.Status.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
+	10,  // 52: holdfast.wire.v1.Status.changes:type_name -> holdfast.wire.v1.Changes
+	81,  // 53: holdfast.wire.v1.Status.key_set:type_name -> holdfast.wire.v1.KeySetVersion
+	82,  // 54: holdfast.wire.v1.Status.feed:type_name -> holdfast.wire.v1.FeedNotice
+	53,  // 55: holdfast.wire.v1.Status.slow_links:type_name -> holdfast.wire.v1.SlowLink
+	13,  // 56: holdfast.wire.v1.Changes.presence:type_name -> holdfast.wire.v1.ServiceChange
+	14,  // 57: holdfast.wire.v1.Changes.lost_routers:type_name -> holdfast.wire.v1.RouterIncarnation
+	55,  // 58: holdfast.wire.v1.Changes.lost_links:type_name -> holdfast.wire.v1.Link
+	12,  // 59: holdfast.wire.v1.Changes.lost:type_name -> holdfast.wire.v1.IndexRange
+	11,  // 60: holdfast.wire.v1.Changes.denials:type_name -> holdfast.wire.v1.Denial
+	83,  // 61: holdfast.wire.v1.ServiceChange.records:type_name -> holdfast.wire.v1.ListenerRecord
+	16,  // 62: holdfast.wire.v1.BlockList.blocks:type_name -> holdfast.wire.v1.RelayedBlock
+	11,  // 63: holdfast.wire.v1.BlockList.denials:type_name -> holdfast.wire.v1.Denial
+	18,  // 64: holdfast.wire.v1.RouterConfig.controllers:type_name -> holdfast.wire.v1.ControllerInfo
+	19,  // 65: holdfast.wire.v1.RouterConfig.peers:type_name -> holdfast.wire.v1.LinkPeer
+	20,  // 66: holdfast.wire.v1.RouterConfig.hosted:type_name -> holdfast.wire.v1.HostedTerminator
+	22,  // 67: holdfast.wire.v1.LinkReport.links:type_name -> holdfast.wire.v1.LinkState
+	24,  // 68: holdfast.wire.v1.PresenceReport.terminators:type_name -> holdfast.wire.v1.Presence
+	26,  // 69: holdfast.wire.v1.DeviceReport.devices:type_name -> holdfast.wire.v1.DeviceState
+	27,  // 70: holdfast.wire.v1.LoginRequest.device:type_name -> holdfast.wire.v1.Device
+	78,  // 71: holdfast.wire.v1.LoginRequest.beacon:type_name -> holdfast.wire.v1.Beacon
+	38,  // 72: holdfast.wire.v1.LoginReply.view:type_name -> holdfast.wire.v1.LookupReply
+	84,  // 73: holdfast.wire.v1.LoginReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
+	30,  // 74: holdfast.wire.v1.LoginReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	32,  // 75: holdfast.wire.v1.ConfirmRequest.sessions:type_name -> holdfast.wire.v1.SessionCheck
+	27,  // 76: holdfast.wire.v1.SessionCheck.device:type_name -> holdfast.wire.v1.Device
+	34,  // 77: holdfast.wire.v1.ConfirmReply.sessions:type_name -> holdfast.wire.v1.SessionVerdict
+	30,  // 78: holdfast.wire.v1.SessionVerdict.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	73,  // 79: holdfast.wire.v1.SessionVerdict.error:type_name -> holdfast.v1.Error
+	85,  // 80: holdfast.wire.v1.KeysReply.time:type_name -> holdfast.wire.v1.Signed
+	84,  // 81: holdfast.wire.v1.KeysReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
+	27,  // 82: holdfast.wire.v1.LookupRequest.device:type_name -> holdfast.wire.v1.Device
+	40,  // 83: holdfast.wire.v1.LookupRequest.position:type_name -> holdfast.wire.v1.ViewPosition
+	40,  // 84: holdfast.wire.v1.ViewPage.base:type_name -> holdfast.wire.v1.ViewPosition
+	40,  // 85: holdfast.wire.v1.ViewPage.position:type_name -> holdfast.wire.v1.ViewPosition
+	43,  // 86: holdfast.wire.v1.ViewPage.services:type_name -> holdfast.wire.v1.ServiceEntry
+	43,  // 87: holdfast.wire.v1.ServiceView.services:type_name -> holdfast.wire.v1.ServiceEntry
+	27,  // 88: holdfast.wire.v1.DialRequest.device:type_name -> holdfast.wire.v1.Device
+	47,  // 89: holdfast.wire.v1.DialRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
+	30,  // 90: holdfast.wire.v1.DialReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	86,  // 91: holdfast.wire.v1.DialReply.ticket:type_name -> holdfast.wire.v1.Ticket
+	87,  // 92: holdfast.wire.v1.DialReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	83,  // 93: holdfast.wire.v1.DialReply.held_records:type_name -> holdfast.wire.v1.ListenerRecord
+	0,   // 94: holdfast.wire.v1.DialReply.verdicts:type_name -> holdfast.wire.v1.Verdict
+	47,  // 95: holdfast.wire.v1.TicketRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
+	58,  // 96: holdfast.wire.v1.HeldTerminator.access:type_name -> holdfast.wire.v1.Access
+	86,  // 97: holdfast.wire.v1.TicketReply.tickets:type_name -> holdfast.wire.v1.Ticket
+	87,  // 98: holdfast.wire.v1.TicketReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	83,  // 99: holdfast.wire.v1.TicketReply.held_records:type_name -> holdfast.wire.v1.ListenerRecord
+	0,   // 100: holdfast.wire.v1.TicketReply.verdicts:type_name -> holdfast.wire.v1.Verdict
+	88,  // 101: holdfast.wire.v1.RouteRequest.keys:type_name -> holdfast.wire.v1.RouteKey
+	87,  // 102: holdfast.wire.v1.RouteReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	27,  // 103: holdfast.wire.v1.PathRequest.device:type_name -> holdfast.wire.v1.Device
+	89,  // 104: holdfast.wire.v1.PathReply.route:type_name -> holdfast.wire.v1.Route
+	27,  // 105: holdfast.wire.v1.BindRequest.device:type_name -> holdfast.wire.v1.Device
+	58,  // 106: holdfast.wire.v1.CircuitRecord.access:type_name -> holdfast.wire.v1.Access
+	59,  // 107: holdfast.wire.v1.EndedCircuit.circuit:type_name -> holdfast.wire.v1.CircuitRecord
+	90,  // 108: holdfast.wire.v1.EndedCircuit.reason:type_name -> holdfast.v1.ErrorCode
+	59,  // 109: holdfast.wire.v1.CircuitReport.circuits:type_name -> holdfast.wire.v1.CircuitRecord
+	60,  // 110: holdfast.wire.v1.CircuitReport.ended:type_name -> holdfast.wire.v1.EndedCircuit
+	63,  // 111: holdfast.wire.v1.CircuitReply.revoke:type_name -> holdfast.wire.v1.Revoke
+	58,  // 112: holdfast.wire.v1.RevalidateRequest.accesses:type_name -> holdfast.wire.v1.Access
+	68,  // 113: holdfast.wire.v1.RevalidateReply.attribute_statements:type_name -> holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
+	27,  // 114: holdfast.wire.v1.RenewRequest.device:type_name -> holdfast.wire.v1.Device
+	115, // [115:115] is the sub-list for method output_type
+	115, // [115:115] is the sub-list for method input_type
+	115, // [115:115] is the sub-list for extension type_name
+	115, // [115:115] is the sub-list for extension extendee
+	0,   // [0:115] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_control_proto_init() }
@@ -6885,7 +7053,7 @@ func file_holdfast_wire_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_wire_v1_control_proto_rawDesc), len(file_holdfast_wire_v1_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   66,
+			NumMessages:   68,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
