@@ -85,7 +85,7 @@ func (c *controller) answer(access *policy.Access) *wirev1.IdentityRecords {
 	records := &wirev1.IdentityRecords{Head: c.getSource().NewHead()}
 	for _, party := range []policy.Party{access.Client, access.Host} {
 		if party.ID != 0 {
-			records.Records = append(records.Records, feed.EncodeIdentity(c.Current().Records().FindIdentity(party)))
+			records.Records = append(records.Records, feed.EncodeIdentity(party.ID, c.Current().Records().FindIdentity(party)))
 		}
 	}
 	return copyMessage(records)

@@ -105,7 +105,7 @@ type identityState struct {
 
 func newKnownState(record *wirev1.IdentityRecord) identityState {
 	entity := policy.Entity{ID: record.Id, Attributes: record.Attributes}
-	identity := policy.Identity{Entity: entity, KeyPrefix: record.KeyPrefix, RequiresSession: record.IsStaff}
+	identity := policy.Identity{Entity: entity, KeyPrefix: record.KeyPrefix, IsBlocked: record.IsDisabled, RequiresSession: record.IsStaff}
 	return identityState{Identity: identity, hasKey: true, hasAttributes: true}
 }
 

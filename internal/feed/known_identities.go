@@ -130,7 +130,10 @@ func (r *Replica) LearnIdentities(answered *wirev1.IdentityRecords) {
 // acceptHead returns when the records of an answer at head are valid, or nil if they may be of another history.
 func (r *Replica) acceptHead(head *wirev1.FeedHead) *wirev1.FeedHead {
 	switch {
-	case head == nil || protocol.IsInEarlierEpoch(head.Index, r.Index()) || r.contradicts(head):
+	case head == nil || r.contradicts(head):
+		return nil
+	case r.head != nil && findCommonIndex(r.head, head.Index) < head.Index:
+		// The replica's cluster epoch may have undone the records.
 		return nil
 	case protocol.IsInEarlierEpoch(r.Index(), head.Index):
 		// The last change may be from before the epoch, and yet missing from the replica's history.

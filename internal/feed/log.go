@@ -22,13 +22,15 @@ type Log struct {
 	records, identities history
 	// changeIndex and lossIndex are as in FeedHead.
 	changeIndex, lossIndex uint64
+	// No identity has changed after identityIndex.
+	identityIndex uint64
 }
 
 // LoadLog returns the feed of a state whose history is unknown. No policy, service or
 // router has changed after recordIndex, and no identity after identityIndex.
 func LoadLog(records []*wirev1.FeedRecord, recordIndex, identityIndex uint64) Log {
 	changeIndex := max(recordIndex, identityIndex)
-	loaded := Log{changeIndex: changeIndex, lossIndex: changeIndex}
+	loaded := Log{changeIndex: changeIndex, lossIndex: changeIndex, identityIndex: identityIndex}
 	loaded.records.floor, loaded.identities.floor = recordIndex, identityIndex
 	owner := persistent.NewOwner()
 	for _, record := range records {
@@ -128,6 +130,7 @@ func (e *Edit) findGroup(change *wirev1.IdentityChange) *identityGroup {
 // Finish adds the changes of identities.
 func (e *Edit) Finish() {
 	for _, group := range e.groups {
+		e.log.identityIndex = e.index
 		for members := range slices.Chunk(group.members, maxChangeRanges) {
 			change := group.change.CloneVT()
 			change.Index, change.Ranges = e.index, members.encode()

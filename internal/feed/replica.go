@@ -17,6 +17,10 @@ type Replica struct {
 	records indexedTable
 	changes identityChanges
 	known   knownIdentities
+	// applied holds the latest losses of records up to head.
+	applied lossHistory
+	// services is nil until ListServices needs it, and after each change of a service.
+	services *serviceIndex
 	// pending names the losses after head that have been announced.
 	pending losses
 	// expiryMs is the latest ticket expiry of a controller that was not ahead of head, in cluster time.
@@ -44,11 +48,9 @@ func (r *Replica) DivergenceIndex() uint64 { return r.divergenceIndex }
 // ChangeIndex returns an index after which the replica's state has no change.
 func (r *Replica) ChangeIndex() uint64 { return r.head.GetChangeIndex() }
 
-// RenewLease takes a controller's index and the expiry of what it issues. A replica that is behind it gains nothing.
-func (r *Replica) RenewLease(index uint64, expiryMs int64) {
-	if r.head != nil && index <= r.head.Index {
-		r.expiryMs = max(r.expiryMs, expiryMs)
-	}
+// Version rises with each change of what r decides from, and is 0 while r is empty.
+func (r *Replica) Version() uint64 {
+	return max(r.head.GetChangeIndex(), r.head.GetLossIndex(), r.divergenceIndex)
 }
 
 // ReceiveNotice applies a notice that continues r. If r is then still behind it, the caller must fetch pages.
@@ -61,10 +63,15 @@ func (r *Replica) ReceiveNotice(now clock.Instant, notice *wirev1.FeedNotice) (e
 	if started := r.startTransfer(head); notice.IsComplete && notice.AfterIndex <= started.request.Records.AfterIndex {
 		err = r.addPage(now, started, notice.Page)
 	}
-	if notice.Losses.GetIndex() > r.Index() {
-		r.pending.addMessage(notice.Losses)
-	}
+	r.AddLosses(notice.Losses)
 	return err
+}
+
+// AddLosses makes the records that lost names count as absent until r reaches its index. lost may be nil.
+func (r *Replica) AddLosses(lost *wirev1.FeedLosses) {
+	if lost.GetIndex() > r.Index() {
+		r.pending.addMessage(lost)
+	}
 }
 
 // CanContinueAt reports whether a transfer is in progress, and a controller that has announced head can continue it.
@@ -153,6 +160,13 @@ func (r *Replica) commitTransfer(now clock.Instant, finished *transfer) {
 		// A transfer that started earlier has the wrong base.
 		r.transfer = nil
 	}
+	r.applied.addSpan(heldIndex, head.LossIndex, finished.lostRows)
+	if finished.hasChangedServices {
+		r.services = nil
+	}
+	if hasLowerLimit(r.records.findCluster(), finished.records.findCluster()) {
+		r.expiryMs = 0
+	}
 	if r.head, r.records = head, finished.records; r.pending.index <= head.Index {
 		r.pending = losses{}
 	}
@@ -188,8 +202,6 @@ func RestoreReplica(now clock.Instant, saved *wirev1.SavedFeed) (*Replica, error
 	restored := new(Replica)
 	head := saved.GetPage().GetHead()
 	err := restored.ReceiveNotice(now, &wirev1.FeedNotice{Page: saved.GetPage(), IsComplete: head != nil})
-	if lost := saved.GetLosses(); lost != nil {
-		restored.pending.addMessage(lost)
-	}
+	restored.AddLosses(saved.GetLosses())
 	return restored, err
 }

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/policy"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -161,9 +162,15 @@ func (r *pageReader) readIdentityChanges() bool {
 	return true
 }
 
-// EncodeIdentity returns the record of an enrolled, unblocked identity. It shares memory with identity.
-func EncodeIdentity(identity policy.Identity) *wirev1.IdentityRecord {
+// EncodeIdentity returns the record of id. identity is zero if that is absent or has no key. The result shares memory with it.
+func EncodeIdentity(id ids.Identity, identity policy.Identity) *wirev1.IdentityRecord {
 	return &wirev1.IdentityRecord{
-		Id: identity.ID, KeyPrefix: identity.KeyPrefix, Attributes: identity.Attributes, IsStaff: identity.RequiresSession,
+		Id: uint32(id), KeyPrefix: identity.KeyPrefix, Attributes: identity.Attributes,
+		IsStaff: identity.RequiresSession, IsDisabled: identity.ID == 0 || identity.IsBlocked,
 	}
+}
+
+// FindRecordIndex returns an index from which the record of an identity that got its key at keyIndex has not changed.
+func (s Source) FindRecordIndex(keyIndex uint64) uint64 {
+	return max(keyIndex, s.Log.identityIndex, s.EpochStartIndex)
 }

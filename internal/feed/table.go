@@ -17,7 +17,8 @@ const (
 	routerKind       = wirev1.FeedKind_FEED_KIND_ROUTER
 	terminatorKind   = wirev1.FeedKind_FEED_KIND_TERMINATOR
 	hostSettingsKind = wirev1.FeedKind_FEED_KIND_HOST_SETTINGS
-	kindCount        = hostSettingsKind + 1
+	clusterKind      = wirev1.FeedKind_FEED_KIND_CLUSTER
+	kindCount        = clusterKind + 1
 )
 
 // recordKey orders the records by kind and then by ID, as in FeedRequest.scan_key.
@@ -39,6 +40,8 @@ type row struct {
 	keyPrefix *[routerKeyPrefixSize]byte
 	// listener is nil unless the record is a terminator or host settings.
 	listener *wirev1.FeedListener
+	// cluster is nil unless the record is of clusterKind.
+	cluster *wirev1.FeedCluster
 	// hash is the record's term of the digest.
 	hash uint64
 	// changeIndex is the index of the record's last change in a Log, or 0.
@@ -54,7 +57,7 @@ func newRow(record *wirev1.FeedRecord, changeIndex uint64) *row {
 	hash := sha256.Sum256(encoded)
 	created := &row{
 		attributes: record.Attributes, nameHash: record.NameHash, closesOnSessionExpiry: record.CloseOnSessionExpiry,
-		listener: record.Listener, hash: binary.BigEndian.Uint64(hash[:]), changeIndex: changeIndex,
+		listener: record.Listener, cluster: record.Cluster, hash: binary.BigEndian.Uint64(hash[:]), changeIndex: changeIndex,
 	}
 	if record.Kind == policyKind {
 		created.rule = decodeRule(record)
@@ -90,7 +93,7 @@ func (r *row) encode(key recordKey) *wirev1.FeedRecord {
 		return EncodeRule(r.rule)
 	default:
 		record.Attributes, record.NameHash, record.CloseOnSessionExpiry = r.attributes, r.nameHash, r.closesOnSessionExpiry
-		record.KeyPrefix, record.Listener = r.getKeyPrefix(), r.listener
+		record.KeyPrefix, record.Listener, record.Cluster = r.getKeyPrefix(), r.listener, r.cluster
 	}
 	return record
 }
@@ -152,6 +155,8 @@ func mayRemoveAccess(before, after *row) bool {
 		return hasLostTerminator(before.listener, after.getListener())
 	case after == nil:
 		return true
+	case before.cluster != nil:
+		return hasLostSigningKey(before.cluster, after.cluster)
 	case after.rule != nil:
 		old, current := before.rule, after.rule
 		return current.Action != old.Action || !current.Identities.Covers(&old.Identities) || !current.Targets.Covers(&old.Targets)

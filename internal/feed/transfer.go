@@ -20,10 +20,12 @@ type indexedTable struct {
 
 // transfer collects pages beside a Replica, which changes only after the last. So no decision sees a part of an edit.
 type transfer struct {
-	owner           persistent.Owner
-	records         indexedTable
-	identityChanges []*wirev1.IdentityChange
-	identityHorizon uint64
+	owner              persistent.Owner
+	records            indexedTable
+	identityChanges    []*wirev1.IdentityChange
+	identityHorizon    uint64
+	lostRows           lostRows
+	hasChangedServices bool
 	// isReset says that the replica's history is not known to be a part of the controller's.
 	isReset bool
 	// head is that of the last page, and at first the one that the controller has announced.
@@ -46,7 +48,7 @@ func (t *transfer) addPage(page *wirev1.FeedPage) error {
 		return fmt.Errorf("a page at index=%d does not continue a transfer at index=%d", page.GetHead().GetIndex(), t.head.Index)
 	}
 	if page.StartsSnapshot {
-		t.records = indexedTable{}
+		t.records, t.lostRows.isUnknown, t.hasChangedServices = indexedTable{}, true, true
 	}
 	t.head, t.request = page.Head, page.Next
 	t.identityChanges = append(t.identityChanges, page.IdentityChanges...)
@@ -65,12 +67,16 @@ func (t *transfer) addRecord(record *wirev1.FeedRecord) error {
 		return fmt.Errorf("unknown kind or action of a record: id=%d kind=%d action=%d", record.Id, record.Kind, record.Action)
 	}
 	record.Attributes = t.shareAttributes(record.Attributes)
-	added := newRow(record, 0)
+	added, key := newRow(record, 0), newKey(record.Kind, record.Id)
+	if before := t.records.findRow(key); mayRemoveAccess(before, added) {
+		t.lostRows.add(key, before)
+	}
+	t.hasChangedServices = t.hasChangedServices || record.Kind == serviceKind
 	if record.Kind == hostSettingsKind {
 		t.records.putHostSettings(t.owner, record.Id, added)
 		return nil
 	}
-	if t.records.putRow(t.owner, newKey(record.Kind, record.Id), added) && record.Kind == policyKind {
+	if t.records.putRow(t.owner, key, added) && record.Kind == policyKind {
 		if t.records.rules.Remove(t.owner, record.Id); added != nil {
 			t.records.rules.Add(t.owner, added.rule)
 		}

@@ -30,10 +30,14 @@ const (
 	MaxSessionSize = 24 << 10
 	// MaxListedServices bounds the services that a token lists. Any other needs a Grant.
 	MaxListedServices = 256
+	// MaxGrantedServices bounds the services that a token and the grants of its login list. A dial of any other needs a controller.
+	MaxGrantedServices = 4096
 	// MaxNonceSize bounds the nonce that a token or a TimeStatement repeats.
 	MaxNonceSize = 32
 
 	sessionVersion = 2
+	// clockSkewAllowance is how far an issuer's cluster time may be ahead of a verifier's.
+	clockSkewAllowance = 2 * time.Second
 )
 
 // KeyID names one of a controller's signing keys.
@@ -76,9 +80,11 @@ type Session struct {
 	// PublicKey is the device key that the token is bound to.
 	PublicKey ed25519.PublicKey
 	// Index is the log index that authorized the login.
-	Index     uint64
-	IssuedAt  time.Time
-	ExpiresAt time.Time
+	Index uint64
+	// RecordIndex is one from which the key, the attributes and IsStaff have not changed. It is 0 in a token of v0.4.1.
+	RecordIndex uint64
+	IssuedAt    time.Time
+	ExpiresAt   time.Time
 	// ServiceIDs is ascending, and holds services that the identity may dial.
 	// IssueSession lists the first MaxListedServices.
 	ServiceIDs []ids.Service
@@ -109,6 +115,7 @@ type sessionClaims struct {
 	IdentityID uint32 `json:"iid"`
 	// Index is a string because it exceeds 2^53 in late cluster epochs.
 	Index        uint64 `json:"idx,string"`
+	RecordIndex  uint64 `json:"ridx,string,omitempty"`
 	Confirmation struct {
 		Key string `json:"kid"`
 	} `json:"cnf"`
@@ -167,19 +174,20 @@ func IssueSession(key SigningKey, session Session) (string, error) {
 		return "", err
 	}
 	claims := &sessionClaims{
-		Issuer:     session.ClusterID,
-		Subject:    session.IdentityName,
-		IssuedAt:   session.IssuedAt.Unix(),
-		ExpiresAt:  session.ExpiresAt.Unix(),
-		Version:    sessionVersion,
-		IdentityID: uint32(session.IdentityID),
-		Index:      session.Index,
-		IssuedAtMs: session.IssuedAt.UnixMilli(),
-		Services:   services,
-		Attributes: session.Attributes,
-		IsStaff:    session.IsStaff,
-		Nonce:      session.Nonce,
-		KeySetHash: session.KeySetHash,
+		Issuer:      session.ClusterID,
+		Subject:     session.IdentityName,
+		IssuedAt:    session.IssuedAt.Unix(),
+		ExpiresAt:   session.ExpiresAt.Unix(),
+		Version:     sessionVersion,
+		IdentityID:  uint32(session.IdentityID),
+		Index:       session.Index,
+		RecordIndex: session.RecordIndex,
+		IssuedAtMs:  session.IssuedAt.UnixMilli(),
+		Services:    services,
+		Attributes:  session.Attributes,
+		IsStaff:     session.IsStaff,
+		Nonce:       session.Nonce,
+		KeySetHash:  session.KeySetHash,
 	}
 	encoding := base64.RawURLEncoding
 	claims.Confirmation.Key = encoding.EncodeToString(session.PublicKey)
@@ -262,6 +270,7 @@ func decodeSession(parsed *jwt.Token, claims *sessionClaims) (Session, error) {
 		IdentityName: claims.Subject,
 		PublicKey:    publicKey,
 		Index:        claims.Index,
+		RecordIndex:  claims.RecordIndex,
 		IssuedAt:     time.UnixMilli(claims.IssuedAtMs),
 		ExpiresAt:    time.Unix(claims.ExpiresAt, 0),
 		ServiceIDs:   services,
@@ -271,6 +280,11 @@ func decodeSession(parsed *jwt.Token, claims *sessionClaims) (Session, error) {
 		KeySetHash:   claims.KeySetHash,
 		KeyID:        keyID,
 	}, nil
+}
+
+// ComputeMaxLifetime returns the argument of CheckExpiry for a cluster with sessionTTL.
+func ComputeMaxLifetime(sessionTTL time.Duration) time.Duration {
+	return min(sessionTTL+clockSkewAllowance, MaxSessionLifetime)
 }
 
 // CheckExpiry returns UNAUTHENTICATED if expiresAt is not after now, or is more

@@ -6,44 +6,10 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
-	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/policy"
-	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
-
-// maxConfirmedServices bounds Confirmation.ServiceIds. A dial of any other service asks a controller.
-const maxConfirmedServices = 4096
-
-func (a *Authority) newConfirmation(state *State, identity *store.Identity, sessionExpiryMs int64) *wirev1.Confirmation {
-	view := state.Snapshot.View(identity.ID)
-	return &wirev1.Confirmation{
-		SessionExpiryMs:    sessionExpiryMs,
-		ExpiryMs:           state.ServeDeadlineMs(),
-		ServiceIds:         view.ServiceIDs[:min(len(view.ServiceIDs), maxConfirmedServices)],
-		ServiceNameHashes:  view.NameHashes[:min(len(view.NameHashes), maxConfirmedServices)],
-		IsComplete:         len(view.ServiceIDs) <= maxConfirmedServices,
-		IdentityNameHash:   protocol.HashName(identity.Name),
-		RequiresSession:    identity.Staff != nil,
-		AttributeStatement: a.signAttributes(state, identity.ID),
-	}
-}
-
-// ConfirmSession decides whether ingress may open circuits for a device from its cache.
-func (a *Authority) ConfirmSession(state *State, ingress ids.Router, check *wirev1.SessionCheck) (*wirev1.Confirmation, error) {
-	identity, err := state.AuthorizeDevice(lease.Dial, check.GetDevice(), ingress)
-	if err != nil {
-		return nil, err
-	}
-	var session cachedSession
-	if check.Token != "" {
-		if session, err = a.verifySession(state, &identity, check.Token); err != nil {
-			return nil, err
-		}
-	}
-	return a.newConfirmation(state, &identity, session.expiryMs()), nil
-}
 
 // AuthorizeDial decides the client's end of a dial through ingress. The reply lacks its ticket and routes.
 func (a *Authority) AuthorizeDial(state *State, ingress ids.Router, request *wirev1.DialRequest) (*wirev1.DialReply, ids.Service, error) {
@@ -62,8 +28,8 @@ func (a *Authority) AuthorizeDial(state *State, ingress ids.Router, request *wir
 	if err := state.Authorize(&access, request.Service); err != nil {
 		return nil, 0, err
 	}
-	reply := &wirev1.DialReply{Index: state.Snapshot.Index(), Confirmation: a.newConfirmation(state, &identity, session.expiryMs())}
-	if !isListed(&session, request.Token, reply.Confirmation.ServiceIds, access.Service) {
+	reply := &wirev1.DialReply{Index: state.Snapshot.Index(), AttributeStatement: a.signAttributes(state, identity.ID)}
+	if !isListed(&session, request.Token, state.Snapshot.View(identity.ID).ServiceIDs, access.Service) {
 		grants, err := a.signGrants(state, request.Device, []uint32{uint32(access.Service)}, session.expiryMs())
 		if err != nil {
 			return nil, 0, err

@@ -32,8 +32,9 @@ func (a *Authority) LoginThroughRouter(state *State, routerID ids.Router, reques
 	if err != nil {
 		return nil, err
 	}
-	serviceIDs := reply.Confirmation.ServiceIds
-	reply.Grants, err = a.signGrants(state, request.Device, serviceIDs[min(len(serviceIDs), token.MaxListedServices):], reply.Confirmation.SessionExpiryMs)
+	serviceIDs := state.Snapshot.View(identity.ID).ServiceIDs
+	grantedIDs := serviceIDs[min(len(serviceIDs), token.MaxListedServices):min(len(serviceIDs), token.MaxGrantedServices)]
+	reply.Grants, err = a.signGrants(state, request.Device, grantedIDs, state.ComputeSessionExpiry().UnixMilli())
 	reply.View = a.readLoginView(state, identity.ID, request)
 	return reply, err
 }
@@ -46,6 +47,11 @@ func (a *Authority) LoginWithCertificate(state *State, device *wirev1.Device, id
 		return nil, err
 	}
 	return a.issueSession(state, &identity, &wirev1.LoginRequest{Device: device, IdToken: idToken})
+}
+
+// ComputeSessionExpiry returns when a token that is issued in s expires.
+func (s *State) ComputeSessionExpiry() time.Time {
+	return s.Status.ClusterTime.Add(s.Limits().TokenLifetime()).Truncate(time.Second)
 }
 
 func (a *Authority) issueSession(state *State, identity *store.Identity, request *wirev1.LoginRequest) (*wirev1.LoginReply, error) {
@@ -62,8 +68,9 @@ func (a *Authority) issueSession(state *State, identity *store.Identity, request
 		IdentityName: identity.Name,
 		PublicKey:    request.Device.PublicKey,
 		Index:        state.Snapshot.Index(),
+		RecordIndex:  state.Snapshot.Feed().FindRecordIndex(identity.KeyIndex),
 		IssuedAt:     now,
-		ExpiresAt:    now.Add(limits.TokenLifetime()).Truncate(time.Second),
+		ExpiresAt:    state.ComputeSessionExpiry(),
 		ServiceIDs:   protocol.ConvertIDs[ids.Service](view.ServiceIDs[:min(len(view.ServiceIDs), token.MaxListedServices)]),
 		Attributes:   identity.Attributes,
 		IsStaff:      identity.Staff != nil,
@@ -86,7 +93,6 @@ func (a *Authority) issueSession(state *State, identity *store.Identity, request
 		RenewBeforeMs:    renewBeforeMs,
 		RenewCertificate: pki.IsRenewalDue(time.UnixMilli(request.Device.CertificateExpiryMs), now, renewBeforeMs),
 		KeySet:           signer.selectUnlessHeld(request.KeySetHash),
-		Confirmation:     a.newConfirmation(state, identity, session.ExpiresAt.UnixMilli()),
 	}, nil
 }
 

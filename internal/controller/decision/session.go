@@ -12,9 +12,6 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
 
-// clockSkewAllowance is how far an issuer's cluster time may be ahead of this controller's.
-const clockSkewAllowance = 2 * time.Second
-
 // digestSession includes the version of the signing keys, so that a token is verified again after any change to them.
 func digestSession(state *State, identity *store.Identity, encoded string) sessionDigest {
 	input := binary.BigEndian.AppendUint64(make([]byte, 0, 1024), state.Snapshot.KeySetVersion())
@@ -46,7 +43,7 @@ func (a *Authority) verifySession(state *State, identity *store.Identity, encode
 		cached = cachedSession{digest, session.ExpiresAt.Unix(), hashServices(session.ServiceIDs)}
 		a.sessions.put(identity.ID, cached, state.Status.ClusterTime.Unix())
 	}
-	maxLifetime := min(state.Limits().SessionTTL+clockSkewAllowance, token.MaxSessionLifetime)
+	maxLifetime := token.ComputeMaxLifetime(state.Limits().SessionTTL)
 	return cached, state.AddIndex(token.CheckExpiry(time.Unix(cached.expirySeconds, 0), state.Status.ClusterTime, maxLifetime))
 }
 

@@ -2,7 +2,6 @@ package routerapi
 
 import (
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -12,8 +11,6 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/feed"
-	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/policy"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -111,66 +108,4 @@ func (c *Connection) readFeedPage(state *decision.State, message *wirev1.RouterM
 		}
 	}
 	return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Feed{Feed: page}}, nil
-}
-
-// attachIdentities adds the records of the identities that reply allows, as far as they fit in its frame.
-func (r *Request) attachIdentities(snapshot *store.Snapshot, reply *wirev1.ControllerMessage) {
-	if r.conn.lacksFeed() {
-		return
-	}
-	allowed := listAllowedIdentities(&r.message, reply)
-	if len(allowed) == 0 {
-		return
-	}
-	slices.Sort(allowed)
-	reply.Identities = &wirev1.IdentityRecords{Head: r.conn.gateway.readFeed(snapshot).NewHead()}
-	// A record's tag and length take less than recordOverhead, as do the fields that the reply has yet to get.
-	const recordOverhead = 64
-	remainingSize := maxFrameSize - reply.SizeVT() - recordOverhead
-	for _, id := range slices.Compact(allowed) {
-		identity := snapshot.Records().FindIdentity(policy.Party{ID: ids.Identity(id)})
-		if identity.ID == 0 || identity.IsBlocked {
-			continue
-		}
-		record := feed.EncodeIdentity(identity)
-		if remainingSize -= record.SizeVT() + recordOverhead; remainingSize >= 0 {
-			reply.Identities.Records = append(reply.Identities.Records, record)
-		}
-	}
-}
-
-// listAllowedIdentities may repeat an ID, and may return 0.
-// A router learns of no identity whose key it does not know, except the hosts of its tickets.
-func listAllowedIdentities(request *wirev1.RouterMessage, reply *wirev1.ControllerMessage) (allowed []uint32) {
-	appendHosts := func(ticket *wirev1.Ticket) {
-		for _, listed := range ticket.GetListeners() {
-			allowed = append(allowed, listed.HostId)
-		}
-	}
-	switch body := reply.Body.(type) {
-	case *wirev1.ControllerMessage_Login:
-		allowed = append(allowed, request.GetLogin().GetDevice().GetIdentityId())
-	case *wirev1.ControllerMessage_Bind:
-		allowed = append(allowed, request.GetBind().GetDevice().GetIdentityId())
-	case *wirev1.ControllerMessage_Dial:
-		allowed = append(allowed, request.GetDial().GetDevice().GetIdentityId())
-		appendHosts(body.Dial.Ticket)
-	case *wirev1.ControllerMessage_Tickets:
-		for _, ticket := range body.Tickets.Tickets {
-			appendHosts(ticket)
-		}
-	case *wirev1.ControllerMessage_Confirm:
-		for index, verdict := range body.Confirm.Sessions {
-			if verdict.Confirmation != nil {
-				allowed = append(allowed, request.GetConfirm().Sessions[index].GetDevice().GetIdentityId())
-			}
-		}
-	case *wirev1.ControllerMessage_Revalidate:
-		for index, access := range request.GetRevalidate().Accesses {
-			if _, isDenied := slices.BinarySearch(body.Revalidate.Denied, uint32(index)); !isDenied {
-				allowed = append(allowed, access.IdentityId, access.HostId)
-			}
-		}
-	}
-	return allowed
 }

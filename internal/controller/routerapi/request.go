@@ -148,11 +148,18 @@ func (r *Request) finish(state *decision.State, reply *wirev1.ControllerMessage,
 		}
 		c.gateway.auditDecision(state, r.operation.name, r.device, requestOrigin{c.peer.Name, c.hello.GetIncarnation(), r.message.CallId}, service, err)
 	}
-	if err == nil {
-		r.attachIdentities(state.Snapshot, reply)
-		err = r.sendReply(reply)
-	}
 	if err != nil {
+		reply = newErrorMessage(err)
+	}
+	switch {
+	case state == nil:
+	case c.lacksFeed():
+		r.attachConfirmation(state, reply)
+	case state.Status.Ready:
+		r.attachFeed(reply)
+	}
+	if sendError := r.sendReply(reply); sendError != nil {
+		err = sendError
 		r.sendError(err)
 	}
 	c.gateway.countRequest(r.operation.name, err, r.arrivedAt)

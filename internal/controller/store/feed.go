@@ -60,6 +60,21 @@ func (s *Snapshot) newFeedRecord(kind apiv1.Kind, id uint32) *wirev1.FeedRecord 
 	return record
 }
 
+// findClusterVersion returns the last index at which the result of newClusterRecord may have changed.
+func (s *Snapshot) findClusterVersion() uint64 {
+	return max(s.versions[apiv1.Kind_KIND_CONTROLLER], s.versions[apiv1.Kind_KIND_CLUSTER_SETTINGS])
+}
+
+func (s *Snapshot) newClusterRecord() *wirev1.FeedRecord {
+	cluster := &wirev1.FeedCluster{SessionTtlMs: uint32(s.SessionTTL().Milliseconds()), MaxIsolationMs: uint32(s.MaxIsolation().Milliseconds())}
+	for controller := range s.controllers.rows.All() {
+		for _, key := range controller.SigningKeys {
+			cluster.SigningKeys = append(cluster.SigningKeys, &wirev1.FeedSigningKey{ControllerId: controller.Id, KeyId: key.Id, PublicKey: key.PublicKey})
+		}
+	}
+	return feed.NewClusterRecord(cluster)
+}
+
 // recordFeed adds the finished transaction to the feed. It requires that touched is sorted and has no duplicate.
 func (e *edit) recordFeed() {
 	added := e.history.feed.StartEdit(e.owner, e.index, e.transaction.TimeMs)
@@ -71,13 +86,19 @@ func (e *edit) recordFeed() {
 			added.ChangeIdentity(e.base.Records().FindIdentity(party), e.Records().FindIdentity(party))
 		}
 	}
+	if e.findClusterVersion() == e.index {
+		added.PutRecord(e.newClusterRecord())
+	}
 	added.Finish()
 }
 
 // loadFeed returns the feed of a state that has no history.
 func (s *Snapshot) loadFeed() feed.Log {
 	var records []*wirev1.FeedRecord
-	var recordIndex uint64
+	recordIndex := s.findClusterVersion()
+	if recordIndex != 0 {
+		records = append(records, s.newClusterRecord())
+	}
 	for kind := range feedKinds {
 		recordIndex = max(recordIndex, s.versions[kind])
 		for id := range s.findTable(kind).allIDs() {

@@ -240,7 +240,6 @@ func (c *call) handleReply(now clock.Instant, index int, reply *wirev1.Controlle
 		c.handlePresenceReply(now, answered.target, reply)
 		return
 	}
-	c.pool.Feed.learnFromTokens(c.Request, reply)
 	answerIndex := getAnswerIndex(reply)
 	reply = c.pool.screenReply(now, &c.Call, reply, 0)
 	failure := reply.GetError()

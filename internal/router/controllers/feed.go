@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/feed"
 	"github.com/wirrin-logistics/holdfast/internal/wire/liveness"
@@ -27,9 +26,9 @@ type Feed struct {
 	retryAt clock.Instant
 	backoff liveness.Backoff
 
-	sweepHooks []func(now clock.Instant)
-	// sweptIndex is the replica's Index when sweepHooks last ran.
-	sweptIndex uint64
+	// heardIndex is the greatest index of any notice, which has named the losses up to it.
+	heardIndex             uint64
+	lossHooks, changeHooks []func(now clock.Instant)
 	// unreplicatedIndex is the greatest index of a controller that has no feed.
 	unreplicatedIndex uint64
 }
@@ -47,34 +46,59 @@ func newFeed(now clock.Instant, pool *Pool) *Feed {
 	return f
 }
 
-// RunWhenUnenforced calls run once the replica holds a loss that no responsive controller has, and so none enforces.
-func (f *Feed) RunWhenUnenforced(run func(now clock.Instant)) {
-	f.sweepHooks = append(f.sweepHooks, run)
-}
+// RunAtLoss calls run after each loss is announced, and after each is applied. It may precede the handler of a reply, so run should only set a timer.
+func (f *Feed) RunAtLoss(run func(now clock.Instant)) { f.lossHooks = append(f.lossHooks, run) }
+
+// RunAtChange is RunAtLoss for every change of the replica's records.
+func (f *Feed) RunAtChange(run func(now clock.Instant)) { f.changeHooks = append(f.changeHooks, run) }
 
 func (f *Feed) supervise(now clock.Instant) {
 	f.RemoveExpired(now)
-	if lossIndex := f.AppliedLossIndex(); lossIndex > f.sweptIndex && !f.pool.HasIndex(lossIndex) {
-		f.sweptIndex = f.Index()
+	if !f.pool.HasIndex(f.LossIndex()) {
 		// No controller could repeat the loss after a restart.
 		f.pool.feedFile.flush()
-		for _, run := range f.sweepHooks {
-			run(now)
-		}
 	}
 	f.fetchPage(now)
 }
 
 // handleStatus requires a ready status.
 func (f *Feed) handleStatus(now clock.Instant, session *Session, status *wirev1.Status) {
-	if notice := status.Feed; notice.GetPage().GetHead() != nil {
-		session.feedHead = notice.Page.Head
-		f.update(now, session, func() error { return f.ReceiveNotice(now, notice) })
-		f.fetchPage(now)
+	if status.Feed.GetPage().GetHead() != nil {
+		f.handleNotice(now, session, status.Feed)
 	} else if session.feedHead == nil {
 		f.unreplicatedIndex = max(f.unreplicatedIndex, status.Index)
+		if status.Changes != nil {
+			f.addLosses(now, session, status.Changes)
+		}
 	}
 	f.RenewLease(status.Index, status.TicketExpiryMs)
+}
+
+// handleNotice takes that of a status or of an answer, which may pass each other.
+func (f *Feed) handleNotice(now clock.Instant, session *Session, notice *wirev1.FeedNotice) {
+	head := notice.Page.Head
+	if head.Index >= session.feedHead.GetIndex() {
+		session.feedHead = head
+	}
+	f.heardIndex = max(f.heardIndex, head.Index)
+	f.update(now, session, func() error { return f.ReceiveNotice(now, notice) })
+	f.fetchPage(now)
+}
+
+// learnFromReply precedes the handler of reply, so that the replica knows whatever has decided it.
+func (f *Feed) learnFromReply(now clock.Instant, session *Session, reply *wirev1.ControllerMessage) {
+	if reply.FeedNotice.GetPage().GetHead() != nil && session.feedHead != nil {
+		f.handleNotice(now, session, reply.FeedNotice)
+	}
+	f.LearnIdentities(reply.Identities)
+}
+
+// addLosses suspects what a controller names without a notice, until the replica has reached it.
+func (f *Feed) addLosses(now clock.Instant, session *Session, changes *wirev1.Changes) {
+	f.update(now, session, func() error {
+		f.AddLosses(feed.ConvertChanges(changes))
+		return nil
+	})
 }
 
 // update saves what apply changes in the replica. It reports whether apply has succeeded.
@@ -85,14 +109,26 @@ func (f *Feed) update(now clock.Instant, session *Session, apply func() error) b
 	if err != nil {
 		f.pool.Logger.Warn("a controller's policy feed was not applied", "controller_id", session.id, "error", err)
 	}
-	if hasLoss := readLosses() != previousLosses; hasLoss || f.ChangeIndex() != previousChangeIndex {
+	hasDiverged := f.DivergenceIndex() != previousDivergenceIndex
+	hasLoss := hasDiverged || readLosses() != previousLosses
+	if hasLoss || f.ChangeIndex() != previousChangeIndex {
 		f.pool.feedFile.markChanged(hasLoss)
+		runHooks(now, f.changeHooks)
 	}
-	if index := f.DivergenceIndex(); index != previousDivergenceIndex {
+	if hasLoss {
+		runHooks(now, f.lossHooks)
+	}
+	if index := f.DivergenceIndex(); hasDiverged {
 		// The new history announces no loss of what only the other one has allowed.
 		f.pool.handler.HandleChanges(now, &wirev1.Changes{Everything: true, RevocationIndex: index})
 	}
 	return err == nil
+}
+
+func runHooks(now clock.Instant, hooks []func(now clock.Instant)) {
+	for _, run := range hooks {
+		run(now)
+	}
 }
 
 // selectSource returns the best controller that is ahead of the replica, or nil.
@@ -140,45 +176,13 @@ func (f *Feed) handleReply(now clock.Instant, source *Session, reply *wirev1.Con
 		if page.Head.GetIndex() > source.feedHead.Index {
 			source.feedHead = page.Head
 		}
+		f.RenewLease(source.status.Index, source.status.TicketExpiryMs)
 	case delayMs != 0:
 		f.retryAt = now.Add(time.Duration(delayMs) * time.Millisecond)
 	default:
 		f.hasFailed, f.retryAt = true, now.Add(f.backoff.Next(f.pool.Random))
 	}
 	f.pool.Timers.Schedule(&f.timer, f.retryAt)
-}
-
-// learnFromTokens takes the records of the clients that reply allows from their session tokens, which
-// the controller has issued or verified. That is for a controller without a feed, whose reply has none.
-func (f *Feed) learnFromTokens(request *wirev1.RouterMessage, reply *wirev1.ControllerMessage) {
-	if reply.GetIdentities() != nil {
-		return
-	}
-	switch {
-	case reply.GetLogin() != nil:
-		f.learnFromToken(reply.GetLogin().Token)
-	case reply.GetDial() != nil:
-		f.learnFromToken(request.GetDial().GetToken())
-	}
-	checks := request.GetConfirm().GetSessions()
-	for index, verdict := range reply.GetConfirm().GetSessions() {
-		if verdict.Confirmation != nil && index < len(checks) {
-			f.learnFromToken(checks[index].Token)
-		}
-	}
-}
-
-func (f *Feed) learnFromToken(encoded string) {
-	session, err := token.ParseSession(encoded)
-	if err != nil {
-		return
-	}
-	f.LearnIdentities(&wirev1.IdentityRecords{
-		Head: &wirev1.FeedHead{Index: session.Index, ChangeIndex: session.Index},
-		Records: []*wirev1.IdentityRecord{{
-			Id: uint32(session.IdentityID), KeyPrefix: token.KeyPrefix(session.PublicKey), Attributes: session.Attributes, IsStaff: session.IsStaff,
-		}},
-	})
 }
 
 // FindDenial returns the replica's denial of access, if that is later than an allow from allowedIndex. claimed is as in Evaluate.
@@ -190,4 +194,20 @@ func (f *Feed) FindDenial(access Access, allowedIndex uint64, claimed *wirev1.Id
 	decision := f.Evaluate(&question, claimed)
 	denial = Denial{Index: decision.Index, IsRouterDenial: decision.Denial.IsRouterDenial(), IsSuspected: decision.Verdict == feed.Suspected}
 	return denial, decision.Verdict == feed.Denied || decision.Verdict == feed.Suspected
+}
+
+// Decide returns the replica's verdict on a new request for access.
+func (f *Feed) Decide(access Access) feed.Decision {
+	return f.Evaluate(new(access.newQuestion(0)), nil)
+}
+
+// Allows reports whether the replica allows access, within its lease.
+func (f *Feed) Allows(access Access) bool {
+	decision, nowMs := f.Decide(access), f.pool.ClusterTimeMs()
+	return decision.Verdict == feed.Allowed && nowMs != 0 && nowMs < decision.ExpiryMs
+}
+
+// MayHaveLost is false only if nothing that the router knows of has removed access after allowedIndex.
+func (f *Feed) MayHaveLost(access Access, allowedIndex uint64) bool {
+	return f.Replica.MayHaveLost(new(access.newQuestion(allowedIndex)))
 }

@@ -89,8 +89,6 @@ type Pool struct {
 	// changesIndex is the index up to which every change has been heard, and
 	// revocationIndex the last index that is known to have taken a permission away.
 	changesIndex, revocationIndex uint64
-	// keyLossIndex is the last index at which a signing key may have been removed.
-	keyLossIndex uint64
 	// blockWaiters wait for the next request of JudgeBlocks, which follows the answer if isJudgingBlocks.
 	blockWaiters    []func(now clock.Instant)
 	isJudgingBlocks bool
@@ -194,9 +192,7 @@ func (p *Pool) newHeartbeat() *wirev1.RouterMessage {
 func (p *Pool) sendHeartbeats(now clock.Instant) {
 	p.rankKnowledge(now)
 	p.Denials.removeExpired(now, p.changesIndex)
-	for _, run := range p.heartbeatHooks {
-		run(now)
-	}
+	runHooks(now, p.heartbeatHooks)
 	p.offerBlocks(now)
 	p.superviseSavedCache()
 	p.handler.HandleAvailability(now)
@@ -291,9 +287,6 @@ func (p *Pool) SelectOwner(now clock.Instant, current *Session) (best *Session, 
 
 // IsOutdatedAnswer reports whether a permission may have been taken away since an answer at index.
 func (p *Pool) IsOutdatedAnswer(index uint64) bool { return index < p.revocationIndex }
-
-// MayHaveLostKeys reports whether a signing key may have been removed after index.
-func (p *Pool) MayHaveLostKeys(index uint64) bool { return index < p.keyLossIndex }
 
 // IsSessionRequired reports whether a staff identity with no valid session must lose everything:
 // whether a controller has been able to issue sessions for long enough that it could have logged in.

@@ -23,9 +23,6 @@ func (c *call) handlePresenceReply(now clock.Instant, source *Session, reply *wi
 		c.advance(now, c.pool.HasOtherOpinion(&c.unaware))
 		return
 	}
-	if dial := reply.GetDial(); dial != nil {
-		dial.Confirmation = nil
-	}
 	if c.Opinions != nil {
 		*c.Opinions = append(*c.Opinions, opinionSource{source, source.status.GetHeardDigest(), c.pool.revocationIndex})
 	}

@@ -146,9 +146,6 @@ func (p *Pool) applyChanges(now clock.Instant, status *wirev1.Status) {
 	if changes.Lost != nil && !changes.Everything {
 		p.Denials.renewRouterDeletions(changes.Lost)
 	}
-	if changes.Everything {
-		p.keyLossIndex = max(p.keyLossIndex, min(changes.RevocationIndex, cmp.Or(status.KeySet.GetIndex(), math.MaxUint64)))
-	}
 	p.handler.HandleChanges(now, changes)
 }
 

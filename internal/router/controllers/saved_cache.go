@@ -52,7 +52,7 @@ func (p *Pool) buildCache() *wirev1.SavedCache {
 	bootTime := p.Clock.Now()
 	saved := &wirev1.SavedCache{
 		BootId: p.Clock.BootID(), BootTimeNs: int64(bootTime), TimeMs: p.witness.ReadTimeMs(bootTime),
-		ChangesIndex: p.changesIndex, RevocationIndex: p.revocationIndex, KeyLossIndex: p.keyLossIndex, Identities: p.Feed.ListIdentities(),
+		ChangesIndex: p.changesIndex, RevocationIndex: p.revocationIndex, Identities: p.Feed.ListIdentities(), FeedLease: p.Feed.ExportLease(),
 	}
 	for _, pending := range p.blocks.Values() {
 		saved.Blocks = append(saved.Blocks, &wirev1.SavedBlock{Block: pending.relayed, PendingIndex: pending.pendingIndex, IdentityIds: protocol.ConvertIDs[uint32](pending.identities)})
@@ -69,7 +69,8 @@ func (p *Pool) restoreCache(now clock.Instant) {
 	}
 	p.unrestoredCache = nil
 	p.witness.restoreTime(time.UnixMilli(saved.TimeMs), clock.Instant(saved.BootTimeNs))
-	p.changesIndex, p.revocationIndex, p.keyLossIndex = saved.ChangesIndex, saved.RevocationIndex, saved.KeyLossIndex
+	p.changesIndex, p.revocationIndex = saved.ChangesIndex, saved.RevocationIndex
+	p.Feed.RestoreLease(saved.FeedLease)
 	for _, answered := range saved.Identities {
 		p.Feed.LearnIdentities(answered)
 	}

@@ -113,7 +113,7 @@ func (s *Session) Request(now clock.Instant, message *wirev1.RouterMessage, hand
 
 func (s *Session) sendRequest(flow protocol.Flow, flags protocol.Flags, message *wirev1.RouterMessage, request pendingRequest) {
 	s.pool.lastRequestID++
-	message.RequestId = s.pool.lastRequestID
+	message.RequestId, message.FeedIndex = s.pool.lastRequestID, s.pool.Feed.heardIndex
 	s.requests.Set(message.RequestId, request)
 	s.pendingSize += request.size
 	s.conn.SendMessage(flow, flags, message)
@@ -133,7 +133,7 @@ func (s *Session) handleReply(now clock.Instant, reply *wirev1.ControllerMessage
 	if request.isTimed {
 		s.scoreAnswer(now, request.sentAt)
 	}
-	s.pool.Feed.LearnIdentities(reply.Identities)
+	s.pool.Feed.learnFromReply(now, s, reply)
 	request.handle(now, reply)
 }
 

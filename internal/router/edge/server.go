@@ -96,7 +96,7 @@ func (s *Server) Add(now clock.Instant, identity *wirev1.Device, name, sourceAdd
 	s.pool.AddIdentity(now, ids.Identity(identity.IdentityId), name)
 	added := &Device{server: s, conn: conn, identity: identity, keyPrefix: keyPrefix, account: shared, sourceAddress: sourceAddress, keepalive: protocol.DeviceKeepalive}
 	added.client = s.ingress.Attach(conn, identity, sourceAddress, added.checkRequest)
-	added.client.OnConfirm = added.announceSession
+	added.client.OnSessionChange = added.announceSession
 	shared.devices = append(shared.devices, added)
 	s.devices.Set(added, added)
 	s.unreported.Set(keyPrefix, added)
@@ -163,7 +163,7 @@ func (d *Device) sendWelcome(requestID uint64, welcome *wirev1.Welcome) {
 	d.reply(requestID, &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Welcome{Welcome: welcome}}, nil)
 }
 
-// announceSession follows a confirmation, for which a device waits before it leaves a working router.
+// announceSession reports a new grant, and a session, for which a device waits before it leaves a working router.
 func (d *Device) announceSession() {
 	if !d.hasAnnouncedSession && d.client.HasSession() || d.client.GrantIndex() > d.announcedGrantIndex {
 		d.sendWelcome(0, d.server.newWelcome())

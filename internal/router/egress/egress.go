@@ -5,6 +5,7 @@ package egress
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
@@ -63,6 +64,7 @@ type Egress struct {
 	// heldChecks has the accesses whose frames wait, so that they never queue behind checks.
 	checks, heldChecks *controllers.Batcher[*access]
 	history            revocationHistory
+	lossTimer          clock.Timer
 
 	// scratch is reused so that a frame costs no allocation.
 	scratch [protocol.MaxHeaderSize]byte
@@ -80,7 +82,8 @@ func New(now clock.Instant, environment *machine.Environment, pool *controllers.
 	e.sweepTimer.Fire = e.sweepAccesses
 	e.checks, e.heldChecks = e.newChecks(maxCheckBatchSize, false), e.newChecks(maxHeldBatchSize, true)
 	e.pool.RunAtHeartbeat(e.enforceSessions)
-	e.pool.Feed.RunWhenUnenforced(e.enforceFeed)
+	e.lossTimer.Fire = e.enforceFeed
+	e.pool.Feed.RunAtLoss(func(now clock.Instant) { e.Timers.ScheduleBy(&e.lossTimer, now.Add(time.Second)) })
 	e.Timers.Schedule(&e.sweepTimer, now.Add(e.DrawDuration(0, protocol.AuditInterval/2)))
 	return e
 }

@@ -1,19 +1,47 @@
 package ingress
 
 import (
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 // findUsableTicket returns cached if the client may open circuits with it without asking a controller, or nil.
 func (c *Client) findUsableTicket(cached *service) *service {
-	if cached == nil || !c.session.allowsService(cached) || c.pool.IsBlocked(c.identity) || c.pool.IsRemoved() {
+	if cached == nil || c.pool.IsBlocked(c.identity) || c.pool.IsRemoved() {
 		return nil
 	}
-	_, isDenied := c.pool.FindDenial(c.describeAccess(cached), c.session.index)
-	if nowMs := cached.cache.readTimeMs(); isDenied || nowMs == 0 || nowMs >= min(cached.expiryMs, c.session.confirmation.ExpiryMs, c.session.expiryMs) {
+	if cached.cache.readTimeMs() >= cached.expiryMs || !c.hasValidToken() {
+		return nil
+	}
+	if c.lacksAttributeStatement() || !c.pool.Feed.Allows(c.describeAccess(cached)) {
 		return nil
 	}
 	return cached
+}
+
+// lacksAttributeStatement reports whether a host would take a lost attribute from the token, although a controller can tell it.
+func (c *Client) lacksAttributeStatement() bool {
+	lossIndex := c.shared.attributeLossIndex
+	return lossIndex > max(c.shared.checkedIndex, c.session.tokenIndex) && c.pool.HasIndex(lossIndex)
+}
+
+// findAllowedIndex returns the log index at which the client may open a circuit of cached without asking a controller, or 0.
+func (c *Client) findAllowedIndex(now clock.Instant, cached *service) uint64 {
+	if !c.DisableTicketCache && c.findUsableTicket(cached) != nil {
+		return c.pool.Feed.Index()
+	}
+	// One open may use the answer to the Resolve before it.
+	s := &c.session
+	isResolved := cached != nil && s.resolvedService == cached.id && now.Sub(s.resolvedAt) < protocol.HeartbeatInterval
+	if s.resolvedService = 0; !isResolved || cached.cache.readTimeMs() >= min(cached.expiryMs, s.expiryMs) {
+		return 0
+	}
+	if _, isDenied := c.pool.FindDenial(c.describeAccess(cached), s.resolvedIndex); isDenied || c.pool.IsRemoved() {
+		return 0
+	}
+	return s.resolvedIndex
 }
 
 // authorizeOpen returns the refusal of an open that a ticket allows, or nil.
@@ -22,4 +50,12 @@ func (c *Client) authorizeOpen() *apiv1.Error {
 		return newBlockedError(c.identity)
 	}
 	return nil
+}
+
+// selectAllowedIndex returns the greater index of a controller's allow and of the replica's, if that has one.
+func (c *Client) selectAllowedIndex(granted *service, answer *wirev1.ControllerMessage) uint64 {
+	if c.pool.Feed.Allows(c.describeAccess(granted)) {
+		return max(answer.GetDial().GetIndex(), c.pool.Feed.Index())
+	}
+	return answer.GetDial().GetIndex()
 }

@@ -49,12 +49,12 @@ type circuit struct {
 	sentBytes, receivedBytes uint64
 }
 
-func (c *Client) addCircuit(now clock.Instant, target *listener, channel uint64) *circuit {
+func (c *Client) addCircuit(now clock.Instant, target *listener, channel, allowedIndex uint64) *circuit {
 	table := c.ingress.Circuits
 	table.lastSequence++
 	added := &circuit{
 		sequence: table.lastSequence, channel: channel, client: c, listener: target, listenerIndex: len(target.circuits),
-		index: max(target.service.index, c.session.index), openedAt: now, confirmedAt: now,
+		index: max(target.service.index, allowedIndex), openedAt: now, confirmedAt: now,
 		path: target.routes.routes[c.ingress.drawOpenRoute(now, target.routes)].path,
 	}
 	table.bySequence.Set(added.sequence, added)

@@ -273,7 +273,7 @@ func (t *CircuitTable) revokeCircuit(now clock.Instant, sender ids.Controller, c
 		// An owner that is behind the circuit revokes only for a pending block. The router enforces those that have not ended.
 	default:
 		t.observer(t.newEvent(EventCommandObeyed, revoked))
-		revoked.client.invalidateSession(now)
+		revoked.recordRefusal(now, controllers.Denial{Index: command.Index, IsRouterDenial: reason.Code == apierror.CircuitLost})
 		revoked.listener.service.requestAlternatives(now)
 		revoked.abort(now, apierror.ToProto(reason.WithIndex(command.Index)))
 	}

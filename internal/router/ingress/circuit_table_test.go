@@ -8,7 +8,7 @@ import (
 
 func TestRevokeNeedsCurrentOwnerAndEpoch(t *testing.T) {
 	f := newFixture(t)
-	f.openFlaggedCircuit(0)
+	f.openFlaggedCircuit()
 	f.ingress.Circuits.owner = 2
 	f.ingress.Circuits.epoch = 5
 	newRevoke := func(epoch uint64) *wirev1.Revoke { return &wirev1.Revoke{Epoch: epoch, Sequences: []uint64{1}} }

@@ -22,10 +22,12 @@ const MaxCircuitCount = 1 << 16
 // identityState is what the connections of one identity share.
 type identityState struct {
 	clients []*Client
-	// attributeStatement is from a confirmation at attributeIndex. It precedes each open until attributeExpiresAt.
+	// attributeStatement is from an answer at attributeIndex. It precedes each open until attributeExpiresAt.
 	attributeStatement []byte
 	attributeIndex     uint64
 	attributeExpiresAt clock.Instant
+	// The identity may have lost an attribute at attributeLossIndex. A controller at checkedIndex would have sent a statement of that.
+	attributeLossIndex, checkedIndex uint64
 }
 
 // listClients accepts nil, for an identity with no connection.
@@ -44,8 +46,8 @@ type Client struct {
 	// checkRequest returns why the device may not cause a request to a controller now, or nil.
 	checkRequest func(now clock.Instant) *apiv1.Error
 	isDetached   bool
-	// OnConfirm, if set, is called after each confirmation of the session.
-	OnConfirm func()
+	// OnSessionChange, if set, is called whenever HasSession or GrantIndex may have changed.
+	OnSessionChange func()
 
 	session  session
 	circuits ordered.Map[uint64, *circuit]
@@ -78,7 +80,6 @@ func (t *Ingress) Attach(conn protocol.Conn, device *wirev1.Device, sourceAddres
 // Detach closes the circuits of a connection that has ended. Their streams may resume for resumeTimeout.
 func (c *Client) Detach(now clock.Instant, resumeTimeout time.Duration) {
 	c.isDetached = true
-	c.retainSession()
 	reason := newError(apierror.CircuitLost, "the client's connection to its router ended")
 	for _, lost := range c.circuits.CloneValues() {
 		lost.notifyListener(now, reason, resumeTimeout)
@@ -89,7 +90,7 @@ func (c *Client) Detach(now clock.Instant, resumeTimeout time.Duration) {
 		delete(c.ingress.identities, c.identity)
 	}
 	c.ingress.clients.Delete(c)
-	c.ingress.sessionChecks.Remove(c)
+	c.ingress.identityChecks.Remove(c)
 }
 
 // HandleSegment handles a FrameChannel from the device.
@@ -100,7 +101,7 @@ func (c *Client) HandleSegment(now clock.Instant, flags protocol.Flags, header *
 		existing.sendForward(now, flags, header, segment)
 	case c.waitingOpens.Has(header.Channel):
 	case header.IsOpen && !header.IsRepeat:
-		c.handleOpen(now, &open{flags, *header, segment})
+		c.handleOpen(now, &open{flags: flags, header: *header, segment: segment})
 	default:
 		c.SendClose(header.Channel, newError(apierror.CircuitLost, "the router has no circuit for channel=%d", header.Channel), false)
 	}

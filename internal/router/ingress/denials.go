@@ -13,7 +13,8 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-// ownerGrace is how long the owner has to close the circuits of a denied subject. It may be behind the denial.
+// ownerGrace is how long the owner has to close the circuits that a loss ends. It also lets a
+// grant arrive that has undone a loss which a controller has announced late.
 const ownerGrace = time.Second
 
 func (c *Client) getParty() controllers.Party {
@@ -29,47 +30,32 @@ func (l *listener) describeHost(egress ids.Router) controllers.Access {
 	return controllers.Access{Party: party, IsHost: true, Service: l.service.id, Router: egress, Binding: l.binding}
 }
 
-// enforceDenials ends what the named subjects have, whether or not another controller knows of their denial.
-func (t *Ingress) enforceDenials(now clock.Instant, denials []*wirev1.Denial) {
-	if len(denials) == 0 {
-		return
-	}
+// enforceLosses ends what the feed denies, whether or not any controller does.
+func (t *Ingress) enforceLosses(now clock.Instant) {
 	t.removeDeniedListeners(now)
-	isNamed := make(map[ids.Identity]bool, len(denials))
-	for _, denial := range denials {
-		// The circuits of a removed permission are left to their owner.
-		if isSubject := (denial.IdentityId == 0) != (denial.ServiceId == 0 && denial.RouterId == 0); isSubject {
-			isNamed[ids.Identity(denial.IdentityId)] = true
+	for _, each := range t.Circuits.bySequence.CloneValues() {
+		denial, isDenied := t.findNewDenial(each.client.describeAccess(each.listener.service), each.index)
+		if !isDenied && each.path.Len() > 0 {
+			denial, isDenied = t.findNewDenial(each.listener.describeHost(each.path.Destination()), each.listener.index)
+		}
+		if isDenied {
+			each.abort(now, denial.NewCloseReason())
 		}
 	}
-	t.runAt(now.Add(ownerGrace), func(now clock.Instant) {
-		// A denial of a service or a router has no identity, and may concern any circuit.
-		isAffected := func(c *circuit) bool { return isNamed[0] || isNamed[c.client.identity] || isNamed[c.listener.host] }
-		t.closeDeniedCircuits(now, t.Circuits.bySequence.Select(isAffected))
-	})
+	t.enforcedIndex = t.pool.Feed.Index()
 }
 
-// enforceFeed ends what the feed denies, for want of a controller that does.
-func (t *Ingress) enforceFeed(now clock.Instant) {
-	t.removeDeniedListeners(now)
-	t.closeDeniedCircuits(now, t.Circuits.bySequence.CloneValues())
+// findNewDenial returns the definite denial of an access from allowedIndex, if a loss after enforcedIndex has caused it.
+func (t *Ingress) findNewDenial(access controllers.Access, allowedIndex uint64) (denial controllers.Denial, isDenied bool) {
+	if !t.pool.Feed.MayHaveLost(access, max(allowedIndex, t.enforcedIndex)) {
+		return controllers.Denial{}, false
+	}
+	return t.pool.FindDefiniteDenial(access, allowedIndex)
 }
 
 func (t *Ingress) removeDeniedListeners(now clock.Instant) {
 	for _, cached := range t.tickets.byID.Values() {
 		cached.removeListeners(now, (*listener).applyDenials)
-	}
-}
-
-func (t *Ingress) closeDeniedCircuits(now clock.Instant, circuits []*circuit) {
-	for _, each := range circuits {
-		denial, isDenied := t.pool.FindDefiniteDenial(each.client.describeAccess(each.listener.service), each.index)
-		if !isDenied {
-			denial, isDenied = t.pool.FindDefiniteDenial(each.listener.describeHost(each.path.Destination()), max(each.index, each.listener.index))
-		}
-		if isDenied {
-			each.abort(now, denial.NewCloseReason())
-		}
 	}
 }
 
@@ -96,14 +82,14 @@ func (c *Client) handleDenied(now clock.Instant, source *listener, denied *wirev
 			// A pending block has no index, so any later answer follows it.
 			denial.Index = refused.index + 1
 		}
-		c.pool.Denials.Record(now, controllers.Access{Party: c.getParty(), Binding: source.binding}, denial)
+		refused.recordRefusal(now, denial)
 	}
 }
 
 // repeatsEgressDenial reports whether an open to binding would get a refusal of handleDenied, which only a current controller overrules.
 func (c *Client) repeatsEgressDenial(binding ids.Binding) bool {
-	_, isDenied := c.pool.Denials.Find(controllers.Access{Party: c.getParty(), Binding: binding}, c.session.index)
-	return isDenied && !c.pool.HasCurrent()
+	_, isRefused := c.findRefusal(binding, c.pool.Feed.Index())
+	return isRefused && !c.pool.HasCurrent()
 }
 
 // HandleBlock closes the circuits that identity has dialed or hosts.
@@ -117,12 +103,8 @@ func newBlockedError(identity ids.Identity) *apiv1.Error {
 	return newError(apierror.PermissionDenied, "identity_id=%d is blocked", identity)
 }
 
-// HandleBlockEnd stops using the cached answers about identity, which only its pending block overrode.
+// HandleBlockEnd stops using the cached listeners of identity, which only its pending block overrode.
 func (t *Ingress) HandleBlockEnd(now clock.Instant, identity ids.Identity) {
-	for _, client := range t.identities[identity].listClients() {
-		client.invalidateSession(now)
-	}
-	t.forgetSessions(func(retained *Client) bool { return retained.identity == identity })
 	isHosted := func(listed *listener) bool { return listed.host == identity }
 	t.tickets.refresh(now, now, t.tickets.byID.Select(func(cached *service) bool { return cached.removeListeners(now, isHosted) }))
 }

@@ -27,8 +27,6 @@ type dialKey struct {
 	binding ids.Binding
 	// hasFailed and prefersLeader are as in Resolve.
 	hasFailed, prefersLeader bool
-	// isFirstCheck asks only for the confirmation of the session.
-	isFirstCheck bool
 	// token is set by askController.
 	token string
 }
@@ -56,9 +54,7 @@ func (c *Client) addWaiter(now clock.Instant, key dialKey, finish controllers.Re
 	}
 	c.waiters.Set(key, append(c.waiters.Get(key), finish))
 	c.waitingSize = waitingSize
-	if isFirst && key.isFirstCheck {
-		c.sendFirstCheck(now, key)
-	} else if isFirst {
+	if isFirst {
 		c.sendDial(now, key, new(controllers.Opinions), nil)
 	}
 }
@@ -90,25 +86,10 @@ func (c *Client) finishWaiters(now clock.Instant, key dialKey, coveredCount int,
 	}
 }
 
-// sendFirstCheck confirms a connection once, for all the resolves that a device sends after a change of ingress.
-func (c *Client) sendFirstCheck(now clock.Instant, key dialKey) {
-	c.ingress.sessionChecks.Remove(c)
-	request := newConfirmRequest([]*Client{c})
-	c.pool.Call(now, controllers.Call{
-		Need: controllers.NeedDial, MinIndex: c.session.minIndex, Device: c.device, Request: request,
-		Finish: func(now clock.Instant, reply *wirev1.ControllerMessage) {
-			if handleConfirmReply(now, []*Client{c}, request, reply) == 0 {
-				c.ingress.sessionChecks.Add(c, now)
-			}
-			c.finishWaiters(now, key, len(c.waiters.Get(key)), reply)
-		},
-	})
-}
-
 func (c *Client) newDialRequest(key dialKey) *wirev1.DialRequest {
 	request := &wirev1.DialRequest{
 		Device: c.device, Token: key.token, Service: key.name, ServiceId: uint32(key.service), Binding: uint64(key.binding),
-		MinIndex: max(c.session.minIndex, c.session.index), HasFailed: key.hasFailed,
+		MinIndex: max(c.session.minIndex, c.session.tokenIndex), HasFailed: key.hasFailed,
 	}
 	if cached := cmp.Or(c.ingress.tickets.byID.Get(key.service), c.ingress.tickets.byName[key.name]); cached != nil {
 		request.Held = cached.appendHeld(nil)
@@ -131,15 +112,11 @@ func (c *Client) sendDial(requestedAt clock.Instant, key dialKey, asked *control
 				switch {
 				case stored.name != reply.Ticket.ServiceName:
 					answer = controllers.NewErrorReply(newError(apierror.Unavailable, "controllers with diverged histories have given service_id=%d to two services", stored.id))
-				case len(stored.listeners) == 0 && reply.Confirmation == nil:
+				case len(stored.listeners) == 0:
 					// The feed denies every listener of a controller that is behind.
 					answer = controllers.NewErrorReply(newError(apierror.NoTerminator, "service %q has no online terminator", stored.name))
-				// A reply without a confirmation only adds listeners to a dial that an informed controller has allowed.
-				case reply.Confirmation == nil || c.session.confirmation == nil || c.session.allowsService(stored):
-					granted = answer
 				default:
-					// A newer confirmation omits the service.
-					answer = controllers.NewErrorReply(controllers.Denial{Index: c.session.index}.NewError())
+					granted = answer
 				}
 				if granted != nil && !c.isDetached && stored.mayFailDial(reply.Ticket) && c.pool.HasOtherOpinion(asked) {
 					c.sendDial(now, key, asked, granted)
@@ -166,10 +143,9 @@ func (c *ticketCache) storeDialReply(now, requestedAt clock.Instant, request *wi
 
 func (c *Client) storeDialReply(now, requestedAt clock.Instant, request *wirev1.DialRequest, reply *wirev1.DialReply) *service {
 	stored := c.ingress.tickets.storeDialReply(now, requestedAt, request, reply)
-	c.session.confirmToken(request.Token, reply.Index, reply.Confirmation)
-	c.storeConfirmation(now, reply.Index, reply.Confirmation)
-	if held := c.session.confirmation; held != nil && stored.name == reply.Ticket.ServiceName && (reply.Index >= c.session.index || !held.IsComplete) {
-		c.session.addService(stored)
+	if !c.isDetached {
+		c.storeAttributeStatement(now, reply.Index, append(reply.AttributeStatement, reply.Confirmation.GetAttributeStatement()...))
+		c.trustToken(now, request.Token, reply.Index)
 	}
 	return stored
 }

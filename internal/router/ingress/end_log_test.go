@@ -51,7 +51,7 @@ func (s *reportSink) acknowledgeReport(index int) {
 
 // endCircuit opens and closes a circuit, and sends what the window allows.
 func (f *fixture) endCircuit() {
-	f.openFlaggedCircuit(1_900_000_000_000)
+	f.openFlaggedCircuit()
 	f.client.CloseChannel(f.now, &wirev1.CloseChannel{Channel: 1})
 	f.ingress.HandleAvailability(f.now)
 }
@@ -99,7 +99,7 @@ func TestSavedEndsStayUntilAcknowledged(t *testing.T) {
 	f := newFixture(t)
 	f.ingress.Incarnation = 9
 	f.endCircuit()
-	f.openFlaggedCircuit(1_900_000_000_000)
+	f.openFlaggedCircuit()
 	f.ingress.Circuits.SaveBacklog()
 
 	next := newFixture(t)
@@ -120,7 +120,7 @@ func TestSuccessorGetsEveryOpenThatMayNotBeStored(t *testing.T) {
 	f := newFixture(t)
 	owner := newReportSink(t, f, 1)
 	for _, isAcknowledged := range []bool{true, false} {
-		f.openFlaggedCircuit(1_900_000_000_000)
+		f.openFlaggedCircuit()
 		f.ingress.HandleAvailability(f.now)
 		if isAcknowledged {
 			owner.acknowledgeReport(0)

@@ -10,6 +10,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/container/fairtable"
 	"github.com/wirrin-logistics/holdfast/internal/container/ordered"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/overload"
@@ -40,11 +41,16 @@ type Ingress struct {
 	tickets  *ticketCache
 	routes   *routeTable
 
-	clients       ordered.Map[*Client, *Client]
-	identities    map[ids.Identity]*identityState
-	sessionChecks *controllers.Batcher[*Client]
-	// retainedSessions holds, for each key, a Client with only the session of its last connection.
-	retainedSessions map[controllers.Party]*Client
+	clients        ordered.Map[*Client, *Client]
+	identities     map[ids.Identity]*identityState
+	identityChecks *controllers.Batcher[*Client]
+	// reviewTimer runs reviewSessions. listingCursor is the index in clients at which listOutdatedServices has stopped.
+	reviewTimer   clock.Timer
+	listingCursor int
+	// lossTimer runs enforceLosses, which has covered the feed up to enforcedIndex.
+	lossTimer     clock.Timer
+	enforcedIndex uint64
+	refusals      *fairtable.Table[ids.Identity, refusalKey, refusal]
 
 	// transitCounts holds the number of circuits whose path crosses each transit router.
 	transitCounts map[ids.Router]int
@@ -64,17 +70,18 @@ func New(now clock.Instant, router *machine.Environment, pool *controllers.Pool,
 	shared := &environment{Environment: router, pool: pool, links: links}
 	t := &Ingress{
 		environment: shared, Circuits: newCircuitTable(shared, observer), routes: newRouteTable(shared), transitCounts: map[ids.Router]int{},
-		identities: map[ids.Identity]*identityState{}, routerLoads: map[protocol.Path]overload.Report{}, retainedSessions: map[controllers.Party]*Client{},
+		identities: map[ids.Identity]*identityState{}, routerLoads: map[protocol.Path]overload.Report{},
+		identityChecks: newIdentityChecks(pool), refusals: fairtable.New[ids.Identity, refusalKey, refusal](maxRefusalCount),
 	}
 	t.tickets = newTicketCache(t.routes)
-	t.sessionChecks = controllers.NewBatcher(t.pool, controllers.BatchOptions[*Client]{
-		Need: controllers.NeedDial, MaxSize: maxSessionBatchSize, IsLive: (*Client).needsConfirmation, NewRequest: newConfirmRequest, HandleReply: handleConfirmReply,
-	})
+	t.reviewTimer.Fire, t.lossTimer.Fire = t.reviewSessions, t.enforceLosses
+	t.pool.Feed.RunAtChange(func(now clock.Instant) { t.Timers.ScheduleBy(&t.reviewTimer, now.Add(reviewDelay)) })
+	t.pool.Feed.RunAtLoss(func(now clock.Instant) { t.Timers.ScheduleBy(&t.lossTimer, now.Add(ownerGrace)) })
+	t.pool.RunAtHeartbeat(t.reviewSessions)
 	t.pool.RunAtHeartbeat(t.scheduleSessionExpiries)
-	t.pool.RunAtHeartbeat(t.queueOutdatedSessions)
+	t.pool.RunAtHeartbeat(t.listOutdatedServices)
 	t.pool.RunAtHeartbeat(t.moveDrainingCircuits)
 	t.pool.RunAtHeartbeat(shared.closeTimes.dropExpired)
-	t.pool.Feed.RunWhenUnenforced(t.enforceFeed)
 	t.RunPeriodically(now, sweepInterval, t.sweep)
 	return t
 }
@@ -90,7 +97,7 @@ func (t *Ingress) sweep(now clock.Instant) {
 	}
 	t.probeIdleListeners(now)
 	t.routes.probeSilentEntries(now, now.Add(-protocol.HeartbeatInterval))
-	t.forgetSessions(func(retained *Client) bool { return !retained.HasSession() })
+	t.removeEndedRefusals(now)
 	t.tickets.sweep(now)
 	t.removeExpiredLoads(now)
 	t.routes.sweep(now)
@@ -123,22 +130,12 @@ func (t *Ingress) HandleAvailability(now clock.Instant) {
 	t.wasAvailable = t.pool.IsAvailable()
 }
 
-// HandleChanges asks again for every cached answer that changes names.
+// HandleChanges asks again for every ticket and route that changes names.
 func (t *Ingress) HandleChanges(now clock.Instant, changes *wirev1.Changes) {
-	t.enforceDenials(now, changes.Denials)
 	t.tickets.applyPresence(now, changes.Presence)
-	if changes.Everything || changes.RevocationIndex != 0 {
-		t.forgetSessions(func(retained *Client) bool { return retained.mayBeRevoked(changes) })
-	}
 	// Most writes name only identities, of which an ingress knows few.
-	hasKnownIdentity := slices.ContainsFunc(changes.Identities, func(id uint32) bool {
-		return t.identities[ids.Identity(id)] != nil || t.tickets.listenerCounts[ids.Identity(id)] > 0
-	})
+	hasKnownIdentity := slices.ContainsFunc(changes.Identities, func(id uint32) bool { return t.tickets.listenerCounts[ids.Identity(id)] > 0 })
 	if hasKnownIdentity || changes.Everything || changes.Lost != nil || len(changes.Services)+len(changes.Routers) > 0 {
-		for _, client := range t.clients.Select(func(client *Client) bool { return client.mayBeRevoked(changes) }) {
-			client.session.needsRecheck = true
-			t.sessionChecks.Add(client, now)
-		}
 		t.tickets.recheck(now, changes)
 	}
 	t.routes.recheck(now, changes)

@@ -25,7 +25,7 @@ func (s *service) canOffer(binding ids.Binding) bool {
 // newOffer makes the client a watcher if a listener is unreachable, or the ticket lacks binding, which may be 0.
 func (c *Client) newOffer(now clock.Instant, cached *service, binding ids.Binding) *wirev1.Offer {
 	cached.recordDial(now)
-	offer := &wirev1.Offer{ServiceId: uint32(cached.id), Index: max(cached.index, c.session.index)}
+	offer := &wirev1.Offer{ServiceId: uint32(cached.id), Index: max(cached.index, c.session.tokenIndex)}
 	if len(cached.unreachable) > 0 || binding != 0 && !cached.canOffer(binding) {
 		cached.watchers.Set(c, c)
 		offer.Reachability = cached.describeReachability()

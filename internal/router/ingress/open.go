@@ -6,7 +6,6 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -17,6 +16,8 @@ type open struct {
 	flags   protocol.Flags
 	header  protocol.ChannelHeader
 	segment []byte
+	// allowedIndex is the log index at which the client may dial the service.
+	allowedIndex uint64
 }
 
 func (c *Client) handleOpen(now clock.Instant, request *open) {
@@ -31,12 +32,11 @@ func (c *Client) handleOpen(now clock.Instant, request *open) {
 	if _, isResumed := c.resumedBindings[binding]; isResumed {
 		key.binding = binding
 	}
-	// An egress's refusal is remembered under this access. See handleDenied.
-	access := controllers.Access{Party: c.getParty(), Binding: binding}
-	_, isDenied := c.pool.Denials.Find(access, c.session.index)
-	cached := c.findUsableTicket(t.tickets.byID.Get(key.service))
-	isAllowed := cached != nil && !isDenied && !cached.findListener(binding).hasDeniedPass()
-	if isAllowed && (key.binding == 0 || cached.canOffer(binding)) && (!t.DisableTicketCache || c.session.takeResolved(now, key.service)) {
+	cached := t.tickets.byID.Get(key.service)
+	request.allowedIndex = c.findAllowedIndex(now, cached)
+	_, isRefused := c.findRefusal(binding, request.allowedIndex)
+	isAllowed := request.allowedIndex != 0 && !isRefused && !cached.findListener(binding).hasDeniedPass()
+	if isAllowed && (key.binding == 0 || cached.canOffer(binding)) {
 		t.hitCount++
 		c.openCircuit(now, cached, request)
 		return
@@ -45,15 +45,16 @@ func (c *Client) handleOpen(now clock.Instant, request *open) {
 	c.addWaitingOpen(*request)
 	c.askController(now, key, func(now clock.Instant, answer *wirev1.ControllerMessage) {
 		granted, failure := c.readDialAnswer(answer)
-		denial, isDenied := c.pool.Denials.Find(access, answer.GetDial().GetIndex())
+		denial, isRefused := c.findRefusal(binding, answer.GetDial().GetIndex())
 		switch waiting := c.takeWaitingOpen(channel); {
 		case waiting == nil:
 		case granted == nil:
 			c.SendClose(channel, failure, true)
-		case isDenied && !c.pool.HasCurrent():
+		case isRefused && !c.pool.HasCurrent():
 			c.SendClose(channel, denial.NewCloseReason(), true)
 		default:
-			c.pool.Denials.Forget(access)
+			t.refusals.Remove(refusalKey{c.getParty(), binding})
+			waiting.allowedIndex = c.selectAllowedIndex(granted, answer)
 			c.openCircuit(now, granted, waiting)
 		}
 	})
@@ -111,7 +112,7 @@ func (c *Client) openCircuit(now clock.Instant, granted *service, request *open)
 		c.SendClose(channel, refusal, true)
 		return
 	}
-	opened := c.addCircuit(now, target, channel)
+	opened := c.addCircuit(now, target, channel, request.allowedIndex)
 	opened.isResumption = kind.isResumption
 	c.ingress.watchOpen(opened)
 	opened.sendForward(now, request.flags, &request.header, request.segment)

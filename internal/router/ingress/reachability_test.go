@@ -20,7 +20,7 @@ func TestLostListenerNeedsNoProbeCredit(t *testing.T) {
 			f := newFixture(t)
 			lost := f.storeListener(1)
 			f.runFor(time.Second)
-			f.client.addCircuit(f.now, lost, 1)
+			f.client.addCircuit(f.now, lost, 1, 0)
 			for range 2 * probeBurst {
 				f.ingress.probeCredit.RecordProbe(f.now, probeRate)
 			}

@@ -9,7 +9,7 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-// Resolve answers a device's Resolve through reply.
+// Resolve answers a device's Resolve through reply. It asks a controller unless the cache can answer.
 func (c *Client) Resolve(now clock.Instant, request *wirev1.Resolve, reply func(*wirev1.Offer, *apiv1.Error)) {
 	if request.Binding != 0 {
 		c.resumedBindings.record(now, ids.Binding(request.Binding))
@@ -18,16 +18,6 @@ func (c *Client) Resolve(now clock.Instant, request *wirev1.Resolve, reply func(
 		c.refreshedBindings.record(now, ids.Binding(request.Binding))
 	}
 	c.session.minIndex = max(c.session.minIndex, request.MinIndex)
-	isUnconfirmed := c.session.hasNewToken && c.session.confirmation == nil
-	if isUnconfirmed && c.ingress.tickets.byName[request.Service] != nil && !request.SkipCache && !c.ingress.DisableTicketCache {
-		c.askController(now, dialKey{isFirstCheck: true}, func(now clock.Instant, _ *wirev1.ControllerMessage) { c.answerResolve(now, request, reply) })
-	} else {
-		c.answerResolve(now, request, reply)
-	}
-}
-
-// answerResolve asks a controller unless the cache can answer.
-func (c *Client) answerResolve(now clock.Instant, request *wirev1.Resolve, reply func(*wirev1.Offer, *apiv1.Error)) {
 	t := c.ingress
 	binding := ids.Binding(request.Binding)
 	if cached := c.findUsableTicket(t.tickets.byName[request.Service]); cached != nil {
@@ -37,6 +27,8 @@ func (c *Client) answerResolve(now clock.Instant, request *wirev1.Resolve, reply
 			if canOffer && cached.findBestRank() >= unreachableRank {
 				cached.requestAlternatives(now)
 			}
+			c.session.hasTickets = true
+			c.announceSession()
 			c.sendOffer(now, request, c.newOffer(now, cached, binding), reply)
 			return
 		}
@@ -53,8 +45,7 @@ func (c *Client) answerResolve(now clock.Instant, request *wirev1.Resolve, reply
 		case granted == nil:
 			reply(nil, failure)
 		default:
-			c.session.resolvedService = granted.id
-			c.session.resolvedAt = now
+			c.session.resolvedService, c.session.resolvedIndex, c.session.resolvedAt = granted.id, c.selectAllowedIndex(granted, answer), now
 			granted.probeRetainedListeners(now)
 			offer := c.newOffer(now, granted, 0)
 			offer.Grant = answer.GetDial().Grant

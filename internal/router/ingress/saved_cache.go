@@ -1,28 +1,13 @@
 package ingress
 
 import (
-	"maps"
-
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-// ExportCache adds the sessions, tickets and routes to saved. They share memory with the ingress.
+// ExportCache adds the tickets and routes to saved. They share memory with the ingress.
 func (t *Ingress) ExportCache(saved *wirev1.SavedCache) {
-	clients := maps.Clone(t.retainedSessions)
-	for _, client := range t.clients.Values() {
-		if client.canShareSession() {
-			clients[client.getParty()] = client
-		}
-	}
-	for party, client := range clients {
-		saved.Sessions = append(saved.Sessions, &wirev1.SavedSession{
-			IdentityId: uint32(party.Identity), KeyPrefix: party.KeyPrefix,
-			Index: client.session.index, Confirmation: client.session.confirmation, SessionExpiryMs: client.session.expiryMs,
-		})
-	}
 	for _, cached := range t.tickets.byID.Values() {
 		if saved.TimeMs < cached.expiryMs {
 			saved.Tickets = append(saved.Tickets, cached.exportTicket())
@@ -95,14 +80,5 @@ func (t *Ingress) RestoreCache(now clock.Instant, saved *wirev1.SavedCache) {
 		cached.removeListeners(now, (*listener).applyDenials)
 	}
 	t.routes.store(now, saved.Routes, false)
-	for _, restored := range saved.Sessions {
-		party := controllers.Party{Identity: ids.Identity(restored.IdentityId), KeyPrefix: restored.KeyPrefix}
-		t.retainedSessions[party] = &Client{
-			environment: t.environment, identity: party.Identity, keyPrefix: party.KeyPrefix,
-			session: session{confirmation: restored.Confirmation, index: restored.Index, expiryMs: restored.SessionExpiryMs},
-		}
-	}
-	for _, client := range t.clients.CloneValues() {
-		client.restoreSession(now)
-	}
+	t.reviewSessions(now)
 }

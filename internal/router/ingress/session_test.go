@@ -1,14 +1,21 @@
 package ingress
 
 import (
+	"bytes"
+	"crypto/ed25519"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
+	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/container/persistent"
+	"github.com/wirrin-logistics/holdfast/internal/feed"
+	"github.com/wirrin-logistics/holdfast/internal/policy"
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
 	"github.com/wirrin-logistics/holdfast/internal/router/link"
 	"github.com/wirrin-logistics/holdfast/internal/router/machine"
@@ -27,6 +34,10 @@ type fixture struct {
 	now     clock.Instant
 	// closeCode is from the last CloseChannel that the client was sent.
 	closeCode apierror.Code
+	// log is the feed of the controller, at index.
+	log        feed.Log
+	index      uint64
+	controller *controllers.Session
 }
 
 func (f *fixture) Now() clock.Instant                               { return f.now }
@@ -51,7 +62,7 @@ func newFixture(t *testing.T) *fixture {
 	environment := &machine.Environment{Settings: machine.Settings{Self: 1, Random: rand.New(rand.NewPCG(1, 2)), Logger: slog.New(slog.DiscardHandler), Clock: f}}
 	pool := controllers.NewPool(f.now, environment, state, f)
 	f.ingress = New(f.now, environment, pool, link.NewTable(environment, nil), nil)
-	f.client = f.ingress.Attach(f, &wirev1.Device{IdentityId: 1}, "", func(clock.Instant) *apiv1.Error { return nil })
+	f.client = f.ingress.Attach(f, &wirev1.Device{IdentityId: 1, PublicKey: deviceKey, CertificateExpiryMs: math.MaxInt64}, "", func(clock.Instant) *apiv1.Error { return nil })
 	return f
 }
 
@@ -63,38 +74,94 @@ func (f *fixture) runFor(duration time.Duration) {
 	f.now = end
 }
 
-func (f *fixture) announceTime(t *testing.T, timeMs int64) {
-	session, err := f.ingress.pool.Add(f.now, 1, nil, f)
+const startMs = 1_800_000_000_000
+
+var (
+	deviceKey  = ed25519.PublicKey(bytes.Repeat([]byte{1}, ed25519.PublicKeySize))
+	signingKey = token.SigningKey{ID: token.KeyID{Controller: 1, Key: 1}, Private: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
+)
+
+func newClusterRecord(sessionTTL time.Duration, keys ...token.SigningKey) *wirev1.FeedRecord {
+	cluster := &wirev1.FeedCluster{SessionTtlMs: uint32(sessionTTL.Milliseconds())}
+	for _, key := range keys {
+		cluster.SigningKeys = append(cluster.SigningKeys, &wirev1.FeedSigningKey{
+			ControllerId: uint32(key.ID.Controller), KeyId: key.ID.Key, PublicKey: key.Private.Public().(ed25519.PublicKey),
+		})
+	}
+	return feed.NewClusterRecord(cluster)
+}
+
+// announceEdit commits records, and sends a status that has them. The first also tells cluster time.
+func (f *fixture) announceEdit(t *testing.T, records ...*wirev1.FeedRecord) {
+	f.index++
+	edit := f.log.StartEdit(persistent.NewOwner(), f.index, startMs)
+	for _, record := range records {
+		edit.PutRecord(record)
+	}
+	pool := f.ingress.pool
+	notice := feed.Source{Log: &f.log, Index: f.index}.NewNotice(f.index-1, 1<<10)
+	status := &wirev1.Status{Ready: true, Index: f.index, Feed: notice, TicketExpiryMs: startMs + protocol.KeySetLifetime.Milliseconds()}
+	var err error
+	if f.controller == nil {
+		status.Beacon = &wirev1.Beacon{TimeMs: startMs}
+		f.controller, err = pool.Add(f.now, 1, nil, f)
+	}
 	if err == nil {
-		status := &wirev1.Status{Ready: true, Beacon: &wirev1.Beacon{TimeMs: timeMs}}
-		err = f.ingress.pool.Receive(f.now, session, &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Status{Status: status}})
+		err = pool.Receive(f.now, f.controller, &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Status{Status: status}})
 	}
 	if err != nil {
 		t.Fatal(err)
 	}
 }
 
-// openFlaggedCircuit does what a controller's answer to a dial does, for a service with close_on_session_expiry.
-func (f *fixture) openFlaggedCircuit(sessionExpiryMs int64) {
+// announceCluster sends a feed in which signingKey is committed, and every identity may use the router and dial service 1.
+func (f *fixture) announceCluster(t *testing.T) {
+	all := policy.Selector{All: true}
+	f.announceEdit(t, newClusterRecord(token.MaxSessionLifetime, signingKey),
+		&wirev1.FeedRecord{Kind: wirev1.FeedKind_FEED_KIND_ROUTER, Id: 1}, &wirev1.FeedRecord{Kind: wirev1.FeedKind_FEED_KIND_ROUTER, Id: 2},
+		&wirev1.FeedRecord{Kind: wirev1.FeedKind_FEED_KIND_SERVICE, Id: 1},
+		feed.EncodeRule(&policy.Rule{ID: 1, Action: apiv1.Action_ACTION_USE_ROUTER, Identities: all, Targets: all}),
+		feed.EncodeRule(&policy.Rule{ID: 2, Action: apiv1.Action_ACTION_DIAL, Identities: all, Targets: all}))
+}
+
+// newClaims returns those of a token of the client that expires lifetime after startMs.
+func newClaims(lifetime time.Duration) token.Session {
+	issuedAt := time.UnixMilli(startMs)
+	return token.Session{IdentityID: 1, PublicKey: deviceKey, Index: 1, IssuedAt: issuedAt, ExpiresAt: issuedAt.Add(lifetime)}
+}
+
+func issueToken(t *testing.T, key token.SigningKey, claims token.Session) string {
+	encoded, err := token.IssueSession(key, claims)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return encoded
+}
+
+func (f *fixture) presentToken(t *testing.T, lifetime time.Duration) {
+	f.client.Present(f.now, issueToken(t, signingKey, newClaims(lifetime)))
+}
+
+// openFlaggedCircuit opens a circuit of a service with close_on_session_expiry.
+func (f *fixture) openFlaggedCircuit() {
 	listed := &wirev1.TicketListener{Binding: 1, Weight: 1, Egresses: []*wirev1.TicketEgress{{RouterId: 2}}}
 	ticket := &wirev1.Ticket{ServiceId: 1, CloseOnSessionExpiry: true, Listeners: []*wirev1.TicketListener{listed}}
 	f.ingress.tickets.getOrCreate(f.now, 1).store(f.now, &ticketAnswer{Ticket: ticket, index: 1})
-	f.client.storeConfirmation(f.now, 1, &wirev1.Confirmation{SessionExpiryMs: sessionExpiryMs})
-	f.client.addCircuit(f.now, f.ingress.tickets.listeners[1], 1)
+	f.client.addCircuit(f.now, f.ingress.tickets.listeners[1], 1, 1)
 }
 
 func TestSessionExpiryClosesEveryFlaggedCircuit(t *testing.T) {
-	const startMs, expiryMs = 1_800_000_000_000, 1_800_000_001_000
 	for name, arrange := range map[string]func(*testing.T, *fixture){
 		"the dial is answered after the expiry": func(t *testing.T, f *fixture) {
-			f.announceTime(t, startMs)
-			f.client.storeConfirmation(f.now, 1, &wirev1.Confirmation{SessionExpiryMs: expiryMs})
+			f.announceCluster(t)
+			f.presentToken(t, time.Second)
 			f.runFor(1100 * time.Millisecond)
-			f.openFlaggedCircuit(expiryMs)
+			f.openFlaggedCircuit()
 		},
 		"the dial is answered before the first beacon": func(t *testing.T, f *fixture) {
-			f.openFlaggedCircuit(expiryMs)
-			f.announceTime(t, startMs)
+			f.client.HandleLogin(f.now, &wirev1.LoginReply{Index: 1, Token: issueToken(t, signingKey, newClaims(time.Second))})
+			f.openFlaggedCircuit()
+			f.announceCluster(t)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -109,25 +176,19 @@ func TestSessionExpiryClosesEveryFlaggedCircuit(t *testing.T) {
 }
 
 func TestSessionExpiresBetweenHeartbeats(t *testing.T) {
-	const startMs = 1_800_000_000_000
-	for _, lifetime := range []time.Duration{1100 * time.Millisecond, 1500 * time.Millisecond, 1900 * time.Millisecond} {
+	const lifetime = 2 * time.Second
+	for _, heartbeatOffset := range []time.Duration{100 * time.Millisecond, 500 * time.Millisecond, 900 * time.Millisecond} {
 		f := newFixture(t)
-		f.announceTime(t, startMs)
-		f.openFlaggedCircuit(f.ingress.pool.ClusterTimeMs() + lifetime.Milliseconds())
+		f.runFor(heartbeatOffset)
+		f.announceCluster(t)
+		f.presentToken(t, lifetime)
+		f.openFlaggedCircuit()
 		f.runFor(lifetime - 20*time.Millisecond)
 		countBefore := f.ingress.Stats().CircuitCount
 		if f.runFor(40 * time.Millisecond); countBefore != 1 || f.ingress.Stats().CircuitCount != 0 {
-			t.Errorf("lifetime=%s: circuit_count=%d before the expiry and %d after it, expected 1 and 0", lifetime, countBefore, f.ingress.Stats().CircuitCount)
+			t.Errorf("offset=%s: circuit_count=%d before the expiry and %d after it, expected 1 and 0", heartbeatOffset, countBefore, f.ingress.Stats().CircuitCount)
 		}
 	}
-}
-
-// answerCheck judges the client's session at index, and returns the token that the ingress sent.
-func (f *fixture) answerCheck(index uint64, verdict *wirev1.SessionVerdict) string {
-	clients := []*Client{f.client}
-	request, reply := newConfirmRequest(clients), &wirev1.ConfirmReply{Index: index, Sessions: []*wirev1.SessionVerdict{verdict}}
-	handleConfirmReply(f.now, clients, request, &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Confirm{Confirm: reply}})
-	return request.GetConfirm().Sessions[0].Token
 }
 
 func (f *fixture) HandleChanges(now clock.Instant, changes *wirev1.Changes) {
@@ -137,36 +198,84 @@ func (f *fixture) HandleChanges(now clock.Instant, changes *wirev1.Changes) {
 func (*fixture) Close() {}
 
 func TestSessionEndsWithItsCurrentToken(t *testing.T) {
-	const startMs = 1_800_000_000_000
-	presentToken := func(f *fixture, sessionToken string, lifetimeMs int64) {
-		f.client.Present(f.now, sessionToken)
-		f.answerCheck(1, &wirev1.SessionVerdict{Confirmation: &wirev1.Confirmation{SessionExpiryMs: startMs + lifetimeMs, ExpiryMs: startMs + 600_000}})
-	}
 	// A client cannot foresee the removal of a key, and so may resume after a new login.
 	expectedCodes := map[string]apierror.Code{"a shorter token follows": apierror.Unauthenticated, "its signing key is removed": apierror.CircuitLost}
 	for name, endSession := range map[string]func(*testing.T, *fixture){
-		"a shorter token follows": func(_ *testing.T, f *fixture) { presentToken(f, "second", 10_000) },
+		"a shorter token follows": func(t *testing.T, f *fixture) { f.presentToken(t, 10*time.Second) },
 		"its signing key is removed": func(t *testing.T, f *fixture) {
-			informed, _ := f.ingress.pool.Add(f.now, 2, nil, f)
-			status := &wirev1.Status{Ready: true, Index: 2, Changes: &wirev1.Changes{RevocationIndex: 2, Everything: true}}
-			err := f.ingress.pool.Receive(f.now, informed, &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Status{Status: status}})
-			if sent := f.answerCheck(2, &wirev1.SessionVerdict{Error: &apiv1.Error{Code: apiv1.ErrorCode_ERROR_CODE_UNKNOWN_KEY}}); sent != "first" || err != nil {
-				t.Errorf("the recheck has token=%q and error = %v, expected the first", sent, err)
+			if f.announceEdit(t, newClusterRecord(token.MaxSessionLifetime)); f.client.mayUseRouter() {
+				t.Error("may_use_router=true just after the removal")
 			}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
-			f.announceTime(t, startMs)
-			presentToken(f, "first", 600_000)
-			f.openFlaggedCircuit(0)
+			f.announceCluster(t)
+			f.presentToken(t, token.MaxSessionLifetime)
+			f.openFlaggedCircuit()
 			endSession(t, f)
-			if f.runFor(12 * time.Second); f.client.HasSession() || f.ingress.Stats().CircuitCount != 0 {
-				t.Errorf("has_session=%t circuit_count=%d, expected neither", f.client.HasSession(), f.ingress.Stats().CircuitCount)
+			if f.runFor(12 * time.Second); f.client.mayUseRouter() || f.ingress.Stats().CircuitCount != 0 {
+				t.Errorf("may_use_router=%t circuit_count=%d, expected neither", f.client.mayUseRouter(), f.ingress.Stats().CircuitCount)
 			}
 			if f.closeCode != expectedCodes[name] {
 				t.Errorf("the circuit closed with code=%v, expected %v", f.closeCode, expectedCodes[name])
 			}
 		})
+	}
+}
+
+func TestOnlyValidTokenOfTheConnectionGivesSession(t *testing.T) {
+	otherKey := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{2}, ed25519.SeedSize))
+	for name, testCase := range map[string]struct {
+		modify   func(key *token.SigningKey, claims *token.Session)
+		expected bool
+	}{
+		"valid":               {func(*token.SigningKey, *token.Session) {}, true},
+		"forged signature":    {func(key *token.SigningKey, _ *token.Session) { key.Private = otherKey }, false},
+		"unknown signing key": {func(key *token.SigningKey, _ *token.Session) { key.ID.Key++ }, false},
+		"other cluster":       {func(_ *token.SigningKey, claims *token.Session) { claims.ClusterID = "other" }, false},
+		"other identity":      {func(_ *token.SigningKey, claims *token.Session) { claims.IdentityID++ }, false},
+		"other device key": {func(_ *token.SigningKey, claims *token.Session) {
+			claims.PublicKey = otherKey.Public().(ed25519.PublicKey)
+		}, false},
+		"expired":                 {func(_ *token.SigningKey, claims *token.Session) { claims.ExpiresAt = claims.IssuedAt }, false},
+		"longer than session_ttl": {func(_ *token.SigningKey, claims *token.Session) { claims.ExpiresAt = claims.ExpiresAt.Add(time.Minute) }, false},
+		"record from ahead":       {func(_ *token.SigningKey, claims *token.Session) { claims.Index, claims.RecordIndex = 9, 3 }, false},
+		"only index from ahead":   {func(_ *token.SigningKey, claims *token.Session) { claims.Index, claims.RecordIndex = 9, 2 }, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.announceCluster(t)
+			f.announceEdit(t, newClusterRecord(time.Minute, signingKey))
+			key, claims := signingKey, newClaims(time.Minute)
+			testCase.modify(&key, &claims)
+			f.client.Present(f.now, issueToken(t, key, claims))
+			if f.client.mayUseRouter() != testCase.expected {
+				t.Errorf("may_use_router=%t, expected %t", f.client.mayUseRouter(), testCase.expected)
+			}
+		})
+	}
+}
+
+func TestTokenIsVerifiedOnceItsSigningKeyArrives(t *testing.T) {
+	f, newKey := newFixture(t), signingKey
+	newKey.ID.Key++
+	f.announceCluster(t)
+	f.client.Present(f.now, issueToken(t, newKey, newClaims(time.Minute)))
+	f.announceEdit(t, newClusterRecord(token.MaxSessionLifetime, signingKey, newKey))
+	if f.runFor(reviewDelay); !f.client.mayUseRouter() {
+		t.Error("may_use_router=false after the key was committed")
+	}
+}
+
+func TestFloodOfTokensIsVerifiedAtLimitedRate(t *testing.T) {
+	f := newFixture(t)
+	f.announceCluster(t)
+	for index := range 100 {
+		f.presentToken(t, time.Duration(100+index)*time.Second)
+	}
+	verifiedCount := (f.client.SessionExpiryMs()-startMs)/1000 - 99
+	if f.runFor(protocol.HeartbeatInterval + verificationInterval); verifiedCount > verificationBurst || f.client.SessionExpiryMs() != startMs+199_000 {
+		t.Errorf("verified_count=%d, then expiry_ms=%d, expected at most %d and that of the last token", verifiedCount, f.client.SessionExpiryMs(), verificationBurst)
 	}
 }

@@ -71,10 +71,10 @@ func (s *service) listKnownListeners() (known []*listener) {
 	return known
 }
 
-// storeAttributeStatement tells the listeners that the identity has circuits to. Absence removes nothing.
+// storeAttributeStatement takes that of an answer at index, and tells the listeners that the identity has circuits to. Absence removes nothing.
 func (c *Client) storeAttributeStatement(now clock.Instant, index uint64, encoded []byte) {
 	shared := c.shared
-	if len(encoded) == 0 || index < shared.attributeIndex {
+	if shared.checkedIndex = max(shared.checkedIndex, index); len(encoded) == 0 || index < shared.attributeIndex {
 		return
 	}
 	isNew := !bytes.Equal(encoded, shared.attributeStatement)

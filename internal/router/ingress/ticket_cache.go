@@ -21,7 +21,7 @@ const (
 	// prefetching. A ticket has at most maxListenerCount listeners of about 300 bytes.
 	maxPrefetchCount   = 8192
 	maxTicketBatchSize = 256
-	// ticketRetention is how long a ticket outlives the last confirmation that lists it, and its last circuit. So it outlives every session that may use it.
+	// ticketRetention is how long a ticket outlives the last token whose identity may dial it, and its last circuit. So it outlives every session that may use it.
 	ticketRetention = token.MaxSessionLifetime
 	// inUseDuration is how long after its last dial a ticket counts as in use.
 	inUseDuration = time.Minute

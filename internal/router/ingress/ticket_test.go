@@ -102,7 +102,7 @@ func (s *ticketSource) listOnline() (bindings []ids.Binding) {
 func TestLateReplyLeavesNoOutdatedTicket(t *testing.T) {
 	replaced, successor := newRecord(1, 1), newRecord(2, 3)
 	prefetch := func(s *ticketSource) {
-		s.client.storeConfirmation(s.now, 1, &wirev1.Confirmation{ServiceIds: []uint32{1}, ServiceNameHashes: []uint32{0}})
+		s.ingress.tickets.retain(s.now, []uint32{1}, true)
 		s.runFor(time.Millisecond)
 	}
 	for name, arrange := range map[string]func(*ticketSource){
@@ -160,7 +160,7 @@ func TestLateReplyDoesNotUndoAnnouncedLossOfEgress(t *testing.T) {
 
 func TestPrefetchIsRepeatedAfterControllerLackedTheService(t *testing.T) {
 	s := newTicketSource(t)
-	s.client.storeConfirmation(s.now, 2, &wirev1.Confirmation{ServiceIds: []uint32{1}, ServiceNameHashes: []uint32{0}})
+	s.ingress.tickets.retain(s.now, []uint32{1}, true)
 	s.runFor(time.Millisecond)
 	s.deliver(&wirev1.ControllerMessage{RequestId: s.requests[0].RequestId, Body: &wirev1.ControllerMessage_Tickets{Tickets: &wirev1.TicketReply{Index: 1}}})
 	s.ingress.tickets.sweep(s.now)
@@ -169,12 +169,12 @@ func TestPrefetchIsRepeatedAfterControllerLackedTheService(t *testing.T) {
 	}
 }
 
-func TestTicketLastsAsLongAsItsConfirmations(t *testing.T) {
+func TestTicketLastsAsLongAsItsSessions(t *testing.T) {
 	f := newFixture(t)
 	for range 3 {
-		f.client.storeConfirmation(f.now, 1, &wirev1.Confirmation{ServiceIds: []uint32{1}, ServiceNameHashes: []uint32{0}})
+		f.ingress.tickets.retain(f.now, []uint32{1}, true)
 		if f.runFor(ticketRetention - time.Second); f.ingress.Stats().TicketCount != 1 {
-			t.Fatalf("ticket_count=%d within ticketRetention of a confirmation, expected 1", f.ingress.Stats().TicketCount)
+			t.Fatalf("ticket_count=%d within ticketRetention of a token, expected 1", f.ingress.Stats().TicketCount)
 		}
 	}
 	if f.runFor(time.Second + sweepInterval); f.ingress.Stats().TicketCount != 0 {
@@ -218,7 +218,7 @@ func TestListenerFollowsNewestServiceID(t *testing.T) {
 		return cached
 	}
 	previous := storeTicket(1, 1)
-	f.client.addCircuit(f.now, tickets.listeners[1], 1)
+	f.client.addCircuit(f.now, tickets.listeners[1], 1, 0)
 	successor := storeTicket(2, 3)
 	if f.closeCode != apierror.CircuitLost || previous.circuitCount != 0 || successor.circuitCount != 0 {
 		t.Errorf("close_code=%v circuit_counts=%d,%d, expected CIRCUIT_LOST and no circuit", f.closeCode, previous.circuitCount, successor.circuitCount)

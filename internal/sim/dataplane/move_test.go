@@ -9,13 +9,13 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-// countDeviceChecks counts the dials and session checks that r sends to controllers from now on.
+// countDeviceChecks counts the dials and checks of identities that r sends to controllers from now on.
 func countDeviceChecks(r *router) *int {
 	count := new(int)
 	r.filter = func(conn *connection, sent frame) {
 		message := new(wirev1.RouterMessage)
 		if conn.peer.owner.controller != nil && sent.kind == protocol.FrameMessage && message.UnmarshalVT(sent.payload) == nil {
-			*count += len(message.GetConfirm().GetSessions())
+			*count += len(message.GetRevalidate().GetAccesses())
 			if message.GetDial() != nil {
 				*count++
 			}
@@ -25,7 +25,7 @@ func countDeviceChecks(r *router) *int {
 	return count
 }
 
-func TestNewConnectionIsConfirmedOnce(t *testing.T) {
+func TestNewConnectionNeedsNoController(t *testing.T) {
 	s := newScript(t, func(s *script) {
 		s.client = s.addDevice("", 1)
 		s.addDevice("beta", 3, 4)
@@ -40,8 +40,8 @@ func TestNewConnectionIsConfirmedOnce(t *testing.T) {
 	for _, each := range streams {
 		s.expectDelivery(each.client, time.Second)
 	}
-	if s.runFor(time.Second); *checkCount != 1 {
-		t.Errorf("check_count=%d for a connection with streams to 2 services, expected 1", *checkCount)
+	if s.runFor(time.Second); *checkCount != 0 {
+		t.Errorf("check_count=%d for a connection with streams to 2 services, expected 0", *checkCount)
 	}
 }
 

@@ -119,7 +119,9 @@ type RouterMessage struct {
 	//	*RouterMessage_ReadIndex
 	Body isRouterMessage_Body `protobuf_oneof:"body"`
 	// Nonzero in a request for a device: equal at each controller that is asked, and unique in the router's incarnation.
-	CallId        uint64 `protobuf:"varint,70,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	CallId uint64 `protobuf:"varint,70,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	// In a request: the index up to which notices of the feed have reached the router, or 0.
+	FeedIndex     uint64 `protobuf:"varint,220,opt,name=feed_index,json=feedIndex,proto3" json:"feed_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -373,6 +375,13 @@ func (x *RouterMessage) GetCallId() uint64 {
 	return 0
 }
 
+func (x *RouterMessage) GetFeedIndex() uint64 {
+	if x != nil {
+		return x.FeedIndex
+	}
+	return 0
+}
+
 type isRouterMessage_Body interface {
 	isRouterMessage_Body()
 }
@@ -516,6 +525,8 @@ type ControllerMessage struct {
 	Load *Load `protobuf:"bytes,50,opt,name=load,proto3" json:"load,omitempty"`
 	// Beside an answer to a router that has subscribed to the feed.
 	Identities *IdentityRecords `protobuf:"bytes,161,opt,name=identities,proto3" json:"identities,omitempty"`
+	// Beside an answer or a refusal from after RouterMessage.feed_index, so that none is ahead of what the router knows.
+	FeedNotice *FeedNotice `protobuf:"bytes,220,opt,name=feed_notice,json=feedNotice,proto3" json:"feed_notice,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*ControllerMessage_Error
@@ -591,6 +602,13 @@ func (x *ControllerMessage) GetLoad() *Load {
 func (x *ControllerMessage) GetIdentities() *IdentityRecords {
 	if x != nil {
 		return x.Identities
+	}
+	return nil
+}
+
+func (x *ControllerMessage) GetFeedNotice() *FeedNotice {
+	if x != nil {
+		return x.FeedNotice
 	}
 	return nil
 }
@@ -4484,10 +4502,13 @@ func (x *DialRequest) GetHasFailed() bool {
 
 // DialReply has a ticket with a reachable listener, or leaves one that the ingress holds. Otherwise the answer is NO_TERMINATOR or NO_PATH.
 type DialReply struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	Index        uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	Confirmation *Confirmation          `protobuf:"bytes,3,opt,name=confirmation,proto3" json:"confirmation,omitempty"`
-	Ticket       *Ticket                `protobuf:"bytes,4,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// Only for a router of v0.4.1.
+	Confirmation *Confirmation `protobuf:"bytes,3,opt,name=confirmation,proto3" json:"confirmation,omitempty"`
+	// An encoded Signed AttributeStatement, while a valid token may hold an attribute that the identity has lost.
+	AttributeStatement []byte  `protobuf:"bytes,220,opt,name=attribute_statement,json=attributeStatement,proto3" json:"attribute_statement,omitempty"`
+	Ticket             *Ticket `protobuf:"bytes,4,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// The entries that the ticket's listeners use.
 	Routes []*RouteEntry `protobuf:"bytes,5,rep,name=routes,proto3" json:"routes,omitempty"`
 	// An encoded Signed Grant, if the token does not list the service.
@@ -4539,6 +4560,13 @@ func (x *DialReply) GetIndex() uint64 {
 func (x *DialReply) GetConfirmation() *Confirmation {
 	if x != nil {
 		return x.Confirmation
+	}
+	return nil
+}
+
+func (x *DialReply) GetAttributeStatement() []byte {
+	if x != nil {
+		return x.AttributeStatement
 	}
 	return nil
 }
@@ -6217,8 +6245,7 @@ var File_holdfast_wire_v1_control_proto protoreflect.FileDescriptor
 
 const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1eholdfast/wire/v1/control.proto\x12\x10holdfast.wire.v1\x1a\x17holdfast/v1/error.proto\x1a\x1eholdfast/wire/v1/cluster.proto\x1a\x1bholdfast/wire/v1/feed.proto\x1a\x1fholdfast/wire/v1/listener.proto\x1a\x1bholdfast/wire/v1/load.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\xe5\n" +
-	"\n" +
+	"\x1eholdfast/wire/v1/control.proto\x12\x10holdfast.wire.v1\x1a\x17holdfast/v1/error.proto\x1a\x1eholdfast/wire/v1/cluster.proto\x1a\x1bholdfast/wire/v1/feed.proto\x1a\x1fholdfast/wire/v1/listener.proto\x1a\x1bholdfast/wire/v1/load.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\x85\v\n" +
 	"\rRouterMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12/\n" +
@@ -6247,17 +6274,20 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x04feed\x18\xa0\x01 \x01(\v2\x1d.holdfast.wire.v1.FeedRequestH\x00R\x04feed\x12D\n" +
 	"\n" +
 	"read_index\x18\xaa\x01 \x01(\v2\".holdfast.wire.v1.ReadIndexRequestH\x00R\treadIndex\x12\x17\n" +
-	"\acall_id\x18F \x01(\x04R\x06callIdB\x06\n" +
-	"\x04bodyJ\x04\b\n" +
-	"\x10\x0e\"\xd2\n" +
+	"\acall_id\x18F \x01(\x04R\x06callId\x12\x1e\n" +
 	"\n" +
+	"feed_index\x18\xdc\x01 \x01(\x04R\tfeedIndexB\x06\n" +
+	"\x04bodyJ\x04\b\n" +
+	"\x10\x0e\"\x92\v\n" +
 	"\x11ControllerMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12*\n" +
 	"\x04load\x182 \x01(\v2\x16.holdfast.wire.v1.LoadR\x04load\x12B\n" +
 	"\n" +
 	"identities\x18\xa1\x01 \x01(\v2!.holdfast.wire.v1.IdentityRecordsR\n" +
-	"identities\x12*\n" +
+	"identities\x12>\n" +
+	"\vfeed_notice\x18\xdc\x01 \x01(\v2\x1c.holdfast.wire.v1.FeedNoticeR\n" +
+	"feedNotice\x12*\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.holdfast.v1.ErrorH\x00R\x05error\x122\n" +
 	"\x06status\x18\x03 \x01(\v2\x18.holdfast.wire.v1.StatusH\x00R\x06status\x128\n" +
 	"\x06config\x18\x04 \x01(\v2\x1e.holdfast.wire.v1.RouterConfigH\x00R\x06config\x122\n" +
@@ -6609,10 +6639,11 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\tmin_index\x18\v \x01(\x04R\bminIndex\x124\n" +
 	"\x04held\x18< \x03(\v2 .holdfast.wire.v1.HeldTerminatorR\x04held\x12\x1d\n" +
 	"\n" +
-	"has_failed\x18F \x01(\bR\thasFailedJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\b\x10\v\"\xe6\x02\n" +
+	"has_failed\x18F \x01(\bR\thasFailedJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\b\x10\v\"\x98\x03\n" +
 	"\tDialReply\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12B\n" +
 	"\fconfirmation\x18\x03 \x01(\v2\x1e.holdfast.wire.v1.ConfirmationR\fconfirmation\x120\n" +
+	"\x13attribute_statement\x18\xdc\x01 \x01(\fR\x12attributeStatement\x120\n" +
 	"\x06ticket\x18\x04 \x01(\v2\x18.holdfast.wire.v1.TicketR\x06ticket\x124\n" +
 	"\x06routes\x18\x05 \x03(\v2\x1c.holdfast.wire.v1.RouteEntryR\x06routes\x12\x14\n" +
 	"\x05grant\x18\x06 \x01(\fR\x05grant\x12D\n" +
@@ -6848,16 +6879,16 @@ var file_holdfast_wire_v1_control_proto_goTypes = []any{
 	(*FeedRequest)(nil),       // 70: holdfast.wire.v1.FeedRequest
 	(*Load)(nil),              // 71: holdfast.wire.v1.Load
 	(*IdentityRecords)(nil),   // 72: holdfast.wire.v1.IdentityRecords
-	(*v1.Error)(nil),          // 73: holdfast.v1.Error
-	(*WitnessRequest)(nil),    // 74: holdfast.wire.v1.WitnessRequest
-	(*MembershipProof)(nil),   // 75: holdfast.wire.v1.MembershipProof
-	(*FeedPage)(nil),          // 76: holdfast.wire.v1.FeedPage
-	(*FeedSubscription)(nil),  // 77: holdfast.wire.v1.FeedSubscription
-	(*Beacon)(nil),            // 78: holdfast.wire.v1.Beacon
-	(*DiskCounter)(nil),       // 79: holdfast.wire.v1.DiskCounter
-	(*ClusterEpoch)(nil),      // 80: holdfast.wire.v1.ClusterEpoch
-	(*KeySetVersion)(nil),     // 81: holdfast.wire.v1.KeySetVersion
-	(*FeedNotice)(nil),        // 82: holdfast.wire.v1.FeedNotice
+	(*FeedNotice)(nil),        // 73: holdfast.wire.v1.FeedNotice
+	(*v1.Error)(nil),          // 74: holdfast.v1.Error
+	(*WitnessRequest)(nil),    // 75: holdfast.wire.v1.WitnessRequest
+	(*MembershipProof)(nil),   // 76: holdfast.wire.v1.MembershipProof
+	(*FeedPage)(nil),          // 77: holdfast.wire.v1.FeedPage
+	(*FeedSubscription)(nil),  // 78: holdfast.wire.v1.FeedSubscription
+	(*Beacon)(nil),            // 79: holdfast.wire.v1.Beacon
+	(*DiskCounter)(nil),       // 80: holdfast.wire.v1.DiskCounter
+	(*ClusterEpoch)(nil),      // 81: holdfast.wire.v1.ClusterEpoch
+	(*KeySetVersion)(nil),     // 82: holdfast.wire.v1.KeySetVersion
 	(*ListenerRecord)(nil),    // 83: holdfast.wire.v1.ListenerRecord
 	(*CertifiedKeySet)(nil),   // 84: holdfast.wire.v1.CertifiedKeySet
 	(*Signed)(nil),            // 85: holdfast.wire.v1.Signed
@@ -6892,102 +6923,103 @@ var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	8,   // 21: holdfast.wire.v1.RouterMessage.read_index:type_name -> holdfast.wire.v1.ReadIndexRequest
 	71,  // 22: holdfast.wire.v1.ControllerMessage.load:type_name -> holdfast.wire.v1.Load
 	72,  // 23: holdfast.wire.v1.ControllerMessage.identities:type_name -> holdfast.wire.v1.IdentityRecords
-	73,  // 24: holdfast.wire.v1.ControllerMessage.error:type_name -> holdfast.v1.Error
-	7,   // 25: holdfast.wire.v1.ControllerMessage.status:type_name -> holdfast.wire.v1.Status
-	17,  // 26: holdfast.wire.v1.ControllerMessage.config:type_name -> holdfast.wire.v1.RouterConfig
-	63,  // 27: holdfast.wire.v1.ControllerMessage.revoke:type_name -> holdfast.wire.v1.Revoke
-	29,  // 28: holdfast.wire.v1.ControllerMessage.login:type_name -> holdfast.wire.v1.LoginReply
-	38,  // 29: holdfast.wire.v1.ControllerMessage.lookup:type_name -> holdfast.wire.v1.LookupReply
-	45,  // 30: holdfast.wire.v1.ControllerMessage.dial:type_name -> holdfast.wire.v1.DialReply
-	57,  // 31: holdfast.wire.v1.ControllerMessage.bind:type_name -> holdfast.wire.v1.BindReply
-	65,  // 32: holdfast.wire.v1.ControllerMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateReply
-	67,  // 33: holdfast.wire.v1.ControllerMessage.renew:type_name -> holdfast.wire.v1.RenewReply
-	74,  // 34: holdfast.wire.v1.ControllerMessage.witness:type_name -> holdfast.wire.v1.WitnessRequest
-	48,  // 35: holdfast.wire.v1.ControllerMessage.tickets:type_name -> holdfast.wire.v1.TicketReply
-	50,  // 36: holdfast.wire.v1.ControllerMessage.routes:type_name -> holdfast.wire.v1.RouteReply
-	62,  // 37: holdfast.wire.v1.ControllerMessage.circuits:type_name -> holdfast.wire.v1.CircuitReply
-	33,  // 38: holdfast.wire.v1.ControllerMessage.confirm:type_name -> holdfast.wire.v1.ConfirmReply
-	36,  // 39: holdfast.wire.v1.ControllerMessage.keys:type_name -> holdfast.wire.v1.KeysReply
-	52,  // 40: holdfast.wire.v1.ControllerMessage.path:type_name -> holdfast.wire.v1.PathReply
-	15,  // 41: holdfast.wire.v1.ControllerMessage.blocks:type_name -> holdfast.wire.v1.BlockList
-	75,  // 42: holdfast.wire.v1.ControllerMessage.membership:type_name -> holdfast.wire.v1.MembershipProof
-	76,  // 43: holdfast.wire.v1.ControllerMessage.feed:type_name -> holdfast.wire.v1.FeedPage
-	9,   // 44: holdfast.wire.v1.ControllerMessage.read_index:type_name -> holdfast.wire.v1.ReadIndexReply
-	69,  // 45: holdfast.wire.v1.Hello.witness:type_name -> holdfast.wire.v1.WitnessReport
-	77,  // 46: holdfast.wire.v1.Hello.feed:type_name -> holdfast.wire.v1.FeedSubscription
-	5,   // 47: holdfast.wire.v1.Heartbeat.transit_usages:type_name -> holdfast.wire.v1.TransitUsage
-	54,  // 48: holdfast.wire.v1.Heartbeat.slow_controllers:type_name -> holdfast.wire.v1.SlowController
-	78,  // 49: holdfast.wire.v1.Status.beacon:type_name -> holdfast.wire.v1.Beacon
-	79,  // 50: holdfast.wire.v1.Status.disk_counter:type_name -> holdfast.wire.v1.DiskCounter
-	80,  // 51: holdfast.wire.v1.Status.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
-	10,  // 52: holdfast.wire.v1.Status.changes:type_name -> holdfast.wire.v1.Changes
-	81,  // 53: holdfast.wire.v1.Status.key_set:type_name -> holdfast.wire.v1.KeySetVersion
-	82,  // 54: holdfast.wire.v1.Status.feed:type_name -> holdfast.wire.v1.FeedNotice
-	53,  // 55: holdfast.wire.v1.Status.slow_links:type_name -> holdfast.wire.v1.SlowLink
-	13,  // 56: holdfast.wire.v1.Changes.presence:type_name -> holdfast.wire.v1.ServiceChange
-	14,  // 57: holdfast.wire.v1.Changes.lost_routers:type_name -> holdfast.wire.v1.RouterIncarnation
-	55,  // 58: holdfast.wire.v1.Changes.lost_links:type_name -> holdfast.wire.v1.Link
-	12,  // 59: holdfast.wire.v1.Changes.lost:type_name -> holdfast.wire.v1.IndexRange
-	11,  // 60: holdfast.wire.v1.Changes.denials:type_name -> holdfast.wire.v1.Denial
-	83,  // 61: holdfast.wire.v1.ServiceChange.records:type_name -> holdfast.wire.v1.ListenerRecord
-	16,  // 62: holdfast.wire.v1.BlockList.blocks:type_name -> holdfast.wire.v1.RelayedBlock
-	11,  // 63: holdfast.wire.v1.BlockList.denials:type_name -> holdfast.wire.v1.Denial
-	18,  // 64: holdfast.wire.v1.RouterConfig.controllers:type_name -> holdfast.wire.v1.ControllerInfo
-	19,  // 65: holdfast.wire.v1.RouterConfig.peers:type_name -> holdfast.wire.v1.LinkPeer
-	20,  // 66: holdfast.wire.v1.RouterConfig.hosted:type_name -> holdfast.wire.v1.HostedTerminator
-	22,  // 67: holdfast.wire.v1.LinkReport.links:type_name -> holdfast.wire.v1.LinkState
-	24,  // 68: holdfast.wire.v1.PresenceReport.terminators:type_name -> holdfast.wire.v1.Presence
-	26,  // 69: holdfast.wire.v1.DeviceReport.devices:type_name -> holdfast.wire.v1.DeviceState
-	27,  // 70: holdfast.wire.v1.LoginRequest.device:type_name -> holdfast.wire.v1.Device
-	78,  // 71: holdfast.wire.v1.LoginRequest.beacon:type_name -> holdfast.wire.v1.Beacon
-	38,  // 72: holdfast.wire.v1.LoginReply.view:type_name -> holdfast.wire.v1.LookupReply
-	84,  // 73: holdfast.wire.v1.LoginReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
-	30,  // 74: holdfast.wire.v1.LoginReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	32,  // 75: holdfast.wire.v1.ConfirmRequest.sessions:type_name -> holdfast.wire.v1.SessionCheck
-	27,  // 76: holdfast.wire.v1.SessionCheck.device:type_name -> holdfast.wire.v1.Device
-	34,  // 77: holdfast.wire.v1.ConfirmReply.sessions:type_name -> holdfast.wire.v1.SessionVerdict
-	30,  // 78: holdfast.wire.v1.SessionVerdict.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	73,  // 79: holdfast.wire.v1.SessionVerdict.error:type_name -> holdfast.v1.Error
-	85,  // 80: holdfast.wire.v1.KeysReply.time:type_name -> holdfast.wire.v1.Signed
-	84,  // 81: holdfast.wire.v1.KeysReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
-	27,  // 82: holdfast.wire.v1.LookupRequest.device:type_name -> holdfast.wire.v1.Device
-	40,  // 83: holdfast.wire.v1.LookupRequest.position:type_name -> holdfast.wire.v1.ViewPosition
-	40,  // 84: holdfast.wire.v1.ViewPage.base:type_name -> holdfast.wire.v1.ViewPosition
-	40,  // 85: holdfast.wire.v1.ViewPage.position:type_name -> holdfast.wire.v1.ViewPosition
-	43,  // 86: holdfast.wire.v1.ViewPage.services:type_name -> holdfast.wire.v1.ServiceEntry
-	43,  // 87: holdfast.wire.v1.ServiceView.services:type_name -> holdfast.wire.v1.ServiceEntry
-	27,  // 88: holdfast.wire.v1.DialRequest.device:type_name -> holdfast.wire.v1.Device
-	47,  // 89: holdfast.wire.v1.DialRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
-	30,  // 90: holdfast.wire.v1.DialReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	86,  // 91: holdfast.wire.v1.DialReply.ticket:type_name -> holdfast.wire.v1.Ticket
-	87,  // 92: holdfast.wire.v1.DialReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	83,  // 93: holdfast.wire.v1.DialReply.held_records:type_name -> holdfast.wire.v1.ListenerRecord
-	0,   // 94: holdfast.wire.v1.DialReply.verdicts:type_name -> holdfast.wire.v1.Verdict
-	47,  // 95: holdfast.wire.v1.TicketRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
-	58,  // 96: holdfast.wire.v1.HeldTerminator.access:type_name -> holdfast.wire.v1.Access
-	86,  // 97: holdfast.wire.v1.TicketReply.tickets:type_name -> holdfast.wire.v1.Ticket
-	87,  // 98: holdfast.wire.v1.TicketReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	83,  // 99: holdfast.wire.v1.TicketReply.held_records:type_name -> holdfast.wire.v1.ListenerRecord
-	0,   // 100: holdfast.wire.v1.TicketReply.verdicts:type_name -> holdfast.wire.v1.Verdict
-	88,  // 101: holdfast.wire.v1.RouteRequest.keys:type_name -> holdfast.wire.v1.RouteKey
-	87,  // 102: holdfast.wire.v1.RouteReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	27,  // 103: holdfast.wire.v1.PathRequest.device:type_name -> holdfast.wire.v1.Device
-	89,  // 104: holdfast.wire.v1.PathReply.route:type_name -> holdfast.wire.v1.Route
-	27,  // 105: holdfast.wire.v1.BindRequest.device:type_name -> holdfast.wire.v1.Device
-	58,  // 106: holdfast.wire.v1.CircuitRecord.access:type_name -> holdfast.wire.v1.Access
-	59,  // 107: holdfast.wire.v1.EndedCircuit.circuit:type_name -> holdfast.wire.v1.CircuitRecord
-	90,  // 108: holdfast.wire.v1.EndedCircuit.reason:type_name -> holdfast.v1.ErrorCode
-	59,  // 109: holdfast.wire.v1.CircuitReport.circuits:type_name -> holdfast.wire.v1.CircuitRecord
-	60,  // 110: holdfast.wire.v1.CircuitReport.ended:type_name -> holdfast.wire.v1.EndedCircuit
-	63,  // 111: holdfast.wire.v1.CircuitReply.revoke:type_name -> holdfast.wire.v1.Revoke
-	58,  // 112: holdfast.wire.v1.RevalidateRequest.accesses:type_name -> holdfast.wire.v1.Access
-	68,  // 113: holdfast.wire.v1.RevalidateReply.attribute_statements:type_name -> holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
-	27,  // 114: holdfast.wire.v1.RenewRequest.device:type_name -> holdfast.wire.v1.Device
-	115, // [115:115] is the sub-list for method output_type
-	115, // [115:115] is the sub-list for method input_type
-	115, // [115:115] is the sub-list for extension type_name
-	115, // [115:115] is the sub-list for extension extendee
-	0,   // [0:115] is the sub-list for field type_name
+	73,  // 24: holdfast.wire.v1.ControllerMessage.feed_notice:type_name -> holdfast.wire.v1.FeedNotice
+	74,  // 25: holdfast.wire.v1.ControllerMessage.error:type_name -> holdfast.v1.Error
+	7,   // 26: holdfast.wire.v1.ControllerMessage.status:type_name -> holdfast.wire.v1.Status
+	17,  // 27: holdfast.wire.v1.ControllerMessage.config:type_name -> holdfast.wire.v1.RouterConfig
+	63,  // 28: holdfast.wire.v1.ControllerMessage.revoke:type_name -> holdfast.wire.v1.Revoke
+	29,  // 29: holdfast.wire.v1.ControllerMessage.login:type_name -> holdfast.wire.v1.LoginReply
+	38,  // 30: holdfast.wire.v1.ControllerMessage.lookup:type_name -> holdfast.wire.v1.LookupReply
+	45,  // 31: holdfast.wire.v1.ControllerMessage.dial:type_name -> holdfast.wire.v1.DialReply
+	57,  // 32: holdfast.wire.v1.ControllerMessage.bind:type_name -> holdfast.wire.v1.BindReply
+	65,  // 33: holdfast.wire.v1.ControllerMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateReply
+	67,  // 34: holdfast.wire.v1.ControllerMessage.renew:type_name -> holdfast.wire.v1.RenewReply
+	75,  // 35: holdfast.wire.v1.ControllerMessage.witness:type_name -> holdfast.wire.v1.WitnessRequest
+	48,  // 36: holdfast.wire.v1.ControllerMessage.tickets:type_name -> holdfast.wire.v1.TicketReply
+	50,  // 37: holdfast.wire.v1.ControllerMessage.routes:type_name -> holdfast.wire.v1.RouteReply
+	62,  // 38: holdfast.wire.v1.ControllerMessage.circuits:type_name -> holdfast.wire.v1.CircuitReply
+	33,  // 39: holdfast.wire.v1.ControllerMessage.confirm:type_name -> holdfast.wire.v1.ConfirmReply
+	36,  // 40: holdfast.wire.v1.ControllerMessage.keys:type_name -> holdfast.wire.v1.KeysReply
+	52,  // 41: holdfast.wire.v1.ControllerMessage.path:type_name -> holdfast.wire.v1.PathReply
+	15,  // 42: holdfast.wire.v1.ControllerMessage.blocks:type_name -> holdfast.wire.v1.BlockList
+	76,  // 43: holdfast.wire.v1.ControllerMessage.membership:type_name -> holdfast.wire.v1.MembershipProof
+	77,  // 44: holdfast.wire.v1.ControllerMessage.feed:type_name -> holdfast.wire.v1.FeedPage
+	9,   // 45: holdfast.wire.v1.ControllerMessage.read_index:type_name -> holdfast.wire.v1.ReadIndexReply
+	69,  // 46: holdfast.wire.v1.Hello.witness:type_name -> holdfast.wire.v1.WitnessReport
+	78,  // 47: holdfast.wire.v1.Hello.feed:type_name -> holdfast.wire.v1.FeedSubscription
+	5,   // 48: holdfast.wire.v1.Heartbeat.transit_usages:type_name -> holdfast.wire.v1.TransitUsage
+	54,  // 49: holdfast.wire.v1.Heartbeat.slow_controllers:type_name -> holdfast.wire.v1.SlowController
+	79,  // 50: holdfast.wire.v1.Status.beacon:type_name -> holdfast.wire.v1.Beacon
+	80,  // 51: holdfast.wire.v1.Status.disk_counter:type_name -> holdfast.wire.v1.DiskCounter
+	81,  // 52: holdfast.wire.v1.Status.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
+	10,  // 53: holdfast.wire.v1.Status.changes:type_name -> holdfast.wire.v1.Changes
+	82,  // 54: holdfast.wire.v1.Status.key_set:type_name -> holdfast.wire.v1.KeySetVersion
+	73,  // 55: holdfast.wire.v1.Status.feed:type_name -> holdfast.wire.v1.FeedNotice
+	53,  // 56: holdfast.wire.v1.Status.slow_links:type_name -> holdfast.wire.v1.SlowLink
+	13,  // 57: holdfast.wire.v1.Changes.presence:type_name -> holdfast.wire.v1.ServiceChange
+	14,  // 58: holdfast.wire.v1.Changes.lost_routers:type_name -> holdfast.wire.v1.RouterIncarnation
+	55,  // 59: holdfast.wire.v1.Changes.lost_links:type_name -> holdfast.wire.v1.Link
+	12,  // 60: holdfast.wire.v1.Changes.lost:type_name -> holdfast.wire.v1.IndexRange
+	11,  // 61: holdfast.wire.v1.Changes.denials:type_name -> holdfast.wire.v1.Denial
+	83,  // 62: holdfast.wire.v1.ServiceChange.records:type_name -> holdfast.wire.v1.ListenerRecord
+	16,  // 63: holdfast.wire.v1.BlockList.blocks:type_name -> holdfast.wire.v1.RelayedBlock
+	11,  // 64: holdfast.wire.v1.BlockList.denials:type_name -> holdfast.wire.v1.Denial
+	18,  // 65: holdfast.wire.v1.RouterConfig.controllers:type_name -> holdfast.wire.v1.ControllerInfo
+	19,  // 66: holdfast.wire.v1.RouterConfig.peers:type_name -> holdfast.wire.v1.LinkPeer
+	20,  // 67: holdfast.wire.v1.RouterConfig.hosted:type_name -> holdfast.wire.v1.HostedTerminator
+	22,  // 68: holdfast.wire.v1.LinkReport.links:type_name -> holdfast.wire.v1.LinkState
+	24,  // 69: holdfast.wire.v1.PresenceReport.terminators:type_name -> holdfast.wire.v1.Presence
+	26,  // 70: holdfast.wire.v1.DeviceReport.devices:type_name -> holdfast.wire.v1.DeviceState
+	27,  // 71: holdfast.wire.v1.LoginRequest.device:type_name -> holdfast.wire.v1.Device
+	79,  // 72: holdfast.wire.v1.LoginRequest.beacon:type_name -> holdfast.wire.v1.Beacon
+	38,  // 73: holdfast.wire.v1.LoginReply.view:type_name -> holdfast.wire.v1.LookupReply
+	84,  // 74: holdfast.wire.v1.LoginReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
+	30,  // 75: holdfast.wire.v1.LoginReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	32,  // 76: holdfast.wire.v1.ConfirmRequest.sessions:type_name -> holdfast.wire.v1.SessionCheck
+	27,  // 77: holdfast.wire.v1.SessionCheck.device:type_name -> holdfast.wire.v1.Device
+	34,  // 78: holdfast.wire.v1.ConfirmReply.sessions:type_name -> holdfast.wire.v1.SessionVerdict
+	30,  // 79: holdfast.wire.v1.SessionVerdict.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	74,  // 80: holdfast.wire.v1.SessionVerdict.error:type_name -> holdfast.v1.Error
+	85,  // 81: holdfast.wire.v1.KeysReply.time:type_name -> holdfast.wire.v1.Signed
+	84,  // 82: holdfast.wire.v1.KeysReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
+	27,  // 83: holdfast.wire.v1.LookupRequest.device:type_name -> holdfast.wire.v1.Device
+	40,  // 84: holdfast.wire.v1.LookupRequest.position:type_name -> holdfast.wire.v1.ViewPosition
+	40,  // 85: holdfast.wire.v1.ViewPage.base:type_name -> holdfast.wire.v1.ViewPosition
+	40,  // 86: holdfast.wire.v1.ViewPage.position:type_name -> holdfast.wire.v1.ViewPosition
+	43,  // 87: holdfast.wire.v1.ViewPage.services:type_name -> holdfast.wire.v1.ServiceEntry
+	43,  // 88: holdfast.wire.v1.ServiceView.services:type_name -> holdfast.wire.v1.ServiceEntry
+	27,  // 89: holdfast.wire.v1.DialRequest.device:type_name -> holdfast.wire.v1.Device
+	47,  // 90: holdfast.wire.v1.DialRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
+	30,  // 91: holdfast.wire.v1.DialReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	86,  // 92: holdfast.wire.v1.DialReply.ticket:type_name -> holdfast.wire.v1.Ticket
+	87,  // 93: holdfast.wire.v1.DialReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	83,  // 94: holdfast.wire.v1.DialReply.held_records:type_name -> holdfast.wire.v1.ListenerRecord
+	0,   // 95: holdfast.wire.v1.DialReply.verdicts:type_name -> holdfast.wire.v1.Verdict
+	47,  // 96: holdfast.wire.v1.TicketRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
+	58,  // 97: holdfast.wire.v1.HeldTerminator.access:type_name -> holdfast.wire.v1.Access
+	86,  // 98: holdfast.wire.v1.TicketReply.tickets:type_name -> holdfast.wire.v1.Ticket
+	87,  // 99: holdfast.wire.v1.TicketReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	83,  // 100: holdfast.wire.v1.TicketReply.held_records:type_name -> holdfast.wire.v1.ListenerRecord
+	0,   // 101: holdfast.wire.v1.TicketReply.verdicts:type_name -> holdfast.wire.v1.Verdict
+	88,  // 102: holdfast.wire.v1.RouteRequest.keys:type_name -> holdfast.wire.v1.RouteKey
+	87,  // 103: holdfast.wire.v1.RouteReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	27,  // 104: holdfast.wire.v1.PathRequest.device:type_name -> holdfast.wire.v1.Device
+	89,  // 105: holdfast.wire.v1.PathReply.route:type_name -> holdfast.wire.v1.Route
+	27,  // 106: holdfast.wire.v1.BindRequest.device:type_name -> holdfast.wire.v1.Device
+	58,  // 107: holdfast.wire.v1.CircuitRecord.access:type_name -> holdfast.wire.v1.Access
+	59,  // 108: holdfast.wire.v1.EndedCircuit.circuit:type_name -> holdfast.wire.v1.CircuitRecord
+	90,  // 109: holdfast.wire.v1.EndedCircuit.reason:type_name -> holdfast.v1.ErrorCode
+	59,  // 110: holdfast.wire.v1.CircuitReport.circuits:type_name -> holdfast.wire.v1.CircuitRecord
+	60,  // 111: holdfast.wire.v1.CircuitReport.ended:type_name -> holdfast.wire.v1.EndedCircuit
+	63,  // 112: holdfast.wire.v1.CircuitReply.revoke:type_name -> holdfast.wire.v1.Revoke
+	58,  // 113: holdfast.wire.v1.RevalidateRequest.accesses:type_name -> holdfast.wire.v1.Access
+	68,  // 114: holdfast.wire.v1.RevalidateReply.attribute_statements:type_name -> holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
+	27,  // 115: holdfast.wire.v1.RenewRequest.device:type_name -> holdfast.wire.v1.Device
+	116, // [116:116] is the sub-list for method output_type
+	116, // [116:116] is the sub-list for method input_type
+	116, // [116:116] is the sub-list for extension type_name
+	116, // [116:116] is the sub-list for extension extendee
+	0,   // [0:116] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_control_proto_init() }

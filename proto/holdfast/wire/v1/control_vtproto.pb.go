@@ -28,6 +28,7 @@ func (m *RouterMessage) CloneVT() *RouterMessage {
 	r := new(RouterMessage)
 	r.RequestId = m.RequestId
 	r.CallId = m.CallId
+	r.FeedIndex = m.FeedIndex
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isRouterMessage_Body }).CloneVT()
 	}
@@ -248,6 +249,7 @@ func (m *ControllerMessage) CloneVT() *ControllerMessage {
 	r.RequestId = m.RequestId
 	r.Load = m.Load.CloneVT()
 	r.Identities = m.Identities.CloneVT()
+	r.FeedNotice = m.FeedNotice.CloneVT()
 	if m.Body != nil {
 		r.Body = m.Body.(interface {
 			CloneVT() isControllerMessage_Body
@@ -1685,6 +1687,11 @@ func (m *DialReply) CloneVT() *DialReply {
 	r.Index = m.Index
 	r.Confirmation = m.Confirmation.CloneVT()
 	r.Ticket = m.Ticket.CloneVT()
+	if rhs := m.AttributeStatement; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.AttributeStatement = tmpBytes
+	}
 	if rhs := m.Routes; rhs != nil {
 		tmpContainer := make([]*RouteEntry, len(rhs))
 		for k, v := range rhs {
@@ -2342,6 +2349,9 @@ func (this *RouterMessage) EqualVT(that *RouterMessage) bool {
 	if this.CallId != that.CallId {
 		return false
 	}
+	if this.FeedIndex != that.FeedIndex {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2927,6 +2937,9 @@ func (this *ControllerMessage) EqualVT(that *ControllerMessage) bool {
 		return false
 	}
 	if !this.Identities.EqualVT(that.Identities) {
+		return false
+	}
+	if !this.FeedNotice.EqualVT(that.FeedNotice) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5327,6 +5340,9 @@ func (this *DialReply) EqualVT(that *DialReply) bool {
 			}
 		}
 	}
+	if string(this.AttributeStatement) != string(that.AttributeStatement) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -6253,6 +6269,13 @@ func (m *RouterMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.FeedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeedIndex))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.CallId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CallId))
 		i--
@@ -6860,6 +6883,18 @@ func (m *ControllerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.FeedNotice != nil {
+		size, err := m.FeedNotice.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.Identities != nil {
 		size, err := m.Identities.MarshalToSizedBufferVT(dAtA[:i])
@@ -10858,6 +10893,15 @@ func (m *DialReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.AttributeStatement) > 0 {
+		i -= len(m.AttributeStatement)
+		copy(dAtA[i:], m.AttributeStatement)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AttributeStatement)))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe2
+	}
 	if len(m.HeldRecords) > 0 {
 		for iNdEx := len(m.HeldRecords) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.HeldRecords[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -12574,6 +12618,9 @@ func (m *RouterMessage) SizeVT() (n int) {
 	if m.CallId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CallId))
 	}
+	if m.FeedIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FeedIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -12904,6 +12951,10 @@ func (m *ControllerMessage) SizeVT() (n int) {
 	}
 	if m.Identities != nil {
 		l = m.Identities.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FeedNotice != nil {
+		l = m.FeedNotice.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -14577,6 +14628,10 @@ func (m *DialReply) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	l = len(m.AttributeStatement)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -16177,6 +16232,25 @@ func (m *RouterMessage) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.Body = &RouterMessage_ReadIndex{ReadIndex: v}
 			}
 			iNdEx = postIndex
+		case 220:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FeedIndex", wireType)
+			}
+			m.FeedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FeedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17202,6 +17276,42 @@ func (m *ControllerMessage) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					return err
 				}
 				m.Body = &ControllerMessage_ReadIndex{ReadIndex: v}
+			}
+			iNdEx = postIndex
+		case 220:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FeedNotice", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.FeedNotice == nil {
+				m.FeedNotice = &FeedNotice{}
+			}
+			if err := m.FeedNotice.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
@@ -26456,6 +26566,40 @@ func (m *DialReply) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			m.HeldRecords = append(m.HeldRecords, &ListenerRecord{})
 			if err := m.HeldRecords[len(m.HeldRecords)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 220:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AttributeStatement", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AttributeStatement = append(m.AttributeStatement[:0], dAtA[iNdEx:postIndex]...)
+			if m.AttributeStatement == nil {
+				m.AttributeStatement = []byte{}
 			}
 			iNdEx = postIndex
 		default:

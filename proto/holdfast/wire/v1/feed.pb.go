@@ -34,6 +34,8 @@ const (
 	FeedKind_FEED_KIND_ROUTER        FeedKind = 3
 	FeedKind_FEED_KIND_TERMINATOR    FeedKind = 4
 	FeedKind_FEED_KIND_HOST_SETTINGS FeedKind = 5
+	// The one record of this kind has ID 1.
+	FeedKind_FEED_KIND_CLUSTER FeedKind = 6
 )
 
 // Enum value maps for FeedKind.
@@ -45,6 +47,7 @@ var (
 		3: "FEED_KIND_ROUTER",
 		4: "FEED_KIND_TERMINATOR",
 		5: "FEED_KIND_HOST_SETTINGS",
+		6: "FEED_KIND_CLUSTER",
 	}
 	FeedKind_value = map[string]int32{
 		"FEED_KIND_UNSPECIFIED":   0,
@@ -53,6 +56,7 @@ var (
 		"FEED_KIND_ROUTER":        3,
 		"FEED_KIND_TERMINATOR":    4,
 		"FEED_KIND_HOST_SETTINGS": 5,
+		"FEED_KIND_CLUSTER":       6,
 	}
 )
 
@@ -641,7 +645,8 @@ type FeedRecord struct {
 	Identities *FeedSelector `protobuf:"bytes,8,opt,name=identities,proto3" json:"identities,omitempty"`
 	Targets    *FeedSelector `protobuf:"bytes,9,opt,name=targets,proto3" json:"targets,omitempty"`
 	// Of an enrolled edge router, for direct links: the first 16 bytes of its public key.
-	KeyPrefix []byte `protobuf:"bytes,10,opt,name=key_prefix,json=keyPrefix,proto3" json:"key_prefix,omitempty"`
+	KeyPrefix []byte       `protobuf:"bytes,10,opt,name=key_prefix,json=keyPrefix,proto3" json:"key_prefix,omitempty"`
+	Cluster   *FeedCluster `protobuf:"bytes,20,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// Of a terminator that a router hosts, or of host settings.
 	Listener      *FeedListener `protobuf:"bytes,30,opt,name=listener,proto3" json:"listener,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -744,6 +749,13 @@ func (x *FeedRecord) GetTargets() *FeedSelector {
 func (x *FeedRecord) GetKeyPrefix() []byte {
 	if x != nil {
 		return x.KeyPrefix
+	}
+	return nil
+}
+
+func (x *FeedRecord) GetCluster() *FeedCluster {
+	if x != nil {
+		return x.Cluster
 	}
 	return nil
 }
@@ -895,6 +907,127 @@ func (x *ListenerSettings) GetIsDisabled() bool {
 	return false
 }
 
+// FeedCluster is what a router needs to verify a session token.
+type FeedCluster struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	SigningKeys    []*FeedSigningKey      `protobuf:"bytes,1,rep,name=signing_keys,json=signingKeys,proto3" json:"signing_keys,omitempty"`
+	SessionTtlMs   uint32                 `protobuf:"varint,2,opt,name=session_ttl_ms,json=sessionTtlMs,proto3" json:"session_ttl_ms,omitempty"`
+	MaxIsolationMs uint32                 `protobuf:"varint,3,opt,name=max_isolation_ms,json=maxIsolationMs,proto3" json:"max_isolation_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *FeedCluster) Reset() {
+	*x = FeedCluster{}
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedCluster) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedCluster) ProtoMessage() {}
+
+func (x *FeedCluster) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedCluster.ProtoReflect.Descriptor instead.
+func (*FeedCluster) Descriptor() ([]byte, []int) {
+	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *FeedCluster) GetSigningKeys() []*FeedSigningKey {
+	if x != nil {
+		return x.SigningKeys
+	}
+	return nil
+}
+
+func (x *FeedCluster) GetSessionTtlMs() uint32 {
+	if x != nil {
+		return x.SessionTtlMs
+	}
+	return 0
+}
+
+func (x *FeedCluster) GetMaxIsolationMs() uint32 {
+	if x != nil {
+		return x.MaxIsolationMs
+	}
+	return 0
+}
+
+type FeedSigningKey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ControllerId  uint32                 `protobuf:"varint,1,opt,name=controller_id,json=controllerId,proto3" json:"controller_id,omitempty"`
+	KeyId         uint32                 `protobuf:"varint,2,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
+	PublicKey     []byte                 `protobuf:"bytes,3,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedSigningKey) Reset() {
+	*x = FeedSigningKey{}
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedSigningKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedSigningKey) ProtoMessage() {}
+
+func (x *FeedSigningKey) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedSigningKey.ProtoReflect.Descriptor instead.
+func (*FeedSigningKey) Descriptor() ([]byte, []int) {
+	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *FeedSigningKey) GetControllerId() uint32 {
+	if x != nil {
+		return x.ControllerId
+	}
+	return 0
+}
+
+func (x *FeedSigningKey) GetKeyId() uint32 {
+	if x != nil {
+		return x.KeyId
+	}
+	return 0
+}
+
+func (x *FeedSigningKey) GetPublicKey() []byte {
+	if x != nil {
+		return x.PublicKey
+	}
+	return nil
+}
+
 // FeedSelector is a selector with IDs in place of names. Each list is sorted.
 type FeedSelector struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -908,7 +1041,7 @@ type FeedSelector struct {
 
 func (x *FeedSelector) Reset() {
 	*x = FeedSelector{}
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[10]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +1053,7 @@ func (x *FeedSelector) String() string {
 func (*FeedSelector) ProtoMessage() {}
 
 func (x *FeedSelector) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[10]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +1066,7 @@ func (x *FeedSelector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedSelector.ProtoReflect.Descriptor instead.
 func (*FeedSelector) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{10}
+	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FeedSelector) GetAll() bool {
@@ -964,21 +1097,23 @@ func (x *FeedSelector) GetAllOf() []string {
 	return nil
 }
 
-// IdentityRecord is the part of an enrolled, unblocked identity that decisions depend on.
+// IdentityRecord is the part of an identity that decisions depend on.
 type IdentityRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Id        uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	KeyPrefix uint64                 `protobuf:"fixed64,2,opt,name=key_prefix,json=keyPrefix,proto3" json:"key_prefix,omitempty"`
 	// Sorted.
-	Attributes    []string `protobuf:"bytes,3,rep,name=attributes,proto3" json:"attributes,omitempty"`
-	IsStaff       bool     `protobuf:"varint,4,opt,name=is_staff,json=isStaff,proto3" json:"is_staff,omitempty"`
+	Attributes []string `protobuf:"bytes,3,rep,name=attributes,proto3" json:"attributes,omitempty"`
+	IsStaff    bool     `protobuf:"varint,4,opt,name=is_staff,json=isStaff,proto3" json:"is_staff,omitempty"`
+	// The identity is blocked, deleted or without a key. In the last two cases only id is set too.
+	IsDisabled    bool `protobuf:"varint,5,opt,name=is_disabled,json=isDisabled,proto3" json:"is_disabled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IdentityRecord) Reset() {
 	*x = IdentityRecord{}
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[11]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1125,7 @@ func (x *IdentityRecord) String() string {
 func (*IdentityRecord) ProtoMessage() {}
 
 func (x *IdentityRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[11]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1138,7 @@ func (x *IdentityRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentityRecord.ProtoReflect.Descriptor instead.
 func (*IdentityRecord) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{11}
+	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *IdentityRecord) GetId() uint32 {
@@ -1034,7 +1169,14 @@ func (x *IdentityRecord) GetIsStaff() bool {
 	return false
 }
 
-// IdentityRecords holds the records of the identities that an answer allows, as they are at head.index.
+func (x *IdentityRecord) GetIsDisabled() bool {
+	if x != nil {
+		return x.IsDisabled
+	}
+	return false
+}
+
+// IdentityRecords holds the records of the identities that an answer concerns, as they are at head.index.
 type IdentityRecords struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Head          *FeedHead              `protobuf:"bytes,1,opt,name=head,proto3" json:"head,omitempty"`
@@ -1045,7 +1187,7 @@ type IdentityRecords struct {
 
 func (x *IdentityRecords) Reset() {
 	*x = IdentityRecords{}
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[12]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1199,7 @@ func (x *IdentityRecords) String() string {
 func (*IdentityRecords) ProtoMessage() {}
 
 func (x *IdentityRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[12]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1212,7 @@ func (x *IdentityRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentityRecords.ProtoReflect.Descriptor instead.
 func (*IdentityRecords) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{12}
+	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *IdentityRecords) GetHead() *FeedHead {
@@ -1111,7 +1253,7 @@ type IdentityChange struct {
 
 func (x *IdentityChange) Reset() {
 	*x = IdentityChange{}
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[13]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1265,7 @@ func (x *IdentityChange) String() string {
 func (*IdentityChange) ProtoMessage() {}
 
 func (x *IdentityChange) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[13]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1278,7 @@ func (x *IdentityChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentityChange.ProtoReflect.Descriptor instead.
 func (*IdentityChange) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{13}
+	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *IdentityChange) GetIndex() uint64 {
@@ -1217,7 +1359,7 @@ type SavedFeed struct {
 
 func (x *SavedFeed) Reset() {
 	*x = SavedFeed{}
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[14]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1371,7 @@ func (x *SavedFeed) String() string {
 func (*SavedFeed) ProtoMessage() {}
 
 func (x *SavedFeed) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[14]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1242,7 +1384,7 @@ func (x *SavedFeed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedFeed.ProtoReflect.Descriptor instead.
 func (*SavedFeed) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{14}
+	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SavedFeed) GetFormatVersion() uint32 {
@@ -1271,6 +1413,67 @@ func (x *SavedFeed) GetLosses() *FeedLosses {
 		return x.Losses
 	}
 	return nil
+}
+
+// FeedLease says that a replica with the records of head, and with losses announced, allows until expiry_ms in cluster time.
+type FeedLease struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Head          *FeedHead              `protobuf:"bytes,1,opt,name=head,proto3" json:"head,omitempty"`
+	Losses        *FeedLosses            `protobuf:"bytes,2,opt,name=losses,proto3" json:"losses,omitempty"`
+	ExpiryMs      int64                  `protobuf:"varint,3,opt,name=expiry_ms,json=expiryMs,proto3" json:"expiry_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedLease) Reset() {
+	*x = FeedLease{}
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedLease) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedLease) ProtoMessage() {}
+
+func (x *FeedLease) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedLease.ProtoReflect.Descriptor instead.
+func (*FeedLease) Descriptor() ([]byte, []int) {
+	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *FeedLease) GetHead() *FeedHead {
+	if x != nil {
+		return x.Head
+	}
+	return nil
+}
+
+func (x *FeedLease) GetLosses() *FeedLosses {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
+}
+
+func (x *FeedLease) GetExpiryMs() int64 {
+	if x != nil {
+		return x.ExpiryMs
+	}
+	return 0
 }
 
 var File_holdfast_wire_v1_feed_proto protoreflect.FileDescriptor
@@ -1326,7 +1529,7 @@ const file_holdfast_wire_v1_feed_proto_rawDesc = "" +
 	"\vafter_index\x18\x01 \x01(\x04R\n" +
 	"afterIndex\x12\x1d\n" +
 	"\n" +
-	"skip_count\x18\x02 \x01(\rR\tskipCount\"\xe1\x03\n" +
+	"skip_count\x18\x02 \x01(\rR\tskipCount\"\x9a\x04\n" +
 	"\n" +
 	"FeedRecord\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.holdfast.wire.v1.FeedKindR\x04kind\x12\x0e\n" +
@@ -1345,7 +1548,8 @@ const file_holdfast_wire_v1_feed_proto_rawDesc = "" +
 	"\atargets\x18\t \x01(\v2\x1e.holdfast.wire.v1.FeedSelectorR\atargets\x12\x1d\n" +
 	"\n" +
 	"key_prefix\x18\n" +
-	" \x01(\fR\tkeyPrefix\x12:\n" +
+	" \x01(\fR\tkeyPrefix\x127\n" +
+	"\acluster\x18\x14 \x01(\v2\x1d.holdfast.wire.v1.FeedClusterR\acluster\x12:\n" +
 	"\blistener\x18\x1e \x01(\v2\x1e.holdfast.wire.v1.FeedListenerR\blistener\"\xc4\x01\n" +
 	"\fFeedListener\x12\x1d\n" +
 	"\n" +
@@ -1361,12 +1565,21 @@ const file_holdfast_wire_v1_feed_proto_rawDesc = "" +
 	"precedence\x18\x02 \x01(\x0e2\x17.holdfast.v1.PrecedenceR\n" +
 	"precedence\x12\x1f\n" +
 	"\vis_disabled\x18\x03 \x01(\bR\n" +
-	"isDisabled\"`\n" +
+	"isDisabled\"\xa2\x01\n" +
+	"\vFeedCluster\x12C\n" +
+	"\fsigning_keys\x18\x01 \x03(\v2 .holdfast.wire.v1.FeedSigningKeyR\vsigningKeys\x12$\n" +
+	"\x0esession_ttl_ms\x18\x02 \x01(\rR\fsessionTtlMs\x12(\n" +
+	"\x10max_isolation_ms\x18\x03 \x01(\rR\x0emaxIsolationMs\"k\n" +
+	"\x0eFeedSigningKey\x12#\n" +
+	"\rcontroller_id\x18\x01 \x01(\rR\fcontrollerId\x12\x15\n" +
+	"\x06key_id\x18\x02 \x01(\rR\x05keyId\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x03 \x01(\fR\tpublicKey\"`\n" +
 	"\fFeedSelector\x12\x10\n" +
 	"\x03all\x18\x01 \x01(\bR\x03all\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\rR\x03ids\x12\x15\n" +
 	"\x06any_of\x18\x03 \x03(\tR\x05anyOf\x12\x15\n" +
-	"\x06all_of\x18\x04 \x03(\tR\x05allOf\"z\n" +
+	"\x06all_of\x18\x04 \x03(\tR\x05allOf\"\x9b\x01\n" +
 	"\x0eIdentityRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1d\n" +
 	"\n" +
@@ -1374,7 +1587,9 @@ const file_holdfast_wire_v1_feed_proto_rawDesc = "" +
 	"\n" +
 	"attributes\x18\x03 \x03(\tR\n" +
 	"attributes\x12\x19\n" +
-	"\bis_staff\x18\x04 \x01(\bR\aisStaff\"}\n" +
+	"\bis_staff\x18\x04 \x01(\bR\aisStaff\x12\x1f\n" +
+	"\vis_disabled\x18\x05 \x01(\bR\n" +
+	"isDisabled\"}\n" +
 	"\x0fIdentityRecords\x12.\n" +
 	"\x04head\x18\x01 \x01(\v2\x1a.holdfast.wire.v1.FeedHeadR\x04head\x12:\n" +
 	"\arecords\x18\x02 \x03(\v2 .holdfast.wire.v1.IdentityRecordR\arecords\"\xa9\x02\n" +
@@ -1395,14 +1610,19 @@ const file_holdfast_wire_v1_feed_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12.\n" +
 	"\x04page\x18\x03 \x01(\v2\x1a.holdfast.wire.v1.FeedPageR\x04page\x124\n" +
-	"\x06losses\x18\x04 \x01(\v2\x1c.holdfast.wire.v1.FeedLossesR\x06losses*\x9f\x01\n" +
+	"\x06losses\x18\x04 \x01(\v2\x1c.holdfast.wire.v1.FeedLossesR\x06losses\"\x8e\x01\n" +
+	"\tFeedLease\x12.\n" +
+	"\x04head\x18\x01 \x01(\v2\x1a.holdfast.wire.v1.FeedHeadR\x04head\x124\n" +
+	"\x06losses\x18\x02 \x01(\v2\x1c.holdfast.wire.v1.FeedLossesR\x06losses\x12\x1b\n" +
+	"\texpiry_ms\x18\x03 \x01(\x03R\bexpiryMs*\xb6\x01\n" +
 	"\bFeedKind\x12\x19\n" +
 	"\x15FEED_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10FEED_KIND_POLICY\x10\x01\x12\x15\n" +
 	"\x11FEED_KIND_SERVICE\x10\x02\x12\x14\n" +
 	"\x10FEED_KIND_ROUTER\x10\x03\x12\x18\n" +
 	"\x14FEED_KIND_TERMINATOR\x10\x04\x12\x1b\n" +
-	"\x17FEED_KIND_HOST_SETTINGS\x10\x05BDZBgithub.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1;wirev1b\x06proto3"
+	"\x17FEED_KIND_HOST_SETTINGS\x10\x05\x12\x15\n" +
+	"\x11FEED_KIND_CLUSTER\x10\x06BDZBgithub.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1;wirev1b\x06proto3"
 
 var (
 	file_holdfast_wire_v1_feed_proto_rawDescOnce sync.Once
@@ -1417,7 +1637,7 @@ func file_holdfast_wire_v1_feed_proto_rawDescGZIP() []byte {
 }
 
 var file_holdfast_wire_v1_feed_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_holdfast_wire_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_holdfast_wire_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_holdfast_wire_v1_feed_proto_goTypes = []any{
 	(FeedKind)(0),            // 0: holdfast.wire.v1.FeedKind
 	(*FeedSubscription)(nil), // 1: holdfast.wire.v1.FeedSubscription
@@ -1430,39 +1650,46 @@ var file_holdfast_wire_v1_feed_proto_goTypes = []any{
 	(*FeedRecord)(nil),       // 8: holdfast.wire.v1.FeedRecord
 	(*FeedListener)(nil),     // 9: holdfast.wire.v1.FeedListener
 	(*ListenerSettings)(nil), // 10: holdfast.wire.v1.ListenerSettings
-	(*FeedSelector)(nil),     // 11: holdfast.wire.v1.FeedSelector
-	(*IdentityRecord)(nil),   // 12: holdfast.wire.v1.IdentityRecord
-	(*IdentityRecords)(nil),  // 13: holdfast.wire.v1.IdentityRecords
-	(*IdentityChange)(nil),   // 14: holdfast.wire.v1.IdentityChange
-	(*SavedFeed)(nil),        // 15: holdfast.wire.v1.SavedFeed
-	(v1.Action)(0),           // 16: holdfast.v1.Action
-	(v1.Precedence)(0),       // 17: holdfast.v1.Precedence
+	(*FeedCluster)(nil),      // 11: holdfast.wire.v1.FeedCluster
+	(*FeedSigningKey)(nil),   // 12: holdfast.wire.v1.FeedSigningKey
+	(*FeedSelector)(nil),     // 13: holdfast.wire.v1.FeedSelector
+	(*IdentityRecord)(nil),   // 14: holdfast.wire.v1.IdentityRecord
+	(*IdentityRecords)(nil),  // 15: holdfast.wire.v1.IdentityRecords
+	(*IdentityChange)(nil),   // 16: holdfast.wire.v1.IdentityChange
+	(*SavedFeed)(nil),        // 17: holdfast.wire.v1.SavedFeed
+	(*FeedLease)(nil),        // 18: holdfast.wire.v1.FeedLease
+	(v1.Action)(0),           // 19: holdfast.v1.Action
+	(v1.Precedence)(0),       // 20: holdfast.v1.Precedence
 }
 var file_holdfast_wire_v1_feed_proto_depIdxs = []int32{
 	2,  // 0: holdfast.wire.v1.FeedPage.head:type_name -> holdfast.wire.v1.FeedHead
 	8,  // 1: holdfast.wire.v1.FeedPage.records:type_name -> holdfast.wire.v1.FeedRecord
-	14, // 2: holdfast.wire.v1.FeedPage.identity_changes:type_name -> holdfast.wire.v1.IdentityChange
+	16, // 2: holdfast.wire.v1.FeedPage.identity_changes:type_name -> holdfast.wire.v1.IdentityChange
 	6,  // 3: holdfast.wire.v1.FeedPage.next:type_name -> holdfast.wire.v1.FeedRequest
 	3,  // 4: holdfast.wire.v1.FeedNotice.page:type_name -> holdfast.wire.v1.FeedPage
 	5,  // 5: holdfast.wire.v1.FeedNotice.losses:type_name -> holdfast.wire.v1.FeedLosses
 	7,  // 6: holdfast.wire.v1.FeedRequest.records:type_name -> holdfast.wire.v1.FeedPosition
 	7,  // 7: holdfast.wire.v1.FeedRequest.identities:type_name -> holdfast.wire.v1.FeedPosition
 	0,  // 8: holdfast.wire.v1.FeedRecord.kind:type_name -> holdfast.wire.v1.FeedKind
-	16, // 9: holdfast.wire.v1.FeedRecord.action:type_name -> holdfast.v1.Action
-	11, // 10: holdfast.wire.v1.FeedRecord.identities:type_name -> holdfast.wire.v1.FeedSelector
-	11, // 11: holdfast.wire.v1.FeedRecord.targets:type_name -> holdfast.wire.v1.FeedSelector
-	9,  // 12: holdfast.wire.v1.FeedRecord.listener:type_name -> holdfast.wire.v1.FeedListener
-	10, // 13: holdfast.wire.v1.FeedListener.settings:type_name -> holdfast.wire.v1.ListenerSettings
-	17, // 14: holdfast.wire.v1.ListenerSettings.precedence:type_name -> holdfast.v1.Precedence
-	2,  // 15: holdfast.wire.v1.IdentityRecords.head:type_name -> holdfast.wire.v1.FeedHead
-	12, // 16: holdfast.wire.v1.IdentityRecords.records:type_name -> holdfast.wire.v1.IdentityRecord
-	3,  // 17: holdfast.wire.v1.SavedFeed.page:type_name -> holdfast.wire.v1.FeedPage
-	5,  // 18: holdfast.wire.v1.SavedFeed.losses:type_name -> holdfast.wire.v1.FeedLosses
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	19, // 9: holdfast.wire.v1.FeedRecord.action:type_name -> holdfast.v1.Action
+	13, // 10: holdfast.wire.v1.FeedRecord.identities:type_name -> holdfast.wire.v1.FeedSelector
+	13, // 11: holdfast.wire.v1.FeedRecord.targets:type_name -> holdfast.wire.v1.FeedSelector
+	11, // 12: holdfast.wire.v1.FeedRecord.cluster:type_name -> holdfast.wire.v1.FeedCluster
+	9,  // 13: holdfast.wire.v1.FeedRecord.listener:type_name -> holdfast.wire.v1.FeedListener
+	10, // 14: holdfast.wire.v1.FeedListener.settings:type_name -> holdfast.wire.v1.ListenerSettings
+	20, // 15: holdfast.wire.v1.ListenerSettings.precedence:type_name -> holdfast.v1.Precedence
+	12, // 16: holdfast.wire.v1.FeedCluster.signing_keys:type_name -> holdfast.wire.v1.FeedSigningKey
+	2,  // 17: holdfast.wire.v1.IdentityRecords.head:type_name -> holdfast.wire.v1.FeedHead
+	14, // 18: holdfast.wire.v1.IdentityRecords.records:type_name -> holdfast.wire.v1.IdentityRecord
+	3,  // 19: holdfast.wire.v1.SavedFeed.page:type_name -> holdfast.wire.v1.FeedPage
+	5,  // 20: holdfast.wire.v1.SavedFeed.losses:type_name -> holdfast.wire.v1.FeedLosses
+	2,  // 21: holdfast.wire.v1.FeedLease.head:type_name -> holdfast.wire.v1.FeedHead
+	5,  // 22: holdfast.wire.v1.FeedLease.losses:type_name -> holdfast.wire.v1.FeedLosses
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_feed_proto_init() }
@@ -1476,7 +1703,7 @@ func file_holdfast_wire_v1_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_wire_v1_feed_proto_rawDesc), len(file_holdfast_wire_v1_feed_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

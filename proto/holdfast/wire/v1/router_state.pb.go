@@ -177,17 +177,16 @@ type SavedCache struct {
 	// Cluster time was time_ms when the boot clock read boot_time_ns.
 	BootTimeNs int64 `protobuf:"varint,2,opt,name=boot_time_ns,json=bootTimeNs,proto3" json:"boot_time_ns,omitempty"`
 	TimeMs     int64 `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	// The index up to which the router has heard every change, and the last ones that took a permission or a signing key away.
-	ChangesIndex    uint64          `protobuf:"varint,4,opt,name=changes_index,json=changesIndex,proto3" json:"changes_index,omitempty"`
-	RevocationIndex uint64          `protobuf:"varint,5,opt,name=revocation_index,json=revocationIndex,proto3" json:"revocation_index,omitempty"`
-	KeyLossIndex    uint64          `protobuf:"varint,6,opt,name=key_loss_index,json=keyLossIndex,proto3" json:"key_loss_index,omitempty"`
-	Blocks          []*SavedBlock   `protobuf:"bytes,7,rep,name=blocks,proto3" json:"blocks,omitempty"`
-	Sessions        []*SavedSession `protobuf:"bytes,8,rep,name=sessions,proto3" json:"sessions,omitempty"`
-	Tickets         []*SavedTicket  `protobuf:"bytes,9,rep,name=tickets,proto3" json:"tickets,omitempty"`
-	Routes          []*RouteEntry   `protobuf:"bytes,10,rep,name=routes,proto3" json:"routes,omitempty"`
-	Grants          []*SavedGrant   `protobuf:"bytes,11,rep,name=grants,proto3" json:"grants,omitempty"`
+	// The index up to which the router has heard every change, and the last one that took a permission away.
+	ChangesIndex    uint64         `protobuf:"varint,4,opt,name=changes_index,json=changesIndex,proto3" json:"changes_index,omitempty"`
+	RevocationIndex uint64         `protobuf:"varint,5,opt,name=revocation_index,json=revocationIndex,proto3" json:"revocation_index,omitempty"`
+	Blocks          []*SavedBlock  `protobuf:"bytes,7,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	Tickets         []*SavedTicket `protobuf:"bytes,9,rep,name=tickets,proto3" json:"tickets,omitempty"`
+	Routes          []*RouteEntry  `protobuf:"bytes,10,rep,name=routes,proto3" json:"routes,omitempty"`
+	Grants          []*SavedGrant  `protobuf:"bytes,11,rep,name=grants,proto3" json:"grants,omitempty"`
 	// The records that answers have carried.
 	Identities    []*IdentityRecords `protobuf:"bytes,160,rep,name=identities,proto3" json:"identities,omitempty"`
+	FeedLease     *FeedLease         `protobuf:"bytes,220,opt,name=feed_lease,json=feedLease,proto3" json:"feed_lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -257,23 +256,9 @@ func (x *SavedCache) GetRevocationIndex() uint64 {
 	return 0
 }
 
-func (x *SavedCache) GetKeyLossIndex() uint64 {
-	if x != nil {
-		return x.KeyLossIndex
-	}
-	return 0
-}
-
 func (x *SavedCache) GetBlocks() []*SavedBlock {
 	if x != nil {
 		return x.Blocks
-	}
-	return nil
-}
-
-func (x *SavedCache) GetSessions() []*SavedSession {
-	if x != nil {
-		return x.Sessions
 	}
 	return nil
 }
@@ -302,6 +287,13 @@ func (x *SavedCache) GetGrants() []*SavedGrant {
 func (x *SavedCache) GetIdentities() []*IdentityRecords {
 	if x != nil {
 		return x.Identities
+	}
+	return nil
+}
+
+func (x *SavedCache) GetFeedLease() *FeedLease {
+	if x != nil {
+		return x.FeedLease
 	}
 	return nil
 }
@@ -367,83 +359,6 @@ func (x *SavedBlock) GetIdentityIds() []uint32 {
 	return nil
 }
 
-// SavedSession is the confirmation of one key, from index.
-type SavedSession struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	IdentityId      uint32                 `protobuf:"varint,1,opt,name=identity_id,json=identityId,proto3" json:"identity_id,omitempty"`
-	KeyPrefix       uint64                 `protobuf:"fixed64,2,opt,name=key_prefix,json=keyPrefix,proto3" json:"key_prefix,omitempty"`
-	Index           uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
-	Confirmation    *Confirmation          `protobuf:"bytes,4,opt,name=confirmation,proto3" json:"confirmation,omitempty"`
-	SessionExpiryMs int64                  `protobuf:"varint,5,opt,name=session_expiry_ms,json=sessionExpiryMs,proto3" json:"session_expiry_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
-}
-
-func (x *SavedSession) Reset() {
-	*x = SavedSession{}
-	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SavedSession) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SavedSession) ProtoMessage() {}
-
-func (x *SavedSession) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SavedSession.ProtoReflect.Descriptor instead.
-func (*SavedSession) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_router_state_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *SavedSession) GetIdentityId() uint32 {
-	if x != nil {
-		return x.IdentityId
-	}
-	return 0
-}
-
-func (x *SavedSession) GetKeyPrefix() uint64 {
-	if x != nil {
-		return x.KeyPrefix
-	}
-	return 0
-}
-
-func (x *SavedSession) GetIndex() uint64 {
-	if x != nil {
-		return x.Index
-	}
-	return 0
-}
-
-func (x *SavedSession) GetConfirmation() *Confirmation {
-	if x != nil {
-		return x.Confirmation
-	}
-	return nil
-}
-
-func (x *SavedSession) GetSessionExpiryMs() int64 {
-	if x != nil {
-		return x.SessionExpiryMs
-	}
-	return 0
-}
-
 // SavedTicket is a ticket from index. ticket has no listeners, because each may be from another answer.
 type SavedTicket struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -456,7 +371,7 @@ type SavedTicket struct {
 
 func (x *SavedTicket) Reset() {
 	*x = SavedTicket{}
-	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[4]
+	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -468,7 +383,7 @@ func (x *SavedTicket) String() string {
 func (*SavedTicket) ProtoMessage() {}
 
 func (x *SavedTicket) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[4]
+	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -481,7 +396,7 @@ func (x *SavedTicket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedTicket.ProtoReflect.Descriptor instead.
 func (*SavedTicket) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_router_state_proto_rawDescGZIP(), []int{4}
+	return file_holdfast_wire_v1_router_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SavedTicket) GetTicket() *Ticket {
@@ -516,7 +431,7 @@ type SavedListener struct {
 
 func (x *SavedListener) Reset() {
 	*x = SavedListener{}
-	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[5]
+	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -528,7 +443,7 @@ func (x *SavedListener) String() string {
 func (*SavedListener) ProtoMessage() {}
 
 func (x *SavedListener) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[5]
+	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -541,7 +456,7 @@ func (x *SavedListener) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedListener.ProtoReflect.Descriptor instead.
 func (*SavedListener) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_router_state_proto_rawDescGZIP(), []int{5}
+	return file_holdfast_wire_v1_router_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SavedListener) GetListener() *TicketListener {
@@ -578,7 +493,7 @@ type SavedGrant struct {
 
 func (x *SavedGrant) Reset() {
 	*x = SavedGrant{}
-	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[6]
+	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -590,7 +505,7 @@ func (x *SavedGrant) String() string {
 func (*SavedGrant) ProtoMessage() {}
 
 func (x *SavedGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[6]
+	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -603,7 +518,7 @@ func (x *SavedGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedGrant.ProtoReflect.Descriptor instead.
 func (*SavedGrant) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_router_state_proto_rawDescGZIP(), []int{6}
+	return file_holdfast_wire_v1_router_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SavedGrant) GetHostId() uint32 {
@@ -653,7 +568,7 @@ type SavedDenial struct {
 
 func (x *SavedDenial) Reset() {
 	*x = SavedDenial{}
-	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[7]
+	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +580,7 @@ func (x *SavedDenial) String() string {
 func (*SavedDenial) ProtoMessage() {}
 
 func (x *SavedDenial) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[7]
+	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +593,7 @@ func (x *SavedDenial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedDenial.ProtoReflect.Descriptor instead.
 func (*SavedDenial) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_router_state_proto_rawDescGZIP(), []int{7}
+	return file_holdfast_wire_v1_router_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SavedDenial) GetIndex() uint64 {
@@ -749,7 +664,7 @@ const file_holdfast_wire_v1_router_state_proto_rawDesc = "" +
 	"\abacklog\x18( \x01(\v2\x1f.holdfast.wire.v1.CircuitReportR\abacklog\x127\n" +
 	"\adenials\x18) \x03(\v2\x1d.holdfast.wire.v1.SavedDenialR\adenials\x129\n" +
 	"\brefusals\x18P \x03(\v2\x1d.holdfast.wire.v1.SavedDenialR\brefusals\x122\n" +
-	"\x05cache\x18Q \x01(\v2\x1c.holdfast.wire.v1.SavedCacheR\x05cache\"\xb1\x04\n" +
+	"\x05cache\x18Q \x01(\v2\x1c.holdfast.wire.v1.SavedCacheR\x05cache\"\x98\x04\n" +
 	"\n" +
 	"SavedCache\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\tR\x06bootId\x12 \n" +
@@ -757,30 +672,22 @@ const file_holdfast_wire_v1_router_state_proto_rawDesc = "" +
 	"bootTimeNs\x12\x17\n" +
 	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12#\n" +
 	"\rchanges_index\x18\x04 \x01(\x04R\fchangesIndex\x12)\n" +
-	"\x10revocation_index\x18\x05 \x01(\x04R\x0frevocationIndex\x12$\n" +
-	"\x0ekey_loss_index\x18\x06 \x01(\x04R\fkeyLossIndex\x124\n" +
-	"\x06blocks\x18\a \x03(\v2\x1c.holdfast.wire.v1.SavedBlockR\x06blocks\x12:\n" +
-	"\bsessions\x18\b \x03(\v2\x1e.holdfast.wire.v1.SavedSessionR\bsessions\x127\n" +
+	"\x10revocation_index\x18\x05 \x01(\x04R\x0frevocationIndex\x124\n" +
+	"\x06blocks\x18\a \x03(\v2\x1c.holdfast.wire.v1.SavedBlockR\x06blocks\x127\n" +
 	"\atickets\x18\t \x03(\v2\x1d.holdfast.wire.v1.SavedTicketR\atickets\x124\n" +
 	"\x06routes\x18\n" +
 	" \x03(\v2\x1c.holdfast.wire.v1.RouteEntryR\x06routes\x124\n" +
 	"\x06grants\x18\v \x03(\v2\x1c.holdfast.wire.v1.SavedGrantR\x06grants\x12B\n" +
 	"\n" +
 	"identities\x18\xa0\x01 \x03(\v2!.holdfast.wire.v1.IdentityRecordsR\n" +
-	"identities\"\x8a\x01\n" +
+	"identities\x12;\n" +
+	"\n" +
+	"feed_lease\x18\xdc\x01 \x01(\v2\x1b.holdfast.wire.v1.FeedLeaseR\tfeedLeaseJ\x04\b\x06\x10\aJ\x04\b\b\x10\t\"\x8a\x01\n" +
 	"\n" +
 	"SavedBlock\x124\n" +
 	"\x05block\x18\x01 \x01(\v2\x1e.holdfast.wire.v1.RelayedBlockR\x05block\x12#\n" +
 	"\rpending_index\x18\x02 \x01(\x04R\fpendingIndex\x12!\n" +
-	"\fidentity_ids\x18\x03 \x03(\rR\videntityIds\"\xd4\x01\n" +
-	"\fSavedSession\x12\x1f\n" +
-	"\videntity_id\x18\x01 \x01(\rR\n" +
-	"identityId\x12\x1d\n" +
-	"\n" +
-	"key_prefix\x18\x02 \x01(\x06R\tkeyPrefix\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\x12B\n" +
-	"\fconfirmation\x18\x04 \x01(\v2\x1e.holdfast.wire.v1.ConfirmationR\fconfirmation\x12*\n" +
-	"\x11session_expiry_ms\x18\x05 \x01(\x03R\x0fsessionExpiryMs\"\x94\x01\n" +
+	"\fidentity_ids\x18\x03 \x03(\rR\videntityIds\"\x94\x01\n" +
 	"\vSavedTicket\x120\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x18.holdfast.wire.v1.TicketR\x06ticket\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12=\n" +
@@ -817,56 +724,54 @@ func file_holdfast_wire_v1_router_state_proto_rawDescGZIP() []byte {
 	return file_holdfast_wire_v1_router_state_proto_rawDescData
 }
 
-var file_holdfast_wire_v1_router_state_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_holdfast_wire_v1_router_state_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_holdfast_wire_v1_router_state_proto_goTypes = []any{
 	(*RouterState)(nil),     // 0: holdfast.wire.v1.RouterState
 	(*SavedCache)(nil),      // 1: holdfast.wire.v1.SavedCache
 	(*SavedBlock)(nil),      // 2: holdfast.wire.v1.SavedBlock
-	(*SavedSession)(nil),    // 3: holdfast.wire.v1.SavedSession
-	(*SavedTicket)(nil),     // 4: holdfast.wire.v1.SavedTicket
-	(*SavedListener)(nil),   // 5: holdfast.wire.v1.SavedListener
-	(*SavedGrant)(nil),      // 6: holdfast.wire.v1.SavedGrant
-	(*SavedDenial)(nil),     // 7: holdfast.wire.v1.SavedDenial
-	(*ClusterEpoch)(nil),    // 8: holdfast.wire.v1.ClusterEpoch
-	(*RouterConfig)(nil),    // 9: holdfast.wire.v1.RouterConfig
-	(*DiskCounter)(nil),     // 10: holdfast.wire.v1.DiskCounter
-	(*CircuitReport)(nil),   // 11: holdfast.wire.v1.CircuitReport
-	(*RouteEntry)(nil),      // 12: holdfast.wire.v1.RouteEntry
-	(*IdentityRecords)(nil), // 13: holdfast.wire.v1.IdentityRecords
+	(*SavedTicket)(nil),     // 3: holdfast.wire.v1.SavedTicket
+	(*SavedListener)(nil),   // 4: holdfast.wire.v1.SavedListener
+	(*SavedGrant)(nil),      // 5: holdfast.wire.v1.SavedGrant
+	(*SavedDenial)(nil),     // 6: holdfast.wire.v1.SavedDenial
+	(*ClusterEpoch)(nil),    // 7: holdfast.wire.v1.ClusterEpoch
+	(*RouterConfig)(nil),    // 8: holdfast.wire.v1.RouterConfig
+	(*DiskCounter)(nil),     // 9: holdfast.wire.v1.DiskCounter
+	(*CircuitReport)(nil),   // 10: holdfast.wire.v1.CircuitReport
+	(*RouteEntry)(nil),      // 11: holdfast.wire.v1.RouteEntry
+	(*IdentityRecords)(nil), // 12: holdfast.wire.v1.IdentityRecords
+	(*FeedLease)(nil),       // 13: holdfast.wire.v1.FeedLease
 	(*RelayedBlock)(nil),    // 14: holdfast.wire.v1.RelayedBlock
-	(*Confirmation)(nil),    // 15: holdfast.wire.v1.Confirmation
-	(*Ticket)(nil),          // 16: holdfast.wire.v1.Ticket
-	(*TicketListener)(nil),  // 17: holdfast.wire.v1.TicketListener
-	(*BindReply)(nil),       // 18: holdfast.wire.v1.BindReply
-	(*Denial)(nil),          // 19: holdfast.wire.v1.Denial
+	(*Ticket)(nil),          // 15: holdfast.wire.v1.Ticket
+	(*TicketListener)(nil),  // 16: holdfast.wire.v1.TicketListener
+	(*BindReply)(nil),       // 17: holdfast.wire.v1.BindReply
+	(*Denial)(nil),          // 18: holdfast.wire.v1.Denial
 }
 var file_holdfast_wire_v1_router_state_proto_depIdxs = []int32{
-	8,  // 0: holdfast.wire.v1.RouterState.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
-	9,  // 1: holdfast.wire.v1.RouterState.config:type_name -> holdfast.wire.v1.RouterConfig
-	10, // 2: holdfast.wire.v1.RouterState.disk_counters:type_name -> holdfast.wire.v1.DiskCounter
-	8,  // 3: holdfast.wire.v1.RouterState.earlier_epochs:type_name -> holdfast.wire.v1.ClusterEpoch
-	11, // 4: holdfast.wire.v1.RouterState.backlog:type_name -> holdfast.wire.v1.CircuitReport
-	7,  // 5: holdfast.wire.v1.RouterState.denials:type_name -> holdfast.wire.v1.SavedDenial
-	7,  // 6: holdfast.wire.v1.RouterState.refusals:type_name -> holdfast.wire.v1.SavedDenial
+	7,  // 0: holdfast.wire.v1.RouterState.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
+	8,  // 1: holdfast.wire.v1.RouterState.config:type_name -> holdfast.wire.v1.RouterConfig
+	9,  // 2: holdfast.wire.v1.RouterState.disk_counters:type_name -> holdfast.wire.v1.DiskCounter
+	7,  // 3: holdfast.wire.v1.RouterState.earlier_epochs:type_name -> holdfast.wire.v1.ClusterEpoch
+	10, // 4: holdfast.wire.v1.RouterState.backlog:type_name -> holdfast.wire.v1.CircuitReport
+	6,  // 5: holdfast.wire.v1.RouterState.denials:type_name -> holdfast.wire.v1.SavedDenial
+	6,  // 6: holdfast.wire.v1.RouterState.refusals:type_name -> holdfast.wire.v1.SavedDenial
 	1,  // 7: holdfast.wire.v1.RouterState.cache:type_name -> holdfast.wire.v1.SavedCache
 	2,  // 8: holdfast.wire.v1.SavedCache.blocks:type_name -> holdfast.wire.v1.SavedBlock
-	3,  // 9: holdfast.wire.v1.SavedCache.sessions:type_name -> holdfast.wire.v1.SavedSession
-	4,  // 10: holdfast.wire.v1.SavedCache.tickets:type_name -> holdfast.wire.v1.SavedTicket
-	12, // 11: holdfast.wire.v1.SavedCache.routes:type_name -> holdfast.wire.v1.RouteEntry
-	6,  // 12: holdfast.wire.v1.SavedCache.grants:type_name -> holdfast.wire.v1.SavedGrant
-	13, // 13: holdfast.wire.v1.SavedCache.identities:type_name -> holdfast.wire.v1.IdentityRecords
+	3,  // 9: holdfast.wire.v1.SavedCache.tickets:type_name -> holdfast.wire.v1.SavedTicket
+	11, // 10: holdfast.wire.v1.SavedCache.routes:type_name -> holdfast.wire.v1.RouteEntry
+	5,  // 11: holdfast.wire.v1.SavedCache.grants:type_name -> holdfast.wire.v1.SavedGrant
+	12, // 12: holdfast.wire.v1.SavedCache.identities:type_name -> holdfast.wire.v1.IdentityRecords
+	13, // 13: holdfast.wire.v1.SavedCache.feed_lease:type_name -> holdfast.wire.v1.FeedLease
 	14, // 14: holdfast.wire.v1.SavedBlock.block:type_name -> holdfast.wire.v1.RelayedBlock
-	15, // 15: holdfast.wire.v1.SavedSession.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	16, // 16: holdfast.wire.v1.SavedTicket.ticket:type_name -> holdfast.wire.v1.Ticket
-	5,  // 17: holdfast.wire.v1.SavedTicket.listeners:type_name -> holdfast.wire.v1.SavedListener
-	17, // 18: holdfast.wire.v1.SavedListener.listener:type_name -> holdfast.wire.v1.TicketListener
-	18, // 19: holdfast.wire.v1.SavedGrant.reply:type_name -> holdfast.wire.v1.BindReply
-	19, // 20: holdfast.wire.v1.SavedDenial.denial:type_name -> holdfast.wire.v1.Denial
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	15, // 15: holdfast.wire.v1.SavedTicket.ticket:type_name -> holdfast.wire.v1.Ticket
+	4,  // 16: holdfast.wire.v1.SavedTicket.listeners:type_name -> holdfast.wire.v1.SavedListener
+	16, // 17: holdfast.wire.v1.SavedListener.listener:type_name -> holdfast.wire.v1.TicketListener
+	17, // 18: holdfast.wire.v1.SavedGrant.reply:type_name -> holdfast.wire.v1.BindReply
+	18, // 19: holdfast.wire.v1.SavedDenial.denial:type_name -> holdfast.wire.v1.Denial
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_router_state_proto_init() }
@@ -884,7 +789,7 @@ func file_holdfast_wire_v1_router_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_wire_v1_router_state_proto_rawDesc), len(file_holdfast_wire_v1_router_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -95,20 +95,13 @@ func (m *SavedCache) CloneVT() *SavedCache {
 	r.TimeMs = m.TimeMs
 	r.ChangesIndex = m.ChangesIndex
 	r.RevocationIndex = m.RevocationIndex
-	r.KeyLossIndex = m.KeyLossIndex
+	r.FeedLease = m.FeedLease.CloneVT()
 	if rhs := m.Blocks; rhs != nil {
 		tmpContainer := make([]*SavedBlock, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Blocks = tmpContainer
-	}
-	if rhs := m.Sessions; rhs != nil {
-		tmpContainer := make([]*SavedSession, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.Sessions = tmpContainer
 	}
 	if rhs := m.Tickets; rhs != nil {
 		tmpContainer := make([]*SavedTicket, len(rhs))
@@ -169,27 +162,6 @@ func (m *SavedBlock) CloneVT() *SavedBlock {
 }
 
 func (m *SavedBlock) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
-func (m *SavedSession) CloneVT() *SavedSession {
-	if m == nil {
-		return (*SavedSession)(nil)
-	}
-	r := new(SavedSession)
-	r.IdentityId = m.IdentityId
-	r.KeyPrefix = m.KeyPrefix
-	r.Index = m.Index
-	r.Confirmation = m.Confirmation.CloneVT()
-	r.SessionExpiryMs = m.SessionExpiryMs
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *SavedSession) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -424,9 +396,6 @@ func (this *SavedCache) EqualVT(that *SavedCache) bool {
 	if this.RevocationIndex != that.RevocationIndex {
 		return false
 	}
-	if this.KeyLossIndex != that.KeyLossIndex {
-		return false
-	}
 	if len(this.Blocks) != len(that.Blocks) {
 		return false
 	}
@@ -438,23 +407,6 @@ func (this *SavedCache) EqualVT(that *SavedCache) bool {
 			}
 			if q == nil {
 				q = &SavedBlock{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	if len(this.Sessions) != len(that.Sessions) {
-		return false
-	}
-	for i, vx := range this.Sessions {
-		vy := that.Sessions[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &SavedSession{}
-			}
-			if q == nil {
-				q = &SavedSession{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -529,6 +481,9 @@ func (this *SavedCache) EqualVT(that *SavedCache) bool {
 			}
 		}
 	}
+	if !this.FeedLease.EqualVT(that.FeedLease) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -565,37 +520,6 @@ func (this *SavedBlock) EqualVT(that *SavedBlock) bool {
 
 func (this *SavedBlock) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*SavedBlock)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
-func (this *SavedSession) EqualVT(that *SavedSession) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.IdentityId != that.IdentityId {
-		return false
-	}
-	if this.KeyPrefix != that.KeyPrefix {
-		return false
-	}
-	if this.Index != that.Index {
-		return false
-	}
-	if !this.Confirmation.EqualVT(that.Confirmation) {
-		return false
-	}
-	if this.SessionExpiryMs != that.SessionExpiryMs {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *SavedSession) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*SavedSession)
 	if !ok {
 		return false
 	}
@@ -930,6 +854,18 @@ func (m *SavedCache) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FeedLease != nil {
+		size, err := m.FeedLease.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe2
+	}
 	if len(m.Identities) > 0 {
 		for iNdEx := len(m.Identities) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Identities[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -980,18 +916,6 @@ func (m *SavedCache) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x4a
 		}
 	}
-	if len(m.Sessions) > 0 {
-		for iNdEx := len(m.Sessions) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Sessions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x42
-		}
-	}
 	if len(m.Blocks) > 0 {
 		for iNdEx := len(m.Blocks) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Blocks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1003,11 +927,6 @@ func (m *SavedCache) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x3a
 		}
-	}
-	if m.KeyLossIndex != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeyLossIndex))
-		i--
-		dAtA[i] = 0x30
 	}
 	if m.RevocationIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevocationIndex))
@@ -1103,70 +1022,6 @@ func (m *SavedBlock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *SavedSession) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *SavedSession) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *SavedSession) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.SessionExpiryMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SessionExpiryMs))
-		i--
-		dAtA[i] = 0x28
-	}
-	if m.Confirmation != nil {
-		size, err := m.Confirmation.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x22
-	}
-	if m.Index != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Index))
-		i--
-		dAtA[i] = 0x18
-	}
-	if m.KeyPrefix != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.KeyPrefix))
-		i--
-		dAtA[i] = 0x11
-	}
-	if m.IdentityId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IdentityId))
-		i--
-		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -1524,17 +1379,8 @@ func (m *SavedCache) SizeVT() (n int) {
 	if m.RevocationIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RevocationIndex))
 	}
-	if m.KeyLossIndex != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeyLossIndex))
-	}
 	if len(m.Blocks) > 0 {
 		for _, e := range m.Blocks {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if len(m.Sessions) > 0 {
-		for _, e := range m.Sessions {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -1563,6 +1409,10 @@ func (m *SavedCache) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.FeedLease != nil {
+		l = m.FeedLease.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1586,32 +1436,6 @@ func (m *SavedBlock) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *SavedSession) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.IdentityId != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.IdentityId))
-	}
-	if m.KeyPrefix != 0 {
-		n += 9
-	}
-	if m.Index != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Index))
-	}
-	if m.Confirmation != nil {
-		l = m.Confirmation.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.SessionExpiryMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SessionExpiryMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2334,25 +2158,6 @@ func (m *SavedCache) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KeyLossIndex", wireType)
-			}
-			m.KeyLossIndex = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.KeyLossIndex |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 7:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Blocks", wireType)
@@ -2384,40 +2189,6 @@ func (m *SavedCache) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Blocks = append(m.Blocks, &SavedBlock{})
 			if err := m.Blocks[len(m.Blocks)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 8:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Sessions", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Sessions = append(m.Sessions, &SavedSession{})
-			if err := m.Sessions[len(m.Sessions)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -2554,6 +2325,42 @@ func (m *SavedCache) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Identities = append(m.Identities, &IdentityRecords{})
 			if err := m.Identities[len(m.Identities)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 220:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FeedLease", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.FeedLease == nil {
+				m.FeedLease = &FeedLease{}
+			}
+			if err := m.FeedLease.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -2746,168 +2553,6 @@ func (m *SavedBlock) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field IdentityIds", wireType)
-			}
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *SavedSession) UnmarshalVT(dAtA []byte) error {
-	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
-}
-
-func (m *SavedSession) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
-	dEpTh--
-	if dEpTh < 0 {
-		return protohelpers.ErrRecursionDepth
-	}
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: SavedSession: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: SavedSession: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IdentityId", wireType)
-			}
-			m.IdentityId = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.IdentityId |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 2:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KeyPrefix", wireType)
-			}
-			m.KeyPrefix = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.KeyPrefix = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Index", wireType)
-			}
-			m.Index = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Index |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 4:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Confirmation", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Confirmation == nil {
-				m.Confirmation = &Confirmation{}
-			}
-			if err := m.Confirmation.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SessionExpiryMs", wireType)
-			}
-			m.SessionExpiryMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SessionExpiryMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
 			}
 		default:
 			iNdEx = preIndex

@@ -1,0 +1,47 @@
+package ingress
+
+import (
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+)
+
+// An egress or the owner may close a circuit for a loss that the replica lacks. No feed comes
+// with their word, so the ingress keeps it, for that one client and listener, until the replica is as recent.
+
+// maxRefusalCount bounds Ingress.refusals. Past it, the identity with the most loses one.
+const maxRefusalCount = 1 << 16
+
+type refusalKey struct {
+	client  controllers.Party
+	binding ids.Binding
+}
+
+type refusal struct {
+	controllers.Denial
+	// expiresAt outlasts the lease of a replica that stays behind.
+	expiresAt clock.Instant
+}
+
+// recordRefusal keeps the client of c from its listener, unless the replica has reached denial.
+func (c *circuit) recordRefusal(now clock.Instant, denial controllers.Denial) {
+	t, key := c.client.ingress, refusalKey{c.client.getParty(), c.listener.binding}
+	if known, _ := t.refusals.Get(key); denial.Index > max(known.Index, t.pool.Feed.Index()) {
+		t.refusals.Add(c.client.identity, key, refusal{denial, now.Add(protocol.KeySetLifetime)})
+	}
+}
+
+// findRefusal returns the refusal of the client at binding, if that is later than an allow from allowedIndex.
+func (c *Client) findRefusal(binding ids.Binding, allowedIndex uint64) (denial controllers.Denial, isRefused bool) {
+	known, _ := c.ingress.refusals.Get(refusalKey{c.getParty(), binding})
+	return known.Denial, known.Index > max(allowedIndex, c.pool.Feed.Index())
+}
+
+func (t *Ingress) removeEndedRefusals(now clock.Instant) {
+	for key, known := range t.refusals.All() {
+		if now >= known.expiresAt || known.Index <= t.pool.Feed.Index() {
+			t.refusals.Remove(key)
+		}
+	}
+}
