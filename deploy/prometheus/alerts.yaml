@@ -125,6 +125,16 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Router {{ $labels.router }} is short of CPU, and cannot take another router's devices. Add a router or processors.
+      - alert: HoldfastNodeAvoided
+        # A node that recovers and relapses is absent in between.
+        expr: |
+          max by (kind, name, reason) (label_replace(label_replace(
+            label_replace(max_over_time(holdfast_avoided_delay_ms[2m]), "kind", "$1", "exported_kind", "(.+)"),
+            "name", "$1", "exported_name", "(.+)"), "reason", "$1", "exported_reason", "(.+)"))
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: New connections avoid the {{ $labels.kind }} {{ $labels.name }} because of {{ $labels.reason }}. `holdfast cluster status` says what to check.
       - alert: HoldfastCertificateExpiring
         # Only the controller that renewed a router's certificate may know of the new one.
         expr: |

@@ -58,6 +58,19 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "No router is online, or no two routers have a path. `holdfast cluster status` names the fault."}
+  - name: one host stays slow, and another recovers
+    interval: 1m
+    input_series:
+      - {series: 'holdfast_avoided_delay_ms{instance="c1", kind="host", name="slow", reason="late_answers"}', values: 150x10}
+      - {series: 'holdfast_avoided_delay_ms{instance="c2", kind="host", name="slow", reason="late_answers"}', values: 140x10}
+      - {series: 'holdfast_avoided_delay_ms{instance="c1", kind="host", name="recovered", reason="late_answers"}', values: 150 150 stale}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: HoldfastNodeAvoided}
+      - eval_time: 6m
+        alertname: HoldfastNodeAvoided
+        exp_alerts:
+          - exp_labels: {severity: warning, kind: host, name: slow, reason: late_answers}
+            exp_annotations: {summary: New connections avoid the host slow because of late_answers. `holdfast cluster status` says what to check.}
   - name: routers are busy, late or incompatible, and certificates near their end
     interval: 1m
     input_series:

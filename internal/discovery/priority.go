@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/wirrin-logistics/holdfast/internal/container/ordered"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -40,6 +41,8 @@ func (c Class) Has(flags Class) bool { return c&flags != 0 }
 // Priority orders the listeners of a service for one ingress. The least comes first.
 type Priority struct {
 	Class Class
+	// IsSlow says that the listener's best egress finds it slow. It outweighs a precedence, and no other part of Class.
+	IsSlow bool
 	// CostUs is the operator's cost plus the distance.
 	CostUs int64
 	// order differs for each ingress, so that the listeners of one rank share the load even if no ticket has room for all.
@@ -48,7 +51,8 @@ type Priority struct {
 
 // CompareRank returns 0 for listeners among which a device may choose freely.
 func (p Priority) CompareRank(other Priority) int {
-	return cmp.Or(cmp.Compare(p.Class, other.Class), cmp.Compare(p.CostUs, other.CostUs))
+	return cmp.Or(cmp.Compare(p.Class/EgressDraining, other.Class/EgressDraining), ordered.CompareBools(p.IsSlow, other.IsSlow),
+		cmp.Compare(p.Class, other.Class), cmp.Compare(p.CostUs, other.CostUs))
 }
 
 // Compare is a total order.
@@ -101,12 +105,12 @@ func (r Ranker) ComputePriority(settings *wirev1.ListenerSettings, records ...*R
 		if record.IsUnhealthy {
 			priority.Class |= Unhealthy
 		}
-		if through := (Priority{Class: ClassifyEgress(record), CostUs: r.measureDistanceUs(record)}); through.CompareRank(best) < 0 {
+		if through := (Priority{Class: ClassifyEgress(record), IsSlow: record.IsSlow, CostUs: r.measureDistanceUs(record)}); through.CompareRank(best) < 0 {
 			best = through
 		}
 	}
 	order := protocol.HashCircuit(records[0].Binding ^ protocol.HashCircuit(uint64(r.Ingress)))
-	return Priority{priority.Class | best.Class, priority.CostUs + best.CostUs, order}
+	return Priority{priority.Class | best.Class, best.IsSlow, priority.CostUs + best.CostUs, order}
 }
 
 // measureDistanceUs puts the ingress's own listeners first among those of its region.

@@ -214,7 +214,7 @@ func (d *dial) mayOpen() bool {
 func (d *dial) tryOpen(now clock.Instant) bool {
 	t := d.target
 	for d.mayOpen() {
-		listener := d.selectListener(d.excluded)
+		listener := d.selectListener(now, d.excluded)
 		if listener == nil {
 			return d.handleExhaustion(now)
 		}
@@ -237,9 +237,9 @@ func (d *dial) tryOpen(now clock.Instant) bool {
 }
 
 // selectListener returns a listener that the dial may open and that excluded does not hold, or nil.
-func (d *dial) selectListener(excluded []uint64) *offeredListener {
+func (d *dial) selectListener(now clock.Instant, excluded []uint64) *offeredListener {
 	if d.heldChannel == nil {
-		return d.target.selectListener(excluded)
+		return d.target.selectListener(now, excluded)
 	}
 	held := d.target.findOffered(d.heldChannel.remote.Binding)
 	// A listener that has just closed or become unhealthy has no weight, and frees the data with its own refusal.
@@ -340,8 +340,7 @@ func (d *dial) open(now clock.Instant, listener *offeredListener) error {
 	d.tokenSerial = dialer.session.Serial()
 	ingress.PresentToken()
 	// This keeps the ingress from refusing the listener for its rank or its weight.
-	isBetter := func(other *offeredListener) bool { return other.Rank < listener.Rank && t.isUsable(other) }
-	if listener.Weight == 0 || slices.ContainsFunc(t.offered, isBetter) {
+	if listener.Weight == 0 || t.hasBetterListener(now, listener) {
 		ingress.SendResolve(now, new(reconcile.Retry), &wirev1.Resolve{Service: t.name, Binding: listener.Binding, IsFallback: listener.Weight > 0}, nil)
 	}
 	d.answerTimeout = (routerselect.ReplyMargin + 3*channel.attach(now, ingress)) << min(d.timeoutCount, routerselect.MaxDoublings)

@@ -2,6 +2,7 @@ package dialer
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/client/routerselect"
@@ -68,7 +69,7 @@ func (d *dial) holdChannel(now clock.Instant, err error) {
 // its listener.
 func (d *dial) isHeldListenerReplaced() bool {
 	t := d.target
-	return t.offered != nil && (t.findOffered(d.heldChannel.remote.Binding) == nil || t.selectListener(nil) != nil)
+	return t.offered != nil && (t.findOffered(d.heldChannel.remote.Binding) == nil || slices.ContainsFunc(t.offered, t.isUsable))
 }
 
 // explainOutcome adds OUTCOME_UNKNOWN to err if a host may have the early data. A refusal by the ingress keeps its own

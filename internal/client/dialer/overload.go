@@ -97,7 +97,7 @@ func (d *dial) admit(now clock.Instant, preferred *offeredListener) *offeredList
 	if blocker.NextAllowedAt(now) == now {
 		blocker = d.target.dialer.getTable(ingress).findListenerLoad(preferred.Binding)
 		excluded := slices.Clip(d.excluded)
-		for listener := preferred; listener != nil; listener = d.selectListener(excluded) {
+		for listener := preferred; listener != nil; listener = d.selectListener(now, excluded) {
 			limit := d.target.dialer.getTable(ingress).findListenerLoad(listener.Binding)
 			if limit.NextAllowedAt(now) == now {
 				limit.Take(now)

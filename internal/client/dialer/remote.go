@@ -179,8 +179,10 @@ func (r *remote) recordFailure(now clock.Instant, err error, isWatched bool) {
 
 // hasAlternative reports whether another listener could serve a dial that gives up on this one.
 func (r *remote) hasAlternative(excluded []uint64) bool {
-	other := r.target.selectListener(append(slices.Clip(excluded), r.Binding))
-	return other != nil && !other.IsRetained
+	return slices.ContainsFunc(r.target.offered, func(other *offeredListener) bool {
+		isExcluded := other.Binding == r.Binding || slices.Contains(excluded, other.Binding)
+		return !isExcluded && r.target.isUsable(other) && !other.IsRetained
+	})
 }
 
 // isServedByOtherRouter reports whether streams wait to move to ingress, and each has a working circuit elsewhere.

@@ -255,26 +255,6 @@ func (t *target) applyOffer(now clock.Instant, offer *wirev1.Offer, err error) {
 	}
 }
 
-// selectListener draws by weight among the best listeners that excluded does not hold, or returns nil.
-func (t *target) selectListener(excluded []uint64) (selected *offeredListener) {
-	var totalWeight uint64
-	for _, candidate := range t.offered {
-		if !t.isUsable(candidate) || slices.Contains(excluded, candidate.Binding) {
-			continue
-		}
-		if selected == nil || candidate.Rank < selected.Rank {
-			totalWeight = 0
-		} else if candidate.Rank > selected.Rank {
-			continue
-		}
-		totalWeight += uint64(candidate.Weight)
-		if t.dialer.Random.Uint64N(totalWeight) < uint64(candidate.Weight) {
-			selected = candidate
-		}
-	}
-	return selected
-}
-
 func (t *target) isUsable(listener *offeredListener) bool {
 	return listener.Weight > 0 && !t.isUnreachable(listener.Binding)
 }

@@ -34,7 +34,7 @@ func (e *explainer) checkHosts() *apiv1.ExplainStep {
 		e.fail("terminator", "wrong_protocol", fmt.Sprintf("no online terminator has a %s target: %s", e.protocol, detail),
 			"A target is HOST:PORT for TCP, or udp://HOST:PORT for UDP. Correct it in the Terminator or at the host, or apply one service for each protocol.")
 	case counts.Online > 0:
-		e.pass("terminator", detail)
+		e.pass("terminator", strings.Join(append(details, e.describeAvoidedHosts(e.service)...), "; "))
 	case e.IsUnconfirmed(e.service):
 		e.fail("terminator", "host_unconfirmed", "no terminator is known to be online: "+strings.Join(details[1:], "; "), noControllerStep)
 	case counts.Total == 0:

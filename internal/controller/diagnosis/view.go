@@ -47,9 +47,10 @@ type View struct {
 	silent []ids.Router
 	// hostedServices holds the argument of ConfirmServices.
 	hostedServices map[ids.Service]bool
-	// topology and hosts are nil until they are first needed.
-	topology *Topology
-	hosts    map[ids.Service][]*host
+	// topology, hosts and avoidances are nil until they are first needed.
+	avoidances []*Avoidance
+	topology   *Topology
+	hosts      map[ids.Service][]*host
 }
 
 // NewView returns the View of the named controller at cluster time nowMs.

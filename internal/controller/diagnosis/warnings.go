@@ -12,7 +12,7 @@ import (
 // singleRegionAttribute marks a service whose hosts are meant to be in one region, such as a site's own.
 const singleRegionAttribute = "single-region"
 
-// ListWarnings names the routers and services that depend on one region. A router without a region causes none.
+// ListWarnings names what is avoided, and the routers and services that depend on one region. A router without a region depends on none.
 func (v *View) ListWarnings() []string {
 	t := v.Topology()
 	planned, working := map[ids.Router][]ids.Router{}, map[ids.Router][]ids.Router{}
@@ -58,6 +58,7 @@ func (v *View) ListWarnings() []string {
 			formatNames("service", singleHosted), advice.FormatCommand("cluster what-if"))}
 	}
 	return slices.Concat(
+		v.describeAvoidances(maxAvoidanceWarningCount, func(*Avoidance) bool { return true }),
 		describeDependencies(restricted, v.formatRouters, "the `uplinks` setting of %s names transit routers of one region only, %s"),
 		describeDependencies(dependent, v.formatRouters, "the working uplinks of %s are all in one region, %s"),
 		describeDependencies(services, func(names []string) string { return formatNames("service", names) }, "the hosts of %s are all in one region, %s"),

@@ -218,6 +218,10 @@ func (e emitter) emitRouters(view *diagnosis.View) {
 			e.emit("router_duplicate", "1 while a second process uses a router's key. Otherwise absent.", 1, labels)
 		}
 	}
+	for _, avoided := range view.ListAvoidances() {
+		e.emit("avoided_delay_ms", "Mean delay of a node or a line that new connections avoid. Otherwise absent.", float64(avoided.Delay.Milliseconds()),
+			prometheus.Labels{"kind": avoided.Kind, "name": avoided.Name, "reason": avoided.Reason})
+	}
 	outage, _ := view.DescribeOutage()
 	e.emitFlag("network_outage", "1 if no router is online, or no two routers have a path.", outage != "", nil)
 	e.emit("routers_online", "Routers that are connected or have a live link.", float64(topology.OnlineCount), nil)

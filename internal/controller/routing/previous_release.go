@@ -19,6 +19,9 @@ func encodePriority(priority discovery.Priority) int64 {
 }
 
 func hashPriority(priority discovery.Priority) uint64 {
+	if priority.IsSlow {
+		priority.CostUs = ^priority.CostUs
+	}
 	return protocol.HashCircuit(^(uint64(priority.CostUs)<<8 | uint64(priority.Class)))
 }
 

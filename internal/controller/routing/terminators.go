@@ -44,6 +44,8 @@ type terminator struct {
 	isDraining bool
 	// isUnhealthy means that the listener refuses opens until its target recovers.
 	isUnhealthy bool
+	// isSlow is Presence.is_slow.
+	isSlow bool
 	// targetProtocol is Presence.target_protocol.
 	targetProtocol string
 	location       HostLocation
@@ -163,7 +165,7 @@ func (n *Network) putTerminator(router *routerState, key terminatorKey, presence
 	}
 	added := &terminator{
 		key: key, listener: service.listeners[claim], router: router, instance: presence.Instance, isDraining: presence.IsDraining, isUnhealthy: presence.IsUnhealthy,
-		incarnation: router.incarnation, version: presence.Version,
+		incarnation: router.incarnation, version: presence.Version, isSlow: presence.IsSlow,
 		targetProtocol: presence.TargetProtocol, location: HostLocation{presence.HostRegion, presence.DistanceTier},
 	}
 	added.announcedState = added.readEgressState()

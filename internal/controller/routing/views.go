@@ -8,6 +8,8 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/score"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 // DuplicateRetention is how long a RouterStatus names a refused duplicate.
@@ -34,6 +36,8 @@ type RouterStatus struct {
 	DeviceCount                       uint32
 	// CPUPercent and QueueDelayMs are 0 unless Connected.
 	CPUPercent, QueueDelayMs uint32
+	// Avoidances is from the last heartbeat of a Connected router, and must not be modified.
+	Avoidances []*wirev1.Avoidance
 	// DuplicateAddress is that of a second process with the router's key, which the gateway has recently refused.
 	DuplicateAddress string
 }
@@ -88,6 +92,7 @@ func (n *Network) ListRouters() []RouterStatus {
 		if status.Connected {
 			status.Silence = n.readClock().Sub(router.reporter.readLastHeard())
 			status.CPUPercent, status.QueueDelayMs = load.GetCpuPercent(), load.GetQueueDelayMs()
+			status.Avoidances = load.GetAvoidances()[:min(len(load.GetAvoidances()), score.MaxAvoidanceCount)]
 		}
 		if n.readClock() < router.duplicateUntil {
 			status.DuplicateAddress = router.duplicateAddress

@@ -46,7 +46,7 @@ type Handler interface {
 	HandleBlockEnd(now clock.Instant, identity ids.Identity, index uint64)
 	// HandleRemoval is called when IsRemoved becomes true.
 	HandleRemoval(now clock.Instant)
-	NewHeartbeat() *wirev1.Heartbeat
+	NewHeartbeat(now clock.Instant) *wirev1.Heartbeat
 	// ExportCache adds the cached answers of controllers to saved, which is encoded before the next step.
 	ExportCache(saved *wirev1.SavedCache)
 	// RestoreCache takes ownership of what an earlier start has exported. Cluster time, denials and blocks are restored before.
@@ -185,8 +185,8 @@ func (p *Pool) Broadcast(flags protocol.Flags, message *wirev1.RouterMessage) {
 	}
 }
 
-func (p *Pool) newHeartbeat() *wirev1.RouterMessage {
-	return &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Heartbeat{Heartbeat: p.handler.NewHeartbeat()}}
+func (p *Pool) newHeartbeat(now clock.Instant) *wirev1.RouterMessage {
+	return &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Heartbeat{Heartbeat: p.handler.NewHeartbeat(now)}}
 }
 
 func (p *Pool) sendHeartbeats(now clock.Instant) {
@@ -196,7 +196,7 @@ func (p *Pool) sendHeartbeats(now clock.Instant) {
 	p.offerBlocks(now)
 	p.superviseSavedCache()
 	p.handler.HandleAvailability(now)
-	heartbeat := p.newHeartbeat()
+	heartbeat := p.newHeartbeat(now)
 	for _, session := range p.sessions {
 		if session.IsResponsive() && session.isSampleDue(now) {
 			session.sendProbe(now)

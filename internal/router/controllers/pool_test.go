@@ -108,7 +108,7 @@ func (w *world) HandleBlockEnd(clock.Instant, ids.Identity, uint64)         {}
 func (w *world) ExportCache(*wirev1.SavedCache)                             {}
 func (w *world) RestoreCache(clock.Instant, *wirev1.SavedCache)             {}
 func (w *world) HandleRemoval(clock.Instant)                                {}
-func (w *world) NewHeartbeat() *wirev1.Heartbeat                            { return &wirev1.Heartbeat{} }
+func (w *world) NewHeartbeat(clock.Instant) *wirev1.Heartbeat               { return &wirev1.Heartbeat{} }
 func (w *world) HandleBlock(_ clock.Instant, identity ids.Identity) {
 	w.blocked = append(w.blocked, identity)
 }

@@ -141,7 +141,7 @@ func (s *Session) handleReply(now clock.Instant, reply *wirev1.ControllerMessage
 func (s *Session) sendProbe(now clock.Instant) {
 	s.sampledAt = now
 	request := pendingRequest{sentAt: now, isTimed: true, handle: func(clock.Instant, *wirev1.ControllerMessage) {}}
-	s.sendRequest(protocol.Flow{}, protocol.FlagUrgent, s.pool.newHeartbeat(), request)
+	s.sendRequest(protocol.Flow{}, protocol.FlagUrgent, s.pool.newHeartbeat(now), request)
 }
 
 // expectAnswer makes the failure detector probe a controller that is silent.

@@ -49,6 +49,8 @@ type Egress struct {
 	presenceTimer clock.Timer
 	// presenceVersion is that of the last change.
 	presenceVersion uint64
+	// slowHosts holds the hosts whose score is avoided.
+	slowHosts ordered.Map[*Host, *Host]
 
 	accesses ordered.Map[accessKey, *access]
 	// The current sweep has yet to see the first unsweptCount accesses.

@@ -6,6 +6,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/overload"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -36,6 +37,9 @@ func (e *Egress) forwardFrame(now clock.Instant, flags protocol.Flags, header *p
 		e.replyNoListener(now, header)
 	case !header.HasAuthorization() || e.admitSegment(now, bound, flags, header, body):
 		bound.host.conn.Send(header.Flow(), protocol.FrameRouted, flags, header.Append(e.scratch[:0]), body)
+		if header.Kind == protocol.KindOpen {
+			e.hastenProbe(now, bound.host)
+		}
 	}
 }
 
@@ -116,6 +120,9 @@ func (e *Egress) HandleHostFrame(now clock.Instant, host *Host, flags protocol.F
 	if err != nil || !isSendable || !header.IsReturn || header.Path.Source() != e.Self || len(body) > protocol.MaxSegmentSize {
 		return false
 	}
+	if e.takeProbeAnswer(now, host, &header, body) {
+		return true
+	}
 	bound := host.terminators.Get(header.Binding)
 	if bound == nil || header.Kind == protocol.KindMessage && !e.admitMessage(now, bound, &header, body) {
 		return true
@@ -132,6 +139,9 @@ func (e *Egress) admitMessage(now clock.Instant, bound *terminator, header *prot
 	message := new(wirev1.CircuitMessage)
 	if message.UnmarshalVT(body) != nil || message.GetDenied() != nil || message.GetNoListener() != nil {
 		return false
+	}
+	if message.GetLoad() != nil {
+		bound.host.monitor.fullUntil = now.Add(overload.Lifetime)
 	}
 	if request := message.GetAttributeRequest(); request != nil {
 		key := accessKey{binding: header.Binding, keyPrefix: request.KeyPrefix, identity: ids.Identity(request.IdentityId), ingress: header.Ingress()}

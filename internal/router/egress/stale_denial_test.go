@@ -62,7 +62,7 @@ func (*judgedEgress) HandleRevoke(clock.Instant, ids.Controller, *wirev1.Revoke)
 func (*judgedEgress) ExportCache(*wirev1.SavedCache)                             {}
 func (*judgedEgress) RestoreCache(clock.Instant, *wirev1.SavedCache)             {}
 func (*judgedEgress) HandleRemoval(clock.Instant)                                {}
-func (*judgedEgress) NewHeartbeat() *wirev1.Heartbeat                            { return &wirev1.Heartbeat{} }
+func (*judgedEgress) NewHeartbeat(clock.Instant) *wirev1.Heartbeat               { return &wirev1.Heartbeat{} }
 
 func (e *judgedEgress) runFor(duration time.Duration) {
 	end := e.now.Add(duration)

@@ -29,6 +29,7 @@ const (
 type Host struct {
 	conn        protocol.Sender
 	terminators ordered.Map[ids.Binding, *terminator]
+	monitor     hostMonitor
 }
 
 // NewHost returns a Host with no terminators.
@@ -86,6 +87,8 @@ func (e *Egress) Bind(now clock.Instant, host *Host, serviceName string, presenc
 		bound.host.terminators.Delete(binding)
 		presence.IsDraining, presence.Version = bound.presence.IsDraining, bound.presence.Version
 	}
+	presence.IsSlow = host.monitor.score.IsAvoided()
+	e.startMonitor(now, host)
 	if !presence.EqualVT(bound.presence) {
 		e.queuePresence(now, presence)
 	}

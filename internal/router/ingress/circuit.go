@@ -166,9 +166,9 @@ func (c *circuit) selectOpenRoutes(now clock.Instant, isRepeat bool, size int) (
 	switch loaded, isSmall := t.findLoadedRoute(now, c), size <= protocol.MaxDuplicatedOpenSize; {
 	case loaded >= 0 && !isRepeat:
 		return loaded, false
-	case !isRepeat && entry.drawAvoided(now, 0):
+	case !isRepeat && (entry.drawAvoided(now, 0) || c.listener.avoidsRoute(now, 0)):
 		return 1, false
-	case !isRepeat && entry.drawAvoided(now, 1):
+	case !isRepeat && (entry.drawAvoided(now, 1) || c.listener.avoidsRoute(now, 1)):
 		return 0, false
 	case isSmall && t.computeExcess(now, c.listener) > 0:
 		return entry.selectRoute(now, t.Random.IntN(2)), false
@@ -210,9 +210,10 @@ func (c *circuit) sendOnRoute(now clock.Instant, isOpen bool, flags protocol.Fla
 func (c *circuit) steer(now clock.Instant, index int) {
 	entry := c.listener.routes
 	switch faster := &entry.routes[1-index]; {
-	case entry.isAvoided(now, index):
+	case entry.isAvoided(now, index) || c.listener.avoidsRoute(now, index):
 		c.leaveSlowRoute(now, index)
-	case !isMuchSlower(entry.routes[index].roundTrip, faster.roundTrip) || !faster.isPreferred(now) || entry.isSlow(1-index):
+	case !isMuchSlower(entry.routes[index].roundTrip, faster.roundTrip) || !faster.isPreferred(now):
+	case entry.isSlow(1-index) || c.listener.avoidsRoute(now, 1-index):
 	case c.nextSteerAt == 0:
 		// The device avoids the route that it has left for as long as the ingress would.
 		c.nextSteerAt = now.Add(downTime)

@@ -22,7 +22,8 @@ type listener struct {
 	listenerPermission
 	listenerPresence
 	listenerAdmission
-	monitor listenerMonitor
+	monitor   listenerMonitor
+	avoidance listenerAvoidance
 
 	// routes is from the last answer that listed the listener.
 	routes   *routeEntry

@@ -32,10 +32,10 @@ func (c *Client) newOffer(now clock.Instant, cached *service, binding ids.Bindin
 	}
 	for _, listed := range cached.listeners {
 		if listed.isOffered() {
-			offer.Listeners = append(offer.Listeners, &wirev1.OfferedListener{
+			offer.Listeners = append(offer.Listeners, listed.describeReturn(now, &wirev1.OfferedListener{
 				Binding: uint64(listed.binding), Statement: listed.statement, Rank: listed.computeRank(), Weight: listed.weight,
 				RoundTripUs: uint32(listed.routes.findLongestRoundTrip().Microseconds()), IsRetained: listed.isRetained,
-			})
+			}))
 		}
 	}
 	return offer

@@ -25,7 +25,7 @@ func (c *Client) checkListener(now clock.Instant, granted *service, target *list
 		})
 		target.probe(now)
 		return nil, true
-	case !kind.isResumed && (target.weight == 0 || target.computeRank() > granted.findBestRank()),
+	case !kind.isResumed && (target.weight == 0 || granted.hasBetterListener(now, target)),
 		target.weight == 0 && c.refreshedBindings[binding] <= target.disabledAt:
 		return newError(apierror.Rejected, "service %q has a better listener than binding=%x", granted.name, binding), false
 	}

@@ -45,7 +45,7 @@ func (f *fixture) LastReceived() clock.Instant                      { return f.n
 func (*fixture) DropFlow(protocol.Flow)                             {}
 func (*fixture) ReportPresence(clock.Instant, *controllers.Session) {}
 func (*fixture) HandleAvailability(clock.Instant)                   {}
-func (*fixture) NewHeartbeat() *wirev1.Heartbeat                    { return &wirev1.Heartbeat{} }
+func (*fixture) NewHeartbeat(clock.Instant) *wirev1.Heartbeat       { return &wirev1.Heartbeat{} }
 
 func (f *fixture) SendMessage(_ protocol.Flow, _ protocol.Flags, message protocol.Message) {
 	if toClient, _ := message.(*wirev1.EdgeMessage); toClient.GetClose() != nil {

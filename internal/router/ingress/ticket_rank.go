@@ -37,15 +37,24 @@ func (l *listener) computePriority() discovery.Priority {
 func (s *service) rankListeners(now clock.Instant) {
 	s.rankedIndex = s.cache.pool.Feed.ChangeIndex()
 	priorities := make([]discovery.Priority, len(s.listeners))
+	var returning []discovery.Priority
 	for index, listed := range s.listeners {
 		priorities[index] = listed.computePriority()
 		// A frame from the listener overrules the controllers, so computeRank adds this.
 		priorities[index].Class &^= discovery.Offline
+		if listed.avoidance.update(now, priorities[index].IsSlow) {
+			s.outdateOffers()
+		}
+		if now < listed.avoidance.returnEndsAt {
+			returning = append(returning, markSlow(priorities[index]))
+		}
 	}
 	isSameRank := func(a, b discovery.Priority) bool { return a.CompareRank(b) == 0 }
-	ascending := slices.CompactFunc(slices.SortedFunc(slices.Values(priorities), discovery.Priority.CompareRank), isSameRank)
+	ascending := slices.CompactFunc(slices.SortedFunc(slices.Values(append(returning, priorities...)), discovery.Priority.CompareRank), isSameRank)
 	for index, listed := range s.listeners {
 		rank, _ := slices.BinarySearchFunc(ascending, priorities[index], discovery.Priority.CompareRank)
+		avoidedRank, _ := slices.BinarySearchFunc(ascending, markSlow(priorities[index]), discovery.Priority.CompareRank)
+		listed.avoidance.rank = uint32(avoidedRank)
 		weight := discovery.ComputeWeight(priorities[index].Class)
 		if listed.weight > 0 && weight == 0 {
 			listed.disabledAt = now

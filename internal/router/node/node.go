@@ -220,7 +220,7 @@ func (h handler) RestoreCache(now clock.Instant, saved *wirev1.SavedCache) {
 	h.Devices.RestoreGrants(saved.Grants)
 }
 
-func (h handler) NewHeartbeat() *wirev1.Heartbeat {
+func (h handler) NewHeartbeat(now clock.Instant) *wirev1.Heartbeat {
 	circuitCount := h.Ingress.Stats().CircuitCount
 	// Accesses outlast their terminators, and then carry nothing.
 	if h.Egress.TerminatorCount() > 0 {
@@ -228,7 +228,9 @@ func (h handler) NewHeartbeat() *wirev1.Heartbeat {
 	}
 	// A relay outlasts its circuit and its access while a slow target reads an upload.
 	circuitCount = max(circuitCount, h.Usage.RelayCount)
+	avoidances := h.Egress.ListAvoidances(now)
 	return &wirev1.Heartbeat{
+		Avoidances:   avoidances[:min(len(avoidances), score.MaxAvoidanceCount)],
 		CircuitCount: uint32(circuitCount), DeviceCount: uint32(h.Devices.Len()), Epoch: uint64(h.Ingress.Stats().Epoch),
 		IngressCircuitCount: uint32(h.Ingress.Stats().CircuitCount),
 		CpuPercent:          h.Usage.CPUPercent, QueueDelayMs: uint32(h.Usage.QueueDelay.Milliseconds()), TransitUsages: h.Ingress.ListTransitUsages(),

@@ -1252,9 +1252,13 @@ type OfferedListener struct {
 	// As in TicketListener, and the ingress has not heard the listener since.
 	IsRetained bool `protobuf:"varint,20,opt,name=is_retained,json=isRetained,proto3" json:"is_retained,omitempty"`
 	// With watches_offer: the ingress may refuse the next open, because the listener's egresses may have failed or its paths are congested.
-	IsSuspect     bool `protobuf:"varint,6,opt,name=is_suspect,json=isSuspect,proto3" json:"is_suspect,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsSuspect bool `protobuf:"varint,6,opt,name=is_suspect,json=isSuspect,proto3" json:"is_suspect,omitempty"`
+	// Nonzero while a listener that was slow regains its share: the rank for the dials that must still avoid it.
+	AvoidedRank uint32 `protobuf:"varint,200,opt,name=avoided_rank,json=avoidedRank,proto3" json:"avoided_rank,omitempty"`
+	// With avoided_rank: the argument of score.ComputeReturnShare when the offer was sent.
+	ReturnElapsedMs uint32 `protobuf:"varint,201,opt,name=return_elapsed_ms,json=returnElapsedMs,proto3" json:"return_elapsed_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *OfferedListener) Reset() {
@@ -1334,6 +1338,20 @@ func (x *OfferedListener) GetIsSuspect() bool {
 		return x.IsSuspect
 	}
 	return false
+}
+
+func (x *OfferedListener) GetAvoidedRank() uint32 {
+	if x != nil {
+		return x.AvoidedRank
+	}
+	return 0
+}
+
+func (x *OfferedListener) GetReturnElapsedMs() uint32 {
+	if x != nil {
+		return x.ReturnElapsedMs
+	}
+	return 0
 }
 
 // Unbind withdraws a terminator. From a host, it leaves the listener's circuits open.
@@ -1791,7 +1809,7 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\x06silent\x18\x02 \x03(\x06R\x06silent\x12\x12\n" +
 	"\x04gone\x18\x03 \x03(\x06R\x04gone\x12$\n" +
 	"\x0ehas_new_ticket\x18\x04 \x01(\bR\fhasNewTicket\x12:\n" +
-	"\x19silent_egress_name_hashes\x18\x82\x01 \x03(\aR\x16silentEgressNameHashes\"\xd9\x01\n" +
+	"\x19silent_egress_name_hashes\x18\x82\x01 \x03(\aR\x16silentEgressNameHashes\"\xaa\x02\n" +
 	"\x0fOfferedListener\x12\x18\n" +
 	"\abinding\x18\x01 \x01(\x06R\abinding\x12\x1c\n" +
 	"\tstatement\x18\x02 \x01(\fR\tstatement\x12\x12\n" +
@@ -1801,7 +1819,9 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\vis_retained\x18\x14 \x01(\bR\n" +
 	"isRetained\x12\x1d\n" +
 	"\n" +
-	"is_suspect\x18\x06 \x01(\bR\tisSuspect\"\x8e\x01\n" +
+	"is_suspect\x18\x06 \x01(\bR\tisSuspect\x12\"\n" +
+	"\favoided_rank\x18\xc8\x01 \x01(\rR\vavoidedRank\x12+\n" +
+	"\x11return_elapsed_ms\x18\xc9\x01 \x01(\rR\x0freturnElapsedMs\"\x8e\x01\n" +
 	"\x06Unbind\x12\x18\n" +
 	"\abinding\x18\x01 \x01(\x06R\abinding\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.holdfast.v1.ErrorR\x05error\x12\x1f\n" +

@@ -517,6 +517,8 @@ func (m *OfferedListener) CloneVT() *OfferedListener {
 	r.RoundTripUs = m.RoundTripUs
 	r.IsRetained = m.IsRetained
 	r.IsSuspect = m.IsSuspect
+	r.AvoidedRank = m.AvoidedRank
+	r.ReturnElapsedMs = m.ReturnElapsedMs
 	if rhs := m.Statement; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1747,6 +1749,12 @@ func (this *OfferedListener) EqualVT(that *OfferedListener) bool {
 		return false
 	}
 	if this.IsRetained != that.IsRetained {
+		return false
+	}
+	if this.AvoidedRank != that.AvoidedRank {
+		return false
+	}
+	if this.ReturnElapsedMs != that.ReturnElapsedMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3352,6 +3360,20 @@ func (m *OfferedListener) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReturnElapsedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReturnElapsedMs))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.AvoidedRank != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AvoidedRank))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.IsRetained {
 		i--
 		if m.IsRetained {
@@ -4425,6 +4447,12 @@ func (m *OfferedListener) SizeVT() (n int) {
 	}
 	if m.IsRetained {
 		n += 3
+	}
+	if m.AvoidedRank != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AvoidedRank))
+	}
+	if m.ReturnElapsedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReturnElapsedMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7488,6 +7516,44 @@ func (m *OfferedListener) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsRetained = bool(v != 0)
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AvoidedRank", wireType)
+			}
+			m.AvoidedRank = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AvoidedRank |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 201:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReturnElapsedMs", wireType)
+			}
+			m.ReturnElapsedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReturnElapsedMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -32,6 +32,7 @@ func (m *ListenerRecord) CloneVT() *ListenerRecord {
 	r.IsWithdrawn = m.IsWithdrawn
 	r.IsDraining = m.IsDraining
 	r.IsUnhealthy = m.IsUnhealthy
+	r.IsSlow = m.IsSlow
 	r.HostId = m.HostId
 	r.TerminatorId = m.TerminatorId
 	r.IsUnheard = m.IsUnheard
@@ -112,6 +113,9 @@ func (this *ListenerRecord) EqualVT(that *ListenerRecord) bool {
 	if this.RegionHash != that.RegionHash {
 		return false
 	}
+	if this.IsSlow != that.IsSlow {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -173,6 +177,18 @@ func (m *ListenerRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsSlow {
+		i--
+		if m.IsSlow {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.RegionHash != 0 {
 		i -= 4
@@ -358,6 +374,9 @@ func (m *ListenerRecord) SizeVT() (n int) {
 	}
 	if m.RegionHash != 0 {
 		n += 5
+	}
+	if m.IsSlow {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -641,6 +660,26 @@ func (m *ListenerRecord) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.RegionHash = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSlow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSlow = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

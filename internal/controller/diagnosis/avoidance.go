@@ -1,0 +1,133 @@
+package diagnosis
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// maxAvoidanceWarningCount bounds the avoidances that `cluster status` names.
+const maxAvoidanceWarningCount = 10
+
+// avoidedKind says how to present one wirev1.AvoidedKind.
+type avoidedKind struct {
+	// label is the kind in a metric, and noun in a sentence.
+	label, noun string
+	// findName returns "" if the object does not exist.
+	findName func(snapshot *store.Snapshot, id uint32) string
+}
+
+var avoidedKinds = map[wirev1.AvoidedKind]avoidedKind{
+	wirev1.AvoidedKind_AVOIDED_KIND_HOST:   {"host", "host", findIdentityName},
+	wirev1.AvoidedKind_AVOIDED_KIND_EGRESS: {"egress", "hosting router", findRouterName},
+}
+
+// avoidanceReason says how to present one wirev1.AvoidanceReason.
+type avoidanceReason struct{ label, cause, nextStep string }
+
+var avoidanceReasons = map[wirev1.AvoidanceReason]avoidanceReason{
+	wirev1.AvoidanceReason_AVOIDANCE_REASON_LATE_ANSWERS: {"late_answers", "its answers are late", "check its processors, and its line for loss"},
+	wirev1.AvoidanceReason_AVOIDANCE_REASON_STALLS:       {"stalls", "its process stalls", "check its processors and its CPU quota"},
+}
+
+func findIdentityName(snapshot *store.Snapshot, id uint32) string {
+	identity, _ := snapshot.Identity(ids.Identity(id))
+	return identity.Name
+}
+
+func findRouterName(snapshot *store.Snapshot, id uint32) string {
+	return snapshot.Router(ids.Router(id)).GetName()
+}
+
+type avoidanceKey struct {
+	kind   wirev1.AvoidedKind
+	id     uint32
+	reason wirev1.AvoidanceReason
+}
+
+// Avoidance joins the routers' reports about one node or line that gets new work only if nothing else can take it.
+type Avoidance struct {
+	avoidanceKey
+	// Kind and Reason are labels of a metric.
+	Kind, Name, Reason string
+	// Age and Delay are the greatest that a router reports. Delay is the mean time beyond the usual round trip.
+	Age, Delay time.Duration
+	reporters  []ids.Router
+}
+
+// ListAvoidances returns the oldest first. It skips what a router of a later release reports and this one does not know.
+func (v *View) ListAvoidances() []*Avoidance {
+	if v.avoidances != nil {
+		return v.avoidances
+	}
+	byKey := map[avoidanceKey]*Avoidance{}
+	for router, status := range v.Routers {
+		for _, report := range status.Avoidances {
+			kind, isKnown := avoidedKinds[report.Kind]
+			reason := avoidanceReasons[report.Reason].label
+			if !isKnown || reason == "" {
+				continue
+			}
+			name := kind.findName(v.Snapshot, report.Id)
+			if name == "" {
+				continue
+			}
+			key := avoidanceKey{report.Kind, report.Id, report.Reason}
+			joined := cmp.Or(byKey[key], &Avoidance{avoidanceKey: key, Kind: kind.label, Name: name, Reason: reason})
+			joined.Age = max(joined.Age, time.Duration(min(report.AgeMs, uint64(v.nowMs)))*time.Millisecond)
+			joined.Delay = max(joined.Delay, time.Duration(report.DelayMs)*time.Millisecond)
+			joined.reporters = appendUnique(joined.reporters, router)
+			byKey[key] = joined
+		}
+	}
+	v.avoidances = slices.AppendSeq([]*Avoidance{}, maps.Values(byKey))
+	slices.SortFunc(v.avoidances, func(a, b *Avoidance) int {
+		return cmp.Or(cmp.Compare(b.Age, a.Age), cmp.Compare(a.kind, b.kind), cmp.Compare(a.id, b.id), cmp.Compare(a.reason, b.reason))
+	})
+	return v.avoidances
+}
+
+func (v *View) describeAvoidance(avoided *Avoidance) string {
+	reason := avoidanceReasons[avoided.reason]
+	return fmt.Sprintf("%s %s has been avoided for %s, because %s (mean delay %s, measured by %s): %s", avoidedKinds[avoided.kind].noun, avoided.Name,
+		avoided.Age.Round(time.Second), reason.cause, avoided.Delay, v.formatRouters(avoided.reporters), reason.nextStep)
+}
+
+// describeAvoidances names up to limit of the avoidances that isIncluded selects.
+func (v *View) describeAvoidances(limit int, isIncluded func(*Avoidance) bool) (sentences []string) {
+	includedCount := 0
+	for _, avoided := range v.ListAvoidances() {
+		if !isIncluded(avoided) {
+			continue
+		}
+		if includedCount++; includedCount <= limit {
+			sentences = append(sentences, v.describeAvoidance(avoided))
+		}
+	}
+	if includedCount > limit {
+		sentences = append(sentences, fmt.Sprintf("the metric holdfast_avoided_delay_ms names %d more that are avoided", includedCount-limit))
+	}
+	return sentences
+}
+
+// describeAvoidedHosts names the avoided ones among the online hosts of service and their routers.
+func (v *View) describeAvoidedHosts(service ids.Service) []string {
+	return v.describeAvoidances(maxNamedCount, func(avoided *Avoidance) bool {
+		return slices.ContainsFunc(v.listHosts(service), func(found *host) bool {
+			if avoided.kind == wirev1.AvoidedKind_AVOIDED_KIND_HOST {
+				return found.identity == ids.Identity(avoided.id) && containsReporter(avoided, found.onlineRouters)
+			}
+			return avoided.kind == wirev1.AvoidedKind_AVOIDED_KIND_EGRESS && slices.Contains(found.onlineRouters, ids.Router(avoided.id))
+		})
+	})
+}
+
+func containsReporter(avoided *Avoidance, routers []ids.Router) bool {
+	return slices.ContainsFunc(routers, func(router ids.Router) bool { return slices.Contains(avoided.reporters, router) })
+}

@@ -1,0 +1,166 @@
+package egress
+
+import (
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/score"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+const (
+	// idleProbeInterval is divided by 1+openSpeedup times the number of opens since the last probe, down to score.ProbeInterval.
+	idleProbeInterval    = 2 * time.Second
+	openSpeedup          = 8
+	avoidedProbeInterval = 250 * time.Millisecond
+)
+
+// hostMonitor scores the terminators of one Host for all ingresses, most of which dial it too seldom to have a score.
+//
+// One probe is in flight at a time, so one stall is one sample. A probe is timed from when it was due,
+// so a stall of this router counts like one of the host: either delays the opens through these terminators.
+// A host that is full answers late too, but keeps sending. Its level already moves dials, and ends with its cause, so then only silence counts.
+type hostMonitor struct {
+	score score.Score
+	// timer is scheduled while the host has a terminator.
+	timer clock.Timer
+	// dueAt is when the next probe should leave, or else when the unanswered one should have.
+	dueAt clock.Instant
+	// sampledAt is when the last probe was answered, and openCount counts the opens since.
+	sampledAt clock.Instant
+	openCount int
+	// heardAt is when the host last sent a frame. It counts as full until fullUntil.
+	heardAt, fullUntil clock.Instant
+	// requestID is that of the last probe.
+	requestID uint64
+	state     probeState
+}
+
+type probeState uint8
+
+const (
+	probeAnswered probeState = iota
+	probeAwaited
+	// probeFailed is that of a probe whose timeout has been recorded.
+	probeFailed
+)
+
+func (e *Egress) startMonitor(now clock.Instant, host *Host) {
+	if monitor := &host.monitor; !monitor.timer.IsScheduled() {
+		monitor.timer.Fire = func(now clock.Instant) { e.handleMonitorTimer(now, host) }
+		monitor.sampledAt = now
+		e.scheduleProbe(host, now.Add(score.ProbeInterval))
+		if monitor.score.IsAvoided() {
+			e.slowHosts.Set(host, host)
+		}
+	}
+}
+
+func (e *Egress) scheduleProbe(host *Host, dueAt clock.Instant) {
+	host.monitor.state, host.monitor.dueAt = probeAnswered, dueAt
+	e.Timers.Schedule(&host.monitor.timer, dueAt)
+}
+
+// hastenProbe follows an open. A probe that is due at once shares that open's write.
+func (e *Egress) hastenProbe(now clock.Instant, host *Host) {
+	monitor := &host.monitor
+	monitor.openCount++
+	interval := max(idleProbeInterval/time.Duration(1+openSpeedup*monitor.openCount), score.ProbeInterval)
+	if dueAt := max(now, monitor.sampledAt.Add(interval)); monitor.state == probeAnswered && dueAt < monitor.dueAt {
+		e.scheduleProbe(host, dueAt)
+	}
+}
+
+func (e *Egress) handleMonitorTimer(now clock.Instant, host *Host) {
+	monitor := &host.monitor
+	if host.terminators.Len() == 0 {
+		e.slowHosts.Delete(host)
+		return
+	}
+	timeout := idleProbeInterval
+	switch monitor.state {
+	case probeAnswered:
+		monitor.state, timeout = probeAwaited, monitor.score.Timeout()
+		e.sendProbe(host)
+	case probeAwaited:
+		monitor.state = probeFailed
+		isBusy := now < monitor.fullUntil && now.Sub(monitor.heardAt) < score.MaxDelay/2
+		if !isBusy && monitor.score.RecordFailure(now) {
+			e.announceVerdict(now, host)
+		}
+	case probeFailed:
+		// The probe may have named a listener that has closed.
+		monitor.dueAt = now
+		e.sendProbe(host)
+	}
+	e.Timers.Schedule(&monitor.timer, now.Add(timeout))
+}
+
+// sendProbe sends the Probe of an ingress, which every release answers, with incarnation 0.
+func (e *Egress) sendProbe(host *Host) {
+	monitor := &host.monitor
+	monitor.requestID++
+	path, _ := protocol.NewPath(e.Self) // One router is a valid path.
+	header := protocol.Header{Path: path, Kind: protocol.KindMessage, Binding: host.terminators.Values()[0].own.binding}
+	probe := &wirev1.CircuitMessage{RequestId: monitor.requestID, Body: &wirev1.CircuitMessage_Probe{Probe: &wirev1.Probe{}}}
+	body, _ := probe.MarshalVT() // Marshaling fails only for required fields.
+	host.conn.Send(header.Flow(), protocol.FrameRouted, protocol.FlagUrgent, header.Append(e.scratch[:0]), body)
+}
+
+// takeProbeAnswer sees each frame from host, and reports whether it is addressed to its monitor.
+func (e *Egress) takeProbeAnswer(now clock.Instant, host *Host, header *protocol.Header, body []byte) bool {
+	host.monitor.heardAt = now
+	if header.Kind != protocol.KindMessage || header.Incarnation != 0 || header.Path.Len() != 1 {
+		return false
+	}
+	monitor, answer := &host.monitor, new(wirev1.CircuitMessage)
+	if monitor.state == probeAnswered || answer.UnmarshalVT(body) != nil || answer.RequestId != monitor.requestID {
+		return true
+	}
+	// Without a baseline the timeout has said nothing about the host, whose line may only be long.
+	isNewSample := monitor.state == probeAwaited && now >= monitor.fullUntil || monitor.score.Baseline() == 0
+	if isNewSample && monitor.score.RecordLatency(now, now.Sub(monitor.dueAt)) {
+		e.announceVerdict(now, host)
+	}
+	interval := idleProbeInterval
+	if monitor.score.NeedsProbes() {
+		interval = score.ProbeInterval / 2
+	} else if monitor.score.IsAvoided() {
+		interval = avoidedProbeInterval
+	}
+	monitor.sampledAt, monitor.openCount = now, 0
+	// A fixed interval could stay in phase with the period of a CPU quota.
+	e.scheduleProbe(host, now.Add(e.DrawDuration(interval/2, interval*3/2)))
+	return true
+}
+
+// announceVerdict follows a change of whether host is avoided.
+func (e *Egress) announceVerdict(now clock.Instant, host *Host) {
+	isSlow := host.monitor.score.IsAvoided()
+	if isSlow {
+		e.slowHosts.Set(host, host)
+	} else {
+		e.slowHosts.Delete(host)
+	}
+	for _, bound := range host.terminators.Values() {
+		if bound.presence.Online {
+			bound.presence = bound.presence.CloneVT()
+			bound.presence.IsSlow = isSlow
+			e.queuePresence(now, bound.presence)
+		}
+	}
+}
+
+// ListAvoidances describes the slow hosts, or else this router if its own lateness explains them.
+func (e *Egress) ListAvoidances(now clock.Instant) (avoidances []*wirev1.Avoidance) {
+	isStalling := e.Timers.Lateness.Grace(now) >= score.MaxDelay/2
+	for _, host := range e.slowHosts.Select(func(host *Host) bool { return host.terminators.Len() > 0 }) {
+		hostID := host.terminators.Values()[0].presence.HostId
+		if isStalling || hostID == 0 {
+			return []*wirev1.Avoidance{host.monitor.score.Describe(now, wirev1.AvoidedKind_AVOIDED_KIND_EGRESS, uint32(e.Self), wirev1.AvoidanceReason_AVOIDANCE_REASON_STALLS)}
+		}
+		avoidances = append(avoidances, host.monitor.score.Describe(now, wirev1.AvoidedKind_AVOIDED_KIND_HOST, hostID, wirev1.AvoidanceReason_AVOIDANCE_REASON_LATE_ANSWERS))
+	}
+	return avoidances
+}

@@ -1,0 +1,70 @@
+package ingress
+
+import (
+	"slices"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/discovery"
+	"github.com/wirrin-logistics/holdfast/internal/score"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// listenerAvoidance lets a listener that was slow regain its dials gradually. Slowness orders listeners and routes, and refuses nothing.
+type listenerAvoidance struct {
+	// isSlow is discovery.Priority.IsSlow.
+	isSlow bool
+	// Until returnEndsAt some dials take the listener at rank, which it would have if it were still slow.
+	returnEndsAt clock.Instant
+	rank         uint32
+}
+
+// update also starts a return for an egress that has restarted, and has yet to score the listener.
+func (a *listenerAvoidance) update(now clock.Instant, isSlow bool) (hasChanged bool) {
+	if isSlow == a.isSlow {
+		return false
+	}
+	if *a = (listenerAvoidance{isSlow: isSlow}); !isSlow {
+		a.returnEndsAt = now.Add(score.ReturnDuration)
+	}
+	return true
+}
+
+func markSlow(priority discovery.Priority) discovery.Priority {
+	priority.IsSlow = true
+	return priority
+}
+
+// isReturning reports whether devices send the listener only a part of the dials that its rank calls for.
+func (l *listener) isReturning(now clock.Instant) bool {
+	return now < l.avoidance.returnEndsAt && l.computeRank() == l.rank
+}
+
+// describeReturn completes the offer of a listener that isReturning.
+func (l *listener) describeReturn(now clock.Instant, offered *wirev1.OfferedListener) *wirev1.OfferedListener {
+	if l.isReturning(now) {
+		offered.AvoidedRank = l.avoidance.rank
+		offered.ReturnElapsedMs = uint32((score.ReturnDuration - l.avoidance.returnEndsAt.Sub(now)).Milliseconds())
+	}
+	return offered
+}
+
+// hasBetterListener reports whether every dial should prefer some listener to target.
+func (s *service) hasBetterListener(now clock.Instant, target *listener) bool {
+	rank := target.computeRank()
+	return slices.ContainsFunc(s.listeners, func(other *listener) bool {
+		return other.computeRank() < rank && (!other.isReturning(now) || other.avoidance.rank < rank)
+	})
+}
+
+// avoidsRoute reports whether the route with index ends at a slow terminator, and the other one works and does not.
+func (l *listener) avoidsRoute(now clock.Instant, index int) bool {
+	routes := &l.routes.routes
+	if routes[index].path.Len() == 0 || !l.routes.hasAlternative(now, index) {
+		return false
+	}
+	own, other := l.findTerminator(routes[index].path), l.findTerminator(routes[1-index].path)
+	if min(own, other) < 0 || !l.terminators[own].record.IsSlow {
+		return false
+	}
+	return !l.terminators[other].record.IsSlow && !discovery.IsOffline(l.terminators[other].record)
+}

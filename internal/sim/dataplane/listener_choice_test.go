@@ -1,0 +1,163 @@
+package dataplane
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/score"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// avoidanceTimeout is the time in which dials must leave a slow host.
+const avoidanceTimeout = 2 * time.Second
+
+// quotaSlowness is that of a process which runs for 80 ms of each 800 ms.
+var quotaSlowness = slowness{runningShare: 0.1, minStall: 720 * time.Millisecond, maxStall: 720 * time.Millisecond}
+
+// newTwoHostScript adds a second host of alpha. It is as near as the first if it has the routers 3 and 4.
+func newTwoHostScript(t *testing.T, routerIDs ...int) *script {
+	s := newScript(t, func(s *script) { s.addDevice("alpha", routerIDs...) })
+	s.expectRequest(time.Second)
+	return s
+}
+
+// dialFor has the client dial once in each interval, and does not wait for the outcomes.
+func (s *script) dialFor(duration, interval time.Duration, shape pattern) (dials []*transfer) {
+	for range duration / interval {
+		dials = append(dials, s.client.dial("alpha", shape))
+		s.runFor(interval)
+	}
+	return dials
+}
+
+// countOffered returns how many of dials have reached host.
+func countOffered(dials []*transfer, host *device) (count int) {
+	for _, each := range dials {
+		if slices.ContainsFunc(each.hosts, func(end *streamEnd) bool { return end.owner == host }) {
+			count++
+		}
+	}
+	return count
+}
+
+// expectSuccess waits for dials, and returns the time that each took in ascending order.
+func (s *script) expectSuccess(dials []*transfer) (durations []time.Duration) {
+	s.t.Helper()
+	for _, each := range dials {
+		if s.waitUntil("the dial ends", dialTimeout+time.Second, func() bool { return each.dialedAt != 0 }); each.dialError != nil {
+			s.t.Fatalf("the dial at %s failed: %v", time.Duration(each.startedAt), each.dialError)
+		}
+		durations = append(durations, each.dialedAt.Sub(each.startedAt))
+	}
+	slices.Sort(durations)
+	return durations
+}
+
+func (r *router) listAvoidances() (avoidances []*wirev1.Avoidance) {
+	r.runStep(func(now clock.Instant) { avoidances = r.node.Egress.ListAvoidances(now) })
+	return avoidances
+}
+
+func TestEarlyDialsLeaveSlowHostAndReturnGradually(t *testing.T) {
+	for name, startFault := range map[string]func(s *script) (undo func()){
+		"stalls": func(s *script) func() { return s.host.slowDown(graySlowness) },
+		"quota":  func(s *script) func() { return s.host.slowDown(quotaSlowness) },
+		"loss":   func(s *script) func() { return s.host.losePackets(0.2, s.listProcesses(isRouter)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			const interval = 20 * time.Millisecond
+			s := newTwoHostScript(t, 4, 3)
+			s.dialFor(time.Second, interval, requestPattern)
+			undo := startFault(s)
+			first := s.dialFor(avoidanceTimeout, interval, requestPattern)
+			later := s.dialFor(10*time.Second, interval, requestPattern)
+			if s.expectSuccess(slices.Concat(first, later)); countOffered(later, s.host) > 0 {
+				t.Errorf("the slow host got %d of %d dials after %s, expected none", countOffered(later, s.host), len(later), avoidanceTimeout)
+			}
+			reported := s.findRouter(3).listAvoidances()
+			if len(reported) != 1 || reported[0].Kind != wirev1.AvoidedKind_AVOIDED_KIND_HOST || reported[0].Id != uint32(s.host.id) {
+				t.Errorf("avoidances = %v, expected host_id=%d", reported, s.host.id)
+			}
+			undo()
+			s.waitUntil("an egress finds the host healthy", 20*time.Second, func() bool {
+				return len(s.findRouter(3).listAvoidances()) == 0 || len(s.findRouter(4).listAvoidances()) == 0
+			})
+			early, late := s.dialFor(score.ReturnDuration/2, interval, requestPattern), s.dialFor(score.ReturnDuration/2, interval, requestPattern)
+			full := s.dialFor(score.ReturnDuration/2, interval, requestPattern)
+			s.expectSuccess(slices.Concat(early, late, full))
+			counts := []int{countOffered(early, s.host), countOffered(late, s.host), countOffered(full, s.host)}
+			if counts[0] > len(early)/8 || !slices.IsSorted(counts) || counts[2] < len(full)*2/5 {
+				t.Errorf("the recovered host got %v of %d dials in three periods, expected a rise from few to half", counts, len(full))
+			}
+		})
+	}
+}
+
+func TestIdleSlowHostGetsNoDialWhenTheNearestHostDies(t *testing.T) {
+	s := newScript(t, func(s *script) {
+		s.addDevice("alpha", 4, 3)
+		s.addDevice("alpha", 1, 2)
+	})
+	slow, nearest := s.host, s.hosts[2]
+	s.expectRequest(time.Second)
+	slow.slowDown(graySlowness)
+	if before := s.dialFor(10*time.Second, time.Second, requestPattern); countOffered(before, nearest) != len(before) {
+		t.Fatalf("the nearest host got %d of %d dials, expected all", countOffered(before, nearest), len(before))
+	}
+	nearest.crash(stateExited)
+	after := s.dialFor(5*time.Second, 20*time.Millisecond, requestPattern)
+	// Early data that left before the ingress knew of the crash has an unknown outcome.
+	if s.expectSuccess(after[5:]); countOffered(after, slow) > 0 {
+		t.Errorf("the slow host got %d of %d dials, expected none", countOffered(after, slow), len(after))
+	}
+}
+
+func TestDialsOfServiceWithOnlySlowHostsAreLateAndSucceed(t *testing.T) {
+	for _, hostCount := range []int{1, 2} {
+		s := newScript(t, func(s *script) {
+			for range hostCount - 1 {
+				s.addDevice("alpha", 4, 3)
+			}
+		})
+		for _, host := range s.hosts {
+			host.slowDown(graySlowness)
+		}
+		s.expectSuccess(s.dialFor(20*time.Second, 20*time.Millisecond, requestPattern))
+	}
+}
+
+func TestDialsAndStreamsLeaveSlowHostingRouter(t *testing.T) {
+	s := newScript(t)
+	established := s.openStream(pattern{isKeptOpen: true, clientPeriod: 50 * time.Millisecond})
+	slow := s.findHop(established, -1)
+	slow.slowDown(graySlowness)
+	s.dialFor(avoidanceTimeout, 20*time.Millisecond, requestPattern)
+	established.hosts[0].longestDelay = 0
+	later := s.dialFor(10*time.Second, 20*time.Millisecond, requestPattern)
+	const limit = 100 * time.Millisecond
+	if longest := slices.Max(s.expectSuccess(later)); longest > limit || established.hosts[0].longestDelay > limit {
+		t.Errorf("a dial took %s and a write %s, expected at most %s", longest, established.hosts[0].longestDelay, limit)
+	}
+	if index := slices.IndexFunc(later, func(each *transfer) bool { return s.findHop(each, -1) == slow }); index >= 0 {
+		t.Errorf("dial %d took the slow router", index)
+	}
+	s.waitUntil("the slow router runs", time.Second, func() bool { return slow.state == stateRunning })
+	if reported := slow.listAvoidances(); len(reported) != 1 || reported[0].Kind != wirev1.AvoidedKind_AVOIDED_KIND_EGRESS {
+		t.Errorf("avoidances = %v, expected the router itself", reported)
+	}
+}
+
+func TestOneStallOfHostChangesNoRank(t *testing.T) {
+	s := newTwoHostScript(t, 4, 3)
+	s.dialFor(time.Second, 20*time.Millisecond, requestPattern)
+	s.host.pause()
+	s.runFor(time.Second)
+	s.host.resume()
+	s.runFor(time.Second)
+	after := s.dialFor(2*time.Second, 20*time.Millisecond, requestPattern)
+	if s.expectSuccess(after); countOffered(after, s.host) < len(after)/3 {
+		t.Errorf("the host got %d of %d dials after one stall, expected half", countOffered(after, s.host), len(after))
+	}
+}
