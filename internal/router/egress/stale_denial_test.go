@@ -138,6 +138,8 @@ type hostConn struct {
 	rebindCount int
 }
 
+func (*hostConn) Send(protocol.Flow, protocol.FrameType, protocol.Flags, []byte, []byte) {}
+
 func (c *hostConn) SendMessage(_ protocol.Flow, _ protocol.Flags, message protocol.Message) {
 	if message.(*wirev1.EdgeMessage).GetRebind() != nil {
 		c.rebindCount++
