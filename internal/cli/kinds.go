@@ -49,12 +49,12 @@ var kinds = []kind{
 		}),
 	{"router", "routers", apiv1.Kind_KIND_ROUTER, "NAME REGION TRANSIT ONLINE DRAINING ADDRESS DEVICES CIRCUITS VERSION CPU_PERCENT QUEUE_DELAY_MS STATE", listRouters},
 	{"device", "devices", apiv1.Kind_KIND_UNSPECIFIED, "NAME ONLINE ROUTERS SOURCE_ADDRESS VERSION LAST_SEEN", listDevices},
-	{"terminator", "terminators", apiv1.Kind_KIND_TERMINATOR, "NAME SERVICE ROUTER HOST ONLINE PROVISIONAL DISABLED CUT_OFF", listTerminators},
+	{"terminator", "terminators", apiv1.Kind_KIND_TERMINATOR, "NAME SERVICE ROUTER HOST ONLINE PROVISIONAL DISABLED CUT_OFF WEIGHT", listTerminators},
 	{"link", "links", apiv1.Kind_KIND_UNSPECIFIED, "NAME UP ROUND_TRIP", listLinks},
 	{"circuit", "circuits", apiv1.Kind_KIND_UNSPECIFIED, "ID SERVICE IDENTITY OWNER EPOCH PATH", listCircuits},
-	newStoredKind("host-setting", "host-settings", apiv1.Kind_KIND_HOST_SETTINGS, "NAME COST PRECEDENCE DISABLED", (*apiv1.Object).GetHostSettings,
+	newStoredKind("host-setting", "host-settings", apiv1.Kind_KIND_HOST_SETTINGS, "NAME COST PRECEDENCE DISABLED WEIGHT", (*apiv1.Object).GetHostSettings,
 		func(settings *apiv1.HostSettings) []any {
-			return []any{settings.Name, settings.Cost, output.FormatEnum(settings.Precedence), settings.Disabled}
+			return []any{settings.Name, settings.Cost, output.FormatEnum(settings.Precedence), settings.Disabled, max(settings.GetWeight(), 1)}
 		}),
 	newStoredKind("enrollment-key", "enrollment-keys", apiv1.Kind_KIND_ENROLLMENT_KEY, "NAME ATTRIBUTES USES MAX_USES EXPIRES", (*apiv1.Object).GetEnrollmentKey,
 		func(key *apiv1.EnrollmentKey) []any {
@@ -160,7 +160,7 @@ func listDevices(ctx context.Context, api *apiclient.Client, request listRequest
 func listTerminators(ctx context.Context, api *apiclient.Client, request listRequest) (listing, error) {
 	response, err := api.ListTerminators(ctx, request.ListRuntimeRequest)
 	return newListing(response.GetIndex(), response.GetTerminators(), func(status *apiv1.TerminatorStatus) []any {
-		return []any{status.Name, status.Service, status.Router, cmp.Or(status.Host, status.Target, "forward"), status.Online, status.Provisional, status.Disabled, status.CutOff}
+		return []any{status.Name, status.Service, status.Router, cmp.Or(status.Host, status.Target, "forward"), status.Online, status.Provisional, status.Disabled, status.CutOff, status.Weight}
 	}).withTruncated(response.GetTruncated()), err
 }
 

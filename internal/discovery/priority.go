@@ -122,9 +122,9 @@ func (r Ranker) measureDistanceUs(record *Record) int64 {
 }
 
 // ComputeWeight returns the share of new streams among the listeners of one rank, or 0 for a listener that takes none.
-func ComputeWeight(class Class) uint32 {
+func ComputeWeight(class Class, settings *wirev1.ListenerSettings) uint32 {
 	if class.Has(Disabled) {
 		return 0
 	}
-	return 1
+	return max(settings.GetWeight(), 1)
 }

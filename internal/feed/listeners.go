@@ -15,11 +15,12 @@ type ConfiguredSettings interface {
 	GetCost() uint32
 	GetPrecedence() apiv1.Precedence
 	GetDisabled() bool
+	GetWeight() uint32
 }
 
 // EncodeSettings returns nil for the defaults.
 func EncodeSettings(configured ConfiguredSettings) *wirev1.ListenerSettings {
-	settings := &wirev1.ListenerSettings{Cost: configured.GetCost(), Precedence: configured.GetPrecedence(), IsDisabled: configured.GetDisabled()}
+	settings := &wirev1.ListenerSettings{Cost: configured.GetCost(), Precedence: configured.GetPrecedence(), IsDisabled: configured.GetDisabled(), Weight: configured.GetWeight()}
 	if settings.SizeVT() == 0 {
 		return nil
 	}

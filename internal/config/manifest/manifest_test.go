@@ -74,7 +74,8 @@ func TestParseReadsEveryKind(t *testing.T) {
 	}
 	snapshot := applyToEmpty(t, transaction)
 	if !snapshot.CanDial(1, 1) || snapshot.CanDial(2, 1) || !snapshot.CanUseRouter(2, 1) || !snapshot.Service(1).CloseOnSessionExpiry ||
-		snapshot.HostSettings(1, 2).GetCost() != 10 || snapshot.Terminator("wms-direct").Precedence != apiv1.Precedence_PRECEDENCE_STANDBY {
+		snapshot.HostSettings(1, 2).GetCost() != 10 || snapshot.Terminator("wms-direct").GetWeight() != 5 ||
+		snapshot.Terminator("wms-direct").Precedence != apiv1.Precedence_PRECEDENCE_STANDBY {
 		t.Errorf("the state differs from the manifest:\n%s", exportSnapshot(t, snapshot))
 	}
 }
@@ -105,6 +106,8 @@ func TestErrorsNameFileAndLine(t *testing.T) {
 	}
 	for name, testCase := range map[string]struct{ text, expected string }{
 		"unknown field":    {service + "labels: [b]", `f.json:3: unknown field "labels"`},
+		"zero weight":      {"kind: HostSettings\nservice: a\nhost: b\nweight: 0", "weight=0 must be from 1 to 10000; `disabled: true`"},
+		"excessive weight": {"kind: HostSettings\nservice: a\nhost: b\nweight: 10001", "weight=10001 must be from 1 to 10000"},
 		"assigned field":   {service + "id: 4", `:3: unknown field "id"`},
 		"nested field":     {policy + "identities:\n  anyof: [a]", `:5: unknown field "anyof"`},
 		"unknown kind":     {service + "---\nname: b\nkind: Servce", `:5: unknown kind "Servce"`},

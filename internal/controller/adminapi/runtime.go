@@ -113,7 +113,7 @@ func (s *Server) listTerminators(view *diagnosis.View) []*apiv1.TerminatorStatus
 		byKey[k] = &apiv1.TerminatorStatus{
 			Name: store.TerminatorRecordName(k.service, k.host, k.router, k.instance), Instance: k.instance,
 			Service: snapshot.FormatServiceName(k.service), Host: snapshot.FormatIdentityName(k.host), Router: snapshot.FormatRouterName(k.router),
-			Cost: settings.GetCost(), Precedence: settings.GetPrecedence(), Disabled: settings.GetDisabled(),
+			Cost: settings.GetCost(), Precedence: settings.GetPrecedence(), Disabled: settings.GetDisabled(), Weight: max(settings.GetWeight(), 1),
 		}
 		terminators = append(terminators, byKey[k])
 		return byKey[k]
@@ -121,7 +121,7 @@ func (s *Server) listTerminators(view *diagnosis.View) []*apiv1.TerminatorStatus
 	for hosted := range snapshot.Terminators() {
 		status := addTerminator(key{ids.Service(hosted.ServiceId), 0, ids.Router(hosted.RouterId), hosted.Name})
 		status.Name, status.Target = hosted.Name, hosted.Target
-		status.Cost, status.Precedence, status.Disabled = hosted.Cost, hosted.Precedence, hosted.Disabled
+		status.Cost, status.Precedence, status.Disabled, status.Weight = hosted.Cost, hosted.Precedence, hosted.Disabled, max(hosted.GetWeight(), 1)
 	}
 	for record := range snapshot.TerminatorRecords() {
 		addTerminator(key{ids.Service(record.ServiceId), ids.Identity(record.HostId), ids.Router(record.RouterId), record.Instance})

@@ -208,7 +208,11 @@ func (v *View) judgeHost(found *host) (condition, nextStep string) {
 	case found.isOnline() && !v.isReachable(found):
 		return "is online, but " + v.formatRoutersAre(found.onlineRouters) + " cut off from the transit routers", v.formatSiteStep(found.onlineRouters)
 	case found.isOnline():
-		return "is online through " + v.formatRouters(found.onlineRouters), ""
+		condition = "is online through " + v.formatRouters(found.onlineRouters)
+		if weight := cmp.Or(found.terminator.GetWeight(), v.Snapshot.HostSettings(found.service, found.identity).GetWeight()); weight != 0 {
+			condition += fmt.Sprintf(", with weight %d", weight)
+		}
+		return condition, ""
 	case found.isDisabled:
 		return "is disabled", "An admin can remove `disabled` from its Terminator or HostSettings."
 	case found.isUnconfirmed():

@@ -84,7 +84,7 @@ func (o *Offer) SummarizeOffer() {
 		if index > 0 && member.priority.CompareRank(o.listed[index-1].priority) != 0 {
 			rank++
 		}
-		listed.Rank, listed.Weight, listed.IsRetained = rank, discovery.ComputeWeight(member.priority.Class), true
+		listed.Rank, listed.Weight, listed.IsRetained = rank, discovery.ComputeWeight(member.priority.Class, member.settings), true
 		listed.BasePriority = new(encodePriority(member.priority) - encodePriority(discovery.ComputeSettingsPriority(member.settings)))
 		listed.Settings = nil
 		for _, each := range listed.Egresses {

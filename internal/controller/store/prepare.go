@@ -21,7 +21,7 @@ func (s *Snapshot) hasPreparedPart(transaction *apiv1.Transaction) bool {
 		if identity := object.GetIdentity(); identity != nil {
 			return hasRole(identity) || identity.Blocked != nil || identity.Staff != nil || s.checkAttributesClaimed(identity) != nil
 		}
-		return object.GetEnrollmentToken() != nil || object.GetEnrollmentKey() != nil || object.GetOidcProvider().GetJwks() != ""
+		return object.GetEnrollmentToken() != nil || object.GetEnrollmentKey() != nil || object.GetOidcProvider().GetJwks() != "" || hasWeight(object)
 	}
 	isBlock := func(update *apiv1.Update) bool { return update.GetSetBlocked() != nil }
 	isPreparedDelete := func(reference *apiv1.Reference) bool {
@@ -71,7 +71,7 @@ func (e *edit) prepareAndDelete() error {
 // preparePuts runs between the deletes and the puts. A second run changes no outcome.
 func (e *edit) preparePuts() error {
 	for _, object := range e.transaction.Puts {
-		err := cmp.Or(e.checkSecretUnused(object), e.prepareProviderKeys(object))
+		err := cmp.Or(e.checkSecretUnused(object), e.prepareProviderKeys(object), e.checkWeightSupported(object))
 		if identity := object.GetIdentity(); identity != nil {
 			e.keepClaimedAttributes(identity)
 			err = cmp.Or(e.checkNotOrphaned(identity), e.checkAttributesClaimed(identity), e.checkStaffOrigin(object))
@@ -82,6 +82,15 @@ func (e *edit) preparePuts() error {
 	}
 	e.extendBlocksToIssuers()
 	return e.checkAuthority()
+}
+
+func hasWeight(object *apiv1.Object) bool {
+	return object.GetTerminator().GetWeight()+object.GetHostSettings().GetWeight() > 0
+}
+
+// checkWeightSupported keeps a weight from the controllers of v0.4.1, which would ignore it.
+func (e *edit) checkWeightSupported(object *apiv1.Object) error {
+	return requireCondition(e.revision >= Revision3 || !hasWeight(object), "weight needs a later release than v0.4.1 on every controller")
 }
 
 func (e *edit) checkAuthority() error {

@@ -109,11 +109,11 @@ func validateBody(body Body) error {
 		return validateRouter(body)
 	case *apiv1.Terminator:
 		return cmp.Or(ValidateName("name", body.Name), ValidateName("service", body.Service), ValidateName("router", body.Router),
-			validateStoredTarget(body), validatePrecedence(body.Precedence))
+			validateStoredTarget(body), validatePrecedence(body.Precedence), validateWeight(body.Weight))
 	case *apiv1.TerminatorRecord:
 		return validateText("instance", body.Instance, 0, maxTextLength)
 	case *apiv1.HostSettings:
-		return cmp.Or(ValidateName("service", body.Service), ValidateName("host", body.Host), validatePrecedence(body.Precedence))
+		return cmp.Or(ValidateName("service", body.Service), ValidateName("host", body.Host), validatePrecedence(body.Precedence), validateWeight(body.Weight))
 	case *apiv1.Controller:
 		return cmp.Or(ValidateName("name", body.Name), validateOptionalName("region", body.Region), validateAddress("address", body.Address),
 			validateOptionalKey("node_key", body.NodeKey), validateOptionalKey("exchange_key", body.ExchangeKey), validateSigningKeys(body.SigningKeys),

@@ -116,6 +116,16 @@ func validateLimit(field string, milliseconds uint32) error {
 	return nil
 }
 
+// maxWeight lets a canary take 0.01% of the connections.
+const maxWeight = 10_000
+
+func validateWeight(weight *uint32) error {
+	if weight != nil && (*weight == 0 || *weight > maxWeight) {
+		return newInvalid("weight=%d must be from 1 to %d; `disabled: true` stops new connections", *weight, maxWeight)
+	}
+	return nil
+}
+
 func validatePrecedence(precedence apiv1.Precedence) error {
 	return requireCondition(precedence >= apiv1.Precedence_PRECEDENCE_DEFAULT && precedence <= apiv1.Precedence_PRECEDENCE_STANDBY, "precedence must be default, preferred or standby")
 }

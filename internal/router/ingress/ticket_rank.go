@@ -55,7 +55,7 @@ func (s *service) rankListeners(now clock.Instant) {
 		rank, _ := slices.BinarySearchFunc(ascending, priorities[index], discovery.Priority.CompareRank)
 		avoidedRank, _ := slices.BinarySearchFunc(ascending, markSlow(priorities[index]), discovery.Priority.CompareRank)
 		listed.avoidance.rank = uint32(avoidedRank)
-		weight := discovery.ComputeWeight(priorities[index].Class)
+		weight := discovery.ComputeWeight(priorities[index].Class, listed.settings)
 		if listed.weight > 0 && weight == 0 {
 			listed.disabledAt = now
 		}

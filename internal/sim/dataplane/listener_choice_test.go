@@ -1,12 +1,15 @@
 package dataplane
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/score"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -159,5 +162,35 @@ func TestOneStallOfHostChangesNoRank(t *testing.T) {
 	after := s.dialFor(2*time.Second, 20*time.Millisecond, requestPattern)
 	if s.expectSuccess(after); countOffered(after, s.host) < len(after)/3 {
 		t.Errorf("the host got %d of %d dials after one stall, expected half", countOffered(after, s.host), len(after))
+	}
+}
+
+func TestWeightDividesDialsWithinOneRank(t *testing.T) {
+	s := newTwoHostScript(t, 4, 3)
+	for _, weight := range []uint32{9, 1, 3} {
+		s.commit(store.Put(&apiv1.HostSettings{Service: "alpha", Host: s.host.name, Weight: &weight}))
+		s.runFor(2 * time.Second)
+		dials := s.dialFor(5*time.Second, 10*time.Millisecond, requestPattern)
+		s.expectSuccess(dials)
+		if share, expected := float64(countOffered(dials, s.host))/float64(len(dials)), float64(weight)/float64(weight+1); math.Abs(share-expected) > 0.07 {
+			t.Errorf("weight=%d beside the default got share=%.2f, expected %.2f", weight, share, expected)
+		}
+	}
+}
+
+func TestHealthyStandbyReplacesSlowPreferredHost(t *testing.T) {
+	s := newTwoHostScript(t, 4, 3)
+	s.commit(store.Put(
+		&apiv1.HostSettings{Service: "alpha", Host: s.host.name, Precedence: apiv1.Precedence_PRECEDENCE_PREFERRED},
+		&apiv1.HostSettings{Service: "alpha", Host: s.hosts[1].name, Precedence: apiv1.Precedence_PRECEDENCE_STANDBY}))
+	s.runFor(2 * time.Second)
+	undo := s.host.slowDown(graySlowness)
+	s.dialFor(avoidanceTimeout, 20*time.Millisecond, requestPattern)
+	during := s.dialFor(5*time.Second, 20*time.Millisecond, requestPattern)
+	undo()
+	s.runFor(25 * time.Second)
+	after := s.dialFor(time.Second, 20*time.Millisecond, requestPattern)
+	if s.expectSuccess(slices.Concat(during, after)); countOffered(during, s.host) > 0 || countOffered(after, s.hosts[1]) > 0 {
+		t.Errorf("the slow host got %d dials, and the standby %d after its recovery, expected none", countOffered(during, s.host), countOffered(after, s.hosts[1]))
 	}
 }

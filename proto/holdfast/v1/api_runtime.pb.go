@@ -1138,7 +1138,9 @@ type TerminatorStatus struct {
 	Precedence  Precedence `protobuf:"varint,10,opt,name=precedence,proto3,enum=holdfast.v1.Precedence" json:"precedence,omitempty"`
 	Disabled    bool       `protobuf:"varint,11,opt,name=disabled,proto3" json:"disabled,omitempty"`
 	// Whether it is online at a router that has no path to the transit routers.
-	CutOff        bool `protobuf:"varint,12,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
+	CutOff bool `protobuf:"varint,12,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
+	// As in Terminator, with the default applied.
+	Weight        uint32 `protobuf:"varint,200,opt,name=weight,proto3" json:"weight,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1255,6 +1257,13 @@ func (x *TerminatorStatus) GetCutOff() bool {
 		return x.CutOff
 	}
 	return false
+}
+
+func (x *TerminatorStatus) GetWeight() uint32 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
 }
 
 type ListLinksResponse struct {
@@ -1924,7 +1933,7 @@ const file_holdfast_v1_api_runtime_proto_rawDesc = "" +
 	"\x17ListTerminatorsResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12?\n" +
 	"\vterminators\x18\x02 \x03(\v2\x1d.holdfast.v1.TerminatorStatusR\vterminators\x12\x1c\n" +
-	"\ttruncated\x18\x03 \x01(\bR\ttruncated\"\xdc\x02\n" +
+	"\ttruncated\x18\x03 \x01(\bR\ttruncated\"\xf5\x02\n" +
 	"\x10TerminatorStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
@@ -1940,7 +1949,8 @@ const file_holdfast_v1_api_runtime_proto_rawDesc = "" +
 	" \x01(\x0e2\x17.holdfast.v1.PrecedenceR\n" +
 	"precedence\x12\x1a\n" +
 	"\bdisabled\x18\v \x01(\bR\bdisabled\x12\x17\n" +
-	"\acut_off\x18\f \x01(\bR\x06cutOff\"v\n" +
+	"\acut_off\x18\f \x01(\bR\x06cutOff\x12\x17\n" +
+	"\x06weight\x18\xc8\x01 \x01(\rR\x06weight\"v\n" +
 	"\x11ListLinksResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12-\n" +
 	"\x05links\x18\x02 \x03(\v2\x17.holdfast.v1.LinkStatusR\x05links\x12\x1c\n" +

@@ -386,6 +386,7 @@ func (m *TerminatorStatus) CloneVT() *TerminatorStatus {
 	r.Precedence = m.Precedence
 	r.Disabled = m.Disabled
 	r.CutOff = m.CutOff
+	r.Weight = m.Weight
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1182,6 +1183,9 @@ func (this *TerminatorStatus) EqualVT(that *TerminatorStatus) bool {
 		return false
 	}
 	if this.CutOff != that.CutOff {
+		return false
+	}
+	if this.Weight != that.Weight {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2475,6 +2479,13 @@ func (m *TerminatorStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Weight != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Weight))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.CutOff {
 		i--
 		if m.CutOff {
@@ -3538,6 +3549,9 @@ func (m *TerminatorStatus) SizeVT() (n int) {
 	}
 	if m.CutOff {
 		n += 2
+	}
+	if m.Weight != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Weight))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6669,6 +6683,25 @@ func (m *TerminatorStatus) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.CutOff = bool(v != 0)
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Weight", wireType)
+			}
+			m.Weight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Weight |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

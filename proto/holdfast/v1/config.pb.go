@@ -216,7 +216,7 @@ const (
 	Precedence_PRECEDENCE_DEFAULT Precedence = 0
 	// Used before all others.
 	Precedence_PRECEDENCE_PREFERRED Precedence = 1
-	// Used only when no other terminator is online.
+	// Used only when each other terminator is offline, slow or full.
 	Precedence_PRECEDENCE_STANDBY Precedence = 2
 )
 
@@ -1348,6 +1348,8 @@ type Terminator struct {
 	Forward bool `protobuf:"varint,11,opt,name=forward,proto3" json:"forward,omitempty"`
 	// Sends a PROXY protocol v2 header that names the caller.
 	ProxyProtocol bool `protobuf:"varint,12,opt,name=proxy_protocol,json=proxyProtocol,proto3" json:"proxy_protocol,omitempty"`
+	// The share of new connections among the listeners of one rank: 1 to 10,000, and 1 if absent.
+	Weight        *uint32 `protobuf:"varint,200,opt,name=weight,proto3,oneof" json:"weight,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1464,6 +1466,13 @@ func (x *Terminator) GetProxyProtocol() bool {
 		return x.ProxyProtocol
 	}
 	return false
+}
+
+func (x *Terminator) GetWeight() uint32 {
+	if x != nil && x.Weight != nil {
+		return *x.Weight
+	}
+	return 0
 }
 
 // TerminatorRecord is the durable trace of a host's bind. A put gives the three
@@ -1590,8 +1599,10 @@ type HostSettings struct {
 	Precedence Precedence `protobuf:"varint,6,opt,name=precedence,proto3,enum=holdfast.v1.Precedence" json:"precedence,omitempty"`
 	Disabled   bool       `protobuf:"varint,7,opt,name=disabled,proto3" json:"disabled,omitempty"`
 	// Output only.
-	ServiceId     uint32 `protobuf:"varint,8,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
-	HostId        uint32 `protobuf:"varint,9,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
+	ServiceId uint32 `protobuf:"varint,8,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
+	HostId    uint32 `protobuf:"varint,9,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
+	// As in Terminator.
+	Weight        *uint32 `protobuf:"varint,200,opt,name=weight,proto3,oneof" json:"weight,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1685,6 +1696,13 @@ func (x *HostSettings) GetServiceId() uint32 {
 func (x *HostSettings) GetHostId() uint32 {
 	if x != nil {
 		return x.HostId
+	}
+	return 0
+}
+
+func (x *HostSettings) GetWeight() uint32 {
+	if x != nil && x.Weight != nil {
+		return *x.Weight
 	}
 	return 0
 }
@@ -3938,7 +3956,7 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\n" +
 	"uplink_ids\x18\n" +
 	" \x03(\rR\tuplinkIdsB\v\n" +
-	"\t_draining\"\xe0\x02\n" +
+	"\t_draining\"\x89\x03\n" +
 	"\n" +
 	"Terminator\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
@@ -3956,7 +3974,9 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\trouter_id\x18\n" +
 	" \x01(\rR\brouterId\x12\x18\n" +
 	"\aforward\x18\v \x01(\bR\aforward\x12%\n" +
-	"\x0eproxy_protocol\x18\f \x01(\bR\rproxyProtocol\"\xed\x01\n" +
+	"\x0eproxy_protocol\x18\f \x01(\bR\rproxyProtocol\x12\x1c\n" +
+	"\x06weight\x18\xc8\x01 \x01(\rH\x00R\x06weight\x88\x01\x01B\t\n" +
+	"\a_weight\"\xed\x01\n" +
 	"\x10TerminatorRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -3967,7 +3987,7 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\binstance\x18\x06 \x01(\tR\binstance\x12\x18\n" +
 	"\aservice\x18\a \x01(\tR\aservice\x12\x12\n" +
 	"\x04host\x18\b \x01(\tR\x04host\x12\x16\n" +
-	"\x06router\x18\t \x01(\tR\x06router\"\x81\x02\n" +
+	"\x06router\x18\t \x01(\tR\x06router\"\xaa\x02\n" +
 	"\fHostSettings\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -3980,7 +4000,9 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\bdisabled\x18\a \x01(\bR\bdisabled\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\b \x01(\rR\tserviceId\x12\x17\n" +
-	"\ahost_id\x18\t \x01(\rR\x06hostId\"\x9e\x02\n" +
+	"\ahost_id\x18\t \x01(\rR\x06hostId\x12\x1c\n" +
+	"\x06weight\x18\xc8\x01 \x01(\rH\x00R\x06weight\x88\x01\x01B\t\n" +
+	"\a_weight\"\x9e\x02\n" +
 	"\n" +
 	"Controller\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
@@ -4365,6 +4387,8 @@ func file_holdfast_v1_config_proto_init() {
 	}
 	file_holdfast_v1_config_proto_msgTypes[1].OneofWrappers = []any{}
 	file_holdfast_v1_config_proto_msgTypes[9].OneofWrappers = []any{}
+	file_holdfast_v1_config_proto_msgTypes[10].OneofWrappers = []any{}
+	file_holdfast_v1_config_proto_msgTypes[12].OneofWrappers = []any{}
 	file_holdfast_v1_config_proto_msgTypes[23].OneofWrappers = []any{
 		(*Update_SetBlocked)(nil),
 		(*Update_SetDraining)(nil),

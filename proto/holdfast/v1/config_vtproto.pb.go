@@ -453,6 +453,10 @@ func (m *Terminator) CloneVT() *Terminator {
 	r.RouterId = m.RouterId
 	r.Forward = m.Forward
 	r.ProxyProtocol = m.ProxyProtocol
+	if rhs := m.Weight; rhs != nil {
+		tmpVal := *rhs
+		r.Weight = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -503,6 +507,10 @@ func (m *HostSettings) CloneVT() *HostSettings {
 	r.Disabled = m.Disabled
 	r.ServiceId = m.ServiceId
 	r.HostId = m.HostId
+	if rhs := m.Weight; rhs != nil {
+		tmpVal := *rhs
+		r.Weight = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2062,6 +2070,9 @@ func (this *Terminator) EqualVT(that *Terminator) bool {
 	if this.ProxyProtocol != that.ProxyProtocol {
 		return false
 	}
+	if p, q := this.Weight, that.Weight; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2146,6 +2157,9 @@ func (this *HostSettings) EqualVT(that *HostSettings) bool {
 		return false
 	}
 	if this.HostId != that.HostId {
+		return false
+	}
+	if p, q := this.Weight, that.Weight; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4478,6 +4492,13 @@ func (m *Terminator) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Weight != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Weight))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.ProxyProtocol {
 		i--
 		if m.ProxyProtocol {
@@ -4681,6 +4702,13 @@ func (m *HostSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Weight != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Weight))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.HostId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HostId))
@@ -7254,6 +7282,9 @@ func (m *Terminator) SizeVT() (n int) {
 	if m.ProxyProtocol {
 		n += 2
 	}
+	if m.Weight != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Weight))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7335,6 +7366,9 @@ func (m *HostSettings) SizeVT() (n int) {
 	}
 	if m.HostId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HostId))
+	}
+	if m.Weight != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Weight))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11268,6 +11302,26 @@ func (m *Terminator) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.ProxyProtocol = bool(v != 0)
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Weight", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Weight = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11833,6 +11887,26 @@ func (m *HostSettings) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Weight", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Weight = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -37,6 +37,7 @@ service: wms
 router: edge-1
 target: 127.0.0.1:8080
 precedence: standby
+weight: 5
 ---
 kind: HostSettings
 service: wms
