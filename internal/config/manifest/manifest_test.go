@@ -127,7 +127,7 @@ func TestErrorsNameFileAndLine(t *testing.T) {
 		"invalid flag":     {service + "close_on_session_expiry: maybe", ":3: close_on_session_expiry is"},
 		"negative cost":    {"kind: HostSettings\ncost: -1", ":2: cost is"},
 		"no expectation":   {"kind: Assertion\nname: a", ":1: an Assertion needs expect"},
-		"failed assertion": {strings.Replace(string(readWarehouse(t)), "expect: allow", "expect: deny", 1), `:54: assertion "scanners-reach-wms": expected deny`},
+		"failed assertion": {strings.Replace(string(readWarehouse(t)), "expect: allow", "expect: deny", 1), `:55: assertion "scanners-reach-wms": expected deny`},
 		"curly quotes":     {service + "attributes: [“b”]", `:3: attributes "“b”" has one of`},
 		"no-break space":   {"kind:\u00a0Service\nname: a", ":1: invalid YAML: replace the no-break space"},
 		"YAML syntax":      {service + "x: y: z", ":3: invalid YAML"},

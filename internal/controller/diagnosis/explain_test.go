@@ -36,6 +36,8 @@ type world struct {
 	isDead   map[ids.Router]bool
 	isCut    map[ids.Router]bool
 	isHosted bool
+	// avoidances holds what each router reports.
+	avoidances map[ids.Router][]*wirev1.Avoidance
 }
 
 func newKey(id uint32) []byte {
@@ -92,7 +94,7 @@ func (w *world) killRouters(routers ...ids.Router) {
 
 func (w *world) ListRouters() (routers []routing.RouterStatus) {
 	for _, id := range []ids.Router{siteRouter, transitRouter, hostRouter} {
-		routers = append(routers, routing.RouterStatus{ID: id, Alive: !w.isDead[id], Connected: !w.isDead[id]})
+		routers = append(routers, routing.RouterStatus{ID: id, Alive: !w.isDead[id], Connected: !w.isDead[id], Avoidances: w.avoidances[id]})
 	}
 	return routers
 }

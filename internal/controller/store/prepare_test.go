@@ -60,3 +60,17 @@ func TestPutRestoresAttributeThatEveryIDTokenGrants(t *testing.T) {
 		t.Errorf("error=%v for an attribute that needs a claim, expected CONFLICT", err)
 	}
 }
+
+func TestWeightIsRefusedUntilEveryControllerKnowsIt(t *testing.T) {
+	f := newWarehouse(t)
+	f.deactivate()
+	f.apply(Put(&apiv1.Identity{Name: "canary"}))
+	settings := &apiv1.HostSettings{Service: "wms", Host: "canary", Weight: new(uint32(5))}
+	if _, _, err := f.DryRunPrepared(Put(settings)); apierror.CodeOf(err) != apierror.InvalidArgument {
+		t.Errorf("error=%v before revision 3, expected INVALID_ARGUMENT", err)
+	}
+	f.apply(BuildActivation())
+	if _, _, err := f.DryRunPrepared(Put(settings)); err != nil {
+		t.Errorf("error=%v at revision 3, expected none", err)
+	}
+}
