@@ -50,7 +50,8 @@ func (e *Egress) startMonitor(now clock.Instant, host *Host) {
 	if monitor := &host.monitor; !monitor.timer.IsScheduled() {
 		monitor.timer.Fire = func(now clock.Instant) { e.handleMonitorTimer(now, host) }
 		monitor.sampledAt = now
-		e.scheduleProbe(host, now.Add(score.ProbeInterval))
+		// The hosts of a router that has restarted all bind at once.
+		e.scheduleProbe(host, now.Add(e.DrawDuration(0, avoidedProbeInterval)))
 		if monitor.score.IsAvoided() {
 			e.slowHosts.Set(host, host)
 		}
