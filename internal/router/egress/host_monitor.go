@@ -14,11 +14,13 @@ const (
 	idleProbeInterval    = 2 * time.Second
 	openSpeedup          = 8
 	avoidedProbeInterval = 250 * time.Millisecond
+	// silenceSampleInterval is the time after which a probe that has failed fails again. Repeated loss stalls a connection for seconds.
+	silenceSampleInterval = 800 * time.Millisecond
 )
 
 // hostMonitor scores the terminators of one Host for all ingresses, most of which dial it too seldom to have a score.
 //
-// One probe is in flight at a time, so one stall is one sample. A probe is timed from when it was due,
+// One probe is in flight at a time, so a stall of under a second is one sample. A probe is timed from when it was due,
 // so a stall of this router counts like one of the host: either delays the opens through these terminators.
 // A host that is full answers late too, but keeps sending. Its level already moves dials, and ends with its cause, so then only silence counts.
 type hostMonitor struct {
@@ -32,7 +34,7 @@ type hostMonitor struct {
 	openCount int
 	// heardAt is when the host last sent a frame. It counts as full until fullUntil.
 	heardAt, fullUntil clock.Instant
-	// requestID is that of the last probe.
+	// requestID is that of the last probe and its copies.
 	requestID uint64
 	state     probeState
 }
@@ -79,32 +81,30 @@ func (e *Egress) handleMonitorTimer(now clock.Instant, host *Host) {
 		e.slowHosts.Delete(host)
 		return
 	}
-	timeout := idleProbeInterval
-	switch monitor.state {
-	case probeAnswered:
-		monitor.state, timeout = probeAwaited, monitor.score.Timeout()
+	if monitor.state == probeAnswered {
+		monitor.state = probeAwaited
+		monitor.requestID++
+		e.Timers.Schedule(&monitor.timer, now.Add(monitor.score.Timeout()))
 		e.sendProbe(host)
-	case probeAwaited:
-		monitor.state = probeFailed
-		isBusy := now < monitor.fullUntil && now.Sub(monitor.heardAt) < score.MaxDelay/2
-		if !isBusy && monitor.score.RecordFailure(now) {
-			e.announceVerdict(now, host)
-		}
-	case probeFailed:
+		return
+	}
+	if monitor.state == probeFailed {
 		// The probe may have named a listener that has closed.
-		monitor.dueAt = now
 		e.sendProbe(host)
 	}
-	e.Timers.Schedule(&monitor.timer, now.Add(timeout))
+	monitor.state = probeFailed
+	e.Timers.Schedule(&monitor.timer, now.Add(silenceSampleInterval))
+	isBusy := now < monitor.fullUntil && now.Sub(monitor.heardAt) < score.MaxDelay/2
+	if !isBusy && monitor.score.RecordFailure(now) {
+		e.announceVerdict(now, host)
+	}
 }
 
 // sendProbe sends the Probe of an ingress, which every release answers, with incarnation 0.
 func (e *Egress) sendProbe(host *Host) {
-	monitor := &host.monitor
-	monitor.requestID++
 	path, _ := protocol.NewPath(e.Self) // One router is a valid path.
 	header := protocol.Header{Path: path, Kind: protocol.KindMessage, Binding: host.terminators.Values()[0].own.binding}
-	probe := &wirev1.CircuitMessage{RequestId: monitor.requestID, Body: &wirev1.CircuitMessage_Probe{Probe: &wirev1.Probe{}}}
+	probe := &wirev1.CircuitMessage{RequestId: host.monitor.requestID, Body: &wirev1.CircuitMessage_Probe{Probe: &wirev1.Probe{}}}
 	body, _ := probe.MarshalVT() // Marshaling fails only for required fields.
 	host.conn.Send(header.Flow(), protocol.FrameRouted, protocol.FlagUrgent, header.Append(e.scratch[:0]), body)
 }

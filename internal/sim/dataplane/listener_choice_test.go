@@ -156,7 +156,7 @@ func TestOneStallOfHostChangesNoRank(t *testing.T) {
 	s := newTwoHostScript(t, 4, 3)
 	s.dialFor(time.Second, 20*time.Millisecond, requestPattern)
 	s.host.pause()
-	s.runFor(time.Second)
+	s.runFor(graySlowness.maxStall)
 	s.host.resume()
 	s.runFor(time.Second)
 	after := s.dialFor(2*time.Second, 20*time.Millisecond, requestPattern)
