@@ -848,10 +848,12 @@ func (x *FeedListener) GetSettings() *ListenerSettings {
 
 // ListenerSettings is what the API's Terminator and HostSettings have in common. It is absent for the defaults.
 type ListenerSettings struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cost          uint32                 `protobuf:"varint,1,opt,name=cost,proto3" json:"cost,omitempty"`
-	Precedence    v1.Precedence          `protobuf:"varint,2,opt,name=precedence,proto3,enum=holdfast.v1.Precedence" json:"precedence,omitempty"`
-	IsDisabled    bool                   `protobuf:"varint,3,opt,name=is_disabled,json=isDisabled,proto3" json:"is_disabled,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Cost       uint32                 `protobuf:"varint,1,opt,name=cost,proto3" json:"cost,omitempty"`
+	Precedence v1.Precedence          `protobuf:"varint,2,opt,name=precedence,proto3,enum=holdfast.v1.Precedence" json:"precedence,omitempty"`
+	IsDisabled bool                   `protobuf:"varint,3,opt,name=is_disabled,json=isDisabled,proto3" json:"is_disabled,omitempty"`
+	// 0 stands for 1.
+	Weight        uint32 `protobuf:"varint,4,opt,name=weight,proto3" json:"weight,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -905,6 +907,13 @@ func (x *ListenerSettings) GetIsDisabled() bool {
 		return x.IsDisabled
 	}
 	return false
+}
+
+func (x *ListenerSettings) GetWeight() uint32 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
 }
 
 // FeedCluster is what a router needs to verify a session token.
@@ -1558,14 +1567,15 @@ const file_holdfast_wire_v1_feed_proto_rawDesc = "" +
 	"\trouter_id\x18\x03 \x01(\rR\brouterId\x12\x1f\n" +
 	"\vtarget_hash\x18\x04 \x01(\x06R\n" +
 	"targetHash\x12>\n" +
-	"\bsettings\x18\x05 \x01(\v2\".holdfast.wire.v1.ListenerSettingsR\bsettings\"\x80\x01\n" +
+	"\bsettings\x18\x05 \x01(\v2\".holdfast.wire.v1.ListenerSettingsR\bsettings\"\x98\x01\n" +
 	"\x10ListenerSettings\x12\x12\n" +
 	"\x04cost\x18\x01 \x01(\rR\x04cost\x127\n" +
 	"\n" +
 	"precedence\x18\x02 \x01(\x0e2\x17.holdfast.v1.PrecedenceR\n" +
 	"precedence\x12\x1f\n" +
 	"\vis_disabled\x18\x03 \x01(\bR\n" +
-	"isDisabled\"\xa2\x01\n" +
+	"isDisabled\x12\x16\n" +
+	"\x06weight\x18\x04 \x01(\rR\x06weight\"\xa2\x01\n" +
 	"\vFeedCluster\x12C\n" +
 	"\fsigning_keys\x18\x01 \x03(\v2 .holdfast.wire.v1.FeedSigningKeyR\vsigningKeys\x12$\n" +
 	"\x0esession_ttl_ms\x18\x02 \x01(\rR\fsessionTtlMs\x12(\n" +

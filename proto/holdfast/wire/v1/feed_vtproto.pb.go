@@ -267,6 +267,7 @@ func (m *ListenerSettings) CloneVT() *ListenerSettings {
 	r.Cost = m.Cost
 	r.Precedence = m.Precedence
 	r.IsDisabled = m.IsDisabled
+	r.Weight = m.Weight
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -854,6 +855,9 @@ func (this *ListenerSettings) EqualVT(that *ListenerSettings) bool {
 		return false
 	}
 	if this.IsDisabled != that.IsDisabled {
+		return false
+	}
+	if this.Weight != that.Weight {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1923,6 +1927,11 @@ func (m *ListenerSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Weight != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Weight))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.IsDisabled {
 		i--
 		if m.IsDisabled {
@@ -2801,6 +2810,9 @@ func (m *ListenerSettings) SizeVT() (n int) {
 	}
 	if m.IsDisabled {
 		n += 2
+	}
+	if m.Weight != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Weight))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5101,6 +5113,25 @@ func (m *ListenerSettings) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsDisabled = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Weight", wireType)
+			}
+			m.Weight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Weight |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
