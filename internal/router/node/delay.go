@@ -23,7 +23,7 @@ func (n *Node) watchStalls(now clock.Instant) {
 			queueDelay = maxQueueDelay
 		}
 		if n.stalls.RecordProbe(now, dueAt, queueDelay) {
-			n.updateDelay()
+			n.updateDelay(now)
 		}
 		dueAt = min(n.stalls.DrawProbeTime(now, n.Random), now.Add(stallCheckInterval))
 		n.Timers.Schedule(timer, dueAt)
@@ -32,7 +32,7 @@ func (n *Node) watchStalls(now clock.Instant) {
 }
 
 // updateDelay tells the controllers and the devices when the router becomes slow, or recovers.
-func (n *Node) updateDelay() {
+func (n *Node) updateDelay(now clock.Instant) {
 	delayMs := cmp.Or(n.stalls.AvoidedDelayMs(), n.Links.FindUplinkDelayMs())
 	if (delayMs != 0) == (n.DelayMs != 0) {
 		return
@@ -42,6 +42,6 @@ func (n *Node) updateDelay() {
 	} else {
 		n.Logger.Info("the router is no longer slow")
 	}
-	n.Pool.BroadcastHeartbeat()
+	n.Pool.BroadcastHeartbeat(now)
 	n.Devices.Announce()
 }

@@ -130,7 +130,7 @@ func (h handler) HandleLinkState(now clock.Instant, state *wirev1.LinkState) {
 		h.Pool.Broadcast(protocol.FlagUrgent, newLinkMessage(&wirev1.LinkReport{Links: []*wirev1.LinkState{state}}))
 	}
 	h.Ingress.HandleLinkState(now, state)
-	h.updateDelay()
+	h.updateDelay(now)
 	h.Devices.Announce()
 }
 
@@ -139,7 +139,7 @@ func (h handler) HandleLinkDelay(now clock.Instant, state *wirev1.LinkState) {
 		h.Pool.Broadcast(protocol.FlagUrgent, newLinkMessage(&wirev1.LinkReport{Links: []*wirev1.LinkState{state}}))
 	}
 	h.Ingress.UpdateSlowLinks(now)
-	h.updateDelay()
+	h.updateDelay(now)
 }
 
 func (h handler) AllowsDirectLink(peer ids.Router, publicKey []byte) bool {
@@ -181,7 +181,7 @@ func (h handler) HandleChanges(now clock.Instant, changes *wirev1.Changes) {
 func (h handler) HandleAvailability(now clock.Instant) {
 	h.Links.SetControllerAvailability(now, h.Pool.IsAvailable())
 	h.Ingress.HandleAvailability(now)
-	h.updateDelay()
+	h.updateDelay(now)
 	h.Devices.Announce()
 }
 
