@@ -6,10 +6,20 @@ PROTO_TOOLS := github.com/bufbuild/buf/cmd/buf@v1.76.0 \
 	github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto@v0.6.1
 BIN := $(CURDIR)/bin
 
-.PHONY: build cross demo test test-all test-wine lint generate
+.PHONY: build lib packages cross demo test test-all test-wine test-bindings lint lint-bindings generate
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
+
+# The SDK as a C library. It needs a C compiler. cgo's own header has Go's types, so ours replaces it.
+lib:
+	CGO_ENABLED=1 go build -trimpath -buildmode=c-shared -ldflags=-s -o bin/libholdfast.so ./bindings/c
+	rm -f bin/libholdfast.h
+	cp bindings/c/holdfast.h bin/
+
+# A wheel and a jar in dist/, each with that library.
+packages: lib
+	$(MAKE) -C bindings packages
 
 # Compiles the CLI and the SDK for the platforms that the tests do not run on.
 CROSS_PLATFORMS := windows/amd64 darwin/arm64 android/arm64 linux/arm freebsd/amd64
@@ -46,6 +56,13 @@ test-all: build
 # Runs the Windows executable. It needs the Debian packages wine, wine64 and binutils-mingw-w64-x86-64.
 test-wine:
 	go test -count 1 -run '^TestWindowsExecutable$$' ./test/e2e -wine
+
+# Installs the packages outside the checkout, and runs them against real clusters.
+test-bindings: build packages
+	HOLDFAST_BINARY="$(BIN)/holdfast" go test -count 1 -run '^TestBinding' ./test/e2e -packages "$(CURDIR)/dist"
+
+lint-bindings:
+	$(MAKE) -C bindings lint
 
 lint: bin/golangci-lint
 	go vet ./...

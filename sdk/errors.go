@@ -22,6 +22,8 @@ var (
 	// ErrOutcomeUnknown means that a host may have received the early data of a failed DialEarly or DialIdempotent,
 	// or, from Conn.Err and Client.Shutdown, that the peer of a closed connection may have received all of its data.
 	ErrOutcomeUnknown error = apierror.OutcomeUnknown
+	// ErrNoQuorum means that Enroll reached no majority of the controllers. The token is unused.
+	ErrNoQuorum error = apierror.NoQuorum
 	// ErrReset means that a connection ended before its data was complete.
 	ErrReset = stream.ErrReset
 	// ErrClosed means that the Client is closed. It also matches net.ErrClosed.

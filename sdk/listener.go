@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
@@ -58,7 +59,7 @@ func (c *Client) listen(ctx context.Context, request client.ListenOptions, creat
 	return listener, nil
 }
 
-// Accept returns the next connection, a *Conn. It fails only after Close.
+// Accept returns the next connection, a *Conn. It fails only after Close or the deadline.
 func (l *Listener) Accept() (net.Conn, error) {
 	conn, err := l.queue.Accept()
 	if err != nil {
@@ -66,6 +67,9 @@ func (l *Listener) Accept() (net.Conn, error) {
 	}
 	return newConn(conn), nil
 }
+
+// SetDeadline makes Accept fail with os.ErrDeadlineExceeded from deadline on. The zero value means never.
+func (l *Listener) SetDeadline(deadline time.Time) error { return l.queue.SetDeadline(deadline) }
 
 // Close withdraws the terminators and resets the connections that were not
 // accepted. Accepted ones stay open.

@@ -101,7 +101,7 @@ func (a *application) newEnrollCommand() *cobra.Command {
 			if enrollment.Token, err = a.readToken(enrollment.Token); err != nil {
 				return err
 			}
-			if !overwrite && wouldLoseKey(enrollment) {
+			if !overwrite && enrollment.WouldLoseKey() {
 				return newUsageError("%s already exists: pass --overwrite to replace it and lose the key in it", enrollment.IdentityFile)
 			}
 			finishLogin, err := a.obtainIDToken(command.Context(), &enrollment)
@@ -159,12 +159,6 @@ func (a *application) readToken(token string) (string, error) {
 	}
 	content, err := a.readInput("-")
 	return string(content), err
-}
-
-// wouldLoseKey reports whether enrollment would replace a file that is not empty, and that it did not write itself.
-func wouldLoseKey(enrollment apiclient.Enrollment) bool {
-	info, err := os.Stat(enrollment.IdentityFile)
-	return err == nil && info.Size() > 0 && !enrollment.IsInterrupted()
 }
 
 func (a *application) enroll(ctx context.Context, enrollment apiclient.Enrollment) (*pki.Credentials, error) {

@@ -84,7 +84,7 @@ func (a *application) newRouterInitCommand() *cobra.Command {
 				return err
 			}
 			enrollment := apiclient.Enrollment{Token: token, IdentityFile: credentialsFile, RequireRouter: true}
-			if wouldLoseKey(enrollment) {
+			if enrollment.WouldLoseKey() {
 				return newUsageError("%s already exists and will not be overwritten", credentialsFile)
 			}
 			// The config file is written and checked before the token is spent.

@@ -1,7 +1,7 @@
 package endpoint
 
 import (
-	"net"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
@@ -50,7 +50,10 @@ func (q *AcceptQueue) Offer(now clock.Instant, incoming *Stream) {
 func (q *AcceptQueue) Accept() (*Conn, error) {
 	q.monitor.driver.Lock()
 	defer q.monitor.driver.Unlock()
-	for q.monitor.waitUntil(reading, func() bool { return q.conns.Len() > 0 }) == nil {
+	for {
+		if err := q.monitor.waitUntil(reading, func() bool { return q.conns.Len() > 0 }); err != nil {
+			return nil, err
+		}
 		// A client may have abandoned its dial meanwhile.
 		if conn, _ := q.conns.Pop(); conn.stream.IsAccepted() || !conn.stream.HasEnded() {
 			conn.isQueued = false
@@ -58,7 +61,11 @@ func (q *AcceptQueue) Accept() (*Conn, error) {
 			return conn, nil
 		}
 	}
-	return nil, net.ErrClosed
+}
+
+// SetDeadline makes Accept fail with os.ErrDeadlineExceeded from deadline on. The caller must not hold the lock.
+func (q *AcceptQueue) SetDeadline(deadline time.Time) error {
+	return q.monitor.SetReadDeadline(deadline)
 }
 
 // CloseLocked makes Accept fail, and rejects or resets the queued streams. The caller holds the lock.

@@ -7,8 +7,12 @@ import (
 )
 
 func TestPackagesHaveTheSameVersion(t *testing.T) {
-	content, err := os.ReadFile("../../.goreleaser.yaml")
-	if expected := "version_template: " + Number + "\n"; err != nil || !strings.Contains(string(content), expected) {
-		t.Errorf("error=%v, expected .goreleaser.yaml to contain %q", err, expected)
+	for path, expected := range map[string]string{
+		".goreleaser.yaml":               "version_template: " + Number + "\n",
+		"bindings/python/pyproject.toml": `version = "` + strings.Replace(Number, "-dev", ".dev0", 1) + `"`,
+	} {
+		if content, err := os.ReadFile("../../" + path); err != nil || !strings.Contains(string(content), expected) {
+			t.Errorf("error=%v, expected %s to contain %q", err, path, expected)
+		}
 	}
 }

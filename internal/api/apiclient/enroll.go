@@ -84,6 +84,12 @@ func Enroll(ctx context.Context, enrollment Enrollment, options Options) (*pki.C
 	return c.enrollKey(ctx, enrollment, grant)
 }
 
+// WouldLoseKey reports whether the enrollment would replace a file that is not empty, and that it did not write itself.
+func (e Enrollment) WouldLoseKey() bool {
+	info, err := os.Stat(e.IdentityFile)
+	return err == nil && info.Size() > 0 && !e.IsInterrupted()
+}
+
 // IsInterrupted reports whether IdentityFile was written by an earlier attempt of this enrollment that did not finish.
 func (e Enrollment) IsInterrupted() bool {
 	grant, grantError := apicodec.DecodeGrant(e.Token)

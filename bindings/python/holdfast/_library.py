@@ -1,0 +1,107 @@
+"""The calls of holdfast.h."""
+
+from __future__ import annotations
+
+import ctypes
+import functools
+import math
+import os
+from ctypes import c_char_p, c_int, c_int64, c_size_t, c_uint64, c_void_p
+from pathlib import Path
+from typing import Any
+
+from ._errors import create_error
+
+
+class _Failure(ctypes.Structure):
+    _fields_ = [("flags", ctypes.c_uint32), ("code", ctypes.c_char * 32), ("message", ctypes.c_char * 1024)]
+
+
+_HANDLE = c_uint64
+_FAILURE = ctypes.POINTER(_Failure)
+
+# Each function's result type, and then its parameter types.
+_SIGNATURES: dict[str, list[Any]] = {
+    "new_cancellation": [_HANDLE],
+    "enroll": [c_int, c_char_p, c_char_p, c_char_p, c_int64, _HANDLE, _FAILURE],
+    "open": [_HANDLE, c_char_p, c_char_p, _FAILURE],
+    "list_services": [c_void_p, _HANDLE, c_int64, _HANDLE, _FAILURE],
+    "dial": [_HANDLE, _HANDLE, c_char_p, c_char_p, c_int, c_char_p, c_size_t, c_int64, _HANDLE, _FAILURE],
+    "listen": [_HANDLE, _HANDLE, c_char_p, c_int64, _HANDLE, _FAILURE],
+    "accept": [_HANDLE, _HANDLE, c_int64, _FAILURE],
+    "set_healthy": [c_int, _HANDLE, c_int, _FAILURE],
+    "read": [c_int64, _HANDLE, c_void_p, c_size_t, c_int64, _FAILURE],
+    "write": [c_int64, _HANDLE, c_void_p, c_size_t, c_int64, _FAILURE],
+    "close_write": [c_int, _HANDLE, _FAILURE],
+    "abort": [c_int, _HANDLE, _FAILURE],
+    "get_peer_name": [c_void_p, _HANDLE, _FAILURE],
+    "get_peer_attributes": [c_void_p, _HANDLE, _FAILURE],
+    "shutdown": [c_int, _HANDLE, c_int64, _FAILURE],
+    "close": [None, _HANDLE],
+    "free": [None, c_void_p],
+}
+
+
+@functools.lru_cache(maxsize=None)
+def _load_library() -> tuple[ctypes.CDLL, int]:
+    """Returns the library, and the ID of the process that loaded it."""
+    path = os.environ.get("HOLDFAST_LIBRARY") or Path(__file__).with_name("libholdfast.so")
+    try:
+        library = ctypes.CDLL(str(path))
+    except OSError as error:
+        raise OSError(f"{error}: install the wheel, or set HOLDFAST_LIBRARY to the path of libholdfast.so") from None
+    for name, (result_type, *parameter_types) in _SIGNATURES.items():
+        function = getattr(library, "holdfast_" + name)
+        function.restype, function.argtypes = result_type, parameter_types
+    return library, os.getpid()
+
+
+def is_forked() -> bool:
+    """Reports whether this is a child process, which lacks the library's threads."""
+    return _load_library()[1] != os.getpid()
+
+
+def call(name: str, *arguments: object) -> int:
+    """Calls holdfast_NAME, and raises its error."""
+    if is_forked():
+        raise RuntimeError("holdfast was used before this process forked: first use it after the fork, or spawn")
+    function = getattr(_load_library()[0], "holdfast_" + name)
+    if _SIGNATURES[name][-1] is not _FAILURE:
+        return int(function(*arguments) or 0)
+    failure = _Failure()
+    result = function(*arguments, failure)
+    if failure.message:
+        raise create_error(failure.flags, failure.code.decode(), failure.message.decode())
+    return int(result)
+
+
+def close_handle(handle: int) -> None:
+    """Leaves the handle to the parent in a forked process."""
+    if not is_forked():
+        call("close", handle)
+
+
+def take_text(pointer: int) -> str:
+    """Returns and frees a string of the library."""
+    text = ctypes.string_at(pointer).decode()
+    call("free", pointer)
+    return text
+
+
+def take_lines(pointer: int) -> list[str]:
+    return take_text(pointer).split("\n")[:-1]
+
+
+def encode_text(text: str | os.PathLike[str]) -> bytes:
+    encoded = os.fsencode(text) if isinstance(text, os.PathLike) else text.encode(errors="surrogateescape")
+    if b"\0" in encoded:
+        raise ValueError(f"{text!r} contains a NUL character")
+    return encoded
+
+
+def to_milliseconds(timeout: float | None) -> int:
+    if timeout is None:
+        return -1
+    if not timeout >= 0:
+        raise ValueError(f"timeout={timeout}, expected None or at least 0")
+    return math.ceil(min(timeout * 1000, 2**62))
