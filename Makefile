@@ -59,7 +59,7 @@ test-wine:
 
 # Installs the packages outside the checkout, and runs them against real clusters.
 test-bindings: build packages
-	HOLDFAST_BINARY="$(BIN)/holdfast" go test -count 1 -run '^TestBinding' ./test/e2e -packages "$(CURDIR)/dist"
+	HOLDFAST_BINARY="$(BIN)/holdfast" go test -count 1 -run '^Test(Binding|StandardLibraries)' ./test/e2e -packages "$(CURDIR)/dist"
 
 lint-bindings:
 	$(MAKE) -C bindings lint

@@ -20,7 +20,7 @@ import (
 
 // proxyEntry is one --listen flag.
 type proxyEntry struct {
-	// service is empty for SOCKS5.
+	// service is empty if the clients name it, by SOCKS5 or HTTP.
 	service          string
 	network, address string
 }
@@ -31,22 +31,28 @@ func (a *application) newProxyCommand() *cobra.Command {
 		entries             []proxyEntry
 	)
 	command := &cobra.Command{
-		Use: "proxy (--service NAME | --socks5) --listen [udp://]HOST:PORT", Short: "Make services local ports, or all services a SOCKS5 proxy", Args: cobra.NoArgs,
+		Use: "proxy (--service NAME | --socks5 | --http) --listen [udp://]HOST:PORT", Short: "Make services local ports, or all services a SOCKS5 or HTTP proxy", Args: cobra.NoArgs,
 		Example: "  holdfast proxy --service wms --listen 127.0.0.1:8080 --service clock --listen udp://127.0.0.1:1123\n" +
-			"  holdfast proxy --socks5 --listen 127.0.0.1:1080   # curl -x socks5h://127.0.0.1:1080 http://wms/",
+			"  holdfast proxy --socks5 --listen 127.0.0.1:1080   # curl -x socks5h://127.0.0.1:1080 http://wms/\n" +
+			"  holdfast proxy --http --listen 127.0.0.1:3128     # curl -x http://127.0.0.1:3128 http://wms/",
 	}
 	command.Flags().StringArrayVar(&services, "service", nil, "`NAME` of the service (repeatable, one for each --listen)")
 	socks5 := command.Flags().Bool("socks5", false, "serve SOCKS5, with services' names and addresses as hosts")
+	isHTTP := command.Flags().Bool("http", false, "serve as an HTTP proxy, with CONNECT and absolute URLs, for the same hosts as --socks5")
 	command.Flags().StringArrayVar(&addresses, "listen", nil, "local `HOST:PORT` or udp://HOST:PORT (repeatable); whoever can reach it acts as this identity")
 	_ = command.MarkFlagRequired("listen")
-	command.MarkFlagsOneRequired("service", "socks5")
-	command.MarkFlagsMutuallyExclusive("service", "socks5")
+	command.MarkFlagsOneRequired("service", "socks5", "http")
+	command.MarkFlagsMutuallyExclusive("service", "socks5", "http")
 	a.setOverlayRun(command, func(ctx context.Context, overlay *sdk.Client, _ []string) error {
 		prepareServerProcess()
-		return serveProxy(ctx, overlay, entries, a.newQueuedLogger())
+		serveRequests := tunnel.ServeSOCKS5
+		if *isHTTP {
+			serveRequests = tunnel.ServeHTTP
+		}
+		return serveProxy(ctx, overlay, entries, serveRequests, a.newQueuedLogger())
 	}, manualAckOption)
 	prependCheck(command, func() (err error) {
-		entries, err = parseProxyEntries(services, addresses, *socks5)
+		entries, err = parseProxyEntries(services, addresses, *socks5 || *isHTTP)
 		return err
 	})
 	return command
@@ -64,14 +70,14 @@ func prependCheck(command *cobra.Command, check func() error) {
 }
 
 // parseProxyEntries pairs services and addresses in order. A single service takes every address.
-func parseProxyEntries(services, addresses []string, isSOCKS5 bool) ([]proxyEntry, error) {
-	if isSOCKS5 {
+func parseProxyEntries(services, addresses []string, servesAll bool) ([]proxyEntry, error) {
+	if servesAll {
 		services = []string{""}
 	} else if len(services) == 0 || slices.Contains(services, "") {
 		return nil, newUsageError("--service is empty")
 	}
 	for _, service := range services {
-		if err := checkServiceName(service); err != nil && !isSOCKS5 {
+		if err := checkServiceName(service); err != nil && !servesAll {
 			return nil, err
 		}
 	}
@@ -87,8 +93,8 @@ func parseProxyEntries(services, addresses []string, isSOCKS5 bool) ([]proxyEntr
 		if err := checkAddress("listen", hostPort); err != nil {
 			return nil, err
 		}
-		if isSOCKS5 && network == address.UDP {
-			return nil, newUsageError("--socks5 serves TCP only, but --listen=%q", text)
+		if servesAll && network == address.UDP {
+			return nil, newUsageError("--socks5 and --http serve TCP only, but --listen=%q", text)
 		}
 		entries[index] = proxyEntry{service: services[index%len(services)], network: network, address: hostPort}
 	}
@@ -101,10 +107,12 @@ type proxyServer struct {
 	logger   *slog.Logger
 	overlay  *sdk.Client
 	services *serviceTable
+	// serveRequests serves the entries with no service.
+	serveRequests tunnel.ServeFunc
 }
 
-func serveProxy(ctx context.Context, overlay *sdk.Client, entries []proxyEntry, logger *slog.Logger) error {
-	p := &proxyServer{overlay: overlay, dial: newDialFunc(overlay), logger: logger, services: newServiceTable()}
+func serveProxy(ctx context.Context, overlay *sdk.Client, entries []proxyEntry, serveRequests tunnel.ServeFunc, logger *slog.Logger) error {
+	p := &proxyServer{serveRequests: serveRequests, overlay: overlay, dial: newDialFunc(overlay), logger: logger, services: newServiceTable()}
 	// Every socket is bound before any is announced, so that a conflict serves nothing.
 	sockets := make([]io.Closer, len(entries))
 	for index, entry := range entries {
@@ -135,13 +143,13 @@ func (p *proxyServer) serve(ctx context.Context, service string, socket io.Close
 	listener := transport.LogAcceptErrors(socket.(net.Listener), p.logger)
 	if service == "" {
 		p.logger.Info("listening", "address", listener.Addr().String())
-		return tunnel.ServeSOCKS5(ctx, listener, p.getTable, p.dial, p.logger)
+		return p.serveRequests(ctx, listener, p.getTable, p.dial, p.logger)
 	}
 	p.logger.Info("listening", "address", listener.Addr().String(), "service", service)
 	return tunnel.Forward(ctx, listener, service, p.dial, p.logger)
 }
 
-// followServices keeps the table current for SOCKS5. Fixed services need it once, to warn about a misspelled name.
+// followServices keeps the table current for SOCKS5 and HTTP. Fixed services need it once, to warn about a misspelled name.
 func (p *proxyServer) followServices(ctx context.Context, overlay *sdk.Client, entries []proxyEntry) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -10,11 +10,8 @@ import (
 	"net"
 	"net/netip"
 	"slices"
-	"strings"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/address"
-	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/relay"
 )
 
@@ -40,12 +37,10 @@ const (
 	replyAddressTypeNotSupported = 8
 )
 
-const socksHandshakeTimeout = 10 * time.Second
-
-// TableFunc returns the services that the identity may dial. It may wait for them until ctx ends.
-// With mustRefresh it asks a controller, because the held ones may not yet show a new grant.
-// It always returns a table. An error says why the table may lack services.
-type TableFunc func(ctx context.Context, mustRefresh bool) (*address.Table, error)
+var socksReplies = map[connectFailure]byte{
+	failureRefused: replyConnectionRefused, failureNoList: replyGeneralFailure, failureUncoveredAddress: replyAddressTypeNotSupported,
+	failureDenied: replyNotAllowed, failureUnreachable: replyHostUnreachable,
+}
 
 // ServeSOCKS5 serves SOCKS5 CONNECT requests for a service's name, or for one of its
 // addresses and ports. It returns under the same conditions as Forward.
@@ -62,7 +57,7 @@ func ServeSOCKS5(ctx context.Context, listener net.Listener, getTable TableFunc,
 }
 
 func connectSOCKS5(ctx context.Context, incoming net.Conn, getTable TableFunc, dial DialFunc, logger *slog.Logger) (net.Conn, error) {
-	_ = incoming.SetDeadline(time.Now().Add(socksHandshakeTimeout))
+	_ = incoming.SetDeadline(time.Now().Add(requestTimeout))
 	if err := negotiateMethod(incoming); err != nil {
 		return nil, err
 	}
@@ -71,13 +66,12 @@ func connectSOCKS5(ctx context.Context, incoming net.Conn, getTable TableFunc, d
 		return nil, err
 	}
 	_ = incoming.SetDeadline(time.Time{})
-	ctx, cancel := context.WithTimeout(ctx, DialTimeout)
-	defer cancel()
-	outgoing, reply, err := request.dial(ctx, getTable, func(route address.Route) (net.Conn, error) {
-		return dial.DialFor(ctx, getClientAddress(incoming), address.TCP, route, logger)
-	})
+	outgoing, failure, err := request.dial(ctx, getClientAddress(incoming), getTable, dial, logger)
+	if failure == failureUncoveredAddress {
+		err = fmt.Errorf("%w; use socks5h:// so that the client sends the service name", err)
+	}
 	if err != nil {
-		return nil, errors.Join(err, writeReply(incoming, reply))
+		return nil, errors.Join(err, writeReply(incoming, socksReplies[failure]))
 	}
 	relay.SetResetOnClose(incoming, true)
 	if err := writeReply(incoming, replySucceeded); err != nil {
@@ -85,64 +79,6 @@ func connectSOCKS5(ctx context.Context, incoming net.Conn, getTable TableFunc, d
 		return nil, err
 	}
 	return outgoing, nil
-}
-
-// connectRequest has either a name or an ip.
-type connectRequest struct {
-	name string
-	ip   netip.Addr
-	port uint16
-}
-
-// dial returns the connection, or an error and its reply. It dials an unknown name as a service, because the table may be outdated.
-func (r connectRequest) dial(ctx context.Context, getTable TableFunc, dialRoute func(address.Route) (net.Conn, error)) (net.Conn, byte, error) {
-	table, tableError := getTable(ctx, false)
-	route, routeError := r.findRoute(table)
-	if routeError != nil && tableError == nil {
-		table, tableError = getTable(ctx, true)
-		route, routeError = r.findRoute(table)
-	}
-	isUnknown := errors.Is(routeError, address.ErrNotCovered)
-	switch {
-	case routeError == nil:
-	case !isUnknown:
-		return nil, replyConnectionRefused, routeError
-	case r.ip.IsValid() && tableError != nil:
-		return nil, replyGeneralFailure, newLookupError(r.ip.String(), tableError)
-	case r.ip.IsValid():
-		return nil, replyAddressTypeNotSupported,
-			fmt.Errorf("no service covers address=%s port=%d; use socks5h:// so that the client sends the service name", r.ip, r.port)
-	default:
-		route = address.Route{Service: strings.TrimSuffix(r.name, "."), Destination: address.Destination{Port: r.port}}
-	}
-	conn, err := dialRoute(route)
-	switch {
-	case err == nil:
-		return conn, replySucceeded, nil
-	case errors.Is(err, apierror.PermissionDenied), errors.Is(err, apierror.Unauthenticated):
-		return nil, replyNotAllowed, err
-	}
-	return nil, replyHostUnreachable, err
-}
-
-func newLookupError(host string, tableError error) error {
-	return fmt.Errorf("host=%.256q is not the name of a permitted service, and their addresses are unknown: %w", host, tableError)
-}
-
-// findRoute prefers a service's name to its addresses. It has the errors of address.Table.Lookup.
-func (r connectRequest) findRoute(table *address.Table) (address.Route, error) {
-	destination := address.Destination{Host: address.Host{IP: r.ip}, Port: r.port}
-	if r.ip.IsValid() {
-		return table.Lookup(address.TCP, destination)
-	}
-	if service := table.FindService(r.name); service != nil && !strings.HasSuffix(address.FoldName(r.name), "."+address.Zone) {
-		return address.Route{Service: service.Name, Destination: destination}, nil
-	}
-	host, err := address.ParseHost(r.name)
-	if err != nil {
-		return address.Route{}, address.ErrNotCovered
-	}
-	return table.Lookup(address.TCP, address.Destination{Host: host, Port: r.port})
 }
 
 func negotiateMethod(conn net.Conn) error {

@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -147,5 +148,24 @@ func TestBindingBehavesLikeASocket(t *testing.T) {
 				t.Fatalf("%v\n%s", err, output)
 			}
 		})
+	}
+}
+
+func TestStandardLibrariesUseHTTPProxy(t *testing.T) {
+	requirePackages(t)
+	c := startDevCluster(t)
+	c.startHost(startHTTPServer(t))
+	proxyAddress := c.startListener("scanner", "proxy", "--http")
+	waitUntil(t, convergenceTimeout, "curl reaches wms by CONNECT", func() error {
+		return checkGreeting(t, "--proxytunnel", "--proxy", proxyAddress, "http://wms/greeting")
+	})
+	killNodes(c.Controllers[:3]...)
+	host, port, err := net.SplitHostPort(proxyAddress)
+	requireNoError(t, err)
+	for _, arguments := range [][]string{
+		{"env", "http_proxy=http://" + proxyAddress, systemPython, "-c", "import sys, urllib.request; print(urllib.request.urlopen(sys.argv[1]).read().decode())"},
+		{"java", "-Dhttp.proxyHost=" + host, "-Dhttp.proxyPort=" + port, resolveSource(t, "testdata/bindings/FetchPage.java")},
+	} {
+		startLineProgram(t, append(arguments, "http://wms/greeting")...).requireLine("hello")
 	}
 }

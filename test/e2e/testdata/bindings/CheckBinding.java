@@ -35,11 +35,7 @@ public final class CheckBinding {
             checkTimeoutsAndReset(client, listener);
             checkErrors(client);
             checkEnrollment();
-            POOL.schedule(() -> {
-                listener.close();
-                return null;
-            }, DELAY_MS, TimeUnit.MILLISECONDS);
-            requireThrows(SocketException.class, listener::accept);
+            checkCloseEndsAccept(listener);
         } finally {
             POOL.shutdownNow();
         }
@@ -84,6 +80,14 @@ public final class CheckBinding {
             requireThrows(InterruptedIOException.class, () -> unreachable.dial("wms"));
             requireEqual(true, Thread.interrupted());
         }
+    }
+
+    private static void checkCloseEndsAccept(Listener listener) {
+        POOL.schedule(() -> {
+            listener.close();
+            return null;
+        }, DELAY_MS, TimeUnit.MILLISECONDS);
+        requireThrows(SocketException.class, listener::accept);
     }
 
     private static void checkEnrollment() throws IOException {
