@@ -18,7 +18,8 @@ import (
 //
 //	queued --its turn, with no session--> waits for the handshake --> admitted
 //	queued --its turn, or shed, with a session----------------------> admitted or refused
-//	queued --closed, denied, or shed with no session----------------> dropped, and the client repeats it
+//	queued --shed with no session-----------------------------------> closed with no proof
+//	queued --closed or denied---------------------------------------> dropped
 type pendingOpen struct {
 	flags   protocol.Flags
 	header  protocol.Header
@@ -57,7 +58,7 @@ func (l *Listener) handleOpen(now clock.Instant, flags protocol.Flags, header *p
 	open := &pendingOpen{flags: flags, header: *header, segment: bytes.Clone(segment)}
 	open.header.Pass = nil
 	_ = open.envelope.Parse(open.segment) // The original was well formed.
-	source, timeout := l.sessions.Get(envelope.Stream.Session), overload.RefusalTimeout
+	source := l.sessions.Get(envelope.Stream.Session)
 	switch {
 	case first != nil:
 		first.alternate = open
@@ -66,17 +67,14 @@ func (l *Listener) handleOpen(now clock.Instant, flags protocol.Flags, header *p
 		l.closeCircuit(header, errUnknownStream)
 		return
 	case source == nil:
-		timeout = overload.DropTimeout
 	case source.caller == nil || source.seen.Contains(envelope.Stream.Number):
 		// Repeating an answer needs no turn.
 		l.admitOpen(now, open, source, nil)
 		return
 	}
 	l.pendingOpens.Set(header.Circuit(), open)
-	l.endpoint.scheduler.Submit(now, overload.Task{
-		Key: uint64(header.Identity), Size: len(segment) + protocol.MaxDuplicatedOpenSize, Timeout: timeout,
-		Run: func(now clock.Instant, refusal error) { l.startOpen(now, open, refusal) },
-	})
+	run := func(now clock.Instant, refusal error) { l.startOpen(now, open, refusal) }
+	l.endpoint.scheduler.Submit(now, overload.NewRefusableTask(uint64(header.Identity), len(segment)+protocol.MaxDuplicatedOpenSize, run))
 }
 
 // startOpen gives open its turn, or sheds it. Without a handshake no refusal can be authenticated.
@@ -104,6 +102,8 @@ func (l *Listener) finishOpen(now clock.Instant, open *pendingOpen, refusal erro
 		l.handleOpen(now, open.flags, &open.header, open.segment)
 	} else if source != nil {
 		l.admitOpen(now, open, source, refusal)
+	} else if refusal != nil {
+		l.closeCircuit(&open.header, refusal)
 	}
 	if other := open.alternate; other != nil && open.content == nil && refusal == nil {
 		l.handleOpen(now, other.flags, &other.header, other.segment)

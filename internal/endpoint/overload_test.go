@@ -42,6 +42,23 @@ func newPausedHost(t *testing.T) *pausedHost {
 
 func (h *pausedHost) resume() { h.nextTurn(h.now) }
 
+// queueBacklog puts more work of the first client in the host's queue than it serves in overload.TransientTimeout.
+func (h *pausedHost) queueBacklog() {
+	for range 30 * overload.MinOpenTurnLength {
+		h.host.scheduler.Enqueue(h.now, overload.Task{Key: uint64(h.clients[0].config.Credentials().ID), Timeout: time.Hour, Run: func(clock.Instant, error) {}})
+	}
+}
+
+// serveBacklog gives the host a turn in each 100 ms until its queue is empty.
+func (h *pausedHost) serveBacklog() {
+	for h.nextTurn != nil {
+		turn := h.nextTurn
+		h.run(100 * time.Millisecond)
+		h.nextTurn = nil
+		turn(h.now)
+	}
+}
+
 // dialWithHandshake logs in again, so that the dial has a new session.
 func (h *pausedHost) dialWithHandshake() *dial {
 	h.clients[0].SetToken("")
@@ -51,9 +68,9 @@ func (h *pausedHost) dialWithHandshake() *dial {
 
 func TestShedStreamIsRefusedWithProof(t *testing.T) {
 	h := newPausedHost(t)
+	h.queueBacklog()
 	client := h.dial(DialOptions{EarlyData: []byte("request")})
-	h.run(overload.RefusalTimeout + testRoundTrip)
-	h.resume()
+	h.serveBacklog()
 	if h.run(time.Second); len(h.accepted) != 0 || !client.IsRefused() || !errors.Is(client.endError, apierror.Overloaded) {
 		t.Errorf("accepted_count=%d is_refused=%t error=%v, expected an authenticated OVERLOADED", len(h.accepted), client.IsRefused(), client.endError)
 	}
@@ -61,14 +78,15 @@ func TestShedStreamIsRefusedWithProof(t *testing.T) {
 
 func TestRepeatedOpensOfShedStreamsReadAsOverloaded(t *testing.T) {
 	h := newPausedHost(t)
+	h.queueBacklog()
 	clients := []*dial{h.dial(DialOptions{}), h.dial(DialOptions{}), h.dial(DialOptions{})}
-	h.run(overload.RefusalTimeout + testRoundTrip)
+	h.run(testRoundTrip)
 	// The first refusals are lost.
 	for _, isDown := range []bool{true, false} {
 		h.setRouteDown(protocol.RouteFirst, isDown)
 		h.setRouteDown(protocol.RouteSecond, isDown)
 		if isDown {
-			h.resume()
+			h.serveBacklog()
 		}
 		h.run(3 * time.Second)
 	}
@@ -79,16 +97,26 @@ func TestRepeatedOpensOfShedStreamsReadAsOverloaded(t *testing.T) {
 	}
 }
 
-func TestShedHandshakeCostsNothingAndIsRepeated(t *testing.T) {
+func TestShedHandshakeCostsNothingAndClosesItsCircuit(t *testing.T) {
 	h := newPausedHost(t)
 	before := h.host.usage
+	h.queueBacklog()
 	client := h.dialWithHandshake()
-	h.run(overload.DropTimeout + testRoundTrip)
-	if h.resume(); h.handshakeCount != 0 || client.HasEnded() || h.host.usage != before || h.listener.pendingOpens.Len() != 0 {
-		t.Fatalf("handshake_count=%d error=%v usage=%+v, expected a waiting dial for which the host holds nothing", h.handshakeCount, client.endError, h.host.usage)
+	if h.serveBacklog(); h.handshakeCount != 0 || h.host.usage != before || h.listener.pendingOpens.Len() != 0 {
+		t.Fatalf("handshake_count=%d usage=%+v, expected that the host holds nothing", h.handshakeCount, h.host.usage)
 	}
-	if h.run(3 * time.Second); len(h.accepted) != 1 || h.readAll(h.accepted[0]) != "request" {
-		t.Errorf("accepted_count=%d, expected one stream with its early data", len(h.accepted))
+	if h.run(testRoundTrip); client.IsRefused() || !errors.Is(client.endError, apierror.Overloaded) {
+		t.Errorf("is_refused=%t error=%v, expected OVERLOADED with no proof", client.IsRefused(), client.endError)
+	}
+}
+
+func TestOpenThatWaitsForStalledHostIsAccepted(t *testing.T) {
+	h := newPausedHost(t)
+	client := h.dial(DialOptions{EarlyData: []byte("request")})
+	h.run(3 * time.Second)
+	h.resume()
+	if h.run(testRoundTrip); !client.IsAccepted() {
+		t.Errorf("error=%v, expected an accepted stream", client.endError)
 	}
 }
 

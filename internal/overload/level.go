@@ -21,6 +21,8 @@ const (
 	feedbackDelay = 250 * time.Millisecond
 	// idleDuration is the time without a queue that ends a level.
 	idleDuration = time.Second
+	// transientDuration is how long a level only delays work. The backlog of a stall or a burst drains sooner.
+	transientDuration = 2 * time.Second
 	// maxInterval admits a tenth of the work of sources that start some every six seconds.
 	maxInterval = time.Minute
 )
@@ -48,8 +50,8 @@ type Level struct {
 	// sourceCounts holds each source's part of arrivalCount.
 	sourceCounts map[uint64]int
 	updatedAt    clock.Instant
-	// queuedAt is when a backlog was last seen.
-	queuedAt clock.Instant
+	// queuedAt is when a backlog was last seen, and standingSince since when there has been one.
+	queuedAt, standingSince clock.Instant
 	// load is nil unless some peer may hold a level.
 	load *wirev1.Load
 }
@@ -77,10 +79,18 @@ func (l *Level) RecordStarts(count int) { l.startCount += count }
 // Load returns the level as of the last Update, or nil. Each value is a new message.
 func (l *Level) Load() *wirev1.Load { return l.load }
 
+// isFull reports whether the server has had a backlog for longer than a stall or a burst explains.
+func (l *Level) isFull() bool {
+	return l.interval > 0 && l.queuedAt.Sub(l.standingSince) >= transientDuration
+}
+
 // Update is called whenever the level is needed, and while the queue is not empty.
 func (l *Level) Update(now clock.Instant, backlog Backlog) {
 	isQueued := backlog.Delay > targetDelay*3/4 && backlog.Length >= minBacklogLength
 	if isQueued {
+		if now.Sub(l.queuedAt) >= RefusalTimeout {
+			l.standingSince = now
+		}
 		l.queuedAt = now
 	}
 	elapsed := now.Sub(l.updatedAt)
@@ -103,7 +113,7 @@ func (l *Level) Update(now clock.Instant, backlog Backlog) {
 	}
 	l.updatedAt, l.arrivalCount, l.startCount, l.sourceCounts = now, 0, 0, map[uint64]int{}
 	if l.interval > 0 || l.load != nil && now.Sub(l.queuedAt) < idleDuration+Lifetime {
-		l.load = &wirev1.Load{DelayUs: uint32(min(backlog.Delay, MaxDelay).Microseconds()), IntervalUs: uint32(l.interval.Microseconds()), Node: l.Node}
+		l.load = &wirev1.Load{DelayUs: uint32(min(backlog.Delay, MaxDelay).Microseconds()), IntervalUs: uint32(l.interval.Microseconds()), Node: l.Node, IsTransient: !l.isFull()}
 	} else {
 		l.load = nil
 	}

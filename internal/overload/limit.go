@@ -16,8 +16,6 @@ const (
 	Lifetime = 1500 * time.Millisecond
 	// SourceTimeout is how long a dial waits for a level before it fails with OVERLOADED.
 	SourceTimeout = 750 * time.Millisecond
-	// FinalRetryDelay is the RetryAfter of a refusal that ends a dial at once.
-	FinalRetryDelay = 2 * time.Second
 	// BurstDuration is the unused time that a source may make up for at once.
 	BurstDuration = 100 * time.Millisecond
 	// MaxDelay bounds how long a peer's Load postpones a repeated request.
@@ -32,13 +30,14 @@ type Report struct {
 	Process         uint64
 	node            string
 	interval, delay time.Duration
+	isTransient     bool
 	expiresAt       clock.Instant
 }
 
 // NewReport returns the Report of a Load that arrives now.
 func NewReport(now clock.Instant, load *wirev1.Load) Report {
 	return Report{
-		Process: load.GetProcess(), node: strings.ToValidUTF8(load.GetNode()[:min(len(load.GetNode()), maxNodeLength)], ""), expiresAt: now.Add(Lifetime),
+		Process: load.GetProcess(), node: strings.ToValidUTF8(load.GetNode()[:min(len(load.GetNode()), maxNodeLength)], ""), expiresAt: now.Add(Lifetime), isTransient: load.GetIsTransient(),
 		interval: min(time.Duration(load.GetIntervalUs())*time.Microsecond, maxInterval), delay: min(time.Duration(load.GetDelayUs())*time.Microsecond, MaxDelay),
 	}
 }
@@ -54,6 +53,9 @@ func (r Report) Interval(now clock.Instant) time.Duration {
 // IsActive reports whether the peer admits less than all.
 func (r Report) IsActive(now clock.Instant) bool { return r.Interval(now) > 0 }
 
+// IsFull reports whether the peer has a standing queue, so that work which it does not admit in time must fail.
+func (r Report) IsFull(now clock.Instant) bool { return r.IsActive(now) && !r.isTransient }
+
 // Delay returns how much longer than usual an answer to new work may take.
 func (r Report) Delay(now clock.Instant) time.Duration {
 	if now >= r.expiresAt {
@@ -68,9 +70,22 @@ func (r Report) Scale(share float64) Report {
 	return r
 }
 
+// Tighten returns the Report with the level of load, if that is stricter. An active Report keeps its node, which is the cause of both.
+func (r Report) Tighten(now clock.Instant, load *wirev1.Load) Report {
+	if load == nil {
+		return r
+	}
+	other := NewReport(now, load)
+	if !r.IsActive(now) {
+		return other
+	}
+	r.interval, r.isTransient = max(r.interval, other.interval), r.isTransient && !other.IsFull(now)
+	return r
+}
+
 // Encode returns a Load that passes the Report on.
 func (r Report) Encode(now clock.Instant) *wirev1.Load {
-	return &wirev1.Load{DelayUs: uint32(r.Delay(now).Microseconds()), IntervalUs: uint32(r.Interval(now).Microseconds()), Node: r.node, Process: r.Process}
+	return &wirev1.Load{DelayUs: uint32(r.Delay(now).Microseconds()), IntervalUs: uint32(r.Interval(now).Microseconds()), Node: r.node, Process: r.Process, IsTransient: r.isTransient}
 }
 
 // NewRefusal returns the error of an operation that may not start.

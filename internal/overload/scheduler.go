@@ -5,12 +5,9 @@ package overload
 
 import (
 	"cmp"
-	"fmt"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/container/fairqueue"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -18,33 +15,12 @@ import (
 
 const (
 	defaultRoundDuration = 5 * time.Millisecond
+	// maxRoundGap is the length of a round beyond which the process counts as stalled.
+	maxRoundGap = 100 * time.Millisecond
 	// MinOpenTurnLength keeps established streams from starving opens. maxTurnGrowth bounds a turn, as a multiple of the least.
 	MinOpenTurnLength = 8
 	maxTurnGrowth     = 32
-	// RefusalTimeout is the longest wait of work whose source can be told that it was shed.
-	RefusalTimeout = 500 * time.Millisecond
-	// DropTimeout is that of an open that can only be dropped. Its client repeats it, so dropping it sooner would add load.
-	DropTimeout = 2 * time.Second
-	// LateOpenTimeout is that of an open in the background of a router, which has half of the turns for the excess of an overload's onset.
-	LateOpenTimeout = 5 * time.Second
-	// maxQueueSize bounds the memory of one Scheduler's tasks, in bytes. Each counts as its size plus taskOverhead.
-	maxQueueSize = 32 << 20
-	taskOverhead = 256
 )
-
-// Task is new work that waits for its turn.
-type Task struct {
-	// Key is the source. Keys take turns.
-	Key uint64
-	// Size is the memory that Run holds, in bytes.
-	Size int
-	// Timeout is the wait at which the task is shed.
-	Timeout time.Duration
-	// Run is called once. If refusal is not nil, the task was shed, and must only tell its source.
-	Run func(now clock.Instant, refusal error)
-
-	queuedAt clock.Instant
-}
 
 // AfterInput calls run later, as a step of its own, once the input that is ready now has been handled.
 type AfterInput func(run func(now clock.Instant))
@@ -61,20 +37,17 @@ type Config struct {
 	RoundDuration, MaxRoundDuration time.Duration
 	// AfterInput may be nil if input never waits. Every task then starts at once.
 	AfterInput AfterInput
-	// Overflow may be nil. Otherwise the caller submits shed tasks to it, so the level must leave room for its backlog too.
-	Overflow *Scheduler
 }
 
 // Scheduler starts at most one turn of tasks, and then lets the server handle all waiting input. So the rate of new work
 // follows the CPU that established streams leave, and the backlog forms here, where it is fair, bounded and measured.
 // The zero value starts every task at once.
 type Scheduler struct {
+	queue
 	config Config
-	queue  fairqueue.Queue[uint64, Task]
 	// startedCount counts the tasks of this turn. At turnLength, runTurn is due, since turnEndedAt. Otherwise queue is empty.
 	startedCount, turnLength int
 	turnEndedAt              clock.Instant
-	level                    Level
 	// passDuration is the last round with the shortest turn. Shorter rounds lower it.
 	passDuration time.Duration
 	// peakRate follows the level's capacity, and falls more slowly than it rises.
@@ -93,7 +66,7 @@ type route struct {
 
 // NewScheduler returns an idle Scheduler.
 func NewScheduler(config Config) Scheduler {
-	return Scheduler{config: config, turnLength: config.MinTurnLength, queue: fairqueue.Queue[uint64, Task]{MaxSize: maxQueueSize}, level: Level{Node: config.Node}}
+	return Scheduler{config: config, turnLength: config.MinTurnLength, queue: newQueue(config.Node, maxRoundGap)}
 }
 
 // TryStart reports whether the caller may start one task of key now. Otherwise it must call Enqueue.
@@ -112,15 +85,8 @@ func (s *Scheduler) TryStart(now clock.Instant, key uint64) bool {
 }
 
 func (s *Scheduler) endTurn(now clock.Instant) {
-	s.startedCount, s.turnEndedAt = s.turnLength, now
+	s.startedCount, s.turnEndedAt, s.progress.advancedAt = s.turnLength, now, now
 	s.config.AfterInput(s.runTurn)
-}
-
-// Enqueue follows a TryStart that has failed.
-func (s *Scheduler) Enqueue(now clock.Instant, task Task) {
-	if task.queuedAt = now; !s.queue.Push(now, task.Key, task, taskOverhead+task.Size) {
-		task.Run(now, s.newRefusal("queued_size=%d of this source, total_size=%d, limit=%d", s.queue.KeySize(task.Key), s.queue.Size(), maxQueueSize))
-	}
 }
 
 // Submit is TryStart or else Enqueue.
@@ -134,22 +100,15 @@ func (s *Scheduler) Submit(now clock.Instant, task Task) {
 
 // runTurn keeps startedCount at turnLength while it runs tasks, so that those which they submit overtake none.
 func (s *Scheduler) runTurn(now clock.Instant) {
-	s.maxDelay = max(s.maxDelay, s.queue.Delay(now))
+	s.maxDelay = s.TakeMaxDelay(now)
+	s.progress.advance(now)
 	s.updateLevel(now)
 	s.adjustTurnLength(now.Sub(s.turnEndedAt))
 	s.startedCount = s.turnLength
-	for count := 0; count < s.turnLength; {
-		task, isFound := s.queue.Pop()
-		switch wait := now.Sub(task.queuedAt); {
-		case !isFound:
+	for count := range s.turnLength {
+		if !s.startTask(now) {
 			s.startedCount = count
 			return
-		case wait >= task.Timeout:
-			task.Run(now, s.newRefusal("the request waited for queue_delay=%s, limit=%s", wait.Round(time.Millisecond), task.Timeout))
-		default:
-			count++
-			s.level.RecordStarts(1)
-			task.Run(now, nil)
 		}
 	}
 	s.endTurn(now)
@@ -165,28 +124,9 @@ func (s *Scheduler) adjustTurnLength(round time.Duration) {
 	}
 	if round > max(cmp.Or(s.config.RoundDuration, defaultRoundDuration), min(s.passDuration*5/4, s.config.MaxRoundDuration)) {
 		s.turnLength = max(s.turnLength-s.turnLength/4, provenLength, s.config.MinTurnLength)
-	} else if s.queue.Len() > 0 {
+	} else if s.countTasks() > 0 {
 		s.turnLength = min(s.turnLength+1+s.turnLength/8, maxTurnGrowth*s.config.MinTurnLength)
 	}
-}
-
-func (s *Scheduler) newRefusal(format string, arguments ...any) error {
-	return &apierror.Error{Code: apierror.Overloaded, RetryAfter: targetDelay, Message: s.config.Node + " is overloaded: " + fmt.Sprintf(format, arguments...)}
-}
-
-func (s *Scheduler) updateLevel(now clock.Instant) {
-	backlog := Backlog{Delay: s.queue.Delay(now), Length: s.queue.Len(), KeyCount: s.queue.KeyCount()}
-	if overflow := s.config.Overflow; overflow != nil && overflow.queue.Len() > 0 {
-		// New work does not wait for those tasks, so Delay only says that there is a backlog.
-		backlog = Backlog{Delay: max(backlog.Delay, 2*targetDelay), Length: backlog.Length + overflow.queue.Len(), KeyCount: max(backlog.KeyCount, overflow.queue.KeyCount())}
-	}
-	s.level.Update(now, backlog)
-}
-
-// TakeLoad returns what to tell a peer that starts new work, or nil. The result must not be modified.
-func (s *Scheduler) TakeLoad(now clock.Instant) *wirev1.Load {
-	s.updateLevel(now)
-	return s.level.Load()
 }
 
 // TakeNotice is TakeLoad for the ingress of an open. It returns each Load once for each path and binding.
@@ -213,7 +153,7 @@ func (s *Scheduler) MeasureRound(now clock.Instant) time.Duration {
 
 // TakeMaxDelay returns the longest wait of a task since the last call.
 func (s *Scheduler) TakeMaxDelay(now clock.Instant) time.Duration {
-	delay := max(s.maxDelay, s.queue.Delay(now))
+	delay := max(s.maxDelay, s.recent.Delay(s.progress.now.Add(s.MeasureRound(now))))
 	s.maxDelay = 0
 	return delay
 }

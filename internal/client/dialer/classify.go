@@ -73,7 +73,7 @@ type retryDecision struct {
 func classifyFailure(open failedOpen) retryDecision {
 	isRefused, isProofRefusal := open.source == sourceListener, failure.IsProofRefusal(open.err)
 	switch {
-	case open.isAbandoned || failure.IsFinalRefusal(open.err):
+	case open.isAbandoned:
 		return retryDecision{action: retryNever}
 	case isRefused && open.mayLackRanges && errors.Is(open.err, apierror.PermissionDenied) && !isProofRefusal:
 		return retryDecision{action: retryAfterRanges}

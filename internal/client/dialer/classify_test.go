@@ -4,11 +4,9 @@ import (
 	"testing"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
-	"github.com/wirrin-logistics/holdfast/internal/overload"
 )
 
 func TestClassifyFailure(t *testing.T) {
-	finalRefusal := &apierror.Error{Code: apierror.Overloaded, RetryAfter: overload.FinalRetryDelay}
 	for name, testCase := range map[string]struct {
 		open     failedOpen
 		expected retryDecision
@@ -25,8 +23,6 @@ func TestClassifyFailure(t *testing.T) {
 			failedOpen{err: apierror.Rejected}, retryDecision{action: retryAfterOffer}},
 		"a shed dial waits for the level": {
 			failedOpen{err: apierror.Overloaded, hasLevel: true}, retryDecision{action: retryAfterAdmission}},
-		"a final refusal ends the dial despite a level": {
-			failedOpen{err: finalRefusal, hasLevel: true}, retryDecision{action: retryNever}},
 		"a host's denial is final": {
 			failedOpen{err: apierror.PermissionDenied, source: sourceListener}, retryDecision{action: retryNever}},
 		"a host may lack a new destination": {

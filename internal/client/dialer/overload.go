@@ -29,11 +29,13 @@ type deferredDials struct {
 	// firstAt and lastAt are when the first and the last dial were deferred since the target last had none. acceptedAt
 	// is when one last succeeded.
 	firstAt, lastAt, acceptedAt clock.Instant
-	// newestFirstUntil follows the last expiry of a dial.
+	// newestFirstUntil follows the last time at which a dial had waited too long.
 	newestFirstUntil clock.Instant
-	// interval is the level that last deferred a dial, at limitedAt. releasedAt is when a dial last left.
-	interval              time.Duration
+	// level is the one that last deferred a dial, at limitedAt. releasedAt is when a dial last left.
+	level                 overload.Report
 	limitedAt, releasedAt clock.Instant
+	// isEveryChoiceFull says that no level was transient then.
+	isEveryChoiceFull bool
 }
 
 // listenerLoad is the level of the listeners of one host's process, or of one listener if process is 0.
@@ -94,7 +96,9 @@ func (c *Channel) ComputeRepairDelay(now clock.Instant) time.Duration {
 func (d *dial) admit(now clock.Instant, preferred *offeredListener) *offeredListener {
 	ingress := d.target.dialer.selector.Ingress()
 	blocker := ingress.Load()
+	isFull := blocker.IsFull(now)
 	if blocker.NextAllowedAt(now) == now {
+		isFull = true
 		blocker = d.target.dialer.getTable(ingress).findListenerLoad(preferred.Binding)
 		excluded := slices.Clip(d.excluded)
 		for listener := preferred; listener != nil; listener = d.selectListener(now, excluded) {
@@ -107,13 +111,14 @@ func (d *dial) admit(now clock.Instant, preferred *offeredListener) *offeredList
 			if limit.NextAllowedAt(now) < blocker.NextAllowedAt(now) {
 				blocker = limit
 			}
-			excluded = append(excluded, listener.Binding)
+			excluded, isFull = append(excluded, listener.Binding), isFull && limit.IsFull(now)
 		}
 	} else {
 		ingress.RecordDeferral(now)
 	}
 	d.err = blocker.NewRefusal()
-	d.target.deferred.interval, d.target.deferred.limitedAt = blocker.Interval(now), now
+	deferred := &d.target.deferred
+	deferred.level, deferred.limitedAt, deferred.isEveryChoiceFull = blocker.Report, now, isFull
 	d.postpone(now, blocker.NextAllowedAt(now))
 	return nil
 }
@@ -153,8 +158,17 @@ func (d *dial) awaitAdmission(now, allowedAt clock.Instant) bool {
 		return true
 	}
 	deferred.newestFirstUntil = now.Add(overload.Lifetime)
-	d.fail(now, d.err)
+	if !deferred.isEveryChoiceFull && !deferred.exceedsBurst() {
+		d.target.dialer.Timers.ScheduleBy(&deferred.timer, min(allowedAt, now.Add(overload.BurstDuration)))
+		return true
+	}
+	d.fail(now, deferred.level.NewRefusal())
 	return false
+}
+
+// exceedsBurst reports whether the level would need longer for the dials than any stall or burst explains.
+func (d *deferredDials) exceedsBurst() bool {
+	return time.Duration(len(d.dials)-1)*min(d.level.Interval(d.limitedAt), overload.SourceTimeout) > 2*overload.TransientTimeout
 }
 
 // releaseDials opens the dials that are admitted now, and then fails those that have waited too long.
@@ -162,7 +176,7 @@ func (t *target) releaseDials(now clock.Instant) {
 	dialer, deferred := t.dialer, &t.deferred
 	for len(deferred.dials) > 0 && !deferred.timer.IsScheduled() {
 		// The backlog of all sources would overload the node again if it left at once when the level falls.
-		spacing := min(deferred.interval, overload.SourceTimeout) >> (1 + now.Sub(deferred.limitedAt)/overload.BurstDuration)
+		spacing := min(deferred.level.Interval(deferred.limitedAt), overload.SourceTimeout) >> (1 + now.Sub(deferred.limitedAt)/overload.BurstDuration)
 		if releaseAt := deferred.releasedAt.Add(spacing); now < releaseAt {
 			dialer.Timers.Schedule(&deferred.timer, releaseAt)
 			break

@@ -9,7 +9,6 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/overload"
 )
 
 // ConclusiveDelay is how long an operation repeats an error that waiting is unlikely to cure, and the longest
@@ -53,12 +52,6 @@ func IsFinal(err error, elapsed time.Duration) bool {
 // operation from startedAt relies.
 func IsOutdatedDenial(err error, requestedAt, startedAt clock.Instant) bool {
 	return requestedAt < startedAt && IsDenial(err)
-}
-
-// IsFinalRefusal reports whether repeating a dial would defeat the refusal err.
-func IsFinalRefusal(err error) bool {
-	coded, isCoded := errors.AsType[*apierror.Error](err)
-	return isCoded && coded.Code == apierror.Overloaded && coded.RetryAfter >= overload.FinalRetryDelay
 }
 
 // IsRouterSpecific reports whether another router may not share err. Overload has its own rules.

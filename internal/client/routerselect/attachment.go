@@ -150,9 +150,7 @@ func (a *Attachment) HandleViolation(now clock.Instant, cause error) {
 func (a *Attachment) handleWelcome(now clock.Instant, requestID uint64, welcome *wirev1.Welcome) {
 	s := a.selector
 	if answersNewestPing := requestID != 0 && requestID == a.pingID; answersNewestPing {
-		if a.isPingLate(now) {
-			a.backlogEndsAt = now.Add(now.Sub(a.pingedAt))
-		}
+		a.recordBacklog(now)
 		a.pingID = 0
 		// The bound keeps one pause of the router from slowing detection for minutes.
 		sample := min(now.Sub(a.pingedAt), 2*a.detector.Timeout(now))

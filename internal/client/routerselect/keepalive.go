@@ -65,6 +65,13 @@ func (k *keepalive) isPingLate(now clock.Instant) bool {
 	return k.pingID != 0 && now.Sub(k.pingedAt) > k.detector.Latency.Minimum()+ReplyMargin
 }
 
+// recordBacklog runs when the newest ping is answered, or is replaced by another.
+func (k *keepalive) recordBacklog(now clock.Instant) {
+	if k.isPingLate(now) {
+		k.backlogEndsAt = now.Add(now.Sub(k.pingedAt))
+	}
+}
+
 // IsBacklogged reports whether the router may not have read what the device has sent.
 func (k *keepalive) IsBacklogged(now clock.Instant) bool {
 	return k.isPingLate(now) || now < k.backlogEndsAt
@@ -80,6 +87,7 @@ func (s *Selector) selectPingSettings() (keepaliveMs uint32, isWatching bool) {
 }
 
 func (a *Attachment) sendPing(now clock.Instant) {
+	a.recordBacklog(now)
 	a.ping = new(wirev1.Ping)
 	a.ping.KeepaliveMs, a.ping.Watch = a.selector.selectPingSettings()
 	a.ping.SavedRootId = uint64(a.selector.needs.GetSavedRootID())

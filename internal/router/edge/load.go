@@ -19,9 +19,9 @@ func (d *Device) handleSegment(now clock.Instant, flags protocol.Flags, header *
 		d.client.HandleSegment(now, flags, header, segment)
 		return
 	}
-	scheduler, timeout := &d.server.Scheduler, overload.RefusalTimeout
+	scheduler := &d.server.Scheduler
 	if flags&protocol.FlagBackground != 0 {
-		scheduler, timeout, flags = &d.server.IdleResumptions, protocol.IdleMoveTimeout, flags&^protocol.FlagBackground
+		scheduler, flags = &d.server.IdleResumptions, flags&^protocol.FlagBackground
 	}
 	if d.sendLoad(now); scheduler.TryStart(now, uint64(d.identity.IdentityId)) {
 		d.client.HandleSegment(now, flags, header, segment)
@@ -33,7 +33,7 @@ func (d *Device) handleSegment(now clock.Instant, flags protocol.Flags, header *
 	d.queuedOpens[header.Channel] = struct{}{}
 	// These copies keep an open that does not wait free of allocations.
 	saved, queued, queuedFlags, isBackground := *header, bytes.Clone(segment), flags, scheduler == &d.server.IdleResumptions
-	scheduler.Enqueue(now, overload.Task{Key: uint64(d.identity.IdentityId), Size: len(queued), Timeout: timeout, Run: func(now clock.Instant, refusal error) {
+	task := overload.NewRefusableTask(uint64(d.identity.IdentityId), len(queued), func(now clock.Instant, refusal error) {
 		_, isOpen := d.queuedOpens[saved.Channel]
 		if delete(d.queuedOpens, saved.Channel); len(d.queuedOpens) == 0 {
 			d.queuedOpens = nil
@@ -49,7 +49,11 @@ func (d *Device) handleSegment(now clock.Instant, flags protocol.Flags, header *
 		default:
 			d.client.HandleSegment(now, queuedFlags, &saved, queued)
 		}
-	}})
+	})
+	if isBackground {
+		task.Timeout = protocol.IdleMoveTimeout
+	}
+	scheduler.Enqueue(now, task)
 }
 
 // sendLoad tells a device that starts new work of the router's level, if there is one.

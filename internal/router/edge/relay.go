@@ -47,13 +47,13 @@ func (d *Device) sendCall(now clock.Instant, requestID uint64, call controllers.
 			d.forwardReply(requestID, reply)
 		}
 	}
-	d.server.Scheduler.Submit(now, overload.Task{Key: uint64(d.identity.IdentityId), Size: call.Request.SizeVT(), Timeout: overload.RefusalTimeout, Run: func(now clock.Instant, shed error) {
+	d.server.Scheduler.Submit(now, overload.NewRefusableTask(uint64(d.identity.IdentityId), call.Request.SizeVT(), func(now clock.Instant, shed error) {
 		if refusal := cmp.Or(apierror.ToProto(shed), d.checkRequest(now)); refusal != nil {
 			call.Finish(now, controllers.NewErrorReply(refusal))
 		} else if !d.isRemoved {
 			d.server.pool.Call(now, call)
 		}
-	}})
+	}))
 }
 
 func (d *Device) relayLogin(now clock.Instant, requestID uint64, request *wirev1.LoginRequest) {

@@ -6,6 +6,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/overload"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -35,8 +36,8 @@ type circuit struct {
 	isClosed    bool
 	// isAwaited says that the device has sent an open or a repair, and has got nothing since.
 	isAwaited bool
-	// isAnsweredInTime says that the open was not late. isResumption says that the device has just asked for this listener.
-	isAnsweredInTime, isResumption bool
+	// openRequest holds credit of the listener until isRouted.
+	openRequest overload.Request
 	// nextSteerAt is when the stream may be told to leave a slow route, or 0 if it has used none.
 	nextSteerAt clock.Instant
 	// movedAt is when the stream was last told to leave a draining router or a slow route, or 0.
@@ -57,6 +58,7 @@ func (c *Client) addCircuit(now clock.Instant, target *listener, channel, allowe
 		index: max(target.service.index, allowedIndex), openedAt: now, confirmedAt: now,
 		path: target.routes.routes[c.ingress.drawOpenRoute(now, target.routes)].path,
 	}
+	added.takeCredit(now)
 	table.bySequence.Set(added.sequence, added)
 	c.ingress.countTransits(added.path, 1)
 	target.circuits = append(target.circuits, added)
@@ -88,6 +90,7 @@ func (c *circuit) remove(now clock.Instant, reason *apiv1.Error) {
 		client.closeTimes.recordClose(now, c.sequence)
 	}
 	c.isClosed = true
+	c.releaseCredit(now)
 	client.ingress.countTransits(c.path, -1)
 	target.service.usedAt = now
 	client.circuits.Delete(c.channel)
@@ -105,7 +108,7 @@ func (c *circuit) sendForward(now clock.Instant, flags protocol.Flags, channel *
 	target := c.listener
 	entry := c.listener.routes
 	isRepair := flags&protocol.FlagRepair != 0
-	if (channel.IsRepeat || isRepair) && (t.mayBeQueued(now, c) || (c.isRouted || !c.isResumption) && t.drawThrottled(now, target)) {
+	if (channel.IsRepeat || isRepair) && t.mayBeQueued(now, c) {
 		return
 	}
 	c.sentBytes += uint64(len(segment))
@@ -170,8 +173,8 @@ func (c *circuit) selectOpenRoutes(now clock.Instant, isRepeat bool, size int) (
 		return 1, false
 	case !isRepeat && (entry.drawAvoided(now, 1) || c.listener.avoidsRoute(now, 1)):
 		return 0, false
-	case isSmall && t.computeExcess(now, c.listener) > 0:
-		return entry.selectRoute(now, t.Random.IntN(2)), false
+	case isSmall && c.listener.hasStandingQueue(now):
+		return entry.selectRoute(now, c.listener.credit.nextRouteIndex), false
 	default:
 		return entry.selectRoute(now, 0), isSmall
 	}
@@ -247,7 +250,7 @@ func (c *circuit) deliverSegment(now clock.Instant, flags protocol.Flags, path p
 	c.receivedBytes += uint64(len(segment))
 	t.probeCredit.RecordSegment(0)
 	if !c.isRouted {
-		t.recordOpenAnswer(now, c)
+		c.recordOpenAnswer(now, path)
 	}
 	// The owner judges the egress of the reported path, which another router must not choose.
 	hasMoved := path != c.path && c.listener.hasEgress(path)

@@ -60,8 +60,6 @@ type Client struct {
 	resumedBindings bindingTimes
 	// refreshedBindings is that without Resolve.is_fallback. The device dials no listener that was disabled before.
 	refreshedBindings bindingTimes
-	// admittedBindings holds the congested listeners to which an offer has admitted one open.
-	admittedBindings bindingTimes
 }
 
 // Attach adds a device's connection. checkRequest is called before each request to a controller that the device causes.

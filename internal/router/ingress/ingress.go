@@ -55,7 +55,6 @@ type Ingress struct {
 	// transitCounts holds the number of circuits whose path crosses each transit router.
 	transitCounts map[ids.Router]int
 
-	congestion congestion
 	// routerLoads holds the levels of other routers, by the path to each.
 	routerLoads         map[protocol.Path]overload.Report
 	hitCount, missCount uint64

@@ -13,26 +13,18 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-// An identity ignores a level if it sends over maxExcessOpenCount opens more than half of the interval allows.
-const maxExcessOpenCount = 4
-
-// levelUsage is a leaky bucket of opens.
-type levelUsage struct {
-	openCount float64
-	updatedAt clock.Instant
-}
-
 // listenerLoad holds the level of a listener's host, and what each device was told of the listener.
 type listenerLoad struct {
 	host overload.Report
 	sent map[*Client]overload.Report
-	// usages holds the recent opens of each identity while there is a level.
-	usages map[ids.Identity]levelUsage
 }
 
 // handleLoad records a Load from the last router of path, or from the host behind it. A router's Load is kept under
 // path, so it limits the opens to every listener on the routes that begin so, and on no others.
 func (t *Ingress) handleLoad(now clock.Instant, target *listener, path protocol.Path, load *wirev1.Load) {
+	if target.credit != nil {
+		target.credit.RecordReport(now, overload.NewReport(now, load))
+	}
 	if load.GetBinding() != 0 && target.hasEgress(path) {
 		target.getOrCreateLoad().host = overload.NewReport(now, load)
 		t.outdateUninformedOffers(now, target)
@@ -50,7 +42,7 @@ func (t *Ingress) handleLoad(now clock.Instant, target *listener, path protocol.
 
 func (l *listener) getOrCreateLoad() *listenerLoad {
 	if l.load == nil {
-		l.load = &listenerLoad{sent: map[*Client]overload.Report{}, usages: map[ids.Identity]levelUsage{}}
+		l.load = &listenerLoad{sent: map[*Client]overload.Report{}}
 	}
 	return l.load
 }
@@ -98,29 +90,27 @@ func (t *Ingress) findLoadedRoute(now clock.Instant, source *circuit) int {
 	return source.listener.routes.findPath(source.path)
 }
 
-// mayBeQueued reports whether the open of source may still wait at an overloaded router, to whose load a copy would only add.
+// mayBeQueued reports whether the open of source may still wait in a queue on the way, to which a copy would only add.
 func (t *Ingress) mayBeQueued(now clock.Instant, source *circuit) bool {
-	level, _ := t.findRouteLoad(now, source.path)
-	if source.isRouted || !level.IsActive(now) || now.Sub(source.openedAt) >= overload.LateOpenTimeout {
+	if source.isRouted || now.Sub(source.openedAt) >= overload.LateOpenTimeout {
 		return false
 	}
+	level, _ := t.findRouteLoad(now, source.path)
 	index := source.listener.routes.findPath(source.path)
-	return index >= 0 && source.listener.routes.routes[index].isUsable(now)
+	isQueued := level.IsActive(now) || source.listener.hasStandingQueue(now)
+	return isQueued && index >= 0 && source.listener.routes.routes[index].isUsable(now)
 }
 
-// hasLevel reports whether the host, or a router on the way, says itself what it admits.
-func (t *Ingress) hasLevel(now clock.Instant, target *listener) bool {
-	combined, _ := t.combineRouteLoads(now, target.routes)
-	return combined.Process != 0 || target.load != nil && target.load.host.IsActive(now)
-}
-
-// findLevel returns the stricter of the level of target's host and that of its routes. hostID is 0 for the latter.
+// findLevel returns the strictest of the levels of target's host, of its routes and of its credit. hostID is 0 unless that is the host's.
 func (t *Ingress) findLevel(now clock.Instant, target *listener) (level overload.Report, hostID ids.Identity) {
 	level, _ = t.combineRouteLoads(now, target.routes)
 	if target.load != nil && target.load.host.Interval(now) > level.Interval(now) {
 		if level, hostID = target.load.host, target.host; hostID == 0 {
 			level.Process = 0
 		}
+	}
+	if target.credit != nil {
+		level = level.Tighten(now, target.credit.TakeLoad(now))
 	}
 	return level, hostID
 }
@@ -150,9 +140,6 @@ func (t *Ingress) outdateUninformedOffers(now clock.Instant, target *listener) {
 // sendLoad tells client of a change in the level of target. A frame with flow and
 // flags follows, so it costs no write. It returns the level, and the interval that client obeyed before.
 func (t *Ingress) sendLoad(now clock.Instant, client *Client, target *listener, flow protocol.Flow, flags protocol.Flags) (level overload.Report, previous time.Duration) {
-	if target.load == nil && len(t.routerLoads) == 0 {
-		return level, 0
-	}
 	level, hostID := t.findLevel(now, target)
 	previous = target.findSentInterval(now, client)
 	if level.Interval(now) != previous {
@@ -175,29 +162,15 @@ func (t *Ingress) refuseUninformedOpen(now clock.Instant, client *Client, target
 	return nil
 }
 
-// refuseExcessOpen returns the refusal of an open whose identity ignores the level that client was told, or nil.
-// At the overloaded node, even reading and refusing it would take the time of established streams.
-func (l *listener) refuseExcessOpen(now clock.Instant, client *Client) *apiv1.Error {
-	if l.load == nil || !l.load.sent[client].IsActive(now) {
-		return nil
-	}
-	level, usage := l.load.sent[client], l.load.usages[client.identity]
-	interval := level.Interval(now).Seconds()
-	openCount := max(0, usage.openCount-2*now.Sub(usage.updatedAt).Seconds()/interval)
-	if openCount >= maxExcessOpenCount+2*overload.BurstDuration.Seconds()/interval {
-		return apierror.ToProto(level.NewRefusal())
-	}
-	l.load.usages[client.identity] = levelUsage{openCount + 1, now}
-	return nil
-}
-
 // removeExpiredLoads frees the memory of the levels that have ended.
 func (t *Ingress) removeExpiredLoads(now clock.Instant) {
 	maps.DeleteFunc(t.routerLoads, func(_ protocol.Path, report overload.Report) bool { return !report.IsActive(now) })
 	for _, known := range t.tickets.listeners {
+		if known.credit != nil && known.credit.IsIdle(now) {
+			known.credit = nil
+		}
 		if known.load != nil {
 			maps.DeleteFunc(known.load.sent, func(_ *Client, report overload.Report) bool { return !report.IsActive(now) })
-			maps.DeleteFunc(known.load.usages, func(_ ids.Identity, usage levelUsage) bool { return now.Sub(usage.updatedAt) > time.Minute })
 			if len(known.load.sent) == 0 && !known.load.host.IsActive(now) {
 				known.load = nil
 			}

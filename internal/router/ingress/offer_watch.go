@@ -10,8 +10,7 @@ import (
 // A device cannot believe the refusal of an open with early data, so it must know beforehand which opens the ingress
 // may refuse.
 
-// watchOffer marks the listeners of offer whose next open may be refused. It promises the device an
-// OfferOutdated, unless congestion makes the offer good for only one open.
+// watchOffer marks the listeners of offer whose next open may be refused. It promises the device an OfferOutdated.
 func (c *Client) watchOffer(now clock.Instant, offer *wirev1.Offer) {
 	t := c.ingress
 	offer.IsWatched = true
@@ -19,26 +18,8 @@ func (c *Client) watchOffer(now clock.Instant, offer *wirev1.Offer) {
 		target := t.tickets.listeners[ids.Binding(offered.Binding)]
 		offered.IsSuspect = target.shouldHoldOpens(now)
 		t.sendLoad(now, c, target, protocol.Flow{}, protocol.FlagUrgent)
-		if t.computeExcess(now, target) > 0 {
-			offer.IsWatched = false
-			delete(c.admittedBindings, target.binding)
-			if t.drawDialThrottled(now, target) {
-				offered.IsSuspect = true
-			} else {
-				c.admittedBindings.record(now, target.binding)
-			}
-		}
 	}
-	if offer.IsWatched {
-		t.tickets.byID.Get(ids.Service(offer.ServiceId)).offerHolders.Set(c, c)
-	}
-}
-
-// takeAdmission reports whether an offer has let the device's next open to target pass the congestion.
-func (c *Client) takeAdmission(now clock.Instant, target *listener) bool {
-	isAdmitted := c.admittedBindings.isRecent(now, target.binding)
-	delete(c.admittedBindings, target.binding)
-	return isAdmitted
+	t.tickets.byID.Get(ids.Service(offer.ServiceId)).offerHolders.Set(c, c)
 }
 
 // outdateOffers follows a change of a listener. It costs at most one message for each offer that was sent.

@@ -18,6 +18,8 @@ type open struct {
 	segment []byte
 	// allowedIndex is the log index at which the client may dial the service.
 	allowedIndex uint64
+	// hasCredit says that the open has waited for credit.
+	hasCredit bool
 }
 
 func (c *Client) handleOpen(now clock.Instant, request *open) {
@@ -102,18 +104,15 @@ func (c *Client) openCircuit(now clock.Instant, granted *service, request *open)
 	target := granted.findListener(request.header.Binding)
 	kind := c.classifyOpen(now, target, request)
 	refusal, isHeld := c.checkListener(now, granted, target, request, kind)
+	if refusal == nil && !isHeld {
+		refusal, isHeld = c.admitOpen(now, target, request)
+	}
 	if isHeld {
 		return
-	}
-	if refusal == nil {
-		refusal = c.admitOpen(now, target, channel, kind)
 	}
 	if refusal != nil {
 		c.SendClose(channel, refusal, true)
 		return
 	}
-	opened := c.addCircuit(now, target, channel, request.allowedIndex)
-	opened.isResumption = kind.isResumption
-	c.ingress.watchOpen(opened)
-	opened.sendForward(now, request.flags, &request.header, request.segment)
+	c.addCircuit(now, target, channel, request.allowedIndex).sendForward(now, request.flags, &request.header, request.segment)
 }

@@ -90,9 +90,6 @@ type routeEntry struct {
 	noticeDueAt clock.Instant
 	// leastRoundTrips is the least sum of both round trips that the entry has had while redundant, with this router's present links, or 0.
 	leastRoundTrips time.Duration
-	// lastOpen covers all listeners of the entry. nextSampleAt is when sampleInterval allows the next trial.
-	lastOpen     openOutcome
-	nextSampleAt clock.Instant
 }
 
 func (e *routeEntry) findLongestRoundTrip() time.Duration {

@@ -2,7 +2,6 @@ package link
 
 import (
 	"bytes"
-	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -10,10 +9,6 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
-
-// lateOpenDelay is the wait after which an open no longer delays newer ones. Its second copy or repetition is dropped
-// then, since the stream has probably been answered or has ended, and the host would answer the copy with more frames.
-const lateOpenDelay = 200 * time.Millisecond
 
 // hop is what concurrent forwarding reads of a link that is up.
 type hop struct {
@@ -87,14 +82,15 @@ func (t *Table) admitOpen(now clock.Instant, flags protocol.Flags, header *proto
 		return true
 	}
 	queued := bytes.Clone(frame)
-	task := overload.Task{Key: uint64(header.Identity), Size: len(queued), Timeout: lateOpenDelay}
+	task := overload.Task{Key: uint64(header.Identity), Size: len(queued), Timeout: overload.LateOpenDelay}
+	// A late copy is dropped: its stream has probably been answered or has ended, and the host would answer it with more frames.
+	if flags&protocol.FlagRepair == 0 {
+		task.LateTimeout = overload.LateOpenTimeout
+	}
 	task.Run = func(now clock.Instant, refusal error) {
 		if refusal == nil {
 			body, _ := t.received.Parse(queued) // It was valid before.
 			t.routeFrame(now, flags, &t.received, queued, body)
-		} else if flags&protocol.FlagRepair == 0 && task.Timeout == lateOpenDelay {
-			task.Timeout = overload.LateOpenTimeout
-			t.LateOpens.Submit(now, task)
 		}
 	}
 	t.Scheduler.Enqueue(now, task)

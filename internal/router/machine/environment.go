@@ -41,9 +41,9 @@ type Environment struct {
 	DelayMs uint32
 	// Scheduler admits opens, and requests to controllers.
 	Scheduler overload.Scheduler
-	// LateOpens and IdleResumptions admit opens that must all be served, so that refusing one would only add load: those from other routers
-	// that Scheduler has shed, and those of idle streams that move to this ingress. The turns of all three alternate, and only Scheduler tells its level.
-	LateOpens, IdleResumptions overload.Scheduler
+	// IdleResumptions admits the opens of idle streams that move to this ingress. They must all be served, so refusing
+	// one would only add load. Its turns alternate with those of Scheduler, and it tells no level.
+	IdleResumptions overload.Scheduler
 }
 
 // DrawDuration returns a uniform duration from low up to high.

@@ -80,13 +80,12 @@ type Node struct {
 // New returns a Node with no connections, configured from options.State.
 func New(now clock.Instant, options Options) *Node {
 	n := &Node{Environment: machine.Environment{Settings: options.Settings}, handleConfig: options.HandleConfig, handleControllerAddresses: options.HandleControllerAddresses}
-	newScheduler := func(minTurnLength int, round time.Duration, overflow *overload.Scheduler) overload.Scheduler {
-		return overload.NewScheduler(overload.Config{Node: fmt.Sprintf("router %q", options.Name), MinTurnLength: minTurnLength, RoundDuration: round, MaxRoundDuration: 3 * round, AfterInput: options.AfterInput, Overflow: overflow})
+	newScheduler := func(minTurnLength int, round time.Duration) overload.Scheduler {
+		return overload.NewScheduler(overload.Config{Node: fmt.Sprintf("router %q", options.Name), MinTurnLength: minTurnLength, RoundDuration: round, MaxRoundDuration: 3 * round, AfterInput: options.AfterInput})
 	}
-	n.Scheduler = newScheduler(overload.MinOpenTurnLength, roundDuration, &n.LateOpens)
-	n.LateOpens = newScheduler(overload.MinOpenTurnLength, roundDuration, nil)
-	n.IdleResumptions = newScheduler(minResumptionTurnLength, backgroundRoundDuration, nil)
-	n.Handshakes = newScheduler(minHandshakeTurnLength, backgroundRoundDuration, nil)
+	n.Scheduler = newScheduler(overload.MinOpenTurnLength, roundDuration)
+	n.IdleResumptions = newScheduler(minResumptionTurnLength, backgroundRoundDuration)
+	n.Handshakes = newScheduler(minHandshakeTurnLength, backgroundRoundDuration)
 	environment := &n.Environment
 	n.Pool = controllers.NewPool(now, environment, options.State, handler{n})
 	n.Links = link.NewTable(environment, handler{n})

@@ -74,11 +74,18 @@ func countDials(transfers []*transfer, limit time.Duration) (count int) {
 	return count
 }
 
+func findFirstError(transfers []*transfer) error {
+	if index := slices.IndexFunc(transfers, func(each *transfer) bool { return each.dialError != nil }); index >= 0 {
+		return transfers[index].dialError
+	}
+	return nil
+}
+
 func (s *script) expectAllDials(description string, transfers []*transfer, limit time.Duration) {
 	s.t.Helper()
 	s.runFor(limit)
 	if count := countDials(transfers, limit); count < len(transfers) || count == 0 {
-		s.t.Errorf("%s: %d of %d dials succeeded within %s", description, count, len(transfers), limit)
+		s.t.Errorf("%s: %d of %d dials succeeded within %s, first_error=%v", description, count, len(transfers), limit, findFirstError(transfers))
 	}
 }
 

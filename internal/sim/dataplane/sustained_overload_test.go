@@ -81,15 +81,16 @@ func TestKnownIssueSuddenOverloadOfEgressesRefusesSlowly(t *testing.T) {
 	s.expectFailure(count > 0, "%d of %d dials end in OUTCOME_UNKNOWN at their deadline, not in OVERLOADED", count, len(offered))
 }
 
-func TestKnownIssueFullLineOfHostStallsStreams(t *testing.T) {
+func TestOpensThatFillLineOfHostStallNoStream(t *testing.T) {
 	s := newLoadScript(t)
 	s.disableLoadCheck()
 	established := s.openBusyStreams()
 	s.host.line.frameTime = 2 * time.Millisecond
 	s.offerLoad(s.clients, 10*smallCapacity, 2*time.Second)
 	s.runFor(8 * time.Second)
-	count := countStalled(established)
-	s.expectFailure(count > 0, "%d of %d streams stall while answers to opens fill their host's line", count, len(established))
+	if count := countStalled(established); count > 0 {
+		t.Errorf("stalled_count=%d of %d, expected 0", count, len(established))
+	}
 }
 
 func TestDialsOfClientWithoutCPUDoNotStallItsStreams(t *testing.T) {

@@ -35,8 +35,10 @@ type Load struct {
 	// Toward a device: the listener whose host or routes are overloaded, or 0 for the device's router.
 	Binding uint64 `protobuf:"fixed64,4,opt,name=binding,proto3" json:"binding,omitempty"`
 	// The listeners of one process share a level. The host names the process, or leaves 0, and the ingress adds the host's identity.
-	HostId        uint32 `protobuf:"varint,5,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
-	Process       uint64 `protobuf:"fixed64,6,opt,name=process,proto3" json:"process,omitempty"`
+	HostId  uint32 `protobuf:"varint,5,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
+	Process uint64 `protobuf:"fixed64,6,opt,name=process,proto3" json:"process,omitempty"`
+	// The backlog may still be that of a stall or a burst, so the peer delays its operations and fails none.
+	IsTransient   bool `protobuf:"varint,7,opt,name=is_transient,json=isTransient,proto3" json:"is_transient,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -113,11 +115,18 @@ func (x *Load) GetProcess() uint64 {
 	return 0
 }
 
+func (x *Load) GetIsTransient() bool {
+	if x != nil {
+		return x.IsTransient
+	}
+	return false
+}
+
 var File_holdfast_wire_v1_load_proto protoreflect.FileDescriptor
 
 const file_holdfast_wire_v1_load_proto_rawDesc = "" +
 	"\n" +
-	"\x1bholdfast/wire/v1/load.proto\x12\x10holdfast.wire.v1\"\xa3\x01\n" +
+	"\x1bholdfast/wire/v1/load.proto\x12\x10holdfast.wire.v1\"\xc6\x01\n" +
 	"\x04Load\x12\x19\n" +
 	"\bdelay_us\x18\x01 \x01(\rR\adelayUs\x12\x1f\n" +
 	"\vinterval_us\x18\x02 \x01(\rR\n" +
@@ -125,7 +134,8 @@ const file_holdfast_wire_v1_load_proto_rawDesc = "" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12\x18\n" +
 	"\abinding\x18\x04 \x01(\x06R\abinding\x12\x17\n" +
 	"\ahost_id\x18\x05 \x01(\rR\x06hostId\x12\x18\n" +
-	"\aprocess\x18\x06 \x01(\x06R\aprocessBDZBgithub.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1;wirev1b\x06proto3"
+	"\aprocess\x18\x06 \x01(\x06R\aprocess\x12!\n" +
+	"\fis_transient\x18\a \x01(\bR\visTransientBDZBgithub.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1;wirev1b\x06proto3"
 
 var (
 	file_holdfast_wire_v1_load_proto_rawDescOnce sync.Once

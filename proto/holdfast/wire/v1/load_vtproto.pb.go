@@ -31,6 +31,7 @@ func (m *Load) CloneVT() *Load {
 	r.Binding = m.Binding
 	r.HostId = m.HostId
 	r.Process = m.Process
+	r.IsTransient = m.IsTransient
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -64,6 +65,9 @@ func (this *Load) EqualVT(that *Load) bool {
 		return false
 	}
 	if this.Process != that.Process {
+		return false
+	}
+	if this.IsTransient != that.IsTransient {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -105,6 +109,16 @@ func (m *Load) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsTransient {
+		i--
+		if m.IsTransient {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Process != 0 {
 		i -= 8
@@ -167,6 +181,9 @@ func (m *Load) SizeVT() (n int) {
 	}
 	if m.Process != 0 {
 		n += 9
+	}
+	if m.IsTransient {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -318,6 +335,26 @@ func (m *Load) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Process = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsTransient", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsTransient = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

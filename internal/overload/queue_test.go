@@ -1,0 +1,67 @@
+package overload
+
+import (
+	"testing"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+)
+
+// steppedScheduler runs one turn of one task at each call of runTurn.
+type steppedScheduler struct {
+	Scheduler
+	now  clock.Instant
+	turn func(clock.Instant)
+}
+
+func newSteppedScheduler() *steppedScheduler {
+	s := &steppedScheduler{now: clock.Instant(time.Hour)}
+	s.Scheduler = NewScheduler(Config{MinTurnLength: 1, AfterInput: func(run func(clock.Instant)) { s.turn = run }})
+	return s
+}
+
+func (s *steppedScheduler) runTurnAfter(round time.Duration) {
+	s.now = s.now.Add(round)
+	s.turn(s.now)
+}
+
+func TestLevelLastsWhileLateTasksWait(t *testing.T) {
+	s := newSteppedScheduler()
+	for key := range uint64(100) {
+		s.Submit(s.now, Task{Key: key, Timeout: LateOpenDelay, LateTimeout: LateOpenTimeout, Run: func(clock.Instant, error) {}})
+	}
+	for round := range 40 {
+		if s.runTurnAfter(100 * time.Millisecond); round > 2 && s.TakeLoad(s.now).GetIntervalUs() == 0 {
+			t.Fatalf("no level in round=%d, expected one while late tasks wait", round)
+		}
+	}
+}
+
+func TestOnlyStandingQueueShedsTasks(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		round             time.Duration
+		taskCount         int
+		expectedShedCount int
+	}{
+		"three stalls of 2s":       {2 * time.Second, 4, 0},
+		"a backlog of 10 rounds":   {100 * time.Millisecond, 11, 6},
+		"a backlog within timeout": {10 * time.Millisecond, 11, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, shedCount := newSteppedScheduler(), 0
+			for range testCase.taskCount {
+				s.Submit(s.now, Task{Timeout: RefusalTimeout, Run: func(_ clock.Instant, refusal error) {
+					if refusal != nil {
+						shedCount++
+					}
+				}})
+			}
+			for s.countTasks() > 0 {
+				s.runTurnAfter(testCase.round)
+			}
+			if shedCount != testCase.expectedShedCount {
+				t.Errorf("shed_count=%d, expected %d", shedCount, testCase.expectedShedCount)
+			}
+		})
+	}
+}
