@@ -43,7 +43,7 @@ type Task struct {
 	Key uint64
 	// Size is the memory that Run holds, in bytes.
 	Size int
-	// Timeout is the wait at which the task is shed. Stalls of the server do not count.
+	// Timeout is the wait at which the task is shed. See Config.CountsStalls.
 	Timeout time.Duration
 	// LateTimeout, unless it is 0, replaces Timeout. At Timeout the task then joins the late tasks, which get every second start.
 	LateTimeout time.Duration

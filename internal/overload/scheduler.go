@@ -5,6 +5,7 @@ package overload
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
@@ -37,6 +38,8 @@ type Config struct {
 	RoundDuration, MaxRoundDuration time.Duration
 	// AfterInput may be nil if input never waits. Every task then starts at once.
 	AfterInput AfterInput
+	// CountsStalls makes a stall of the process part of each wait. It is for tasks whose sources have a deadline.
+	CountsStalls bool
 }
 
 // Scheduler starts at most one turn of tasks, and then lets the server handle all waiting input. So the rate of new work
@@ -66,7 +69,11 @@ type route struct {
 
 // NewScheduler returns an idle Scheduler.
 func NewScheduler(config Config) Scheduler {
-	return Scheduler{config: config, turnLength: config.MinTurnLength, queue: newQueue(config.Node, maxRoundGap)}
+	maxGap := maxRoundGap
+	if config.CountsStalls {
+		maxGap = math.MaxInt64
+	}
+	return Scheduler{config: config, turnLength: config.MinTurnLength, queue: newQueue(config.Node, maxGap)}
 }
 
 // TryStart reports whether the caller may start one task of key now. Otherwise it must call Enqueue.

@@ -80,12 +80,15 @@ type Node struct {
 // New returns a Node with no connections, configured from options.State.
 func New(now clock.Instant, options Options) *Node {
 	n := &Node{Environment: machine.Environment{Settings: options.Settings}, handleConfig: options.HandleConfig, handleControllerAddresses: options.HandleControllerAddresses}
-	newScheduler := func(minTurnLength int, round time.Duration) overload.Scheduler {
-		return overload.NewScheduler(overload.Config{Node: fmt.Sprintf("router %q", options.Name), MinTurnLength: minTurnLength, RoundDuration: round, MaxRoundDuration: 3 * round, AfterInput: options.AfterInput})
+	newScheduler := func(minTurnLength int, round time.Duration, countsStalls bool) overload.Scheduler {
+		return overload.NewScheduler(overload.Config{
+			Node: fmt.Sprintf("router %q", options.Name), MinTurnLength: minTurnLength, RoundDuration: round, MaxRoundDuration: 3 * round,
+			AfterInput: options.AfterInput, CountsStalls: countsStalls,
+		})
 	}
-	n.Scheduler = newScheduler(overload.MinOpenTurnLength, roundDuration)
-	n.IdleResumptions = newScheduler(minResumptionTurnLength, backgroundRoundDuration)
-	n.Handshakes = newScheduler(minHandshakeTurnLength, backgroundRoundDuration)
+	n.Scheduler = newScheduler(overload.MinOpenTurnLength, roundDuration, false)
+	n.IdleResumptions = newScheduler(minResumptionTurnLength, backgroundRoundDuration, true)
+	n.Handshakes = newScheduler(minHandshakeTurnLength, backgroundRoundDuration, true)
 	environment := &n.Environment
 	n.Pool = controllers.NewPool(now, environment, options.State, handler{n})
 	n.Links = link.NewTable(environment, handler{n})

@@ -1251,7 +1251,7 @@ type OfferedListener struct {
 	RoundTripUs uint32 `protobuf:"varint,5,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
 	// As in TicketListener, and the ingress has not heard the listener since.
 	IsRetained bool `protobuf:"varint,20,opt,name=is_retained,json=isRetained,proto3" json:"is_retained,omitempty"`
-	// With watches_offer: the ingress may refuse the next open, because the listener's egresses may have failed or its paths are congested.
+	// With watches_offer: the ingress may refuse the next open, because the listener's egresses may have failed.
 	IsSuspect bool `protobuf:"varint,6,opt,name=is_suspect,json=isSuspect,proto3" json:"is_suspect,omitempty"`
 	// Nonzero while a listener that was slow regains its share: the rank for the dials that must still avoid it.
 	AvoidedRank uint32 `protobuf:"varint,200,opt,name=avoided_rank,json=avoidedRank,proto3" json:"avoided_rank,omitempty"`
