@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/address"
@@ -38,18 +39,31 @@ func convertView(view sdk.View) intercept.View {
 
 var errUnsignedView = apierror.New(apierror.Unavailable, "the list of services has no controller's signature")
 
+// signedTable is a table with the services that it was built from. The zero value has no table.
+type signedTable struct {
+	*address.Table
+	services []intercept.Service
+}
+
 // buildSignedTable refuses an unsigned view, with which a router could send an address to another service.
-func buildSignedTable(view intercept.View, logger *slog.Logger) (*address.Table, error) {
+// It returns held if that has the same services, because comparing them is far cheaper than building a table.
+func buildSignedTable(view intercept.View, held signedTable, logger *slog.Logger) (signedTable, error) {
 	if !view.IsSigned {
-		return nil, errUnsignedView
+		return signedTable{}, errUnsignedView
 	}
-	return intercept.BuildTable(view.Services, logger), nil
+	isEqual := func(a, b intercept.Service) bool {
+		return a.Name == b.Name && slices.Equal(a.Addresses, b.Addresses) && slices.Equal(a.Ports, b.Ports)
+	}
+	if held.Table != nil && slices.EqualFunc(view.Services, held.services, isEqual) {
+		return held, nil
+	}
+	return signedTable{intercept.BuildTable(view.Services, logger), view.Services}, nil
 }
 
 // watchTable is watchServices for a caller that only looks destinations up. It skips unsigned views.
-func watchTable(ctx context.Context, overlay *sdk.Client, logger *slog.Logger, update func(*address.Table)) error {
+func watchTable(ctx context.Context, overlay *sdk.Client, logger *slog.Logger, update func(signedTable)) error {
 	return watchServices(ctx, overlay, logger, func(view intercept.View) {
-		if table, err := buildSignedTable(view, logger); err != nil {
+		if table, err := buildSignedTable(view, signedTable{}, logger); err != nil {
 			logger.Warn("ignoring a list of services", "log_index", view.Index, "error", err)
 		} else {
 			update(table)
@@ -58,12 +72,12 @@ func watchTable(ctx context.Context, overlay *sdk.Client, logger *slog.Logger, u
 }
 
 // fetchTable asks a controller for the services. It logs no problems with them, which is left to a watch.
-func fetchTable(ctx context.Context, overlay *sdk.Client, timeout time.Duration) (*address.Table, error) {
+func fetchTable(ctx context.Context, overlay *sdk.Client, held signedTable, timeout time.Duration) (signedTable, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	view, err := overlay.Services(ctx)
 	if err != nil {
-		return nil, err
+		return signedTable{}, err
 	}
-	return buildSignedTable(convertView(view), slog.New(slog.DiscardHandler))
+	return buildSignedTable(convertView(view), held, slog.New(slog.DiscardHandler))
 }

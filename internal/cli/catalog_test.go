@@ -11,11 +11,11 @@ import (
 func TestUnsignedViewYieldsNoTable(t *testing.T) {
 	logger := slog.New(slog.DiscardHandler)
 	view := convertView(sdk.View{Index: 7, Services: []sdk.Service{{Name: "wms", Addresses: []string{"bank.example"}}}})
-	if table, err := buildSignedTable(view, logger); table != nil || !errors.Is(err, errUnsignedView) {
+	if table, err := buildSignedTable(view, signedTable{}, logger); table != nil || !errors.Is(err, errUnsignedView) {
 		t.Errorf("unsigned view: table=%v error=%v, expected %v", table, err, errUnsignedView)
 	}
 	view.IsSigned = true
-	if table, err := buildSignedTable(view, logger); err != nil || table.FindService("wms") == nil {
+	if table, err := buildSignedTable(view, signedTable{}, logger); err != nil || table.FindService("wms") == nil {
 		t.Errorf("signed view: table=%v error=%v, expected the service wms", table, err)
 	}
 }

@@ -87,11 +87,11 @@ func pingArgument(ctx context.Context, overlay *sdk.Client, api *apiclient.Clien
 		}
 		denial = err
 	}
-	table, err := fetchTable(ctx, overlay, pingTimeout)
+	table, err := fetchTable(ctx, overlay, signedTable{}, pingTimeout)
 	if err != nil {
 		return named, pingReply{}, cmp.Or(denial, err)
 	}
-	target, err := resolvePingTarget(table, text)
+	target, err := resolvePingTarget(table.Table, text)
 	if err != nil || target == named && denial != nil {
 		return target, pingReply{}, cmp.Or(err, denial)
 	}

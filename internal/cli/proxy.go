@@ -154,7 +154,7 @@ func (p *proxyServer) followServices(ctx context.Context, overlay *sdk.Client, e
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var usageError error
-	err := watchTable(ctx, overlay, p.logger, func(table *address.Table) {
+	err := watchTable(ctx, overlay, p.logger, func(table signedTable) {
 		p.services.setTable(table)
 		for _, entry := range entries {
 			if entry.service == "" {

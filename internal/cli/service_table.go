@@ -23,7 +23,7 @@ var errNoList = apierror.New(apierror.Unavailable, "no controller has sent the l
 
 // serviceTable holds the last list of services. It is safe for concurrent use.
 type serviceTable struct {
-	table atomic.Pointer[address.Table]
+	table atomic.Pointer[signedTable]
 	// hasAnswer is closed by announceAnswer, at the first list.
 	hasAnswer      chan struct{}
 	announceAnswer func()
@@ -32,12 +32,12 @@ type serviceTable struct {
 func newServiceTable() *serviceTable {
 	s := &serviceTable{hasAnswer: make(chan struct{})}
 	s.announceAnswer = sync.OnceFunc(func() { close(s.hasAnswer) })
-	s.table.Store(address.NewTable(nil))
+	s.table.Store(&signedTable{Table: address.NewTable(nil)})
 	return s
 }
 
-func (s *serviceTable) setTable(table *address.Table) {
-	s.table.Store(table)
+func (s *serviceTable) setTable(table signedTable) {
+	s.table.Store(&table)
 	s.announceAnswer()
 }
 
@@ -45,17 +45,17 @@ func (s *serviceTable) setTable(table *address.Table) {
 func (s *serviceTable) waitForTable(ctx context.Context) (*address.Table, error) {
 	select {
 	case <-s.hasAnswer:
-		return s.table.Load(), nil
+		return s.table.Load().Table, nil
 	case <-ctx.Done():
 	case <-time.After(firstTableTimeout):
 	}
-	return s.table.Load(), errNoList
+	return s.table.Load().Table, errNoList
 }
 
 // fetchTable is waitForTable that asks a controller. If none answers, it returns what it holds.
 func (s *serviceTable) fetchTable(ctx context.Context, overlay *sdk.Client) (*address.Table, error) {
-	if table, err := fetchTable(ctx, overlay, freshTableTimeout); err == nil {
-		return table, nil
+	if table, err := fetchTable(ctx, overlay, *s.table.Load(), freshTableTimeout); err == nil {
+		return table.Table, nil
 	}
-	return s.table.Load(), nil
+	return s.table.Load().Table, nil
 }

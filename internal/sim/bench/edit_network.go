@@ -280,7 +280,7 @@ func newDialFunc(client *sdk.Client, service string) workload.DialFunc {
 // verifyDenial requires that policy forbids client to dial service.
 func verifyDenial(ctx context.Context, client *sdk.Client, service string) error {
 	if err := newDialFunc(client, service).Connect(ctx); !errors.Is(err, sdk.ErrPermissionDenied) {
-		return fmt.Errorf("%w: dial of %s: error=%v, expected a denial", errWrongAnswer, service, err)
+		return errors.Join(fmt.Errorf("%w: the dial of %s was not denied", errWrongAnswer, service), err)
 	}
 	return nil
 }

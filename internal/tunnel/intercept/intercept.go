@@ -244,7 +244,7 @@ func newTunnel(options Options, device device, system system) *Tunnel {
 	// The last run's routes need no disk.
 	blocked, _ := system.ListRoutes()
 	blocked = t.nat64.RestorePrefixes(blocked, options.Range)
-	t.subnets = append(t.subnets, slices.DeleteFunc(blocked, func(route netip.Prefix) bool { return containsPrefix(t.subnets, route) })...)
+	t.subnets = append(t.subnets, listUncoveredRoutes(blocked, t.subnets)...)
 	t.inheritedNodes = inheritNodes(saved, options)
 	if len(saved.AnnouncementSources) > 0 && options.Gateways.IsEmpty() {
 		options.Logger.Warn("this gateway no longer broadcasts its names: if it has a standby, give both --gateways")

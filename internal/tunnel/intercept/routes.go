@@ -47,6 +47,18 @@ func mergeRoutes(routes []netip.Prefix) []netip.Prefix {
 	return disjoint
 }
 
+// listUncoveredRoutes returns those of routes that lie within none of subnets. Both can be as long as the list of services.
+func listUncoveredRoutes(routes, subnets []netip.Prefix) []netip.Prefix {
+	if len(subnets) == 0 {
+		return routes
+	}
+	disjoint := mergeRoutes(slices.Clone(subnets))
+	return slices.DeleteFunc(slices.Clone(routes), func(route netip.Prefix) bool {
+		offset, isEqual := slices.BinarySearchFunc(disjoint, route, netip.Prefix.Compare)
+		return isEqual || containsPrefix(disjoint[max(0, offset-1):offset], route)
+	})
+}
+
 // listCoveredLANs returns the local subnets that planRoutes cuts out of subnets.
 func listCoveredLANs(subnets, localSubnets []netip.Prefix) (lans []netip.Prefix) {
 	for _, local := range localSubnets {

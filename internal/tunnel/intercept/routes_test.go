@@ -31,3 +31,22 @@ func TestRoutesSpareLocalSubnets(t *testing.T) {
 		t.Errorf("problems = %v, expected the machine's own subnet and address", problems)
 	}
 }
+
+func TestUncoveredRoutesAgreeWithContainment(t *testing.T) {
+	var prefixes []netip.Prefix
+	for _, text := range []string{"10.0.0.0/8", "10.0.0.0/24", "10.0.0.0/32", "10.0.1.0/24", "10.0.1.7/32", "11.0.0.1/32", "fd00::/8", "fd00::1/128"} {
+		prefixes = append(prefixes, netip.MustParsePrefix(text))
+	}
+	for mask := range 1 << len(prefixes) {
+		var subnets []netip.Prefix
+		for index, prefix := range prefixes {
+			if mask>>index&1 == 1 {
+				subnets = append(subnets, prefix)
+			}
+		}
+		expected := slices.DeleteFunc(slices.Clone(prefixes), func(route netip.Prefix) bool { return containsPrefix(subnets, route) })
+		if uncovered := listUncoveredRoutes(prefixes, subnets); !slices.Equal(uncovered, expected) {
+			t.Fatalf("subnets=%v: uncovered=%v, expected %v", subnets, uncovered, expected)
+		}
+	}
+}
