@@ -130,6 +130,11 @@ func HashView(encoded []byte) []byte {
 	return hash[:digestSize:digestSize]
 }
 
+// HashSession returns the SHA-256 of an encoded session token.
+func HashSession(encoded string) [sha256.Size]byte {
+	return sha256.Sum256(append(make([]byte, 0, 1280), encoded...))
+}
+
 // HashDestinations returns the digest of a service's addresses and ports, or nil if it has neither.
 func HashDestinations(addresses, ports []string) []byte {
 	if len(addresses) == 0 && len(ports) == 0 {

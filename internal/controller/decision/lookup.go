@@ -15,8 +15,12 @@ import (
 // LookUpWithSession returns the service view, or its next page, of a device behind a router. It does not wait for request.MinIndex.
 func (a *Authority) LookUpWithSession(state *State, request *wirev1.LookupRequest) (*wirev1.LookupReply, error) {
 	identity, err := state.AuthenticateForLookup(request)
-	if err == nil {
+	switch {
+	case err != nil:
+	case len(request.TokenHash) == 0:
 		_, err = a.verifySession(state, &identity, request.Token)
+	case !a.hasValidSession(state, &identity, request.TokenHash):
+		return &wirev1.LookupReply{NeedsToken: true}, nil
 	}
 	if err != nil {
 		return nil, err

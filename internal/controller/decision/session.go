@@ -13,9 +13,9 @@ import (
 )
 
 // digestSession includes the version of the signing keys, so that a token is verified again after any change to them.
-func digestSession(state *State, identity *store.Identity, encoded string) sessionDigest {
-	input := binary.BigEndian.AppendUint64(make([]byte, 0, 1024), state.Snapshot.KeySetVersion())
-	digest := sha256.Sum256(append(append(input, identity.PublicKey[:]...), encoded...))
+func digestSession(state *State, identity *store.Identity, tokenHash [sha256.Size]byte) sessionDigest {
+	input := binary.BigEndian.AppendUint64(make([]byte, 0, 128), state.Snapshot.KeySetVersion())
+	digest := sha256.Sum256(append(append(input, identity.PublicKey[:]...), tokenHash[:]...))
 	return sessionDigest(digest[:])
 }
 
@@ -29,7 +29,7 @@ func hashServices[ID ~uint32](serviceIDs []ID) (hash uint64) {
 
 // verifySession checks that a token is valid and bound to identity's current key.
 func (a *Authority) verifySession(state *State, identity *store.Identity, encoded string) (cachedSession, error) {
-	digest := digestSession(state, identity, encoded)
+	digest := digestSession(state, identity, token.HashSession(encoded))
 	cached, found := a.sessions.get(identity.ID, digest)
 	if !found {
 		session, err := token.VerifySession(encoded, a.clusterID, state.resolveKey)
@@ -43,8 +43,21 @@ func (a *Authority) verifySession(state *State, identity *store.Identity, encode
 		cached = cachedSession{digest, session.ExpiresAt.Unix(), hashServices(session.ServiceIDs)}
 		a.sessions.put(identity.ID, cached, state.Status.ClusterTime.Unix())
 	}
-	maxLifetime := token.ComputeMaxLifetime(state.Limits().SessionTTL)
-	return cached, state.AddIndex(token.CheckExpiry(time.Unix(cached.expirySeconds, 0), state.Status.ClusterTime, maxLifetime))
+	return cached, state.checkExpiry(cached)
+}
+
+func (s *State) checkExpiry(session cachedSession) error {
+	maxLifetime := token.ComputeMaxLifetime(s.Limits().SessionTTL)
+	return s.AddIndex(token.CheckExpiry(time.Unix(session.expirySeconds, 0), s.Status.ClusterTime, maxLifetime))
+}
+
+// hasValidSession reports whether verifySession has accepted the token with tokenHash, and still would.
+func (a *Authority) hasValidSession(state *State, identity *store.Identity, tokenHash []byte) bool {
+	if len(tokenHash) != sha256.Size {
+		return false
+	}
+	cached, found := a.sessions.get(identity.ID, digestSession(state, identity, [sha256.Size]byte(tokenHash)))
+	return found && state.checkExpiry(cached) == nil
 }
 
 // describeParty returns the Party of a request for which only staff need a token, and the expiry of

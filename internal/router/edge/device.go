@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"crypto/sha256"
 	"time"
 	"unicode/utf8"
 
@@ -40,6 +41,8 @@ type Device struct {
 	host *egress.Host
 	// pendingBinds holds the recent binds, so that an answer that follows an unbind binds nothing.
 	pendingBinds map[uint64]*pendingBind
+	// lookupTokenHash is zero, or that of the last token whose lookup got a page.
+	lookupTokenHash [sha256.Size]byte
 	// loginCount is the number of unanswered logins, for which heldResolves wait.
 	loginCount   int
 	heldResolves []*wirev1.DeviceMessage
@@ -131,8 +134,7 @@ func (d *Device) handleMessage(now clock.Instant, message *wirev1.DeviceMessage,
 	case *wirev1.DeviceMessage_Login:
 		d.relayLogin(now, requestID, body.Login)
 	case *wirev1.DeviceMessage_Lookup:
-		body.Lookup.Device = d.identity
-		d.relayLookup(now, requestID, body.Lookup, new(controllers.Opinions), nil)
+		d.relayLookup(now, requestID, body.Lookup)
 	case *wirev1.DeviceMessage_Renew:
 		body.Renew.Device = d.identity
 		d.relay(now, requestID, controllers.Call{Need: controllers.NeedLogin, Request: &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Renew{Renew: body.Renew}}})

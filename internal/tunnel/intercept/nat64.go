@@ -181,7 +181,11 @@ func (s *nat64State) RestorePrefixes(routes []netip.Prefix, addressRange netip.P
 	subnetRoutes := slices.DeleteFunc(slices.Clone(routes), netip.Prefix.IsSingleIP)
 	s.AddPrefixes(findNAT64Prefixes(subnetRoutes, []netip.Prefix{addressRange}))
 	translated := s.discovered.translateRoutes(routes)
-	return slices.DeleteFunc(slices.Clone(routes), func(route netip.Prefix) bool { return slices.Contains(translated, route) })
+	slices.SortFunc(translated, netip.Prefix.Compare)
+	return slices.DeleteFunc(slices.Clone(routes), func(route netip.Prefix) bool {
+		_, isTranslated := slices.BinarySearchFunc(translated, route, netip.Prefix.Compare)
+		return isTranslated
+	})
 }
 
 // addTranslatedRoutes returns sorted, disjoint routes that also cover each IPv4 route under each NAT64 prefix.
