@@ -30,7 +30,8 @@ const (
 	MaxSessionSize = 24 << 10
 	// MaxListedServices bounds the services that a token lists. Any other needs a Grant.
 	MaxListedServices = 256
-	// MaxGrantedServices bounds the services that a token and the grants of its login list. A dial of any other needs a controller.
+	// MaxGrantedServices bounds the services that a token and the grants of its login list one by one, and whose tickets
+	// an ingress prefetches. The grants list the others as ranges.
 	MaxGrantedServices = 4096
 	// MaxNonceSize bounds the nonce that a token or a TimeStatement repeats.
 	MaxNonceSize = 32

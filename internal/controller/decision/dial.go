@@ -30,24 +30,13 @@ func (a *Authority) AuthorizeDial(state *State, ingress ids.Router, request *wir
 	}
 	reply := &wirev1.DialReply{Index: state.Snapshot.Index(), AttributeStatement: a.signAttributes(state, identity.ID)}
 	if !isListed(&session, request.Token, state.Snapshot.View(identity.ID).ServiceIDs, access.Service) {
-		grants, err := a.signGrants(state, request.Device, []uint32{uint32(access.Service)}, session.expiryMs())
+		grants, err := a.signGrants(state, request.Device, session.expiryMs(), []*wirev1.Grant{{ServiceId: uint32(access.Service)}})
 		if err != nil {
 			return nil, 0, err
 		}
 		reply.Grant = grants[0]
 	}
 	return reply, access.Service, nil
-}
-
-// signGrants returns the encoded grants that together list serviceIDs, which is ascending.
-func (a *Authority) signGrants(state *State, device *wirev1.Device, serviceIDs []uint32, sessionExpiryMs int64) (grants [][]byte, err error) {
-	signer, err := a.readSigner(state.Snapshot)
-	for err == nil && len(serviceIDs) > 0 {
-		grant := &wirev1.Grant{IdentityId: device.IdentityId, PublicKey: device.PublicKey, ExpiryMs: min(sessionExpiryMs, state.ServeDeadlineMs())}
-		serviceIDs = token.FillGrant(grant, serviceIDs)
-		grants = append(grants, token.Encode(token.SignGrantStatement(signer.key, a.clusterID, grant)))
-	}
-	return grants, err
 }
 
 // isListed reports whether a verified token lists service. Parsing would add a quarter to the cost of

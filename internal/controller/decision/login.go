@@ -32,9 +32,7 @@ func (a *Authority) LoginThroughRouter(state *State, routerID ids.Router, reques
 	if err != nil {
 		return nil, err
 	}
-	serviceIDs := state.Snapshot.View(identity.ID).ServiceIDs
-	grantedIDs := serviceIDs[min(len(serviceIDs), token.MaxListedServices):min(len(serviceIDs), token.MaxGrantedServices)]
-	reply.Grants, err = a.signGrants(state, request.Device, grantedIDs, state.ComputeSessionExpiry().UnixMilli())
+	reply.Grants, err = a.signLoginGrants(state, request.Device)
 	reply.View = a.readLoginView(state, identity.ID, request)
 	return reply, err
 }

@@ -381,8 +381,11 @@ type Grant struct {
 	ExpiryMs int64 `protobuf:"varint,4,opt,name=expiry_ms,json=expiryMs,proto3" json:"expiry_ms,omitempty"`
 	// Further services, ascending, each as its difference from the one before.
 	ServiceIdDeltas []uint32 `protobuf:"varint,60,rep,packed,name=service_id_deltas,json=serviceIdDeltas,proto3" json:"service_id_deltas,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Further ranges of services, ascending: the first and the last ID of each, as differences from the ID before,
+	// starting at service_id. v0.4.1 ignores them.
+	ServiceRangeDeltas []uint32 `protobuf:"varint,130,rep,packed,name=service_range_deltas,json=serviceRangeDeltas,proto3" json:"service_range_deltas,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
@@ -446,6 +449,13 @@ func (x *Grant) GetExpiryMs() int64 {
 func (x *Grant) GetServiceIdDeltas() []uint32 {
 	if x != nil {
 		return x.ServiceIdDeltas
+	}
+	return nil
+}
+
+func (x *Grant) GetServiceRangeDeltas() []uint32 {
+	if x != nil {
+		return x.ServiceRangeDeltas
 	}
 	return nil
 }
@@ -1340,7 +1350,7 @@ const file_holdfast_wire_v1_ticket_proto_rawDesc = "" +
 	"attributes\x12\x1f\n" +
 	"\vstate_index\x18\x04 \x01(\x04R\n" +
 	"stateIndex\x12\"\n" +
-	"\rcurrent_at_ms\x18\x05 \x01(\x03R\vcurrentAtMs\"\xaf\x01\n" +
+	"\rcurrent_at_ms\x18\x05 \x01(\x03R\vcurrentAtMs\"\xe2\x01\n" +
 	"\x05Grant\x12\x1f\n" +
 	"\videntity_id\x18\x01 \x01(\rR\n" +
 	"identityId\x12\x1d\n" +
@@ -1349,7 +1359,8 @@ const file_holdfast_wire_v1_ticket_proto_rawDesc = "" +
 	"\n" +
 	"service_id\x18\x03 \x01(\rR\tserviceId\x12\x1b\n" +
 	"\texpiry_ms\x18\x04 \x01(\x03R\bexpiryMs\x12*\n" +
-	"\x11service_id_deltas\x18< \x03(\rR\x0fserviceIdDeltas\"V\n" +
+	"\x11service_id_deltas\x18< \x03(\rR\x0fserviceIdDeltas\x121\n" +
+	"\x14service_range_deltas\x18\x82\x01 \x03(\rR\x12serviceRangeDeltas\"V\n" +
 	"\x06KeySet\x126\n" +
 	"\x04keys\x18\x01 \x03(\v2\".holdfast.wire.v1.PublicSigningKeyR\x04keys\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"F\n" +

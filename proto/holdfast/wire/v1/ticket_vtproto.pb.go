@@ -154,6 +154,11 @@ func (m *Grant) CloneVT() *Grant {
 		copy(tmpContainer, rhs)
 		r.ServiceIdDeltas = tmpContainer
 	}
+	if rhs := m.ServiceRangeDeltas; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ServiceRangeDeltas = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -661,6 +666,15 @@ func (this *Grant) EqualVT(that *Grant) bool {
 	}
 	for i, vx := range this.ServiceIdDeltas {
 		vy := that.ServiceIdDeltas[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.ServiceRangeDeltas) != len(that.ServiceRangeDeltas) {
+		return false
+	}
+	for i, vx := range this.ServiceRangeDeltas {
+		vy := that.ServiceRangeDeltas[i]
 		if vx != vy {
 			return false
 		}
@@ -1416,14 +1430,14 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.ServiceIdDeltas) > 0 {
+	if len(m.ServiceRangeDeltas) > 0 {
 		var pksize2 int
-		for _, num := range m.ServiceIdDeltas {
+		for _, num := range m.ServiceRangeDeltas {
 			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize2
 		j1 := i
-		for _, num := range m.ServiceIdDeltas {
+		for _, num := range m.ServiceRangeDeltas {
 			for num >= 1<<7 {
 				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -1433,6 +1447,28 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j1++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x92
+	}
+	if len(m.ServiceIdDeltas) > 0 {
+		var pksize4 int
+		for _, num := range m.ServiceIdDeltas {
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize4
+		j3 := i
+		for _, num := range m.ServiceIdDeltas {
+			for num >= 1<<7 {
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j3++
+			}
+			dAtA[j3] = uint8(num)
+			j3++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
 		dAtA[i] = 0x3
 		i--
@@ -2416,6 +2452,13 @@ func (m *Grant) SizeVT() (n int) {
 	if len(m.ServiceIdDeltas) > 0 {
 		l = 0
 		for _, e := range m.ServiceIdDeltas {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.ServiceRangeDeltas) > 0 {
+		l = 0
+		for _, e := range m.ServiceRangeDeltas {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
@@ -3731,6 +3774,82 @@ func (m *Grant) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ServiceIdDeltas", wireType)
+			}
+		case 130:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.ServiceRangeDeltas = append(m.ServiceRangeDeltas, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.ServiceRangeDeltas) == 0 {
+					m.ServiceRangeDeltas = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.ServiceRangeDeltas = append(m.ServiceRangeDeltas, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServiceRangeDeltas", wireType)
 			}
 		default:
 			iNdEx = preIndex
