@@ -4089,6 +4089,8 @@ type LookupRequest struct {
 	Digest []byte `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
 	// Asks for the ViewPage that follows it. v0.4.1 sends none, ignores it, and answers with the whole view.
 	Position *ViewPosition `protobuf:"bytes,130,opt,name=position,proto3" json:"position,omitempty"`
+	// The token's SHA-256, which a router sends in its place once a page has answered a lookup with it.
+	TokenHash []byte `protobuf:"bytes,131,opt,name=token_hash,json=tokenHash,proto3" json:"token_hash,omitempty"`
 	// Asks for the directory in place of the view. It needs no token.
 	Directory bool `protobuf:"varint,5,opt,name=directory,proto3" json:"directory,omitempty"`
 	// Routers that the directory should list by name, beside the best ones.
@@ -4162,6 +4164,13 @@ func (x *LookupRequest) GetPosition() *ViewPosition {
 	return nil
 }
 
+func (x *LookupRequest) GetTokenHash() []byte {
+	if x != nil {
+		return x.TokenHash
+	}
+	return nil
+}
+
 func (x *LookupRequest) GetDirectory() bool {
 	if x != nil {
 		return x.Directory
@@ -4187,7 +4196,9 @@ type LookupReply struct {
 	// With a view or a page: an encoded, Signed ViewStatement.
 	Statement []byte `protobuf:"bytes,120,opt,name=statement,proto3" json:"statement,omitempty"`
 	// An encoded ViewPage, in place of digest and view.
-	Page          []byte `protobuf:"bytes,130,opt,name=page,proto3" json:"page,omitempty"`
+	Page []byte `protobuf:"bytes,130,opt,name=page,proto3" json:"page,omitempty"`
+	// The only field, if the controller has verified no token with token_hash.
+	NeedsToken    bool `protobuf:"varint,131,opt,name=needs_token,json=needsToken,proto3" json:"needs_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4262,6 +4273,13 @@ func (x *LookupReply) GetPage() []byte {
 		return x.Page
 	}
 	return nil
+}
+
+func (x *LookupReply) GetNeedsToken() bool {
+	if x != nil {
+		return x.NeedsToken
+	}
+	return false
 }
 
 // ViewStatement, when Signed, shows that no router has altered an identity's ServiceView.
@@ -6796,22 +6814,26 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\tmin_index\x18P \x01(\x04R\bminIndex\"u\n" +
 	"\tKeysReply\x12,\n" +
 	"\x04time\x18\x01 \x01(\v2\x18.holdfast.wire.v1.SignedR\x04time\x12:\n" +
-	"\akey_set\x18\x02 \x01(\v2!.holdfast.wire.v1.CertifiedKeySetR\x06keySet\"\x81\x02\n" +
+	"\akey_set\x18\x02 \x01(\v2!.holdfast.wire.v1.CertifiedKeySetR\x06keySet\"\xa1\x02\n" +
 	"\rLookupRequest\x120\n" +
 	"\x06device\x18\x01 \x01(\v2\x18.holdfast.wire.v1.DeviceR\x06device\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1b\n" +
 	"\tmin_index\x18\x03 \x01(\x04R\bminIndex\x12\x16\n" +
 	"\x06digest\x18\x04 \x01(\fR\x06digest\x12;\n" +
-	"\bposition\x18\x82\x01 \x01(\v2\x1e.holdfast.wire.v1.ViewPositionR\bposition\x12\x1c\n" +
+	"\bposition\x18\x82\x01 \x01(\v2\x1e.holdfast.wire.v1.ViewPositionR\bposition\x12\x1e\n" +
+	"\n" +
+	"token_hash\x18\x83\x01 \x01(\fR\ttokenHash\x12\x1c\n" +
 	"\tdirectory\x18\x05 \x01(\bR\tdirectory\x12\x18\n" +
-	"\arouters\x18\x06 \x03(\tR\arouters\"\xab\x01\n" +
+	"\arouters\x18\x06 \x03(\tR\arouters\"\xcd\x01\n" +
 	"\vLookupReply\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x12\n" +
 	"\x04view\x18\x03 \x01(\fR\x04view\x12'\n" +
 	"\x0funheard_routers\x18n \x03(\tR\x0eunheardRouters\x12\x1c\n" +
 	"\tstatement\x18x \x01(\fR\tstatement\x12\x13\n" +
-	"\x04page\x18\x82\x01 \x01(\fR\x04page\"\xb2\x01\n" +
+	"\x04page\x18\x82\x01 \x01(\fR\x04page\x12 \n" +
+	"\vneeds_token\x18\x83\x01 \x01(\bR\n" +
+	"needsToken\"\xb2\x01\n" +
 	"\rViewStatement\x12\x1f\n" +
 	"\videntity_id\x18\x01 \x01(\rR\n" +
 	"identityId\x12\x14\n" +
