@@ -76,19 +76,3 @@ func TestKnownIssueStoppedTunnelMissesNewNAT64Prefix(t *testing.T) {
 	})
 	t.Skip("expected failure: a covered address under a NAT64 prefix that is advertised while the tunnel is stopped is reached in clear")
 }
-
-func TestKnownIssueForwardFirewallMissesNameServerOfTunnelsClient(t *testing.T) {
-	skipWithoutNft(t)
-	if !enterNamespaces(t) {
-		return
-	}
-	s := startGatewaySite(t)
-	server := route{s.scanner, "", "10.99.1.1"}
-	s.setGatewayFirewall("oifname holdfast0 accept", "")
-	s.startTunnel("tunnel")
-	waitForAnswer(t, server, "www.example.", "192.0.2.80")
-	// This is the documented remedy.
-	s.laptop.require("nft 'table inet early { chain received { type filter hook prerouting priority raw; ip daddr 10.99.1.1 drop; }; }'")
-	requireNoAnswer(t, server)
-	t.Skip("expected failure: a client that may use the tunnel reaches a name server that the forward firewall denies it")
-}

@@ -6,6 +6,8 @@ import (
 	"io"
 	"net"
 	"os"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -63,6 +65,74 @@ func TestClientThatFirewallKeepsFromTunnelKeepsItsNameServers(t *testing.T) {
 	s.laptop.require("nft list ruleset > ruleset; nft -c -f ruleset")
 	tunnel.Kill()
 	waitForAnswer(t, route{s.scanner, "", "10.99.9.9"}, "www.example.", "192.0.2.80")
+}
+
+func TestForwardFirewallJudgesNameServersOfTunnelsClient(t *testing.T) {
+	skipWithoutNft(t)
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startGatewaySite(t)
+	s.startUnlistedServers()
+	permitted, denied := route{s.scanner, "", "fd99::1"}, route{s.scanner, "", "10.99.9.9"}
+	const permitServer = "oifname holdfast0 accept; oifname eth0 ip6 daddr fd99::1 accept"
+	s.setGatewayFirewall(permitServer, "")
+	// Replies of the machine need a flow.
+	s.laptop.require(`nft 'table inet strict { chain sent { type filter hook output priority 0; oifname scanner meta l4proto udp ct state new drop; }; }'`)
+	tunnel := s.startTunnel("tunnel")
+	requireVerdicts := func(stage string) {
+		t.Helper()
+		for _, network := range []string{"udp", "tcp"} {
+			for current, expected := range map[route]string{permitted: "192.0.2.80", denied: ""} {
+				var ip string
+				conn, err := current.dial(network, "53")
+				if err == nil {
+					ip, err = exchangeQuery(conn, "www.example.")
+				}
+				requireNoError(t, checkCondition(ip == expected, "%s: %s at %s: address=%q error=%v, expected %q", stage, network, current.destination, ip, err, expected))
+			}
+		}
+	}
+	requireVerdicts("running")
+	waitForAnswer(t, permitted, "wms.corp.example.", "198.1")
+	// The machine's own server is part of the tunnel, which forwards the queries for 198.18.0.2 there.
+	waitForAnswer(t, route{s.scanner, "", "10.99.1.1"}, "www.example.", "192.0.2.80")
+	requireNoError(t, tunnel.Signal(syscall.SIGSTOP))
+	waitForAnswer(t, permitted, "www.example.", "192.0.2.80")
+	requireVerdicts("paused")
+	requireNoError(t, tunnel.Signal(syscall.SIGCONT))
+	waitForAnswer(t, permitted, "wms.corp.example.", "198.1")
+
+	s.setGatewayFirewall("oifname holdfast0 accept; ct mark set 0; oifname eth0 meta nfproto ipv4 accept", "")
+	if ip, err := queryAddress(permitted, "www.example."); err == nil {
+		t.Errorf("a server that a new rule denies answers with address=%s", ip)
+	}
+	ip, err := queryAddress(denied, "wms.corp.example.")
+	requireNoError(t, checkCondition(strings.HasPrefix(ip, "198.1"), "behind a firewall that clears marks: address=%q error=%v", ip, err))
+}
+
+// musl asks all its servers from one socket.
+func TestOnePortAsksSeveralNameServersThroughGateway(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startGatewaySite(t)
+	servers := map[string]string{"10.99.9.8": "192.0.2.88", "10.99.9.9": "192.0.2.89"}
+	for ip, answer := range servers {
+		runShell(t, "ip address add "+ip+"/32 dev lo")
+		socket, err := net.ListenPacket("udp", ip+":53")
+		requireNoError(t, err)
+		serveDNS(t, socket, answer)
+	}
+	s.startTunnel("tunnel")
+	for range 2 {
+		for ip, expected := range servers {
+			conn, err := route{s.scanner, "", ip}.dialFromPort("udp", 5300, "53")
+			requireNoError(t, err)
+			answer, err := exchangeQuery(conn, "www.example.")
+			requireNoError(t, checkCondition(answer == expected, "server=%s: address=%q error=%v, expected %s", ip, answer, err, expected))
+		}
+	}
 }
 
 func TestKnownIssueForwardAndInputFirewallsDropRedirectedQueries(t *testing.T) {

@@ -33,7 +33,11 @@ const (
 
 // redirectPorts take this machine's redirected queries, at each of its addresses:
 // a socket that is bound to an interface cannot reach loopback.
-type redirectPorts struct{ udp, tcp uint16 }
+type redirectPorts struct {
+	udp, tcp uint16
+	// hasQueryLog says that the process reads the NFLOG group with the number udp.
+	hasQueryLog bool
+}
 
 // findServerFunc returns the name server of the queries from client to local, or false if they must be ignored.
 type findServerFunc func(network string, client, local netip.AddrPort) (nameServer, bool)
@@ -99,9 +103,10 @@ func (s *dnsService) ServeDevice(stack *packetStack) (sockets socketGroup, err e
 		}
 	}
 	if err == nil && s.options.DNSListen.IsValid() {
-		var listening socketGroup
-		listening, _, err = s.serveSockets(s.options.DNSListen.String(), findNoServer)
-		sockets = append(sockets, listening...)
+		socket, listener, listenError := s.serveSockets(s.options.DNSListen.String(), findNoServer)
+		if err = listenError; err == nil {
+			sockets = append(sockets, socket.conn, listener)
+		}
 	}
 	if err != nil {
 		return sockets, fmt.Errorf("serve DNS: %w", err)
@@ -114,27 +119,32 @@ func (s *dnsService) ServeRedirects() (socketGroup, redirectPorts, error) {
 	if s.options.DNSListen.IsValid() {
 		return nil, redirectPorts{}, nil
 	}
-	sockets, ports, err := s.serveSockets(":0", s.findRedirectedServer)
+	socket, listener, err := s.serveSockets(":0", s.findRedirectedServer)
 	if err != nil {
 		return nil, redirectPorts{}, fmt.Errorf("listen for redirected DNS queries: %w", err)
+	}
+	sockets := socketGroup{socket.conn, listener}
+	ports := redirectPorts{udp: toClientAddress(socket.conn.LocalAddr()).Port(), tcp: toClientAddress(listener.Addr()).Port()}
+	if queryLog := s.serveQueryLog(socket, ports.udp); queryLog != nil {
+		sockets, ports.hasQueryLog = append(sockets, queryLog), true
 	}
 	return sockets, ports, nil
 }
 
-func (s *dnsService) serveSockets(hostPort string, findServer findServerFunc) (socketGroup, redirectPorts, error) {
+func (s *dnsService) serveSockets(hostPort string, findServer findServerFunc) (*dnsSocket, net.Listener, error) {
 	socket, err := net.ListenPacket(address.UDP, hostPort)
 	if err != nil {
-		return nil, redirectPorts{}, err
+		return nil, nil, err
 	}
 	listener, err := net.Listen(address.TCP, hostPort)
 	if err != nil {
 		socket.Close()
-		return nil, redirectPorts{}, err
+		return nil, nil, err
 	}
-	go s.answerPackets(newDNSSocket(socket.(*net.UDPConn)), findServer)
+	packets := newDNSSocket(socket.(*net.UDPConn))
+	go s.answerPackets(packets, findServer)
 	go s.answerStreams(listener, findServer)
-	ports := redirectPorts{toClientAddress(socket.LocalAddr()).Port(), toClientAddress(listener.Addr()).Port()}
-	return socketGroup{socket, listener}, ports, nil
+	return packets, listener, nil
 }
 
 // findRedirectedServer is the findServerFunc of redirected queries.

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/wirrin-logistics/holdfast/internal/address"
+	"github.com/wirrin-logistics/holdfast/internal/tunnel"
 )
 
 // The kernel decides on redirection at a flow's first packet, and a later socket with the same port inherits that.
@@ -76,22 +77,52 @@ func findOriginalDestination(network string, client, local netip.AddrPort) (neti
 	if network == address.TCP {
 		protocol = unix.IPPROTO_TCP
 	}
-	messages, _ := requestFlow(nl.IPCTNL_MSG_CT_GET, nl.CTA_TUPLE_REPLY, protocol, local, client)
+	original, isFound := findOppositeTuple(protocol, nl.CTA_TUPLE_REPLY, local, client)
+	return original.Destination, isFound && original.Destination != removeZone(local)
+}
+
+// findOppositeTuple returns the other tuple of the conntrack entry whose tuple of tupleType leads from source to destination.
+func findOppositeTuple(protocol byte, tupleType int, source, destination netip.AddrPort) (opposite tunnel.FlowKey, isFound bool) {
+	messages, _ := requestFlow(nl.IPCTNL_MSG_CT_GET, tupleType, protocol, source, destination)
 	if len(messages) == 0 || len(messages[0]) < nl.SizeofNfgenmsg {
-		return netip.AddrPort{}, false
+		return opposite, false
 	}
-	flow := messages[0][nl.SizeofNfgenmsg:]
-	addressType := uint16(nl.CTA_IP_V4_DST)
-	if client.Addr().Is6() {
-		addressType = nl.CTA_IP_V6_DST
+	tuple := findAttribute(messages[0][nl.SizeofNfgenmsg:], uint16(nl.CTA_TUPLE_ORIG+nl.CTA_TUPLE_REPLY-tupleType))
+	readEndpoint := func(addressType, portType uint16) netip.AddrPort {
+		ip, _ := netip.AddrFromSlice(findAttribute(tuple, nl.CTA_TUPLE_IP, addressType))
+		if port := findAttribute(tuple, nl.CTA_TUPLE_PROTO, portType); len(port) == 2 {
+			return netip.AddrPortFrom(ip, binary.BigEndian.Uint16(port))
+		}
+		return netip.AddrPort{}
 	}
-	ip, hasAddress := netip.AddrFromSlice(findAttribute(flow, nl.CTA_TUPLE_ORIG, nl.CTA_TUPLE_IP, addressType))
-	port := findAttribute(flow, nl.CTA_TUPLE_ORIG, nl.CTA_TUPLE_PROTO, nl.CTA_PROTO_DST_PORT)
-	if !hasAddress || len(port) != 2 {
-		return netip.AddrPort{}, false
+	sourceType, destinationType := getAddressAttributes(source.Addr())
+	opposite.Source, opposite.Destination = readEndpoint(sourceType, nl.CTA_PROTO_SRC_PORT), readEndpoint(destinationType, nl.CTA_PROTO_DST_PORT)
+	return opposite, opposite.Source.IsValid() && opposite.Destination.IsValid()
+}
+
+// redirectUDPFlow creates the conntrack entry that a redirection of query to local would have, unless
+// query has one. It returns the addresses with which a socket would have received the query.
+func redirectUDPFlow(query tunnel.FlowKey, local netip.AddrPort) (received tunnel.FlowKey, isRedirected bool) {
+	// These are from linux/netfilter/nfnetlink_conntrack.h.
+	const destinationNAT, natIPv4Address, natPorts, natIPv6Address, firstPort = 13, 1, 3, 4, 1
+	const timeoutSeconds = 30
+	translation := nl.NewRtAttr(unix.NLA_F_NESTED|destinationNAT, nil)
+	if local.Addr().Is4() {
+		translation.AddRtAttr(natIPv4Address, local.Addr().AsSlice())
+	} else {
+		translation.AddRtAttr(natIPv6Address, local.Addr().AsSlice())
 	}
-	original := netip.AddrPortFrom(ip, binary.BigEndian.Uint16(port))
-	return original, original != removeZone(local)
+	translation.AddRtAttr(unix.NLA_F_NESTED|natPorts, nil).AddRtAttr(firstPort, encodeBigEndian(local.Port()))
+	_, _ = requestFlow(nl.IPCTNL_MSG_CT_NEW, nl.CTA_TUPLE_ORIG, unix.IPPROTO_UDP, query.Source, query.Destination,
+		encodeTuple(nl.CTA_TUPLE_REPLY, unix.IPPROTO_UDP, query.Destination, query.Source), translation,
+		nl.NewRtAttr(nl.CTA_TIMEOUT, nl.BEUint32Attr(timeoutSeconds)), nl.NewRtAttr(nl.CTA_MARK, nl.BEUint32Attr(redirectedMark)))
+	// The kernel changes the client's port if that has a flow to another server.
+	reply, isFound := findOppositeTuple(unix.IPPROTO_UDP, nl.CTA_TUPLE_ORIG, query.Source, query.Destination)
+	if isFound && reply.Source == query.Destination {
+		// This entry predates the redirection, and the client's next attempt gets a new one.
+		deleteUDPFlow(query.Source, query.Destination)
+	}
+	return tunnel.FlowKey{Source: reply.Destination, Destination: reply.Source}, isFound && reply.Source.Port() == local.Port()
 }
 
 // findAttribute returns the value at a path of nested netlink attributes, or nil.
@@ -108,22 +139,35 @@ func findAttribute(encoded []byte, path ...uint16) []byte {
 	return nil
 }
 
-// requestFlow sends a message about the conntrack entry whose tuple of tupleType leads from source to destination.
-func requestFlow(messageType, tupleType int, protocol byte, source, destination netip.AddrPort) ([][]byte, error) {
-	family, sourceType, destinationType := unix.AF_INET, nl.CTA_IP_V4_SRC, nl.CTA_IP_V4_DST
-	if destination.Addr().Is6() {
-		family, sourceType, destinationType = unix.AF_INET6, nl.CTA_IP_V6_SRC, nl.CTA_IP_V6_DST
+func getAddressAttributes(ip netip.Addr) (sourceType, destinationType uint16) {
+	if ip.Is6() {
+		return nl.CTA_IP_V6_SRC, nl.CTA_IP_V6_DST
 	}
+	return nl.CTA_IP_V4_SRC, nl.CTA_IP_V4_DST
+}
+
+func encodeTuple(tupleType int, protocol byte, source, destination netip.AddrPort) *nl.RtAttr {
+	sourceType, destinationType := getAddressAttributes(destination.Addr())
 	tuple := nl.NewRtAttr(unix.NLA_F_NESTED|tupleType, nil)
 	addresses := tuple.AddRtAttr(unix.NLA_F_NESTED|nl.CTA_TUPLE_IP, nil)
-	addresses.AddRtAttr(sourceType, source.Addr().AsSlice())
-	addresses.AddRtAttr(destinationType, destination.Addr().AsSlice())
+	addresses.AddRtAttr(int(sourceType), source.Addr().AsSlice())
+	addresses.AddRtAttr(int(destinationType), destination.Addr().AsSlice())
 	ports := tuple.AddRtAttr(unix.NLA_F_NESTED|nl.CTA_TUPLE_PROTO, nil)
 	ports.AddRtAttr(nl.CTA_PROTO_NUM, []byte{protocol})
 	ports.AddRtAttr(nl.CTA_PROTO_SRC_PORT, encodeBigEndian(source.Port()))
 	ports.AddRtAttr(nl.CTA_PROTO_DST_PORT, encodeBigEndian(destination.Port()))
-	request := nl.NewNetlinkRequest(unix.NFNL_SUBSYS_CTNETLINK<<8|messageType, unix.NLM_F_ACK)
-	request.AddData(&nl.Nfgenmsg{NfgenFamily: uint8(family), Version: nl.NFNETLINK_V0})
-	request.AddData(tuple)
+	return tuple
+}
+
+// requestFlow sends a message about the conntrack entry whose tuple of tupleType leads from source to destination.
+func requestFlow(messageType, tupleType int, protocol byte, source, destination netip.AddrPort, attributes ...nl.NetlinkRequestData) ([][]byte, error) {
+	flags := unix.NLM_F_ACK
+	if messageType == nl.IPCTNL_MSG_CT_NEW {
+		flags |= unix.NLM_F_CREATE | unix.NLM_F_EXCL
+	}
+	request := nl.NewNetlinkRequest(unix.NFNL_SUBSYS_CTNETLINK<<8|messageType, flags)
+	request.AddData(&nl.Nfgenmsg{NfgenFamily: getIPVersion(destination.Addr()).protocol, Version: nl.NFNETLINK_V0})
+	request.AddData(encodeTuple(tupleType, protocol, source, destination))
+	request.Data = append(request.Data, attributes...)
 	return request.Execute(unix.NETLINK_NETFILTER, 0)
 }

@@ -23,6 +23,8 @@ const (
 	// leaseDuration is below the 5 s after which a C library asks its next server.
 	leaseDuration        = 4 * time.Second
 	leaseRenewalInterval = time.Second
+	// questionCountOffset is from the start of the UDP header.
+	questionCountOffset = 8 + 4
 )
 
 // queryMatcher describes the packets that are DNS queries for one tunnel to inspect: all to port 53, and those to the
@@ -62,7 +64,6 @@ func addServerRules(chain *ruleChain, server netip.AddrPort, getAction actionFun
 
 // addPortRules adds the rules for the queries to port 53 that meet conditions. Other protocols on that UDP port pass.
 func addPortRules(chain *ruleChain, families []ipVersion, getAction actionFunc, conditions ...statement) {
-	const questionCountOffset = 8 + 4
 	hasOneQuestion := loadTransportBytes(questionCountOffset, 2).equals(0, 1)
 	for _, family := range families {
 		isFamily := append(loadMeta(expr.MetaKeyNFPROTO).equals(family.protocol), slices.Concat(conditions...)...)
@@ -103,7 +104,8 @@ func (m queryMatcher) addOutputRules(chain *ruleChain, getAction actionFunc) {
 }
 
 // addPreroutingRules ends a chain of newPreroutingChain. It leaves the queries to this machine's own servers alone.
-func (m queryMatcher) addPreroutingRules(chain *ruleChain, getAction actionFunc) {
+// getExemptAction serves the addresses in m.exempt.
+func (m queryMatcher) addPreroutingRules(chain *ruleChain, getExemptAction, getAction actionFunc) {
 	outputName := statement{&expr.Fib{Register: register, FlagDADDR: true, FlagMARK: true, ResultOIFNAME: true}}
 	paddedName := make([]byte, unix.IFNAMSIZ)
 	copy(paddedName, m.interfaceName)
@@ -111,7 +113,7 @@ func (m queryMatcher) addPreroutingRules(chain *ruleChain, getAction actionFunc)
 	chain.addRule(isQuery, loadDestinationType().compare(expr.CmpOpNeq, encodeNative(unix.RTN_UNICAST)), applyVerdict(expr.VerdictAccept))
 	for _, entry := range m.exempt {
 		if family := getIPVersion(entry.subnet.Addr()); slices.Contains(m.forwardedFamilies, family) {
-			addPortRules(chain, []ipVersion{family}, getAction, matchExemption(entry))
+			addPortRules(chain, []ipVersion{family}, getExemptAction, matchExemption(entry))
 		}
 	}
 	// This lookup has no ports, so only outboundMark makes it reach routingTable.
@@ -159,13 +161,12 @@ func (r *redirectTable) Set(expected redirect) (isChanged bool, err error) {
 			go repeatTask(ctx, nil, leaseRenewalInterval, func() { r.renewLease(ctx, expected.rank) })
 		}
 	}
-	// Some kernels refuse payload writes in a user namespace, and some lack conntrack zones.
+	// Some kernels refuse payload writes in a user namespace, and some lack conntrack zones or the log statement.
 	original, zones := buildOriginalDestinationChains(expected), r.buildReplyZoneChains(expected.ports)
-	for _, optional := range [][]*ruleChain{slices.Concat(original, zones), zones, original, nil} {
-		sets, chains := r.build(expected)
-		if err = replaceTable(r.conn, r.table, sets, append(chains, optional...)); err == nil {
-			break
-		}
+	err = r.replaceContent(expected, slices.Concat(original, zones), zones, original, nil)
+	if unlogged := expected; err != nil && expected.ports.hasQueryLog {
+		unlogged.ports.hasQueryLog = false
+		err = r.replaceContent(unlogged, slices.Concat(original, zones), zones, original, nil)
 	}
 	if err != nil {
 		return false, fmt.Errorf("redirect DNS queries with nftables: %w", err)
@@ -175,6 +176,17 @@ func (r *redirectTable) Set(expected redirect) (isChanged bool, err error) {
 	}
 	r.current = &expected
 	return true, nil
+}
+
+// replaceContent adds the first of optionalChains that the kernel accepts.
+func (r *redirectTable) replaceContent(expected redirect, optionalChains ...[]*ruleChain) (err error) {
+	for _, optional := range optionalChains {
+		sets, chains := r.build(expected)
+		if err = replaceTable(r.conn, r.table, sets, append(chains, optional...)); err == nil {
+			break
+		}
+	}
+	return err
 }
 
 // renewLease sends an empty datagram, because a transaction would wake every program that watches nftables.
@@ -214,29 +226,32 @@ func (p redirectPorts) getPort(protocol byte) uint16 {
 
 func (r *redirectTable) build(expected redirect) (sets []filledSet, chains []*ruleChain) {
 	output, prerouting := expected.newOutputChain("output", r.stage), expected.newPreroutingChain("prerouting", r.stage)
+	leased, paths := []*ruleChain{output, prerouting}, map[ipVersion]*forwardedQueryPaths{}
+	for _, family := range expected.forwardedFamilies {
+		paths[family] = newForwardedQueryPaths(family, expected.rank.getPriority(r.stage)-rank(0).getPriority(tunnelStage))
+		leased = append(leased, paths[family].forward)
+	}
 	if r.stage == tunnelStage {
-		lease, renewal := r.buildLease(expected.rank, output, prerouting)
+		lease, renewal := r.buildLease(expected.rank, leased...)
 		sets, chains = append(sets, lease), append(chains, renewal)
 	}
 	takeLocal := func(family ipVersion, protocol byte) statement {
 		return translateTo(family, family.loadAddress(family.sourceOffset), expected.ports.getPort(protocol))
 	}
-	takeForwarded := func(_ ipVersion, protocol byte) statement { return redirectTo(expected.ports.getPort(protocol)) }
+	takeForwarded := func(family ipVersion, protocol byte) statement { return jumpTo(paths[family].choices[protocol]) }
 	takeOwnLocal, takeOwnForwarded := takeLocal, takeForwarded
+	var targets map[ipVersion]netip.Addr
 	if expected.readsDevice {
-		targets := map[ipVersion]netip.Addr{ipVersion4: r.options.getDNSAddress(), ipVersion6: r.options.getDNSIPv6Address()}
-		paths := map[ipVersion]*forwardedQueryPaths{}
-		for _, family := range expected.forwardedFamilies {
-			paths[family] = newForwardedQueryPaths(family)
-			pathSets, pathChains := paths[family].build(targets[family], expected.ports)
-			sets, chains = append(sets, pathSets...), append(chains, pathChains...)
-		}
-		takeForwarded = func(family ipVersion, protocol byte) statement { return jumpTo(paths[family].choices[protocol]) }
+		targets = map[ipVersion]netip.Addr{ipVersion4: r.options.getDNSAddress(), ipVersion6: r.options.getDNSIPv6Address()}
 		// A translation to the same address keeps a query from the later tables.
 		takeOwnLocal = func(family ipVersion, _ byte) statement {
 			return translateTo(family, loadConstant(targets[family].AsSlice()), dnsPort)
 		}
 		takeOwnForwarded = takeOwnLocal
+	}
+	for _, family := range expected.forwardedFamilies {
+		pathSets, pathChains := paths[family].build(targets[family], expected.ports)
+		sets, chains = append(sets, pathSets...), append(chains, pathChains...)
 	}
 	addServerRules(output, r.getOwnServer(), takeOwnLocal)
 	expected.addOutputRules(output, takeLocal)
@@ -249,7 +264,7 @@ func (r *redirectTable) build(expected redirect) (sets []filledSet, chains []*ru
 			addServerRules(prerouting, server, takeForwarded)
 		}
 	}
-	expected.addPreroutingRules(prerouting, takeForwarded)
+	expected.addPreroutingRules(prerouting, takeForwarded, func(family ipVersion, protocol byte) statement { return jumpTo(paths[family].gates[protocol]) })
 	return sets, append(chains, output, prerouting)
 }
 

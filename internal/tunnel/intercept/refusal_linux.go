@@ -55,7 +55,8 @@ func (t refusalTable) build(version string) ([]filledSet, []*ruleChain) {
 	// No rule precedes the routes to this machine. A server here gets no reply to its own queries, or has them inspected by a later rank.
 	output.addRule(loadMeta(expr.MetaKeyOIF).equals(encodeNative(loopbackIndex)...), applyVerdict(expr.VerdictAccept))
 	t.addOutputRules(output, func(ipVersion, byte) statement { return setMark(uninspectedMark) })
-	t.addPreroutingRules(prerouting, func(ipVersion, byte) statement { return setMark(refusedMark) })
+	refuse := func(ipVersion, byte) statement { return setMark(refusedMark) }
+	t.addPreroutingRules(prerouting, refuse, refuse)
 	// This follows all destination NAT, and precedes the chains that change single bits of the mark.
 	const reroutePriority = -99
 	reroute := newBaseChain("reroute_"+version, nftables.ChainTypeRoute, nftables.ChainHookOutput, reroutePriority)
@@ -80,7 +81,7 @@ func (t refusalTable) buildTrackingChains(version string) []*ruleChain {
 	output := t.newOutputChain("track_output_"+version, refusalStage)
 	prerouting := t.newPreroutingChain("track_prerouting_"+version, refusalStage)
 	t.addOutputRules(output, getAction)
-	t.addPreroutingRules(prerouting, getAction)
+	t.addPreroutingRules(prerouting, getAction, getAction)
 	for _, chain := range []*ruleChain{output, prerouting} {
 		chain.Type, chain.Priority = nftables.ChainTypeFilter, nftables.ChainPriorityRef(beforeRawPriority)
 	}

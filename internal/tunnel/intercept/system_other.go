@@ -5,6 +5,7 @@ package intercept
 import (
 	"context"
 	"fmt"
+	"io"
 	"net/netip"
 	"runtime"
 )
@@ -25,6 +26,8 @@ func Remove(string) error { return errUnsupported }
 func findOriginalDestination(string, netip.AddrPort, netip.AddrPort) (netip.AddrPort, bool) {
 	return netip.AddrPort{}, false
 }
+
+func (*dnsService) serveQueryLog(*dnsSocket, uint16) io.Closer { return nil }
 
 func deleteUDPFlow(_, _ netip.AddrPort) {}
 
