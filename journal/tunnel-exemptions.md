@@ -55,7 +55,7 @@ A chain named `direction` made the listed ruleset unloadable, which an existing 
 ## What remains
 
 A client that uses a server's port is told apart only by conntrack. 
-When the lookup fails for a socket that is bound to an interface, IPv4 assumes that the destination is on that link, and only nftables stops it (`TestKnownIssueSocketBoundToInterfaceLeaksAfterFlushedRuleset`).
+When the lookup fails for a socket that is bound to an interface, IPv4 assumes that the destination is on that link, and only nftables stops it (see [the stopped tunnel](stopped-tunnel.md)).
 Every rule or route that refuses is such a failure, and one that succeeds must name that interface. An IPsec policy that blocks would work without nftables, but needs a copy of every exemption, and was not built.
 An exempt name has its real address, whose other ports are intercepted only if that address is covered. An attached LAN stays local, as before.
 

@@ -116,4 +116,4 @@ The docs tell operators to restrict a gateway's clients with its firewall, and s
 | Inspect queries after the firewall, with NFQUEUE or `dup` | Not built. It would lose no query and keep every forward rule, but replaces the path of all forwarded queries. It is the better design. |
 | **Learn the firewall's verdict** | Four dynamic sets. After a dropped query the next keeps its destination, and is dropped behind the firewall. If it got that far, the pair of client and server uses a socket. In the test each server answered the third query, and then 100 of 100. |
 
-A client that may use the device still reaches name servers that the forward rules deny it, because a probe would cost every such client a query. A client that may use neither the device nor the machine's ports still gets no answer.
+A client that may use the device then still reached name servers that the forward rules deny it, which [a later change](queries-behind-the-firewall.md) ended. A client that may use neither the device nor the machine's ports still gets no answer.

@@ -57,22 +57,3 @@ func TestKnownIssueGlobalServerWithAllowDowngradeSkipsDNSSEC(t *testing.T) {
 	s.requireLookups("running", map[string]string{"forged.wms.corp.example": "192.0.2.66"})
 	t.Skip("expected failure: under DNSSEC=allow-downgrade, a global server's answer for a name below a covered one is not validated")
 }
-
-func TestKnownIssueStoppedTunnelMissesNewNAT64Prefix(t *testing.T) {
-	if !enterNamespaces(t) {
-		return
-	}
-	s := startGatewaySite(t)
-	const translated = "2001:db8:65::a14:5"
-	runShell(t, "ip address add "+translated+"/128 dev lo nodad; ip address add fe80::1/64 dev laptop nodad")
-	s.laptop.require("echo 2 > /proc/sys/net/ipv6/conf/eth0/accept_ra")
-	detector := startLeakDetector(t)
-	s.startTunnel("tunnel").Stop()
-	advertiseNAT64Prefix(t, "2001:db8:65::")
-	// A running tunnel would have covered the prefix during this lookup.
-	s.requireLookups("stopped", map[string]string{"www.example": "192.0.2.80"})
-	waitUntil(t, convergenceTimeout, "the known issue shows", func() error {
-		return checkCondition(len(detector.listLeaks("stopped", []route{{s.laptop, "", translated}})) > 0, "nothing left in clear")
-	})
-	t.Skip("expected failure: a covered address under a NAT64 prefix that is advertised while the tunnel is stopped is reached in clear")
-}

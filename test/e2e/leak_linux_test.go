@@ -108,6 +108,8 @@ func TestStoppedTunnelSendsNothingInClearAfterFlushedRuleset(t *testing.T) {
 	// An earlier release has left this rule.
 	s.laptop.require("ip rule add priority 5192 iif lo ipproto udp sport 1-32767 goto 5196")
 	s.startTunnel("tunnel", "--udp-server", echoPort).Stop()
+	// That process would restore the firewall.
+	killResolverGroup(t)
 	s.laptop.require("nft flush ruleset")
 	tap := s.startWireTap()
 	for _, current := range s.listOutboundRoutes() {
@@ -137,13 +139,14 @@ func TestStoppedTunnelSendsNothingInClearAfterFlushedRuleset(t *testing.T) {
 }
 
 // See journal/tunnel-exemptions.md.
-func TestKnownIssueSocketBoundToInterfaceLeaksAfterFlushedRuleset(t *testing.T) {
+func TestResolverRestoresFirewallOfStoppedTunnel(t *testing.T) {
 	skipWithoutNft(t)
 	if !enterNamespaces(t) {
 		return
 	}
 	s := startGatewaySite(t)
-	s.startTunnel("tunnel").Stop()
+	s.laptop.startEchoServers("")
+	s.startTunnel("tunnel", "--udp-server", echoPort).Stop()
 	server, err := net.ListenPacket("udp", coveredIPv4+":9")
 	requireNoError(t, err)
 	defer server.Close()
@@ -165,10 +168,12 @@ func TestKnownIssueSocketBoundToInterfaceLeaksAfterFlushedRuleset(t *testing.T) 
 	if isLeaking() {
 		t.Fatal("a socket that is bound to an interface sends in clear although the firewall is intact")
 	}
-	if s.laptop.require("nft flush ruleset"); isLeaking() {
-		t.Skip("expected failure: after nft flush ruleset, a socket that is bound to an interface reaches a covered address that answers ARP there")
+	s.laptop.require("nft flush ruleset")
+	waitUntil(t, convergenceTimeout, "the firewall is restored", func() error { return s.laptop.checkOutput("nft list table inet holdfast-holdfast0", "") })
+	if isLeaking() {
+		t.Error("a socket that is bound to an interface sends in clear after nft flush ruleset")
 	}
-	t.Error("the known issue no longer shows")
+	waitForEchoes(t, "servers behind the restored firewall", []route{{nil, coveredIPv4, "10.99.1.2"}, {nil, coveredIPv6, "fd99::2"}})
 }
 
 func TestStrictReversePathFilterAdmitsRouterThatOnlyOtherTunnelCovers(t *testing.T) {

@@ -79,6 +79,37 @@ func TestCoveredSubnetIsCoveredUnderEachNAT64Prefix(t *testing.T) {
 	waitForEchoes(t, "restarted", routes)
 }
 
+func TestStoppedTunnelCoversNewNAT64Prefixes(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startGatewaySite(t)
+	var routes []route
+	for _, ip := range []string{"2001:db8:64:a14:0:500::", "2001:db8:65::a14:5"} {
+		runShell(t, "ip address add "+ip+"/128 dev lo nodad")
+		routes = append(routes, route{s.laptop, "", ip}, route{s.scanner, "", ip})
+	}
+	runShell(t, "ip address add fe80::1/64 dev laptop nodad")
+	s.laptop.require("echo 2 > /proc/sys/net/ipv6/conf/eth0/accept_ra")
+	detector := startLeakDetector(t)
+	s.startTunnel("tunnel").Stop()
+	waitUntil(t, convergenceTimeout, "every route is open while its prefix is unknown", func() error {
+		leaks := detector.listLeaks("before", routes)
+		return checkCondition(len(leaks) == len(routes), "open routes = %q", leaks)
+	})
+	serveRecords(t, s.laptop.listenPacket("127.0.0.2:53"), "ipv4only.arpa. AAAA 2001:db8:64:c000:0:aa00::")
+	requireNoError(t, os.WriteFile(s.laptop.resolvConfPath, []byte("nameserver 127.0.0.2\n"), 0))
+	advertiseNAT64Prefix(t, "2001:db8:65::")
+	for _, current := range routes {
+		waitUntil(t, convergenceTimeout, current.destination+" is unreachable", func() error { return s.laptop.checkOutput("! ip route get "+current.destination, "") })
+	}
+	if leaks := detector.listLeaks("stopped", routes); len(leaks) > 0 {
+		t.Errorf("datagrams left in clear: %q", leaks)
+	}
+	s.startTunnel("restarted")
+	waitForEchoes(t, "restarted", routes)
+}
+
 func TestServerInCoveredSubnetHasNoOtherAddress(t *testing.T) {
 	if !enterNamespaces(t) {
 		return

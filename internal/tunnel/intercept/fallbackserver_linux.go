@@ -16,7 +16,7 @@ const orphanResetDuration = time.Second
 
 // fallbackServer is the DNS server of the resolver process. Its methods must not be called concurrently.
 type fallbackServer struct {
-	// system manages only the device.
+	// system manages the device, and the firewall while the tunnel is stopped.
 	system   *linuxSystem
 	dns      *systemDNS
 	coverage savedCoverage
@@ -26,10 +26,13 @@ type fallbackServer struct {
 	// releaseDevice is nil unless the server reads the device.
 	releaseDevice   func()
 	isTunnelServing atomic.Bool
+	// discoveryRequests starts discoverStoppedPrefixes. network is as in nat64State.
+	discoveryRequests chan struct{}
+	network           string
 }
 
 func newFallbackServer(options Options, owner rank, watcher *watcher) *fallbackServer {
-	s := &fallbackServer{system: &linuxSystem{options: options}}
+	s := &fallbackServer{system: &linuxSystem{options: options, watcher: watcher}, discoveryRequests: make(chan struct{}, 1)}
 	s.dns = newSystemDNS(options, owner, resolverStage, watcher)
 	s.service = newDNSService(&responder{options: options, source: &s.coverage, isStopped: true})
 	s.coverage.searchList = &s.service.searchList
@@ -59,7 +62,7 @@ func (s *fallbackServer) Reconcile(handle deviceHandle) (err error) {
 	err = errors.Join(err, s.openSockets())
 	settings := resolverSettings{coverage: *s.coverage.current.Load(), ports: s.ports}
 	if handle != noDevice && s.releaseDevice != nil {
-		return errors.Join(err, s.system.reconcileLink(false), s.dns.Reconcile(settings, s.system.linkIndex))
+		return errors.Join(err, s.system.reconcileLink(false), s.dns.Reconcile(settings, s.system.linkIndex), s.reconcileStoppedRoutes())
 	}
 	// New queries must avoid the device before the server stops reading it.
 	defer s.ReleaseDevice()
@@ -111,6 +114,10 @@ func (s *fallbackServer) takeDevice(handle deviceHandle) error {
 		tasks.Wait()
 	}
 	tasks.Go(func() { _ = stack.ReadPackets() })
+	s.system.firewall = s.system.manageTable(newFirewallTable(options.Interface))
+	tasks.Go(func() {
+		repeatTask(ctx, s.discoveryRequests, discoveryInterval, func() { s.discoverStoppedPrefixes(ctx) })
+	})
 	deleteAbandonedFlows()
 	orphans, linkIndex := s.system.ListConnections(), s.system.linkIndex
 	stack.ResetOrphans(orphans)

@@ -124,12 +124,19 @@ func isUsableNAT64Prefix(prefix netip.Prefix) bool {
 	return prefix.Addr().Is6() && !prefix.Addr().Is4In6() && prefix.Addr().IsGlobalUnicast()
 }
 
-// discoverNAT64Prefixes asks each of the system's name servers. No other answer is a source: any domain could claim a prefix.
+func hasGlobalIPv6Address(localSubnets []netip.Prefix) bool {
+	return slices.ContainsFunc(localSubnets, func(local netip.Prefix) bool { return local.Addr().Is6() && local.Addr().IsGlobalUnicast() })
+}
+
 func (t *Tunnel) discoverNAT64Prefixes(ctx context.Context) {
 	// Without a prefix, the machine has no IPv6 address.
-	if coverage := t.getAddressCoverage(); len(coverage.NAT64Prefixes) == 0 || !coverage.hasSubnets(dns.TypeA) {
-		return
+	if coverage := t.getAddressCoverage(); len(coverage.NAT64Prefixes) > 0 && coverage.hasSubnets(dns.TypeA) {
+		t.queryNAT64Prefixes(ctx, t.addNAT64Prefixes)
 	}
+}
+
+// queryNAT64Prefixes asks each of the system's name servers. No other answer is a source: any domain could claim a prefix.
+func (r *responder) queryNAT64Prefixes(ctx context.Context, addPrefixes func(nat64Prefixes)) {
 	ctx, cancel := context.WithTimeout(ctx, preferenceTimeout)
 	defer cancel()
 	var known []netip.Prefix
@@ -137,13 +144,13 @@ func (t *Tunnel) discoverNAT64Prefixes(ctx context.Context) {
 		known = append(known, toHostPrefix(ip))
 	}
 	var lookups sync.WaitGroup
-	query, servers := dnsQuery{network: address.UDP}.deriveQuery(discoveryName, dns.TypeAAAA), t.nameServers.Load()
-	for _, server := range slices.DeleteFunc(slices.Concat(servers.forwarders...), t.isOwnAddress) {
+	query, servers := dnsQuery{network: address.UDP}.deriveQuery(discoveryName, dns.TypeAAAA), r.nameServers.Load()
+	for _, server := range slices.DeleteFunc(slices.Concat(servers.forwarders...), r.isOwnAddress) {
 		lookups.Go(func() {
 			reply := new(dns.Msg)
 			_ = reply.Unpack(servers.exchangeQuery(ctx, server, query))
 			for _, ip := range listAddresses(reply.Answer) {
-				t.addNAT64Prefixes(findNAT64Prefixes([]netip.Prefix{toHostPrefix(ip)}, known))
+				addPrefixes(findNAT64Prefixes([]netip.Prefix{toHostPrefix(ip)}, known))
 			}
 		})
 	}
@@ -194,7 +201,7 @@ func (t *Tunnel) addTranslatedRoutes(routes, localSubnets []netip.Prefix) []neti
 	t.nat64.AddPrefixes(t.system.TakeAdvertisedNAT64Prefixes())
 	isRange := func(route netip.Prefix) bool { return route == t.options.Range }
 	coverage := addressCoverage{Subnets: slices.DeleteFunc(slices.Clone(routes), isRange)}
-	if slices.ContainsFunc(localSubnets, func(local netip.Prefix) bool { return local.Addr().Is6() && local.Addr().IsGlobalUnicast() }) {
+	if hasGlobalIPv6Address(localSubnets) {
 		coverage.NAT64Prefixes = nat64Prefixes{wellKnownNAT64Prefix}
 	}
 	coverage.NAT64Prefixes = appendMissing(coverage.NAT64Prefixes, t.nat64.discovered...)

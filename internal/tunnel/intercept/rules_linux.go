@@ -209,15 +209,26 @@ func reconcileFamily(family int, owner uint32, expected []routingRule) error {
 // ListExemptions omits those of the tunnel's own connections.
 func (s *linuxSystem) ListExemptions() []exemption { return listExemptions(s.options.Interface) }
 
-func listExemptions(interfaceName string) (exempt []exemption) {
+func listExemptions(interfaceName string) []exemption {
+	exempt, _ := readExemptionRules(interfaceName)
+	return slices.DeleteFunc(exempt, func(entry exemption) bool { return entry.subnet.Bits() == 0 })
+}
+
+// readExemptionRules inverts listOwnRules. It omits the tunnel's own connections and the TCP listeners.
+func readExemptionRules(interfaceName string) (exempt []exemption, udpServerPorts []address.PortRange) {
 	networks := map[int]string{unix.IPPROTO_TCP: address.TCP, unix.IPPROTO_UDP: address.UDP}
-	for _, family := range []int{netlink.FAMILY_V4, netlink.FAMILY_V6} {
-		rules, _ := listRules(family)
+	for _, anyAddress := range []netip.Addr{netip.IPv4Unspecified(), netip.IPv6Unspecified()} {
+		rules, _ := listRules(nl.GetIPFamily(anyAddress.AsSlice()))
 		for _, rule := range rules {
-			if rule.isOwnedBy(getOwnerMark(interfaceName)) && rule.destination.IsValid() && !rule.isLocal {
-				exempt = append(exempt, exemption{subnet: rule.destination, network: networks[rule.protocol], port: rule.destinationPorts.Start})
+			switch {
+			case !rule.isOwnedBy(getOwnerMark(interfaceName)) || rule.priority != exemptionPriority:
+			case !rule.isLocal:
+				subnet := cmp.Or(rule.destination, netip.PrefixFrom(anyAddress, 0))
+				exempt = append(exempt, exemption{subnet: subnet, network: networks[rule.protocol], port: rule.destinationPorts.Start})
+			case rule.protocol == unix.IPPROTO_UDP && !rule.destination.IsValid():
+				udpServerPorts = appendMissing(udpServerPorts, address.PortRange{Network: address.UDP, First: rule.sourcePorts.Start, Last: rule.sourcePorts.End})
 			}
 		}
 	}
-	return exempt
+	return exempt, udpServerPorts
 }

@@ -11,6 +11,8 @@ import (
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
+
+	"github.com/wirrin-logistics/holdfast/internal/address"
 )
 
 const (
@@ -204,6 +206,13 @@ func (*linuxSystem) ListAllRoutes() (prefixes []netip.Prefix) {
 }
 
 func (s *linuxSystem) SetRoutes(prefixes []netip.Prefix, exempt []exemption) error {
+	// The exemptions precede the routes, so that no exempt connection enters the tunnel meanwhile.
+	filterError := s.setFilters(prefixes, exempt, s.options.listUDPServerPorts())
+	return errors.Join(filterError, reconcileRoutes(routingTable, s.options.Interface, s.linkIndex, prefixes))
+}
+
+// setFilters sets the device's addresses, the routing rules and the firewall.
+func (s *linuxSystem) setFilters(prefixes []netip.Prefix, exempt []exemption, udpServerPorts []address.PortRange) error {
 	sources := []netip.Addr{s.options.getDeviceAddress()}
 	needsIPv6 := slices.ContainsFunc(prefixes, func(prefix netip.Prefix) bool { return prefix.Addr().Is6() })
 	if needsIPv6 {
@@ -211,8 +220,6 @@ func (s *linuxSystem) SetRoutes(prefixes []netip.Prefix, exempt []exemption) err
 	}
 	linkError := s.reconcileLink(needsIPv6)
 	s.listeningPorts = listListeningPorts()
-	udpServerPorts := s.options.listUDPServerPorts()
-	// The exemptions precede the routes, so that no exempt connection enters the tunnel meanwhile.
 	ruleError := reconcileRules(s.options.Interface, sources, exempt, append(mergeTCPPorts(s.listeningPorts), udpServerPorts...))
 	// The firewall recognizes the tunnel's own connections by their mark.
 	exempt = slices.DeleteFunc(slices.Clone(exempt), func(entry exemption) bool { return entry.sourcePort != 0 })
@@ -221,7 +228,7 @@ func (s *linuxSystem) SetRoutes(prefixes []netip.Prefix, exempt []exemption) err
 	if firewallError != nil {
 		firewallError = fmt.Errorf("connections from a service's subnet to another machine get no reply: nftables: %w", firewallError)
 	}
-	return errors.Join(linkError, ruleError, firewallError, reconcileRoutes(routingTable, s.options.Interface, s.linkIndex, prefixes))
+	return errors.Join(linkError, ruleError, firewallError)
 }
 
 func (s *linuxSystem) GuardLANs(prefixes []netip.Prefix) error {

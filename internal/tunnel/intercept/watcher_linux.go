@@ -73,15 +73,20 @@ func (w *watcher) addSource(descriptor int) {
 			if err != nil || bytes.Contains(buffer[:size], []byte(tablePrefix)) {
 				w.tableChangeCount.Add(1)
 			}
-			for _, prefix := range parseAdvertisedPrefixes(buffer[:size]) {
-				select {
-				case w.advertisedPrefixes <- prefix:
-				default:
-				}
-			}
-			notify(w.changes)
+			w.reportNAT64Prefixes(parseAdvertisedPrefixes(buffer[:size]))
 		}
 	}()
+}
+
+// reportNAT64Prefixes reports a change, and queues prefixes for TakeAdvertisedNAT64Prefixes.
+func (w *watcher) reportNAT64Prefixes(prefixes nat64Prefixes) {
+	for _, prefix := range prefixes {
+		select {
+		case w.advertisedPrefixes <- prefix:
+		default:
+		}
+	}
+	notify(w.changes)
 }
 
 func (w *watcher) manageTable(table *nftables.Table) *managedTable {

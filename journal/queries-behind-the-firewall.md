@@ -1,0 +1,24 @@
+# A forwarded query is taken behind the firewall
+
+**Problem.** The tunnel translated every forwarded query to its device before the forward hook, so the firewall saw `holdfast0` and never the name server.
+A client that may use the tunnel could reach any server on port 53. v0.4.1 did that only for the machine's own servers. While the tunnel started or was paused, the resolver process relayed for any client that the input hook admitted.
+
+**Rule.** Only the firewall can judge a query, and only with its real interfaces and addresses. So a query passes the forward hook unchanged, and is taken afterwards.
+
+| Option | Result |
+|---|---|
+| Restore the destination for the firewall, as for local queries | Rejected on paper. The output interface stays `holdfast0`, so `oifname holdfast0 accept` still accepts everything. |
+| Probe once for each client and server | The first query is lost, which costs a C library 5 s. Kept for TCP, where it costs one retransmission, and for kernels without NFLOG. |
+| NFQUEUE | A verdict cannot route a forwarded packet again, and the test machine's kernel has no `queue` statement. |
+| NFLOG, and a reply from a transparent socket | Rejected on paper. Binding port 53 conflicts with a wildcard server on the gateway, and the reply would create a reversed conntrack entry that the client's next query passes through. |
+| **NFLOG, and a conntrack entry that redirects the flow to the process's socket** | Chosen. The reply is an established one, from the existing socket. The kernel resolves a clash of one client port with two servers. |
+
+The machine's own servers keep the earlier path. `198.18.0.2` forwards to them for every client of the device, so a verdict would deny nothing, and clients that may use only the device rely on them.
+
+**Cost.** Two more netlink calls for each new UDP flow to another server. A client's first TCP connection to such a server takes 1 s longer every 5 minutes. A second query on one UDP socket arrives through the input hook, as an established flow.
+A gateway with no route to such a server answers no covered name in its place, as in v0.4.1.
+
+**Found in the review of the earlier paths.** A probe was recognized by its conntrack mark alone, so a firewall that clears marks would have let it reach the server uninspected. It is now also recognized by its ports.
+And the table of another tunnel could take a probe, because all had one priority. They now have the order of the prerouting chains, and the same lease.
+
+**Tests.** `TestForwardFirewallJudgesNameServersOfTunnelsClient` got an answer from the denied server before. `TestOnePortAsksSeveralNameServersThroughGateway`.
