@@ -14,6 +14,7 @@ A client that may use the tunnel could reach any server on port 53. v0.4.1 did t
 | **NFLOG, and a conntrack entry that redirects the flow to the process's socket** | Chosen. The reply is an established one, from the existing socket. The kernel resolves a clash of one client port with two servers. |
 
 The machine's own servers keep the earlier path. `198.18.0.2` forwards to them for every client of the device, so a verdict would deny nothing, and clients that may use only the device rely on them.
+A client that the firewall keeps from the device now stays on probes for those too, so its UDP queries no longer need the input hook.
 
 **Cost.** Two more netlink calls for each new UDP flow to another server. A client's first TCP connection to such a server takes 1 s longer every 5 minutes. A second query on one UDP socket arrives through the input hook, as an established flow.
 A gateway with no route to such a server answers no covered name in its place, as in v0.4.1.

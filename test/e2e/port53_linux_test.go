@@ -19,6 +19,15 @@ func (s *gatewaySite) setGatewayFirewall(forwardRules, inputRules string) {
 		chain received { type filter hook input priority 0; %s }; }'`, forwardRules+"\n", inputRules+"\n"))
 }
 
+// queryFromPort lets a test choose whether a query continues an earlier flow.
+func queryFromPort(server route, sourcePort int) (string, error) {
+	conn, err := server.dialFromPort("udp", sourcePort, "53")
+	if err != nil {
+		return "", err
+	}
+	return exchangeQuery(conn, "www.example.")
+}
+
 // requireNoAnswer sends more queries than the tunnel has paths for them.
 func requireNoAnswer(t *testing.T, current route) {
 	t.Helper()
@@ -104,7 +113,7 @@ func TestForwardFirewallJudgesNameServersOfTunnelsClient(t *testing.T) {
 	waitForAnswer(t, permitted, "wms.corp.example.", "198.1")
 
 	s.setGatewayFirewall("oifname holdfast0 accept; ct mark set 0; oifname eth0 meta nfproto ipv4 accept", "")
-	if ip, err := queryAddress(permitted, "www.example."); err == nil {
+	if ip, err := queryFromPort(permitted, 5300); err == nil {
 		t.Errorf("a server that a new rule denies answers with address=%s", ip)
 	}
 	ip, err := queryAddress(denied, "wms.corp.example.")
@@ -127,29 +136,34 @@ func TestOnePortAsksSeveralNameServersThroughGateway(t *testing.T) {
 	s.startTunnel("tunnel")
 	for range 2 {
 		for ip, expected := range servers {
-			conn, err := route{s.scanner, "", ip}.dialFromPort("udp", 5300, "53")
-			requireNoError(t, err)
-			answer, err := exchangeQuery(conn, "www.example.")
+			answer, err := queryFromPort(route{s.scanner, "", ip}, 5300)
 			requireNoError(t, checkCondition(answer == expected, "server=%s: address=%q error=%v, expected %s", ip, answer, err, expected))
 		}
 	}
 }
 
-func TestKnownIssueForwardAndInputFirewallsDropRedirectedQueries(t *testing.T) {
+func TestKnownIssueForwardAndInputFirewallsDropQueriesOverTCP(t *testing.T) {
 	skipWithoutNft(t)
 	if !enterNamespaces(t) {
 		return
 	}
 	s := startGatewaySite(t)
 	server := route{s.scanner, "", "10.99.1.1"}
+	s.startUnlistedServers()
 	const dropInput = "iifname scanner drop"
 	s.setGatewayFirewall("oifname eth0 accept", dropInput)
 	waitForAnswer(t, server, "www.example.", "192.0.2.80")
 	s.startTunnel("tunnel")
-	requireNoAnswer(t, server)
-	s.setGatewayFirewall("accept", dropInput)
 	waitForAnswer(t, server, "www.example.", "192.0.2.80")
-	t.Skip("expected failure: a client that may reach neither the tunnel's device nor the gateway's ports gets no answer from any name server")
+	for sourcePort := 5300; sourcePort < 5320; sourcePort++ {
+		ip, err := queryFromPort(server, sourcePort)
+		requireNoError(t, checkCondition(ip == "192.0.2.80", "source_port=%d: address=%q error=%v", sourcePort, ip, err))
+	}
+	if conn, err := (route{s.scanner, "", "10.99.9.9"}).dial("tcp", "53"); err == nil {
+		conn.Close()
+		t.Fatal("the known issue no longer shows")
+	}
+	t.Skip("expected failure: a client that may reach neither the tunnel's device nor the gateway's ports gets no answer over TCP")
 }
 
 func TestOtherProtocolsOnTCPPort53PassUnchanged(t *testing.T) {

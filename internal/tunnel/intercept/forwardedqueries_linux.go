@@ -30,7 +30,7 @@ const (
 // Each UDP flow to another server starts as one, and serveQueryLog answers it. An accepted TCP probe approves the next attempts.
 //
 // Approved queries, and those to the machine's servers, go to the device. If the firewall drops one, the client's next is a probe. If the firewall
-// accepts that, the client's queries to that server go to a socket, for as long as they arrive there. See journal/tunnel-resolver.md.
+// accepts that, the client's queries to that server stay probes, or over TCP go to a socket, for as long as they arrive. See journal/tunnel-resolver.md.
 type forwardedQueryPaths struct {
 	family ipVersion
 	// deviceAttempts and devicePasses hold the clients with a recent query that was sent to the device, and that reached it.
@@ -109,12 +109,16 @@ func (p *forwardedQueryPaths) build(deviceServer netip.Addr, ports redirectPorts
 		choice, gate, port := p.choices[protocol], p.gates[protocol], ports.getPort(protocol)
 		// nft can load its own listing of a translation to a port only after a match of the protocol.
 		isProtocol := matchProtocol(protocol)
+		toPermittedPath, onAcceptance := redirectTo(port), pair.addTo(p.approvals[protocol], 0)
+		if protocol == unix.IPPROTO_UDP && ports.hasQueryLog {
+			toPermittedPath, onAcceptance = toProbe, statement{&expr.Log{Key: 1 << unix.NFTA_LOG_GROUP, Group: port}}
+		}
 		if deviceServer.IsValid() {
 			toDevice := translateTo(p.family, loadConstant(deviceServer.AsSlice()), forwardedQueryPort)
 			choice.addRule(isProtocol, client.isIn(p.devicePasses), toDevice)
 			choice.addRule(pair.isIn(p.permits), pair.isNotIn(p.socketAttempts),
 				pair.addTo(p.socketAttempts, 0), pair.addTo(p.permits, revokedPermitTimeout))
-			choice.addRule(isProtocol, pair.isIn(p.permits), redirectTo(port))
+			choice.addRule(isProtocol, pair.isIn(p.permits), toPermittedPath)
 			// A probe for an address of this machine would not pass the forward hook.
 			choice.addRule(client.isIn(p.deviceAttempts), hasRemoteDestination, toProbe)
 			choice.addRule(client.addTo(p.deviceAttempts, 0))
@@ -128,11 +132,8 @@ func (p *forwardedQueryPaths) build(deviceServer netip.Addr, ports redirectPorts
 
 		accepted := newChain("accepted_" + choice.Name)
 		accepted.addRule(client.isIn(p.deviceAttempts), pair.addTo(p.permits, 0))
-		if protocol == unix.IPPROTO_UDP && ports.hasQueryLog {
-			accepted.addRule(statement{&expr.Log{Key: 1 << unix.NFTA_LOG_GROUP, Group: port}})
-		} else {
-			accepted.addRule(pair.addTo(p.approvals[protocol], 0))
-		}
+		accepted.addRule(pair.isIn(p.permits), pair.addTo(p.permits, 0))
+		accepted.addRule(onAcceptance)
 		accepted.addRule(applyVerdict(expr.VerdictDrop))
 		for _, isProbe := range p.matchProbes(protocol) {
 			p.forward.addRule(isProbe, jumpTo(accepted))
