@@ -165,7 +165,7 @@ func (c *Channel) HandleAccept(now clock.Instant) {
 	d.target.deferred.acceptedAt = now
 	c.attachment.RecordAcceptance(now)
 	c.dialer().selector.RecordDial(d.Service, true)
-	d.finish(c, nil)
+	d.finish(now, c, nil)
 }
 
 // HandleWrite implements endpoint.Owner.

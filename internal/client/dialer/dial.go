@@ -50,7 +50,7 @@ type dial struct {
 	target    *target
 	startedAt clock.Instant
 	// done is nil once the dial has ended.
-	done    func(*Channel, error)
+	done    func(clock.Instant, *Channel, error)
 	channel *Channel
 	// heldChannel is nil, or the former channel, whose exclusive data the ingress claims not to have forwarded. The
 	// dial can open no other.
@@ -84,6 +84,9 @@ type dial struct {
 	// deferredAt is when a level first made the dial wait, or 0.
 	deferredAt clock.Instant
 	isCanceled bool
+	// isHedge says that the dial is the hedge.attempt of another, and ends with its only open.
+	hedge   hedge
+	isHedge bool
 }
 
 func (r *DialRequest) validate() error {
@@ -106,7 +109,8 @@ func (dialer *Dialer) Dial(now clock.Instant, request DialRequest, done func(*Ch
 		return func(clock.Instant, error) {}
 	}
 	dialer.selector.RecordDial(request.Service, false)
-	d := &dial{DialRequest: request, target: dialer.getOrCreateTarget(request.Service), done: done}
+	d := &dial{DialRequest: request, target: dialer.getOrCreateTarget(request.Service)}
+	d.done = func(_ clock.Instant, channel *Channel, err error) { done(channel, err) }
 	if dialer.scheduler.TryStart(now, 0) {
 		d.start(now, nil)
 	} else {
@@ -160,11 +164,12 @@ func (d *dial) cancel(now clock.Instant, cause error) {
 }
 
 // finish does nothing if the dial has ended.
-func (d *dial) finish(channel *Channel, err error) {
+func (d *dial) finish(now clock.Instant, channel *Channel, err error) {
 	if done := d.done; done != nil {
 		d.done = nil
 		d.channel = nil
-		done(channel, err)
+		d.endHedge(now)
+		done(now, channel, err)
 	}
 }
 
@@ -173,11 +178,12 @@ func (d *dial) fail(now clock.Instant, err error) {
 	if d.hasEnded() {
 		return
 	}
+	d.endHedge(now)
 	err = d.explainOutcome(err)
 	if d.heldChannel != nil {
 		d.heldChannel.stream.Fail(now, err)
 	}
-	d.finish(nil, err)
+	d.finish(now, nil, err)
 }
 
 // failIfFinal ends a waiting dial if err is final. A denial is at once, but another router may not share the ingress's
@@ -343,7 +349,9 @@ func (d *dial) open(now clock.Instant, listener *offeredListener) error {
 	if listener.Weight == 0 || t.hasBetterListener(now, listener) {
 		ingress.SendResolve(now, new(reconcile.Retry), &wirev1.Resolve{Service: t.name, Binding: listener.Binding, IsFallback: listener.Weight > 0}, nil)
 	}
-	d.answerTimeout = (routerselect.ReplyMargin + 3*channel.attach(now, ingress)) << min(d.timeoutCount, routerselect.MaxDoublings)
+	roundTrip := channel.attach(now, ingress)
+	d.scheduleHedge(now, roundTrip)
+	d.answerTimeout = (routerselect.ReplyMargin + 3*roundTrip) << min(d.timeoutCount, routerselect.MaxDoublings)
 	dialer.Timers.Schedule(&channel.timer, now.Add(d.answerTimeout))
 	t.useCount = max(t.useCount, 0) + 1
 	if t.useCount > maxOfferUseCount && now.Sub(t.resolvedAt) >= minOfferAge {
@@ -432,7 +440,7 @@ func (d *dial) recordFailure(now clock.Instant, err error) failedOpen {
 	isOutcomeUnknown := d.mayHaveDelivered && d.hasExclusiveData()
 	return failedOpen{
 		err: err, source: source, denialCount: d.denialCount,
-		isAbandoned:           isOutcomeUnknown || d.isCanceled || t.dialer.IsClosed(),
+		isAbandoned:           isOutcomeUnknown || d.isCanceled || d.isHedge || t.dialer.IsClosed(),
 		mayLackRanges:         d.Destination != "" && !d.hasAwaitedRanges,
 		hasLevel:              t.dialer.hasLevel(now, binding),
 		isListenerUnreachable: t.isUnreachable(binding),

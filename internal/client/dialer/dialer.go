@@ -15,6 +15,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/container/ordered"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint"
 	"github.com/wirrin-logistics/holdfast/internal/overload"
+	"github.com/wirrin-logistics/holdfast/internal/score"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -31,6 +32,7 @@ type Dialer struct {
 	tables        map[*routerselect.Attachment]*circuitTable
 	// scheduler starts dials in turns with the input, so that they leave CPU for established streams.
 	scheduler    overload.Scheduler
+	hedges       score.HedgeBudget
 	attemptCount uint64
 	// headerBuffer is scratch space for one protocol.ChannelHeader.
 	headerBuffer [24]byte
