@@ -34,6 +34,7 @@ type Dialer struct {
 	scheduler    overload.Scheduler
 	hedges       score.HedgeBudget
 	attemptCount uint64
+	latencies    map[uint64]score.PeakMean
 	// headerBuffer is scratch space for one protocol.ChannelHeader.
 	headerBuffer [24]byte
 }
@@ -52,7 +53,7 @@ func New(
 	local *endpoint.Endpoint, afterInput overload.AfterInput,
 ) *Dialer {
 	return &Dialer{
-		Loop: loop, selector: selector, session: current, endpoint: local, tables: map[*routerselect.Attachment]*circuitTable{},
+		latencies: map[uint64]score.PeakMean{}, Loop: loop, selector: selector, session: current, endpoint: local, tables: map[*routerselect.Attachment]*circuitTable{},
 		scheduler: overload.NewScheduler(overload.Config{Node: "the client", MinTurnLength: minDialTurnLength, AfterInput: afterInput}),
 	}
 }
