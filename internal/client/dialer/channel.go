@@ -28,9 +28,8 @@ type Channel struct {
 	// writtenAt is when the application last sent something.
 	writtenAt clock.Instant
 	// lostAt is when the stream lost a circuit on which it was answered, or the start of the host's silence before that, or 0.
-	lostAt   clock.Instant
-	route    Route
-	openedAt clock.Instant
+	lostAt clock.Instant
+	route  Route
 
 	// timer runs while the answer to a dial, on any circuit, or a segment is expected. period is the last pause between
 	// two segments, and burstLength counts those since then, the last of them at receivedAt.
@@ -158,7 +157,6 @@ func (c *Channel) SendSegment(route protocol.Route, isOpen bool, flags protocol.
 
 // HandleAccept implements endpoint.Owner.
 func (c *Channel) HandleAccept(now clock.Instant) {
-	c.recordLatency(now)
 	d := c.dial
 	c.dial = nil
 	d.target.openingCount--
@@ -227,7 +225,6 @@ func (c *Channel) HandleEnd(now clock.Instant, err error) {
 		r.target.remotes.Delete(r.Binding)
 	}
 	if d := c.dial; d != nil {
-		c.recordLatency(now)
 		c.leaveDial()
 		d.handleFailure(now, err)
 	}

@@ -339,7 +339,7 @@ func (d *dial) open(now clock.Instant, listener *offeredListener) error {
 	if err != nil {
 		return err
 	}
-	channel.dial, channel.openedAt = d, now
+	channel.dial = d
 	d.channel = channel
 	t.openingCount++
 	d.isLeaving = false

@@ -34,7 +34,6 @@ type Dialer struct {
 	scheduler    overload.Scheduler
 	hedges       score.HedgeBudget
 	attemptCount uint64
-	latencies    map[uint64]score.PeakMean
 	// headerBuffer is scratch space for one protocol.ChannelHeader.
 	headerBuffer [24]byte
 }
@@ -53,7 +52,7 @@ func New(
 	local *endpoint.Endpoint, afterInput overload.AfterInput,
 ) *Dialer {
 	return &Dialer{
-		latencies: map[uint64]score.PeakMean{}, Loop: loop, selector: selector, session: current, endpoint: local, tables: map[*routerselect.Attachment]*circuitTable{},
+		Loop: loop, selector: selector, session: current, endpoint: local, tables: map[*routerselect.Attachment]*circuitTable{},
 		scheduler: overload.NewScheduler(overload.Config{Node: "the client", MinTurnLength: minDialTurnLength, AfterInput: afterInput}),
 	}
 }

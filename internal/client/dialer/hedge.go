@@ -7,7 +7,6 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/client/routerselect"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/score"
 )
 
 // A dial without exclusive data whose open is late also opens to another listener, and takes the stream that is
@@ -23,7 +22,7 @@ type hedge struct {
 // scheduleHedge follows an open whose answer is expected after roundTrip.
 func (d *dial) scheduleHedge(now clock.Instant, roundTrip time.Duration) {
 	dialer := d.target.dialer
-	if score.IsHedgingOff || d.isHedge || d.hedge.attempt != nil || d.hasExclusiveData() || len(d.target.offered) < 2 || d.OnlyRoute != nil {
+	if d.isHedge || d.hedge.attempt != nil || d.hasExclusiveData() || len(d.target.offered) < 2 || d.OnlyRoute != nil {
 		return
 	}
 	dialer.hedges.RecordAttempt()

@@ -9,31 +9,7 @@ import (
 )
 
 // selectListener draws by weight among the best listeners that excluded does not hold, or returns nil.
-func (t *target) selectListener(now clock.Instant, excluded []uint64) *offeredListener {
-	first := t.drawListener(now, excluded)
-	if first == nil || score.Variant != "device" {
-		return first
-	}
-	second := t.drawListener(now, append(slices.Clip(excluded), first.Binding))
-	if second != nil && t.computeCost(now, second) < t.computeCost(now, first) {
-		return second
-	}
-	return first
-}
-
-func (t *target) computeCost(now clock.Instant, listener *offeredListener) float64 {
-	pending := t.dialer.getTable(t.dialer.selector.Ingress()).channels.Select(func(c *Channel) bool { return c.dial != nil && c.remote.Binding == listener.Binding })
-	mean := t.dialer.latencies[listener.Binding]
-	return mean.ComputeCost(now, len(pending))
-}
-
-func (c *Channel) recordLatency(now clock.Instant) {
-	mean := c.dialer().latencies[c.remote.Binding]
-	mean.Record(now, now.Sub(c.openedAt))
-	c.dialer().latencies[c.remote.Binding] = mean
-}
-
-func (t *target) drawListener(now clock.Instant, excluded []uint64) (selected *offeredListener) {
+func (t *target) selectListener(now clock.Instant, excluded []uint64) (selected *offeredListener) {
 	var totalWeight uint64
 	var bestRank uint32
 	for _, candidate := range t.offered {

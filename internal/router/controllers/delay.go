@@ -51,6 +51,4 @@ func (p *Pool) ListSlowLinks() (links []*wirev1.SlowLink) {
 }
 
 // BroadcastHeartbeat sends one ahead of its time.
-func (p *Pool) BroadcastHeartbeat(now clock.Instant) {
-	p.Broadcast(protocol.FlagUrgent, p.newHeartbeat(now))
-}
+func (p *Pool) BroadcastHeartbeat(now clock.Instant) { p.Broadcast(protocol.FlagUrgent, p.newHeartbeat(now)) }

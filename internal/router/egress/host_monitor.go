@@ -49,7 +49,7 @@ const (
 )
 
 func (e *Egress) startMonitor(now clock.Instant, host *Host) {
-	if monitor := &host.monitor; !monitor.timer.IsScheduled() && score.Variant == "egress" {
+	if monitor := &host.monitor; !monitor.timer.IsScheduled() {
 		monitor.timer.Fire = func(now clock.Instant) { e.handleMonitorTimer(now, host) }
 		monitor.sampledAt = now
 		// The hosts of a router that has restarted all bind at once.
@@ -70,7 +70,7 @@ func (e *Egress) hastenProbe(now clock.Instant, host *Host) {
 	monitor := &host.monitor
 	monitor.openCount++
 	interval := max(idleProbeInterval/time.Duration(1+openSpeedup*monitor.openCount), score.ProbeInterval)
-	if dueAt := max(now, monitor.sampledAt.Add(interval)); monitor.state == probeAnswered && dueAt < monitor.dueAt && score.Variant == "egress" {
+	if dueAt := max(now, monitor.sampledAt.Add(interval)); monitor.state == probeAnswered && dueAt < monitor.dueAt {
 		e.scheduleProbe(host, dueAt)
 	}
 }

@@ -250,9 +250,6 @@ func (c *circuit) deliverSegment(now clock.Instant, flags protocol.Flags, path p
 	c.receivedBytes += uint64(len(segment))
 	t.probeCredit.RecordSegment(0)
 	if !c.isRouted {
-		c.listener.scoreOpen(now, now.Sub(c.openedAt))
-	}
-	if !c.isRouted {
 		c.recordOpenAnswer(now, path)
 	}
 	// The owner judges the egress of the reported path, which another router must not choose.

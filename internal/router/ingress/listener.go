@@ -5,7 +5,6 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/score"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -23,10 +22,8 @@ type listener struct {
 	listenerPermission
 	listenerPresence
 	listenerAdmission
-	monitor       listenerMonitor
-	avoidance     listenerAvoidance
-	openScore     score.Score
-	ejectionCount int
+	monitor   listenerMonitor
+	avoidance listenerAvoidance
 
 	// routes is from the last answer that listed the listener.
 	routes   *routeEntry

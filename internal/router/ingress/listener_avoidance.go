@@ -2,7 +2,6 @@ package ingress
 
 import (
 	"slices"
-	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/discovery"
@@ -68,18 +67,4 @@ func (l *listener) avoidsRoute(now clock.Instant, index int) bool {
 		return false
 	}
 	return !l.terminators[other].record.IsSlow && !discovery.IsOffline(l.terminators[other].record)
-}
-
-// scoreOpen ejects a listener by the first answers to this ingress's own opens. A timer ends the ejection, since no open tests it.
-func (l *listener) scoreOpen(now clock.Instant, latency time.Duration) {
-	if score.Variant == "ingress" && l.openScore.RecordLatency(now, latency) && l.openScore.IsAvoided() {
-		l.ejectionCount = min(l.ejectionCount+1, 4)
-		l.service.rankListeners(now)
-		l.runAt(now.Add(4*time.Second<<l.ejectionCount), func(now clock.Instant) {
-			baseline := l.openScore.Baseline()
-			l.openScore = score.Score{}
-			l.openScore.RecordLatency(now, baseline)
-			l.service.rankListeners(now)
-		})
-	}
 }

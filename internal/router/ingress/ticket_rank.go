@@ -42,7 +42,6 @@ func (s *service) rankListeners(now clock.Instant) {
 		priorities[index] = listed.computePriority()
 		// A frame from the listener overrules the controllers, so computeRank adds this.
 		priorities[index].Class &^= discovery.Offline
-		priorities[index].IsSlow = priorities[index].IsSlow || listed.openScore.IsAvoided()
 		if listed.avoidance.update(now, priorities[index].IsSlow) {
 			s.outdateOffers()
 		}
