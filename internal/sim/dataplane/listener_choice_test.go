@@ -194,3 +194,50 @@ func TestHealthyStandbyReplacesSlowPreferredHost(t *testing.T) {
 		t.Errorf("the slow host got %d dials, and the standby %d after its recovery, expected none", countOffered(during, s.host), countOffered(after, s.hosts[1]))
 	}
 }
+
+func TestLateOpenIsHedgedUnlessItsDataIsExclusive(t *testing.T) {
+	const stall, limit = 600 * time.Millisecond, 170 * time.Millisecond
+	for name, testCase := range map[string]struct {
+		shape    pattern
+		isHedged bool
+	}{
+		"plain":      {pattern{requestSize: 256, replySize: 64}, true},
+		"idempotent": {pattern{earlySize: 256, replySize: 64, isIdempotent: true}, true},
+		"early":      {requestPattern, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newTwoHostScript(t, 4, 3)
+			s.commit(store.Put(&apiv1.HostSettings{Service: "alpha", Host: s.hosts[1].name, Cost: 10}))
+			s.runFor(2 * time.Second)
+			s.expectRequest(time.Second)
+			s.host.pause()
+			dials := s.dialFor(stall, stall, testCase.shape)
+			s.host.resume()
+			duration := s.expectSuccess(dials)[0]
+			if isHedged := countOffered(dials, s.hosts[1]) == 1; isHedged != testCase.isHedged || isHedged && duration > limit {
+				t.Errorf("is_hedged=%t and duration=%s, expected is_hedged=%t, and then at most %s", isHedged, duration, testCase.isHedged, limit)
+			}
+			s.runFor(time.Second)
+			if count := s.findRouter(1).node.Ingress.Stats().CircuitCount; !dials[0].client.hasReadEOF || count > 0 {
+				t.Errorf("has_read_eof=%t and circuit_count=%d, expected the reply, and no circuit of either attempt", dials[0].client.hasReadEOF, count)
+			}
+		})
+	}
+}
+
+func TestHedgesStayWithinTheirBudget(t *testing.T) {
+	s := newTwoHostScript(t, 4, 3)
+	// The hosts resume before the ingress finds them silent, so no dial leaves its listener.
+	for _, host := range s.hosts {
+		host.pause()
+	}
+	dials := s.dialFor(10*time.Millisecond, 100*time.Microsecond, pattern{replySize: 64})
+	s.runFor(120 * time.Millisecond)
+	for _, host := range s.hosts {
+		host.resume()
+	}
+	s.expectSuccess(dials)
+	if hedgeCount := countOffered(dials, s.hosts[0]) + countOffered(dials, s.hosts[1]) - len(dials); hedgeCount < 1 || hedgeCount > 4+len(dials)/25 {
+		t.Errorf("hedge_count=%d for %d late dials, expected the burst of 4 and at most 4%% more", hedgeCount, len(dials))
+	}
+}
