@@ -39,6 +39,7 @@ type Client struct {
 	driver      *driver.Driver
 	machine     *client.Machine
 	saver       *pki.Saver
+	checkpoints checkpointDirectory
 	routerPeers pki.PeerMonitor
 	// lifetime ends with Close, and bounds all background work.
 	lifetime context.Context
@@ -109,6 +110,7 @@ func newClient(credentials *pki.Credentials, identityFile string, options []Opti
 	}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.saver = pki.NewSaver(identityFile, credentials, config.Logger)
+	c.checkpoints.path, c.checkpoints.logger = identityFile+".listeners", config.Logger
 	config.ReadSavedRootID = c.saver.ReadSavedRootID
 	config.ReportFailure = func(err error) { go c.adoptReplacedKey(c.machine.Credentials(), err) }
 	c.machine = client.NewMachine(credentials, config, output{c})
@@ -212,6 +214,7 @@ func (c *Client) Close() error {
 	c.cancel()
 	c.driver.Close()
 	c.saver.Close()
+	c.checkpoints.close()
 	return nil
 }
 

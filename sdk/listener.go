@@ -11,6 +11,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint"
 	"github.com/wirrin-logistics/holdfast/internal/wire/driver"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 // Listener accepts the connections of one service. It implements net.Listener.
@@ -45,6 +46,11 @@ func (c *Client) listen(ctx context.Context, request client.ListenOptions, creat
 	// A host pings its routers every second.
 	c.driver.UseKernelTimer()
 	listener := &Listener{service: request.Service, driver: c.driver}
+	if c.identityFile != "" {
+		path := c.checkpoints.formatPath(request.Service, request.Instance)
+		request.Checkpoint = readCheckpoint(path)
+		request.SaveCheckpoint = func(checkpoint *wirev1.ListenerCheckpoint) { c.checkpoints.queueWrite(path, checkpoint) }
+	}
 	err := c.await(ctx, func(now clock.Instant, done func(error)) client.Cancel {
 		queue := createQueue(listener)
 		request.Accept, request.OnFinish, listener.closeQueue = queue.Offer, queue.CloseLocked, queue.CloseLocked

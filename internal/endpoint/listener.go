@@ -46,6 +46,8 @@ type ListenerConfig struct {
 	Output  ListenerOutput
 	// Accept gets each new stream, which awaits Confirm or Reject.
 	Accept func(now clock.Instant, incoming *Stream)
+	// HandleRanges, if set, follows each service statement that the listener takes from an ingress.
+	HandleRanges func()
 }
 
 // Listener accepts the streams of one service.

@@ -26,6 +26,9 @@ func (l *Listener) Ranges() (addresses, ports []string) {
 	return l.ranges.GetAddresses(), l.ranges.GetPorts()
 }
 
+// CopyRanges returns the argument of AdoptRanges that restores the ranges, or nil.
+func (l *Listener) CopyRanges() *wirev1.ServiceStatement { return l.ranges.CloneVT() }
+
 // AdoptRanges takes a verified statement. The later expiry holds for the newer content, which is at least as current.
 func (l *Listener) AdoptRanges(statement *wirev1.ServiceStatement) {
 	expiryMs := max(statement.ExpiryMs, l.ranges.GetExpiryMs())
@@ -100,6 +103,9 @@ func (l *Listener) applyServiceStatement(encoded []byte) error {
 	statement, err := secure.VerifyStatement(l.endpoint.trust, encoded, token.VerifyServiceStatement)
 	if statement != nil {
 		l.AdoptRanges(statement)
+		if l.config.HandleRanges != nil {
+			l.config.HandleRanges()
+		}
 	}
 	return err
 }

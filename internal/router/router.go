@@ -147,6 +147,7 @@ func Start(options Options) (*Router, error) {
 	})
 	r.workers.Go(r.hosted.Run)
 	r.runStep(func(now clock.Instant) {
+		r.node.Hosted = r.hosted
 		r.handleConfig(state.Config(), true)
 		r.sampleUsage(now)
 		r.node.Pool.RunAtHeartbeat(func(clock.Instant) {

@@ -41,6 +41,8 @@ type Binder struct {
 	// startingCount counts the listeners that await the outcome of Listen.
 	startingCount int
 	routerCount   int
+	// savedTrusts is from the listeners' checkpoints, until restoreTrust has used it or a controller has answered.
+	savedTrusts []*wirev1.TrustCheckpoint
 }
 
 // New returns a Binder whose streams end at local. reportFailure may be nil, and must not block.
@@ -71,6 +73,7 @@ func (binder *Binder) MarkStale() { binder.isStale = true }
 
 // Reconcile invalidates the listeners that are stale, and sends the binds that have waited.
 func (binder *Binder) Reconcile(now clock.Instant) {
+	binder.restoreTrust()
 	if binder.isStale {
 		binder.isStale = false
 		binder.routerCount = 1

@@ -80,7 +80,7 @@ func (b *binding) sendBind(now clock.Instant) {
 		Service: l.options.Service, Instance: l.options.Instance, Binding: uint64(b.id), IsUnhealthy: l.options.IsUnhealthy,
 		HandshakeKey: l.endpoint.HandshakeKey(), Proof: l.proof, Token: binder.session.SelectStaffToken(), MinIndex: binder.identity.KnownIndex(),
 		TargetProtocol: cmp.Or(l.options.Network, l.options.TargetProtocol), HostRegion: l.options.Region,
-		DistanceTier: b.attachment.ComputeDistanceTier(),
+		DistanceTier: b.attachment.ComputeDistanceTier(), Predecessor: uint64(l.predecessor),
 	}
 	b.isBindOvertaken = false
 	b.refreshAt = now.Add(binder.DrawDuration(protocol.KeySetRefreshInterval, 0.5, 1))
@@ -151,16 +151,22 @@ func (b *binding) handleReply(now clock.Instant, reply *wirev1.BindReply, serial
 // acceptStatement verifies what a router says that a controller has decided.
 func (l *Listener) acceptStatement(now clock.Instant, reply *wirev1.BindReply) error {
 	binder := l.binder
-	statement, err := binder.session.VerifyListener(now, l.options.Service, l.endpoint.Binding(), reply.GetStatement())
+	statement, err := binder.session.VerifyStatement(now, l.options.Service, reply.GetStatement())
 	switch {
 	case err != nil:
 		return apierror.New(apierror.Unavailable, "verify the listener's statement: %v", err)
-	case !bytes.Equal(statement.HandshakeKey, l.endpoint.HandshakeKey()) || !bytes.Equal(statement.DestinationsHash, token.HashDestinations(reply.Addresses, reply.Ports)):
+	case !l.isOwn(statement) && !l.isPredecessor(statement), !bytes.Equal(statement.DestinationsHash, token.HashDestinations(reply.Addresses, reply.Ports)):
 		return apierror.New(apierror.Unavailable, "the statement for binding=%x does not match the listener or the reply's addresses and ports", statement.Binding)
 	case l.revocation.overrides(statement, binder.endpoint.Trust().ClusterTime()):
 		return l.revocation.cause
 	}
 	l.revocation = revocation{}
+	if l.isOwn(statement) {
+		l.signedBinding = l.endpoint.Binding()
+	} else {
+		l.signedBinding = cmp.Or(l.signedBinding, l.predecessor)
+		l.adoptSavedRanges()
+	}
 	l.updateRefusal()
 	binder.identity.ObserveIndex(statement.Index)
 	l.endpoint.AdoptRanges(&wirev1.ServiceStatement{Index: statement.Index, ExpiryMs: statement.ExpiryMs, Addresses: reply.Addresses, Ports: reply.Ports})
@@ -169,6 +175,10 @@ func (l *Listener) acceptStatement(now clock.Instant, reply *wirev1.BindReply) e
 		l.endpoint.SetServiceID(l.serviceID)
 	}
 	return nil
+}
+
+func (l *Listener) isOwn(statement *wirev1.ListenerStatement) bool {
+	return ids.Binding(statement.Binding) == l.endpoint.Binding() && bytes.Equal(statement.HandshakeKey, l.endpoint.HandshakeKey())
 }
 
 // handleNotice takes a Rebind or an Unbound. The listener keeps trying, so that the service returns with its policy.

@@ -38,6 +38,10 @@ type ListenOptions struct {
 	TargetProtocol string
 	// OnFinish, if set, is called when the listener has ended for good.
 	OnFinish func()
+	// Checkpoint is the last argument of SaveCheckpoint for the same service and instance, in any process. It may be nil.
+	Checkpoint *wirev1.ListenerCheckpoint
+	// SaveCheckpoint, if set, must not block, nor modify its argument. That is nil if the last one must be removed.
+	SaveCheckpoint func(*wirev1.ListenerCheckpoint)
 }
 
 // listenerState only ever increases.
@@ -69,6 +73,7 @@ type Listener struct {
 	index      uint64
 	serviceID  ids.Service
 	revocation revocation
+	checkpointState
 	// err is the last failure of a bind.
 	err error
 	// timer runs reconcile.
@@ -83,6 +88,7 @@ func (binder *Binder) Listen(now clock.Instant, options ListenOptions, done func
 	}
 	l := &Listener{binder: binder, options: options, reportStart: done, changedAt: now}
 	l.createEndpoint()
+	l.loadCheckpoint()
 	if binder.listeners.Len() == 1 {
 		binder.session.SpreadFirstLogin()
 	}
@@ -102,7 +108,9 @@ func (binder *Binder) Listen(now clock.Instant, options ListenOptions, done func
 func (l *Listener) createEndpoint() {
 	binder := l.binder
 	credentials := binder.identity.Credentials()
-	l.endpoint = binder.endpoint.Listen(endpoint.ListenerConfig{Service: l.options.Service, Network: l.options.Network, Output: l, Accept: l.options.Accept})
+	l.endpoint = binder.endpoint.Listen(endpoint.ListenerConfig{
+		Service: l.options.Service, Network: l.options.Network, Output: l, Accept: l.options.Accept, HandleRanges: l.saveCheckpoint,
+	})
 	l.index, l.serviceID = 0, 0
 	l.updateRefusal()
 	l.proof = token.SignListener(credentials.Key, credentials.ClusterID, l.options.Service, l.endpoint.Binding(), l.endpoint.HandshakeKey())
@@ -154,6 +162,7 @@ func (l *Listener) reconcile(now clock.Instant) {
 	awaitsLogin := lacksSession && binder.session.LoginError() == nil
 	if l.state != listenerFinished && !awaitsLogin && binder.endpoint.Trust().IsValid() {
 		l.reconcileBindings(now)
+		l.saveCheckpoint()
 	}
 	l.updateRouters(now)
 }
@@ -234,6 +243,7 @@ func (l *Listener) closeEndpoint(now clock.Instant, cause error) {
 
 // replaceEndpoint resets the streams with cause, and continues under a new binding unless the listener is draining.
 func (l *Listener) replaceEndpoint(now clock.Instant, cause error) {
+	l.discardCheckpoint()
 	if l.state == listenerDraining {
 		l.finish(now, cause)
 	} else {

@@ -41,6 +41,7 @@ func (l *Listener) recordRevocation(err error) {
 	if l.isRevokedBy(err) && denial.Index != math.MaxUint64 && denial.Index > l.revocation.index {
 		l.revocation = revocation{index: denial.Index, reportedAt: l.binder.endpoint.Trust().ClusterTime(), cause: err}
 		l.updateRefusal()
+		l.discardCheckpoint()
 		// Each other router's answer either follows the revocation or ends its binding.
 		for _, b := range l.bindings.Values() {
 			b.refreshAt = 0

@@ -262,7 +262,7 @@ func (t *target) isUsable(listener *offeredListener) bool {
 // verifyListener sets listener.statement.
 func (t *target) verifyListener(now clock.Instant, listener *offeredListener) (err error) {
 	if listener.statement == nil {
-		listener.statement, err = t.dialer.session.VerifyListener(now, t.name, ids.Binding(listener.Binding), listener.Statement)
+		listener.statement, err = t.dialer.session.VerifyListener(now, t.name, listener.OfferedListener)
 	}
 	if err == nil && ids.Service(listener.statement.ServiceId) != t.serviceID {
 		return apierror.New(apierror.Unauthenticated, "the statement names service_id=%d, expected %d", listener.statement.ServiceId, t.serviceID)

@@ -66,7 +66,7 @@ func (a *Attachment) SendRequest(now clock.Instant, budget *reconcile.Retry, mes
 func (a *Attachment) SendResolve(now clock.Instant, budget *reconcile.Retry, resolve *wirev1.Resolve, handle func(now clock.Instant, offer *wirev1.Offer, err error)) {
 	s := a.selector
 	s.stats.Resolves++
-	resolve.MinIndex = s.identity.KnownIndex()
+	resolve.MinIndex, resolve.AcceptsSuccessors = s.identity.KnownIndex(), true
 	outgoing := &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Resolve{Resolve: resolve}}
 	a.SendRequest(now, budget, outgoing, func(now clock.Instant, reply *wirev1.EdgeMessage, err error) {
 		s.identity.ObserveIndex(reply.GetOffer().GetIndex())

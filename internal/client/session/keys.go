@@ -4,10 +4,10 @@ import (
 	"errors"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/client/reconcile"
 	"github.com/wirrin-logistics/holdfast/internal/client/routerselect"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -42,16 +42,25 @@ func (s *Session) RequestKeys(now clock.Instant) {
 	s.Invalidate(now)
 }
 
-// VerifyListener returns the statement of binding, or nil. It asks for the keys if it lacks the signer's.
-func (s *Session) VerifyListener(now clock.Instant, service string, binding ids.Binding, encoded []byte) (*wirev1.ListenerStatement, error) {
+// VerifyStatement returns the content of a listener's statement. It asks for the keys if it lacks the signer's.
+func (s *Session) VerifyStatement(now clock.Instant, service string, encoded []byte) (*wirev1.ListenerStatement, error) {
 	statement, err := s.endpoint.Trust().VerifyListener(service, encoded)
 	if errors.Is(err, apierror.UnknownKey) {
 		s.RequestKeys(now)
 	}
+	return statement, err
+}
+
+// VerifyListener returns the statement that holds for offered, or nil.
+func (s *Session) VerifyListener(now clock.Instant, service string, offered *wirev1.OfferedListener) (*wirev1.ListenerStatement, error) {
+	statement, err := s.VerifyStatement(now, service, offered.Statement)
+	if err == nil && offered.Successor != nil {
+		statement, err = token.ApplySuccessor(statement, s.identity.Credentials().ClusterID, offered.Successor)
+	}
 	if err != nil {
 		return nil, err
-	} else if ids.Binding(statement.Binding) != binding {
-		return nil, apierror.New(apierror.Unauthenticated, "the statement names binding=%x, expected %x", statement.Binding, binding)
+	} else if statement.Binding != offered.Binding {
+		return nil, apierror.New(apierror.Unauthenticated, "the statement names binding=%x, expected %x", statement.Binding, offered.Binding)
 	}
 	return statement, nil
 }

@@ -34,6 +34,14 @@ func (c *ListenerClaim) NewAccess(egress ids.Router) Access {
 	return Access{Service: c.Service, Egress: egress, Terminator: c.Terminator, Host: Party{ID: c.Host, KeyPrefix: token.KeyPrefix([]byte(c.HostKey))}}
 }
 
+// findOwnerKey returns the key from which the binding follows.
+func (c *ListenerClaim) findOwnerKey(state *State) []byte {
+	if c.Host == 0 {
+		return state.Snapshot.Router(c.Router).GetPublicKey()
+	}
+	return []byte(c.HostKey)
+}
+
 // Listener is a claim and the results of its public-key work. It is safe for concurrent use.
 type Listener struct {
 	ListenerClaim
@@ -59,6 +67,7 @@ func (a *Authority) SignListener(state *State, listener *Listener) (*Statement, 
 			RouterId:         uint32(listener.Router),
 			Binding:          uint64(listener.Binding),
 			HandshakeKey:     []byte(listener.HandshakeKey),
+			HostKey:          listener.findOwnerKey(state),
 			ExpiryMs:         expiryMs,
 			CurrentAtMs:      max(0, expiryMs-state.Limits().ServeLimit().Milliseconds()),
 			Index:            state.Snapshot.Index(),
@@ -72,10 +81,8 @@ func (a *Authority) SignListener(state *State, listener *Listener) (*Statement, 
 }
 
 func (a *Authority) verifyListener(state *State, listener *Listener, serviceName string) bool {
-	ownerKey := []byte(listener.HostKey)
-	if listener.Host == 0 {
-		ownerKey = state.Snapshot.Router(listener.Router).GetPublicKey()
-	} else if host, _ := state.Snapshot.Identity(listener.Host); !bytes.Equal(host.PublicKey[:], ownerKey) {
+	ownerKey := listener.findOwnerKey(state)
+	if host, _ := state.Snapshot.Identity(listener.Host); listener.Host != 0 && !bytes.Equal(host.PublicKey[:], ownerKey) {
 		return false
 	}
 	listener.proofCheck.Do(func() {

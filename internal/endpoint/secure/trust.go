@@ -39,9 +39,10 @@ type Trust struct {
 // keySet is immutable.
 type keySet struct {
 	// index is as in wirev1.KeySet.
-	index   uint64
-	hash    []byte
-	resolve token.KeyResolver
+	index     uint64
+	hash      []byte
+	resolve   token.KeyResolver
+	certified *wirev1.CertifiedKeySet
 }
 
 // Challenge holds the fields of one LoginRequest or KeysRequest.
@@ -111,7 +112,7 @@ func (t *Trust) selectKeys(challenge Challenge, certified *wirev1.CertifiedKeySe
 	if err != nil {
 		return nil, err
 	}
-	return &keySet{index: verified.Index, hash: token.HashKeySet(verified), resolve: token.NewKeyResolver(verified)}, nil
+	return &keySet{index: verified.Index, hash: token.HashKeySet(verified), resolve: token.NewKeyResolver(verified), certified: certified}, nil
 }
 
 func (t *Trust) adoptAnswer(challenge Challenge, keys *keySet, nonce, keySetHash []byte, answeredAt time.Time) error {

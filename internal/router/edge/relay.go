@@ -115,7 +115,7 @@ func (d *Device) relayBind(now clock.Instant, requestID uint64, request *wirev1.
 	request.Device = d.identity
 	call := controllers.Call{MinIndex: request.MinIndex, Request: &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Bind{Bind: request}}}
 	call.Finish = func(now clock.Instant, reply *wirev1.ControllerMessage) {
-		grant, failure := d.resolveGrant(ids.Binding(request.Binding), reply)
+		grant, failure := d.resolveGrant(request, reply)
 		if grant != nil && !pending.isCancelled {
 			failure = apierror.ToProto(d.server.egress.Bind(now, host, request.Service, &wirev1.Presence{
 				ServiceId: grant.ServiceId, HostId: d.identity.IdentityId, HostKey: d.identity.PublicKey, Instance: request.Instance,
@@ -124,6 +124,7 @@ func (d *Device) relayBind(now clock.Instant, requestID uint64, request *wirev1.
 			}, grant))
 			if failure == nil {
 				d.server.ingress.HandleBind(now, ids.Service(grant.ServiceId), ids.Binding(request.Binding))
+				d.publishBind(now, request, grant)
 			}
 		} else if failure != nil {
 			d.server.egress.HandleBindRefusal(now, host, ids.Binding(request.Binding), failure)

@@ -42,6 +42,9 @@ type Egress struct {
 	// unannouncedExits holds the exits that exitTimer sends to the ingresses.
 	unannouncedExits map[ids.Binding]bool
 	exitTimer        clock.Timer
+	// successors holds the terminators by their predecessors. hostedPredecessors is from RestoreHostedBindings.
+	successors         map[ids.Binding]*terminator
+	hostedPredecessors map[hostedKey]ids.Binding
 	// bindCounts holds the number of terminators of each host key.
 	bindCounts map[uint64]int
 	// unreported holds the changes that presenceTimer sends to the controllers.
@@ -79,6 +82,7 @@ func New(now clock.Instant, environment *machine.Environment, pool *controllers.
 		passKeys: map[ids.Controller]*token.PassKey{}, bindCounts: map[uint64]int{}, exited: map[ids.Binding]bool{},
 		accessCounts: map[ids.Identity]int{}, ingressCounts: map[ids.Router]int{}, unannouncedExits: map[ids.Binding]bool{},
 	}
+	e.successors = map[ids.Binding]*terminator{}
 	e.presenceTimer.Fire = e.reportChanges
 	e.exitTimer.Fire = e.announceExits
 	e.sweepTimer.Fire = e.sweepAccesses

@@ -58,7 +58,7 @@ func (e *Egress) replyNoListener(now clock.Instant, request *protocol.Header) {
 	}
 	reply := request.NewReply(protocol.KindMessage)
 	reply.Identity, reply.Sequence = request.Identity, request.Sequence
-	absence := &wirev1.NoListener{HasExited: e.exited[request.Binding]}
+	absence := &wirev1.NoListener{HasExited: e.exited[request.Binding], Successor: e.findSuccessor(request.Binding)}
 	e.links.SendMessage(now, 0, &reply, &wirev1.CircuitMessage{Body: &wirev1.CircuitMessage_NoListener{NoListener: absence}})
 }
 
@@ -68,15 +68,23 @@ func (e *Egress) hasValidPass(bound *terminator, header *protocol.Header) bool {
 	if !isWellFormed || e.pool.ClusterTimeMs() >= expiresAt.UnixMilli() {
 		return false
 	}
-	key := e.passKeys[issuer]
-	if key == nil {
-		var err error
-		if key, err = token.DerivePassKey(e.ExchangeKey, e.pool.FindController(issuer).GetExchangeKey(), e.ClusterID); err != nil {
-			return false
+	key, service := e.findPassKey(issuer), ids.Service(bound.presence.ServiceId)
+	isIssuedFor := func(binding ids.Binding) bool {
+		return binding != 0 && key.Verify(header.Pass, header.Ingress(), service, binding)
+	}
+	return key != nil && (isIssuedFor(header.Binding) || isIssuedFor(bound.predecessor))
+}
+
+// findPassKey returns nil unless issuer is a current member of the cluster.
+func (e *Egress) findPassKey(issuer ids.Controller) *token.PassKey {
+	if e.passKeys[issuer] == nil {
+		key, err := token.DerivePassKey(e.ExchangeKey, e.pool.FindController(issuer).GetExchangeKey(), e.ClusterID)
+		if err != nil {
+			return nil
 		}
 		e.passKeys[issuer] = key
 	}
-	return key.Verify(header.Pass, header.Ingress(), ids.Service(bound.presence.ServiceId), header.Binding)
+	return e.passKeys[issuer]
 }
 
 // admitSegment reports whether a segment may pass now. Otherwise it is held or refused.

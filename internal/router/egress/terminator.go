@@ -49,6 +49,8 @@ type terminator struct {
 	presence *wirev1.Presence
 	// serviceName goes into each check, because diverged histories may have given the service's ID to another.
 	serviceName string
+	// predecessor is the binding whose passes hold for this one too, or 0.
+	predecessor ids.Binding
 	// own is the check of the host's permission to bind through this router.
 	own access
 	// sessionExpiryMs is when a staff host's session ends, in cluster time, or 0 for any other host.
@@ -95,6 +97,7 @@ func (e *Egress) Bind(now clock.Instant, host *Host, serviceName string, presenc
 	bound.presence, bound.serviceName = presence, serviceName
 	bound.host = host
 	host.terminators.Set(binding, bound)
+	e.inheritHostedBinding(now, bound)
 	bound.own.raiseFloor(now, grant.GetIndex())
 	bound.own.checkedIndex = grant.GetIndex()
 	// An identity never ceases to be staff, so only a lagging controller drops the requirement.
@@ -167,6 +170,7 @@ func (e *Egress) removeTerminator(now clock.Instant, bound *terminator) {
 	e.takeOffline(now, bound)
 	bound.host.terminators.Delete(bound.own.binding)
 	e.terminators.Delete(bound.own.binding)
+	e.removeSuccessor(bound)
 	e.checks.Remove(&bound.own)
 	decrementCount(e.bindCounts, token.KeyPrefix(bound.presence.HostKey))
 }
@@ -220,6 +224,7 @@ func (e *Egress) reportChanges(clock.Instant) {
 
 // ReportPresence sends every online terminator to a controller that has just connected.
 func (e *Egress) ReportPresence(session *controllers.Session) {
+	e.hostedPredecessors = nil
 	var online []*wirev1.Presence
 	for _, bound := range e.terminators.Select(func(bound *terminator) bool { return bound.presence.Online }) {
 		online = append(online, bound.presence)

@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
@@ -60,6 +61,8 @@ type Host struct {
 	ctx     context.Context
 	options Options
 	uplink  *egress.Host
+	// checkpoint follows the endpoint's trust.
+	checkpoint atomic.Pointer[wirev1.TrustCheckpoint]
 
 	// queueMutex guards events, and queueSize, which is the bytes of their frames.
 	queueMutex sync.Mutex
@@ -245,8 +248,25 @@ func (h *Host) requestKeys(clock.Instant) {
 		}
 		h.keysBackoff.Reset()
 		h.driver.Timers().Schedule(&h.keysTimer, now.Add(protocol.KeySetRefreshInterval))
-		for _, each := range h.terminators {
-			each.enableListener()
-		}
+		h.applyTrust()
+	})
+}
+
+func (h *Host) applyTrust() {
+	h.checkpoint.Store(h.endpoint.Trust().NewCheckpoint())
+	for _, each := range h.terminators {
+		each.enableListener()
+	}
+}
+
+// ExportTrust returns the argument of a later start's RestoreTrust, or nil.
+func (h *Host) ExportTrust() *wirev1.TrustCheckpoint { return h.checkpoint.Load() }
+
+// RestoreTrust lets the terminators verify callers with no controller, if checkpoint is of this boot and has not expired.
+func (h *Host) RestoreTrust(checkpoint *wirev1.TrustCheckpoint) {
+	h.checkpoint.CompareAndSwap(nil, checkpoint)
+	h.queueEvent(0, func(clock.Instant) {
+		h.endpoint.Trust().Restore(checkpoint)
+		h.applyTrust()
 	})
 }

@@ -123,6 +123,7 @@ func (t *terminator) announceHealth(err error) {
 		return
 	}
 	t.listener.SetRefusal(endpoint.NewHealthRefusal(config.ServiceName, err == nil))
+	credentials := t.host.options.Credentials()
 	presence := &wirev1.Presence{
 		ServiceId:    config.ServiceId,
 		Instance:     config.Name,
@@ -130,6 +131,7 @@ func (t *terminator) announceHealth(err error) {
 		Online:       true,
 		IsUnhealthy:  err != nil,
 		HandshakeKey: t.listener.HandshakeKey(),
+		Proof:        token.SignListener(credentials.Key, credentials.ClusterID, config.ServiceName, t.listener.Binding(), t.listener.HandshakeKey()),
 		TerminatorId: config.Id,
 		HostKey:      token.HashTarget(config.Target),
 	}

@@ -46,6 +46,8 @@ type Client struct {
 	// checkRequest returns why the device may not cause a request to a controller now, or nil.
 	checkRequest func(now clock.Instant) *apiv1.Error
 	isDetached   bool
+	// acceptsSuccessors is from the last Resolve.
+	acceptsSuccessors bool
 	// OnSessionChange, if set, is called whenever HasSession or GrantIndex may have changed.
 	OnSessionChange func()
 

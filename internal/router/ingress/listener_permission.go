@@ -31,6 +31,8 @@ type listenerPermission struct {
 	index     uint64
 	expiryMs  int64
 	statement []byte
+	// successor is nil unless statement names another binding.
+	successor *wirev1.Successor
 	// terminators is in the order of routes.key.
 	terminators []terminator
 	// acknowledgedStatement is the requestID of the last serviceStatement that the listener has got.

@@ -5,6 +5,8 @@ import (
 )
 
 const (
+	// successorRank is added for a listener that devices of v0.4.1 cannot use, so that it makes none of theirs a worse choice.
+	successorRank = 1 << 22
 	// retainedRank and unreachableRank are added to the rank of a listener that a controller, or this ingress, does not hear.
 	retainedRank    = 1 << 23
 	unreachableRank = 1 << 24
@@ -21,6 +23,8 @@ func (l *listener) computeRank() uint32 {
 		return l.rank + unreachableRank
 	case l.isRetained:
 		return l.rank + retainedRank
+	case l.successor != nil:
+		return l.rank + successorRank
 	}
 	return l.rank
 }

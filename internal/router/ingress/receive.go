@@ -73,6 +73,10 @@ func (t *Ingress) handleMessage(now clock.Instant, source *listener, flags proto
 			t.findCircuit(source, header.Sequence).reportRouteFailure(index)
 			source.recordAbsence(now, index, message.GetNoListener().HasExited)
 		}
+		if source.hasEgress(path) {
+			source.handleSuccessor(now, message.GetNoListener().Successor)
+			source.probePredecessor(now)
+		}
 		if message.GetNoListener().HasExited && source.hasCircuits() && source.hasEgress(path) {
 			source.awaitAnswer(now)
 		}

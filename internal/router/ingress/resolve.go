@@ -17,6 +17,7 @@ func (c *Client) Resolve(now clock.Instant, request *wirev1.Resolve, reply func(
 	if request.Binding != 0 && !request.IsFallback {
 		c.refreshedBindings.record(now, ids.Binding(request.Binding))
 	}
+	c.acceptsSuccessors = request.AcceptsSuccessors
 	c.session.minIndex = max(c.session.minIndex, request.MinIndex)
 	t := c.ingress
 	binding := ids.Binding(request.Binding)

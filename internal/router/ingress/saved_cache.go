@@ -31,16 +31,21 @@ func (s *service) exportTicket() *wirev1.SavedTicket {
 		if s.closeOnExpiryIndexes[held.binding] != 0 {
 			continue
 		}
-		listed := &wirev1.TicketListener{
-			HostId: uint32(held.host), HostKeyPrefix: held.hostKeyPrefix, HostNameHash: held.hostNameHash, TerminatorId: held.terminatorID,
-			Binding: uint64(held.binding), Statement: held.statement, Settings: held.settings,
-		}
-		for _, each := range held.terminators {
-			listed.Egresses = append(listed.Egresses, &wirev1.TicketEgress{RouterId: uint32(each.egress), Pass: each.pass, Record: each.record, NameHash: each.nameHash})
-		}
-		saved.Listeners = append(saved.Listeners, &wirev1.SavedListener{Listener: listed, Index: held.index, ExpiryMs: held.expiryMs})
+		saved.Listeners = append(saved.Listeners, &wirev1.SavedListener{Listener: held.exportListing(), Index: held.index, ExpiryMs: held.expiryMs})
 	}
 	return saved
+}
+
+// exportListing returns the listener as a ticket lists it.
+func (l *listener) exportListing() *wirev1.TicketListener {
+	listed := &wirev1.TicketListener{
+		HostId: uint32(l.host), HostKeyPrefix: l.hostKeyPrefix, HostNameHash: l.hostNameHash, TerminatorId: l.terminatorID,
+		Binding: uint64(l.binding), Statement: l.statement, Settings: l.settings, Successor: l.successor,
+	}
+	for _, each := range l.terminators {
+		listed.Egresses = append(listed.Egresses, &wirev1.TicketEgress{RouterId: uint32(each.egress), Pass: each.pass, Record: each.record, NameHash: each.nameHash})
+	}
+	return listed
 }
 
 // exportRoutes returns the routes that direct links have displaced, because those links end with the process.

@@ -1,6 +1,7 @@
 package ingress
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
@@ -166,6 +167,10 @@ func (s *service) storeListener(now clock.Instant, listed *wirev1.TicketListener
 		s.cache.listeners[binding] = stored
 		s.cache.listenerCounts[stored.host]++
 	}
+	if stored.successor != nil && listed.Successor == nil {
+		s.outdateOffers()
+	}
+	stored.hostNameHash = cmp.Or(stored.hostNameHash, listed.HostNameHash)
 	stored.storePermission(now, listed, records, answer)
 	stored.isOmitted = false
 	if answer.index >= stored.settingsIndex {
@@ -213,13 +218,13 @@ func (l *listener) storePermission(now clock.Instant, listed *wirev1.TicketListe
 	}) {
 		key = l.routes.key
 	}
-	isShorter := isValid && key == l.routes.key && (answer.index < l.index || answer.index == l.index && answer.ExpiryMs < l.expiryMs)
+	isShorter := isValid && l.successor == nil && key == l.routes.key && (answer.index < l.index || answer.index == l.index && answer.ExpiryMs < l.expiryMs)
 	previous := l.routes
 	if previous == nil || previous.key != key {
 		l.terminators = make([]terminator, len(egresses))
 	}
 	if !isShorter {
-		l.index, l.expiryMs, l.statement = answer.index, answer.ExpiryMs, listed.Statement
+		l.index, l.expiryMs, l.statement, l.successor = answer.index, answer.ExpiryMs, listed.Statement, listed.Successor
 	}
 	for index, egress := range egresses {
 		held := &l.terminators[slices.Index(key[:], ids.Router(egress.RouterId))]

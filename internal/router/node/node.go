@@ -45,6 +45,12 @@ type Options struct {
 	HandleControllerAddresses func(addresses []string)
 }
 
+// HostedTrust is the time and the keys with which a router's own terminators verify callers. *hosting.Host has them.
+type HostedTrust interface {
+	ExportTrust() *wirev1.TrustCheckpoint
+	RestoreTrust(checkpoint *wirev1.TrustCheckpoint)
+}
+
 // Usage describes the load of a router between two heartbeats.
 type Usage struct {
 	// CPUPercent is the share of its processors that the process used.
@@ -67,6 +73,8 @@ type Node struct {
 	Devices *edge.Server
 	// Handshakes admits the TLS handshakes of devices, by source address. Its turns alternate with those of Scheduler, so neither starves.
 	Handshakes overload.Scheduler
+	// Hosted is nil unless the owner has set it before the first Advance.
+	Hosted HostedTrust
 	// Usage is from the last heartbeat.
 	Usage Usage
 
@@ -214,12 +222,19 @@ func (h handler) HandleRemoval(now clock.Instant) {
 func (h handler) ExportCache(saved *wirev1.SavedCache) {
 	h.Ingress.ExportCache(saved)
 	saved.Grants = h.Devices.ExportGrants()
+	if bindings := h.Egress.ListHostedBindings(); len(bindings) > 0 && h.Hosted != nil {
+		saved.Hosting = &wirev1.HostingCheckpoint{Trust: h.Hosted.ExportTrust(), Bindings: bindings}
+	}
 }
 
 func (h handler) RestoreCache(now clock.Instant, saved *wirev1.SavedCache) {
 	h.Ingress.RestoreCache(now, saved)
 	h.Egress.RestoreHistory(saved.RevocationIndex)
 	h.Devices.RestoreGrants(saved.Grants)
+	if saved.Hosting != nil && h.Hosted != nil {
+		h.Hosted.RestoreTrust(saved.Hosting.Trust)
+		h.Egress.RestoreHostedBindings(now, saved.Hosting.Bindings)
+	}
 }
 
 func (h handler) NewHeartbeat(now clock.Instant) *wirev1.Heartbeat {

@@ -18,6 +18,8 @@ import (
 // device runs a client.Machine as sdk.Client does, and implements its Output.
 type device struct {
 	*process
+	// checkpoint outlasts a start, as its file does.
+	checkpoint *wirev1.ListenerCheckpoint
 	// nextConnectDelays is added once to the measured round trip of a router, as a pause of the device would.
 	nextConnectDelays map[*router]time.Duration
 	id                ids.Identity
@@ -87,6 +89,7 @@ func (d *device) startMachine(now clock.Instant) {
 // listen repeats a failed Listen, as the host command does.
 func (d *device) listen(now clock.Instant) {
 	options := dialmachine.ListenOptions{Service: d.service, Instance: d.name, RouterCount: 2, Accept: d.acceptStream}
+	options.Checkpoint, options.SaveCheckpoint = d.checkpoint.CloneVT(), func(checkpoint *wirev1.ListenerCheckpoint) { d.checkpoint = checkpoint.CloneVT() }
 	options.OnFinish = func() { d.listenerCount-- }
 	d.listenerCount++
 	d.machine.Listen(now, options, func(listener *dialmachine.Listener, err error) {

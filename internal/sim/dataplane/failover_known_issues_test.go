@@ -53,12 +53,6 @@ func TestKnownIssueIngressWithHalfOfItsLinksMissesDistantRouter(t *testing.T) {
 	s.expectFailure(first.dialError != nil, "first dial: error = %v, although the client's second router reaches the host", first.dialError)
 }
 
-// See journal/bugs/idle-ticket-misses-restarted-host.md.
-func TestKnownIssueSiteMissesHostThatRestartedAtCut(t *testing.T) {
-	s, err := dialAfterCutAtBind(t, func(s *script) { s.getNearestController().crash(stateExited) })
-	s.expectFailure(err != nil, "dial: error = %v, although a host bound at the client's router before the cut", err)
-}
-
 // TestStreamMovesToStandbyOnSmallerSideOfPartition has the same faults with a second router on the client's LAN.
 func TestKnownIssueIngressWithHalfOfItsLinksStallsStreamWithoutStandby(t *testing.T) {
 	var local, unused *device

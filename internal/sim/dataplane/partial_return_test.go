@@ -34,13 +34,14 @@ func TestLostListenerReturnsWithoutAnnouncement(t *testing.T) {
 	}
 }
 
-// The host restarts while the ingress reaches no controller that hears it.
+// The host restarts while the ingress reaches no controller that hears it. Without its checkpoint it has no predecessor.
 func TestListenerIsFoundAfterMissedAnnouncement(t *testing.T) {
 	s := newScript(t)
 	s.expectRequest(time.Second)
 	s.cutNearestController(3, 4)
 	heal := s.cut(s.listRouters(1, 2), []*process{s.controllers[0].process, s.controllers[2].process}, false)
 	s.runFor(10 * time.Second)
+	s.host.checkpoint = nil
 	restartProcess(s.host.process)
 	s.runFor(3 * time.Second)
 	s.expectRefusal(nil)

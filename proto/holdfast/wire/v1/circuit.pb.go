@@ -789,7 +789,9 @@ func (x *Denied) GetError() *v1.Error {
 type NoListener struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The host itself has closed the listener or its connection. Otherwise it may be running, and bind again.
-	HasExited     bool `protobuf:"varint,1,opt,name=has_exited,json=hasExited,proto3" json:"has_exited,omitempty"`
+	HasExited bool `protobuf:"varint,1,opt,name=has_exited,json=hasExited,proto3" json:"has_exited,omitempty"`
+	// The listener that has replaced this one at the egress, which takes this one's passes for it.
+	Successor     *Successor `protobuf:"bytes,180,opt,name=successor,proto3" json:"successor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -831,11 +833,18 @@ func (x *NoListener) GetHasExited() bool {
 	return false
 }
 
+func (x *NoListener) GetSuccessor() *Successor {
+	if x != nil {
+		return x.Successor
+	}
+	return nil
+}
+
 var File_holdfast_wire_v1_circuit_proto protoreflect.FileDescriptor
 
 const file_holdfast_wire_v1_circuit_proto_rawDesc = "" +
 	"\n" +
-	"\x1eholdfast/wire/v1/circuit.proto\x12\x10holdfast.wire.v1\x1a\x17holdfast/v1/error.proto\x1a\x1bholdfast/wire/v1/feed.proto\x1a\x1bholdfast/wire/v1/load.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\xc4\a\n" +
+	"\x1eholdfast/wire/v1/circuit.proto\x12\x10holdfast.wire.v1\x1a\x17holdfast/v1/error.proto\x1a\x1bholdfast/wire/v1/feed.proto\x1a\x1fholdfast/wire/v1/listener.proto\x1a\x1bholdfast/wire/v1/load.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\xc4\a\n" +
 	"\x0eCircuitMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12/\n" +
@@ -893,11 +902,12 @@ const file_holdfast_wire_v1_circuit_proto_rawDesc = "" +
 	"identityId\x12\x1d\n" +
 	"\n" +
 	"key_prefix\x18\x02 \x01(\x06R\tkeyPrefix\x12(\n" +
-	"\x05error\x18\x03 \x01(\v2\x12.holdfast.v1.ErrorR\x05error\"+\n" +
+	"\x05error\x18\x03 \x01(\v2\x12.holdfast.v1.ErrorR\x05error\"g\n" +
 	"\n" +
 	"NoListener\x12\x1d\n" +
 	"\n" +
-	"has_exited\x18\x01 \x01(\bR\thasExitedBDZBgithub.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1;wirev1b\x06proto3"
+	"has_exited\x18\x01 \x01(\bR\thasExited\x12:\n" +
+	"\tsuccessor\x18\xb4\x01 \x01(\v2\x1b.holdfast.wire.v1.SuccessorR\tsuccessorBDZBgithub.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1;wirev1b\x06proto3"
 
 var (
 	file_holdfast_wire_v1_circuit_proto_rawDescOnce sync.Once
@@ -928,6 +938,7 @@ var file_holdfast_wire_v1_circuit_proto_goTypes = []any{
 	(*IdentityRecords)(nil),   // 12: holdfast.wire.v1.IdentityRecords
 	(*Route)(nil),             // 13: holdfast.wire.v1.Route
 	(*v1.Error)(nil),          // 14: holdfast.v1.Error
+	(*Successor)(nil),         // 15: holdfast.wire.v1.Successor
 }
 var file_holdfast_wire_v1_circuit_proto_depIdxs = []int32{
 	3,  // 0: holdfast.wire.v1.CircuitMessage.audit:type_name -> holdfast.wire.v1.Audit
@@ -945,11 +956,12 @@ var file_holdfast_wire_v1_circuit_proto_depIdxs = []int32{
 	13, // 12: holdfast.wire.v1.AuditReply.routes:type_name -> holdfast.wire.v1.Route
 	14, // 13: holdfast.wire.v1.Closed.error:type_name -> holdfast.v1.Error
 	14, // 14: holdfast.wire.v1.Denied.error:type_name -> holdfast.v1.Error
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	15, // 15: holdfast.wire.v1.NoListener.successor:type_name -> holdfast.wire.v1.Successor
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_circuit_proto_init() }
@@ -958,6 +970,7 @@ func file_holdfast_wire_v1_circuit_proto_init() {
 		return
 	}
 	file_holdfast_wire_v1_feed_proto_init()
+	file_holdfast_wire_v1_listener_proto_init()
 	file_holdfast_wire_v1_load_proto_init()
 	file_holdfast_wire_v1_ticket_proto_init()
 	file_holdfast_wire_v1_circuit_proto_msgTypes[0].OneofWrappers = []any{

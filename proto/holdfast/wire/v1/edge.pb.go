@@ -919,9 +919,11 @@ type Resolve struct {
 	// Delays the offer until a listener has answered a probe, or the probes are overdue.
 	NeedsProbe bool `protobuf:"varint,80,opt,name=needs_probe,json=needsProbe,proto3" json:"needs_probe,omitempty"`
 	// Asks for an OfferOutdated. Early data that has left for one listener cannot go to another, so it needs a current offer.
-	WatchesOffer  bool `protobuf:"varint,13,opt,name=watches_offer,json=watchesOffer,proto3" json:"watches_offer,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WatchesOffer bool `protobuf:"varint,13,opt,name=watches_offer,json=watchesOffer,proto3" json:"watches_offer,omitempty"`
+	// The device reads OfferedListener.successor. v0.4.1 does not.
+	AcceptsSuccessors bool `protobuf:"varint,180,opt,name=accepts_successors,json=acceptsSuccessors,proto3" json:"accepts_successors,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Resolve) Reset() {
@@ -1013,6 +1015,13 @@ func (x *Resolve) GetNeedsProbe() bool {
 func (x *Resolve) GetWatchesOffer() bool {
 	if x != nil {
 		return x.WatchesOffer
+	}
+	return false
+}
+
+func (x *Resolve) GetAcceptsSuccessors() bool {
+	if x != nil {
+		return x.AcceptsSuccessors
 	}
 	return false
 }
@@ -1257,8 +1266,10 @@ type OfferedListener struct {
 	AvoidedRank uint32 `protobuf:"varint,200,opt,name=avoided_rank,json=avoidedRank,proto3" json:"avoided_rank,omitempty"`
 	// With avoided_rank: the argument of score.ComputeReturnShare when the offer was sent.
 	ReturnElapsedMs uint32 `protobuf:"varint,201,opt,name=return_elapsed_ms,json=returnElapsedMs,proto3" json:"return_elapsed_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set if statement names another binding.
+	Successor     *Successor `protobuf:"bytes,180,opt,name=successor,proto3" json:"successor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OfferedListener) Reset() {
@@ -1352,6 +1363,13 @@ func (x *OfferedListener) GetReturnElapsedMs() uint32 {
 		return x.ReturnElapsedMs
 	}
 	return 0
+}
+
+func (x *OfferedListener) GetSuccessor() *Successor {
+	if x != nil {
+		return x.Successor
+	}
+	return nil
 }
 
 // Unbind withdraws a terminator. From a host, it leaves the listener's circuits open.
@@ -1709,7 +1727,7 @@ var File_holdfast_wire_v1_edge_proto protoreflect.FileDescriptor
 
 const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\n" +
-	"\x1bholdfast/wire/v1/edge.proto\x12\x10holdfast.wire.v1\x1a\x17holdfast/v1/error.proto\x1a\x1eholdfast/wire/v1/cluster.proto\x1a\x1eholdfast/wire/v1/control.proto\x1a\x1bholdfast/wire/v1/load.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\x94\x05\n" +
+	"\x1bholdfast/wire/v1/edge.proto\x12\x10holdfast.wire.v1\x1a\x17holdfast/v1/error.proto\x1a\x1eholdfast/wire/v1/cluster.proto\x1a\x1eholdfast/wire/v1/control.proto\x1a\x1fholdfast/wire/v1/listener.proto\x1a\x1bholdfast/wire/v1/load.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\x94\x05\n" +
 	"\rDeviceMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12,\n" +
@@ -1775,7 +1793,7 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\bdelay_ms\x18\xd2\x01 \x01(\rR\adelayMsB\x0e\n" +
 	"\f_has_session\"\x1f\n" +
 	"\aPresent\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\tR\x05token\"\xa6\x02\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\"\xd6\x02\n" +
 	"\aResolve\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
 	"\abinding\x18\x02 \x01(\x06R\abinding\x12\x1d\n" +
@@ -1789,7 +1807,8 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\x0eprefers_leader\x18Z \x01(\bR\rprefersLeader\x12\x1f\n" +
 	"\vneeds_probe\x18P \x01(\bR\n" +
 	"needsProbe\x12#\n" +
-	"\rwatches_offer\x18\r \x01(\bR\fwatchesOffer\"\xa2\x02\n" +
+	"\rwatches_offer\x18\r \x01(\bR\fwatchesOffer\x12.\n" +
+	"\x12accepts_successors\x18\xb4\x01 \x01(\bR\x11acceptsSuccessors\"\xa2\x02\n" +
 	"\x05Offer\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12?\n" +
@@ -1809,7 +1828,7 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\x06silent\x18\x02 \x03(\x06R\x06silent\x12\x12\n" +
 	"\x04gone\x18\x03 \x03(\x06R\x04gone\x12$\n" +
 	"\x0ehas_new_ticket\x18\x04 \x01(\bR\fhasNewTicket\x12:\n" +
-	"\x19silent_egress_name_hashes\x18\x82\x01 \x03(\aR\x16silentEgressNameHashes\"\xaa\x02\n" +
+	"\x19silent_egress_name_hashes\x18\x82\x01 \x03(\aR\x16silentEgressNameHashes\"\xe6\x02\n" +
 	"\x0fOfferedListener\x12\x18\n" +
 	"\abinding\x18\x01 \x01(\x06R\abinding\x12\x1c\n" +
 	"\tstatement\x18\x02 \x01(\fR\tstatement\x12\x12\n" +
@@ -1821,7 +1840,8 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\n" +
 	"is_suspect\x18\x06 \x01(\bR\tisSuspect\x12\"\n" +
 	"\favoided_rank\x18\xc8\x01 \x01(\rR\vavoidedRank\x12+\n" +
-	"\x11return_elapsed_ms\x18\xc9\x01 \x01(\rR\x0freturnElapsedMs\"\x8e\x01\n" +
+	"\x11return_elapsed_ms\x18\xc9\x01 \x01(\rR\x0freturnElapsedMs\x12:\n" +
+	"\tsuccessor\x18\xb4\x01 \x01(\v2\x1b.holdfast.wire.v1.SuccessorR\tsuccessor\"\x8e\x01\n" +
 	"\x06Unbind\x12\x18\n" +
 	"\abinding\x18\x01 \x01(\x06R\abinding\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.holdfast.v1.ErrorR\x05error\x12\x1f\n" +
@@ -1892,7 +1912,8 @@ var file_holdfast_wire_v1_edge_proto_goTypes = []any{
 	(*Load)(nil),              // 29: holdfast.wire.v1.Load
 	(*Beacon)(nil),            // 30: holdfast.wire.v1.Beacon
 	(*KeySetVersion)(nil),     // 31: holdfast.wire.v1.KeySetVersion
-	(*RouterIncarnation)(nil), // 32: holdfast.wire.v1.RouterIncarnation
+	(*Successor)(nil),         // 32: holdfast.wire.v1.Successor
+	(*RouterIncarnation)(nil), // 33: holdfast.wire.v1.RouterIncarnation
 }
 var file_holdfast_wire_v1_edge_proto_depIdxs = []int32{
 	2,  // 0: holdfast.wire.v1.DeviceMessage.ping:type_name -> holdfast.wire.v1.Ping
@@ -1928,14 +1949,15 @@ var file_holdfast_wire_v1_edge_proto_depIdxs = []int32{
 	31, // 30: holdfast.wire.v1.Welcome.key_set:type_name -> holdfast.wire.v1.KeySetVersion
 	9,  // 31: holdfast.wire.v1.Offer.listeners:type_name -> holdfast.wire.v1.OfferedListener
 	8,  // 32: holdfast.wire.v1.Offer.reachability:type_name -> holdfast.wire.v1.Reachability
-	22, // 33: holdfast.wire.v1.Unbind.error:type_name -> holdfast.v1.Error
-	32, // 34: holdfast.wire.v1.LostRouters.routers:type_name -> holdfast.wire.v1.RouterIncarnation
-	22, // 35: holdfast.wire.v1.CloseChannel.error:type_name -> holdfast.v1.Error
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	32, // 33: holdfast.wire.v1.OfferedListener.successor:type_name -> holdfast.wire.v1.Successor
+	22, // 34: holdfast.wire.v1.Unbind.error:type_name -> holdfast.v1.Error
+	33, // 35: holdfast.wire.v1.LostRouters.routers:type_name -> holdfast.wire.v1.RouterIncarnation
+	22, // 36: holdfast.wire.v1.CloseChannel.error:type_name -> holdfast.v1.Error
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_edge_proto_init() }
@@ -1945,6 +1967,7 @@ func file_holdfast_wire_v1_edge_proto_init() {
 	}
 	file_holdfast_wire_v1_cluster_proto_init()
 	file_holdfast_wire_v1_control_proto_init()
+	file_holdfast_wire_v1_listener_proto_init()
 	file_holdfast_wire_v1_load_proto_init()
 	file_holdfast_wire_v1_ticket_proto_init()
 	file_holdfast_wire_v1_edge_proto_msgTypes[0].OneofWrappers = []any{

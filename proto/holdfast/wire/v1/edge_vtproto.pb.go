@@ -412,6 +412,7 @@ func (m *Resolve) CloneVT() *Resolve {
 	r.PrefersLeader = m.PrefersLeader
 	r.NeedsProbe = m.NeedsProbe
 	r.WatchesOffer = m.WatchesOffer
+	r.AcceptsSuccessors = m.AcceptsSuccessors
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -519,6 +520,7 @@ func (m *OfferedListener) CloneVT() *OfferedListener {
 	r.IsSuspect = m.IsSuspect
 	r.AvoidedRank = m.AvoidedRank
 	r.ReturnElapsedMs = m.ReturnElapsedMs
+	r.Successor = m.Successor.CloneVT()
 	if rhs := m.Statement; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1595,6 +1597,9 @@ func (this *Resolve) EqualVT(that *Resolve) bool {
 	if this.PrefersLeader != that.PrefersLeader {
 		return false
 	}
+	if this.AcceptsSuccessors != that.AcceptsSuccessors {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1749,6 +1754,9 @@ func (this *OfferedListener) EqualVT(that *OfferedListener) bool {
 		return false
 	}
 	if this.IsRetained != that.IsRetained {
+		return false
+	}
+	if !this.Successor.EqualVT(that.Successor) {
 		return false
 	}
 	if this.AvoidedRank != that.AvoidedRank {
@@ -3032,6 +3040,18 @@ func (m *Resolve) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptsSuccessors {
+		i--
+		if m.AcceptsSuccessors {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.PrefersLeader {
 		i--
 		if m.PrefersLeader {
@@ -3373,6 +3393,18 @@ func (m *OfferedListener) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xc
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.Successor != nil {
+		size, err := m.Successor.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.IsRetained {
 		i--
@@ -4342,6 +4374,9 @@ func (m *Resolve) SizeVT() (n int) {
 	if m.PrefersLeader {
 		n += 3
 	}
+	if m.AcceptsSuccessors {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4447,6 +4482,10 @@ func (m *OfferedListener) SizeVT() (n int) {
 	}
 	if m.IsRetained {
 		n += 3
+	}
+	if m.Successor != nil {
+		l = m.Successor.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.AvoidedRank != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AvoidedRank))
@@ -6743,6 +6782,26 @@ func (m *Resolve) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.PrefersLeader = bool(v != 0)
+		case 180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsSuccessors", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsSuccessors = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7516,6 +7575,42 @@ func (m *OfferedListener) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsRetained = bool(v != 0)
+		case 180:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Successor", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Successor == nil {
+				m.Successor = &Successor{}
+			}
+			if err := m.Successor.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 200:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AvoidedRank", wireType)

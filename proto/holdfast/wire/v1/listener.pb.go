@@ -282,6 +282,61 @@ func (x *RegionDistance) GetRoundTripUs() uint32 {
 	return 0
 }
 
+// Successor is a later listener of the host and the service that a ListenerStatement names, as after a restart.
+// The statement holds for it too. Its binding follows from the two keys.
+type Successor struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	HandshakeKey []byte                 `protobuf:"bytes,1,opt,name=handshake_key,json=handshakeKey,proto3" json:"handshake_key,omitempty"`
+	// As in Presence, under ListenerStatement.host_key.
+	Proof         []byte `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Successor) Reset() {
+	*x = Successor{}
+	mi := &file_holdfast_wire_v1_listener_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Successor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Successor) ProtoMessage() {}
+
+func (x *Successor) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_wire_v1_listener_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Successor.ProtoReflect.Descriptor instead.
+func (*Successor) Descriptor() ([]byte, []int) {
+	return file_holdfast_wire_v1_listener_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Successor) GetHandshakeKey() []byte {
+	if x != nil {
+		return x.HandshakeKey
+	}
+	return nil
+}
+
+func (x *Successor) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
 var File_holdfast_wire_v1_listener_proto protoreflect.FileDescriptor
 
 const file_holdfast_wire_v1_listener_proto_rawDesc = "" +
@@ -309,7 +364,10 @@ const file_holdfast_wire_v1_listener_proto_rawDesc = "" +
 	"\x0eRegionDistance\x12\x1f\n" +
 	"\vregion_hash\x18\x01 \x01(\aR\n" +
 	"regionHash\x12\"\n" +
-	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUs*e\n" +
+	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUs\"F\n" +
+	"\tSuccessor\x12#\n" +
+	"\rhandshake_key\x18\x01 \x01(\fR\fhandshakeKey\x12\x14\n" +
+	"\x05proof\x18\x02 \x01(\fR\x05proof*e\n" +
 	"\x0eEgressLiveness\x12\x1f\n" +
 	"\x1bEGRESS_LIVENESS_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14EGRESS_LIVENESS_LIVE\x10\x01\x12\x18\n" +
@@ -328,11 +386,12 @@ func file_holdfast_wire_v1_listener_proto_rawDescGZIP() []byte {
 }
 
 var file_holdfast_wire_v1_listener_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_holdfast_wire_v1_listener_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_holdfast_wire_v1_listener_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_holdfast_wire_v1_listener_proto_goTypes = []any{
 	(EgressLiveness)(0),    // 0: holdfast.wire.v1.EgressLiveness
 	(*ListenerRecord)(nil), // 1: holdfast.wire.v1.ListenerRecord
 	(*RegionDistance)(nil), // 2: holdfast.wire.v1.RegionDistance
+	(*Successor)(nil),      // 3: holdfast.wire.v1.Successor
 }
 var file_holdfast_wire_v1_listener_proto_depIdxs = []int32{
 	0, // 0: holdfast.wire.v1.ListenerRecord.liveness:type_name -> holdfast.wire.v1.EgressLiveness
@@ -354,7 +413,7 @@ func file_holdfast_wire_v1_listener_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_wire_v1_listener_proto_rawDesc), len(file_holdfast_wire_v1_listener_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

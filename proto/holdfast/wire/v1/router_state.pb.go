@@ -178,12 +178,13 @@ type SavedCache struct {
 	BootTimeNs int64 `protobuf:"varint,2,opt,name=boot_time_ns,json=bootTimeNs,proto3" json:"boot_time_ns,omitempty"`
 	TimeMs     int64 `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// The index up to which the router has heard every change, and the last one that took a permission away.
-	ChangesIndex    uint64         `protobuf:"varint,4,opt,name=changes_index,json=changesIndex,proto3" json:"changes_index,omitempty"`
-	RevocationIndex uint64         `protobuf:"varint,5,opt,name=revocation_index,json=revocationIndex,proto3" json:"revocation_index,omitempty"`
-	Blocks          []*SavedBlock  `protobuf:"bytes,7,rep,name=blocks,proto3" json:"blocks,omitempty"`
-	Tickets         []*SavedTicket `protobuf:"bytes,9,rep,name=tickets,proto3" json:"tickets,omitempty"`
-	Routes          []*RouteEntry  `protobuf:"bytes,10,rep,name=routes,proto3" json:"routes,omitempty"`
-	Grants          []*SavedGrant  `protobuf:"bytes,11,rep,name=grants,proto3" json:"grants,omitempty"`
+	ChangesIndex    uint64             `protobuf:"varint,4,opt,name=changes_index,json=changesIndex,proto3" json:"changes_index,omitempty"`
+	RevocationIndex uint64             `protobuf:"varint,5,opt,name=revocation_index,json=revocationIndex,proto3" json:"revocation_index,omitempty"`
+	Blocks          []*SavedBlock      `protobuf:"bytes,7,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	Tickets         []*SavedTicket     `protobuf:"bytes,9,rep,name=tickets,proto3" json:"tickets,omitempty"`
+	Routes          []*RouteEntry      `protobuf:"bytes,10,rep,name=routes,proto3" json:"routes,omitempty"`
+	Grants          []*SavedGrant      `protobuf:"bytes,11,rep,name=grants,proto3" json:"grants,omitempty"`
+	Hosting         *HostingCheckpoint `protobuf:"bytes,180,opt,name=hosting,proto3" json:"hosting,omitempty"`
 	// The records that answers have carried.
 	Identities    []*IdentityRecords `protobuf:"bytes,160,rep,name=identities,proto3" json:"identities,omitempty"`
 	FeedLease     *FeedLease         `protobuf:"bytes,220,opt,name=feed_lease,json=feedLease,proto3" json:"feed_lease,omitempty"`
@@ -280,6 +281,13 @@ func (x *SavedCache) GetRoutes() []*RouteEntry {
 func (x *SavedCache) GetGrants() []*SavedGrant {
 	if x != nil {
 		return x.Grants
+	}
+	return nil
+}
+
+func (x *SavedCache) GetHosting() *HostingCheckpoint {
+	if x != nil {
+		return x.Hosting
 	}
 	return nil
 }
@@ -486,7 +494,6 @@ type SavedGrant struct {
 	HostId        uint32                 `protobuf:"varint,1,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
 	Binding       uint64                 `protobuf:"fixed64,2,opt,name=binding,proto3" json:"binding,omitempty"`
 	Reply         *BindReply             `protobuf:"bytes,3,opt,name=reply,proto3" json:"reply,omitempty"`
-	ExpiryMs      int64                  `protobuf:"varint,4,opt,name=expiry_ms,json=expiryMs,proto3" json:"expiry_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -540,13 +547,6 @@ func (x *SavedGrant) GetReply() *BindReply {
 		return x.Reply
 	}
 	return nil
-}
-
-func (x *SavedGrant) GetExpiryMs() int64 {
-	if x != nil {
-		return x.ExpiryMs
-	}
-	return 0
 }
 
 type SavedDenial struct {
@@ -649,7 +649,7 @@ var File_holdfast_wire_v1_router_state_proto protoreflect.FileDescriptor
 
 const file_holdfast_wire_v1_router_state_proto_rawDesc = "" +
 	"\n" +
-	"#holdfast/wire/v1/router_state.proto\x12\x10holdfast.wire.v1\x1a\x1eholdfast/wire/v1/cluster.proto\x1a\x1eholdfast/wire/v1/control.proto\x1a\x1bholdfast/wire/v1/feed.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\xb4\x05\n" +
+	"#holdfast/wire/v1/router_state.proto\x12\x10holdfast.wire.v1\x1a!holdfast/wire/v1/checkpoint.proto\x1a\x1eholdfast/wire/v1/cluster.proto\x1a\x1eholdfast/wire/v1/control.proto\x1a\x1bholdfast/wire/v1/feed.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\xb4\x05\n" +
 	"\vRouterState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -664,7 +664,7 @@ const file_holdfast_wire_v1_router_state_proto_rawDesc = "" +
 	"\abacklog\x18( \x01(\v2\x1f.holdfast.wire.v1.CircuitReportR\abacklog\x127\n" +
 	"\adenials\x18) \x03(\v2\x1d.holdfast.wire.v1.SavedDenialR\adenials\x129\n" +
 	"\brefusals\x18P \x03(\v2\x1d.holdfast.wire.v1.SavedDenialR\brefusals\x122\n" +
-	"\x05cache\x18Q \x01(\v2\x1c.holdfast.wire.v1.SavedCacheR\x05cache\"\x98\x04\n" +
+	"\x05cache\x18Q \x01(\v2\x1c.holdfast.wire.v1.SavedCacheR\x05cache\"\xd8\x04\n" +
 	"\n" +
 	"SavedCache\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\tR\x06bootId\x12 \n" +
@@ -677,7 +677,8 @@ const file_holdfast_wire_v1_router_state_proto_rawDesc = "" +
 	"\atickets\x18\t \x03(\v2\x1d.holdfast.wire.v1.SavedTicketR\atickets\x124\n" +
 	"\x06routes\x18\n" +
 	" \x03(\v2\x1c.holdfast.wire.v1.RouteEntryR\x06routes\x124\n" +
-	"\x06grants\x18\v \x03(\v2\x1c.holdfast.wire.v1.SavedGrantR\x06grants\x12B\n" +
+	"\x06grants\x18\v \x03(\v2\x1c.holdfast.wire.v1.SavedGrantR\x06grants\x12>\n" +
+	"\ahosting\x18\xb4\x01 \x01(\v2#.holdfast.wire.v1.HostingCheckpointR\ahosting\x12B\n" +
 	"\n" +
 	"identities\x18\xa0\x01 \x03(\v2!.holdfast.wire.v1.IdentityRecordsR\n" +
 	"identities\x12;\n" +
@@ -695,13 +696,12 @@ const file_holdfast_wire_v1_router_state_proto_rawDesc = "" +
 	"\rSavedListener\x12<\n" +
 	"\blistener\x18\x01 \x01(\v2 .holdfast.wire.v1.TicketListenerR\blistener\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1b\n" +
-	"\texpiry_ms\x18\x03 \x01(\x03R\bexpiryMs\"\x8f\x01\n" +
+	"\texpiry_ms\x18\x03 \x01(\x03R\bexpiryMs\"x\n" +
 	"\n" +
 	"SavedGrant\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\rR\x06hostId\x12\x18\n" +
 	"\abinding\x18\x02 \x01(\x06R\abinding\x121\n" +
-	"\x05reply\x18\x03 \x01(\v2\x1b.holdfast.wire.v1.BindReplyR\x05reply\x12\x1b\n" +
-	"\texpiry_ms\x18\x04 \x01(\x03R\bexpiryMs\"\xf4\x01\n" +
+	"\x05reply\x18\x03 \x01(\v2\x1b.holdfast.wire.v1.BindReplyR\x05replyJ\x04\b\x04\x10\x05\"\xf4\x01\n" +
 	"\vSavedDenial\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x120\n" +
 	"\x06denial\x18\x02 \x01(\v2\x18.holdfast.wire.v1.DenialR\x06denial\x12\x1d\n" +
@@ -726,25 +726,26 @@ func file_holdfast_wire_v1_router_state_proto_rawDescGZIP() []byte {
 
 var file_holdfast_wire_v1_router_state_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_holdfast_wire_v1_router_state_proto_goTypes = []any{
-	(*RouterState)(nil),     // 0: holdfast.wire.v1.RouterState
-	(*SavedCache)(nil),      // 1: holdfast.wire.v1.SavedCache
-	(*SavedBlock)(nil),      // 2: holdfast.wire.v1.SavedBlock
-	(*SavedTicket)(nil),     // 3: holdfast.wire.v1.SavedTicket
-	(*SavedListener)(nil),   // 4: holdfast.wire.v1.SavedListener
-	(*SavedGrant)(nil),      // 5: holdfast.wire.v1.SavedGrant
-	(*SavedDenial)(nil),     // 6: holdfast.wire.v1.SavedDenial
-	(*ClusterEpoch)(nil),    // 7: holdfast.wire.v1.ClusterEpoch
-	(*RouterConfig)(nil),    // 8: holdfast.wire.v1.RouterConfig
-	(*DiskCounter)(nil),     // 9: holdfast.wire.v1.DiskCounter
-	(*CircuitReport)(nil),   // 10: holdfast.wire.v1.CircuitReport
-	(*RouteEntry)(nil),      // 11: holdfast.wire.v1.RouteEntry
-	(*IdentityRecords)(nil), // 12: holdfast.wire.v1.IdentityRecords
-	(*FeedLease)(nil),       // 13: holdfast.wire.v1.FeedLease
-	(*RelayedBlock)(nil),    // 14: holdfast.wire.v1.RelayedBlock
-	(*Ticket)(nil),          // 15: holdfast.wire.v1.Ticket
-	(*TicketListener)(nil),  // 16: holdfast.wire.v1.TicketListener
-	(*BindReply)(nil),       // 17: holdfast.wire.v1.BindReply
-	(*Denial)(nil),          // 18: holdfast.wire.v1.Denial
+	(*RouterState)(nil),       // 0: holdfast.wire.v1.RouterState
+	(*SavedCache)(nil),        // 1: holdfast.wire.v1.SavedCache
+	(*SavedBlock)(nil),        // 2: holdfast.wire.v1.SavedBlock
+	(*SavedTicket)(nil),       // 3: holdfast.wire.v1.SavedTicket
+	(*SavedListener)(nil),     // 4: holdfast.wire.v1.SavedListener
+	(*SavedGrant)(nil),        // 5: holdfast.wire.v1.SavedGrant
+	(*SavedDenial)(nil),       // 6: holdfast.wire.v1.SavedDenial
+	(*ClusterEpoch)(nil),      // 7: holdfast.wire.v1.ClusterEpoch
+	(*RouterConfig)(nil),      // 8: holdfast.wire.v1.RouterConfig
+	(*DiskCounter)(nil),       // 9: holdfast.wire.v1.DiskCounter
+	(*CircuitReport)(nil),     // 10: holdfast.wire.v1.CircuitReport
+	(*RouteEntry)(nil),        // 11: holdfast.wire.v1.RouteEntry
+	(*HostingCheckpoint)(nil), // 12: holdfast.wire.v1.HostingCheckpoint
+	(*IdentityRecords)(nil),   // 13: holdfast.wire.v1.IdentityRecords
+	(*FeedLease)(nil),         // 14: holdfast.wire.v1.FeedLease
+	(*RelayedBlock)(nil),      // 15: holdfast.wire.v1.RelayedBlock
+	(*Ticket)(nil),            // 16: holdfast.wire.v1.Ticket
+	(*TicketListener)(nil),    // 17: holdfast.wire.v1.TicketListener
+	(*BindReply)(nil),         // 18: holdfast.wire.v1.BindReply
+	(*Denial)(nil),            // 19: holdfast.wire.v1.Denial
 }
 var file_holdfast_wire_v1_router_state_proto_depIdxs = []int32{
 	7,  // 0: holdfast.wire.v1.RouterState.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
@@ -759,19 +760,20 @@ var file_holdfast_wire_v1_router_state_proto_depIdxs = []int32{
 	3,  // 9: holdfast.wire.v1.SavedCache.tickets:type_name -> holdfast.wire.v1.SavedTicket
 	11, // 10: holdfast.wire.v1.SavedCache.routes:type_name -> holdfast.wire.v1.RouteEntry
 	5,  // 11: holdfast.wire.v1.SavedCache.grants:type_name -> holdfast.wire.v1.SavedGrant
-	12, // 12: holdfast.wire.v1.SavedCache.identities:type_name -> holdfast.wire.v1.IdentityRecords
-	13, // 13: holdfast.wire.v1.SavedCache.feed_lease:type_name -> holdfast.wire.v1.FeedLease
-	14, // 14: holdfast.wire.v1.SavedBlock.block:type_name -> holdfast.wire.v1.RelayedBlock
-	15, // 15: holdfast.wire.v1.SavedTicket.ticket:type_name -> holdfast.wire.v1.Ticket
-	4,  // 16: holdfast.wire.v1.SavedTicket.listeners:type_name -> holdfast.wire.v1.SavedListener
-	16, // 17: holdfast.wire.v1.SavedListener.listener:type_name -> holdfast.wire.v1.TicketListener
-	17, // 18: holdfast.wire.v1.SavedGrant.reply:type_name -> holdfast.wire.v1.BindReply
-	18, // 19: holdfast.wire.v1.SavedDenial.denial:type_name -> holdfast.wire.v1.Denial
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	12, // 12: holdfast.wire.v1.SavedCache.hosting:type_name -> holdfast.wire.v1.HostingCheckpoint
+	13, // 13: holdfast.wire.v1.SavedCache.identities:type_name -> holdfast.wire.v1.IdentityRecords
+	14, // 14: holdfast.wire.v1.SavedCache.feed_lease:type_name -> holdfast.wire.v1.FeedLease
+	15, // 15: holdfast.wire.v1.SavedBlock.block:type_name -> holdfast.wire.v1.RelayedBlock
+	16, // 16: holdfast.wire.v1.SavedTicket.ticket:type_name -> holdfast.wire.v1.Ticket
+	4,  // 17: holdfast.wire.v1.SavedTicket.listeners:type_name -> holdfast.wire.v1.SavedListener
+	17, // 18: holdfast.wire.v1.SavedListener.listener:type_name -> holdfast.wire.v1.TicketListener
+	18, // 19: holdfast.wire.v1.SavedGrant.reply:type_name -> holdfast.wire.v1.BindReply
+	19, // 20: holdfast.wire.v1.SavedDenial.denial:type_name -> holdfast.wire.v1.Denial
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_router_state_proto_init() }
@@ -779,6 +781,7 @@ func file_holdfast_wire_v1_router_state_proto_init() {
 	if File_holdfast_wire_v1_router_state_proto != nil {
 		return
 	}
+	file_holdfast_wire_v1_checkpoint_proto_init()
 	file_holdfast_wire_v1_cluster_proto_init()
 	file_holdfast_wire_v1_control_proto_init()
 	file_holdfast_wire_v1_feed_proto_init()

@@ -95,6 +95,7 @@ func (m *SavedCache) CloneVT() *SavedCache {
 	r.TimeMs = m.TimeMs
 	r.ChangesIndex = m.ChangesIndex
 	r.RevocationIndex = m.RevocationIndex
+	r.Hosting = m.Hosting.CloneVT()
 	r.FeedLease = m.FeedLease.CloneVT()
 	if rhs := m.Blocks; rhs != nil {
 		tmpContainer := make([]*SavedBlock, len(rhs))
@@ -217,7 +218,6 @@ func (m *SavedGrant) CloneVT() *SavedGrant {
 	r.HostId = m.HostId
 	r.Binding = m.Binding
 	r.Reply = m.Reply.CloneVT()
-	r.ExpiryMs = m.ExpiryMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -481,6 +481,9 @@ func (this *SavedCache) EqualVT(that *SavedCache) bool {
 			}
 		}
 	}
+	if !this.Hosting.EqualVT(that.Hosting) {
+		return false
+	}
 	if !this.FeedLease.EqualVT(that.FeedLease) {
 		return false
 	}
@@ -602,9 +605,6 @@ func (this *SavedGrant) EqualVT(that *SavedGrant) bool {
 		return false
 	}
 	if !this.Reply.EqualVT(that.Reply) {
-		return false
-	}
-	if this.ExpiryMs != that.ExpiryMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -865,6 +865,18 @@ func (m *SavedCache) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xd
 		i--
 		dAtA[i] = 0xe2
+	}
+	if m.Hosting != nil {
+		size, err := m.Hosting.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa2
 	}
 	if len(m.Identities) > 0 {
 		for iNdEx := len(m.Identities) - 1; iNdEx >= 0; iNdEx-- {
@@ -1169,11 +1181,6 @@ func (m *SavedGrant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ExpiryMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiryMs))
-		i--
-		dAtA[i] = 0x20
-	}
 	if m.Reply != nil {
 		size, err := m.Reply.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1409,6 +1416,10 @@ func (m *SavedCache) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Hosting != nil {
+		l = m.Hosting.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.FeedLease != nil {
 		l = m.FeedLease.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -1499,9 +1510,6 @@ func (m *SavedGrant) SizeVT() (n int) {
 	if m.Reply != nil {
 		l = m.Reply.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.ExpiryMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiryMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2328,6 +2336,42 @@ func (m *SavedCache) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 180:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Hosting", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Hosting == nil {
+				m.Hosting = &HostingCheckpoint{}
+			}
+			if err := m.Hosting.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 220:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FeedLease", wireType)
@@ -2959,25 +3003,6 @@ func (m *SavedGrant) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryMs", wireType)
-			}
-			m.ExpiryMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ExpiryMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
