@@ -2994,7 +2994,7 @@ type Presence struct {
 	Binding uint64 `protobuf:"fixed64,5,opt,name=binding,proto3" json:"binding,omitempty"`
 	Online  bool   `protobuf:"varint,6,opt,name=online,proto3" json:"online,omitempty"`
 	// The listener's public handshake key, and token.SignListener over it by host_key.
-	// A HostedTerminator has no proof, since the router itself reports it.
+	// The proof of a HostedTerminator is by its router's key, and only a Successor needs it.
 	HandshakeKey []byte `protobuf:"bytes,7,opt,name=handshake_key,json=handshakeKey,proto3" json:"handshake_key,omitempty"`
 	Proof        []byte `protobuf:"bytes,8,opt,name=proof,proto3" json:"proof,omitempty"`
 	// HostedTerminator.id, or 0.
@@ -5432,7 +5432,9 @@ type BindRequest struct {
 	HostRegion string `protobuf:"bytes,91,opt,name=host_region,json=hostRegion,proto3" json:"host_region,omitempty"`
 	// The host's round trip to this router on a logarithmic scale from 1, or 0 if unknown.
 	// Without host_region, a host counts as in the region of its nearest routers.
-	DistanceTier  uint32 `protobuf:"varint,92,opt,name=distance_tier,json=distanceTier,proto3" json:"distance_tier,omitempty"`
+	DistanceTier uint32 `protobuf:"varint,92,opt,name=distance_tier,json=distanceTier,proto3" json:"distance_tier,omitempty"`
+	// For the router: the binding of the host's previous process, or 0. With no controller, its BindReply is the answer.
+	Predecessor   uint64 `protobuf:"fixed64,180,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5547,6 +5549,13 @@ func (x *BindRequest) GetHostRegion() string {
 func (x *BindRequest) GetDistanceTier() uint32 {
 	if x != nil {
 		return x.DistanceTier
+	}
+	return 0
+}
+
+func (x *BindRequest) GetPredecessor() uint64 {
+	if x != nil {
+		return x.Predecessor
 	}
 	return 0
 }
@@ -6919,7 +6928,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\bdelay_ms\x18\x02 \x01(\rR\adelayMs\"*\n" +
 	"\x04Link\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\rR\x02to\"\x8f\x03\n" +
+	"\x02to\x18\x02 \x01(\rR\x02to\"\xb2\x03\n" +
 	"\vBindRequest\x120\n" +
 	"\x06device\x18\x01 \x01(\v2\x18.holdfast.wire.v1.DeviceR\x06device\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x1a\n" +
@@ -6933,7 +6942,8 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x0ftarget_protocol\x18Z \x01(\tR\x0etargetProtocol\x12\x1f\n" +
 	"\vhost_region\x18[ \x01(\tR\n" +
 	"hostRegion\x12#\n" +
-	"\rdistance_tier\x18\\ \x01(\rR\fdistanceTier\"\xe9\x01\n" +
+	"\rdistance_tier\x18\\ \x01(\rR\fdistanceTier\x12!\n" +
+	"\vpredecessor\x18\xb4\x01 \x01(\x06R\vpredecessor\"\xe9\x01\n" +
 	"\tBindReply\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12\x14\n" +

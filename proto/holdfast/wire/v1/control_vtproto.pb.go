@@ -2023,6 +2023,7 @@ func (m *BindRequest) CloneVT() *BindRequest {
 	r.TargetProtocol = m.TargetProtocol
 	r.HostRegion = m.HostRegion
 	r.DistanceTier = m.DistanceTier
+	r.Predecessor = m.Predecessor
 	if rhs := m.HandshakeKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -5843,6 +5844,9 @@ func (this *BindRequest) EqualVT(that *BindRequest) bool {
 		return false
 	}
 	if this.DistanceTier != that.DistanceTier {
+		return false
+	}
+	if this.Predecessor != that.Predecessor {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -11823,6 +11827,14 @@ func (m *BindRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Predecessor != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Predecessor))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa1
+	}
 	if m.DistanceTier != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DistanceTier))
 		i--
@@ -15142,6 +15154,9 @@ func (m *BindRequest) SizeVT() (n int) {
 	}
 	if m.DistanceTier != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DistanceTier))
+	}
+	if m.Predecessor != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -29013,6 +29028,16 @@ func (m *BindRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 180:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Predecessor", wireType)
+			}
+			m.Predecessor = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Predecessor = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

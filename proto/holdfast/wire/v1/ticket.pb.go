@@ -109,7 +109,9 @@ type ListenerStatement struct {
 	// token.HashDestinations of the service's addresses and ports. Empty if it has neither.
 	DestinationsHash []byte `protobuf:"bytes,9,opt,name=destinations_hash,json=destinationsHash,proto3" json:"destinations_hash,omitempty"`
 	// When the issuer last proved that its state was current, or 0.
-	CurrentAtMs   int64 `protobuf:"varint,60,opt,name=current_at_ms,json=currentAtMs,proto3" json:"current_at_ms,omitempty"`
+	CurrentAtMs int64 `protobuf:"varint,60,opt,name=current_at_ms,json=currentAtMs,proto3" json:"current_at_ms,omitempty"`
+	// The public key of the host or the router, which may sign a Successor. v0.4.1 sends none.
+	HostKey       []byte `protobuf:"bytes,180,opt,name=host_key,json=hostKey,proto3" json:"host_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -212,6 +214,13 @@ func (x *ListenerStatement) GetCurrentAtMs() int64 {
 		return x.CurrentAtMs
 	}
 	return 0
+}
+
+func (x *ListenerStatement) GetHostKey() []byte {
+	if x != nil {
+		return x.HostKey
+	}
+	return nil
 }
 
 // ServiceStatement, when Signed, holds what the service's hosts enforce. The greatest index wins.
@@ -882,6 +891,8 @@ type TicketListener struct {
 	HostNameHash uint32 `protobuf:"fixed32,80,opt,name=host_name_hash,json=hostNameHash,proto3" json:"host_name_hash,omitempty"`
 	// As they are at the index of the answer.
 	Settings *ListenerSettings `protobuf:"bytes,180,opt,name=settings,proto3" json:"settings,omitempty"`
+	// Set if statement names another binding. No controller sends one.
+	Successor *Successor `protobuf:"bytes,181,opt,name=successor,proto3" json:"successor,omitempty"`
 	// The remaining fields replace settings and the records, if the controller or the ingress is of v0.4.1.
 	// A device chooses among the listeners of the least rank, at random by weight.
 	Rank uint32 `protobuf:"varint,4,opt,name=rank,proto3" json:"rank,omitempty"`
@@ -977,6 +988,13 @@ func (x *TicketListener) GetHostNameHash() uint32 {
 func (x *TicketListener) GetSettings() *ListenerSettings {
 	if x != nil {
 		return x.Settings
+	}
+	return nil
+}
+
+func (x *TicketListener) GetSuccessor() *Successor {
+	if x != nil {
+		return x.Successor
 	}
 	return nil
 }
@@ -1321,7 +1339,7 @@ const file_holdfast_wire_v1_ticket_proto_rawDesc = "" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12#\n" +
 	"\rcontroller_id\x18\x02 \x01(\rR\fcontrollerId\x12\x15\n" +
 	"\x06key_id\x18\x03 \x01(\rR\x05keyId\x12\x1c\n" +
-	"\tsignature\x18\x04 \x01(\fR\tsignature\"\xce\x02\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\"\xea\x02\n" +
 	"\x11ListenerStatement\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12!\n" +
@@ -1333,7 +1351,8 @@ const file_holdfast_wire_v1_ticket_proto_rawDesc = "" +
 	"\texpiry_ms\x18\a \x01(\x03R\bexpiryMs\x12\x14\n" +
 	"\x05index\x18\b \x01(\x04R\x05index\x12+\n" +
 	"\x11destinations_hash\x18\t \x01(\fR\x10destinationsHash\x12\"\n" +
-	"\rcurrent_at_ms\x18< \x01(\x03R\vcurrentAtMs\"\x98\x01\n" +
+	"\rcurrent_at_ms\x18< \x01(\x03R\vcurrentAtMs\x12\x1a\n" +
+	"\bhost_key\x18\xb4\x01 \x01(\fR\ahostKey\"\x98\x01\n" +
 	"\x10ServiceStatement\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12\x14\n" +
@@ -1393,7 +1412,7 @@ const file_holdfast_wire_v1_ticket_proto_rawDesc = "" +
 	"\n" +
 	"is_partial\x18\a \x01(\bR\tisPartial\x12+\n" +
 	"\x11service_statement\x18( \x01(\fR\x10serviceStatement\x12?\n" +
-	"\tdistances\x18\xb4\x01 \x03(\v2 .holdfast.wire.v1.RegionDistanceR\tdistances\"\xdb\x03\n" +
+	"\tdistances\x18\xb4\x01 \x03(\v2 .holdfast.wire.v1.RegionDistanceR\tdistances\"\x97\x04\n" +
 	"\x0eTicketListener\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\rR\x06hostId\x12\x18\n" +
 	"\abinding\x18\x02 \x01(\x06R\abinding\x12\x1c\n" +
@@ -1402,7 +1421,8 @@ const file_holdfast_wire_v1_ticket_proto_rawDesc = "" +
 	"\rterminator_id\x18\a \x01(\rR\fterminatorId\x12&\n" +
 	"\x0fhost_key_prefix\x18\b \x01(\x06R\rhostKeyPrefix\x12$\n" +
 	"\x0ehost_name_hash\x18P \x01(\aR\fhostNameHash\x12?\n" +
-	"\bsettings\x18\xb4\x01 \x01(\v2\".holdfast.wire.v1.ListenerSettingsR\bsettings\x12\x12\n" +
+	"\bsettings\x18\xb4\x01 \x01(\v2\".holdfast.wire.v1.ListenerSettingsR\bsettings\x12:\n" +
+	"\tsuccessor\x18\xb5\x01 \x01(\v2\x1b.holdfast.wire.v1.SuccessorR\tsuccessor\x12\x12\n" +
 	"\x04rank\x18\x04 \x01(\rR\x04rank\x12\x16\n" +
 	"\x06weight\x18\x05 \x01(\rR\x06weight\x12\x1f\n" +
 	"\vis_retained\x18\x14 \x01(\bR\n" +
@@ -1467,7 +1487,8 @@ var file_holdfast_wire_v1_ticket_proto_goTypes = []any{
 	(*Route)(nil),              // 15: holdfast.wire.v1.Route
 	(*RegionDistance)(nil),     // 16: holdfast.wire.v1.RegionDistance
 	(*ListenerSettings)(nil),   // 17: holdfast.wire.v1.ListenerSettings
-	(*ListenerRecord)(nil),     // 18: holdfast.wire.v1.ListenerRecord
+	(*Successor)(nil),          // 18: holdfast.wire.v1.Successor
+	(*ListenerRecord)(nil),     // 19: holdfast.wire.v1.ListenerRecord
 }
 var file_holdfast_wire_v1_ticket_proto_depIdxs = []int32{
 	7,  // 0: holdfast.wire.v1.KeySet.keys:type_name -> holdfast.wire.v1.PublicSigningKey
@@ -1475,15 +1496,16 @@ var file_holdfast_wire_v1_ticket_proto_depIdxs = []int32{
 	16, // 2: holdfast.wire.v1.Ticket.distances:type_name -> holdfast.wire.v1.RegionDistance
 	12, // 3: holdfast.wire.v1.TicketListener.egresses:type_name -> holdfast.wire.v1.TicketEgress
 	17, // 4: holdfast.wire.v1.TicketListener.settings:type_name -> holdfast.wire.v1.ListenerSettings
-	18, // 5: holdfast.wire.v1.TicketEgress.record:type_name -> holdfast.wire.v1.ListenerRecord
-	13, // 6: holdfast.wire.v1.RouteEntry.key:type_name -> holdfast.wire.v1.RouteKey
-	15, // 7: holdfast.wire.v1.RouteEntry.routes:type_name -> holdfast.wire.v1.Route
-	15, // 8: holdfast.wire.v1.RouteEntry.direct_routes:type_name -> holdfast.wire.v1.Route
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	18, // 5: holdfast.wire.v1.TicketListener.successor:type_name -> holdfast.wire.v1.Successor
+	19, // 6: holdfast.wire.v1.TicketEgress.record:type_name -> holdfast.wire.v1.ListenerRecord
+	13, // 7: holdfast.wire.v1.RouteEntry.key:type_name -> holdfast.wire.v1.RouteKey
+	15, // 8: holdfast.wire.v1.RouteEntry.routes:type_name -> holdfast.wire.v1.Route
+	15, // 9: holdfast.wire.v1.RouteEntry.direct_routes:type_name -> holdfast.wire.v1.Route
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_ticket_proto_init() }

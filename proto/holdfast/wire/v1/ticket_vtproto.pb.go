@@ -71,6 +71,11 @@ func (m *ListenerStatement) CloneVT() *ListenerStatement {
 		copy(tmpBytes, rhs)
 		r.DestinationsHash = tmpBytes
 	}
+	if rhs := m.HostKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.HostKey = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -353,6 +358,7 @@ func (m *TicketListener) CloneVT() *TicketListener {
 	r.HostKeyPrefix = m.HostKeyPrefix
 	r.HostNameHash = m.HostNameHash
 	r.Settings = m.Settings.CloneVT()
+	r.Successor = m.Successor.CloneVT()
 	r.Rank = m.Rank
 	r.Weight = m.Weight
 	r.IsRetained = m.IsRetained
@@ -551,6 +557,9 @@ func (this *ListenerStatement) EqualVT(that *ListenerStatement) bool {
 		return false
 	}
 	if this.CurrentAtMs != that.CurrentAtMs {
+		return false
+	}
+	if string(this.HostKey) != string(that.HostKey) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -955,6 +964,9 @@ func (this *TicketListener) EqualVT(that *TicketListener) bool {
 	if !this.Settings.EqualVT(that.Settings) {
 		return false
 	}
+	if !this.Successor.EqualVT(that.Successor) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1209,6 +1221,15 @@ func (m *ListenerStatement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.HostKey) > 0 {
+		i -= len(m.HostKey)
+		copy(dAtA[i:], m.HostKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HostKey)))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.CurrentAtMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CurrentAtMs))
@@ -1893,6 +1914,18 @@ func (m *TicketListener) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Successor != nil {
+		size, err := m.Successor.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xaa
+	}
 	if m.Settings != nil {
 		size, err := m.Settings.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2367,6 +2400,10 @@ func (m *ListenerStatement) SizeVT() (n int) {
 	if m.CurrentAtMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CurrentAtMs))
 	}
+	l = len(m.HostKey)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2658,6 +2695,10 @@ func (m *TicketListener) SizeVT() (n int) {
 	}
 	if m.Settings != nil {
 		l = m.Settings.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Successor != nil {
+		l = m.Successor.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -3202,6 +3243,40 @@ func (m *ListenerStatement) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 180:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HostKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HostKey = append(m.HostKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.HostKey == nil {
+				m.HostKey = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5100,6 +5175,42 @@ func (m *TicketListener) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.Settings = &ListenerSettings{}
 			}
 			if err := m.Settings.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 181:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Successor", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Successor == nil {
+				m.Successor = &Successor{}
+			}
+			if err := m.Successor.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
