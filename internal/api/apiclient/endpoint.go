@@ -54,6 +54,7 @@ type endpoint struct {
 	lastAnswer atomic.Pointer[probeAnswer]
 	// roundTrip is the least time.Duration of a handshake or probe on the current connection, or 0.
 	roundTrip atomic.Int64
+	speed     speed
 	// connected is closed and replaced by each completed handshake.
 	connected atomic.Pointer[chan struct{}]
 	// name is the controller's, from its certificate, or nil before a handshake.
@@ -175,7 +176,7 @@ func (e *endpoint) isHeard(now clock.Instant) bool {
 // races with the controller's death is then one in flight as quorum is lost, and
 // every write of an outage gets NO_QUORUM.
 func (e *endpoint) canSkipProbe(policy retryPolicy) bool {
-	return e.isResponsive() && (!policy.hasEffect || isRecent(&e.lastCommitted))
+	return e.isResponsive() && !e.speed.isSlow() && (!policy.hasEffect || isRecent(&e.lastCommitted))
 }
 
 func isRecent(reading *atomic.Int64) bool {
@@ -212,6 +213,7 @@ func (e *endpoint) sendProbe() error {
 	}
 	answer := &probeAnswer{sentAt: clock.Instant(sentAt.Load()), receivedAt: clock.ReadProcessClock(), quorumAge: report.quorumAge}
 	e.lastAnswer.Store(answer)
+	e.speed.recordProbe(answer, e.getRoundTrip())
 	e.roundTrip.Store(min(e.roundTrip.Load(), int64(answer.receivedAt.Sub(answer.sentAt))))
 	return nil
 }

@@ -73,7 +73,12 @@ type probeResult struct {
 func probeExcept(endpoints []*endpoint, skipped *endpoint, results chan<- probeResult) {
 	for _, e := range endpoints {
 		if e != skipped {
-			go func() { results <- probeResult{e, e.waitForAnswer()} }()
+			go func() {
+				eligibleAt := time.Now().Add(e.selectHandicap(endpoints))
+				err := e.waitForAnswer()
+				time.Sleep(time.Until(eligibleAt))
+				results <- probeResult{e, err}
+			}()
 		}
 	}
 }
@@ -254,7 +259,7 @@ func (f *failover[Response]) hasElapsed(limit time.Duration) bool {
 }
 
 // isOverdue advances deadline, and reports whether it has passed. It never holds while the
-// only controller that was asked is heard, because that one refuses in time by itself.
+// only controller that was asked is punctual, because that one refuses in time by itself.
 func (f *failover[Response]) isOverdue(now clock.Instant) bool {
 	if !f.policy.needsQuorum || f.attemptCount == 0 {
 		return false
@@ -267,7 +272,7 @@ func (f *failover[Response]) isOverdue(now clock.Instant) bool {
 	for _, monitor := range f.running {
 		f.deadline = max(f.deadline, monitor.probeQuorum(now).Add(quorumTimeout+f.grace))
 	}
-	awaitsOwnRefusal := f.attemptCount == 1 && len(f.running) == 1 && f.running[0].endpoint.isHeard(now)
+	awaitsOwnRefusal := f.attemptCount == 1 && len(f.running) == 1 && f.running[0].isPunctual(now)
 	return now >= f.deadline && !awaitsOwnRefusal
 }
 

@@ -25,6 +25,8 @@ type silenceMonitor struct {
 	// probedAt is when the oldest unanswered probe was sent, or 0.
 	probedAt, measuredAt clock.Instant
 	silence              time.Duration
+	// hasStalled says that the controller has been silent during the attempt, so it may have started its own timer late.
+	hasStalled bool
 }
 
 // measureSilence returns how long the controller has left a probe unanswered.
@@ -36,6 +38,7 @@ func (m *silenceMonitor) measureSilence() time.Duration {
 	m.measuredAt = now
 	if m.probedAt != 0 && clock.Instant(m.endpoint.lastReceived.Load()) < m.probedAt {
 		m.silence += elapsed
+		m.hasStalled = m.hasStalled || m.silence >= m.endpoint.getRoundTrip()+quorumProbeInterval
 		return m.silence
 	}
 	m.probedAt, m.silence = 0, 0
@@ -49,6 +52,12 @@ func (m *silenceMonitor) measureSilence() time.Duration {
 // isSilent reflects the last call of measureSilence.
 func (m *silenceMonitor) isSilent() bool {
 	return m.silence >= max(hedgeSilence, m.endpoint.getRoundTrip()*3/2)
+}
+
+// isPunctual reports whether the controller has answered the probes of probeQuorum throughout the attempt.
+func (m *silenceMonitor) isPunctual(now clock.Instant) bool {
+	maxGap := min(quorumProbeInterval+monitorInterval+m.endpoint.getRoundTrip()/2, hedgeSilence)
+	return !m.hasStalled && now.Sub(clock.Instant(m.endpoint.lastReceived.Load())) < maxGap
 }
 
 // probeQuorum returns the last time at which the controller is known to have had quorum for the attempt, or 0.

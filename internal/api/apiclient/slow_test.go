@@ -114,6 +114,7 @@ func TestDeadlineFollowsTheLastProofOfQuorum(t *testing.T) {
 	}{
 		{"silent from the start", 1, 900 * ms, 0, 900 * ms, 0, 900 * ms, true},
 		{"silent after 300 ms without quorum", 1, 900 * ms, 0, 600 * ms, 300 * ms, 600 * ms, true},
+		{"stalled 130 ms ago, when its refusal was nearly due", 1, 950 * ms, 0, 130 * ms, 820 * ms, 130 * ms, true},
 		{"silent just before its refusal of a long write", 1, 5000 * ms, 0, 250 * ms, 650 * ms, 250 * ms, true},
 		{"the same on a slow path", 1, 5000 * ms, 250 * ms, 200 * ms, 600 * ms, 200 * ms, true},
 		{"second controller without quorum", 2, 900 * ms, 0, 0, 900 * ms, 0, true},
