@@ -154,7 +154,7 @@ func (a *Attachment) handleWelcome(now clock.Instant, requestID uint64, welcome 
 		a.pingID = 0
 		// The bound keeps one pause of the router from slowing detection for minutes.
 		sample := min(now.Sub(a.pingedAt), 2*a.detector.Timeout(now))
-		a.scorePing(now)
+		a.scorePing(now, welcome)
 		a.detector.Latency.Observe(sample)
 		s.recordRoundTrip(now, a.router, min(sample, a.router.roundTrip))
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/score"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 // A router is slow if its Welcome says so, since a device that seldom dials has no samples of its own, or if the device's pings are late.
@@ -13,7 +14,9 @@ import (
 
 const (
 	// maxLeaveDelay spreads the moves of the devices that a router tells at once.
-	maxLeaveDelay = 500 * time.Millisecond
+	maxLeaveDelay = 400 * time.Millisecond
+	// retestInterval is how long a ping shows whether a router can replace a slow one.
+	retestInterval = 2 * time.Second
 	// slownessTTL is how long a router that was slow is no alternative after its connection has ended.
 	slownessTTL = time.Minute
 	// maxSlowDetour is how much farther a router may be that replaces a slow one.
@@ -25,21 +28,24 @@ type slowness struct {
 	// monitor scores the pings. probeAt is when it needs one, or 0.
 	monitor score.Monitor
 	probeAt clock.Instant
-	// leaveAt is when the device acts on the last start of slowness, and returnAt on the last end.
-	leaveAt, returnAt clock.Instant
-	// testedAt is when the last burst began that tests the router as a replacement, or 0.
+	// slowAt is when the router last became slow, and leaveAt when the device acts on that. returnAt is when it acts on the last recovery.
+	slowAt, leaveAt, returnAt clock.Instant
+	// testedAt is when the last test of the router as a replacement began.
 	testedAt clock.Instant
 }
 
 func (r *router) isSlow(now clock.Instant) bool { return now < r.slowUntil }
 
-// scorePing follows the answer to the newest ping.
-func (a *Attachment) scorePing(now clock.Instant) {
+// scorePing follows the answer to the newest ping. It scores the way to the router, which scores its own lateness.
+func (a *Attachment) scorePing(now clock.Instant, answer *wirev1.Welcome) {
 	s := a.selector
 	roundTrip := a.detector.Latency.Minimum()
 	// The first ping also waits for the router's side of the handshake.
 	isSample := a.IsReady() && s.HasAlternative()
-	if isSample && !s.Timers.Lateness.Explains(now, now.Sub(a.pingedAt)-roundTrip) && !a.load.IsActive(now) {
+	if answer.GetIsLate() || a.load.IsActive(now) || s.Timers.Lateness.Explains(now, now.Sub(a.pingedAt)-roundTrip) {
+		roundTrip = now.Sub(a.pingedAt)
+	}
+	if isSample {
 		a.monitor.RecordProbe(now, a.pingedAt, roundTrip)
 	}
 	a.scheduleProbe(now)
@@ -70,7 +76,7 @@ func (a *Attachment) updateSlowness(now clock.Instant) {
 			r.slowUntil = 0
 		}
 	case isSlow:
-		r.slowUntil = clock.Never
+		r.slowUntil, a.slowAt = clock.Never, now
 		if a == s.ingress {
 			a.leaveAt = now.Add(s.DrawDuration(maxLeaveDelay, 0.2, 1))
 			s.Logger.Info("the router is slow", "router", r.Name, "reported_delay_ms", a.welcome.GetDelayMs(), "ping_delay_ms", a.monitor.AvoidedDelayMs())
@@ -86,26 +92,36 @@ func (a *Attachment) updateSlowness(now clock.Instant) {
 func (a *Attachment) isOutperformed(now clock.Instant) bool {
 	s := a.selector
 	if !a.router.isSlow(now) {
-		return a != s.ingress && s.ingress != nil && s.ingress.IsHealthy() && !s.PollDeadline(now, a.returnAt)
+		return a != s.ingress && !s.PollDeadline(now, a.returnAt)
 	}
 	maySearch := countFunc(s.routers, func(r *router) bool { return r.isSlow(now) }) <= s.needs.GetRouterCount()
 	return s.PollDeadline(now, a.leaveAt) && slices.ContainsFunc(s.routers, func(r *router) bool {
-		isConnected := r.attachment != nil && r.attachment.state >= stateAvoided
-		isReachable := isConnected || maySearch && r.isCandidate() && !r.isImpaired()
+		isReachable := maySearch && r.isCandidate()
+		if other := r.attachment; other != nil && other.IsReady() {
+			isReachable = other.state >= stateAvoided && now >= other.returnAt
+		}
 		return isReachable && !r.isSlow(now) && r.roundTrip < a.router.roundTrip+maxSlowDetour
 	})
 }
 
-// isProvenFaster reports whether a may replace current, if that is slow. A router on the LAN that reports no delay is better than one that does.
-// Otherwise the cause may be on the way to both, so a must first answer a burst of pings in time.
+// isProvenFaster reports whether a may replace current, if that is slow. Machines that share a host are late together, and report it
+// a moment apart, so a must just have said that it is on time. Unless it is on the LAN and current reports its own delay,
+// the cause may be on the way to both, so a must also answer a burst of pings in time.
 func (a *Attachment) isProvenFaster(now clock.Instant, current *Attachment) bool {
-	if current.state != stateAvoided || !current.router.isSlow(now) || current.welcome.GetDelayMs() != 0 && a.router.isOnLAN() {
+	s := a.selector
+	if current.state != stateAvoided || !current.router.isSlow(now) {
 		return true
 	}
-	if a.testedAt < current.leaveAt || a.testedAt == 0 {
+	isTesting := a.probeAt != 0 || a.pingID != 0
+	isFresh := a.testedAt >= current.slowAt && now.Sub(a.pingedAt) < retestInterval
+	if !isTesting && !isFresh {
 		a.testedAt = now
-		a.monitor.StartBurst(now)
-		a.scheduleProbe(now)
+		if current.welcome.GetDelayMs() == 0 || !a.router.isOnLAN() {
+			a.monitor.StartBurst(now)
+		}
+		a.sendPing(now)
+		return false
 	}
-	return a.probeAt == 0 && a.pingID == 0
+	s.WakeBy(max(a.pingedAt.Add(retestInterval), now.Add(probeMargin)))
+	return !isTesting && !a.welcome.GetIsLate()
 }

@@ -146,7 +146,7 @@ func (s *Server) newWelcome() *wirev1.Welcome {
 	welcome, _ := s.pool.Summarize()
 	welcome.Draining = s.pool.Config().GetDraining()
 	welcome.IsIsolated, welcome.HasLostMostLinks = s.links.IsIsolated(), s.links.HasLostMostLinks()
-	welcome.DelayMs = s.DelayMs
+	welcome.DelayMs, welcome.IsLate = s.DelayMs, s.IsLate
 	welcome.RequiredRootId = uint64(s.identifyRequiredRoot())
 	return welcome
 }

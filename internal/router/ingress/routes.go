@@ -77,6 +77,8 @@ type routeEntry struct {
 	users  ordered.Map[*listener, *listener]
 	// isPartlyKnown says that the last answer lacked a route or redundancy, or had an unheard link. A controller that hears other routers may know more.
 	isPartlyKnown bool
+	// hasDetour says that routes were requested to avoid a slow link, and are requested again when one has recovered.
+	hasDetour bool
 	// isRedundant is RouteEntry.is_redundant of the answer that gave the routes.
 	isRedundant bool
 	// requestedAt is when a replacement was last asked for. answeredAt is when a request was last answered, or a ticket replaced the routes.
@@ -224,7 +226,7 @@ func (e *routeEntry) replaceRoutes(now clock.Instant, received []*wirev1.Route) 
 func (e *routeEntry) handleChange(now clock.Instant) {
 	e.table.Timers.ScheduleBy(&e.announcement, max(now, e.nextAnnounceAt))
 	if e.hasAvoidableDelay() {
-		e.table.refreshes.AddOptional(e)
+		e.requestDetour(now)
 	}
 	for _, user := range e.users.Values() {
 		user.reprobe(now)

@@ -26,28 +26,39 @@ func (t *Ingress) UpdateSlowLinks(now clock.Instant) {
 }
 
 func (t *routeTable) setSlowLinks(now clock.Instant, current linkSet) {
-	hasNewLink := false
+	hasNewLink, hasRecoveredLink := false, false
 	for link := range current {
 		hasNewLink = hasNewLink || t.slowLinks[link] != clock.Never
 		t.slowLinks[link] = clock.Never
 	}
 	for link, recoveredAt := range t.slowLinks {
 		if recoveredAt == clock.Never && !current[link] {
-			// The sweep then asks for the routes that the link had.
-			t.slowLinks[link], t.newLinksAt = now, now
+			t.slowLinks[link] = now
 		} else if now.Sub(recoveredAt) >= score.ReturnDuration {
 			delete(t.slowLinks, link)
+			hasRecoveredLink = true
 		}
 	}
-	if !hasNewLink {
-		return
-	}
-	for _, entry := range t.entries.Select((*routeEntry).hasAvoidableDelay) {
-		if entry.isAvoided(now, 0) || entry.isAvoided(now, 1) {
+	if hasRecoveredLink {
+		for _, entry := range t.entries.Select(func(entry *routeEntry) bool { return entry.hasDetour }) {
+			entry.hasDetour = len(t.slowLinks) > 0
 			t.refreshes.AddOptional(entry)
-		} else if t.DelayMs == 0 {
-			entry.requestRoutes(now)
 		}
+	}
+	if hasNewLink {
+		for _, entry := range t.entries.Select((*routeEntry).hasAvoidableDelay) {
+			entry.requestDetour(now)
+		}
+	}
+}
+
+// requestDetour asks at once only if no route is fast, and the router has a link that is. Otherwise the entries take turns.
+func (e *routeEntry) requestDetour(now clock.Instant) {
+	e.hasDetour = true
+	if e.isAvoided(now, 0) || e.isAvoided(now, 1) || e.table.DelayMs != 0 {
+		e.table.refreshes.AddOptional(e)
+	} else {
+		e.requestRoutes(now)
 	}
 }
 
@@ -113,7 +124,7 @@ func (e *routeEntry) scoreProbe(now clock.Instant, index int, hasLevel bool) {
 	}
 	probe.monitor.RecordProbe(now, probe.sentAt, expected)
 	if probe.monitor.IsAvoided() && now >= probe.nextRerouteAt {
-		probe.nextRerouteAt = now.Add(rerouteInterval)
+		probe.nextRerouteAt, e.hasDetour = now.Add(rerouteInterval), true
 		t.avoidRouters(now, probed.path)
 		e.requestRoutes(now)
 	}

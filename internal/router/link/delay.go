@@ -3,6 +3,7 @@ package link
 import (
 	"cmp"
 
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 )
@@ -14,8 +15,11 @@ import (
 const framesPerSample = 64
 
 // sampleTraffic follows each routed frame, so that a link is sampled in proportion to what its delay would cost.
-func (l *Link) sampleTraffic(now clock.Instant) {
-	if l.unsampledCount++; l.unsampledCount >= framesPerSample && l.answerDueAt == 0 && now.Sub(l.probedAt) >= edgeTimers.MinMargin {
+// A ping shows that a stream's answer over the link was overdue.
+func (l *Link) sampleTraffic(now clock.Instant, flags protocol.Flags) {
+	l.unsampledCount++
+	isDue := l.unsampledCount >= framesPerSample || flags&protocol.FlagPing != 0
+	if isDue && l.answerDueAt == 0 && now.Sub(l.probedAt) >= edgeTimers.MinMargin {
 		l.sendProbe(now)
 	}
 }

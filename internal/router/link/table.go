@@ -184,7 +184,7 @@ func (t *Table) Receive(now clock.Instant, link *Link, frameType protocol.FrameT
 	if isHeartbeat {
 		link.handleHeartbeat(now, payload)
 	} else {
-		link.sampleTraffic(now)
+		link.sampleTraffic(now, flags)
 	}
 	link.updateState(now)
 	if !isHeartbeat && (frameType != protocol.FrameRouted || !t.receiveRouted(now, link, flags, payload)) {

@@ -37,8 +37,9 @@ type Environment struct {
 	Settings
 	// Timers runs on the process clock, as does every parameter named now.
 	Timers clock.Queue
-	// DelayMs is Welcome.delay_ms.
+	// DelayMs and IsLate are as in Welcome.
 	DelayMs uint32
+	IsLate  bool
 	// Scheduler admits opens, and requests to controllers.
 	Scheduler overload.Scheduler
 	// IdleResumptions admits the opens of idle streams that move to this ingress. They must all be served, so refusing

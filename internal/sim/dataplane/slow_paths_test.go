@@ -98,3 +98,92 @@ func TestDialsAndStreamsLeaveSlowPath(t *testing.T) {
 		}
 	}
 }
+
+func TestTrafficReturnsGraduallyToRecoveredIngress(t *testing.T) {
+	l := &pathLoad{script: newScript(t, addClients(15))}
+	countAtFirstRouter := func() (count int) {
+		for _, client := range l.clients {
+			if client.machine.Router() == l.findRouter(1).name {
+				count++
+			}
+		}
+		return count
+	}
+	l.openIdleStreams(1)
+	undo := l.findRouter(1).slowDown(graySlowness)
+	l.waitUntil("every idle client leaves", reactionTime, func() bool { return countAtFirstRouter() == 0 })
+	undo()
+	l.waitUntil("a client returns", time.Minute, func() bool { return countAtFirstRouter() > 0 })
+	if spread := l.waitUntil("every client returns", time.Minute, func() bool { return countAtFirstRouter() == len(l.clients) }); spread < 3*time.Second {
+		t.Errorf("all clients returned within %s, expected a gradual return", spread)
+	}
+}
+
+func TestRecoveredTransitRouterGetsItsOpensBack(t *testing.T) {
+	l := newPathLoad(t)
+	transit := l.findHop(l.stream, 1)
+	countForwarded := func(duration time.Duration) uint64 {
+		before := transit.node.Links.ForwardedCount()
+		l.measure(duration)
+		return transit.node.Links.ForwardedCount() - before
+	}
+	healthyCount := countForwarded(10 * time.Second)
+	undo := transit.slowDown(graySlowness)
+	l.measure(reactionTime)
+	if slowCount := countForwarded(10 * time.Second); slowCount > healthyCount/100 {
+		t.Errorf("the slow router forwarded %d frames, expected at most a hundredth of %d", slowCount, healthyCount)
+	}
+	undo()
+	l.measure(time.Minute)
+	if recoveredCount := countForwarded(10 * time.Second); recoveredCount < healthyCount/4 {
+		t.Errorf("the recovered router forwarded %d frames, and %d before the fault", recoveredCount, healthyCount)
+	}
+}
+
+// Routers on one machine stall together, and find that out a moment apart.
+func TestRoutersThatStallTogetherMoveNoClient(t *testing.T) {
+	l := newPathLoad(t)
+	for range 40 {
+		first, second := l.findRouter(1), l.findRouter(2)
+		first.pause()
+		second.pause()
+		l.runFor(l.drawDuration(50*time.Millisecond, 250*time.Millisecond))
+		first.resume()
+		second.resume()
+		l.measure(50 * time.Millisecond)
+	}
+	if l.findRouter(1).node.DelayMs == 0 {
+		t.Fatal("the ingress does not report its stalls")
+	}
+	l.measure(30 * time.Second)
+	for _, client := range l.clients {
+		if count := client.machine.Stats().IngressChanges; count > 0 {
+			t.Errorf("%s changed its ingress %d times, expected none", client.name, count)
+		}
+	}
+}
+
+func TestSolePathThatIsSlowIsStillUsed(t *testing.T) {
+	var unused *device
+	s := newScript(t, func(s *script) { unused, s.client, s.host = s.host, s.addDevice("", 1), s.addDevice("alpha", 3) })
+	unused.crash(stateExited)
+	s.runFor(10 * time.Second)
+	s.findRouter(1).slowDown(graySlowness)
+	s.findRouter(3).slowDown(graySlowness)
+	for range 30 {
+		s.expectRequest(5 * time.Second)
+	}
+}
+
+func TestLoginsLeaveSlowController(t *testing.T) {
+	s := newScript(t)
+	s.expectRequest(time.Second)
+	s.getNearestController().slowDown(graySlowness)
+	s.runFor(reactionTime)
+	for range 20 {
+		s.client.crash(stateExited)
+		s.runFor(330 * time.Millisecond)
+		s.client.restart()
+		s.expectRequest(timelyLatency)
+	}
+}
