@@ -38,6 +38,10 @@ func (m *Monitor) RecordProbe(now, sentAt clock.Instant, roundTrip time.Duration
 		return false
 	}
 	m.sampledAt = now
+	if m.remainingCount == 1 && m.delay < recoveryDelay {
+		// The burst has found no further lateness, so what remains of its cause must not add to the next outage.
+		m.delay = 0
+	}
 	m.remainingCount -= min(m.remainingCount, 1)
 	delay := now.Sub(sentAt) - roundTrip
 	if delay >= lateDelay {
@@ -76,4 +80,10 @@ func (m *Monitor) DrawProbeTime(now clock.Instant, random *rand.Rand) clock.Inst
 }
 
 // AvoidedDelayMs returns the mean delay with which the present avoidance began, or 0. It is constant during one, so it suits a report.
-func (m *Monitor) AvoidedDelayMs() uint32 { return uint32(m.avoidedDelay.Milliseconds()) }
+// m may be nil.
+func (m *Monitor) AvoidedDelayMs() uint32 {
+	if m == nil {
+		return 0
+	}
+	return uint32(m.avoidedDelay.Milliseconds())
+}

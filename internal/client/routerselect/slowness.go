@@ -83,7 +83,7 @@ func (a *Attachment) updateSlowness(now clock.Instant) {
 		}
 	default:
 		r.slowUntil = 0
-		a.returnAt = now.Add(s.DrawDuration(score.ReturnDuration, 0, 1))
+		a.returnAt = now.Add(s.DrawDuration(score.ReturnDuration, 0.5, 1.5))
 	}
 }
 

@@ -24,8 +24,11 @@ type avoidedKind struct {
 }
 
 var avoidedKinds = map[wirev1.AvoidedKind]avoidedKind{
-	wirev1.AvoidedKind_AVOIDED_KIND_HOST:   {"host", "host", findIdentityName},
-	wirev1.AvoidedKind_AVOIDED_KIND_EGRESS: {"egress", "hosting router", findRouterName},
+	wirev1.AvoidedKind_AVOIDED_KIND_HOST:       {"host", "host", findIdentityName},
+	wirev1.AvoidedKind_AVOIDED_KIND_EGRESS:     {"egress", "hosting router", findRouterName},
+	wirev1.AvoidedKind_AVOIDED_KIND_ROUTER:     {"router", "router", findRouterName},
+	wirev1.AvoidedKind_AVOIDED_KIND_LINK:       {"link", "the link to router", findRouterName},
+	wirev1.AvoidedKind_AVOIDED_KIND_CONTROLLER: {"controller", "controller", findControllerName},
 }
 
 // avoidanceReason says how to present one wirev1.AvoidanceReason.
@@ -34,6 +37,8 @@ type avoidanceReason struct{ label, cause, nextStep string }
 var avoidanceReasons = map[wirev1.AvoidanceReason]avoidanceReason{
 	wirev1.AvoidanceReason_AVOIDANCE_REASON_LATE_ANSWERS: {"late_answers", "its answers are late", "check its processors, and its line for loss"},
 	wirev1.AvoidanceReason_AVOIDANCE_REASON_STALLS:       {"stalls", "its process stalls", "check its processors and its CPU quota"},
+	wirev1.AvoidanceReason_AVOIDANCE_REASON_SLOW_UPLINKS: {"slow_uplinks", "the probes on all of its links are late", "check its WAN link for loss and for a long queue"},
+	wirev1.AvoidanceReason_AVOIDANCE_REASON_LATE_PROBES:  {"late_probes", "its probes are late", "check the network between those routers for loss"},
 }
 
 func findIdentityName(snapshot *store.Snapshot, id uint32) string {
@@ -43,6 +48,17 @@ func findIdentityName(snapshot *store.Snapshot, id uint32) string {
 
 func findRouterName(snapshot *store.Snapshot, id uint32) string {
 	return snapshot.Router(ids.Router(id)).GetName()
+}
+
+func findControllerName(snapshot *store.Snapshot, id uint32) string {
+	return snapshot.Controller(ids.Controller(id)).GetName()
+}
+
+// isExplainedByRouter reports whether report is about a link whose other router says that it is slow itself.
+func (v *View) isExplainedByRouter(report *wirev1.Avoidance) bool {
+	return report.Kind == wirev1.AvoidedKind_AVOIDED_KIND_LINK && slices.ContainsFunc(v.Routers[ids.Router(report.Id)].Avoidances, func(other *wirev1.Avoidance) bool {
+		return other.Kind == wirev1.AvoidedKind_AVOIDED_KIND_ROUTER
+	})
 }
 
 type avoidanceKey struct {
@@ -75,7 +91,7 @@ func (v *View) ListAvoidances() []*Avoidance {
 				continue
 			}
 			name := kind.findName(v.Snapshot, report.Id)
-			if name == "" {
+			if name == "" || v.isExplainedByRouter(report) {
 				continue
 			}
 			key := avoidanceKey{report.Kind, report.Id, report.Reason}
@@ -123,9 +139,24 @@ func (v *View) describeAvoidedHosts(service ids.Service) []string {
 			if avoided.kind == wirev1.AvoidedKind_AVOIDED_KIND_HOST {
 				return found.identity == ids.Identity(avoided.id) && containsReporter(avoided, found.onlineRouters)
 			}
-			return avoided.kind == wirev1.AvoidedKind_AVOIDED_KIND_EGRESS && slices.Contains(found.onlineRouters, ids.Router(avoided.id))
+			return avoided.isRouter() && slices.Contains(found.onlineRouters, ids.Router(avoided.id))
 		})
 	})
+}
+
+// describeAvoidedIngresses names the avoided ones among ingresses and the transit routers, and the links and controllers that ingresses avoid.
+func (v *View) describeAvoidedIngresses(ingresses []ids.Router) []string {
+	return v.describeAvoidances(maxNamedCount, func(avoided *Avoidance) bool {
+		id := ids.Router(avoided.id)
+		if avoided.kind == wirev1.AvoidedKind_AVOIDED_KIND_ROUTER {
+			return slices.Contains(ingresses, id) || v.Snapshot.Router(id).GetTransit()
+		}
+		return avoided.kind != wirev1.AvoidedKind_AVOIDED_KIND_HOST && !avoided.isRouter() && containsReporter(avoided, ingresses)
+	})
+}
+
+func (k avoidanceKey) isRouter() bool {
+	return k.kind == wirev1.AvoidedKind_AVOIDED_KIND_EGRESS || k.kind == wirev1.AvoidedKind_AVOIDED_KIND_ROUTER
 }
 
 func containsReporter(avoided *Avoidance, routers []ids.Router) bool {

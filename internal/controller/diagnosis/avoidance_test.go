@@ -36,3 +36,25 @@ func TestStatusAndExplainNameWhatIsAvoided(t *testing.T) {
 		t.Errorf("steps = %s, expected a connection, and only the service's own host to be named", steps)
 	}
 }
+
+func TestStatusAndExplainNameSlowRoutersLinksAndControllers(t *testing.T) {
+	link := func(peer uint32) *wirev1.Avoidance {
+		return &wirev1.Avoidance{Kind: wirev1.AvoidedKind_AVOIDED_KIND_LINK, Id: peer, Reason: wirev1.AvoidanceReason_AVOIDANCE_REASON_LATE_PROBES, AgeMs: 7000, DelayMs: 70}
+	}
+	w := newWorld(t)
+	w.avoidances = map[ids.Router][]*wirev1.Avoidance{
+		siteRouter: {{Kind: wirev1.AvoidedKind_AVOIDED_KIND_ROUTER, Id: siteRouter, Reason: wirev1.AvoidanceReason_AVOIDANCE_REASON_SLOW_UPLINKS, AgeMs: 9000, DelayMs: 90}},
+		// The link to the slow router is part of that router's report.
+		transitRouter: {link(siteRouter), link(hostRouter)},
+		hostRouter:    {{Kind: wirev1.AvoidedKind_AVOIDED_KIND_CONTROLLER, Id: 1, Reason: wirev1.AvoidanceReason_AVOIDANCE_REASON_LATE_ANSWERS, AgeMs: 5000, DelayMs: 50}},
+	}
+	expected := []string{"router site has been avoided for 9s, because the probes on all", "the link to router center has been avoided for 7s", "controller c1 has been avoided for 5s"}
+	view := NewView("c1", w.state, w, w.devices, w.nowMs)
+	if warnings := view.ListWarnings(); !slices.EqualFunc(warnings, expected, strings.HasPrefix) {
+		t.Errorf("warnings = %q, expected the prefixes %q", warnings, expected)
+	}
+	response := view.Explain("scanner", "wms")
+	if steps := fmt.Sprint(response.Steps); !response.Connectable || !strings.Contains(steps, expected[0]) {
+		t.Errorf("steps = %s, expected a connection, and the device's router to be named", steps)
+	}
+}

@@ -76,7 +76,8 @@ func (e *explainer) checkPath(hostStep *apiv1.ExplainStep) {
 	}
 	path, failure := e.findPath(ingresses, e.service)
 	if failure == nil {
-		e.pass("path", strings.Join(e.Snapshot.FormatRouterNames(path), " > "))
+		details := []string{strings.Join(e.Snapshot.FormatRouterNames(path), " > ")}
+		e.pass("path", strings.Join(append(details, e.describeAvoidedIngresses(ingresses)...), "; "))
 		return
 	}
 	if errors.Is(failure, errDirectLink) {

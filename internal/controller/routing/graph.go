@@ -113,7 +113,7 @@ func (g *graph) listLinks(router *routerView) []attachment {
 	links := make([]attachment, 0, len(router.uplinks))
 	for _, link := range router.uplinks {
 		if peer := g.byID[link.transit]; peer != nil {
-			links = append(links, attachment{peer, link.roundTripUs, link.delayMs != 0})
+			links = append(links, attachment{peer, link.roundTripUs, link.isSlow})
 		}
 	}
 	return links

@@ -22,14 +22,14 @@ const (
 type linkReport struct {
 	roundTripUs     uint32
 	peerIncarnation ids.Incarnation
-	delayMs         uint32
+	isSlow          bool
 }
 
 type uplink struct {
 	transit     ids.Router
 	roundTripUs uint32
-	// delayMs is the greater LinkState.delay_ms of the two ends.
-	delayMs uint32
+	// isSlow says that either end has reported a delay.
+	isSlow bool
 }
 
 // linkKey has the lesser ID first.
@@ -59,7 +59,7 @@ func (r *Reporter) ReportLinks(report *wirev1.LinkReport) (err error) {
 				network.noteLinkChange(router, peerID, link.Up)
 			}
 			if delete(links, peerID); link.Up && peerID != router.id {
-				links[peerID] = linkReport{min(link.RoundTripUs, maxRoundTripUs), ids.Incarnation(link.PeerIncarnation), link.DelayMs}
+				links[peerID] = linkReport{min(link.RoundTripUs, maxRoundTripUs), ids.Incarnation(link.PeerIncarnation), link.DelayMs != 0}
 			}
 			if peer := network.findRouter(peerID); peer != nil && !isFull {
 				network.refreshRouter(peer)
@@ -193,7 +193,7 @@ func (n *Network) inferIncarnation(router *routerState) bool {
 func (n *Network) listUplinks(router *routerState) (uplinks []uplink) {
 	for _, peer := range n.transitRouters {
 		if roundTripUs, up := evaluateLink(router, peer); up {
-			uplinks = append(uplinks, uplink{peer.id, roundTripUs, max(router.links[peer.id].delayMs, peer.links[router.id].delayMs)})
+			uplinks = append(uplinks, uplink{peer.id, roundTripUs, router.links[peer.id].isSlow || peer.links[router.id].isSlow})
 		}
 	}
 	if router.isTransit || len(uplinks) <= maxUplinkCount {

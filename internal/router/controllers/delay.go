@@ -30,14 +30,14 @@ func (s *Session) scoreLatency(now, sentAt clock.Instant, roundTrip time.Duratio
 	}
 }
 
-// ListSlowControllers returns Heartbeat.slow_controllers.
-func (p *Pool) ListSlowControllers() (slow []*wirev1.SlowController) {
+// ListAvoidances describes the controllers that are slow.
+func (p *Pool) ListAvoidances(now clock.Instant) (avoidances []*wirev1.Avoidance) {
 	for _, session := range p.sessions {
-		if session.monitor.IsAvoided() && session.IsResponsive() {
-			slow = append(slow, &wirev1.SlowController{ControllerId: uint32(session.id), DelayMs: session.monitor.AvoidedDelayMs()})
+		if session.monitor.IsAvoided() {
+			avoidances = append(avoidances, session.monitor.Describe(now, wirev1.AvoidedKind_AVOIDED_KIND_CONTROLLER, uint32(session.id), wirev1.AvoidanceReason_AVOIDANCE_REASON_LATE_ANSWERS))
 		}
 	}
-	return slow
+	return avoidances
 }
 
 // ListSlowLinks returns the Status.slow_links of every responsive controller, so it may repeat one.
@@ -51,4 +51,6 @@ func (p *Pool) ListSlowLinks() (links []*wirev1.SlowLink) {
 }
 
 // BroadcastHeartbeat sends one ahead of its time.
-func (p *Pool) BroadcastHeartbeat(now clock.Instant) { p.Broadcast(protocol.FlagUrgent, p.newHeartbeat(now)) }
+func (p *Pool) BroadcastHeartbeat(now clock.Instant) {
+	p.Broadcast(protocol.FlagUrgent, p.newHeartbeat(now))
+}

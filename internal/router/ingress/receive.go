@@ -67,6 +67,8 @@ func (t *Ingress) handleMessage(now clock.Instant, source *listener, flags proto
 	case message.GetNoListener() != nil && header.Binding == 0 && header.Incarnation == t.Incarnation:
 		level, _ := t.findRouteLoad(now, path)
 		t.routes.handleProbeAnswer(now, header.Sequence, path, level.IsActive(now))
+	case message.SlowLink != nil:
+		t.handleSlowNotice(now, path.Destination(), message.SlowLink)
 	case source == nil:
 	case message.GetNoListener() != nil:
 		if index := source.routes.findPath(path); index >= 0 {

@@ -55,10 +55,6 @@ func (e *routeEntry) sendProbe(now clock.Instant, path protocol.Path) {
 func (e *routeEntry) suspectRoute(now clock.Instant, index int) {
 	suspect := &e.routes[index]
 	if suspect.isUsable(now) && now.Sub(suspect.receivedAt) > suspect.roundTrip && now.Sub(suspect.probe.answeredAt) >= protocol.HeartbeatInterval {
-		if !e.table.pool.IsAvailable() {
-			// No controller relays what the routers on the way have measured.
-			suspect.probe.monitor.StartBurst(now)
-		}
 		e.probeRoute(now, index)
 	}
 }

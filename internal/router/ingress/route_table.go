@@ -40,10 +40,15 @@ type routeTable struct {
 	lostAt map[protocol.Hop]clock.Instant
 	// slowLinks holds when each wirev1.SlowLink recovered, or clock.Never, until it has its full share again.
 	slowLinks map[protocol.Hop]clock.Instant
+	// noticedAt holds when a router last reported each of its own, for downTime.
+	noticedAt map[protocol.Hop]clock.Instant
 }
 
 func newRouteTable(shared *environment) *routeTable {
-	t := &routeTable{environment: shared, directPeers: map[ids.Router]*directPeer{}, egressUplinks: map[ids.Router][]uint32{}, lostAt: map[protocol.Hop]clock.Instant{}, slowLinks: map[protocol.Hop]clock.Instant{}}
+	t := &routeTable{
+		environment: shared, directPeers: map[ids.Router]*directPeer{}, egressUplinks: map[ids.Router][]uint32{},
+		lostAt: map[protocol.Hop]clock.Instant{}, slowLinks: map[protocol.Hop]clock.Instant{}, noticedAt: map[protocol.Hop]clock.Instant{},
+	}
 	t.refreshes = controllers.NewBatcher(t.pool, controllers.BatchOptions[*routeEntry]{
 		MaxSize: maxRouteBatchSize, Interval: protocol.HeartbeatInterval, IsLive: (*routeEntry).isNeeded,
 		IsIncomplete: func(entry *routeEntry) bool { return entry.isPartlyKnown },

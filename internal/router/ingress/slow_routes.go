@@ -5,15 +5,35 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/score"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 // A route is slow if it crosses a link or a router that has scored as slow where it is measured, or if its own probes are late.
 // It is avoided while the entry's other route is not slow and not much longer. Slowness never fails a route.
 
+const (
+	// maxNoticeCount bounds routeTable.noticedAt.
+	maxNoticeCount = 64
+	// avoidedProbeInterval is the least time between two probes of an avoided route.
+	avoidedProbeInterval = 4 * score.ProbeInterval
+)
+
 // newSlowLink returns the key of the link between a and b. If a is 0, it stands for every link of b.
 func newSlowLink(a, b ids.Router) protocol.Hop { return protocol.Hop{From: min(a, b), To: max(a, b)} }
 
-// UpdateSlowLinks reads the verdicts on this router's own links, and those that controllers relay.
+// handleSlowNotice takes a router's verdict on itself or one of its links. It can only move traffic away from reporter.
+func (t *Ingress) handleSlowNotice(now clock.Instant, reporter ids.Router, notice *wirev1.SlowLink) {
+	link := newSlowLink(ids.Router(notice.From), ids.Router(notice.To))
+	_, isKnown := t.routes.noticedAt[link]
+	isOwn := link.From == reporter || link.To == reporter
+	if isOwn && (isKnown || len(t.routes.noticedAt) < maxNoticeCount) {
+		if t.routes.noticedAt[link] = now; t.routes.slowLinks[link] != clock.Never {
+			t.UpdateSlowLinks(now)
+		}
+	}
+}
+
+// UpdateSlowLinks joins the verdicts on this router's own links, those that controllers relay, and the notices of routers.
 func (t *Ingress) UpdateSlowLinks(now clock.Instant) {
 	current := linkSet{}
 	for _, peer := range t.links.ListSlowPeers() {
@@ -21,6 +41,13 @@ func (t *Ingress) UpdateSlowLinks(now clock.Instant) {
 	}
 	for _, link := range t.pool.ListSlowLinks() {
 		current[newSlowLink(ids.Router(link.From), ids.Router(link.To))] = true
+	}
+	for link, noticedAt := range t.routes.noticedAt {
+		if now.Sub(noticedAt) < downTime {
+			current[link] = true
+		} else {
+			delete(t.routes.noticedAt, link)
+		}
 	}
 	t.routes.setSlowLinks(now, current)
 }
@@ -46,8 +73,12 @@ func (t *routeTable) setSlowLinks(now clock.Instant, current linkSet) {
 		}
 	}
 	if hasNewLink {
-		for _, entry := range t.entries.Select((*routeEntry).hasAvoidableDelay) {
-			entry.requestDetour(now)
+		for _, entry := range t.entries.Values() {
+			// The first stall may have taken the link down, and had the route replaced.
+			entry.hasDetour = entry.hasDetour || now.Sub(entry.requestedAt) < downTime
+			if entry.hasAvoidableDelay() {
+				entry.requestDetour(now)
+			}
 		}
 	}
 }
@@ -108,8 +139,9 @@ func (e *routeEntry) drawAvoided(now clock.Instant, index int) bool {
 	if recoveredAt := e.table.findRecoveryTime(candidate.path); recoveredAt != 0 {
 		share = min(share, score.ComputeReturnShare(now.Sub(recoveredAt)))
 	}
-	if candidate.probe.monitor.IsAvoided() && now.Sub(candidate.probe.answeredAt) >= score.ProbeInterval {
-		// Only answers end the avoidance, and an entry that is not used needs none.
+	// Only answers end the route's own avoidance, and with no controller only probes renew a notice. An entry that is not used needs neither.
+	needsProbes := candidate.probe.monitor.IsAvoided() || share == 0 && !e.table.pool.IsAvailable()
+	if needsProbes && now.Sub(candidate.probe.answeredAt) >= avoidedProbeInterval {
 		e.probeRoute(now, index)
 	}
 	return share < 1 && e.hasAlternative(now, index) && e.table.Random.Float64() >= share

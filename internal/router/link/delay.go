@@ -2,17 +2,26 @@ package link
 
 import (
 	"cmp"
+	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/score"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 // A link is slow while its probes are late although both routers are on time, as when TCP repeats lost packets. A router scores its
 // own lateness, since only it can tell a stall from an overload. A slow link stays up and in use: the verdict only orders routes and routers.
 
-// framesPerSample keeps the probes of a busy link, and their answers, under 3% of its frames.
-const framesPerSample = 64
+const (
+	// framesPerSample keeps the probes of a busy link, and their answers, under 3% of its frames.
+	framesPerSample    = 64
+	slowNoticeInterval = time.Second
+)
+
+// slowNotice tells ingress of the link to peer, or of this router if that is 0.
+type slowNotice struct{ ingress, peer ids.Router }
 
 // sampleTraffic follows each routed frame, so that a link is sampled in proportion to what its delay would cost.
 // A ping shows that a stream's answer over the link was overdue.
@@ -59,28 +68,59 @@ func (t *Table) ListSlowPeers() (peers []ids.Router) {
 	return peers
 }
 
-// FindUplinkDelayMs returns the least delay of the slow links of an edge router, or 0 if a link that is up answers in time.
+// ListAvoidances describes the links that are slow.
+func (t *Table) ListAvoidances(now clock.Instant) (avoidances []*wirev1.Avoidance) {
+	for _, peer := range t.ListSlowPeers() {
+		avoidances = append(avoidances, t.links.Get(peer).monitor.Describe(now, wirev1.AvoidedKind_AVOIDED_KIND_LINK, uint32(peer), wirev1.AvoidanceReason_AVOIDANCE_REASON_LATE_PROBES))
+	}
+	return avoidances
+}
+
+// FindSlowUplink returns the score of a slow link of an edge router, or nil if a link that is up answers in time.
 // One such link reaches every other router, through the links between transit routers.
-func (t *Table) FindUplinkDelayMs() (delayMs uint32) {
+func (t *Table) FindSlowUplink() (slow *score.Monitor) {
 	if t.isTransit {
-		return 0
+		return nil
 	}
 	slowCount, doubtfulCount := 0, 0
 	for _, link := range t.links.Values() {
-		switch linkDelayMs := link.monitor.AvoidedDelayMs(); {
+		switch {
 		case !t.IsNeighbor(link.peer):
-		case linkDelayMs != 0:
+		case link.monitor.IsAvoided():
 			slowCount++
-			delayMs = min(cmp.Or(delayMs, linkDelayMs), linkDelayMs)
+			slow = cmp.Or(slow, link.monitor)
 		case !link.isUp:
 		case link.monitor.NeedsProbes():
 			doubtfulCount++
 		default:
-			return 0
+			return nil
 		}
 	}
 	if slowCount < doubtfulCount {
-		return 0
+		return nil
 	}
-	return delayMs
+	return slow
+}
+
+// reportSlowness follows a frame from an ingress that is no segment. It tells that ingress, at most once in slowNoticeInterval, if this
+// router or the frame's next link is slow. Controllers relay the same to every ingress, but may all be gone.
+func (t *Table) reportSlowness(now clock.Instant, header *protocol.Header, index int) {
+	var next *Link
+	if index < header.Path.Len()-1 {
+		next = t.links.Get(header.Path.At(index + 1))
+	}
+	key := slowNotice{ingress: header.Path.Source()}
+	if next != nil && next.monitor.IsAvoided() && t.DelayMs == 0 {
+		key.peer = next.peer
+	} else if t.DelayMs == 0 {
+		return
+	}
+	if now.Sub(t.noticesClearedAt) >= slowNoticeInterval {
+		t.slowNotices, t.noticesClearedAt = map[slowNotice]struct{}{}, now
+	}
+	if _, isSent := t.slowNotices[key]; !isSent {
+		t.slowNotices[key] = struct{}{}
+		notice := t.newNotice(header, protocol.KindMessage)
+		t.SendMessage(now, protocol.FlagUrgent, &notice, &wirev1.CircuitMessage{SlowLink: &wirev1.SlowLink{From: uint32(min(t.Self, key.peer)), To: uint32(max(t.Self, key.peer))}})
+	}
 }

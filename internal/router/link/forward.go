@@ -65,6 +65,9 @@ func (t *Table) TakeForwarding(source *Link, flags protocol.Flags, frame []byte)
 // receiveRouted delivers or forwards a frame, and reports whether it was valid. Configurations change at different times, so one that only the peer's role forbids is.
 func (t *Table) receiveRouted(now clock.Instant, source *Link, flags protocol.Flags, frame []byte) (isValid bool) {
 	body, index := t.parseRouted(&t.received, frame, source.peer, t.peers[source.peer].GetTransit())
+	if index > 0 && !t.received.IsReturn && t.received.Kind != protocol.KindSegment {
+		t.reportSlowness(now, &t.received, index)
+	}
 	if index > 0 && (t.received.Kind != protocol.KindOpen || t.admitOpen(now, flags, &t.received, frame)) {
 		t.routeFrame(now, flags, &t.received, frame, body)
 	}

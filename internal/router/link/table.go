@@ -52,6 +52,9 @@ type Table struct {
 	links     ordered.Map[ids.Router, *Link]
 	// monitors outlast the connections, which a lossy line breaks.
 	monitors map[ids.Router]*score.Monitor
+	// slowNotices holds those that were sent since noticesClearedAt.
+	slowNotices      map[slowNotice]struct{}
+	noticesClearedAt clock.Instant
 	// controllerAddresses is from the configuration too, separated by spaces.
 	controllerAddresses string
 	// hops maps an ids.Router to its hop. It is empty unless isTransit.
@@ -71,7 +74,7 @@ type Table struct {
 
 // NewTable returns a Table with no peers.
 func NewTable(environment *machine.Environment, handler Handler) *Table {
-	return &Table{Environment: environment, handler: handler, monitors: map[ids.Router]*score.Monitor{}}
+	return &Table{Environment: environment, handler: handler, monitors: map[ids.Router]*score.Monitor{}, slowNotices: map[slowNotice]struct{}{}}
 }
 
 // Configure replaces the set of peers, and closes the links that it no longer allows.

@@ -2,9 +2,12 @@ package node
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/score"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 const (
@@ -33,7 +36,7 @@ func (n *Node) watchStalls(now clock.Instant) {
 
 // updateDelay tells the controllers and the devices when the router becomes slow, or recovers.
 func (n *Node) updateDelay(now clock.Instant) {
-	delayMs := cmp.Or(n.stalls.AvoidedDelayMs(), n.Links.FindUplinkDelayMs())
+	delayMs := cmp.Or(n.stalls.AvoidedDelayMs(), n.Links.FindSlowUplink().AvoidedDelayMs())
 	if (delayMs != 0) == (n.DelayMs != 0) {
 		return
 	}
@@ -44,4 +47,18 @@ func (n *Node) updateDelay(now clock.Instant) {
 	}
 	n.Pool.BroadcastHeartbeat(now)
 	n.Devices.Announce()
+}
+
+// listAvoidances returns Heartbeat.avoidances. A router that is slow itself does not blame what it measures through its slowness.
+func (n *Node) listAvoidances(now clock.Instant) []*wirev1.Avoidance {
+	describeSelf := func(cause *score.Monitor, reason wirev1.AvoidanceReason) []*wirev1.Avoidance {
+		return []*wirev1.Avoidance{cause.Describe(now, wirev1.AvoidedKind_AVOIDED_KIND_ROUTER, uint32(n.Self), reason)}
+	}
+	if n.stalls.IsAvoided() {
+		return describeSelf(&n.stalls, wirev1.AvoidanceReason_AVOIDANCE_REASON_STALLS)
+	}
+	if uplink := n.Links.FindSlowUplink(); uplink != nil {
+		return append(describeSelf(uplink, wirev1.AvoidanceReason_AVOIDANCE_REASON_SLOW_UPLINKS), n.Egress.ListAvoidances(now)...)
+	}
+	return slices.Concat(n.Pool.ListAvoidances(now), n.Egress.ListAvoidances(now), n.Links.ListAvoidances(now))
 }

@@ -246,12 +246,12 @@ func (h handler) NewHeartbeat(now clock.Instant) *wirev1.Heartbeat {
 	}
 	// A relay outlasts its circuit and its access while a slow target reads an upload.
 	circuitCount = max(circuitCount, h.Usage.RelayCount)
-	avoidances := h.Egress.ListAvoidances(now)
+	avoidances := h.listAvoidances(now)
 	return &wirev1.Heartbeat{
 		Avoidances:   avoidances[:min(len(avoidances), score.MaxAvoidanceCount)],
 		CircuitCount: uint32(circuitCount), DeviceCount: uint32(h.Devices.Len()), Epoch: uint64(h.Ingress.Stats().Epoch),
 		IngressCircuitCount: uint32(h.Ingress.Stats().CircuitCount),
 		CpuPercent:          h.Usage.CPUPercent, QueueDelayMs: uint32(h.Usage.QueueDelay.Milliseconds()), TransitUsages: h.Ingress.ListTransitUsages(),
-		ConfigIndex: h.Pool.Config().GetIndex(), DelayMs: h.DelayMs, IsStalling: h.stalls.IsAvoided(), SlowControllers: h.Pool.ListSlowControllers(),
+		ConfigIndex: h.Pool.Config().GetIndex(), DelayMs: h.DelayMs,
 	}
 }
