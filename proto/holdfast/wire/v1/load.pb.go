@@ -122,6 +122,59 @@ func (x *Load) GetIsTransient() bool {
 	return false
 }
 
+// SlowLink is a link, whose lesser ID is from. If from is 0, it stands for every link of the router to.
+type SlowLink struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          uint32                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            uint32                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SlowLink) Reset() {
+	*x = SlowLink{}
+	mi := &file_holdfast_wire_v1_load_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlowLink) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlowLink) ProtoMessage() {}
+
+func (x *SlowLink) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_wire_v1_load_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlowLink.ProtoReflect.Descriptor instead.
+func (*SlowLink) Descriptor() ([]byte, []int) {
+	return file_holdfast_wire_v1_load_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SlowLink) GetFrom() uint32 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *SlowLink) GetTo() uint32 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
 var File_holdfast_wire_v1_load_proto protoreflect.FileDescriptor
 
 const file_holdfast_wire_v1_load_proto_rawDesc = "" +
@@ -135,7 +188,10 @@ const file_holdfast_wire_v1_load_proto_rawDesc = "" +
 	"\abinding\x18\x04 \x01(\x06R\abinding\x12\x17\n" +
 	"\ahost_id\x18\x05 \x01(\rR\x06hostId\x12\x18\n" +
 	"\aprocess\x18\x06 \x01(\x06R\aprocess\x12!\n" +
-	"\fis_transient\x18\a \x01(\bR\visTransientBDZBgithub.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1;wirev1b\x06proto3"
+	"\fis_transient\x18\a \x01(\bR\visTransient\".\n" +
+	"\bSlowLink\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\rR\x02toBDZBgithub.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1;wirev1b\x06proto3"
 
 var (
 	file_holdfast_wire_v1_load_proto_rawDescOnce sync.Once
@@ -149,9 +205,10 @@ func file_holdfast_wire_v1_load_proto_rawDescGZIP() []byte {
 	return file_holdfast_wire_v1_load_proto_rawDescData
 }
 
-var file_holdfast_wire_v1_load_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_holdfast_wire_v1_load_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_holdfast_wire_v1_load_proto_goTypes = []any{
-	(*Load)(nil), // 0: holdfast.wire.v1.Load
+	(*Load)(nil),     // 0: holdfast.wire.v1.Load
+	(*SlowLink)(nil), // 1: holdfast.wire.v1.SlowLink
 }
 var file_holdfast_wire_v1_load_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -172,7 +229,7 @@ func file_holdfast_wire_v1_load_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_wire_v1_load_proto_rawDesc), len(file_holdfast_wire_v1_load_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
