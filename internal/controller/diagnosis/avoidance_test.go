@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -42,6 +43,7 @@ func TestStatusAndExplainNameSlowRoutersLinksAndControllers(t *testing.T) {
 		return &wirev1.Avoidance{Kind: wirev1.AvoidedKind_AVOIDED_KIND_LINK, Id: peer, Reason: wirev1.AvoidanceReason_AVOIDANCE_REASON_LATE_PROBES, AgeMs: 7000, DelayMs: 70}
 	}
 	w := newWorld(t)
+	w.put(&apiv1.Controller{Id: 1, Name: "c1", Address: "127.0.0.1:1", IssuerKey: newKey(21)})
 	w.avoidances = map[ids.Router][]*wirev1.Avoidance{
 		siteRouter: {{Kind: wirev1.AvoidedKind_AVOIDED_KIND_ROUTER, Id: siteRouter, Reason: wirev1.AvoidanceReason_AVOIDANCE_REASON_SLOW_UPLINKS, AgeMs: 9000, DelayMs: 90}},
 		// The link to the slow router is part of that router's report.

@@ -28,6 +28,10 @@ func (n *Node) watchStalls(now clock.Instant) {
 		if n.stalls.RecordProbe(now, dueAt, queueDelay) {
 			n.updateDelay(now)
 		}
+		if n.IsLate {
+			// A CPU quota has a period, with which this timer alone can stay in step.
+			n.stalls.StartBurst(now)
+		}
 		dueAt = min(n.stalls.DrawProbeTime(now, n.Random), now.Add(stallCheckInterval))
 		n.Timers.Schedule(timer, dueAt)
 	}

@@ -143,14 +143,15 @@ func TestRecoveredTransitRouterGetsItsOpensBack(t *testing.T) {
 // Routers on one machine stall together, and find that out a moment apart.
 func TestRoutersThatStallTogetherMoveNoClient(t *testing.T) {
 	l := newPathLoad(t)
-	for range 40 {
+	for range 100 {
 		first, second := l.findRouter(1), l.findRouter(2)
 		first.pause()
 		second.pause()
-		l.runFor(l.drawDuration(50*time.Millisecond, 250*time.Millisecond))
+		// A device leaves a router that is silent for longer, as it would a dead one.
+		l.runFor(95 * time.Millisecond)
 		first.resume()
 		second.resume()
-		l.measure(50 * time.Millisecond)
+		l.measure(10 * time.Millisecond)
 	}
 	if l.findRouter(1).node.DelayMs == 0 {
 		t.Fatal("the ingress does not report its stalls")
