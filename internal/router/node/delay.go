@@ -28,11 +28,11 @@ func (n *Node) watchStalls(now clock.Instant) {
 		if n.stalls.RecordProbe(now, dueAt, queueDelay) {
 			n.updateDelay(now)
 		}
-		if n.IsLate {
-			// A CPU quota has a period, with which this timer alone can stay in step.
-			n.stalls.StartBurst(now)
+		dueAt = now.Add(stallCheckInterval)
+		if n.IsLate || n.stalls.NeedsProbes() || n.stalls.IsAvoided() {
+			// A CPU quota has a period, with which a fixed interval can stay in step.
+			dueAt = now.Add(n.DrawDuration(score.ProbeInterval/2, 3*score.ProbeInterval/2))
 		}
-		dueAt = min(n.stalls.DrawProbeTime(now, n.Random), now.Add(stallCheckInterval))
 		n.Timers.Schedule(timer, dueAt)
 	}
 	n.Timers.Schedule(timer, dueAt)
