@@ -52,8 +52,10 @@ type CircuitMessage struct {
 	// From an egress that no controller answers, about the circuit in the frame's header. The ingress answers with client_record.
 	RequestsClientRecord bool             `protobuf:"varint,160,opt,name=requests_client_record,json=requestsClientRecord,proto3" json:"requests_client_record,omitempty"`
 	ClientRecord         *IdentityRecords `protobuf:"bytes,161,opt,name=client_record,json=clientRecord,proto3" json:"client_record,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// To an ingress, from a router that has passed on its open or probe: that router, or its next link, is slow.
+	SlowLink      *SlowLink `protobuf:"bytes,210,opt,name=slow_link,json=slowLink,proto3" json:"slow_link,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CircuitMessage) Reset() {
@@ -219,6 +221,13 @@ func (x *CircuitMessage) GetRequestsClientRecord() bool {
 func (x *CircuitMessage) GetClientRecord() *IdentityRecords {
 	if x != nil {
 		return x.ClientRecord
+	}
+	return nil
+}
+
+func (x *CircuitMessage) GetSlowLink() *SlowLink {
+	if x != nil {
+		return x.SlowLink
 	}
 	return nil
 }
@@ -844,7 +853,7 @@ var File_holdfast_wire_v1_circuit_proto protoreflect.FileDescriptor
 
 const file_holdfast_wire_v1_circuit_proto_rawDesc = "" +
 	"\n" +
-	"\x1eholdfast/wire/v1/circuit.proto\x12\x10holdfast.wire.v1\x1a\x17holdfast/v1/error.proto\x1a\x1bholdfast/wire/v1/feed.proto\x1a\x1fholdfast/wire/v1/listener.proto\x1a\x1bholdfast/wire/v1/load.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\xc4\a\n" +
+	"\x1eholdfast/wire/v1/circuit.proto\x12\x10holdfast.wire.v1\x1a\x17holdfast/v1/error.proto\x1a\x1bholdfast/wire/v1/feed.proto\x1a\x1fholdfast/wire/v1/listener.proto\x1a\x1bholdfast/wire/v1/load.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\xfe\a\n" +
 	"\x0eCircuitMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12/\n" +
@@ -864,7 +873,8 @@ const file_holdfast_wire_v1_circuit_proto_rawDesc = "" +
 	"\x1dclose_on_session_expiry_index\x18Z \x01(\x04R\x19closeOnSessionExpiryIndex\x12R\n" +
 	"\x12statement_fragment\x18[ \x01(\v2#.holdfast.wire.v1.StatementFragmentR\x11statementFragment\x125\n" +
 	"\x16requests_client_record\x18\xa0\x01 \x01(\bR\x14requestsClientRecord\x12G\n" +
-	"\rclient_record\x18\xa1\x01 \x01(\v2!.holdfast.wire.v1.IdentityRecordsR\fclientRecordB\x06\n" +
+	"\rclient_record\x18\xa1\x01 \x01(\v2!.holdfast.wire.v1.IdentityRecordsR\fclientRecord\x128\n" +
+	"\tslow_link\x18\xd2\x01 \x01(\v2\x1a.holdfast.wire.v1.SlowLinkR\bslowLinkB\x06\n" +
 	"\x04body\"R\n" +
 	"\x10AttributeRequest\x12\x1f\n" +
 	"\videntity_id\x18\x01 \x01(\rR\n" +
@@ -936,9 +946,10 @@ var file_holdfast_wire_v1_circuit_proto_goTypes = []any{
 	(*NoListener)(nil),        // 10: holdfast.wire.v1.NoListener
 	(*Load)(nil),              // 11: holdfast.wire.v1.Load
 	(*IdentityRecords)(nil),   // 12: holdfast.wire.v1.IdentityRecords
-	(*Route)(nil),             // 13: holdfast.wire.v1.Route
-	(*v1.Error)(nil),          // 14: holdfast.v1.Error
-	(*Successor)(nil),         // 15: holdfast.wire.v1.Successor
+	(*SlowLink)(nil),          // 13: holdfast.wire.v1.SlowLink
+	(*Route)(nil),             // 14: holdfast.wire.v1.Route
+	(*v1.Error)(nil),          // 15: holdfast.v1.Error
+	(*Successor)(nil),         // 16: holdfast.wire.v1.Successor
 }
 var file_holdfast_wire_v1_circuit_proto_depIdxs = []int32{
 	3,  // 0: holdfast.wire.v1.CircuitMessage.audit:type_name -> holdfast.wire.v1.Audit
@@ -952,16 +963,17 @@ var file_holdfast_wire_v1_circuit_proto_depIdxs = []int32{
 	1,  // 8: holdfast.wire.v1.CircuitMessage.attribute_request:type_name -> holdfast.wire.v1.AttributeRequest
 	2,  // 9: holdfast.wire.v1.CircuitMessage.statement_fragment:type_name -> holdfast.wire.v1.StatementFragment
 	12, // 10: holdfast.wire.v1.CircuitMessage.client_record:type_name -> holdfast.wire.v1.IdentityRecords
-	4,  // 11: holdfast.wire.v1.Audit.circuits:type_name -> holdfast.wire.v1.AuditedCircuit
-	13, // 12: holdfast.wire.v1.AuditReply.routes:type_name -> holdfast.wire.v1.Route
-	14, // 13: holdfast.wire.v1.Closed.error:type_name -> holdfast.v1.Error
-	14, // 14: holdfast.wire.v1.Denied.error:type_name -> holdfast.v1.Error
-	15, // 15: holdfast.wire.v1.NoListener.successor:type_name -> holdfast.wire.v1.Successor
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	13, // 11: holdfast.wire.v1.CircuitMessage.slow_link:type_name -> holdfast.wire.v1.SlowLink
+	4,  // 12: holdfast.wire.v1.Audit.circuits:type_name -> holdfast.wire.v1.AuditedCircuit
+	14, // 13: holdfast.wire.v1.AuditReply.routes:type_name -> holdfast.wire.v1.Route
+	15, // 14: holdfast.wire.v1.Closed.error:type_name -> holdfast.v1.Error
+	15, // 15: holdfast.wire.v1.Denied.error:type_name -> holdfast.v1.Error
+	16, // 16: holdfast.wire.v1.NoListener.successor:type_name -> holdfast.wire.v1.Successor
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_circuit_proto_init() }

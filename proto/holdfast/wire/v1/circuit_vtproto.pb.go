@@ -31,6 +31,7 @@ func (m *CircuitMessage) CloneVT() *CircuitMessage {
 	r.StatementFragment = m.StatementFragment.CloneVT()
 	r.RequestsClientRecord = m.RequestsClientRecord
 	r.ClientRecord = m.ClientRecord.CloneVT()
+	r.SlowLink = m.SlowLink.CloneVT()
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isCircuitMessage_Body }).CloneVT()
 	}
@@ -399,6 +400,9 @@ func (this *CircuitMessage) EqualVT(that *CircuitMessage) bool {
 		return false
 	}
 	if !this.ClientRecord.EqualVT(that.ClientRecord) {
+		return false
+	}
+	if !this.SlowLink.EqualVT(that.SlowLink) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -960,6 +964,18 @@ func (m *CircuitMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.SlowLink != nil {
+		size, err := m.SlowLink.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x92
 	}
 	if m.ClientRecord != nil {
 		size, err := m.ClientRecord.MarshalToSizedBufferVT(dAtA[:i])
@@ -1842,6 +1858,10 @@ func (m *CircuitMessage) SizeVT() (n int) {
 	}
 	if m.ClientRecord != nil {
 		l = m.ClientRecord.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SlowLink != nil {
+		l = m.SlowLink.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -2779,6 +2799,42 @@ func (m *CircuitMessage) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.ClientRecord = &IdentityRecords{}
 			}
 			if err := m.ClientRecord.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 210:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowLink", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SlowLink == nil {
+				m.SlowLink = &SlowLink{}
+			}
+			if err := m.SlowLink.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

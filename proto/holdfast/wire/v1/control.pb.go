@@ -36,6 +36,11 @@ const (
 	AvoidedKind_AVOIDED_KIND_HOST AvoidedKind = 1
 	// A router, as an egress.
 	AvoidedKind_AVOIDED_KIND_EGRESS AvoidedKind = 2
+	// A router, in every role.
+	AvoidedKind_AVOIDED_KIND_ROUTER AvoidedKind = 3
+	// The link from the reporting router to a router.
+	AvoidedKind_AVOIDED_KIND_LINK       AvoidedKind = 4
+	AvoidedKind_AVOIDED_KIND_CONTROLLER AvoidedKind = 5
 )
 
 // Enum value maps for AvoidedKind.
@@ -44,11 +49,17 @@ var (
 		0: "AVOIDED_KIND_UNSPECIFIED",
 		1: "AVOIDED_KIND_HOST",
 		2: "AVOIDED_KIND_EGRESS",
+		3: "AVOIDED_KIND_ROUTER",
+		4: "AVOIDED_KIND_LINK",
+		5: "AVOIDED_KIND_CONTROLLER",
 	}
 	AvoidedKind_value = map[string]int32{
 		"AVOIDED_KIND_UNSPECIFIED": 0,
 		"AVOIDED_KIND_HOST":        1,
 		"AVOIDED_KIND_EGRESS":      2,
+		"AVOIDED_KIND_ROUTER":      3,
+		"AVOIDED_KIND_LINK":        4,
+		"AVOIDED_KIND_CONTROLLER":  5,
 	}
 )
 
@@ -87,6 +98,10 @@ const (
 	AvoidanceReason_AVOIDANCE_REASON_LATE_ANSWERS AvoidanceReason = 1
 	// Its own timers fire late.
 	AvoidanceReason_AVOIDANCE_REASON_STALLS AvoidanceReason = 2
+	// The probes on all of its links are late.
+	AvoidanceReason_AVOIDANCE_REASON_SLOW_UPLINKS AvoidanceReason = 3
+	// Its probes are late, although both of its routers are on time.
+	AvoidanceReason_AVOIDANCE_REASON_LATE_PROBES AvoidanceReason = 4
 )
 
 // Enum value maps for AvoidanceReason.
@@ -95,11 +110,15 @@ var (
 		0: "AVOIDANCE_REASON_UNSPECIFIED",
 		1: "AVOIDANCE_REASON_LATE_ANSWERS",
 		2: "AVOIDANCE_REASON_STALLS",
+		3: "AVOIDANCE_REASON_SLOW_UPLINKS",
+		4: "AVOIDANCE_REASON_LATE_PROBES",
 	}
 	AvoidanceReason_value = map[string]int32{
 		"AVOIDANCE_REASON_UNSPECIFIED":  0,
 		"AVOIDANCE_REASON_LATE_ANSWERS": 1,
 		"AVOIDANCE_REASON_STALLS":       2,
+		"AVOIDANCE_REASON_SLOW_UPLINKS": 3,
+		"AVOIDANCE_REASON_LATE_PROBES":  4,
 	}
 )
 
@@ -1182,10 +1201,6 @@ type Heartbeat struct {
 	IngressCircuitCount uint32 `protobuf:"varint,140,opt,name=ingress_circuit_count,json=ingressCircuitCount,proto3" json:"ingress_circuit_count,omitempty"`
 	// As in Welcome.
 	DelayMs uint32 `protobuf:"varint,210,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
-	// Whether the cause of delay_ms is the router's own stalls, and not its uplinks.
-	IsStalling bool `protobuf:"varint,211,opt,name=is_stalling,json=isStalling,proto3" json:"is_stalling,omitempty"`
-	// The controllers whose answers to this router are slow.
-	SlowControllers []*SlowController `protobuf:"bytes,212,rep,name=slow_controllers,json=slowControllers,proto3" json:"slow_controllers,omitempty"`
 	// At most score.MaxAvoidanceCount. They only inform operators.
 	Avoidances    []*Avoidance `protobuf:"bytes,200,rep,name=avoidances,proto3" json:"avoidances,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1283,20 +1298,6 @@ func (x *Heartbeat) GetDelayMs() uint32 {
 		return x.DelayMs
 	}
 	return 0
-}
-
-func (x *Heartbeat) GetIsStalling() bool {
-	if x != nil {
-		return x.IsStalling
-	}
-	return false
-}
-
-func (x *Heartbeat) GetSlowControllers() []*SlowController {
-	if x != nil {
-		return x.SlowControllers
-	}
-	return nil
 }
 
 func (x *Heartbeat) GetAvoidances() []*Avoidance {
@@ -5254,112 +5255,6 @@ func (x *PathReply) GetIncarnation() uint64 {
 	return 0
 }
 
-// SlowLink is a link, whose lesser ID is from. If from is 0, it stands for every link of the router to.
-type SlowLink struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          uint32                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
-	To            uint32                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SlowLink) Reset() {
-	*x = SlowLink{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[53]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SlowLink) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SlowLink) ProtoMessage() {}
-
-func (x *SlowLink) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[53]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SlowLink.ProtoReflect.Descriptor instead.
-func (*SlowLink) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{53}
-}
-
-func (x *SlowLink) GetFrom() uint32 {
-	if x != nil {
-		return x.From
-	}
-	return 0
-}
-
-func (x *SlowLink) GetTo() uint32 {
-	if x != nil {
-		return x.To
-	}
-	return 0
-}
-
-type SlowController struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	ControllerId uint32                 `protobuf:"varint,1,opt,name=controller_id,json=controllerId,proto3" json:"controller_id,omitempty"`
-	// The mean time of an answer beyond the round trip.
-	DelayMs       uint32 `protobuf:"varint,2,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SlowController) Reset() {
-	*x = SlowController{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[54]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SlowController) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SlowController) ProtoMessage() {}
-
-func (x *SlowController) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[54]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SlowController.ProtoReflect.Descriptor instead.
-func (*SlowController) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{54}
-}
-
-func (x *SlowController) GetControllerId() uint32 {
-	if x != nil {
-		return x.ControllerId
-	}
-	return 0
-}
-
-func (x *SlowController) GetDelayMs() uint32 {
-	if x != nil {
-		return x.DelayMs
-	}
-	return 0
-}
-
 type Link struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	From          uint32                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
@@ -5370,7 +5265,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[55]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5382,7 +5277,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[55]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5395,7 +5290,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{55}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Link) GetFrom() uint32 {
@@ -5441,7 +5336,7 @@ type BindRequest struct {
 
 func (x *BindRequest) Reset() {
 	*x = BindRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[56]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5453,7 +5348,7 @@ func (x *BindRequest) String() string {
 func (*BindRequest) ProtoMessage() {}
 
 func (x *BindRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[56]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5466,7 +5361,7 @@ func (x *BindRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BindRequest.ProtoReflect.Descriptor instead.
 func (*BindRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{56}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *BindRequest) GetDevice() *Device {
@@ -5578,7 +5473,7 @@ type BindReply struct {
 
 func (x *BindReply) Reset() {
 	*x = BindReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[57]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5590,7 +5485,7 @@ func (x *BindReply) String() string {
 func (*BindReply) ProtoMessage() {}
 
 func (x *BindReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[57]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5603,7 +5498,7 @@ func (x *BindReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BindReply.ProtoReflect.Descriptor instead.
 func (*BindReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{57}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *BindReply) GetServiceId() uint32 {
@@ -5681,7 +5576,7 @@ type Access struct {
 
 func (x *Access) Reset() {
 	*x = Access{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[58]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5693,7 +5588,7 @@ func (x *Access) String() string {
 func (*Access) ProtoMessage() {}
 
 func (x *Access) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[58]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5706,7 +5601,7 @@ func (x *Access) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Access.ProtoReflect.Descriptor instead.
 func (*Access) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{58}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Access) GetIdentityId() uint32 {
@@ -5795,7 +5690,7 @@ type CircuitRecord struct {
 
 func (x *CircuitRecord) Reset() {
 	*x = CircuitRecord{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[59]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5807,7 +5702,7 @@ func (x *CircuitRecord) String() string {
 func (*CircuitRecord) ProtoMessage() {}
 
 func (x *CircuitRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[59]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5820,7 +5715,7 @@ func (x *CircuitRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CircuitRecord.ProtoReflect.Descriptor instead.
 func (*CircuitRecord) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{59}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *CircuitRecord) GetSequence() uint64 {
@@ -5907,7 +5802,7 @@ type EndedCircuit struct {
 
 func (x *EndedCircuit) Reset() {
 	*x = EndedCircuit{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[60]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5919,7 +5814,7 @@ func (x *EndedCircuit) String() string {
 func (*EndedCircuit) ProtoMessage() {}
 
 func (x *EndedCircuit) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[60]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5932,7 +5827,7 @@ func (x *EndedCircuit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedCircuit.ProtoReflect.Descriptor instead.
 func (*EndedCircuit) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{60}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *EndedCircuit) GetCircuit() *CircuitRecord {
@@ -6013,7 +5908,7 @@ type CircuitReport struct {
 
 func (x *CircuitReport) Reset() {
 	*x = CircuitReport{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[61]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6025,7 +5920,7 @@ func (x *CircuitReport) String() string {
 func (*CircuitReport) ProtoMessage() {}
 
 func (x *CircuitReport) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[61]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6038,7 +5933,7 @@ func (x *CircuitReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CircuitReport.ProtoReflect.Descriptor instead.
 func (*CircuitReport) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{61}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *CircuitReport) GetEpoch() uint64 {
@@ -6094,7 +5989,7 @@ type CircuitReply struct {
 
 func (x *CircuitReply) Reset() {
 	*x = CircuitReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[62]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6106,7 +6001,7 @@ func (x *CircuitReply) String() string {
 func (*CircuitReply) ProtoMessage() {}
 
 func (x *CircuitReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[62]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6119,7 +6014,7 @@ func (x *CircuitReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CircuitReply.ProtoReflect.Descriptor instead.
 func (*CircuitReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{62}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *CircuitReply) GetIsDigestWrong() bool {
@@ -6151,7 +6046,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[63]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6163,7 +6058,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[63]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6176,7 +6071,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{63}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Revoke) GetIndex() uint64 {
@@ -6219,7 +6114,7 @@ type RevalidateRequest struct {
 
 func (x *RevalidateRequest) Reset() {
 	*x = RevalidateRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[64]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6231,7 +6126,7 @@ func (x *RevalidateRequest) String() string {
 func (*RevalidateRequest) ProtoMessage() {}
 
 func (x *RevalidateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[64]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6244,7 +6139,7 @@ func (x *RevalidateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevalidateRequest.ProtoReflect.Descriptor instead.
 func (*RevalidateRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{64}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *RevalidateRequest) GetAccesses() []*Access {
@@ -6283,7 +6178,7 @@ type RevalidateReply struct {
 
 func (x *RevalidateReply) Reset() {
 	*x = RevalidateReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[65]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6295,7 +6190,7 @@ func (x *RevalidateReply) String() string {
 func (*RevalidateReply) ProtoMessage() {}
 
 func (x *RevalidateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[65]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6308,7 +6203,7 @@ func (x *RevalidateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevalidateReply.ProtoReflect.Descriptor instead.
 func (*RevalidateReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{65}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *RevalidateReply) GetIndex() uint64 {
@@ -6373,7 +6268,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[66]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6385,7 +6280,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[66]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6398,7 +6293,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{66}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *RenewRequest) GetDevice() *Device {
@@ -6426,7 +6321,7 @@ type RenewReply struct {
 
 func (x *RenewReply) Reset() {
 	*x = RenewReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[67]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6438,7 +6333,7 @@ func (x *RenewReply) String() string {
 func (*RenewReply) ProtoMessage() {}
 
 func (x *RenewReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[67]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6451,7 +6346,7 @@ func (x *RenewReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewReply.ProtoReflect.Descriptor instead.
 func (*RenewReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{67}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *RenewReply) GetChain() [][]byte {
@@ -6552,7 +6447,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x13requests_membership\x18- \x01(\bR\x12requestsMembership\x12\"\n" +
 	"\rsaved_root_id\x18F \x01(\x06R\vsavedRootId\x12!\n" +
 	"\fis_duplicate\x18n \x01(\bR\visDuplicate\x127\n" +
-	"\x04feed\x18\xa0\x01 \x01(\v2\".holdfast.wire.v1.FeedSubscriptionR\x04feedJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\x99\x04\n" +
+	"\x04feed\x18\xa0\x01 \x01(\v2\".holdfast.wire.v1.FeedSubscriptionR\x04feedJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xa9\x03\n" +
 	"\tHeartbeat\x12#\n" +
 	"\rcircuit_count\x18\x01 \x01(\rR\fcircuitCount\x12!\n" +
 	"\fdevice_count\x18\x02 \x01(\rR\vdeviceCount\x12\x1f\n" +
@@ -6563,10 +6458,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x0etransit_usages\x18n \x03(\v2\x1e.holdfast.wire.v1.TransitUsageR\rtransitUsages\x12!\n" +
 	"\fconfig_index\x18o \x01(\x04R\vconfigIndex\x123\n" +
 	"\x15ingress_circuit_count\x18\x8c\x01 \x01(\rR\x13ingressCircuitCount\x12\x1a\n" +
-	"\bdelay_ms\x18\xd2\x01 \x01(\rR\adelayMs\x12 \n" +
-	"\vis_stalling\x18\xd3\x01 \x01(\bR\n" +
-	"isStalling\x12L\n" +
-	"\x10slow_controllers\x18\xd4\x01 \x03(\v2 .holdfast.wire.v1.SlowControllerR\x0fslowControllers\x12<\n" +
+	"\bdelay_ms\x18\xd2\x01 \x01(\rR\adelayMs\x12<\n" +
 	"\n" +
 	"avoidances\x18\xc8\x01 \x03(\v2\x1b.holdfast.wire.v1.AvoidanceR\n" +
 	"avoidances\"\xbb\x01\n" +
@@ -6919,13 +6811,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\ravoid_routers\x18\x03 \x03(\rR\favoidRouters\"\\\n" +
 	"\tPathReply\x12-\n" +
 	"\x05route\x18\x01 \x01(\v2\x17.holdfast.wire.v1.RouteR\x05route\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\".\n" +
-	"\bSlowLink\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\rR\x02to\"P\n" +
-	"\x0eSlowController\x12#\n" +
-	"\rcontroller_id\x18\x01 \x01(\rR\fcontrollerId\x12\x19\n" +
-	"\bdelay_ms\x18\x02 \x01(\rR\adelayMs\"*\n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"*\n" +
 	"\x04Link\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\rR\x02to\"\xb2\x03\n" +
@@ -7025,15 +6911,20 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"RenewReply\x12\x14\n" +
 	"\x05chain\x18\x01 \x03(\fR\x05chain\x12\x14\n" +
-	"\x05roots\x18\x02 \x03(\fR\x05roots*[\n" +
+	"\x05roots\x18\x02 \x03(\fR\x05roots*\xa8\x01\n" +
 	"\vAvoidedKind\x12\x1c\n" +
 	"\x18AVOIDED_KIND_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11AVOIDED_KIND_HOST\x10\x01\x12\x17\n" +
-	"\x13AVOIDED_KIND_EGRESS\x10\x02*s\n" +
+	"\x13AVOIDED_KIND_EGRESS\x10\x02\x12\x17\n" +
+	"\x13AVOIDED_KIND_ROUTER\x10\x03\x12\x15\n" +
+	"\x11AVOIDED_KIND_LINK\x10\x04\x12\x1b\n" +
+	"\x17AVOIDED_KIND_CONTROLLER\x10\x05*\xb8\x01\n" +
 	"\x0fAvoidanceReason\x12 \n" +
 	"\x1cAVOIDANCE_REASON_UNSPECIFIED\x10\x00\x12!\n" +
 	"\x1dAVOIDANCE_REASON_LATE_ANSWERS\x10\x01\x12\x1b\n" +
-	"\x17AVOIDANCE_REASON_STALLS\x10\x02*x\n" +
+	"\x17AVOIDANCE_REASON_STALLS\x10\x02\x12!\n" +
+	"\x1dAVOIDANCE_REASON_SLOW_UPLINKS\x10\x03\x12 \n" +
+	"\x1cAVOIDANCE_REASON_LATE_PROBES\x10\x04*x\n" +
 	"\aVerdict\x12\x17\n" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fVERDICT_UNKNOWN\x10\x01\x12\x12\n" +
@@ -7054,7 +6945,7 @@ func file_holdfast_wire_v1_control_proto_rawDescGZIP() []byte {
 }
 
 var file_holdfast_wire_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_holdfast_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
+var file_holdfast_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
 var file_holdfast_wire_v1_control_proto_goTypes = []any{
 	(AvoidedKind)(0),          // 0: holdfast.wire.v1.AvoidedKind
 	(AvoidanceReason)(0),      // 1: holdfast.wire.v1.AvoidanceReason
@@ -7112,44 +7003,43 @@ var file_holdfast_wire_v1_control_proto_goTypes = []any{
 	(*RouteReply)(nil),        // 53: holdfast.wire.v1.RouteReply
 	(*PathRequest)(nil),       // 54: holdfast.wire.v1.PathRequest
 	(*PathReply)(nil),         // 55: holdfast.wire.v1.PathReply
-	(*SlowLink)(nil),          // 56: holdfast.wire.v1.SlowLink
-	(*SlowController)(nil),    // 57: holdfast.wire.v1.SlowController
-	(*Link)(nil),              // 58: holdfast.wire.v1.Link
-	(*BindRequest)(nil),       // 59: holdfast.wire.v1.BindRequest
-	(*BindReply)(nil),         // 60: holdfast.wire.v1.BindReply
-	(*Access)(nil),            // 61: holdfast.wire.v1.Access
-	(*CircuitRecord)(nil),     // 62: holdfast.wire.v1.CircuitRecord
-	(*EndedCircuit)(nil),      // 63: holdfast.wire.v1.EndedCircuit
-	(*CircuitReport)(nil),     // 64: holdfast.wire.v1.CircuitReport
-	(*CircuitReply)(nil),      // 65: holdfast.wire.v1.CircuitReply
-	(*Revoke)(nil),            // 66: holdfast.wire.v1.Revoke
-	(*RevalidateRequest)(nil), // 67: holdfast.wire.v1.RevalidateRequest
-	(*RevalidateReply)(nil),   // 68: holdfast.wire.v1.RevalidateReply
-	(*RenewRequest)(nil),      // 69: holdfast.wire.v1.RenewRequest
-	(*RenewReply)(nil),        // 70: holdfast.wire.v1.RenewReply
-	nil,                       // 71: holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
-	(*WitnessReport)(nil),     // 72: holdfast.wire.v1.WitnessReport
-	(*FeedRequest)(nil),       // 73: holdfast.wire.v1.FeedRequest
-	(*Load)(nil),              // 74: holdfast.wire.v1.Load
-	(*IdentityRecords)(nil),   // 75: holdfast.wire.v1.IdentityRecords
-	(*FeedNotice)(nil),        // 76: holdfast.wire.v1.FeedNotice
-	(*v1.Error)(nil),          // 77: holdfast.v1.Error
-	(*WitnessRequest)(nil),    // 78: holdfast.wire.v1.WitnessRequest
-	(*MembershipProof)(nil),   // 79: holdfast.wire.v1.MembershipProof
-	(*FeedPage)(nil),          // 80: holdfast.wire.v1.FeedPage
-	(*FeedSubscription)(nil),  // 81: holdfast.wire.v1.FeedSubscription
-	(*Beacon)(nil),            // 82: holdfast.wire.v1.Beacon
-	(*DiskCounter)(nil),       // 83: holdfast.wire.v1.DiskCounter
-	(*ClusterEpoch)(nil),      // 84: holdfast.wire.v1.ClusterEpoch
-	(*KeySetVersion)(nil),     // 85: holdfast.wire.v1.KeySetVersion
-	(*ListenerRecord)(nil),    // 86: holdfast.wire.v1.ListenerRecord
-	(*CertifiedKeySet)(nil),   // 87: holdfast.wire.v1.CertifiedKeySet
-	(*Signed)(nil),            // 88: holdfast.wire.v1.Signed
-	(*Ticket)(nil),            // 89: holdfast.wire.v1.Ticket
-	(*RouteEntry)(nil),        // 90: holdfast.wire.v1.RouteEntry
-	(*RouteKey)(nil),          // 91: holdfast.wire.v1.RouteKey
-	(*Route)(nil),             // 92: holdfast.wire.v1.Route
-	(v1.ErrorCode)(0),         // 93: holdfast.v1.ErrorCode
+	(*Link)(nil),              // 56: holdfast.wire.v1.Link
+	(*BindRequest)(nil),       // 57: holdfast.wire.v1.BindRequest
+	(*BindReply)(nil),         // 58: holdfast.wire.v1.BindReply
+	(*Access)(nil),            // 59: holdfast.wire.v1.Access
+	(*CircuitRecord)(nil),     // 60: holdfast.wire.v1.CircuitRecord
+	(*EndedCircuit)(nil),      // 61: holdfast.wire.v1.EndedCircuit
+	(*CircuitReport)(nil),     // 62: holdfast.wire.v1.CircuitReport
+	(*CircuitReply)(nil),      // 63: holdfast.wire.v1.CircuitReply
+	(*Revoke)(nil),            // 64: holdfast.wire.v1.Revoke
+	(*RevalidateRequest)(nil), // 65: holdfast.wire.v1.RevalidateRequest
+	(*RevalidateReply)(nil),   // 66: holdfast.wire.v1.RevalidateReply
+	(*RenewRequest)(nil),      // 67: holdfast.wire.v1.RenewRequest
+	(*RenewReply)(nil),        // 68: holdfast.wire.v1.RenewReply
+	nil,                       // 69: holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
+	(*WitnessReport)(nil),     // 70: holdfast.wire.v1.WitnessReport
+	(*FeedRequest)(nil),       // 71: holdfast.wire.v1.FeedRequest
+	(*Load)(nil),              // 72: holdfast.wire.v1.Load
+	(*IdentityRecords)(nil),   // 73: holdfast.wire.v1.IdentityRecords
+	(*FeedNotice)(nil),        // 74: holdfast.wire.v1.FeedNotice
+	(*v1.Error)(nil),          // 75: holdfast.v1.Error
+	(*WitnessRequest)(nil),    // 76: holdfast.wire.v1.WitnessRequest
+	(*MembershipProof)(nil),   // 77: holdfast.wire.v1.MembershipProof
+	(*FeedPage)(nil),          // 78: holdfast.wire.v1.FeedPage
+	(*FeedSubscription)(nil),  // 79: holdfast.wire.v1.FeedSubscription
+	(*Beacon)(nil),            // 80: holdfast.wire.v1.Beacon
+	(*DiskCounter)(nil),       // 81: holdfast.wire.v1.DiskCounter
+	(*ClusterEpoch)(nil),      // 82: holdfast.wire.v1.ClusterEpoch
+	(*KeySetVersion)(nil),     // 83: holdfast.wire.v1.KeySetVersion
+	(*SlowLink)(nil),          // 84: holdfast.wire.v1.SlowLink
+	(*ListenerRecord)(nil),    // 85: holdfast.wire.v1.ListenerRecord
+	(*CertifiedKeySet)(nil),   // 86: holdfast.wire.v1.CertifiedKeySet
+	(*Signed)(nil),            // 87: holdfast.wire.v1.Signed
+	(*Ticket)(nil),            // 88: holdfast.wire.v1.Ticket
+	(*RouteEntry)(nil),        // 89: holdfast.wire.v1.RouteEntry
+	(*RouteKey)(nil),          // 90: holdfast.wire.v1.RouteKey
+	(*Route)(nil),             // 91: holdfast.wire.v1.Route
+	(v1.ErrorCode)(0),         // 92: holdfast.v1.ErrorCode
 }
 var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	5,   // 0: holdfast.wire.v1.RouterMessage.hello:type_name -> holdfast.wire.v1.Hello
@@ -7159,123 +7049,122 @@ var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	31,  // 4: holdfast.wire.v1.RouterMessage.login:type_name -> holdfast.wire.v1.LoginRequest
 	40,  // 5: holdfast.wire.v1.RouterMessage.lookup:type_name -> holdfast.wire.v1.LookupRequest
 	47,  // 6: holdfast.wire.v1.RouterMessage.dial:type_name -> holdfast.wire.v1.DialRequest
-	59,  // 7: holdfast.wire.v1.RouterMessage.bind:type_name -> holdfast.wire.v1.BindRequest
-	67,  // 8: holdfast.wire.v1.RouterMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateRequest
-	69,  // 9: holdfast.wire.v1.RouterMessage.renew:type_name -> holdfast.wire.v1.RenewRequest
-	72,  // 10: holdfast.wire.v1.RouterMessage.witness:type_name -> holdfast.wire.v1.WitnessReport
+	57,  // 7: holdfast.wire.v1.RouterMessage.bind:type_name -> holdfast.wire.v1.BindRequest
+	65,  // 8: holdfast.wire.v1.RouterMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateRequest
+	67,  // 9: holdfast.wire.v1.RouterMessage.renew:type_name -> holdfast.wire.v1.RenewRequest
+	70,  // 10: holdfast.wire.v1.RouterMessage.witness:type_name -> holdfast.wire.v1.WitnessReport
 	49,  // 11: holdfast.wire.v1.RouterMessage.tickets:type_name -> holdfast.wire.v1.TicketRequest
 	52,  // 12: holdfast.wire.v1.RouterMessage.routes:type_name -> holdfast.wire.v1.RouteRequest
-	64,  // 13: holdfast.wire.v1.RouterMessage.circuits:type_name -> holdfast.wire.v1.CircuitReport
+	62,  // 13: holdfast.wire.v1.RouterMessage.circuits:type_name -> holdfast.wire.v1.CircuitReport
 	34,  // 14: holdfast.wire.v1.RouterMessage.confirm:type_name -> holdfast.wire.v1.ConfirmRequest
 	38,  // 15: holdfast.wire.v1.RouterMessage.keys:type_name -> holdfast.wire.v1.KeysRequest
 	54,  // 16: holdfast.wire.v1.RouterMessage.path:type_name -> holdfast.wire.v1.PathRequest
 	28,  // 17: holdfast.wire.v1.RouterMessage.devices:type_name -> holdfast.wire.v1.DeviceReport
 	18,  // 18: holdfast.wire.v1.RouterMessage.blocks:type_name -> holdfast.wire.v1.BlockList
 	9,   // 19: holdfast.wire.v1.RouterMessage.subscription:type_name -> holdfast.wire.v1.Subscription
-	73,  // 20: holdfast.wire.v1.RouterMessage.feed:type_name -> holdfast.wire.v1.FeedRequest
+	71,  // 20: holdfast.wire.v1.RouterMessage.feed:type_name -> holdfast.wire.v1.FeedRequest
 	11,  // 21: holdfast.wire.v1.RouterMessage.read_index:type_name -> holdfast.wire.v1.ReadIndexRequest
-	74,  // 22: holdfast.wire.v1.ControllerMessage.load:type_name -> holdfast.wire.v1.Load
-	75,  // 23: holdfast.wire.v1.ControllerMessage.identities:type_name -> holdfast.wire.v1.IdentityRecords
-	76,  // 24: holdfast.wire.v1.ControllerMessage.feed_notice:type_name -> holdfast.wire.v1.FeedNotice
-	77,  // 25: holdfast.wire.v1.ControllerMessage.error:type_name -> holdfast.v1.Error
+	72,  // 22: holdfast.wire.v1.ControllerMessage.load:type_name -> holdfast.wire.v1.Load
+	73,  // 23: holdfast.wire.v1.ControllerMessage.identities:type_name -> holdfast.wire.v1.IdentityRecords
+	74,  // 24: holdfast.wire.v1.ControllerMessage.feed_notice:type_name -> holdfast.wire.v1.FeedNotice
+	75,  // 25: holdfast.wire.v1.ControllerMessage.error:type_name -> holdfast.v1.Error
 	10,  // 26: holdfast.wire.v1.ControllerMessage.status:type_name -> holdfast.wire.v1.Status
 	20,  // 27: holdfast.wire.v1.ControllerMessage.config:type_name -> holdfast.wire.v1.RouterConfig
-	66,  // 28: holdfast.wire.v1.ControllerMessage.revoke:type_name -> holdfast.wire.v1.Revoke
+	64,  // 28: holdfast.wire.v1.ControllerMessage.revoke:type_name -> holdfast.wire.v1.Revoke
 	32,  // 29: holdfast.wire.v1.ControllerMessage.login:type_name -> holdfast.wire.v1.LoginReply
 	41,  // 30: holdfast.wire.v1.ControllerMessage.lookup:type_name -> holdfast.wire.v1.LookupReply
 	48,  // 31: holdfast.wire.v1.ControllerMessage.dial:type_name -> holdfast.wire.v1.DialReply
-	60,  // 32: holdfast.wire.v1.ControllerMessage.bind:type_name -> holdfast.wire.v1.BindReply
-	68,  // 33: holdfast.wire.v1.ControllerMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateReply
-	70,  // 34: holdfast.wire.v1.ControllerMessage.renew:type_name -> holdfast.wire.v1.RenewReply
-	78,  // 35: holdfast.wire.v1.ControllerMessage.witness:type_name -> holdfast.wire.v1.WitnessRequest
+	58,  // 32: holdfast.wire.v1.ControllerMessage.bind:type_name -> holdfast.wire.v1.BindReply
+	66,  // 33: holdfast.wire.v1.ControllerMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateReply
+	68,  // 34: holdfast.wire.v1.ControllerMessage.renew:type_name -> holdfast.wire.v1.RenewReply
+	76,  // 35: holdfast.wire.v1.ControllerMessage.witness:type_name -> holdfast.wire.v1.WitnessRequest
 	51,  // 36: holdfast.wire.v1.ControllerMessage.tickets:type_name -> holdfast.wire.v1.TicketReply
 	53,  // 37: holdfast.wire.v1.ControllerMessage.routes:type_name -> holdfast.wire.v1.RouteReply
-	65,  // 38: holdfast.wire.v1.ControllerMessage.circuits:type_name -> holdfast.wire.v1.CircuitReply
+	63,  // 38: holdfast.wire.v1.ControllerMessage.circuits:type_name -> holdfast.wire.v1.CircuitReply
 	36,  // 39: holdfast.wire.v1.ControllerMessage.confirm:type_name -> holdfast.wire.v1.ConfirmReply
 	39,  // 40: holdfast.wire.v1.ControllerMessage.keys:type_name -> holdfast.wire.v1.KeysReply
 	55,  // 41: holdfast.wire.v1.ControllerMessage.path:type_name -> holdfast.wire.v1.PathReply
 	18,  // 42: holdfast.wire.v1.ControllerMessage.blocks:type_name -> holdfast.wire.v1.BlockList
-	79,  // 43: holdfast.wire.v1.ControllerMessage.membership:type_name -> holdfast.wire.v1.MembershipProof
-	80,  // 44: holdfast.wire.v1.ControllerMessage.feed:type_name -> holdfast.wire.v1.FeedPage
+	77,  // 43: holdfast.wire.v1.ControllerMessage.membership:type_name -> holdfast.wire.v1.MembershipProof
+	78,  // 44: holdfast.wire.v1.ControllerMessage.feed:type_name -> holdfast.wire.v1.FeedPage
 	12,  // 45: holdfast.wire.v1.ControllerMessage.read_index:type_name -> holdfast.wire.v1.ReadIndexReply
-	72,  // 46: holdfast.wire.v1.Hello.witness:type_name -> holdfast.wire.v1.WitnessReport
-	81,  // 47: holdfast.wire.v1.Hello.feed:type_name -> holdfast.wire.v1.FeedSubscription
+	70,  // 46: holdfast.wire.v1.Hello.witness:type_name -> holdfast.wire.v1.WitnessReport
+	79,  // 47: holdfast.wire.v1.Hello.feed:type_name -> holdfast.wire.v1.FeedSubscription
 	8,   // 48: holdfast.wire.v1.Heartbeat.transit_usages:type_name -> holdfast.wire.v1.TransitUsage
-	57,  // 49: holdfast.wire.v1.Heartbeat.slow_controllers:type_name -> holdfast.wire.v1.SlowController
-	7,   // 50: holdfast.wire.v1.Heartbeat.avoidances:type_name -> holdfast.wire.v1.Avoidance
-	0,   // 51: holdfast.wire.v1.Avoidance.kind:type_name -> holdfast.wire.v1.AvoidedKind
-	1,   // 52: holdfast.wire.v1.Avoidance.reason:type_name -> holdfast.wire.v1.AvoidanceReason
-	82,  // 53: holdfast.wire.v1.Status.beacon:type_name -> holdfast.wire.v1.Beacon
-	83,  // 54: holdfast.wire.v1.Status.disk_counter:type_name -> holdfast.wire.v1.DiskCounter
-	84,  // 55: holdfast.wire.v1.Status.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
-	13,  // 56: holdfast.wire.v1.Status.changes:type_name -> holdfast.wire.v1.Changes
-	85,  // 57: holdfast.wire.v1.Status.key_set:type_name -> holdfast.wire.v1.KeySetVersion
-	76,  // 58: holdfast.wire.v1.Status.feed:type_name -> holdfast.wire.v1.FeedNotice
-	56,  // 59: holdfast.wire.v1.Status.slow_links:type_name -> holdfast.wire.v1.SlowLink
-	16,  // 60: holdfast.wire.v1.Changes.presence:type_name -> holdfast.wire.v1.ServiceChange
-	17,  // 61: holdfast.wire.v1.Changes.lost_routers:type_name -> holdfast.wire.v1.RouterIncarnation
-	58,  // 62: holdfast.wire.v1.Changes.lost_links:type_name -> holdfast.wire.v1.Link
-	15,  // 63: holdfast.wire.v1.Changes.lost:type_name -> holdfast.wire.v1.IndexRange
-	14,  // 64: holdfast.wire.v1.Changes.denials:type_name -> holdfast.wire.v1.Denial
-	86,  // 65: holdfast.wire.v1.ServiceChange.records:type_name -> holdfast.wire.v1.ListenerRecord
-	19,  // 66: holdfast.wire.v1.BlockList.blocks:type_name -> holdfast.wire.v1.RelayedBlock
-	14,  // 67: holdfast.wire.v1.BlockList.denials:type_name -> holdfast.wire.v1.Denial
-	21,  // 68: holdfast.wire.v1.RouterConfig.controllers:type_name -> holdfast.wire.v1.ControllerInfo
-	22,  // 69: holdfast.wire.v1.RouterConfig.peers:type_name -> holdfast.wire.v1.LinkPeer
-	23,  // 70: holdfast.wire.v1.RouterConfig.hosted:type_name -> holdfast.wire.v1.HostedTerminator
-	25,  // 71: holdfast.wire.v1.LinkReport.links:type_name -> holdfast.wire.v1.LinkState
-	27,  // 72: holdfast.wire.v1.PresenceReport.terminators:type_name -> holdfast.wire.v1.Presence
-	29,  // 73: holdfast.wire.v1.DeviceReport.devices:type_name -> holdfast.wire.v1.DeviceState
-	30,  // 74: holdfast.wire.v1.LoginRequest.device:type_name -> holdfast.wire.v1.Device
-	82,  // 75: holdfast.wire.v1.LoginRequest.beacon:type_name -> holdfast.wire.v1.Beacon
-	41,  // 76: holdfast.wire.v1.LoginReply.view:type_name -> holdfast.wire.v1.LookupReply
-	87,  // 77: holdfast.wire.v1.LoginReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
-	33,  // 78: holdfast.wire.v1.LoginReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	35,  // 79: holdfast.wire.v1.ConfirmRequest.sessions:type_name -> holdfast.wire.v1.SessionCheck
-	30,  // 80: holdfast.wire.v1.SessionCheck.device:type_name -> holdfast.wire.v1.Device
-	37,  // 81: holdfast.wire.v1.ConfirmReply.sessions:type_name -> holdfast.wire.v1.SessionVerdict
-	33,  // 82: holdfast.wire.v1.SessionVerdict.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	77,  // 83: holdfast.wire.v1.SessionVerdict.error:type_name -> holdfast.v1.Error
-	88,  // 84: holdfast.wire.v1.KeysReply.time:type_name -> holdfast.wire.v1.Signed
-	87,  // 85: holdfast.wire.v1.KeysReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
-	30,  // 86: holdfast.wire.v1.LookupRequest.device:type_name -> holdfast.wire.v1.Device
-	43,  // 87: holdfast.wire.v1.LookupRequest.position:type_name -> holdfast.wire.v1.ViewPosition
-	43,  // 88: holdfast.wire.v1.ViewPage.base:type_name -> holdfast.wire.v1.ViewPosition
-	43,  // 89: holdfast.wire.v1.ViewPage.position:type_name -> holdfast.wire.v1.ViewPosition
-	46,  // 90: holdfast.wire.v1.ViewPage.services:type_name -> holdfast.wire.v1.ServiceEntry
-	46,  // 91: holdfast.wire.v1.ServiceView.services:type_name -> holdfast.wire.v1.ServiceEntry
-	30,  // 92: holdfast.wire.v1.DialRequest.device:type_name -> holdfast.wire.v1.Device
-	50,  // 93: holdfast.wire.v1.DialRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
-	33,  // 94: holdfast.wire.v1.DialReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	89,  // 95: holdfast.wire.v1.DialReply.ticket:type_name -> holdfast.wire.v1.Ticket
-	90,  // 96: holdfast.wire.v1.DialReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	86,  // 97: holdfast.wire.v1.DialReply.held_records:type_name -> holdfast.wire.v1.ListenerRecord
-	2,   // 98: holdfast.wire.v1.DialReply.verdicts:type_name -> holdfast.wire.v1.Verdict
-	50,  // 99: holdfast.wire.v1.TicketRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
-	61,  // 100: holdfast.wire.v1.HeldTerminator.access:type_name -> holdfast.wire.v1.Access
-	89,  // 101: holdfast.wire.v1.TicketReply.tickets:type_name -> holdfast.wire.v1.Ticket
-	90,  // 102: holdfast.wire.v1.TicketReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	86,  // 103: holdfast.wire.v1.TicketReply.held_records:type_name -> holdfast.wire.v1.ListenerRecord
-	2,   // 104: holdfast.wire.v1.TicketReply.verdicts:type_name -> holdfast.wire.v1.Verdict
-	91,  // 105: holdfast.wire.v1.RouteRequest.keys:type_name -> holdfast.wire.v1.RouteKey
-	90,  // 106: holdfast.wire.v1.RouteReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	30,  // 107: holdfast.wire.v1.PathRequest.device:type_name -> holdfast.wire.v1.Device
-	92,  // 108: holdfast.wire.v1.PathReply.route:type_name -> holdfast.wire.v1.Route
-	30,  // 109: holdfast.wire.v1.BindRequest.device:type_name -> holdfast.wire.v1.Device
-	61,  // 110: holdfast.wire.v1.CircuitRecord.access:type_name -> holdfast.wire.v1.Access
-	62,  // 111: holdfast.wire.v1.EndedCircuit.circuit:type_name -> holdfast.wire.v1.CircuitRecord
-	93,  // 112: holdfast.wire.v1.EndedCircuit.reason:type_name -> holdfast.v1.ErrorCode
-	62,  // 113: holdfast.wire.v1.CircuitReport.circuits:type_name -> holdfast.wire.v1.CircuitRecord
-	63,  // 114: holdfast.wire.v1.CircuitReport.ended:type_name -> holdfast.wire.v1.EndedCircuit
-	66,  // 115: holdfast.wire.v1.CircuitReply.revoke:type_name -> holdfast.wire.v1.Revoke
-	61,  // 116: holdfast.wire.v1.RevalidateRequest.accesses:type_name -> holdfast.wire.v1.Access
-	71,  // 117: holdfast.wire.v1.RevalidateReply.attribute_statements:type_name -> holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
-	30,  // 118: holdfast.wire.v1.RenewRequest.device:type_name -> holdfast.wire.v1.Device
-	119, // [119:119] is the sub-list for method output_type
-	119, // [119:119] is the sub-list for method input_type
-	119, // [119:119] is the sub-list for extension type_name
-	119, // [119:119] is the sub-list for extension extendee
-	0,   // [0:119] is the sub-list for field type_name
+	7,   // 49: holdfast.wire.v1.Heartbeat.avoidances:type_name -> holdfast.wire.v1.Avoidance
+	0,   // 50: holdfast.wire.v1.Avoidance.kind:type_name -> holdfast.wire.v1.AvoidedKind
+	1,   // 51: holdfast.wire.v1.Avoidance.reason:type_name -> holdfast.wire.v1.AvoidanceReason
+	80,  // 52: holdfast.wire.v1.Status.beacon:type_name -> holdfast.wire.v1.Beacon
+	81,  // 53: holdfast.wire.v1.Status.disk_counter:type_name -> holdfast.wire.v1.DiskCounter
+	82,  // 54: holdfast.wire.v1.Status.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
+	13,  // 55: holdfast.wire.v1.Status.changes:type_name -> holdfast.wire.v1.Changes
+	83,  // 56: holdfast.wire.v1.Status.key_set:type_name -> holdfast.wire.v1.KeySetVersion
+	74,  // 57: holdfast.wire.v1.Status.feed:type_name -> holdfast.wire.v1.FeedNotice
+	84,  // 58: holdfast.wire.v1.Status.slow_links:type_name -> holdfast.wire.v1.SlowLink
+	16,  // 59: holdfast.wire.v1.Changes.presence:type_name -> holdfast.wire.v1.ServiceChange
+	17,  // 60: holdfast.wire.v1.Changes.lost_routers:type_name -> holdfast.wire.v1.RouterIncarnation
+	56,  // 61: holdfast.wire.v1.Changes.lost_links:type_name -> holdfast.wire.v1.Link
+	15,  // 62: holdfast.wire.v1.Changes.lost:type_name -> holdfast.wire.v1.IndexRange
+	14,  // 63: holdfast.wire.v1.Changes.denials:type_name -> holdfast.wire.v1.Denial
+	85,  // 64: holdfast.wire.v1.ServiceChange.records:type_name -> holdfast.wire.v1.ListenerRecord
+	19,  // 65: holdfast.wire.v1.BlockList.blocks:type_name -> holdfast.wire.v1.RelayedBlock
+	14,  // 66: holdfast.wire.v1.BlockList.denials:type_name -> holdfast.wire.v1.Denial
+	21,  // 67: holdfast.wire.v1.RouterConfig.controllers:type_name -> holdfast.wire.v1.ControllerInfo
+	22,  // 68: holdfast.wire.v1.RouterConfig.peers:type_name -> holdfast.wire.v1.LinkPeer
+	23,  // 69: holdfast.wire.v1.RouterConfig.hosted:type_name -> holdfast.wire.v1.HostedTerminator
+	25,  // 70: holdfast.wire.v1.LinkReport.links:type_name -> holdfast.wire.v1.LinkState
+	27,  // 71: holdfast.wire.v1.PresenceReport.terminators:type_name -> holdfast.wire.v1.Presence
+	29,  // 72: holdfast.wire.v1.DeviceReport.devices:type_name -> holdfast.wire.v1.DeviceState
+	30,  // 73: holdfast.wire.v1.LoginRequest.device:type_name -> holdfast.wire.v1.Device
+	80,  // 74: holdfast.wire.v1.LoginRequest.beacon:type_name -> holdfast.wire.v1.Beacon
+	41,  // 75: holdfast.wire.v1.LoginReply.view:type_name -> holdfast.wire.v1.LookupReply
+	86,  // 76: holdfast.wire.v1.LoginReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
+	33,  // 77: holdfast.wire.v1.LoginReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	35,  // 78: holdfast.wire.v1.ConfirmRequest.sessions:type_name -> holdfast.wire.v1.SessionCheck
+	30,  // 79: holdfast.wire.v1.SessionCheck.device:type_name -> holdfast.wire.v1.Device
+	37,  // 80: holdfast.wire.v1.ConfirmReply.sessions:type_name -> holdfast.wire.v1.SessionVerdict
+	33,  // 81: holdfast.wire.v1.SessionVerdict.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	75,  // 82: holdfast.wire.v1.SessionVerdict.error:type_name -> holdfast.v1.Error
+	87,  // 83: holdfast.wire.v1.KeysReply.time:type_name -> holdfast.wire.v1.Signed
+	86,  // 84: holdfast.wire.v1.KeysReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
+	30,  // 85: holdfast.wire.v1.LookupRequest.device:type_name -> holdfast.wire.v1.Device
+	43,  // 86: holdfast.wire.v1.LookupRequest.position:type_name -> holdfast.wire.v1.ViewPosition
+	43,  // 87: holdfast.wire.v1.ViewPage.base:type_name -> holdfast.wire.v1.ViewPosition
+	43,  // 88: holdfast.wire.v1.ViewPage.position:type_name -> holdfast.wire.v1.ViewPosition
+	46,  // 89: holdfast.wire.v1.ViewPage.services:type_name -> holdfast.wire.v1.ServiceEntry
+	46,  // 90: holdfast.wire.v1.ServiceView.services:type_name -> holdfast.wire.v1.ServiceEntry
+	30,  // 91: holdfast.wire.v1.DialRequest.device:type_name -> holdfast.wire.v1.Device
+	50,  // 92: holdfast.wire.v1.DialRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
+	33,  // 93: holdfast.wire.v1.DialReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	88,  // 94: holdfast.wire.v1.DialReply.ticket:type_name -> holdfast.wire.v1.Ticket
+	89,  // 95: holdfast.wire.v1.DialReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	85,  // 96: holdfast.wire.v1.DialReply.held_records:type_name -> holdfast.wire.v1.ListenerRecord
+	2,   // 97: holdfast.wire.v1.DialReply.verdicts:type_name -> holdfast.wire.v1.Verdict
+	50,  // 98: holdfast.wire.v1.TicketRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
+	59,  // 99: holdfast.wire.v1.HeldTerminator.access:type_name -> holdfast.wire.v1.Access
+	88,  // 100: holdfast.wire.v1.TicketReply.tickets:type_name -> holdfast.wire.v1.Ticket
+	89,  // 101: holdfast.wire.v1.TicketReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	85,  // 102: holdfast.wire.v1.TicketReply.held_records:type_name -> holdfast.wire.v1.ListenerRecord
+	2,   // 103: holdfast.wire.v1.TicketReply.verdicts:type_name -> holdfast.wire.v1.Verdict
+	90,  // 104: holdfast.wire.v1.RouteRequest.keys:type_name -> holdfast.wire.v1.RouteKey
+	89,  // 105: holdfast.wire.v1.RouteReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	30,  // 106: holdfast.wire.v1.PathRequest.device:type_name -> holdfast.wire.v1.Device
+	91,  // 107: holdfast.wire.v1.PathReply.route:type_name -> holdfast.wire.v1.Route
+	30,  // 108: holdfast.wire.v1.BindRequest.device:type_name -> holdfast.wire.v1.Device
+	59,  // 109: holdfast.wire.v1.CircuitRecord.access:type_name -> holdfast.wire.v1.Access
+	60,  // 110: holdfast.wire.v1.EndedCircuit.circuit:type_name -> holdfast.wire.v1.CircuitRecord
+	92,  // 111: holdfast.wire.v1.EndedCircuit.reason:type_name -> holdfast.v1.ErrorCode
+	60,  // 112: holdfast.wire.v1.CircuitReport.circuits:type_name -> holdfast.wire.v1.CircuitRecord
+	61,  // 113: holdfast.wire.v1.CircuitReport.ended:type_name -> holdfast.wire.v1.EndedCircuit
+	64,  // 114: holdfast.wire.v1.CircuitReply.revoke:type_name -> holdfast.wire.v1.Revoke
+	59,  // 115: holdfast.wire.v1.RevalidateRequest.accesses:type_name -> holdfast.wire.v1.Access
+	69,  // 116: holdfast.wire.v1.RevalidateReply.attribute_statements:type_name -> holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
+	30,  // 117: holdfast.wire.v1.RenewRequest.device:type_name -> holdfast.wire.v1.Device
+	118, // [118:118] is the sub-list for method output_type
+	118, // [118:118] is the sub-list for method input_type
+	118, // [118:118] is the sub-list for extension type_name
+	118, // [118:118] is the sub-list for extension extendee
+	0,   // [0:118] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_control_proto_init() }
@@ -7341,7 +7230,7 @@ func file_holdfast_wire_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_wire_v1_control_proto_rawDesc), len(file_holdfast_wire_v1_control_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   69,
+			NumMessages:   67,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

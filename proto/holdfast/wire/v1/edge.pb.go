@@ -720,7 +720,9 @@ type Welcome struct {
 	// Fewer than half of the links to the router's neighbors are up, as on the smaller side of a partition.
 	HasLostMostLinks bool `protobuf:"varint,130,opt,name=has_lost_most_links,json=hasLostMostLinks,proto3" json:"has_lost_most_links,omitempty"`
 	// While the router is slow, the mean delay that it adds: by its own stalls, or on every uplink. Otherwise 0.
-	DelayMs       uint32 `protobuf:"varint,210,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
+	DelayMs uint32 `protobuf:"varint,210,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
+	// A timer of the router was late in the last seconds, so it may soon be slow too.
+	IsLate        bool `protobuf:"varint,211,opt,name=is_late,json=isLate,proto3" json:"is_late,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -851,6 +853,13 @@ func (x *Welcome) GetDelayMs() uint32 {
 		return x.DelayMs
 	}
 	return 0
+}
+
+func (x *Welcome) GetIsLate() bool {
+	if x != nil {
+		return x.IsLate
+	}
+	return false
 }
 
 // Present makes token the connection's session. The router has a controller
@@ -1771,7 +1780,7 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\fkeepalive_ms\x18\x01 \x01(\rR\vkeepaliveMs\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12\x14\n" +
 	"\x05watch\x18\x03 \x01(\bR\x05watch\x12\"\n" +
-	"\rsaved_root_id\x18F \x01(\x06R\vsavedRootId\"\xd8\x04\n" +
+	"\rsaved_root_id\x18F \x01(\x06R\vsavedRootId\"\xf2\x04\n" +
 	"\aWelcome\x120\n" +
 	"\x06beacon\x18\x01 \x01(\v2\x18.holdfast.wire.v1.BeaconR\x06beacon\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x1d\n" +
@@ -1790,7 +1799,8 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\vgrant_index\x18T \x01(\x04R\n" +
 	"grantIndex\x12.\n" +
 	"\x13has_lost_most_links\x18\x82\x01 \x01(\bR\x10hasLostMostLinks\x12\x1a\n" +
-	"\bdelay_ms\x18\xd2\x01 \x01(\rR\adelayMsB\x0e\n" +
+	"\bdelay_ms\x18\xd2\x01 \x01(\rR\adelayMs\x12\x18\n" +
+	"\ais_late\x18\xd3\x01 \x01(\bR\x06isLateB\x0e\n" +
 	"\f_has_session\"\x1f\n" +
 	"\aPresent\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\"\xd6\x02\n" +

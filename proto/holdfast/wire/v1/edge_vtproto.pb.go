@@ -366,6 +366,7 @@ func (m *Welcome) CloneVT() *Welcome {
 	r.GrantIndex = m.GrantIndex
 	r.HasLostMostLinks = m.HasLostMostLinks
 	r.DelayMs = m.DelayMs
+	r.IsLate = m.IsLate
 	if rhs := m.HasSession; rhs != nil {
 		tmpVal := *rhs
 		r.HasSession = &tmpVal
@@ -1533,6 +1534,9 @@ func (this *Welcome) EqualVT(that *Welcome) bool {
 		return false
 	}
 	if this.DelayMs != that.DelayMs {
+		return false
+	}
+	if this.IsLate != that.IsLate {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2833,6 +2837,18 @@ func (m *Welcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsLate {
+		i--
+		if m.IsLate {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.DelayMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DelayMs))
@@ -4321,6 +4337,9 @@ func (m *Welcome) SizeVT() (n int) {
 	}
 	if m.DelayMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DelayMs))
+	}
+	if m.IsLate {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6451,6 +6470,26 @@ func (m *Welcome) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 211:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLate", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLate = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
