@@ -19,6 +19,15 @@ A client that the firewall keeps from the device now stays on probes for those t
 **Cost.** Two more netlink calls for each new UDP flow to another server. A client's first TCP connection to such a server takes 1 s longer every 5 minutes. A second query on one UDP socket arrives through the input hook, as an established flow.
 A gateway with no route to such a server answers no covered name in its place, as in v0.4.1.
 
+Three alternating runs on 3 cores of a machine with a load average above 100, one new socket for each query. None lost a query, and the noise exceeds any difference.
+
+| | Before | Now |
+|---|---|---|
+| Median of 1,500 queries | 1.9, 1.3, 1.8 ms | 2.1, 1.6, 1.5 ms |
+| 6,400 queries from 32 clients | 3.2, 4.2, 3.4 s | 3.0, 2.6, 3.5 s |
+
+With the NFLOG socket made to fail, `TestEveryQueryIsInspectedOrRefused` passed, and a first UDP query was lost as expected.
+
 **Found in the review of the earlier paths.** A probe was recognized by its conntrack mark alone, so a firewall that clears marks would have let it reach the server uninspected. It is now also recognized by its ports.
 And the table of another tunnel could take a probe, because all had one priority. They now have the order of the prerouting chains, and the same lease.
 
