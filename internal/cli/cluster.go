@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wirrin-logistics/holdfast/internal/api/advice"
 	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/cli/output"
 	"github.com/wirrin-logistics/holdfast/internal/config/bootstrap"
@@ -14,6 +15,8 @@ import (
 )
 
 const memberSyntax = "NAME,REGION,HOST:PORT"
+
+var placementsByName = map[string]apiv1.Placement{"all": apiv1.Placement_PLACEMENT_ALL, "per_region": apiv1.Placement_PLACEMENT_PER_REGION}
 
 func (a *application) newClusterCommand() *cobra.Command {
 	return newParentCommand("cluster", "Create, inspect and change the set of controllers",
@@ -54,7 +57,11 @@ func (a *application) newInitCommand() *cobra.Command {
 	_ = command.MarkFlagRequired("member")
 	addLimitFlags(command, &plan.SessionTTL, &plan.MaxIsolation)
 	metricsAddress := addMetricsFlag(command)
+	placement := command.Flags().String("voter-placement", "all", "which controllers vote: all, or per_region for one in each of at least three regions")
 	command.RunE = func(*cobra.Command, []string) error {
+		if plan.VoterPlacement = placementsByName[*placement]; plan.VoterPlacement == apiv1.Placement_PLACEMENT_UNSPECIFIED {
+			return newUsageError("--voter-placement=%q, expected all or per_region", *placement)
+		}
 		for _, text := range members {
 			member, err := parseMember(text, *metricsAddress)
 			if err != nil {
@@ -70,20 +77,34 @@ func (a *application) newInitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return a.printClusterFiles(plan.Members, files)
+		return a.printClusterFiles(plan, files)
 	}
 	return command
 }
 
-func (a *application) printClusterFiles(members []bootstrap.Member, files bootstrap.Files) error {
+func (a *application) printClusterFiles(plan bootstrap.Plan, files bootstrap.Files) error {
+	var regions []string
+	for _, member := range plan.Members {
+		regions = append(regions, member.Region)
+	}
+	placementAdvice := advice.ComparePlacements(regions, plan.VoterPlacement)
 	paths := map[string]string{"root_key_file": files.RootKeyFile, "admin_identity": files.AdminIdentity, "ca_file": files.CAFile}
+	if placementAdvice != "" {
+		paths["placement_advice"] = placementAdvice
+	}
 	return a.writeResult(paths, func(text *output.Text) {
 		text.WriteRow(files.RootKeyFile, "root CA key: keep it offline")
 		text.WriteRow(files.AdminIdentity, "admin identity, for --identity")
 		text.WriteRow(files.CAFile, "root CA certificate (public)")
-		for index, member := range members {
+		for index, member := range plan.Members {
 			text.WriteRow(files.Controllers[index].Directory, "move to "+member.Address)
 		}
+		if len(regions) > 1 && plan.VoterPlacement != apiv1.Placement_PLACEMENT_PER_REGION {
+			for _, share := range advice.ListCriticalRegions(regions) {
+				text.WriteLine("Warning: %s", share.FormatWarning())
+			}
+		}
+		writePlacementAdvice(text, placementAdvice)
 		text.WriteLine("On each controller's host, run: holdfast controller run --config DIRECTORY/controller.yaml")
 	})
 }
@@ -108,7 +129,7 @@ func (a *application) newAddCommand() *cobra.Command {
 		}
 		a.refreshControllers(ctx, api)
 		return a.writeResult(map[string]string{"directory": files.Directory, "config_file": files.ConfigFile}, func(text *output.Text) {
-			text.WriteLine("Added %s. Move %s to %s and start it there. It votes once it has caught up.", member.Name, files.Directory, member.Address)
+			text.WriteLine("Added %s. Move %s to %s and start it there. It votes once it has caught up, unless voter_placement makes it a standby.", member.Name, files.Directory, member.Address)
 			if files.LacksSecondRegion {
 				text.WriteLine(regionWarning)
 			}

@@ -90,6 +90,8 @@ func writeStatus(text *output.Text, status *apiv1.ClusterStatus) {
 			role = "leader"
 		} else if member.Voter {
 			role = "voter"
+		} else if member.Standby {
+			role = "standby"
 		}
 		if member.Lease == nil {
 			state := "UNREACHABLE"
@@ -116,10 +118,17 @@ func writeStatus(text *output.Text, status *apiv1.ClusterStatus) {
 	for _, warning := range status.Warnings {
 		text.WriteLine("Warning: %s", warning)
 	}
+	writePlacementAdvice(text, status.PlacementAdvice)
 	for _, nextStep := range []string{status.Network.GetNextStep(), status.NextStep} {
 		if nextStep != "" {
 			text.WriteLine("Next: %s", nextStep)
 		}
+	}
+}
+
+func writePlacementAdvice(text *output.Text, placementAdvice string) {
+	if placementAdvice != "" {
+		text.WriteLine("Voters: %s", placementAdvice)
 	}
 }
 

@@ -46,5 +46,6 @@ func writePredictions(text *output.Text, response *apiv1.PredictLossResponse) {
 		writeNames("lost if their hosts are there", item.PossiblyLostServices)
 		writeNames("saturated (an estimate)", item.SaturatedRouters)
 	}
+	writePlacementAdvice(text, response.PlacementAdvice)
 	text.WriteLine("(controller %s, index %d)", response.Controller, response.Index)
 }

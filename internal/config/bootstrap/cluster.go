@@ -34,6 +34,8 @@ type Plan struct {
 	// Zero means the default of 10 minutes, which is also the maximum.
 	SessionTTL   time.Duration
 	MaxIsolation time.Duration
+	// VoterPlacement may be unspecified, which means that every controller votes.
+	VoterPlacement apiv1.Placement
 	// Objects is the initial configuration. An object may choose its ID, and
 	// SetKey enrolls it. The admin's ID follows all of theirs.
 	Objects []*apiv1.Object
@@ -73,7 +75,7 @@ func NewCluster(plan Plan) (*Cluster, error) {
 	}
 	transaction := store.Put(
 		&apiv1.ClusterSettings{
-			ClusterId: root.ClusterID, Roots: [][]byte{root.Certificate},
+			ClusterId: root.ClusterID, Roots: [][]byte{root.Certificate}, VoterPlacement: plan.VoterPlacement,
 			SessionTtlMs: uint32(plan.SessionTTL.Milliseconds()), MaxIsolationMs: uint32(plan.MaxIsolation.Milliseconds()),
 		},
 		&apiv1.Identity{Name: AdminName, Admin: new(true), PublicKey: adminPublicKey},

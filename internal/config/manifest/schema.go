@@ -31,7 +31,7 @@ var documentFields = map[protoreflect.Name][]string{
 	"Terminator":      {"name", "service", "router", "target", "forward", "proxy_protocol", "cost", "precedence", "weight", "disabled"},
 	"HostSettings":    {"service", "host", "cost", "precedence", "weight", "disabled"},
 	"OidcProvider":    {"name", "issuer", "audience", "client_secret", "scopes", "name_claim", "required_claims", "attributes", "mappings", "jwks"},
-	"ClusterSettings": {"session_ttl_ms", "max_isolation_ms"},
+	"ClusterSettings": {"session_ttl_ms", "max_isolation_ms", "voter_placement"},
 	"Assertion":       {"name", "action", "identities", "services", "routers"},
 	"Selector":        {"names", "any_of", "all_of", "all"},
 	"Staff":           {"provider", "subject"},

@@ -74,7 +74,12 @@ func (s *Server) PredictLoss(ctx context.Context, request *apiv1.PredictLossRequ
 	if err != nil {
 		return nil, err
 	}
-	return view.PredictLoss(request, includeLostVoters(s.BuildStatus().Members))
+	status := s.BuildStatus()
+	response, err := view.PredictLoss(request, includeLostVoters(status.Members))
+	if err == nil {
+		response.PlacementAdvice = status.PlacementAdvice
+	}
+	return response, err
 }
 
 // ListUnrenewed implements RuntimeService.

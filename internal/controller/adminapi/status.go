@@ -19,7 +19,8 @@ import (
 )
 
 const (
-	voterRole consensus.Role = "voter"
+	voterRole   consensus.Role = "voter"
+	standbyRole consensus.Role = "standby"
 	// maxTimeOffset is the offset of cluster time from which status warns.
 	maxTimeOffset = 30 * time.Second
 )
@@ -76,8 +77,14 @@ func adviseRepair(status *apiv1.ClusterStatus) string {
 		if status.ClusterEpoch > 0 {
 			restart += " (with an empty data directory, if a recovery excluded them)"
 		}
+		removeCommand := advice.FormatCommand("cluster remove %s", lost[0])
+		if status.VoterPlacement == apiv1.Placement_PLACEMENT_PER_REGION {
+			// A removal is refused if it would leave two regions.
+			return fmt.Sprintf("Unreachable: %s. %s, or replace the lost controllers: run %s for each new one, and then %s with each old name.",
+				strings.Join(lost, ", "), restart, addCommand, removeCommand)
+		}
 		return fmt.Sprintf("Unreachable: %s. %s, or replace the lost controllers: for each, run %s with its name, and %s.",
-			strings.Join(lost, ", "), restart, advice.FormatCommand("cluster remove %s", lost[0]), addCommand)
+			strings.Join(lost, ", "), restart, removeCommand, addCommand)
 	case status.ClusterEpoch > 0 && status.FailureTolerance == 0 && int(status.NextControllerId) > len(status.Members)+1:
 		return "To survive another failure, replace the lost controllers with " + addCommand + "."
 	}
@@ -92,7 +99,7 @@ func (s *Server) BuildStatus() *apiv1.ClusterStatus {
 		Index: current.snapshot.Index(), Term: raft.Term, Quorum: current.status.Quorum && raft.FailureTolerance >= 0,
 		Lease: describeLease(current), PendingBlocks: s.Blocks.ListPending(),
 		NextControllerId: current.snapshot.LastID(apiv1.Kind_KIND_CONTROLLER) + 1, ClusterTimeOffsetMs: raft.TimeOffset.Milliseconds(),
-		HasClockConflict: raft.HasWallConflict,
+		HasClockConflict: raft.HasWallConflict, VoterPlacement: current.snapshot.VoterPlacement(),
 	}
 	if status.Quorum {
 		status.FailureTolerance = uint32(raft.FailureTolerance)
@@ -100,12 +107,16 @@ func (s *Server) BuildStatus() *apiv1.ClusterStatus {
 	if now := current.status.ClusterTime; !now.IsZero() {
 		status.ClusterTimeMs = now.UnixMilli()
 	}
+	var controllerRegions []string
 	for _, member := range raft.Members {
 		described := &apiv1.MemberStatus{
 			Id: uint32(member.ID), Name: member.Name, Region: member.Region, Address: member.Address, Voter: member.Role == voterRole,
 			Leader: status.Quorum && member.ID == raft.Leader, Reachable: member.Reachable, Ready: member.Ready, Index: member.Index,
 			Suspension: suspensionNames[member.Suspension], RemovalPending: member.RemovalPending, DiskStalled: member.DiskStalled,
-			DataDirectory: member.DataDirectory, HasLostVote: member.HasLostVoter,
+			DataDirectory: member.DataDirectory, HasLostVote: member.HasLostVoter, Standby: member.Role == standbyRole,
+		}
+		if !member.RemovalPending {
+			controllerRegions = append(controllerRegions, member.Region)
 		}
 		if described.Leader {
 			status.Leader = member.Name
@@ -118,11 +129,11 @@ func (s *Server) BuildStatus() *apiv1.ClusterStatus {
 		}
 		status.Members = append(status.Members, described)
 	}
+	status.PlacementAdvice = advice.ComparePlacements(controllerRegions, status.VoterPlacement)
 	status.ProviderWarnings = append(s.ListProviderWarnings(), listNameWarnings(s.Store.Current())...)
-	raftMembers := includeLostVoters(status.Members)
-	status.Warnings = slices.Concat(listWarnings(status, raftMembers), listConsensusWarnings(raft), s.Gateway.ListWarnings(), s.Mismatches.ListWarnings(), status.ProviderWarnings)
+	status.Warnings = slices.Concat(listWarnings(status), listConsensusWarnings(raft), s.Gateway.ListWarnings(), s.Mismatches.ListWarnings(), status.ProviderWarnings)
 	// The warnings precede this, because such a majority may still renew the lease.
-	if lacksWritableMajority(raftMembers) {
+	if lacksWritableMajority(includeLostVoters(status.Members)) {
 		status.Quorum, status.FailureTolerance = false, 0
 	}
 	status.NextStep = adviseRepair(status)
@@ -158,7 +169,7 @@ func describeLease(current state) *apiv1.Lease {
 	return described
 }
 
-func listWarnings(status *apiv1.ClusterStatus, raftMembers []*apiv1.MemberStatus) []string {
+func listWarnings(status *apiv1.ClusterStatus) []string {
 	var warnings []string
 	warn := func(format string, arguments ...any) { warnings = append(warnings, fmt.Sprintf(format, arguments...)) }
 	switch remaining := time.Duration(status.Lease.LoginsStopInMs) * time.Millisecond; {
@@ -176,17 +187,8 @@ func listWarnings(status *apiv1.ClusterStatus, raftMembers []*apiv1.MemberStatus
 	if count := len(status.PendingBlocks); count > 0 {
 		warn("emergency blocks in force and not yet committed: %d", count)
 	}
-	voterCount, votersByRegion := 0, map[string]int{}
-	for _, member := range raftMembers {
-		if member.Voter {
-			voterCount++
-			votersByRegion[member.Region]++
-		}
-	}
-	for region, count := range votersByRegion {
-		if count > voterCount/2 {
-			warn("region %s holds a majority (%d of %d voters): losing it loses quorum", region, count, voterCount)
-		}
+	for _, share := range advice.ListCriticalRegions(advice.ListVoterRegions(status.Members)) {
+		warnings = append(warnings, share.FormatWarning())
 	}
 	return warnings
 }

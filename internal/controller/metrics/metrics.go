@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/time/rate"
 
+	"github.com/wirrin-logistics/holdfast/internal/api/advice"
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/controller/audit"
@@ -129,6 +130,7 @@ func (e emitter) emitCluster(status *apiv1.ClusterStatus) {
 	e.emitFlag("quorum", "1 if the controller has recently reached a majority.", status.Quorum, nil)
 	e.emitFlag("leader", "1 if the controller leads.", status.Leader == status.Controller, nil)
 	e.emit("failure_tolerance", "Voters that can still fail before writes stop.", float64(status.FailureTolerance), nil)
+	e.emit("quorum_critical_regions", "Regions whose loss alone would end quorum.", float64(len(advice.ListCriticalRegions(advice.ListVoterRegions(status.Members)))), nil)
 	e.emit("log_index", "Index of the configuration being served.", float64(status.Index), nil)
 	e.emit("raft_term", "Current Raft term.", float64(status.Term), nil)
 	e.emit("cluster_epoch", "Forced recoveries and restores so far.", float64(status.ClusterEpoch), nil)
@@ -150,6 +152,7 @@ func (e emitter) emitCluster(status *apiv1.ClusterStatus) {
 				prometheus.Labels{"data_directory": member.DataDirectory})
 		}
 		e.emitFlag("member_reachable", "1 if the controller hears the member.", member.Reachable, prometheus.Labels{"member": member.Name, "region": member.Region})
+		e.emitFlag("member_voter", "1 if the member votes, and 0 if it is a standby or joins.", member.Voter, prometheus.Labels{"member": member.Name})
 		isReady = isReady || member.Name == status.Controller && member.Ready
 		isDiskStalled = isDiskStalled || member.Name == status.Controller && member.DiskStalled
 	}

@@ -21,6 +21,9 @@ func (s *Snapshot) hasPreparedPart(transaction *apiv1.Transaction) bool {
 		if identity := object.GetIdentity(); identity != nil {
 			return hasRole(identity) || identity.Blocked != nil || identity.Staff != nil || s.checkAttributesClaimed(identity) != nil
 		}
+		if settings := object.GetClusterSettings(); settings != nil {
+			return settings.VoterPlacement != apiv1.Placement_PLACEMENT_UNSPECIFIED
+		}
 		return object.GetEnrollmentToken() != nil || object.GetEnrollmentKey() != nil || object.GetOidcProvider().GetJwks() != "" || hasWeight(object)
 	}
 	isBlock := func(update *apiv1.Update) bool { return update.GetSetBlocked() != nil }
@@ -71,7 +74,7 @@ func (e *edit) prepareAndDelete() error {
 // preparePuts runs between the deletes and the puts. A second run changes no outcome.
 func (e *edit) preparePuts() error {
 	for _, object := range e.transaction.Puts {
-		err := cmp.Or(e.checkSecretUnused(object), e.prepareProviderKeys(object), e.checkWeightSupported(object))
+		err := cmp.Or(e.checkSecretUnused(object), e.prepareProviderKeys(object), e.checkWeightSupported(object), e.preparePlacement(object.GetClusterSettings()))
 		if identity := object.GetIdentity(); identity != nil {
 			e.keepClaimedAttributes(identity)
 			err = cmp.Or(e.checkNotOrphaned(identity), e.checkAttributesClaimed(identity), e.checkStaffOrigin(object))

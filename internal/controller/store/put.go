@@ -214,6 +214,7 @@ func (e *edit) mergeSettings(settings *apiv1.ClusterSettings) error {
 	settings.ClusterId = cmp.Or(settings.ClusterId, stored.GetClusterId())
 	settings.SessionTtlMs = cmp.Or(settings.SessionTtlMs, stored.GetSessionTtlMs())
 	settings.MaxIsolationMs = cmp.Or(settings.MaxIsolationMs, stored.GetMaxIsolationMs())
+	settings.VoterPlacement = cmp.Or(settings.VoterPlacement, stored.GetVoterPlacement())
 	settings.RevokedIssuers = stored.GetRevokedIssuers()
 	settings.RenewBeforeMs = cmp.Or(settings.RenewBeforeMs, stored.GetRenewBeforeMs())
 	settings.Roots = keepIfEmpty(settings.Roots, stored.GetRoots())

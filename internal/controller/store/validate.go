@@ -120,7 +120,8 @@ func validateBody(body Body) error {
 			validateCount("issuer_key length", len(body.IssuerKey), maxTextLength))
 	case *apiv1.ClusterSettings:
 		return cmp.Or(validateText("cluster_id", body.ClusterId, 0, maxNameLength), validateLimit("session_ttl", body.SessionTtlMs),
-			validateLimit("max_isolation", body.MaxIsolationMs), validateCount("root_count", len(body.Roots), maxRoots))
+			validateLimit("max_isolation", body.MaxIsolationMs), validateCount("root_count", len(body.Roots), maxRoots),
+			requireCondition(apiv1.Placement_name[int32(body.VoterPlacement)] != "", "voter_placement must be all or per_region"))
 	case *apiv1.EnrollmentToken:
 		return cmp.Or(validateKey("secret_hash", body.SecretHash), ValidateName("target", body.Target), requireCondition(body.ExpiryMs > 0, "expiry_ms is required"),
 			requireCondition(body.TargetKind == apiv1.Kind_KIND_IDENTITY || body.TargetKind == apiv1.Kind_KIND_ROUTER, "target_kind must be identity or router"))

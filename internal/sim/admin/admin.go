@@ -12,6 +12,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/sim/process"
 	"github.com/wirrin-logistics/holdfast/internal/sim/provision"
+	"github.com/wirrin-logistics/holdfast/internal/sim/scenario"
 	"github.com/wirrin-logistics/holdfast/internal/sim/timeline"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
@@ -75,19 +76,31 @@ func (a *Admin) SetUp(ctx context.Context) error {
 	return a.child.Retry(ctx, "move the leader", func(ctx context.Context) error { return a.transferLeader(ctx, api) })
 }
 
+// transferLeader fails until the voters are placed, because the ground truth assumes that they are.
 func (a *Admin) transferLeader(ctx context.Context, api *apiclient.Client) error {
-	p := a.child.Plan
-	var candidates []string
-	for _, id := range p.Controllers {
-		if region := p.Scenario.Topology.LeaderRegion; region == "" || region == p.RegionName(id) {
-			candidates = append(candidates, p.Nodes[id].Name)
-		}
-	}
 	status, err := api.GetStatus(ctx)
-	if err != nil || slices.Contains(candidates, status.Leader) {
+	if err != nil {
 		return err
 	}
-	_, err = api.TransferLeader(ctx, candidates[0])
+	topology, hasVoter := &a.child.Plan.Scenario.Topology, map[string]bool{}
+	var candidates []string
+	for _, member := range status.Members {
+		if !member.Voter {
+			continue
+		}
+		if topology.VoterPlacement == scenario.VotersPerRegion && hasVoter[member.Region] {
+			return fmt.Errorf("region %s has more than one voter", member.Region)
+		}
+		if hasVoter[member.Region] = true; topology.LeaderRegion == "" || topology.LeaderRegion == member.Region {
+			candidates = append(candidates, member.Name)
+		}
+	}
+	if len(candidates) == 0 {
+		return fmt.Errorf("leader_region=%q has no voter", topology.LeaderRegion)
+	}
+	if !slices.Contains(candidates, status.Leader) {
+		_, err = api.TransferLeader(ctx, candidates[0])
+	}
 	return err
 }
 

@@ -20,23 +20,10 @@ func (a *Admin) HandleEpisode(ctx context.Context, episode timeline.Episode) {
 	p := a.child.Plan
 	if episode.Fault.KillsLeader && episode.IsOutage() {
 		a.operations.Go(func() { a.verifyLeaderIsTarget(ctx, &episode) })
+		a.operations.Go(func() { a.probeFailover(ctx, episode.Fault.At) })
 	}
 	if p.Scenario.Traffic.Admin.PredictsLosses && episode.IsOutage() && slices.ContainsFunc(p.Routers, episode.Includes) {
 		a.operations.Go(func() { a.recordPrediction(ctx, &episode) })
-	}
-}
-
-// verifyLeaderIsTarget records an incident unless the leader is among the episode's nodes.
-func (a *Admin) verifyLeaderIsTarget(ctx context.Context, episode *timeline.Episode) {
-	p, at := a.child.Plan, episode.Fault.At
-	if !a.child.SleepUntil(ctx, at-predictionLead) {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, finalReadTimeout)
-	defer cancel()
-	status, err := a.operators[0].clients[anyController].GetStatus(ctx)
-	if !slices.ContainsFunc(p.Controllers, func(id plan.NodeID) bool { return episode.Includes(id) && p.Nodes[id].Name == status.GetLeader() }) {
-		a.child.RecordIncident("the fault at %s has kills_leader, but spares leader=%q: error=%v", at, status.GetLeader(), err)
 	}
 }
 

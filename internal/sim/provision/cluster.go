@@ -15,6 +15,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/sim/plan"
 	"github.com/wirrin-logistics/holdfast/internal/sim/process"
 	"github.com/wirrin-logistics/holdfast/internal/sim/scenario"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
 // Cluster is equal in every process of a run. It is safe for concurrent use.
@@ -34,6 +35,9 @@ func NewCluster(deployment *process.Deployment) (*Cluster, error) {
 	request := bootstrap.Plan{
 		SessionTTL: p.Scenario.Limits.SessionTTL, MaxIsolation: p.Scenario.Limits.MaxIsolation,
 		Entropy: rand.NewChaCha8(p.DeriveSeed("cluster", 0)), Now: c.createdAt,
+	}
+	if p.Scenario.Topology.VoterPlacement == scenario.VotersPerRegion {
+		request.VoterPlacement = apiv1.Placement_PLACEMENT_PER_REGION
 	}
 	for _, id := range p.Controllers {
 		request.Members = append(request.Members, bootstrap.Member{

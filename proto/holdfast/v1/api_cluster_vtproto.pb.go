@@ -90,6 +90,8 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 	r.Stranded = m.Stranded.CloneVT()
 	r.IsIndexUnknown = m.IsIndexUnknown
 	r.UpgradeWarning = m.UpgradeWarning
+	r.VoterPlacement = m.VoterPlacement
+	r.PlacementAdvice = m.PlacementAdvice
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*MemberStatus, len(rhs))
 		for k, v := range rhs {
@@ -215,6 +217,7 @@ func (m *MemberStatus) CloneVT() *MemberStatus {
 	r.DataDirectory = m.DataDirectory
 	r.HasLostVote = m.HasLostVote
 	r.HasOldMembership = m.HasOldMembership
+	r.Standby = m.Standby
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -807,6 +810,12 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 	if this.UpgradeWarning != that.UpgradeWarning {
 		return false
 	}
+	if this.VoterPlacement != that.VoterPlacement {
+		return false
+	}
+	if this.PlacementAdvice != that.PlacementAdvice {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -968,6 +977,9 @@ func (this *MemberStatus) EqualVT(that *MemberStatus) bool {
 		return false
 	}
 	if this.HasOldMembership != that.HasOldMembership {
+		return false
+	}
+	if this.Standby != that.Standby {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1665,6 +1677,22 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.PlacementAdvice) > 0 {
+		i -= len(m.PlacementAdvice)
+		copy(dAtA[i:], m.PlacementAdvice)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PlacementAdvice)))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x9a
+	}
+	if m.VoterPlacement != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VoterPlacement))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
+	}
 	if len(m.UpgradeWarning) > 0 {
 		i -= len(m.UpgradeWarning)
 		copy(dAtA[i:], m.UpgradeWarning)
@@ -2103,6 +2131,18 @@ func (m *MemberStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Standby {
+		i--
+		if m.Standby {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.HasOldMembership {
 		i--
@@ -3533,6 +3573,13 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.VoterPlacement != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.VoterPlacement))
+	}
+	l = len(m.PlacementAdvice)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3669,6 +3716,9 @@ func (m *MemberStatus) SizeVT() (n int) {
 		n += 3
 	}
 	if m.HasOldMembership {
+		n += 3
+	}
+	if m.Standby {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -5126,6 +5176,57 @@ func (m *ClusterStatus) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.UpgradeWarning = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VoterPlacement", wireType)
+			}
+			m.VoterPlacement = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VoterPlacement |= Placement(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 211:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PlacementAdvice", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PlacementAdvice = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6035,6 +6136,26 @@ func (m *MemberStatus) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.HasOldMembership = bool(v != 0)
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Standby", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Standby = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

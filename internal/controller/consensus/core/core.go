@@ -126,6 +126,8 @@ type Core struct {
 
 	tokenExpiry tokenExpiryState
 
+	// region is the last one that this controller had, also once it is deleted.
+	region       string
 	peers        []*peer
 	nextStatusAt clock.Instant
 	// attested are the members at a later index than the served one, as far as signed statements prove them.

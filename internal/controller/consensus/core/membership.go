@@ -24,10 +24,15 @@ func (c *Core) findMember(id ids.Controller) *peerv1.Member {
 	return nil
 }
 
+// findDesired returns the Controller object of member, or nil if that is deleted.
+func (c *Core) findDesired(member *peerv1.Member) *wirev1.ControllerInfo {
+	return findController(c.served.Controllers, getController(member.RaftId))
+}
+
 // listEligibleMembers returns the members of Raft, except for learners that are deleted and so will never vote.
 func (c *Core) listEligibleMembers() []*peerv1.Member {
 	return slices.DeleteFunc(slices.Clone(c.log.membership.GetMembers()), func(member *peerv1.Member) bool {
-		return member.Learner && findController(c.served.Controllers, getController(member.RaftId)) == nil
+		return member.Learner && c.findDesired(member) == nil
 	})
 }
 
@@ -95,7 +100,7 @@ func (c *Core) CheckRemoval(names []string) (required []*wirev1.ControllerInfo, 
 	removesVoter := false
 	var reachable, unreachable []string
 	for _, member := range c.log.membership.GetMembers() {
-		switch controller := findController(c.served.Controllers, getController(member.RaftId)); {
+		switch controller := c.findDesired(member); {
 		case controller == nil || member.Learner:
 		case slices.Contains(names, controller.Name):
 			removesVoter = true
@@ -131,6 +136,14 @@ func (c *Core) hasStalledDisk(member *peerv1.Member) bool {
 func (c *Core) isCurrent(member *peerv1.Member) bool {
 	peer := c.findPeer(getController(member.RaftId))
 	return peer != nil && c.isIntact(member) && peer.status.Quorum && !peer.status.DiskStalled
+}
+
+// isServing is isCurrent for any member, this one included.
+func (c *Core) isServing(member *peerv1.Member) bool {
+	if member.RaftId == c.disk.metadata.RaftId {
+		return c.hasQuorum() && !c.isDiskStalled()
+	}
+	return c.isCurrent(member)
 }
 
 // canJoin reports whether the member asks for a Raft ID. It copies the state
@@ -182,11 +195,6 @@ func (c *Core) reconcileMembers() {
 		case c.isReachable(peer) && peer.status.JoinToken != 0 && peer.status.JoinToken != member.JoinToken:
 			c.proposeMembership(raftpb.ConfChangeRemoveNode, member)
 			return
-		case member.Learner && c.isCurrent(member) && c.isMembershipSaved():
-			voter := member.CloneVT()
-			voter.Learner = false
-			c.proposeMembership(raftpb.ConfChangeAddNode, voter)
-			return
 		}
 	}
 	for _, controller := range c.served.Controllers {
@@ -194,18 +202,19 @@ func (c *Core) reconcileMembers() {
 		if peer := c.findPeer(id); c.findMember(id) == nil && c.isReachable(peer) && peer.status.JoinToken != 0 {
 			c.proposeMembership(raftpb.ConfChangeAddLearnerNode, &peerv1.Member{
 				RaftId:  buildRaftID(c.log.membership.NextGeneration, id),
-				Learner: true, JoinToken: peer.status.JoinToken, Controller: controller,
+				Learner: true, Standby: c.served.HasVoterPerRegion, JoinToken: peer.status.JoinToken, Controller: controller,
 			})
 			return
 		}
 	}
+	c.placeVoters()
 }
 
 // transferToHealthyVoter starts a transfer to a healthy voter, and reports whether there is one.
 func (c *Core) transferToHealthyVoter() bool {
 	var candidates []uint64
 	for _, member := range c.log.membership.Members {
-		if !member.Learner && c.isCurrent(member) && findController(c.served.Controllers, getController(member.RaftId)) != nil {
+		if !member.Learner && c.isCurrent(member) && c.findDesired(member) != nil {
 			candidates = append(candidates, member.RaftId)
 		}
 	}
@@ -220,11 +229,14 @@ func (c *Core) transferToHealthyVoter() bool {
 func (c *Core) proposeMembership(changeType raftpb.ConfChangeType, member *peerv1.Member) {
 	c.nextReconcileAt = c.now.Add(reconcileInterval)
 	current := c.log.membership
-	next := &peerv1.Membership{
-		Members:        slices.DeleteFunc(slices.Clone(current.Members), func(other *peerv1.Member) bool { return other.RaftId == member.RaftId }),
-		NextGeneration: max(current.NextGeneration, getGeneration(member.RaftId)+1),
-	}
-	if changeType != raftpb.ConfChangeRemoveNode {
+	next := &peerv1.Membership{Members: slices.Clone(current.Members), NextGeneration: max(current.NextGeneration, getGeneration(member.RaftId)+1)}
+	// A change of role keeps the order, and so the MembershipRecord.
+	switch i := slices.IndexFunc(next.Members, func(other *peerv1.Member) bool { return other.RaftId == member.RaftId }); {
+	case changeType == raftpb.ConfChangeRemoveNode:
+		next.Members = slices.Delete(next.Members, i, i+1)
+	case i >= 0:
+		next.Members[i] = member
+	default:
 		next.Members = append(next.Members, member)
 	}
 	context, err := next.MarshalVT()

@@ -28,6 +28,8 @@ type peer struct {
 	// status is the latest one in this cluster epoch and process, or nil.
 	status  *peerv1.Status
 	heardAt clock.Instant
+	// currentAt is the uptime at the last Status with quorum and a working disk.
+	currentAt time.Duration
 	// messageAt is when the last message of any kind arrived.
 	messageAt clock.Instant
 	// index is the peer's served index, which Applied raises between two Statuses.
@@ -133,6 +135,8 @@ func (c *Core) updatePeers() {
 		if id := ids.Controller(controller.Id); id != c.config.Self {
 			peer := c.findOrAddPeer(id)
 			peer.region, peer.isRegionKnown = controller.Region, i < len(committed)
+		} else if i < len(committed) {
+			c.region = controller.Region
 		}
 	}
 }
@@ -182,6 +186,7 @@ func (c *Core) sendStatus(receiver *peer) {
 		NeedsStalledDisk:   len(c.listBlockingVoters()) > 0,
 
 		HasRenewedSinceStart: c.renewal.hasRenewedSinceStart,
+		Voters:               c.describeVoters(),
 	}
 	status.MembershipIndex, status.MemberIds = c.getLatestMembership()
 	if !status.Quorum {
@@ -204,6 +209,9 @@ func (c *Core) handleStatus(sender *peer, status *peerv1.Status) {
 	sender.recordTestimony(status)
 	sender.status, sender.heardAt, sender.index = status, c.now, status.Index
 	sender.isDisconnected = false
+	if status.Quorum && !status.DiskStalled {
+		sender.currentAt = c.uptime
+	}
 	c.compareHistories(sender, status)
 	if !c.isDiverged() {
 		c.checkWitness(status.YourCounter, status.YourVotingCounter)

@@ -21,6 +21,18 @@ type raftLog struct {
 	membership *peerv1.Membership
 	// applied is the last such position that the replica has published.
 	applied position
+	// lastChangeIndex is at least the index of the last change of membership in the log.
+	lastChangeIndex uint64
+}
+
+// Append is that of MemoryStorage, and maintains lastChangeIndex.
+func (l *raftLog) Append(entries []*raftpb.Entry) error {
+	for _, entry := range entries {
+		if entry.GetType() == raftpb.EntryConfChange {
+			l.lastChangeIndex = entry.GetIndex()
+		}
+	}
+	return l.MemoryStorage.Append(entries)
 }
 
 // Snapshot returns only a position and a membership. Its receiver copies the
@@ -152,6 +164,22 @@ func (c *Core) readLogAfter(index uint64) []*peerv1.Entry {
 	entries, err := c.log.Entries(index+1, lastIndex+1, math.MaxUint64)
 	assertNoError(err)
 	return convertEntries(entries)
+}
+
+// listLoggedMemberships returns the current membership, and the later ones in the log, which may be uncommitted.
+func (c *Core) listLoggedMemberships() []*peerv1.Membership {
+	memberships := []*peerv1.Membership{c.log.membership}
+	if c.log.lastChangeIndex <= c.log.scheduled.index {
+		return memberships
+	}
+	for _, entry := range c.readLogAfter(c.log.scheduled.index) {
+		if entry.Type == peerv1.EntryType_ENTRY_TYPE_MEMBERSHIP {
+			_, membership, err := decodeConfChange(entry.Data)
+			assertNoError(err)
+			memberships = append(memberships, membership)
+		}
+	}
+	return memberships
 }
 
 func (c *Core) compactLog(index uint64) {

@@ -335,18 +335,14 @@ func (c *Core) resolveWrites(outcomes []replica.Outcome) {
 	c.resolveRegionWaits()
 }
 
-func (c *Core) getRegion() string {
-	return findController(c.served.Controllers, c.config.Self).GetRegion()
-}
-
 // resolveRegionWaits answers the applied writes that another region holds, or will not hold soon.
 func (c *Core) resolveRegionWaits() {
 	if len(c.requests.regionWait) == 0 {
 		return
 	}
-	region, remoteIndex, remoteReachable := c.getRegion(), uint64(0), false
+	remoteIndex, remoteReachable := uint64(0), false
 	for _, peer := range c.peers {
-		if peer.isRegionKnown && peer.region != region && c.isReachable(peer) {
+		if peer.isRegionKnown && peer.region != c.region && c.isReachable(peer) {
 			remoteIndex, remoteReachable = max(remoteIndex, peer.index), true
 		}
 	}
@@ -368,7 +364,7 @@ func (c *Core) observePeerIndex(sender *peer, index uint64) {
 
 func (c *Core) notifyOrigins(origins []ids.Controller) {
 	for _, origin := range origins {
-		if peer := c.findPeer(origin); peer != nil && peer.region != c.getRegion() && !c.isSuspended() {
+		if peer := c.findPeer(origin); peer != nil && peer.region != c.region && !c.isSuspended() {
 			c.sendMessage(peer, &peerv1.Message{Body: &peerv1.Message_Applied{Applied: &peerv1.Applied{Index: c.served.Index}}})
 		}
 	}

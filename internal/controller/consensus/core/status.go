@@ -10,10 +10,11 @@ import (
 // Role is a controller's part in Raft.
 type Role string
 
-// A controller moves from RoleJoining through RoleLearner to RoleVoter.
+// A controller moves from RoleJoining through RoleLearner to RoleVoter. With one voter in each region, it moves between RoleStandby and RoleVoter.
 const (
 	RoleVoter   Role = "voter"
 	RoleLearner Role = "learner"
+	RoleStandby Role = "standby"
 	RoleJoining Role = "joining"
 )
 
@@ -106,19 +107,15 @@ func (c *Core) Status() Status {
 // computeFailureTolerance counts as spare only a voter that is connected, has quorum and can write,
 // because an operator restarts the next controller on this figure.
 func (c *Core) computeFailureTolerance() int {
-	isServing := func(member *peerv1.Member) bool {
-		if member.RaftId == c.disk.metadata.RaftId {
-			return c.hasQuorum() && !c.isDiskStalled()
-		}
-		return c.isCurrent(member)
-	}
-	return min(c.countSpareVoters(nil), max(0, c.countVoters(isServing)-c.countVoters(isAnyMember)/2-1))
+	return min(c.countSpareVoters(nil), max(0, c.countVoters(c.isServing)-c.countVoters(isAnyMember)/2-1))
 }
 
 func getRole(member *peerv1.Member, heldRaftID uint64) Role {
 	switch {
 	case member == nil || member.RaftId != heldRaftID:
 		return RoleJoining
+	case member.Standby:
+		return RoleStandby
 	case member.Learner:
 		return RoleLearner
 	default:

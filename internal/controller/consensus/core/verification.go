@@ -7,6 +7,9 @@ package core
 // If the peers that have renewed their lease since their own start include a member of every majority, it may follow
 // a leader, and votes once it has caught up with that. Their logs do not bound its vote: a leader that it has not heard
 // may still count an acknowledgement that it has forgotten, and complete that majority later.
+//
+// Beside standbys, a majority of the controllers proves nothing, and every controller is more than it needs. It has
+// then heard enough once every other voter of the latest configuration has renewed its lease since its own start.
 
 import (
 	"slices"
@@ -30,6 +33,9 @@ type testimony struct {
 	term uint64
 	// isCurrent means that the peer had renewed its lease since its own start, so logEnd is not that of an old copy.
 	isCurrent bool
+	// voters is from the last Status that showed a renewal, and votersLogEnd the end of the log then.
+	voters       *peerv1.Voters
+	votersLogEnd position
 }
 
 // recordTestimony must precede the replacement of peer.status.
@@ -42,7 +48,11 @@ func (p *peer) recordTestimony(status *peerv1.Status) {
 		return
 	}
 	p.testimony.term = max(p.testimony.term, status.Term)
-	if !p.testimony.isCurrent && (status.HasRenewedSinceStart || status.Quorum) {
+	if !status.HasRenewedSinceStart && !status.Quorum {
+		return
+	}
+	p.testimony.voters, p.testimony.votersLogEnd = status.Voters, logEnd
+	if !p.testimony.isCurrent {
 		p.testimony.logEnd, p.testimony.isCurrent = logEnd, true
 	}
 }
@@ -72,14 +82,36 @@ func (c *Core) isFirstStartOfSoleVoter() bool {
 }
 
 // hasCurrentWitnesses reports whether every majority includes a heard peer whose disk is no old copy.
+// A peer that knows of a standby does not count, and enough witnesses include one that holds the first demotion.
 func (c *Core) hasCurrentWitnesses() bool {
 	voterCount := len(c.listPossibleVoters())
-	return c.countPossibleVoters(func(p *peer) bool { return c.isLogHolder(p) && p.testimony.isCurrent }) >= voterCount-voterCount/2
+	isWitness := func(p *peer) bool { return c.isLogHolder(p) && p.testimony.isCurrent && p.testimony.voters == nil }
+	return c.countPossibleVoters(isWitness) >= voterCount-voterCount/2
 }
 
-// includesEveryMember reports whether every other member was heard and matches. They then include an
-// intact holder of each write and vote from before this process, unless every holder has lost it.
+// includesEveryVoter reports whether every other voter that source names is current and matches, and none holds a later configuration
+// with another voter. No such configuration is then committed, because each change needs a second voter of the one before.
+func (c *Core) includesEveryVoter(source *peer, matches func(*peer) bool) bool {
+	voterIDs := source.testimony.voters.GetControllerIds()
+	confirmsVoters := func(t testimony) bool {
+		reportedIDs := t.voters.GetControllerIds()
+		hasOtherVoter := slices.ContainsFunc(reportedIDs, func(id uint32) bool { return !slices.Contains(voterIDs, id) })
+		return t.votersLogEnd.isBehind(source.testimony.votersLogEnd) || len(reportedIDs) > 0 && !hasOtherVoter
+	}
+	isMissing := func(id ids.Controller) bool {
+		p := c.findPeer(id)
+		isConfirming := p != nil && p.testimony.isCurrent && confirmsVoters(p.testimony)
+		return id != c.config.Self && (!isConfirming || !matches(p))
+	}
+	return len(voterIDs) > 0 && !slices.ContainsFunc(convertControllerIDs(voterIDs), isMissing)
+}
+
+// includesEveryMember reports whether every other member, or every other voter beside standbys, was heard and matches. They
+// then include an intact holder of each write and vote from before this process, unless every holder has lost it.
 func (c *Core) includesEveryMember(matches func(*peer) bool) bool {
+	if slices.ContainsFunc(c.peers, func(source *peer) bool { return c.includesEveryVoter(source, matches) }) {
+		return true
+	}
 	possibleVoters := c.listPossibleVoters()
 	isMissing := func(id ids.Controller) bool {
 		p := c.findPeer(id)

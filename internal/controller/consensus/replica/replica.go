@@ -31,6 +31,8 @@ type StateMachine interface {
 	Restore(reader io.Reader) error
 	// Controllers returns the desired members in the working state, sorted by ID.
 	Controllers() []*wirev1.ControllerInfo
+	// HasVoterPerRegion reports whether the working state asks that one controller of each region votes.
+	HasVoterPerRegion() bool
 	// StateHash returns a hash of the working state in constant time. 0 is compared with nothing.
 	StateHash() uint64
 }
@@ -60,7 +62,9 @@ type Report struct {
 	// Origins are the other controllers whose proposals were applied.
 	Origins     []ids.Controller
 	Controllers []*wirev1.ControllerInfo
-	LastWrite   *peerv1.AppliedWrite
+	// HasVoterPerRegion is that of the StateMachine.
+	HasVoterPerRegion bool
+	LastWrite         *peerv1.AppliedWrite
 	// RequestCount is the size of the request table, which shrinks once a write is later than NextExpiryMs.
 	RequestCount int
 	NextExpiryMs int64
@@ -139,7 +143,7 @@ func (r *Replica) Apply(entries []*peerv1.Entry) (Report, error) {
 	r.machine.Publish(r.index)
 	report.Index, report.LastWrite = r.index, r.lastWrite
 	report.Digest, report.StateHash = r.digest, r.machine.StateHash()
-	report.SteppedToMs = r.steppedToMs
+	report.SteppedToMs, report.HasVoterPerRegion = r.steppedToMs, r.machine.HasVoterPerRegion()
 	report.Controllers, report.RequestCount = r.machine.Controllers(), r.requests.records.countElements()
 	if report.RequestCount > 0 {
 		report.NextExpiryMs = r.requests.getRecord(r.requests.records.firstOrdinal).timeMs

@@ -30,6 +30,7 @@ func (m *appendMachine) Apply(_ uint64, clusterTime time.Time, command []byte) (
 	return command, nil
 }
 
+func (m *appendMachine) HasVoterPerRegion() bool               { return false }
 func (m *appendMachine) StateHash() uint64                     { return 0 }
 func (m *appendMachine) Publish(uint64)                        {}
 func (m *appendMachine) Controllers() []*wirev1.ControllerInfo { return nil }

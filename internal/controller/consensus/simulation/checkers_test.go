@@ -76,6 +76,10 @@ func (w *world) hasFullMembership() bool {
 }
 
 func (w *world) checkDurableMajority(command appliedCommand) {
+	if w.profile.placesVoters {
+		w.checkDurableVoters(command)
+		return
+	}
 	holderCount := 0
 	for _, m := range w.machines {
 		if m.disk.holdsCommand(command) {
@@ -171,7 +175,7 @@ func (w *world) checkResponse(submitted *attempt, response core.Response) {
 		succeeded && applied != (appliedCommand{outcome.Index, binary.BigEndian.Uint64(outcome.Result)}) {
 		w.reportViolation("P1 outcome", "request %s got %+v, but the state has %+v", submitted.requestID, outcome, applied)
 	}
-	if response.RegionDurable && !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.region != p.machine.region && m.appliedIndex >= outcome.Index }) {
+	if response.RegionDurable && !slices.ContainsFunc(w.machines, func(m *machine) bool { return w.mayDifferInRegion(m, p.machine) && m.appliedIndex >= outcome.Index }) {
 		w.reportViolation("P1 region durability", "no other region has applied index=%d", outcome.Index)
 	}
 	if isApplied && outcome.Index > epoch.acknowledgedIndex {
@@ -184,13 +188,11 @@ func (w *world) checkResponse(submitted *attempt, response core.Response) {
 
 // updateQuorumState notes when a minority of the full membership is left running.
 func (w *world) updateQuorumState() {
-	runningCount := 0
-	for _, m := range w.machines {
-		if m.process != nil {
-			runningCount++
-		}
+	isMinority := countMachines(w.machines, func(m *machine) bool { return m.process != nil }) <= len(w.machines)/2
+	if w.profile.placesVoters {
+		isMinority = w.lacksRunningVoters()
 	}
-	if !w.hasFullMembership() || runningCount > len(w.machines)/2 {
+	if !w.hasFullMembership() || !isMinority {
 		w.quorumLostAt = -1
 	} else if w.quorumLostAt < 0 {
 		w.quorumLostAt = w.now

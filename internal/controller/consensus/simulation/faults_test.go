@@ -24,6 +24,10 @@ func (w *world) injectFault() {
 		}
 	}
 	duration := w.drawDuration(choose(w, 300*time.Millisecond, 3*time.Second, 12*time.Second))
+	if w.profile.placesVoters && w.drawChance(0.12) {
+		w.burnRegion(target, duration)
+		return
+	}
 	choose(w,
 		w.restart, w.restart, w.reboot, w.restartMany, w.pause, w.partition, w.partition, w.isolate, w.cutLinks,
 		w.stallDisk, w.fillDisk, w.wipeDisk, w.rollBackDisk, w.rollBackDisk, w.rollBackBesideRestartedWitnesses, w.restartRouters, w.stepWallClock,
@@ -165,7 +169,7 @@ func (w *world) canDegrade(target *machine) bool {
 			count++
 		}
 	}
-	return w.recovery == nil && count <= len(w.machines)/2
+	return w.recovery == nil && count <= len(w.machines)/2 && (!w.profile.placesVoters || w.keepsVoterDisks(target))
 }
 
 func (w *world) wipeDisk(target *machine, duration time.Duration) {
@@ -229,9 +233,19 @@ func (w *world) recoverSurvivors(target *machine, duration time.Duration) {
 		return
 	}
 	w.recordFault("recovery attempt", target, duration)
-	survivors, names := []*machine{target}, []string{fmt.Sprint(target.id)}
-	if other := choose(w, w.machines...); len(w.machines) == 5 && other != target {
-		survivors, names = append(survivors, other), append(names, fmt.Sprint(other.id))
+	survivors := []*machine{target}
+	if other := choose(w, w.machines...); len(w.machines) >= 5 && other != target {
+		survivors = append(survivors, other)
+	}
+	w.runRecovery(survivors)
+}
+
+// runRecovery turns off every other machine, and runs a forced recovery on the first of survivors.
+func (w *world) runRecovery(survivors []*machine) {
+	target, p := survivors[0], survivors[0].process
+	var names []string
+	for _, survivor := range survivors {
+		names = append(names, fmt.Sprint(survivor.id))
 	}
 	w.recovery = target
 	for _, other := range w.machines {

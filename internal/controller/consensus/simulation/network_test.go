@@ -8,7 +8,7 @@ import (
 )
 
 // idLimit exceeds every controller ID.
-const idLimit = 6
+const idLimit = 8
 
 // cut blocks one direction. Its messages are lost, or arrive after heldUntil as on a TCP connection that survives.
 type cut struct {

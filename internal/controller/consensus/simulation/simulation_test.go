@@ -52,11 +52,11 @@ func (w *world) run() (failure *violation) {
 }
 
 // checkLiveness requires that, once the faults have run out, every controller
-// becomes a voter and commits a write. The operator only empties fenced disks.
+// takes its role and commits a write. The operator only empties fenced disks, and recovers from the loss of a majority of the voters' disks.
 func (w *world) checkLiveness() {
 	w.writeTrace("no more faults")
 	writes := make([]*attempt, len(w.machines))
-	for range livenessTimeout / time.Second {
+	for second := range livenessTimeout / time.Second {
 		w.network.cuts = [idLimit][idLimit]cut{}
 		finishedCount := 0
 		for i, m := range w.machines {
@@ -67,7 +67,7 @@ func (w *world) checkLiveness() {
 				continue
 			}
 			last := writes[i]
-			if last != nil && last.response != nil && last.response.Err == nil && w.isVoterWithQuorum(m.process) && m.process.state.memberCount == len(w.machines) {
+			if last != nil && last.response != nil && last.response.Err == nil && m.process.isWhole() {
 				finishedCount++
 			} else {
 				writes[i] = w.submit(m.process, core.KindWrite, fmt.Sprint(len(w.history.attempts)), commandAddLast)
@@ -75,6 +75,10 @@ func (w *world) checkLiveness() {
 		}
 		if finishedCount == len(w.machines) {
 			return
+		}
+		// An attempt turns machines off, so they get time to return.
+		if w.profile.placesVoters && second%15 == 14 {
+			w.recoverLostVoters()
 		}
 		w.advance(time.Second)
 	}
@@ -85,6 +89,11 @@ func (w *world) checkLiveness() {
 		}
 	}
 	w.reportViolation("liveness", "the cluster is not whole %s after the last fault: %+v", livenessTimeout, statuses)
+}
+
+// isWhole reports whether p has quorum in a cluster of every machine, each in its role.
+func (p *process) isWhole() bool {
+	return p.world.isMemberWithQuorum(p) && p.state.memberCount == len(p.world.machines) && p.hasPlacedVoters()
 }
 
 func readSetting(t *testing.T, name string, defaultValue uint64) uint64 {
@@ -100,6 +109,16 @@ func readSetting(t *testing.T, name string, defaultValue uint64) uint64 {
 }
 
 func TestSeeds(t *testing.T) {
+	runSeeds(t, newWorld, []string{
+		"acknowledged write", "linearizable read", "NO_QUORUM", "OUTCOME_UNKNOWN", "login without quorum", "state older than 10 minutes",
+		"state older than 20 minutes", "empty disk", "old disk", "rejoined", "snapshot copied", "recovery", "adopted write", "fenced", "wall-clock step",
+		"old disk without a witness", "old disk beside restarted witnesses", "old disk of a sole voter", "wall-clock step without routers",
+		"two old disks", "copy of a cluster of one", "trust-disk", "key revocation", "forgotten vote",
+	})
+}
+
+// runSeeds requires that no run has a violation, and that some run has each of requiredEvents.
+func runSeeds(t *testing.T, createWorld func(seed uint64, trace func(string)) *world, requiredEvents []string) {
 	firstSeed, seedCount := readSetting(t, "HOLDFAST_FIRST_SEED", 1), readSetting(t, "HOLDFAST_SEEDS", 200)
 	var trace func(string)
 	if seedCount == 1 {
@@ -115,7 +134,7 @@ func TestSeeds(t *testing.T) {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for offset := startedCount.Add(1) - 1; offset < seedCount; offset = startedCount.Add(1) - 1 {
-				w := newWorld(firstSeed+offset, trace)
+				w := createWorld(firstSeed+offset, trace)
 				failure := w.run()
 				mutex.Lock()
 				for name, count := range w.counts {
@@ -136,12 +155,7 @@ func TestSeeds(t *testing.T) {
 		t.Logf("%10d %s", counts[name], name)
 	}
 	// A checker that saw no relevant event has checked nothing.
-	for _, name := range []string{
-		"acknowledged write", "linearizable read", "NO_QUORUM", "OUTCOME_UNKNOWN", "login without quorum", "state older than 10 minutes",
-		"state older than 20 minutes", "empty disk", "old disk", "rejoined", "snapshot copied", "recovery", "adopted write", "fenced", "wall-clock step",
-		"old disk without a witness", "old disk beside restarted witnesses", "old disk of a sole voter", "wall-clock step without routers",
-		"two old disks", "copy of a cluster of one", "trust-disk", "key revocation", "forgotten vote",
-	} {
+	for _, name := range requiredEvents {
 		if seedCount >= 200 && counts[name] == 0 {
 			t.Errorf("no run had the event %q", name)
 		}

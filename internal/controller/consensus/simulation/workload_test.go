@@ -43,6 +43,8 @@ func (w *world) submitRandomRequest() {
 		w.submit(p, core.KindWrite, requestID, commandReject)
 	case draw < 9 && w.profile.changesMembership:
 		w.submit(p, core.KindWrite, requestID, choose(w, commandRemoveLast, commandAddLast))
+	case draw < 10 && w.profile.changesPlacement:
+		w.submit(p, core.KindWrite, requestID, choose(w, commandVoteAll, commandVotePerRegion, commandVotePerRegion, commandMoveSecond))
 	default:
 		w.submit(p, core.KindWrite, requestID, commandPut)
 	}
@@ -93,7 +95,7 @@ func (w *world) probe() {
 		// A peer that is still off may yet expose an old disk.
 		isUnreachable := func(member core.MemberStatus) bool { return !member.Reachable }
 		mayBeExposed := m.undetectable && slices.ContainsFunc(p.core.Status().Members, isUnreachable)
-		if m.degraded && !mayBeExposed && w.recovery == nil && p.heardByRouter && w.isVoterWithQuorum(p) {
+		if m.degraded && !mayBeExposed && w.recovery == nil && p.heardByRouter && w.isMemberWithQuorum(p) {
 			w.counts["rejoined"]++
 			m.degraded, m.undetectable = false, false
 		}
@@ -101,10 +103,10 @@ func (w *world) probe() {
 	w.checkOpenRequests()
 }
 
-func (w *world) isVoterWithQuorum(p *process) bool {
+func (w *world) isMemberWithQuorum(p *process) bool {
 	if !p.readLease().Quorum || p.core.Epoch().GetNumber() != w.getLatestEpoch() {
 		return false
 	}
 	members := p.core.Status().Members
-	return int(p.machine.id) <= len(members) && members[p.machine.id-1].Role == core.RoleVoter
+	return int(p.machine.id) <= len(members) && slices.Contains([]core.Role{core.RoleVoter, core.RoleStandby}, members[p.machine.id-1].Role)
 }

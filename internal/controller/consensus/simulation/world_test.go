@@ -49,6 +49,10 @@ type profile struct {
 	changesMembership bool
 	// growsFromOne bootstraps only the first controller.
 	growsFromOne bool
+	// placesVoters means that the run may have standbys, and startsPerRegion that genesis asks for them.
+	placesVoters, startsPerRegion bool
+	// changesPlacement switches the placement, and the region of a controller.
+	changesPlacement bool
 }
 
 // violation ends a run. It travels as a panic, because checkers run inside the core's callbacks.
@@ -100,9 +104,7 @@ func newWorld(seed uint64, trace func(string)) *world {
 		changesMembership:  w.drawChance(0.2),
 	}
 	w.history = newHistory()
-	for i, region := range choose(w, []string{"east", "east", "east", "central", "west"}, []string{"east", "central", "west"}) {
-		w.machines = append(w.machines, &machine{world: w, id: ids.Controller(i + 1), region: region})
-	}
+	w.createMachines(choose(w, []string{"east", "east", "east", "central", "west"}, []string{"east", "central", "west"}))
 	w.profile.growsFromOne = w.drawChance(0.15)
 	w.writeTrace("profile %+v with %d members", w.profile, len(w.machines))
 	return w

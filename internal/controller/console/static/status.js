@@ -41,7 +41,7 @@ export function renderMembers(status) {
   const rows = status.members.map((member, index) => {
     const share = createSVG("svg", { class: `share ${selectSeriesClass(index)}`, width: 50, height: 8 },
       createSVG("rect", { width: (50 * member.circuitCount) / maxCircuitCount, height: 8, rx: 2 }));
-    const role = member.leader ? "leader" : member.voter ? "" : "non-voter";
+    const role = member.leader ? "leader" : member.voter ? "" : member.standby ? "standby" : "non-voter";
     const report = member.lease
       ? [formatDuration(member.lease.loginsStopInMs), formatCount(member.routerCount), [share, formatCount(member.circuitCount)]]
       : ["–", "–", "–"];
@@ -49,11 +49,13 @@ export function renderMembers(status) {
     return { key: member.name, cells: [name, createMemberBadge(member, status), createName(member.region), member.version || "–", member.reachable ? member.index : "–", ...report] };
   });
   setChildren("members", createTable(["Name", "State", "Region", "Version", "Index", "Login lease", "Routers", "Circuits"], rows));
-  setChildren("members-note", `epoch ${status.clusterEpoch} · failure tolerance ${status.failureTolerance}`);
+  setChildren("members-note", `epoch ${status.clusterEpoch} · failure tolerance ${status.failureTolerance}${status.voterPlacement === "PLACEMENT_PER_REGION" ? " · one voter per region" : ""}`);
   setChildren("cluster", `cluster ${status.clusterId}`);
   setChildren("caller", status.caller && ["Signed in as ", createElement("b", "", createName(status.caller)), ` (${status.callerRole})`]);
   document.body.classList.toggle("may-block", ["admin", "helpdesk"].includes(status.callerRole));
   // The banner already reports the loss of quorum.
   const warnings = status.warnings.filter((warning) => !warning.startsWith("no quorum"));
+  // The choice of placement follows the warning that calls for it.
+  if (status.placementAdvice && warnings.some((warning) => warning.endsWith("losing it loses quorum"))) warnings.push(status.placementAdvice);
   setChildren("warnings", warnings.map((warning) => createElement("li", "", createProse(warning))));
 }

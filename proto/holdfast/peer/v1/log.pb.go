@@ -267,7 +267,9 @@ type Member struct {
 	// Only the process that announced this value may adopt raft_id.
 	JoinToken uint64 `protobuf:"fixed64,3,opt,name=join_token,json=joinToken,proto3" json:"join_token,omitempty"`
 	// Authenticates the member between its deletion from the configuration and its removal from Raft.
-	Controller    *v1.ControllerInfo `protobuf:"bytes,4,opt,name=controller,proto3" json:"controller,omitempty"`
+	Controller *v1.ControllerInfo `protobuf:"bytes,4,opt,name=controller,proto3" json:"controller,omitempty"`
+	// Set with learner if the member is promoted only once its region has no voter, or every controller is to vote.
+	Standby       bool `protobuf:"varint,5,opt,name=standby,proto3" json:"standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -328,6 +330,13 @@ func (x *Member) GetController() *v1.ControllerInfo {
 		return x.Controller
 	}
 	return nil
+}
+
+func (x *Member) GetStandby() bool {
+	if x != nil {
+		return x.Standby
+	}
+	return false
 }
 
 type Membership struct {
@@ -1229,7 +1238,7 @@ const file_holdfast_peer_v1_log_proto_rawDesc = "" +
 	"\acommand\x18\x05 \x01(\fR\acommand\x12!\n" +
 	"\fcontent_hash\x18\x06 \x01(\x06R\vcontentHash\x12!\n" +
 	"\frestart_hash\x18\a \x01(\bR\vrestartHash\x12\x1b\n" +
-	"\tstep_time\x18\b \x01(\bR\bstepTime\"\x9c\x01\n" +
+	"\tstep_time\x18\b \x01(\bR\bstepTime\"\xb6\x01\n" +
 	"\x06Member\x12\x17\n" +
 	"\araft_id\x18\x01 \x01(\x04R\x06raftId\x12\x18\n" +
 	"\alearner\x18\x02 \x01(\bR\alearner\x12\x1d\n" +
@@ -1237,7 +1246,8 @@ const file_holdfast_peer_v1_log_proto_rawDesc = "" +
 	"join_token\x18\x03 \x01(\x06R\tjoinToken\x12@\n" +
 	"\n" +
 	"controller\x18\x04 \x01(\v2 .holdfast.wire.v1.ControllerInfoR\n" +
-	"controller\"i\n" +
+	"controller\x12\x18\n" +
+	"\astandby\x18\x05 \x01(\bR\astandby\"i\n" +
 	"\n" +
 	"Membership\x122\n" +
 	"\amembers\x18\x01 \x03(\v2\x18.holdfast.peer.v1.MemberR\amembers\x12'\n" +

@@ -82,6 +82,7 @@ func (m *Member) CloneVT() *Member {
 	r.RaftId = m.RaftId
 	r.Learner = m.Learner
 	r.JoinToken = m.JoinToken
+	r.Standby = m.Standby
 	if rhs := m.Controller; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.ControllerInfo }); ok {
 			r.Controller = vtpb.CloneVT()
@@ -489,6 +490,9 @@ func (this *Member) EqualVT(that *Member) bool {
 			return false
 		}
 	} else if !proto.Equal(this.Controller, that.Controller) {
+		return false
+	}
+	if this.Standby != that.Standby {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1145,6 +1149,16 @@ func (m *Member) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Standby {
+		i--
+		if m.Standby {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Controller != nil {
 		if vtmsg, ok := interface{}(m.Controller).(interface {
@@ -2111,6 +2125,9 @@ func (m *Member) SizeVT() (n int) {
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Standby {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2984,6 +3001,26 @@ func (m *Member) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Standby", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Standby = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -496,6 +496,8 @@ type Status struct {
 	HasRenewedSinceStart bool `protobuf:"varint,80,opt,name=has_renewed_since_start,json=hasRenewedSinceStart,proto3" json:"has_renewed_since_start,omitempty"`
 	// The sender's absolute data directory, for the commands that status suggests. It is set while quorum is false.
 	DataDirectory string `protobuf:"bytes,81,opt,name=data_directory,json=dataDirectory,proto3" json:"data_directory,omitempty"`
+	// Set if the sender's Raft configuration, or a later one in its log, has a standby.
+	Voters        *Voters `protobuf:"bytes,90,opt,name=voters,proto3" json:"voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -719,6 +721,68 @@ func (x *Status) GetDataDirectory() string {
 	return ""
 }
 
+func (x *Status) GetVoters() *Voters {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+// Voters are those of a Raft configuration and of every later one in the same log.
+type Voters struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty if one of those configurations has a sole voter, which can change it alone.
+	ControllerIds []uint32 `protobuf:"varint,1,rep,packed,name=controller_ids,json=controllerIds,proto3" json:"controller_ids,omitempty"`
+	// Whether the sender reaches no majority of its configuration, even with the voters that await a witness.
+	LacksMajority bool `protobuf:"varint,2,opt,name=lacks_majority,json=lacksMajority,proto3" json:"lacks_majority,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Voters) Reset() {
+	*x = Voters{}
+	mi := &file_holdfast_peer_v1_peer_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Voters) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Voters) ProtoMessage() {}
+
+func (x *Voters) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_peer_v1_peer_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Voters.ProtoReflect.Descriptor instead.
+func (*Voters) Descriptor() ([]byte, []int) {
+	return file_holdfast_peer_v1_peer_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Voters) GetControllerIds() []uint32 {
+	if x != nil {
+		return x.ControllerIds
+	}
+	return nil
+}
+
+func (x *Voters) GetLacksMajority() bool {
+	if x != nil {
+		return x.LacksMajority
+	}
+	return false
+}
+
 // Forward is proposed only by the leader of term, and only while it is recent.
 type Forward struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -732,7 +796,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_holdfast_peer_v1_peer_proto_msgTypes[3]
+	mi := &file_holdfast_peer_v1_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +808,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_peer_v1_peer_proto_msgTypes[3]
+	mi := &file_holdfast_peer_v1_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +821,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_holdfast_peer_v1_peer_proto_rawDescGZIP(), []int{3}
+	return file_holdfast_peer_v1_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Forward) GetTerm() uint64 {
@@ -791,7 +855,7 @@ type Applied struct {
 
 func (x *Applied) Reset() {
 	*x = Applied{}
-	mi := &file_holdfast_peer_v1_peer_proto_msgTypes[4]
+	mi := &file_holdfast_peer_v1_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +867,7 @@ func (x *Applied) String() string {
 func (*Applied) ProtoMessage() {}
 
 func (x *Applied) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_peer_v1_peer_proto_msgTypes[4]
+	mi := &file_holdfast_peer_v1_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +880,7 @@ func (x *Applied) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Applied.ProtoReflect.Descriptor instead.
 func (*Applied) Descriptor() ([]byte, []int) {
-	return file_holdfast_peer_v1_peer_proto_rawDescGZIP(), []int{4}
+	return file_holdfast_peer_v1_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Applied) GetIndex() uint64 {
@@ -836,7 +900,7 @@ type CatchUpRequest struct {
 
 func (x *CatchUpRequest) Reset() {
 	*x = CatchUpRequest{}
-	mi := &file_holdfast_peer_v1_peer_proto_msgTypes[5]
+	mi := &file_holdfast_peer_v1_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +912,7 @@ func (x *CatchUpRequest) String() string {
 func (*CatchUpRequest) ProtoMessage() {}
 
 func (x *CatchUpRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_peer_v1_peer_proto_msgTypes[5]
+	mi := &file_holdfast_peer_v1_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +925,7 @@ func (x *CatchUpRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpRequest.ProtoReflect.Descriptor instead.
 func (*CatchUpRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_peer_v1_peer_proto_rawDescGZIP(), []int{5}
+	return file_holdfast_peer_v1_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CatchUpRequest) GetAfterIndex() uint64 {
@@ -892,7 +956,7 @@ type CatchUpReply struct {
 
 func (x *CatchUpReply) Reset() {
 	*x = CatchUpReply{}
-	mi := &file_holdfast_peer_v1_peer_proto_msgTypes[6]
+	mi := &file_holdfast_peer_v1_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +968,7 @@ func (x *CatchUpReply) String() string {
 func (*CatchUpReply) ProtoMessage() {}
 
 func (x *CatchUpReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_peer_v1_peer_proto_msgTypes[6]
+	mi := &file_holdfast_peer_v1_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +981,7 @@ func (x *CatchUpReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpReply.ProtoReflect.Descriptor instead.
 func (*CatchUpReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_peer_v1_peer_proto_rawDescGZIP(), []int{6}
+	return file_holdfast_peer_v1_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CatchUpReply) GetEntries() []*Entry {
@@ -953,7 +1017,7 @@ type TimeRequest struct {
 
 func (x *TimeRequest) Reset() {
 	*x = TimeRequest{}
-	mi := &file_holdfast_peer_v1_peer_proto_msgTypes[7]
+	mi := &file_holdfast_peer_v1_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1029,7 @@ func (x *TimeRequest) String() string {
 func (*TimeRequest) ProtoMessage() {}
 
 func (x *TimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_peer_v1_peer_proto_msgTypes[7]
+	mi := &file_holdfast_peer_v1_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1042,7 @@ func (x *TimeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeRequest.ProtoReflect.Descriptor instead.
 func (*TimeRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_peer_v1_peer_proto_rawDescGZIP(), []int{7}
+	return file_holdfast_peer_v1_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TimeRequest) GetNonce() uint64 {
@@ -1008,7 +1072,7 @@ type TimeReply struct {
 
 func (x *TimeReply) Reset() {
 	*x = TimeReply{}
-	mi := &file_holdfast_peer_v1_peer_proto_msgTypes[8]
+	mi := &file_holdfast_peer_v1_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1084,7 @@ func (x *TimeReply) String() string {
 func (*TimeReply) ProtoMessage() {}
 
 func (x *TimeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_peer_v1_peer_proto_msgTypes[8]
+	mi := &file_holdfast_peer_v1_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1097,7 @@ func (x *TimeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeReply.ProtoReflect.Descriptor instead.
 func (*TimeReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_peer_v1_peer_proto_rawDescGZIP(), []int{8}
+	return file_holdfast_peer_v1_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TimeReply) GetNonce() uint64 {
@@ -1071,7 +1135,7 @@ type TailRequest struct {
 
 func (x *TailRequest) Reset() {
 	*x = TailRequest{}
-	mi := &file_holdfast_peer_v1_peer_proto_msgTypes[9]
+	mi := &file_holdfast_peer_v1_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1147,7 @@ func (x *TailRequest) String() string {
 func (*TailRequest) ProtoMessage() {}
 
 func (x *TailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_peer_v1_peer_proto_msgTypes[9]
+	mi := &file_holdfast_peer_v1_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1160,7 @@ func (x *TailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailRequest.ProtoReflect.Descriptor instead.
 func (*TailRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_peer_v1_peer_proto_rawDescGZIP(), []int{9}
+	return file_holdfast_peer_v1_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TailRequest) GetNonce() uint64 {
@@ -1142,7 +1206,7 @@ type TailReply struct {
 
 func (x *TailReply) Reset() {
 	*x = TailReply{}
-	mi := &file_holdfast_peer_v1_peer_proto_msgTypes[10]
+	mi := &file_holdfast_peer_v1_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1218,7 @@ func (x *TailReply) String() string {
 func (*TailReply) ProtoMessage() {}
 
 func (x *TailReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_peer_v1_peer_proto_msgTypes[10]
+	mi := &file_holdfast_peer_v1_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1231,7 @@ func (x *TailReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailReply.ProtoReflect.Descriptor instead.
 func (*TailReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_peer_v1_peer_proto_rawDescGZIP(), []int{10}
+	return file_holdfast_peer_v1_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TailReply) GetNonce() uint64 {
@@ -1229,7 +1293,7 @@ const file_holdfast_peer_v1_peer_proto_rawDesc = "" +
 	"\ftail_request\x18\f \x01(\v2\x1d.holdfast.peer.v1.TailRequestH\x00R\vtailRequest\x12<\n" +
 	"\n" +
 	"tail_reply\x18\r \x01(\v2\x1b.holdfast.peer.v1.TailReplyH\x00R\ttailReplyB\x06\n" +
-	"\x04body\"\xba\b\n" +
+	"\x04body\"\xec\b\n" +
 	"\x06Status\x124\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x1e.holdfast.wire.v1.ClusterEpochR\x05epoch\x12\x17\n" +
 	"\araft_id\x18\x02 \x01(\x04R\x06raftId\x12\x1d\n" +
@@ -1265,7 +1329,11 @@ const file_holdfast_peer_v1_peer_proto_rawDesc = "" +
 	"\fmax_revision\x18F \x01(\rR\vmaxRevision\x12,\n" +
 	"\x12needs_stalled_disk\x18G \x01(\bR\x10needsStalledDisk\x125\n" +
 	"\x17has_renewed_since_start\x18P \x01(\bR\x14hasRenewedSinceStart\x12%\n" +
-	"\x0edata_directory\x18Q \x01(\tR\rdataDirectory\"T\n" +
+	"\x0edata_directory\x18Q \x01(\tR\rdataDirectory\x120\n" +
+	"\x06voters\x18Z \x01(\v2\x18.holdfast.peer.v1.VotersR\x06voters\"V\n" +
+	"\x06Voters\x12%\n" +
+	"\x0econtroller_ids\x18\x01 \x03(\rR\rcontrollerIds\x12%\n" +
+	"\x0elacks_majority\x18\x02 \x01(\bR\rlacksMajority\"T\n" +
 	"\aForward\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1c\n" +
@@ -1326,52 +1394,54 @@ func file_holdfast_peer_v1_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_holdfast_peer_v1_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_holdfast_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_holdfast_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_holdfast_peer_v1_peer_proto_goTypes = []any{
 	(Lane)(0),                  // 0: holdfast.peer.v1.Lane
 	(Suspension)(0),            // 1: holdfast.peer.v1.Suspension
 	(*Hello)(nil),              // 2: holdfast.peer.v1.Hello
 	(*Message)(nil),            // 3: holdfast.peer.v1.Message
 	(*Status)(nil),             // 4: holdfast.peer.v1.Status
-	(*Forward)(nil),            // 5: holdfast.peer.v1.Forward
-	(*Applied)(nil),            // 6: holdfast.peer.v1.Applied
-	(*CatchUpRequest)(nil),     // 7: holdfast.peer.v1.CatchUpRequest
-	(*CatchUpReply)(nil),       // 8: holdfast.peer.v1.CatchUpReply
-	(*TimeRequest)(nil),        // 9: holdfast.peer.v1.TimeRequest
-	(*TimeReply)(nil),          // 10: holdfast.peer.v1.TimeReply
-	(*TailRequest)(nil),        // 11: holdfast.peer.v1.TailRequest
-	(*TailReply)(nil),          // 12: holdfast.peer.v1.TailReply
-	(*v1.MembershipProof)(nil), // 13: holdfast.wire.v1.MembershipProof
-	(*v1.DiskCounter)(nil),     // 14: holdfast.wire.v1.DiskCounter
-	(*v1.ClusterEpoch)(nil),    // 15: holdfast.wire.v1.ClusterEpoch
-	(*HistoryDigest)(nil),      // 16: holdfast.peer.v1.HistoryDigest
-	(*Entry)(nil),              // 17: holdfast.peer.v1.Entry
+	(*Voters)(nil),             // 5: holdfast.peer.v1.Voters
+	(*Forward)(nil),            // 6: holdfast.peer.v1.Forward
+	(*Applied)(nil),            // 7: holdfast.peer.v1.Applied
+	(*CatchUpRequest)(nil),     // 8: holdfast.peer.v1.CatchUpRequest
+	(*CatchUpReply)(nil),       // 9: holdfast.peer.v1.CatchUpReply
+	(*TimeRequest)(nil),        // 10: holdfast.peer.v1.TimeRequest
+	(*TimeReply)(nil),          // 11: holdfast.peer.v1.TimeReply
+	(*TailRequest)(nil),        // 12: holdfast.peer.v1.TailRequest
+	(*TailReply)(nil),          // 13: holdfast.peer.v1.TailReply
+	(*v1.MembershipProof)(nil), // 14: holdfast.wire.v1.MembershipProof
+	(*v1.DiskCounter)(nil),     // 15: holdfast.wire.v1.DiskCounter
+	(*v1.ClusterEpoch)(nil),    // 16: holdfast.wire.v1.ClusterEpoch
+	(*HistoryDigest)(nil),      // 17: holdfast.peer.v1.HistoryDigest
+	(*Entry)(nil),              // 18: holdfast.peer.v1.Entry
 }
 var file_holdfast_peer_v1_peer_proto_depIdxs = []int32{
 	0,  // 0: holdfast.peer.v1.Hello.lane:type_name -> holdfast.peer.v1.Lane
-	13, // 1: holdfast.peer.v1.Hello.membership:type_name -> holdfast.wire.v1.MembershipProof
-	14, // 2: holdfast.peer.v1.Message.disk_counter:type_name -> holdfast.wire.v1.DiskCounter
+	14, // 1: holdfast.peer.v1.Hello.membership:type_name -> holdfast.wire.v1.MembershipProof
+	15, // 2: holdfast.peer.v1.Message.disk_counter:type_name -> holdfast.wire.v1.DiskCounter
 	4,  // 3: holdfast.peer.v1.Message.status:type_name -> holdfast.peer.v1.Status
-	5,  // 4: holdfast.peer.v1.Message.forward:type_name -> holdfast.peer.v1.Forward
-	6,  // 5: holdfast.peer.v1.Message.applied:type_name -> holdfast.peer.v1.Applied
-	7,  // 6: holdfast.peer.v1.Message.catch_up_request:type_name -> holdfast.peer.v1.CatchUpRequest
-	8,  // 7: holdfast.peer.v1.Message.catch_up_reply:type_name -> holdfast.peer.v1.CatchUpReply
-	9,  // 8: holdfast.peer.v1.Message.time_request:type_name -> holdfast.peer.v1.TimeRequest
-	10, // 9: holdfast.peer.v1.Message.time_reply:type_name -> holdfast.peer.v1.TimeReply
-	11, // 10: holdfast.peer.v1.Message.tail_request:type_name -> holdfast.peer.v1.TailRequest
-	12, // 11: holdfast.peer.v1.Message.tail_reply:type_name -> holdfast.peer.v1.TailReply
-	15, // 12: holdfast.peer.v1.Status.epoch:type_name -> holdfast.wire.v1.ClusterEpoch
-	14, // 13: holdfast.peer.v1.Status.your_counter:type_name -> holdfast.wire.v1.DiskCounter
-	14, // 14: holdfast.peer.v1.Status.your_voting_counter:type_name -> holdfast.wire.v1.DiskCounter
-	16, // 15: holdfast.peer.v1.Status.digest:type_name -> holdfast.peer.v1.HistoryDigest
+	6,  // 4: holdfast.peer.v1.Message.forward:type_name -> holdfast.peer.v1.Forward
+	7,  // 5: holdfast.peer.v1.Message.applied:type_name -> holdfast.peer.v1.Applied
+	8,  // 6: holdfast.peer.v1.Message.catch_up_request:type_name -> holdfast.peer.v1.CatchUpRequest
+	9,  // 7: holdfast.peer.v1.Message.catch_up_reply:type_name -> holdfast.peer.v1.CatchUpReply
+	10, // 8: holdfast.peer.v1.Message.time_request:type_name -> holdfast.peer.v1.TimeRequest
+	11, // 9: holdfast.peer.v1.Message.time_reply:type_name -> holdfast.peer.v1.TimeReply
+	12, // 10: holdfast.peer.v1.Message.tail_request:type_name -> holdfast.peer.v1.TailRequest
+	13, // 11: holdfast.peer.v1.Message.tail_reply:type_name -> holdfast.peer.v1.TailReply
+	16, // 12: holdfast.peer.v1.Status.epoch:type_name -> holdfast.wire.v1.ClusterEpoch
+	15, // 13: holdfast.peer.v1.Status.your_counter:type_name -> holdfast.wire.v1.DiskCounter
+	15, // 14: holdfast.peer.v1.Status.your_voting_counter:type_name -> holdfast.wire.v1.DiskCounter
+	17, // 15: holdfast.peer.v1.Status.digest:type_name -> holdfast.peer.v1.HistoryDigest
 	1,  // 16: holdfast.peer.v1.Status.suspension:type_name -> holdfast.peer.v1.Suspension
-	17, // 17: holdfast.peer.v1.CatchUpReply.entries:type_name -> holdfast.peer.v1.Entry
-	17, // 18: holdfast.peer.v1.TailReply.entries:type_name -> holdfast.peer.v1.Entry
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	5,  // 17: holdfast.peer.v1.Status.voters:type_name -> holdfast.peer.v1.Voters
+	18, // 18: holdfast.peer.v1.CatchUpReply.entries:type_name -> holdfast.peer.v1.Entry
+	18, // 19: holdfast.peer.v1.TailReply.entries:type_name -> holdfast.peer.v1.Entry
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_peer_v1_peer_proto_init() }
@@ -1398,7 +1468,7 @@ func file_holdfast_peer_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_peer_v1_peer_proto_rawDesc), len(file_holdfast_peer_v1_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
