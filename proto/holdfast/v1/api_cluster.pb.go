@@ -174,8 +174,12 @@ type ClusterStatus struct {
 	// The one of warnings that names routers to upgrade before the last controller. A controller of
 	// the previous release sets none, so the Go client takes it from any that it reaches.
 	UpgradeWarning string `protobuf:"bytes,170,opt,name=upgrade_warning,json=upgradeWarning,proto3" json:"upgrade_warning,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// ClusterSettings.voter_placement. A controller of v0.4.1 sets none.
+	VoterPlacement Placement `protobuf:"varint,210,opt,name=voter_placement,json=voterPlacement,proto3,enum=holdfast.v1.Placement" json:"voter_placement,omitempty"`
+	// Which losses quorum survives under each voter_placement. It is empty if every controller votes and no region is needed for quorum.
+	PlacementAdvice string `protobuf:"bytes,211,opt,name=placement_advice,json=placementAdvice,proto3" json:"placement_advice,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -404,6 +408,20 @@ func (x *ClusterStatus) GetUpgradeWarning() string {
 	return ""
 }
 
+func (x *ClusterStatus) GetVoterPlacement() Placement {
+	if x != nil {
+		return x.VoterPlacement
+	}
+	return Placement_PLACEMENT_UNSPECIFIED
+}
+
+func (x *ClusterStatus) GetPlacementAdvice() string {
+	if x != nil {
+		return x.PlacementAdvice
+	}
+	return ""
+}
+
 type RouterNames struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
@@ -613,8 +631,10 @@ type MemberStatus struct {
 	HasLostVote bool `protobuf:"varint,81,opt,name=has_lost_vote,json=hasLostVote,proto3" json:"has_lost_vote,omitempty"`
 	// Whether the member's credentials file lists a later membership than its data directory, which is therefore an old copy. It is set like lease.
 	HasOldMembership bool `protobuf:"varint,82,opt,name=has_old_membership,json=hasOldMembership,proto3" json:"has_old_membership,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Whether the member serves and receives the log, but voter_placement keeps it from voting.
+	Standby       bool `protobuf:"varint,210,opt,name=standby,proto3" json:"standby,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MemberStatus) Reset() {
@@ -776,6 +796,13 @@ func (x *MemberStatus) GetHasLostVote() bool {
 func (x *MemberStatus) GetHasOldMembership() bool {
 	if x != nil {
 		return x.HasOldMembership
+	}
+	return false
+}
+
+func (x *MemberStatus) GetStandby() bool {
+	if x != nil {
+		return x.Standby
 	}
 	return false
 }
@@ -2070,12 +2097,12 @@ var File_holdfast_v1_api_cluster_proto protoreflect.FileDescriptor
 
 const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1dholdfast/v1/api_cluster.proto\x12\vholdfast.v1\x1a\x1dholdfast/v1/api_runtime.proto\x1a\x17holdfast/v1/block.proto\"x\n" +
+	"\x1dholdfast/v1/api_cluster.proto\x12\vholdfast.v1\x1a\x1dholdfast/v1/api_runtime.proto\x1a\x17holdfast/v1/block.proto\x1a\x18holdfast/v1/config.proto\"x\n" +
 	"\x13ShareBlocksResponse\x12\x14\n" +
 	"\x05saved\x18\x01 \x01(\bR\x05saved\x121\n" +
 	"\x06blocks\x18\x02 \x03(\v2\x19.holdfast.v1.PendingBlockR\x06blocks\x12\x18\n" +
 	"\arefused\x18\x03 \x01(\bR\arefused\"\x12\n" +
-	"\x10GetStatusRequest\"\xc0\b\n" +
+	"\x10GetStatusRequest\"\xae\t\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12#\n" +
@@ -2109,7 +2136,9 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\tingresses\x18Z \x01(\v2\x18.holdfast.v1.RouterNamesR\tingresses\x128\n" +
 	"\bstranded\x18[ \x01(\v2\x1c.holdfast.v1.StrandedRoutersR\bstranded\x12)\n" +
 	"\x10is_index_unknown\x18\x8c\x01 \x01(\bR\x0eisIndexUnknown\x12(\n" +
-	"\x0fupgrade_warning\x18\xaa\x01 \x01(\tR\x0eupgradeWarning\"#\n" +
+	"\x0fupgrade_warning\x18\xaa\x01 \x01(\tR\x0eupgradeWarning\x12@\n" +
+	"\x0fvoter_placement\x18\xd2\x01 \x01(\x0e2\x16.holdfast.v1.PlacementR\x0evoterPlacement\x12*\n" +
+	"\x10placement_advice\x18\xd3\x01 \x01(\tR\x0fplacementAdvice\"#\n" +
 	"\vRouterNames\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"\x9f\x01\n" +
 	"\x0fStrandedRouters\x12\x18\n" +
@@ -2120,7 +2149,7 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\x05Lease\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x03R\x05ageMs\x12)\n" +
 	"\x11logins_stop_in_ms\x18\x02 \x01(\x03R\x0eloginsStopInMs\x12'\n" +
-	"\x10dials_stop_in_ms\x18\x03 \x01(\x03R\rdialsStopInMs\"\xcd\x04\n" +
+	"\x10dials_stop_in_ms\x18\x03 \x01(\x03R\rdialsStopInMs\"\xe8\x04\n" +
 	"\fMemberStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -2143,7 +2172,8 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\fdisk_stalled\x18F \x01(\bR\vdiskStalled\x12%\n" +
 	"\x0edata_directory\x18P \x01(\tR\rdataDirectory\x12\"\n" +
 	"\rhas_lost_vote\x18Q \x01(\bR\vhasLostVote\x12,\n" +
-	"\x12has_old_membership\x18R \x01(\bR\x10hasOldMembership\"/\n" +
+	"\x12has_old_membership\x18R \x01(\bR\x10hasOldMembership\x12\x19\n" +
+	"\astandby\x18\xd2\x01 \x01(\bR\astandby\"/\n" +
 	"\x15TransferLeaderRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\"0\n" +
 	"\x16TransferLeaderResponse\x12\x16\n" +
@@ -2310,7 +2340,8 @@ var file_holdfast_v1_api_cluster_proto_goTypes = []any{
 	(*RecoverResponse)(nil),          // 24: holdfast.v1.RecoverResponse
 	(*PendingBlock)(nil),             // 25: holdfast.v1.PendingBlock
 	(*Verdict)(nil),                  // 26: holdfast.v1.Verdict
-	(*PendingBlocks)(nil),            // 27: holdfast.v1.PendingBlocks
+	(Placement)(0),                   // 27: holdfast.v1.Placement
+	(*PendingBlocks)(nil),            // 28: holdfast.v1.PendingBlocks
 }
 var file_holdfast_v1_api_cluster_proto_depIdxs = []int32{
 	25, // 0: holdfast.v1.ShareBlocksResponse.blocks:type_name -> holdfast.v1.PendingBlock
@@ -2319,36 +2350,37 @@ var file_holdfast_v1_api_cluster_proto_depIdxs = []int32{
 	26, // 3: holdfast.v1.ClusterStatus.network:type_name -> holdfast.v1.Verdict
 	3,  // 4: holdfast.v1.ClusterStatus.ingresses:type_name -> holdfast.v1.RouterNames
 	4,  // 5: holdfast.v1.ClusterStatus.stranded:type_name -> holdfast.v1.StrandedRouters
-	5,  // 6: holdfast.v1.StrandedRouters.lease:type_name -> holdfast.v1.Lease
-	5,  // 7: holdfast.v1.MemberStatus.lease:type_name -> holdfast.v1.Lease
-	15, // 8: holdfast.v1.AuditFilter.before:type_name -> holdfast.v1.EventCursor
-	14, // 9: holdfast.v1.ReadAuditRequest.filter:type_name -> holdfast.v1.AuditFilter
-	18, // 10: holdfast.v1.AuditBatch.events:type_name -> holdfast.v1.AuditEvent
-	1,  // 11: holdfast.v1.ClusterService.GetStatus:input_type -> holdfast.v1.GetStatusRequest
-	7,  // 12: holdfast.v1.ClusterService.TransferLeader:input_type -> holdfast.v1.TransferLeaderRequest
-	22, // 13: holdfast.v1.ClusterService.StepTime:input_type -> holdfast.v1.StepTimeRequest
-	9,  // 14: holdfast.v1.ClusterService.RotateSigningKey:input_type -> holdfast.v1.RotateSigningKeyRequest
-	11, // 15: holdfast.v1.ClusterService.Backup:input_type -> holdfast.v1.BackupRequest
-	13, // 16: holdfast.v1.ClusterService.WatchAudit:input_type -> holdfast.v1.WatchAuditRequest
-	16, // 17: holdfast.v1.ClusterService.ReadAudit:input_type -> holdfast.v1.ReadAuditRequest
-	19, // 18: holdfast.v1.LocalService.Recover:input_type -> holdfast.v1.RecoverRequest
-	20, // 19: holdfast.v1.LocalService.TrustDisk:input_type -> holdfast.v1.TrustDiskRequest
-	27, // 20: holdfast.v1.BlockService.ShareBlocks:input_type -> holdfast.v1.PendingBlocks
-	2,  // 21: holdfast.v1.ClusterService.GetStatus:output_type -> holdfast.v1.ClusterStatus
-	8,  // 22: holdfast.v1.ClusterService.TransferLeader:output_type -> holdfast.v1.TransferLeaderResponse
-	23, // 23: holdfast.v1.ClusterService.StepTime:output_type -> holdfast.v1.StepTimeResponse
-	10, // 24: holdfast.v1.ClusterService.RotateSigningKey:output_type -> holdfast.v1.RotateSigningKeyResponse
-	12, // 25: holdfast.v1.ClusterService.Backup:output_type -> holdfast.v1.BackupChunk
-	18, // 26: holdfast.v1.ClusterService.WatchAudit:output_type -> holdfast.v1.AuditEvent
-	17, // 27: holdfast.v1.ClusterService.ReadAudit:output_type -> holdfast.v1.AuditBatch
-	24, // 28: holdfast.v1.LocalService.Recover:output_type -> holdfast.v1.RecoverResponse
-	21, // 29: holdfast.v1.LocalService.TrustDisk:output_type -> holdfast.v1.TrustDiskResponse
-	0,  // 30: holdfast.v1.BlockService.ShareBlocks:output_type -> holdfast.v1.ShareBlocksResponse
-	21, // [21:31] is the sub-list for method output_type
-	11, // [11:21] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	27, // 6: holdfast.v1.ClusterStatus.voter_placement:type_name -> holdfast.v1.Placement
+	5,  // 7: holdfast.v1.StrandedRouters.lease:type_name -> holdfast.v1.Lease
+	5,  // 8: holdfast.v1.MemberStatus.lease:type_name -> holdfast.v1.Lease
+	15, // 9: holdfast.v1.AuditFilter.before:type_name -> holdfast.v1.EventCursor
+	14, // 10: holdfast.v1.ReadAuditRequest.filter:type_name -> holdfast.v1.AuditFilter
+	18, // 11: holdfast.v1.AuditBatch.events:type_name -> holdfast.v1.AuditEvent
+	1,  // 12: holdfast.v1.ClusterService.GetStatus:input_type -> holdfast.v1.GetStatusRequest
+	7,  // 13: holdfast.v1.ClusterService.TransferLeader:input_type -> holdfast.v1.TransferLeaderRequest
+	22, // 14: holdfast.v1.ClusterService.StepTime:input_type -> holdfast.v1.StepTimeRequest
+	9,  // 15: holdfast.v1.ClusterService.RotateSigningKey:input_type -> holdfast.v1.RotateSigningKeyRequest
+	11, // 16: holdfast.v1.ClusterService.Backup:input_type -> holdfast.v1.BackupRequest
+	13, // 17: holdfast.v1.ClusterService.WatchAudit:input_type -> holdfast.v1.WatchAuditRequest
+	16, // 18: holdfast.v1.ClusterService.ReadAudit:input_type -> holdfast.v1.ReadAuditRequest
+	19, // 19: holdfast.v1.LocalService.Recover:input_type -> holdfast.v1.RecoverRequest
+	20, // 20: holdfast.v1.LocalService.TrustDisk:input_type -> holdfast.v1.TrustDiskRequest
+	28, // 21: holdfast.v1.BlockService.ShareBlocks:input_type -> holdfast.v1.PendingBlocks
+	2,  // 22: holdfast.v1.ClusterService.GetStatus:output_type -> holdfast.v1.ClusterStatus
+	8,  // 23: holdfast.v1.ClusterService.TransferLeader:output_type -> holdfast.v1.TransferLeaderResponse
+	23, // 24: holdfast.v1.ClusterService.StepTime:output_type -> holdfast.v1.StepTimeResponse
+	10, // 25: holdfast.v1.ClusterService.RotateSigningKey:output_type -> holdfast.v1.RotateSigningKeyResponse
+	12, // 26: holdfast.v1.ClusterService.Backup:output_type -> holdfast.v1.BackupChunk
+	18, // 27: holdfast.v1.ClusterService.WatchAudit:output_type -> holdfast.v1.AuditEvent
+	17, // 28: holdfast.v1.ClusterService.ReadAudit:output_type -> holdfast.v1.AuditBatch
+	24, // 29: holdfast.v1.LocalService.Recover:output_type -> holdfast.v1.RecoverResponse
+	21, // 30: holdfast.v1.LocalService.TrustDisk:output_type -> holdfast.v1.TrustDiskResponse
+	0,  // 31: holdfast.v1.BlockService.ShareBlocks:output_type -> holdfast.v1.ShareBlocksResponse
+	22, // [22:32] is the sub-list for method output_type
+	12, // [12:22] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_v1_api_cluster_proto_init() }
@@ -2358,6 +2390,7 @@ func file_holdfast_v1_api_cluster_proto_init() {
 	}
 	file_holdfast_v1_api_runtime_proto_init()
 	file_holdfast_v1_block_proto_init()
+	file_holdfast_v1_config_proto_init()
 	file_holdfast_v1_api_cluster_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -493,8 +493,10 @@ type PredictLossResponse struct {
 	Items      []*LossPrediction      `protobuf:"bytes,3,rep,name=items,proto3" json:"items,omitempty"`
 	// The routers that the controller knows to be online.
 	OnlineRouterCount uint32 `protobuf:"varint,4,opt,name=online_router_count,json=onlineRouterCount,proto3" json:"online_router_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// As in ClusterStatus.
+	PlacementAdvice string `protobuf:"bytes,210,opt,name=placement_advice,json=placementAdvice,proto3" json:"placement_advice,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PredictLossResponse) Reset() {
@@ -553,6 +555,13 @@ func (x *PredictLossResponse) GetOnlineRouterCount() uint32 {
 		return x.OnlineRouterCount
 	}
 	return 0
+}
+
+func (x *PredictLossResponse) GetPlacementAdvice() string {
+	if x != nil {
+		return x.PlacementAdvice
+	}
+	return ""
 }
 
 // LossPrediction omits what is offline or cut off already.
@@ -1878,14 +1887,15 @@ const file_holdfast_v1_api_runtime_proto_rawDesc = "" +
 	"\x12PredictLossRequest\x12\x18\n" +
 	"\aregions\x18\x01 \x03(\tR\aregions\x12\x18\n" +
 	"\arouters\x18\x02 \x03(\tR\arouters\x12\x1b\n" +
-	"\tmin_index\x18\x03 \x01(\x04R\bminIndex\"\xae\x01\n" +
+	"\tmin_index\x18\x03 \x01(\x04R\bminIndex\"\xda\x01\n" +
 	"\x13PredictLossResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1e\n" +
 	"\n" +
 	"controller\x18\x02 \x01(\tR\n" +
 	"controller\x121\n" +
 	"\x05items\x18\x03 \x03(\v2\x1b.holdfast.v1.LossPredictionR\x05items\x12.\n" +
-	"\x13online_router_count\x18\x04 \x01(\rR\x11onlineRouterCount\"\xe1\x02\n" +
+	"\x13online_router_count\x18\x04 \x01(\rR\x11onlineRouterCount\x12*\n" +
+	"\x10placement_advice\x18\xd2\x01 \x01(\tR\x0fplacementAdvice\"\xe1\x02\n" +
 	"\x0eLossPrediction\x12\x12\n" +
 	"\x04loss\x18\x01 \x01(\tR\x04loss\x12!\n" +
 	"\fkeeps_quorum\x18\x02 \x01(\bR\vkeepsQuorum\x12&\n" +

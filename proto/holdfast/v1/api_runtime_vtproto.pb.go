@@ -155,6 +155,7 @@ func (m *PredictLossResponse) CloneVT() *PredictLossResponse {
 	r.Index = m.Index
 	r.Controller = m.Controller
 	r.OnlineRouterCount = m.OnlineRouterCount
+	r.PlacementAdvice = m.PlacementAdvice
 	if rhs := m.Items; rhs != nil {
 		tmpContainer := make([]*LossPrediction, len(rhs))
 		for k, v := range rhs {
@@ -829,6 +830,9 @@ func (this *PredictLossResponse) EqualVT(that *PredictLossResponse) bool {
 		}
 	}
 	if this.OnlineRouterCount != that.OnlineRouterCount {
+		return false
+	}
+	if this.PlacementAdvice != that.PlacementAdvice {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1908,6 +1912,15 @@ func (m *PredictLossResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.PlacementAdvice) > 0 {
+		i -= len(m.PlacementAdvice)
+		copy(dAtA[i:], m.PlacementAdvice)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PlacementAdvice)))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x92
 	}
 	if m.OnlineRouterCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OnlineRouterCount))
@@ -3279,6 +3292,10 @@ func (m *PredictLossResponse) SizeVT() (n int) {
 	}
 	if m.OnlineRouterCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OnlineRouterCount))
+	}
+	l = len(m.PlacementAdvice)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4982,6 +4999,38 @@ func (m *PredictLossResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 210:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PlacementAdvice", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PlacementAdvice = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

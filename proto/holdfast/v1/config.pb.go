@@ -261,6 +261,57 @@ func (Precedence) EnumDescriptor() ([]byte, []int) {
 	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{3}
 }
 
+// Placement says which controllers vote.
+type Placement int32
+
+const (
+	Placement_PLACEMENT_UNSPECIFIED Placement = 0
+	Placement_PLACEMENT_ALL         Placement = 1
+	// One controller of each region votes, and the others are standbys. It needs three regions.
+	Placement_PLACEMENT_PER_REGION Placement = 2
+)
+
+// Enum value maps for Placement.
+var (
+	Placement_name = map[int32]string{
+		0: "PLACEMENT_UNSPECIFIED",
+		1: "PLACEMENT_ALL",
+		2: "PLACEMENT_PER_REGION",
+	}
+	Placement_value = map[string]int32{
+		"PLACEMENT_UNSPECIFIED": 0,
+		"PLACEMENT_ALL":         1,
+		"PLACEMENT_PER_REGION":  2,
+	}
+)
+
+func (x Placement) Enum() *Placement {
+	p := new(Placement)
+	*p = x
+	return p
+}
+
+func (x Placement) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Placement) Descriptor() protoreflect.EnumDescriptor {
+	return file_holdfast_v1_config_proto_enumTypes[4].Descriptor()
+}
+
+func (Placement) Type() protoreflect.EnumType {
+	return &file_holdfast_v1_config_proto_enumTypes[4]
+}
+
+func (x Placement) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Placement.Descriptor instead.
+func (Placement) EnumDescriptor() ([]byte, []int) {
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{4}
+}
+
 // Object is one item of configuration. Each field number equals its Kind.
 type Object struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1894,8 +1945,10 @@ type ClusterSettings struct {
 	RevokedIssuers [][]byte `protobuf:"bytes,7,rep,name=revoked_issuers,json=revokedIssuers,proto3" json:"revoked_issuers,omitempty"`
 	// Certificates issued before this cluster time should be renewed.
 	RenewBeforeMs int64 `protobuf:"varint,8,opt,name=renew_before_ms,json=renewBeforeMs,proto3" json:"renew_before_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Unspecified keeps the stored value, which is PLACEMENT_ALL at first.
+	VoterPlacement Placement `protobuf:"varint,9,opt,name=voter_placement,json=voterPlacement,proto3,enum=holdfast.v1.Placement" json:"voter_placement,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClusterSettings) Reset() {
@@ -1982,6 +2035,13 @@ func (x *ClusterSettings) GetRenewBeforeMs() int64 {
 		return x.RenewBeforeMs
 	}
 	return 0
+}
+
+func (x *ClusterSettings) GetVoterPlacement() Placement {
+	if x != nil {
+		return x.VoterPlacement
+	}
+	return Placement_PLACEMENT_UNSPECIFIED
 }
 
 // EnrollmentToken sets the key of one existing identity or router, once. A newer
@@ -4019,7 +4079,7 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"SigningKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x02 \x01(\fR\tpublicKey\"\x8b\x02\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\"\xcc\x02\n" +
 	"\x0fClusterSettings\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12$\n" +
@@ -4029,7 +4089,8 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\x02id\x18\x05 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x06 \x01(\tR\x04name\x12'\n" +
 	"\x0frevoked_issuers\x18\a \x03(\fR\x0erevokedIssuers\x12&\n" +
-	"\x0frenew_before_ms\x18\b \x01(\x03R\rrenewBeforeMs\"\xcc\x02\n" +
+	"\x0frenew_before_ms\x18\b \x01(\x03R\rrenewBeforeMs\x12?\n" +
+	"\x0fvoter_placement\x18\t \x01(\x0e2\x16.holdfast.v1.PlacementR\x0evoterPlacement\"\xcc\x02\n" +
 	"\x0fEnrollmentToken\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
@@ -4234,7 +4295,11 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"Precedence\x12\x16\n" +
 	"\x12PRECEDENCE_DEFAULT\x10\x00\x12\x18\n" +
 	"\x14PRECEDENCE_PREFERRED\x10\x01\x12\x16\n" +
-	"\x12PRECEDENCE_STANDBY\x10\x02B>Z<github.com/wirrin-logistics/holdfast/proto/holdfast/v1;apiv1b\x06proto3"
+	"\x12PRECEDENCE_STANDBY\x10\x02*S\n" +
+	"\tPlacement\x12\x19\n" +
+	"\x15PLACEMENT_UNSPECIFIED\x10\x00\x12\x11\n" +
+	"\rPLACEMENT_ALL\x10\x01\x12\x18\n" +
+	"\x14PLACEMENT_PER_REGION\x10\x02B>Z<github.com/wirrin-logistics/holdfast/proto/holdfast/v1;apiv1b\x06proto3"
 
 var (
 	file_holdfast_v1_config_proto_rawDescOnce sync.Once
@@ -4248,122 +4313,124 @@ func file_holdfast_v1_config_proto_rawDescGZIP() []byte {
 	return file_holdfast_v1_config_proto_rawDescData
 }
 
-var file_holdfast_v1_config_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_holdfast_v1_config_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
 var file_holdfast_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_holdfast_v1_config_proto_goTypes = []any{
 	(Kind)(0),                 // 0: holdfast.v1.Kind
 	(Role)(0),                 // 1: holdfast.v1.Role
 	(Action)(0),               // 2: holdfast.v1.Action
 	(Precedence)(0),           // 3: holdfast.v1.Precedence
-	(*Object)(nil),            // 4: holdfast.v1.Object
-	(*Identity)(nil),          // 5: holdfast.v1.Identity
-	(*Actor)(nil),             // 6: holdfast.v1.Actor
-	(*Claim)(nil),             // 7: holdfast.v1.Claim
-	(*Staff)(nil),             // 8: holdfast.v1.Staff
-	(*RecordedClaims)(nil),    // 9: holdfast.v1.RecordedClaims
-	(*Service)(nil),           // 10: holdfast.v1.Service
-	(*Selector)(nil),          // 11: holdfast.v1.Selector
-	(*Policy)(nil),            // 12: holdfast.v1.Policy
-	(*Router)(nil),            // 13: holdfast.v1.Router
-	(*Terminator)(nil),        // 14: holdfast.v1.Terminator
-	(*TerminatorRecord)(nil),  // 15: holdfast.v1.TerminatorRecord
-	(*HostSettings)(nil),      // 16: holdfast.v1.HostSettings
-	(*Controller)(nil),        // 17: holdfast.v1.Controller
-	(*SigningKey)(nil),        // 18: holdfast.v1.SigningKey
-	(*ClusterSettings)(nil),   // 19: holdfast.v1.ClusterSettings
-	(*EnrollmentToken)(nil),   // 20: holdfast.v1.EnrollmentToken
-	(*EnrollmentKey)(nil),     // 21: holdfast.v1.EnrollmentKey
-	(*OidcProvider)(nil),      // 22: holdfast.v1.OidcProvider
-	(*ClaimMapping)(nil),      // 23: holdfast.v1.ClaimMapping
-	(*Assertion)(nil),         // 24: holdfast.v1.Assertion
-	(*Reference)(nil),         // 25: holdfast.v1.Reference
-	(*Transaction)(nil),       // 26: holdfast.v1.Transaction
-	(*Update)(nil),            // 27: holdfast.v1.Update
-	(*SetMappedRole)(nil),     // 28: holdfast.v1.SetMappedRole
-	(*SetProviderKeys)(nil),   // 29: holdfast.v1.SetProviderKeys
-	(*SetFlag)(nil),           // 30: holdfast.v1.SetFlag
-	(*SetSigningKeys)(nil),    // 31: holdfast.v1.SetSigningKeys
-	(*Enroll)(nil),            // 32: holdfast.v1.Enroll
-	(*EnrollStaff)(nil),       // 33: holdfast.v1.EnrollStaff
-	(*TransactionResult)(nil), // 34: holdfast.v1.TransactionResult
-	(*Change)(nil),            // 35: holdfast.v1.Change
-	(*WriteOrigin)(nil),       // 36: holdfast.v1.WriteOrigin
-	(*SnapshotHeader)(nil),    // 37: holdfast.v1.SnapshotHeader
-	(*IdentityDeletion)(nil),  // 38: holdfast.v1.IdentityDeletion
-	(*AuthorityHistory)(nil),  // 39: holdfast.v1.AuthorityHistory
-	(*RetainedBlock)(nil),     // 40: holdfast.v1.RetainedBlock
+	(Placement)(0),            // 4: holdfast.v1.Placement
+	(*Object)(nil),            // 5: holdfast.v1.Object
+	(*Identity)(nil),          // 6: holdfast.v1.Identity
+	(*Actor)(nil),             // 7: holdfast.v1.Actor
+	(*Claim)(nil),             // 8: holdfast.v1.Claim
+	(*Staff)(nil),             // 9: holdfast.v1.Staff
+	(*RecordedClaims)(nil),    // 10: holdfast.v1.RecordedClaims
+	(*Service)(nil),           // 11: holdfast.v1.Service
+	(*Selector)(nil),          // 12: holdfast.v1.Selector
+	(*Policy)(nil),            // 13: holdfast.v1.Policy
+	(*Router)(nil),            // 14: holdfast.v1.Router
+	(*Terminator)(nil),        // 15: holdfast.v1.Terminator
+	(*TerminatorRecord)(nil),  // 16: holdfast.v1.TerminatorRecord
+	(*HostSettings)(nil),      // 17: holdfast.v1.HostSettings
+	(*Controller)(nil),        // 18: holdfast.v1.Controller
+	(*SigningKey)(nil),        // 19: holdfast.v1.SigningKey
+	(*ClusterSettings)(nil),   // 20: holdfast.v1.ClusterSettings
+	(*EnrollmentToken)(nil),   // 21: holdfast.v1.EnrollmentToken
+	(*EnrollmentKey)(nil),     // 22: holdfast.v1.EnrollmentKey
+	(*OidcProvider)(nil),      // 23: holdfast.v1.OidcProvider
+	(*ClaimMapping)(nil),      // 24: holdfast.v1.ClaimMapping
+	(*Assertion)(nil),         // 25: holdfast.v1.Assertion
+	(*Reference)(nil),         // 26: holdfast.v1.Reference
+	(*Transaction)(nil),       // 27: holdfast.v1.Transaction
+	(*Update)(nil),            // 28: holdfast.v1.Update
+	(*SetMappedRole)(nil),     // 29: holdfast.v1.SetMappedRole
+	(*SetProviderKeys)(nil),   // 30: holdfast.v1.SetProviderKeys
+	(*SetFlag)(nil),           // 31: holdfast.v1.SetFlag
+	(*SetSigningKeys)(nil),    // 32: holdfast.v1.SetSigningKeys
+	(*Enroll)(nil),            // 33: holdfast.v1.Enroll
+	(*EnrollStaff)(nil),       // 34: holdfast.v1.EnrollStaff
+	(*TransactionResult)(nil), // 35: holdfast.v1.TransactionResult
+	(*Change)(nil),            // 36: holdfast.v1.Change
+	(*WriteOrigin)(nil),       // 37: holdfast.v1.WriteOrigin
+	(*SnapshotHeader)(nil),    // 38: holdfast.v1.SnapshotHeader
+	(*IdentityDeletion)(nil),  // 39: holdfast.v1.IdentityDeletion
+	(*AuthorityHistory)(nil),  // 40: holdfast.v1.AuthorityHistory
+	(*RetainedBlock)(nil),     // 41: holdfast.v1.RetainedBlock
 }
 var file_holdfast_v1_config_proto_depIdxs = []int32{
-	5,  // 0: holdfast.v1.Object.identity:type_name -> holdfast.v1.Identity
-	10, // 1: holdfast.v1.Object.service:type_name -> holdfast.v1.Service
-	12, // 2: holdfast.v1.Object.policy:type_name -> holdfast.v1.Policy
-	13, // 3: holdfast.v1.Object.router:type_name -> holdfast.v1.Router
-	14, // 4: holdfast.v1.Object.terminator:type_name -> holdfast.v1.Terminator
-	15, // 5: holdfast.v1.Object.terminator_record:type_name -> holdfast.v1.TerminatorRecord
-	16, // 6: holdfast.v1.Object.host_settings:type_name -> holdfast.v1.HostSettings
-	17, // 7: holdfast.v1.Object.controller:type_name -> holdfast.v1.Controller
-	19, // 8: holdfast.v1.Object.cluster_settings:type_name -> holdfast.v1.ClusterSettings
-	20, // 9: holdfast.v1.Object.enrollment_token:type_name -> holdfast.v1.EnrollmentToken
-	21, // 10: holdfast.v1.Object.enrollment_key:type_name -> holdfast.v1.EnrollmentKey
-	22, // 11: holdfast.v1.Object.oidc_provider:type_name -> holdfast.v1.OidcProvider
-	8,  // 12: holdfast.v1.Identity.staff:type_name -> holdfast.v1.Staff
+	6,  // 0: holdfast.v1.Object.identity:type_name -> holdfast.v1.Identity
+	11, // 1: holdfast.v1.Object.service:type_name -> holdfast.v1.Service
+	13, // 2: holdfast.v1.Object.policy:type_name -> holdfast.v1.Policy
+	14, // 3: holdfast.v1.Object.router:type_name -> holdfast.v1.Router
+	15, // 4: holdfast.v1.Object.terminator:type_name -> holdfast.v1.Terminator
+	16, // 5: holdfast.v1.Object.terminator_record:type_name -> holdfast.v1.TerminatorRecord
+	17, // 6: holdfast.v1.Object.host_settings:type_name -> holdfast.v1.HostSettings
+	18, // 7: holdfast.v1.Object.controller:type_name -> holdfast.v1.Controller
+	20, // 8: holdfast.v1.Object.cluster_settings:type_name -> holdfast.v1.ClusterSettings
+	21, // 9: holdfast.v1.Object.enrollment_token:type_name -> holdfast.v1.EnrollmentToken
+	22, // 10: holdfast.v1.Object.enrollment_key:type_name -> holdfast.v1.EnrollmentKey
+	23, // 11: holdfast.v1.Object.oidc_provider:type_name -> holdfast.v1.OidcProvider
+	9,  // 12: holdfast.v1.Identity.staff:type_name -> holdfast.v1.Staff
 	1,  // 13: holdfast.v1.Identity.role:type_name -> holdfast.v1.Role
 	1,  // 14: holdfast.v1.Identity.mapped_role:type_name -> holdfast.v1.Role
-	9,  // 15: holdfast.v1.Identity.recorded_claims:type_name -> holdfast.v1.RecordedClaims
-	7,  // 16: holdfast.v1.Actor.claim:type_name -> holdfast.v1.Claim
-	7,  // 17: holdfast.v1.Actor.other_claims:type_name -> holdfast.v1.Claim
-	7,  // 18: holdfast.v1.RecordedClaims.role_claims:type_name -> holdfast.v1.Claim
+	10, // 15: holdfast.v1.Identity.recorded_claims:type_name -> holdfast.v1.RecordedClaims
+	8,  // 16: holdfast.v1.Actor.claim:type_name -> holdfast.v1.Claim
+	8,  // 17: holdfast.v1.Actor.other_claims:type_name -> holdfast.v1.Claim
+	8,  // 18: holdfast.v1.RecordedClaims.role_claims:type_name -> holdfast.v1.Claim
 	2,  // 19: holdfast.v1.Policy.action:type_name -> holdfast.v1.Action
-	11, // 20: holdfast.v1.Policy.identities:type_name -> holdfast.v1.Selector
-	11, // 21: holdfast.v1.Policy.services:type_name -> holdfast.v1.Selector
-	11, // 22: holdfast.v1.Policy.routers:type_name -> holdfast.v1.Selector
+	12, // 20: holdfast.v1.Policy.identities:type_name -> holdfast.v1.Selector
+	12, // 21: holdfast.v1.Policy.services:type_name -> holdfast.v1.Selector
+	12, // 22: holdfast.v1.Policy.routers:type_name -> holdfast.v1.Selector
 	3,  // 23: holdfast.v1.Terminator.precedence:type_name -> holdfast.v1.Precedence
 	3,  // 24: holdfast.v1.HostSettings.precedence:type_name -> holdfast.v1.Precedence
-	18, // 25: holdfast.v1.Controller.signing_keys:type_name -> holdfast.v1.SigningKey
-	0,  // 26: holdfast.v1.EnrollmentToken.target_kind:type_name -> holdfast.v1.Kind
-	6,  // 27: holdfast.v1.EnrollmentToken.creator:type_name -> holdfast.v1.Actor
-	6,  // 28: holdfast.v1.EnrollmentKey.creator:type_name -> holdfast.v1.Actor
-	23, // 29: holdfast.v1.OidcProvider.mappings:type_name -> holdfast.v1.ClaimMapping
-	7,  // 30: holdfast.v1.OidcProvider.required_claims:type_name -> holdfast.v1.Claim
-	1,  // 31: holdfast.v1.ClaimMapping.role:type_name -> holdfast.v1.Role
-	2,  // 32: holdfast.v1.Assertion.action:type_name -> holdfast.v1.Action
-	11, // 33: holdfast.v1.Assertion.identities:type_name -> holdfast.v1.Selector
-	11, // 34: holdfast.v1.Assertion.services:type_name -> holdfast.v1.Selector
-	11, // 35: holdfast.v1.Assertion.routers:type_name -> holdfast.v1.Selector
-	0,  // 36: holdfast.v1.Reference.kind:type_name -> holdfast.v1.Kind
-	4,  // 37: holdfast.v1.Transaction.puts:type_name -> holdfast.v1.Object
-	25, // 38: holdfast.v1.Transaction.deletes:type_name -> holdfast.v1.Reference
-	27, // 39: holdfast.v1.Transaction.updates:type_name -> holdfast.v1.Update
-	24, // 40: holdfast.v1.Transaction.assertions:type_name -> holdfast.v1.Assertion
-	7,  // 41: holdfast.v1.Transaction.actor_claim:type_name -> holdfast.v1.Claim
-	36, // 42: holdfast.v1.Transaction.origin:type_name -> holdfast.v1.WriteOrigin
-	7,  // 43: holdfast.v1.Transaction.actor_other_claims:type_name -> holdfast.v1.Claim
-	30, // 44: holdfast.v1.Update.set_blocked:type_name -> holdfast.v1.SetFlag
-	30, // 45: holdfast.v1.Update.set_draining:type_name -> holdfast.v1.SetFlag
-	31, // 46: holdfast.v1.Update.set_signing_keys:type_name -> holdfast.v1.SetSigningKeys
-	32, // 47: holdfast.v1.Update.enroll:type_name -> holdfast.v1.Enroll
-	33, // 48: holdfast.v1.Update.enroll_staff:type_name -> holdfast.v1.EnrollStaff
-	28, // 49: holdfast.v1.Update.set_mapped_role:type_name -> holdfast.v1.SetMappedRole
-	29, // 50: holdfast.v1.Update.set_provider_keys:type_name -> holdfast.v1.SetProviderKeys
-	1,  // 51: holdfast.v1.SetMappedRole.role:type_name -> holdfast.v1.Role
-	9,  // 52: holdfast.v1.SetMappedRole.claims:type_name -> holdfast.v1.RecordedClaims
-	18, // 53: holdfast.v1.SetSigningKeys.keys:type_name -> holdfast.v1.SigningKey
-	8,  // 54: holdfast.v1.EnrollStaff.staff:type_name -> holdfast.v1.Staff
-	1,  // 55: holdfast.v1.EnrollStaff.mapped_role:type_name -> holdfast.v1.Role
-	9,  // 56: holdfast.v1.EnrollStaff.claims:type_name -> holdfast.v1.RecordedClaims
-	25, // 57: holdfast.v1.TransactionResult.enrolled:type_name -> holdfast.v1.Reference
-	35, // 58: holdfast.v1.TransactionResult.changes:type_name -> holdfast.v1.Change
-	0,  // 59: holdfast.v1.Change.kind:type_name -> holdfast.v1.Kind
-	4,  // 60: holdfast.v1.Change.before:type_name -> holdfast.v1.Object
-	4,  // 61: holdfast.v1.Change.after:type_name -> holdfast.v1.Object
-	39, // 62: holdfast.v1.SnapshotHeader.authority_history:type_name -> holdfast.v1.AuthorityHistory
-	38, // 63: holdfast.v1.SnapshotHeader.identity_deletions:type_name -> holdfast.v1.IdentityDeletion
-	40, // 64: holdfast.v1.AuthorityHistory.retained_blocks:type_name -> holdfast.v1.RetainedBlock
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	19, // 25: holdfast.v1.Controller.signing_keys:type_name -> holdfast.v1.SigningKey
+	4,  // 26: holdfast.v1.ClusterSettings.voter_placement:type_name -> holdfast.v1.Placement
+	0,  // 27: holdfast.v1.EnrollmentToken.target_kind:type_name -> holdfast.v1.Kind
+	7,  // 28: holdfast.v1.EnrollmentToken.creator:type_name -> holdfast.v1.Actor
+	7,  // 29: holdfast.v1.EnrollmentKey.creator:type_name -> holdfast.v1.Actor
+	24, // 30: holdfast.v1.OidcProvider.mappings:type_name -> holdfast.v1.ClaimMapping
+	8,  // 31: holdfast.v1.OidcProvider.required_claims:type_name -> holdfast.v1.Claim
+	1,  // 32: holdfast.v1.ClaimMapping.role:type_name -> holdfast.v1.Role
+	2,  // 33: holdfast.v1.Assertion.action:type_name -> holdfast.v1.Action
+	12, // 34: holdfast.v1.Assertion.identities:type_name -> holdfast.v1.Selector
+	12, // 35: holdfast.v1.Assertion.services:type_name -> holdfast.v1.Selector
+	12, // 36: holdfast.v1.Assertion.routers:type_name -> holdfast.v1.Selector
+	0,  // 37: holdfast.v1.Reference.kind:type_name -> holdfast.v1.Kind
+	5,  // 38: holdfast.v1.Transaction.puts:type_name -> holdfast.v1.Object
+	26, // 39: holdfast.v1.Transaction.deletes:type_name -> holdfast.v1.Reference
+	28, // 40: holdfast.v1.Transaction.updates:type_name -> holdfast.v1.Update
+	25, // 41: holdfast.v1.Transaction.assertions:type_name -> holdfast.v1.Assertion
+	8,  // 42: holdfast.v1.Transaction.actor_claim:type_name -> holdfast.v1.Claim
+	37, // 43: holdfast.v1.Transaction.origin:type_name -> holdfast.v1.WriteOrigin
+	8,  // 44: holdfast.v1.Transaction.actor_other_claims:type_name -> holdfast.v1.Claim
+	31, // 45: holdfast.v1.Update.set_blocked:type_name -> holdfast.v1.SetFlag
+	31, // 46: holdfast.v1.Update.set_draining:type_name -> holdfast.v1.SetFlag
+	32, // 47: holdfast.v1.Update.set_signing_keys:type_name -> holdfast.v1.SetSigningKeys
+	33, // 48: holdfast.v1.Update.enroll:type_name -> holdfast.v1.Enroll
+	34, // 49: holdfast.v1.Update.enroll_staff:type_name -> holdfast.v1.EnrollStaff
+	29, // 50: holdfast.v1.Update.set_mapped_role:type_name -> holdfast.v1.SetMappedRole
+	30, // 51: holdfast.v1.Update.set_provider_keys:type_name -> holdfast.v1.SetProviderKeys
+	1,  // 52: holdfast.v1.SetMappedRole.role:type_name -> holdfast.v1.Role
+	10, // 53: holdfast.v1.SetMappedRole.claims:type_name -> holdfast.v1.RecordedClaims
+	19, // 54: holdfast.v1.SetSigningKeys.keys:type_name -> holdfast.v1.SigningKey
+	9,  // 55: holdfast.v1.EnrollStaff.staff:type_name -> holdfast.v1.Staff
+	1,  // 56: holdfast.v1.EnrollStaff.mapped_role:type_name -> holdfast.v1.Role
+	10, // 57: holdfast.v1.EnrollStaff.claims:type_name -> holdfast.v1.RecordedClaims
+	26, // 58: holdfast.v1.TransactionResult.enrolled:type_name -> holdfast.v1.Reference
+	36, // 59: holdfast.v1.TransactionResult.changes:type_name -> holdfast.v1.Change
+	0,  // 60: holdfast.v1.Change.kind:type_name -> holdfast.v1.Kind
+	5,  // 61: holdfast.v1.Change.before:type_name -> holdfast.v1.Object
+	5,  // 62: holdfast.v1.Change.after:type_name -> holdfast.v1.Object
+	40, // 63: holdfast.v1.SnapshotHeader.authority_history:type_name -> holdfast.v1.AuthorityHistory
+	39, // 64: holdfast.v1.SnapshotHeader.identity_deletions:type_name -> holdfast.v1.IdentityDeletion
+	41, // 65: holdfast.v1.AuthorityHistory.retained_blocks:type_name -> holdfast.v1.RetainedBlock
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_v1_config_proto_init() }
@@ -4403,7 +4470,7 @@ func file_holdfast_v1_config_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_v1_config_proto_rawDesc), len(file_holdfast_v1_config_proto_rawDesc)),
-			NumEnums:      4,
+			NumEnums:      5,
 			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,

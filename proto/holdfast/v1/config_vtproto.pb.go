@@ -606,6 +606,7 @@ func (m *ClusterSettings) CloneVT() *ClusterSettings {
 	r.Id = m.Id
 	r.Name = m.Name
 	r.RenewBeforeMs = m.RenewBeforeMs
+	r.VoterPlacement = m.VoterPlacement
 	if rhs := m.Roots; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -2297,6 +2298,9 @@ func (this *ClusterSettings) EqualVT(that *ClusterSettings) bool {
 		}
 	}
 	if this.RenewBeforeMs != that.RenewBeforeMs {
+		return false
+	}
+	if this.VoterPlacement != that.VoterPlacement {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4945,6 +4949,11 @@ func (m *ClusterSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.VoterPlacement != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VoterPlacement))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.RenewBeforeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RenewBeforeMs))
 		i--
@@ -7477,6 +7486,9 @@ func (m *ClusterSettings) SizeVT() (n int) {
 	}
 	if m.RenewBeforeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RenewBeforeMs))
+	}
+	if m.VoterPlacement != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.VoterPlacement))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12620,6 +12632,25 @@ func (m *ClusterSettings) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RenewBeforeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VoterPlacement", wireType)
+			}
+			m.VoterPlacement = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VoterPlacement |= Placement(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
