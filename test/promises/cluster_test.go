@@ -66,6 +66,8 @@ type cluster struct {
 	provider             *oidctest.Provider
 	staffEnrollmentToken string
 	lastID               atomic.Uint64
+	// hasStandbys means that one controller of each of the three regions votes.
+	hasStandbys bool
 	// partition is nil while the relays pass everything.
 	partition atomic.Pointer[partition]
 	// workload ends when the clients must stop.
@@ -220,13 +222,17 @@ func (c *cluster) fetchStatus(controller endpoint) (status *apiv1.ClusterStatus,
 	return status, result
 }
 
-// checkHealth requires five ready voters that every router is connected to, and working dials.
+// checkHealth requires five ready controllers that every router is connected to, and working dials. Five of them vote, or three.
 func (c *cluster) checkHealth() error {
+	expectedTolerance := uint32(2)
+	if c.hasStandbys {
+		expectedTolerance = 1
+	}
 	for _, controller := range c.admin {
 		status, result := c.fetchStatus(controller)
-		if !status.GetQuorum() || status.GetFailureTolerance() != 2 || len(status.GetPendingBlocks()) > 0 ||
+		if !status.GetQuorum() || status.GetFailureTolerance() != expectedTolerance || len(status.GetPendingBlocks()) > 0 ||
 			!slices.ContainsFunc(status.GetMembers(), func(member *apiv1.MemberStatus) bool {
-				return member.Name == controller.name && member.Ready && member.Voter && int(member.RouterCount) == len(c.Routers)
+				return member.Name == controller.name && member.Ready && (member.Voter || c.hasStandbys && member.Standby) && int(member.RouterCount) == len(c.Routers)
 			}) {
 			return fmt.Errorf("%s is not healthy: %s %v", controller.name, result.Message, status)
 		}

@@ -265,7 +265,7 @@ func (j *injector) runForcedRecovery() {
 		controllers, lostCount = j.shuffleControllers(), 3+j.random.IntN(2)
 	}
 	lost, survivors := controllers[:lostCount], controllers[lostCount:]
-	arguments := []string{"-o", "json", "cluster", "recover", "--data-dir", chooseOne(j.random, survivors...).DataDirectory, "--survivors", strings.Join(listNames(survivors), ","), "--confirm"}
+	arguments := j.formatRecovery(survivors)
 	_, err := runHoldfast("", arguments...)
 	j.expect(checkRecovery, err != nil, "recovery is refused while a leader is reachable")
 
@@ -276,6 +276,16 @@ func (j *injector) runForcedRecovery() {
 		time.Sleep(1500 * time.Millisecond)
 	}
 	j.injectFault(faultKill, lost...)
+	j.recoverWithout(lost, survivors, arguments)
+}
+
+// formatRecovery returns the arguments of a recovery on one of survivors.
+func (j *injector) formatRecovery(survivors []*node) []string {
+	return []string{"-o", "json", "cluster", "recover", "--data-dir", chooseOne(j.random, survivors...).DataDirectory, "--survivors", strings.Join(listNames(survivors), ","), "--confirm"}
+}
+
+// recoverWithout runs the recovery that arguments describe, and lets lost, which are killed, return.
+func (j *injector) recoverWithout(lost, survivors []*node, arguments []string) {
 	start := j.readClock()
 	j.restoreNodes(diskIntact, survivors...)
 	time.Sleep(1500 * time.Millisecond)

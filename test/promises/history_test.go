@@ -119,7 +119,7 @@ type fault struct {
 	Role       role
 }
 
-// outage is a period in which fewer than three intact controllers ran.
+// outage is a period in which no majority of the voters ran with intact disks.
 type outage struct {
 	interval
 	// Survivors held a fresh lease at Start.

@@ -50,14 +50,20 @@ func TestPromises(t *testing.T) {
 	}
 }
 
-func runSeed(t *testing.T, seed uint64) {
-	directory := t.TempDir()
-	if *outputDirectory != "" {
-		directory = filepath.Join(*outputDirectory, fmt.Sprint("seed-", seed))
-		if _, err := os.Stat(directory); err == nil {
-			t.Fatalf("%s exists, expected a new directory", directory)
-		}
+// selectDirectory returns a directory for a run, which is name under -output.
+func selectDirectory(t *testing.T, name string) string {
+	if *outputDirectory == "" {
+		return t.TempDir()
 	}
+	directory := filepath.Join(*outputDirectory, name)
+	if _, err := os.Stat(directory); err == nil {
+		t.Fatalf("%s exists, expected a new directory", directory)
+	}
+	return directory
+}
+
+func runSeed(t *testing.T, seed uint64) {
+	directory := selectDirectory(t, fmt.Sprint("seed-", seed))
 	limit := *leaseLimit
 	if limit == 0 {
 		limit = []time.Duration{10 * time.Minute, 10 * time.Second}[seed%2]
@@ -90,7 +96,8 @@ func runSeed(t *testing.T, seed uint64) {
 		c.expectWithin(checkConvergence, "no controller holds a closed circuit", convergenceTimeout, c.checkNoCircuits)
 	}
 	c.loadHostEvents()
-	c.reportVerdicts()
+	// No run outlasts the default limits.
+	c.reportVerdicts(func(check string) bool { return check != "P4 lease expiry" || limit < time.Minute })
 }
 
 // runEpisodes reports whether the cluster converged after every episode.
@@ -134,7 +141,8 @@ func (c *cluster) saveHistory() {
 	c.requireNoError(os.WriteFile(c.resolvePath("history.json"), content, 0o600))
 }
 
-func (c *cluster) reportVerdicts() {
+// reportVerdicts fails the test for each violation, and for each required check that saw no event.
+func (c *cluster) reportVerdicts(isRequired func(check string) bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.Duration = c.readClock()
@@ -146,8 +154,7 @@ func (c *cluster) reportVerdicts() {
 		for _, violation := range v.violations[:min(len(v.violations), 5)] {
 			c.t.Errorf("VIOLATION %s: %s", v.name, violation)
 		}
-		// No run outlasts the default limits.
-		if v.computeStatus() == statusNotRun && (v.name != "P4 lease expiry" || c.Limit < time.Minute) {
+		if v.computeStatus() == statusNotRun && isRequired(v.name) {
 			c.t.Errorf("%s saw no relevant event", v.name)
 		}
 	}
