@@ -248,6 +248,8 @@ func TestDemotedVoterDoesNotRefuseARecovery(t *testing.T) {
 	demoted.start()
 	w.advance(10 * time.Second)
 	w.runRecovery([]*machine{demoted, survivor})
-	w.advance(10 * time.Second)
+	if w.advance(10 * time.Second); w.counts["recovery"] != 1 {
+		t.Fatal("the recovery was refused")
+	}
 	w.requireWrite(t, survivor)
 }

@@ -1,0 +1,50 @@
+# One voter in each region
+
+**Problem.** With three of five controllers in one region, its loss ends quorum, and every login at minute 10 unless a person runs a recovery. A longer lease breaks P4, and an automatic
+recovery breaks P1, because survivors cannot tell a dead majority from a partitioned one. If the east has only one of three voters, neither is needed.
+
+**Decision.** With `voter_placement: per_region` the leader keeps one voter in each region, with Raft's learners and single changes. Learners already served under the lease and forwarded writes.
+
+## How many voters
+
+| Option | Result |
+|---|---|
+| As many as leave every region below half: 2+2+1 keeps five, and 4+2+1 gets five | It tolerates any two controllers at once. But single changes between three and five voters pass through 2+1+1, where one region's loss ends quorum, and every dead voter starts such a change. Rejected by reading |
+| The same with joint consensus | It has no such state, but needs a new kind of log entry and a second majority in every rule of `core`. Rejected |
+| One in each region | No change gives a region a second voter. 2+2+1 gets three voters, so it should stay with `all`, and status advises `per_region` only where a region is critical. Chosen |
+
+Four regions get four voters. They survive one region at a time, and two in a row because the first is demoted. Seven controllers only add standbys.
+
+## Demote first
+
+The usual order, to add the replacement and then remove the dead voter, gives the east two of four voters for one commit, and a fire then ends quorum. Demoting first passes through two voters,
+both of which were needed anyway. `TestFireDuringAReplacementKeepsQuorum` sets the fire at 60 moments of the replacement.
+
+A dead voter with no standby is demoted too, so that either survivor can restart without `trust-disk`. That has a cost: if a survivor then dies, the east's return does not restore quorum,
+and if a survivor loses its disk, only a recovery does. The seeded simulation needed that recovery in 98 of 1,500 runs.
+
+## Restarts
+
+The rule for a restarted disk counted a majority of the controllers. Beside standbys that is unsafe: three current controllers of the east say nothing about what the other two have committed, and a copy
+from before the demotions followed a deposed leader (`TestStandbysAreNoWitnesses`). It is also too strict, because after the fire it needs three peers.
+
+A member now needs every other voter, each current. Dead voters are demoted within seconds, so a rule for a majority of them would add little.
+
+| Wrong guess | What showed it |
+|---|---|
+| A current peer's membership is the latest | Its log can hold a promotion that the restarted member and the promoted one have committed. Peers report the voters of uncommitted memberships too (`TestUncommittedPromotionNamesAVoter`) |
+| A later membership with fewer voters is harmless | A sole voter can add others alone. A peer that holds such a membership names no voters. Found by reading |
+| It is enough to have heard the other voters, current or not | Two old disks of three voters could have promoted a standby that alone holds later writes. Found by reading |
+
+Both tests lose an acknowledged write without their rule.
+
+## What the seeded simulation found
+
+`TestSeedsWithStandbys` draws 3+1+1, 2+2+1, four regions and 4+2+1, switches the placement, moves and removes controllers, and burns regions, half of them just as a change enters a log.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 152, 1023, 1437 | A voter that had missed its demotion counted a reachable majority, and refused a recovery for ever. No leader was left to tell it, and its peer had compacted the entry | It asks the peer with the latest membership |
+| 1219, 1560, 2022 | A controller that had been deleted had the region "", so its own region counted as a second one for `region_durable`. This was possible with `all` too, but the removed controller had always been alone in its region | It keeps its last region |
+
+The first measurement of a failover among three voters also exposed [split votes](confirmed-votes.md#cost-and-a-split-vote-that-it-exposed) that took 3.8 s.
