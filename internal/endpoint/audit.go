@@ -195,19 +195,19 @@ func (l *Listener) handleMessage(now clock.Instant, header *protocol.Header, bod
 	}
 }
 
-// handleDenied drops a caller's pending opens from one ingress and resets its streams, unless a later index authorized them.
+// handleDenied drops a caller's pending opens from one ingress and resets its streams, as far as denied covers them.
 func (l *Listener) handleDenied(now clock.Instant, source associationKey, denied *wirev1.Denied) {
-	isDenied := func(identity ids.Identity, keyPrefix, index uint64) bool {
-		return uint32(identity) == denied.IdentityId && keyPrefix == denied.KeyPrefix && index <= denied.Error.Index
+	isDenied := func(identity ids.Identity, keyPrefix, index, sequence uint64) bool {
+		return uint32(identity) == denied.IdentityId && keyPrefix == denied.KeyPrefix && protocol.IsCoveredByDenial(denied, index, sequence)
 	}
 	for _, open := range l.pendingOpens.Select(func(open *pendingOpen) bool {
-		return isDenied(open.header.Identity, open.header.KeyPrefix, open.header.Index) && getAssociationKey(&open.header) == source
+		return isDenied(open.header.Identity, open.header.KeyPrefix, open.header.Index, open.header.Sequence) && getAssociationKey(&open.header) == source
 	}) {
 		l.pendingOpens.Delete(open.header.Circuit())
 	}
 	if found := l.associations.Get(source); found != nil {
 		found.visitStreams(now, func(now clock.Instant, host *hostEnd) {
-			if isDenied(host.caller.Identity, host.caller.KeyPrefix, host.index) {
+			if isDenied(host.caller.Identity, host.caller.KeyPrefix, host.index, host.sequence) {
 				host.closeCircuit(now, apierror.FromProto(denied.Error), protocol.ResumeTimeout)
 			}
 		})

@@ -93,6 +93,16 @@ func VerifyAttributeStatement(signed *wirev1.Signed, clusterID string, resolveKe
 	return verifyMessage(attributeDomain, signed, clusterID, resolveKey, &wirev1.AttributeStatement{})
 }
 
+// SignLiftedBlocks returns statement under key.
+func SignLiftedBlocks(key SigningKey, clusterID string, statement *wirev1.LiftedBlocks) *wirev1.Signed {
+	return signMessage(liftedBlocksDomain, key, clusterID, statement)
+}
+
+// VerifyLiftedBlocks is VerifyListenerStatement for the end of pending blocks, which has no expiry.
+func VerifyLiftedBlocks(signed *wirev1.Signed, clusterID string, resolveKey KeyResolver) (*wirev1.LiftedBlocks, error) {
+	return verifyMessage(liftedBlocksDomain, signed, clusterID, resolveKey, &wirev1.LiftedBlocks{})
+}
+
 // SignGrantStatement returns grant under key.
 func SignGrantStatement(key SigningKey, clusterID string, grant *wirev1.Grant) *wirev1.Signed {
 	return signMessage(grantDomain, key, clusterID, grant)

@@ -27,6 +27,7 @@ const (
 	viewDomain              = "holdfast view v1\x00"
 	keySetDomain            = "holdfast key set v1\x00"
 	blockRequestDomain      = "holdfast block request v1\x00"
+	liftedBlocksDomain      = "holdfast lifted blocks v1\x00"
 	blockIDDomain           = "holdfast block ID v1\x00"
 	handshakeDomain         = "holdfast handshake v1\x00"
 )

@@ -58,27 +58,40 @@ func newRelayedBlock(snapshot *store.Snapshot, block *apiv1.PendingBlock) *wirev
 
 // acceptBlocks returns those of a router's blocks that are still pending. It works while the
 // controller is not ready, so that it learns of them before it serves.
-func (c *Connection) acceptBlocks(_ *decision.State, message *wirev1.RouterMessage) (*wirev1.ControllerMessage, error) {
+func (c *Connection) acceptBlocks(state *decision.State, message *wirev1.RouterMessage) (*wirev1.ControllerMessage, error) {
 	g, offered := c.gateway, message.GetBlocks()
 	if err := checkBatchLength("blocks", len(offered.Blocks), maxRelayedBlockCount); err != nil {
 		return nil, err
 	}
 	reply := &wirev1.BlockList{}
-	var settled []store.Removal
+	var lifted []*wirev1.RelayedBlock
 	for _, relayed := range offered.Blocks {
 		block := &apiv1.PendingBlock{}
-		if block.UnmarshalVT(relayed.SignedBlock) == nil && block.IdentityId == relayed.IdentityId && g.options.Blocks.AcceptBlock(block) {
+		isWellFormed := block.UnmarshalVT(relayed.SignedBlock) == nil && block.IdentityId == relayed.IdentityId
+		if isWellFormed && g.options.Blocks.AcceptBlock(block) {
 			reply.Blocks = append(reply.Blocks, relayed)
-		} else if ids.Identity(relayed.IdentityId) == ids.UnresolvedIdentity {
-			for _, identity := range g.options.Store.Current().ListNamedIdentities(block.Identity) {
-				settled = append(settled, store.Removal{Identity: identity.ID})
-			}
-		} else {
-			settled = append(settled, store.Removal{Identity: ids.Identity(relayed.IdentityId)})
+			continue
+		}
+		denials := listBlockDenials(g.options.Store.Current(), ids.Identity(relayed.IdentityId), block.Identity)
+		if reply.Denials = append(reply.Denials, denials...); isWellFormed && len(denials) == 0 {
+			lifted = append(lifted, relayed)
 		}
 	}
 	snapshot := g.options.Store.Current()
-	reply.Index = snapshot.Index()
-	reply.Denials = slices.DeleteFunc(decision.ListDenials(snapshot, settled), func(denial *wirev1.Denial) bool { return denial.ValidKeyPrefix != 0 })
+	if reply.Index = snapshot.Index(); state.Status.Ready && !c.lacksFeed() {
+		reply.LiftedBlocks = g.SignLiftedBlocks(snapshot, lifted)
+	}
 	return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Blocks{Blocks: reply}}, nil
+}
+
+// listBlockDenials returns the identities of a settled block that have no access in snapshot. name counts only if id is unresolved.
+func listBlockDenials(snapshot *store.Snapshot, id ids.Identity, name string) []*wirev1.Denial {
+	settled := []store.Removal{{Identity: id}}
+	if id == ids.UnresolvedIdentity {
+		settled = nil
+		for _, identity := range snapshot.ListNamedIdentities(name) {
+			settled = append(settled, store.Removal{Identity: identity.ID})
+		}
+	}
+	return slices.DeleteFunc(decision.ListDenials(snapshot, settled), func(denial *wirev1.Denial) bool { return denial.ValidKeyPrefix != 0 })
 }

@@ -2,7 +2,6 @@ package routerapi
 
 import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
-	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -13,11 +12,6 @@ const (
 	maxPresenceChanges = 8192
 	// maxEagerConnections is the number of routers up to which a revocation or a new listener is worth an early round of statuses.
 	maxEagerConnections = 64
-	// One round of statuses carries maxRoundDenialCount denials in all, and one status at most maxStatusDenialCount.
-	// The first status after a revocation may carry firstStatusDenialCount with any number of routers.
-	maxRoundDenialCount    = 1 << 20
-	maxStatusDenialCount   = 1 << 14
-	firstStatusDenialCount = 1024
 )
 
 // CollectChanges records the changes of presence for the next statuses. It reports whether those name a router
@@ -66,35 +60,13 @@ func (c *Connection) buildChanges(state *decision.State) *wirev1.Changes {
 		changes.Identities = protocol.ConvertIDs[uint32](revocations.Identities)
 		changes.Services = protocol.ConvertIDs[uint32](revocations.Services)
 		changes.Routers = protocol.ConvertIDs[uint32](revocations.Routers)
-		c.unsentRemovals = append(snapshot.RemovalsSince(c.changesIndex), c.unsentRemovals...)
 	}
 	if c.lacksFeed() {
-		c.gateway.lostPermissions.queueRemovals(c.gateway.options.ReadClock(), c, snapshot)
-	}
-	if changes.Denials = c.takeDenials(snapshot, changes.RevocationIndex != 0); len(changes.Denials) > 0 {
-		changes.RevocationIndex = snapshot.RevocationIndex()
+		c.addDenials(snapshot, changes)
 	}
 	c.changesIndex = max(c.changesIndex, snapshot.Index())
 	if changes.SizeVT() == 0 {
 		return nil
 	}
 	return changes
-}
-
-// takeDenials removes one status's share from unsentRemovals.
-func (c *Connection) takeDenials(snapshot *store.Snapshot, isFirst bool) (denials []*wirev1.Denial) {
-	limit := min(maxStatusDenialCount, 1+maxRoundDenialCount/max(1, snapshot.Count(apiv1.Kind_KIND_ROUTER)))
-	if isFirst {
-		limit = max(limit, firstStatusDenialCount)
-	}
-	for limit > 0 && len(c.unsentRemovals) > 0 {
-		batch := c.unsentRemovals[0]
-		count := min(limit, len(batch))
-		denials = append(denials, decision.ListDenials(snapshot, batch[:count])...)
-		if c.unsentRemovals[0] = batch[count:]; count == len(batch) {
-			c.unsentRemovals[0], c.unsentRemovals = nil, c.unsentRemovals[1:]
-		}
-		limit -= count
-	}
-	return denials
 }

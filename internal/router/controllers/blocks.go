@@ -162,7 +162,8 @@ func (p *Pool) serveBlockWaiters(now clock.Instant) {
 
 // settleBlocks drops the offered blocks that the controller's committed state has settled.
 func (p *Pool) settleBlocks(now clock.Instant, judge *Session, offered []*block, verdict *wirev1.BlockList) {
-	p.recordAnnouncedDenials(now, verdict.Index, verdict.Denials)
+	p.Feed.suspectSubjects(now, verdict.Index, verdict.Denials)
+	proofs := indexProofs(verdict.LiftedBlocks)
 	isPending := map[string]bool{}
 	for _, relayed := range verdict.Blocks {
 		isPending[string(relayed.SignedBlock)] = true
@@ -172,8 +173,7 @@ func (p *Pool) settleBlocks(now clock.Instant, judge *Session, offered []*block,
 		switch {
 		case p.blocks.Get(key) != pending:
 		case !isPending[key]:
-			p.blocks.Delete(key)
-			p.endBlock(now, pending, verdict.Index)
+			p.endBlock(now, pending, proofs[newEndedBlock(pending.relayed).digest])
 		default:
 			if pending.pendingIndex = max(pending.pendingIndex, verdict.Index); judge.isYoungerThan(currentAge) || !p.hasBetterJudge(pending) {
 				p.enforceBlock(now, pending)
@@ -182,18 +182,18 @@ func (p *Pool) settleBlocks(now clock.Instant, judge *Session, offered []*block,
 	}
 }
 
-func (p *Pool) endBlock(now clock.Instant, ended *block, index uint64) {
-	p.endedBlocks.Add(ids.Identity(ended.relayed.IdentityId), newEndedBlock(ended.relayed), struct{}{})
-	// If the block was committed, an answer from before then must be checked again.
-	p.revocationIndex = max(p.revocationIndex, index)
+// endBlock takes a nil proof unless a controller has signed that ended was lifted.
+func (p *Pool) endBlock(now clock.Instant, ended *block, proof []byte) {
+	p.blocks.Delete(string(ended.relayed.SignedBlock))
+	p.endedBlocks.Add(ids.Identity(ended.relayed.IdentityId), newEndedBlock(ended.relayed), proof)
 	for _, identity := range ended.identities {
-		p.endedBlocks.Add(identity, endedBlock{identity: identity}, struct{}{})
+		p.endedBlocks.Add(identity, endedBlock{identity: identity}, nil)
 		if !ended.isEnforced {
 			continue
 		}
 		if p.blockCounts[identity]--; p.blockCounts[identity] == 0 {
 			delete(p.blockCounts, identity)
-			p.handler.HandleBlockEnd(now, identity, index)
+			p.handler.HandleBlockEnd(now, identity)
 		}
 	}
 }

@@ -90,7 +90,7 @@ func (c *call) isAnswerOutdated(source *Session, answerIndex uint64) bool {
 
 // replaceUnconfirmedDenial turns a denial into a transient error if a controller that may know of a later grant has not answered.
 func (c *call) replaceUnconfirmedDenial() {
-	// Pool.Denials holds such a denial, so no cache allows the request meanwhile.
+	// The replica has such a denial, so no cache allows the request meanwhile.
 	isDialOrBind := c.Request.GetDial() != nil || c.Request.GetBind() != nil
 	isRecorded := isDialOrBind && apierror.Code(c.failure.GetCode()) == apierror.PermissionDenied
 	// After any error except a denial, the caller would use an earlier controller's allow.

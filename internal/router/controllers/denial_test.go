@@ -46,7 +46,7 @@ func TestFollowersDenialIsNotFinalBesideOverloadedLeader(t *testing.T) {
 		if w.runFor(time.Second); code != test.expected {
 			t.Errorf("%s: code=%v, expected %v", name, code, test.expected)
 		}
-		_, isRecorded := w.pool.Denials.Find(Access{Party: Party{Identity: 1}, IsHost: test.request == bind, ServiceName: "wms"}, 9)
+		_, isRecorded := w.pool.FindDenial(Access{Party: Party{Identity: 1}, IsHost: test.request == bind}, 9)
 		if !isRecorded && code == apierror.Overloaded {
 			t.Errorf("%s: the follower's denial does not overrule a cached allow from index=9", name)
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/feed"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire/liveness"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -29,8 +30,6 @@ type Feed struct {
 	// heardIndex is the greatest index of any notice, which has named the losses up to it.
 	heardIndex             uint64
 	lossHooks, changeHooks []func(now clock.Instant)
-	// unreplicatedIndex is the greatest index of a controller that has no feed.
-	unreplicatedIndex uint64
 }
 
 // newFeed restores the replica of an earlier start.
@@ -42,6 +41,7 @@ func newFeed(now clock.Instant, pool *Pool) *Feed {
 	f := &Feed{Replica: replica, pool: pool, backoff: liveness.Backoff{Min: 100 * time.Millisecond, Max: 2 * time.Second}}
 	f.timer.Fire = f.fetchPage
 	pool.feedFile.capture = replica.Capture
+	f.migrateDenials(now)
 	pool.RunAtHeartbeat(f.supervise)
 	return f
 }
@@ -65,11 +65,8 @@ func (f *Feed) supervise(now clock.Instant) {
 func (f *Feed) handleStatus(now clock.Instant, session *Session, status *wirev1.Status) {
 	if status.Feed.GetPage().GetHead() != nil {
 		f.handleNotice(now, session, status.Feed)
-	} else if session.feedHead == nil {
-		f.unreplicatedIndex = max(f.unreplicatedIndex, status.Index)
-		if status.Changes != nil {
-			f.addLosses(now, session, status.Changes)
-		}
+	} else if session.feedHead == nil && status.Changes != nil {
+		f.suspectChanges(now, status.Changes)
 	}
 	f.RenewLease(status.Index, status.TicketExpiryMs)
 }
@@ -81,7 +78,7 @@ func (f *Feed) handleNotice(now clock.Instant, session *Session, notice *wirev1.
 		session.feedHead = head
 	}
 	f.heardIndex = max(f.heardIndex, head.Index)
-	f.update(now, session, func() error { return f.ReceiveNotice(now, notice) })
+	f.update(now, session.id, func() error { return f.ReceiveNotice(now, notice) })
 	f.fetchPage(now)
 }
 
@@ -93,21 +90,13 @@ func (f *Feed) learnFromReply(now clock.Instant, session *Session, reply *wirev1
 	f.LearnIdentities(reply.Identities)
 }
 
-// addLosses suspects what a controller names without a notice, until the replica has reached it.
-func (f *Feed) addLosses(now clock.Instant, session *Session, changes *wirev1.Changes) {
-	f.update(now, session, func() error {
-		f.AddLosses(feed.ConvertChanges(changes))
-		return nil
-	})
-}
-
 // update saves what apply changes in the replica. It reports whether apply has succeeded.
-func (f *Feed) update(now clock.Instant, session *Session, apply func() error) bool {
+func (f *Feed) update(now clock.Instant, source ids.Controller, apply func() error) bool {
 	readLosses := func() [2]uint64 { return [2]uint64{f.LossIndex(), f.AppliedLossIndex()} }
 	previousLosses, previousChangeIndex, previousDivergenceIndex := readLosses(), f.ChangeIndex(), f.DivergenceIndex()
 	err := apply()
 	if err != nil {
-		f.pool.Logger.Warn("a controller's policy feed was not applied", "controller_id", session.id, "error", err)
+		f.pool.Logger.Warn("a controller's policy feed was not applied", "controller_id", source, "error", err)
 	}
 	hasDiverged := f.DivergenceIndex() != previousDivergenceIndex
 	hasLoss := hasDiverged || readLosses() != previousLosses
@@ -171,7 +160,7 @@ func (f *Feed) handleReply(now clock.Instant, source *Session, reply *wirev1.Con
 	f.source, f.lastSource, f.hasFailed, f.retryAt = nil, source, false, now
 	page := reply.GetFeed()
 	switch delayMs := reply.GetError().GetRetryAfterMs(); {
-	case page != nil && f.update(now, source, func() error { return f.ReceivePage(now, page) }):
+	case page != nil && f.update(now, source.id, func() error { return f.ReceivePage(now, page) }):
 		f.backoff.Reset()
 		if page.Head.GetIndex() > source.feedHead.Index {
 			source.feedHead = page.Head
@@ -209,5 +198,7 @@ func (f *Feed) Allows(access Access) bool {
 
 // MayHaveLost is false only if nothing that the router knows of has removed access after allowedIndex.
 func (f *Feed) MayHaveLost(access Access, allowedIndex uint64) bool {
+	// The name has no part in the result, and its hash would take most of the time.
+	access.ServiceName = ""
 	return f.Replica.MayHaveLost(new(access.newQuestion(allowedIndex)))
 }

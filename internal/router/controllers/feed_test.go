@@ -9,6 +9,8 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/container/persistent"
 	"github.com/wirrin-logistics/holdfast/internal/feed"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -73,22 +75,26 @@ func TestFeedIsFetchedFromAnotherControllerAfterFailure(t *testing.T) {
 	}
 }
 
-// A controller of v0.4.1 sends no feed, so the replica lacks the routers that it enrolls.
-func TestDirectLinkNeedsListedKeyUnlessControllerWithoutFeedIsAhead(t *testing.T) {
-	w, listed, other := newWorld(t), pki.GenerateKey()[32:], pki.GenerateKey()[32:]
-	expectLinks := func(description string, expected [3]bool) {
-		t.Helper()
-		w.runFor(time.Second)
-		if allowed := [3]bool{w.pool.AllowsDirectLink(2, listed), w.pool.AllowsDirectLink(2, other), w.pool.AllowsDirectLink(3, other)}; allowed != expected {
-			t.Errorf("%s: the listed key, another key and another router are allowed=%v, expected %v", description, allowed, expected)
+func TestAnswerBringsTheChangesThatItsRouterLacks(t *testing.T) {
+	w := newWorld(t)
+	source := newSourceAt(10)
+	for _, c := range w.controllers {
+		c.status.Feed = source.NewNotice(0, 1000)
+		c.answer = func(request *wirev1.RouterMessage) *wirev1.ControllerMessage {
+			reply := NewErrorReply(Denial{Index: 11}.NewError())
+			reply.FeedNotice = source.NewNotice(request.FeedIndex, 1000)
+			return reply
 		}
 	}
-	expectLinks("no feed", [3]bool{true, true, true})
-	record := &wirev1.FeedRecord{Kind: wirev1.FeedKind_FEED_KIND_ROUTER, Id: 2, KeyPrefix: feed.TruncateRouterKey(listed)}
-	source := feed.Source{Log: new(feed.LoadLog([]*wirev1.FeedRecord{record}, 10, 0)), Index: 10}
-	w.controllers[0].status.Feed = source.NewNotice(0, 1000)
-	expectLinks("a current feed", [3]bool{true, false, false})
-	ahead := w.controllers[1].status
-	ahead.Index, ahead.Changes = 11, &wirev1.Changes{RevocationIndex: 11, Denials: []*wirev1.Denial{{RouterId: 2}}}
-	expectLinks("a later deletion without a feed", [3]bool{false, false, true})
+	w.runFor(time.Second)
+	edit := source.Log.StartEdit(persistent.NewOwner(), 11, 0)
+	edit.PutRecord(&wirev1.FeedRecord{Kind: wirev1.FeedKind_FEED_KIND_SERVICE, Id: 2, IsDeleted: true})
+	source.Index = 11
+	var isDenied bool
+	w.pool.Call(w.now, Call{Request: &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Dial{Dial: &wirev1.DialRequest{}}}, Finish: func(clock.Instant, *wirev1.ControllerMessage) {
+		_, isDenied = w.pool.FindDefiniteDenial(Access{Service: 2}, 10)
+	}})
+	if w.runFor(time.Second); !isDenied {
+		t.Errorf("index=%d: the replica did not deny when the refusal from index=11 was handled", w.pool.Feed.Index())
+	}
 }

@@ -41,15 +41,14 @@ type Handler interface {
 	HandleRevoke(now clock.Instant, sender ids.Controller, command *wirev1.Revoke)
 	// HandleBlock is called when IsBlocked becomes true for identity.
 	HandleBlock(now clock.Instant, identity ids.Identity)
-	// HandleBlockEnd is called when IsBlocked becomes false for identity. State at index has
-	// committed, lifted or refused its blocks, so no earlier answer about identity may be used.
-	HandleBlockEnd(now clock.Instant, identity ids.Identity, index uint64)
+	// HandleBlockEnd is called when IsBlocked becomes false for identity. The feed then has any block that was committed.
+	HandleBlockEnd(now clock.Instant, identity ids.Identity)
 	// HandleRemoval is called when IsRemoved becomes true.
 	HandleRemoval(now clock.Instant)
 	NewHeartbeat(now clock.Instant) *wirev1.Heartbeat
 	// ExportCache adds the cached answers of controllers to saved, which is encoded before the next step.
 	ExportCache(saved *wirev1.SavedCache)
-	// RestoreCache takes ownership of what an earlier start has exported. Cluster time, denials and blocks are restored before.
+	// RestoreCache takes ownership of what an earlier start has exported. Cluster time, the feed and blocks are restored before.
 	RestoreCache(now clock.Instant, saved *wirev1.SavedCache)
 }
 
@@ -57,8 +56,7 @@ type Handler interface {
 type Pool struct {
 	*machine.Environment
 	*StateStore
-	Denials *DenialTable
-	Feed    *Feed
+	Feed *Feed
 	// SavedRootID goes into each Hello.
 	SavedRootID pki.RootID
 	handler     Handler
@@ -101,8 +99,8 @@ type Pool struct {
 	// blockCounts holds the number of enforced blocks of each identity.
 	blockCounts map[ids.Identity]int
 	identities  map[ids.Identity]connectedIdentity
-	// endedBlocks holds each block that the log has settled, and its identity with no digest.
-	endedBlocks *fairtable.Table[ids.Identity, endedBlock, struct{}]
+	// endedBlocks holds each block that the log has settled, with the proof if it was lifted, and its identity with no digest.
+	endedBlocks *fairtable.Table[ids.Identity, endedBlock, []byte]
 	// removalIndex is the index at which a controller refused this router's key, or 0.
 	removalIndex uint64
 	// conflictAt holds when each controller last refused this process as a duplicate. isDuplicate is Hello.is_duplicate.
@@ -122,11 +120,9 @@ func NewPool(now clock.Instant, environment *machine.Environment, state *StateSt
 	p.waitingCalls.MaxSize, p.waitingCalls.Timeout = maxSessionSize, overload.RefusalTimeout
 	p.waitTimer.Fire, p.reader.pool = p.releaseCalls, p
 	p.subscription.timer.Fire = p.sendSubscription
-	p.Denials = newDenialTable(now, p.listDenials())
-	p.listDenials = p.Denials.listSaved
 	p.Feed = newFeed(now, p)
 	p.identities = map[ids.Identity]connectedIdentity{}
-	p.endedBlocks = fairtable.New[ids.Identity, endedBlock, struct{}](maxEndedBlockCount)
+	p.endedBlocks = fairtable.New[ids.Identity, endedBlock, []byte](maxEndedBlockCount)
 	p.loadCache(now)
 	p.RunPeriodically(now, protocol.HeartbeatInterval, p.sendHeartbeats)
 	return p
@@ -191,7 +187,6 @@ func (p *Pool) newHeartbeat(now clock.Instant) *wirev1.RouterMessage {
 
 func (p *Pool) sendHeartbeats(now clock.Instant) {
 	p.rankKnowledge(now)
-	p.Denials.removeExpired(now, p.changesIndex)
 	runHooks(now, p.heartbeatHooks)
 	p.offerBlocks(now)
 	p.superviseSavedCache()

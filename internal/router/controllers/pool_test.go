@@ -3,7 +3,6 @@ package controllers
 import (
 	"log/slog"
 	"math/rand/v2"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -104,7 +103,7 @@ func (w *world) ReportPresence(clock.Instant, *Session)                     {}
 func (w *world) HandleConfig(clock.Instant, *wirev1.RouterConfig, bool)     {}
 func (w *world) HandleAvailability(clock.Instant)                           {}
 func (w *world) HandleRevoke(clock.Instant, ids.Controller, *wirev1.Revoke) {}
-func (w *world) HandleBlockEnd(clock.Instant, ids.Identity, uint64)         {}
+func (w *world) HandleBlockEnd(clock.Instant, ids.Identity)                 {}
 func (w *world) ExportCache(*wirev1.SavedCache)                             {}
 func (w *world) RestoreCache(clock.Instant, *wirev1.SavedCache)             {}
 func (w *world) HandleRemoval(clock.Instant)                                {}
@@ -367,35 +366,6 @@ func TestPastCongestionDoesNotHideADeath(t *testing.T) {
 	congested.isSilent = true
 	if w.runFor(2 * time.Second); congested.session.IsResponsive() {
 		t.Errorf("the controller is responsive after 2s of silence: timeout=%s", congested.session.detector.Timeout(w.now))
-	}
-}
-
-func TestDenialFromSecondControllerIsRememberedAcrossRestart(t *testing.T) {
-	w := newWorld(t)
-	directory := t.TempDir()
-	w.pool.path = filepath.Join(directory, stateFileName)
-	for index, changes := range []*wirev1.Changes{
-		{RevocationIndex: 11, Everything: true},
-		{RevocationIndex: 11, Identities: []uint32{7}, Denials: []*wirev1.Denial{{IdentityId: 7}}},
-		{RevocationIndex: 11, Identities: []uint32{7}, Denials: []*wirev1.Denial{{IdentityId: 7}}},
-	} {
-		w.controllers[index].status.Index, w.controllers[index].status.Changes = 11, changes
-		w.runFor(time.Second)
-	}
-	if saveState(w.pool.StateStore); w.changeCount != 1 {
-		t.Fatalf("change_count=%d, expected the identity to be handled once", w.changeCount)
-	}
-	state, err := LoadStateStore(directory, &pki.Credentials{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	restarted := NewPool(w.now, &w.Environment, state, w)
-	for name, pool := range map[string]*Pool{"running": w.pool, "restarted": restarted} {
-		for allowedIndex, expected := range map[uint64]bool{10: true, 11: false} {
-			if _, isDenied := pool.Denials.Find(Access{Party: Party{Identity: 7}}, allowedIndex); isDenied != expected {
-				t.Errorf("%s: an allow at index=%d: denied=%t, expected %t", name, allowedIndex, isDenied, expected)
-			}
-		}
 	}
 }
 

@@ -132,10 +132,7 @@ func (p *Pool) applyChanges(now clock.Instant, status *wirev1.Status) {
 	if changes == nil {
 		return
 	}
-	// The first controller to reach an index may have lacked the history to list its denials.
-	hasNewDenial := p.recordAnnouncedDenials(now, changes.RevocationIndex, changes.Denials)
-	if changes.RevocationIndex != 0 && changes.RevocationIndex <= heardIndex && !hasNewDenial {
-		changes.Denials = nil
+	if changes.RevocationIndex != 0 && changes.RevocationIndex <= heardIndex {
 		changes.Everything = false
 		changes.Lost = nil
 		changes.Identities = nil
@@ -143,9 +140,6 @@ func (p *Pool) applyChanges(now clock.Instant, status *wirev1.Status) {
 		changes.Routers = nil
 	}
 	p.revocationIndex = max(p.revocationIndex, changes.RevocationIndex)
-	if changes.Lost != nil && !changes.Everything {
-		p.Denials.renewRouterDeletions(changes.Lost)
-	}
 	p.handler.HandleChanges(now, changes)
 }
 

@@ -32,9 +32,8 @@ type StateStore struct {
 	path string
 	// saveNow asks for a write without delay.
 	saveNow chan struct{}
-	// The messages inside state are immutable. Its Denials and Refusals are those of the last listDenials.
-	state       *wirev1.RouterState
-	listDenials func() []*wirev1.SavedDenial
+	// The messages inside state are immutable.
+	state *wirev1.RouterState
 	// exportCache returns state.Cache, which is set only during the encoding because it refers to live messages.
 	exportCache func() *wirev1.SavedCache
 	feedFile    *feedFile
@@ -45,7 +44,6 @@ type StateStore struct {
 func LoadStateStore(directory string, credentials *pki.Credentials) (*StateStore, error) {
 	saved := &wirev1.RouterState{FormatVersion: stateFormatVersion, ClusterId: credentials.ClusterID, RouterId: credentials.ID}
 	store := &StateStore{saveNow: make(chan struct{}, 1), state: saved, feedFile: newFeedFile(credentials.ClusterID)}
-	store.listDenials = func() []*wirev1.SavedDenial { return slices.Concat(saved.Denials, saved.Refusals) }
 	store.exportCache = func() *wirev1.SavedCache { return saved.Cache }
 	if directory == "" {
 		return store, nil
@@ -86,7 +84,6 @@ func (s *StateStore) SaveChanges(ctx context.Context, lock sync.Locker, logger *
 	for hasEnded := false; !hasEnded; {
 		hasEnded = waitForSave(ctx, s.saveNow, saveInterval)
 		lock.Lock()
-		s.state.Denials, s.state.Refusals = splitRefusals(s.listDenials())
 		s.state.Cache = s.exportCache()
 		content, _ := s.state.MarshalVT() // The generated encoder has no failure case.
 		s.state.Cache = nil
@@ -95,18 +92,6 @@ func (s *StateStore) SaveChanges(ctx context.Context, lock sync.Locker, logger *
 			logger.Warn("router state is not saved", "error", err)
 		}
 	}
-}
-
-// splitRefusals separates the denials of whole subjects from the refused accesses.
-func splitRefusals(saved []*wirev1.SavedDenial) (subjects, refusals []*wirev1.SavedDenial) {
-	for _, entry := range saved {
-		if entry.KeyPrefix != 0 || entry.IsHost {
-			refusals = append(refusals, entry)
-		} else {
-			subjects = append(subjects, entry)
-		}
-	}
-	return subjects, refusals
 }
 
 func (s *StateStore) requestSave() { signalSave(s.saveNow) }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"log/slog"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,9 +13,6 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
-	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/router/machine"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -87,48 +83,6 @@ func TestSavedRootsYieldToThoseOfANewerEnrollment(t *testing.T) {
 	}
 }
 
-func TestDenialsAndRefusalsSurviveARestart(t *testing.T) {
-	directory := t.TempDir()
-	startPool := func() *Pool {
-		state, err := LoadStateStore(directory, testCredentials)
-		if err != nil {
-			t.Fatal(err)
-		}
-		return NewPool(0, &machine.Environment{Settings: machine.Settings{Clock: clock.System{}, Random: rand.New(rand.NewPCG(1, 1))}}, state, nil)
-	}
-	pool, party, flooder := startPool(), Party{1, 11}, Party{3, 33}
-	refusals := map[Access]Denial{
-		{Party: party, Service: 5}:                        {Index: 10},
-		{Party: party, IsHost: true, ServiceName: "echo"}: {Index: 11},
-		{Party: party, Router: 9}:                         {Index: 12, IsRouterDenial: true},
-		{Party: party, Binding: 77}:                       {Index: 13, IsRouterDenial: true},
-	}
-	for access, denial := range refusals {
-		pool.Denials.Record(0, access, denial)
-	}
-	for service := range ids.Service(2 * maxSavedRefusalCount) {
-		pool.Denials.Record(0, Access{Party: flooder, Service: 1 + service}, Denial{Index: 14})
-	}
-	forgotten := Access{Party: party, Binding: 78}
-	pool.Denials.Record(0, forgotten, Denial{Index: 15})
-	pool.Denials.Forget(forgotten)
-	pool.Denials.recordSubjects(0, 16, []*wirev1.Denial{{IdentityId: 2, ValidKeyPrefix: 23}})
-	saveState(pool.StateStore)
-
-	restored := startPool().Denials
-	for access, expected := range refusals {
-		if denial, _ := restored.Find(access, 9); denial != expected {
-			t.Errorf("access=%+v: denial=%+v, expected %+v", access, denial, expected)
-		}
-	}
-	expectDenied(t, restored, forgotten, 9, false)
-	expectDenied(t, restored, Access{Party: Party{2, 22}}, 9, true)
-	expectDenied(t, restored, Access{Party: Party{2, 23}}, 9, false)
-	if count, expected := restored.entries.Len(), len(refusals)+maxSavedRefusalCount+1; count != expected {
-		t.Errorf("entry_count=%d, expected %d", count, expected)
-	}
-}
-
 func TestStateSurvivesARestart(t *testing.T) {
 	state, err := LoadStateStore(saveTestState(t), testCredentials)
 	if err != nil {
@@ -161,18 +115,6 @@ func TestStateRefusesForeignAndCorruptState(t *testing.T) {
 	}
 	if _, err := LoadStateStore(directory, testCredentials); err == nil || !strings.Contains(err.Error(), "corrupt") {
 		t.Errorf("error = %v, expected corruption", err)
-	}
-}
-
-// v0.4.0 reads only the index and the subject of each entry of RouterState.denials.
-func TestSavedDenialsHoldNoRefusedAccess(t *testing.T) {
-	w := newWorld(t)
-	w.pool.path = filepath.Join(t.TempDir(), stateFileName)
-	w.pool.Denials.Record(w.now, Access{Party: Party{1, 11}, ServiceName: "echo"}, Denial{Index: 10})
-	w.pool.Denials.recordSubjects(w.now, 11, []*wirev1.Denial{{IdentityId: 2}})
-	saveState(w.pool.StateStore)
-	if saved := w.pool.state.Denials; len(saved) != 1 || saved[0].Denial.IdentityId != 2 {
-		t.Errorf("denials = %v, expected only identity_id=2", saved)
 	}
 }
 

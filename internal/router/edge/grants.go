@@ -14,7 +14,7 @@ import (
 )
 
 // retainedGrant is a controller's last answer to the bind of one listener. It outlasts the connection, so that a host
-// whose network has failed for a moment binds again while no controller answers. Any change that may concern it ends it.
+// whose network has failed for a moment binds again while no controller answers. A change of its service ends it, and the replica may deny it.
 type retainedGrant struct {
 	*wirev1.BindReply
 	host ids.Identity
@@ -38,7 +38,7 @@ func (d *Device) findGrant(binding ids.Binding) *retainedGrant {
 	if !isRetained || retained.host != host || s.pool.ClusterTimeMs() >= retained.statement.ExpiryMs {
 		return nil
 	}
-	access := controllers.Access{Party: controllers.Party{Identity: host, KeyPrefix: d.keyPrefix}, IsHost: true, Service: ids.Service(retained.ServiceId), Router: s.Self, Binding: binding}
+	access := controllers.Access{Party: controllers.Party{Identity: host, KeyPrefix: d.keyPrefix}, IsHost: true, Service: ids.Service(retained.ServiceId), Router: s.Self}
 	if _, isDenied := s.pool.FindDenial(access, retained.Index); isDenied {
 		return nil
 	}
@@ -84,24 +84,20 @@ func (d *Device) publishBind(now clock.Instant, request *wirev1.BindRequest, gra
 	s.ingress.ListLocally(now, ids.Service(grant.ServiceId), s.egress.ListLocally(binding, grant.Statement, statement), grant.Index, statement.ExpiryMs)
 }
 
-// HandleChanges ends the retained grants that changes may have revoked.
+// HandleChanges ends the retained grants whose addresses and ports changes may have outdated.
 func (s *Server) HandleChanges(changes *wirev1.Changes) {
 	if !changes.Everything && changes.RevocationIndex == 0 {
 		return
 	}
 	s.forgetGrants(func(retained retainedGrant) bool {
-		isNamed := controllers.ContainsID(changes.Identities, retained.host) || controllers.ContainsID(changes.Services, retained.ServiceId) || controllers.ContainsID(changes.Routers, s.Self)
-		return controllers.MayRevoke(changes, isNamed, retained.Index)
+		return controllers.MayRevoke(changes, controllers.ContainsID(changes.Services, retained.ServiceId), retained.Index)
 	})
 }
 
-// ExportGrants returns the retained grants that a later start may use.
+// ExportGrants returns the retained grants, for a later start.
 func (s *Server) ExportGrants() (saved []*wirev1.SavedGrant) {
-	hasUnsavedDenial := s.egress.FindUnsavedDenials()
 	for binding, retained := range s.grants.All() {
-		if !hasUnsavedDenial[binding] {
-			saved = append(saved, &wirev1.SavedGrant{HostId: uint32(retained.host), Binding: uint64(binding), Reply: retained.BindReply})
-		}
+		saved = append(saved, &wirev1.SavedGrant{HostId: uint32(retained.host), Binding: uint64(binding), Reply: retained.BindReply})
 	}
 	return saved
 }

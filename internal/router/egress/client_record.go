@@ -2,7 +2,6 @@ package egress
 
 import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -26,14 +25,13 @@ func (e *Egress) awaitClientRecord(now clock.Instant, entry *access) bool {
 	if entry.recordRequest != nil {
 		return entry.recordRequest.isPending
 	}
-	isOvertaken := max(entry.checkedIndex, entry.claimedIndex) < e.pool.Feed.LossIndex()
+	isOvertaken := e.pool.Feed.MayHaveLost(entry.describeClient(), max(entry.checkedIndex, entry.claimedIndex))
 	if len(entry.held) == 0 || !isOvertaken || e.pool.Feed.FindIdentity(entry.identity) != nil {
 		return false
 	}
 	entry.recordRequest = &recordRequest{isPending: true}
 	entry.recordRequest.timeout.Fire = func(now clock.Instant) { e.finishRecordRequest(now, entry) }
 	e.Timers.Schedule(&entry.recordRequest.timeout, now.Add(recordTimeout))
-	e.recordRequestCount++
 	header := entry.newReturnHeader()
 	header.Sequence = entry.held[0].flow.Circuit
 	e.links.SendMessage(now, protocol.FlagUrgent, &header, &wirev1.CircuitMessage{RequestsClientRecord: true})
@@ -43,29 +41,18 @@ func (e *Egress) awaitClientRecord(now clock.Instant, entry *access) bool {
 func (e *Egress) finishRecordRequest(now clock.Instant, entry *access) {
 	entry.recordRequest.isPending = false
 	e.Timers.Cancel(&entry.recordRequest.timeout)
-	if e.recordRequestCount--; e.isLive(entry) && entry.isHeld {
-		e.settleWithoutVerdict(now, entry)
+	if e.isLive(entry) && entry.isHeld && entry.request == nil {
+		e.settleAccess(now, entry, nil)
 	}
 }
 
-// takeClientRecord reports whether a frame from an ingress is the answer to a request for a record.
-func (e *Egress) takeClientRecord(now clock.Instant, header *protocol.Header, body []byte) bool {
-	if e.recordRequestCount == 0 || header.Kind != protocol.KindMessage {
-		return false
-	}
-	message := new(wirev1.CircuitMessage)
-	if message.UnmarshalVT(body) != nil || len(message.ClientRecord.GetRecords()) != 1 {
-		return false
-	}
-	record := message.ClientRecord.Records[0]
-	entry := e.accesses.Get(accessKey{
-		binding: header.Binding, keyPrefix: record.KeyPrefix, identity: ids.Identity(record.Id), ingress: header.Ingress(),
-	})
-	if entry != nil && entry.recordRequest != nil && entry.recordRequest.isPending {
-		entry.recordRequest.answer = message.ClientRecord
+// takeClientRecord takes the ingress's answer about entry.
+func (e *Egress) takeClientRecord(now clock.Instant, entry *access, answer *wirev1.IdentityRecords) {
+	isOfClient := len(answer.Records) == 1 && answer.Records[0].Id == uint32(entry.identity) && answer.Records[0].KeyPrefix == entry.keyPrefix
+	if isOfClient && entry.recordRequest != nil && entry.recordRequest.isPending {
+		entry.recordRequest.answer = answer
 		e.finishRecordRequest(now, entry)
 	}
-	return true
 }
 
 // getClaimedRecord returns the ingress's answer, or nil.

@@ -13,7 +13,7 @@ import (
 
 // HandleFrame passes a frame from an ingress to its listener.
 func (e *Egress) HandleFrame(now clock.Instant, flags protocol.Flags, header *protocol.Header, body []byte) {
-	if e.takeClientRecord(now, header, body) {
+	if e.takeAccessUpdate(now, header, body) {
 		return
 	}
 	if header.Kind != protocol.KindOpen || !e.pool.IsBlocked(header.Identity) {
@@ -87,39 +87,6 @@ func (e *Egress) findPassKey(issuer ids.Controller) *token.PassKey {
 	return e.passKeys[issuer]
 }
 
-// admitSegment reports whether a segment may pass now. Otherwise it is held or refused.
-func (e *Egress) admitSegment(now clock.Instant, bound *terminator, flags protocol.Flags, header *protocol.Header, body []byte) bool {
-	key := accessKey{binding: header.Binding, keyPrefix: header.KeyPrefix, identity: header.Identity, ingress: header.Ingress()}
-	entry, isRebound := e.findAccess(bound, key)
-	needsCheck := isRebound && e.history.isOutdated(entry, header.Index)
-	if entry == nil {
-		if entry = e.addAccess(now, bound, key); entry == nil {
-			return false
-		}
-		lacksPass := header.Kind != protocol.KindOpen && !e.hasValidPass(bound, header)
-		needsCheck = lacksPass || e.history.isOutdated(entry, header.Index)
-	}
-	entry.recordUse(now, header.Path, header.Incarnation, header.Index)
-	if header.Kind == protocol.KindOpen {
-		entry.isLastOpenChecked = false
-		// An access that an audit added, or that predates the listener's bind, has had no verdict either.
-		entry.openedAt, needsCheck = now, entry.checkedIndex == 0 && e.history.isOutdated(entry, header.Index)
-		if _, isSuspected := e.applyKnownDenial(entry); isSuspected {
-			needsCheck = true
-		}
-	}
-	switch {
-	case e.pool.IsBlocked(header.Identity):
-		e.denyAccess(now, entry, newBlockedError(header.Identity))
-	case needsCheck || entry.denial != nil || entry.isHeld:
-		// No change announces that a denial was lifted, so each refusal is put to a controller.
-		e.holdFrame(now, entry, flags, header, body)
-	default:
-		return true
-	}
-	return false
-}
-
 // HandleHostFrame passes a FrameRouted from host toward an ingress. It reports whether the frame was valid.
 func (e *Egress) HandleHostFrame(now clock.Instant, host *Host, flags protocol.Flags, frame []byte) bool {
 	var header protocol.Header
@@ -141,7 +108,7 @@ func (e *Egress) HandleHostFrame(now clock.Instant, host *Host, flags protocol.F
 	return true
 }
 
-// admitMessage refuses the messages that only a router may send, keeps the accesses of an Audit checked,
+// admitMessage refuses the messages that only a router may send, judges the accesses of an Audit,
 // and takes an AttributeRequest.
 func (e *Egress) admitMessage(now clock.Instant, bound *terminator, header *protocol.Header, body []byte) bool {
 	message := new(wirev1.CircuitMessage)
@@ -154,24 +121,24 @@ func (e *Egress) admitMessage(now clock.Instant, bound *terminator, header *prot
 	if request := message.GetAttributeRequest(); request != nil {
 		key := accessKey{binding: header.Binding, keyPrefix: request.KeyPrefix, identity: ids.Identity(request.IdentityId), ingress: header.Ingress()}
 		if entry, _ := e.findAccess(bound, key); entry != nil {
-			e.queueCheck(entry, now.Add(protocol.ReportInterval/4))
+			e.checks.Add(entry, now.Add(protocol.ReportInterval/4))
 		}
 		return false
 	}
 	for _, audited := range message.GetAudit().GetCircuits() {
 		key := accessKey{binding: header.Binding, keyPrefix: audited.KeyPrefix, identity: ids.Identity(audited.IdentityId), ingress: header.Ingress()}
-		entry, _ := e.findAccess(bound, key)
+		entry, isNew := e.findAccess(bound, key)
 		// A host may fill only half of the table, so that it cannot crowd out opens.
 		if entry == nil && e.accesses.Len() < maxAccessCount/2 {
-			entry = e.addAccess(now, bound, key)
+			entry, isNew = e.addAccess(bound, key), true
 		}
 		if entry == nil {
 			continue
 		}
-		entry.recordUse(now, header.Path.Reverse(), header.Incarnation, audited.Index)
+		entry.recordUse(now, header.Path.Reverse(), header.Incarnation, audited.Sequence, audited.Index)
 		e.announceCloseOnExpiry(now, entry, audited.Index)
-		if entry.denial != nil && audited.Index <= max(entry.checkedIndex, entry.denial.Index) {
-			e.denyAccess(now, entry, entry.denial)
+		if isNew || entry.denial != nil {
+			e.reviewAccess(now, entry)
 		}
 	}
 	return true

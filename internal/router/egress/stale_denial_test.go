@@ -49,6 +49,14 @@ func (c *judgingController) SendMessage(_ protocol.Flow, _ protocol.Flags, messa
 	c.network.Timers.Schedule(&clock.Timer{Fire: deliver}, c.network.now.Add(c.delay))
 }
 
+// announceRevocation has the controller, which has no feed, name identity as revoked at a new index.
+func (c *judgingController) announceRevocation(identity uint32) {
+	c.status.Index++
+	c.status.Changes = &wirev1.Changes{RevocationIndex: c.status.Index, Identities: []uint32{identity}}
+	_ = c.network.pool.Receive(c.network.now, c.session, &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Status{Status: c.status}})
+	c.status.Changes = nil
+}
+
 // judgedEgress is an Egress, and the rest of a router that ignores its pool.
 type judgedEgress struct {
 	*Egress
@@ -121,7 +129,7 @@ func TestOnlyTheLeaderDeniesARecentOpen(t *testing.T) {
 		bound := &terminator{presence: &wirev1.Presence{Binding: 7}}
 		e.terminators.Set(7, bound)
 		// The header has no path, so a denial sends no frame.
-		open := &protocol.Header{Kind: protocol.KindOpen, Binding: 7, Identity: 5, Index: 1}
+		open := &protocol.Header{Kind: protocol.KindOpen, Binding: 7, Identity: 5, Index: 1, Sequence: 1}
 		if !e.admitSegment(e.now, bound, 0, open, nil) {
 			t.Fatal("the first open was held")
 		}
@@ -166,8 +174,9 @@ func TestHostRepeatsBindThatALaggingControllerAnswered(t *testing.T) {
 
 // Identity 5 loses a permission at index 2, while its access belongs to an earlier bind of the listener.
 func TestAccessOfAnEarlierBindIsCheckedAfterARevocation(t *testing.T) {
-	e := startEgress(t, &judgingController{status: &wirev1.Status{Ready: true, Index: 1}, delay: time.Millisecond})
-	open := &protocol.Header{Kind: protocol.KindOpen, Binding: 7, Identity: 5, Index: 1}
+	judge := &judgingController{status: &wirev1.Status{Ready: true, Index: 1}, delay: time.Millisecond}
+	e := startEgress(t, judge)
+	open := &protocol.Header{Kind: protocol.KindOpen, Binding: 7, Identity: 5, Index: 1, Sequence: 1}
 	bindListener := func() *terminator {
 		e.terminators.Set(7, &terminator{presence: &wirev1.Presence{Binding: 7}})
 		return e.terminators.Get(7)
@@ -177,7 +186,7 @@ func TestAccessOfAnEarlierBindIsCheckedAfterARevocation(t *testing.T) {
 	}
 	e.runFor(time.Second)
 	bound := bindListener()
-	e.HandleChanges(e.now, &wirev1.Changes{RevocationIndex: 2, Identities: []uint32{5}})
+	judge.announceRevocation(5)
 	if e.admitSegment(e.now, bound, 0, open, nil) {
 		t.Error("an open from before the revocation passed without a check")
 	}
@@ -185,7 +194,8 @@ func TestAccessOfAnEarlierBindIsCheckedAfterARevocation(t *testing.T) {
 
 // The host's identity becomes staff at index 2, after its bind.
 func TestHostThatBecomesStaffNeedsASession(t *testing.T) {
-	e := startEgress(t, &judgingController{status: &wirev1.Status{Ready: true, Index: 2}, delay: time.Millisecond, sessionRequired: []uint32{0}})
+	judge := &judgingController{status: &wirev1.Status{Ready: true, Index: 1}, delay: time.Millisecond, sessionRequired: []uint32{0}}
+	e := startEgress(t, judge)
 	conn := &hostConn{}
 	bindAtFirstIndex := func() {
 		presence := &wirev1.Presence{Binding: 7, ServiceId: 3, HostId: 5, HostKey: make([]byte, 32), Online: true}
@@ -194,7 +204,7 @@ func TestHostThatBecomesStaffNeedsASession(t *testing.T) {
 		}
 	}
 	bindAtFirstIndex()
-	e.HandleChanges(e.now, &wirev1.Changes{RevocationIndex: 2, Identities: []uint32{5}})
+	judge.announceRevocation(5)
 	e.runFor(3 * protocol.HeartbeatInterval)
 	// A lagging controller answers the repeated bind.
 	bindAtFirstIndex()
@@ -203,45 +213,36 @@ func TestHostThatBecomesStaffNeedsASession(t *testing.T) {
 	}
 }
 
-func TestDenialOfAHostOverridesAnOlderAllow(t *testing.T) {
-	e := startEgress(t)
-	presence := &wirev1.Presence{Binding: 7, HostId: 5, HostKey: make([]byte, 32), ServiceId: 3}
-	presence.HostKey[0] = 1
-	denied, next := &terminator{presence: presence}, &terminator{presence: presence}
-	denied.own.binding, next.own.binding = 7, 8
-	e.recordHostDenial(e.now, denied, controllers.Denial{Index: 10})
-	for allowedIndex, expected := range map[uint64]bool{9: true, 10: false} {
-		for _, bound := range []*terminator{denied, next} {
-			if _, isDenied := e.pool.Denials.Find(bound.describeHost(), allowedIndex); isDenied != expected {
-				t.Errorf("binding=%d allowed_index=%d: is_denied=%t, expected %t", bound.own.binding, allowedIndex, isDenied, expected)
-			}
-		}
-	}
-}
-
-// The second open follows a grant that was acknowledged while the denial of the first was being confirmed.
+// Opens arrive without pause from a stale ingress. The last follows a grant, which may fall within the confirmation of any denial.
 func TestDenialDoesNotCoverLaterOpen(t *testing.T) {
-	for _, isGrantedAgain := range []bool{true, false} {
-		judge := &judgingController{status: &wirev1.Status{Ready: true, Index: 2, IsLeader: true}, delay: 40 * time.Millisecond, denies: true}
+	const openInterval = 20 * time.Millisecond
+	for grantDelay := openInterval; grantDelay < 2*protocol.HeartbeatInterval; grantDelay += openInterval {
+		judge := &judgingController{status: &wirev1.Status{Ready: true, Index: 2, IsLeader: true}, delay: 2 * openInterval, denies: true}
 		e, host := startEgress(t, judge), &countingHost{}
 		bound := &terminator{presence: &wirev1.Presence{Binding: 7}, host: NewHost(host)}
 		e.terminators.Set(7, bound)
 		open := &protocol.Header{Kind: protocol.KindOpen, Binding: 7, Identity: 5, Index: 1}
-		e.admitSegment(e.now, bound, 0, open, nil)
+		sendOpen := func() (hasPassed bool) {
+			open.Sequence++
+			return e.admitSegment(e.now, bound, 0, open, nil)
+		}
+		for grantAt := e.now.Add(grantDelay); e.now < grantAt; e.runFor(openInterval) {
+			sendOpen()
+		}
 		entry := e.accesses.Values()[0]
-		for !entry.isHeld {
-			e.runFor(time.Millisecond)
+		// Opens that never cease must not postpone a denial.
+		if grantDelay > protocol.HeartbeatInterval && (entry.denial.GetLastSequence() == 0 || host.frameCount > 0) {
+			t.Fatalf("grant_delay=%s: denial=%v frame_count=%d before the grant", grantDelay, entry.denial, host.frameCount)
 		}
-		e.runFor(judge.delay * 3 / 2)
-		if isGrantedAgain {
-			judge.denies, judge.unannouncedCount = false, 1
+		judge.denies, judge.unannouncedCount = false, 1
+		hasPassed := sendOpen()
+		for range time.Second / time.Millisecond {
+			if e.runFor(time.Millisecond); entry.denial != nil && protocol.IsCoveredByDenial(entry.denial, open.Index, open.Sequence) {
+				t.Fatalf("grant_delay=%s: denial=%v covers sequence=%d, which has followed the grant", grantDelay, entry.denial, open.Sequence)
+			}
 		}
-		// Opens that never cease must not postpone a denial for good.
-		for end := e.now.Add(2 * protocol.HeartbeatInterval); e.now < end && entry.denial == nil; e.runFor(judge.delay / 2) {
-			e.admitSegment(e.now, bound, 0, open, nil)
-		}
-		if (entry.denial == nil) != isGrantedAgain || (host.frameCount > 0) != isGrantedAgain {
-			t.Errorf("is_granted_again=%t: denial=%v frame_count=%d", isGrantedAgain, entry.denial, host.frameCount)
+		if !hasPassed && host.frameCount == 0 {
+			t.Fatalf("grant_delay=%s: the open after the grant has not reached the host", grantDelay)
 		}
 	}
 }

@@ -51,7 +51,7 @@ type terminator struct {
 	serviceName string
 	// predecessor is the binding whose passes hold for this one too, or 0.
 	predecessor ids.Binding
-	// own is the check of the host's permission to bind through this router.
+	// own stands for the host's permission to bind through this router. Its claimedIndex is the greatest of any bind.
 	own access
 	// sessionExpiryMs is when a staff host's session ends, in cluster time, or 0 for any other host.
 	sessionExpiryMs int64
@@ -65,7 +65,7 @@ func (e *Egress) Bind(now clock.Instant, host *Host, serviceName string, presenc
 	binding := ids.Binding(presence.Binding)
 	keyPrefix := token.KeyPrefix(presence.HostKey)
 	bound := e.terminators.Get(binding)
-	if bound != nil && bound.presence.HostId == presence.HostId && bound.presence.ServiceId != presence.ServiceId && grant.GetIndex() > bound.own.floor {
+	if bound != nil && bound.presence.HostId == presence.HostId && bound.presence.ServiceId != presence.ServiceId && grant.GetIndex() > bound.own.claimedIndex {
 		// The service's name has another ID than at the last bind.
 		e.removeTerminator(now, bound)
 		bound = nil
@@ -98,8 +98,7 @@ func (e *Egress) Bind(now clock.Instant, host *Host, serviceName string, presenc
 	bound.host = host
 	host.terminators.Set(binding, bound)
 	e.inheritHostedBinding(now, bound)
-	bound.own.raiseFloor(now, grant.GetIndex())
-	bound.own.checkedIndex = grant.GetIndex()
+	bound.own.claimedIndex, bound.own.checkedIndex = max(bound.own.claimedIndex, grant.GetIndex()), grant.GetIndex()
 	// An identity never ceases to be staff, so only a lagging controller drops the requirement.
 	if grant.GetRequiresSession() {
 		bound.sessionExpiryMs = max(1, grant.SessionExpiryMs)
@@ -107,6 +106,9 @@ func (e *Egress) Bind(now clock.Instant, host *Host, serviceName string, presenc
 	bound.isStatementOutdated = grant != nil && e.pool.IsOutdatedAnswer(grant.Index)
 	if bound.isStatementOutdated {
 		e.checks.Defer(&bound.own)
+	}
+	if record, _ := e.pool.Feed.FindRecord(ids.Identity(presence.HostId)); record.RequiresSession {
+		e.requireSession(bound)
 	}
 	return nil
 }
@@ -180,7 +182,9 @@ func (e *Egress) removeTerminator(now clock.Instant, bound *terminator) {
 func (e *Egress) withdrawTerminator(now clock.Instant, bound *terminator, reason *apiv1.Error) {
 	if reason.Reason != apiv1.ErrorReason_ERROR_REASON_ROUTER_FORBIDDEN {
 		for _, entry := range e.accesses.Select(func(entry *access) bool { return entry.terminator == bound }) {
-			e.denyAccess(now, entry, reason)
+			entry.denial = entry.newDenial(reason, 0)
+			e.dropHeldFrames(entry)
+			e.sendDenial(now, entry)
 		}
 	}
 	bound.host.conn.SendMessage(protocol.Flow{}, 0, &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Unbound{

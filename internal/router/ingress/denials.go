@@ -1,7 +1,6 @@
 package ingress
 
 import (
-	"math"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
@@ -27,7 +26,7 @@ func (c *Client) describeAccess(cached *service) controllers.Access {
 
 func (l *listener) describeHost(egress ids.Router) controllers.Access {
 	party := controllers.Party{Identity: l.host, KeyPrefix: l.hostKeyPrefix}
-	return controllers.Access{Party: party, IsHost: true, Service: l.service.id, Router: egress, Binding: l.binding}
+	return controllers.Access{Party: party, IsHost: true, Service: l.service.id, Router: egress}
 }
 
 // enforceLosses ends what the feed denies, whether or not any controller does.
@@ -57,39 +56,6 @@ func (t *Ingress) removeDeniedListeners(now clock.Instant) {
 	for _, cached := range t.tickets.byID.Values() {
 		cached.removeListeners(now, (*listener).applyDenials)
 	}
-}
-
-// sendClientRecord answers an egress that needs the record to apply its feed. c may be nil.
-func (c *circuit) sendClientRecord(now clock.Instant, request *protocol.Header) {
-	if c == nil {
-		return
-	}
-	if record := c.client.pool.Feed.FindIdentity(c.client.identity); record != nil {
-		c.client.sendMessage(now, protocol.FlagUrgent, request.NewReply(protocol.KindMessage), &wirev1.CircuitMessage{ClientRecord: record})
-	}
-}
-
-// handleDenied closes what an egress refuses. The egress has told the listener. The refusal is remembered,
-// so that an ingress whose controller is behind opens no circuit through the listener's other egress.
-func (c *Client) handleDenied(now clock.Instant, source *listener, denied *wirev1.Denied) {
-	reason := denied.Error
-	for _, refused := range c.circuits.Select(func(each *circuit) bool {
-		return c.keyPrefix == denied.KeyPrefix && each.listener == source && each.index <= reason.Index
-	}) {
-		refused.abort(now, reason)
-		denial := controllers.Denial{Index: max(reason.Index, refused.index+1), IsRouterDenial: apierror.Code(reason.Code) == apierror.CircuitLost}
-		if reason.Index == math.MaxUint64 {
-			// A pending block has no index, so any later answer follows it.
-			denial.Index = refused.index + 1
-		}
-		refused.recordRefusal(now, denial)
-	}
-}
-
-// repeatsEgressDenial reports whether an open to binding would get a refusal of handleDenied, which only a current controller overrules.
-func (c *Client) repeatsEgressDenial(binding ids.Binding) bool {
-	_, isRefused := c.findRefusal(binding, c.pool.Feed.Index())
-	return isRefused && !c.pool.HasCurrent()
 }
 
 // HandleBlock closes the circuits that identity has dialed or hosts.

@@ -96,7 +96,7 @@ func (t *Ingress) handleMessage(now clock.Instant, source *listener, flags proto
 		t.handleLoad(now, source, path, message.GetLoad())
 	case message.GetDenied().GetError() != nil && source.hasEgress(path):
 		for _, client := range t.identities[ids.Identity(message.GetDenied().IdentityId)].listClients() {
-			client.handleDenied(now, source, message.GetDenied())
+			client.handleDenied(now, source, *header, message.GetDenied())
 		}
 	}
 }

@@ -45,3 +45,9 @@ func (t *Ingress) removeEndedRefusals(now clock.Instant) {
 		}
 	}
 }
+
+// repeatsEgressDenial reports whether an open to binding would get a refusal, which only a current controller overrules.
+func (c *Client) repeatsEgressDenial(binding ids.Binding) bool {
+	_, isRefused := c.findRefusal(binding, c.pool.Feed.Index())
+	return isRefused && !c.pool.HasCurrent()
+}

@@ -154,7 +154,7 @@ func (h handler) HandleLinkDelay(now clock.Instant, state *wirev1.LinkState) {
 }
 
 func (h handler) AllowsDirectLink(peer ids.Router, publicKey []byte) bool {
-	return h.Pool.AllowsDirectLink(peer, publicKey)
+	return h.Pool.Feed.AllowsDirectLink(peer, publicKey)
 }
 
 func (h handler) HandleControllerAddresses(addresses []string) {
@@ -205,9 +205,9 @@ func (h handler) HandleBlock(now clock.Instant, identity ids.Identity) {
 	h.Egress.HandleBlock(now, identity)
 }
 
-func (h handler) HandleBlockEnd(now clock.Instant, identity ids.Identity, index uint64) {
+func (h handler) HandleBlockEnd(now clock.Instant, identity ids.Identity) {
 	h.Ingress.HandleBlockEnd(now, identity)
-	h.Egress.HandleBlockEnd(now, identity, index)
+	h.Egress.HandleBlockEnd(now, identity)
 }
 
 func (h handler) HandleRemoval(now clock.Instant) {
@@ -230,7 +230,6 @@ func (h handler) ExportCache(saved *wirev1.SavedCache) {
 
 func (h handler) RestoreCache(now clock.Instant, saved *wirev1.SavedCache) {
 	h.Ingress.RestoreCache(now, saved)
-	h.Egress.RestoreHistory(saved.RevocationIndex)
 	h.Devices.RestoreGrants(saved.Grants)
 	if saved.Hosting != nil && h.Hosted != nil {
 		h.Hosted.RestoreTrust(saved.Hosting.Trust)

@@ -6,9 +6,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
-	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
-	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -236,17 +234,4 @@ func TestEgressGetsRecordFromIngress(t *testing.T) {
 		t.Fatal("the ingress has refused the dial itself")
 	}
 	s.expectDial(s.clients[1], "alpha")
-}
-
-func TestLostPermissionTakesNoRoomInTableOfDenials(t *testing.T) {
-	s := newAttributeScript(t)
-	s.expectRequest(time.Second)
-	pool, allowedIndex := s.findRouter(1).node.Pool, s.log[len(s.log)-1].index
-	s.commit(s.removeDialAttribute())
-	s.runFor(3 * time.Second)
-	access := controllers.Access{Party: controllers.Party{Identity: s.client.id, KeyPrefix: token.KeyPrefix(s.client.credentials.PublicKey())}, Service: 1}
-	_, isDenied := pool.FindDenial(access, allowedIndex)
-	if _, isInTable := pool.Denials.Find(access, allowedIndex); !isDenied || isInTable {
-		t.Errorf("is_denied=%t is_in_table=%t, expected a denial by the feed alone", isDenied, isInTable)
-	}
 }

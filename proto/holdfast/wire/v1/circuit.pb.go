@@ -49,9 +49,9 @@ type CircuitMessage struct {
 	CloseOnSessionExpiryIndex uint64 `protobuf:"varint,90,opt,name=close_on_session_expiry_index,json=closeOnSessionExpiryIndex,proto3" json:"close_on_session_expiry_index,omitempty"`
 	// To a listener, in place of a service_statement that fits no frame.
 	StatementFragment *StatementFragment `protobuf:"bytes,91,opt,name=statement_fragment,json=statementFragment,proto3" json:"statement_fragment,omitempty"`
-	// From an egress that no controller answers, about the circuit in the frame's header. The ingress answers with client_record.
-	RequestsClientRecord bool             `protobuf:"varint,160,opt,name=requests_client_record,json=requestsClientRecord,proto3" json:"requests_client_record,omitempty"`
-	ClientRecord         *IdentityRecords `protobuf:"bytes,161,opt,name=client_record,json=clientRecord,proto3" json:"client_record,omitempty"`
+	// From an egress that no controller answers, about the circuit in the frame's header. The ingress answers with access_update.
+	RequestsClientRecord bool          `protobuf:"varint,160,opt,name=requests_client_record,json=requestsClientRecord,proto3" json:"requests_client_record,omitempty"`
+	AccessUpdate         *AccessUpdate `protobuf:"bytes,161,opt,name=access_update,json=accessUpdate,proto3" json:"access_update,omitempty"`
 	// To an ingress, from a router that has passed on its open or probe: that router, or its next link, is slow.
 	SlowLink      *SlowLink `protobuf:"bytes,210,opt,name=slow_link,json=slowLink,proto3" json:"slow_link,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -218,9 +218,9 @@ func (x *CircuitMessage) GetRequestsClientRecord() bool {
 	return false
 }
 
-func (x *CircuitMessage) GetClientRecord() *IdentityRecords {
+func (x *CircuitMessage) GetAccessUpdate() *AccessUpdate {
 	if x != nil {
-		return x.ClientRecord
+		return x.AccessUpdate
 	}
 	return nil
 }
@@ -298,6 +298,77 @@ func (*CircuitMessage_Load) isCircuitMessage_Body() {}
 
 func (*CircuitMessage_AttributeRequest) isCircuitMessage_Body() {}
 
+// AccessUpdate is from an ingress to an egress, about the identity in the frame's header. One field after key_prefix is set.
+type AccessUpdate struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	KeyPrefix    uint64                 `protobuf:"fixed64,1,opt,name=key_prefix,json=keyPrefix,proto3" json:"key_prefix,omitempty"`
+	ClientRecord *IdentityRecords       `protobuf:"bytes,2,opt,name=client_record,json=clientRecord,proto3" json:"client_record,omitempty"`
+	// The answer to a Denied that has left circuits up to this one open.
+	LastSequence uint64 `protobuf:"varint,3,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	// The answer to Denied.blocks, as in BlockList.lifted_blocks.
+	LiftedBlocks  [][]byte `protobuf:"bytes,4,rep,name=lifted_blocks,json=liftedBlocks,proto3" json:"lifted_blocks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccessUpdate) Reset() {
+	*x = AccessUpdate{}
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccessUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccessUpdate) ProtoMessage() {}
+
+func (x *AccessUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccessUpdate.ProtoReflect.Descriptor instead.
+func (*AccessUpdate) Descriptor() ([]byte, []int) {
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *AccessUpdate) GetKeyPrefix() uint64 {
+	if x != nil {
+		return x.KeyPrefix
+	}
+	return 0
+}
+
+func (x *AccessUpdate) GetClientRecord() *IdentityRecords {
+	if x != nil {
+		return x.ClientRecord
+	}
+	return nil
+}
+
+func (x *AccessUpdate) GetLastSequence() uint64 {
+	if x != nil {
+		return x.LastSequence
+	}
+	return 0
+}
+
+func (x *AccessUpdate) GetLiftedBlocks() [][]byte {
+	if x != nil {
+		return x.LiftedBlocks
+	}
+	return nil
+}
+
 // AttributeRequest asks for the current AttributeStatement of a caller that has a circuit to the listener.
 type AttributeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -309,7 +380,7 @@ type AttributeRequest struct {
 
 func (x *AttributeRequest) Reset() {
 	*x = AttributeRequest{}
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[1]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -321,7 +392,7 @@ func (x *AttributeRequest) String() string {
 func (*AttributeRequest) ProtoMessage() {}
 
 func (x *AttributeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[1]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -334,7 +405,7 @@ func (x *AttributeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttributeRequest.ProtoReflect.Descriptor instead.
 func (*AttributeRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{1}
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *AttributeRequest) GetIdentityId() uint32 {
@@ -363,7 +434,7 @@ type StatementFragment struct {
 
 func (x *StatementFragment) Reset() {
 	*x = StatementFragment{}
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[2]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -375,7 +446,7 @@ func (x *StatementFragment) String() string {
 func (*StatementFragment) ProtoMessage() {}
 
 func (x *StatementFragment) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[2]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -388,7 +459,7 @@ func (x *StatementFragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementFragment.ProtoReflect.Descriptor instead.
 func (*StatementFragment) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{2}
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StatementFragment) GetOffset() uint32 {
@@ -423,7 +494,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[3]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -435,7 +506,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[3]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -448,7 +519,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{3}
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Audit) GetCircuits() []*AuditedCircuit {
@@ -471,7 +542,7 @@ type AuditedCircuit struct {
 
 func (x *AuditedCircuit) Reset() {
 	*x = AuditedCircuit{}
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[4]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -483,7 +554,7 @@ func (x *AuditedCircuit) String() string {
 func (*AuditedCircuit) ProtoMessage() {}
 
 func (x *AuditedCircuit) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[4]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -496,7 +567,7 @@ func (x *AuditedCircuit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditedCircuit.ProtoReflect.Descriptor instead.
 func (*AuditedCircuit) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{4}
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AuditedCircuit) GetSequence() uint64 {
@@ -541,7 +612,7 @@ type AuditReply struct {
 
 func (x *AuditReply) Reset() {
 	*x = AuditReply{}
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[5]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -553,7 +624,7 @@ func (x *AuditReply) String() string {
 func (*AuditReply) ProtoMessage() {}
 
 func (x *AuditReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[5]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -566,7 +637,7 @@ func (x *AuditReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditReply.ProtoReflect.Descriptor instead.
 func (*AuditReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{5}
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AuditReply) GetUnknownSequences() []uint64 {
@@ -605,7 +676,7 @@ type Closed struct {
 
 func (x *Closed) Reset() {
 	*x = Closed{}
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[6]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -617,7 +688,7 @@ func (x *Closed) String() string {
 func (*Closed) ProtoMessage() {}
 
 func (x *Closed) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[6]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -630,7 +701,7 @@ func (x *Closed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closed.ProtoReflect.Descriptor instead.
 func (*Closed) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{6}
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Closed) GetSequences() []uint64 {
@@ -669,7 +740,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[7]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +752,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[7]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +765,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{7}
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{8}
 }
 
 type Acknowledgment struct {
@@ -705,7 +776,7 @@ type Acknowledgment struct {
 
 func (x *Acknowledgment) Reset() {
 	*x = Acknowledgment{}
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[8]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +788,7 @@ func (x *Acknowledgment) String() string {
 func (*Acknowledgment) ProtoMessage() {}
 
 func (x *Acknowledgment) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[8]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,23 +801,27 @@ func (x *Acknowledgment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgment.ProtoReflect.Descriptor instead.
 func (*Acknowledgment) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{8}
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{9}
 }
 
 // Denied resets every circuit of one identity between this ingress and this
 // listener that was authorized at or before error.index.
 type Denied struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	IdentityId    uint32                 `protobuf:"varint,1,opt,name=identity_id,json=identityId,proto3" json:"identity_id,omitempty"`
-	KeyPrefix     uint64                 `protobuf:"fixed64,2,opt,name=key_prefix,json=keyPrefix,proto3" json:"key_prefix,omitempty"`
-	Error         *v1.Error              `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	IdentityId uint32                 `protobuf:"varint,1,opt,name=identity_id,json=identityId,proto3" json:"identity_id,omitempty"`
+	KeyPrefix  uint64                 `protobuf:"fixed64,2,opt,name=key_prefix,json=keyPrefix,proto3" json:"key_prefix,omitempty"`
+	Error      *v1.Error              `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	// Unless it is 0, only the circuits up to this one. A later one may follow a grant.
+	LastSequence uint64 `protobuf:"varint,220,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	// To an ingress: the pending blocks that are the only cause. If it can prove that they were lifted, it resets nothing.
+	Blocks        []*RelayedBlock `protobuf:"bytes,221,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Denied) Reset() {
 	*x = Denied{}
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[9]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +833,7 @@ func (x *Denied) String() string {
 func (*Denied) ProtoMessage() {}
 
 func (x *Denied) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[9]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +846,7 @@ func (x *Denied) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Denied.ProtoReflect.Descriptor instead.
 func (*Denied) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{9}
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Denied) GetIdentityId() uint32 {
@@ -795,6 +870,20 @@ func (x *Denied) GetError() *v1.Error {
 	return nil
 }
 
+func (x *Denied) GetLastSequence() uint64 {
+	if x != nil {
+		return x.LastSequence
+	}
+	return 0
+}
+
+func (x *Denied) GetBlocks() []*RelayedBlock {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
 type NoListener struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The host itself has closed the listener or its connection. Otherwise it may be running, and bind again.
@@ -807,7 +896,7 @@ type NoListener struct {
 
 func (x *NoListener) Reset() {
 	*x = NoListener{}
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[10]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +908,7 @@ func (x *NoListener) String() string {
 func (*NoListener) ProtoMessage() {}
 
 func (x *NoListener) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[10]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +921,7 @@ func (x *NoListener) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoListener.ProtoReflect.Descriptor instead.
 func (*NoListener) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{10}
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *NoListener) GetHasExited() bool {
@@ -853,7 +942,7 @@ var File_holdfast_wire_v1_circuit_proto protoreflect.FileDescriptor
 
 const file_holdfast_wire_v1_circuit_proto_rawDesc = "" +
 	"\n" +
-	"\x1eholdfast/wire/v1/circuit.proto\x12\x10holdfast.wire.v1\x1a\x17holdfast/v1/error.proto\x1a\x1bholdfast/wire/v1/feed.proto\x1a\x1fholdfast/wire/v1/listener.proto\x1a\x1bholdfast/wire/v1/load.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\xfe\a\n" +
+	"\x1eholdfast/wire/v1/circuit.proto\x12\x10holdfast.wire.v1\x1a\x17holdfast/v1/error.proto\x1a\x1eholdfast/wire/v1/control.proto\x1a\x1bholdfast/wire/v1/feed.proto\x1a\x1fholdfast/wire/v1/listener.proto\x1a\x1bholdfast/wire/v1/load.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\xfb\a\n" +
 	"\x0eCircuitMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12/\n" +
@@ -872,10 +961,16 @@ const file_holdfast_wire_v1_circuit_proto_rawDesc = "" +
 	"\x13attribute_statement\x18) \x01(\fR\x12attributeStatement\x12@\n" +
 	"\x1dclose_on_session_expiry_index\x18Z \x01(\x04R\x19closeOnSessionExpiryIndex\x12R\n" +
 	"\x12statement_fragment\x18[ \x01(\v2#.holdfast.wire.v1.StatementFragmentR\x11statementFragment\x125\n" +
-	"\x16requests_client_record\x18\xa0\x01 \x01(\bR\x14requestsClientRecord\x12G\n" +
-	"\rclient_record\x18\xa1\x01 \x01(\v2!.holdfast.wire.v1.IdentityRecordsR\fclientRecord\x128\n" +
+	"\x16requests_client_record\x18\xa0\x01 \x01(\bR\x14requestsClientRecord\x12D\n" +
+	"\raccess_update\x18\xa1\x01 \x01(\v2\x1e.holdfast.wire.v1.AccessUpdateR\faccessUpdate\x128\n" +
 	"\tslow_link\x18\xd2\x01 \x01(\v2\x1a.holdfast.wire.v1.SlowLinkR\bslowLinkB\x06\n" +
-	"\x04body\"R\n" +
+	"\x04body\"\xbf\x01\n" +
+	"\fAccessUpdate\x12\x1d\n" +
+	"\n" +
+	"key_prefix\x18\x01 \x01(\x06R\tkeyPrefix\x12F\n" +
+	"\rclient_record\x18\x02 \x01(\v2!.holdfast.wire.v1.IdentityRecordsR\fclientRecord\x12#\n" +
+	"\rlast_sequence\x18\x03 \x01(\x04R\flastSequence\x12#\n" +
+	"\rlifted_blocks\x18\x04 \x03(\fR\fliftedBlocks\"R\n" +
 	"\x10AttributeRequest\x12\x1f\n" +
 	"\videntity_id\x18\x01 \x01(\rR\n" +
 	"identityId\x12\x1d\n" +
@@ -906,13 +1001,15 @@ const file_holdfast_wire_v1_circuit_proto_rawDesc = "" +
 	"\x10resume_within_ms\x18\x03 \x01(\rR\x0eresumeWithinMs\x12\x17\n" +
 	"\aages_ms\x18\x04 \x03(\rR\x06agesMs\"\a\n" +
 	"\x05Probe\"\x10\n" +
-	"\x0eAcknowledgment\"r\n" +
+	"\x0eAcknowledgment\"\xd1\x01\n" +
 	"\x06Denied\x12\x1f\n" +
 	"\videntity_id\x18\x01 \x01(\rR\n" +
 	"identityId\x12\x1d\n" +
 	"\n" +
 	"key_prefix\x18\x02 \x01(\x06R\tkeyPrefix\x12(\n" +
-	"\x05error\x18\x03 \x01(\v2\x12.holdfast.v1.ErrorR\x05error\"g\n" +
+	"\x05error\x18\x03 \x01(\v2\x12.holdfast.v1.ErrorR\x05error\x12$\n" +
+	"\rlast_sequence\x18\xdc\x01 \x01(\x04R\flastSequence\x127\n" +
+	"\x06blocks\x18\xdd\x01 \x03(\v2\x1e.holdfast.wire.v1.RelayedBlockR\x06blocks\"g\n" +
 	"\n" +
 	"NoListener\x12\x1d\n" +
 	"\n" +
@@ -931,49 +1028,53 @@ func file_holdfast_wire_v1_circuit_proto_rawDescGZIP() []byte {
 	return file_holdfast_wire_v1_circuit_proto_rawDescData
 }
 
-var file_holdfast_wire_v1_circuit_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_holdfast_wire_v1_circuit_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_holdfast_wire_v1_circuit_proto_goTypes = []any{
 	(*CircuitMessage)(nil),    // 0: holdfast.wire.v1.CircuitMessage
-	(*AttributeRequest)(nil),  // 1: holdfast.wire.v1.AttributeRequest
-	(*StatementFragment)(nil), // 2: holdfast.wire.v1.StatementFragment
-	(*Audit)(nil),             // 3: holdfast.wire.v1.Audit
-	(*AuditedCircuit)(nil),    // 4: holdfast.wire.v1.AuditedCircuit
-	(*AuditReply)(nil),        // 5: holdfast.wire.v1.AuditReply
-	(*Closed)(nil),            // 6: holdfast.wire.v1.Closed
-	(*Probe)(nil),             // 7: holdfast.wire.v1.Probe
-	(*Acknowledgment)(nil),    // 8: holdfast.wire.v1.Acknowledgment
-	(*Denied)(nil),            // 9: holdfast.wire.v1.Denied
-	(*NoListener)(nil),        // 10: holdfast.wire.v1.NoListener
-	(*Load)(nil),              // 11: holdfast.wire.v1.Load
-	(*IdentityRecords)(nil),   // 12: holdfast.wire.v1.IdentityRecords
+	(*AccessUpdate)(nil),      // 1: holdfast.wire.v1.AccessUpdate
+	(*AttributeRequest)(nil),  // 2: holdfast.wire.v1.AttributeRequest
+	(*StatementFragment)(nil), // 3: holdfast.wire.v1.StatementFragment
+	(*Audit)(nil),             // 4: holdfast.wire.v1.Audit
+	(*AuditedCircuit)(nil),    // 5: holdfast.wire.v1.AuditedCircuit
+	(*AuditReply)(nil),        // 6: holdfast.wire.v1.AuditReply
+	(*Closed)(nil),            // 7: holdfast.wire.v1.Closed
+	(*Probe)(nil),             // 8: holdfast.wire.v1.Probe
+	(*Acknowledgment)(nil),    // 9: holdfast.wire.v1.Acknowledgment
+	(*Denied)(nil),            // 10: holdfast.wire.v1.Denied
+	(*NoListener)(nil),        // 11: holdfast.wire.v1.NoListener
+	(*Load)(nil),              // 12: holdfast.wire.v1.Load
 	(*SlowLink)(nil),          // 13: holdfast.wire.v1.SlowLink
-	(*Route)(nil),             // 14: holdfast.wire.v1.Route
-	(*v1.Error)(nil),          // 15: holdfast.v1.Error
-	(*Successor)(nil),         // 16: holdfast.wire.v1.Successor
+	(*IdentityRecords)(nil),   // 14: holdfast.wire.v1.IdentityRecords
+	(*Route)(nil),             // 15: holdfast.wire.v1.Route
+	(*v1.Error)(nil),          // 16: holdfast.v1.Error
+	(*RelayedBlock)(nil),      // 17: holdfast.wire.v1.RelayedBlock
+	(*Successor)(nil),         // 18: holdfast.wire.v1.Successor
 }
 var file_holdfast_wire_v1_circuit_proto_depIdxs = []int32{
-	3,  // 0: holdfast.wire.v1.CircuitMessage.audit:type_name -> holdfast.wire.v1.Audit
-	5,  // 1: holdfast.wire.v1.CircuitMessage.audit_reply:type_name -> holdfast.wire.v1.AuditReply
-	6,  // 2: holdfast.wire.v1.CircuitMessage.closed:type_name -> holdfast.wire.v1.Closed
-	7,  // 3: holdfast.wire.v1.CircuitMessage.probe:type_name -> holdfast.wire.v1.Probe
-	8,  // 4: holdfast.wire.v1.CircuitMessage.acknowledgment:type_name -> holdfast.wire.v1.Acknowledgment
-	9,  // 5: holdfast.wire.v1.CircuitMessage.denied:type_name -> holdfast.wire.v1.Denied
-	10, // 6: holdfast.wire.v1.CircuitMessage.no_listener:type_name -> holdfast.wire.v1.NoListener
-	11, // 7: holdfast.wire.v1.CircuitMessage.load:type_name -> holdfast.wire.v1.Load
-	1,  // 8: holdfast.wire.v1.CircuitMessage.attribute_request:type_name -> holdfast.wire.v1.AttributeRequest
-	2,  // 9: holdfast.wire.v1.CircuitMessage.statement_fragment:type_name -> holdfast.wire.v1.StatementFragment
-	12, // 10: holdfast.wire.v1.CircuitMessage.client_record:type_name -> holdfast.wire.v1.IdentityRecords
+	4,  // 0: holdfast.wire.v1.CircuitMessage.audit:type_name -> holdfast.wire.v1.Audit
+	6,  // 1: holdfast.wire.v1.CircuitMessage.audit_reply:type_name -> holdfast.wire.v1.AuditReply
+	7,  // 2: holdfast.wire.v1.CircuitMessage.closed:type_name -> holdfast.wire.v1.Closed
+	8,  // 3: holdfast.wire.v1.CircuitMessage.probe:type_name -> holdfast.wire.v1.Probe
+	9,  // 4: holdfast.wire.v1.CircuitMessage.acknowledgment:type_name -> holdfast.wire.v1.Acknowledgment
+	10, // 5: holdfast.wire.v1.CircuitMessage.denied:type_name -> holdfast.wire.v1.Denied
+	11, // 6: holdfast.wire.v1.CircuitMessage.no_listener:type_name -> holdfast.wire.v1.NoListener
+	12, // 7: holdfast.wire.v1.CircuitMessage.load:type_name -> holdfast.wire.v1.Load
+	2,  // 8: holdfast.wire.v1.CircuitMessage.attribute_request:type_name -> holdfast.wire.v1.AttributeRequest
+	3,  // 9: holdfast.wire.v1.CircuitMessage.statement_fragment:type_name -> holdfast.wire.v1.StatementFragment
+	1,  // 10: holdfast.wire.v1.CircuitMessage.access_update:type_name -> holdfast.wire.v1.AccessUpdate
 	13, // 11: holdfast.wire.v1.CircuitMessage.slow_link:type_name -> holdfast.wire.v1.SlowLink
-	4,  // 12: holdfast.wire.v1.Audit.circuits:type_name -> holdfast.wire.v1.AuditedCircuit
-	14, // 13: holdfast.wire.v1.AuditReply.routes:type_name -> holdfast.wire.v1.Route
-	15, // 14: holdfast.wire.v1.Closed.error:type_name -> holdfast.v1.Error
-	15, // 15: holdfast.wire.v1.Denied.error:type_name -> holdfast.v1.Error
-	16, // 16: holdfast.wire.v1.NoListener.successor:type_name -> holdfast.wire.v1.Successor
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	14, // 12: holdfast.wire.v1.AccessUpdate.client_record:type_name -> holdfast.wire.v1.IdentityRecords
+	5,  // 13: holdfast.wire.v1.Audit.circuits:type_name -> holdfast.wire.v1.AuditedCircuit
+	15, // 14: holdfast.wire.v1.AuditReply.routes:type_name -> holdfast.wire.v1.Route
+	16, // 15: holdfast.wire.v1.Closed.error:type_name -> holdfast.v1.Error
+	16, // 16: holdfast.wire.v1.Denied.error:type_name -> holdfast.v1.Error
+	17, // 17: holdfast.wire.v1.Denied.blocks:type_name -> holdfast.wire.v1.RelayedBlock
+	18, // 18: holdfast.wire.v1.NoListener.successor:type_name -> holdfast.wire.v1.Successor
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_circuit_proto_init() }
@@ -981,6 +1082,7 @@ func file_holdfast_wire_v1_circuit_proto_init() {
 	if File_holdfast_wire_v1_circuit_proto != nil {
 		return
 	}
+	file_holdfast_wire_v1_control_proto_init()
 	file_holdfast_wire_v1_feed_proto_init()
 	file_holdfast_wire_v1_listener_proto_init()
 	file_holdfast_wire_v1_load_proto_init()
@@ -1002,7 +1104,7 @@ func file_holdfast_wire_v1_circuit_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_wire_v1_circuit_proto_rawDesc), len(file_holdfast_wire_v1_circuit_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

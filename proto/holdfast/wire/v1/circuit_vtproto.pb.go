@@ -30,7 +30,7 @@ func (m *CircuitMessage) CloneVT() *CircuitMessage {
 	r.CloseOnSessionExpiryIndex = m.CloseOnSessionExpiryIndex
 	r.StatementFragment = m.StatementFragment.CloneVT()
 	r.RequestsClientRecord = m.RequestsClientRecord
-	r.ClientRecord = m.ClientRecord.CloneVT()
+	r.AccessUpdate = m.AccessUpdate.CloneVT()
 	r.SlowLink = m.SlowLink.CloneVT()
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isCircuitMessage_Body }).CloneVT()
@@ -135,6 +135,34 @@ func (m *CircuitMessage_AttributeRequest) CloneVT() isCircuitMessage_Body {
 	r := new(CircuitMessage_AttributeRequest)
 	r.AttributeRequest = m.AttributeRequest.CloneVT()
 	return r
+}
+
+func (m *AccessUpdate) CloneVT() *AccessUpdate {
+	if m == nil {
+		return (*AccessUpdate)(nil)
+	}
+	r := new(AccessUpdate)
+	r.KeyPrefix = m.KeyPrefix
+	r.ClientRecord = m.ClientRecord.CloneVT()
+	r.LastSequence = m.LastSequence
+	if rhs := m.LiftedBlocks; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.LiftedBlocks = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *AccessUpdate) CloneMessageVT() proto.Message {
+	return m.CloneVT()
 }
 
 func (m *AttributeRequest) CloneVT() *AttributeRequest {
@@ -327,12 +355,20 @@ func (m *Denied) CloneVT() *Denied {
 	r := new(Denied)
 	r.IdentityId = m.IdentityId
 	r.KeyPrefix = m.KeyPrefix
+	r.LastSequence = m.LastSequence
 	if rhs := m.Error; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Error }); ok {
 			r.Error = vtpb.CloneVT()
 		} else {
 			r.Error = proto.Clone(rhs).(*v1.Error)
 		}
+	}
+	if rhs := m.Blocks; rhs != nil {
+		tmpContainer := make([]*RelayedBlock, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Blocks = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -399,7 +435,7 @@ func (this *CircuitMessage) EqualVT(that *CircuitMessage) bool {
 	if this.RequestsClientRecord != that.RequestsClientRecord {
 		return false
 	}
-	if !this.ClientRecord.EqualVT(that.ClientRecord) {
+	if !this.AccessUpdate.EqualVT(that.AccessUpdate) {
 		return false
 	}
 	if !this.SlowLink.EqualVT(that.SlowLink) {
@@ -640,6 +676,40 @@ func (this *CircuitMessage_AttributeRequest) EqualVT(thatIface isCircuitMessage_
 	return true
 }
 
+func (this *AccessUpdate) EqualVT(that *AccessUpdate) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.KeyPrefix != that.KeyPrefix {
+		return false
+	}
+	if !this.ClientRecord.EqualVT(that.ClientRecord) {
+		return false
+	}
+	if this.LastSequence != that.LastSequence {
+		return false
+	}
+	if len(this.LiftedBlocks) != len(that.LiftedBlocks) {
+		return false
+	}
+	for i, vx := range this.LiftedBlocks {
+		vy := that.LiftedBlocks[i]
+		if string(vx) != string(vy) {
+			return false
+		}
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *AccessUpdate) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*AccessUpdate)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
 func (this *AttributeRequest) EqualVT(that *AttributeRequest) bool {
 	if this == that {
 		return true
@@ -894,6 +964,26 @@ func (this *Denied) EqualVT(that *Denied) bool {
 	} else if !proto.Equal(this.Error, that.Error) {
 		return false
 	}
+	if this.LastSequence != that.LastSequence {
+		return false
+	}
+	if len(this.Blocks) != len(that.Blocks) {
+		return false
+	}
+	for i, vx := range this.Blocks {
+		vy := that.Blocks[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &RelayedBlock{}
+			}
+			if q == nil {
+				q = &RelayedBlock{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -977,8 +1067,8 @@ func (m *CircuitMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
-	if m.ClientRecord != nil {
-		size, err := m.ClientRecord.MarshalToSizedBufferVT(dAtA[:i])
+	if m.AccessUpdate != nil {
+		size, err := m.AccessUpdate.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1261,6 +1351,69 @@ func (m *CircuitMessage_AttributeRequest) MarshalToSizedBufferVT(dAtA []byte) (i
 	}
 	return len(dAtA) - i, nil
 }
+func (m *AccessUpdate) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *AccessUpdate) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *AccessUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.LiftedBlocks) > 0 {
+		for iNdEx := len(m.LiftedBlocks) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.LiftedBlocks[iNdEx])
+			copy(dAtA[i:], m.LiftedBlocks[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LiftedBlocks[iNdEx])))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
+	if m.LastSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastSequence))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.ClientRecord != nil {
+		size, err := m.ClientRecord.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x12
+	}
+	if m.KeyPrefix != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.KeyPrefix))
+		i--
+		dAtA[i] = 0x9
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *AttributeRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1735,6 +1888,27 @@ func (m *Denied) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Blocks) > 0 {
+		for iNdEx := len(m.Blocks) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Blocks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xd
+			i--
+			dAtA[i] = 0xea
+		}
+	}
+	if m.LastSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastSequence))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Error != nil {
 		if vtmsg, ok := interface{}(m.Error).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -1856,8 +2030,8 @@ func (m *CircuitMessage) SizeVT() (n int) {
 	if m.RequestsClientRecord {
 		n += 3
 	}
-	if m.ClientRecord != nil {
-		l = m.ClientRecord.SizeVT()
+	if m.AccessUpdate != nil {
+		l = m.AccessUpdate.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.SlowLink != nil {
@@ -1994,6 +2168,32 @@ func (m *CircuitMessage_AttributeRequest) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *AccessUpdate) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.KeyPrefix != 0 {
+		n += 9
+	}
+	if m.ClientRecord != nil {
+		l = m.ClientRecord.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LastSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastSequence))
+	}
+	if len(m.LiftedBlocks) > 0 {
+		for _, b := range m.LiftedBlocks {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *AttributeRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2176,6 +2376,15 @@ func (m *Denied) SizeVT() (n int) {
 			l = proto.Size(m.Error)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LastSequence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastSequence))
+	}
+	if len(m.Blocks) > 0 {
+		for _, e := range m.Blocks {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2768,7 +2977,7 @@ func (m *CircuitMessage) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			m.RequestsClientRecord = bool(v != 0)
 		case 161:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClientRecord", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AccessUpdate", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2795,10 +3004,10 @@ func (m *CircuitMessage) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.ClientRecord == nil {
-				m.ClientRecord = &IdentityRecords{}
+			if m.AccessUpdate == nil {
+				m.AccessUpdate = &AccessUpdate{}
 			}
-			if err := m.ClientRecord.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.AccessUpdate.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -2837,6 +3046,162 @@ func (m *CircuitMessage) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if err := m.SlowLink.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *AccessUpdate) UnmarshalVT(dAtA []byte) error {
+	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
+}
+
+func (m *AccessUpdate) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
+	dEpTh--
+	if dEpTh < 0 {
+		return protohelpers.ErrRecursionDepth
+	}
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: AccessUpdate: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: AccessUpdate: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyPrefix", wireType)
+			}
+			m.KeyPrefix = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KeyPrefix = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClientRecord", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ClientRecord == nil {
+				m.ClientRecord = &IdentityRecords{}
+			}
+			if err := m.ClientRecord.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastSequence", wireType)
+			}
+			m.LastSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LiftedBlocks", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LiftedBlocks = append(m.LiftedBlocks, make([]byte, postIndex-iNdEx))
+			copy(m.LiftedBlocks[len(m.LiftedBlocks)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -4043,6 +4408,59 @@ func (m *Denied) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Error); err != nil {
 					return err
 				}
+			}
+			iNdEx = postIndex
+		case 220:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastSequence", wireType)
+			}
+			m.LastSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 221:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Blocks", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Blocks = append(m.Blocks, &RelayedBlock{})
+			if err := m.Blocks[len(m.Blocks)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:

@@ -1831,7 +1831,7 @@ type Changes struct {
 	HasNewLinks bool `protobuf:"varint,10,opt,name=has_new_links,json=hasNewLinks,proto3" json:"has_new_links,omitempty"`
 	// The indexes whose writes a forced recovery may have undone. An answer at any other is not affected by it.
 	Lost *IndexRange `protobuf:"bytes,11,opt,name=lost,proto3" json:"lost,omitempty"`
-	// What has no access at revocation_index. The rest of a long list follows in later statuses.
+	// For a router of v0.4.1: what has no access at revocation_index. The rest of a long list follows in later statuses.
 	Denials       []*Denial `protobuf:"bytes,60,rep,name=denials,proto3" json:"denials,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2234,7 +2234,9 @@ type BlockList struct {
 	// From a controller: the index of its state. In a reply, that state has settled every omitted block.
 	Index uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	// In a reply: the identities of the omitted blocks that have no access at index.
-	Denials       []*Denial `protobuf:"bytes,60,rep,name=denials,proto3" json:"denials,omitempty"`
+	Denials []*Denial `protobuf:"bytes,60,rep,name=denials,proto3" json:"denials,omitempty"`
+	// In a reply: encoded Signed LiftedBlocks, which together list the other omitted blocks.
+	LiftedBlocks  [][]byte `protobuf:"bytes,220,rep,name=lifted_blocks,json=liftedBlocks,proto3" json:"lifted_blocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2290,6 +2292,59 @@ func (x *BlockList) GetDenials() []*Denial {
 	return nil
 }
 
+func (x *BlockList) GetLiftedBlocks() [][]byte {
+	if x != nil {
+		return x.LiftedBlocks
+	}
+	return nil
+}
+
+// LiftedBlocks proves to any router that the log has lifted or refused some pending blocks.
+type LiftedBlocks struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The SHA-256 of each RelayedBlock.signed_block.
+	Digests       [][]byte `protobuf:"bytes,1,rep,name=digests,proto3" json:"digests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LiftedBlocks) Reset() {
+	*x = LiftedBlocks{}
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LiftedBlocks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LiftedBlocks) ProtoMessage() {}
+
+func (x *LiftedBlocks) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LiftedBlocks.ProtoReflect.Descriptor instead.
+func (*LiftedBlocks) Descriptor() ([]byte, []int) {
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *LiftedBlocks) GetDigests() [][]byte {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
 type RelayedBlock struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	IdentityId uint32                 `protobuf:"varint,1,opt,name=identity_id,json=identityId,proto3" json:"identity_id,omitempty"`
@@ -2306,7 +2361,7 @@ type RelayedBlock struct {
 
 func (x *RelayedBlock) Reset() {
 	*x = RelayedBlock{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[16]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2318,7 +2373,7 @@ func (x *RelayedBlock) String() string {
 func (*RelayedBlock) ProtoMessage() {}
 
 func (x *RelayedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[16]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2331,7 +2386,7 @@ func (x *RelayedBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedBlock.ProtoReflect.Descriptor instead.
 func (*RelayedBlock) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{16}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RelayedBlock) GetIdentityId() uint32 {
@@ -2393,7 +2448,7 @@ type RouterConfig struct {
 
 func (x *RouterConfig) Reset() {
 	*x = RouterConfig{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[17]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2405,7 +2460,7 @@ func (x *RouterConfig) String() string {
 func (*RouterConfig) ProtoMessage() {}
 
 func (x *RouterConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[17]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2418,7 +2473,7 @@ func (x *RouterConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouterConfig.ProtoReflect.Descriptor instead.
 func (*RouterConfig) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{17}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RouterConfig) GetIndex() uint64 {
@@ -2516,7 +2571,7 @@ type ControllerInfo struct {
 
 func (x *ControllerInfo) Reset() {
 	*x = ControllerInfo{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[18]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2528,7 +2583,7 @@ func (x *ControllerInfo) String() string {
 func (*ControllerInfo) ProtoMessage() {}
 
 func (x *ControllerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[18]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2541,7 +2596,7 @@ func (x *ControllerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerInfo.ProtoReflect.Descriptor instead.
 func (*ControllerInfo) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{18}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ControllerInfo) GetId() uint32 {
@@ -2609,7 +2664,7 @@ type LinkPeer struct {
 
 func (x *LinkPeer) Reset() {
 	*x = LinkPeer{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[19]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2621,7 +2676,7 @@ func (x *LinkPeer) String() string {
 func (*LinkPeer) ProtoMessage() {}
 
 func (x *LinkPeer) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[19]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2634,7 +2689,7 @@ func (x *LinkPeer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkPeer.ProtoReflect.Descriptor instead.
 func (*LinkPeer) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{19}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LinkPeer) GetId() uint32 {
@@ -2698,7 +2753,7 @@ type HostedTerminator struct {
 
 func (x *HostedTerminator) Reset() {
 	*x = HostedTerminator{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[20]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2710,7 +2765,7 @@ func (x *HostedTerminator) String() string {
 func (*HostedTerminator) ProtoMessage() {}
 
 func (x *HostedTerminator) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[20]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2723,7 +2778,7 @@ func (x *HostedTerminator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostedTerminator.ProtoReflect.Descriptor instead.
 func (*HostedTerminator) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{20}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HostedTerminator) GetServiceId() uint32 {
@@ -2800,7 +2855,7 @@ type LinkReport struct {
 
 func (x *LinkReport) Reset() {
 	*x = LinkReport{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[21]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2812,7 +2867,7 @@ func (x *LinkReport) String() string {
 func (*LinkReport) ProtoMessage() {}
 
 func (x *LinkReport) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[21]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2825,7 +2880,7 @@ func (x *LinkReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkReport.ProtoReflect.Descriptor instead.
 func (*LinkReport) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{21}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LinkReport) GetFull() bool {
@@ -2856,7 +2911,7 @@ type LinkState struct {
 
 func (x *LinkState) Reset() {
 	*x = LinkState{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[22]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2868,7 +2923,7 @@ func (x *LinkState) String() string {
 func (*LinkState) ProtoMessage() {}
 
 func (x *LinkState) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[22]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2881,7 +2936,7 @@ func (x *LinkState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkState.ProtoReflect.Descriptor instead.
 func (*LinkState) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{22}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LinkState) GetPeerId() uint32 {
@@ -2933,7 +2988,7 @@ type PresenceReport struct {
 
 func (x *PresenceReport) Reset() {
 	*x = PresenceReport{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[23]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2945,7 +3000,7 @@ func (x *PresenceReport) String() string {
 func (*PresenceReport) ProtoMessage() {}
 
 func (x *PresenceReport) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[23]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2958,7 +3013,7 @@ func (x *PresenceReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PresenceReport.ProtoReflect.Descriptor instead.
 func (*PresenceReport) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{23}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PresenceReport) GetFull() bool {
@@ -3019,7 +3074,7 @@ type Presence struct {
 
 func (x *Presence) Reset() {
 	*x = Presence{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[24]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3031,7 +3086,7 @@ func (x *Presence) String() string {
 func (*Presence) ProtoMessage() {}
 
 func (x *Presence) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[24]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3044,7 +3099,7 @@ func (x *Presence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Presence.ProtoReflect.Descriptor instead.
 func (*Presence) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{24}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Presence) GetServiceId() uint32 {
@@ -3171,7 +3226,7 @@ type DeviceReport struct {
 
 func (x *DeviceReport) Reset() {
 	*x = DeviceReport{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[25]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3183,7 +3238,7 @@ func (x *DeviceReport) String() string {
 func (*DeviceReport) ProtoMessage() {}
 
 func (x *DeviceReport) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[25]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3196,7 +3251,7 @@ func (x *DeviceReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceReport.ProtoReflect.Descriptor instead.
 func (*DeviceReport) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{25}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DeviceReport) GetFull() bool {
@@ -3235,7 +3290,7 @@ type DeviceState struct {
 
 func (x *DeviceState) Reset() {
 	*x = DeviceState{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[26]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3247,7 +3302,7 @@ func (x *DeviceState) String() string {
 func (*DeviceState) ProtoMessage() {}
 
 func (x *DeviceState) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[26]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3260,7 +3315,7 @@ func (x *DeviceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceState.ProtoReflect.Descriptor instead.
 func (*DeviceState) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{26}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DeviceState) GetIdentityId() uint32 {
@@ -3340,7 +3395,7 @@ type Device struct {
 
 func (x *Device) Reset() {
 	*x = Device{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[27]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3352,7 +3407,7 @@ func (x *Device) String() string {
 func (*Device) ProtoMessage() {}
 
 func (x *Device) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[27]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3365,7 +3420,7 @@ func (x *Device) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Device.ProtoReflect.Descriptor instead.
 func (*Device) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{27}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Device) GetIdentityId() uint32 {
@@ -3419,7 +3474,7 @@ type LoginRequest struct {
 
 func (x *LoginRequest) Reset() {
 	*x = LoginRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[28]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3431,7 +3486,7 @@ func (x *LoginRequest) String() string {
 func (*LoginRequest) ProtoMessage() {}
 
 func (x *LoginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[28]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3444,7 +3499,7 @@ func (x *LoginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoginRequest.ProtoReflect.Descriptor instead.
 func (*LoginRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{28}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LoginRequest) GetDevice() *Device {
@@ -3538,7 +3593,7 @@ type LoginReply struct {
 
 func (x *LoginReply) Reset() {
 	*x = LoginReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[29]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3550,7 +3605,7 @@ func (x *LoginReply) String() string {
 func (*LoginReply) ProtoMessage() {}
 
 func (x *LoginReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[29]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3563,7 +3618,7 @@ func (x *LoginReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoginReply.ProtoReflect.Descriptor instead.
 func (*LoginReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{29}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LoginReply) GetToken() string {
@@ -3668,7 +3723,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[30]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3680,7 +3735,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[30]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3693,7 +3748,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{30}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Confirmation) GetSessionExpiryMs() int64 {
@@ -3762,7 +3817,7 @@ type ConfirmRequest struct {
 
 func (x *ConfirmRequest) Reset() {
 	*x = ConfirmRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[31]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3774,7 +3829,7 @@ func (x *ConfirmRequest) String() string {
 func (*ConfirmRequest) ProtoMessage() {}
 
 func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[31]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3787,7 +3842,7 @@ func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{31}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ConfirmRequest) GetSessions() []*SessionCheck {
@@ -3810,7 +3865,7 @@ type SessionCheck struct {
 
 func (x *SessionCheck) Reset() {
 	*x = SessionCheck{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[32]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3822,7 +3877,7 @@ func (x *SessionCheck) String() string {
 func (*SessionCheck) ProtoMessage() {}
 
 func (x *SessionCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[32]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3835,7 +3890,7 @@ func (x *SessionCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionCheck.ProtoReflect.Descriptor instead.
 func (*SessionCheck) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{32}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SessionCheck) GetDevice() *Device {
@@ -3870,7 +3925,7 @@ type ConfirmReply struct {
 
 func (x *ConfirmReply) Reset() {
 	*x = ConfirmReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[33]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3882,7 +3937,7 @@ func (x *ConfirmReply) String() string {
 func (*ConfirmReply) ProtoMessage() {}
 
 func (x *ConfirmReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[33]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3895,7 +3950,7 @@ func (x *ConfirmReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmReply.ProtoReflect.Descriptor instead.
 func (*ConfirmReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{33}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ConfirmReply) GetIndex() uint64 {
@@ -3922,7 +3977,7 @@ type SessionVerdict struct {
 
 func (x *SessionVerdict) Reset() {
 	*x = SessionVerdict{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[34]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3934,7 +3989,7 @@ func (x *SessionVerdict) String() string {
 func (*SessionVerdict) ProtoMessage() {}
 
 func (x *SessionVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[34]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3947,7 +4002,7 @@ func (x *SessionVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionVerdict.ProtoReflect.Descriptor instead.
 func (*SessionVerdict) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{34}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SessionVerdict) GetConfirmation() *Confirmation {
@@ -3978,7 +4033,7 @@ type KeysRequest struct {
 
 func (x *KeysRequest) Reset() {
 	*x = KeysRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[35]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3990,7 +4045,7 @@ func (x *KeysRequest) String() string {
 func (*KeysRequest) ProtoMessage() {}
 
 func (x *KeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[35]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4003,7 +4058,7 @@ func (x *KeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysRequest.ProtoReflect.Descriptor instead.
 func (*KeysRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{35}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *KeysRequest) GetNonce() []byte {
@@ -4039,7 +4094,7 @@ type KeysReply struct {
 
 func (x *KeysReply) Reset() {
 	*x = KeysReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[36]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4051,7 +4106,7 @@ func (x *KeysReply) String() string {
 func (*KeysReply) ProtoMessage() {}
 
 func (x *KeysReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[36]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4064,7 +4119,7 @@ func (x *KeysReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysReply.ProtoReflect.Descriptor instead.
 func (*KeysReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{36}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *KeysReply) GetTime() *Signed {
@@ -4102,7 +4157,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[37]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4114,7 +4169,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[37]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4127,7 +4182,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{37}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *LookupRequest) GetDevice() *Device {
@@ -4206,7 +4261,7 @@ type LookupReply struct {
 
 func (x *LookupReply) Reset() {
 	*x = LookupReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[38]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4218,7 +4273,7 @@ func (x *LookupReply) String() string {
 func (*LookupReply) ProtoMessage() {}
 
 func (x *LookupReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[38]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4231,7 +4286,7 @@ func (x *LookupReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupReply.ProtoReflect.Descriptor instead.
 func (*LookupReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{38}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *LookupReply) GetIndex() uint64 {
@@ -4300,7 +4355,7 @@ type ViewStatement struct {
 
 func (x *ViewStatement) Reset() {
 	*x = ViewStatement{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[39]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4312,7 +4367,7 @@ func (x *ViewStatement) String() string {
 func (*ViewStatement) ProtoMessage() {}
 
 func (x *ViewStatement) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[39]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4325,7 +4380,7 @@ func (x *ViewStatement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ViewStatement.ProtoReflect.Descriptor instead.
 func (*ViewStatement) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{39}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ViewStatement) GetIdentityId() uint32 {
@@ -4376,7 +4431,7 @@ type ViewPosition struct {
 
 func (x *ViewPosition) Reset() {
 	*x = ViewPosition{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[40]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4388,7 +4443,7 @@ func (x *ViewPosition) String() string {
 func (*ViewPosition) ProtoMessage() {}
 
 func (x *ViewPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[40]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4401,7 +4456,7 @@ func (x *ViewPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ViewPosition.ProtoReflect.Descriptor instead.
 func (*ViewPosition) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{40}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ViewPosition) GetVersion() uint64 {
@@ -4434,7 +4489,7 @@ type ViewPage struct {
 
 func (x *ViewPage) Reset() {
 	*x = ViewPage{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[41]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4446,7 +4501,7 @@ func (x *ViewPage) String() string {
 func (*ViewPage) ProtoMessage() {}
 
 func (x *ViewPage) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[41]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4459,7 +4514,7 @@ func (x *ViewPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ViewPage.ProtoReflect.Descriptor instead.
 func (*ViewPage) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{41}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ViewPage) GetBase() *ViewPosition {
@@ -4500,7 +4555,7 @@ type ServiceView struct {
 
 func (x *ServiceView) Reset() {
 	*x = ServiceView{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[42]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4512,7 +4567,7 @@ func (x *ServiceView) String() string {
 func (*ServiceView) ProtoMessage() {}
 
 func (x *ServiceView) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[42]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4525,7 +4580,7 @@ func (x *ServiceView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceView.ProtoReflect.Descriptor instead.
 func (*ServiceView) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{42}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ServiceView) GetServices() []*ServiceEntry {
@@ -4549,7 +4604,7 @@ type ServiceEntry struct {
 
 func (x *ServiceEntry) Reset() {
 	*x = ServiceEntry{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[43]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4561,7 +4616,7 @@ func (x *ServiceEntry) String() string {
 func (*ServiceEntry) ProtoMessage() {}
 
 func (x *ServiceEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[43]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4574,7 +4629,7 @@ func (x *ServiceEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceEntry.ProtoReflect.Descriptor instead.
 func (*ServiceEntry) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{43}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ServiceEntry) GetName() string {
@@ -4635,7 +4690,7 @@ type DialRequest struct {
 
 func (x *DialRequest) Reset() {
 	*x = DialRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[44]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4647,7 +4702,7 @@ func (x *DialRequest) String() string {
 func (*DialRequest) ProtoMessage() {}
 
 func (x *DialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[44]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4660,7 +4715,7 @@ func (x *DialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialRequest.ProtoReflect.Descriptor instead.
 func (*DialRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{44}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *DialRequest) GetDevice() *Device {
@@ -4741,7 +4796,7 @@ type DialReply struct {
 
 func (x *DialReply) Reset() {
 	*x = DialReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[45]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4753,7 +4808,7 @@ func (x *DialReply) String() string {
 func (*DialReply) ProtoMessage() {}
 
 func (x *DialReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[45]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4766,7 +4821,7 @@ func (x *DialReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialReply.ProtoReflect.Descriptor instead.
 func (*DialReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{45}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *DialReply) GetIndex() uint64 {
@@ -4837,7 +4892,7 @@ type TicketRequest struct {
 
 func (x *TicketRequest) Reset() {
 	*x = TicketRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[46]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4849,7 +4904,7 @@ func (x *TicketRequest) String() string {
 func (*TicketRequest) ProtoMessage() {}
 
 func (x *TicketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[46]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4862,7 +4917,7 @@ func (x *TicketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TicketRequest.ProtoReflect.Descriptor instead.
 func (*TicketRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{46}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *TicketRequest) GetServiceIds() []uint32 {
@@ -4892,7 +4947,7 @@ type HeldTerminator struct {
 
 func (x *HeldTerminator) Reset() {
 	*x = HeldTerminator{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[47]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4904,7 +4959,7 @@ func (x *HeldTerminator) String() string {
 func (*HeldTerminator) ProtoMessage() {}
 
 func (x *HeldTerminator) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[47]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4917,7 +4972,7 @@ func (x *HeldTerminator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldTerminator.ProtoReflect.Descriptor instead.
 func (*HeldTerminator) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{47}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *HeldTerminator) GetAccess() *Access {
@@ -4963,7 +5018,7 @@ type TicketReply struct {
 
 func (x *TicketReply) Reset() {
 	*x = TicketReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[48]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4975,7 +5030,7 @@ func (x *TicketReply) String() string {
 func (*TicketReply) ProtoMessage() {}
 
 func (x *TicketReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[48]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4988,7 +5043,7 @@ func (x *TicketReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TicketReply.ProtoReflect.Descriptor instead.
 func (*TicketReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{48}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *TicketReply) GetIndex() uint64 {
@@ -5052,7 +5107,7 @@ type RouteRequest struct {
 
 func (x *RouteRequest) Reset() {
 	*x = RouteRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[49]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5064,7 +5119,7 @@ func (x *RouteRequest) String() string {
 func (*RouteRequest) ProtoMessage() {}
 
 func (x *RouteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[49]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5077,7 +5132,7 @@ func (x *RouteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteRequest.ProtoReflect.Descriptor instead.
 func (*RouteRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{49}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *RouteRequest) GetKeys() []*RouteKey {
@@ -5104,7 +5159,7 @@ type RouteReply struct {
 
 func (x *RouteReply) Reset() {
 	*x = RouteReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[50]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5116,7 +5171,7 @@ func (x *RouteReply) String() string {
 func (*RouteReply) ProtoMessage() {}
 
 func (x *RouteReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[50]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5129,7 +5184,7 @@ func (x *RouteReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteReply.ProtoReflect.Descriptor instead.
 func (*RouteReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{50}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *RouteReply) GetRoutes() []*RouteEntry {
@@ -5153,7 +5208,7 @@ type PathRequest struct {
 
 func (x *PathRequest) Reset() {
 	*x = PathRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[51]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5165,7 +5220,7 @@ func (x *PathRequest) String() string {
 func (*PathRequest) ProtoMessage() {}
 
 func (x *PathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[51]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5178,7 +5233,7 @@ func (x *PathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathRequest.ProtoReflect.Descriptor instead.
 func (*PathRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{51}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *PathRequest) GetDevice() *Device {
@@ -5213,7 +5268,7 @@ type PathReply struct {
 
 func (x *PathReply) Reset() {
 	*x = PathReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[52]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5225,7 +5280,7 @@ func (x *PathReply) String() string {
 func (*PathReply) ProtoMessage() {}
 
 func (x *PathReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[52]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5238,7 +5293,7 @@ func (x *PathReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathReply.ProtoReflect.Descriptor instead.
 func (*PathReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{52}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *PathReply) GetRoute() *Route {
@@ -5265,7 +5320,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[53]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5277,7 +5332,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[53]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5290,7 +5345,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{53}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Link) GetFrom() uint32 {
@@ -5336,7 +5391,7 @@ type BindRequest struct {
 
 func (x *BindRequest) Reset() {
 	*x = BindRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[54]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5348,7 +5403,7 @@ func (x *BindRequest) String() string {
 func (*BindRequest) ProtoMessage() {}
 
 func (x *BindRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[54]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5361,7 +5416,7 @@ func (x *BindRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BindRequest.ProtoReflect.Descriptor instead.
 func (*BindRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{54}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *BindRequest) GetDevice() *Device {
@@ -5473,7 +5528,7 @@ type BindReply struct {
 
 func (x *BindReply) Reset() {
 	*x = BindReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[55]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5485,7 +5540,7 @@ func (x *BindReply) String() string {
 func (*BindReply) ProtoMessage() {}
 
 func (x *BindReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[55]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5498,7 +5553,7 @@ func (x *BindReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BindReply.ProtoReflect.Descriptor instead.
 func (*BindReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{55}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *BindReply) GetServiceId() uint32 {
@@ -5576,7 +5631,7 @@ type Access struct {
 
 func (x *Access) Reset() {
 	*x = Access{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[56]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5588,7 +5643,7 @@ func (x *Access) String() string {
 func (*Access) ProtoMessage() {}
 
 func (x *Access) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[56]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5601,7 +5656,7 @@ func (x *Access) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Access.ProtoReflect.Descriptor instead.
 func (*Access) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{56}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Access) GetIdentityId() uint32 {
@@ -5690,7 +5745,7 @@ type CircuitRecord struct {
 
 func (x *CircuitRecord) Reset() {
 	*x = CircuitRecord{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[57]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5702,7 +5757,7 @@ func (x *CircuitRecord) String() string {
 func (*CircuitRecord) ProtoMessage() {}
 
 func (x *CircuitRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[57]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5715,7 +5770,7 @@ func (x *CircuitRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CircuitRecord.ProtoReflect.Descriptor instead.
 func (*CircuitRecord) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{57}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *CircuitRecord) GetSequence() uint64 {
@@ -5802,7 +5857,7 @@ type EndedCircuit struct {
 
 func (x *EndedCircuit) Reset() {
 	*x = EndedCircuit{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[58]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5814,7 +5869,7 @@ func (x *EndedCircuit) String() string {
 func (*EndedCircuit) ProtoMessage() {}
 
 func (x *EndedCircuit) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[58]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5827,7 +5882,7 @@ func (x *EndedCircuit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedCircuit.ProtoReflect.Descriptor instead.
 func (*EndedCircuit) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{58}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *EndedCircuit) GetCircuit() *CircuitRecord {
@@ -5908,7 +5963,7 @@ type CircuitReport struct {
 
 func (x *CircuitReport) Reset() {
 	*x = CircuitReport{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[59]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5920,7 +5975,7 @@ func (x *CircuitReport) String() string {
 func (*CircuitReport) ProtoMessage() {}
 
 func (x *CircuitReport) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[59]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5933,7 +5988,7 @@ func (x *CircuitReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CircuitReport.ProtoReflect.Descriptor instead.
 func (*CircuitReport) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{59}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *CircuitReport) GetEpoch() uint64 {
@@ -5989,7 +6044,7 @@ type CircuitReply struct {
 
 func (x *CircuitReply) Reset() {
 	*x = CircuitReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[60]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6001,7 +6056,7 @@ func (x *CircuitReply) String() string {
 func (*CircuitReply) ProtoMessage() {}
 
 func (x *CircuitReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[60]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6014,7 +6069,7 @@ func (x *CircuitReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CircuitReply.ProtoReflect.Descriptor instead.
 func (*CircuitReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{60}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *CircuitReply) GetIsDigestWrong() bool {
@@ -6046,7 +6101,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[61]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6058,7 +6113,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[61]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6071,7 +6126,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{61}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Revoke) GetIndex() uint64 {
@@ -6114,7 +6169,7 @@ type RevalidateRequest struct {
 
 func (x *RevalidateRequest) Reset() {
 	*x = RevalidateRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[62]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6126,7 +6181,7 @@ func (x *RevalidateRequest) String() string {
 func (*RevalidateRequest) ProtoMessage() {}
 
 func (x *RevalidateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[62]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6139,7 +6194,7 @@ func (x *RevalidateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevalidateRequest.ProtoReflect.Descriptor instead.
 func (*RevalidateRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{62}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *RevalidateRequest) GetAccesses() []*Access {
@@ -6178,7 +6233,7 @@ type RevalidateReply struct {
 
 func (x *RevalidateReply) Reset() {
 	*x = RevalidateReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[63]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6190,7 +6245,7 @@ func (x *RevalidateReply) String() string {
 func (*RevalidateReply) ProtoMessage() {}
 
 func (x *RevalidateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[63]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6203,7 +6258,7 @@ func (x *RevalidateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevalidateReply.ProtoReflect.Descriptor instead.
 func (*RevalidateReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{63}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *RevalidateReply) GetIndex() uint64 {
@@ -6268,7 +6323,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[64]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6280,7 +6335,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[64]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6293,7 +6348,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{64}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *RenewRequest) GetDevice() *Device {
@@ -6321,7 +6376,7 @@ type RenewReply struct {
 
 func (x *RenewReply) Reset() {
 	*x = RenewReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[65]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6333,7 +6388,7 @@ func (x *RenewReply) String() string {
 func (*RenewReply) ProtoMessage() {}
 
 func (x *RenewReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[65]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6346,7 +6401,7 @@ func (x *RenewReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewReply.ProtoReflect.Descriptor instead.
 func (*RenewReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{65}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *RenewReply) GetChain() [][]byte {
@@ -6546,11 +6601,14 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\trouter_id\x18\x01 \x01(\rR\brouterId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1d\n" +
 	"\n" +
-	"silence_ms\x18\x03 \x01(\rR\tsilenceMs\"\x8d\x01\n" +
+	"silence_ms\x18\x03 \x01(\rR\tsilenceMs\"\xb3\x01\n" +
 	"\tBlockList\x126\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x1e.holdfast.wire.v1.RelayedBlockR\x06blocks\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x122\n" +
-	"\adenials\x18< \x03(\v2\x18.holdfast.wire.v1.DenialR\adenials\"\xb1\x01\n" +
+	"\adenials\x18< \x03(\v2\x18.holdfast.wire.v1.DenialR\adenials\x12$\n" +
+	"\rlifted_blocks\x18\xdc\x01 \x03(\fR\fliftedBlocks\"(\n" +
+	"\fLiftedBlocks\x12\x18\n" +
+	"\adigests\x18\x01 \x03(\fR\adigests\"\xb1\x01\n" +
 	"\fRelayedBlock\x12\x1f\n" +
 	"\videntity_id\x18\x01 \x01(\rR\n" +
 	"identityId\x12!\n" +
@@ -6945,7 +7003,7 @@ func file_holdfast_wire_v1_control_proto_rawDescGZIP() []byte {
 }
 
 var file_holdfast_wire_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_holdfast_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
+var file_holdfast_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
 var file_holdfast_wire_v1_control_proto_goTypes = []any{
 	(AvoidedKind)(0),          // 0: holdfast.wire.v1.AvoidedKind
 	(AvoidanceReason)(0),      // 1: holdfast.wire.v1.AvoidanceReason
@@ -6966,200 +7024,201 @@ var file_holdfast_wire_v1_control_proto_goTypes = []any{
 	(*ServiceChange)(nil),     // 16: holdfast.wire.v1.ServiceChange
 	(*RouterIncarnation)(nil), // 17: holdfast.wire.v1.RouterIncarnation
 	(*BlockList)(nil),         // 18: holdfast.wire.v1.BlockList
-	(*RelayedBlock)(nil),      // 19: holdfast.wire.v1.RelayedBlock
-	(*RouterConfig)(nil),      // 20: holdfast.wire.v1.RouterConfig
-	(*ControllerInfo)(nil),    // 21: holdfast.wire.v1.ControllerInfo
-	(*LinkPeer)(nil),          // 22: holdfast.wire.v1.LinkPeer
-	(*HostedTerminator)(nil),  // 23: holdfast.wire.v1.HostedTerminator
-	(*LinkReport)(nil),        // 24: holdfast.wire.v1.LinkReport
-	(*LinkState)(nil),         // 25: holdfast.wire.v1.LinkState
-	(*PresenceReport)(nil),    // 26: holdfast.wire.v1.PresenceReport
-	(*Presence)(nil),          // 27: holdfast.wire.v1.Presence
-	(*DeviceReport)(nil),      // 28: holdfast.wire.v1.DeviceReport
-	(*DeviceState)(nil),       // 29: holdfast.wire.v1.DeviceState
-	(*Device)(nil),            // 30: holdfast.wire.v1.Device
-	(*LoginRequest)(nil),      // 31: holdfast.wire.v1.LoginRequest
-	(*LoginReply)(nil),        // 32: holdfast.wire.v1.LoginReply
-	(*Confirmation)(nil),      // 33: holdfast.wire.v1.Confirmation
-	(*ConfirmRequest)(nil),    // 34: holdfast.wire.v1.ConfirmRequest
-	(*SessionCheck)(nil),      // 35: holdfast.wire.v1.SessionCheck
-	(*ConfirmReply)(nil),      // 36: holdfast.wire.v1.ConfirmReply
-	(*SessionVerdict)(nil),    // 37: holdfast.wire.v1.SessionVerdict
-	(*KeysRequest)(nil),       // 38: holdfast.wire.v1.KeysRequest
-	(*KeysReply)(nil),         // 39: holdfast.wire.v1.KeysReply
-	(*LookupRequest)(nil),     // 40: holdfast.wire.v1.LookupRequest
-	(*LookupReply)(nil),       // 41: holdfast.wire.v1.LookupReply
-	(*ViewStatement)(nil),     // 42: holdfast.wire.v1.ViewStatement
-	(*ViewPosition)(nil),      // 43: holdfast.wire.v1.ViewPosition
-	(*ViewPage)(nil),          // 44: holdfast.wire.v1.ViewPage
-	(*ServiceView)(nil),       // 45: holdfast.wire.v1.ServiceView
-	(*ServiceEntry)(nil),      // 46: holdfast.wire.v1.ServiceEntry
-	(*DialRequest)(nil),       // 47: holdfast.wire.v1.DialRequest
-	(*DialReply)(nil),         // 48: holdfast.wire.v1.DialReply
-	(*TicketRequest)(nil),     // 49: holdfast.wire.v1.TicketRequest
-	(*HeldTerminator)(nil),    // 50: holdfast.wire.v1.HeldTerminator
-	(*TicketReply)(nil),       // 51: holdfast.wire.v1.TicketReply
-	(*RouteRequest)(nil),      // 52: holdfast.wire.v1.RouteRequest
-	(*RouteReply)(nil),        // 53: holdfast.wire.v1.RouteReply
-	(*PathRequest)(nil),       // 54: holdfast.wire.v1.PathRequest
-	(*PathReply)(nil),         // 55: holdfast.wire.v1.PathReply
-	(*Link)(nil),              // 56: holdfast.wire.v1.Link
-	(*BindRequest)(nil),       // 57: holdfast.wire.v1.BindRequest
-	(*BindReply)(nil),         // 58: holdfast.wire.v1.BindReply
-	(*Access)(nil),            // 59: holdfast.wire.v1.Access
-	(*CircuitRecord)(nil),     // 60: holdfast.wire.v1.CircuitRecord
-	(*EndedCircuit)(nil),      // 61: holdfast.wire.v1.EndedCircuit
-	(*CircuitReport)(nil),     // 62: holdfast.wire.v1.CircuitReport
-	(*CircuitReply)(nil),      // 63: holdfast.wire.v1.CircuitReply
-	(*Revoke)(nil),            // 64: holdfast.wire.v1.Revoke
-	(*RevalidateRequest)(nil), // 65: holdfast.wire.v1.RevalidateRequest
-	(*RevalidateReply)(nil),   // 66: holdfast.wire.v1.RevalidateReply
-	(*RenewRequest)(nil),      // 67: holdfast.wire.v1.RenewRequest
-	(*RenewReply)(nil),        // 68: holdfast.wire.v1.RenewReply
-	nil,                       // 69: holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
-	(*WitnessReport)(nil),     // 70: holdfast.wire.v1.WitnessReport
-	(*FeedRequest)(nil),       // 71: holdfast.wire.v1.FeedRequest
-	(*Load)(nil),              // 72: holdfast.wire.v1.Load
-	(*IdentityRecords)(nil),   // 73: holdfast.wire.v1.IdentityRecords
-	(*FeedNotice)(nil),        // 74: holdfast.wire.v1.FeedNotice
-	(*v1.Error)(nil),          // 75: holdfast.v1.Error
-	(*WitnessRequest)(nil),    // 76: holdfast.wire.v1.WitnessRequest
-	(*MembershipProof)(nil),   // 77: holdfast.wire.v1.MembershipProof
-	(*FeedPage)(nil),          // 78: holdfast.wire.v1.FeedPage
-	(*FeedSubscription)(nil),  // 79: holdfast.wire.v1.FeedSubscription
-	(*Beacon)(nil),            // 80: holdfast.wire.v1.Beacon
-	(*DiskCounter)(nil),       // 81: holdfast.wire.v1.DiskCounter
-	(*ClusterEpoch)(nil),      // 82: holdfast.wire.v1.ClusterEpoch
-	(*KeySetVersion)(nil),     // 83: holdfast.wire.v1.KeySetVersion
-	(*SlowLink)(nil),          // 84: holdfast.wire.v1.SlowLink
-	(*ListenerRecord)(nil),    // 85: holdfast.wire.v1.ListenerRecord
-	(*CertifiedKeySet)(nil),   // 86: holdfast.wire.v1.CertifiedKeySet
-	(*Signed)(nil),            // 87: holdfast.wire.v1.Signed
-	(*Ticket)(nil),            // 88: holdfast.wire.v1.Ticket
-	(*RouteEntry)(nil),        // 89: holdfast.wire.v1.RouteEntry
-	(*RouteKey)(nil),          // 90: holdfast.wire.v1.RouteKey
-	(*Route)(nil),             // 91: holdfast.wire.v1.Route
-	(v1.ErrorCode)(0),         // 92: holdfast.v1.ErrorCode
+	(*LiftedBlocks)(nil),      // 19: holdfast.wire.v1.LiftedBlocks
+	(*RelayedBlock)(nil),      // 20: holdfast.wire.v1.RelayedBlock
+	(*RouterConfig)(nil),      // 21: holdfast.wire.v1.RouterConfig
+	(*ControllerInfo)(nil),    // 22: holdfast.wire.v1.ControllerInfo
+	(*LinkPeer)(nil),          // 23: holdfast.wire.v1.LinkPeer
+	(*HostedTerminator)(nil),  // 24: holdfast.wire.v1.HostedTerminator
+	(*LinkReport)(nil),        // 25: holdfast.wire.v1.LinkReport
+	(*LinkState)(nil),         // 26: holdfast.wire.v1.LinkState
+	(*PresenceReport)(nil),    // 27: holdfast.wire.v1.PresenceReport
+	(*Presence)(nil),          // 28: holdfast.wire.v1.Presence
+	(*DeviceReport)(nil),      // 29: holdfast.wire.v1.DeviceReport
+	(*DeviceState)(nil),       // 30: holdfast.wire.v1.DeviceState
+	(*Device)(nil),            // 31: holdfast.wire.v1.Device
+	(*LoginRequest)(nil),      // 32: holdfast.wire.v1.LoginRequest
+	(*LoginReply)(nil),        // 33: holdfast.wire.v1.LoginReply
+	(*Confirmation)(nil),      // 34: holdfast.wire.v1.Confirmation
+	(*ConfirmRequest)(nil),    // 35: holdfast.wire.v1.ConfirmRequest
+	(*SessionCheck)(nil),      // 36: holdfast.wire.v1.SessionCheck
+	(*ConfirmReply)(nil),      // 37: holdfast.wire.v1.ConfirmReply
+	(*SessionVerdict)(nil),    // 38: holdfast.wire.v1.SessionVerdict
+	(*KeysRequest)(nil),       // 39: holdfast.wire.v1.KeysRequest
+	(*KeysReply)(nil),         // 40: holdfast.wire.v1.KeysReply
+	(*LookupRequest)(nil),     // 41: holdfast.wire.v1.LookupRequest
+	(*LookupReply)(nil),       // 42: holdfast.wire.v1.LookupReply
+	(*ViewStatement)(nil),     // 43: holdfast.wire.v1.ViewStatement
+	(*ViewPosition)(nil),      // 44: holdfast.wire.v1.ViewPosition
+	(*ViewPage)(nil),          // 45: holdfast.wire.v1.ViewPage
+	(*ServiceView)(nil),       // 46: holdfast.wire.v1.ServiceView
+	(*ServiceEntry)(nil),      // 47: holdfast.wire.v1.ServiceEntry
+	(*DialRequest)(nil),       // 48: holdfast.wire.v1.DialRequest
+	(*DialReply)(nil),         // 49: holdfast.wire.v1.DialReply
+	(*TicketRequest)(nil),     // 50: holdfast.wire.v1.TicketRequest
+	(*HeldTerminator)(nil),    // 51: holdfast.wire.v1.HeldTerminator
+	(*TicketReply)(nil),       // 52: holdfast.wire.v1.TicketReply
+	(*RouteRequest)(nil),      // 53: holdfast.wire.v1.RouteRequest
+	(*RouteReply)(nil),        // 54: holdfast.wire.v1.RouteReply
+	(*PathRequest)(nil),       // 55: holdfast.wire.v1.PathRequest
+	(*PathReply)(nil),         // 56: holdfast.wire.v1.PathReply
+	(*Link)(nil),              // 57: holdfast.wire.v1.Link
+	(*BindRequest)(nil),       // 58: holdfast.wire.v1.BindRequest
+	(*BindReply)(nil),         // 59: holdfast.wire.v1.BindReply
+	(*Access)(nil),            // 60: holdfast.wire.v1.Access
+	(*CircuitRecord)(nil),     // 61: holdfast.wire.v1.CircuitRecord
+	(*EndedCircuit)(nil),      // 62: holdfast.wire.v1.EndedCircuit
+	(*CircuitReport)(nil),     // 63: holdfast.wire.v1.CircuitReport
+	(*CircuitReply)(nil),      // 64: holdfast.wire.v1.CircuitReply
+	(*Revoke)(nil),            // 65: holdfast.wire.v1.Revoke
+	(*RevalidateRequest)(nil), // 66: holdfast.wire.v1.RevalidateRequest
+	(*RevalidateReply)(nil),   // 67: holdfast.wire.v1.RevalidateReply
+	(*RenewRequest)(nil),      // 68: holdfast.wire.v1.RenewRequest
+	(*RenewReply)(nil),        // 69: holdfast.wire.v1.RenewReply
+	nil,                       // 70: holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
+	(*WitnessReport)(nil),     // 71: holdfast.wire.v1.WitnessReport
+	(*FeedRequest)(nil),       // 72: holdfast.wire.v1.FeedRequest
+	(*Load)(nil),              // 73: holdfast.wire.v1.Load
+	(*IdentityRecords)(nil),   // 74: holdfast.wire.v1.IdentityRecords
+	(*FeedNotice)(nil),        // 75: holdfast.wire.v1.FeedNotice
+	(*v1.Error)(nil),          // 76: holdfast.v1.Error
+	(*WitnessRequest)(nil),    // 77: holdfast.wire.v1.WitnessRequest
+	(*MembershipProof)(nil),   // 78: holdfast.wire.v1.MembershipProof
+	(*FeedPage)(nil),          // 79: holdfast.wire.v1.FeedPage
+	(*FeedSubscription)(nil),  // 80: holdfast.wire.v1.FeedSubscription
+	(*Beacon)(nil),            // 81: holdfast.wire.v1.Beacon
+	(*DiskCounter)(nil),       // 82: holdfast.wire.v1.DiskCounter
+	(*ClusterEpoch)(nil),      // 83: holdfast.wire.v1.ClusterEpoch
+	(*KeySetVersion)(nil),     // 84: holdfast.wire.v1.KeySetVersion
+	(*SlowLink)(nil),          // 85: holdfast.wire.v1.SlowLink
+	(*ListenerRecord)(nil),    // 86: holdfast.wire.v1.ListenerRecord
+	(*CertifiedKeySet)(nil),   // 87: holdfast.wire.v1.CertifiedKeySet
+	(*Signed)(nil),            // 88: holdfast.wire.v1.Signed
+	(*Ticket)(nil),            // 89: holdfast.wire.v1.Ticket
+	(*RouteEntry)(nil),        // 90: holdfast.wire.v1.RouteEntry
+	(*RouteKey)(nil),          // 91: holdfast.wire.v1.RouteKey
+	(*Route)(nil),             // 92: holdfast.wire.v1.Route
+	(v1.ErrorCode)(0),         // 93: holdfast.v1.ErrorCode
 }
 var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	5,   // 0: holdfast.wire.v1.RouterMessage.hello:type_name -> holdfast.wire.v1.Hello
 	6,   // 1: holdfast.wire.v1.RouterMessage.heartbeat:type_name -> holdfast.wire.v1.Heartbeat
-	24,  // 2: holdfast.wire.v1.RouterMessage.links:type_name -> holdfast.wire.v1.LinkReport
-	26,  // 3: holdfast.wire.v1.RouterMessage.presence:type_name -> holdfast.wire.v1.PresenceReport
-	31,  // 4: holdfast.wire.v1.RouterMessage.login:type_name -> holdfast.wire.v1.LoginRequest
-	40,  // 5: holdfast.wire.v1.RouterMessage.lookup:type_name -> holdfast.wire.v1.LookupRequest
-	47,  // 6: holdfast.wire.v1.RouterMessage.dial:type_name -> holdfast.wire.v1.DialRequest
-	57,  // 7: holdfast.wire.v1.RouterMessage.bind:type_name -> holdfast.wire.v1.BindRequest
-	65,  // 8: holdfast.wire.v1.RouterMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateRequest
-	67,  // 9: holdfast.wire.v1.RouterMessage.renew:type_name -> holdfast.wire.v1.RenewRequest
-	70,  // 10: holdfast.wire.v1.RouterMessage.witness:type_name -> holdfast.wire.v1.WitnessReport
-	49,  // 11: holdfast.wire.v1.RouterMessage.tickets:type_name -> holdfast.wire.v1.TicketRequest
-	52,  // 12: holdfast.wire.v1.RouterMessage.routes:type_name -> holdfast.wire.v1.RouteRequest
-	62,  // 13: holdfast.wire.v1.RouterMessage.circuits:type_name -> holdfast.wire.v1.CircuitReport
-	34,  // 14: holdfast.wire.v1.RouterMessage.confirm:type_name -> holdfast.wire.v1.ConfirmRequest
-	38,  // 15: holdfast.wire.v1.RouterMessage.keys:type_name -> holdfast.wire.v1.KeysRequest
-	54,  // 16: holdfast.wire.v1.RouterMessage.path:type_name -> holdfast.wire.v1.PathRequest
-	28,  // 17: holdfast.wire.v1.RouterMessage.devices:type_name -> holdfast.wire.v1.DeviceReport
+	25,  // 2: holdfast.wire.v1.RouterMessage.links:type_name -> holdfast.wire.v1.LinkReport
+	27,  // 3: holdfast.wire.v1.RouterMessage.presence:type_name -> holdfast.wire.v1.PresenceReport
+	32,  // 4: holdfast.wire.v1.RouterMessage.login:type_name -> holdfast.wire.v1.LoginRequest
+	41,  // 5: holdfast.wire.v1.RouterMessage.lookup:type_name -> holdfast.wire.v1.LookupRequest
+	48,  // 6: holdfast.wire.v1.RouterMessage.dial:type_name -> holdfast.wire.v1.DialRequest
+	58,  // 7: holdfast.wire.v1.RouterMessage.bind:type_name -> holdfast.wire.v1.BindRequest
+	66,  // 8: holdfast.wire.v1.RouterMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateRequest
+	68,  // 9: holdfast.wire.v1.RouterMessage.renew:type_name -> holdfast.wire.v1.RenewRequest
+	71,  // 10: holdfast.wire.v1.RouterMessage.witness:type_name -> holdfast.wire.v1.WitnessReport
+	50,  // 11: holdfast.wire.v1.RouterMessage.tickets:type_name -> holdfast.wire.v1.TicketRequest
+	53,  // 12: holdfast.wire.v1.RouterMessage.routes:type_name -> holdfast.wire.v1.RouteRequest
+	63,  // 13: holdfast.wire.v1.RouterMessage.circuits:type_name -> holdfast.wire.v1.CircuitReport
+	35,  // 14: holdfast.wire.v1.RouterMessage.confirm:type_name -> holdfast.wire.v1.ConfirmRequest
+	39,  // 15: holdfast.wire.v1.RouterMessage.keys:type_name -> holdfast.wire.v1.KeysRequest
+	55,  // 16: holdfast.wire.v1.RouterMessage.path:type_name -> holdfast.wire.v1.PathRequest
+	29,  // 17: holdfast.wire.v1.RouterMessage.devices:type_name -> holdfast.wire.v1.DeviceReport
 	18,  // 18: holdfast.wire.v1.RouterMessage.blocks:type_name -> holdfast.wire.v1.BlockList
 	9,   // 19: holdfast.wire.v1.RouterMessage.subscription:type_name -> holdfast.wire.v1.Subscription
-	71,  // 20: holdfast.wire.v1.RouterMessage.feed:type_name -> holdfast.wire.v1.FeedRequest
+	72,  // 20: holdfast.wire.v1.RouterMessage.feed:type_name -> holdfast.wire.v1.FeedRequest
 	11,  // 21: holdfast.wire.v1.RouterMessage.read_index:type_name -> holdfast.wire.v1.ReadIndexRequest
-	72,  // 22: holdfast.wire.v1.ControllerMessage.load:type_name -> holdfast.wire.v1.Load
-	73,  // 23: holdfast.wire.v1.ControllerMessage.identities:type_name -> holdfast.wire.v1.IdentityRecords
-	74,  // 24: holdfast.wire.v1.ControllerMessage.feed_notice:type_name -> holdfast.wire.v1.FeedNotice
-	75,  // 25: holdfast.wire.v1.ControllerMessage.error:type_name -> holdfast.v1.Error
+	73,  // 22: holdfast.wire.v1.ControllerMessage.load:type_name -> holdfast.wire.v1.Load
+	74,  // 23: holdfast.wire.v1.ControllerMessage.identities:type_name -> holdfast.wire.v1.IdentityRecords
+	75,  // 24: holdfast.wire.v1.ControllerMessage.feed_notice:type_name -> holdfast.wire.v1.FeedNotice
+	76,  // 25: holdfast.wire.v1.ControllerMessage.error:type_name -> holdfast.v1.Error
 	10,  // 26: holdfast.wire.v1.ControllerMessage.status:type_name -> holdfast.wire.v1.Status
-	20,  // 27: holdfast.wire.v1.ControllerMessage.config:type_name -> holdfast.wire.v1.RouterConfig
-	64,  // 28: holdfast.wire.v1.ControllerMessage.revoke:type_name -> holdfast.wire.v1.Revoke
-	32,  // 29: holdfast.wire.v1.ControllerMessage.login:type_name -> holdfast.wire.v1.LoginReply
-	41,  // 30: holdfast.wire.v1.ControllerMessage.lookup:type_name -> holdfast.wire.v1.LookupReply
-	48,  // 31: holdfast.wire.v1.ControllerMessage.dial:type_name -> holdfast.wire.v1.DialReply
-	58,  // 32: holdfast.wire.v1.ControllerMessage.bind:type_name -> holdfast.wire.v1.BindReply
-	66,  // 33: holdfast.wire.v1.ControllerMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateReply
-	68,  // 34: holdfast.wire.v1.ControllerMessage.renew:type_name -> holdfast.wire.v1.RenewReply
-	76,  // 35: holdfast.wire.v1.ControllerMessage.witness:type_name -> holdfast.wire.v1.WitnessRequest
-	51,  // 36: holdfast.wire.v1.ControllerMessage.tickets:type_name -> holdfast.wire.v1.TicketReply
-	53,  // 37: holdfast.wire.v1.ControllerMessage.routes:type_name -> holdfast.wire.v1.RouteReply
-	63,  // 38: holdfast.wire.v1.ControllerMessage.circuits:type_name -> holdfast.wire.v1.CircuitReply
-	36,  // 39: holdfast.wire.v1.ControllerMessage.confirm:type_name -> holdfast.wire.v1.ConfirmReply
-	39,  // 40: holdfast.wire.v1.ControllerMessage.keys:type_name -> holdfast.wire.v1.KeysReply
-	55,  // 41: holdfast.wire.v1.ControllerMessage.path:type_name -> holdfast.wire.v1.PathReply
+	21,  // 27: holdfast.wire.v1.ControllerMessage.config:type_name -> holdfast.wire.v1.RouterConfig
+	65,  // 28: holdfast.wire.v1.ControllerMessage.revoke:type_name -> holdfast.wire.v1.Revoke
+	33,  // 29: holdfast.wire.v1.ControllerMessage.login:type_name -> holdfast.wire.v1.LoginReply
+	42,  // 30: holdfast.wire.v1.ControllerMessage.lookup:type_name -> holdfast.wire.v1.LookupReply
+	49,  // 31: holdfast.wire.v1.ControllerMessage.dial:type_name -> holdfast.wire.v1.DialReply
+	59,  // 32: holdfast.wire.v1.ControllerMessage.bind:type_name -> holdfast.wire.v1.BindReply
+	67,  // 33: holdfast.wire.v1.ControllerMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateReply
+	69,  // 34: holdfast.wire.v1.ControllerMessage.renew:type_name -> holdfast.wire.v1.RenewReply
+	77,  // 35: holdfast.wire.v1.ControllerMessage.witness:type_name -> holdfast.wire.v1.WitnessRequest
+	52,  // 36: holdfast.wire.v1.ControllerMessage.tickets:type_name -> holdfast.wire.v1.TicketReply
+	54,  // 37: holdfast.wire.v1.ControllerMessage.routes:type_name -> holdfast.wire.v1.RouteReply
+	64,  // 38: holdfast.wire.v1.ControllerMessage.circuits:type_name -> holdfast.wire.v1.CircuitReply
+	37,  // 39: holdfast.wire.v1.ControllerMessage.confirm:type_name -> holdfast.wire.v1.ConfirmReply
+	40,  // 40: holdfast.wire.v1.ControllerMessage.keys:type_name -> holdfast.wire.v1.KeysReply
+	56,  // 41: holdfast.wire.v1.ControllerMessage.path:type_name -> holdfast.wire.v1.PathReply
 	18,  // 42: holdfast.wire.v1.ControllerMessage.blocks:type_name -> holdfast.wire.v1.BlockList
-	77,  // 43: holdfast.wire.v1.ControllerMessage.membership:type_name -> holdfast.wire.v1.MembershipProof
-	78,  // 44: holdfast.wire.v1.ControllerMessage.feed:type_name -> holdfast.wire.v1.FeedPage
+	78,  // 43: holdfast.wire.v1.ControllerMessage.membership:type_name -> holdfast.wire.v1.MembershipProof
+	79,  // 44: holdfast.wire.v1.ControllerMessage.feed:type_name -> holdfast.wire.v1.FeedPage
 	12,  // 45: holdfast.wire.v1.ControllerMessage.read_index:type_name -> holdfast.wire.v1.ReadIndexReply
-	70,  // 46: holdfast.wire.v1.Hello.witness:type_name -> holdfast.wire.v1.WitnessReport
-	79,  // 47: holdfast.wire.v1.Hello.feed:type_name -> holdfast.wire.v1.FeedSubscription
+	71,  // 46: holdfast.wire.v1.Hello.witness:type_name -> holdfast.wire.v1.WitnessReport
+	80,  // 47: holdfast.wire.v1.Hello.feed:type_name -> holdfast.wire.v1.FeedSubscription
 	8,   // 48: holdfast.wire.v1.Heartbeat.transit_usages:type_name -> holdfast.wire.v1.TransitUsage
 	7,   // 49: holdfast.wire.v1.Heartbeat.avoidances:type_name -> holdfast.wire.v1.Avoidance
 	0,   // 50: holdfast.wire.v1.Avoidance.kind:type_name -> holdfast.wire.v1.AvoidedKind
 	1,   // 51: holdfast.wire.v1.Avoidance.reason:type_name -> holdfast.wire.v1.AvoidanceReason
-	80,  // 52: holdfast.wire.v1.Status.beacon:type_name -> holdfast.wire.v1.Beacon
-	81,  // 53: holdfast.wire.v1.Status.disk_counter:type_name -> holdfast.wire.v1.DiskCounter
-	82,  // 54: holdfast.wire.v1.Status.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
+	81,  // 52: holdfast.wire.v1.Status.beacon:type_name -> holdfast.wire.v1.Beacon
+	82,  // 53: holdfast.wire.v1.Status.disk_counter:type_name -> holdfast.wire.v1.DiskCounter
+	83,  // 54: holdfast.wire.v1.Status.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
 	13,  // 55: holdfast.wire.v1.Status.changes:type_name -> holdfast.wire.v1.Changes
-	83,  // 56: holdfast.wire.v1.Status.key_set:type_name -> holdfast.wire.v1.KeySetVersion
-	74,  // 57: holdfast.wire.v1.Status.feed:type_name -> holdfast.wire.v1.FeedNotice
-	84,  // 58: holdfast.wire.v1.Status.slow_links:type_name -> holdfast.wire.v1.SlowLink
+	84,  // 56: holdfast.wire.v1.Status.key_set:type_name -> holdfast.wire.v1.KeySetVersion
+	75,  // 57: holdfast.wire.v1.Status.feed:type_name -> holdfast.wire.v1.FeedNotice
+	85,  // 58: holdfast.wire.v1.Status.slow_links:type_name -> holdfast.wire.v1.SlowLink
 	16,  // 59: holdfast.wire.v1.Changes.presence:type_name -> holdfast.wire.v1.ServiceChange
 	17,  // 60: holdfast.wire.v1.Changes.lost_routers:type_name -> holdfast.wire.v1.RouterIncarnation
-	56,  // 61: holdfast.wire.v1.Changes.lost_links:type_name -> holdfast.wire.v1.Link
+	57,  // 61: holdfast.wire.v1.Changes.lost_links:type_name -> holdfast.wire.v1.Link
 	15,  // 62: holdfast.wire.v1.Changes.lost:type_name -> holdfast.wire.v1.IndexRange
 	14,  // 63: holdfast.wire.v1.Changes.denials:type_name -> holdfast.wire.v1.Denial
-	85,  // 64: holdfast.wire.v1.ServiceChange.records:type_name -> holdfast.wire.v1.ListenerRecord
-	19,  // 65: holdfast.wire.v1.BlockList.blocks:type_name -> holdfast.wire.v1.RelayedBlock
+	86,  // 64: holdfast.wire.v1.ServiceChange.records:type_name -> holdfast.wire.v1.ListenerRecord
+	20,  // 65: holdfast.wire.v1.BlockList.blocks:type_name -> holdfast.wire.v1.RelayedBlock
 	14,  // 66: holdfast.wire.v1.BlockList.denials:type_name -> holdfast.wire.v1.Denial
-	21,  // 67: holdfast.wire.v1.RouterConfig.controllers:type_name -> holdfast.wire.v1.ControllerInfo
-	22,  // 68: holdfast.wire.v1.RouterConfig.peers:type_name -> holdfast.wire.v1.LinkPeer
-	23,  // 69: holdfast.wire.v1.RouterConfig.hosted:type_name -> holdfast.wire.v1.HostedTerminator
-	25,  // 70: holdfast.wire.v1.LinkReport.links:type_name -> holdfast.wire.v1.LinkState
-	27,  // 71: holdfast.wire.v1.PresenceReport.terminators:type_name -> holdfast.wire.v1.Presence
-	29,  // 72: holdfast.wire.v1.DeviceReport.devices:type_name -> holdfast.wire.v1.DeviceState
-	30,  // 73: holdfast.wire.v1.LoginRequest.device:type_name -> holdfast.wire.v1.Device
-	80,  // 74: holdfast.wire.v1.LoginRequest.beacon:type_name -> holdfast.wire.v1.Beacon
-	41,  // 75: holdfast.wire.v1.LoginReply.view:type_name -> holdfast.wire.v1.LookupReply
-	86,  // 76: holdfast.wire.v1.LoginReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
-	33,  // 77: holdfast.wire.v1.LoginReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	35,  // 78: holdfast.wire.v1.ConfirmRequest.sessions:type_name -> holdfast.wire.v1.SessionCheck
-	30,  // 79: holdfast.wire.v1.SessionCheck.device:type_name -> holdfast.wire.v1.Device
-	37,  // 80: holdfast.wire.v1.ConfirmReply.sessions:type_name -> holdfast.wire.v1.SessionVerdict
-	33,  // 81: holdfast.wire.v1.SessionVerdict.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	75,  // 82: holdfast.wire.v1.SessionVerdict.error:type_name -> holdfast.v1.Error
-	87,  // 83: holdfast.wire.v1.KeysReply.time:type_name -> holdfast.wire.v1.Signed
-	86,  // 84: holdfast.wire.v1.KeysReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
-	30,  // 85: holdfast.wire.v1.LookupRequest.device:type_name -> holdfast.wire.v1.Device
-	43,  // 86: holdfast.wire.v1.LookupRequest.position:type_name -> holdfast.wire.v1.ViewPosition
-	43,  // 87: holdfast.wire.v1.ViewPage.base:type_name -> holdfast.wire.v1.ViewPosition
-	43,  // 88: holdfast.wire.v1.ViewPage.position:type_name -> holdfast.wire.v1.ViewPosition
-	46,  // 89: holdfast.wire.v1.ViewPage.services:type_name -> holdfast.wire.v1.ServiceEntry
-	46,  // 90: holdfast.wire.v1.ServiceView.services:type_name -> holdfast.wire.v1.ServiceEntry
-	30,  // 91: holdfast.wire.v1.DialRequest.device:type_name -> holdfast.wire.v1.Device
-	50,  // 92: holdfast.wire.v1.DialRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
-	33,  // 93: holdfast.wire.v1.DialReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	88,  // 94: holdfast.wire.v1.DialReply.ticket:type_name -> holdfast.wire.v1.Ticket
-	89,  // 95: holdfast.wire.v1.DialReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	85,  // 96: holdfast.wire.v1.DialReply.held_records:type_name -> holdfast.wire.v1.ListenerRecord
+	22,  // 67: holdfast.wire.v1.RouterConfig.controllers:type_name -> holdfast.wire.v1.ControllerInfo
+	23,  // 68: holdfast.wire.v1.RouterConfig.peers:type_name -> holdfast.wire.v1.LinkPeer
+	24,  // 69: holdfast.wire.v1.RouterConfig.hosted:type_name -> holdfast.wire.v1.HostedTerminator
+	26,  // 70: holdfast.wire.v1.LinkReport.links:type_name -> holdfast.wire.v1.LinkState
+	28,  // 71: holdfast.wire.v1.PresenceReport.terminators:type_name -> holdfast.wire.v1.Presence
+	30,  // 72: holdfast.wire.v1.DeviceReport.devices:type_name -> holdfast.wire.v1.DeviceState
+	31,  // 73: holdfast.wire.v1.LoginRequest.device:type_name -> holdfast.wire.v1.Device
+	81,  // 74: holdfast.wire.v1.LoginRequest.beacon:type_name -> holdfast.wire.v1.Beacon
+	42,  // 75: holdfast.wire.v1.LoginReply.view:type_name -> holdfast.wire.v1.LookupReply
+	87,  // 76: holdfast.wire.v1.LoginReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
+	34,  // 77: holdfast.wire.v1.LoginReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	36,  // 78: holdfast.wire.v1.ConfirmRequest.sessions:type_name -> holdfast.wire.v1.SessionCheck
+	31,  // 79: holdfast.wire.v1.SessionCheck.device:type_name -> holdfast.wire.v1.Device
+	38,  // 80: holdfast.wire.v1.ConfirmReply.sessions:type_name -> holdfast.wire.v1.SessionVerdict
+	34,  // 81: holdfast.wire.v1.SessionVerdict.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	76,  // 82: holdfast.wire.v1.SessionVerdict.error:type_name -> holdfast.v1.Error
+	88,  // 83: holdfast.wire.v1.KeysReply.time:type_name -> holdfast.wire.v1.Signed
+	87,  // 84: holdfast.wire.v1.KeysReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
+	31,  // 85: holdfast.wire.v1.LookupRequest.device:type_name -> holdfast.wire.v1.Device
+	44,  // 86: holdfast.wire.v1.LookupRequest.position:type_name -> holdfast.wire.v1.ViewPosition
+	44,  // 87: holdfast.wire.v1.ViewPage.base:type_name -> holdfast.wire.v1.ViewPosition
+	44,  // 88: holdfast.wire.v1.ViewPage.position:type_name -> holdfast.wire.v1.ViewPosition
+	47,  // 89: holdfast.wire.v1.ViewPage.services:type_name -> holdfast.wire.v1.ServiceEntry
+	47,  // 90: holdfast.wire.v1.ServiceView.services:type_name -> holdfast.wire.v1.ServiceEntry
+	31,  // 91: holdfast.wire.v1.DialRequest.device:type_name -> holdfast.wire.v1.Device
+	51,  // 92: holdfast.wire.v1.DialRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
+	34,  // 93: holdfast.wire.v1.DialReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	89,  // 94: holdfast.wire.v1.DialReply.ticket:type_name -> holdfast.wire.v1.Ticket
+	90,  // 95: holdfast.wire.v1.DialReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	86,  // 96: holdfast.wire.v1.DialReply.held_records:type_name -> holdfast.wire.v1.ListenerRecord
 	2,   // 97: holdfast.wire.v1.DialReply.verdicts:type_name -> holdfast.wire.v1.Verdict
-	50,  // 98: holdfast.wire.v1.TicketRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
-	59,  // 99: holdfast.wire.v1.HeldTerminator.access:type_name -> holdfast.wire.v1.Access
-	88,  // 100: holdfast.wire.v1.TicketReply.tickets:type_name -> holdfast.wire.v1.Ticket
-	89,  // 101: holdfast.wire.v1.TicketReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	85,  // 102: holdfast.wire.v1.TicketReply.held_records:type_name -> holdfast.wire.v1.ListenerRecord
+	51,  // 98: holdfast.wire.v1.TicketRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
+	60,  // 99: holdfast.wire.v1.HeldTerminator.access:type_name -> holdfast.wire.v1.Access
+	89,  // 100: holdfast.wire.v1.TicketReply.tickets:type_name -> holdfast.wire.v1.Ticket
+	90,  // 101: holdfast.wire.v1.TicketReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	86,  // 102: holdfast.wire.v1.TicketReply.held_records:type_name -> holdfast.wire.v1.ListenerRecord
 	2,   // 103: holdfast.wire.v1.TicketReply.verdicts:type_name -> holdfast.wire.v1.Verdict
-	90,  // 104: holdfast.wire.v1.RouteRequest.keys:type_name -> holdfast.wire.v1.RouteKey
-	89,  // 105: holdfast.wire.v1.RouteReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	30,  // 106: holdfast.wire.v1.PathRequest.device:type_name -> holdfast.wire.v1.Device
-	91,  // 107: holdfast.wire.v1.PathReply.route:type_name -> holdfast.wire.v1.Route
-	30,  // 108: holdfast.wire.v1.BindRequest.device:type_name -> holdfast.wire.v1.Device
-	59,  // 109: holdfast.wire.v1.CircuitRecord.access:type_name -> holdfast.wire.v1.Access
-	60,  // 110: holdfast.wire.v1.EndedCircuit.circuit:type_name -> holdfast.wire.v1.CircuitRecord
-	92,  // 111: holdfast.wire.v1.EndedCircuit.reason:type_name -> holdfast.v1.ErrorCode
-	60,  // 112: holdfast.wire.v1.CircuitReport.circuits:type_name -> holdfast.wire.v1.CircuitRecord
-	61,  // 113: holdfast.wire.v1.CircuitReport.ended:type_name -> holdfast.wire.v1.EndedCircuit
-	64,  // 114: holdfast.wire.v1.CircuitReply.revoke:type_name -> holdfast.wire.v1.Revoke
-	59,  // 115: holdfast.wire.v1.RevalidateRequest.accesses:type_name -> holdfast.wire.v1.Access
-	69,  // 116: holdfast.wire.v1.RevalidateReply.attribute_statements:type_name -> holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
-	30,  // 117: holdfast.wire.v1.RenewRequest.device:type_name -> holdfast.wire.v1.Device
+	91,  // 104: holdfast.wire.v1.RouteRequest.keys:type_name -> holdfast.wire.v1.RouteKey
+	90,  // 105: holdfast.wire.v1.RouteReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	31,  // 106: holdfast.wire.v1.PathRequest.device:type_name -> holdfast.wire.v1.Device
+	92,  // 107: holdfast.wire.v1.PathReply.route:type_name -> holdfast.wire.v1.Route
+	31,  // 108: holdfast.wire.v1.BindRequest.device:type_name -> holdfast.wire.v1.Device
+	60,  // 109: holdfast.wire.v1.CircuitRecord.access:type_name -> holdfast.wire.v1.Access
+	61,  // 110: holdfast.wire.v1.EndedCircuit.circuit:type_name -> holdfast.wire.v1.CircuitRecord
+	93,  // 111: holdfast.wire.v1.EndedCircuit.reason:type_name -> holdfast.v1.ErrorCode
+	61,  // 112: holdfast.wire.v1.CircuitReport.circuits:type_name -> holdfast.wire.v1.CircuitRecord
+	62,  // 113: holdfast.wire.v1.CircuitReport.ended:type_name -> holdfast.wire.v1.EndedCircuit
+	65,  // 114: holdfast.wire.v1.CircuitReply.revoke:type_name -> holdfast.wire.v1.Revoke
+	60,  // 115: holdfast.wire.v1.RevalidateRequest.accesses:type_name -> holdfast.wire.v1.Access
+	70,  // 116: holdfast.wire.v1.RevalidateReply.attribute_statements:type_name -> holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
+	31,  // 117: holdfast.wire.v1.RenewRequest.device:type_name -> holdfast.wire.v1.Device
 	118, // [118:118] is the sub-list for method output_type
 	118, // [118:118] is the sub-list for method input_type
 	118, // [118:118] is the sub-list for extension type_name
@@ -7230,7 +7289,7 @@ func file_holdfast_wire_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_wire_v1_control_proto_rawDesc), len(file_holdfast_wire_v1_control_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   67,
+			NumMessages:   68,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

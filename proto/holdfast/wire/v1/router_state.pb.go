@@ -39,9 +39,9 @@ type RouterState struct {
 	FormerIssuerKeys [][]byte `protobuf:"bytes,22,rep,name=former_issuer_keys,json=formerIssuerKeys,proto3" json:"former_issuer_keys,omitempty"`
 	// What the next start must report for the access log. It has has_crashed while the router runs.
 	Backlog *CircuitReport `protobuf:"bytes,40,opt,name=backlog,proto3" json:"backlog,omitempty"`
-	// The subjects that controllers have announced.
+	// Written only by v0.4.1: the subjects that controllers have announced.
 	Denials []*SavedDenial `protobuf:"bytes,41,rep,name=denials,proto3" json:"denials,omitempty"`
-	// The accesses that they have refused.
+	// Likewise, the accesses that they have refused.
 	Refusals []*SavedDenial `protobuf:"bytes,80,rep,name=refusals,proto3" json:"refusals,omitempty"`
 	// Set only while no controller answers.
 	Cache         *SavedCache `protobuf:"bytes,81,opt,name=cache,proto3" json:"cache,omitempty"`
@@ -552,18 +552,10 @@ func (x *SavedGrant) GetReply() *BindReply {
 type SavedDenial struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The log index at which the subject has no access.
-	Index uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	// A refused access may have an identity and a service or a router.
-	Denial *Denial `protobuf:"bytes,2,opt,name=denial,proto3" json:"denial,omitempty"`
-	// The remaining fields are set only for a refused access.
-	KeyPrefix   uint64 `protobuf:"fixed64,3,opt,name=key_prefix,json=keyPrefix,proto3" json:"key_prefix,omitempty"`
-	IsHost      bool   `protobuf:"varint,4,opt,name=is_host,json=isHost,proto3" json:"is_host,omitempty"`
-	ServiceName string `protobuf:"bytes,5,opt,name=service_name,json=serviceName,proto3" json:"service_name,omitempty"`
-	Binding     uint64 `protobuf:"fixed64,6,opt,name=binding,proto3" json:"binding,omitempty"`
-	// Only the use of a router is denied. That is implied by denial.router_id.
-	IsRouterDenial bool `protobuf:"varint,7,opt,name=is_router_denial,json=isRouterDenial,proto3" json:"is_router_denial,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Index         uint64  `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Denial        *Denial `protobuf:"bytes,2,opt,name=denial,proto3" json:"denial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SavedDenial) Reset() {
@@ -608,41 +600,6 @@ func (x *SavedDenial) GetDenial() *Denial {
 		return x.Denial
 	}
 	return nil
-}
-
-func (x *SavedDenial) GetKeyPrefix() uint64 {
-	if x != nil {
-		return x.KeyPrefix
-	}
-	return 0
-}
-
-func (x *SavedDenial) GetIsHost() bool {
-	if x != nil {
-		return x.IsHost
-	}
-	return false
-}
-
-func (x *SavedDenial) GetServiceName() string {
-	if x != nil {
-		return x.ServiceName
-	}
-	return ""
-}
-
-func (x *SavedDenial) GetBinding() uint64 {
-	if x != nil {
-		return x.Binding
-	}
-	return 0
-}
-
-func (x *SavedDenial) GetIsRouterDenial() bool {
-	if x != nil {
-		return x.IsRouterDenial
-	}
-	return false
 }
 
 var File_holdfast_wire_v1_router_state_proto protoreflect.FileDescriptor
@@ -701,16 +658,10 @@ const file_holdfast_wire_v1_router_state_proto_rawDesc = "" +
 	"SavedGrant\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\rR\x06hostId\x12\x18\n" +
 	"\abinding\x18\x02 \x01(\x06R\abinding\x121\n" +
-	"\x05reply\x18\x03 \x01(\v2\x1b.holdfast.wire.v1.BindReplyR\x05replyJ\x04\b\x04\x10\x05\"\xf4\x01\n" +
+	"\x05reply\x18\x03 \x01(\v2\x1b.holdfast.wire.v1.BindReplyR\x05replyJ\x04\b\x04\x10\x05\"[\n" +
 	"\vSavedDenial\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x120\n" +
-	"\x06denial\x18\x02 \x01(\v2\x18.holdfast.wire.v1.DenialR\x06denial\x12\x1d\n" +
-	"\n" +
-	"key_prefix\x18\x03 \x01(\x06R\tkeyPrefix\x12\x17\n" +
-	"\ais_host\x18\x04 \x01(\bR\x06isHost\x12!\n" +
-	"\fservice_name\x18\x05 \x01(\tR\vserviceName\x12\x18\n" +
-	"\abinding\x18\x06 \x01(\x06R\abinding\x12(\n" +
-	"\x10is_router_denial\x18\a \x01(\bR\x0eisRouterDenialBDZBgithub.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1;wirev1b\x06proto3"
+	"\x06denial\x18\x02 \x01(\v2\x18.holdfast.wire.v1.DenialR\x06denialJ\x04\b\x03\x10\bBDZBgithub.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1;wirev1b\x06proto3"
 
 var (
 	file_holdfast_wire_v1_router_state_proto_rawDescOnce sync.Once

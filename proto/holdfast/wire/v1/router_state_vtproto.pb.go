@@ -236,11 +236,6 @@ func (m *SavedDenial) CloneVT() *SavedDenial {
 	r := new(SavedDenial)
 	r.Index = m.Index
 	r.Denial = m.Denial.CloneVT()
-	r.KeyPrefix = m.KeyPrefix
-	r.IsHost = m.IsHost
-	r.ServiceName = m.ServiceName
-	r.Binding = m.Binding
-	r.IsRouterDenial = m.IsRouterDenial
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -627,21 +622,6 @@ func (this *SavedDenial) EqualVT(that *SavedDenial) bool {
 		return false
 	}
 	if !this.Denial.EqualVT(that.Denial) {
-		return false
-	}
-	if this.KeyPrefix != that.KeyPrefix {
-		return false
-	}
-	if this.IsHost != that.IsHost {
-		return false
-	}
-	if this.ServiceName != that.ServiceName {
-		return false
-	}
-	if this.Binding != that.Binding {
-		return false
-	}
-	if this.IsRouterDenial != that.IsRouterDenial {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1235,45 +1215,6 @@ func (m *SavedDenial) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsRouterDenial {
-		i--
-		if m.IsRouterDenial {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x38
-	}
-	if m.Binding != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Binding))
-		i--
-		dAtA[i] = 0x31
-	}
-	if len(m.ServiceName) > 0 {
-		i -= len(m.ServiceName)
-		copy(dAtA[i:], m.ServiceName)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ServiceName)))
-		i--
-		dAtA[i] = 0x2a
-	}
-	if m.IsHost {
-		i--
-		if m.IsHost {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x20
-	}
-	if m.KeyPrefix != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.KeyPrefix))
-		i--
-		dAtA[i] = 0x19
-	}
 	if m.Denial != nil {
 		size, err := m.Denial.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1527,22 +1468,6 @@ func (m *SavedDenial) SizeVT() (n int) {
 	if m.Denial != nil {
 		l = m.Denial.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.KeyPrefix != 0 {
-		n += 9
-	}
-	if m.IsHost {
-		n += 2
-	}
-	l = len(m.ServiceName)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.Binding != 0 {
-		n += 9
-	}
-	if m.IsRouterDenial {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3117,98 +3042,6 @@ func (m *SavedDenial) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 3:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KeyPrefix", wireType)
-			}
-			m.KeyPrefix = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.KeyPrefix = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsHost", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsHost = bool(v != 0)
-		case 5:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ServiceName", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ServiceName = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
-		case 6:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Binding", wireType)
-			}
-			m.Binding = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Binding = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsRouterDenial", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsRouterDenial = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
