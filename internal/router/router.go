@@ -61,6 +61,8 @@ type Stats struct {
 	ControllersReady int
 	Devices          int
 	ForwardedFrames  uint64
+	// FeedIndex is the log index of the router's replica of the policy feed, or 0.
+	FeedIndex uint64
 	node.Usage
 }
 
@@ -197,7 +199,7 @@ func (r *Router) Stats() Stats {
 	defer r.driver.Unlock()
 	return Stats{
 		Stats: r.node.Ingress.Stats(), EgressAccesses: r.node.Egress.AccessCount(), Terminators: r.node.Egress.TerminatorCount(),
-		LinksUp: len(r.node.Links.ListUp()), ForwardedFrames: r.node.Links.ForwardedCount(),
+		LinksUp: len(r.node.Links.ListUp()), ForwardedFrames: r.node.Links.ForwardedCount(), FeedIndex: r.node.Pool.Feed.Index(),
 		ControllersReady: r.node.Pool.CountResponsive(), Devices: r.node.Devices.Len(), Usage: r.node.Usage,
 	}
 }

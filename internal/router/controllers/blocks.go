@@ -186,6 +186,9 @@ func (p *Pool) settleBlocks(now clock.Instant, judge *Session, offered []*block,
 func (p *Pool) endBlock(now clock.Instant, ended *block, proof []byte) {
 	p.blocks.Delete(string(ended.relayed.SignedBlock))
 	p.endedBlocks.Add(ids.Identity(ended.relayed.IdentityId), newEndedBlock(ended.relayed), proof)
+	if proof == nil && len(ended.identities) > 0 {
+		p.committedBlocks = append(p.committedBlocks[max(0, len(p.committedBlocks)+1-maxCommittedBlockCount):], ended)
+	}
 	for _, identity := range ended.identities {
 		p.endedBlocks.Add(identity, endedBlock{identity: identity}, nil)
 		if !ended.isEnforced {

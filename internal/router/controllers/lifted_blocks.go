@@ -16,6 +16,9 @@ import (
 // MaxNamedBlockCount bounds the blocks and the proofs of one message between routers.
 const MaxNamedBlockCount = 8
 
+// maxCommittedBlockCount bounds Pool.committedBlocks, and so the requests that one write can cause.
+const maxCommittedBlockCount = 64
+
 // indexProofs returns those of a controller's own reply by the digest of each block that they list.
 func indexProofs(proofs [][]byte) map[[sha256.Size]byte][]byte {
 	byDigest := map[[sha256.Size]byte][]byte{}
@@ -69,6 +72,22 @@ func (p *Pool) FetchProofs(now clock.Instant, blocks []*wirev1.RelayedBlock, fin
 		Finish: func(now clock.Instant, reply *wirev1.ControllerMessage) {
 			finish(now, listProofs(reply.GetBlocks().GetLiftedBlocks()))
 		},
+	})
+}
+
+// prefetchProofs follows the unblock of an identity whose pending block was committed, so that the proof outlasts the controllers.
+// It forgets a block with the identity's record, which the answer that settled it has brought.
+func (p *Pool) prefetchProofs(now clock.Instant) {
+	p.committedBlocks = slices.DeleteFunc(p.committedBlocks, func(committed *block) bool {
+		record, isValid := p.Feed.FindRecord(committed.identities[0])
+		if isValid && !record.IsBlocked {
+			p.FetchProofs(now, []*wirev1.RelayedBlock{committed.relayed}, func(_ clock.Instant, proofs [][]byte) {
+				if key := newEndedBlock(committed.relayed); proofs != nil {
+					p.endedBlocks.Add(key.identity, key, proofs[0])
+				}
+			})
+		}
+		return !isValid || !record.IsBlocked
 	})
 }
 

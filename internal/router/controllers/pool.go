@@ -101,6 +101,8 @@ type Pool struct {
 	identities  map[ids.Identity]connectedIdentity
 	// endedBlocks holds each block that the log has settled, with the proof if it was lifted, and its identity with no digest.
 	endedBlocks *fairtable.Table[ids.Identity, endedBlock, []byte]
+	// committedBlocks holds the last of those blocks that have no proof, oldest first.
+	committedBlocks []*block
 	// removalIndex is the index at which a controller refused this router's key, or 0.
 	removalIndex uint64
 	// conflictAt holds when each controller last refused this process as a duplicate. isDuplicate is Hello.is_duplicate.
@@ -189,6 +191,7 @@ func (p *Pool) sendHeartbeats(now clock.Instant) {
 	p.rankKnowledge(now)
 	runHooks(now, p.heartbeatHooks)
 	p.offerBlocks(now)
+	p.prefetchProofs(now)
 	p.superviseSavedCache()
 	p.handler.HandleAvailability(now)
 	heartbeat := p.newHeartbeat(now)

@@ -61,6 +61,7 @@ func (r *Registry) collect(output chan<- prometheus.Metric, stats router.Stats) 
 	emit("ingress_circuits", "Circuits that start at this router.", prometheus.GaugeValue, float64(stats.CircuitCount), nil)
 	emit("egress_accesses", "Identities that recently reached a listener through this router, by listener and ingress.", prometheus.GaugeValue, float64(stats.EgressAccesses), nil)
 	emit("terminators", "Listeners that are bound at this router.", prometheus.GaugeValue, float64(stats.Terminators), nil)
+	emit("feed_index", "The log index of the policies by which this router decides.", prometheus.GaugeValue, float64(stats.FeedIndex), nil)
 	emit("tickets", "Services with a cached ticket.", prometheus.GaugeValue, float64(stats.TicketCount), nil)
 	const opensHelp = "Opens, by whether the cache answered them or they waited for a controller."
 	emit("opens_total", opensHelp, prometheus.CounterValue, float64(stats.CacheHitCount), prometheus.Labels{"cache": "hit"})
