@@ -268,9 +268,6 @@ func (c *ticketCache) recheck(now clock.Instant, changes *wirev1.Changes) {
 func (c *ticketCache) sweep(now clock.Instant) {
 	for _, cached := range c.byID.CloneValues() {
 		cached.sweepWatch(now)
-		if cached.hasLocalListener() {
-			cached.usedAt = now
-		}
 		if cached.rankedIndex != c.pool.Feed.ChangeIndex() {
 			cached.rankListeners(now)
 		}
@@ -286,4 +283,12 @@ func (c *ticketCache) sweep(now clock.Instant) {
 	nowMs := c.readTimeMs()
 	_, nextExpiryMs := c.pool.Summarize()
 	c.refresh(now, now, c.byID.Select(func(cached *service) bool { return nowMs >= cached.refreshMs && nextExpiryMs >= cached.minNextExpiryMs }))
+}
+
+// HandleBind asks for a cached ticket that lacks a listener which has just bound at this router, before a controller announces it.
+func (t *Ingress) HandleBind(now clock.Instant, id ids.Service, binding ids.Binding) {
+	cached, held := t.tickets.byID.Get(id), t.tickets.listeners[binding]
+	if cached != nil && (held == nil || held.service != cached) {
+		t.tickets.refreshes.AddIfIdle(cached, now)
+	}
 }
