@@ -105,19 +105,15 @@ func reconcileRoutes(table int, interfaceName string, linkIndex int, prefixes []
 	return err
 }
 
-// reconcileLANGuard fills lanTable. It leaves out a prefix that takes the default route although the machine is attached to it.
-func reconcileLANGuard(interfaceName string, prefixes []netip.Prefix) error {
+// GuardLANs fills lanTable. It leaves out a prefix that takes the default route although the machine is attached to it.
+func (s *linuxSystem) GuardLANs(prefixes []netip.Prefix) error {
 	var specific []netip.Prefix
 	if len(prefixes) > 0 {
-		routes, err := listRoutes(unix.RT_TABLE_MAIN)
+		routes, err := s.checks.mainRoutes.listPrefixes(s, unix.RT_TABLE_MAIN)
 		if err != nil {
 			return err
 		}
-		for key := range routes {
-			if key.prefix.Bits() > 0 {
-				specific = append(specific, key.prefix)
-			}
-		}
+		specific = slices.DeleteFunc(slices.Clone(routes), func(route netip.Prefix) bool { return route.Bits() == 0 })
 	}
 	prefixes = slices.DeleteFunc(slices.Clone(prefixes), func(prefix netip.Prefix) bool { return !containsPrefix(specific, prefix) })
 	families := map[int]bool{}
@@ -134,12 +130,12 @@ func reconcileLANGuard(interfaceName string, prefixes []netip.Prefix) error {
 			}
 		}
 	}
-	return reconcileRoutes(lanTable, interfaceName, 0, prefixes)
+	return s.checks.lanRoutes.runIfChanged(s, prefixes, func() error { return reconcileRoutes(lanTable, s.options.Interface, 0, prefixes) })
 }
 
 // removeRoutes also removes the shared rules, unless another tunnel has routes.
 func removeRoutes(interfaceName string) error {
-	if err := errors.Join(reconcileRoutes(routingTable, interfaceName, 0, nil), reconcileLANGuard(interfaceName, nil),
+	if err := errors.Join(reconcileRoutes(routingTable, interfaceName, 0, nil), reconcileRoutes(lanTable, interfaceName, 0, nil),
 		reconcileRules(interfaceName, nil, nil, nil)); err != nil {
 		return err
 	}

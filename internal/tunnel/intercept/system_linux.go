@@ -30,6 +30,7 @@ type linuxSystem struct {
 	firewall  *managedTable
 	// listeningPorts holds the TCP ports that the last SetRoutes has found.
 	listeningPorts []uint16
+	checks         routeChecks
 	// dns, handle and resolver are unset in the resolver process. state is nil before the first SetResolver.
 	dns      *systemDNS
 	handle   deviceHandle
@@ -197,18 +198,18 @@ func (s *linuxSystem) ListRoutes() ([]netip.Prefix, error) {
 	return listBlockedPrefixes(s.options.Interface)
 }
 
-func (*linuxSystem) ListAllRoutes() (prefixes []netip.Prefix) {
-	routes, _ := listRoutes(routingTable)
-	for key := range routes {
-		prefixes = append(prefixes, key.prefix)
-	}
+func (s *linuxSystem) ListAllRoutes() []netip.Prefix {
+	prefixes, _ := s.checks.allRoutes.listPrefixes(s, routingTable)
 	return prefixes
 }
 
 func (s *linuxSystem) SetRoutes(prefixes []netip.Prefix, exempt []exemption) error {
 	// The exemptions precede the routes, so that no exempt connection enters the tunnel meanwhile.
 	filterError := s.setFilters(prefixes, exempt, s.options.listUDPServerPorts())
-	return errors.Join(filterError, reconcileRoutes(routingTable, s.options.Interface, s.linkIndex, prefixes))
+	routeError := s.checks.deviceRoutes.runIfChanged(s, prefixes, func() error {
+		return reconcileRoutes(routingTable, s.options.Interface, s.linkIndex, prefixes)
+	})
+	return errors.Join(filterError, routeError)
 }
 
 // setFilters sets the device's addresses, the routing rules and the firewall.
@@ -229,10 +230,6 @@ func (s *linuxSystem) setFilters(prefixes []netip.Prefix, exempt []exemption, ud
 		firewallError = fmt.Errorf("connections from a service's subnet to another machine get no reply: nftables: %w", firewallError)
 	}
 	return errors.Join(linkError, ruleError, firewallError)
-}
-
-func (s *linuxSystem) GuardLANs(prefixes []netip.Prefix) error {
-	return reconcileLANGuard(s.options.Interface, prefixes)
 }
 
 func (s *linuxSystem) ListNameServers() nameServers { return s.dns.ListNameServers() }

@@ -22,6 +22,8 @@ type watcher struct {
 	inotify int
 	// tableChangeCount is managedTable.changeCount.
 	tableChangeCount atomic.Uint64
+	// routeChangeCount rises after each notification that may concern routes.
+	routeChangeCount atomic.Uint64
 	// advertisedPrefixes holds the NAT64 prefixes that nobody has taken yet. Routers repeat those that do not fit.
 	advertisedPrefixes chan netip.Prefix
 }
@@ -72,6 +74,9 @@ func (w *watcher) addSource(descriptor int) {
 			}
 			if err != nil || bytes.Contains(buffer[:size], []byte(tablePrefix)) {
 				w.tableChangeCount.Add(1)
+			}
+			if err != nil || mayChangeRoutes(buffer[:size]) {
+				w.routeChangeCount.Add(1)
 			}
 			w.reportNAT64Prefixes(parseAdvertisedPrefixes(buffer[:size]))
 		}
