@@ -18,9 +18,13 @@ type historyEntry struct {
 	key      recordKey
 	isLoss   bool
 	identity *wirev1.IdentityChange
+	// policyDelta is nil unless it describes the whole change of the record.
+	policyDelta *wirev1.FeedPolicyDelta
 }
 
-func (e *historyEntry) measureSize() int { return changeOverhead + e.identity.SizeVT() }
+func (e *historyEntry) measureSize() int {
+	return changeOverhead + e.identity.SizeVT() + e.policyDelta.SizeVT()
+}
 
 // history is a queue of the latest changes, in log order. Copying the struct makes an independent version.
 type history struct {

@@ -68,7 +68,11 @@ func (l *Log) StartEdit(owner persistent.Owner, index uint64, timeMs int64) Edit
 func (e *Edit) PutRecord(record *wirev1.FeedRecord) {
 	key := newKey(record.Kind, record.Id)
 	if before, after := e.log.table.findRow(key), newRow(record, e.index); e.log.table.putRow(e.owner, key, after) {
-		e.addEntry(&e.log.records, &historyEntry{key: key, isLoss: mayRemoveAccess(before, after)})
+		delta := findPolicyDelta(before, after)
+		if delta != nil {
+			after.changeIndex = before.changeIndex
+		}
+		e.addEntry(&e.log.records, &historyEntry{key: key, isLoss: mayRemoveAccess(before, after), policyDelta: delta})
 	}
 }
 

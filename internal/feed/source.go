@@ -110,12 +110,27 @@ func (r *pageReader) scanRecords() bool {
 func (r *pageReader) readRecordChanges() bool {
 	for before, entry := range r.Log.records.listEntries(r.records) {
 		r.records = before
-		current := r.Log.table.findRow(entry.key)
-		if hasLaterEntry := current != nil && current.changeIndex > entry.index; !hasLaterEntry && !r.addRow(entry.key, current) {
+		if !r.addChange(entry) {
 			return false
 		}
 	}
 	r.records = position{afterIndex: r.Index}
+	return true
+}
+
+// addChange reports whether the page has got what entry needs, which is nothing if a later entry sends the whole record.
+func (r *pageReader) addChange(entry *historyEntry) bool {
+	switch current := r.Log.table.findRow(entry.key); {
+	case current != nil && current.changeIndex > entry.index:
+		return true
+	case current == nil || entry.policyDelta == nil:
+		return r.addRow(entry.key, current)
+	case r.remainingSize <= 0:
+		return false
+	}
+	record := &wirev1.FeedRecord{Kind: policyKind, Id: entry.key.id(), PolicyDelta: entry.policyDelta}
+	r.page.Records = append(r.page.Records, record)
+	r.remainingSize -= record.SizeVT()
 	return true
 }
 

@@ -44,7 +44,7 @@ type row struct {
 	cluster *wirev1.FeedCluster
 	// hash is the record's term of the digest.
 	hash uint64
-	// changeIndex is the index of the record's last change in a Log, or 0.
+	// changeIndex is the index of the record's last change in a Log that was no delta, or 0.
 	changeIndex uint64
 }
 

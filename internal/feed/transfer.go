@@ -53,10 +53,8 @@ func (t *transfer) addPage(page *wirev1.FeedPage) error {
 	t.head, t.request = page.Head, page.Next
 	t.identityChanges = append(t.identityChanges, page.IdentityChanges...)
 	t.identityHorizon = max(t.identityHorizon, page.IdentityHorizon)
-	for _, record := range page.Records {
-		if err := t.addRecord(record); err != nil {
-			return err
-		}
+	if err := t.addRecords(page.Records); err != nil {
+		return err
 	}
 	return t.addFragment(page)
 }

@@ -648,7 +648,9 @@ type FeedRecord struct {
 	KeyPrefix []byte       `protobuf:"bytes,10,opt,name=key_prefix,json=keyPrefix,proto3" json:"key_prefix,omitempty"`
 	Cluster   *FeedCluster `protobuf:"bytes,20,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// Of a terminator that a router hosts, or of host settings.
-	Listener      *FeedListener `protobuf:"bytes,30,opt,name=listener,proto3" json:"listener,omitempty"`
+	Listener *FeedListener `protobuf:"bytes,30,opt,name=listener,proto3" json:"listener,omitempty"`
+	// Of a policy, in place of action and the selectors.
+	PolicyDelta   *FeedPolicyDelta `protobuf:"bytes,130,opt,name=policy_delta,json=policyDelta,proto3" json:"policy_delta,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -767,6 +769,82 @@ func (x *FeedRecord) GetListener() *FeedListener {
 	return nil
 }
 
+func (x *FeedRecord) GetPolicyDelta() *FeedPolicyDelta {
+	if x != nil {
+		return x.PolicyDelta
+	}
+	return nil
+}
+
+// FeedPolicyDelta changes only the IDs that a policy's selectors name.
+type FeedPolicyDelta struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	AddedIdentities   []uint32               `protobuf:"varint,1,rep,packed,name=added_identities,json=addedIdentities,proto3" json:"added_identities,omitempty"`
+	RemovedIdentities []uint32               `protobuf:"varint,2,rep,packed,name=removed_identities,json=removedIdentities,proto3" json:"removed_identities,omitempty"`
+	AddedTargets      []uint32               `protobuf:"varint,3,rep,packed,name=added_targets,json=addedTargets,proto3" json:"added_targets,omitempty"`
+	RemovedTargets    []uint32               `protobuf:"varint,4,rep,packed,name=removed_targets,json=removedTargets,proto3" json:"removed_targets,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *FeedPolicyDelta) Reset() {
+	*x = FeedPolicyDelta{}
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedPolicyDelta) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedPolicyDelta) ProtoMessage() {}
+
+func (x *FeedPolicyDelta) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedPolicyDelta.ProtoReflect.Descriptor instead.
+func (*FeedPolicyDelta) Descriptor() ([]byte, []int) {
+	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FeedPolicyDelta) GetAddedIdentities() []uint32 {
+	if x != nil {
+		return x.AddedIdentities
+	}
+	return nil
+}
+
+func (x *FeedPolicyDelta) GetRemovedIdentities() []uint32 {
+	if x != nil {
+		return x.RemovedIdentities
+	}
+	return nil
+}
+
+func (x *FeedPolicyDelta) GetAddedTargets() []uint32 {
+	if x != nil {
+		return x.AddedTargets
+	}
+	return nil
+}
+
+func (x *FeedPolicyDelta) GetRemovedTargets() []uint32 {
+	if x != nil {
+		return x.RemovedTargets
+	}
+	return nil
+}
+
 // FeedListener is what the configuration says about the listeners of one service at one host or router.
 type FeedListener struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -783,7 +861,7 @@ type FeedListener struct {
 
 func (x *FeedListener) Reset() {
 	*x = FeedListener{}
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[8]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +873,7 @@ func (x *FeedListener) String() string {
 func (*FeedListener) ProtoMessage() {}
 
 func (x *FeedListener) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[8]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +886,7 @@ func (x *FeedListener) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedListener.ProtoReflect.Descriptor instead.
 func (*FeedListener) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{8}
+	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FeedListener) GetServiceId() uint32 {
@@ -860,7 +938,7 @@ type ListenerSettings struct {
 
 func (x *ListenerSettings) Reset() {
 	*x = ListenerSettings{}
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[9]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +950,7 @@ func (x *ListenerSettings) String() string {
 func (*ListenerSettings) ProtoMessage() {}
 
 func (x *ListenerSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[9]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +963,7 @@ func (x *ListenerSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListenerSettings.ProtoReflect.Descriptor instead.
 func (*ListenerSettings) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{9}
+	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListenerSettings) GetCost() uint32 {
@@ -928,7 +1006,7 @@ type FeedCluster struct {
 
 func (x *FeedCluster) Reset() {
 	*x = FeedCluster{}
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[10]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1018,7 @@ func (x *FeedCluster) String() string {
 func (*FeedCluster) ProtoMessage() {}
 
 func (x *FeedCluster) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[10]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1031,7 @@ func (x *FeedCluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedCluster.ProtoReflect.Descriptor instead.
 func (*FeedCluster) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{10}
+	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FeedCluster) GetSigningKeys() []*FeedSigningKey {
@@ -988,7 +1066,7 @@ type FeedSigningKey struct {
 
 func (x *FeedSigningKey) Reset() {
 	*x = FeedSigningKey{}
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[11]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1078,7 @@ func (x *FeedSigningKey) String() string {
 func (*FeedSigningKey) ProtoMessage() {}
 
 func (x *FeedSigningKey) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[11]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1091,7 @@ func (x *FeedSigningKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedSigningKey.ProtoReflect.Descriptor instead.
 func (*FeedSigningKey) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{11}
+	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FeedSigningKey) GetControllerId() uint32 {
@@ -1050,7 +1128,7 @@ type FeedSelector struct {
 
 func (x *FeedSelector) Reset() {
 	*x = FeedSelector{}
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[12]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1140,7 @@ func (x *FeedSelector) String() string {
 func (*FeedSelector) ProtoMessage() {}
 
 func (x *FeedSelector) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[12]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1153,7 @@ func (x *FeedSelector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedSelector.ProtoReflect.Descriptor instead.
 func (*FeedSelector) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{12}
+	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FeedSelector) GetAll() bool {
@@ -1122,7 +1200,7 @@ type IdentityRecord struct {
 
 func (x *IdentityRecord) Reset() {
 	*x = IdentityRecord{}
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[13]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1134,7 +1212,7 @@ func (x *IdentityRecord) String() string {
 func (*IdentityRecord) ProtoMessage() {}
 
 func (x *IdentityRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[13]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1147,7 +1225,7 @@ func (x *IdentityRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentityRecord.ProtoReflect.Descriptor instead.
 func (*IdentityRecord) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{13}
+	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *IdentityRecord) GetId() uint32 {
@@ -1196,7 +1274,7 @@ type IdentityRecords struct {
 
 func (x *IdentityRecords) Reset() {
 	*x = IdentityRecords{}
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[14]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1286,7 @@ func (x *IdentityRecords) String() string {
 func (*IdentityRecords) ProtoMessage() {}
 
 func (x *IdentityRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[14]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1299,7 @@ func (x *IdentityRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentityRecords.ProtoReflect.Descriptor instead.
 func (*IdentityRecords) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{14}
+	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *IdentityRecords) GetHead() *FeedHead {
@@ -1262,7 +1340,7 @@ type IdentityChange struct {
 
 func (x *IdentityChange) Reset() {
 	*x = IdentityChange{}
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[15]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1352,7 @@ func (x *IdentityChange) String() string {
 func (*IdentityChange) ProtoMessage() {}
 
 func (x *IdentityChange) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[15]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1365,7 @@ func (x *IdentityChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentityChange.ProtoReflect.Descriptor instead.
 func (*IdentityChange) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{15}
+	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *IdentityChange) GetIndex() uint64 {
@@ -1368,7 +1446,7 @@ type SavedFeed struct {
 
 func (x *SavedFeed) Reset() {
 	*x = SavedFeed{}
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[16]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1380,7 +1458,7 @@ func (x *SavedFeed) String() string {
 func (*SavedFeed) ProtoMessage() {}
 
 func (x *SavedFeed) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[16]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1393,7 +1471,7 @@ func (x *SavedFeed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedFeed.ProtoReflect.Descriptor instead.
 func (*SavedFeed) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{16}
+	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SavedFeed) GetFormatVersion() uint32 {
@@ -1436,7 +1514,7 @@ type FeedLease struct {
 
 func (x *FeedLease) Reset() {
 	*x = FeedLease{}
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[17]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1526,7 @@ func (x *FeedLease) String() string {
 func (*FeedLease) ProtoMessage() {}
 
 func (x *FeedLease) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[17]
+	mi := &file_holdfast_wire_v1_feed_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1539,7 @@ func (x *FeedLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedLease.ProtoReflect.Descriptor instead.
 func (*FeedLease) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{17}
+	return file_holdfast_wire_v1_feed_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FeedLease) GetHead() *FeedHead {
@@ -1538,7 +1616,7 @@ const file_holdfast_wire_v1_feed_proto_rawDesc = "" +
 	"\vafter_index\x18\x01 \x01(\x04R\n" +
 	"afterIndex\x12\x1d\n" +
 	"\n" +
-	"skip_count\x18\x02 \x01(\rR\tskipCount\"\x9a\x04\n" +
+	"skip_count\x18\x02 \x01(\rR\tskipCount\"\xe1\x04\n" +
 	"\n" +
 	"FeedRecord\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.holdfast.wire.v1.FeedKindR\x04kind\x12\x0e\n" +
@@ -1559,7 +1637,13 @@ const file_holdfast_wire_v1_feed_proto_rawDesc = "" +
 	"key_prefix\x18\n" +
 	" \x01(\fR\tkeyPrefix\x127\n" +
 	"\acluster\x18\x14 \x01(\v2\x1d.holdfast.wire.v1.FeedClusterR\acluster\x12:\n" +
-	"\blistener\x18\x1e \x01(\v2\x1e.holdfast.wire.v1.FeedListenerR\blistener\"\xc4\x01\n" +
+	"\blistener\x18\x1e \x01(\v2\x1e.holdfast.wire.v1.FeedListenerR\blistener\x12E\n" +
+	"\fpolicy_delta\x18\x82\x01 \x01(\v2!.holdfast.wire.v1.FeedPolicyDeltaR\vpolicyDelta\"\xb9\x01\n" +
+	"\x0fFeedPolicyDelta\x12)\n" +
+	"\x10added_identities\x18\x01 \x03(\rR\x0faddedIdentities\x12-\n" +
+	"\x12removed_identities\x18\x02 \x03(\rR\x11removedIdentities\x12#\n" +
+	"\radded_targets\x18\x03 \x03(\rR\faddedTargets\x12'\n" +
+	"\x0fremoved_targets\x18\x04 \x03(\rR\x0eremovedTargets\"\xc4\x01\n" +
 	"\fFeedListener\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12\x17\n" +
@@ -1647,7 +1731,7 @@ func file_holdfast_wire_v1_feed_proto_rawDescGZIP() []byte {
 }
 
 var file_holdfast_wire_v1_feed_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_holdfast_wire_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_holdfast_wire_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_holdfast_wire_v1_feed_proto_goTypes = []any{
 	(FeedKind)(0),            // 0: holdfast.wire.v1.FeedKind
 	(*FeedSubscription)(nil), // 1: holdfast.wire.v1.FeedSubscription
@@ -1658,48 +1742,50 @@ var file_holdfast_wire_v1_feed_proto_goTypes = []any{
 	(*FeedRequest)(nil),      // 6: holdfast.wire.v1.FeedRequest
 	(*FeedPosition)(nil),     // 7: holdfast.wire.v1.FeedPosition
 	(*FeedRecord)(nil),       // 8: holdfast.wire.v1.FeedRecord
-	(*FeedListener)(nil),     // 9: holdfast.wire.v1.FeedListener
-	(*ListenerSettings)(nil), // 10: holdfast.wire.v1.ListenerSettings
-	(*FeedCluster)(nil),      // 11: holdfast.wire.v1.FeedCluster
-	(*FeedSigningKey)(nil),   // 12: holdfast.wire.v1.FeedSigningKey
-	(*FeedSelector)(nil),     // 13: holdfast.wire.v1.FeedSelector
-	(*IdentityRecord)(nil),   // 14: holdfast.wire.v1.IdentityRecord
-	(*IdentityRecords)(nil),  // 15: holdfast.wire.v1.IdentityRecords
-	(*IdentityChange)(nil),   // 16: holdfast.wire.v1.IdentityChange
-	(*SavedFeed)(nil),        // 17: holdfast.wire.v1.SavedFeed
-	(*FeedLease)(nil),        // 18: holdfast.wire.v1.FeedLease
-	(v1.Action)(0),           // 19: holdfast.v1.Action
-	(v1.Precedence)(0),       // 20: holdfast.v1.Precedence
+	(*FeedPolicyDelta)(nil),  // 9: holdfast.wire.v1.FeedPolicyDelta
+	(*FeedListener)(nil),     // 10: holdfast.wire.v1.FeedListener
+	(*ListenerSettings)(nil), // 11: holdfast.wire.v1.ListenerSettings
+	(*FeedCluster)(nil),      // 12: holdfast.wire.v1.FeedCluster
+	(*FeedSigningKey)(nil),   // 13: holdfast.wire.v1.FeedSigningKey
+	(*FeedSelector)(nil),     // 14: holdfast.wire.v1.FeedSelector
+	(*IdentityRecord)(nil),   // 15: holdfast.wire.v1.IdentityRecord
+	(*IdentityRecords)(nil),  // 16: holdfast.wire.v1.IdentityRecords
+	(*IdentityChange)(nil),   // 17: holdfast.wire.v1.IdentityChange
+	(*SavedFeed)(nil),        // 18: holdfast.wire.v1.SavedFeed
+	(*FeedLease)(nil),        // 19: holdfast.wire.v1.FeedLease
+	(v1.Action)(0),           // 20: holdfast.v1.Action
+	(v1.Precedence)(0),       // 21: holdfast.v1.Precedence
 }
 var file_holdfast_wire_v1_feed_proto_depIdxs = []int32{
 	2,  // 0: holdfast.wire.v1.FeedPage.head:type_name -> holdfast.wire.v1.FeedHead
 	8,  // 1: holdfast.wire.v1.FeedPage.records:type_name -> holdfast.wire.v1.FeedRecord
-	16, // 2: holdfast.wire.v1.FeedPage.identity_changes:type_name -> holdfast.wire.v1.IdentityChange
+	17, // 2: holdfast.wire.v1.FeedPage.identity_changes:type_name -> holdfast.wire.v1.IdentityChange
 	6,  // 3: holdfast.wire.v1.FeedPage.next:type_name -> holdfast.wire.v1.FeedRequest
 	3,  // 4: holdfast.wire.v1.FeedNotice.page:type_name -> holdfast.wire.v1.FeedPage
 	5,  // 5: holdfast.wire.v1.FeedNotice.losses:type_name -> holdfast.wire.v1.FeedLosses
 	7,  // 6: holdfast.wire.v1.FeedRequest.records:type_name -> holdfast.wire.v1.FeedPosition
 	7,  // 7: holdfast.wire.v1.FeedRequest.identities:type_name -> holdfast.wire.v1.FeedPosition
 	0,  // 8: holdfast.wire.v1.FeedRecord.kind:type_name -> holdfast.wire.v1.FeedKind
-	19, // 9: holdfast.wire.v1.FeedRecord.action:type_name -> holdfast.v1.Action
-	13, // 10: holdfast.wire.v1.FeedRecord.identities:type_name -> holdfast.wire.v1.FeedSelector
-	13, // 11: holdfast.wire.v1.FeedRecord.targets:type_name -> holdfast.wire.v1.FeedSelector
-	11, // 12: holdfast.wire.v1.FeedRecord.cluster:type_name -> holdfast.wire.v1.FeedCluster
-	9,  // 13: holdfast.wire.v1.FeedRecord.listener:type_name -> holdfast.wire.v1.FeedListener
-	10, // 14: holdfast.wire.v1.FeedListener.settings:type_name -> holdfast.wire.v1.ListenerSettings
-	20, // 15: holdfast.wire.v1.ListenerSettings.precedence:type_name -> holdfast.v1.Precedence
-	12, // 16: holdfast.wire.v1.FeedCluster.signing_keys:type_name -> holdfast.wire.v1.FeedSigningKey
-	2,  // 17: holdfast.wire.v1.IdentityRecords.head:type_name -> holdfast.wire.v1.FeedHead
-	14, // 18: holdfast.wire.v1.IdentityRecords.records:type_name -> holdfast.wire.v1.IdentityRecord
-	3,  // 19: holdfast.wire.v1.SavedFeed.page:type_name -> holdfast.wire.v1.FeedPage
-	5,  // 20: holdfast.wire.v1.SavedFeed.losses:type_name -> holdfast.wire.v1.FeedLosses
-	2,  // 21: holdfast.wire.v1.FeedLease.head:type_name -> holdfast.wire.v1.FeedHead
-	5,  // 22: holdfast.wire.v1.FeedLease.losses:type_name -> holdfast.wire.v1.FeedLosses
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	20, // 9: holdfast.wire.v1.FeedRecord.action:type_name -> holdfast.v1.Action
+	14, // 10: holdfast.wire.v1.FeedRecord.identities:type_name -> holdfast.wire.v1.FeedSelector
+	14, // 11: holdfast.wire.v1.FeedRecord.targets:type_name -> holdfast.wire.v1.FeedSelector
+	12, // 12: holdfast.wire.v1.FeedRecord.cluster:type_name -> holdfast.wire.v1.FeedCluster
+	10, // 13: holdfast.wire.v1.FeedRecord.listener:type_name -> holdfast.wire.v1.FeedListener
+	9,  // 14: holdfast.wire.v1.FeedRecord.policy_delta:type_name -> holdfast.wire.v1.FeedPolicyDelta
+	11, // 15: holdfast.wire.v1.FeedListener.settings:type_name -> holdfast.wire.v1.ListenerSettings
+	21, // 16: holdfast.wire.v1.ListenerSettings.precedence:type_name -> holdfast.v1.Precedence
+	13, // 17: holdfast.wire.v1.FeedCluster.signing_keys:type_name -> holdfast.wire.v1.FeedSigningKey
+	2,  // 18: holdfast.wire.v1.IdentityRecords.head:type_name -> holdfast.wire.v1.FeedHead
+	15, // 19: holdfast.wire.v1.IdentityRecords.records:type_name -> holdfast.wire.v1.IdentityRecord
+	3,  // 20: holdfast.wire.v1.SavedFeed.page:type_name -> holdfast.wire.v1.FeedPage
+	5,  // 21: holdfast.wire.v1.SavedFeed.losses:type_name -> holdfast.wire.v1.FeedLosses
+	2,  // 22: holdfast.wire.v1.FeedLease.head:type_name -> holdfast.wire.v1.FeedHead
+	5,  // 23: holdfast.wire.v1.FeedLease.losses:type_name -> holdfast.wire.v1.FeedLosses
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_feed_proto_init() }
@@ -1713,7 +1799,7 @@ func file_holdfast_wire_v1_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_wire_v1_feed_proto_rawDesc), len(file_holdfast_wire_v1_feed_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
