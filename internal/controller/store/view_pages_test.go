@@ -157,3 +157,13 @@ func BenchmarkDeltaOfOneNewServiceAmong50000(b *testing.B) {
 		f.ReadViewPage(2, held, 256<<10)
 	}
 }
+
+// A login or a dial needs the IDs of a view.
+func BenchmarkViewAfterOneNewServiceAmong50000(b *testing.B) {
+	f := newWarehouse(b)
+	f.apply(newNumberedServices(0, 50_000, "warehouse"))
+	for number := 50_000; b.Loop(); number++ {
+		f.apply(newNumberedServices(number, 1, "warehouse"))
+		f.View(2)
+	}
+}
