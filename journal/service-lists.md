@@ -27,6 +27,8 @@ Real processes on three shared cores. The earlier figures are from v0.4.1.
 | The ingress no longer confirms each session, with its 4,096 IDs, after an edit | 17 KB | 57 KB |
 | The hash of the token in place of the token | 17 KB | 7 KB |
 
+The cost is that a first page is encoded for each request, where a whole list was cached. At 8,000 lookups a second of the reference lists, the controller took 149 and 144 µs for each, against 126 and 123.
+
 ## Options
 
 Only the chosen one was built. The first fails on safety, so there was no trade-off to measure.
@@ -52,7 +54,7 @@ The ingress still prefetches only 4,096 tickets for a device, because 100,000 wo
 
 | Find | Fix |
 |---|---|
-| Each controller listed every terminator each second, to find those without a record: 55% of its idle time, and most of the garbage | It keeps the set of services that may have one. Comparing two snapshots finds the deleted records. |
+| Each controller listed every terminator each second, to find those without a record: 55% of its idle time, and most of the garbage | It keeps the set of services that may have one. Comparing two snapshots finds the deleted records. In 8 idle seconds three controllers used 3.8 to 5.1 s, and now 0.4 to 1.2 s. |
 | A restarted tunnel compared each old route with each subnet | A binary search |
 | With 100,000 separate IP addresses, and its router in a covered subnet, a restarted tunnel had no router after 90 s. Each of its own connects waited for a reconcile that read 200,000 routes four times, and timed out. | It reads them again only after a notification. The restart takes 16 s. |
 | A SOCKS5 request for an unknown host built the whole table again | It compares the lists first. Such a request takes 40 to 50 ms. |

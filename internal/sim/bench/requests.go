@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
@@ -56,9 +59,9 @@ func (f *fleet) buildLogin(member *device, _ *rand.Rand) (*wirev1.RouterMessage,
 	}
 }
 
-// buildLookup sends no digest, so every reply carries the whole view.
+// buildLookup starts from nothing, so every reply carries the whole view as one page.
 func (f *fleet) buildLookup(member *device, _ *rand.Rand) (*wirev1.RouterMessage, verifier) {
-	lookup := &wirev1.LookupRequest{Device: f.describeDevice(member), Token: member.token, MinIndex: f.views[member.Team].Load().GetIndex()}
+	lookup := &wirev1.LookupRequest{Device: f.describeDevice(member), Token: member.token, MinIndex: f.views[member.Team].Load().GetIndex(), Position: &wirev1.ViewPosition{}}
 	return &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Lookup{Lookup: lookup}}, func(reply *wirev1.ControllerMessage, err error) error {
 		if err != nil {
 			return err
@@ -67,8 +70,8 @@ func (f *fleet) buildLookup(member *device, _ *rand.Rand) (*wirev1.RouterMessage
 		if answer.GetIndex() < lookup.MinIndex {
 			return fmt.Errorf("index=%d is less than min_index=%d", answer.GetIndex(), lookup.MinIndex)
 		}
-		if verified == nil || !bytes.Equal(verified.View, answer.GetView()) {
-			if err := f.verifyView(member.Team, answer.GetView()); err != nil {
+		if verified == nil || !bytes.Equal(skipPosition(verified.Page), skipPosition(answer.GetPage())) {
+			if err := f.verifyView(member.Team, answer.GetPage()); err != nil {
 				return err
 			}
 		}
@@ -79,12 +82,19 @@ func (f *fleet) buildLookup(member *device, _ *rand.Rand) (*wirev1.RouterMessage
 	}
 }
 
+// skipPosition returns the services of an encoded first page. Its position, which comes first, differs between identities.
+func skipPosition(page []byte) []byte {
+	_, _, size := protowire.ConsumeField(page)
+	return page[max(0, size):]
+}
+
 func (f *fleet) verifyView(team int, encoded []byte) error {
-	var view wirev1.ServiceView
+	var view wirev1.ViewPage
 	if err := view.UnmarshalVT(encoded); err != nil {
 		return err
 	}
 	expected := f.cluster.plan.ListServiceNames(team)
+	slices.SortFunc(view.Services, func(a, b *wirev1.ServiceEntry) int { return strings.Compare(a.Name, b.Name) })
 	if !slices.EqualFunc(view.Services, expected, func(entry *wirev1.ServiceEntry, name string) bool { return entry.Name == name }) {
 		return fmt.Errorf("view=%v, expected %v", view.Services, expected)
 	}
