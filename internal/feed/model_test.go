@@ -262,6 +262,9 @@ func (m *model) checkAllow(access policy.Access) {
 	if isOverridden && decision.Index <= access.Index {
 		m.fail("decision=%+v overrides an allow from index=%d", decision, access.Index)
 	}
+	if decision.Verdict == feed.Denied && allows(m.states[access.Index], access) && !m.replica.MayHaveLost(&access) {
+		m.fail("access=%+v has decision=%+v, and yet has lost nothing", access, decision)
+	}
 	if m.hasGap || index == 0 || min(index, access.Index)/epochLength < max(index, m.answeredIndex)/epochLength {
 		return
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -45,7 +46,7 @@ func TestFleetFetchesPagesAtBoundedRate(t *testing.T) {
 	}
 }
 
-func TestRouterGetsRecordsOnlyOfAllowedIdentities(t *testing.T) {
+func TestRouterGetsRecordsOnlyOfIdentitiesWhoseKeyItKnows(t *testing.T) {
 	f := newFixture(t)
 	f.subscription = &wirev1.FeedSubscription{FormatVersion: 1}
 	ingress, egress := f.connectNetwork()
@@ -59,6 +60,25 @@ func TestRouterGetsRecordsOnlyOfAllowedIdentities(t *testing.T) {
 	}
 	if expected := []uint32{deviceID, hostID}; !slices.Equal(listed, expected) {
 		t.Errorf("identities=%v, expected %v", listed, expected)
+	}
+}
+
+func TestRefusalCarriesTheChangeAndTheRecordThatExplainIt(t *testing.T) {
+	f := newFixture(t)
+	f.subscription = &wirev1.FeedSubscription{FormatVersion: 1}
+	ingress, _ := f.connectNetwork()
+	request := &wirev1.RouterMessage{FeedIndex: f.store.Current().Index(), Body: &wirev1.RouterMessage_Dial{Dial: ingress.newDialRequest(deviceID, "wms")}}
+	if allow := must(ingress.call(request)); allow.GetDial().Confirmation != nil || allow.FeedNotice != nil {
+		t.Errorf("allow = %v, expected neither a confirmation nor a notice", allow)
+	}
+	f.apply(newDeletion(apiv1.Kind_KIND_SERVICE, "wms"))
+	refusal, err := ingress.call(request)
+	f.expectError("dial", err, apierror.PermissionDenied)
+	if notice := refusal.GetFeedNotice(); len(notice.GetLosses().GetServiceRanges()) == 0 || notice.Page.Head.Index != refusal.GetError().Index {
+		t.Errorf("notice = %v, expected the deletion", notice)
+	}
+	if records := refusal.Identities.GetRecords(); len(records) != 1 || records[0].Id != deviceID {
+		t.Errorf("records = %v, expected that of the device", records)
 	}
 }
 

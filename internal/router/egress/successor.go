@@ -43,6 +43,16 @@ func (e *Egress) findSuccessor(binding ids.Binding) *wirev1.Successor {
 	return nil
 }
 
+// FindOnline returns binding if it is offered to new circuits, or else its successor if that is, or else 0.
+func (e *Egress) FindOnline(binding ids.Binding) ids.Binding {
+	for _, bound := range [...]*terminator{e.terminators.Get(binding), e.successors[binding]} {
+		if bound != nil && bound.presence.Online {
+			return bound.own.binding
+		}
+	}
+	return 0
+}
+
 func (t *terminator) describeSuccessor() *wirev1.Successor {
 	return &wirev1.Successor{HandshakeKey: t.presence.HandshakeKey, Proof: t.presence.Proof}
 }

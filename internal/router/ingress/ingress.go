@@ -97,6 +97,7 @@ func (t *Ingress) sweep(now clock.Instant) {
 	t.probeIdleListeners(now)
 	t.routes.probeSilentEntries(now, now.Add(-protocol.HeartbeatInterval))
 	t.removeEndedRefusals(now)
+	t.retainHostedTickets(now)
 	t.tickets.sweep(now)
 	t.removeExpiredLoads(now)
 	t.routes.sweep(now)

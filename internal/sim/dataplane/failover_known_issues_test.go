@@ -28,15 +28,6 @@ func TestKnownIssueRebootedRouterForgetsSessions(t *testing.T) {
 	s.skipOnFailedDial("with no controller, a client loses its access once the machines of both of its routers have rebooted")
 }
 
-// See journal/bugs/stream-stalls-at-cut-off-site.md.
-func TestKnownIssueSiteWithoutControllerServesNoNewClient(t *testing.T) {
-	const cutDuration = 10 * time.Second
-	s, opened, _ := openStreamToLastSite(t)
-	s.schedule(cutDuration, s.partition(s.listRouters(3, 4)...))
-	stall := s.expectDelivery(opened.client, 2*cutDuration)
-	s.expectFailure(stall >= cutDuration, "the stream stalled for %s, although its client reaches the host's routers", stall)
-}
-
 // TestFirstDialReachesHostThroughDistantRouter has the same faults with a smaller partition.
 func TestKnownIssueIngressWithHalfOfItsLinksMissesDistantRouter(t *testing.T) {
 	s := newScript(t, addDistantClient, func(s *script) { s.regionLatency = 125 * time.Millisecond })

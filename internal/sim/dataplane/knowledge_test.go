@@ -72,7 +72,7 @@ func (r *router) observeControllerMessage(message *wirev1.ControllerMessage) {
 
 func (r *router) recordRefusal(refused permission, index uint64) {
 	r.recordDenial(refused, index)
-	r.compareRefusal(refused, index)
+	r.checkRefusalByReplica(refused, index)
 }
 
 // recordDenial does nothing unless state at index holds the revocation of denied.

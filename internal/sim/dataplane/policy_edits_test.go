@@ -259,6 +259,6 @@ func TestPolicyEdits(t *testing.T) {
 		{editAttributes((*world).divergeHistories, listRouterFaults), defaultLimits, usualPeriods},
 	}, seedCount,
 		"successful dials", "failed dials", "edits in pages", "survivors that are behind", "recoveries", "restores", "diverged histories",
-		"opens that the oracle has judged", "allows of both paths", "allows from ahead of the feed", "refusals that the feed shares",
+		"opens that the oracle has judged", "allows of the replica", "allows from ahead of the feed", "refusals that the feed shares",
 	)
 }

@@ -158,7 +158,7 @@ func (w *world) observeFrame(conn *connection, sent *frame) {
 		r.checkKnownDenials(&seen, "opens a circuit")
 		r.checkCommitted(&seen, "opens a circuit")
 		r.checkHeardStates(&seen)
-		r.compareOpen(&seen, header.Index)
+		r.checkOpenByReplica(&seen, header.Index)
 	}
 	if conn.peer.owner.device != nil {
 		seen.egress = r

@@ -78,13 +78,13 @@ func (r *router) checkReplica() {
 	}
 }
 
-// compareOpen fails unless the feed too allows a circuit that the answers from allowedIndex have opened, or has a reason not to.
-func (r *router) compareOpen(circuit *circuitRecord, allowedIndex uint64) {
+// checkOpenByReplica fails unless the replica allows a circuit that was opened at allowedIndex, or lacks what it would need to.
+func (r *router) checkOpenByReplica(circuit *circuitRecord, allowedIndex uint64) {
 	replica := r.node.Pool.Feed
 	for _, asked := range circuit.listSides() {
 		switch decision := r.checkDecision(asked); {
 		case decision.Verdict == feed.Allowed:
-			r.counts["allows of both paths"]++
+			r.counts["allows of the replica"]++
 		case replica.Index() < allowedIndex || replica.Index() < replica.LossIndex():
 			r.counts["allows from ahead of the feed"]++
 		case r.oracle.isDiverged || r.oracle.hasHistoryGap && decision.Verdict != feed.Denied:
@@ -95,8 +95,8 @@ func (r *router) compareOpen(circuit *circuitRecord, allowedIndex uint64) {
 	}
 }
 
-// compareRefusal fails if the feed allows what a controller with the same records has refused.
-func (r *router) compareRefusal(refused permission, index uint64) {
+// checkRefusalByReplica fails if the feed allows what a controller with the same records has refused.
+func (r *router) checkRefusalByReplica(refused permission, index uint64) {
 	replica := r.node.Pool.Feed
 	hasPendingBlock := slices.ContainsFunc(r.blocks, func(pending *pendingBlock) bool { return pending.blocked == refused.holder })
 	if index < replica.ChangeIndex() || index > replica.Index() || hasPendingBlock || r.oracle.isDiverged {
