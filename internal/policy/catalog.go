@@ -60,9 +60,9 @@ func (c *Catalog) Update(services persistent.Vector[*apiv1.Service], rules Index
 	}
 	removedHash, removedSize := c.sumUnshared(&next.catalogVersion)
 	addedHash, _ := next.sumUnshared(&c.catalogVersion)
-	if next.digest = c.digest - removedHash + addedHash; next.digest != c.digest {
-		next.history.addVersion(owner, c.catalogVersion, removedSize)
-	}
+	next.digest = c.digest - removedHash + addedHash
+	// Also with an equal digest, because the earlier versions keep what this edit has replaced.
+	next.history.addVersion(owner, c.catalogVersion, removedSize)
 	return next
 }
 

@@ -15,6 +15,8 @@ const (
 	// versionOverhead estimates the tree nodes and bitsets that one edit copies, and objectOverhead a decoded object without its text.
 	versionOverhead = 32 << 10
 	objectOverhead  = 256
+	// namedIDSize covers an ID in a selector and its posting.
+	namedIDSize = 64
 	// historySlotCount exceeds the number of versions that fit in maxHistorySize.
 	historySlotCount = 2 * maxHistorySize / versionOverhead
 )
@@ -63,8 +65,7 @@ func (c *catalogVersion) sumUnshared(other *catalogVersion) (hash uint64, size i
 		hash, size = hash+serviceHash, size+encodedSize+objectOverhead
 	}
 	for rule := range c.rules.rules.NotSharedWith(&other.rules.rules) {
-		// Each named ID has a posting.
-		size += objectOverhead * (1 + len(rule.Identities.IDs) + len(rule.Targets.IDs))
+		size += objectOverhead + namedIDSize*(len(rule.Identities.IDs)+len(rule.Targets.IDs))
 		if rule.Action == apiv1.Action_ACTION_DIAL {
 			ruleHash, _ := hashMessage(&wirev1.FeedRecord{Id: rule.ID, Identities: rule.Identities.Encode(), Targets: rule.Targets.Encode()})
 			hash += ruleHash

@@ -140,8 +140,10 @@ func TestForgottenVersionRestartsTheView(t *testing.T) {
 	f := newWarehouse(t)
 	view := pagedView{identity: 2}
 	view.readAllPages(t, f.Snapshot, 1000)
+	f.apply(newNumberedServices(0, 1, "warehouse"))
+	// These change no view, but the version that the device holds would keep the first of them in memory.
 	for number := range 2100 {
-		f.apply(newNumberedServices(0, 1, "warehouse", fmt.Sprint("version-", number)))
+		f.apply(Put(newPolicy("other", apiv1.Action_ACTION_BIND, selectAny(fmt.Sprint("version-", number)), selectAny("warehouse"))))
 	}
 	if page := view.readPage(t, f.Snapshot, 1000); page.Base != nil {
 		t.Errorf("base = %v, expected a page that starts from nothing", page.Base)
