@@ -259,6 +259,8 @@ func (s *Selector) shouldAdopt(now clock.Instant, best *Attachment) bool {
 		return !slices.ContainsFunc(s.attachments, func(a *Attachment) bool { return a.isExpected(now) && (!isGood || a.router.rank < best.router.rank) })
 	case best == current || best.state < stateIsolated:
 		return false
+	case current.IsHealthy() && best.router.isSlow(now):
+		return false
 	case current.IsHealthy():
 		// The router confirms the session and fetches its tickets meanwhile.
 		best.PresentToken()

@@ -7,11 +7,12 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/score"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 const (
-	// stallCheckInterval is the time between two samples of a router whose timers are on time. A sample sends nothing.
+	// stallCheckInterval is the mean time between two samples of a router whose timers are on time. A sample sends nothing.
 	stallCheckInterval = 400 * time.Millisecond
 	// maxQueueDelay is the lateness of a full router that is no stall. Such a router limits its load, and moving all of that would overload the next.
 	maxQueueDelay = 6 * roundDuration
@@ -28,11 +29,12 @@ func (n *Node) watchStalls(now clock.Instant) {
 		if n.stalls.RecordProbe(now, dueAt, queueDelay) {
 			n.updateDelay(now)
 		}
-		dueAt = now.Add(stallCheckInterval)
+		interval := stallCheckInterval
 		if n.IsLate || n.stalls.NeedsProbes() || n.stalls.IsAvoided() {
-			// A CPU quota has a period, with which a fixed interval can stay in step.
-			dueAt = now.Add(n.DrawDuration(score.ProbeInterval/2, 3*score.ProbeInterval/2))
+			interval = score.ProbeInterval
 		}
+		// A CPU quota has a period, with which a fixed interval can stay in step.
+		dueAt = now.Add(interval/2 + time.Duration(protocol.HashCircuit(uint64(now))%uint64(interval)))
 		n.Timers.Schedule(timer, dueAt)
 	}
 	n.Timers.Schedule(timer, dueAt)
