@@ -34,7 +34,7 @@ type Monitor struct {
 // RecordProbe adds the answer to a probe from sentAt, which was expected after roundTrip, and reports whether IsAvoided has changed.
 // It ignores a probe that left before the previous answer, so that one pause is one sample.
 func (m *Monitor) RecordProbe(now, sentAt clock.Instant, roundTrip time.Duration) (hasChanged bool) {
-	if sentAt < m.sampledAt || IsPathScoringOff {
+	if sentAt < m.sampledAt {
 		return false
 	}
 	m.sampledAt = now

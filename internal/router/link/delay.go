@@ -28,7 +28,7 @@ type slowNotice struct{ ingress, peer ids.Router }
 func (l *Link) sampleTraffic(now clock.Instant, flags protocol.Flags) {
 	l.unsampledCount++
 	isDue := l.unsampledCount >= framesPerSample || flags&protocol.FlagPing != 0
-	if isDue && !score.AreReportsOff && !score.IsPathScoringOff && l.answerDueAt == 0 && now.Sub(l.probedAt) >= edgeTimers.MinMargin {
+	if isDue && l.answerDueAt == 0 && now.Sub(l.probedAt) >= edgeTimers.MinMargin {
 		l.sendProbe(now)
 	}
 }
@@ -38,7 +38,7 @@ func (l *Link) scoreAnswer(now, sentAt clock.Instant) {
 	t := l.table
 	roundTrip := l.detector.Latency.Minimum()
 	delay := now.Sub(sentAt) - roundTrip
-	isExplained := score.AreReportsOff || t.Timers.Lateness.Explains(now, delay) || l.peerLateness.Explains(now, delay)
+	isExplained := t.Timers.Lateness.Explains(now, delay) || l.peerLateness.Explains(now, delay)
 	hasChanged := !isExplained && l.monitor.RecordProbe(now, sentAt, roundTrip)
 	l.sampleAt = l.monitor.DrawProbeTime(now, t.Random)
 	if !hasChanged {

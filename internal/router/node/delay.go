@@ -26,7 +26,7 @@ func (n *Node) watchStalls(now clock.Instant) {
 		if n.Scheduler.TakeLoad(now).GetIntervalUs() != 0 || n.measureRound(now) > 0 {
 			queueDelay = maxQueueDelay
 		}
-		if !score.AreReportsOff && n.stalls.RecordProbe(now, dueAt, queueDelay) {
+		if n.stalls.RecordProbe(now, dueAt, queueDelay) {
 			n.updateDelay(now)
 		}
 		interval := stallCheckInterval

@@ -111,7 +111,7 @@ func New(now clock.Instant, options Options) *Node {
 // Advance runs the timers that are due, and delivers the frames that the router sent to itself.
 func (n *Node) Advance(now clock.Instant) {
 	n.Timers.Lateness.Record(now, n.measureRound(now))
-	n.IsLate = !score.AreReportsOff && n.Timers.Lateness.Explains(now, score.MaxDelay/2)
+	n.IsLate = n.Timers.Lateness.Explains(now, score.MaxDelay/2)
 	for {
 		n.Links.DeliverLocalFrames(now)
 		if n.Timers.Deadline() > now {
