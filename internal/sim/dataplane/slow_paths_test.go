@@ -21,10 +21,14 @@ type pathLoad struct {
 
 func newPathLoad(t *testing.T) *pathLoad {
 	l := &pathLoad{script: newScript(t, addClients(2))}
+	l.start()
+	return l
+}
+
+func (l *pathLoad) start() {
 	l.stream = l.openStream(pattern{isKeptOpen: true, clientPeriod: 100 * time.Millisecond, hostPeriod: 100 * time.Millisecond})
 	l.waitUntil("the host reads", time.Second, func() bool { return l.stream.reader != nil })
 	l.measure(5 * time.Second)
-	return l
 }
 
 // measure runs the load for duration, and returns the time that each request took and the longest delay of the stream.
@@ -187,4 +191,20 @@ func TestLoginsLeaveSlowController(t *testing.T) {
 		s.client.restart()
 		s.expectRequest(timelyLatency)
 	}
+}
+
+func TestHostReplacesSlowHostingRouter(t *testing.T) {
+	var unused *device
+	l := &pathLoad{script: newScript(t, func(s *script) { unused, s.host = s.host, s.addDevice("alpha", 3, 4, 2) })}
+	unused.crash(stateExited)
+	l.runFor(20 * time.Second)
+	l.start()
+	l.findRouter(3).slowDown(graySlowness)
+	l.measure(2 * reactionTime)
+	if count := l.findRouter(2).node.Egress.TerminatorCount(); count != 1 {
+		t.Errorf("the host's third router has terminator_count=%d, expected 1", count)
+	}
+	l.findRouter(4).crash(stateSilent)
+	l.measure(time.Second)
+	l.expectTimely(10 * time.Second)
 }
