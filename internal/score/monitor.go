@@ -67,6 +67,9 @@ func (m *Monitor) StartBurst(now clock.Instant) {
 // IsInBurst reports whether a burst has not decided yet.
 func (m *Monitor) IsInBurst() bool { return m.remainingCount > 0 }
 
+// IsRecovering reports whether the choice is avoided, and needs more answers in time before its hold time starts.
+func (m *Monitor) IsRecovering() bool { return m.IsAvoided() && m.delay >= recoveryDelay }
+
 // DrawProbeTime returns when the probe should leave that follows an answer at now, or clock.Never.
 // The time is random, because a probe that follows an answer at once finds a stalling peer awake.
 func (m *Monitor) DrawProbeTime(now clock.Instant, random *rand.Rand) clock.Instant {

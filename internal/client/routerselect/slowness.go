@@ -48,15 +48,13 @@ func (a *Attachment) scorePing(now clock.Instant, answer *wirev1.Welcome) {
 	if isSample {
 		a.monitor.RecordProbe(now, a.pingedAt, roundTrip)
 	}
-	a.scheduleProbe(now)
-}
-
-// scheduleProbe leaves the samples to the keepalive unless they decide a move: the router's own verdict needs none, and its level forbids them.
-func (a *Attachment) scheduleProbe(now clock.Instant) {
+	// The keepalive alone samples a router that is slow, and each answer in time earns the next probe until it has recovered.
 	a.probeAt = 0
-	if a.monitor.IsInBurst() && a.welcome.GetDelayMs() == 0 && !a.load.IsActive(now) {
-		a.probeAt = a.monitor.DrawProbeTime(now, a.selector.Random)
-		a.selector.WakeBy(a.probeAt)
+	isDue := a.monitor.IsInBurst() || a.monitor.IsRecovering() && now.Sub(a.pingedAt) < a.detector.Latency.Minimum()+OverdueMargin
+	// The router's own verdict needs no probes, and its level forbids them.
+	if isDue && answer.GetDelayMs() == 0 && !a.load.IsActive(now) {
+		a.probeAt = a.monitor.DrawProbeTime(now, s.Random)
+		s.WakeBy(a.probeAt)
 	}
 }
 

@@ -208,3 +208,16 @@ func TestHostReplacesSlowHostingRouter(t *testing.T) {
 	l.measure(time.Second)
 	l.expectTimely(10 * time.Second)
 }
+
+// Keepalives alone would end the avoidance only after minutes.
+func TestClientReturnsToRouterWhoseConnectionWasLossy(t *testing.T) {
+	l := newPathLoad(t)
+	first := l.findRouter(1)
+	undo := first.losePackets(0.3, l.listProcesses(isDevice))
+	l.measure(20 * time.Second)
+	if l.client.machine.Router() == first.name {
+		t.Fatal("the client has not left")
+	}
+	undo()
+	l.waitUntil("the client returns", time.Minute, func() bool { return l.client.machine.Router() == first.name })
+}
