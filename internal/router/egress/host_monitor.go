@@ -14,6 +14,8 @@ const (
 	idleProbeInterval    = 2 * time.Second
 	openSpeedup          = 8
 	avoidedProbeInterval = 250 * time.Millisecond
+	// An open hastens no probe of a host that has sent a frame within minProbedSilence. It is not stalling, and its line may be full.
+	minProbedSilence = 20 * time.Millisecond
 	// silenceSampleInterval is the time after which a probe that has failed fails again. Repeated loss stalls a connection for seconds.
 	silenceSampleInterval = 800 * time.Millisecond
 )
@@ -68,7 +70,9 @@ func (e *Egress) scheduleProbe(host *Host, dueAt clock.Instant) {
 // hastenProbe follows an open. A probe that is due at once shares that open's write.
 func (e *Egress) hastenProbe(now clock.Instant, host *Host) {
 	monitor := &host.monitor
-	monitor.openCount++
+	if monitor.openCount++; now.Sub(monitor.heardAt) < minProbedSilence {
+		return
+	}
 	interval := max(idleProbeInterval/time.Duration(1+openSpeedup*monitor.openCount), score.ProbeInterval)
 	if dueAt := max(now, monitor.sampledAt.Add(interval)); monitor.state == probeAnswered && dueAt < monitor.dueAt {
 		e.scheduleProbe(host, dueAt)
