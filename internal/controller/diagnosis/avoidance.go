@@ -25,7 +25,6 @@ type avoidedKind struct {
 
 var avoidedKinds = map[wirev1.AvoidedKind]avoidedKind{
 	wirev1.AvoidedKind_AVOIDED_KIND_HOST:       {"host", "host", findIdentityName},
-	wirev1.AvoidedKind_AVOIDED_KIND_EGRESS:     {"egress", "hosting router", findRouterName},
 	wirev1.AvoidedKind_AVOIDED_KIND_ROUTER:     {"router", "router", findRouterName},
 	wirev1.AvoidedKind_AVOIDED_KIND_LINK:       {"link", "the link to router", findRouterName},
 	wirev1.AvoidedKind_AVOIDED_KIND_CONTROLLER: {"controller", "controller", findControllerName},
@@ -156,7 +155,7 @@ func (v *View) describeAvoidedIngresses(ingresses []ids.Router) []string {
 }
 
 func (k avoidanceKey) isRouter() bool {
-	return k.kind == wirev1.AvoidedKind_AVOIDED_KIND_EGRESS || k.kind == wirev1.AvoidedKind_AVOIDED_KIND_ROUTER
+	return k.kind == wirev1.AvoidedKind_AVOIDED_KIND_ROUTER
 }
 
 func containsReporter(avoided *Avoidance, routers []ids.Router) bool {

@@ -12,7 +12,7 @@ import (
 )
 
 func TestStatusAndExplainNameWhatIsAvoided(t *testing.T) {
-	const host, egress = wirev1.AvoidedKind_AVOIDED_KIND_HOST, wirev1.AvoidedKind_AVOIDED_KIND_EGRESS
+	const host, router = wirev1.AvoidedKind_AVOIDED_KIND_HOST, wirev1.AvoidedKind_AVOIDED_KIND_ROUTER
 	const late, stalls = wirev1.AvoidanceReason_AVOIDANCE_REASON_LATE_ANSWERS, wirev1.AvoidanceReason_AVOIDANCE_REASON_STALLS
 	w := newWorld(t)
 	w.avoidances = map[ids.Router][]*wirev1.Avoidance{
@@ -22,18 +22,18 @@ func TestStatusAndExplainNameWhatIsAvoided(t *testing.T) {
 			{Kind: 99, Id: serverID, Reason: late},
 			{Kind: host, Id: serverID, Reason: 99},
 		},
-		siteRouter: {{Kind: host, Id: serverID, Reason: late, AgeMs: 80_000, DelayMs: 150}, {Kind: egress, Id: siteRouter, Reason: stalls, AgeMs: 5000, DelayMs: 60}},
+		siteRouter: {{Kind: host, Id: serverID, Reason: late, AgeMs: 80_000, DelayMs: 150}, {Kind: router, Id: siteRouter, Reason: stalls, AgeMs: 5000, DelayMs: 60}},
 	}
 	expected := []string{
 		"host server has been avoided for 1m30s, because its answers are late (mean delay 150ms, measured by routers center, site): check its processors, and its line for loss",
-		"hosting router site has been avoided for 5s, because its process stalls (mean delay 60ms, measured by router site): check its processors and its CPU quota",
+		"router site has been avoided for 5s, because its process stalls (mean delay 60ms, measured by router site): check its processors and its CPU quota",
 	}
 	view := NewView("c1", w.state, w, w.devices, w.nowMs)
 	if warnings := view.ListWarnings(); !slices.Equal(warnings, expected) {
 		t.Errorf("warnings = %q, expected %q", warnings, expected)
 	}
 	response := view.Explain("scanner", "wms")
-	if steps := fmt.Sprint(response.Steps); !response.Connectable || !strings.Contains(steps, expected[0]) || strings.Contains(steps, "hosting router site") {
+	if steps := fmt.Sprint(response.Steps); !response.Connectable || !strings.Contains(steps, expected[0]) || strings.Contains(steps, "router site has") {
 		t.Errorf("steps = %s, expected a connection, and only the service's own host to be named", steps)
 	}
 }

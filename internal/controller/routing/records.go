@@ -66,7 +66,8 @@ func (t *terminator) describeRecord() *discovery.Record {
 	state := t.readEgressState()
 	return &discovery.Record{
 		Binding: uint64(t.key.binding), EgressId: uint32(t.router.id), Incarnation: uint64(t.incarnation), Version: t.version,
-		IsDraining: t.isDraining, IsUnhealthy: t.isUnhealthy, IsSlow: t.isSlow, HostId: uint32(t.key.host), TerminatorId: t.listener.Terminator,
+		IsDraining: t.isDraining, IsUnhealthy: t.isUnhealthy, IsSlow: t.isSlow, HostRoundTripMs: t.hostRoundTripMs,
+		HostId: uint32(t.key.host), TerminatorId: t.listener.Terminator,
 		Liveness: state.liveness, IsEgressDraining: state.isDraining, RegionHash: state.regionHash,
 	}
 }

@@ -44,8 +44,9 @@ type terminator struct {
 	isDraining bool
 	// isUnhealthy means that the listener refuses opens until its target recovers.
 	isUnhealthy bool
-	// isSlow is Presence.is_slow.
-	isSlow bool
+	// isSlow and hostRoundTripMs are as in Presence.
+	isSlow          bool
+	hostRoundTripMs uint32
 	// targetProtocol is Presence.target_protocol.
 	targetProtocol string
 	location       HostLocation
@@ -165,7 +166,7 @@ func (n *Network) putTerminator(router *routerState, key terminatorKey, presence
 	}
 	added := &terminator{
 		key: key, listener: service.listeners[claim], router: router, instance: presence.Instance, isDraining: presence.IsDraining, isUnhealthy: presence.IsUnhealthy,
-		incarnation: router.incarnation, version: presence.Version, isSlow: presence.IsSlow,
+		incarnation: router.incarnation, version: presence.Version, isSlow: presence.IsSlow, hostRoundTripMs: presence.HostRoundTripMs,
 		targetProtocol: presence.TargetProtocol, location: HostLocation{presence.HostRegion, presence.DistanceTier},
 	}
 	added.announcedState = added.readEgressState()

@@ -16,6 +16,8 @@ const (
 	avoidedProbeInterval = 250 * time.Millisecond
 	// An open hastens no probe of a host that has sent a frame within minProbedSilence. It is not stalling, and its line may be full.
 	minProbedSilence = 20 * time.Millisecond
+	// roundTripTolerance is the error in a host's round trip that the margins of ingresses and devices cover.
+	roundTripTolerance = 25 * time.Millisecond
 	// silenceSampleInterval is the time after which a probe that has failed fails again. Repeated loss stalls a connection for seconds.
 	silenceSampleInterval = 800 * time.Millisecond
 )
@@ -27,6 +29,8 @@ const (
 // A host that is full answers late too, but keeps sending. Its level already moves dials, and ends with its cause, so then only silence counts.
 type hostMonitor struct {
 	score score.Score
+	// roundTrip is the announced baseline of score.
+	roundTrip time.Duration
 	// timer is scheduled while the host has a terminator.
 	timer clock.Timer
 	// dueAt is when the next probe should leave, or else when the unanswered one should have.
@@ -125,7 +129,11 @@ func (e *Egress) takeProbeAnswer(now clock.Instant, host *Host, header *protocol
 	}
 	// Without a baseline the timeout has said nothing about the host, whose line may only be long.
 	isNewSample := monitor.state == probeAwaited && now >= monitor.fullUntil || monitor.score.Baseline() == 0
-	if isNewSample && monitor.score.RecordLatency(now, now.Sub(monitor.dueAt)) {
+	hasChanged := isNewSample && monitor.score.RecordLatency(now, now.Sub(monitor.dueAt))
+	if baseline := monitor.score.Baseline(); (baseline - monitor.roundTrip).Abs() > roundTripTolerance {
+		monitor.roundTrip, hasChanged = baseline, true
+	}
+	if hasChanged {
 		e.announceVerdict(now, host)
 	}
 	interval := idleProbeInterval
@@ -140,10 +148,14 @@ func (e *Egress) takeProbeAnswer(now clock.Instant, host *Host, header *protocol
 	return true
 }
 
-// announceVerdict follows a change of whether host is avoided.
+// describe sets the fields of presence that the monitor measures.
+func (m *hostMonitor) describe(presence *wirev1.Presence) {
+	presence.IsSlow, presence.HostRoundTripMs = m.score.IsAvoided(), uint32(m.roundTrip.Milliseconds())
+}
+
+// announceVerdict follows a change of what describe sets.
 func (e *Egress) announceVerdict(now clock.Instant, host *Host) {
-	isSlow := host.monitor.score.IsAvoided()
-	if isSlow {
+	if host.monitor.score.IsAvoided() {
 		e.slowHosts.Set(host, host)
 	} else {
 		e.slowHosts.Delete(host)
@@ -151,21 +163,18 @@ func (e *Egress) announceVerdict(now clock.Instant, host *Host) {
 	for _, bound := range host.terminators.Values() {
 		if bound.presence.Online {
 			bound.presence = bound.presence.CloneVT()
-			bound.presence.IsSlow = isSlow
+			host.monitor.describe(bound.presence)
 			e.queuePresence(now, bound.presence)
 		}
 	}
 }
 
-// ListAvoidances describes the slow hosts, or else this router if its own lateness explains them.
+// ListAvoidances describes the slow hosts. The router's own terminators are slow only if it stalls, which it reports itself.
 func (e *Egress) ListAvoidances(now clock.Instant) (avoidances []*wirev1.Avoidance) {
-	isStalling := e.Timers.Lateness.Grace(now) >= score.MaxDelay/2
 	for _, host := range e.slowHosts.Select(func(host *Host) bool { return host.terminators.Len() > 0 }) {
-		hostID := host.terminators.Values()[0].presence.HostId
-		if isStalling || hostID == 0 {
-			return []*wirev1.Avoidance{host.monitor.score.Describe(now, wirev1.AvoidedKind_AVOIDED_KIND_EGRESS, uint32(e.Self), wirev1.AvoidanceReason_AVOIDANCE_REASON_STALLS)}
+		if hostID := host.terminators.Values()[0].presence.HostId; hostID != 0 {
+			avoidances = append(avoidances, host.monitor.score.Describe(now, wirev1.AvoidedKind_AVOIDED_KIND_HOST, hostID, wirev1.AvoidanceReason_AVOIDANCE_REASON_LATE_ANSWERS))
 		}
-		avoidances = append(avoidances, host.monitor.score.Describe(now, wirev1.AvoidedKind_AVOIDED_KIND_HOST, hostID, wirev1.AvoidanceReason_AVOIDANCE_REASON_LATE_ANSWERS))
 	}
 	return avoidances
 }

@@ -89,7 +89,7 @@ func (e *Egress) Bind(now clock.Instant, host *Host, serviceName string, presenc
 		bound.host.terminators.Delete(binding)
 		presence.IsDraining, presence.Version = bound.presence.IsDraining, bound.presence.Version
 	}
-	presence.IsSlow = host.monitor.score.IsAvoided()
+	host.monitor.describe(presence)
 	e.startMonitor(now, host)
 	if !presence.EqualVT(bound.presence) {
 		e.queuePresence(now, presence)

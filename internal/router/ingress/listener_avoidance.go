@@ -2,6 +2,7 @@ package ingress
 
 import (
 	"slices"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/discovery"
@@ -67,4 +68,19 @@ func (l *listener) avoidsRoute(now clock.Instant, index int) bool {
 		return false
 	}
 	return !l.terminators[other].record.IsSlow && !discovery.IsOffline(l.terminators[other].record)
+}
+
+// findHostRoundTrip returns the longest round trip between the listener and one of its egresses.
+func (l *listener) findHostRoundTrip() (longest time.Duration) {
+	for _, each := range l.terminators {
+		longest = max(longest, min(time.Duration(each.record.HostRoundTripMs)*time.Millisecond, maxProbeInterval))
+	}
+	return longest
+}
+
+// isKnownLate reports whether the listener or all of its routes are slow or full, so that a late answer is no sign of its death.
+func (l *listener) isKnownLate(now clock.Instant) bool {
+	isFull := l.load != nil && l.load.host.IsActive(now)
+	hasSlowRoutes := l.routes.isSlow(l.routes.selectRoute(now, 0)) && l.routes.isSlow(l.routes.selectRoute(now, 1))
+	return l.avoidance.isSlow || isFull || hasSlowRoutes
 }

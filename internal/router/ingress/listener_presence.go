@@ -67,7 +67,7 @@ func (l *listener) setListing(now clock.Instant, isListed, isRetained bool) {
 		// It may be draining, or gone.
 		l.probe(now)
 	} else if isRetained && l.monitor.firstProbeAt != 0 && l.monitor.state < listenerCutOff {
-		// The margin of earlier false alarms no longer applies.
+		// lateAnswerMargin no longer applies.
 		l.Timers.ScheduleBy(&l.monitor.timer, max(now, l.monitor.firstProbeAt.Add(l.routes.findLongestRoundTrip()+answerMargin)))
 	}
 	delete(l.service.missingAt, l.binding)

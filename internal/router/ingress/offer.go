@@ -34,7 +34,7 @@ func (c *Client) newOffer(now clock.Instant, cached *service, binding ids.Bindin
 		if listed.isOffered() && (listed.successor == nil || c.acceptsSuccessors) {
 			offer.Listeners = append(offer.Listeners, listed.describeReturn(now, &wirev1.OfferedListener{
 				Binding: uint64(listed.binding), Statement: listed.statement, Rank: listed.computeRank(), Weight: listed.weight,
-				RoundTripUs: uint32(listed.routes.findLongestRoundTrip().Microseconds()), IsRetained: listed.isRetained, Successor: listed.successor,
+				RoundTripUs: uint32((listed.routes.findLongestRoundTrip() + listed.findHostRoundTrip()).Microseconds()), IsRetained: listed.isRetained, Successor: listed.successor,
 			}))
 		}
 	}

@@ -15,9 +15,8 @@ import (
 const (
 	// answerMargin is the least time beyond the round trip that a listener or an egress may take to answer.
 	answerMargin = 50 * time.Millisecond
-	// Each false alarm doubles a listener's margin, up to maxMarginShift times, until marginPenaltyTTL after the last.
-	maxMarginShift   = 4
-	marginPenaltyTTL = 20 * time.Second
+	// lateAnswerMargin replaces it while the listener is known to answer late.
+	lateAnswerMargin = 800 * time.Millisecond
 	// maxProbeInterval bounds the time between two checks of an unreachable listener.
 	maxProbeInterval = 3 * time.Second
 	// The circuits of a listener that no controller knows to be online close exitedTimeout
@@ -65,21 +64,17 @@ type listenerMonitor struct {
 	absentAt [2]clock.Instant
 	// isExitReported holds NoListener.has_exited of those answers.
 	isExitReported [2]bool
-	marginShift    uint8
-	penalizedAt    clock.Instant
 	// heldOpens wait for the result of a probe.
 	heldOpens []func(now clock.Instant)
 }
 
-func (m *listenerMonitor) findMarginShift(now clock.Instant) uint8 {
-	if now.Sub(m.penalizedAt) >= marginPenaltyTTL {
-		return 0
-	}
-	return m.marginShift
-}
-
+// computeTimeout returns the time after which an answer is overdue. roundTrip ends at the egress.
 func (l *listener) computeTimeout(now clock.Instant, roundTrip time.Duration) time.Duration {
-	return roundTrip*9/8 + answerMargin<<l.monitor.findMarginShift(now)
+	margin := answerMargin
+	if !l.isRetained && l.isKnownLate(now) {
+		margin = lateAnswerMargin
+	}
+	return (roundTrip+l.findHostRoundTrip())*9/8 + margin
 }
 
 // awaitAnswer records that a frame left which the listener must answer.
@@ -166,8 +161,6 @@ func (l *listener) discardRouteProbes(now clock.Instant) {
 // probeIfUnused tests a listener that no frame is testing, unless credit is short.
 func (l *listener) probeIfUnused(now clock.Instant) {
 	if l.monitor.firstProbeAt == 0 && !l.monitor.timer.IsScheduled() && l.allowsProbe(now, false) {
-		// With a waiter, an answer is no false alarm.
-		l.monitor.heldOpens = append(l.monitor.heldOpens, func(clock.Instant) {})
 		l.probe(now)
 	}
 }
@@ -316,10 +309,6 @@ func (l *listener) recordArrival(now clock.Instant, path protocol.Path) int {
 		monitor.absentAt[index] = 0
 		l.routes.routes[index].receivedAt = now
 		l.routes.routes[index].downUntil = 0
-	}
-	if isFalseAlarm := monitor.firstProbeAt != 0 && len(monitor.heldOpens) == 0 && !l.isRetained && monitor.state <= listenerSilent; isFalseAlarm {
-		monitor.marginShift = min(monitor.findMarginShift(now)+1, maxMarginShift)
-		monitor.penalizedAt = now
 	}
 	l.isRetained = false
 	monitor.firstProbeAt, monitor.lastProbeAt = 0, 0

@@ -146,10 +146,6 @@ func TestDialsAndStreamsLeaveSlowHostingRouter(t *testing.T) {
 	if index := slices.IndexFunc(later, func(each *transfer) bool { return s.findHop(each, -1) == slow }); index >= 0 {
 		t.Errorf("dial %d took the slow router", index)
 	}
-	s.waitUntil("the slow router runs", time.Second, func() bool { return slow.state == stateRunning })
-	if reported := slow.listAvoidances(); len(reported) != 1 || reported[0].Kind != wirev1.AvoidedKind_AVOIDED_KIND_EGRESS {
-		t.Errorf("avoidances = %v, expected the router itself", reported)
-	}
 }
 
 func TestOneStallOfHostChangesNoRank(t *testing.T) {
@@ -239,5 +235,25 @@ func TestHedgesStayWithinTheirBudget(t *testing.T) {
 	s.expectSuccess(dials)
 	if hedgeCount := countOffered(dials, s.hosts[0]) + countOffered(dials, s.hosts[1]) - len(dials); hedgeCount < 1 || hedgeCount > 4+len(dials)/25 {
 		t.Errorf("hedge_count=%d for %d late dials, expected the burst of 4 and at most 4%% more", hedgeCount, len(dials))
+	}
+}
+
+// The ingress must not take a long line for silence, and leave each host before its answer arrives.
+func TestHostsOnLongLinesAreNeitherSlowNorSilent(t *testing.T) {
+	const lineLatency = 150 * time.Millisecond
+	s := newScript(t, func(s *script) {
+		s.addDevice("alpha", 4, 3)
+		for _, host := range s.hosts {
+			host.lineLatency = lineLatency
+		}
+	})
+	s.runFor(3 * time.Second)
+	dials := s.dialFor(10*time.Second, time.Second, pattern{requestSize: 64, replySize: 64})
+	longest, offeredCount := slices.Max(s.expectSuccess(dials)), countOffered(dials, s.hosts[0])+countOffered(dials, s.hosts[1])
+	if limit := 2*(lineLatency+s.regionLatency) + 50*time.Millisecond; longest > limit || offeredCount > len(dials) {
+		t.Errorf("%d dials took up to %s and %d streams, expected at most %s and one each", len(dials), longest, offeredCount, limit)
+	}
+	if reported := s.findRouter(3).listAvoidances(); len(reported) > 0 {
+		t.Errorf("avoidances = %v, expected none", reported)
 	}
 }

@@ -61,9 +61,9 @@ func (w *world) isCut(a, b *process) bool {
 // findLatency returns the one-way delay. Devices are near every router, so that any may serve them.
 func (w *world) findLatency(a, b *process) time.Duration {
 	if a.region == b.region || a.device != nil && !a.device.hasRegion || b.device != nil && !b.device.hasRegion {
-		return time.Millisecond
+		return time.Millisecond + a.lineLatency + b.lineLatency
 	}
-	return w.regionLatency
+	return w.regionLatency + a.lineLatency + b.lineLatency
 }
 
 // connection is one end of a reliable connection. It implements protocol.Conn.

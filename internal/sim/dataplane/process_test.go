@@ -23,6 +23,8 @@ const (
 
 // process is one machine, across its restarts. It implements clock.Clock.
 type process struct {
+	// lineLatency is added to each direction of each of its connections.
+	lineLatency time.Duration
 	*world
 	name   string
 	region int

@@ -1265,7 +1265,7 @@ type OfferedListener struct {
 	Statement []byte `protobuf:"bytes,2,opt,name=statement,proto3" json:"statement,omitempty"`
 	Rank      uint32 `protobuf:"varint,3,opt,name=rank,proto3" json:"rank,omitempty"`
 	Weight    uint32 `protobuf:"varint,4,opt,name=weight,proto3" json:"weight,omitempty"`
-	// From the ingress to the egress on the slower route, without queueing.
+	// From the ingress to the host on the slower route, without queueing.
 	RoundTripUs uint32 `protobuf:"varint,5,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
 	// As in TicketListener, and the ingress has not heard the listener since.
 	IsRetained bool `protobuf:"varint,20,opt,name=is_retained,json=isRetained,proto3" json:"is_retained,omitempty"`

@@ -82,14 +82,15 @@ type ListenerRecord struct {
 	// Versions compare only within one incarnation of the egress. The version is 0 at an egress of v0.4.1.
 	Incarnation uint64 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Version     uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
-	// The egress does not offer the listener at version. The next five fields are then not set.
+	// The egress does not offer the listener at version. The next six fields are then not set.
 	IsWithdrawn bool `protobuf:"varint,5,opt,name=is_withdrawn,json=isWithdrawn,proto3" json:"is_withdrawn,omitempty"`
 	// As in Presence.
-	IsDraining   bool   `protobuf:"varint,6,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
-	IsUnhealthy  bool   `protobuf:"varint,7,opt,name=is_unhealthy,json=isUnhealthy,proto3" json:"is_unhealthy,omitempty"`
-	IsSlow       bool   `protobuf:"varint,200,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
-	HostId       uint32 `protobuf:"varint,8,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
-	TerminatorId uint32 `protobuf:"varint,9,opt,name=terminator_id,json=terminatorId,proto3" json:"terminator_id,omitempty"`
+	IsDraining      bool   `protobuf:"varint,6,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	IsUnhealthy     bool   `protobuf:"varint,7,opt,name=is_unhealthy,json=isUnhealthy,proto3" json:"is_unhealthy,omitempty"`
+	IsSlow          bool   `protobuf:"varint,200,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
+	HostRoundTripMs uint32 `protobuf:"varint,201,opt,name=host_round_trip_ms,json=hostRoundTripMs,proto3" json:"host_round_trip_ms,omitempty"`
+	HostId          uint32 `protobuf:"varint,8,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
+	TerminatorId    uint32 `protobuf:"varint,9,opt,name=terminator_id,json=terminatorId,proto3" json:"terminator_id,omitempty"`
 	// The remaining fields are the relaying controller's, and have no version.
 	// The controller has no live connection to incarnation, so there may be a later record.
 	IsUnheard        bool           `protobuf:"varint,10,opt,name=is_unheard,json=isUnheard,proto3" json:"is_unheard,omitempty"`
@@ -185,6 +186,13 @@ func (x *ListenerRecord) GetIsSlow() bool {
 		return x.IsSlow
 	}
 	return false
+}
+
+func (x *ListenerRecord) GetHostRoundTripMs() uint32 {
+	if x != nil {
+		return x.HostRoundTripMs
+	}
+	return 0
 }
 
 func (x *ListenerRecord) GetHostId() uint32 {
@@ -341,7 +349,7 @@ var File_holdfast_wire_v1_listener_proto protoreflect.FileDescriptor
 
 const file_holdfast_wire_v1_listener_proto_rawDesc = "" +
 	"\n" +
-	"\x1fholdfast/wire/v1/listener.proto\x12\x10holdfast.wire.v1\"\xee\x03\n" +
+	"\x1fholdfast/wire/v1/listener.proto\x12\x10holdfast.wire.v1\"\x9c\x04\n" +
 	"\x0eListenerRecord\x12\x18\n" +
 	"\abinding\x18\x01 \x01(\x06R\abinding\x12\x1b\n" +
 	"\tegress_id\x18\x02 \x01(\rR\begressId\x12 \n" +
@@ -351,7 +359,8 @@ const file_holdfast_wire_v1_listener_proto_rawDesc = "" +
 	"\vis_draining\x18\x06 \x01(\bR\n" +
 	"isDraining\x12!\n" +
 	"\fis_unhealthy\x18\a \x01(\bR\visUnhealthy\x12\x18\n" +
-	"\ais_slow\x18\xc8\x01 \x01(\bR\x06isSlow\x12\x17\n" +
+	"\ais_slow\x18\xc8\x01 \x01(\bR\x06isSlow\x12,\n" +
+	"\x12host_round_trip_ms\x18\xc9\x01 \x01(\rR\x0fhostRoundTripMs\x12\x17\n" +
 	"\ahost_id\x18\b \x01(\rR\x06hostId\x12#\n" +
 	"\rterminator_id\x18\t \x01(\rR\fterminatorId\x12\x1d\n" +
 	"\n" +

@@ -33,6 +33,7 @@ func (m *ListenerRecord) CloneVT() *ListenerRecord {
 	r.IsDraining = m.IsDraining
 	r.IsUnhealthy = m.IsUnhealthy
 	r.IsSlow = m.IsSlow
+	r.HostRoundTripMs = m.HostRoundTripMs
 	r.HostId = m.HostId
 	r.TerminatorId = m.TerminatorId
 	r.IsUnheard = m.IsUnheard
@@ -142,6 +143,9 @@ func (this *ListenerRecord) EqualVT(that *ListenerRecord) bool {
 	if this.IsSlow != that.IsSlow {
 		return false
 	}
+	if this.HostRoundTripMs != that.HostRoundTripMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -225,6 +229,13 @@ func (m *ListenerRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HostRoundTripMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HostRoundTripMs))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.IsSlow {
 		i--
@@ -472,6 +483,9 @@ func (m *ListenerRecord) SizeVT() (n int) {
 	}
 	if m.IsSlow {
 		n += 3
+	}
+	if m.HostRoundTripMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HostRoundTripMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -793,6 +807,25 @@ func (m *ListenerRecord) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsSlow = bool(v != 0)
+		case 201:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HostRoundTripMs", wireType)
+			}
+			m.HostRoundTripMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HostRoundTripMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
