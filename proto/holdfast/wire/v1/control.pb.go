@@ -34,8 +34,6 @@ const (
 	AvoidedKind_AVOIDED_KIND_UNSPECIFIED AvoidedKind = 0
 	// An identity, as a host behind the reporting router.
 	AvoidedKind_AVOIDED_KIND_HOST AvoidedKind = 1
-	// A router, as an egress.
-	AvoidedKind_AVOIDED_KIND_EGRESS AvoidedKind = 2
 	// A router, in every role.
 	AvoidedKind_AVOIDED_KIND_ROUTER AvoidedKind = 3
 	// The link from the reporting router to a router.
@@ -48,7 +46,6 @@ var (
 	AvoidedKind_name = map[int32]string{
 		0: "AVOIDED_KIND_UNSPECIFIED",
 		1: "AVOIDED_KIND_HOST",
-		2: "AVOIDED_KIND_EGRESS",
 		3: "AVOIDED_KIND_ROUTER",
 		4: "AVOIDED_KIND_LINK",
 		5: "AVOIDED_KIND_CONTROLLER",
@@ -56,7 +53,6 @@ var (
 	AvoidedKind_value = map[string]int32{
 		"AVOIDED_KIND_UNSPECIFIED": 0,
 		"AVOIDED_KIND_HOST":        1,
-		"AVOIDED_KIND_EGRESS":      2,
 		"AVOIDED_KIND_ROUTER":      3,
 		"AVOIDED_KIND_LINK":        4,
 		"AVOIDED_KIND_CONTROLLER":  5,
@@ -3067,9 +3063,11 @@ type Presence struct {
 	// Greater than that of each earlier change to any terminator of the router's incarnation. v0.4.1 sends none.
 	Version uint64 `protobuf:"varint,180,opt,name=version,proto3" json:"version,omitempty"`
 	// The egress's probes of the listener are answered late, because of its host, the host's line or the egress itself.
-	IsSlow        bool `protobuf:"varint,200,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsSlow bool `protobuf:"varint,200,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
+	// The shortest time in which the host has answered those probes, or 0 if that is negligible.
+	HostRoundTripMs uint32 `protobuf:"varint,201,opt,name=host_round_trip_ms,json=hostRoundTripMs,proto3" json:"host_round_trip_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Presence) Reset() {
@@ -3212,6 +3210,13 @@ func (x *Presence) GetIsSlow() bool {
 		return x.IsSlow
 	}
 	return false
+}
+
+func (x *Presence) GetHostRoundTripMs() uint32 {
+	if x != nil {
+		return x.HostRoundTripMs
+	}
+	return 0
 }
 
 // DeviceReport says which devices are connected to the router.
@@ -6671,7 +6676,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x0ePresenceReport\x12\x12\n" +
 	"\x04full\x18\x01 \x01(\bR\x04full\x12<\n" +
 	"\vterminators\x18\x02 \x03(\v2\x1a.holdfast.wire.v1.PresenceR\vterminators\x12\x19\n" +
-	"\aversion\x18\xb4\x01 \x01(\x04R\aversion\"\xf3\x03\n" +
+	"\aversion\x18\xb4\x01 \x01(\x04R\aversion\"\xa1\x04\n" +
 	"\bPresence\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12\x17\n" +
@@ -6692,7 +6697,8 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"hostRegion\x12#\n" +
 	"\rdistance_tier\x18\\ \x01(\rR\fdistanceTier\x12\x19\n" +
 	"\aversion\x18\xb4\x01 \x01(\x04R\aversion\x12\x18\n" +
-	"\ais_slow\x18\xc8\x01 \x01(\bR\x06isSlow\"[\n" +
+	"\ais_slow\x18\xc8\x01 \x01(\bR\x06isSlow\x12,\n" +
+	"\x12host_round_trip_ms\x18\xc9\x01 \x01(\rR\x0fhostRoundTripMs\"[\n" +
 	"\fDeviceReport\x12\x12\n" +
 	"\x04full\x18\x01 \x01(\bR\x04full\x127\n" +
 	"\adevices\x18\x02 \x03(\v2\x1d.holdfast.wire.v1.DeviceStateR\adevices\"\xc1\x02\n" +
@@ -6969,11 +6975,10 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"RenewReply\x12\x14\n" +
 	"\x05chain\x18\x01 \x03(\fR\x05chain\x12\x14\n" +
-	"\x05roots\x18\x02 \x03(\fR\x05roots*\xa8\x01\n" +
+	"\x05roots\x18\x02 \x03(\fR\x05roots*\x8f\x01\n" +
 	"\vAvoidedKind\x12\x1c\n" +
 	"\x18AVOIDED_KIND_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11AVOIDED_KIND_HOST\x10\x01\x12\x17\n" +
-	"\x13AVOIDED_KIND_EGRESS\x10\x02\x12\x17\n" +
 	"\x13AVOIDED_KIND_ROUTER\x10\x03\x12\x15\n" +
 	"\x11AVOIDED_KIND_LINK\x10\x04\x12\x1b\n" +
 	"\x17AVOIDED_KIND_CONTROLLER\x10\x05*\xb8\x01\n" +

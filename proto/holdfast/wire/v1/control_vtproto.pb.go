@@ -1152,6 +1152,7 @@ func (m *Presence) CloneVT() *Presence {
 	r.DistanceTier = m.DistanceTier
 	r.Version = m.Version
 	r.IsSlow = m.IsSlow
+	r.HostRoundTripMs = m.HostRoundTripMs
 	if rhs := m.HostKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -4608,6 +4609,9 @@ func (this *Presence) EqualVT(that *Presence) bool {
 		return false
 	}
 	if this.IsSlow != that.IsSlow {
+		return false
+	}
+	if this.HostRoundTripMs != that.HostRoundTripMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -9453,6 +9457,13 @@ func (m *Presence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HostRoundTripMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HostRoundTripMs))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.IsSlow {
 		i--
 		if m.IsSlow {
@@ -14166,6 +14177,9 @@ func (m *Presence) SizeVT() (n int) {
 	}
 	if m.IsSlow {
 		n += 3
+	}
+	if m.HostRoundTripMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HostRoundTripMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -22798,6 +22812,25 @@ func (m *Presence) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsSlow = bool(v != 0)
+		case 201:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HostRoundTripMs", wireType)
+			}
+			m.HostRoundTripMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HostRoundTripMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
