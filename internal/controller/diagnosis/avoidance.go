@@ -138,7 +138,7 @@ func (v *View) describeAvoidedHosts(service ids.Service) []string {
 			if avoided.kind == wirev1.AvoidedKind_AVOIDED_KIND_HOST {
 				return found.identity == ids.Identity(avoided.id) && containsReporter(avoided, found.onlineRouters)
 			}
-			return avoided.isRouter() && slices.Contains(found.onlineRouters, ids.Router(avoided.id))
+			return avoided.kind == wirev1.AvoidedKind_AVOIDED_KIND_ROUTER && slices.Contains(found.onlineRouters, ids.Router(avoided.id))
 		})
 	})
 }
@@ -150,13 +150,10 @@ func (v *View) describeAvoidedIngresses(ingresses []ids.Router) []string {
 		if avoided.kind == wirev1.AvoidedKind_AVOIDED_KIND_ROUTER {
 			return slices.Contains(ingresses, id) || v.Snapshot.Router(id).GetTransit()
 		}
-		return avoided.kind != wirev1.AvoidedKind_AVOIDED_KIND_HOST && !avoided.isRouter() && containsReporter(avoided, ingresses)
+		return avoided.kind != wirev1.AvoidedKind_AVOIDED_KIND_HOST && containsReporter(avoided, ingresses)
 	})
 }
 
-func (k avoidanceKey) isRouter() bool {
-	return k.kind == wirev1.AvoidedKind_AVOIDED_KIND_ROUTER
-}
 
 func containsReporter(avoided *Avoidance, routers []ids.Router) bool {
 	return slices.ContainsFunc(routers, func(router ids.Router) bool { return slices.Contains(avoided.reporters, router) })

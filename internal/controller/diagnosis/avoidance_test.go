@@ -33,8 +33,13 @@ func TestStatusAndExplainNameWhatIsAvoided(t *testing.T) {
 		t.Errorf("warnings = %q, expected %q", warnings, expected)
 	}
 	response := view.Explain("scanner", "wms")
-	if steps := fmt.Sprint(response.Steps); !response.Connectable || !strings.Contains(steps, expected[0]) || strings.Contains(steps, "router site has") {
-		t.Errorf("steps = %s, expected a connection, and only the service's own host to be named", steps)
+	if !response.Connectable {
+		t.Errorf("steps = %v, expected a connection", response.Steps)
+	}
+	for _, step := range response.Steps {
+		if strings.Contains(step.Detail, expected[0]) != (step.Name == "terminator") || strings.Contains(step.Detail, expected[1]) != (step.Name == "path") {
+			t.Errorf("step %s = %q, expected the host only in the step terminator, and the ingress only in the step path", step.Name, step.Detail)
+		}
 	}
 }
 

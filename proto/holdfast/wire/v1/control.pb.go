@@ -35,10 +35,10 @@ const (
 	// An identity, as a host behind the reporting router.
 	AvoidedKind_AVOIDED_KIND_HOST AvoidedKind = 1
 	// A router, in every role.
-	AvoidedKind_AVOIDED_KIND_ROUTER AvoidedKind = 3
+	AvoidedKind_AVOIDED_KIND_ROUTER AvoidedKind = 2
 	// The link from the reporting router to a router.
-	AvoidedKind_AVOIDED_KIND_LINK       AvoidedKind = 4
-	AvoidedKind_AVOIDED_KIND_CONTROLLER AvoidedKind = 5
+	AvoidedKind_AVOIDED_KIND_LINK       AvoidedKind = 3
+	AvoidedKind_AVOIDED_KIND_CONTROLLER AvoidedKind = 4
 )
 
 // Enum value maps for AvoidedKind.
@@ -46,16 +46,16 @@ var (
 	AvoidedKind_name = map[int32]string{
 		0: "AVOIDED_KIND_UNSPECIFIED",
 		1: "AVOIDED_KIND_HOST",
-		3: "AVOIDED_KIND_ROUTER",
-		4: "AVOIDED_KIND_LINK",
-		5: "AVOIDED_KIND_CONTROLLER",
+		2: "AVOIDED_KIND_ROUTER",
+		3: "AVOIDED_KIND_LINK",
+		4: "AVOIDED_KIND_CONTROLLER",
 	}
 	AvoidedKind_value = map[string]int32{
 		"AVOIDED_KIND_UNSPECIFIED": 0,
 		"AVOIDED_KIND_HOST":        1,
-		"AVOIDED_KIND_ROUTER":      3,
-		"AVOIDED_KIND_LINK":        4,
-		"AVOIDED_KIND_CONTROLLER":  5,
+		"AVOIDED_KIND_ROUTER":      2,
+		"AVOIDED_KIND_LINK":        3,
+		"AVOIDED_KIND_CONTROLLER":  4,
 	}
 )
 
@@ -6979,9 +6979,9 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\vAvoidedKind\x12\x1c\n" +
 	"\x18AVOIDED_KIND_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11AVOIDED_KIND_HOST\x10\x01\x12\x17\n" +
-	"\x13AVOIDED_KIND_ROUTER\x10\x03\x12\x15\n" +
-	"\x11AVOIDED_KIND_LINK\x10\x04\x12\x1b\n" +
-	"\x17AVOIDED_KIND_CONTROLLER\x10\x05*\xb8\x01\n" +
+	"\x13AVOIDED_KIND_ROUTER\x10\x02\x12\x15\n" +
+	"\x11AVOIDED_KIND_LINK\x10\x03\x12\x1b\n" +
+	"\x17AVOIDED_KIND_CONTROLLER\x10\x04*\xb8\x01\n" +
 	"\x0fAvoidanceReason\x12 \n" +
 	"\x1cAVOIDANCE_REASON_UNSPECIFIED\x10\x00\x12!\n" +
 	"\x1dAVOIDANCE_REASON_LATE_ANSWERS\x10\x01\x12\x1b\n" +
