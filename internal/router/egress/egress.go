@@ -14,11 +14,6 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-const (
-	// maxLossReportDelay is how long the report of a lost router waits for a status, and then in the background class.
-	maxLossReportDelay = protocol.StatusInterval + protocol.MaxBackgroundDelay
-)
-
 // Egress is the egress side of one start of a router.
 type Egress struct {
 	*machine.Environment
@@ -43,6 +38,8 @@ type Egress struct {
 	presenceTimer clock.Timer
 	// presenceVersion is that of the last change.
 	presenceVersion uint64
+	// recentLosses holds the latest lost routers, oldest first.
+	recentLosses []routerLoss
 	// slowHosts holds the hosts whose score is avoided.
 	slowHosts ordered.Map[*Host, *Host]
 
@@ -94,17 +91,7 @@ func (e *Egress) HandleConfig() { clear(e.passKeys) }
 
 // HandleChanges tells the hosts of lost routers, and of changes to their services.
 func (e *Egress) HandleChanges(now clock.Instant, changes *wirev1.Changes) {
-	if len(changes.LostRouters) > 0 {
-		for _, lost := range changes.LostRouters {
-			if lost.SilenceMs != 0 {
-				lost.SilenceMs += uint32(maxLossReportDelay.Milliseconds())
-			}
-		}
-		message := &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_LostRouters{LostRouters: &wirev1.LostRouters{Routers: changes.LostRouters}}}
-		for _, bound := range e.terminators.Select(func(bound *terminator) bool { return bound == bound.host.terminators.Values()[0] }) {
-			bound.host.conn.SendMessage(protocol.Flow{}, protocol.FlagBackground, message)
-		}
-	}
+	e.announceLostRouters(now, changes.LostRouters)
 	if !changes.Everything && changes.Lost == nil && len(changes.Services) == 0 {
 		return
 	}

@@ -90,6 +90,9 @@ func (e *Egress) Bind(now clock.Instant, host *Host, serviceName string, presenc
 		presence.IsDraining, presence.Version = bound.presence.IsDraining, bound.presence.Version
 	}
 	host.monitor.describe(presence)
+	if host.terminators.Len() == 0 && bound.host != host {
+		e.repeatLostRouters(now, host)
+	}
 	e.startMonitor(now, host)
 	if !presence.EqualVT(bound.presence) {
 		e.queuePresence(now, presence)

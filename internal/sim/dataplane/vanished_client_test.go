@@ -64,19 +64,16 @@ func TestRestartOfAllRoutersDoesNotDelayResetAtHost(t *testing.T) {
 			t.Run(fmt.Sprint("state=", state, " downtime=", downtime), func(t *testing.T) {
 				s := newScript(t)
 				opened := s.openStream(idlePattern)
-				const idleTime = 5 * time.Second
-				s.runFor(idleTime)
+				s.runFor(5 * time.Second)
 				s.client.crash(state)
 				for _, r := range s.routers {
 					r.crash(state)
 					s.schedule(downtime, r.restart)
 				}
-				// A host that reconnects after the controllers' notice of the restart counts from its last contact with the ingress.
-				keptTime := min(downtime+protocol.ResumeTimeout, protocol.AuditTimeout-idleTime-100*time.Millisecond)
-				if s.runFor(keptTime); opened.hosts[0].err != nil {
-					t.Fatalf("the host reset the stream within %s of the crash: %v", keptTime, opened.hosts[0].err)
+				if s.runFor(downtime + protocol.ResumeTimeout); opened.hosts[0].err != nil {
+					t.Fatalf("the host reset the stream within %s of the restart: %v", protocol.ResumeTimeout, opened.hosts[0].err)
 				}
-				s.expectReset(protocol.AuditTimeout-keptTime, opened.hosts[0])
+				s.expectReset(protocol.AuditTimeout-downtime-protocol.ResumeTimeout, opened.hosts[0])
 			})
 		}
 	}
