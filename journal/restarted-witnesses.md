@@ -37,6 +37,8 @@ and six of the next 20,000 failed, none by losing a write:
 
 After these fixes, seeds 1 to 23,000 pass. They drew two unwitnessed old disks 6,328 times, and a copy of a cluster of one 2,341 times.
 
+A later run found a variant of 19397, as seed 1262 of 6,000: the old copy learned the epoch from a peer, and the router's objection came too late to count. Until it rejoins, a member now compares with the counter at its start.
+
 ## Cost
 
 With one of five dead, two restarts at once need `trust-disk` on one machine, and a power loss on three. A new cluster needs every controller for its first write.

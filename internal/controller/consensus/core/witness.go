@@ -27,6 +27,8 @@ const (
 type witnessState struct {
 	// gaps outlives Metadata.CounterGaps, so that a late witness still counts. It is never empty.
 	gaps []*peerv1.CounterGap
+	// start is the counter with which this process found the disk.
+	start *wirev1.DiskCounter
 	// vouched means that the operator has attested that the disk is no old copy. No witness
 	// can, because the member may have made later writes while that witness was cut off.
 	vouched bool
@@ -61,6 +63,7 @@ func (c *Core) loadWitnesses() {
 	metadata.CounterGaps = append(metadata.CounterGaps, gap)
 	c.witness = witnessState{gaps: metadata.CounterGaps}
 	c.disk.counter = c.buildCounter()
+	c.witness.start = c.disk.counter
 	hardState.DiskCounter = gap.End
 }
 
@@ -115,9 +118,14 @@ func (c *Core) lacksCounter(heard *wirev1.DiskCounter) bool {
 	if ids.Controller(heard.GetControllerId()) != c.config.Self {
 		return false
 	}
-	own := c.buildCounter()
+	own, gaps := c.buildCounter(), c.witness.gaps
+	// In an epoch that this process has entered, its counter exceeds those that the disk has lost. Until it rejoins, its start is what counts.
+	isOfThisProcess := gaps[len(gaps)-1].End <= heard.Counter && heard.Counter <= own.Counter
+	if hasEnteredEpoch := own.RaftId == 0 && own.ClusterEpoch > c.witness.start.ClusterEpoch; hasEnteredEpoch && !isOfThisProcess {
+		own = c.witness.start
+	}
 	isSkipped := func(gap *peerv1.CounterGap) bool { return gap.Start < heard.Counter && heard.Counter < gap.End }
-	return compareCounters(heard, own) > 0 || compareIdentities(heard, own) == 0 && slices.ContainsFunc(c.witness.gaps, isSkipped)
+	return compareCounters(heard, own) > 0 || compareIdentities(heard, own) == 0 && slices.ContainsFunc(gaps, isSkipped)
 }
 
 // discardIdentity stops voting and serving until the member has rejoined under

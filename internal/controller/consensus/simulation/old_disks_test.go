@@ -8,6 +8,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/core"
 	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 func (w *world) trustDisks(machines ...*machine) {
@@ -161,6 +162,42 @@ func TestRestartsBesideADeadMemberNeedLittleTrust(t *testing.T) {
 			w.advance(5 * time.Second)
 			for _, m := range w.machines[:4] {
 				w.requireWrite(t, m)
+			}
+		})
+	}
+}
+
+// The restored survivor learns the new epoch from a peer that has heard none of its counters, before a router objects.
+func TestRouterExposesAnOldDiskThatHasEnteredALaterEpoch(t *testing.T) {
+	for name, testCase := range map[string]struct{ isRestored, isEmptiedFirst bool }{
+		"intact disk": {}, "counter of the earlier epoch": {isRestored: true}, "counter of an emptied disk": {true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, first, second := startTwoSurvivors()
+			messenger, heard := w.machines[0], second.process.core.DiskCounter()
+			for first.startRecovery(core.RecoveryOptions{Survivors: []string{"4", "5"}}); first.process.core.Epoch() == nil; {
+				w.advance(time.Millisecond)
+			}
+			second.crash()
+			messenger.disk = newDisk()
+			messenger.start()
+			w.advance(3 * time.Second)
+			first.crash()
+			if testCase.isEmptiedFirst {
+				heard = &wirev1.DiskCounter{ControllerId: uint32(second.id), ClusterEpoch: 1, Counter: 1}
+			}
+			if testCase.isRestored {
+				second.restoreOldDisk()
+			}
+			second.start()
+			w.advance(time.Second)
+			p := second.process
+			if status := p.core.Status(); status.Epoch != 1 || status.IsDiskRolledBack {
+				t.Fatalf("status = %+v, expected epoch 1 and no objection yet", status)
+			}
+			p.core.ObserveRouter(core.RouterReport{Router: 1, WitnessReport: &wirev1.WitnessReport{ClusterEpoch: p.core.Epoch(), GreatestCounter: heard}})
+			if isRolledBack := p.core.Status().IsDiskRolledBack; isRolledBack != testCase.isRestored {
+				t.Errorf("IsDiskRolledBack = %t, expected %t", isRolledBack, testCase.isRestored)
 			}
 		})
 	}
