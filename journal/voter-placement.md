@@ -28,7 +28,7 @@ and if a survivor loses its disk, only a recovery does. The seeded simulation ne
 The rule for a restarted disk counted a majority of the controllers. Beside standbys that is unsafe: three current controllers of the east say nothing about what the other two have committed, and a copy
 from before the demotions followed a deposed leader (`TestStandbysAreNoWitnesses`). It is also too strict, because after the fire it needs three peers.
 
-A member now needs every other voter, each current. Dead voters are demoted within seconds, so a rule for a majority of them would add little.
+A member now needs all voters but one, each current. A voter is itself the one, and a standby can spare another. Dead voters are demoted within seconds, so a rule for a majority of them would add little.
 
 | Wrong guess | What showed it |
 |---|---|

@@ -9,7 +9,7 @@ package core
 // may still count an acknowledgement that it has forgotten, and complete that majority later.
 //
 // Beside standbys, a majority of the controllers proves nothing, and every controller is more than it needs. It has
-// then heard enough once every other voter of the latest configuration has renewed its lease since its own start.
+// then heard enough once all but one of the latest configuration's voters are peers that have renewed their lease since their own start.
 
 import (
 	"slices"
@@ -89,27 +89,29 @@ func (c *Core) hasCurrentWitnesses() bool {
 	return c.countPossibleVoters(isWitness) >= voterCount-voterCount/2
 }
 
-// includesEveryVoter reports whether every other voter that source names is current and matches, and none holds a later configuration
-// with another voter. No such configuration is then committed, because each change needs a second voter of the one before.
-func (c *Core) includesEveryVoter(source *peer, matches func(*peer) bool) bool {
+// coversVoters reports whether all but one of the voters that source names are current peers that match, and hold no later configuration
+// with another voter. Each commit needs two voters, so they hold every write and every change. If this member votes, it is the one.
+func (c *Core) coversVoters(source *peer, matches func(*peer) bool) bool {
 	voterIDs := source.testimony.voters.GetControllerIds()
 	confirmsVoters := func(t testimony) bool {
 		reportedIDs := t.voters.GetControllerIds()
 		hasOtherVoter := slices.ContainsFunc(reportedIDs, func(id uint32) bool { return !slices.Contains(voterIDs, id) })
 		return t.votersLogEnd.isBehind(source.testimony.votersLogEnd) || len(reportedIDs) > 0 && !hasOtherVoter
 	}
-	isMissing := func(id ids.Controller) bool {
-		p := c.findPeer(id)
-		isConfirming := p != nil && p.testimony.isCurrent && confirmsVoters(p.testimony)
-		return id != c.config.Self && (!isConfirming || !matches(p))
+	confirmingCount := 0
+	for _, p := range c.peers {
+		isConfirming := p.testimony.isCurrent && confirmsVoters(p.testimony)
+		if slices.Contains(voterIDs, uint32(p.id)) && isConfirming && matches(p) {
+			confirmingCount++
+		}
 	}
-	return len(voterIDs) > 0 && !slices.ContainsFunc(convertControllerIDs(voterIDs), isMissing)
+	return len(voterIDs) > 0 && confirmingCount >= len(voterIDs)-1
 }
 
-// includesEveryMember reports whether every other member, or every other voter beside standbys, was heard and matches. They
+// includesEveryMember reports whether every other member, or beside standbys all but one voter, was heard and matches. They
 // then include an intact holder of each write and vote from before this process, unless every holder has lost it.
 func (c *Core) includesEveryMember(matches func(*peer) bool) bool {
-	if slices.ContainsFunc(c.peers, func(source *peer) bool { return c.includesEveryVoter(source, matches) }) {
+	if slices.ContainsFunc(c.peers, func(source *peer) bool { return c.coversVoters(source, matches) }) {
 		return true
 	}
 	possibleVoters := c.listPossibleVoters()

@@ -253,3 +253,13 @@ func TestDemotedVoterDoesNotRefuseARecovery(t *testing.T) {
 	}
 	w.requireWrite(t, survivor)
 }
+
+func TestRestartedStandbyNeedsOnlyTwoOfThreeVoters(t *testing.T) {
+	w := startThreeOneOne()
+	standby, unheard := w.machines[1], w.machines[4]
+	w.network.cuts[unheard.id][standby.id].active = true
+	standby.crash()
+	standby.start()
+	w.advance(time.Second)
+	w.requireWrite(t, standby)
+}
