@@ -41,9 +41,12 @@ func (r *Router) runReaderStep(conn *driver.Conn, step func(now clock.Instant)) 
 
 func (r *Router) serveConnection(secured *tls.Conn) {
 	var err error
-	if secured.ConnectionState().NegotiatedProtocol == protocol.Link {
+	switch secured.ConnectionState().NegotiatedProtocol {
+	case protocol.Link:
 		_, _, err = r.startLink(secured)
-	} else {
+	case protocol.ControlProxy:
+		err = r.serveProxy(secured)
+	default:
 		err = r.serveDevice(secured)
 	}
 	if err != nil {

@@ -53,7 +53,7 @@ func (r *Router) maintainControl(ctx context.Context, address string, dialedAt t
 			continue
 		}
 		dialedAt = time.Now()
-		hasAnswered, err := r.serveControl(ctx, address)
+		hasAnswered, err := r.serveControl(ctx, redialer{r.network}, address, r.node.Pool.Add)
 		if hasAnswered {
 			backoff.Reset()
 		}
@@ -73,10 +73,13 @@ func (r *Router) maintainControl(ctx context.Context, address string, dialedAt t
 	}
 }
 
+// sessionAdder is Pool.Add or Pool.AddProxied.
+type sessionAdder func(now clock.Instant, id ids.Controller, issuerKey []byte, conn protocol.Conn) (*controllers.Session, error)
+
 // serveControl returns when the connection ends, and whether the controller answered Hello.
-func (r *Router) serveControl(ctx context.Context, address string) (hasAnswered bool, err error) {
+func (r *Router) serveControl(ctx context.Context, network transport.Dialer, address string, addSession sessionAdder) (hasAnswered bool, err error) {
 	credentials := r.credentials.Load()
-	secured, err := transport.DialTLS(ctx, redialer{r.network}, address, credentials.ClientTLS(protocol.Control, pki.RoleController))
+	secured, err := transport.DialTLS(ctx, network, address, credentials.ClientTLS(protocol.Control, pki.RoleController))
 	if err == nil {
 		err = r.checkMembership(ctx, secured)
 	} else if errors.Is(err, pki.ErrUntrusted) {
@@ -88,7 +91,7 @@ func (r *Router) serveControl(ctx context.Context, address string) (hasAnswered 
 	presented := presentedCertificate{leaf: credentials.Chain[0], savedRootID: r.saver.ReadSavedRootID()}
 	session, conn, err := addPeer(r, secured, pki.RoleController, controlLimits, func(now clock.Instant, peer pki.Peer, conn *driver.Conn) (*controllers.Session, error) {
 		r.node.Pool.SavedRootID = presented.savedRootID
-		return r.node.Pool.Add(now, ids.Controller(peer.ID), peer.IssuerKey, conn)
+		return addSession(now, ids.Controller(peer.ID), peer.IssuerKey, conn)
 	})
 	if err != nil {
 		return false, err

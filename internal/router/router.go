@@ -95,6 +95,8 @@ type Router struct {
 	// controllerDialers holds the function that stops the connection loop of each address.
 	controllerDialers map[string]context.CancelFunc
 	linkDialers       map[ids.Router]*linkDialer
+	// proxyStoppers holds the function that ends each neighbor's last connection to a controller through this router.
+	proxyStoppers map[ids.Router]context.CancelFunc
 	// rootsChanged is closed and replaced when the trusted roots change.
 	rootsChanged chan struct{}
 	// presented describes the certificate of each control connection.
@@ -116,7 +118,7 @@ func Start(options Options) (*Router, error) {
 	r := &Router{
 		network: cmp.Or[transport.Network](options.Network, transport.TCP{}), logger: cmp.Or(options.Logger, slog.Default()).With("router_id", credentials.ID),
 		linkKeyLifetime: cmp.Or(options.LinkKeyLifetime, defaultLinkKeyLifetime), controllerDialers: map[string]context.CancelFunc{}, linkDialers: map[ids.Router]*linkDialer{},
-		presented: map[*controllers.Session]presentedCertificate{}, rootsChanged: make(chan struct{}),
+		presented: map[*controllers.Session]presentedCertificate{}, rootsChanged: make(chan struct{}), proxyStoppers: map[ids.Router]context.CancelFunc{},
 	}
 	if r.listener, err = r.network.Listen(options.ListenAddress); err != nil {
 		return nil, err
@@ -126,13 +128,13 @@ func Start(options Options) (*Router, error) {
 	r.saver = pki.NewSaver(options.CredentialsFile, credentials, r.logger)
 	r.credentials.Store(credentials)
 	r.peers.SetRoots(credentials.Roots)
-	r.serverTLS.Store(credentials.ServerTLS(protocol.Edge, protocol.Link))
+	r.serverTLS.Store(credentials.ServerTLS(protocol.Edge, protocol.Link, protocol.ControlProxy))
 	machineClock := cmp.Or[clock.Clock](options.Clock, clock.System{})
 	r.node = node.New(clock.ReadProcessClock(), node.Options{
 		Settings: machine.Settings{
 			Self: ids.Router(credentials.ID), Incarnation: ids.Incarnation(rand.Uint64() | 1), Name: credentials.Name, Address: r.address,
 			ClusterID: credentials.ClusterID, ExchangeKey: credentials.ExchangeKey(), Clock: machineClock, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-			Logger: r.logger, DisableTicketCache: options.DisableTicketCache, DialRouter: r.dialDirectLink,
+			Logger: r.logger, DisableTicketCache: options.DisableTicketCache, DialRouter: r.dialDirectLink, DialProxy: r.dialProxy,
 		},
 		AfterInput: func(run func(clock.Instant)) { r.driver.AfterInput(run) }, State: state, Observer: options.Observer, HandleConfig: r.handleConfig,
 		HandleControllerAddresses: r.recordHintedAddresses,

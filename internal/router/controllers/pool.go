@@ -28,6 +28,8 @@ import (
 // how long a revocation that any reachable controller knows is unenforced.
 const maxIndexLag = 2 * time.Second
 
+var errConnected = errors.New("the controller is connected at another address")
+
 // Handler is the rest of the router.
 type Handler interface {
 	// ReportPresence sends the full reports to a controller that has just answered Hello.
@@ -111,6 +113,7 @@ type Pool struct {
 	// unrestoredCache is from an earlier start, until it is restored or discarded. isCacheSaved is the last result of shouldSaveCache.
 	unrestoredCache *wirev1.SavedCache
 	isCacheSaved    bool
+	neighborState
 }
 
 // NewPool returns a Pool with no connections.
@@ -125,6 +128,7 @@ func NewPool(now clock.Instant, environment *machine.Environment, state *StateSt
 	p.Feed = newFeed(now, p)
 	p.identities = map[ids.Identity]connectedIdentity{}
 	p.endedBlocks = fairtable.New[ids.Identity, endedBlock, []byte](maxEndedBlockCount)
+	p.currentAt = now
 	p.loadCache(now)
 	p.RunPeriodically(now, protocol.HeartbeatInterval, p.sendHeartbeats)
 	return p
@@ -135,8 +139,10 @@ func (p *Pool) Add(now clock.Instant, id ids.Controller, issuerKey []byte, conn 
 	if !p.IsMember(id, issuerKey) {
 		return nil, fmt.Errorf("controller_id=%d is not a member at log index %d", id, p.Config().GetIndex())
 	}
-	if slices.ContainsFunc(p.sessions, func(other *Session) bool { return other.id == id }) {
-		return nil, errors.New("the controller is connected at another address")
+	if other := p.findSession(id); other != nil && !other.isProxied {
+		return nil, errConnected
+	} else if other != nil {
+		p.Remove(now, other)
 	}
 	added := &Session{
 		pool: p, id: id, issuerKey: issuerKey, conn: conn, detector: liveness.NewDetector(&controlTimers, now), preference: p.Random.Uint64(), sampledAt: now,
@@ -255,10 +261,10 @@ func (p *Pool) IsAvailable() bool { return p.HasIndex(0) }
 // CountResponsive returns the number of responsive controllers.
 func (p *Pool) CountResponsive() int { return len(p.listResponsive()) }
 
-// IsComplete reports whether every member of the cluster is connected.
+// IsComplete reports whether every member of the cluster has a direct connection.
 func (p *Pool) IsComplete() bool {
 	memberCount := len(p.Config().GetControllers())
-	return memberCount > 0 && len(p.sessions) >= memberCount
+	return memberCount > 0 && len(p.sessions) >= memberCount && !slices.ContainsFunc(p.sessions, func(session *Session) bool { return session.isProxied })
 }
 
 // SelectOwner returns the controller that should own the circuits that current owns, or nil
@@ -295,8 +301,16 @@ func (p *Pool) IsSessionRequired(now clock.Instant) bool {
 // IsRemoved reports whether the cluster has deleted this router or replaced its key.
 func (p *Pool) IsRemoved() bool { return p.removalIndex != 0 }
 
-// ClusterTimeMs returns cluster time, or 0 if no controller has told it.
-func (p *Pool) ClusterTimeMs() int64 { return p.witness.ReadTimeMs(p.Clock.Now()) }
+// ClusterTimeMs returns cluster time, or 0 if neither a controller nor, after a reboot, a neighbor has told it.
+func (p *Pool) ClusterTimeMs() int64 { return p.readClusterTimeMs(p.Clock.Now()) }
+
+// readClusterTimeMs takes a reading of the boot clock.
+func (p *Pool) readClusterTimeMs(now clock.Instant) int64 {
+	if timeMs := p.witness.ReadTimeMs(now); timeMs != 0 || p.borrowedOrigin.IsZero() {
+		return timeMs
+	}
+	return p.borrowedOrigin.Add(time.Duration(now)).UnixMilli()
+}
 
 // Summarize returns the best of the responsive controllers' statuses: what devices are told, and the expiry of a new ticket.
 func (p *Pool) Summarize() (summary *wirev1.Welcome, ticketExpiryMs int64) {

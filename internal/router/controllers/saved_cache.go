@@ -16,17 +16,22 @@ import (
 // cacheRestoreDelay lets a starting router reach a controller, which may know of later revocations, before it uses a saved cache.
 const cacheRestoreDelay = protocol.CloseTimeout
 
-// loadCache ignores the cache of another boot, whose age no trusted clock tells, and one whose answers have all expired.
+// loadCache ignores a cache whose answers have all expired. Only the neighbors can tell the age of one from another boot.
 func (p *Pool) loadCache(now clock.Instant) {
 	saved := p.exportCache()
 	p.exportCache = p.buildCache
-	if saved == nil || saved.BootId != p.Clock.BootID() {
+	if saved == nil {
 		return
 	}
-	if age := p.Clock.Now().Sub(clock.Instant(saved.BootTimeNs)); age >= 0 && age < protocol.KeySetLifetime {
+	if age := p.Clock.Now().Sub(clock.Instant(saved.BootTimeNs)); saved.BootId != p.Clock.BootID() || age >= 0 && age < protocol.KeySetLifetime {
 		p.unrestoredCache, p.isCacheSaved = saved, true
 		p.Timers.Schedule(&clock.Timer{Fire: p.restoreCache}, now.Add(cacheRestoreDelay))
 	}
+}
+
+// NeedsTime reports whether the router holds a cache from before a reboot.
+func (p *Pool) NeedsTime() bool {
+	return p.unrestoredCache != nil && p.unrestoredCache.BootId != p.Clock.BootID()
 }
 
 func (p *Pool) shouldSaveCache() bool {
@@ -51,7 +56,7 @@ func (p *Pool) buildCache() *wirev1.SavedCache {
 	}
 	bootTime := p.Clock.Now()
 	saved := &wirev1.SavedCache{
-		BootId: p.Clock.BootID(), BootTimeNs: int64(bootTime), TimeMs: p.witness.ReadTimeMs(bootTime),
+		BootId: p.Clock.BootID(), BootTimeNs: int64(bootTime), TimeMs: p.readClusterTimeMs(bootTime), IsTimeBorrowed: p.witness.ReadTimeMs(bootTime) == 0,
 		ChangesIndex: p.changesIndex, RevocationIndex: p.revocationIndex, Identities: p.Feed.ListIdentities(), FeedLease: p.Feed.ExportLease(),
 	}
 	for _, pending := range p.blocks.Values() {
@@ -67,8 +72,17 @@ func (p *Pool) restoreCache(now clock.Instant) {
 	if saved == nil {
 		return
 	}
+	switch savedAt := clock.Instant(saved.BootTimeNs); {
+	case p.NeedsTime() && !p.hasBorrowedTime():
+		p.Timers.Schedule(&clock.Timer{Fire: p.restoreCache}, now.Add(protocol.HeartbeatInterval))
+		return
+	case p.NeedsTime():
+	case saved.IsTimeBorrowed:
+		p.borrowTime(saved.TimeMs, savedAt)
+	default:
+		p.witness.restoreTime(time.UnixMilli(saved.TimeMs), savedAt)
+	}
 	p.unrestoredCache = nil
-	p.witness.restoreTime(time.UnixMilli(saved.TimeMs), clock.Instant(saved.BootTimeNs))
 	p.changesIndex, p.revocationIndex = saved.ChangesIndex, saved.RevocationIndex
 	p.Feed.RestoreLease(saved.FeedLease)
 	for _, answered := range saved.Identities {

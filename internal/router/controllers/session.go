@@ -85,7 +85,8 @@ type Session struct {
 	behindSince clock.Instant
 	// offeredIndex is the controller's index when it was last offered the pending blocks.
 	offeredIndex uint64
-	isClosed     bool
+	// isProxied says that conn leads through a neighbor.
+	isProxied, isClosed bool
 }
 
 // ID returns the controller's ID.

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -11,6 +12,14 @@ import (
 
 // IsNeighbor reports whether the configuration lists peer. A link to any other router is a direct link.
 func (t *Table) IsNeighbor(peer ids.Router) bool { return t.peers[peer] != nil }
+
+// HasNeighborKey reports whether the configuration lists peer with publicKey.
+func (t *Table) HasNeighborKey(peer ids.Router, publicKey []byte) bool {
+	return t.IsNeighbor(peer) && bytes.Equal(t.peers[peer].PublicKey, publicKey)
+}
+
+// Dials reports whether this router opens the link to peer.
+func (t *Table) Dials(peer ids.Router) bool { return t.peers[peer].GetDial() }
 
 // IsIsolated reports whether the router has neighbors, and no link to any of them is up.
 func (t *Table) IsIsolated() bool {

@@ -103,7 +103,7 @@ func (t *Table) Add(now clock.Instant, peer ids.Router, publicKey []byte, conn p
 	configured := t.peers[peer]
 	if isDirect := configured == nil && t.IsCutOff() && t.handler.AllowsDirectLink(peer, publicKey); isDirect {
 		t.cutOffAt = now
-	} else if configured == nil || !bytes.Equal(configured.PublicKey, publicKey) {
+	} else if !t.HasNeighborKey(peer, publicKey) {
 		// A router of the same site may have found their line cut first.
 		t.ProbeLinks(now)
 		return nil, fmt.Errorf("router_id=%d with this key is not a configured neighbor", peer)

@@ -29,6 +29,8 @@ type Settings struct {
 	DisableTicketCache bool
 	// DialRouter starts one attempt at a link to peer, and must not block.
 	DialRouter func(peer ids.Router, address string)
+	// DialProxy, if set, starts one attempt at a connection to controller through neighbor, and must not block.
+	DialProxy func(neighbor ids.Router, controller ids.Controller)
 }
 
 // Environment belongs to one start of one router. The parts that share it are

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/container/ordered"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/overload"
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
@@ -81,6 +82,8 @@ type Node struct {
 	// stalls scores the lateness of the router's own timers.
 	stalls score.Monitor
 
+	exchanges ordered.Map[ids.Router, *neighborExchange]
+
 	handleConfig              func(config *wirev1.RouterConfig, isCurrent bool)
 	handleControllerAddresses func(addresses []string)
 }
@@ -105,6 +108,7 @@ func New(now clock.Instant, options Options) *Node {
 	n.Devices = edge.NewServer(environment, n.Pool, n.Links, n.Ingress, n.Egress)
 	n.Links.Configure(now, options.State.Config())
 	n.watchStalls(now)
+	n.Pool.RunAtHeartbeat(n.superviseNeighbors)
 	return n
 }
 
@@ -129,9 +133,11 @@ func (n *Node) measureRound(now clock.Instant) time.Duration {
 type handler struct{ *Node }
 
 func (h handler) HandleFrame(now clock.Instant, flags protocol.Flags, header *protocol.Header, body []byte) {
-	if header.IsReturn {
+	switch {
+	case h.takeNeighborFrame(now, header, body):
+	case header.IsReturn:
 		h.Ingress.HandleFrame(now, flags, header, body)
-	} else {
+	default:
 		h.Egress.HandleFrame(now, flags, header, body)
 	}
 }
@@ -140,6 +146,7 @@ func (h handler) HandleLinkState(now clock.Instant, state *wirev1.LinkState) {
 	if !state.Up || h.Links.IsNeighbor(ids.Router(state.PeerId)) {
 		h.Pool.Broadcast(protocol.FlagUrgent, newLinkMessage(&wirev1.LinkReport{Links: []*wirev1.LinkState{state}}))
 	}
+	h.trackNeighbor(now, state)
 	h.Ingress.HandleLinkState(now, state)
 	h.updateDelay(now)
 	h.Devices.Announce()

@@ -6,27 +6,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
-	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
-
-// skipOnFailedDial requires that a known issue makes a dial fail.
-func (s *script) skipOnFailedDial(issue string) {
-	s.t.Helper()
-	s.expectRefusal(nil)
-	s.t.Skip("expected failure: " + issue)
-}
-
-// See journal/bugs/reconnect-without-controller-loses-access.md.
-func TestKnownIssueRebootedRouterForgetsSessions(t *testing.T) {
-	s := newScript(t)
-	s.expectRequest(time.Second)
-	s.startFullOutage()
-	for _, rebooted := range s.listRouters(1, 2) {
-		rebooted.router.rebootCount++
-	}
-	s.restartRouters(1, 2)
-	s.skipOnFailedDial("with no controller, a client loses its access once the machines of both of its routers have rebooted")
-}
 
 // TestFirstDialReachesHostThroughDistantRouter has the same faults with a smaller partition.
 func TestKnownIssueIngressWithHalfOfItsLinksMissesDistantRouter(t *testing.T) {
@@ -70,34 +50,6 @@ func TestKnownIssueMiddleboxResetCountsAsExitOfHost(t *testing.T) {
 	s.cut(s.listRouters(3, 4), []*process{s.host.process}, true)
 	s.runFor(6 * time.Second)
 	s.expectFailure(opened.client.err != nil, "stream: error = %v, although its host is running", opened.client.err)
-}
-
-// See journal/bugs/client-stays-on-stale-ingress.md.
-func TestKnownIssueHostStaysAtForbiddenRouterThatMissedRevocation(t *testing.T) {
-	dialAfterRevocation := func(isRevocationMissed bool) (*script, error) {
-		var unused *device
-		s := newScript(t, func(s *script) { unused, s.host = s.host, s.addDevice("alpha", 3, 4, 2) })
-		unused.crash(stateExited)
-		s.runFor(20 * time.Second)
-		if isRevocationMissed {
-			s.cut(s.listRouters(3, 4), s.listProcesses(isController), false)
-		}
-		s.runFor(10 * time.Second)
-		s.expectRequest(time.Second)
-		if s.host.isConnected(s.findRouter(2).process) {
-			t.Fatal("the host uses router-2 before the revocation")
-		}
-		for _, routerID := range []int{3, 4} {
-			s.revoke(permission{apiv1.Action_ACTION_USE_ROUTER, s.host, s.findRouter(routerID).name})
-		}
-		s.runFor(time.Minute)
-		return s, s.dialAndWait(s.client, requestPattern).dialError
-	}
-	if _, err := dialAfterRevocation(false); err != nil {
-		t.Fatalf("dial with informed routers: error = %v, expected that the host has moved to router-2", err)
-	}
-	s, err := dialAfterRevocation(true)
-	s.expectFailure(err != nil && !s.host.isConnected(s.findRouter(2).process), "dial: error = %v, although the host may use router-2", err)
 }
 
 // See journal/bugs/late-ingress-report.md.

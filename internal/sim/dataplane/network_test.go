@@ -252,6 +252,8 @@ func (w *world) retransmit() {
 type dialer struct {
 	from, to *process
 	timeout  time.Duration
+	// condition, if set, replaces those between from and to.
+	condition *condition
 	// handleReachable, if set, returns the handshake's timeout. After 0 nothing follows.
 	handleReachable func(now clock.Instant, roundTrip time.Duration) time.Duration
 	handleConnected func(now clock.Instant, conn *connection)
@@ -284,6 +286,9 @@ func (d dialer) startHandshake(timeout time.Duration) {
 	client, server := newConnection(d.from, d.to), newConnection(d.to, d.from)
 	client.peer = server
 	server.peer = client
+	if d.condition != nil {
+		client.condition, server.condition = d.condition, d.condition
+	}
 	handshake := frame{kind: frameHandshake, flags: protocol.FlagUrgent}
 	server.handleFrame = func(now clock.Instant, _ frame) {
 		server.transmit(handshake)

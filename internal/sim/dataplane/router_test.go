@@ -67,6 +67,7 @@ func (r *router) startNode(now clock.Instant) {
 		Settings: machine.Settings{
 			Self: r.id, Incarnation: ids.Incarnation(r.random.Uint64() | 1), Name: r.name, Address: r.name, ClusterID: r.credentials.ClusterID, ExchangeKey: r.exchangeKey,
 			Clock: bootClock{r, fmt.Sprint(r.rebootCount)}, Random: r.newRandom(), Logger: r.newLogger(), DisableTicketCache: r.isCacheOff, DialRouter: r.dialDirectLink,
+			DialProxy: r.dialProxy,
 		},
 		AfterInput: r.runAfterInput, State: r.disk, Observer: r.observeEvent, HandleConfig: r.handleConfig,
 	})
@@ -96,30 +97,38 @@ func (r *router) maintainControl(c *controller, backoff *liveness.Backoff) {
 		r.runAfter(backoff.Next(r.random), func(clock.Instant) { r.maintainControl(c, backoff) })
 	}
 	serve := func(now clock.Instant, conn *connection) {
-		conn.handleClose = retry
-		session, err := r.node.Pool.Add(now, ids.Controller(c.credentials.ID), c.credentials.Issuer.PublicKey(), conn)
-		if err != nil {
-			conn.Close()
-			return
-		}
-		conn.handleFrame = func(now clock.Instant, received frame) {
-			message := new(wirev1.ControllerMessage)
-			check(message.UnmarshalVT(received.payload))
-			r.observeControllerMessage(message)
-			if err := r.node.Pool.Receive(now, session, message); err != nil {
-				r.trace("%s refuses %s: %v", r.name, c.name, err)
-				conn.Close()
-			} else {
-				r.observeStatus(message.GetStatus())
-			}
-			backoff.Reset()
-		}
-		conn.handleClose = func(now clock.Instant, cause error) {
-			r.node.Pool.Remove(now, session)
-			retry(now, cause)
-		}
+		r.serveControl(now, c, conn, r.node.Pool.Add, backoff, retry)
 	}
 	dialer{from: r.process, to: c.process, timeout: routerConnectTimeout, handleConnected: serve, handleFailure: retry}.sendSYN(0)
+}
+
+// serveControl calls retry when the connection ends.
+func (r *router) serveControl(
+	now clock.Instant, c *controller, conn *connection, addSession func(clock.Instant, ids.Controller, []byte, protocol.Conn) (*controllers.Session, error),
+	backoff *liveness.Backoff, retry func(clock.Instant, error),
+) {
+	conn.handleClose = retry
+	session, err := addSession(now, ids.Controller(c.credentials.ID), c.credentials.Issuer.PublicKey(), conn)
+	if err != nil {
+		conn.Close()
+		return
+	}
+	conn.handleFrame = func(now clock.Instant, received frame) {
+		message := new(wirev1.ControllerMessage)
+		check(message.UnmarshalVT(received.payload))
+		r.observeControllerMessage(message)
+		if err := r.node.Pool.Receive(now, session, message); err != nil {
+			r.trace("%s refuses %s: %v", r.name, c.name, err)
+			conn.Close()
+		} else {
+			r.observeStatus(message.GetStatus())
+		}
+		backoff.Reset()
+	}
+	conn.handleClose = func(now clock.Instant, cause error) {
+		r.node.Pool.Remove(now, session)
+		retry(now, cause)
+	}
 }
 
 func (r *router) maintainLink(neighbor *router, backoff *liveness.Backoff) {

@@ -227,7 +227,8 @@ func (r *router) isOwnerReachable() bool {
 		return false
 	}
 	owner := r.controllers[r.records.owner-1]
-	return owner.isProgressing() && r.findCondition(owner.process, r.process).cutCount == 0
+	isProxied := r.hasProxies && r.isConnected(owner.process)
+	return owner.isProgressing() && (isProxied || r.findCondition(owner.process, r.process).cutCount == 0)
 }
 
 // checkPeriodically runs the checks that no event triggers.

@@ -41,6 +41,8 @@ type world struct {
 	limit         time.Duration
 	regionLatency time.Duration
 	isCacheOff    bool
+	// hasProxies lets routers reach controllers through neighbors. Otherwise a cut between a router and a controller covers those paths too.
+	hasProxies bool
 	// isLargeCluster makes controllers announce listeners as late as they do to many routers.
 	isLargeCluster bool
 

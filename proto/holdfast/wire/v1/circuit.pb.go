@@ -53,9 +53,12 @@ type CircuitMessage struct {
 	RequestsClientRecord bool          `protobuf:"varint,160,opt,name=requests_client_record,json=requestsClientRecord,proto3" json:"requests_client_record,omitempty"`
 	AccessUpdate         *AccessUpdate `protobuf:"bytes,161,opt,name=access_update,json=accessUpdate,proto3" json:"access_update,omitempty"`
 	// To an ingress, from a router that has passed on its open or probe: that router, or its next link, is slow.
-	SlowLink      *SlowLink `protobuf:"bytes,210,opt,name=slow_link,json=slowLink,proto3" json:"slow_link,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SlowLink *SlowLink `protobuf:"bytes,210,opt,name=slow_link,json=slowLink,proto3" json:"slow_link,omitempty"`
+	// Between two neighbors, with no binding and no incarnation in the frame's header. neighbor_status is the answer.
+	NeighborQuery  *NeighborQuery  `protobuf:"bytes,180,opt,name=neighbor_query,json=neighborQuery,proto3" json:"neighbor_query,omitempty"`
+	NeighborStatus *NeighborStatus `protobuf:"bytes,181,opt,name=neighbor_status,json=neighborStatus,proto3" json:"neighbor_status,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CircuitMessage) Reset() {
@@ -232,6 +235,20 @@ func (x *CircuitMessage) GetSlowLink() *SlowLink {
 	return nil
 }
 
+func (x *CircuitMessage) GetNeighborQuery() *NeighborQuery {
+	if x != nil {
+		return x.NeighborQuery
+	}
+	return nil
+}
+
+func (x *CircuitMessage) GetNeighborStatus() *NeighborStatus {
+	if x != nil {
+		return x.NeighborStatus
+	}
+	return nil
+}
+
 type isCircuitMessage_Body interface {
 	isCircuitMessage_Body()
 }
@@ -298,6 +315,125 @@ func (*CircuitMessage_Load) isCircuitMessage_Body() {}
 
 func (*CircuitMessage_AttributeRequest) isCircuitMessage_Body() {}
 
+// NeighborQuery is answered once, when the neighbor has a current controller to offer. So an outage of all controllers causes no polling.
+type NeighborQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The answer follows at once instead, and has the time.
+	NeedsTime     bool `protobuf:"varint,1,opt,name=needs_time,json=needsTime,proto3" json:"needs_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NeighborQuery) Reset() {
+	*x = NeighborQuery{}
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NeighborQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NeighborQuery) ProtoMessage() {}
+
+func (x *NeighborQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NeighborQuery.ProtoReflect.Descriptor instead.
+func (*NeighborQuery) Descriptor() ([]byte, []int) {
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *NeighborQuery) GetNeedsTime() bool {
+	if x != nil {
+		return x.NeedsTime
+	}
+	return false
+}
+
+// NeighborStatus is what a router knows from its own connections to controllers. Nothing proves it.
+type NeighborStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Cluster time, or 0.
+	TimeMs int64 `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// The last index at which the router's feed has lost access.
+	LossIndex uint64 `protobuf:"varint,2,opt,name=loss_index,json=lossIndex,proto3" json:"loss_index,omitempty"`
+	// The wrapping sum of the FNV-1a hashes of its pending blocks.
+	BlockDigest uint64 `protobuf:"fixed64,3,opt,name=block_digest,json=blockDigest,proto3" json:"block_digest,omitempty"`
+	// The controllers with a current lease that the asking router may reach through this one.
+	CurrentControllerIds []uint32 `protobuf:"varint,4,rep,packed,name=current_controller_ids,json=currentControllerIds,proto3" json:"current_controller_ids,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *NeighborStatus) Reset() {
+	*x = NeighborStatus{}
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NeighborStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NeighborStatus) ProtoMessage() {}
+
+func (x *NeighborStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NeighborStatus.ProtoReflect.Descriptor instead.
+func (*NeighborStatus) Descriptor() ([]byte, []int) {
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *NeighborStatus) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *NeighborStatus) GetLossIndex() uint64 {
+	if x != nil {
+		return x.LossIndex
+	}
+	return 0
+}
+
+func (x *NeighborStatus) GetBlockDigest() uint64 {
+	if x != nil {
+		return x.BlockDigest
+	}
+	return 0
+}
+
+func (x *NeighborStatus) GetCurrentControllerIds() []uint32 {
+	if x != nil {
+		return x.CurrentControllerIds
+	}
+	return nil
+}
+
 // AccessUpdate is from an ingress to an egress, about the identity in the frame's header. One field after key_prefix is set.
 type AccessUpdate struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -313,7 +449,7 @@ type AccessUpdate struct {
 
 func (x *AccessUpdate) Reset() {
 	*x = AccessUpdate{}
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[1]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -325,7 +461,7 @@ func (x *AccessUpdate) String() string {
 func (*AccessUpdate) ProtoMessage() {}
 
 func (x *AccessUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[1]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -338,7 +474,7 @@ func (x *AccessUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessUpdate.ProtoReflect.Descriptor instead.
 func (*AccessUpdate) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{1}
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AccessUpdate) GetKeyPrefix() uint64 {
@@ -380,7 +516,7 @@ type AttributeRequest struct {
 
 func (x *AttributeRequest) Reset() {
 	*x = AttributeRequest{}
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[2]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -392,7 +528,7 @@ func (x *AttributeRequest) String() string {
 func (*AttributeRequest) ProtoMessage() {}
 
 func (x *AttributeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[2]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -405,7 +541,7 @@ func (x *AttributeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttributeRequest.ProtoReflect.Descriptor instead.
 func (*AttributeRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{2}
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AttributeRequest) GetIdentityId() uint32 {
@@ -434,7 +570,7 @@ type StatementFragment struct {
 
 func (x *StatementFragment) Reset() {
 	*x = StatementFragment{}
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[3]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -446,7 +582,7 @@ func (x *StatementFragment) String() string {
 func (*StatementFragment) ProtoMessage() {}
 
 func (x *StatementFragment) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[3]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -459,7 +595,7 @@ func (x *StatementFragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementFragment.ProtoReflect.Descriptor instead.
 func (*StatementFragment) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{3}
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StatementFragment) GetOffset() uint32 {
@@ -494,7 +630,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[4]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +642,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[4]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +655,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{4}
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Audit) GetCircuits() []*AuditedCircuit {
@@ -542,7 +678,7 @@ type AuditedCircuit struct {
 
 func (x *AuditedCircuit) Reset() {
 	*x = AuditedCircuit{}
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[5]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -554,7 +690,7 @@ func (x *AuditedCircuit) String() string {
 func (*AuditedCircuit) ProtoMessage() {}
 
 func (x *AuditedCircuit) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[5]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -567,7 +703,7 @@ func (x *AuditedCircuit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditedCircuit.ProtoReflect.Descriptor instead.
 func (*AuditedCircuit) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{5}
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AuditedCircuit) GetSequence() uint64 {
@@ -612,7 +748,7 @@ type AuditReply struct {
 
 func (x *AuditReply) Reset() {
 	*x = AuditReply{}
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[6]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +760,7 @@ func (x *AuditReply) String() string {
 func (*AuditReply) ProtoMessage() {}
 
 func (x *AuditReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[6]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +773,7 @@ func (x *AuditReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditReply.ProtoReflect.Descriptor instead.
 func (*AuditReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{6}
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AuditReply) GetUnknownSequences() []uint64 {
@@ -676,7 +812,7 @@ type Closed struct {
 
 func (x *Closed) Reset() {
 	*x = Closed{}
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[7]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +824,7 @@ func (x *Closed) String() string {
 func (*Closed) ProtoMessage() {}
 
 func (x *Closed) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[7]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +837,7 @@ func (x *Closed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closed.ProtoReflect.Descriptor instead.
 func (*Closed) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{7}
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Closed) GetSequences() []uint64 {
@@ -740,7 +876,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[8]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +888,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[8]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +901,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{8}
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{10}
 }
 
 type Acknowledgment struct {
@@ -776,7 +912,7 @@ type Acknowledgment struct {
 
 func (x *Acknowledgment) Reset() {
 	*x = Acknowledgment{}
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[9]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +924,7 @@ func (x *Acknowledgment) String() string {
 func (*Acknowledgment) ProtoMessage() {}
 
 func (x *Acknowledgment) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[9]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +937,7 @@ func (x *Acknowledgment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgment.ProtoReflect.Descriptor instead.
 func (*Acknowledgment) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{9}
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{11}
 }
 
 // Denied resets every circuit of one identity between this ingress and this
@@ -821,7 +957,7 @@ type Denied struct {
 
 func (x *Denied) Reset() {
 	*x = Denied{}
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[10]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +969,7 @@ func (x *Denied) String() string {
 func (*Denied) ProtoMessage() {}
 
 func (x *Denied) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[10]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +982,7 @@ func (x *Denied) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Denied.ProtoReflect.Descriptor instead.
 func (*Denied) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{10}
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Denied) GetIdentityId() uint32 {
@@ -896,7 +1032,7 @@ type NoListener struct {
 
 func (x *NoListener) Reset() {
 	*x = NoListener{}
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[11]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +1044,7 @@ func (x *NoListener) String() string {
 func (*NoListener) ProtoMessage() {}
 
 func (x *NoListener) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[11]
+	mi := &file_holdfast_wire_v1_circuit_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +1057,7 @@ func (x *NoListener) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoListener.ProtoReflect.Descriptor instead.
 func (*NoListener) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{11}
+	return file_holdfast_wire_v1_circuit_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NoListener) GetHasExited() bool {
@@ -942,7 +1078,7 @@ var File_holdfast_wire_v1_circuit_proto protoreflect.FileDescriptor
 
 const file_holdfast_wire_v1_circuit_proto_rawDesc = "" +
 	"\n" +
-	"\x1eholdfast/wire/v1/circuit.proto\x12\x10holdfast.wire.v1\x1a\x17holdfast/v1/error.proto\x1a\x1eholdfast/wire/v1/control.proto\x1a\x1bholdfast/wire/v1/feed.proto\x1a\x1fholdfast/wire/v1/listener.proto\x1a\x1bholdfast/wire/v1/load.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\xfb\a\n" +
+	"\x1eholdfast/wire/v1/circuit.proto\x12\x10holdfast.wire.v1\x1a\x17holdfast/v1/error.proto\x1a\x1eholdfast/wire/v1/control.proto\x1a\x1bholdfast/wire/v1/feed.proto\x1a\x1fholdfast/wire/v1/listener.proto\x1a\x1bholdfast/wire/v1/load.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\x90\t\n" +
 	"\x0eCircuitMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12/\n" +
@@ -963,8 +1099,19 @@ const file_holdfast_wire_v1_circuit_proto_rawDesc = "" +
 	"\x12statement_fragment\x18[ \x01(\v2#.holdfast.wire.v1.StatementFragmentR\x11statementFragment\x125\n" +
 	"\x16requests_client_record\x18\xa0\x01 \x01(\bR\x14requestsClientRecord\x12D\n" +
 	"\raccess_update\x18\xa1\x01 \x01(\v2\x1e.holdfast.wire.v1.AccessUpdateR\faccessUpdate\x128\n" +
-	"\tslow_link\x18\xd2\x01 \x01(\v2\x1a.holdfast.wire.v1.SlowLinkR\bslowLinkB\x06\n" +
-	"\x04body\"\xbf\x01\n" +
+	"\tslow_link\x18\xd2\x01 \x01(\v2\x1a.holdfast.wire.v1.SlowLinkR\bslowLink\x12G\n" +
+	"\x0eneighbor_query\x18\xb4\x01 \x01(\v2\x1f.holdfast.wire.v1.NeighborQueryR\rneighborQuery\x12J\n" +
+	"\x0fneighbor_status\x18\xb5\x01 \x01(\v2 .holdfast.wire.v1.NeighborStatusR\x0eneighborStatusB\x06\n" +
+	"\x04body\".\n" +
+	"\rNeighborQuery\x12\x1d\n" +
+	"\n" +
+	"needs_time\x18\x01 \x01(\bR\tneedsTime\"\xa1\x01\n" +
+	"\x0eNeighborStatus\x12\x17\n" +
+	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1d\n" +
+	"\n" +
+	"loss_index\x18\x02 \x01(\x04R\tlossIndex\x12!\n" +
+	"\fblock_digest\x18\x03 \x01(\x06R\vblockDigest\x124\n" +
+	"\x16current_controller_ids\x18\x04 \x03(\rR\x14currentControllerIds\"\xbf\x01\n" +
 	"\fAccessUpdate\x12\x1d\n" +
 	"\n" +
 	"key_prefix\x18\x01 \x01(\x06R\tkeyPrefix\x12F\n" +
@@ -1028,53 +1175,57 @@ func file_holdfast_wire_v1_circuit_proto_rawDescGZIP() []byte {
 	return file_holdfast_wire_v1_circuit_proto_rawDescData
 }
 
-var file_holdfast_wire_v1_circuit_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_holdfast_wire_v1_circuit_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_holdfast_wire_v1_circuit_proto_goTypes = []any{
 	(*CircuitMessage)(nil),    // 0: holdfast.wire.v1.CircuitMessage
-	(*AccessUpdate)(nil),      // 1: holdfast.wire.v1.AccessUpdate
-	(*AttributeRequest)(nil),  // 2: holdfast.wire.v1.AttributeRequest
-	(*StatementFragment)(nil), // 3: holdfast.wire.v1.StatementFragment
-	(*Audit)(nil),             // 4: holdfast.wire.v1.Audit
-	(*AuditedCircuit)(nil),    // 5: holdfast.wire.v1.AuditedCircuit
-	(*AuditReply)(nil),        // 6: holdfast.wire.v1.AuditReply
-	(*Closed)(nil),            // 7: holdfast.wire.v1.Closed
-	(*Probe)(nil),             // 8: holdfast.wire.v1.Probe
-	(*Acknowledgment)(nil),    // 9: holdfast.wire.v1.Acknowledgment
-	(*Denied)(nil),            // 10: holdfast.wire.v1.Denied
-	(*NoListener)(nil),        // 11: holdfast.wire.v1.NoListener
-	(*Load)(nil),              // 12: holdfast.wire.v1.Load
-	(*SlowLink)(nil),          // 13: holdfast.wire.v1.SlowLink
-	(*IdentityRecords)(nil),   // 14: holdfast.wire.v1.IdentityRecords
-	(*Route)(nil),             // 15: holdfast.wire.v1.Route
-	(*v1.Error)(nil),          // 16: holdfast.v1.Error
-	(*RelayedBlock)(nil),      // 17: holdfast.wire.v1.RelayedBlock
-	(*Successor)(nil),         // 18: holdfast.wire.v1.Successor
+	(*NeighborQuery)(nil),     // 1: holdfast.wire.v1.NeighborQuery
+	(*NeighborStatus)(nil),    // 2: holdfast.wire.v1.NeighborStatus
+	(*AccessUpdate)(nil),      // 3: holdfast.wire.v1.AccessUpdate
+	(*AttributeRequest)(nil),  // 4: holdfast.wire.v1.AttributeRequest
+	(*StatementFragment)(nil), // 5: holdfast.wire.v1.StatementFragment
+	(*Audit)(nil),             // 6: holdfast.wire.v1.Audit
+	(*AuditedCircuit)(nil),    // 7: holdfast.wire.v1.AuditedCircuit
+	(*AuditReply)(nil),        // 8: holdfast.wire.v1.AuditReply
+	(*Closed)(nil),            // 9: holdfast.wire.v1.Closed
+	(*Probe)(nil),             // 10: holdfast.wire.v1.Probe
+	(*Acknowledgment)(nil),    // 11: holdfast.wire.v1.Acknowledgment
+	(*Denied)(nil),            // 12: holdfast.wire.v1.Denied
+	(*NoListener)(nil),        // 13: holdfast.wire.v1.NoListener
+	(*Load)(nil),              // 14: holdfast.wire.v1.Load
+	(*SlowLink)(nil),          // 15: holdfast.wire.v1.SlowLink
+	(*IdentityRecords)(nil),   // 16: holdfast.wire.v1.IdentityRecords
+	(*Route)(nil),             // 17: holdfast.wire.v1.Route
+	(*v1.Error)(nil),          // 18: holdfast.v1.Error
+	(*RelayedBlock)(nil),      // 19: holdfast.wire.v1.RelayedBlock
+	(*Successor)(nil),         // 20: holdfast.wire.v1.Successor
 }
 var file_holdfast_wire_v1_circuit_proto_depIdxs = []int32{
-	4,  // 0: holdfast.wire.v1.CircuitMessage.audit:type_name -> holdfast.wire.v1.Audit
-	6,  // 1: holdfast.wire.v1.CircuitMessage.audit_reply:type_name -> holdfast.wire.v1.AuditReply
-	7,  // 2: holdfast.wire.v1.CircuitMessage.closed:type_name -> holdfast.wire.v1.Closed
-	8,  // 3: holdfast.wire.v1.CircuitMessage.probe:type_name -> holdfast.wire.v1.Probe
-	9,  // 4: holdfast.wire.v1.CircuitMessage.acknowledgment:type_name -> holdfast.wire.v1.Acknowledgment
-	10, // 5: holdfast.wire.v1.CircuitMessage.denied:type_name -> holdfast.wire.v1.Denied
-	11, // 6: holdfast.wire.v1.CircuitMessage.no_listener:type_name -> holdfast.wire.v1.NoListener
-	12, // 7: holdfast.wire.v1.CircuitMessage.load:type_name -> holdfast.wire.v1.Load
-	2,  // 8: holdfast.wire.v1.CircuitMessage.attribute_request:type_name -> holdfast.wire.v1.AttributeRequest
-	3,  // 9: holdfast.wire.v1.CircuitMessage.statement_fragment:type_name -> holdfast.wire.v1.StatementFragment
-	1,  // 10: holdfast.wire.v1.CircuitMessage.access_update:type_name -> holdfast.wire.v1.AccessUpdate
-	13, // 11: holdfast.wire.v1.CircuitMessage.slow_link:type_name -> holdfast.wire.v1.SlowLink
-	14, // 12: holdfast.wire.v1.AccessUpdate.client_record:type_name -> holdfast.wire.v1.IdentityRecords
-	5,  // 13: holdfast.wire.v1.Audit.circuits:type_name -> holdfast.wire.v1.AuditedCircuit
-	15, // 14: holdfast.wire.v1.AuditReply.routes:type_name -> holdfast.wire.v1.Route
-	16, // 15: holdfast.wire.v1.Closed.error:type_name -> holdfast.v1.Error
-	16, // 16: holdfast.wire.v1.Denied.error:type_name -> holdfast.v1.Error
-	17, // 17: holdfast.wire.v1.Denied.blocks:type_name -> holdfast.wire.v1.RelayedBlock
-	18, // 18: holdfast.wire.v1.NoListener.successor:type_name -> holdfast.wire.v1.Successor
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	6,  // 0: holdfast.wire.v1.CircuitMessage.audit:type_name -> holdfast.wire.v1.Audit
+	8,  // 1: holdfast.wire.v1.CircuitMessage.audit_reply:type_name -> holdfast.wire.v1.AuditReply
+	9,  // 2: holdfast.wire.v1.CircuitMessage.closed:type_name -> holdfast.wire.v1.Closed
+	10, // 3: holdfast.wire.v1.CircuitMessage.probe:type_name -> holdfast.wire.v1.Probe
+	11, // 4: holdfast.wire.v1.CircuitMessage.acknowledgment:type_name -> holdfast.wire.v1.Acknowledgment
+	12, // 5: holdfast.wire.v1.CircuitMessage.denied:type_name -> holdfast.wire.v1.Denied
+	13, // 6: holdfast.wire.v1.CircuitMessage.no_listener:type_name -> holdfast.wire.v1.NoListener
+	14, // 7: holdfast.wire.v1.CircuitMessage.load:type_name -> holdfast.wire.v1.Load
+	4,  // 8: holdfast.wire.v1.CircuitMessage.attribute_request:type_name -> holdfast.wire.v1.AttributeRequest
+	5,  // 9: holdfast.wire.v1.CircuitMessage.statement_fragment:type_name -> holdfast.wire.v1.StatementFragment
+	3,  // 10: holdfast.wire.v1.CircuitMessage.access_update:type_name -> holdfast.wire.v1.AccessUpdate
+	15, // 11: holdfast.wire.v1.CircuitMessage.slow_link:type_name -> holdfast.wire.v1.SlowLink
+	1,  // 12: holdfast.wire.v1.CircuitMessage.neighbor_query:type_name -> holdfast.wire.v1.NeighborQuery
+	2,  // 13: holdfast.wire.v1.CircuitMessage.neighbor_status:type_name -> holdfast.wire.v1.NeighborStatus
+	16, // 14: holdfast.wire.v1.AccessUpdate.client_record:type_name -> holdfast.wire.v1.IdentityRecords
+	7,  // 15: holdfast.wire.v1.Audit.circuits:type_name -> holdfast.wire.v1.AuditedCircuit
+	17, // 16: holdfast.wire.v1.AuditReply.routes:type_name -> holdfast.wire.v1.Route
+	18, // 17: holdfast.wire.v1.Closed.error:type_name -> holdfast.v1.Error
+	18, // 18: holdfast.wire.v1.Denied.error:type_name -> holdfast.v1.Error
+	19, // 19: holdfast.wire.v1.Denied.blocks:type_name -> holdfast.wire.v1.RelayedBlock
+	20, // 20: holdfast.wire.v1.NoListener.successor:type_name -> holdfast.wire.v1.Successor
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_circuit_proto_init() }
@@ -1104,7 +1255,7 @@ func file_holdfast_wire_v1_circuit_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_wire_v1_circuit_proto_rawDesc), len(file_holdfast_wire_v1_circuit_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -177,6 +177,8 @@ type SavedCache struct {
 	// Cluster time was time_ms when the boot clock read boot_time_ns.
 	BootTimeNs int64 `protobuf:"varint,2,opt,name=boot_time_ns,json=bootTimeNs,proto3" json:"boot_time_ns,omitempty"`
 	TimeMs     int64 `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// time_ms is from neighbors, and not from a controller.
+	IsTimeBorrowed bool `protobuf:"varint,181,opt,name=is_time_borrowed,json=isTimeBorrowed,proto3" json:"is_time_borrowed,omitempty"`
 	// The index up to which the router has heard every change, and the last one that took a permission away.
 	ChangesIndex    uint64             `protobuf:"varint,4,opt,name=changes_index,json=changesIndex,proto3" json:"changes_index,omitempty"`
 	RevocationIndex uint64             `protobuf:"varint,5,opt,name=revocation_index,json=revocationIndex,proto3" json:"revocation_index,omitempty"`
@@ -241,6 +243,13 @@ func (x *SavedCache) GetTimeMs() int64 {
 		return x.TimeMs
 	}
 	return 0
+}
+
+func (x *SavedCache) GetIsTimeBorrowed() bool {
+	if x != nil {
+		return x.IsTimeBorrowed
+	}
+	return false
 }
 
 func (x *SavedCache) GetChangesIndex() uint64 {
@@ -621,13 +630,14 @@ const file_holdfast_wire_v1_router_state_proto_rawDesc = "" +
 	"\abacklog\x18( \x01(\v2\x1f.holdfast.wire.v1.CircuitReportR\abacklog\x127\n" +
 	"\adenials\x18) \x03(\v2\x1d.holdfast.wire.v1.SavedDenialR\adenials\x129\n" +
 	"\brefusals\x18P \x03(\v2\x1d.holdfast.wire.v1.SavedDenialR\brefusals\x122\n" +
-	"\x05cache\x18Q \x01(\v2\x1c.holdfast.wire.v1.SavedCacheR\x05cache\"\xd8\x04\n" +
+	"\x05cache\x18Q \x01(\v2\x1c.holdfast.wire.v1.SavedCacheR\x05cache\"\x83\x05\n" +
 	"\n" +
 	"SavedCache\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\tR\x06bootId\x12 \n" +
 	"\fboot_time_ns\x18\x02 \x01(\x03R\n" +
 	"bootTimeNs\x12\x17\n" +
-	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12#\n" +
+	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12)\n" +
+	"\x10is_time_borrowed\x18\xb5\x01 \x01(\bR\x0eisTimeBorrowed\x12#\n" +
 	"\rchanges_index\x18\x04 \x01(\x04R\fchangesIndex\x12)\n" +
 	"\x10revocation_index\x18\x05 \x01(\x04R\x0frevocationIndex\x124\n" +
 	"\x06blocks\x18\a \x03(\v2\x1c.holdfast.wire.v1.SavedBlockR\x06blocks\x127\n" +

@@ -93,6 +93,7 @@ func (m *SavedCache) CloneVT() *SavedCache {
 	r.BootId = m.BootId
 	r.BootTimeNs = m.BootTimeNs
 	r.TimeMs = m.TimeMs
+	r.IsTimeBorrowed = m.IsTimeBorrowed
 	r.ChangesIndex = m.ChangesIndex
 	r.RevocationIndex = m.RevocationIndex
 	r.Hosting = m.Hosting.CloneVT()
@@ -479,6 +480,9 @@ func (this *SavedCache) EqualVT(that *SavedCache) bool {
 	if !this.Hosting.EqualVT(that.Hosting) {
 		return false
 	}
+	if this.IsTimeBorrowed != that.IsTimeBorrowed {
+		return false
+	}
 	if !this.FeedLease.EqualVT(that.FeedLease) {
 		return false
 	}
@@ -845,6 +849,18 @@ func (m *SavedCache) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xd
 		i--
 		dAtA[i] = 0xe2
+	}
+	if m.IsTimeBorrowed {
+		i--
+		if m.IsTimeBorrowed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.Hosting != nil {
 		size, err := m.Hosting.MarshalToSizedBufferVT(dAtA[:i])
@@ -1360,6 +1376,9 @@ func (m *SavedCache) SizeVT() (n int) {
 	if m.Hosting != nil {
 		l = m.Hosting.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsTimeBorrowed {
+		n += 3
 	}
 	if m.FeedLease != nil {
 		l = m.FeedLease.SizeVT()
@@ -2297,6 +2316,26 @@ func (m *SavedCache) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 181:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsTimeBorrowed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsTimeBorrowed = bool(v != 0)
 		case 220:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FeedLease", wireType)

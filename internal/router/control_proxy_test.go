@@ -1,0 +1,91 @@
+package router_test
+
+import (
+	"context"
+	"encoding/binary"
+	"log/slog"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/testcluster"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+// firewalledNetwork can refuse one address.
+type firewalledNetwork struct {
+	transport.TCP
+	mutex          sync.Mutex
+	refusedAddress string
+	dialed         map[string]net.Conn
+}
+
+func (n *firewalledNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if address == n.refusedAddress {
+		return nil, net.ErrClosed
+	}
+	conn, err := n.TCP.Dial(ctx, address)
+	if err == nil {
+		n.dialed[address] = conn
+	}
+	return conn, err
+}
+
+func (n *firewalledNetwork) refuse(address string) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.refusedAddress = address
+	_ = n.dialed[address].Close()
+}
+
+func TestRouterReachesControllerThroughNeighbor(t *testing.T) {
+	t.Parallel()
+	network := &firewalledNetwork{dialed: map[string]net.Conn{}}
+	f := testcluster.New(t, testcluster.Options{
+		ControllerCount: 1, Logger: slog.New(slog.DiscardHandler),
+		Enrolled: []store.Body{&apiv1.Router{Name: "transit", Region: "east", Transit: true}, &apiv1.Router{Name: "edge", Region: "east"}},
+		NewNetwork: func(name string) transport.Network {
+			if name == "edge" {
+				return network
+			}
+			return transport.TCP{}
+		},
+	})
+	f.StartControllers()
+	f.StartRouter(f.IssueCredentials(pki.RoleRouter, "transit"))
+	credentials := f.IssueCredentials(pki.RoleRouter, "edge")
+	edge := f.StartRouter(credentials)
+	f.WaitUntil("the edge router has its link", func() bool { return edge.Stats().LinksUp == 1 })
+	network.refuse(credentials.Controllers[0])
+	f.WaitUntil("the edge router has lost the controller", func() bool { return edge.Stats().ControllersReady == 0 })
+	f.WaitUntil("the edge router reaches the controller again", func() bool { return edge.Stats().ControllersReady == 1 })
+}
+
+func TestProxyServesOnlyNeighborsAndReachesOnlyMembers(t *testing.T) {
+	f := startFixture(t, 0)
+	for name, testCase := range map[string]struct {
+		credentials    *pki.Credentials
+		controllerID   uint32
+		expectedAnswer bool
+	}{
+		"neighbor":           {f.IssueCredentials(pki.RoleRouter, "edge"), 1, true},
+		"unknown controller": {f.IssueCredentials(pki.RoleRouter, "edge"), 9, false},
+		"no neighbor":        {f.IssueCredentials(pki.RoleRouter, "transit"), 1, false},
+		"device":             {f.IssueCredentials(pki.RoleIdentity, "other"), 1, false},
+	} {
+		secured := f.dialRouter(testCase.credentials, protocol.ControlProxy)
+		_, _ = secured.Write(binary.BigEndian.AppendUint32(nil, testCase.controllerID))
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		_, err := transport.StartTLS(ctx, secured, "controller", testCase.credentials.ClientTLS(protocol.Control, pki.RoleController))
+		if cancel(); (err == nil) != testCase.expectedAnswer {
+			t.Errorf("%s: handshake error=%v, expected success=%t", name, err, testCase.expectedAnswer)
+		}
+	}
+}

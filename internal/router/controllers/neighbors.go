@@ -1,0 +1,154 @@
+package controllers
+
+import (
+	"hash/fnv"
+	"slices"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// A router without a current controller asks its neighbors what they know. A neighbor may lie, so its answer only
+// offers a path to a controller, which TLS authenticates, and a time that no endpoint and no controller relies on.
+
+// NeighborInterval is how long a router goes without a current controller before it asks its neighbors, and again.
+const NeighborInterval = protocol.CloseTimeout
+
+// neighborState is a Pool's part in that.
+type neighborState struct {
+	// currentAt is the last heartbeat with a current controller, or the router's start.
+	currentAt clock.Instant
+	// proxies holds the paths that neighbors have offered since the last heartbeat.
+	proxies []Proxy
+	// borrowedOrigin is cluster time at Instant 0 of the boot clock, as the neighbors have told it, or the zero Time.
+	borrowedOrigin time.Time
+	// borrowedAt is when it was first set, on the boot clock.
+	borrowedAt clock.Instant
+}
+
+// Proxy is a neighbor, and a current controller to which that has a connection.
+type Proxy struct {
+	Neighbor   ids.Router
+	Controller ids.Controller
+}
+
+// NeedsProxy must be called at each heartbeat.
+func (p *Pool) NeedsProxy(now clock.Instant) bool {
+	if p.hasCurrent {
+		p.currentAt = now
+	}
+	return now.Sub(p.currentAt) >= NeighborInterval
+}
+
+// ListProxyTargets returns the current controllers to which the router has a direct connection.
+func (p *Pool) ListProxyTargets() (controllerIDs []uint32) {
+	for _, session := range p.sessions {
+		if session.IsResponsive() && session.isYoungerThan(currentAge) && !session.isProxied {
+			controllerIDs = append(controllerIDs, uint32(session.id))
+		}
+	}
+	return controllerIDs
+}
+
+// RecordProxies takes a neighbor's ListProxyTargets.
+func (p *Pool) RecordProxies(neighbor ids.Router, controllerIDs []uint32) {
+	for _, member := range p.Config().GetControllers() {
+		if offered := (Proxy{neighbor, ids.Controller(member.Id)}); slices.Contains(controllerIDs, member.Id) && !slices.Contains(p.proxies, offered) {
+			p.proxies = append(p.proxies, offered)
+		}
+	}
+}
+
+// DescribeForNeighbor passes on nothing that the router has from another neighbor.
+func (p *Pool) DescribeForNeighbor() *wirev1.NeighborStatus {
+	status := &wirev1.NeighborStatus{LossIndex: p.Feed.LossIndex()}
+	if p.Feed.Index() != 0 {
+		status.TimeMs = p.witness.ReadTimeMs(p.Clock.Now())
+	}
+	for _, pending := range p.blocks.Values() {
+		status.BlockDigest += hashBlock(pending.relayed)
+	}
+	return status
+}
+
+func hashBlock(block *wirev1.RelayedBlock) uint64 {
+	hash := fnv.New64a()
+	hash.Write(block.GetSignedBlock())
+	return hash.Sum64()
+}
+
+// HandleNeighborStatus takes the answer to a query for the time that left at askedAt, on the boot clock.
+func (p *Pool) HandleNeighborStatus(askedAt clock.Instant, status *wirev1.NeighborStatus) {
+	switch isRebooted := p.NeedsTime(); {
+	case isRebooted && p.lacksKnowledgeOf(status):
+		p.unrestoredCache = nil
+	case isRebooted && status.TimeMs >= p.unrestoredCache.TimeMs, !p.borrowedOrigin.IsZero():
+		p.borrowTime(status.TimeMs, askedAt)
+	}
+}
+
+// borrowTime keeps the latest time, so that no neighbor extends what another would let expire.
+func (p *Pool) borrowTime(timeMs int64, readAt clock.Instant) {
+	if p.borrowedOrigin.IsZero() {
+		p.borrowedAt = p.Clock.Now()
+	}
+	if origin := time.UnixMilli(timeMs).Add(-time.Duration(readAt)); origin.After(p.borrowedOrigin) {
+		p.borrowedOrigin = origin
+	}
+}
+
+// hasBorrowedTime reports whether one neighbor has told the time, and the others have had a heartbeat to answer.
+func (p *Pool) hasBorrowedTime() bool {
+	return !p.borrowedOrigin.IsZero() && p.Clock.Now().Sub(p.borrowedAt) >= protocol.HeartbeatInterval
+}
+
+// lacksKnowledgeOf reports whether the neighbor may have heard of a revocation or a block while this router was down.
+func (p *Pool) lacksKnowledgeOf(status *wirev1.NeighborStatus) bool {
+	var digest uint64
+	for _, saved := range p.unrestoredCache.Blocks {
+		digest += hashBlock(saved.Block)
+	}
+	lossIndex := max(p.Feed.LossIndex(), p.unrestoredCache.FeedLease.GetLosses().GetIndex())
+	return status.LossIndex > lossIndex || status.BlockDigest != 0 && status.BlockDigest != digest
+}
+
+// TakeProxy returns one of the offered paths at random, if the router still has no current controller. It is called at each heartbeat.
+func (p *Pool) TakeProxy(now clock.Instant) (_ Proxy, isFound bool) {
+	hasDirectCurrent := len(p.ListProxyTargets()) > 0
+	offered := slices.DeleteFunc(p.proxies, func(proxy Proxy) bool { return p.findSession(proxy.Controller) != nil })
+	p.proxies = nil
+	isFound = len(offered) > 0 && p.NeedsProxy(now) && !p.IsDuplicate()
+	for _, session := range p.sessions {
+		// A router has at most one such connection, and none that it does not need.
+		if session.isProxied && (isFound || hasDirectCurrent) {
+			p.Remove(now, session)
+		}
+	}
+	if !isFound {
+		return Proxy{}, false
+	}
+	return offered[p.Random.IntN(len(offered))], true
+}
+
+// findSession returns nil if the controller has no connection.
+func (p *Pool) findSession(id ids.Controller) *Session {
+	if index := slices.IndexFunc(p.sessions, func(session *Session) bool { return session.id == id }); index >= 0 {
+		return p.sessions[index]
+	}
+	return nil
+}
+
+// AddProxied is Add for a connection through a neighbor. A direct connection to the same controller replaces it.
+func (p *Pool) AddProxied(now clock.Instant, id ids.Controller, issuerKey []byte, conn protocol.Conn) (*Session, error) {
+	if p.findSession(id) != nil {
+		return nil, errConnected
+	}
+	added, err := p.Add(now, id, issuerKey, conn)
+	if err == nil {
+		added.isProxied = true
+	}
+	return added, err
+}
