@@ -32,6 +32,8 @@ type knownIdentity struct {
 	// state is reached with the changes up to stateIndex. stateIndex is 0 until it is first needed.
 	state      identityState
 	stateIndex uint64
+	// attributeLossIndex is FindAttributeLoss for the changes up to scannedIndex.
+	attributeLossIndex, scannedIndex uint64
 }
 
 func (k *knownIdentity) addRecord(added answeredRecord, replicaIndex uint64) {
@@ -110,7 +112,7 @@ func (k *knownIdentities) forgetUndone(commonIndex, index uint64) {
 					*held = answeredRecord{}
 				}
 			}
-			known.stateIndex = 0
+			known.stateIndex, known.attributeLossIndex, known.scannedIndex = 0, 0, 0
 			return known.reached.head == nil && known.ahead.head == nil
 		})
 	}

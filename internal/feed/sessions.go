@@ -66,16 +66,28 @@ func (r *Replica) LearnSession(session *token.Session) {
 
 // FindRecord returns the record of id at the replica's index. isValid is false if r cannot derive that.
 func (r *Replica) FindRecord(id ids.Identity) (record policy.Identity, isValid bool) {
-	state := r.findState(uint32(id), r.known.findIdentity(uint32(id)), 0)
+	known := r.known.findIdentity(uint32(id))
+	if known == nil {
+		return policy.Identity{}, false
+	}
+	state := r.findState(uint32(id), known, 0)
 	return state.Identity, state.isValid()
 }
 
-// FindAttributeLoss returns the last index at which id may have lost an attribute that a valid token has, or 0.
+// FindAttributeLoss returns the last index at which id may have lost an attribute that a valid token has.
+// It returns 0 if there is none, or if r has no record of id.
 func (r *Replica) FindAttributeLoss(id ids.Identity) uint64 {
-	for _, change := range slices.Backward(r.changes.listChanges(uint32(id), 0)) {
+	known := r.known.findIdentity(uint32(id))
+	if known == nil {
+		return 0
+	}
+	for _, change := range r.changes.listChanges(uint32(id), known.scannedIndex) {
 		if len(change.RemovedAttributes) > 0 || change.IsOpaque && change.IsLoss {
-			return change.Index
+			known.attributeLossIndex = change.Index
 		}
 	}
-	return 0
+	if known.scannedIndex = r.Index(); known.attributeLossIndex <= r.changes.horizon {
+		return 0
+	}
+	return known.attributeLossIndex
 }

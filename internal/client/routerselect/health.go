@@ -64,7 +64,7 @@ func (a *Attachment) hasController() bool {
 	return a.welcome.GetHasController() && (!isLeaseExpired || s.needs.IsHost() && !s.needs.NeedsSessionNow())
 }
 
-// lacksSession reports whether the router has said that no controller has confirmed the session.
+// lacksSession reports whether the router has said that it could not serve the session without a controller.
 func (a *Attachment) lacksSession() bool {
 	return a.welcome.HasSession != nil && !a.welcome.GetHasSession()
 }

@@ -40,10 +40,3 @@ func (a *Authority) ConfirmSession(state *State, ingress ids.Router, check *wire
 	}
 	return a.NewConfirmation(state, identity.ID, session.expiryMs()), nil
 }
-
-// ConfirmDial requires that AuthorizeDial has allowed request in state.
-func (a *Authority) ConfirmDial(state *State, request *wirev1.DialRequest) *wirev1.Confirmation {
-	identity, _ := state.Snapshot.Identity(ids.Identity(request.Device.IdentityId))
-	session, _ := a.verifySession(state, &identity, request.Token)
-	return a.NewConfirmation(state, identity.ID, session.expiryMs())
-}

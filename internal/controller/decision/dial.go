@@ -12,7 +12,8 @@ import (
 )
 
 // AuthorizeDial decides the client's end of a dial through ingress. The reply lacks its ticket and routes.
-func (a *Authority) AuthorizeDial(state *State, ingress ids.Router, request *wirev1.DialRequest) (*wirev1.DialReply, ids.Service, error) {
+// needsConfirmation is for a router of v0.4.1.
+func (a *Authority) AuthorizeDial(state *State, ingress ids.Router, request *wirev1.DialRequest, needsConfirmation bool) (*wirev1.DialReply, ids.Service, error) {
 	identity, err := state.AuthorizeDevice(lease.Dial, request.Device, 0)
 	if err != nil {
 		return nil, 0, err
@@ -28,7 +29,12 @@ func (a *Authority) AuthorizeDial(state *State, ingress ids.Router, request *wir
 	if err := state.Authorize(&access, request.Service); err != nil {
 		return nil, 0, err
 	}
-	reply := &wirev1.DialReply{Index: state.Snapshot.Index(), AttributeStatement: a.signAttributes(state, identity.ID)}
+	reply := &wirev1.DialReply{Index: state.Snapshot.Index()}
+	if needsConfirmation {
+		reply.Confirmation = a.NewConfirmation(state, identity.ID, session.expiryMs())
+	} else {
+		reply.AttributeStatement = a.signAttributes(state, identity.ID)
+	}
 	if !isListed(&session, request.Token, state.Snapshot.View(identity.ID).ServiceIDs, access.Service) {
 		grants, err := a.signGrants(state, request.Device, session.expiryMs(), []*wirev1.Grant{{ServiceId: uint32(access.Service)}})
 		if err != nil {

@@ -12,13 +12,10 @@ import (
 
 // A router of v0.4.1 has no feed, and opens circuits by a confirmation of each session.
 
-// attachConfirmation completes the answer to a login or a dial.
+// attachConfirmation completes the answer to a login.
 func (r *Request) attachConfirmation(state *decision.State, reply *wirev1.ControllerMessage) {
-	g := r.conn.gateway
 	if login := reply.GetLogin(); login != nil {
-		login.Confirmation = g.NewConfirmation(state, ids.Identity(r.device.IdentityId), state.ComputeSessionExpiry().UnixMilli())
-	} else if dial := reply.GetDial(); dial != nil {
-		dial.Confirmation, dial.AttributeStatement = g.ConfirmDial(state, r.message.GetDial()), nil
+		login.Confirmation = r.conn.gateway.NewConfirmation(state, ids.Identity(r.device.IdentityId), state.ComputeSessionExpiry().UnixMilli())
 	}
 }
 

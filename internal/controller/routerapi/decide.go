@@ -126,7 +126,7 @@ func (c *Connection) checkAccesses(state *decision.State, message *wirev1.Router
 
 func (c *Connection) decideDial(state *decision.State, message *wirev1.RouterMessage) (*wirev1.ControllerMessage, error) {
 	g, dial := c.gateway, message.GetDial()
-	reply, service, err := g.AuthorizeDial(state, c.id, dial)
+	reply, service, err := g.AuthorizeDial(state, c.id, dial, c.lacksFeed())
 	if err := cmp.Or(checkBatchLength("held", len(dial.Held), maxHeldCount), err); err != nil {
 		return nil, err
 	}

@@ -1,5 +1,5 @@
-// Package ingress holds the circuits that start at a router, and the sessions,
-// tickets and routes with which it opens them without waiting for a controller.
+// Package ingress holds the circuits that start at a router. It opens one without a controller if the
+// device has a valid token, the replica of the policy feed allows it, and a ticket and a route are cached.
 // It is sans-I/O.
 package ingress
 

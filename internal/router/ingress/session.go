@@ -128,7 +128,9 @@ func (c *Client) adoptSession(now clock.Instant, claims *token.Session, keyIndex
 	s.expiryMs, s.tokenIndex, s.keyIndex, s.keyID = claims.ExpiresAt.UnixMilli(), claims.Index, keyIndex, claims.KeyID
 	s.nameHash, s.isRequired = protocol.HashName(claims.IdentityName), claims.IsStaff
 	c.pool.Feed.LearnSession(claims)
-	if record, isValid := c.pool.Feed.FindRecord(c.identity); isValid && !policy.ContainsAll(record.Attributes, claims.Attributes) {
+	// The replica may have started after the loss.
+	record, isValid := c.pool.Feed.FindRecord(c.identity)
+	if isValid && claims.Index < c.pool.Feed.Index() && !policy.ContainsAll(record.Attributes, claims.Attributes) {
 		c.shared.attributeLossIndex = max(c.shared.attributeLossIndex, claims.Index+1)
 	}
 	c.reviewSession(now)

@@ -26,7 +26,7 @@ const (
 
 // reviewSessions brings every session up to the replica.
 func (t *Ingress) reviewSessions(now clock.Instant) {
-	for _, client := range t.clients.CloneValues() {
+	for _, client := range t.clients.Values() {
 		client.verifyToken(now)
 		if client.session.expiryMs != 0 && client.session.reviewedVersion != t.pool.Feed.Version() {
 			client.reviewSession(now)
@@ -55,7 +55,7 @@ func (c *Client) reviewSession(now clock.Instant) {
 
 // listOutdatedServices runs at each heartbeat, so that no later outage finds a ticket or a grant of a new service missing.
 func (t *Ingress) listOutdatedServices(now clock.Instant) {
-	clients := t.clients.CloneValues()
+	clients := t.clients.Values()
 	listingCount, gainCount := maxListingCount, minGainCount+len(clients)/gainDivisor
 	for range clients {
 		t.listingCursor = (t.listingCursor + 1) % len(clients)
