@@ -22,6 +22,8 @@ import (
 // It implements routerapi.Witness and routerapi.BlockRelay.
 type controller struct {
 	*process
+	// lacksFeed makes the controller ignore each subscription to the feed, as v0.4.1 does.
+	lacksFeed   bool
 	credentials *pki.Credentials
 	// store, lease and pendingBlocks survive a restart.
 	store         *store.Store

@@ -85,6 +85,9 @@ func (c *controller) acceptRouter(_ clock.Instant, conn *connection) {
 
 // acceptHello returns nil if the gateway refuses the router.
 func (c *controller) acceptHello(wire *controlWire, hello *wirev1.Hello) *routerapi.Connection {
+	if c.lacksFeed {
+		hello.Feed = nil
+	}
 	r := wire.peer.owner.router
 	peer := pki.Peer{Role: pki.RoleRouter, ID: uint32(r.id), Name: r.name, PublicKey: r.credentials.PublicKey(), NotAfter: clusterStart.Add(pki.LeafLifetime)}
 	accepted, err := c.gateway.Accept(peer, hello, wire, wire)
