@@ -3588,7 +3588,7 @@ type LoginReply struct {
 	RenewBeforeMs int64 `protobuf:"varint,8,opt,name=renew_before_ms,json=renewBeforeMs,proto3" json:"renew_before_ms,omitempty"`
 	// Absent if the request has its hash.
 	KeySet *CertifiedKeySet `protobuf:"bytes,9,opt,name=key_set,json=keySet,proto3" json:"key_set,omitempty"`
-	// For the router, which removes it.
+	// Only for a router of v0.4.1. Every router removes it.
 	Confirmation *Confirmation `protobuf:"bytes,10,opt,name=confirmation,proto3" json:"confirmation,omitempty"`
 	// Each is an encoded Signed Grant. Together they list the services of the confirmation that the token does not.
 	Grants        [][]byte `protobuf:"bytes,60,rep,name=grants,proto3" json:"grants,omitempty"`
@@ -3703,7 +3703,7 @@ func (x *LoginReply) GetGrants() [][]byte {
 	return nil
 }
 
-// Confirmation lets an ingress open circuits for one connection from its cache.
+// Confirmation lets an ingress of v0.4.1 open circuits for one connection from its cache.
 type Confirmation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// When the token expires. 0 in the answer to a check without a token.
@@ -3812,7 +3812,7 @@ func (x *Confirmation) GetServiceNameHashes() []uint32 {
 	return nil
 }
 
-// ConfirmRequest checks that identities may use this router as an ingress.
+// ConfirmRequest is sent only by v0.4.1. It checks that identities may use this router as an ingress.
 type ConfirmRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Sessions      []*SessionCheck        `protobuf:"bytes,1,rep,name=sessions,proto3" json:"sessions,omitempty"`
@@ -6163,6 +6163,7 @@ func (x *Revoke) GetResumableSequences() []uint64 {
 }
 
 // RevalidateRequest comes from an egress, with at most 4,096 accesses. It works at any lease age.
+// An ingress sends accesses with only a client, for their records and attribute statements.
 type RevalidateRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Accesses []*Access              `protobuf:"bytes,1,rep,name=accesses,proto3" json:"accesses,omitempty"`

@@ -713,9 +713,9 @@ type Welcome struct {
 	// With has_controller: no such controller's lease allows a login, or a dial.
 	IsLoginLeaseExpired bool `protobuf:"varint,81,opt,name=is_login_lease_expired,json=isLoginLeaseExpired,proto3" json:"is_login_lease_expired,omitempty"`
 	IsDialLeaseExpired  bool `protobuf:"varint,82,opt,name=is_dial_lease_expired,json=isDialLeaseExpired,proto3" json:"is_dial_lease_expired,omitempty"`
-	// Whether a controller has confirmed this connection's session. A Welcome follows each change to true.
+	// Whether this connection's token is valid, policy allows the router, and the router has had the device's tickets. A Welcome follows each change to true.
 	HasSession *bool `protobuf:"varint,83,opt,name=has_session,json=hasSession,proto3,oneof" json:"has_session,omitempty"`
-	// The index at which this connection's confirmation last gained a service, or 0. A device with an older token logs in again.
+	// The index at which this connection's identity last gained a service, or 0. A device with an older token logs in again.
 	GrantIndex uint64 `protobuf:"varint,84,opt,name=grant_index,json=grantIndex,proto3" json:"grant_index,omitempty"`
 	// Fewer than half of the links to the router's neighbors are up, as on the smaller side of a partition.
 	HasLostMostLinks bool `protobuf:"varint,130,opt,name=has_lost_most_links,json=hasLostMostLinks,proto3" json:"has_lost_most_links,omitempty"`
@@ -862,8 +862,8 @@ func (x *Welcome) GetIsLate() bool {
 	return false
 }
 
-// Present makes token the connection's session. The router has a controller
-// confirm it, and opens and resolves wait for that.
+// Present makes token the connection's session. The router verifies it,
+// or else has a controller do that with the next dial.
 type Present struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
