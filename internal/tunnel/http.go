@@ -5,12 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log"
 	"log/slog"
 	"net"
 	"net/http"
-	"net/http/httputil"
 	"net/netip"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 	maxHeaderSize = 64 << 10
 	// httpIdleTimeout ends a connection to a service between two requests.
 	httpIdleTimeout = 90 * time.Second
+	// continueTimeout is how long a service may take to answer Expect: 100-continue before it gets the body anyway.
+	continueTimeout = time.Second
 )
 
 var httpStatuses = map[connectFailure]int{
@@ -43,20 +46,23 @@ func ServeHTTP(ctx context.Context, listener net.Listener, getTable TableFunc, d
 
 // httpSession serves one client's connection. No other client shares its connections to services.
 type httpSession struct {
-	ctx      context.Context
-	incoming net.Conn
-	touch    func()
-	getTable TableFunc
-	dial     DialFunc
-	logger   *slog.Logger
+	ctx       context.Context
+	incoming  net.Conn
+	touch     func()
+	getTable  TableFunc
+	dial      DialFunc
+	logger    *slog.Logger
+	errorLog  *log.Logger
+	transport *http.Transport
 }
 
 // serve returns once the connection is closed, and its last handler has returned.
 func (s *httpSession) serve() {
-	transport := &http.Transport{DialContext: s.dialForRequest, DisableCompression: true, IdleConnTimeout: httpIdleTimeout, MaxIdleConns: 4}
-	defer transport.CloseIdleConnections()
-	errorLog := slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug)
-	forwarder := &httputil.ReverseProxy{Rewrite: keepRequest, Transport: transport, FlushInterval: -1, ErrorHandler: s.refuseRequest, ErrorLog: errorLog}
+	s.transport = &http.Transport{
+		DialContext: s.dialForRequest, DisableCompression: true, IdleConnTimeout: httpIdleTimeout, MaxIdleConns: 4, ExpectContinueTimeout: continueTimeout,
+	}
+	defer s.transport.CloseIdleConnections()
+	s.errorLog = slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug)
 	listener := &singleListener{conn: s.incoming, ended: make(chan struct{})}
 	var handlers sync.WaitGroup
 	defer handlers.Wait()
@@ -64,7 +70,7 @@ func (s *httpSession) serve() {
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			handlers.Add(1)
 			defer handlers.Done()
-			s.handleRequest(writer, request, forwarder)
+			s.handleRequest(writer, request)
 		}),
 		ConnState: func(_ net.Conn, state http.ConnState) {
 			if state == http.StateClosed || state == http.StateHijacked {
@@ -72,38 +78,21 @@ func (s *httpSession) serve() {
 			}
 		},
 		BaseContext:       func(net.Listener) context.Context { return s.ctx },
-		ReadHeaderTimeout: requestTimeout, MaxHeaderBytes: maxHeaderSize, ErrorLog: errorLog, DisableGeneralOptionsHandler: true,
+		ReadHeaderTimeout: requestTimeout, MaxHeaderBytes: maxHeaderSize, ErrorLog: s.errorLog, DisableGeneralOptionsHandler: true,
 	}
 	_ = server.Serve(listener)
 }
 
-func (s *httpSession) handleRequest(writer http.ResponseWriter, request *http.Request, forwarder http.Handler) {
+func (s *httpSession) handleRequest(writer http.ResponseWriter, request *http.Request) {
 	switch {
 	case request.Method == http.MethodConnect:
 		s.handleConnect(writer, request)
 	case request.URL.Scheme != "http" || request.URL.Host == "":
 		// A web page can make a browser send a path to this port, but no absolute URL.
 		cause := fmt.Errorf("target=%.256q, expected an absolute http:// URL or CONNECT: configure this address as the client's HTTP proxy", request.RequestURI)
-		s.refuseRequest(writer, request, statusError{cause, http.StatusBadRequest})
+		s.refuseRequest(writer, statusError{cause, http.StatusBadRequest})
 	default:
-		s.touch()
-		_ = http.NewResponseController(writer).EnableFullDuplex()
-		// Otherwise the server guesses a type that the service did not send.
-		writer.Header()["Content-Type"] = nil
-		// A response that ends with its connection must not look complete if forwarder panics to abandon it.
-		relay.SetResetOnClose(s.incoming, true)
-		forwarder.ServeHTTP(writer, request)
-		relay.SetResetOnClose(s.incoming, false)
-	}
-}
-
-// keepRequest restores what ReverseProxy removes for the sake of a server that trusts it.
-func keepRequest(request *httputil.ProxyRequest) {
-	request.Out.URL.RawQuery = request.In.URL.RawQuery
-	for _, name := range []string{"Forwarded", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto"} {
-		if values, isPresent := request.In.Header[name]; isPresent {
-			request.Out.Header[name] = values
-		}
+		s.forwardRequest(writer, request)
 	}
 }
 
@@ -113,13 +102,18 @@ func (s *httpSession) handleConnect(writer http.ResponseWriter, request *http.Re
 	if err != nil {
 		// What the client has sent after its request is not another request.
 		writer.Header().Set("Connection", "close")
-		s.refuseRequest(writer, request, err)
+		s.refuseRequest(writer, err)
 		return
 	}
+	s.joinConnections(writer, strings.NewReader("HTTP/1.1 200 OK\r\n\r\n"), outgoing)
+}
+
+// joinConnections sends reply to the client, and then relays bytes until both directions have ended.
+func (s *httpSession) joinConnections(writer http.ResponseWriter, reply io.Reader, outgoing net.Conn) {
 	incoming, buffer, err := http.NewResponseController(writer).Hijack()
 	if err == nil {
 		relay.SetResetOnClose(incoming, true)
-		_, err = io.WriteString(incoming, "HTTP/1.1 200 OK\r\n\r\n")
+		_, err = io.Copy(incoming, reply)
 	}
 	if err == nil {
 		_, err = io.CopyN(outgoing, buffer, int64(buffer.Reader.Buffered()))
@@ -149,45 +143,13 @@ func (s *httpSession) dialHost(ctx context.Context, hostPort string) (net.Conn, 
 	return conn, nil
 }
 
-func (s *httpSession) dialForRequest(ctx context.Context, _, hostPort string) (net.Conn, error) {
-	conn, err := s.dialHost(ctx, hostPort)
-	if err != nil {
-		return nil, err
-	}
-	return forwardingConn{conn, s.touch}, nil
-}
-
-func (s *httpSession) refuseRequest(writer http.ResponseWriter, _ *http.Request, err error) {
+func (s *httpSession) refuseRequest(writer http.ResponseWriter, err error) {
 	s.logger.Warn("HTTP proxy request failed", "client", s.incoming.RemoteAddr().String(), "error", err)
 	status := http.StatusBadGateway
 	if failure, hasStatus := errors.AsType[statusError](err); hasStatus {
 		status = failure.status
 	}
 	http.Error(writer, "holdfast: "+err.Error(), status)
-}
-
-// forwardingConn carries the requests that the proxy itself sends to a service.
-type forwardingConn struct {
-	net.Conn
-	touch func()
-}
-
-func (c forwardingConn) Read(buffer []byte) (int, error) {
-	defer c.touch()
-	return c.Conn.Read(buffer)
-}
-
-func (c forwardingConn) Write(data []byte) (int, error) {
-	defer c.touch()
-	return c.Conn.Write(data)
-}
-
-// Close acknowledges the responses that were read, because in HTTP the proxy is their recipient.
-func (c forwardingConn) Close() error {
-	if relayed, isRelayed := c.Conn.(interface{ Acknowledge() }); isRelayed {
-		relayed.Acknowledge()
-	}
-	return c.Conn.Close()
 }
 
 // singleListener gives an http.Server one connection, and ends that server with it.

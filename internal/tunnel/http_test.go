@@ -89,3 +89,72 @@ func TestHTTPProxyResetsClientOfTruncatedResponse(t *testing.T) {
 		t.Errorf("got %q and error=%v, expected ECONNRESET", reply, err)
 	}
 }
+
+// forwardRequest sends request through a new proxy, and returns both ends once the server has read the header.
+func forwardRequest(t *testing.T, request string) (client, server *net.TCPConn, clientInput, serverInput *bufio.Reader) {
+	listener := listenLoopback(t)
+	client = dialHTTPProxy(t, map[string]net.Addr{"wms": listener.Addr()}).(*net.TCPConn)
+	fmt.Fprint(client, request)
+	server = mustSucceed(listener.Accept()).(*net.TCPConn)
+	t.Cleanup(func() { server.Close() })
+	serverInput = bufio.NewReader(server)
+	forwarded := mustSucceed(http.ReadRequest(serverInput))
+	if expected := strings.TrimPrefix(strings.Fields(request)[1], "http://wms"); forwarded.RequestURI != expected {
+		t.Errorf("target=%q, expected %q", forwarded.RequestURI, expected)
+	}
+	return client, server, bufio.NewReader(client), serverInput
+}
+
+func requireStatus(t *testing.T, input *bufio.Reader, expected int) http.Header {
+	t.Helper()
+	response := mustSucceed(http.ReadResponse(input, nil)) //nolint:bodyclose // Its connection is closed.
+	if response.StatusCode != expected {
+		t.Fatalf("status=%d, expected %d", response.StatusCode, expected)
+	}
+	return response.Header
+}
+
+func TestHTTPProxyKeepsSpellingOfPath(t *testing.T) {
+	for _, path := range []string{"/a%2Fb|{c}%7e", "//a%2Fb", "/a?"} {
+		forwardRequest(t, "GET http://wms"+path+" HTTP/1.0\r\n\r\n")
+	}
+}
+
+func TestHTTPProxyLetsServerAnswerExpectation(t *testing.T) {
+	const request = "PUT http://wms/ HTTP/1.1\r\nHost: wms\r\nExpect: 100-continue\r\nContent-Length: 5\r\n\r\n"
+	client, server, clientInput, serverInput := forwardRequest(t, request)
+	fmt.Fprint(server, "HTTP/1.1 100 Continue\r\n\r\n")
+	requireStatus(t, clientInput, http.StatusContinue)
+	fmt.Fprint(client, "label")
+	mustSucceed(serverInput.Discard(len("label")))
+	fmt.Fprint(server, "HTTP/1.1 200 OK\r\nContent-Length: 6\r\n\r\n<html>")
+	if header := requireStatus(t, clientInput, http.StatusOK); header["Content-Type"] != nil {
+		t.Errorf("header=%v, expected no Content-Type", header)
+	}
+}
+
+func TestHTTPProxyUpgradeIsAByteStream(t *testing.T) {
+	const upgradeHeader = "Connection: Upgrade\r\nUpgrade: websocket\r\n\r\n"
+	upgrade := func() (client, server *net.TCPConn, clientInput, serverInput *bufio.Reader) {
+		client, server, clientInput, serverInput = forwardRequest(t, "GET http://wms/ HTTP/1.1\r\nHost: wms\r\n"+upgradeHeader+"early ")
+		fmt.Fprint(server, "HTTP/1.1 101 Switching Protocols\r\n"+upgradeHeader+"early ")
+		requireStatus(t, clientInput, http.StatusSwitchingProtocols)
+		return client, server, clientInput, serverInput
+	}
+	requireLastData := func(sender *net.TCPConn, receiver io.Reader) {
+		fmt.Fprint(sender, "late")
+		_ = sender.CloseWrite()
+		if data, err := io.ReadAll(receiver); err != nil || string(data) != "early late" {
+			t.Errorf("got %q and error=%v, expected %q", data, err, "early late")
+		}
+	}
+	client, server, clientInput, serverInput := upgrade()
+	requireLastData(client, serverInput)
+	requireLastData(server, clientInput)
+
+	client, _, _, serverInput = upgrade()
+	relay.Abort(client)
+	if data, err := io.ReadAll(serverInput); !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("got %q and error=%v after the client's reset, expected ECONNRESET", data, err)
+	}
+}
