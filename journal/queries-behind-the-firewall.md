@@ -31,4 +31,7 @@ With the NFLOG socket made to fail, `TestEveryQueryIsInspectedOrRefused` passed,
 **Found in the review of the earlier paths.** A probe was recognized by its conntrack mark alone, so a firewall that clears marks would have let it reach the server uninspected. It is now also recognized by its ports.
 And the table of another tunnel could take a probe, because all had one priority. They now have the order of the prerouting chains, and the same lease.
 
+**Found by an independent test.** A flow is established only after its first reply. So an input firewall that admits only established flows dropped a second query that came sooner, as glibc's for AAAA can, and the earlier path had passed it.
+The conntrack entry is now created as one that has seen a reply (`TestOverlappingQueriesOfOneSocketPassStatefulInputFirewall`).
+
 **Tests.** `TestForwardFirewallJudgesNameServersOfTunnelsClient` got an answer from the denied server before. `TestOnePortAsksSeveralNameServersThroughGateway`.

@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/miekg/dns"
 )
 
 // setGatewayFirewall replaces the rules of the laptop's forward and input hooks. The former drops by default.
@@ -138,6 +140,34 @@ func TestOnePortAsksSeveralNameServersThroughGateway(t *testing.T) {
 		for ip, expected := range servers {
 			answer, err := queryFromPort(route{s.scanner, "", ip}, 5300)
 			requireNoError(t, checkCondition(answer == expected, "server=%s: address=%q error=%v, expected %s", ip, answer, err, expected))
+		}
+	}
+}
+
+// glibc asks for A and AAAA from one socket, and a usual input firewall admits only established flows.
+func TestOverlappingQueriesOfOneSocketPassStatefulInputFirewall(t *testing.T) {
+	skipWithoutNft(t)
+	if !enterNamespaces(t) {
+		return
+	}
+	s := startGatewaySite(t)
+	runShell(t, "ip address add 10.99.9.9/32 dev lo")
+	server, err := net.ListenPacket("udp", "10.99.9.9:53")
+	requireNoError(t, err)
+	defer server.Close()
+	s.setGatewayFirewall("accept", "ct state established accept; iifname scanner drop")
+	s.startTunnel("tunnel")
+	conn, err := route{s.scanner, "", "10.99.9.9"}.dialFromPort("udp", 5300, "53")
+	requireNoError(t, err)
+	defer conn.Close()
+	requireNoError(t, server.SetDeadline(time.Now().Add(convergenceTimeout)))
+	for _, name := range []string{"first.example.", "second.example."} {
+		requireNoError(t, (&dns.Conn{Conn: conn}).WriteMsg(new(dns.Msg).SetQuestion(name, dns.TypeA)))
+		// The server answers nothing, so the flow has no reply before the second query.
+		for query, buffer := new(dns.Msg), make([]byte, dns.MaxMsgSize); len(query.Question) == 0 || query.Question[0].Name != name; {
+			size, _, err := server.ReadFrom(buffer)
+			requireNoError(t, checkCondition(err == nil, "the query for %s has not arrived: %v", name, err))
+			requireNoError(t, query.Unpack(buffer[:size]))
 		}
 	}
 }

@@ -2,6 +2,7 @@ package intercept
 
 import (
 	"encoding/binary"
+	"errors"
 	"net"
 	"net/netip"
 	"slices"
@@ -113,9 +114,18 @@ func redirectUDPFlow(query tunnel.FlowKey, local netip.AddrPort) (received tunne
 		translation.AddRtAttr(natIPv6Address, local.Addr().AsSlice())
 	}
 	translation.AddRtAttr(unix.NLA_F_NESTED|natPorts, nil).AddRtAttr(firstPort, encodeBigEndian(local.Port()))
-	_, _ = requestFlow(nl.IPCTNL_MSG_CT_NEW, nl.CTA_TUPLE_ORIG, unix.IPPROTO_UDP, query.Source, query.Destination,
-		encodeTuple(nl.CTA_TUPLE_REPLY, unix.IPPROTO_UDP, query.Destination, query.Source), translation,
-		nl.NewRtAttr(nl.CTA_TIMEOUT, nl.BEUint32Attr(timeoutSeconds)), nl.NewRtAttr(nl.CTA_MARK, nl.BEUint32Attr(redirectedMark)))
+	// The forward rules have accepted the flow. As an established one, a further query of its socket passes the input rules before the first reply.
+	// Kernels differ in whether a new entry is already confirmed here, and refuse a status that changes that bit.
+	const seenReply, confirmed = 1 << 1, 1 << 3
+	for _, status := range []uint32{seenReply | confirmed, seenReply} {
+		_, err := requestFlow(nl.IPCTNL_MSG_CT_NEW, nl.CTA_TUPLE_ORIG, unix.IPPROTO_UDP, query.Source, query.Destination,
+			encodeTuple(nl.CTA_TUPLE_REPLY, unix.IPPROTO_UDP, query.Destination, query.Source), translation,
+			nl.NewRtAttr(nl.CTA_TIMEOUT, nl.BEUint32Attr(timeoutSeconds)), nl.NewRtAttr(nl.CTA_MARK, nl.BEUint32Attr(redirectedMark)),
+			nl.NewRtAttr(nl.CTA_STATUS, nl.BEUint32Attr(status)))
+		if !errors.Is(err, unix.EBUSY) {
+			break
+		}
+	}
 	// The kernel changes the client's port if that has a flow to another server.
 	reply, isFound := findOppositeTuple(unix.IPPROTO_UDP, nl.CTA_TUPLE_ORIG, query.Source, query.Destination)
 	if isFound && reply.Source == query.Destination {
