@@ -54,3 +54,11 @@ func TestTimeTables(t *testing.T) {
 		}
 	}
 }
+
+func TestRecoveryIsMeasuredFromFirstPartOfFault(t *testing.T) {
+	const millisecond = time.Millisecond
+	recorded := &history.History{Faults: []history.Fault{{Start: 30510 * millisecond}, {Start: 30490 * millisecond}, {Start: 40600 * millisecond}}}
+	if starts, expected := listFaultStarts(recorded), []time.Duration{30490 * millisecond, 40600 * millisecond}; !slices.Equal(starts, expected) {
+		t.Errorf("starts=%v, expected %v", starts, expected)
+	}
+}

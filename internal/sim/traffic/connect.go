@@ -183,6 +183,7 @@ func (d *Devices) connect(ctx context.Context, next *arrival) {
 	record.WrongReply = result.isWrong()
 	record.OpenAttempts = uint32(next.client.Stats().DialAttempts - initialOpenCount)
 	record.RepeatCount, record.DeadHostRepeatCount = result.repeatCount, result.deadHostRepeatCount
+	d.recordLeastRoundTrips(&record, next)
 	if result.err == nil {
 		d.recordRoute(&record, next, result.conn)
 	}

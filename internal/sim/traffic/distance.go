@@ -9,7 +9,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/sdk"
 )
 
-// recordRoute adds where the reply came from, and the round trips that bound the connect's latency from below.
+// recordRoute adds where the reply came from.
 func (d *Devices) recordRoute(record *history.Connect, next *arrival, conn *sdk.Conn) {
 	p, site, hostID := d.child.Plan, next.device.Site, conn.Route().HostID
 	if record.IsSlow() {
@@ -20,9 +20,14 @@ func (d *Devices) recordRoute(record *history.Connect, next *arrival, conn *sdk.
 			record.HostRoundTrip = p.RoundTrip(site, host)
 		}
 	}
+}
+
+// recordLeastRoundTrips adds the round trips that bound a connect's latency from below, whether or not it succeeds.
+func (d *Devices) recordLeastRoundTrips(record *history.Connect, next *arrival) {
+	site := next.device.Site
 	record.LeastRoundTrip = d.findLeastRoundTrip(site, next.service.Hosts, record.Start)
 	if record.Cold {
-		record.ControllerRoundTrip = d.findLeastRoundTrip(site, p.Controllers, record.Start)
+		record.ControllerRoundTrip = d.findLeastRoundTrip(site, d.child.Plan.Controllers, record.Start)
 	}
 }
 
