@@ -83,7 +83,15 @@ func holdfast_read(connection C.holdfast_handle, buffer unsafe.Pointer, size C.s
 
 //export holdfast_write
 func holdfast_write(connection C.holdfast_handle, data C.const_pointer, size C.size_t, timeoutMs C.int64_t, failure *C.holdfast_error) C.int64_t {
-	return transfer(table.Write, connection, unsafe.Pointer(data), size, timeoutMs, failure)
+	return holdfast_write_part(connection, data, size, 0, timeoutMs, failure)
+}
+
+//export holdfast_write_part
+func holdfast_write_part(connection C.holdfast_handle, data C.const_pointer, size, remainingSize C.size_t, timeoutMs C.int64_t, failure *C.holdfast_error) C.int64_t {
+	write := func(handle capi.Handle, data []byte, timeout capi.Timeout) (int, error) {
+		return table.Write(handle, data, uint64(remainingSize), timeout)
+	}
+	return transfer(write, connection, unsafe.Pointer(data), size, timeoutMs, failure)
 }
 
 //export holdfast_close_write
@@ -109,8 +117,8 @@ func holdfast_get_peer_attributes(connection C.holdfast_handle, failure *C.holdf
 }
 
 //export holdfast_shutdown
-func holdfast_shutdown(client C.holdfast_handle, timeoutMs C.int64_t, failure *C.holdfast_error) C.int {
-	return toStatus(table.Shutdown(capi.Handle(client), capi.Timeout(timeoutMs)), failure)
+func holdfast_shutdown(client C.holdfast_handle, timeoutMs C.int64_t, cancellation C.holdfast_handle, failure *C.holdfast_error) C.int {
+	return toStatus(table.Shutdown(capi.Handle(client), toLimit(timeoutMs, cancellation)), failure)
 }
 
 //export holdfast_close

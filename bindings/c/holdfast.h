@@ -84,6 +84,12 @@ int64_t holdfast_read(holdfast_handle connection, void *buffer, size_t size, int
 /* Returns how many bytes it has queued, at most 2 GiB. If it fails after queuing some it returns their count, and the next call says why. */
 int64_t holdfast_write(holdfast_handle connection, const void *data, size_t size, int64_t timeout_ms, holdfast_error *error);
 
+/*
+ * Is holdfast_write for the first size of remaining_size bytes that belong together. From the first of those bytes until the last is
+ * queued, closing the connection resets it, so that the peer cannot take a part for the whole stream.
+ */
+int64_t holdfast_write_part(holdfast_handle connection, const void *data, size_t size, size_t remaining_size, int64_t timeout_ms, holdfast_error *error);
+
 /* Makes the peer read the end of the stream after the queued data. */
 int holdfast_close_write(holdfast_handle connection, holdfast_error *error);
 
@@ -100,11 +106,12 @@ char *holdfast_get_peer_attributes(holdfast_handle connection, holdfast_error *e
  * Closes the client's listeners and connections, waits until the peers have all queued data, and closes the client.
  * It fails if some data was not delivered. Call it before the process exits, which otherwise discards that data.
  */
-int holdfast_shutdown(holdfast_handle client, int64_t timeout_ms, holdfast_error *error);
+int holdfast_shutdown(holdfast_handle client, int64_t timeout_ms, holdfast_handle cancellation, holdfast_error *error);
 
 /*
  * Releases any handle, and ends the calls that block on it. It does not block, and ignores a closed handle.
- * A connection still delivers its queued data while its client is open. A client resets its connections, and closes their handles.
+ * A connection still delivers its queued data while its client is open, unless a write is in progress, which resets it.
+ * A client resets its connections, and closes their handles.
  */
 void holdfast_close(holdfast_handle handle);
 

@@ -36,7 +36,7 @@ int main(int argc, char **argv) {
     while (status == 0 && fgets(line, sizeof line, stdin) != NULL) {
         status = exchange_line(client, argv[2], line, &error);
     }
-    if (status != 0 || holdfast_shutdown(client, TIMEOUT_MS, &error) != 0) {
+    if (status != 0 || holdfast_shutdown(client, TIMEOUT_MS, 0, &error) != 0) {
         fprintf(stderr, "%s\n", error.message);
         return 1;
     }

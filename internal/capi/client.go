@@ -2,6 +2,7 @@ package capi
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/wirrin-logistics/holdfast/sdk"
@@ -95,10 +96,13 @@ func (r DialRequest) dial(ctx context.Context, client *sdk.Client) (*sdk.Conn, e
 }
 
 // Shutdown closes the client's listeners and connections, and then is sdk.Client.Shutdown.
-func (t *Table) Shutdown(handle Handle, timeout Timeout) error {
-	return t.callClient(handle, Limit{Timeout: timeout}, func(ctx context.Context, client *sdk.Client) error {
+func (t *Table) Shutdown(handle Handle, limit Limit) error {
+	return t.callClient(handle, limit, func(ctx context.Context, client *sdk.Client) error {
 		_, children := t.remove(handle)
-		closeAll(children)
-		return client.Shutdown(ctx)
+		var writeError error
+		if errors.Is(closeAll(children), errIncompleteWrite) {
+			writeError = errIncompleteWrite
+		}
+		return errors.Join(client.Shutdown(ctx), writeError)
 	})
 }

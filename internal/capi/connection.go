@@ -2,6 +2,7 @@ package capi
 
 import (
 	"errors"
+	"fmt"
 	"io"
 
 	"github.com/wirrin-logistics/holdfast/sdk"
@@ -10,18 +11,27 @@ import (
 type connection struct {
 	*sdk.Conn
 	readLock, writeLock deadlineLock
+	// isIncomplete is set while only some of the bytes that belong together are queued. writeLock guards it.
+	isIncomplete bool
 }
+
+var errIncompleteWrite = fmt.Errorf("%w: a connection was closed in the middle of a write", sdk.ErrReset)
 
 // Close resets a connection in the middle of a write, because the peer would take a part of that write for the whole stream.
 func (c *connection) Close() error {
-	if isWriting := len(c.writeLock) > 0; isWriting {
-		_ = c.Abort()
+	select {
+	case c.writeLock <- struct{}{}:
+		defer func() { <-c.writeLock }()
+		if !c.isIncomplete {
+			return c.Conn.Close()
+		}
+	default:
 	}
-	return c.Conn.Close()
+	return errors.Join(errIncompleteWrite, c.Abort(), c.Conn.Close())
 }
 
 func (t *Table) addConnection(conn *sdk.Conn, client Handle) (Handle, error) {
-	handle, err := t.add(&connection{conn, newDeadlineLock(), newDeadlineLock()}, client)
+	handle, err := t.add(&connection{Conn: conn, readLock: newDeadlineLock(), writeLock: newDeadlineLock()}, client)
 	if err != nil {
 		_ = conn.Abort()
 	}
@@ -52,10 +62,13 @@ func (t *Table) Read(handle Handle, buffer []byte, timeout Timeout) (count int, 
 }
 
 // Write returns no error if it has queued any data. A failure other than the timeout recurs at the next call.
-func (t *Table) Write(handle Handle, data []byte, timeout Timeout) (count int, err error) {
+// remainingSize counts the bytes that belong together from the start of data, or is 0.
+func (t *Table) Write(handle Handle, data []byte, remainingSize uint64, timeout Timeout) (count int, err error) {
 	err = t.callConnection(handle, func(c *connection) error {
 		return c.writeLock.run(timeout, c.SetWriteDeadline, func() (err error) {
-			count, err = c.Write(data)
+			if count, err = c.Write(data); count > 0 {
+				c.isIncomplete = uint64(count) < remainingSize
+			}
 			return err
 		})
 	})

@@ -5,6 +5,7 @@
 package capi
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -91,12 +92,14 @@ func findObject[Object io.Closer](t *Table, handle Handle, kind string) (object 
 // Close closes a client before its children, so that their peers read a reset and not the end of a stream.
 func (t *Table) Close(handle Handle) {
 	if object, children := t.remove(handle); object != nil {
-		closeAll(append([]io.Closer{object}, children...))
+		_ = closeAll(append([]io.Closer{object}, children...))
 	}
 }
 
-func closeAll(objects []io.Closer) {
+func closeAll(objects []io.Closer) error {
+	var failures []error
 	for _, object := range objects {
-		_ = object.Close()
+		failures = append(failures, object.Close())
 	}
+	return errors.Join(failures...)
 }

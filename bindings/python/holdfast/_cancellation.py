@@ -65,7 +65,8 @@ def call_once(
             future.set_exception(error)
 
     try:
-        if _is_main_thread():
+        # From Python 3.12 on, an atexit function can start no thread. The main thread then counts as ended.
+        if _is_main_thread() and threading.main_thread().is_alive():
             threading.Thread(target=complete_future, daemon=True).start()
         else:
             complete_future()

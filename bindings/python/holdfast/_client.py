@@ -37,9 +37,10 @@ def open(identity_path: str | os.PathLike[str], *, routers: Sequence[str] = ()) 
     return Client(_library.call("open", encode_text(identity_path), encode_text("\n".join(routers))))
 
 
-def _shut_down(handle: int, timeout: float | None) -> None:
+def _finalize_client(handle: int) -> None:
+    """A finalizer may start no thread, so a signal does not end this wait."""
     if not _library.is_forked():
-        _library.call("shutdown", handle, _library.to_milliseconds(timeout))
+        _library.call("shutdown", handle, _library.to_milliseconds(_DEFAULT_TIMEOUT), 0)
 
 
 def _discard_connection(handle: int) -> None:
@@ -51,7 +52,7 @@ class Client:
 
     def __init__(self, handle: int) -> None:
         self._handle = handle
-        self._finalizer = weakref.finalize(self, _shut_down, handle, _DEFAULT_TIMEOUT)
+        self._finalizer = weakref.finalize(self, _finalize_client, handle)
 
     def dial(
         self,
@@ -90,8 +91,11 @@ class Client:
         The interpreter does this at its exit, and once the client and its connections are unreachable.
         """
         _library.to_milliseconds(timeout)
-        if self._finalizer.detach():
-            _shut_down(self._handle, timeout)
+        if self._finalizer.detach() and not _library.is_forked():
+            try:
+                call_once("shutdown", self._handle, timeout=timeout, cancellation=None)
+            finally:
+                _library.close_handle(self._handle)
 
     def __enter__(self) -> Client:
         return self

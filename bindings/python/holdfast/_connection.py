@@ -63,21 +63,22 @@ class Connection(_Socket):
         view = memoryview(buffer).cast("B")
         if not 0 <= size <= len(view):
             raise ValueError(f"size={size}, expected 0 to the buffer's {len(view)}")
-        array = (ctypes.c_char * len(view)).from_buffer(view)
-        return Deadline(self._timeout).call("read", self._handle, array, size or len(view))
+        pointer = ctypes.byref(ctypes.c_char.from_buffer(view)) if view else None
+        return Deadline(self._timeout).call("read", self._handle, pointer, size or len(view))
 
     def send(self, data: Buffer) -> int:
-        return self._send_chunk(memoryview(data).cast("B"), Deadline(self._timeout))
+        return self._send_chunk(memoryview(data).cast("B"), 0, Deadline(self._timeout))
 
     def sendall(self, data: Buffer) -> None:
+        """If it ends after queuing a part of data, closing the connection resets it."""
         view, deadline = memoryview(data).cast("B"), Deadline(self._timeout)
-        offset = self._send_chunk(view, deadline)
+        offset = self._send_chunk(view, len(view), deadline)
         while offset < len(view):
-            offset += self._send_chunk(view[offset:], deadline)
+            offset += self._send_chunk(view[offset:], len(view) - offset, deadline)
 
-    def _send_chunk(self, view: memoryview, deadline: Deadline) -> int:
+    def _send_chunk(self, view: memoryview, remaining_size: int, deadline: Deadline) -> int:
         chunk = view[:_CHUNK_SIZE].tobytes()
-        return deadline.call("write", self._handle, chunk, len(chunk))
+        return deadline.call("write_part", self._handle, chunk, len(chunk), remaining_size)
 
     def shutdown(self, how: int) -> None:
         """Makes the peer read the end of the stream, unless how is SHUT_RD, which has no effect."""
@@ -111,10 +112,19 @@ class Connection(_Socket):
         raw, size = _File(self, "w" in mode), buffering if buffering > 0 else io.DEFAULT_BUFFER_SIZE
         if buffering == 0 and "b" in mode:
             return raw  # type: ignore[return-value]
-        file: IO[bytes] = io.BufferedWriter(raw, size) if "w" in mode else io.BufferedReader(raw, size)
-        if "b" in mode:
-            return file
-        return io.TextIOWrapper(file, encoding, newline=newline)
+        file: IO[Any] = io.BufferedWriter(raw, size) if "w" in mode else io.BufferedReader(raw, size)
+        if "b" not in mode:
+            file = io.TextIOWrapper(file, encoding, newline=newline)
+        if "w" in mode:
+            # At the exit, newer finalizers run first. The interpreter would flush file only after the connection's.
+            weakref.finalize(file, _flush_file, weakref.ref(file))
+        return file
+
+
+def _flush_file(reference: weakref.ref[IO[Any]]) -> None:
+    file = reference()
+    if file is not None and not file.closed and not _library.is_forked():
+        file.flush()
 
 
 class _File(io.RawIOBase):

@@ -78,16 +78,18 @@ final class ConnectionImpl extends SocketImpl {
             public synchronized void write(byte[] data, int offset, int length) throws IOException {
                 Objects.checkFromIndexSize(offset, length, data.length);
                 for (int count = 0; count < length;) {
-                    count += writeChunk(data, offset + count, Math.min(length - count, CHUNK_SIZE));
+                    count += writeChunk(data, offset + count, length - count);
                 }
             }
         };
     }
 
-    private int writeChunk(byte[] data, int offset, int length) throws IOException {
+    private int writeChunk(byte[] data, int offset, int remainingLength) throws IOException {
+        int length = Math.min(remainingLength, CHUNK_SIZE);
         try (Memory memory = new Memory(length)) {
             memory.write(0, data, offset, length);
-            return check(error -> FUNCTIONS.holdfast_write(handle, memory, new NativeLong(length), NativeLibrary.NO_TIMEOUT, error)).intValue();
+            return check(error -> FUNCTIONS.holdfast_write_part(handle, memory, new NativeLong(length), new NativeLong(remainingLength),
+                    NativeLibrary.NO_TIMEOUT, error)).intValue();
         }
     }
 

@@ -41,7 +41,7 @@ public final class Holdfast implements Closeable {
 
     /** Writes a new identity file, and replaces none. name is "" unless token is a reusable key. */
     public static void enroll(String token, Path identityPath, String name) throws IOException {
-        checkText(token + name);
+        checkText(token.concat(name));
         Interruptible.run((cancellation, error) ->
                 FUNCTIONS.holdfast_enroll(token, identityPath.toString(), name, toTimeoutMs(DEFAULT_TIMEOUT), cancellation, error), status -> { });
     }
@@ -80,7 +80,7 @@ public final class Holdfast implements Closeable {
     }
 
     private Connection openConnection(String service, String destination, int mode, byte[] earlyData, Duration timeout) throws IOException {
-        checkText(service + destination);
+        checkText(service.concat(destination));
         long timeoutMs = toTimeoutMs(timeout);
         NativeLong size = new NativeLong(earlyData.length);
         return Connection.create(Interruptible.run((cancellation, error) ->
@@ -104,7 +104,7 @@ public final class Holdfast implements Closeable {
     public void close(Duration timeout) throws IOException {
         long timeoutMs = toTimeoutMs(timeout);
         if (OPEN_CLIENTS.remove(this)) {
-            check(error -> FUNCTIONS.holdfast_shutdown(handle, timeoutMs, error));
+            check(error -> FUNCTIONS.holdfast_shutdown(handle, timeoutMs, 0, error));
         }
     }
 

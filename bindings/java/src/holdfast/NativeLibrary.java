@@ -35,7 +35,7 @@ final class NativeLibrary {
 
         long holdfast_read(long connection, Pointer buffer, NativeLong size, long timeoutMs, Pointer error);
 
-        long holdfast_write(long connection, Pointer data, NativeLong size, long timeoutMs, Pointer error);
+        long holdfast_write_part(long connection, Pointer data, NativeLong size, NativeLong remainingSize, long timeoutMs, Pointer error);
 
         int holdfast_close_write(long connection, Pointer error);
 
@@ -45,7 +45,7 @@ final class NativeLibrary {
 
         Pointer holdfast_get_peer_attributes(long connection, Pointer error);
 
-        int holdfast_shutdown(long client, long timeoutMs, Pointer error);
+        int holdfast_shutdown(long client, long timeoutMs, long cancellation, Pointer error);
 
         void holdfast_close(long handle);
 

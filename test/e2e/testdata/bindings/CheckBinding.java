@@ -33,6 +33,7 @@ public final class CheckBinding {
                 Listener listener = server.listen("wms")) {
             checkTransfer(client, listener);
             checkTimeoutsAndReset(client, listener);
+            checkCloseDuringWrite(client, listener);
             checkErrors(client);
             checkEnrollment();
             checkCloseEndsAccept(listener);
@@ -66,6 +67,24 @@ public final class CheckBinding {
             requireEqual(255, dialed.getInputStream().read());
             accepted.abort();
             requireEqual(true, requireThrows(HoldfastException.class, dialed.getInputStream()::read).isReset());
+        }
+    }
+
+    /** A write takes many calls of the library, and a close can fall between two. */
+    private static void checkCloseDuringWrite(Holdfast client, Listener listener) throws Exception {
+        byte[] payload = new byte[32 << 20];
+        for (int chunkCount = 1; chunkCount <= 50; chunkCount++) {
+            Connection dialed = client.dial("wms");
+            try (Connection accepted = listener.accept()) {
+                Future<?> writing = POOL.submit(() -> requireThrows(SocketException.class, () -> {
+                    dialed.getOutputStream().write(payload);
+                    return null;
+                }));
+                accepted.getInputStream().skipNBytes(chunkCount << 16);
+                dialed.close();
+                requireEqual(true, requireThrows(HoldfastException.class, () -> accepted.getInputStream().readAllBytes().length).isReset());
+                writing.get();
+            }
         }
     }
 

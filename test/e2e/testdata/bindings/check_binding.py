@@ -16,6 +16,7 @@ import subprocess
 import sys
 import tempfile
 import threading
+import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -93,6 +94,23 @@ class BindingTest(unittest.TestCase):
         self.assertRaises(OSError, sending.result)
         self.assertRaises(ConnectionResetError, receive_all, accepted)
 
+    def test_close_after_a_partial_sendall_is_no_eof(self) -> None:
+        dialed, accepted = self.open_pair()
+        dialed.settimeout(0.3)
+        self.assertRaises(TimeoutError, dialed.sendall, PAYLOAD)
+        dialed.close()
+        self.assertRaises(ConnectionResetError, receive_all, accepted)
+
+    def test_signal_ends_the_close_of_a_client(self) -> None:
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+        dialed, accepted = self.open_pair()
+        dialed.settimeout(0.3)
+        dialed.send(PAYLOAD)
+        started_at = time.monotonic()
+        self.require_interrupt(lambda: self.client.close(60))
+        self.assertLess(time.monotonic() - started_at, 30)
+        self.assertRaises(ConnectionResetError, receive_all, accepted)
+
     def test_close_ends_the_read_of_another_thread(self) -> None:
         dialed, _ = self.open_pair()
         threading.Timer(0.3, dialed.close).start()
@@ -131,9 +149,10 @@ class BindingTest(unittest.TestCase):
 
     def test_exit_delivers_queued_data(self) -> None:
         program = "import holdfast, sys; connection = holdfast.open(sys.argv[1]).dial('wms'); connection.sendall(bytes(1 << 20))"
+        program += "; file = connection.makefile('w'); file.write('buffered')"
         with subprocess.Popen([sys.executable, "-c", program, SCANNER], stderr=subprocess.PIPE) as child:
             with self.listener.accept()[0] as accepted:
-                self.assertEqual(len(receive_all(accepted)), 1 << 20)
+                self.assertEqual(len(receive_all(accepted)), (1 << 20) + len("buffered"))
             self.assertEqual((child.communicate()[1], child.returncode), (b"", 0))
 
     def test_close_reports_undelivered_data(self) -> None:
