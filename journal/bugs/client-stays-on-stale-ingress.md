@@ -21,7 +21,7 @@ The `router` cases of `TestDenialOfOneEgressHoldsForTheOther` and `TestEgressRef
 
 **Cost.** A revoked client at such an ingress asks its other routers, as for a dead service. An ingress of v0.4.0 still answers the probe, so its client moves only if that ingress has no controller.
 
-**Not covered.** A host whose forbidden router missed the revocation gets no refusal at all, so it does not move (`TestKnownIssueHostStaysAtForbiddenRouterThatMissedRevocation`).
+A host whose forbidden router missed the revocation got no refusal at all, and did not move. That router now [reaches a controller through a neighbor](../control-through-neighbor.md).
 
 **An attempt for hosts that was not kept.** A host whose routers all lacked a controller also bound through one that had one. Dials then succeeded, and the simulation's other tests passed, apart from the expected failures, which were not run.
 It did not help if the host's routers reached a minority, since they then report a controller. And in every full outage each host searched its other routers, with 4 connections in the first minute where it makes none.

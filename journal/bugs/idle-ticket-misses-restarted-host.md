@@ -20,4 +20,4 @@ A site whose line was cut within 6 s of the restart still missed the host, becau
 A cut before the next status and one request, about 0.5 s, still hid the host. A router at which a host binds now asks for its own cached ticket right after its report of that host, within the same three requests a second.
 With a near controller the interval fell from 100 ms to under 5 ms in the simulation (`TestSiteReachesHostThatBoundAtCutWithNearController`). That can cost one more request, if the answer precedes the host's bind at its second router.
 
-One round trip to a controller must remain, because only a controller can issue the ticket. `TestKnownIssueSiteMissesHostThatRestartedAtCut` shows that with a distant one. A router of the site at which the host has not bound still waits for the status.
+One round trip to a controller remained, until a router [listed its own new listener](../restart-without-controller.md) from the answer to the bind (`TestSiteReachesHostThatRestartedAtCut`).

@@ -1,4 +1,4 @@
-# Restored access does not work beside a minority (open)
+# Restored access does not work beside a minority
 
 **Found by** a model testing failover.
 
@@ -8,6 +8,6 @@ If the minority has missed the removal too, a restored permission works within 3
 
 **Cause.** The router asks only controllers whose log ends with the denial, or lacks the new service's ID.
 
-**Why it stays.** To that router, a restored permission looks the same as one that is still revoked. Only a relay of requests to the majority through other routers could tell them apart, and routers have none. No change was tried in code.
+**Fix.** To that router, a restored permission looks the same as one that is still revoked, so it must reach the majority. It now [connects through a neighbor](../control-through-neighbor.md). A partition that cuts the links too still hides the restoration.
 
-**Test.** `TestKnownIssueMinorityMissesRestoredAccess`. It also requires that a dial succeeds 10 s after the partition.
+**Test.** `TestRouterOfMinorityLearnsOfRestoredAccessThroughNeighbor`.

@@ -29,5 +29,5 @@ A listener with a denied access that no saved denial covers is left out.
 
 **Cost.** One field in `router-state`, encoded under the router's lock every 30 s of an outage. A router that cannot write its file keeps an old cache there, which a restart may use until it expires, as a router that was cut off would.
 
-**Still open.** After a reboot a router cannot tell the age of the file, since no wall clock is trusted (`TestKnownIssueRebootedRouterForgetsSessions`). A router that stopped while controllers answered has saved nothing.
-A terminator that a router hosts has a new handshake key after a restart, which no ticket lists (`TestKnownIssueRestartedRouterLosesOwnTerminatorWithNoController`).
+**Still open.** A router that stopped while controllers answered has saved nothing.
+[A later change](../restart-without-controller.md) covers a reboot, and the terminators that a router hosts.

@@ -1,0 +1,53 @@
+# Listeners follow the feed's rule
+
+[Routing](../docs/internals/routing.md#records-of-listeners) has the rules. This entry has the choices.
+
+## Problem
+
+A ticket mixed three things: where a listener is, whether it is allowed, and how it ranks. The controller decided all three, and an ingress could only compare digests and tags.
+
+- A status could name at most 32 live terminators. Past that, every change of a service made every ingress fetch its ticket at once, from several controllers.
+- A drain, a failed health check or a new cost changed a tag, and so needed a new ticket too.
+- An ingress merged five verdicts. If only a stale controller heard a listener, a second request had an informed one judge, disable and rank it.
+- Each change made the controller rebuild the service's whole selection, to compute its digest.
+
+## Results
+
+Deterministic simulation, 1,000 listeners of one service at two egresses, two ingresses, and 50 restarts of one listener each (`TestChangeOfOneListenerAmongThousandSeldomRefetchesTicket`):
+
+| | Before | Records |
+|---|---|---|
+| Tickets requested | 396 | 2 |
+
+A change of precedence, cost or `disabled` now takes effect at an ingress that has only heard the status (`TestIngressRanksListenersBySettingsFromFeed`, which fails for all three before).
+The existing 300 tests of the data plane passed unchanged, as did 700 further seeds each of `TestSimulation`, `TestPartialKnowledge` and the gray faults.
+
+## Options
+
+Only the chosen ones were built.
+
+**How an ingress learns that a listener is gone.**
+
+| Option | Verdict |
+|---|---|
+| Tombstones at the controllers | A restarted controller has none, and each needs an expiry |
+| One version for each egress in the ticket, with absence as withdrawal | A partial ticket, and a controller that is behind a grant, also omit listeners |
+| **The request names what the ingress holds, and the answer relays each record** | One map lookup each. What the egress's reports lack is withdrawn at their version, so the controller keeps nothing. |
+
+**Who ranks.** A rank from the controller is relative to that one answer, and merging two answers needed an offset. The ingress now ranks with the controller's own function.
+Distances are kept by region and not by listener: two controllers measure slightly different round trips, which would split one rank into two and send all load to one half.
+
+**When a partial ticket is replaced.** The order among equal listeners is a hash that the ingress can compute. So it knows whether an announced listener would be among its 16, which is true for one ingress in 60 with 1,000 listeners.
+It does not ask after each loss, but when half are gone. The alternative, a filter for each connection at the controller, would need state for each ticket.
+
+**Liveness has no version.** A dead egress authors nothing, so that part of a record is the controller's. A reply that an announcement has overtaken is asked for again, as before.
+
+**The digest of heard routers stays.** It says which controller may know more, and versions do not. Asking all five after each incomplete answer would multiply the requests of a fire.
+
+## Cost
+
+- An announced record has about 35 bytes where a tag had 8, but only changed ones are sent. Over 64 records of one service in one status still cause a ticket.
+- A stolen router learns which router hosts which service, and can confirm a guess of the target.
+- If the feed has a gap and cannot judge a listener that only a stale controller hears, the ingress drops it while an informed controller answers. That controller used to judge it.
+- The verdicts, tags and digests remain for one release, in two files named `previous_release.go`. While controllers of v0.4.1 run, each of their announcements makes an upgraded ingress fetch the ticket.
+- A ticket still sorts all listeners of its service, and the first after a change rebuilds the selection. A dial to one named listener must not take that path.
