@@ -5,14 +5,19 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 const (
 	// initialCredit is the number of unanswered requests that a Credit allows at first, and minCredit behind a standing queue.
 	initialCredit = 64
 	minCredit     = 16
+	// standingGrowth is the credit that an answer adds while the server is full, or has just reported a queue. At other times it adds 1.
+	standingGrowth = 0.25
 	// maxRemoteDelay is the wait in a queue beyond this node at which the credit shrinks.
 	maxRemoteDelay = 200 * time.Millisecond
+	// maxReportedDelay is that wait as a node on the way reports it. One stall does not reach it.
+	maxReportedDelay = maxRoundGap + targetDelay
 	// maxAnswerGap is the pause between two answers that shows a stall or a lost packet. A full queue delivers evenly.
 	maxAnswerGap = 20 * time.Millisecond
 	// standingDuration is how long one answer with such a wait counts as evidence of the queue.
@@ -38,6 +43,8 @@ type Credit struct {
 	baseDelay  windowMinimum
 	// startedAt is when a request was last sent, and queuedAnswerAt when an answer that had queued last arrived, or 0.
 	startedAt, queuedAnswerAt clock.Instant
+	// queueReportedAt is when a node last reported more than maxReportedDelay, or 0.
+	queueReportedAt clock.Instant
 }
 
 // Request is one unanswered request of a Credit.
@@ -50,8 +57,11 @@ func NewCredit(path string) *Credit {
 	return &Credit{queue: newQueue(path, maxAnswerGap), path: path, limit: initialCredit, heldCounts: map[uint64]int{}}
 }
 
-// RecordReport takes the level of a node on the way, so that refusals can name it.
+// RecordReport takes the level of a node on the way, which knows its own queue better than the answers show it, and which refusals name.
 func (c *Credit) RecordReport(now clock.Instant, report Report) {
+	if report.delay > maxReportedDelay {
+		c.queueReportedAt, c.level.queuedAt = now, now
+	}
 	if report.IsActive(now) {
 		c.level.Node = c.path + ", on which " + report.node + " was last full,"
 	}
@@ -96,10 +106,15 @@ func (c *Credit) Release(key uint64) {
 func (c *Credit) RecordAnswer(now clock.Instant, key uint64, answered Request) (hasQueued bool) {
 	c.progress.advance(now)
 	c.baseDelay.recordSample(now, now.Sub(answered.sentAt))
-	if hasQueued = c.progress.now.Sub(answered.sentAtProgress) > c.baseDelay.getMinimum()+maxRemoteDelay; hasQueued {
+	hasQueued = isRecent(now, c.queueReportedAt, 2*updateInterval) || c.progress.now.Sub(answered.sentAtProgress) > c.baseDelay.getMinimum()+maxRemoteDelay
+	growth := 1.0
+	if c.level.isFull || isRecent(now, c.queueReportedAt, standingDuration) {
+		growth = standingGrowth
+	}
+	if hasQueued {
 		c.limit, c.queuedAnswerAt = max(c.limit-0.5, minCredit), now
 	} else {
-		c.limit = max(c.limit, min(c.limit+1, float64(max(2*c.unansweredCount, initialCredit))))
+		c.limit = max(c.limit, min(c.limit+growth, float64(max(2*c.unansweredCount, initialCredit))))
 	}
 	c.Release(key)
 	return hasQueued
@@ -119,19 +134,34 @@ func (c *Credit) Deadline(now clock.Instant) clock.Instant {
 // Advance starts the tasks that have credit. The unanswered requests may all be lost, so it starts one in each
 // creditProbeInterval in any case.
 func (c *Credit) Advance(now clock.Instant) {
-	if !c.HasStandingQueue(now) {
-		// The credit is still growing.
-		c.level.standingSince = now
-	}
-	c.updateLevel(now)
+	c.TakeLoad(now)
 	for c.Deadline(now) == now && c.startTask(now) {
 		c.startedAt = now
 	}
 }
 
+// TakeLoad returns what to tell a peer that starts new work, or nil. The result must not be modified.
+func (c *Credit) TakeLoad(now clock.Instant) *wirev1.Load {
+	if !c.HasStandingQueue(now) {
+		// Tasks only wait for the credit to grow.
+		c.level.spareAt = now
+	}
+	// The rates within a stall say nothing about the capacity.
+	isStalled := c.unansweredCount > 0 && c.progress.advancedAt <= c.level.updatedAt
+	if !isStalled || now.Sub(c.level.updatedAt) >= idleDuration {
+		c.updateLevel(now)
+	}
+	return c.level.Load()
+}
+
 // HasStandingQueue reports whether requests wait in a queue beyond this node, to which a copy of one would only add.
 func (c *Credit) HasStandingQueue(now clock.Instant) bool {
-	return c.queuedAnswerAt != 0 && now.Sub(c.queuedAnswerAt) < standingDuration
+	return isRecent(now, c.queuedAnswerAt, standingDuration)
+}
+
+// isRecent reports whether at is set, and less than maxAge before now.
+func isRecent(now, at clock.Instant, maxAge time.Duration) bool {
+	return at != 0 && now.Sub(at) < maxAge
 }
 
 // IsIdle reports whether the Credit holds nothing that a new one would lack.

@@ -17,14 +17,14 @@ const (
 	updateInterval = 50 * time.Millisecond
 	// drainDuration is the time in which a level aims to remove an excess backlog.
 	drainDuration = 500 * time.Millisecond
-	// feedbackDelay is the time from a change of level to its effect on the arrivals, besides one interval. It also smooths the capacity.
+	// feedbackDelay is the time from a change of level to its effect on the arrivals, besides one interval. It also smooths the rates.
 	feedbackDelay = 250 * time.Millisecond
 	// idleDuration is the time without a queue that ends a level.
 	idleDuration = time.Second
-	// transientDuration is how long a level only delays work. The backlog of a stall or a burst drains sooner.
-	transientDuration = 2 * time.Second
-	// maxInterval admits a tenth of the work of sources that start some every six seconds.
-	maxInterval = time.Minute
+	// fullDuration is how long a backlog stands before the server counts as full.
+	fullDuration = 1500 * time.Millisecond
+	// maxInterval admits a sixtieth of the quiet sources' work.
+	maxInterval = 60 * QuietInterval
 )
 
 // Backlog describes a server's queue at one instant.
@@ -35,8 +35,9 @@ type Backlog struct {
 	Length, KeyCount int
 }
 
-// Level is the interval at which a server admits the new work of each source. Sources that ask for less are not affected,
-// so it gives max-min fair shares. It is the interval that would have made the arrivals equal to the work that was started.
+// Level is what a server admits of the new work of each source, as one number. Up to QuietInterval it is the interval
+// between two operations, which slows only the busiest sources, and so gives max-min fair shares. Beyond that it
+// stands for the share QuietInterval/level of everybody's operations, which only a full server asks for.
 type Level struct {
 	// Node names the server.
 	Node string
@@ -50,8 +51,10 @@ type Level struct {
 	// sourceCounts holds each source's part of arrivalCount.
 	sourceCounts map[uint64]int
 	updatedAt    clock.Instant
-	// queuedAt is when a backlog was last seen, and standingSince since when there has been one.
-	queuedAt, standingSince clock.Instant
+	// queuedAt is when a backlog was last seen, and spareAt when the server last had capacity to spare.
+	queuedAt, spareAt clock.Instant
+	// isFull says that the load exceeds the capacity, and that no stall or burst explains it. It lasts as long as the level.
+	isFull bool
 	// load is nil unless some peer may hold a level.
 	load *wirev1.Load
 }
@@ -79,18 +82,10 @@ func (l *Level) RecordStarts(count int) { l.startCount += count }
 // Load returns the level as of the last Update, or nil. Each value is a new message.
 func (l *Level) Load() *wirev1.Load { return l.load }
 
-// isFull reports whether the server has had a backlog for longer than a stall or a burst explains.
-func (l *Level) isFull() bool {
-	return l.interval > 0 && l.queuedAt.Sub(l.standingSince) >= transientDuration
-}
-
 // Update is called whenever the level is needed, and while the queue is not empty.
 func (l *Level) Update(now clock.Instant, backlog Backlog) {
 	isQueued := backlog.Delay > targetDelay*3/4 && backlog.Length >= minBacklogLength
 	if isQueued {
-		if now.Sub(l.queuedAt) >= RefusalTimeout {
-			l.standingSince = now
-		}
 		l.queuedAt = now
 	}
 	elapsed := now.Sub(l.updatedAt)
@@ -98,37 +93,57 @@ func (l *Level) Update(now clock.Instant, backlog Backlog) {
 		return
 	}
 	startRate := float64(max(l.startCount, 1)) / elapsed.Seconds()
-	// The first estimate gives each waiting source an equal share. A stall would make it too long, so it counts the rate before the stall, and fails no dial.
+	// The first estimate gives each waiting source an equal share. A stall would make it too long, so it counts the rate before the stall.
 	estimate := min(time.Duration(float64(backlog.KeyCount)*float64(time.Second)/max(l.capacity, startRate)), SourceTimeout/2)
 	switch idle := now.Sub(l.queuedAt); {
 	case idle >= idleDuration:
-		l.interval, l.capacity = 0, smooth(l.capacity, startRate, elapsed, idleDuration)
+		l.interval, l.isFull, l.capacity = 0, false, smooth(l.capacity, startRate, elapsed, idleDuration)
 	case isQueued && backlog.Delay > targetDelay && l.interval < estimate/8:
 		// A level that has nearly ended would take seconds to rise again.
 		l.capacity, l.interval, l.obeyedInterval = max(l.capacity, startRate), estimate, estimate
+		l.spareAt, l.isFull = now, false
 	case l.interval > 0:
 		backlog.Length = min(backlog.Length, int(float64(backlog.KeyCount)*l.computeAllowance(feedbackDelay)))
 		backlog.Delay = min(backlog.Delay, max(targetDelay, time.Duration(float64(2*backlog.Length)*float64(time.Second)/l.capacity)))
-		l.adjustInterval(elapsed, idle, startRate, backlog)
+		l.adjustInterval(now, elapsed, startRate, backlog)
 	}
-	l.updatedAt, l.arrivalCount, l.startCount, l.sourceCounts = now, 0, 0, map[uint64]int{}
+	l.updatedAt, l.arrivalCount, l.startCount = now, 0, 0
+	if l.sourceCounts = nil; l.interval > 0 {
+		l.sourceCounts = map[uint64]int{}
+	}
 	if l.interval > 0 || l.load != nil && now.Sub(l.queuedAt) < idleDuration+Lifetime {
-		l.load = &wirev1.Load{DelayUs: uint32(min(backlog.Delay, MaxDelay).Microseconds()), IntervalUs: uint32(l.interval.Microseconds()), Node: l.Node, IsTransient: !l.isFull()}
+		l.load = &wirev1.Load{
+			DelayUs: uint32(min(backlog.Delay, MaxDelay).Microseconds()), IntervalUs: uint32(l.interval.Microseconds()), Node: l.Node, IsTransient: !l.isFull,
+		}
 	} else {
 		l.load = nil
 	}
 }
 
-func (l *Level) adjustInterval(elapsed, idle time.Duration, startRate float64, backlog Backlog) {
+func (l *Level) adjustInterval(now clock.Instant, elapsed time.Duration, startRate float64, backlog Backlog) {
+	idle, arrivalRate := now.Sub(l.queuedAt), float64(l.arrivalCount)/elapsed.Seconds()
 	if idle < elapsed || startRate > l.capacity {
-		l.capacity = smooth(l.capacity, startRate, elapsed, feedbackDelay)
+		l.capacity = smooth(l.capacity, startRate, min(elapsed, 2*updateInterval), feedbackDelay)
+	}
+	if idle > RefusalTimeout {
+		l.spareAt = now
+	}
+	// One operation of each waiting source is more than the server can do in that time, and they are still arriving.
+	isSwamped := float64(backlog.KeyCount) > l.capacity*QuietInterval.Seconds() && arrivalRate > 1.5*l.capacity && now.Sub(l.spareAt) > feedbackDelay
+	if isSwamped && !l.isFull {
+		l.obeyedInterval = max(l.obeyedInterval, time.Duration(float64(QuietInterval)*arrivalRate/l.capacity))
+	}
+	l.isFull = l.isFull || isSwamped || now.Sub(l.spareAt) >= fullDuration
+	limit := QuietInterval
+	if l.isFull {
+		limit = maxInterval
 	}
 	excessLength := float64(backlog.Length) - l.capacity*targetDelay.Seconds()
-	targetRate := max(l.capacity-excessLength/drainDuration.Seconds(), l.capacity*0.7)
-	ratio := min(max(float64(l.arrivalCount)/elapsed.Seconds()/targetRate, 0.5), 2)
+	targetRate := max(l.capacity-excessLength/drainDuration.Seconds(), l.capacity*0.5)
+	ratio := min(max(arrivalRate/targetRate, 0.5), 2)
 	// Without a queue the capacity may be higher than it was, or the load lower, so the level falls ever faster.
 	ratio /= 1 + math.Pow(2*idle.Seconds()/idleDuration.Seconds(), 4)
-	l.interval = min(max(time.Duration(float64(l.obeyedInterval)*ratio), time.Microsecond), maxInterval)
+	l.interval = min(max(time.Duration(float64(l.obeyedInterval)*ratio), time.Microsecond), limit)
 	l.obeyedInterval = time.Duration(smooth(float64(l.obeyedInterval), float64(l.interval), elapsed, feedbackDelay+min(l.obeyedInterval, feedbackDelay)))
 }
 

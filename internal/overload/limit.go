@@ -14,6 +14,8 @@ import (
 const (
 	// Lifetime is how long a Load holds after its arrival.
 	Lifetime = 1500 * time.Millisecond
+	// QuietInterval is the level beyond which a source that seldom starts work is affected.
+	QuietInterval = time.Second
 	// SourceTimeout is how long a dial waits for a level before it fails with OVERLOADED.
 	SourceTimeout = 750 * time.Millisecond
 	// BurstDuration is the unused time that a source may make up for at once.
@@ -56,6 +58,11 @@ func (r Report) IsActive(now clock.Instant) bool { return r.Interval(now) > 0 }
 // IsFull reports whether the peer has a standing queue, so that work which it does not admit in time must fail.
 func (r Report) IsFull(now clock.Instant) bool { return r.IsActive(now) && !r.isTransient }
 
+// ExceedsBurst reports whether the level would need longer for waitingCount operations of one source than a stall or a burst explains.
+func (r Report) ExceedsBurst(waitingCount int) bool {
+	return time.Duration(waitingCount-1)*r.interval > 3*TransientTimeout
+}
+
 // Delay returns how much longer than usual an answer to new work may take.
 func (r Report) Delay(now clock.Instant) time.Duration {
 	if now >= r.expiresAt {
@@ -91,22 +98,31 @@ func (r Report) Encode(now clock.Instant) *wirev1.Load {
 // NewRefusal returns the error of an operation that may not start.
 func (r Report) NewRefusal() error {
 	message := fmt.Sprintf("%s is overloaded, and admits one request of each source in interval=%s", r.node, r.interval)
+	if r.interval > QuietInterval {
+		message = fmt.Sprintf("%s is overloaded, and admits share=%.2f of the new requests at once", r.node, QuietInterval.Seconds()/r.interval.Seconds())
+	}
 	return &apierror.Error{Code: apierror.Overloaded, Message: message, RetryAfter: min(r.interval, Lifetime)}
 }
 
 // Limit spaces this node's new work by a peer's last Load. The zero value admits all.
 type Limit struct {
 	Report
-	// usedAt is the time from which the next operation waits for interval.
+	// usedAt is the time from which the next operation waits for phase times interval. phase is under 1 only for the first.
 	usedAt clock.Instant
+	phase  float64
 }
 
-// Update replaces the Load. The first operation gets a random phase, so that the sources do not send together.
+// Update replaces the Load. The source counts as having been idle for QuietInterval from a random phase,
+// so its first operation starts at once with the probability QuietInterval/interval.
 func (l *Limit) Update(now clock.Instant, load *wirev1.Load, random *rand.Rand) {
 	wasActive := l.IsActive(now)
 	if l.Report = NewReport(now, load); !wasActive {
-		l.usedAt = now.Add(-BurstDuration - time.Duration(random.Float64()*float64(l.interval)))
+		l.usedAt, l.phase = now.Add(-QuietInterval), random.Float64()
 	}
+}
+
+func (l *Limit) computeDueTime() clock.Instant {
+	return l.usedAt.Add(time.Duration(l.phase * float64(l.interval)))
 }
 
 // NextAllowedAt returns the earliest time, from now on, at which an operation may start.
@@ -114,10 +130,16 @@ func (l *Limit) NextAllowedAt(now clock.Instant) clock.Instant {
 	if !l.IsActive(now) {
 		return now
 	}
-	return max(now, min(l.usedAt.Add(l.interval), l.expiresAt))
+	return max(now, min(l.computeDueTime(), l.expiresAt))
 }
 
 // Take records the start of an operation.
 func (l *Limit) Take(now clock.Instant) {
-	l.usedAt = min(max(l.usedAt.Add(l.interval), now.Add(-BurstDuration)), now)
+	l.usedAt = min(max(l.computeDueTime(), now.Add(-BurstDuration)), now)
+	if l.phase < 1 {
+		// The second operation waits longer by the phase, so that the sources do not send together.
+		l.phase++
+	} else {
+		l.phase = 1
+	}
 }

@@ -85,13 +85,17 @@ func (m *model) send(source int) {
 // offer resets the counts, and runs Poisson arrivals at factor times the capacity.
 func (m *model) offer(factor float64, duration time.Duration) {
 	m.servedCount, m.heldCount = 0, 0
+	m.runArrivals(factor, duration, func() { m.send(m.random.IntN(len(m.limits))) })
+}
+
+func (m *model) runArrivals(factor float64, duration time.Duration, arrive func()) {
 	for next, end := m.now, m.now.Add(duration); next < end; next = next.Add(time.Duration(m.random.ExpFloat64() / factor / taskCapacity * float64(time.Second))) {
 		for m.events.Deadline() <= next {
 			m.now = m.events.Deadline()
 			m.events.FireNext(m.now)
 		}
 		m.now = next
-		m.send(m.random.IntN(len(m.limits)))
+		arrive()
 	}
 }
 

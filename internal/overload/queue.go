@@ -99,13 +99,16 @@ func (q *queue) startTask(now clock.Instant) bool {
 			tasks = &q.late
 		}
 		task, _ := tasks.Pop()
+		if task.IsRefusable && q.level.isFull {
+			task.Timeout, task.LateTimeout = min(task.Timeout, RefusalTimeout), 0
+		}
 		switch wait := q.progress.now.Sub(task.queuedAt); {
 		case wait < task.Timeout:
 			q.isLateTurn = !isLate
 			q.level.RecordStarts(1)
 			task.Run(now, nil)
 			return true
-		case task.Timeout < task.LateTimeout && (!task.IsRefusable || !q.level.isFull()):
+		case task.Timeout < task.LateTimeout:
 			task.Timeout = task.LateTimeout
 			q.pushTask(now, &q.late, task)
 		default:

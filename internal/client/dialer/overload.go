@@ -148,7 +148,8 @@ func (d *dial) postpone(now, allowedAt clock.Instant) {
 // still waits.
 func (d *dial) awaitAdmission(now, allowedAt clock.Instant) bool {
 	deferred := &d.target.deferred
-	waitsSince := d.deferredAt
+	// A dial that a node has shed has already waited there.
+	waitsSince := min(d.deferredAt, d.startedAt.Add(overload.RefusalTimeout))
 	// The dials of one burst wait for as long as the burst is being served. It adds no load meanwhile.
 	if isBurst := deferred.lastAt.Sub(deferred.firstAt) < overload.SourceTimeout; isBurst {
 		waitsSince = max(waitsSince, deferred.acceptedAt)
@@ -158,17 +159,12 @@ func (d *dial) awaitAdmission(now, allowedAt clock.Instant) bool {
 		return true
 	}
 	deferred.newestFirstUntil = now.Add(overload.Lifetime)
-	if !deferred.isEveryChoiceFull && !deferred.exceedsBurst() {
+	if !deferred.isEveryChoiceFull && !deferred.level.ExceedsBurst(len(deferred.dials)) {
 		d.target.dialer.Timers.ScheduleBy(&deferred.timer, min(allowedAt, now.Add(overload.BurstDuration)))
 		return true
 	}
 	d.fail(now, deferred.level.NewRefusal())
 	return false
-}
-
-// exceedsBurst reports whether the level would need longer for the dials than any stall or burst explains.
-func (d *deferredDials) exceedsBurst() bool {
-	return time.Duration(len(d.dials)-1)*min(d.level.Interval(d.limitedAt), overload.SourceTimeout) > 2*overload.TransientTimeout
 }
 
 // releaseDials opens the dials that are admitted now, and then fails those that have waited too long.

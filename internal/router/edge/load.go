@@ -51,7 +51,7 @@ func (d *Device) handleSegment(now clock.Instant, flags protocol.Flags, header *
 		}
 	})
 	if isBackground {
-		task.Timeout = protocol.IdleMoveTimeout
+		task.Timeout, task.IsRefusable = protocol.IdleMoveTimeout, false
 	}
 	scheduler.Enqueue(now, task)
 }

@@ -125,7 +125,7 @@ func (l *listener) findSentInterval(now clock.Instant, client *Client) time.Dura
 
 // isUninformed reports whether a device that obeys sentInterval is refused under level.
 func isUninformed(now clock.Instant, level overload.Report, sentInterval time.Duration) bool {
-	return level.Interval(now) > max(2*sentInterval, overload.BurstDuration)
+	return level.Interval(now) > max(2*sentInterval, overload.QuietInterval)
 }
 
 // outdateUninformedOffers makes the devices whose opens to target would be refused ask first, and so learn its level.

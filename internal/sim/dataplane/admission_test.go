@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/overload"
 )
 
 // The only host, and the only ingress, have capacity, and deliver late.
@@ -32,5 +34,35 @@ func TestLatenessRefusesNoDial(t *testing.T) {
 				s.expectAllDials("while answers are late", offered, dialTimeout)
 			})
 		}
+	}
+}
+
+// Three times as many devices as the host serves in a second dial it, so no interval between one device's dials can help.
+func TestOverloadByQuietDevicesEndsWithItsCause(t *testing.T) {
+	const capacity, deviceCount, duration = 200, 600, 3 * time.Second
+	for _, factor := range []float64{2, 10} {
+		t.Run(fmt.Sprint("factor=", factor), func(t *testing.T) {
+			s := newScript(t, func(s *script) {
+				for range deviceCount - 1 {
+					s.addDevice("", 1)
+				}
+			})
+			quiet := s.clients
+			s.clients = quiet[:20]
+			s.limitCapacity(capacity, s.host.process)
+			established := s.openBusyStreams()
+			s.clients = quiet
+			// The excess that arrives before the level takes effect is served late.
+			s.offerLoad(s.clients, factor*capacity, 6*time.Second)
+			offered := s.offerLoad(s.clients, factor*capacity, duration)
+			// A device that does not dial hears nothing of the end, and its level must expire.
+			s.offerLoad(s.clients, capacity/2, overload.Lifetime)
+			s.expectRecovery(capacity)
+			share, stalledCount := float64(countDials(offered, time.Second))/duration.Seconds()/capacity, countStalled(established)
+			t.Logf("goodput_share=%.2f unknown_count=%d of %d", share, countUnknownOutcomes(offered), len(offered))
+			if share < minGoodputShare || stalledCount > 0 {
+				t.Errorf("goodput_share=%.2f stalled_count=%d, expected at least %.2f and 0", share, stalledCount, minGoodputShare)
+			}
+		})
 	}
 }

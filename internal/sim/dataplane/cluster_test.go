@@ -53,6 +53,14 @@ func newCredentialCache() *credentialCache {
 	return c
 }
 
+// findDevice issues the credentials of a device beyond maxDeviceCount anew.
+func (c *credentialCache) findDevice(d *device) *pki.Credentials {
+	if cached := c.issued[d.name]; cached != nil {
+		return cached
+	}
+	return must(c.issued["controller-1"].IssueCredentials(pki.RoleIdentity, uint32(d.id), d.name, pki.GenerateKey(), clusterStart))
+}
+
 func (w *world) readClusterTime() time.Time { return clusterStart.Add(time.Duration(w.now)) }
 
 // permission is one fact of policy. The checkers judge by these, and not by a controller's state.

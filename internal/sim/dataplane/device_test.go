@@ -53,7 +53,7 @@ func (w *world) addDevice(service string, routerIDs ...int) *device {
 	d := &device{id: ids.Identity(len(w.devices) + 1), service: service}
 	d.process = w.addProcess(fmt.Sprint("device-", d.id), 0, d.startMachine)
 	d.device = d
-	credentials := *w.credentials.issued[d.name]
+	credentials := *w.credentials.findDevice(d)
 	d.credentials = &credentials
 	for _, id := range routerIDs {
 		name := w.routers[id-1].name

@@ -71,14 +71,33 @@ func (s *script) expectFailure(isShown bool, format string, arguments ...any) {
 	s.t.Errorf("the known issue no longer shows: "+format, arguments...)
 }
 
-func TestKnownIssueSuddenOverloadOfEgressesRefusesSlowly(t *testing.T) {
-	s := newLoadScript(t)
+// overloadEgresses offers the egresses 20 times their capacity for 2 s, and returns the dials once they have ended.
+func (s *script) overloadEgresses() []*transfer {
 	s.limitCapacity(smallCapacity/2, s.listRouters(3, 4)...)
 	s.disableLoadCheck()
 	offered := s.offerLoad(s.clients, 10*smallCapacity, 2*time.Second)
 	s.runFor(dialTimeout)
-	count := countUnknownOutcomes(offered)
-	s.expectFailure(count > 0, "%d of %d dials end in OUTCOME_UNKNOWN at their deadline, not in OVERLOADED", count, len(offered))
+	return offered
+}
+
+func TestSuddenOverloadOfEgressesCausesFewUnknownOutcomes(t *testing.T) {
+	offered := newLoadScript(t).overloadEgresses()
+	if count := countUnknownOutcomes(offered); count > len(offered)/50 {
+		t.Errorf("unknown_count=%d of %d, expected at most 2%%", count, len(offered))
+	}
+}
+
+// About two seeds in five show it.
+func TestKnownIssueSuddenOverloadOfEgressesRefusesSlowly(t *testing.T) {
+	var s *script
+	seed, count := 0, 0
+	for count == 0 && seed < 30 {
+		seed++
+		t.Setenv("HOLDFAST_SEED", strconv.Itoa(seed))
+		s = newLoadScript(t)
+		count = countUnknownOutcomes(s.overloadEgresses())
+	}
+	s.expectFailure(count > 0, "%d dials end in OUTCOME_UNKNOWN, not in OVERLOADED, with seed=%d", count, seed)
 }
 
 func TestOpensThatFillLineOfHostStallNoStream(t *testing.T) {
