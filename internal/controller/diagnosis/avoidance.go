@@ -154,7 +154,6 @@ func (v *View) describeAvoidedIngresses(ingresses []ids.Router) []string {
 	})
 }
 
-
 func containsReporter(avoided *Avoidance, routers []ids.Router) bool {
 	return slices.ContainsFunc(routers, func(router ids.Router) bool { return slices.Contains(avoided.reporters, router) })
 }
