@@ -1,0 +1,79 @@
+# Choosing a listener by measured delay
+
+**Problem.** A listener was reachable or not. One slow host of two failed 35% of the early dials, and the gray fire failed 475 of 60,000 connects at scale 0.02.
+Early data cannot be hedged, so a slow host must be known before the data leaves, also at an ingress that dials it less than once a second, and at the instant when a fire shifts load to it.
+
+## Who scores
+
+The commit "Compare scoring listeners at the device, at the ingress and at the egress" has three designs and `TestCompareListenerScoring`. The next commit removes two.
+
+- **Device:** a peak EWMA of each listener's answers times its pending dials, and the better of two random choices, as in Finagle.
+- **Ingress:** outlier ejection by the first answers to its own opens, ended by a timer that doubles, as in Envoy.
+- **Egress:** the same score over its own probes of the host. The verdict travels in the terminator's record.
+
+Twenty devices at two ingresses dial three hosts of one rank at Zipf rates, with `DialEarly` and Poisson arrivals, in the deterministic simulation. A dial takes 47 ms. The table has the share of dials over 150 ms, over five seeds,
+from the start of the fault on: 7,553 dials at 50 a second, and 481 at one in 2 s. The ingress still refused opens for lateness then, which is the cause of the failures.
+
+| One host | Dials a second | No score | Device | Ingress | Egress |
+|---|---|---|---|---|---|
+| Runs a fifth of the time | 50 | 18.9%, 2 failed | 2.4% | 0.74% | **0.44%** |
+| | 0.5 | 19.1% | 16.4% | 13.3% | **0.62%** |
+| Loses 20% of its packets | 50 | 34.9%, 1,037 failed | 2.5%, 2 failed | 0.89% | **0.83%** |
+| | 0.5 | 8.5% | 9.4% | 10.0% | **0.62%** |
+| Loses 1% | 50 | 1.5% | 0.64% | **0.56%** | 1.3% |
+| Frames for each dial, with no fault | 50 | 83.7 | 83.7 | 83.7 | 87.1 (+4.0%) |
+| | 0.5 | 542.8 | 542.3 | 542.8 | 564.0 (+3.9%) |
+
+A chooser's own samples work only at high rates, and each costs a user a late dial. The second row of each pair is the real fleet's, so the egress won. It pays 4% more frames, most of which share a write with an open,
+and it notices light loss later: a probe is one packet each way, where a dial is several. What remains late is the first second of the fault.
+
+## Hedging
+
+A dial without exclusive data opens to a second listener 60 ms after its answer was due. It used to wait for the ingress's probe, or for 250 ms and three round trips, and then abandon the first.
+
+| Plain dials, 50 a second | p99.9 without a hedge | With it | Frames for each dial |
+|---|---|---|---|
+| No fault | 47 ms | 47 ms | 103.3 and 103.3: no hedge was sent |
+| One host stalls; loses 20%; loses 1% | 245; 430; 285 ms | 157; 159; 157 ms | +0.2%; +0.1%; +0.7% |
+| All hosts stall | | | +5.4%, for no gain |
+
+The budget of 4% bounds the last row, apart from each device's first four. Abandoning stays for a host that answers probes and no opens, since that must work with no budget.
+
+## Decisions
+
+- **A probe is timed from when it was due.** I first meant to subtract the egress's own stalls, and to have the host judge its routers. Neither is needed: a stall of either end makes that *terminator* slow, which is what an ingress must know.
+  A listener is slow if its best terminator is. So a lossy line to one router moves only the route, and one lying egress cannot make a host with two routers lose its dials.
+- **The probe is the ingress's `Probe`,** with incarnation 0. Hosts of v0.4.1 answer it unchanged.
+- **A healthy standby comes before a slow preferred host.** The other choice would keep a passive replica passive. But 100 ms of silence, or a level, already sent dials to a standby, so a slow primary had shared them with it stall by stall.
+  A service that must have one active host needs `disabled` or a health check. Slowness does not outweigh a draining router, whose operator wants it empty.
+- **The device draws the gradual return,** from two ranks and a start time in the offer. Steps of a weight in the record would cost a report and an offer for each step, and a random delay at each ingress is a step if there is one ingress.
+- **`weight` defaults to 1, and 0 is refused.** Elsewhere 0 means no traffic, and an absent field must mean a normal share. `disabled` already exists.
+
+## What failed
+
+- **A full host looked slow.** Its probes wait behind its input, so after an overload of 2 s the nearest host got no dial for 15 s (`TestLoadSpillsToFartherHostsAndReturns`). A full host keeps sending and a stalled one does not, so under a level only silence counts.
+- **One stall as one sample, however long.** With 20% loss one of the two connections was stuck in TCP's backoff for 6 s, had one sample, and kept the listener preferred. Each further 800 ms of silence is now a sample. That also ranks a host last one second after its silent death, at ingresses that have not dialed it.
+- **Ten probes a second on a full line** tipped `TestOpensThatFillLineOfHostStallNoStream` into a collapse for 2 of 30 seeds, and for none without probes. An open now hastens no probe of a host that has just sent something: 1 of 36 seeds had one late stream.
+- **Probes shifted a host's reconnect by 0.2 s,** behind the controllers' notice of restarted ingresses, and the host then reset a stream a second early. Any late host had missed that notice. The egress now repeats it at a host's first bind.
+
+## What it replaces
+
+| Gone | Now |
+|---|---|
+| The ingress's scores of late opens for each listener, and their refusals (`congestion.go`), which went with the change of admission | Lateness only ranks |
+| The doubling of a listener's margin at each false alarm, with its count and its lifetime of 20 s | The egress's verdict and its measured round trip to the host. With all hosts stalling, plain dials took 1,079 ms at p99.9 in place of 1,405, and 4% fewer frames. A host on a long line no longer costs each ingress its own false alarms |
+
+The signals for a dead listener all stay. The fastest verdict of the score takes a second, where the ingress's own probe takes a round trip and 100 ms, and the others say *why* a listener is gone, which decides when its streams are reset.
+The change adds more named durations than it removes: five in `egress`, and those of `internal/score`, which routes, ingresses and controllers share.
+
+## Streams that were reset behind a slow hosting router
+
+A full-size run on machines without enough CPU had reset such streams. The code before this change reset none in the gray fire at scale 0.02, nor with two of eight hosting routers slow, nor in the deterministic simulation with stalls of up to 14 s at one or both of a host's routers.
+They appear when **both** routers have less CPU than their input needs, so that frames wait for over the client's limit of 60 s. Simulated routers share processes, so one starved machine holds both routers of its hosts. No choice helps there.
+With one slow router, a write of an established stream waited up to 600 ms before, and 100 ms now.
+
+## Limits
+
+- A verdict needs one controller that the egress and the ingress both reach. Without any, only the hedge and the ingress's probe act.
+- The score sees a host's process and line, not its application or target. A server that answers slowly behind a fast `host` is not avoided.
+- A host's streams stay with it.
