@@ -27,6 +27,9 @@ func EncodeSettings(configured ConfiguredSettings) *wirev1.ListenerSettings {
 	return settings
 }
 
+// SettingsDigest changes with any result of FindSettings.
+func (r *Replica) SettingsDigest() uint64 { return r.records.listenerDigest }
+
 // FindSettings returns the settings of host or, if that is 0, of the router-hosted terminator with terminatorID.
 func (r *Replica) FindSettings(service ids.Service, host ids.Identity, terminatorID uint32) (settings *wirev1.ListenerSettings) {
 	records := &r.records

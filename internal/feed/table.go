@@ -103,6 +103,8 @@ type table struct {
 	rows [kindCount]persistent.Vector[*row]
 	// digest is as in FeedHead.
 	digest uint64
+	// listenerDigest is the part of digest that the terminators and the host settings add.
+	listenerDigest uint64
 }
 
 // findRow returns nil for an absent record.
@@ -115,6 +117,9 @@ func (t *table) putRow(owner persistent.Owner, key recordKey, stored *row) bool 
 		return false
 	}
 	t.digest += stored.getHash() - previousHash
+	if key.kind() == terminatorKind || key.kind() == hostSettingsKind {
+		t.listenerDigest += stored.getHash() - previousHash
+	}
 	t.rows[key.kind()].Set(owner, key.id(), stored)
 	return true
 }

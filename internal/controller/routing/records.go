@@ -113,6 +113,9 @@ func (b *TicketBatch) readRecords(held []*wirev1.HeldTerminator) []*discovery.Re
 
 // ReadUnlistedRecords returns the record of each of held that tickets does not list.
 func (b *TicketBatch) ReadUnlistedRecords(held []*wirev1.HeldTerminator, tickets ...*wirev1.Ticket) []*discovery.Record {
+	if len(held) == 0 {
+		return nil
+	}
 	isListed := make(map[uint64]bool, len(held))
 	for _, ticket := range tickets {
 		for _, listed := range ticket.Listeners {

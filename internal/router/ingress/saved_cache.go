@@ -83,6 +83,7 @@ func (t *Ingress) RestoreCache(now clock.Instant, saved *wirev1.SavedCache) {
 			cached.storeListener(now, listed.Listener, &ticketAnswer{Ticket: &wirev1.Ticket{ExpiryMs: listed.ExpiryMs}, index: listed.Index})
 		}
 		cached.removeListeners(now, (*listener).applyDenials)
+		cached.rankListeners(now)
 	}
 	t.routes.store(now, saved.Routes, false)
 	t.reviewSessions(now)

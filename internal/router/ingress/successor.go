@@ -45,6 +45,7 @@ func (s *service) addUnlisted(now clock.Instant, listed *wirev1.TicketListener, 
 	if len(s.listeners) >= maxListenerCount {
 		return nil
 	}
+	defer s.rankListeners(now)
 	return s.storeListener(now, listed, &ticketAnswer{Ticket: &wirev1.Ticket{ExpiryMs: expiryMs}, index: index})
 }
 

@@ -145,7 +145,8 @@ func (s *service) mergeListedRecords(listed *wirev1.TicketListener) (records []*
 	return records
 }
 
-// storeListener returns nil for an entry that is invalid, or that only a controller which missed its end or its new service ID still lists.
+// storeListener must be followed by rankListeners. It returns nil for an entry that is invalid,
+// or that only a controller which missed its end or its new service ID still lists.
 func (s *service) storeListener(now clock.Instant, listed *wirev1.TicketListener, answer *ticketAnswer) *listener {
 	binding := ids.Binding(listed.Binding)
 	if other := s.cache.listeners[binding]; other != nil && other.service != s && answer.index > other.index {
@@ -178,8 +179,6 @@ func (s *service) storeListener(now clock.Instant, listed *wirev1.TicketListener
 	}
 	if !isHeld {
 		s.listeners = append(s.listeners, stored)
-		// Watchers hear of the listing at once, and must find the listener usable.
-		s.rankListeners(now)
 	}
 	stored.setListing(now, true, stored.hasOnlyOfflineRecords())
 	return stored

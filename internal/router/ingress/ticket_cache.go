@@ -34,8 +34,8 @@ type service struct {
 	name  string
 	// index is the greatest log index of any answer, and 0 until the first arrives.
 	index uint64
-	// rankedIndex is the feed's ChangeIndex at the last rankListeners.
-	rankedIndex uint64
+	// rankedDigest is the feed's SettingsDigest at the last rankListeners.
+	rankedDigest uint64
 	// expiryMs is the latest of any answer, or 0 for a ticket that must not be used. Each listener has its own.
 	expiryMs int64
 	// The ticket is refreshed after refreshMs, once a new one would expire after minNextExpiryMs.
@@ -268,7 +268,7 @@ func (c *ticketCache) recheck(now clock.Instant, changes *wirev1.Changes) {
 func (c *ticketCache) sweep(now clock.Instant) {
 	for _, cached := range c.byID.CloneValues() {
 		cached.sweepWatch(now)
-		if cached.rankedIndex != c.pool.Feed.ChangeIndex() {
+		if cached.rankedDigest != c.pool.Feed.SettingsDigest() {
 			cached.rankListeners(now)
 		}
 		if cached.circuitCount == 0 && now.Sub(cached.usedAt) >= ticketRetention {

@@ -35,7 +35,7 @@ func (l *listener) computePriority() discovery.Priority {
 
 // rankListeners follows each change of the records or the settings of the ticket's listeners.
 func (s *service) rankListeners(now clock.Instant) {
-	s.rankedIndex = s.cache.pool.Feed.ChangeIndex()
+	s.rankedDigest = s.cache.pool.Feed.SettingsDigest()
 	priorities := make([]discovery.Priority, len(s.listeners))
 	var returning []discovery.Priority
 	for index, listed := range s.listeners {
@@ -64,4 +64,5 @@ func (s *service) rankListeners(now clock.Instant) {
 			s.outdateOffers()
 		}
 	}
+	s.giveUpOpens()
 }
