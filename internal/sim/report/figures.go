@@ -10,6 +10,9 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/sim/history"
 )
 
+// goodputLatency is the longest connect that counts as goodput.
+const goodputLatency = time.Second
+
 func toMilliseconds(duration time.Duration) float64 { return float64(duration.Microseconds()) / 1000 }
 
 // toFigure returns nil for a duration that involves history.Forever.
@@ -62,6 +65,8 @@ type Latency struct {
 	OpenAttempts int `json:"open_attempts"`
 	// MaxConnectionAttempts is the most TCP connections that a device started during one connect.
 	MaxConnectionAttempts int `json:"max_connection_attempts"`
+	// GoodputPerSecond is the rate of the eligible connects that took at most goodputLatency.
+	GoodputPerSecond float64 `json:"goodput_per_second"`
 	Distribution
 }
 
@@ -100,6 +105,9 @@ func measureWindow(recorded *history.History, start, end time.Duration) Window {
 			}
 		}
 		result.Distribution = newDistribution(samples)
+		if goodCount, _ := slices.BinarySearch(samples, goodputLatency+1); goodCount > 0 {
+			result.GoodputPerSecond = math.Round(float64(goodCount) / (end - start).Seconds())
+		}
 		return result
 	}
 	return Window{Warm: measure(false), Cold: measure(true)}
