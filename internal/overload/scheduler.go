@@ -1,6 +1,8 @@
-// Package overload admits new work at the node that is the bottleneck. A server's Scheduler starts new work in turns
-// with the input of established streams, and derives a level from the wait. Each peer obeys that level through a Limit.
-// Both are sans-I/O, and not safe for concurrent use. journal/admission-at-the-bottleneck.md has the measurements.
+// Package overload admits new work at the bottleneck, and refuses it only where a queue stands: a stall makes work late.
+//
+// A server's Scheduler starts new work in turns with the input of established streams. A Credit bounds the unanswered
+// requests to a server. Each derives a Level from its queue, which every peer obeys through a Limit. All are sans-I/O,
+// and not safe for concurrent use. journal/admission-by-credit-and-share.md has the measurements.
 package overload
 
 import (

@@ -29,6 +29,7 @@ type Load struct {
 	// How long new work waits. The peer postpones repeated requests by it.
 	DelayUs uint32 `protobuf:"varint,1,opt,name=delay_us,json=delayUs,proto3" json:"delay_us,omitempty"`
 	// The level: the mean time that each identity leaves between two new operations. With 0 the node admits all.
+	// Beyond 1 s, an identity that has been idle starts an operation at once with the probability 1 s / interval.
 	IntervalUs uint32 `protobuf:"varint,2,opt,name=interval_us,json=intervalUs,proto3" json:"interval_us,omitempty"`
 	// Describes the node for error messages.
 	Node string `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
