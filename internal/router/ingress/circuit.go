@@ -197,6 +197,9 @@ func (c *circuit) sendOnRoute(now clock.Instant, isOpen bool, flags protocol.Fla
 	}
 	if isOpen {
 		header.Kind = protocol.KindOpen
+		if selected.awaitedAt <= selected.receivedAt {
+			selected.awaitedAt = now
+		}
 		target.sendStatements(now, flags, *header, c.client.shared)
 	}
 	if target.links.Send(now, flags, header, segment) {

@@ -21,9 +21,9 @@ type route struct {
 	// path has length 0 if the route does not exist.
 	path      protocol.Path
 	roundTrip time.Duration
-	// receivedAt is when a frame last arrived on the route.
-	receivedAt clock.Instant
-	probe      routeProbe
+	// receivedAt is when a frame last arrived on the route, and awaitedAt when the first open left after an arrival.
+	receivedAt, awaitedAt clock.Instant
+	probe                 routeProbe
 	// downUntil is when the route is used again although nothing has arrived on it.
 	downUntil clock.Instant
 	// avoidedUntil follows a controller's notice about a router of path, and covers the wait for a replacement.

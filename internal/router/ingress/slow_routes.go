@@ -121,11 +121,16 @@ func (e *routeEntry) isSlow(index int) bool {
 	return e.routes[index].probe.monitor.IsAvoided() || e.table.crossesSlowLink(e.routes[index].path)
 }
 
+// isOpenOverdue reports whether nothing has arrived in the round trip after an open. The route may be dead, long before a link says so.
+func (r *route) isOpenOverdue(now clock.Instant) bool {
+	return r.awaitedAt > r.receivedAt && now.Sub(r.awaitedAt) >= r.roundTrip+answerMargin
+}
+
 // hasAlternative reports whether the other route is better than a slow one at index.
 func (e *routeEntry) hasAlternative(now clock.Instant, index int) bool {
 	other := &e.routes[1-index]
-	isSound := other.isPreferred(now) && other.isWorking() && !e.isSlow(1-index)
-	return isSound && other.roundTrip < e.routes[index].roundTrip+score.MaxDelay
+	isSound := other.isPreferred(now) && other.isWorking() && !other.isOpenOverdue(now)
+	return isSound && !e.isSlow(1-index) && other.roundTrip < e.routes[index].roundTrip+score.MaxDelay
 }
 
 func (e *routeEntry) isAvoided(now clock.Instant, index int) bool {

@@ -221,3 +221,37 @@ func TestClientReturnsToRouterWhoseConnectionWasLossy(t *testing.T) {
 	undo()
 	l.waitUntil("the client returns", time.Minute, func() bool { return l.client.machine.Router() == first.name })
 }
+
+func TestCircuitsOfDeadOwnerGoToSurvivorThatIsNotSlow(t *testing.T) {
+	for index := range controllerCount - 1 {
+		s := newScript(t)
+		ingress := s.findHop(s.openStream(idlePattern), 0)
+		s.runFor(time.Second)
+		ownerID := ingress.records.owner
+		owner := s.controllers[ownerID-1]
+		survivors := slices.DeleteFunc(slices.Clone(s.controllers), func(c *controller) bool { return c == owner })
+		survivors[index].slowDown(graySlowness)
+		s.runFor(reactionTime)
+		owner.crash(stateSilent)
+		s.waitUntil("another controller owns the circuit", 2*time.Second, func() bool { return ingress.records.owner != ownerID })
+		if successor := s.controllers[ingress.records.owner-1]; successor == survivors[index] {
+			t.Errorf("the owner is %s, which is slow", successor.name)
+		}
+	}
+}
+
+// The avoided egress is on time again just before the other dies, so any further delay is that of the avoidance.
+func TestOpensTakeAvoidedRouteWhenOtherDies(t *testing.T) {
+	l := newPathLoad(t)
+	undo := l.findHop(l.stream, -1).slowDown(graySlowness)
+	l.measure(2 * reactionTime)
+	undo()
+	l.measure(time.Second)
+	l.findHop(l.stream, -1).crash(stateSilent)
+	latencies, _ := l.measure(3 * time.Second)
+	late := slices.DeleteFunc(latencies, func(latency time.Duration) bool { return latency <= timelyLatency })
+	// Only those are late that leave in the first round trip on the dead route, or on its replacement.
+	if len(late) > 10 {
+		t.Errorf("%d of 66 requests took over %s, expected at most 10", len(late), timelyLatency)
+	}
+}
