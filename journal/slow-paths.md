@@ -1,0 +1,76 @@
+# Leaving slow routers, links and controllers
+
+## Problem
+
+A router was alive, dead or overloaded. With 20% loss on an ingress's WAN link, half of the connects failed on real processes, and none of 20 clients moved to the healthy router beside it in 70 s.
+No client left an ingress at 10% CPU. A small open takes both routes, so a transit router that runs a fifth of the time still won a fifth of the opens, and then stalled with the reply.
+The tail can only be that of a healthy network if such a node carries nearly no opens, and a device that dials once in 20 s never has the samples to know.
+
+## Where to score
+
+Both designs use `score.Monitor`: the shared score, and a bounded burst of probes after a late answer.
+
+- **At the chooser.** A device scores its pings, and an ingress its probes of each route. It needs no new message.
+- **Where it is measured.** A router scores its own timers and its links, and tells devices, ingresses and controllers. The chooser's own score stays for what nobody reports.
+
+"Compare scoring paths at the chooser and where they are measured" has the switches and `TestCompareScoringOfPaths`, and the next commit removes them.
+In the deterministic simulation, client n of 20 dials 10/n² times a second, and at least once in 20 s. Each cell has 5 seeds of 60 s from the fault on, about 4,850 connects. None failed.
+The cells count the connects over 150 ms, where 50 ms is usual. The scoring of listeners was on in all three.
+
+| Fault | No scoring | At the chooser | Where it is measured |
+|---|---|---|---|
+| An ingress runs a fifth of the time | 2,973 | 60 | 29 |
+| So does a transit router | 75 | 9 | 3 |
+| So does an egress, which its own score of terminators already finds | 0 | 0 | 0 |
+| 20% loss on all uplinks of the ingress | 4,722 | 4,645 | 117 |
+| On all uplinks of the egress | 228 | 258 | 19 |
+| On the first link of a route | 128 | 55 | 10 |
+| On its last link | 183 | 46 | 8 |
+
+A lossy WAN link is invisible to a device's pings, which cross only the LAN. That decided it. What remains are the connects of the first 1 to 3 s.
+
+| Frames for each connect | No scoring | At the chooser | Where it is measured |
+|---|---|---|---|
+| No fault | 37.8 | 37.8 | 38.4 |
+| No traffic: frames in all | 34,018 | 34,018 | 33,720 |
+| The lossy ingress | 120 | 114 | 42 |
+| Every process stalls, half of the time, together | 40.3 | 41.3 | 41.0 |
+| The same, each by itself | 47.9 | 50.2 | 51.7 |
+| 5% loss between all processes | 141 | 137 | 139 |
+
+So scoring costs 1.6% with no fault, nothing while idle, and up to 8% where everything is slow and it can gain nothing. The last three rows came from faults that were added to that test and not committed.
+
+## What failed
+
+| Attempt | Result | Now |
+|---|---|---|
+| Neighbors score a router's stalls from their probes | They cannot tell a stall from a full router. Three saturated transit routers were avoided in turn, all routes moved to the last one, and a test of recovery from overload failed for 8 of 12 seeds, against 1 | A link ignores lateness that either end reports. A router with a level discounts 72 ms of its own |
+| Sample a busy link every 30 s, as before | A lossy last link was still used 19 s after the fault | One probe for each 64 frames, and one after a stream's ping |
+| Only controllers relay what is beyond the first link | With none alive, a lossy last link delayed connects after 5 s in a third of the seeds. A burst of route probes after each repair did not help: the first repair is already the harm | The router before the link tells the ingress of each open, once a second |
+| Let a burst's last sample leave its residue | Three cuts of 3 s, 9 s apart, added up to "slow" | A burst that finds nothing resets the mean |
+| Sample a router's timer every 400 ms | A quota with a period of 105 ms stayed in step with it, and went unnoticed | Random intervals, and shorter ones as soon as any timer is late |
+| Move as soon as the ingress reports a delay | Routers on one machine report a moment apart, and recover a moment apart | The other router must just have said that no timer was late. A recovered one waits 4 to 12 s |
+| End a device's own verdict by keepalives | It took minutes, in which a standby that had once been late kept devices on a lossy router in the gray fire | Each answer in time earns the next probe |
+| Keep opens off the avoided route until the other has failed | When the other's egress died, 59 of the next 66 connects were late | One overdue open ends that: 7 of 66. They take 290 ms, where a second copy would have taken 50 |
+
+The last row is the price of the rule: an open that avoids a route has no second copy.
+
+A burst of 2,000 dials through one overloaded ingress failed with `CONFLICT` for 6 of 16 seeds before any of this, and a changed timing exposed it. The host's set of stream numbers merged its gaps at 256 ranges,
+and then took held opens for replays. It now has 1,024, which only moves the limit.
+
+## Controllers
+
+A router adds 200 ms to the distance of a slow controller, for calls and for the next owner. Its smoothed latency alone did not suffice: that has a sample every 10 s, and halves after one quick answer.
+Calls were already hedged, at once to a silent controller and for a tenth of the calls to a slow one. That budget also pays for repeats after `OVERLOADED`, so it stays apart from `score.HedgeBudget`.
+
+The admin client waited past its deadline for a controller that it had heard in the last 200 ms, trusting it to refuse in time. That explains a refusal after 1.06 s, though no run has reproduced it since.
+It now waits only for one that has answered every probe of the attempt, and gives the others a head start of 100 ms over a slow controller.
+
+## What went
+
+The count of three slow route probes in a row, with its own repetition of probes, became the route's score. Links no longer restart their round trip after eight late samples unless those agree.
+Nothing else went, and the product grew by about 900 lines. Each remaining mechanism answers another question, and two were tried:
+
+- The extra probes of a controller after a queue keep the failure detector's timeout short. Without them `TestPastCongestionDoesNotHideADeath` fails.
+- A device's 2 s for an ingress that forwards nothing, and its search for another partition, concern a router that answers in time and is useless. A score has no sample of that.
+  For the same reason an ingress with half of its links is still found late: it sees what it would after a fire.
