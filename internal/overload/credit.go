@@ -73,7 +73,8 @@ func (c *Credit) isWithinShare(key uint64) bool {
 }
 
 // TryStart reports whether the caller may send one request of key now. Otherwise it must call Enqueue, and Advance at Deadline.
-func (c *Credit) TryStart(key uint64) bool {
+func (c *Credit) TryStart(now clock.Instant, key uint64) bool {
+	c.TakeLoad(now)
 	c.level.RecordArrival(key)
 	hasCredit := c.countTasks() == 0 && float64(c.unansweredCount) < c.limit
 	if !hasCredit && !c.isWithinShare(key) {
@@ -153,6 +154,9 @@ func (c *Credit) TakeLoad(now clock.Instant) *wirev1.Load {
 	}
 	return c.level.Load()
 }
+
+// HasLevel reports whether the last TakeLoad returned a Load.
+func (c *Credit) HasLevel() bool { return c.level.Load() != nil }
 
 // HasStandingQueue reports whether requests wait in a queue beyond this node, to which a copy of one would only add.
 func (c *Credit) HasStandingQueue(now clock.Instant) bool {

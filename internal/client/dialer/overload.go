@@ -159,12 +159,17 @@ func (d *dial) awaitAdmission(now, allowedAt clock.Instant) bool {
 		return true
 	}
 	deferred.newestFirstUntil = now.Add(overload.Lifetime)
-	if !deferred.isEveryChoiceFull && !deferred.level.ExceedsBurst(len(deferred.dials)) {
+	if !deferred.shouldFailLateDials(now) {
 		d.target.dialer.Timers.ScheduleBy(&deferred.timer, min(allowedAt, now.Add(overload.BurstDuration)))
 		return true
 	}
 	d.fail(now, deferred.level.NewRefusal())
 	return false
+}
+
+// shouldFailLateDials reports whether waiting longer is unlikely to get the dials admitted.
+func (d *deferredDials) shouldFailLateDials(now clock.Instant) bool {
+	return d.level.IsActive(now) && (d.isEveryChoiceFull || d.level.ExceedsBurst(len(d.dials)))
 }
 
 // releaseDials opens the dials that are admitted now, and then fails those that have waited too long.

@@ -140,6 +140,10 @@ func (t *Ingress) outdateUninformedOffers(now clock.Instant, target *listener) {
 // sendLoad tells client of a change in the level of target. A frame with flow and
 // flags follows, so it costs no write. It returns the level, and the interval that client obeyed before.
 func (t *Ingress) sendLoad(now clock.Instant, client *Client, target *listener, flow protocol.Flow, flags protocol.Flags) (level overload.Report, previous time.Duration) {
+	hasCreditLevel := target.credit != nil && target.credit.HasLevel()
+	if target.load == nil && len(t.routerLoads) == 0 && !hasCreditLevel {
+		return level, 0
+	}
 	level, hostID := t.findLevel(now, target)
 	previous = target.findSentInterval(now, client)
 	if level.Interval(now) != previous {

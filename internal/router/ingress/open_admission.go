@@ -16,7 +16,7 @@ func (c *Client) admitOpen(now clock.Instant, target *listener, request *open) (
 	channel := request.header.Channel
 	refusal = c.ingress.refuseUninformedOpen(now, c, target, channel)
 	credit := target.getOrCreateCredit()
-	if refusal != nil || credit.TryStart(uint64(c.identity)) {
+	if refusal != nil || credit.TryStart(now, uint64(c.identity)) {
 		return refusal, false
 	}
 	c.addWaitingOpen(*request)

@@ -66,3 +66,14 @@ func TestOverloadByQuietDevicesEndsWithItsCause(t *testing.T) {
 		})
 	}
 }
+
+// The opens have left their devices with early data, so they can go to no other host when that becomes the better one.
+func TestOpensThatWaitForCreditOutlastChangeOfRank(t *testing.T) {
+	s := newLoadScript(t, func(s *script) { s.addDevice("alpha", 3, 4) })
+	s.disableLoadCheck()
+	s.offerLoad(s.clients, 100, 2*time.Second)
+	undo := s.host.slowDown(slowness{runningShare: 0.1, minStall: 720 * time.Millisecond, maxStall: 721 * time.Millisecond})
+	offered := s.offerLoad(s.clients, 1000, 2*time.Second)
+	undo()
+	s.expectAllDials("while one of two hosts is slow", offered, dialTimeout)
+}
