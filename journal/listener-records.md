@@ -22,6 +22,18 @@ Deterministic simulation, 1,000 listeners of one service at two egresses, two in
 A change of precedence, cost or `disabled` now takes effect at an ingress that has only heard the status (`TestIngressRanksListenersBySettingsFromFeed`, which fails for all three before).
 The existing 300 tests of the data plane passed unchanged, as did 700 further seeds each of `TestSimulation`, `TestPartialKnowledge` and the gray faults.
 
+`BenchmarkDataCenterFire`, one controller and 4,000 routers with three listeners a service. The three ran side by side on a saturated machine, three times, so only the columns of one run compare:
+
+| | Before | Routers of v0.4.1 | Upgraded routers |
+|---|---|---|---|
+| Statuses in the fire; at the return | 279; 170 MB | 279; 259 MB | 299; 190 MB |
+| CPU for the fire's statuses | 1.3, 1.7, 2.7 s | 1.2, 3.0, 2.7 s | 1.6, 3.1, 3.6 s |
+| CPU to collect the fire's changes | 0.30, 0.44, 0.70 s | 0.15, 0.41, 0.44 s | 0.20, 0.39, 0.46 s |
+| CPU for the return's tickets | 5.7, 13.4, 10.9 s | 6.7, 14.2, 12.0 s | 7.9, 15.0, 12.0 s |
+
+So small services gain nothing, and a fire's statuses cost more. The benchmark asks for the same tickets whatever it is told, so it shows none of the saved requests.
+The first version derived the old form for each connection, which made those statuses cost 5.5 times as much as before. The connections that are at the same position now share one.
+
 ## Options
 
 Only the chosen ones were built.

@@ -1,6 +1,7 @@
 package routerapi
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -22,13 +23,28 @@ const (
 
 // changeLog holds the recent changes of presence. It is safe for concurrent use.
 type changeLog struct {
-	// mutex is a leaf. It also guards every changeCursor.
+	// mutex also guards every changeCursor. Lock order: mutex, that of the routing.Network.
 	mutex   sync.Mutex
 	entries []logged[*wirev1.Changes]
-	// presence holds the changes of each service in entries, oldest first.
-	presence map[uint32][]logged[*wirev1.ServiceChange]
+	// presence holds the changes of each service in entries.
+	presence map[uint32]*serviceLog
 	// sequence is that of the last entry.
 	sequence int
+}
+
+// summarizer converts a change for a router of v0.4.1.
+type summarizer func(*wirev1.ServiceChange) *wirev1.ServiceChange
+
+// serviceLog holds the recent changes of one service.
+type serviceLog struct {
+	// changes is oldest first, and not empty.
+	changes []logged[*wirev1.ServiceChange]
+	// lastSequence is that of the last of changes.
+	lastSequence int
+	// merged is the last result of mergeChanges, which covers the changes after mergedAfter, or nil. Most connections need the same.
+	// summary is nil, or its form for a router of v0.4.1.
+	merged, summary *wirev1.ServiceChange
+	mergedAfter     int
 }
 
 type logged[Change any] struct {
@@ -69,7 +85,8 @@ func (l *changeLog) update(changes *wirev1.Changes, now clock.Instant) {
 	defer l.mutex.Unlock()
 	for len(l.entries) > 0 && now.Sub(l.entries[0].addedAt) > changeRetention {
 		for _, change := range l.entries[0].change.Presence {
-			if l.presence[change.ServiceId] = l.presence[change.ServiceId][1:]; len(l.presence[change.ServiceId]) == 0 {
+			service := l.presence[change.ServiceId]
+			if service.changes = service.changes[1:]; len(service.changes) == 0 {
 				delete(l.presence, change.ServiceId)
 			}
 		}
@@ -81,12 +98,15 @@ func (l *changeLog) update(changes *wirev1.Changes, now clock.Instant) {
 	l.sequence++
 	l.entries = append(l.entries, logged[*wirev1.Changes]{changes, l.sequence, now})
 	for _, change := range changes.Presence {
-		l.presence[change.ServiceId] = append(l.presence[change.ServiceId], logged[*wirev1.ServiceChange]{change, l.sequence, now})
+		service := cmp.Or(l.presence[change.ServiceId], new(serviceLog))
+		*service = serviceLog{changes: append(service.changes, logged[*wirev1.ServiceChange]{change, l.sequence, now}), lastSequence: l.sequence}
+		l.presence[change.ServiceId] = service
 	}
 }
 
 // advance merges the entries after cursor, and moves it past them. isComplete is false if one has expired.
-func (l *changeLog) advance(cursor *changeCursor) (merged *wirev1.Changes, isComplete bool) {
+// summarize is nil unless the router is of v0.4.1.
+func (l *changeLog) advance(cursor *changeCursor, summarize summarizer) (merged *wirev1.Changes, isComplete bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	merged = &wirev1.Changes{}
@@ -107,8 +127,8 @@ func (l *changeLog) advance(cursor *changeCursor) (merged *wirev1.Changes, isCom
 			if index >= cursor.toldCount {
 				afterSequence = 0
 			}
-			if change := mergeServiceChanges(l.presence[id], afterSequence); change != nil {
-				merged.Presence = append(merged.Presence, change)
+			if service := l.presence[id]; service != nil && service.lastSequence > afterSequence {
+				merged.Presence = append(merged.Presence, service.mergeChanges(afterSequence, summarize))
 			}
 		}
 	}
@@ -116,23 +136,26 @@ func (l *changeLog) advance(cursor *changeCursor) (merged *wirev1.Changes, isCom
 	return merged, newCount <= len(l.entries)
 }
 
-// mergeServiceChanges returns the changes after afterSequence as one, or nil. That has no records if they do not fit.
-func mergeServiceChanges(changes []logged[*wirev1.ServiceChange], afterSequence int) *wirev1.ServiceChange {
-	first, recordCount := len(changes), 0
-	for ; first > 0 && changes[first-1].sequence > afterSequence; first-- {
-		recordCount += len(changes[first-1].change.Records)
+// mergeChanges returns the changes after afterSequence as one. That has no records if they do not fit.
+func (s *serviceLog) mergeChanges(afterSequence int, summarize summarizer) *wirev1.ServiceChange {
+	if s.merged == nil || s.mergedAfter != afterSequence {
+		s.merged, s.summary, s.mergedAfter = &wirev1.ServiceChange{ServiceId: s.changes[0].change.ServiceId}, nil, afterSequence
+		for _, each := range s.changes {
+			if each.sequence <= afterSequence {
+				continue
+			}
+			if len(s.merged.Records)+len(each.change.Records) > routing.MaxAnnouncedRecords {
+				s.merged.Records = nil
+				break
+			}
+			s.merged.Records = append(s.merged.Records, each.change.Records...)
+		}
 	}
-	switch changes = changes[first:]; {
-	case len(changes) == 0:
-		return nil
-	case recordCount > routing.MaxAnnouncedRecords:
-		return &wirev1.ServiceChange{ServiceId: changes[0].change.ServiceId}
-	case len(changes) == 1:
-		return changes[0].change
+	if summarize == nil {
+		return s.merged
 	}
-	merged := &wirev1.ServiceChange{ServiceId: changes[0].change.ServiceId}
-	for _, each := range changes {
-		merged.Records = append(merged.Records, each.change.Records...)
+	if s.summary == nil {
+		s.summary = summarize(s.merged)
 	}
-	return merged
+	return s.summary
 }

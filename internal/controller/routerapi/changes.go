@@ -40,17 +40,18 @@ func (g *Gateway) announceChanges() {
 // buildChanges returns what the router has not been told, or nil.
 func (c *Connection) buildChanges(state *decision.State) *wirev1.Changes {
 	snapshot := state.Snapshot
-	changes, isComplete := c.gateway.changes.advance(&c.cursor)
+	var summarize summarizer
+	if c.lacksFeed() {
+		summarize = func(change *wirev1.ServiceChange) *wirev1.ServiceChange {
+			return c.gateway.network.SummarizeChange(state, change)
+		}
+	}
+	changes, isComplete := c.gateway.changes.advance(&c.cursor, summarize)
 	if !isComplete || len(changes.Presence) > maxPresenceChanges {
 		// A router ignores a revocation index that it has heard, so the revocations wait for the next status.
 		changes.Everything = true
 		changes.Presence = nil
 		return changes
-	}
-	if c.lacksFeed() {
-		for index, change := range changes.Presence {
-			changes.Presence[index] = c.gateway.network.SummarizeChange(state, change)
-		}
 	}
 	if revocations := snapshot.RevocationsSince(c.changesIndex); !revocations.IsEmpty() {
 		changes.RevocationIndex = snapshot.RevocationIndex()
@@ -65,7 +66,7 @@ func (c *Connection) buildChanges(state *decision.State) *wirev1.Changes {
 		c.addDenials(snapshot, changes)
 	}
 	c.changesIndex = max(c.changesIndex, snapshot.Index())
-	if changes.SizeVT() == 0 {
+	if len(changes.Presence) == 0 && changes.SizeVT() == 0 {
 		return nil
 	}
 	return changes

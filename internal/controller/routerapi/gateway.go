@@ -141,7 +141,7 @@ func New(options Options) *Gateway {
 		options:         options,
 		scheduler:       schedule.New(fmt.Sprintf("controller %q", options.Credentials.Name), options.ReadClock),
 		network:         routing.NewNetwork(options.Credentials, options.ReadClock),
-		changes:         changeLog{presence: map[uint32][]logged[*wirev1.ServiceChange]{}},
+		changes:         changeLog{presence: map[uint32]*serviceLog{}},
 		waitingRequests: semaphore.NewWeighted(maxWaitingRequests),
 		statusTrigger:   make(chan struct{}, 1),
 		stats:           newStats(),
