@@ -279,3 +279,24 @@ func TestFloodOfTokensIsVerifiedAtLimitedRate(t *testing.T) {
 		t.Errorf("verified_count=%d, then expiry_ms=%d, expected at most %d and that of the last token", verifiedCount, f.client.SessionExpiryMs(), verificationBurst)
 	}
 }
+
+// Another controller has issued the token, and has announced nothing to this router.
+func TestValidTokenDoesNotOutlastTheLease(t *testing.T) {
+	const tokenAge = protocol.KeySetLifetime - time.Minute
+	f := newFixture(t)
+	f.announceCluster(t)
+	f.now = f.now.Add(tokenAge)
+	f.presentToken(t, tokenAge+5*time.Minute)
+	wasAllowed := f.client.mayUseRouter()
+	if f.now = f.now.Add(time.Minute); !wasAllowed || f.client.mayUseRouter() {
+		t.Errorf("may_use_router=%t before the end of the lease and %t after it, expected only before", wasAllowed, f.client.mayUseRouter())
+	}
+}
+
+func TestRouterKeepsTicketOfTerminatorThatItHosts(t *testing.T) {
+	f := newFixture(t)
+	f.ingress.pool.AcceptConfig(&wirev1.RouterConfig{Hosted: []*wirev1.HostedTerminator{{ServiceId: 1}}})
+	if f.runFor(2 * ticketRetention); f.ingress.Stats().TicketCount != 1 {
+		t.Errorf("ticket_count=%d, expected 1", f.ingress.Stats().TicketCount)
+	}
+}
