@@ -71,4 +71,4 @@ After a kill, and without quorum, none took over 0.1 s. Each is one or two runs 
 
 - A series of opens defers an egress's denial for at most 1 s, or a revoked device could keep its streams from being reset. An open in the last round trip of that second can share a denial from before its grant.
   So can an open that crosses the egress's `Denied` message, which names an identity and an index, and no circuit. Both need an ingress that still allows the access from its cache.
-  A fix needs that message to name the opens that it covers (`TestKnownIssueDeferredDenialCoversOpenAfterGrant`).
+  That message [now names the circuits that it covers](routers-decide.md), and the deferral is gone (`TestDenialDoesNotCoverLaterOpen`).

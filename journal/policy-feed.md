@@ -1,6 +1,6 @@
 # Routers replicate the inputs of a decision
 
-[The feed's page](../docs/internals/feed.md) has the rules. This entry has the choices. At this point the replica only takes access away, and the controllers' cached answers still open circuits.
+[The feed's page](../docs/internals/feed.md) has the rules. This entry has the choices. At first the replica only took access away. [A later entry](routers-decide.md) has the switch to deciding from it.
 
 ## Problem
 
@@ -113,22 +113,3 @@ The feed gave the right answer for each, also after a crash of the ingress. So i
 No test had kept a stream open through a suspicion. An edit of 5,000 identities in 5,000 ways did make a survivor refuse new dials that the edit had left allowed, as the rules permit.
 The unexcused `LEASE_EXPIRED` of `stale-minority` predate the feed. They fall in the 2 s around the majority's return: with two seeds v0.4.1 had 30 and 17 (a void run), and this release 19 and 50.
 In four cold starts of 200 routers and three controllers on four busy cores, 230, 21, 0 and 5 dials failed, and with v0.4.1 6, 30, 2 and 67. The first was not explained, and did not recur.
-
-## Plan for opening circuits from the replica
-
-`Pool.FindDenial` asks the table of denials and then the feed. The verdict `Allowed` and its expiry are computed and checked in every simulation, but open nothing.
-The replica allows 98.5% to 99.97% of the ends of circuits that the cached answers open. The rest are answers from ahead of it, or across a gap.
-Each step below can be released alone, and should turn its count in `feed_comparison_test.go` into a failure.
-
-| Step | Needs | Deletes |
-|---|---|---|
-| 1. The ingress decides the client's side by `Evaluate`. Any other verdict asks a controller, whose allow stands while it is ahead of the replica; otherwise each open after a grant misses for up to 0.5 s. Frames claim the replica's index. | The router verifies tokens, so the signing keys, `session_ttl` and `max_isolation` join the feed. Prefetching needs a catalog over the replica. `Welcome.grant_index` and attribute statements need a new trigger, such as the feed naming a connected identity. | `ConfirmRequest` and the checks of sessions, retained and saved sessions. Controllers answer older routers for one more release. |
-| 2. Routers close circuits at every loss, and not only when no controller does. The owner's sweep stays. | The applied losses as a filter, or each loss scans all circuits. A grace of 1 s, because a revocation that a former owner announces late, and that is undone, must close nothing. | |
-| 3. The egress decides by `Evaluate` | A record that it can trust: the signed token on the first open of an access, or else one `Revalidate` for each unknown identity | The egress's history of changes, most of its checks of accesses, and `FindUnsavedDenials` |
-| 4. The ingress judges listeners by `Evaluate` | Host settings and router-hosted terminators join the feed. The verdicts on presence wait for versioned records of listeners. | The verdicts that deny a listener, and the informed controller's judgment |
-| 5. The table of denials goes | A refusal from ahead of the replica is held until the replica reaches it. A client at a stale ingress keeps the index of an egress's `Denied`. Deleted routers and settled blocks come from the feed. | `DenialTable` and `SavedDenial` |
-| 6. One release later, the lists in statuses go. `RevocationsSince` stays for the owner's sweep. | No router of v0.4.1 | `RemovalsSince`, `ListLostPermissions`, `ListDenials`, and the fields of `Changes` that name revocations |
-
-For a router to serve from the feed after a restart, its lease must be saved with the boot clock. For a neighbor to supply the feed, the head must be signed. Hosts get no feed.
-A lookup by name needs the names and addresses of services, which a stolen router would then reveal.
-Also not built: a metric for a router's feed index, deltas within one policy, and a comparison of the changes of identities between diverged histories.

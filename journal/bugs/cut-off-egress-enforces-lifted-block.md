@@ -1,6 +1,6 @@
 # A cut-off egress enforces a block that the ingress has seen end
 
-**Open.** v0.4.1 has it too.
+**Fixed.** v0.4.1 has it too.
 
 **Found by** a recorded load with faults. Two controllers and one of a host's two routers were cut from the majority. The minority accepted a block of a client
 as pending, and the majority committed an unblock that named it. About 4 s later, two streams that the host had already answered were reset with
@@ -13,7 +13,7 @@ on either route. `Denied` does not name the block, so the ingress cannot tell on
 
 The random simulations did not report it, because `mayHaveUnknownBlock` excuses a failure until every router has seen the block end.
 
-**Test.** `TestKnownIssueCutOffEgressEnforcesLiftedBlock`. In simulated time:
+**Test.** `TestCutOffEgressLearnsOfLiftedBlockFromIngress`. Before the fix, in simulated time:
 
 | Case | Streams that fail, of 10 |
 |---|---|
@@ -30,8 +30,5 @@ because it gets its own `Denied`. It is also unsafe: `HasEndedBlock` is true for
 **Rejected without a trial.** The egress could admit a frame whose index is above the block's `pendingIndex`. But a majority that has never heard of the block
 also issues greater indexes, and the block must hold then.
 
-**What a fix needs.** `Denied` must name its blocks, for example by the digests of `endedBlock`. An ingress that has seen all of them end must keep the circuit and avoid that egress,
-and the host must keep its streams in that case only. The egress cannot drop the block on the ingress's word, since a compromised router could then lift blocks.
-That changes the protocol of the ingress, the egress and the host, on the path that enforces blocks. The present failure denies too much and admits nobody, so it stays.
-
-**What to do.** Restore the router's connection to the majority, or stop that router.
+**Fix.** The egress names its blocks to the ingress before it tells the host. The ingress answers with a controller's signed statement that they were lifted, which the egress verifies with the keys of its feed.
+So no router's word lifts a block. [Routers decide](../routers-decide.md) has the details.

@@ -1,4 +1,4 @@
-# A stream to a cut-off site stalls although its client reaches that site (partly open)
+# A stream to a cut-off site stalls although its client reaches that site
 
 **Found by** a model checking a recorded load against the promises.
 
@@ -18,9 +18,8 @@ Such a router is either dead, and then the attempt loads nothing, or in another 
 
 **Cost.** Two wire fields. With a v0.4.0 controller or ingress the device searches as before.
 
-**Still open.** That fix helps only if the site has a controller, or one of its routers already holds the client's session. The recorded load had neither, and stalled again with the fix.
-The site's routers cannot tell whether the client may use them. `TestKnownIssueSiteWithoutControllerServesNoNewClient` shows the stall.
-A fix needs a confirmation that a device can carry to another router, or a connection in advance to each site that it has streams to. [Direct links](../direct-links.md) gives the cost of each.
+**Second cause.** That fix helps only if the site has a controller, or one of its routers already holds the client's session. The recorded load had neither, and stalled again with the fix.
+The site's routers could not tell whether the client may use them. They now [verify its token and decide themselves](../routers-decide.md) (`TestSiteWithoutControllerServesNewClient`).
 
 **An attempt that was not kept.** A client with an open stream connected once for each token to every router that it may use, and presented the token. Each router retained that session.
 The stall fell to 1.7 s, and the simulation's other tests passed, apart from the expected failures, which were not run. But a healthy client with two more routers made 14 connections in 30 minutes, where it makes none.

@@ -157,3 +157,11 @@ func BenchmarkIssueSession(b *testing.B) {
 		must(IssueSession(testSigningKey, testSession))
 	}
 }
+
+func BenchmarkVerifySession(b *testing.B) {
+	encoded := must(IssueSession(testSigningKey, testSession))
+	b.ReportAllocs()
+	for b.Loop() {
+		must(VerifySession(encoded, testCluster, resolveTestKey))
+	}
+}
