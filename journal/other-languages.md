@@ -40,13 +40,13 @@ Its reverse proxy needed these corrections to be transparent: it rewrites a quer
 |---|---|---|
 | A close during a long write gave the peer a clean EOF, in 6 of 60 tries in Python and 8 of 100 in Java | The library knew of a write only during a call, and a binding makes one call for each chunk. | `holdfast_write_part` says how much belongs together. 0 of 100 in Java. |
 | Data in a file from `makefile` was lost at the exit, with a clean EOF | Finalizers run before the interpreter flushes its files. | A file's own finalizer flushes it first. |
+| A daemon thread that was blocked at the exit printed a traceback | The exit closes its connection. | It raises `SystemExit` there. |
 | Ctrl-C did not end `Client.close` | `holdfast_shutdown` had no cancellation. | It has one. |
 | After an upgrade the proxy dropped pipelined data, reset a half-closed connection, and passed a reset on as EOF | The reverse proxy's own relay | That of `CONNECT` |
 | Java's `HttpClient` hung with `Expect: 100-continue` | The proxy sent its own `100 Continue` at once, and the server's too. | One, after the server's or 1 s |
 | `/a%2Fb\|c` reached the server as `/a/b%7Cc` | One character that `net/url` would escape makes it encode the whole path anew. | The path is sent as it came, unless it starts with `//`. |
 
 A client that closes its output before the response still gets 502. Only that EOF shows that a client has given up, and without it each abandoned long poll would hold a connection.
-A Python daemon thread that is blocked in a call at the exit prints `Closed`.
 
 ## Cost
 
@@ -57,3 +57,5 @@ Three alternating runs through a dev cluster on 6 cores, of a machine with a loa
 | A read of one buffered byte | 0.9, 0.7, 0.5 µs | 9.2, 8.3, 5.1 µs | 4.3, 4.1, 4.9 µs |
 | Median round trip of one byte | 683, 341, 722 µs | 813, 449, 768 µs | 540, 851, 853 µs |
 | 100 MiB in reads of 64 KiB | 221, 212, 197 MB/s | 193, 210, 222 MB/s | 184, 206, 213 MB/s |
+
+Over 20,000 dials and accepts a Python process went from 34 to 52 MB, and had 50 MB after 8,000. Java went from 136 to 166 MB, and to 182 MB after 80,000, with a heap of at most 64 MB. Neither kept gaining threads.

@@ -8,7 +8,7 @@ from concurrent.futures import Future
 from typing import Callable
 
 from . import _library
-from ._errors import Timeout
+from ._errors import Closed, Timeout
 
 # The longest time for which the main thread blocks in a read, a write or an accept.
 _SIGNAL_INTERVAL_MS = 200
@@ -45,6 +45,11 @@ def _is_main_thread() -> bool:
     return threading.current_thread() is threading.main_thread()
 
 
+def _is_exiting() -> bool:
+    """Reports whether the atexit functions have begun. The main thread then counts as ended."""
+    return not threading.main_thread().is_alive() and all(thread.daemon or not thread.is_alive() for thread in threading.enumerate())
+
+
 def call_once(
     name: str,
     *arguments: object,
@@ -65,8 +70,8 @@ def call_once(
             future.set_exception(error)
 
     try:
-        # From Python 3.12 on, an atexit function can start no thread. The main thread then counts as ended.
-        if _is_main_thread() and threading.main_thread().is_alive():
+        # From Python 3.12 on, an atexit function can start no thread.
+        if _is_main_thread() and not _is_exiting():
             threading.Thread(target=complete_future, daemon=True).start()
         else:
             complete_future()
@@ -88,9 +93,14 @@ class Deadline:
         while True:
             remaining = None if self._end is None else max(0, self._end - time.monotonic())
             timeout_ms = _library.to_milliseconds(remaining)
-            if not _is_main_thread() or 0 <= timeout_ms <= _SIGNAL_INTERVAL_MS:
-                return _library.call(name, *arguments, timeout_ms)
+            is_last_call = not _is_main_thread() or 0 <= timeout_ms <= _SIGNAL_INTERVAL_MS
             try:
-                return _library.call(name, *arguments, _SIGNAL_INTERVAL_MS)
+                return _library.call(name, *arguments, timeout_ms if is_last_call else _SIGNAL_INTERVAL_MS)
             except Timeout:
-                continue
+                if is_last_call:
+                    raise
+            except Closed:
+                # The exit closes every connection. A daemon thread then ends silently, as one that is blocked on a socket does.
+                if _is_exiting() and not _is_main_thread():
+                    raise SystemExit from None
+                raise

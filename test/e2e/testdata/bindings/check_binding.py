@@ -5,6 +5,7 @@ The router edge-3 is paused.
 
 from __future__ import annotations
 
+import contextlib
 import gc
 import http.client
 import http.server
@@ -104,12 +105,18 @@ class BindingTest(unittest.TestCase):
     def test_signal_ends_the_close_of_a_client(self) -> None:
         signal.signal(signal.SIGINT, signal.default_int_handler)
         dialed, accepted = self.open_pair()
+        # The close blocks only on data beyond the peer's window, which a stalled router can keep a send from queuing.
+        sent_size = (64 << 10) + 1
+        dialed.sendall(bytes(sent_size))
         dialed.settimeout(0.3)
-        dialed.send(PAYLOAD)
+        with contextlib.suppress(TimeoutError):
+            sent_size += dialed.send(PAYLOAD)
         started_at = time.monotonic()
         self.require_interrupt(lambda: self.client.close(60))
         self.assertLess(time.monotonic() - started_at, 30)
-        self.assertRaises(ConnectionResetError, receive_all, accepted)
+        # Another thread resets the connection, and this read can let the rest of the data pass before that.
+        with contextlib.suppress(ConnectionResetError):
+            self.assertEqual(len(receive_all(accepted)), sent_size)
 
     def test_close_ends_the_read_of_another_thread(self) -> None:
         dialed, _ = self.open_pair()
@@ -150,6 +157,7 @@ class BindingTest(unittest.TestCase):
     def test_exit_delivers_queued_data(self) -> None:
         program = "import holdfast, sys; connection = holdfast.open(sys.argv[1]).dial('wms'); connection.sendall(bytes(1 << 20))"
         program += "; file = connection.makefile('w'); file.write('buffered')"
+        program += "; import threading; threading.Thread(target=connection.recv, args=[1], daemon=True).start()"
         with subprocess.Popen([sys.executable, "-c", program, SCANNER], stderr=subprocess.PIPE) as child:
             with self.listener.accept()[0] as accepted:
                 self.assertEqual(len(receive_all(accepted)), (1 << 20) + len("buffered"))
