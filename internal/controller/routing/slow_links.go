@@ -33,6 +33,19 @@ func (n *Network) listSlowLinksOf(router *routerView) (links []*wirev1.SlowLink)
 	return links
 }
 
+// areMostTransitRoutersSlow suggests a common cause. Moving all traffic to the few others would make those slow too.
+func (n *Network) areMostTransitRoutersSlow() bool {
+	balance := 0
+	for _, router := range n.transitRouters {
+		if view := router.view.Load(); view.isSlow {
+			balance++
+		} else if view.isLive() {
+			balance--
+		}
+	}
+	return balance > 0
+}
+
 // publishSlowLinks leaves out the edge routers that end no route. Each of those knows its own links.
 func (n *Network) publishSlowLinks() {
 	var links []*wirev1.SlowLink
@@ -42,6 +55,9 @@ func (n *Network) publishSlowLinks() {
 		} else if router.isTransit || len(router.terminators) > 0 {
 			links = append(links, n.listSlowLinksOf(router.view.Load())...)
 		}
+	}
+	if n.areMostTransitRoutersSlow() {
+		links = nil
 	}
 	slices.SortFunc(links, func(a, b *wirev1.SlowLink) int { return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To)) })
 	n.slowLinks.Store(new(links[:min(len(links), maxSlowLinkCount)]))

@@ -132,7 +132,7 @@ func (t *routeTable) sweep(now clock.Instant) {
 	maps.DeleteFunc(t.lostAt, func(hop protocol.Hop, _ clock.Instant) bool { return !t.isRecentlyLost(now, hop) })
 	for _, entry := range t.entries.Values() {
 		isOld := now.Sub(entry.answeredAt) >= rerouteInterval
-		isDue := (isOld || entry.answeredAt.Sub(max(t.newLinksAt, t.linkUpAt)) < downTime) && entry.isImprovable() || isOld && (entry.needsReplacement() || entry.hasAvoidableDelay())
+		isDue := (isOld || entry.answeredAt.Sub(max(t.newLinksAt, t.linkUpAt)) < downTime) && entry.isImprovable() || isOld && entry.needsReplacement()
 		if isDue && t.areLinksStable(now) && entry.isNeeded() {
 			t.refreshes.AddOptional(entry)
 		}

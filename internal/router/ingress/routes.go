@@ -77,8 +77,7 @@ type routeEntry struct {
 	users  ordered.Map[*listener, *listener]
 	// isPartlyKnown says that the last answer lacked a route or redundancy, or had an unheard link. A controller that hears other routers may know more.
 	isPartlyKnown bool
-	// hasDetour says that routes were requested to avoid a slow link, and are requested again when one has recovered.
-	hasDetour bool
+	detour        detour
 	// isRedundant is RouteEntry.is_redundant of the answer that gave the routes.
 	isRedundant bool
 	// requestedAt is when a replacement was last asked for. answeredAt is when a request was last answered, or a ticket replaced the routes.
@@ -217,6 +216,11 @@ func (e *routeEntry) replaceRoutes(now clock.Instant, received []*wirev1.Route) 
 			e.routes[index], unconfirmed = unconfirmed[0], unconfirmed[1:]
 		}
 	}
+	for _, path := range previous {
+		if e.findPath(path) < 0 && !e.table.crossesSlowLink(e.detour.formerPath) {
+			e.detour.formerPath = path
+		}
+	}
 	if previous != [2]protocol.Path{e.routes[0].path, e.routes[1].path} {
 		e.handleChange(now)
 	}
@@ -225,9 +229,6 @@ func (e *routeEntry) replaceRoutes(now clock.Instant, received []*wirev1.Route) 
 // handleChange also announces a route that is only faster, since the ingress no longer notices a failure of the one that it replaced.
 func (e *routeEntry) handleChange(now clock.Instant) {
 	e.table.Timers.ScheduleBy(&e.announcement, max(now, e.nextAnnounceAt))
-	if e.hasAvoidableDelay() {
-		e.requestDetour(now)
-	}
 	for _, user := range e.users.Values() {
 		user.reprobe(now)
 		if user.isListed {

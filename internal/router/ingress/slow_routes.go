@@ -1,6 +1,8 @@
 package ingress
 
 import (
+	"time"
+
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/score"
@@ -14,6 +16,8 @@ import (
 const (
 	// maxNoticeCount bounds routeTable.noticedAt.
 	maxNoticeCount = 64
+	// detourDelay lets the other reports of a common cause arrive, while the entry's other route serves.
+	detourDelay = 2 * time.Second
 	// avoidedProbeInterval is the least time between two probes of an avoided route.
 	avoidedProbeInterval = 4 * score.ProbeInterval
 )
@@ -53,9 +57,10 @@ func (t *Ingress) UpdateSlowLinks(now clock.Instant) {
 }
 
 func (t *routeTable) setSlowLinks(now clock.Instant, current linkSet) {
-	hasNewLink, hasRecoveredLink := false, false
+	if len(current)+len(t.slowLinks) == 0 {
+		return
+	}
 	for link := range current {
-		hasNewLink = hasNewLink || t.slowLinks[link] != clock.Never
 		t.slowLinks[link] = clock.Never
 	}
 	for link, recoveredAt := range t.slowLinks {
@@ -63,31 +68,46 @@ func (t *routeTable) setSlowLinks(now clock.Instant, current linkSet) {
 			t.slowLinks[link] = now
 		} else if now.Sub(recoveredAt) >= score.ReturnDuration {
 			delete(t.slowLinks, link)
-			hasRecoveredLink = true
 		}
 	}
-	if hasRecoveredLink {
-		for _, entry := range t.entries.Select(func(entry *routeEntry) bool { return entry.hasDetour }) {
-			entry.hasDetour = len(t.slowLinks) > 0
-			t.refreshes.AddOptional(entry)
-		}
-	}
-	if hasNewLink {
-		for _, entry := range t.entries.Values() {
-			// The first stall may have taken the link down, and had the route replaced.
-			entry.hasDetour = entry.hasDetour || now.Sub(entry.requestedAt) < downTime
-			if entry.hasAvoidableDelay() {
-				entry.requestDetour(now)
-			}
-		}
+	for _, entry := range t.entries.Values() {
+		entry.superviseDetour(now)
 	}
 }
 
-// requestDetour asks at once only if no route is fast, and the router has a link that is. Otherwise the entries take turns.
-func (e *routeEntry) requestDetour(now clock.Instant) {
-	e.hasDetour = true
-	if e.isAvoided(now, 0) || e.isAvoided(now, 1) || e.table.DelayMs != 0 {
-		e.table.refreshes.AddOptional(e)
+// detour is the state of an entry's requests for routes around slow links.
+type detour struct {
+	// isNeeded says that the last check found hasAvoidableDelay. dueAt is the earliest time of the next request.
+	isNeeded bool
+	dueAt    clock.Instant
+	// formerPath is the route that was last replaced. While awaitsReturn it crosses a link that is slow, or is returning.
+	formerPath   protocol.Path
+	awaitsReturn bool
+}
+
+// superviseDetour asks for routes around a slow link at most once in rerouteInterval, and for the former ones after its recovery.
+// A router that is late itself asks for none: the cause is likely common, and the requests would add to it.
+func (e *routeEntry) superviseDetour(now clock.Instant) {
+	t, d := e.table, &e.detour
+	if recoveredAt := t.findRecoveryTime(d.formerPath); recoveredAt == clock.Never {
+		d.awaitsReturn = true
+	} else if recoveredAt == 0 && d.awaitsReturn {
+		d.awaitsReturn = false
+		t.refreshes.AddOptional(e)
+	}
+	wasNeeded := d.isNeeded
+	if d.isNeeded = e.hasAvoidableDelay() && !t.IsLate && t.DelayMs == 0; !d.isNeeded {
+		return
+	}
+	hasFastRoute := e.isAvoided(now, 0) || e.isAvoided(now, 1)
+	if !wasNeeded && hasFastRoute {
+		d.dueAt = max(d.dueAt, now.Add(detourDelay))
+	}
+	if now < d.dueAt {
+		return
+	}
+	if d.dueAt = now.Add(rerouteInterval); hasFastRoute {
+		t.refreshes.AddOptional(e)
 	} else {
 		e.requestRoutes(now)
 	}
@@ -160,8 +180,8 @@ func (e *routeEntry) scoreProbe(now clock.Instant, index int, hasLevel bool) {
 		expected = now.Sub(probe.sentAt)
 	}
 	probe.monitor.RecordProbe(now, probe.sentAt, expected)
-	if probe.monitor.IsAvoided() && now >= probe.nextRerouteAt {
-		probe.nextRerouteAt, e.hasDetour = now.Add(rerouteInterval), true
+	if probe.monitor.IsAvoided() && now >= probe.nextRerouteAt && !t.crossesSlowLink(probed.path) {
+		probe.nextRerouteAt = now.Add(rerouteInterval)
 		t.avoidRouters(now, probed.path)
 		e.requestRoutes(now)
 	}
