@@ -43,7 +43,7 @@ type Attachment struct {
 	// confirmBy is when the router must have confirmed the session for which the device waits, or 0.
 	confirmBy clock.Instant
 	// sessionMissingAt is the first of the consecutive Welcomes in which a standby with a controller lacked the session, or 0.
-	// isSessionRefused says that this has lasted closeTimeout, which is the only sign that policy forbids a standby.
+	// isSessionRefused says that this has lasted protocol.DeviceCloseTimeout, which is the only sign that policy forbids a standby.
 	sessionMissingAt clock.Instant
 	isSessionRefused bool
 	// forwardedAt is when the router last passed on a segment, or another router's notice.
@@ -112,7 +112,7 @@ func (a *Attachment) HandleConnected(now clock.Instant, routerID ids.Router, con
 	}
 	a.conn = conn
 	a.routerID = routerID
-	a.detectorConfig = liveness.Config{IdleInterval: protocol.DeviceKeepalive, MinMargin: probeMargin, CloseTimeout: closeTimeout}
+	a.detectorConfig = liveness.Config{IdleInterval: protocol.DeviceKeepalive, MinMargin: probeMargin, CloseTimeout: protocol.DeviceCloseTimeout}
 	a.detector = liveness.NewDetector(&a.detectorConfig, now)
 	a.detector.Latency.Observe(a.router.roundTrip)
 	a.timer.Fire = a.handleTimer

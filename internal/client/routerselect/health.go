@@ -6,6 +6,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/client/reconcile"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/overload"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -79,7 +80,7 @@ func (a *Attachment) checkStandbySession(now clock.Instant) {
 		a.sessionMissingAt = 0
 	case a.sessionMissingAt == 0:
 		a.sessionMissingAt = now
-	case !a.isSessionRefused && now.Sub(a.sessionMissingAt) >= closeTimeout:
+	case !a.isSessionRefused && now.Sub(a.sessionMissingAt) >= protocol.DeviceCloseTimeout:
 		a.isSessionRefused, a.router.sessionRefusedAt = true, now
 		s.directory.scheduleSearch(s, now)
 	}

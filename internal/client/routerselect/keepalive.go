@@ -19,8 +19,6 @@ const (
 	probeMargin = 100 * time.Millisecond
 	// ReplyMargin is the least time after which the reply to a handshake, a request or an open is late.
 	ReplyMargin = 250 * time.Millisecond
-	// closeTimeout is how long a silent router keeps its connection. Others are tried long before.
-	closeTimeout = 8 * time.Second
 	// OverdueMargin is the least silence of a router that causes a ping.
 	OverdueMargin = 60 * time.Millisecond
 	// A router that passes nothing on gets checkBurst such pings, and then one in each checkInterval.

@@ -290,7 +290,7 @@ func (s *Selector) verifyReplacement(now clock.Instant, next *Attachment) (isVer
 	}
 	if next.lacksSession() && !current.lacksSession() {
 		next.PresentToken()
-		if next.confirmBy = cmp.Or(next.confirmBy, now.Add(closeTimeout)); s.PollDeadline(now, next.confirmBy) {
+		if next.confirmBy = cmp.Or(next.confirmBy, now.Add(protocol.DeviceCloseTimeout)); s.PollDeadline(now, next.confirmBy) {
 			// Policy may forbid the router, so the device tries others before it presents the token again.
 			next.confirmBy, next.tokenSerial = 0, 0
 			if next.BindingCount == 0 {

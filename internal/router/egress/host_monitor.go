@@ -38,6 +38,8 @@ type hostMonitor struct {
 	// sampledAt is when the last probe was answered, and openCount counts the opens since.
 	sampledAt clock.Instant
 	openCount int
+	// reachedAt is when the last probe left that the host has answered, or else when the monitor started.
+	reachedAt clock.Instant
 	// heardAt is when the host last sent a frame. It counts as full until fullUntil.
 	heardAt, fullUntil clock.Instant
 	// requestID is that of the last probe and its copies.
@@ -57,7 +59,7 @@ const (
 func (e *Egress) startMonitor(now clock.Instant, host *Host) {
 	if monitor := &host.monitor; !monitor.timer.IsScheduled() {
 		monitor.timer.Fire = func(now clock.Instant) { e.handleMonitorTimer(now, host) }
-		monitor.sampledAt = now
+		monitor.sampledAt, monitor.reachedAt = now, now
 		// The hosts of a router that has restarted all bind at once.
 		e.scheduleProbe(host, now.Add(e.DrawDuration(0, avoidedProbeInterval)))
 		if monitor.score.IsAvoided() {
@@ -142,10 +144,15 @@ func (e *Egress) takeProbeAnswer(now clock.Instant, host *Host, header *protocol
 	} else if monitor.score.IsAvoided() {
 		interval = avoidedProbeInterval
 	}
-	monitor.sampledAt, monitor.openCount = now, 0
+	monitor.sampledAt, monitor.reachedAt, monitor.openCount = now, monitor.dueAt, 0
 	// A fixed interval could stay in phase with the period of a CPU quota.
 	e.scheduleProbe(host, now.Add(e.DrawDuration(interval/2, interval*3/2)))
 	return true
+}
+
+// mayHaveTimedOut reports whether the host may have heard nothing from this router for so long that it has closed the connection.
+func (m *hostMonitor) mayHaveTimedOut(now clock.Instant) bool {
+	return now.Sub(m.reachedAt) >= protocol.DeviceCloseTimeout
 }
 
 // describe sets the fields of presence that the monitor measures.

@@ -142,11 +142,12 @@ func (e *Egress) Unbind(now clock.Instant, host *Host, request *wirev1.Unbind) {
 }
 
 // Detach removes the terminators of a connection that has ended. Only wasClosedByHost
-// means that the host has exited: after a timeout or this router's own close it may be running.
+// means that the host has exited: after either end's timeout or this router's own close it may be running.
 func (e *Egress) Detach(now clock.Instant, host *Host, wasClosedByHost bool) {
+	hasExited := wasClosedByHost && !host.monitor.mayHaveTimedOut(now)
 	for _, bound := range host.terminators.CloneValues() {
 		// A host that has withdrawn a terminator without finishing it has moved to another router.
-		if wasClosedByHost && bound.presence.Online {
+		if hasExited && bound.presence.Online {
 			e.recordExit(now, bound)
 		}
 		e.removeTerminator(now, bound)

@@ -9,6 +9,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/score"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -255,5 +256,29 @@ func TestHostsOnLongLinesAreNeitherSlowNorSilent(t *testing.T) {
 	}
 	if reported := s.findRouter(3).listAvoidances(); len(reported) > 0 {
 		t.Errorf("avoidances = %v, expected none", reported)
+	}
+}
+
+// A host closes its connection to a router that has been silent for protocol.DeviceCloseTimeout, as its exit would.
+func TestHostThatGivesUpOnSilentRoutersKeepsItsStreams(t *testing.T) {
+	const silence, rebindDelay = protocol.DeviceCloseTimeout + 2*time.Second, 4 * time.Second
+	for _, areRoutersStalled := range []bool{false, true} {
+		s := newScript(t)
+		opened := s.openStream(pattern{isKeptOpen: true, clientPeriod: time.Second})
+		s.runFor(5 * time.Second)
+		routers := s.listRouters(3, 4)
+		heal := s.cut(routers, []*process{s.host.process}, true)
+		if areRoutersStalled {
+			for _, p := range routers {
+				p.pause()
+				s.schedule(silence, p.resume)
+			}
+		}
+		s.runFor(silence + rebindDelay)
+		heal()
+		if s.runFor(5 * time.Second); !opened.client.isOpen() {
+			t.Fatalf("are_routers_stalled=%t: the stream ended with %v, although its host is running", areRoutersStalled, opened.client.err)
+		}
+		s.expectDelivery(opened.client, time.Second)
 	}
 }

@@ -23,6 +23,8 @@ const (
 
 	// DeviceKeepalive is the longest time in which a device sends nothing to its router.
 	DeviceKeepalive = 10 * time.Second
+	// DeviceCloseTimeout is how long a device keeps its connection to a silent router. Others are tried long before.
+	DeviceCloseTimeout = 8 * time.Second
 	// KeepaliveGrace is how late a device's keepalive may be before its router disconnects it.
 	KeepaliveGrace = 6 * time.Second
 	// ResumeTimeout is how long after the last sign of a client its host keeps
