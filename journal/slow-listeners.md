@@ -68,9 +68,22 @@ The change adds more named durations than it removes: five in `egress`, and thos
 
 ## Streams that were reset behind a slow hosting router
 
-A full-size run on machines without enough CPU had reset such streams. The code before this change reset none in the gray fire at scale 0.02, nor with two of eight hosting routers slow, nor in the deterministic simulation with stalls of up to 14 s at one or both of a host's routers.
-They appear when **both** routers have less CPU than their input needs, so that frames wait for over the client's limit of 60 s. Simulated routers share processes, so one starved machine holds both routers of its hosts. No choice helps there.
+A full-size run on machines without enough CPU had reset such streams. I had no log of it. The code before this change reset none in the gray fire at scale 0.02, nor with two of eight hosting routers slow,
+nor in the deterministic simulation with stalls of up to 14 s at one or both of a host's routers. Simulated routers share processes, so one starved machine holds both routers of its hosts. Two causes reproduce with both:
+
+- **A timeout counted as an exit.** A host closes its connection to a router that has been silent for 8 s. The router woke, read that close, and reported an exit, so ingresses reset the streams 3 s later unless the host had bound again.
+  The simulation's handshakes are too cheap to show it, and an MTU black hole at a real host did. A close is now an exit only within 8 s of a probe that the host answered.
+  The cost: the streams of a host that hangs for over 5 s and is then killed end after 15 to 19 s.
+- Both routers have less CPU than their input needs, so frames wait for over the client's limit of 60 s. No choice helps there.
+
 With one slow router, a write of an established stream waited up to 600 ms before, and 100 ms now.
+
+## On real processes
+
+Two hosts, 20 devices, 64 dials a second and 30 established streams, on four shared cores. From 10 s after the fault on, no dial of 1,920 failed or took over 200 ms in any of these:
+a host that runs 80 ms of 800 (35% had failed), 10 of 100, or 300 of 2,000; 5%, 20% and 40% loss at a host (at 20%, 27% had failed); one-way loss; a flapping line; an MTU black hole; a slow or lossy hosting router.
+
+The streams to a lossy host still wait for TCP: 0.03% to 0.6% of all operations took over 1 s at 20% loss. `TCP_THIN_LINEAR_TIMEOUTS` changed nothing measurable (14 and 0 of about 6,500, against 13 and 2), and was not kept.
 
 ## Limits
 
