@@ -48,3 +48,10 @@ Both tests lose an acknowledged write without their rule.
 | 1219, 1560, 2022 | A controller that had been deleted had the region "", so its own region counted as a second one for `region_durable`. This was possible with `all` too, but the removed controller had always been alone in its region | It keeps its last region |
 
 The first measurement of a failover among three voters also exposed [split votes](confirmed-votes.md#cost-and-a-split-vote-that-it-exposed) that took 3.8 s.
+
+## The unattended fire
+
+`scenarios/unattended-fire.yaml` ran once in full, at scale 0.01 on three shared cores, of which it used 1.4. None of 27,638 logins failed in the 25.5 minutes after the fire, nor any of 229,295 connects.
+Writes resumed 1.77 s after the leader's death. In the consensus simulation, 100 such fires stopped writes for 1.59 s at the median, and for 2.0 s at most.
+
+At that scale the scenario's own writes are 5 s apart, so the first version of the check would have measured their gaps. A fault with `kills_leader` now adds a write every 50 ms.

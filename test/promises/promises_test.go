@@ -42,6 +42,7 @@ func TestMain(m *testing.M) {
 }
 
 func TestPromises(t *testing.T) {
+	t.Run("standbys", runWithStandbys)
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()

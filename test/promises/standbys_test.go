@@ -27,8 +27,8 @@ var standbyEpisodes = []episode{
 	{"recovery from standbys", (*injector).runStandbyRecovery},
 }
 
-// TestStandbys checks the promises with voter_placement: per_region, three controllers in the east, and limits of 10 s.
-func TestStandbys(t *testing.T) {
+// runWithStandbys checks the promises with voter_placement: per_region, three controllers in the east, and limits of 10 s.
+func runWithStandbys(t *testing.T) {
 	c := startCluster(t, selectDirectory(t, "standbys"), 10*time.Second)
 	c.startRelays()
 	j := &injector{c, rand.New(rand.NewPCG(*firstSeed, 0))}
