@@ -51,6 +51,7 @@ So scoring costs 1.6% with no fault, nothing while idle, and up to 8% where ever
 | Sample a router's timer every 400 ms | A quota with a period of 105 ms stayed in step with it, and went unnoticed | Random intervals, and shorter ones as soon as any timer is late |
 | Move as soon as the ingress reports a delay | Routers on one machine report a moment apart, and recover a moment apart | The other router must just have said that no timer was late. A recovered one waits 4 to 12 s |
 | End a device's own verdict by keepalives | It took minutes, in which a standby that had once been late kept devices on a lossy router in the gray fire | Each answer in time earns the next probe |
+| Ask for detours at each new report, and for the former routes at each recovery | With 220 routers on saturated cores, those were about 13,000 queued entries, where lost links queued 7,400 | An entry asks after 2 s, at most every 30 s, and not while its router is late. Controllers list nothing while most transit routers are slow. Detours then left the nine most frequent causes |
 | Keep opens off the avoided route until the other has failed | When the other's egress died, 59 of the next 66 connects were late | One overdue open ends that: 7 of 66. They take 290 ms, where a second copy would have taken 50 |
 
 The last row is the price of the rule: an open that avoids a route has no second copy.
@@ -69,7 +70,7 @@ It now waits only for one that has answered every probe of the attempt, and give
 ## What went
 
 The count of three slow route probes in a row, with its own repetition of probes, became the route's score. Links no longer restart their round trip after eight late samples unless those agree.
-Nothing else went, and the product grew by about 900 lines. Each remaining mechanism answers another question, and two were tried:
+Nothing else went, and the product grew by about 1,000 lines. Each remaining mechanism answers another question, and two were tried:
 
 - The extra probes of a controller after a queue keep the failure detector's timeout short. Without them `TestPastCongestionDoesNotHideADeath` fails.
 - A device's 2 s for an ingress that forwards nothing, and its search for another partition, concern a router that answers in time and is useless. A score has no sample of that.

@@ -198,9 +198,11 @@ func (l *Link) updateState(now clock.Instant) {
 	l.table.Timers.Schedule(&l.timer, min(l.detector.Deadline(), l.sampleAt, cmp.Or(l.answerDueAt, clock.Never)))
 	isUp := l.detector.State() == liveness.Alive && l.detector.Latency.HasSample() && !l.hasLostProbe
 	roundTrip := l.detector.Latency.Minimum()
-	// Late answers raise the minimum too, until the next one that is in time.
-	isLate := roundTrip > l.roundTrip && (l.monitor.IsAvoided() || l.peerLateness.Grace(now) > 0)
-	hasMoved := isUp && !isLate && (roundTrip-l.roundTrip).Abs() > max(3*time.Millisecond, l.roundTrip/4)
+	if isLate := l.monitor.IsAvoided() || l.peerLateness.Grace(now) > 0; isLate && l.roundTrip != 0 {
+		// Late answers raise the minimum too, until the next one that is in time.
+		roundTrip = min(roundTrip, l.roundTrip)
+	}
+	hasMoved := isUp && (roundTrip-l.roundTrip).Abs() > max(3*time.Millisecond, l.roundTrip/4)
 	if isUp != l.isUp || hasMoved {
 		l.roundTrip = roundTrip
 		l.announce(now, isUp)
