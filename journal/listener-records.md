@@ -21,6 +21,7 @@ Deterministic simulation, 1,000 listeners of one service at two egresses, two in
 
 A change of precedence, cost or `disabled` now takes effect at an ingress that has only heard the status (`TestIngressRanksListenersBySettingsFromFeed`, which fails for all three before).
 The existing 300 tests of the data plane passed unchanged, as did 700 further seeds each of `TestSimulation`, `TestPartialKnowledge` and the gray faults.
+Removing the feed's judgment, the rule for a gap, or the refill of a partial ticket each fails a directed test.
 
 `BenchmarkDataCenterFire`, one controller and 4,000 routers with three listeners a service. The three ran side by side on a saturated machine, three times, so only the columns of one run compare:
 

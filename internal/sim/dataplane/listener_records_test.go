@@ -95,3 +95,42 @@ func TestIngressRanksListenersBySettingsFromFeed(t *testing.T) {
 		})
 	}
 }
+
+// Only a controller that has missed the edit hears the host's routers, and lists the listener to ingresses that have never held it.
+func TestIngressJudgesListenerThatOnlyStaleControllerHears(t *testing.T) {
+	for name, testCase := range map[string]struct{ isRevoked, hasGap bool }{
+		"allowed":                     {},
+		"revoked":                     {isRevoked: true},
+		"revoked in a gap of history": {isRevoked: true, hasGap: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newAttributeScript(t)
+			informed := s.controllers[:2]
+			s.controllers[2].isolate()
+			s.cut(s.listRouters(3, 4), s.listProcesses(isController)[:2], false)
+			edited := s.hosts[1]
+			if testCase.isRevoked {
+				edited = s.host
+			}
+			s.commit(store.Put(edited.newIdentityWith()))
+			s.runFor(2 * time.Second)
+			for _, c := range informed {
+				if testCase.hasGap {
+					c.loadSnapshot(c.store.Current(), c.store.Current().Index())
+				} else {
+					c.crash(stateExited)
+				}
+				c.restart()
+			}
+			for _, ingress := range s.listRouters(1, 2) {
+				ingress.crash(stateExited)
+				ingress.router.disk = nil
+			}
+			s.restartRouters(1, 2)
+			s.runFor(20 * time.Second)
+			if started := s.dialAndWait(s.client, requestPattern); (len(started.hosts) == 0) != testCase.isRevoked {
+				t.Errorf("dial: error=%v host_count=%d, expected a refusal=%t", started.dialError, len(started.hosts), testCase.isRevoked)
+			}
+		})
+	}
+}
