@@ -252,6 +252,11 @@ func (p *Pool) HasIndex(index uint64) bool {
 	return p.hasResponsive(func(session *Session) bool { return session.status.Index >= index })
 }
 
+// HasHeardSince reports whether a responsive controller that serves dials has sent anything after start.
+func (p *Pool) HasHeardSince(start clock.Instant) bool {
+	return p.hasResponsive(func(session *Session) bool { return session.status.CanDial && session.conn.LastReceived() > start })
+}
+
 // HasCurrent reports whether a responsive controller had a fresh lease at the last heartbeat.
 func (p *Pool) HasCurrent() bool { return p.hasCurrent }
 

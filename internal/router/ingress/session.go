@@ -48,8 +48,10 @@ type session struct {
 	// serviceIDs is the result of that, and grantIndex is Welcome.grant_index.
 	serviceIDs []uint32
 	grantIndex uint64
-	// hasTickets says that the tickets of serviceIDs have once been complete, or that the device has used one.
+	// hasTickets says that the device has used a ticket of serviceIDs, that all have arrived, or that a controller has been
+	// heard since listedAt and so will send them. A device would leave a router that only waits for a slow controller.
 	hasTickets bool
+	listedAt   clock.Instant
 	// resolvedService was granted by a controller at resolvedIndex and resolvedAt, and no open has used that yet.
 	resolvedService ids.Service
 	resolvedIndex   uint64
@@ -139,7 +141,7 @@ func (c *Client) adoptSession(now clock.Instant, claims *token.Session, keyIndex
 
 func (c *Client) announceSession() {
 	if s := &c.session; !s.hasTickets && s.serviceIDs != nil {
-		s.hasTickets = !slices.ContainsFunc(s.serviceIDs, c.ingress.tickets.isAwaited)
+		s.hasTickets = c.pool.HasHeardSince(s.listedAt) || !slices.ContainsFunc(s.serviceIDs, c.ingress.tickets.isAwaited)
 	}
 	if c.OnSessionChange != nil && !c.isDetached {
 		c.OnSessionChange()

@@ -87,7 +87,7 @@ func (c *Client) listServices(now clock.Instant) (hasGained bool) {
 		if hasGained = isNew && replica.ChangeIndex() > s.tokenIndex; hasGained {
 			s.grantIndex = replica.ChangeIndex()
 		}
-		s.serviceIDs, s.listedVersion = append([]uint32{}, listed...), replica.Version()
+		s.serviceIDs, s.listedVersion, s.listedAt = append([]uint32{}, listed...), replica.Version(), now
 	}
 	c.ingress.tickets.retain(now, s.serviceIDs, !c.DisableTicketCache)
 	if c.announceSession(); !s.hasTickets {

@@ -100,7 +100,7 @@ func (f *fixture) announceEdit(t *testing.T, records ...*wirev1.FeedRecord) {
 	}
 	pool := f.ingress.pool
 	notice := feed.Source{Log: &f.log, Index: f.index}.NewNotice(f.index-1, 1<<10)
-	status := &wirev1.Status{Ready: true, Index: f.index, Feed: notice, TicketExpiryMs: startMs + protocol.KeySetLifetime.Milliseconds()}
+	status := &wirev1.Status{Ready: true, CanDial: true, Index: f.index, Feed: notice, TicketExpiryMs: startMs + protocol.KeySetLifetime.Milliseconds()}
 	var err error
 	if f.controller == nil {
 		status.Beacon = &wirev1.Beacon{TimeMs: startMs}
@@ -298,5 +298,16 @@ func TestRouterKeepsTicketOfTerminatorThatItHosts(t *testing.T) {
 	f.ingress.pool.AcceptConfig(&wirev1.RouterConfig{Hosted: []*wirev1.HostedTerminator{{ServiceId: 1}}})
 	if f.runFor(2 * ticketRetention); f.ingress.Stats().TicketCount != 1 {
 		t.Errorf("ticket_count=%d, expected 1", f.ingress.Stats().TicketCount)
+	}
+}
+
+// The controller stays responsive, and answers no request for a ticket.
+func TestSlowPrefetchDoesNotWithholdSession(t *testing.T) {
+	f := newFixture(t)
+	f.announceCluster(t)
+	f.presentToken(t, time.Minute)
+	hadSession := f.client.HasSession()
+	if f.runFor(reviewDelay); hadSession || !f.client.HasSession() {
+		t.Errorf("has_session=%t before the controller was heard again and %t after, expected only after", hadSession, f.client.HasSession())
 	}
 }

@@ -713,7 +713,7 @@ type Welcome struct {
 	// With has_controller: no such controller's lease allows a login, or a dial.
 	IsLoginLeaseExpired bool `protobuf:"varint,81,opt,name=is_login_lease_expired,json=isLoginLeaseExpired,proto3" json:"is_login_lease_expired,omitempty"`
 	IsDialLeaseExpired  bool `protobuf:"varint,82,opt,name=is_dial_lease_expired,json=isDialLeaseExpired,proto3" json:"is_dial_lease_expired,omitempty"`
-	// Whether this connection's token is valid, policy allows the router, and the router has had the device's tickets. A Welcome follows each change to true.
+	// Whether this connection's token is valid, policy allows the router, and the router has the device's tickets or can get them. A Welcome follows each change to true.
 	HasSession *bool `protobuf:"varint,83,opt,name=has_session,json=hasSession,proto3,oneof" json:"has_session,omitempty"`
 	// The index at which this connection's identity last gained a service, or 0. A device with an older token logs in again.
 	GrantIndex uint64 `protobuf:"varint,84,opt,name=grant_index,json=grantIndex,proto3" json:"grant_index,omitempty"`
