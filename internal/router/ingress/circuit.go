@@ -173,7 +173,7 @@ func (c *circuit) selectOpenRoutes(now clock.Instant, isRepeat bool, size int) (
 		return 1, false
 	case !isRepeat && (entry.drawAvoided(now, 1) || c.listener.avoidsRoute(now, 1)):
 		return 0, false
-	case isSmall && c.listener.hasStandingQueue(now):
+	case isSmall && c.listener.hasStandingQueue(now), !isRepeat && c.listener.canSpareCopy(now):
 		return entry.selectRoute(now, c.listener.credit.nextRouteIndex), false
 	default:
 		return entry.selectRoute(now, 0), isSmall

@@ -2,11 +2,15 @@ package ingress
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/overload"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
+
+// maxRouteProofAge is how long an answer shows that its route works.
+const maxRouteProofAge = 250 * time.Millisecond
 
 // listenerAdmission is what limits the new opens to a listener.
 type listenerAdmission struct {
@@ -22,6 +26,7 @@ type openCredit struct {
 	timer clock.Timer
 	// nextRouteIndex is the route of the last answer, or the other one if that answer had queued.
 	nextRouteIndex int
+	answeredAt     clock.Instant
 }
 
 func (l *listener) getOrCreateCredit() *openCredit {
@@ -48,6 +53,11 @@ func (l *listener) hasStandingQueue(now clock.Instant) bool {
 	return l.credit != nil && l.credit.HasStandingQueue(now)
 }
 
+// canSpareCopy reports whether resumptions wait for this router's processor, while credit.nextRouteIndex is known to work.
+func (l *listener) canSpareCopy(now clock.Instant) bool {
+	return l.IdleResumptions.HasBacklog() && l.credit != nil && now.Sub(l.credit.answeredAt) < maxRouteProofAge
+}
+
 // takeCredit counts the open of a new circuit as unanswered, until its first segment or its close.
 func (c *circuit) takeCredit(now clock.Instant) {
 	c.openRequest = c.listener.getOrCreateCredit().Take(now, uint64(c.client.identity))
@@ -56,7 +66,7 @@ func (c *circuit) takeCredit(now clock.Instant) {
 // recordOpenAnswer runs at the first segment of a circuit, which has arrived on the reverse of path.
 func (c *circuit) recordOpenAnswer(now clock.Instant, path protocol.Path) {
 	credit := c.listener.credit
-	credit.nextRouteIndex = max(c.listener.routes.findPath(path), 0)
+	credit.nextRouteIndex, credit.answeredAt = max(c.listener.routes.findPath(path), 0), now
 	if credit.RecordAnswer(now, uint64(c.client.identity), c.openRequest) {
 		credit.nextRouteIndex = 1 - credit.nextRouteIndex
 	}

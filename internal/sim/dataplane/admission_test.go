@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/overload"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
 
 // The only host, and the only ingress, have capacity, and deliver late.
@@ -76,4 +77,25 @@ func TestOpensThatWaitForCreditOutlastChangeOfRank(t *testing.T) {
 	offered := s.offerLoad(s.clients, 1000, 2*time.Second)
 	undo()
 	s.expectAllDials("while one of two hosts is slow", offered, dialTimeout)
+}
+
+// A second copy doubles the frames of a resumption, at the router that is short of processor time.
+func TestBackloggedIngressSendsResumptionsOnOneRoute(t *testing.T) {
+	s := newScript(t, addClients(19))
+	streams := s.openIdleStreams(40)
+	s.runFor(3 * protocol.DeviceKeepalive)
+	fallback, openCount := s.findRouter(2), 0
+	fallback.cpu.frameCost = 400 * time.Microsecond
+	fallback.filter = func(conn *connection, sent frame) {
+		var header protocol.Header
+		if _, err := header.Parse(sent.payload); sent.kind == protocol.FrameRouted && err == nil && header.Kind == protocol.KindOpen {
+			openCount++
+		}
+		conn.queue(sent)
+	}
+	s.findRouter(1).crash(stateExited)
+	s.waitUntil("every stream has moved", protocol.ResumeTimeout, func() bool { return countStreamsAt(fallback, streams) == len(streams) })
+	if openCount > len(streams)*3/2 {
+		t.Errorf("open_count=%d for stream_count=%d, expected under 1.5 for each", openCount, len(streams))
+	}
 }

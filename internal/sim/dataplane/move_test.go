@@ -108,7 +108,7 @@ func TestIdleStreamsYieldAtSaturatedRouter(t *testing.T) {
 	streams := s.openIdleStreams(60)
 	s.runFor(3 * protocol.DeviceKeepalive)
 	fallback := s.findRouter(2)
-	fallback.cpu.frameCost = 400 * time.Microsecond
+	fallback.cpu.frameCost = 600 * time.Microsecond
 	before, frameCount := s.countWork(), fallback.cpu.frameCount
 	s.findRouter(1).crash(stateExited)
 	s.runFor(2 * time.Second)
@@ -141,7 +141,7 @@ func TestIdleStreamsJoinNewOpensAfterTimeout(t *testing.T) {
 	streams := s.openIdleStreams(60)
 	s.runFor(3 * protocol.DeviceKeepalive)
 	fallback := s.findRouter(2)
-	fallback.cpu.frameCost = 1300 * time.Microsecond
+	fallback.cpu.frameCost = 1800 * time.Microsecond
 	levelCount, refusalCount := 0, 0
 	fallback.filter = func(conn *connection, sent frame) {
 		if message := new(wirev1.EdgeMessage); isDevice(conn.peer.owner) && sent.kind == protocol.FrameMessage && message.UnmarshalVT(sent.payload) == nil {
