@@ -1,5 +1,7 @@
 # Admission at the bottleneck
 
+**Superseded in part** by [admission-by-credit-and-share.md](admission-by-credit-and-share.md).
+
 This replaces the design of [overload.md](overload.md), the pacers of [isolation.md](isolation.md), and the timeouts of [overload-control.md](overload-control.md).
 
 ## Problem

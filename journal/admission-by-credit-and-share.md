@@ -1,0 +1,83 @@
+# Admission by credit and share
+
+This replaces the ingress's score of late opens, and the meaning of a level, in [admission-at-the-bottleneck.md](admission-at-the-bottleneck.md).
+
+## Problem
+
+Three things refused dials that a host had the capacity for.
+
+- **The ingress took lateness for congestion.** In the simulation a sole host that ran 80 ms of each 800 ms failed 17% of 20 dials a second and 54% of 400. At 400 a second, 5% of packet loss failed about 70%.
+- **A stall aged the queue.** Whatever waited through 0.5 s of it was shed, and the backlog started a level that failed more.
+- **A level was only an interval for each identity.** It had no effect on quiet identities until it passed their timeout, and delayed all of them on the way there.
+
+## Design
+
+| Rule | Where |
+|---|---|
+| Waits are measured on a clock that a stall advances by only 0.1 s | `overload/queue.go` |
+| An ingress bounds the unanswered opens and resumptions to each listener. The others wait, and their queue has a level like any other. | `overload/credit.go` |
+| Only a standing queue shrinks that credit. A full line delivers evenly, and a stall or a lost packet in bursts, so a pause between two answers counts as 20 ms. | The same |
+| A level only delays until its node is full: after 1.5 s of backlog, or once more identities wait than it serves in a second | `Load.is_transient` |
+| Up to 1 s a level leaves quiet identities alone. Only a full node goes beyond, and the level is then a share of all dials. It jumps there from the measured arrivals. | `overload/level.go`, `limit.go` |
+
+The share needs no field of its own. A device of v0.4.1 that obeys the same number as an interval is admitted about as often.
+
+**What went:** the congestion score of each listener and that of the ingress, the lists of late identities and hosts, the trials of shared routes, the admission that an offer granted,
+the final refusal and its classification, the random dropping of repairs, the leaky bucket for identities that ignore a level, and the router's scheduler of late opens, which became the second tier of every queue.
+That is five pacers and one of a router's four scheduler instances. The product still grew by about 170 lines.
+**The three scheduler implementations remain.** The controller's runs workers in parallel, and the transport's orders bytes. Neither was touched.
+
+## Two designs for quiet identities
+
+`population_test.go` models a host of 2,270 connects a second, which tells its level only to the ingresses that open to it. One seed. Goodput is that of 10 s at 2 and 10 times the capacity.
+
+| Population | Before | A: the interval, transient for 2 s | **B: a share at a full node** |
+|---|---|---|---|
+| 200 busy identities | 105%; 98% | 104%; 97% | 105%; 99% |
+| 300,000 behind 4 ingresses | 98%; 82% | 72%; 38% | 101%; 94% |
+| 300,000 behind 4,000 ingresses | 91%; 74% | 73%; 64% | 93%; 85% |
+| Failed after a stall of 1.5 s at 65% load, of 17,800: busy; quiet | 1,385; 1,260 | 124; 0 | 99; 0 |
+
+A is the commit "Let opens wait for a listener's credit, and refuse none for lateness", and B replaced it in "Let a full node shed a share of the load of quiet identities".
+In A the quiet devices held 2 s of a tenfold load, and then sent it. In B nothing is held for them until the node is full, so its queue takes a stall's backlog.
+B's last row is from before the time to become full went from 2 s to 1.5 s. A backlog that needs longer than that to drain still fails a few dials of busy identities.
+
+With 4,000 ingresses at ten times the load the level still reaches its limit, a share of 1/60. That is right: each ingress forgets after 1.5 s and lets one dial through, and those alone exceed the capacity.
+For the same reason 5% of the dials are still held 2 s after the load falls, and none after 3.5 s.
+
+## The data plane's simulation
+
+| Case | Before | After |
+|---|---|---|
+| Sole slow host, or 5% loss, at 20 and 400 dials a second: cases that fail a dial, of 8 | 6 | 0 |
+| Full lines of the transit routers, eight seeds: goodput; unknown outcomes of 4,000 | 49 to 69%; 39 to 105 | 70 to 108%; a few |
+| Opens fill a host's line: stalled streams, of 23 | 23 | 0 |
+| Twenty times the egresses' capacity at once: unknown outcomes of 4,000 | 285 | 0 to 30, by seed |
+| 300 devices with 7 idle streams fall back to a slow router: last stream moved; its own devices' p90 and p99 | 11 s; 653 and 1,365 ms | 7 s; 209 and 1,374 ms |
+
+The last row's gain is one change by itself: while resumptions wait for the ingress, an open takes only the route that has just answered. Without it the row was 12 s, 935 and 1,766 ms.
+The p99 is from the first 2 s, in which the router reads every device's opens.
+
+## What failed, and wrong guesses
+
+| Attempt | Result |
+|---|---|
+| A pause between answers counts as 100 ms | A lossy line looked full, and half of 400 dials a second failed |
+| A random route behind a standing queue | The idle route's answers grew the credit, and the full one collected 230 opens. The route of the last answer now gets the next open, unless that answer had queued. |
+| A lower floor or a lower target for the credit, to cure that | No effect, and a target of 100 ms failed the lossy lines again |
+| The credit grows slowly after any late answer | Five of eight seeds failed dials on a lossy line. It does so only at a full node, or after a node has reported a queue. |
+| No level while the credit still grows | The lossy lines passed, and a tenfold onset stalled streams on five of eight seeds |
+| A node is full only while its arrivals are over 85% of its capacity | The level itself holds them under that, so refusals came after up to 4.7 s |
+| A level leaves 70% or 60% of the capacity to new dials while a backlog drains | Late tasks take half of the turns, so new ones became late too: 51 to 59% goodput with quiet devices, against 69 to 78% with half |
+| The handshakes and idle resumptions on the clock that skips stalls | Their sources have deadlines, so those two queues count stalls |
+
+I took the repeated opens of a slow herd for retransmissions after a suspicion. In fact each new ping hid the lateness of the one that it replaced, so the router seemed on time for 250 ms.
+
+## What it costs, and what stays
+
+- The excess of an onset is served late instead of refused, so a short overload has less goodput: with 600 quiet devices at ten times the load, about 50% over the first 6 s, against 58% before.
+- A burst from one ingress to one listener needs a round trip for each doubling beyond 64 opens.
+- Credit is kept for each listener. Full lines between routers whose ingresses each have only a few opens in flight, to many listeners, are no longer throttled. Only the dropping of stale repairs limits that load.
+- At 400 dials a second over a line with 5% loss, about one seed in six still fails dials.
+- Resumptions do not travel in batches, so a router that needs over 50 s for them still loses streams.
+- Nothing changed for small messages that fill a host's line, for the streams of a busy host after a stall, or for a client without CPU. In the last case the first round trip's dials are already a second of work.
