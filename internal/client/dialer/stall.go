@@ -41,10 +41,16 @@ func (t *target) superviseSearches(now clock.Instant) {
 		if !r.search.HasFailure() {
 			r.wasIdle = now.Sub(r.writtenAt) >= searchDelay
 		}
-		if isHostLikelyDead := hasListener && !s.IsPartitionLikely(); isHostLikelyDead && r.wasIdle {
+		isHostLikelyDead := hasListener && !s.IsPartitionLikely()
+		if isHostLikelyDead && r.wasIdle {
 			delay = lateSearchDelay - idleNoticeDelay
 		} else if isHostLikelyDead {
 			delay = lateSearchDelay
+		}
+		// Only a late round follows a keepalive of each router, and so a Welcome from after the failure.
+		r.search.OfflineControllerIDs = nil
+		if isHostLikelyDead && slices.Contains(t.reachability.GetOffline(), r.Binding) {
+			r.search.OfflineControllerIDs = t.reachability.ControllerIds
 		}
 		t.startSearch(now, &r.search, r.Binding, delay, false)
 	}

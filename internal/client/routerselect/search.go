@@ -75,6 +75,9 @@ type Search struct {
 	backoff                    liveness.Backoff
 	// AsksOnlyEgresses limits the rounds to the routers for which QuerySource.IsSilentEgress holds.
 	AsksOnlyEgresses bool
+	// OfflineControllerIDs holds controllers that have found the listener offline. A router that reaches only those is
+	// on the ingress's side of any partition, so a round does not ask it.
+	OfflineControllerIDs []uint32
 	// round is nil between rounds.
 	round *searchRound
 }
@@ -161,10 +164,17 @@ func (s *Selector) StartRound(now clock.Instant, search *Search, query Query, de
 			round.candidates = append(round.candidates, next.attachment)
 		}
 	}
+	round.candidates = slices.DeleteFunc(round.candidates, func(a *Attachment) bool { return a.reachesOnly(search.OfflineControllerIDs) })
 	round.unasked = slices.Clone(round.candidates)
 	search.round, search.startedAt = round, now
 	s.rounds = append(s.rounds, round)
 	s.Invalidate(now)
+}
+
+// reachesOnly reports whether the router's last Welcome lists a controller, and none outside controllerIDs.
+func (a *Attachment) reachesOnly(controllerIDs []uint32) bool {
+	reached := a.welcome.GetControllerIds()
+	return len(reached) > 0 && !slices.ContainsFunc(reached, func(id uint32) bool { return !slices.Contains(controllerIDs, id) })
 }
 
 // isSearching reports whether a round needs the connection to r, or soon may.

@@ -243,6 +243,16 @@ func (p *Pool) listResponsive() []*Session {
 	return slices.DeleteFunc(slices.Clone(p.sessions), func(session *Session) bool { return !session.IsResponsive() })
 }
 
+// ListResponsiveIDs returns the IDs of the controllers that answer.
+func (p *Pool) ListResponsiveIDs() (controllerIDs []uint32) {
+	for _, session := range p.sessions {
+		if session.IsResponsive() {
+			controllerIDs = append(controllerIDs, uint32(session.id))
+		}
+	}
+	return controllerIDs
+}
+
 func (p *Pool) hasResponsive(isMatch func(*Session) bool) bool {
 	return slices.ContainsFunc(p.sessions, func(session *Session) bool { return session.IsResponsive() && isMatch(session) })
 }
@@ -319,7 +329,7 @@ func (p *Pool) readClusterTimeMs(now clock.Instant) int64 {
 
 // Summarize returns the best of the responsive controllers' statuses: what devices are told, and the expiry of a new ticket.
 func (p *Pool) Summarize() (summary *wirev1.Welcome, ticketExpiryMs int64) {
-	summary = &wirev1.Welcome{Beacon: p.beacon}
+	summary = &wirev1.Welcome{Beacon: p.beacon, ControllerIds: p.ListResponsiveIDs()}
 	var digests []uint64
 	for _, session := range p.listResponsive() {
 		// Any one controller may have missed a change of address, so each different digest counts.

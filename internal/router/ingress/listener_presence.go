@@ -74,6 +74,9 @@ func (l *listener) setListing(now clock.Instant, isListed, isRetained bool) {
 	l.service.giveUpOpens()
 	if l.service.watchers.Len() > 0 && (!l.isOffline() || l.service.findBestRank() >= unreachableRank) {
 		l.service.notifyClients(true, l.service.watchers.Values()...)
+	} else if l.isUnreachable() && now.Sub(l.monitor.firstProbeAt) >= idleWarningDelay {
+		// The devices of its idle circuits would otherwise each ask another router about it.
+		l.service.notifyClients(false, l.service.watchers.Values()...)
 	}
 }
 

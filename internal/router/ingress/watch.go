@@ -31,11 +31,17 @@ func (s *service) describeReachability() *wirev1.Reachability {
 		} else {
 			described.Gone = append(described.Gone, uint64(each.binding))
 		}
+		if each.isOffline() && !each.isOmitted {
+			described.Offline = append(described.Offline, uint64(each.binding))
+		}
 		for _, held := range each.terminators {
 			if held.nameHash != 0 && !each.hasEgressAnswered(held.egress) {
 				described.SilentEgressNameHashes = append(described.SilentEgressNameHashes, held.nameHash)
 			}
 		}
+	}
+	if len(described.Offline) > 0 {
+		described.ControllerIds = s.cache.pool.ListResponsiveIDs()
 	}
 	return described
 }

@@ -177,3 +177,38 @@ func TestAbsenceAtNewIngressStartsNoTimeout(t *testing.T) {
 		})
 	}
 }
+
+// Each device would otherwise ask its standby about each dead listener, all within one second.
+func TestIdleStreamsOfOfflineHostCauseNoRequest(t *testing.T) {
+	f := newFireScript(t, addClients(19))
+	streams := f.openIdleStreams(3)
+	f.runFor(15 * time.Second)
+	before := f.countWork()
+	f.burnDataCenter()
+	f.runFor(22 * time.Second)
+	f.expectWork(before, workCounts{controllerRequests: 12})
+	for _, each := range streams {
+		if each.hosts[0].owner == f.nearHost && !errors.Is(each.client.err, apierror.NoTerminator) {
+			t.Errorf("stream %d: error = %v, expected NO_TERMINATOR", each.number, each.client.err)
+		}
+	}
+}
+
+// The ingress and the standby each keep half of their links, so only their controllers show the partition.
+func TestIdleStreamMovesToStandbyWithOtherControllers(t *testing.T) {
+	var local *device
+	s := newScript(t, func(s *script) {
+		s.addRouter(lastTransitID)
+		s.client, local = s.addDevice("", 1, 2), s.addDevice("alpha", 1)
+		s.client.hasRegion = true
+	})
+	opened := s.openStreamToRemoteHost(local)
+	s.runFor(2 * time.Second)
+	s.partition(append(s.listRouters(1, 5, 6), s.controllers[1].process)...)
+	s.runFor(8 * time.Second)
+	if changeCount := s.client.machine.Stats().IngressChanges; changeCount != 0 {
+		t.Fatalf("ingress_change_count=%d before the late round, expected 0", changeCount)
+	}
+	s.runFor(22 * time.Second)
+	s.expectDelivery(opened.hosts[0], time.Second)
+}
