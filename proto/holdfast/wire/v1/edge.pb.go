@@ -722,7 +722,9 @@ type Welcome struct {
 	// While the router is slow, the mean delay that it adds: by its own stalls, or on every uplink. Otherwise 0.
 	DelayMs uint32 `protobuf:"varint,210,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
 	// A timer of the router was late in the last seconds, so it may soon be slow too.
-	IsLate        bool `protobuf:"varint,211,opt,name=is_late,json=isLate,proto3" json:"is_late,omitempty"`
+	IsLate bool `protobuf:"varint,211,opt,name=is_late,json=isLate,proto3" json:"is_late,omitempty"`
+	// The controllers that answer the router.
+	ControllerIds []uint32 `protobuf:"varint,240,rep,packed,name=controller_ids,json=controllerIds,proto3" json:"controller_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -860,6 +862,13 @@ func (x *Welcome) GetIsLate() bool {
 		return x.IsLate
 	}
 	return false
+}
+
+func (x *Welcome) GetControllerIds() []uint32 {
+	if x != nil {
+		return x.ControllerIds
+	}
+	return nil
 }
 
 // Present makes token the connection's session. The router verifies it,
@@ -1189,8 +1198,11 @@ type Reachability struct {
 	HasNewTicket bool `protobuf:"varint,4,opt,name=has_new_ticket,json=hasNewTicket,proto3" json:"has_new_ticket,omitempty"`
 	// TicketEgress.name_hash of those listeners' egresses that do not answer the ingress.
 	SilentEgressNameHashes []uint32 `protobuf:"fixed32,130,rep,packed,name=silent_egress_name_hashes,json=silentEgressNameHashes,proto3" json:"silent_egress_name_hashes,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Those of the listeners that none of controller_ids, which answer the ingress, knows to be online.
+	Offline       []uint64 `protobuf:"fixed64,240,rep,packed,name=offline,proto3" json:"offline,omitempty"`
+	ControllerIds []uint32 `protobuf:"varint,241,rep,packed,name=controller_ids,json=controllerIds,proto3" json:"controller_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reachability) Reset() {
@@ -1254,6 +1266,20 @@ func (x *Reachability) GetHasNewTicket() bool {
 func (x *Reachability) GetSilentEgressNameHashes() []uint32 {
 	if x != nil {
 		return x.SilentEgressNameHashes
+	}
+	return nil
+}
+
+func (x *Reachability) GetOffline() []uint64 {
+	if x != nil {
+		return x.Offline
+	}
+	return nil
+}
+
+func (x *Reachability) GetControllerIds() []uint32 {
+	if x != nil {
+		return x.ControllerIds
 	}
 	return nil
 }
@@ -1780,7 +1806,7 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\fkeepalive_ms\x18\x01 \x01(\rR\vkeepaliveMs\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12\x14\n" +
 	"\x05watch\x18\x03 \x01(\bR\x05watch\x12\"\n" +
-	"\rsaved_root_id\x18F \x01(\x06R\vsavedRootId\"\xf2\x04\n" +
+	"\rsaved_root_id\x18F \x01(\x06R\vsavedRootId\"\x9a\x05\n" +
 	"\aWelcome\x120\n" +
 	"\x06beacon\x18\x01 \x01(\v2\x18.holdfast.wire.v1.BeaconR\x06beacon\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x1d\n" +
@@ -1800,7 +1826,8 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"grantIndex\x12.\n" +
 	"\x13has_lost_most_links\x18\x82\x01 \x01(\bR\x10hasLostMostLinks\x12\x1a\n" +
 	"\bdelay_ms\x18\xd2\x01 \x01(\rR\adelayMs\x12\x18\n" +
-	"\ais_late\x18\xd3\x01 \x01(\bR\x06isLateB\x0e\n" +
+	"\ais_late\x18\xd3\x01 \x01(\bR\x06isLate\x12&\n" +
+	"\x0econtroller_ids\x18\xf0\x01 \x03(\rR\rcontrollerIdsB\x0e\n" +
 	"\f_has_session\"\x1f\n" +
 	"\aPresent\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\"\xd6\x02\n" +
@@ -1831,14 +1858,16 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"is_watched\x18\x05 \x01(\bR\tisWatched\".\n" +
 	"\rOfferOutdated\x12\x1d\n" +
 	"\n" +
-	"service_id\x18\x01 \x01(\rR\tserviceId\"\xbb\x01\n" +
+	"service_id\x18\x01 \x01(\rR\tserviceId\"\xfe\x01\n" +
 	"\fReachability\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12\x16\n" +
 	"\x06silent\x18\x02 \x03(\x06R\x06silent\x12\x12\n" +
 	"\x04gone\x18\x03 \x03(\x06R\x04gone\x12$\n" +
 	"\x0ehas_new_ticket\x18\x04 \x01(\bR\fhasNewTicket\x12:\n" +
-	"\x19silent_egress_name_hashes\x18\x82\x01 \x03(\aR\x16silentEgressNameHashes\"\xe6\x02\n" +
+	"\x19silent_egress_name_hashes\x18\x82\x01 \x03(\aR\x16silentEgressNameHashes\x12\x19\n" +
+	"\aoffline\x18\xf0\x01 \x03(\x06R\aoffline\x12&\n" +
+	"\x0econtroller_ids\x18\xf1\x01 \x03(\rR\rcontrollerIds\"\xe6\x02\n" +
 	"\x0fOfferedListener\x12\x18\n" +
 	"\abinding\x18\x01 \x01(\x06R\abinding\x12\x1c\n" +
 	"\tstatement\x18\x02 \x01(\fR\tstatement\x12\x12\n" +
