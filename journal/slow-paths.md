@@ -52,6 +52,7 @@ So scoring costs 1.6% with no fault, nothing while idle, and up to 8% where ever
 | Move as soon as the ingress reports a delay | Routers on one machine report a moment apart, and recover a moment apart | The other router must just have said that no timer was late. A recovered one waits 4 to 12 s |
 | End a device's own verdict by keepalives | It took minutes, in which a standby that had once been late kept devices on a lossy router in the gray fire | Each answer in time earns the next probe |
 | Ask for detours at each new report, and for the former routes at each recovery | With 220 routers on saturated cores, those were about 13,000 queued entries, where lost links queued 7,400 | An entry asks after 2 s, at most every 30 s, and not while its router is late. Controllers list nothing while most transit routers are slow. Detours then left the nine most frequent causes |
+| Give only transit routers and links a cost for slowness | In the gray fire, two ingresses got a good transit router with the slow egress, and the slow one with the good egress. Nearly all late connects from 60 s on were theirs | A slow egress costs as much, and gets the detour |
 | Keep opens off the avoided route until the other has failed | When the other's egress died, 59 of the next 66 connects were late | One overdue open ends that: 7 of 66. They take 290 ms, where a second copy would have taken 50 |
 
 The last row is the price of the rule: an open that avoids a route has no second copy.

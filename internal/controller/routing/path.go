@@ -32,6 +32,10 @@ func (p *path) isUnconfirmed() bool {
 	return !p.egress().isLive() || p.egress().usesLastUplinks && len(p.routers) > 1
 }
 
+func (p *path) hasWorseEgressThan(other *path) bool {
+	return p.isUnconfirmed() && !other.isUnconfirmed() || p.egress().isSlow && !other.egress().isSlow
+}
+
 func comparePaths(a, b *path) int {
 	return cmp.Or(ordered.CompareBools(a.isUnconfirmed(), b.isUnconfirmed()), cmp.Compare(a.cost, b.cost))
 }
@@ -78,8 +82,11 @@ func (f *routeFinder) findPath(egress *routerView, allows hopFilter) *path {
 }
 
 func computeEgressCost(egress *routerView) int64 {
-	if egress.isDraining {
+	switch {
+	case egress.isDraining:
 		return drainingCostUs
+	case egress.isSlow:
+		return slowCostUs
 	}
 	return 0
 }

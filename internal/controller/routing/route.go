@@ -43,8 +43,8 @@ func (f *routeFinder) findPaths(key routeKey, allows hopFilter) []*path {
 	slices.SortStableFunc(paths, comparePaths)
 	for _, avoidsRegions := range [...]bool{true, false} {
 		for index, kept := range paths {
-			if kept.isUnconfirmed() && !paths[0].isUnconfirmed() {
-				// The live egress must not get the detour.
+			if kept.hasWorseEgressThan(paths[0]) {
+				// The live or fast egress must not get the detour.
 				continue
 			}
 			if other := f.findDisjointPath(kept, paths[len(paths)-1-index].egress(), allows, avoidsRegions); other != nil {

@@ -58,3 +58,17 @@ func TestSlownessOfMostTransitRoutersIsNotAnnounced(t *testing.T) {
 	}
 	n.expectSlowLinks()
 }
+
+// Two disjoint routes need the slow transit router, and the slow egress is the nearer one to the other.
+func TestEgressThatIsNotSlowGetsTransitRouterThatIsNot(t *testing.T) {
+	n := newTestNetwork(t, 2, "a", "a", "a", "a", "a")
+	n.addLinks(3, 1000, 1, 2)
+	n.addLinks(4, 1000, 1, 2)
+	n.addLinks(5, 10_000, 1, 2)
+	for _, id := range []uint32{2, 4} {
+		n.reporters[id].ReportLoad(&wirev1.Heartbeat{DelayMs: 40})
+	}
+	if routes, expected := n.findRoutes(3, 4, 5, nil), []uint32{3, 1, 5}; !slices.Equal(routes[0], expected) {
+		t.Errorf("routes = %v, expected %v first", routes, expected)
+	}
+}
