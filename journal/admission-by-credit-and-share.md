@@ -53,10 +53,28 @@ For the same reason 5% of the dials are still held 2 s after the load falls, and
 | Full lines of the transit routers, eight seeds: goodput; unknown outcomes of 4,000 | 49 to 69%; 39 to 105 | 70 to 108%; a few |
 | Opens fill a host's line: stalled streams, of 23 | 23 | 0 |
 | Twenty times the egresses' capacity at once: unknown outcomes of 4,000 | 285 | 0 to 30, by seed |
+| 600 quiet devices and a host of 200 a second, from 6 s after the onset, six seeds: goodput at 2 and 10 times | Not run in that form | 90 to 93%; 69 to 86%. About 1% of the outcomes are unknown. |
 | 300 devices with 7 idle streams fall back to a slow router: last stream moved; its own devices' p90 and p99 | 11 s; 653 and 1,365 ms | 7 s; 209 and 1,374 ms |
 
 The last row's gain is one change by itself: while resumptions wait for the ingress, an open takes only the route that has just answered. Without it the row was 12 s, 935 and 1,766 ms.
 The p99 is from the first 2 s, in which the router reads every device's opens.
+
+## Real processes
+
+These ran on four cores of a 32-core machine with a load average of 140 to 260, once each, so they show only that nothing collapses. *After* also has other changes of the same hour, and lacks the single copy.
+
+| `bench overload`, 200 identities | Goodput a second, before | After | Echo p99 in ms, before | After |
+|---|---|---|---|---|
+| Host on 0.15 of a core, 800 and 4,000 a second for 8 s | 347; 272 | 281; 279 | 99; 139 | 125; 112 |
+| Host on 0.2, 900 a second for 20 s, twice | 243; 373 | 315; 324 | 140; 111 | 116; 120 |
+| Ingress on 0.15, 800 and 4,000 a second for 8 s | 724; 780 | 588; 760 | 306; 168 | 489; 326 |
+
+No stream was lost. **At about its capacity the host failed more dials than before in all three pairs:** 370, 576 and 2,208 against 175, 71 and 120. It also used 3 to 14% more CPU for each offered connect, which at that load is enough to explain it.
+I did not find whether admission causes that. A simulated host with stalls, at 82 and 94% of its capacity, failed none after and up to 21 before.
+
+A controller that was offered 15,000 logins a second served 8,319 before and 6,449 after, and was normal within 0.2 s.
+`rare-dialers.yaml` at scale 0.08, side by side, failed 8,154 of 10,235 connects before and 7,738 after. An earlier pair at scale 0.1, one after the other, failed 7,952 and 8,825 of 12,767. The first pair is void for the generator's lag.
+So is a herd of 3,000 devices on a quarter of a core, with a lag of 4 s: before, all had moved after 35 s, and after, not within 40 s, and 7 streams were lost.
 
 ## What failed, and wrong guesses
 
@@ -69,6 +87,7 @@ The p99 is from the first 2 s, in which the router reads every device's opens.
 | No level while the credit still grows | The lossy lines passed, and a tenfold onset stalled streams on five of eight seeds |
 | A node is full only while its arrivals are over 85% of its capacity | The level itself holds them under that, so refusals came after up to 4.7 s |
 | A level leaves 70% or 60% of the capacity to new dials while a backlog drains | Late tasks take half of the turns, so new ones became late too: 51 to 59% goodput with quiet devices, against 69 to 78% with half |
+| A full host closes the circuit of an open that lacks a handshake, in place of dropping it. It was in both commits above. | The client cannot verify that. In `rare-dialers.yaml`, side by side, it caused 642 unknown outcomes that the simulator repeated, against 0, and served no more. |
 | The handshakes and idle resumptions on the clock that skips stalls | Their sources have deadlines, so those two queues count stalls |
 
 I took the repeated opens of a slow herd for retransmissions after a suspicion. In fact each new ping hid the lateness of the one that it replaced, so the router seemed on time for 250 ms.

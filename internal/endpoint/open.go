@@ -18,8 +18,7 @@ import (
 //
 //	queued --its turn, with no session--> waits for the handshake --> admitted
 //	queued --its turn, or shed, with a session----------------------> admitted or refused
-//	queued --shed with no session-----------------------------------> closed with no proof
-//	queued --closed or denied---------------------------------------> dropped
+//	queued --closed, denied, or shed with no session----------------> dropped, and the client repeats it
 type pendingOpen struct {
 	flags   protocol.Flags
 	header  protocol.Header
@@ -74,7 +73,10 @@ func (l *Listener) handleOpen(now clock.Instant, flags protocol.Flags, header *p
 	}
 	l.pendingOpens.Set(header.Circuit(), open)
 	run := func(now clock.Instant, refusal error) { l.startOpen(now, open, refusal) }
-	l.endpoint.scheduler.Submit(now, overload.NewRefusableTask(uint64(header.Identity), len(segment)+protocol.MaxDuplicatedOpenSize, run))
+	task := overload.NewRefusableTask(uint64(header.Identity), len(segment)+protocol.MaxDuplicatedOpenSize, run)
+	// An open with no session can only be dropped. Its client repeats it, so dropping it sooner would add load.
+	task.IsRefusable = source != nil
+	l.endpoint.scheduler.Submit(now, task)
 }
 
 // startOpen gives open its turn, or sheds it. Without a handshake no refusal can be authenticated.
@@ -102,8 +104,6 @@ func (l *Listener) finishOpen(now clock.Instant, open *pendingOpen, refusal erro
 		l.handleOpen(now, open.flags, &open.header, open.segment)
 	} else if source != nil {
 		l.admitOpen(now, open, source, refusal)
-	} else if refusal != nil {
-		l.closeCircuit(&open.header, refusal)
 	}
 	if other := open.alternate; other != nil && open.content == nil && refusal == nil {
 		l.handleOpen(now, other.flags, &other.header, other.segment)

@@ -97,16 +97,16 @@ func TestRepeatedOpensOfShedStreamsReadAsOverloaded(t *testing.T) {
 	}
 }
 
-func TestShedHandshakeCostsNothingAndClosesItsCircuit(t *testing.T) {
+func TestShedHandshakeCostsNothingAndIsRepeated(t *testing.T) {
 	h := newPausedHost(t)
 	before := h.host.usage
 	h.queueBacklog()
 	client := h.dialWithHandshake()
-	if h.serveBacklog(); h.handshakeCount != 0 || h.host.usage != before || h.listener.pendingOpens.Len() != 0 {
-		t.Fatalf("handshake_count=%d usage=%+v, expected that the host holds nothing", h.handshakeCount, h.host.usage)
+	if h.serveBacklog(); h.handshakeCount != 0 || client.HasEnded() || h.host.usage != before || h.listener.pendingOpens.Len() != 0 {
+		t.Fatalf("handshake_count=%d error=%v usage=%+v, expected a waiting dial for which the host holds nothing", h.handshakeCount, client.endError, h.host.usage)
 	}
-	if h.run(testRoundTrip); client.IsRefused() || !errors.Is(client.endError, apierror.Overloaded) {
-		t.Errorf("is_refused=%t error=%v, expected OVERLOADED with no proof", client.IsRefused(), client.endError)
+	if h.run(3 * time.Second); len(h.accepted) != 1 || h.readAll(h.accepted[0]) != "request" {
+		t.Errorf("accepted_count=%d, expected one stream with its early data", len(h.accepted))
 	}
 }
 
