@@ -98,8 +98,9 @@ The egress tells the host only after 1 s, because the host would reset streams t
 
 ## What went wrong
 
-- **`has_session` had meant more than it said.** A confirmation proved that a controller had just answered, so the tickets followed. With a verified token alone, a client left an ingress that had its tickets for one that had none (`TestClientKeepsIngressThatHoldsItsSession`). Waiting for all tickets was wrong too: a device leaves a standby that has no session after 5 s, so a slow controller would have been asked for the same tickets by a third router. A router now announces a session once the tickets have arrived, one has served, or a controller has been heard since.
+- **`has_session` had meant more than it said.** A confirmation proved that a controller had just answered, so the tickets followed. With a verified token alone, a client left an ingress that had its tickets for one that had none (`TestClientKeepsIngressThatHoldsItsSession`). Waiting for all tickets was wrong too: a device leaves a standby that has no session after a few seconds, so a slow controller would have been asked for the same tickets by a third router. A router now announces a session once the tickets have arrived, one has served, or a controller has been heard since.
 - **The first proofs covered only blocks that were never committed.** Usually routers carry a block to the majority, which commits it, and the unblock comes later. The ingress had seen that block end with no proof, and 10 of 10 streams failed if it had then lost its controllers. It now fetches the proof when the feed shows the unblock.
+- **A token was held to `session_ttl` only when it was verified.** After the limit was lowered, a staff member's old token kept opening circuits for its whole 10 minutes, where a controller refuses it. A script with real processes found that. Refusing such a token at once made every device's next connect wait for a login (`TestHeldOpenOvertakesBackgroundChecks`). It now opens circuits for one more of the new lifetimes.
 - **The sweep of circuits indexed an empty path,** and would have crashed on a circuit that had no route yet. The old sweep had the same line, and ran less often.
 - **Each open searched 21 minutes of changes** for a lost attribute. The result is now kept with the record.
 

@@ -29,8 +29,8 @@ type session struct {
 	attemptedVersion   uint64
 	nextVerificationAt clock.Instant
 
-	// expiryMs is in cluster time.
-	expiryMs int64
+	// expiryMs is in cluster time. The token opens circuits until usableUntilMs, which is earlier if session_ttl has been lowered.
+	expiryMs, usableUntilMs int64
 	// tokenIndex is the log index of the login. At keyIndex, the key with keyID was committed.
 	tokenIndex, keyIndex uint64
 	keyID                token.KeyID
@@ -69,7 +69,7 @@ func (c *Client) mayUseRouter() bool {
 }
 
 func (c *Client) hasValidToken() bool {
-	return c.pool.ClusterTimeMs() < c.session.expiryMs && !c.isSigningKeyRemoved()
+	return c.pool.ClusterTimeMs() < c.session.usableUntilMs && !c.isSigningKeyRemoved()
 }
 
 func (c *Client) isSigningKeyRemoved() bool {
@@ -128,7 +128,7 @@ func (c *Client) adoptSession(now clock.Instant, claims *token.Session, keyIndex
 	s := &c.session
 	s.isUnverified, s.hasLostKey = false, false
 	s.expiryMs, s.tokenIndex, s.keyIndex, s.keyID = claims.ExpiresAt.UnixMilli(), claims.Index, keyIndex, claims.KeyID
-	s.nameHash, s.isRequired = protocol.HashName(claims.IdentityName), claims.IsStaff
+	s.usableUntilMs, s.nameHash, s.isRequired = s.expiryMs, protocol.HashName(claims.IdentityName), claims.IsStaff
 	c.pool.Feed.LearnSession(claims)
 	// The replica may have started after the loss.
 	record, isValid := c.pool.Feed.FindRecord(c.identity)

@@ -45,6 +45,9 @@ func (c *Client) reviewSession(now clock.Instant) {
 	if deadlineMs := c.pool.ClusterTimeMs() + protocol.DeviceKeepalive.Milliseconds(); c.isSigningKeyRemoved() && deadlineMs < s.expiryMs {
 		s.expiryMs, s.hasLostKey = deadlineMs, true
 	}
+	if nowMs := c.pool.ClusterTimeMs(); nowMs != 0 && replica.Index() >= s.tokenIndex {
+		s.usableUntilMs = min(s.usableUntilMs, s.expiryMs, nowMs+token.ComputeMaxLifetime(replica.SessionTTL()).Milliseconds())
+	}
 	record, isValid := replica.FindRecord(c.identity)
 	s.isRequired = s.isRequired || record.RequiresSession
 	shared.attributeLossIndex = max(shared.attributeLossIndex, replica.FindAttributeLoss(c.identity))

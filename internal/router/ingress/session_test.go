@@ -311,3 +311,16 @@ func TestSlowPrefetchDoesNotWithholdSession(t *testing.T) {
 		t.Errorf("has_session=%t before the controller was heard again and %t after, expected only after", hadSession, f.client.HasSession())
 	}
 }
+
+func TestVerifiedTokenOpensCircuitsOnlyForALoweredSessionTTL(t *testing.T) {
+	const sessionTTL = 10 * time.Second
+	f := newFixture(t)
+	f.announceCluster(t)
+	f.presentToken(t, token.MaxSessionLifetime)
+	f.announceEdit(t, newClusterRecord(sessionTTL, signingKey))
+	f.runFor(time.Second)
+	wasAllowed := f.client.mayUseRouter()
+	if f.now = f.now.Add(token.ComputeMaxLifetime(sessionTTL)); !wasAllowed || f.client.mayUseRouter() {
+		t.Errorf("may_use_router=%t just after the edit and %t after session_ttl, expected only the first", wasAllowed, f.client.mayUseRouter())
+	}
+}
