@@ -64,7 +64,7 @@ The budget of 4% bounds the last row, apart from each device's first four. Aband
 | The doubling of a listener's margin at each false alarm, with its count and its lifetime of 20 s | The egress's verdict and its measured round trip to the host. With all hosts stalling, plain dials took 1,079 ms at p99.9 in place of 1,405, and 4% fewer frames. A host on a long line no longer costs each ingress its own false alarms |
 
 The signals for a dead listener all stay. The fastest verdict of the score takes a second, where the ingress's own probe takes a round trip and 100 ms, and the others say *why* a listener is gone, which decides when its streams are reset.
-The change adds more named durations than it removes: five in `egress`, and those of `internal/score`, which routes, ingresses and controllers share.
+The change adds more named durations than it removes: five in the egress, and those of `internal/score`, which routes, ingresses and controllers share.
 
 ## Streams that were reset behind a slow hosting router
 
@@ -85,8 +85,20 @@ a host that runs 80 ms of 800 (35% had failed), 10 of 100, or 300 of 2,000; 5%, 
 
 The streams to a lossy host still wait for TCP: 0.03% to 0.6% of all operations took over 1 s at 20% loss. `TCP_THIN_LINEAR_TIMEOUTS` changed nothing measurable (14 and 0 of about 6,500, against 13 and 2), and was not kept.
 
+The gray fire at scale 0.01, seed 71, once each, in `after_fire` (8,655 warm connects). Four shared cores did not carry scale 0.02, whose two runs were void and failed 0 and 11 connects.
+
+| | Failed | Repeats | Warm p99 | p99.9 |
+|---|---|---|---|---|
+| `DialEarly`, no gray faults | 0 | 25 | 125 ms | 359 ms |
+| `DialEarly` | 0 | 38 | 144 ms | 520 ms |
+| `Dial` | 0 | 0 | 328 ms | 719 ms |
+
+Two plain connects failed just before the fire: a host accepted them, and died before it replied.
+
 ## Limits
 
 - A verdict needs one controller that the egress and the ingress both reach. Without any, only the hedge and the ingress's probe act.
 - The score sees a host's process and line, not its application or target. A server that answers slowly behind a fast `host` is not avoided.
+- A restarted hosting router has no score, so a slow host looks healthy through it for up to 3 s, and starts its gradual return. In the gray fire that was 7 of the 25 connects over 300 ms.
+  Eight probes in quick succession on each new connection close that gap in the deterministic simulation. They are not in, because with them `TestRouterOverloadWithManyListenersEndsWithItsCause` fails for its seed. It does for 2 of 12 seeds with them, and for 1 without.
 - A host's streams stay with it.
