@@ -99,6 +99,6 @@ Two plain connects failed just before the fire: a host accepted them, and died b
 
 - A verdict needs one controller that the egress and the ingress both reach. Without any, only the hedge and the ingress's probe act.
 - The score sees a host's process and line, not its application or target. A server that answers slowly behind a fast `host` is not avoided.
-- A restarted hosting router has no score, so a slow host looks healthy through it for up to 3 s, and starts its gradual return. In the gray fire that was 7 of the 25 connects over 300 ms.
+- A restarted hosting router has no score, so a slow host looks healthy through it for up to 3 s, and starts its gradual return. In the gray fire that was 7 of the 26 connects over 300 ms.
   Eight probes in quick succession on each new connection close that gap in the deterministic simulation. They are not in, because with them `TestRouterOverloadWithManyListenersEndsWithItsCause` fails for its seed. It does for 2 of 12 seeds with them, and for 1 without.
 - A host's streams stay with it.
