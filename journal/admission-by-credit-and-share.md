@@ -61,7 +61,7 @@ The p99 is from the first 2 s, in which the router reads every device's opens.
 
 ## Real processes
 
-These ran on four cores of a 32-core machine with a load average of 140 to 260, once each, so they show only that nothing collapses. *After* also has other changes of the same hour, and lacks the single copy.
+These ran on four cores of a 32-core machine with a load average of 140 to 260, once each unless stated, so they show only that nothing collapses. *After* also has other changes of the same hour, and lacks the single copy.
 
 | `bench overload`, 200 identities | Goodput a second, before | After | Echo p99 in ms, before | After |
 |---|---|---|---|---|
@@ -69,12 +69,14 @@ These ran on four cores of a 32-core machine with a load average of 140 to 260, 
 | Host on 0.2, 900 a second for 20 s, twice | 243; 373 | 315; 324 | 140; 111 | 116; 120 |
 | Ingress on 0.15, 800 and 4,000 a second for 8 s | 724; 780 | 588; 760 | 306; 168 | 489; 326 |
 
-No stream was lost. **At about its capacity the host failed more dials than before in all three pairs:** 370, 576 and 2,208 against 175, 71 and 120. It also used 3 to 14% more CPU for each offered connect, which at that load is enough to explain it.
+No stream was lost. **At about its capacity the host failed more dials than before in four of five pairs:** 370, 576, 2,208, 265 and 2,545 against 175, 71, 120, 762 and 968. The last two pairs have the final code.
+It also used 3 to 14% more CPU for each offered connect, and in its two worst runs it was saturated while it served only about 345 a second.
 I did not find whether admission causes that. A simulated host with stalls, at 82 and 94% of its capacity, failed none after and up to 21 before.
 
 A controller that was offered 15,000 logins a second served 8,319 before and 6,449 after, and was normal within 0.2 s.
 `rare-dialers.yaml` at scale 0.08, side by side, failed 8,154 of 10,235 connects before and 7,738 after. An earlier pair at scale 0.1, one after the other, failed 7,952 and 8,825 of 12,767. The first pair is void for the generator's lag.
 So is a herd of 3,000 devices on a quarter of a core, with a lag of 4 s: before, all had moved after 35 s, and after, not within 40 s, and 7 streams were lost.
+With the single copy, 2,000 devices on 0.17 of a core had moved after 29 s, and before not within 30 s. The router's own devices failed 31% and 38% of their connects. That pair is void too.
 
 ## What failed, and wrong guesses
 
