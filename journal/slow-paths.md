@@ -60,6 +60,29 @@ The last row is the price of the rule: an open that avoids a route has no second
 A burst of 2,000 dials through one overloaded ingress failed with `CONFLICT` for 6 of 16 seeds before any of this, and a changed timing exposed it. The host's set of stream numbers merged its gaps at 256 ranges,
 and then took held opens for replays. It now has 1,024, which only moves the limit.
 
+## On real processes
+
+With 20% loss on an ingress's WAN link, all 20 clients moved within 10 s. From then on none of 8,382 and of 8,003 operations failed or took 1 s, in two runs.
+Nor did any with 5, 10 or 40% loss there, one-way loss, loss at a device, a transit link, an egress or a controller, or a slow ingress, transit router, egress, leader or follower. Each of those ran once, most with an early version.
+At 5% the verdict comes and goes, and half of the clients had moved.
+
+`gray-fire.yaml` ran at scale 0.01 with seed 72, on 4 cores of a machine with a load average over 200. The scoring of listeners and the new admission are part of these figures. Each column is one run.
+
+| Warm connects | Without gray faults | With them, before a slow egress had a cost | With them |
+|---|---|---|---|
+| Failed | 0 | 0 | 0 |
+| p99.9 in the minute after the fire, ms | 486 | 944 | 742 |
+| Repeats by the simulator in that minute | 23 | 60 | 42 |
+| p99.9 with one controller left, ms | 127 | 370 | 131 |
+| Verdict | pass | pass | P5 fails |
+
+The aim of 1.5 times is missed, at 1.53 and 1.8. The late connects now follow the deaths of the two transit routers: a listener with a slow egress has one fast route, and when that dies only the slow one is left.
+Its stall can then make the listener seem gone, which is a repeat. A second route to the fast egress would help. It was not built, because an ingress with no controller could then not fall back to the slow one.
+
+The violations of P5 that the report lists are waits of 1.1 to 1.7 s just after everything returns, when the generator lagged too. The code before any scoring failed P5 at the same instant, at scale 0.02.
+At that scale 4 cores saturate: two runs failed no connect and passed F2, but were void and failed P5. One before any scoring failed 385 connects and F2.
+Its first takeover took 8.7 s, and those of the later runs 1.3 to 3.2 s.
+
 ## Controllers
 
 A router adds 200 ms to the distance of a slow controller, for calls and for the next owner. Its smoothed latency alone did not suffice: that has a sample every 10 s, and halves after one quick answer.
