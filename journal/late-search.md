@@ -32,4 +32,4 @@ A stream is reset, where it would have moved, if its standby reaches the host on
 
 **Still open.** A device that knows routers to which it has no connection opens up to two in that same second. With no controller, or with a router of v0.4.1, it asks its standby as before.
 
-**Tests.** `TestIdleStreamsOfOfflineHostCauseNoRequest` and `TestIdleStreamMovesToStandbyWithOtherControllers`.
+**Tests.** `TestIdleStreamsOfOfflineHostCauseNoResolve` and `TestIdleStreamMovesToStandbyWithOtherControllers`.

@@ -215,9 +215,8 @@ func (m *Machine) advance(now clock.Instant) (isOverdue bool) {
 	increment(&r.timeoutCount)
 	increment(&r.unansweredCount)
 	isRouteProven := m.link == linkAttached && m.routes[m.route].provenAt > r.armedAt && r.unansweredCount <= maxSharedProofs
-	isOnBothRoutes := m.link == linkOpening && m.sender.flightSize() <= m.computeRepeatedOpenSize()
 	switch {
-	case isOnBothRoutes && r.timeoutCount == 1:
+	case m.isOpenFirstOverdue() && !m.routes.hasFailureSince(r.requestedAt):
 		// Two copies are more likely late than lost, so at first only the ingress is checked.
 	case now.Sub(r.silentSince) < m.Side.ComputeRepairDelay(now):
 	case !m.account.takeProbe(now) && now.Sub(r.silentSince) < maxUnprobedSilence:
@@ -229,6 +228,11 @@ func (m *Machine) advance(now clock.Instant) (isOverdue bool) {
 		m.probeRoutes(now)
 	}
 	return !isRouteProven
+}
+
+// isOpenFirstOverdue reports whether an open that took both routes has had exactly one timeout.
+func (m *Machine) isOpenFirstOverdue() bool {
+	return m.link == linkOpening && m.recovery.timeoutCount == 1 && m.sender.flightSize() <= m.computeRepeatedOpenSize()
 }
 
 func (m *Machine) repeatOpen(now clock.Instant) {
@@ -406,6 +410,9 @@ func (m *Machine) HandleRouteFailed(now clock.Instant, route protocol.Route) {
 	m.activate()
 	if m.routes.RecordFailure(now, Route(route)); m.leaveFailedRoute(now) {
 		m.receiver.requestAck(now)
+	} else if m.isOpenFirstOverdue() && m.recovery.pingCount == 0 {
+		// The host replies on one route only, so the repetition that the first timeout withheld is due.
+		m.recovery.overdueAt = now
 	}
 	m.update(now)
 }

@@ -63,6 +63,11 @@ func (r *Routes) HasFailed(now clock.Instant, route Route) bool {
 	return !health.isUsable || (health.failedAt != 0 && now.Sub(health.failedAt) < routeFailureTTL)
 }
 
+// hasFailureSince reports whether a route has failed at or after since, and has delivered nothing after that.
+func (r *Routes) hasFailureSince(since clock.Instant) bool {
+	return slices.ContainsFunc(r[:], func(health routeHealth) bool { return health.failedAt != 0 && health.failedAt >= since })
+}
+
 // IsHeardSince reports whether route has delivered a segment, or was announced, at or after since.
 func (r *Routes) IsHeardSince(route Route, since clock.Instant) bool { return r[route].seenAt >= since }
 

@@ -302,21 +302,47 @@ func (l *listener) recordAbsence(now clock.Instant, index int, hasExited bool) {
 }
 
 // recordArrival records a frame from the listener, and returns the index of the route with path, or -1.
-func (l *listener) recordArrival(now clock.Instant, path protocol.Path) int {
+func (l *listener) recordArrival(now clock.Instant, flags protocol.Flags, path protocol.Path) int {
 	monitor := &l.monitor
 	index := l.routes.findPath(path)
-	if index >= 0 {
-		monitor.absentAt[index] = 0
+	// A background frame waits at each hop, and often leaves with the answer to a probe. It says nothing about a failure meanwhile.
+	mayPrecede := func(probedAt clock.Instant) bool {
+		return flags&protocol.FlagBackground != 0 && probedAt != 0 && now.Sub(probedAt) < time.Duration(path.Len())*protocol.MaxBackgroundDelay
+	}
+	if index >= 0 && !mayPrecede(l.routes.routes[index].probe.sentAt) {
 		l.routes.routes[index].receivedAt = now
 		l.routes.routes[index].downUntil = 0
+		l.routes.clearSuspicion(now)
+	}
+	if mayPrecede(monitor.firstProbeAt) {
+		return index
+	}
+	if index >= 0 {
+		monitor.absentAt[index] = 0
+		l.reportSilentRoute(now, 1-index)
+	} else {
+		l.routes.clearSuspicion(now)
 	}
 	l.isRetained = false
 	monitor.firstProbeAt, monitor.lastProbeAt = 0, 0
 	monitor.isProbed, monitor.isAwaited = false, false
-	l.routes.clearSuspicion(now)
 	l.Timers.Cancel(&monitor.timer)
 	l.setReachability(now, listenerReachable)
 	return index
+}
+
+// reportSilentRoute precedes the end of a silence on the other route. If the route with index has left its probe
+// unanswered, it may have lost the replies to the opens that preceded the silence, so their devices are told.
+func (l *listener) reportSilentRoute(now clock.Instant, index int) {
+	tested := &l.routes.routes[index]
+	if l.monitor.firstProbeAt == 0 || !tested.isSilent(now, l.computeTimeout(now, tested.roundTrip)) {
+		return
+	}
+	for _, each := range l.circuits {
+		if each.isAwaited && !each.isRouted && each.openedAt < l.monitor.firstProbeAt {
+			each.reportRouteFailure(index)
+		}
+	}
 }
 
 // setReachability tells the devices that wait for the listener, and releases its held opens.

@@ -49,7 +49,7 @@ func (t *Ingress) findCircuit(source *listener, sequence uint64) *circuit {
 func (t *Ingress) handleMessage(now clock.Instant, source *listener, flags protocol.Flags, header *protocol.Header, message *wirev1.CircuitMessage) {
 	switch path := header.Path.Reverse(); {
 	case message.GetAudit() != nil:
-		reply := &wirev1.CircuitMessage_AuditReply{AuditReply: t.answerAudit(now, source, path, message.GetAudit())}
+		reply := &wirev1.CircuitMessage_AuditReply{AuditReply: t.answerAudit(now, source, flags, path, message.GetAudit())}
 		reply.AuditReply.UnknownAgesMs = t.listCloseAgesMs(now, header, reply.AuditReply.UnknownSequences)
 		t.sendMessage(now, flags&protocol.FlagBackground, header.NewReply(protocol.KindMessage), &wirev1.CircuitMessage{RequestId: message.RequestId, Body: reply})
 	case message.GetClosed() != nil:
@@ -83,7 +83,7 @@ func (t *Ingress) handleMessage(now clock.Instant, source *listener, flags proto
 			source.awaitAnswer(now)
 		}
 	case message.GetAcknowledgment() != nil:
-		source.recordArrival(now, path)
+		source.recordArrival(now, flags, path)
 		if message.RequestId == source.service.statement.requestID {
 			source.acknowledgedStatement = message.RequestId
 		}
@@ -101,7 +101,7 @@ func (t *Ingress) handleMessage(now clock.Instant, source *listener, flags proto
 	}
 }
 
-func (t *Ingress) answerAudit(now clock.Instant, source *listener, path protocol.Path, audit *wirev1.Audit) *wirev1.AuditReply {
+func (t *Ingress) answerAudit(now clock.Instant, source *listener, flags protocol.Flags, path protocol.Path, audit *wirev1.Audit) *wirev1.AuditReply {
 	reply := new(wirev1.AuditReply)
 	for _, audited := range audit.Circuits {
 		if found := t.findCircuit(source, audited.Sequence); found != nil {
@@ -111,7 +111,7 @@ func (t *Ingress) answerAudit(now clock.Instant, source *listener, path protocol
 		}
 	}
 	if source != nil {
-		source.recordArrival(now, path)
+		source.recordArrival(now, flags, path)
 		source.announceStatements(now, nil)
 		reply.Routes = source.routes.encodeRoutes()
 	}
@@ -122,7 +122,7 @@ func (t *Ingress) answerAudit(now clock.Instant, source *listener, path protocol
 func (l *listener) classifyArrival(now clock.Instant, flags protocol.Flags, path protocol.Path) protocol.Route {
 	entry := l.routes
 	isRepair := flags&protocol.FlagRepair != 0
-	if index := l.recordArrival(now, path); index >= 0 {
+	if index := l.recordArrival(now, flags, path); index >= 0 {
 		if isRepair {
 			entry.suspectRoute(now, 1-index)
 		}

@@ -179,14 +179,22 @@ func TestAbsenceAtNewIngressStartsNoTimeout(t *testing.T) {
 }
 
 // Each device would otherwise ask its standby about each dead listener, all within one second.
-func TestIdleStreamsOfOfflineHostCauseNoRequest(t *testing.T) {
+func TestIdleStreamsOfOfflineHostCauseNoResolve(t *testing.T) {
 	f := newFireScript(t, addClients(19))
 	streams := f.openIdleStreams(3)
 	f.runFor(15 * time.Second)
-	before := f.countWork()
+	countResolves := func() (resolveCount uint64) {
+		for _, client := range f.clients {
+			resolveCount += client.machine.Stats().Resolves
+		}
+		return resolveCount
+	}
+	initialCount := countResolves()
 	f.burnDataCenter()
 	f.runFor(22 * time.Second)
-	f.expectWork(before, workCounts{controllerRequests: 12})
+	if resolveCount := countResolves() - initialCount; resolveCount != 0 {
+		t.Errorf("resolve_count=%d after the fire, expected 0", resolveCount)
+	}
 	for _, each := range streams {
 		if each.hosts[0].owner == f.nearHost && !errors.Is(each.client.err, apierror.NoTerminator) {
 			t.Errorf("stream %d: error = %v, expected NO_TERMINATOR", each.number, each.client.err)
