@@ -41,8 +41,14 @@ func Merge(held, relayed *Record) *Record {
 	if held == nil {
 		return relayed
 	}
+	// Every controller relays each change.
+	if held.EqualVT(relayed) {
+		return held
+	}
 	var merged *Record
 	switch isLater := supersedes(relayed, held); {
+	case isLater && !relayed.IsWithdrawn && relayed.Liveness != LivenessUnknown:
+		return relayed
 	case isLater && !relayed.IsWithdrawn:
 		merged = relayed.CloneVT()
 	case isLater:

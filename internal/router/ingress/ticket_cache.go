@@ -48,7 +48,9 @@ type service struct {
 	isOutdated bool
 	// isIncomplete says that the last answer's controller does not hear an egress of some listener.
 	isIncomplete bool
-	listeners    []*listener
+	// pendingRequestCount is the number of unanswered ticket requests that name the service.
+	pendingRequestCount int
+	listeners           []*listener
 	serviceNews
 	serviceWatch
 	// circuitCount includes the circuits to listeners that the ticket no longer lists.
@@ -221,6 +223,7 @@ func (c *ticketCache) refresh(now, deadline clock.Instant, services []*service) 
 func newTicketRequest(services []*service) *wirev1.RouterMessage {
 	request := new(wirev1.TicketRequest)
 	for _, cached := range services {
+		cached.pendingRequestCount++
 		request.ServiceIds = append(request.ServiceIds, uint32(cached.id))
 		request.Held = cached.appendHeld(request.Held)
 	}
@@ -228,6 +231,9 @@ func newTicketRequest(services []*service) *wirev1.RouterMessage {
 }
 
 func (c *ticketCache) handleReply(now clock.Instant, services []*service, request *wirev1.RouterMessage, message *wirev1.ControllerMessage) uint64 {
+	for _, cached := range services {
+		cached.pendingRequestCount--
+	}
 	reply := message.GetTickets()
 	if reply == nil {
 		return 0

@@ -137,10 +137,12 @@ func (s *service) countCompetitive() (count int) {
 
 // applyRecords reports whether a new ticket would offer a listener that this one does not, and whether an egress has withdrawn one that it offers.
 func (s *service) applyRecords(now clock.Instant, records []*discovery.Record) (hasNews, hasWithdrawal bool) {
+	hasChanged := false
 	for _, record := range records {
 		merged := discovery.Merge(s.findRecord(record), record)
 		s.recordNews(now, merged)
 		if held, index := s.findHeld(record); held != nil {
+			hasChanged = hasChanged || !merged.EqualVT(held.terminators[index].record)
 			held.setRecord(now, index, merged)
 			// A listener that was listed while its egresses were lost may have no route.
 			hasNews = hasNews || !discovery.IsOffline(merged) && !held.isOffered()
@@ -149,9 +151,14 @@ func (s *service) applyRecords(now clock.Instant, records []*discovery.Record) (
 			hasNews = hasNews || s.lacksTerminator(merged)
 		}
 	}
-	s.rankListeners(now)
+	if hasChanged {
+		s.rankListeners(now)
+	}
 	return hasNews, hasWithdrawal
 }
+
+// isPrefetching reports whether the request for the first ticket is unanswered. isOvertaken then decides whether to ask again.
+func (s *service) isPrefetching() bool { return s.index == 0 && s.pendingRequestCount > 0 }
 
 // applyPresence asks at once for a ticket that cannot be offered as it is, and for a few that lack a listener.
 func (c *ticketCache) applyPresence(now clock.Instant, changes []*wirev1.ServiceChange) {
@@ -171,6 +178,9 @@ func (c *ticketCache) applyPresence(now clock.Instant, changes []*wirev1.Service
 		competitiveCount := cached.countCompetitive()
 		hasNews = hasNews || cached.cutoff != nil && competitiveCount < minCompetitiveCount
 		cached.setOutdated(now, cached.isOutdated || hasNews)
+		if cached.isPrefetching() {
+			continue
+		}
 		if competitiveCount == 0 && (hasNews || hasWithdrawal) {
 			unusable = append(unusable, cached)
 		} else if hasNews {

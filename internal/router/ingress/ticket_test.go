@@ -117,9 +117,10 @@ func TestLateReplyLeavesNoOutdatedTicket(t *testing.T) {
 			s.announceRecords(newWithdrawal(1, 2), successor)
 			s.answerRequest(0, replaced)
 		},
-		"an announcement and the refresh pass the prefetch's reply": func(s *ticketSource) {
+		"an announcement and a dial's reply pass the prefetch's reply": func(s *ticketSource) {
 			prefetch(s)
 			s.announceRecords(newWithdrawal(1, 2), successor)
+			s.resolveService()
 			s.answerRequest(1, successor)
 			s.answerRequest(0, replaced)
 		},
@@ -139,6 +140,19 @@ func TestLateReplyLeavesNoOutdatedTicket(t *testing.T) {
 				t.Errorf("online=%v request_count=%d, expected binding 2 and no request", online, len(s.requests))
 			}
 		})
+	}
+}
+
+// Each controller answers a new subscription with its recent changes, and a status passes the reply.
+func TestAnnouncementDuringPrefetchCausesNoSecondRequest(t *testing.T) {
+	s := newTicketSource(t)
+	s.ingress.tickets.retain(s.now, []uint32{1}, true)
+	s.runFor(time.Millisecond)
+	s.announceRecords(newRecord(1, 1))
+	s.answerRequest(0, newRecord(1, 1))
+	s.ingress.tickets.sweep(s.now)
+	if s.runFor(protocol.HeartbeatInterval); len(s.requests) != 0 || len(s.listOnline()) != 1 {
+		t.Errorf("request_count=%d online=%v, expected no request and binding 1", len(s.requests), s.listOnline())
 	}
 }
 
