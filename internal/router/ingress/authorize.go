@@ -15,16 +15,24 @@ func (c *Client) findUsableTicket(cached *service) *service {
 	if cached.cache.readTimeMs() >= cached.expiryMs || !c.hasValidToken() {
 		return nil
 	}
-	if c.lacksAttributeStatement() || !c.pool.Feed.Allows(c.describeAccess(cached)) {
+	canFetchStatement := c.lacksAttributeStatement() && c.pool.HasIndex(c.shared.attributeLossIndex)
+	if canFetchStatement || !c.pool.Feed.Allows(c.describeAccess(cached)) {
 		return nil
 	}
 	return cached
 }
 
-// lacksAttributeStatement reports whether a host would take a lost attribute from the token, although a controller can tell it.
+// lacksAttributeStatement reports whether a host would take a lost attribute from the token.
 func (c *Client) lacksAttributeStatement() bool {
-	lossIndex := c.shared.attributeLossIndex
-	return lossIndex > max(c.shared.checkedIndex, c.session.tokenIndex) && c.pool.HasIndex(lossIndex)
+	return c.shared.attributeLossIndex > max(c.shared.checkedIndex, c.session.tokenIndex)
+}
+
+// limitClaimedIndex keeps a circuit's index before a lost attribute that the ingress cannot prove, so that the egress tells the host first.
+func (c *Client) limitClaimedIndex(index uint64) uint64 {
+	if c.lacksAttributeStatement() {
+		return min(index, c.shared.attributeLossIndex-1)
+	}
+	return index
 }
 
 // findAllowedIndex returns the log index at which the client may open a circuit of cached without asking a controller, or 0.

@@ -55,7 +55,7 @@ func (c *Client) addCircuit(now clock.Instant, target *listener, channel, allowe
 	table.lastSequence++
 	added := &circuit{
 		sequence: table.lastSequence, channel: channel, client: c, listener: target, listenerIndex: len(target.circuits),
-		index: max(target.service.index, allowedIndex), openedAt: now, confirmedAt: now,
+		index: c.limitClaimedIndex(max(target.service.index, allowedIndex)), openedAt: now, confirmedAt: now,
 		path: target.routes.routes[c.ingress.drawOpenRoute(now, target.routes)].path,
 	}
 	added.takeCredit(now)

@@ -35,8 +35,16 @@ func (c *Client) enforceSessionExpiry(now clock.Instant) {
 	}
 }
 
+// closesOnSessionExpiry returns the setting of the ticket, the replica or the egress, whichever has the greatest index.
 func (l *listener) closesOnSessionExpiry() bool {
-	return l.service.closesOnSessionExpiry || l.service.closeOnExpiryIndexes[l.binding] != 0
+	s, replica := l.service, l.pool.Feed
+	if s.closeOnExpiryIndexes[l.binding] > replica.Index() {
+		return true
+	}
+	if record := replica.FindService(s.id); record.ID != 0 && replica.Index() >= s.index {
+		return record.ClosesOnSessionExpiry
+	}
+	return s.closesOnSessionExpiry
 }
 
 // recordCloseOnExpiry takes an egress's word for its own listener only.

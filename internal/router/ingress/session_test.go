@@ -119,7 +119,7 @@ func (f *fixture) announceCluster(t *testing.T) {
 	all := policy.Selector{All: true}
 	f.announceEdit(t, newClusterRecord(token.MaxSessionLifetime, signingKey),
 		&wirev1.FeedRecord{Kind: wirev1.FeedKind_FEED_KIND_ROUTER, Id: 1}, &wirev1.FeedRecord{Kind: wirev1.FeedKind_FEED_KIND_ROUTER, Id: 2},
-		&wirev1.FeedRecord{Kind: wirev1.FeedKind_FEED_KIND_SERVICE, Id: 1},
+		&wirev1.FeedRecord{Kind: wirev1.FeedKind_FEED_KIND_SERVICE, Id: 1, CloseOnSessionExpiry: true},
 		feed.EncodeRule(&policy.Rule{ID: 1, Action: apiv1.Action_ACTION_USE_ROUTER, Identities: all, Targets: all}),
 		feed.EncodeRule(&policy.Rule{ID: 2, Action: apiv1.Action_ACTION_DIAL, Identities: all, Targets: all}))
 }

@@ -1,0 +1,57 @@
+package dataplane
+
+import (
+	"testing"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+// An ingress claims its replica's index, so an egress relies on it for every edit up to that index. In these
+// tests the ingress has an edit from the feed alone, and no ticket or statement that reflects it.
+
+// The ingress gets its first ticket of the service from a controller that has missed the edit.
+func TestIngressTakesCloseOnSessionExpiryFromReplica(t *testing.T) {
+	for name, isSetByEdit := range map[string]bool{"set": true, "cleared": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t, func(s *script) { s.limit = time.Minute })
+			s.commit(store.Put(&apiv1.Service{Name: "alpha", CloseOnSessionExpiry: !isSetByEdit}))
+			s.runFor(2 * time.Second)
+			survivor := s.getNearestController()
+			survivor.crash(stateExited)
+			s.client.crash(stateExited)
+			s.commit(store.Put(&apiv1.Service{Name: "alpha", CloseOnSessionExpiry: isSetByEdit}))
+			s.runFor(2 * time.Second)
+			s.restartRouters(1, 2)
+			s.leaveOnly(survivor)
+			s.client.restart()
+			s.runFor(2 * time.Second)
+			opened := s.openStream(idlePattern)
+			s.runFor(2 * s.limit)
+			if opened.client.isOpen() == isSetByEdit {
+				t.Errorf("is_open=%t after the session has expired, with close_on_session_expiry=%t", opened.client.isOpen(), isSetByEdit)
+			}
+		})
+	}
+}
+
+// The client's token has an attribute that it lost while it was disconnected. Only the host's routers reach a controller.
+func TestEgressTellsHostOfLostAttributeThatIngressCannotProve(t *testing.T) {
+	s := newAttributeScript(t)
+	s.commit(store.Put(s.client.newIdentityWith("green", "red")))
+	restartProcess(s.client.process)
+	s.expectRequest(time.Second)
+	heal := s.cut([]*process{s.client.process}, s.listRouters(1, 2), false)
+	// The routers forget the client's connections and accesses.
+	s.runFor(2 * time.Minute)
+	s.commit(store.Put(s.client.newIdentityWith("red")))
+	s.runFor(15 * time.Second)
+	s.cut(s.listRouters(1, 2), s.listProcesses(isController), false)
+	s.runFor(5 * time.Second)
+	input := s.observeHostInput()
+	heal()
+	if s.expectRequest(recoveryBound); input.earlyOpenCount > 0 {
+		t.Errorf("early_open_count=%d, expected that the statement precedes each open", input.earlyOpenCount)
+	}
+}
