@@ -19,7 +19,7 @@ so that second had some 50 times as many requests as connects. A standby whose t
 | **Ask no router that reaches only controllers which have found the listener offline** | Chosen |
 
 The search exists for a standby on the other side of a partition. Such a router has another controller, or none. So a `Reachability` names the offline listeners and the
-ingress's controllers, and each `Welcome` names its router's. Keepalives renew that every 10 s, so it costs no frame. An early round still asks, since its `Welcome` may precede the failure.
+ingress's controllers, and each `Welcome` names its router's. Keepalives renew that every 10 s, so it costs no frame. The ingress also names a controller that stalls, if it was heard after the listener was found offline. An early round still asks, since its `Welcome` may precede the failure.
 
 | | Before | After |
 |---|---|---|

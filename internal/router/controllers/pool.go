@@ -243,10 +243,10 @@ func (p *Pool) listResponsive() []*Session {
 	return slices.DeleteFunc(slices.Clone(p.sessions), func(session *Session) bool { return !session.IsResponsive() })
 }
 
-// ListResponsiveIDs returns the IDs of the controllers that answer.
-func (p *Pool) ListResponsiveIDs() (controllerIDs []uint32) {
+// ListHeardIDs returns the IDs of the controllers that are responsive, or that are ready and were heard after since.
+func (p *Pool) ListHeardIDs(since clock.Instant) (controllerIDs []uint32) {
 	for _, session := range p.sessions {
-		if session.IsResponsive() {
+		if session.IsResponsive() || session.status.GetReady() && session.conn.LastReceived() > since {
 			controllerIDs = append(controllerIDs, uint32(session.id))
 		}
 	}
@@ -329,7 +329,7 @@ func (p *Pool) readClusterTimeMs(now clock.Instant) int64 {
 
 // Summarize returns the best of the responsive controllers' statuses: what devices are told, and the expiry of a new ticket.
 func (p *Pool) Summarize() (summary *wirev1.Welcome, ticketExpiryMs int64) {
-	summary = &wirev1.Welcome{Beacon: p.beacon, ControllerIds: p.ListResponsiveIDs()}
+	summary = &wirev1.Welcome{Beacon: p.beacon, ControllerIds: p.ListHeardIDs(clock.Never)}
 	var digests []uint64
 	for _, session := range p.listResponsive() {
 		// Any one controller may have missed a change of address, so each different digest counts.

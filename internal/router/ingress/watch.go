@@ -25,6 +25,7 @@ type serviceWatch struct {
 
 func (s *service) describeReachability() *wirev1.Reachability {
 	described := &wirev1.Reachability{ServiceId: uint32(s.id)}
+	var offlineAt clock.Instant
 	for _, each := range s.unreachable {
 		if each.monitor.state == listenerSilent {
 			described.Silent = append(described.Silent, uint64(each.binding))
@@ -33,6 +34,7 @@ func (s *service) describeReachability() *wirev1.Reachability {
 		}
 		if each.isOffline() && !each.isOmitted {
 			described.Offline = append(described.Offline, uint64(each.binding))
+			offlineAt = max(offlineAt, each.offlineAt)
 		}
 		for _, held := range each.terminators {
 			if held.nameHash != 0 && !each.hasEgressAnswered(held.egress) {
@@ -41,7 +43,8 @@ func (s *service) describeReachability() *wirev1.Reachability {
 		}
 	}
 	if len(described.Offline) > 0 {
-		described.ControllerIds = s.cache.pool.ListResponsiveIDs()
+		// A controller that has been heard since is on this side of any partition, even if it stalls now.
+		described.ControllerIds = s.cache.pool.ListHeardIDs(offlineAt)
 	}
 	return described
 }

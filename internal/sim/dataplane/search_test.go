@@ -191,6 +191,10 @@ func TestIdleStreamsOfOfflineHostCauseNoResolve(t *testing.T) {
 	}
 	initialCount := countResolves()
 	f.burnDataCenter()
+	// One survivor stalls while the ingress tells its devices.
+	stalled := f.listProcesses(func(p *process) bool { return isController(p) && p.region == 1 })[0]
+	f.schedule(2500*time.Millisecond, stalled.pause)
+	f.schedule(6*time.Second, stalled.resume)
 	f.runFor(22 * time.Second)
 	if resolveCount := countResolves() - initialCount; resolveCount != 0 {
 		t.Errorf("resolve_count=%d after the fire, expected 0", resolveCount)
