@@ -16,7 +16,9 @@ The client's timeout follows the longer route, which crosses a third region and 
 
 The ingress already probes both routes of a listener whose answer is late. If one answers while the other is overdue, it now tells the devices whose opens are unanswered.
 What remains is the first timeout and one round trip on the long route. **Cost:** a route that is only 50 ms late then loses those devices' streams to that listener for 3 s.
-A listener that answers other dials meanwhile is not probed, so its dial still waits for the second timeout.
+A listener that answers other dials meanwhile is not probed, so its dial still waits for the second timeout: two of five such dials in two runs took 575 and 694 ms.
+
+Dials of about 350 ms, 0.6 s after such a death, seem to have another cause: the ingress has lost all its nearest links, so the open waits for a probe and carries no early data. That is three round trips on the long route, and is unchanged.
 
 ## A dial to a host that died in the fire took up to 1.2 s, where the median is 250 ms
 
@@ -32,7 +34,7 @@ So the route had delivered something after its probe, never counted as silent, a
 | | Before | After |
 |---|---|---|
 | That dial in simulated time | 940 ms | 250 ms |
-| The slowest dial to a dead host, in each run | 651, 1,186, 980 and 904 ms | 327 ms |
+| The slowest dial to a dead host, in each run | 651, 1,186, 980 and 904 ms | 327 and 294 ms |
 
 **Still open.** A frame of the same listener that arrives between the open and the first probe still ends the wait. The dial is then tested again with its repeated open.
 

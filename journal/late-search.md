@@ -7,15 +7,15 @@ With two routers at each site, connects of the east's devices took 0.2 to 3 s fr
 **Wrong guess:** the resets of the idle streams to the dead hosts. They follow from 15 to 19 s, and delayed no connect at scale 0.02.
 
 **Cause:** the [late search](bugs/device-stays-on-useless-router.md). An ingress tells the devices of idle streams after 3 s, and each waited 8 to 9 s more before it had its
-standby probe the listener. That is one `Resolve` for each pair of device and dead listener, all within one second. The scenario has about four such pairs for each device of the east,
-so that second had some 50 times as many requests as connects. A standby whose ticket lacked the listener asked a controller too. A device with one router never searched.
+standby probe the listener. That is one `Resolve` for each pair of device and dead listener, all within one second. The scenario has about 26,000 such pairs at scale 0.02,
+where a second has 300 connects. A standby whose ticket lacked the listener asked a controller too. A device with one router never searched.
 
 ## Options
 
 | Option | Result |
 |---|---|
 | Spread the rounds over the 9 s before the reset | Not built. The work stays, and meets the takeover and the logins. |
-| Ask about one listener for each device | Not built. It leaves a quarter of the burst, and one listener says nothing about another. |
+| Ask about one listener for each device | Not built. It leaves a seventh of the burst, and one listener says nothing about another. |
 | **Ask no router that reaches only controllers which have found the listener offline** | Chosen |
 
 The search exists for a standby on the other side of a partition. Such a router has another controller, or none. So a `Reachability` names the offline listeners and the
@@ -26,6 +26,8 @@ ingress's controllers, and each `Welcome` names its router's. Keepalives renew t
 | Device requests in the 22 s after the fire, 20 devices, simulated time | 37 | 0 |
 | Slow connects from 11 to 13 s after it, `data-center-fire.yaml --scale 0.02` with two routers for each site, one run each on 6 shared cores | 285, up to 1,154 ms | 0 |
 | Greatest lag of the generator in those seconds | 576 ms | 24 ms |
+
+In `gray-fire.yaml --scale 0.02`, before stalling controllers were counted, 3% of 26,000 rounds still asked the standby.
 
 **Cost.** About 6 bytes in each `Welcome`. A listener that is found offline more than 3 s after it fell silent causes a second notice.
 A stream is reset, where it would have moved, if its standby reaches the host only through routers that none of its own controllers hears.

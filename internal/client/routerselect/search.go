@@ -122,6 +122,11 @@ func (s *Selector) StartRound(now clock.Instant, search *Search, query Query, de
 		search.backoff = liveness.Backoff{Min: minSearchInterval, Max: reconcile.MaxRetryDelay}
 		search.failedAt = now.Add(s.DrawDuration(searchJitter, 0, 1))
 	}
+	isUseless := func(a *Attachment) bool { return a != nil && a.reachesOnly(search.OfflineControllerIDs) }
+	if !slices.ContainsFunc(s.routers, func(r *router) bool { return r.attachment != s.ingress && !isUseless(r.attachment) }) {
+		// An empty round would still wake the device twice for each listener.
+		return
+	}
 	isFirst := search.startedAt == 0
 	if isFirst {
 		search.dueAt = search.failedAt.Add(delay)
@@ -164,7 +169,7 @@ func (s *Selector) StartRound(now clock.Instant, search *Search, query Query, de
 			round.candidates = append(round.candidates, next.attachment)
 		}
 	}
-	round.candidates = slices.DeleteFunc(round.candidates, func(a *Attachment) bool { return a.reachesOnly(search.OfflineControllerIDs) })
+	round.candidates = slices.DeleteFunc(round.candidates, isUseless)
 	round.unasked = slices.Clone(round.candidates)
 	search.round, search.startedAt = round, now
 	s.rounds = append(s.rounds, round)
