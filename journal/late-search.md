@@ -27,7 +27,7 @@ ingress's controllers, and each `Welcome` names its router's. Keepalives renew t
 | Slow connects from 11 to 13 s after it, `data-center-fire.yaml --scale 0.02` with two routers for each site, one run each on 6 shared cores | 285, up to 1,154 ms | 0 |
 | Greatest lag of the generator in those seconds | 576 ms | 24 ms |
 
-In `gray-fire.yaml --scale 0.02`, before stalling controllers were counted, 3% of 26,000 rounds still asked the standby.
+In two runs of `gray-fire.yaml --scale 0.02` on a saturated machine, 3% and 8% of about 26,000 rounds still asked the standby. The second counted stalling controllers, so that rule has shown its gain only in simulated time.
 
 **Cost.** About 6 bytes in each `Welcome`. A listener that is found offline more than 3 s after it fell silent causes a second notice.
 A stream is reset, where it would have moved, if its standby reaches the host only through routers that none of its own controllers hears.
