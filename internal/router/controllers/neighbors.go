@@ -27,6 +27,8 @@ type neighborState struct {
 	borrowedOrigin time.Time
 	// borrowedAt is when it was first set, on the boot clock.
 	borrowedAt clock.Instant
+	// maxBorrowedMs is when all of the saved cache has expired. A later time would change nothing, and could overflow.
+	maxBorrowedMs int64
 }
 
 // Proxy is a neighbor, and a current controller to which that has a connection.
@@ -95,9 +97,14 @@ func (p *Pool) borrowTime(timeMs int64, readAt clock.Instant) {
 	if p.borrowedOrigin.IsZero() {
 		p.borrowedAt = p.Clock.Now()
 	}
-	if origin := time.UnixMilli(timeMs).Add(-time.Duration(readAt)); origin.After(p.borrowedOrigin) {
+	if origin := time.UnixMilli(min(timeMs, p.maxBorrowedMs)).Add(-time.Duration(readAt)); origin.After(p.borrowedOrigin) {
 		p.borrowedOrigin = origin
 	}
+}
+
+// IsTimeBorrowed reports whether the router's cluster time is from neighbors alone.
+func (p *Pool) IsTimeBorrowed() bool {
+	return !p.borrowedOrigin.IsZero() && p.witness.ReadTimeMs(p.Clock.Now()) == 0
 }
 
 // hasBorrowedTime reports whether one neighbor has told the time, and the others have had a heartbeat to answer.

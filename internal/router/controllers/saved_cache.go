@@ -25,6 +25,7 @@ func (p *Pool) loadCache(now clock.Instant) {
 	}
 	if age := p.Clock.Now().Sub(clock.Instant(saved.BootTimeNs)); saved.BootId != p.Clock.BootID() || age >= 0 && age < protocol.KeySetLifetime {
 		p.unrestoredCache, p.isCacheSaved = saved, true
+		p.maxBorrowedMs = saved.TimeMs + protocol.KeySetLifetime.Milliseconds()
 		p.Timers.Schedule(&clock.Timer{Fire: p.restoreCache}, now.Add(cacheRestoreDelay))
 	}
 }

@@ -21,6 +21,8 @@ type neighborExchange struct {
 	nextQueryAt clock.Instant
 	// timeQueriedAt is when the oldest unanswered query for the time left, on the boot clock, or 0. nextTimeQueryAt spaces those queries.
 	timeQueriedAt, nextTimeQueryAt clock.Instant
+	// hasToldTime says that the peer has answered such a query with a time.
+	hasToldTime bool
 	// isWaiting says that the peer has asked for a controller, and has had no answer.
 	isWaiting bool
 }
@@ -41,12 +43,14 @@ func (n *Node) superviseNeighbors(now clock.Instant) {
 	if proxy, isFound := n.Pool.TakeProxy(now); isFound && n.DialProxy != nil {
 		n.DialProxy(proxy.Neighbor, proxy.Controller)
 	}
-	needsController, needsTime, offered := n.Pool.NeedsProxy(now), n.Pool.NeedsTime(), n.Pool.ListProxyTargets()
+	needsController, offered := n.Pool.NeedsProxy(now), n.Pool.ListProxyTargets()
 	for _, exchange := range n.exchanges.Values() {
 		if exchange.isWaiting && len(offered) > 0 {
 			exchange.isWaiting = false
 			n.sendToNeighbor(now, exchange.peer, &wirev1.CircuitMessage{NeighborStatus: &wirev1.NeighborStatus{CurrentControllerIds: offered}})
 		}
+		// The first to answer may have lied, so a neighbor whose link comes up later is asked too.
+		needsTime := n.Pool.NeedsTime() || !exchange.hasToldTime && n.Pool.IsTimeBorrowed()
 		if needsTime && now >= exchange.nextTimeQueryAt {
 			exchange.timeQueriedAt = cmp.Or(exchange.timeQueriedAt, max(1, n.Clock.Now()))
 			exchange.nextTimeQueryAt = now.Add(controllers.NeighborInterval)
@@ -91,7 +95,7 @@ func (n *Node) takeNeighborFrame(now clock.Instant, header *protocol.Header, bod
 		n.Pool.RecordProxies(exchange.peer, status.CurrentControllerIds)
 	case status != nil && exchange.timeQueriedAt != 0:
 		n.Pool.HandleNeighborStatus(exchange.timeQueriedAt, status)
-		exchange.timeQueriedAt = 0
+		exchange.timeQueriedAt, exchange.hasToldTime = 0, status.TimeMs != 0
 	}
 	return true
 }

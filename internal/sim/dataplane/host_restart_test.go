@@ -4,6 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/auth/token"
+	"github.com/wirrin-logistics/holdfast/internal/endpoint/secure"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -162,4 +165,90 @@ func TestClientOfPreviousReleaseGetsNoSuccessor(t *testing.T) {
 	other.crash(stateExited)
 	s.runFor(time.Second)
 	s.expectRefusal(nil)
+}
+
+// The egress keeps an open with early data, and repeats it to the next process under that one's binding.
+func TestRestartedHostAcceptsNoReplayedOpen(t *testing.T) {
+	s := newScript(t)
+	s.expectRequest(time.Second)
+	s.startFullOutage()
+	// A new handshake makes the captured open complete in itself.
+	s.restartHost(stateExited)
+	var opens []frame
+	for _, egress := range s.listRouters(3, 4) {
+		egress.filter = func(conn *connection, sent frame) {
+			var header protocol.Header
+			if _, err := header.Parse(sent.payload); err == nil && sent.kind == protocol.FrameRouted && header.Kind == protocol.KindOpen {
+				opens = append(opens, sent)
+			}
+			conn.queue(sent)
+		}
+	}
+	delivered := s.client.dial("alpha", requestPattern)
+	s.waitUntil("the request is answered", time.Second, func() bool { return delivered.client.hasReadEOF })
+	captured := opens
+	s.restartHost(stateExited)
+	s.expectRequest(time.Second)
+	var latest protocol.Header
+	must(latest.Parse(opens[len(opens)-1].payload))
+	for _, replayed := range captured {
+		var header protocol.Header
+		body := must(header.Parse(replayed.payload))
+		header.Binding, header.Sequence = latest.Binding, header.Sequence+1<<20
+		for _, conn := range s.host.connections {
+			conn.peer.queue(frame{kind: protocol.FrameRouted, payload: append(header.Append(nil), body...)})
+		}
+	}
+	if s.runFor(time.Second); len(captured) == 0 || len(delivered.hosts) != 1 {
+		t.Errorf("accept_count=%d after replay_count=%d, expected 1 and some replays", len(delivered.hosts), len(captured))
+	}
+}
+
+// The client's routers offer their own handshake key as the successor of a genuine statement.
+func TestClientRefusesSuccessorThatHostHasNotSigned(t *testing.T) {
+	for name, selectProof := range map[string]func(s *script, binding ids.Binding, handshakeKey, genuine []byte) []byte{
+		"the router's signature": func(s *script, binding ids.Binding, handshakeKey, _ []byte) []byte {
+			credentials := s.findRouter(1).credentials
+			return token.SignListener(credentials.Key, credentials.ClusterID, "alpha", binding, handshakeKey)
+		},
+		"the host's signature of another key": func(_ *script, _ ids.Binding, _, genuine []byte) []byte { return genuine },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			s.expectRequest(time.Second)
+			s.startFullOutage()
+			key := secure.GenerateListenerKey()
+			forgeSuccessors := func(conn *connection, sent frame) {
+				if message := new(wirev1.EdgeMessage); conn.peer.owner == s.client.process && sent.kind == protocol.FrameMessage {
+					check(message.UnmarshalVT(sent.payload))
+					for _, offered := range message.GetOffer().GetListeners() {
+						_, statement := parseStatement(offered.Statement)
+						binding := protocol.DeriveBinding(statement.HostKey, key.PublicBytes())
+						proof := selectProof(s, binding, key.PublicBytes(), offered.Successor.GetProof())
+						s.counts["forged successors"]++
+						offered.Binding, offered.Successor = uint64(binding), &wirev1.Successor{HandshakeKey: key.PublicBytes(), Proof: proof}
+					}
+					sent.payload = encode(message)
+				}
+				conn.queue(sent)
+			}
+			for _, ingress := range s.listRouters(1, 2) {
+				ingress.filter = forgeSuccessors
+			}
+			s.restartHost(stateExited)
+			s.client.filter = func(conn *connection, sent frame) {
+				var header protocol.ChannelHeader
+				var envelope secure.Envelope
+				if segment, err := header.Parse(sent.payload); err == nil && sent.kind == protocol.FrameChannel && envelope.Parse(segment) == nil {
+					if _, err := key.OpenHello(envelope.Stream.Session, envelope.Handshake); err == nil {
+						t.Error("the client has encrypted an open to the router's key")
+					}
+				}
+				conn.queue(sent)
+			}
+			if s.expectRefusal(nil); s.counts["forged successors"] == 0 {
+				t.Error("no successor was forged")
+			}
+		})
+	}
 }

@@ -2,6 +2,7 @@ package dataplane
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -199,28 +200,76 @@ func TestRebootedRouterServesNothingIfNeighborKnowsMore(t *testing.T) {
 	}
 }
 
-// Router 5 reports the time at which the outage began, for ever.
-func TestLyingNeighborExtendsNoSession(t *testing.T) {
-	s := newScript(t)
-	s.expectRequest(time.Second)
-	s.startFullOutage()
-	liar, frozenMs := s.findRouter(5), s.findRouter(5).node.Pool.ClusterTimeMs()+time.Minute.Milliseconds()
-	liar.filter = func(conn *connection, sent frame) {
+// falsifyTime makes the router tell its neighbors timeMs.
+func (r *router) falsifyTime(timeMs int64) {
+	r.filter = func(conn *connection, sent frame) {
 		var header protocol.Header
 		message := new(wirev1.CircuitMessage)
 		if body, err := header.Parse(sent.payload); err == nil && header.Kind == protocol.KindMessage && message.UnmarshalVT(body) == nil && message.NeighborStatus != nil {
-			s.counts["false times"]++
-			message.NeighborStatus.TimeMs = frozenMs
+			r.counts["false times"]++
+			message.NeighborStatus.TimeMs = timeMs
 			sent.payload = append(header.Append(nil), encode(message)...)
 		}
 		conn.queue(sent)
 	}
-	for _, stopped := range s.listRouters(1, 2) {
-		stopped.crash(stateExited)
+}
+
+// Router 5 reports a false time, and the others the true one.
+func TestLyingNeighborExtendsNoSession(t *testing.T) {
+	reportOutageStart := func(nowMs int64) int64 { return nowMs + time.Minute.Milliseconds() }
+	for name, test := range map[string]struct {
+		computeTimeMs func(nowMs int64) int64
+		// isFirst cuts the links to the other neighbors until the cache is restored.
+		isFirst bool
+	}{
+		"the start of the outage":           {reportOutageStart, false},
+		"before any other neighbor answers": {reportOutageStart, true},
+		"a time that overflows":             {func(int64) int64 { return math.MaxInt64 }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			s.expectRequest(time.Second)
+			s.startFullOutage()
+			liar := s.findRouter(5)
+			liar.falsifyTime(test.computeTimeMs(liar.node.Pool.ClusterTimeMs()))
+			for _, stopped := range s.listRouters(1, 2) {
+				stopped.crash(stateExited)
+			}
+			s.runFor(token.MaxSessionLifetime)
+			if test.isFirst {
+				heal := s.cut(s.listRouters(1, 2), s.listRouters(6, 7), false)
+				s.rebootRouters(1, 2)
+				heal()
+				s.runFor(recoveryBound)
+			} else {
+				s.rebootRouters(1, 2)
+			}
+			if timeMs, trueMs := s.findRouter(1).node.Pool.ClusterTimeMs(), liar.node.Pool.ClusterTimeMs(); timeMs < trueMs || s.counts["false times"] == 0 {
+				t.Errorf("time_ms=%d after false_time_count=%d, expected at least %d and some false times", timeMs, s.counts["false times"], trueMs)
+			}
+		})
 	}
-	s.runFor(token.MaxSessionLifetime)
-	s.rebootRouters(1, 2)
-	if lagMs := liar.node.Pool.ClusterTimeMs() - s.findRouter(1).node.Pool.ClusterTimeMs(); lagMs > 0 || s.counts["false times"] == 0 {
-		t.Errorf("lag_ms=%d after false_time_count=%d, expected no lag and some false times", lagMs, s.counts["false times"])
+}
+
+// Every neighbor reports a time within the client's session, which has expired.
+func TestLyingNeighborsOpenNoStreamForExpiredSession(t *testing.T) {
+	for _, routerIDs := range [][]int{{1, 2}, {3, 4}, {1, 2, 3, 4}} {
+		t.Run(fmt.Sprint("routers=", routerIDs), func(t *testing.T) {
+			s := newScript(t)
+			s.expectRequest(time.Second)
+			s.startFullOutage()
+			for _, liar := range s.listRouters(5, 6, 7) {
+				liar.router.falsifyTime(liar.router.node.Pool.ClusterTimeMs() + time.Minute.Milliseconds())
+			}
+			for _, stopped := range s.listRouters(routerIDs...) {
+				stopped.crash(stateExited)
+			}
+			s.runFor(protocol.KeySetLifetime)
+			s.rebootRouters(routerIDs...)
+			if s.findRouter(routerIDs[0]).node.Pool.ClusterTimeMs() == 0 {
+				t.Fatal("the rebooted router has taken no time")
+			}
+			s.expectRefusal(nil)
+		})
 	}
 }

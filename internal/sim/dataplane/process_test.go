@@ -33,6 +33,8 @@ type process struct {
 	slowdownCount int
 	// startedAt is the simulated time at which the process clock was 0.
 	startedAt clock.Instant
+	// crashedAt is the simulated time of the last crash.
+	crashedAt clock.Instant
 	// startCount numbers the starts, so that an event of an earlier one is ignored.
 	startCount int
 	// start builds the state of a new start. It sets timers, and may set advance and accept.
@@ -127,7 +129,7 @@ func (p *process) crash(state processState) {
 		return
 	}
 	p.trace("%s crashes: is_silent=%t", p.name, state == stateSilent)
-	p.state = state
+	p.state, p.crashedAt = state, p.now
 	p.events.Cancel(&p.cpu.timer)
 	p.cpu = processor{frameCost: p.cpu.frameCost}
 	p.events.Cancel(&p.wakeTimer)

@@ -38,13 +38,21 @@ type router struct {
 	rebootCount int
 }
 
-// bootClock keeps its boot ID, because the disk is encoded only when the next start reads it.
+// bootClock keeps its boot ID, and the time of the crash, because the disk is encoded only when the next start reads it.
 type bootClock struct {
-	clock.Clock
-	bootID string
+	*process
+	bootID     string
+	startCount int
 }
 
 func (c bootClock) BootID() string { return c.bootID }
+
+func (c bootClock) Now() clock.Instant {
+	if c.startCount != c.process.startCount {
+		return c.crashedAt
+	}
+	return c.now
+}
 
 func (w *world) addRouter(id int) {
 	r := &router{id: ids.Router(id)}
@@ -66,7 +74,7 @@ func (r *router) startNode(now clock.Instant) {
 	r.node = node.New(now, node.Options{
 		Settings: machine.Settings{
 			Self: r.id, Incarnation: ids.Incarnation(r.random.Uint64() | 1), Name: r.name, Address: r.name, ClusterID: r.credentials.ClusterID, ExchangeKey: r.exchangeKey,
-			Clock: bootClock{r, fmt.Sprint(r.rebootCount)}, Random: r.newRandom(), Logger: r.newLogger(), DisableTicketCache: r.isCacheOff, DialRouter: r.dialDirectLink,
+			Clock: bootClock{r.process, fmt.Sprint(r.rebootCount), r.startCount}, Random: r.newRandom(), Logger: r.newLogger(), DisableTicketCache: r.isCacheOff, DialRouter: r.dialDirectLink,
 			DialProxy: r.dialProxy,
 		},
 		AfterInput: r.runAfterInput, State: r.disk, Observer: r.observeEvent, HandleConfig: r.handleConfig,
