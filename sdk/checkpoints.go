@@ -1,6 +1,7 @@
 package sdk
 
 import (
+	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"regexp"
 	"sync"
 	"time"
 
@@ -18,11 +20,16 @@ import (
 // checkpointRetention is how long after its last write a checkpoint's file is kept. It is useless after 20 minutes.
 const checkpointRetention = 24 * time.Hour
 
+// checkpointName matches the names of formatPath, and those of their temporary files.
+var checkpointName = regexp.MustCompile(`^[0-9a-f]{32}(\.[A-Z2-7]+)?$`)
+
 // checkpointDirectory holds a file for each service and instance that an identity hosts, so that processes which share
 // the identity do not overwrite each other's. A file serves only within one boot, so it is not synced.
 type checkpointDirectory struct {
-	path   string
-	logger *slog.Logger
+	path string
+	// deriveKey returns the key of the HMAC that ends each file. A file sets the host's time and the addresses that it may reach.
+	deriveKey func() []byte
+	logger    *slog.Logger
 	// pruning runs once, before the first write. warning logs only the first failure.
 	pruning, warning sync.Once
 	writer           sync.WaitGroup
@@ -39,10 +46,23 @@ func (d *checkpointDirectory) formatPath(service, instance string) string {
 	return filepath.Join(d.path, fmt.Sprintf("%x", digest[:16]))
 }
 
-// readCheckpoint returns nil for a file that is missing or invalid.
-func readCheckpoint(path string) *wirev1.ListenerCheckpoint {
+// computeMAC covers the file's name, so that a file serves no other service or instance.
+func (d *checkpointDirectory) computeMAC(path string, content []byte) []byte {
+	mac := hmac.New(sha256.New, d.deriveKey())
+	mac.Write([]byte(filepath.Base(path)))
+	mac.Write(content)
+	return mac.Sum(nil)
+}
+
+// readCheckpoint returns nil for a file that is missing, or that the identity's present key has not written.
+func (d *checkpointDirectory) readCheckpoint(path string) *wirev1.ListenerCheckpoint {
+	content, err := os.ReadFile(path)
+	if err != nil || len(content) < sha256.Size {
+		return nil
+	}
+	content, mac := content[:len(content)-sha256.Size], content[len(content)-sha256.Size:]
 	checkpoint := new(wirev1.ListenerCheckpoint)
-	if content, err := os.ReadFile(path); err != nil || checkpoint.UnmarshalVT(content) != nil {
+	if !hmac.Equal(mac, d.computeMAC(path, content)) || checkpoint.UnmarshalVT(content) != nil {
 		return nil
 	}
 	return checkpoint
@@ -93,7 +113,7 @@ func (d *checkpointDirectory) writeFile(path string, checkpoint *wirev1.Listener
 	temporaryPath := fmt.Sprintf("%s.%s", path, rand.Text())
 	err := os.MkdirAll(d.path, 0o700)
 	if err == nil {
-		err = os.WriteFile(temporaryPath, content, 0o600)
+		err = os.WriteFile(temporaryPath, append(content, d.computeMAC(path, content)...), 0o600)
 	}
 	if err == nil {
 		err = os.Rename(temporaryPath, path)
@@ -104,9 +124,13 @@ func (d *checkpointDirectory) writeFile(path string, checkpoint *wirev1.Listener
 	return err
 }
 
+// removeOldFiles removes no file of another program, because the directory may be a symbolic link.
 func (d *checkpointDirectory) removeOldFiles() {
 	entries, _ := os.ReadDir(d.path)
 	for _, entry := range entries {
+		if !checkpointName.MatchString(entry.Name()) {
+			continue
+		}
 		if info, err := entry.Info(); err == nil && info.Mode().IsRegular() && time.Since(info.ModTime()) > checkpointRetention {
 			_ = os.Remove(filepath.Join(d.path, entry.Name()))
 		}

@@ -111,6 +111,7 @@ func newClient(credentials *pki.Credentials, identityFile string, options []Opti
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.saver = pki.NewSaver(identityFile, credentials, config.Logger)
 	c.checkpoints.path, c.checkpoints.logger = identityFile+".listeners", config.Logger
+	c.checkpoints.deriveKey = func() []byte { return c.machine.Credentials().CheckpointKey() }
 	config.ReadSavedRootID = c.saver.ReadSavedRootID
 	config.ReportFailure = func(err error) { go c.adoptReplacedKey(c.machine.Credentials(), err) }
 	c.machine = client.NewMachine(credentials, config, output{c})

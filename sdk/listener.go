@@ -48,7 +48,7 @@ func (c *Client) listen(ctx context.Context, request client.ListenOptions, creat
 	listener := &Listener{service: request.Service, driver: c.driver}
 	if c.identityFile != "" {
 		path := c.checkpoints.formatPath(request.Service, request.Instance)
-		request.Checkpoint = readCheckpoint(path)
+		request.Checkpoint = c.checkpoints.readCheckpoint(path)
 		request.SaveCheckpoint = func(checkpoint *wirev1.ListenerCheckpoint) { c.checkpoints.queueWrite(path, checkpoint) }
 	}
 	err := c.await(ctx, func(now clock.Instant, done func(error)) client.Cancel {

@@ -171,6 +171,11 @@ func (c *Credentials) SigningKey(keyID uint32) ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(deriveSecret(c.Key, fmt.Sprintf("holdfast signing key v1 %d", keyID)))
 }
 
+// CheckpointKey derives the HMAC key of the files that a host saves for its next process.
+func (c *Credentials) CheckpointKey() []byte {
+	return deriveSecret(c.Key, "holdfast checkpoint key v1")
+}
+
 // DeriveExchangeKey derives the X25519 key that belongs to key.
 func DeriveExchangeKey(key ed25519.PrivateKey) *ecdh.PrivateKey {
 	exchangeKey, err := ecdh.X25519().NewPrivateKey(deriveSecret(key, "holdfast exchange key v1"))
