@@ -43,6 +43,14 @@ Real processes on shared cores, with the only controller killed:
 - The first version saved no checkpoint for a client with a source of ID tokens, to exclude staff. The `host` command always has one, which only the test with real processes showed. The egress enforces a staff host's session anyway.
 - After a second restart an ingress held two successors of equal rank, one of them dead. Each `NoListener` that names a successor now has the others probed.
 
+An independent test found these:
+
+- A neighbor that told the greatest possible time won as the latest, and the router's clock then overflowed to a negative one, at which nothing expires. The time is now capped where the whole cache has expired.
+- A router stopped asking once it had restored its cache, so a lying neighbor won if its link came up first. Each neighbor is now asked until it has told a time.
+- The test of a lying neighbor could not fail. The simulation encoded a router's disk at its next start, with that start's time, so every earlier time was rejected as older than the file. The disk now has the time of the crash.
+- A checkpoint sets a host's time, addresses and ports, and nothing authenticated it. It now has an HMAC under the identity's key, so a corrupt file, or one that another user has put there, is ignored.
+- Pruning removed every old file in the directory, which can be a symbolic link. It now removes only names of its own form.
+
 ## Still open
 
 - A host that exited while controllers ran has left the tickets. If it starts after they are gone, only its own routers reach it.
