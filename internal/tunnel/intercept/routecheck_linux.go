@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"slices"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,25 +18,33 @@ func mayChangeRoutes(encoded []byte) bool {
 	})
 }
 
+// routeCheckValidityFactor is the validity of a step's result, as a multiple of its duration. Notifications are incomplete: the kernel sends none
+// for the IPv4 routes of a deleted nexthop, and that of a link precedes the deletion of its routes. So each periodic reconcile reads
+// a table of ordinary size, and a large one takes 1% of the time.
+const routeCheckValidityFactor = 100
+
 // routeCheck skips a step that reads the kernel's routes while neither they nor its input have changed.
 // Reading the routes of 100,000 addresses takes seconds, and the tunnel's own connects wait for a reconcile.
 type routeCheck struct {
-	// isValid means that the last run has succeeded. It had prefixes and linkIndex, and began at watcher.routeChangeCount.
-	isValid     bool
+	// expiresAt is zero unless the last run has succeeded. It had prefixes and linkIndex, and began at watcher.routeChangeCount.
+	expiresAt   time.Time
 	prefixes    []netip.Prefix
 	linkIndex   int
 	changeCount uint64
 }
 
 func (c *routeCheck) runIfChanged(s *linuxSystem, prefixes []netip.Prefix, step func() error) error {
-	changeCount := s.routeChangeCount.Load()
-	isKernelUnchanged := c.isValid && c.changeCount == changeCount && c.linkIndex == s.linkIndex
+	startedAt, changeCount := time.Now(), s.routeChangeCount.Load()
+	isKernelUnchanged := startedAt.Before(c.expiresAt) && c.changeCount == changeCount && c.linkIndex == s.linkIndex
 	if isKernelUnchanged && slices.Equal(prefixes, c.prefixes) {
 		return nil
 	}
-	err := step()
-	*c = routeCheck{isValid: err == nil, prefixes: prefixes, linkIndex: s.linkIndex, changeCount: changeCount}
-	return err
+	*c = routeCheck{prefixes: prefixes, linkIndex: s.linkIndex, changeCount: changeCount}
+	if err := step(); err != nil {
+		return err
+	}
+	c.expiresAt = time.Now().Add(routeCheckValidityFactor * time.Since(startedAt))
+	return nil
 }
 
 // routeChecks holds one routeCheck for each step of a reconcile, and the results of those that only read.
