@@ -64,7 +64,7 @@ func RestoreQuorum(status *apiv1.ClusterStatus, unheard []string) string {
 	if len(unheard) > 0 {
 		networkStep = fmt.Sprintf("Restore the network between %s and %s. ", status.Controller, strings.Join(unheard, ", "))
 	}
-	switch oldIndex := slices.IndexFunc(status.Members, (*apiv1.MemberStatus).GetHasOldMembership); {
+	switch oldIndex := slices.IndexFunc(status.Members, c.needsLaterMembers); {
 	case len(status.Members) == 0:
 		return fmt.Sprintf("Controller %s has an empty data directory, and needs a controller with quorum to copy from. If this lasts, "+
 			"start the others, or restore the network to them. If their data is lost too, restore a backup.", status.Controller)
@@ -88,10 +88,25 @@ func RestoreQuorum(status *apiv1.ClusterStatus, unheard []string) string {
 	return networkStep + c.adviseMinority()
 }
 
+// needsLaterMembers reports whether member has an old membership, and only controllers that are not running can correct it or let it vote.
+func (c census) needsLaterMembers(member *apiv1.MemberStatus) bool {
+	knowsMembers := func(survivor *apiv1.MemberStatus) bool { return !survivor.HasOldMembership && survivor.Index > 0 }
+	awaitsWitness := member.Voter && len(c.down) > 0
+	return member.HasOldMembership && (awaitsWitness || !slices.ContainsFunc(c.survivors, knowsMembers))
+}
+
 func adviseOldMembership(member *apiv1.MemberStatus) string {
+	lastResort := "see docs/runbook-lost-region.md"
+	if member.Voter {
+		lastResort = fmt.Sprintf("give up the later writes with %s on %s", FormatTrustDisk(member.DataDirectory), member.Name)
+	}
 	return fmt.Sprintf("The data directory of %s is a copy from before the controllers changed. Start the other controllers, "+
-		"or restore the network to them, and it catches up. Only if they are lost for good, give up the later writes with %s on %[1]s.",
-		member.Name, FormatTrustDisk(member.DataDirectory))
+		"or restore the network to them, and it catches up. Only if they are lost for good, %s.", member.Name, lastResort)
+}
+
+// listDownWithoutStandbys omits the controllers whose return adds no vote.
+func (c census) listDownWithoutStandbys() []*apiv1.MemberStatus {
+	return slices.DeleteFunc(slices.Clone(c.down), (*apiv1.MemberStatus).GetStandby)
 }
 
 func (c census) adviseTrust(missingCount int) string {
@@ -113,18 +128,23 @@ func (c census) adviseTrust(missingCount int) string {
 
 func (c census) adviseDiskRepair() string {
 	step := "Free space on the disk of " + joinNames(c.stalled) + ", or repair it"
-	if len(c.down) > 0 {
-		step += ", or start " + joinNames(c.down)
+	if voters := c.listDownWithoutStandbys(); len(voters) > 0 {
+		step += ", or start " + joinNames(voters)
 	}
 	return step + "." + c.adviseRecovery()
 }
 
 func (c census) adviseMinority() string {
-	if len(c.down) == 0 {
+	voters := c.listDownWithoutStandbys()
+	switch {
+	case len(c.down) == 0:
 		return "Too many controllers have lost their disks for an election." + c.formatRecovery(" Run")
+	case len(voters) == 0:
+		return fmt.Sprintf("Too many voters have lost their disks for an election, so a recovery is needed. First start %s, whose logs may hold later writes.",
+			joinNames(c.down)) + c.adviseRecovery()
 	}
-	step := fmt.Sprintf("Start %s, or restore the network to them: that loses nothing.", joinNames(c.down))
-	if len(c.down) > 1 {
+	step := fmt.Sprintf("Start %s, or restore the network to them: that loses nothing.", joinNames(voters))
+	if len(voters) > 1 {
 		step += " If only some return, status names the disks to trust."
 	}
 	return step + c.adviseRecovery()

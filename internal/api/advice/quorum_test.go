@@ -17,6 +17,10 @@ func buildStatus(states string) *apiv1.ClusterStatus {
 			Voter: state != "empty", HasLostVote: state == "empty", DiskStalled: state == "full", HasOldMembership: state == "copy",
 		}
 		switch state {
+		case "standby", "down-standby":
+			member.Voter, member.Standby, member.Reachable = false, true, state == "standby"
+		case "exposed-copy":
+			member.Voter, member.HasLostVote, member.HasOldMembership = false, true, true
 		case "restarted", "copy":
 			member.Suspension = SuspensionUnverifiedDisk
 		case "diverged":
@@ -48,6 +52,13 @@ func TestRestoreQuorumNamesAStepThatCanWork(t *testing.T) {
 		{"full", nil, []string{"Free space"}, "recover"},
 		{"diverged diverged diverged", nil, []string{"Resolve diverged histories"}, "election"},
 		{"copy", nil, []string{"is a copy", "Start the other controllers"}, "election"},
+		{"exposed-copy", nil, []string{"is a copy", "Start the other controllers"}, "cluster trust-disk"},
+		{"copy down down up", nil, []string{"is a copy", "/data/c1` on c1"}, "election"},
+		{"standby standby up standby exposed-copy", nil, []string{"lost their disks", "--survivors c1,c2,c3,c4,c5"}, "Start"},
+		{"empty standby standby standby copy", nil, []string{"lost their disks", "--survivors c1,c2,c3,c4,c5"}, "Start"},
+		{"down-standby down-standby down-standby up down", nil, []string{"Start c5,", "c1, c2, c3, c5 stay off"}, "Start c1"},
+		{"down-standby down-standby up empty", nil, []string{"lost their disks", "c1, c2 stay off", "--survivors c3,c4"}, "loses nothing"},
+		{"down-standby full up", nil, []string{"Free space on the disk of c2"}, "start c1"},
 		{"up up up", nil, []string{"election takes"}, "recover"},
 		{"up up up", []string{"c2", "c3"}, []string{"Restore the network between c1 and c2, c3"}, "recover"},
 		{"empty up up", nil, []string{"without controller c1"}, "election"},

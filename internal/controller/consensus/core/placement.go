@@ -118,14 +118,24 @@ func (c *Core) describeVoters() *peerv1.Voters {
 	return &peerv1.Voters{ControllerIds: slices.Compact(controllerIDs), LacksMajority: !c.hasReachableMajority()}
 }
 
-// hasLaterVotersWithoutMajority reports whether the reachable peer with the latest configuration is ahead of this member,
-// and reaches no majority of it. A voter that was demoted while it was away still counts itself, and no leader is left to tell it.
-func (c *Core) hasLaterVotersWithoutMajority() bool {
-	latestIndex, lacksMajority := c.log.scheduled.index, false
+// findLaterVoters returns the voters of the reachable peer with the latest configuration, or nil unless that is ahead of this member.
+// A voter that was demoted while it was away still counts itself, and no leader may be left to tell it.
+func (c *Core) findLaterVoters() (voters *peerv1.Voters) {
+	latestIndex := c.log.scheduled.index
 	for _, peer := range c.peers {
 		if c.isReachable(peer) && peer.status.MembershipIndex > latestIndex {
-			latestIndex, lacksMajority = peer.status.MembershipIndex, peer.status.Voters.GetLacksMajority()
+			latestIndex, voters = peer.status.MembershipIndex, peer.status.Voters
 		}
 	}
-	return lacksMajority
+	return voters
+}
+
+// applyLaterRole returns member with the role that findLaterVoters gives it, if this member has no quorum. heldRaftID is the one that it reports.
+func (c *Core) applyLaterRole(member *peerv1.Member, heldRaftID uint64) *peerv1.Member {
+	voterIDs := c.findLaterVoters().GetControllerIds()
+	if member == nil || len(voterIDs) == 0 || c.hasQuorum() {
+		return member
+	}
+	isStandby := !slices.Contains(voterIDs, uint32(getController(member.RaftId)))
+	return &peerv1.Member{RaftId: max(member.RaftId, heldRaftID), Learner: isStandby, Standby: isStandby}
 }

@@ -205,7 +205,7 @@ func (c *Core) checkQuorumLost() error {
 		slices.ContainsFunc(c.peers, func(peer *peer) bool { return c.isReachable(peer) && peer.status.Quorum }) {
 		return apierror.New(apierror.Conflict, "recovery is refused because a leader is reachable")
 	}
-	if len(c.listBlockingVoters()) > 0 || c.hasLaterVotersWithoutMajority() {
+	if len(c.listBlockingVoters()) > 0 || c.findLaterVoters().GetLacksMajority() {
 		return nil
 	}
 	if c.countSpareVoters(nil) >= 0 {

@@ -97,6 +97,7 @@ func (c *Core) Status() Status {
 		if peer := c.findPeer(id); peer != nil {
 			entry.HasRivalEpoch = peer.rival
 		}
+		member = c.applyLaterRole(member, raftID)
 		entry.Role = getRole(member, raftID)
 		entry.HasLostVoter = entry.Role == RoleJoining && member != nil && !member.Learner
 		status.Members = append(status.Members, entry)

@@ -245,8 +245,11 @@ func TestDemotedVoterDoesNotRefuseARecovery(t *testing.T) {
 		w.commit(survivor, commandPut)
 	}
 	lost.crash()
+	// The survivor stops leading first, or it would send a snapshot.
+	w.advance(5 * time.Second)
 	demoted.start()
 	w.advance(10 * time.Second)
+	requireRoles(t, demoted, "sssvv")
 	w.runRecovery([]*machine{demoted, survivor})
 	if w.advance(10 * time.Second); w.counts["recovery"] != 1 {
 		t.Fatal("the recovery was refused")
