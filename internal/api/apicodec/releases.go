@@ -62,9 +62,12 @@ func isUnknownFieldError(err error, message proto.Message, name string) bool {
 	return strings.Contains(err.Error(), describeUnknownField(message.ProtoReflect().Descriptor().Name(), findFieldNumber(message, name)))
 }
 
-// ExplainOlderController returns err, or a clearer error if it is the refusal that
-// ExcludeOlderControllers causes at address.
+// ExplainOlderController returns err, or a clearer error if the controller at address has refused
+// voter_placement or the field of ExcludeOlderControllers.
 func ExplainOlderController(err error, address string) error {
+	if isUnknownFieldError(err, &apiv1.ClusterSettings{}, "voter_placement") {
+		return apierror.New(apierror.Conflict, "controller %s runs v0.4.1, which has no voter_placement: upgrade every controller first, or omit the field", address)
+	}
 	if !isUnknownFieldError(err, &apiv1.Transaction{}, "guard_count") {
 		return err
 	}

@@ -3,10 +3,12 @@ package apicodec
 import (
 	"errors"
 	"net/http"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -57,5 +59,12 @@ func TestFallbackRequestLacksOnlyTheFieldThatThePreviousReleaseRefuses(t *testin
 		if fallback := BuildFallbackRequest(request, err); fallback != nil {
 			t.Errorf("error=%v: fallback = %v, expected none", err, fallback)
 		}
+	}
+}
+
+func TestRefusalOfVoterPlacementNamesTheOlderController(t *testing.T) {
+	refusal := errors.New("unmarshal message: unknown field number 9 in ClusterSettings")
+	if err := ExplainOlderController(refusal, "10.0.3.1:7443"); !errors.Is(err, apierror.Conflict) || !strings.Contains(err.Error(), "10.0.3.1:7443 runs v0.4.1") {
+		t.Errorf("error = %v, expected CONFLICT with the address and the release", err)
 	}
 }
