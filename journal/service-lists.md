@@ -59,6 +59,9 @@ The ingress still prefetches only 4,096 tickets for a device, because 100,000 wo
 | With 100,000 separate IP addresses, and its router in a covered subnet, a restarted tunnel had no router after 90 s. Each of its own connects waited for a reconcile that read 200,000 routes four times, and timed out. | It reads them again only after a notification. The restart takes 16 s. |
 | A SOCKS5 request for an unknown host built the whole table again | It compares the lists first. Such a request takes 40 to 50 ms. |
 
+Notifications alone were too weak. The kernel sends none for the IPv4 routes of a deleted nexthop, and that of a link precedes the deletion of its routes, so a missing route could stay missing.
+A result now also expires after 100 times the duration of its read. A table of ordinary size is thus read at each periodic reconcile, as before, and a large one takes 1% of the time.
+
 ## Deltas of a policy
 
 Deleting one identity from a policy that names 100,000 sent about 300 KB to each router. An edit of only the names now sends the changed IDs: two such edits among 20,000 take under 150 bytes.

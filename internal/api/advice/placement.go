@@ -69,7 +69,7 @@ func ComparePlacements(controllerRegions []string, placement apiv1.Placement) st
 		return fmt.Sprintf("With voter_placement all, %s. Surviving the loss of any region takes controllers in a third one.", withAll)
 	}
 	fatalCount := (len(regions) + 1) / 2
-	withPerRegion := fmt.Sprintf("one controller in each of %d regions votes, so quorum survives the loss of any one region, but not of %d voters at once, as with the loss of %s",
+	withPerRegion := fmt.Sprintf("one controller in each of %d regions votes, so while all of them run, quorum survives the loss of any one region, but not of %d voters at once, as with the loss of %s",
 		len(regions), fatalCount, strings.Join(others[:fatalCount], " and "))
 	if isPerRegion {
 		return fmt.Sprintf("With voter_placement per_region, as now, %s. With all, %s.", withPerRegion, withAll)

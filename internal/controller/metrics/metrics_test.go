@@ -68,3 +68,23 @@ func TestControllerReportsOnlyItsOwnStalledDisk(t *testing.T) {
 		}
 	}
 }
+
+func TestVotersAndCriticalRegionsAreReported(t *testing.T) {
+	members := []*apiv1.MemberStatus{
+		{Name: "c1", Region: "east", Standby: true}, {Name: "c2", Region: "central", Voter: true}, {Name: "c3", Region: "west", Voter: true},
+	}
+	status := &apiv1.ClusterStatus{Controller: "c2", Lease: &apiv1.Lease{}, Members: members}
+	source := prometheus.CollectorFunc(func(output chan<- prometheus.Metric) { emitter{output}.emitCluster(status) })
+	const expected = `# HELP holdfast_member_voter 1 if the member votes, and 0 if it is a standby or joins.
+# TYPE holdfast_member_voter gauge
+holdfast_member_voter{member="c1"} 0
+holdfast_member_voter{member="c2"} 1
+holdfast_member_voter{member="c3"} 1
+# HELP holdfast_quorum_critical_regions Regions whose loss alone would end quorum.
+# TYPE holdfast_quorum_critical_regions gauge
+holdfast_quorum_critical_regions 2
+`
+	if err := testutil.CollectAndCompare(source, strings.NewReader(expected), "holdfast_member_voter", "holdfast_quorum_critical_regions"); err != nil {
+		t.Error(err)
+	}
+}
