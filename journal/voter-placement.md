@@ -49,6 +49,20 @@ Both tests lose an acknowledged write without their rule.
 
 The first measurement of a failover among three voters also exposed [split votes](confirmed-votes.md#cost-and-a-split-vote-that-it-exposed) that took 3.8 s.
 
+## What an independent test found
+
+| Find | Cause | Fix |
+|---|---|---|
+| With one of two voters on an old disk, status said to start controllers that all ran, or to trust that disk | The advice for a copy with an old membership came first, whatever the others knew. A disk that has lost its Raft ID cannot be trusted | It applies only while no current peer is reachable, or the copy still votes and a controller is down. Otherwise status names the recovery |
+| Status said that starting standbys "loses nothing", as if it restored quorum | The advice counted every unreachable controller | It names the voters |
+| A voter that had missed its demotion listed itself as a voter, so its advice counted a majority that did not exist | Only the recovery asked the later membership | Status asks too |
+| `TestDemotedVoterDoesNotRefuseARecovery` passed without its fix | The survivor still led when the demoted voter returned, and sent it a snapshot | The voter returns 5 s later |
+| A recovery or restore on the three controllers of one region left a sole voter beside two standbys. One disk acknowledged each write, and its loss ended quorum | No region ever got a second voter | While one region has every voter, its standbys are promoted. Its loss ends quorum either way |
+
+**The 5 s before a demotion stay.** A paused voter is demoted like a dead one, and on real processes voted again within 1 s of its return. While it is away, quorum needs both others with or without the demotion.
+So the timeout decides only between two second faults. A short one needs a recovery if another voter is lost for good during that absence. A long one needs `trust-disk` if a survivor restarts
+before the timeout ends, or else logins stop. Restarts are the more frequent fault, and most likely just after a fire, when the survivors take over the load. This was judged by reading.
+
 ## The unattended fire
 
 `scenarios/unattended-fire.yaml` ran once in full, at scale 0.01 on three shared cores, of which it used 1.4. None of 27,638 logins failed in the 25.5 minutes after the fire, nor any of 229,295 connects.
