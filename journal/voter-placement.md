@@ -57,7 +57,7 @@ The first measurement of a failover among three voters also exposed [split votes
 | Status said that starting standbys "loses nothing", as if it restored quorum | The advice counted every unreachable controller | It names the voters |
 | A voter that had missed its demotion listed itself as a voter, so its advice counted a majority that did not exist | Only the recovery asked the later membership | Status asks too |
 | `TestDemotedVoterDoesNotRefuseARecovery` passed without its fix | The survivor still led when the demoted voter returned, and sent it a snapshot | The voter returns 5 s later |
-| A recovery or restore on the three controllers of one region left a sole voter beside two standbys. One disk acknowledged each write, and its loss ended quorum | No region ever got a second voter | While one region has every voter, its standbys are promoted. Its loss ends quorum either way |
+| A recovery or restore on the three controllers of one region left a sole voter beside two standbys. One disk acknowledged each write, and its loss ended quorum | No region ever got a second voter | None: the runbook says to use `all` meanwhile. "Let standbys vote while their region has every voter" promoted them, and passed 3,000 seeds. But as the others rejoin, that region keeps half of the voters or more for some seconds while status looks healthy, and `TestPromises/standbys` failed in both of two runs. It was removed |
 
 **The 5 s before a demotion stay.** A paused voter is demoted like a dead one, and on real processes voted again within 1 s of its return. While it is away, quorum needs both others with or without the demotion.
 So the timeout decides only between two second faults. A short one needs a recovery if another voter is lost for good during that absence. A long one needs `trust-disk` if a survivor restarts

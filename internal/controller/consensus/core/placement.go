@@ -1,7 +1,7 @@
 package core
 
 // With HasVoterPerRegion the leader keeps one voter in each region, and the other controllers as learners. It only
-// proposes Raft's single changes. While another region votes, none gets a second voter, so a dead voter is demoted before its standby is
+// proposes Raft's single changes. No change gives a region a second voter, so a dead voter is demoted before its standby is
 // promoted: if that region is lost between the two, the others still have quorum.
 
 import (
@@ -60,9 +60,7 @@ func (c *Core) isDueForPromotion(member *peerv1.Member) bool {
 	if controller == nil || !member.Learner {
 		return false
 	}
-	// After a recovery one region may have every voter. Its standbys then vote too, so that no write depends on one disk.
-	counts := c.countVotersByRegion()
-	isNeeded := !c.served.HasVoterPerRegion || counts[controller.Region] == 0 || len(counts) == 1
+	isNeeded := !c.served.HasVoterPerRegion || c.countVotersByRegion()[controller.Region] == 0
 	return isNeeded && c.isCurrent(member) && c.isMembershipSaved()
 }
 

@@ -266,25 +266,3 @@ func TestRestartedStandbyNeedsOnlyTwoOfThreeVoters(t *testing.T) {
 	w.advance(time.Second)
 	w.requireWrite(t, standby)
 }
-
-// A sole voter would acknowledge each write from one disk, and its death would end quorum.
-func TestStandbysVoteWhileOnlyTheirRegionDoes(t *testing.T) {
-	w := startThreeOneOne()
-	east, others := w.machines[:3], w.machines[3:]
-	for _, m := range others {
-		m.crash()
-	}
-	w.advance(10 * time.Second)
-	w.runRecovery(east)
-	w.advance(15 * time.Second)
-	requireRoles(t, east[0], "vvvjj")
-	east[0].crash()
-	w.advance(3 * time.Second)
-	w.requireWrite(t, east[1])
-	for _, m := range others {
-		m.disk = newDisk()
-		m.start()
-	}
-	w.advance(15 * time.Second)
-	requireRoles(t, east[1], "svsvv", "ssvvv")
-}
