@@ -22,9 +22,10 @@ func (c *Client) findUsableTicket(cached *service) *service {
 	return cached
 }
 
-// lacksAttributeStatement reports whether a host would take a lost attribute from the token.
+// lacksAttributeStatement reports whether a host might take a lost attribute from a token.
+// That of the connection proves nothing, because the device may give the host an older one.
 func (c *Client) lacksAttributeStatement() bool {
-	return c.shared.attributeLossIndex > max(c.shared.checkedIndex, c.session.tokenIndex)
+	return c.shared.attributeLossIndex > c.shared.checkedIndex
 }
 
 // limitClaimedIndex keeps a circuit's index before a lost attribute that the ingress cannot prove, so that the egress tells the host first.

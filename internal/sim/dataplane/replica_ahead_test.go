@@ -6,6 +6,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 // An ingress claims its replica's index, so an egress relies on it for every edit up to that index. In these
@@ -52,6 +53,31 @@ func TestEgressTellsHostOfLostAttributeThatIngressCannotProve(t *testing.T) {
 	input := s.observeHostInput()
 	heal()
 	if s.expectRequest(recoveryBound); input.earlyOpenCount > 0 {
+		t.Errorf("early_open_count=%d, expected that the statement precedes each open", input.earlyOpenCount)
+	}
+}
+
+// No router sees which token a device gives to the host, so a new one at the ingress replaces no statement.
+func TestStatementOfLostAttributePrecedesOpenWithNewToken(t *testing.T) {
+	s := newAttributeScript(t)
+	s.commit(store.Put(s.client.newIdentityWith("green", "red")))
+	s.expectRequest(time.Second)
+	s.client.crash(stateExited)
+	s.runFor(2 * time.Minute)
+	s.commit(store.Put(s.client.newIdentityWith("red")))
+	s.runFor(15 * time.Second)
+	// The open overtakes the ingress's check of the identity.
+	for _, ingress := range s.listRouters(1, 2) {
+		ingress.filter = func(conn *connection, sent frame) {
+			message := new(wirev1.RouterMessage)
+			if conn.peer.owner.controller == nil || message.UnmarshalVT(sent.payload) != nil || message.GetRevalidate() == nil {
+				conn.queue(sent)
+			}
+		}
+	}
+	input := s.observeHostInput()
+	s.client.restart()
+	if s.expectRequest(time.Second); input.earlyOpenCount > 0 {
 		t.Errorf("early_open_count=%d, expected that the statement precedes each open", input.earlyOpenCount)
 	}
 }
