@@ -104,6 +104,13 @@ The egress tells the host only after 1 s, because the host would reset streams t
 - **The sweep of circuits indexed an empty path,** and would have crashed on a circuit that had no route yet. The old sweep had the same line, and ran less often.
 - **Each open searched 21 minutes of changes** for a lost attribute. The result is now kept with the record.
 
+An independent test then found three faults of one kind. A circuit used to claim the index of a controller's answer, which came with everything that the ingress had to enforce or pass on.
+It now claims the replica's index, and an egress says nothing about an edit up to that index. But the ingress still took two things from answers alone.
+
+- **`close_on_session_expiry` came from the ticket.** With a ticket from a controller that had missed the edit, the stream outlived its session, although both routers knew better. After the setting was cleared, the same stream was reset. The greatest index now decides.
+- **A lost attribute reached the host** with the first open, minutes after the edit, if the ingress had the loss from the feed and then no controller. Such a circuit now claims the index before the loss. To hold every first open at the egress instead would make all of them wait for a controller for 21 minutes after a broad edit.
+- **A new token at the ingress excused the statement.** No router sees which token a device gives to the host, so an older one could overtake it. The first open now waits for the statement, once for each identity that has lost an attribute.
+
 ## How it is checked
 
 The oracle still rejects any open that no committed state allowed. The comparison of the two paths became an assertion that the replica allows each circuit that an ingress opens, unless it is behind or has a gap.
@@ -111,6 +118,9 @@ The oracle still rejects any open that no committed state allowed. The compariso
 
 Of 19 mutations, 13 failed a test of the routers or the simulation at once. The missing notice beside an answer has a test at the controller.
 The other five passed, because another mechanism hides each: a ticket expires with the lease, and either end tells a host of a lost attribute. Each now has a directed test.
+
+On real processes, eight kinds of revocation each ended streams and dials within their bound, and stayed in force across a restart of both routers. That held with an ingress or an egress of v0.4.1 and either end cut off,
+with only controllers of v0.4.1 left, and with the ticket cache off. A restore and a forced recovery ended what the lost writes had granted, and an old `router-feed` or `router-state` readmitted nobody.
 
 ## What remains
 

@@ -185,8 +185,12 @@ func TestPrefetchIsRepeatedAfterControllerLackedTheService(t *testing.T) {
 
 func TestTicketLastsAsLongAsItsSessions(t *testing.T) {
 	f := newFixture(t)
+	f.announceCluster(t)
 	for range 3 {
-		f.ingress.tickets.retain(f.now, []uint32{1}, true)
+		claims := newClaims(time.Minute)
+		claims.IssuedAt = time.UnixMilli(f.ingress.pool.ClusterTimeMs())
+		claims.ExpiresAt = claims.IssuedAt.Add(time.Minute)
+		f.client.Present(f.now, issueToken(t, signingKey, claims))
 		if f.runFor(ticketRetention - time.Second); f.ingress.Stats().TicketCount != 1 {
 			t.Fatalf("ticket_count=%d within ticketRetention of a token, expected 1", f.ingress.Stats().TicketCount)
 		}
