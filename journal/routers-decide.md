@@ -108,7 +108,7 @@ An independent test then found three faults of one kind. A circuit used to claim
 It now claims the replica's index, and an egress says nothing about an edit up to that index. But the ingress still took two things from answers alone.
 
 - **`close_on_session_expiry` came from the ticket.** With a ticket from a controller that had missed the edit, the stream outlived its session, although both routers knew better. After the setting was cleared, the same stream was reset. The greatest index now decides.
-- **A lost attribute reached the host** with the first open, minutes after the edit, if the ingress had the loss from the feed and then no controller. Such a circuit now claims the index before the loss. To hold every first open at the egress instead would make all of them wait for a controller for 21 minutes after a broad edit.
+- **A lost attribute reached the host** with the first open, minutes after the edit, if the ingress had the loss from the feed and then no controller. Such an open now claims the index before the loss. The first fix lowered the circuit's own index, and an owner that had missed just that edit then reset a stream which the edit allowed. To hold every first open at the egress instead would make all of them wait for a controller for 21 minutes after a broad edit.
 - **A new token at the ingress excused the statement.** No router sees which token a device gives to the host, so an older one could overtake it. The first open now waits for the statement, once for each identity that has lost an attribute.
 
 ## How it is checked

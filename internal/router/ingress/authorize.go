@@ -28,7 +28,7 @@ func (c *Client) lacksAttributeStatement() bool {
 	return c.shared.attributeLossIndex > c.shared.checkedIndex
 }
 
-// limitClaimedIndex keeps a circuit's index before a lost attribute that the ingress cannot prove, so that the egress tells the host first.
+// limitClaimedIndex keeps an open's index before a lost attribute that the ingress cannot prove, so that the egress tells the host first.
 func (c *Client) limitClaimedIndex(index uint64) uint64 {
 	if c.lacksAttributeStatement() {
 		return min(index, c.shared.attributeLossIndex-1)

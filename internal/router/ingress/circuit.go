@@ -55,7 +55,7 @@ func (c *Client) addCircuit(now clock.Instant, target *listener, channel, allowe
 	table.lastSequence++
 	added := &circuit{
 		sequence: table.lastSequence, channel: channel, client: c, listener: target, listenerIndex: len(target.circuits),
-		index: c.limitClaimedIndex(max(target.service.index, allowedIndex)), openedAt: now, confirmedAt: now,
+		index: max(target.service.index, allowedIndex), openedAt: now, confirmedAt: now,
 		path: target.routes.routes[c.ingress.drawOpenRoute(now, target.routes)].path,
 	}
 	added.takeCredit(now)
@@ -196,7 +196,7 @@ func (c *circuit) sendOnRoute(now clock.Instant, isOpen bool, flags protocol.Fla
 		header.Pass = target.terminators[index].pass
 	}
 	if isOpen {
-		header.Kind = protocol.KindOpen
+		header.Kind, header.Index = protocol.KindOpen, c.client.limitClaimedIndex(c.index)
 		if selected.awaitedAt <= selected.receivedAt {
 			selected.awaitedAt = now
 		}

@@ -81,3 +81,23 @@ func TestStatementOfLostAttributePrecedesOpenWithNewToken(t *testing.T) {
 		t.Errorf("early_open_count=%d, expected that the statement precedes each open", input.earlyOpenCount)
 	}
 }
+
+// The one edit that the owner has missed replaces an attribute of the client with that which may dial.
+func TestOwnerBehindLostAttributeResetsNoStream(t *testing.T) {
+	s := newAttributeScript(t)
+	s.commit(s.removeDialAttribute())
+	s.commit(store.Put(s.client.newIdentityWith("green", "red")))
+	s.runFor(2 * time.Second)
+	survivor := s.getNearestController()
+	survivor.crash(stateExited)
+	s.commit(store.Put(s.client.newIdentityWith("blue", "red")))
+	s.runFor(5 * time.Second)
+	s.expectRequest(time.Second)
+	s.leaveOnly(survivor)
+	// The ingress forgets its statement with the client's connection.
+	s.dropNetwork(s.client, time.Minute)
+	s.runFor(recoveryBound)
+	opened := s.openStream(idlePattern)
+	s.runFor(recoveryBound)
+	s.expectDelivery(opened.client, time.Second)
+}
