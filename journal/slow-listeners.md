@@ -44,8 +44,7 @@ The budget of 4% bounds the last row, apart from each device's first four. Aband
 - **A probe is timed from when it was due.** I first meant to subtract the egress's own stalls, and to have the host judge its routers. Neither is needed: a stall of either end makes that *terminator* slow, which is what an ingress must know.
   A listener is slow if its best terminator is. So a lossy line to one router moves only the route, and one lying egress cannot make a host with two routers lose its dials.
 - **The probe is the ingress's `Probe`,** with incarnation 0. Hosts of v0.4.1 answer it unchanged.
-- **A healthy standby comes before a slow preferred host.** The other choice would keep a passive replica passive. But 100 ms of silence, or a level, already sent dials to a standby, so a slow primary had shared them with it stall by stall.
-  A service that must have one active host needs `disabled` or a health check. Slowness does not outweigh a draining router, whose operator wants it empty.
+- **Slowness outweighs a cost, and no precedence.** It first outweighed both: see [the review](#review). Nor does it outweigh a draining router, whose operator wants it empty.
 - **The device draws the gradual return,** from two ranks and a start time in the offer. Steps of a weight in the record would cost a report and an offer for each step, and a random delay at each ingress is a step if there is one ingress.
 - **`weight` defaults to 1, and 0 is refused.** Elsewhere 0 means no traffic, and an absent field must mean a normal share. `disabled` already exists.
 
@@ -95,10 +94,42 @@ The gray fire at scale 0.01, seed 71, once each, in `after_fire` (8,655 warm con
 
 Two plain connects failed just before the fire: a host accepted them, and died before it replied.
 
+## Review
+
+Two `holdfast host` processes with counting servers, 30 `Dial` and 30 `DialEarly` a second, and SIGSTOP for the stalls. One run each, on four shared cores. No early data arrived twice in any.
+
+**A standby got connections that v0.4.1 kept from it.** The first rule put a healthy standby before a slow primary, on the argument that a silence of 100 ms already sent dials there.
+That holds for a first stall only: v0.4.1 then doubled its margin, and its manual says that clients take the best precedence. A standby may be a passive replica, so that is a wrong answer.
+
+| The primary stalls | Standby's connections in v0.4.1 | With the first rule | Now |
+|---|---|---|---|
+| 80 ms of each second | 0 of 599 | 2 of 600, by hedges | not run |
+| 80 ms of each 100 | 0 of 598 | 38 of 601 | 0 of 482 |
+| 150 ms of each second | 5 of 238 in the first 4 s, then 0 of 482 | 29 of 481 | 6 of 242, then 0 of 359 |
+| 720 ms of each 800 | 58 of 155, and 324 dials failed | 466 of 480 | 142 of 480, and none failed |
+| The seconds after that | 0 of 279 | 299 of 299 | 0 of 180 |
+
+Three changes did that. Slowness ranks within a precedence. A hedge stays within one (`hedge_group`). And a listener that answers after a silence gets the long margin for 20 s, if its only alternatives have a worse precedence:
+without that, 150 ms stalls still sent 35 of 480 to the standby. The same holds behind an egress of v0.4.1, which measures no round trip to a far host.
+The cost: with the primary of the fourth row the median dial takes 270 to 350 ms, not 5, and a primary that dies silently within 20 s of a stall is left after up to 1.6 s. `cost` is the preference that yields to slowness.
+
+**A connection that a dial had left stayed open at the server for 26 s,** as in v0.4.1: 8 of 82 after stalls of 720 ms. The ingress sends closes one group at a time, and none to a silent listener.
+The host woke and accepted the opens, the ingress answered "no such circuit", the host took each stream off its circuit to await a resumption, and the queued reset then found nothing.
+The ingress now answers with the queued reason: 0 of 87. The server still sees a connection with no data, since the host cannot know of the close when it accepts.
+
+**A slow host looked healthy after its egress restarted.** Eight restarts, 2,400 dials in the deterministic simulation:
+
+| | Dials to the slow host |
+|---|---|
+| Before (one seed) | 25 |
+| The return waits up to 4 s while the other egress says slow | 1 to 7 in 6 of 12 seeds. An avoided host gets no opens, so it was probed only every 2 s. It also delayed a real recovery too much |
+| Eight quick probes on each new connection, and a wait of up to 2 s | 0 in 12 of 12 seeds |
+
+`TestRouterOverloadWithManyListenersEndsWithItsCause/transit` fails for 1 of 12 seeds with and without those probes. When the level ends, all opens take one route, and the test's remaining load is 85% to 100% of one transit router's capacity.
+
 ## Limits
 
 - A verdict needs one controller that the egress and the ingress both reach. Without any, only the hedge and the ingress's probe act.
 - The score sees a host's process and line, not its application or target. A server that answers slowly behind a fast `host` is not avoided.
-- A restarted hosting router has no score, so a slow host looks healthy through it for up to 3 s, and starts its gradual return. In the gray fire that was 7 of the 26 connects over 300 ms.
-  Eight probes in quick succession on each new connection close that gap in the deterministic simulation. They are not in, because with them `TestRouterOverloadWithManyListenersEndsWithItsCause` fails for its seed. It does for 2 of 12 seeds with them, and for 1 without.
+- An ingress that first learns of a slow host within about a second of its egress's restart takes it for healthy until then.
 - A host's streams stay with it.

@@ -41,7 +41,7 @@ func (c Class) Has(flags Class) bool { return c&flags != 0 }
 // Priority orders the listeners of a service for one ingress. The least comes first.
 type Priority struct {
 	Class Class
-	// IsSlow says that the listener's best egress finds it slow. It outweighs a precedence, and no other part of Class.
+	// IsSlow says that the listener's best egress finds it slow. It outweighs any cost, and no precedence: a standby may be a passive replica.
 	IsSlow bool
 	// CostUs is the operator's cost plus the distance.
 	CostUs int64
@@ -51,8 +51,7 @@ type Priority struct {
 
 // CompareRank returns 0 for listeners among which a device may choose freely.
 func (p Priority) CompareRank(other Priority) int {
-	return cmp.Or(cmp.Compare(p.Class/EgressDraining, other.Class/EgressDraining), ordered.CompareBools(p.IsSlow, other.IsSlow),
-		cmp.Compare(p.Class, other.Class), cmp.Compare(p.CostUs, other.CostUs))
+	return cmp.Or(cmp.Compare(p.Class, other.Class), ordered.CompareBools(p.IsSlow, other.IsSlow), cmp.Compare(p.CostUs, other.CostUs))
 }
 
 // Compare is a total order.

@@ -38,7 +38,7 @@ func (d *dial) startHedge(now clock.Instant) {
 		return
 	}
 	listener := t.selectListener(now, append(slices.Clip(d.excluded), first.remote.Binding))
-	if listener == nil || listener.IsRetained || dialer.hasLevel(now, listener.Binding) || !dialer.hedges.TryHedge() {
+	if !mayHedge(t.findOffered(first.remote.Binding), listener) || dialer.hasLevel(now, listener.Binding) || !dialer.hedges.TryHedge() {
 		return
 	}
 	attempt := &dial{DialRequest: d.DialRequest, target: t, startedAt: now, isHedge: true}
@@ -53,6 +53,14 @@ func (d *dial) startHedge(now clock.Instant) {
 	if attempt.open(now, listener) == nil {
 		d.hedge.attempt = attempt
 	}
+}
+
+// mayHedge reports whether second is online, and has no worse precedence than first. Either may be nil.
+func mayHedge(first, second *offeredListener) bool {
+	if first == nil || second == nil || second.IsRetained {
+		return false
+	}
+	return second.Rank <= first.Rank || second.HedgeGroup != 0 && second.HedgeGroup == first.HedgeGroup
 }
 
 // endHedge runs when the dial is about to end.

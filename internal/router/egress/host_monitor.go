@@ -18,6 +18,8 @@ const (
 	minProbedSilence = 20 * time.Millisecond
 	// roundTripTolerance is the error in a host's round trip that the margins of ingresses and devices cover.
 	roundTripTolerance = 25 * time.Millisecond
+	// initialProbeCount probes follow each other at score.ProbeInterval, because a slow host looks healthy through a router that has restarted.
+	initialProbeCount = 8
 	// silenceSampleInterval is the time after which a probe that has failed fails again. Repeated loss stalls a connection for seconds.
 	silenceSampleInterval = 800 * time.Millisecond
 )
@@ -143,6 +145,8 @@ func (e *Egress) takeProbeAnswer(now clock.Instant, host *Host, header *protocol
 		interval = score.ProbeInterval / 2
 	} else if monitor.score.IsAvoided() {
 		interval = avoidedProbeInterval
+	} else if monitor.requestID < initialProbeCount {
+		interval = score.ProbeInterval
 	}
 	monitor.sampledAt, monitor.reachedAt, monitor.openCount = now, monitor.dueAt, 0
 	// A fixed interval could stay in phase with the period of a CPU quota.

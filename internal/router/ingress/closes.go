@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -16,6 +17,8 @@ type closeQueue struct {
 	// groups holds circuits that closed for the same reason. requestID is 0 until the first group is sent, and it then takes no more.
 	groups    []*wirev1.Closed
 	requestID uint64
+	// resets holds the reason of each circuit in groups whose stream must not resume.
+	resets map[uint64]*apiv1.Error
 	// progressAt is when the queue was created, or a group was last acknowledged.
 	progressAt clock.Instant
 	timer      clock.Timer
@@ -25,11 +28,14 @@ type closeQueue struct {
 func (c *circuit) notifyListener(now clock.Instant, reason *apiv1.Error, resumeTimeout time.Duration) {
 	target := c.listener
 	if target.closes == nil {
-		target.closes = &closeQueue{progressAt: now, timer: clock.Timer{Fire: target.sendCloses}}
+		target.closes = &closeQueue{resets: map[uint64]*apiv1.Error{}, progressAt: now, timer: clock.Timer{Fire: target.sendCloses}}
 		target.resumeCloses(now)
 	}
-	// Groups are sent one at a time, so few values must be distinct.
 	queue := target.closes
+	if apierror.Code(reason.GetCode()) != apierror.CircuitLost {
+		queue.resets[c.sequence] = reason
+	}
+	// Groups are sent one at a time, so few values must be distinct.
 	resumeWithinMs := uint32(resumeTimeout.Round(time.Second).Milliseconds())
 	for index, group := range slices.Backward(queue.groups) {
 		isAlike := group.Error.GetCode() == reason.GetCode() && group.ResumeWithinMs == resumeWithinMs
@@ -39,6 +45,17 @@ func (c *circuit) notifyListener(now clock.Instant, reason *apiv1.Error, resumeT
 		}
 	}
 	queue.groups = append(queue.groups, &wirev1.Closed{Sequences: []uint64{c.sequence}, Error: reason, ResumeWithinMs: resumeWithinMs})
+}
+
+// explainUnknownCircuit returns the answer to a segment from source, which may be nil. After CIRCUIT_LOST the listener
+// would take the stream off its circuit, miss a reset that is still queued, and wait for a resumption.
+func explainUnknownCircuit(source *listener, sequence uint64) *apiv1.Error {
+	if source != nil && source.closes != nil {
+		if reason := source.closes.resets[sequence]; reason != nil {
+			return reason
+		}
+	}
+	return newError(apierror.CircuitLost, "the ingress has no such circuit")
 }
 
 func (l *listener) resumeCloses(now clock.Instant) {
@@ -70,6 +87,9 @@ func (l *listener) sendCloses(now clock.Instant) {
 
 func (l *listener) acknowledgeCloses(now clock.Instant, requestID uint64) {
 	if queue := l.closes; queue != nil && queue.requestID != 0 && queue.requestID == requestID {
+		for _, sequence := range queue.groups[0].Sequences {
+			delete(queue.resets, sequence)
+		}
 		queue.groups = queue.groups[1:]
 		queue.requestID = 0
 		queue.progressAt = now

@@ -10,6 +10,13 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
+const (
+	// scoringDuration is the time in which an egress finds a host slow that has just bound there.
+	scoringDuration = 2 * time.Second
+	// stallMemory is how long a listener that has answered after a silence is expected to do so again.
+	stallMemory = 20 * time.Second
+)
+
 // listenerAvoidance lets a listener that was slow regain its dials gradually. Slowness orders listeners and routes, and refuses nothing.
 type listenerAvoidance struct {
 	// isSlow is discovery.Priority.IsSlow.
@@ -17,17 +24,27 @@ type listenerAvoidance struct {
 	// Until returnEndsAt some dials take the listener at rank, which it would have if it were still slow.
 	returnEndsAt clock.Instant
 	rank         uint32
+	// Until stallsUntil the listener has recently answered after its first timeout.
+	stallsUntil clock.Instant
 }
 
-// update also starts a return for an egress that has restarted, and has yet to score the listener.
-func (a *listenerAvoidance) update(now clock.Instant, isSlow bool) (hasChanged bool) {
-	if isSlow == a.isSlow {
-		return false
+// update delays a return by up to scoringDuration while hasSlowRecord: the egress that disagrees may have no samples,
+// because it has restarted or the host has connected again.
+func (a *listenerAvoidance) update(now clock.Instant, isSlow, hasSlowRecord bool) (hasChanged bool) {
+	previous := *a
+	if isSlow {
+		a.returnEndsAt = 0
+	} else if a.isSlow {
+		a.returnEndsAt = now.Add(scoringDuration + score.ReturnDuration)
 	}
-	if *a = (listenerAvoidance{isSlow: isSlow}); !isSlow {
-		a.returnEndsAt = now.Add(score.ReturnDuration)
+	if a.isSlow = isSlow; !hasSlowRecord {
+		a.returnEndsAt = min(a.returnEndsAt, now.Add(score.ReturnDuration))
 	}
-	return true
+	return *a != previous
+}
+
+func (l *listener) hasSlowRecord() bool {
+	return slices.ContainsFunc(l.terminators, func(each terminator) bool { return each.record.IsSlow })
 }
 
 func markSlow(priority discovery.Priority) discovery.Priority {
@@ -44,7 +61,7 @@ func (l *listener) isReturning(now clock.Instant) bool {
 func (l *listener) describeReturn(now clock.Instant, offered *wirev1.OfferedListener) *wirev1.OfferedListener {
 	if l.isReturning(now) {
 		offered.AvoidedRank = l.avoidance.rank
-		offered.ReturnElapsedMs = uint32((score.ReturnDuration - l.avoidance.returnEndsAt.Sub(now)).Milliseconds())
+		offered.ReturnElapsedMs = int32((score.ReturnDuration - l.avoidance.returnEndsAt.Sub(now)).Milliseconds())
 	}
 	return offered
 }
@@ -82,5 +99,20 @@ func (l *listener) findHostRoundTrip() (longest time.Duration) {
 func (l *listener) isKnownLate(now clock.Instant) bool {
 	isFull := l.load != nil && l.load.host.IsActive(now)
 	hasSlowRoutes := l.routes.isSlow(l.routes.selectRoute(now, 0)) && l.routes.isSlow(l.routes.selectRoute(now, 1))
-	return l.avoidance.isSlow || isFull || hasSlowRoutes
+	return l.avoidance.isSlow || isFull || hasSlowRoutes || now < l.avoidance.stallsUntil
+}
+
+// recordLateAnswer lengthens the listener's timeout if a false alarm would send its dials to a worse precedence, or if its
+// egress is of v0.4.1 and measures no round trip. Otherwise its stalls only move dials to an equal listener.
+func (l *listener) recordLateAnswer(now clock.Instant) {
+	hasEqual, hasWorse := false, false
+	for _, other := range l.service.listeners {
+		if other != l && other.computeRank() < retainedRank {
+			hasEqual, hasWorse = hasEqual || other.hedgeGroup <= l.hedgeGroup, hasWorse || other.hedgeGroup > l.hedgeGroup
+		}
+	}
+	isUnmeasured := slices.ContainsFunc(l.terminators, func(each terminator) bool { return each.record.Version == 0 })
+	if isUnmeasured || hasWorse && !hasEqual {
+		l.avoidance.stallsUntil = now.Add(stallMemory)
+	}
 }

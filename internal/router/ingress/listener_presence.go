@@ -15,8 +15,8 @@ type listenerPresence struct {
 	// settings holds at settingsIndex. It is nil for the defaults.
 	settings      *wirev1.ListenerSettings
 	settingsIndex uint64
-	// rank and weight are from the last rankListeners.
-	rank, weight uint32
+	// rank, weight and hedgeGroup are from the last rankListeners.
+	rank, weight, hedgeGroup uint32
 	// isListed says that the service's current ticket lists the listener.
 	isListed bool
 	// isOmitted says that the ticket may lack the listener only for want of room. isLocating says that a controller is being asked.

@@ -33,7 +33,7 @@ func (c *Client) newOffer(now clock.Instant, cached *service, binding ids.Bindin
 	for _, listed := range cached.listeners {
 		if listed.isOffered() && (listed.successor == nil || c.acceptsSuccessors) {
 			offer.Listeners = append(offer.Listeners, listed.describeReturn(now, &wirev1.OfferedListener{
-				Binding: uint64(listed.binding), Statement: listed.statement, Rank: listed.computeRank(), Weight: listed.weight,
+				Binding: uint64(listed.binding), Statement: listed.statement, Rank: listed.computeRank(), Weight: listed.weight, HedgeGroup: listed.hedgeGroup,
 				RoundTripUs: uint32((listed.routes.findLongestRoundTrip() + listed.findHostRoundTrip()).Microseconds()), IsRetained: listed.isRetained, Successor: listed.successor,
 			}))
 		}

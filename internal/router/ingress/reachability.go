@@ -323,6 +323,9 @@ func (l *listener) recordArrival(now clock.Instant, flags protocol.Flags, path p
 	} else {
 		l.routes.clearSuspicion(now)
 	}
+	if isLate := monitor.state == listenerSilent && !l.isRetained; isLate {
+		l.recordLateAnswer(now)
+	}
 	l.isRetained = false
 	monitor.firstProbeAt, monitor.lastProbeAt = 0, 0
 	monitor.isProbed, monitor.isAwaited = false, false

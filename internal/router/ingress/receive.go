@@ -3,7 +3,6 @@ package ingress
 import (
 	"cmp"
 
-	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
@@ -24,7 +23,7 @@ func (t *Ingress) HandleFrame(now clock.Instant, flags protocol.Flags, header *p
 		t.sendMessage(now, 0, header.NewReply(protocol.KindMessage), &wirev1.CircuitMessage{Body: &wirev1.CircuitMessage_Closed{Closed: &wirev1.Closed{
 			Sequences: []uint64{header.Sequence}, ResumeWithinMs: uint32(protocol.ResumeTimeout.Milliseconds()),
 			AgesMs: t.listCloseAgesMs(now, header, []uint64{header.Sequence}),
-			Error:  newError(apierror.CircuitLost, "the ingress has no such circuit"),
+			Error:  explainUnknownCircuit(source, header.Sequence),
 		}}})
 	case header.Kind == protocol.KindMessage:
 		if message := new(wirev1.CircuitMessage); message.UnmarshalVT(body) == nil {

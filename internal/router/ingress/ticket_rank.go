@@ -33,6 +33,14 @@ func (l *listener) computePriority() discovery.Priority {
 	return l.service.cache.computePriority(l.settings, records...)
 }
 
+// computeHedgeGroup returns OfferedListener.hedge_group.
+func (l *listener) computeHedgeGroup(class discovery.Class) uint32 {
+	if l.isRankedByController() {
+		return 0
+	}
+	return uint32(class) + 1
+}
+
 // rankListeners follows each change of the records or the settings of the ticket's listeners.
 func (s *service) rankListeners(now clock.Instant) {
 	s.rankedDigest = s.cache.pool.Feed.SettingsDigest()
@@ -42,7 +50,7 @@ func (s *service) rankListeners(now clock.Instant) {
 		priorities[index] = listed.computePriority()
 		// A frame from the listener overrules the controllers, so computeRank adds this.
 		priorities[index].Class &^= discovery.Offline
-		if listed.avoidance.update(now, priorities[index].IsSlow) {
+		if listed.avoidance.update(now, priorities[index].IsSlow, listed.hasSlowRecord()) {
 			s.outdateOffers()
 		}
 		if now < listed.avoidance.returnEndsAt {
@@ -59,8 +67,9 @@ func (s *service) rankListeners(now clock.Instant) {
 		if listed.weight > 0 && weight == 0 {
 			listed.disabledAt = now
 		}
-		if uint32(rank) != listed.rank || weight != listed.weight {
-			listed.rank, listed.weight = uint32(rank), weight
+		hedgeGroup := listed.computeHedgeGroup(priorities[index].Class)
+		if uint32(rank) != listed.rank || weight != listed.weight || hedgeGroup != listed.hedgeGroup {
+			listed.rank, listed.weight, listed.hedgeGroup = uint32(rank), weight, hedgeGroup
 			s.outdateOffers()
 		}
 	}

@@ -175,20 +175,70 @@ func TestWeightDividesDialsWithinOneRank(t *testing.T) {
 	}
 }
 
-func TestHealthyStandbyReplacesSlowPreferredHost(t *testing.T) {
+// The stalls are long enough for an avoidance and a hedge, and too short for the ingress to find the host silent.
+func TestSlownessOutweighsCostAndNoPrecedence(t *testing.T) {
+	const interval = 20 * time.Millisecond
+	shortStalls := slowness{runningShare: 0.1, minStall: 90 * time.Millisecond, maxStall: 90 * time.Millisecond}
+	for name, testCase := range map[string]struct {
+		first, second apiv1.Precedence
+		isReplaced    bool
+	}{
+		"cost":      {isReplaced: true},
+		"preferred": {first: apiv1.Precedence_PRECEDENCE_PREFERRED},
+		"standby":   {second: apiv1.Precedence_PRECEDENCE_STANDBY},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newTwoHostScript(t, 4, 3)
+			s.commit(store.Put(
+				&apiv1.HostSettings{Service: "alpha", Host: s.host.name, Precedence: testCase.first},
+				&apiv1.HostSettings{Service: "alpha", Host: s.hosts[1].name, Precedence: testCase.second, Cost: 1000}))
+			s.runFor(2 * time.Second)
+			undo := s.host.slowDown(shortStalls)
+			first := s.dialFor(2*avoidanceTimeout, interval, pattern{requestSize: 64, replySize: 64})
+			during := s.dialFor(5*time.Second, interval, requestPattern)
+			if len(s.findRouter(3).listAvoidances()) == 0 {
+				t.Fatal("avoidance_count=0, expected the slow host")
+			}
+			undo()
+			s.runFor(25 * time.Second)
+			after := s.dialFor(time.Second, interval, requestPattern)
+			all := slices.Concat(first, during, after)
+			if s.expectSuccess(all); !testCase.isReplaced && countOffered(all, s.hosts[1]) > 0 {
+				t.Errorf("the host with the worse precedence got %d of %d dials, expected none", countOffered(all, s.hosts[1]), len(all))
+			}
+			if testCase.isReplaced && countOffered(during, s.host)+countOffered(after, s.hosts[1]) > 0 {
+				t.Errorf("the slow host got %d dials, and the other %d after its recovery, expected none", countOffered(during, s.host), countOffered(after, s.hosts[1]))
+			}
+		})
+	}
+}
+
+func TestHedgeGoesToNoWorsePrecedence(t *testing.T) {
 	s := newTwoHostScript(t, 4, 3)
-	s.commit(store.Put(
-		&apiv1.HostSettings{Service: "alpha", Host: s.host.name, Precedence: apiv1.Precedence_PRECEDENCE_PREFERRED},
-		&apiv1.HostSettings{Service: "alpha", Host: s.hosts[1].name, Precedence: apiv1.Precedence_PRECEDENCE_STANDBY}))
+	s.commit(store.Put(&apiv1.HostSettings{Service: "alpha", Host: s.hosts[1].name, Precedence: apiv1.Precedence_PRECEDENCE_STANDBY}))
 	s.runFor(2 * time.Second)
-	undo := s.host.slowDown(graySlowness)
-	s.dialFor(avoidanceTimeout, 20*time.Millisecond, requestPattern)
-	during := s.dialFor(5*time.Second, 20*time.Millisecond, requestPattern)
-	undo()
-	s.runFor(25 * time.Second)
-	after := s.dialFor(time.Second, 20*time.Millisecond, requestPattern)
-	if s.expectSuccess(slices.Concat(during, after)); countOffered(during, s.host) > 0 || countOffered(after, s.hosts[1]) > 0 {
-		t.Errorf("the slow host got %d dials, and the standby %d after its recovery, expected none", countOffered(during, s.host), countOffered(after, s.hosts[1]))
+	s.expectRequest(time.Second)
+	s.host.pause()
+	dials := s.dialFor(120*time.Millisecond, 120*time.Millisecond, pattern{requestSize: 64, replySize: 64})
+	s.host.resume()
+	if s.expectSuccess(dials); countOffered(dials, s.hosts[1]) > 0 {
+		t.Error("the standby got the dial, expected only the host that stalled")
+	}
+}
+
+func TestRestartOfEgressSendsNoDialToSlowHost(t *testing.T) {
+	s := newTwoHostScript(t, 4, 3)
+	s.host.slowDown(graySlowness)
+	s.dialFor(2*avoidanceTimeout, 20*time.Millisecond, requestPattern)
+	var dials []*transfer
+	for index := range 8 {
+		egress := s.findRouter(3 + index%2)
+		restartProcess(egress.process)
+		s.waitUntil("the hosts bind", 20*time.Second, func() bool { return egress.node.Egress.TerminatorCount() == 2 })
+		dials = append(dials, s.dialFor(6*time.Second, 20*time.Millisecond, requestPattern)...)
+	}
+	if s.expectSuccess(dials); countOffered(dials, s.host) > 0 {
+		t.Errorf("the slow host got %d of %d dials, expected none", countOffered(dials, s.host), len(dials))
 	}
 }
 
@@ -281,4 +331,54 @@ func TestHostThatGivesUpOnSilentRoutersKeepsItsStreams(t *testing.T) {
 		}
 		s.expectDelivery(opened.client, time.Second)
 	}
+}
+
+func TestRestartedEgressSoonFindsIdleSlowHost(t *testing.T) {
+	s := newScript(t)
+	s.host.slowDown(graySlowness)
+	egress := s.findRouter(3)
+	for range 12 {
+		restartProcess(egress.process)
+		s.waitUntil("the host binds", 20*time.Second, func() bool { return egress.node.Egress.TerminatorCount() > 0 })
+		s.waitUntil("the egress finds the host slow", avoidanceTimeout, func() bool { return len(egress.listAvoidances()) > 0 })
+	}
+}
+
+// The host answers the opens before the ingress has sent it their closes. A server that takes one connection at a time would wait for them.
+func TestStreamsThatDialsHaveLeftEndWhenTheirHostResumes(t *testing.T) {
+	s := newTwoHostScript(t, 4, 3)
+	s.dialFor(time.Second, 20*time.Millisecond, requestPattern)
+	s.host.pause()
+	dials := s.dialFor(quotaSlowness.maxStall, 10*time.Millisecond, idlePattern)
+	s.host.resume()
+	s.expectSuccess(dials)
+	if s.runFor(time.Second); countOffered(dials, s.host)+countOffered(dials, s.hosts[1]) == len(dials) {
+		t.Fatal("no dial has reached both hosts, expected some")
+	}
+	for _, each := range dials {
+		if len(each.hosts) == 2 && each.hosts[0].isOpen() == each.hosts[1].isOpen() {
+			t.Errorf("stream %d has is_open=%t at both hosts 1s after the stall, expected it open at one", each.number, each.hosts[0].isOpen())
+		}
+	}
+}
+
+// One stall in 3 s is too few for an avoidance, and each is long enough for the ingress to find the host silent.
+func TestRepeatedStallsSendNoDialToStandby(t *testing.T) {
+	s := newTwoHostScript(t, 4, 3)
+	s.commit(store.Put(&apiv1.HostSettings{Service: "alpha", Host: s.hosts[1].name, Precedence: apiv1.Precedence_PRECEDENCE_STANDBY}))
+	s.runFor(2 * time.Second)
+	var dials []*transfer
+	for index := range 6 {
+		s.host.pause()
+		s.schedule(240*time.Millisecond, s.host.resume)
+		if started := s.dialFor(3*time.Second, 20*time.Millisecond, requestPattern); index > 0 {
+			dials = append(dials, started...)
+		}
+	}
+	if s.expectSuccess(dials); countOffered(dials, s.hosts[1]) > 0 {
+		t.Errorf("the standby got %d of %d dials after the first stall, expected none", countOffered(dials, s.hosts[1]), len(dials))
+	}
+	s.host.crash(stateSilent)
+	s.dialFor(2*time.Second, 20*time.Millisecond, pattern{requestSize: 64, replySize: 64})
+	s.expectRequest(100 * time.Millisecond)
 }

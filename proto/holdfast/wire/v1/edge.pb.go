@@ -1299,8 +1299,10 @@ type OfferedListener struct {
 	IsSuspect bool `protobuf:"varint,6,opt,name=is_suspect,json=isSuspect,proto3" json:"is_suspect,omitempty"`
 	// Nonzero while a listener that was slow regains its share: the rank for the dials that must still avoid it.
 	AvoidedRank uint32 `protobuf:"varint,200,opt,name=avoided_rank,json=avoidedRank,proto3" json:"avoided_rank,omitempty"`
-	// With avoided_rank: the argument of score.ComputeReturnShare when the offer was sent.
-	ReturnElapsedMs uint32 `protobuf:"varint,201,opt,name=return_elapsed_ms,json=returnElapsedMs,proto3" json:"return_elapsed_ms,omitempty"`
+	// With avoided_rank: the argument of score.ComputeReturnShare when the offer was sent. It is negative until the return starts.
+	ReturnElapsedMs int32 `protobuf:"zigzag32,201,opt,name=return_elapsed_ms,json=returnElapsedMs,proto3" json:"return_elapsed_ms,omitempty"`
+	// Equal for listeners whose ranks differ only by slowness, cost and distance, or 0 if the ingress does not know.
+	HedgeGroup uint32 `protobuf:"varint,202,opt,name=hedge_group,json=hedgeGroup,proto3" json:"hedge_group,omitempty"`
 	// Set if statement names another binding.
 	Successor     *Successor `protobuf:"bytes,180,opt,name=successor,proto3" json:"successor,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1393,9 +1395,16 @@ func (x *OfferedListener) GetAvoidedRank() uint32 {
 	return 0
 }
 
-func (x *OfferedListener) GetReturnElapsedMs() uint32 {
+func (x *OfferedListener) GetReturnElapsedMs() int32 {
 	if x != nil {
 		return x.ReturnElapsedMs
+	}
+	return 0
+}
+
+func (x *OfferedListener) GetHedgeGroup() uint32 {
+	if x != nil {
+		return x.HedgeGroup
 	}
 	return 0
 }
@@ -1867,7 +1876,7 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\x0ehas_new_ticket\x18\x04 \x01(\bR\fhasNewTicket\x12:\n" +
 	"\x19silent_egress_name_hashes\x18\x82\x01 \x03(\aR\x16silentEgressNameHashes\x12\x19\n" +
 	"\aoffline\x18\xf0\x01 \x03(\x06R\aoffline\x12&\n" +
-	"\x0econtroller_ids\x18\xf1\x01 \x03(\rR\rcontrollerIds\"\xe6\x02\n" +
+	"\x0econtroller_ids\x18\xf1\x01 \x03(\rR\rcontrollerIds\"\x88\x03\n" +
 	"\x0fOfferedListener\x12\x18\n" +
 	"\abinding\x18\x01 \x01(\x06R\abinding\x12\x1c\n" +
 	"\tstatement\x18\x02 \x01(\fR\tstatement\x12\x12\n" +
@@ -1879,7 +1888,9 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\n" +
 	"is_suspect\x18\x06 \x01(\bR\tisSuspect\x12\"\n" +
 	"\favoided_rank\x18\xc8\x01 \x01(\rR\vavoidedRank\x12+\n" +
-	"\x11return_elapsed_ms\x18\xc9\x01 \x01(\rR\x0freturnElapsedMs\x12:\n" +
+	"\x11return_elapsed_ms\x18\xc9\x01 \x01(\x11R\x0freturnElapsedMs\x12 \n" +
+	"\vhedge_group\x18\xca\x01 \x01(\rR\n" +
+	"hedgeGroup\x12:\n" +
 	"\tsuccessor\x18\xb4\x01 \x01(\v2\x1b.holdfast.wire.v1.SuccessorR\tsuccessor\"\x8e\x01\n" +
 	"\x06Unbind\x12\x18\n" +
 	"\abinding\x18\x01 \x01(\x06R\abinding\x12(\n" +

@@ -536,6 +536,7 @@ func (m *OfferedListener) CloneVT() *OfferedListener {
 	r.IsSuspect = m.IsSuspect
 	r.AvoidedRank = m.AvoidedRank
 	r.ReturnElapsedMs = m.ReturnElapsedMs
+	r.HedgeGroup = m.HedgeGroup
 	r.Successor = m.Successor.CloneVT()
 	if rhs := m.Statement; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -1809,6 +1810,9 @@ func (this *OfferedListener) EqualVT(that *OfferedListener) bool {
 		return false
 	}
 	if this.ReturnElapsedMs != that.ReturnElapsedMs {
+		return false
+	}
+	if this.HedgeGroup != that.HedgeGroup {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3493,8 +3497,15 @@ func (m *OfferedListener) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HedgeGroup != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HedgeGroup))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.ReturnElapsedMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReturnElapsedMs))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint32(m.ReturnElapsedMs)<<1)^uint32((m.ReturnElapsedMs>>31))))
 		i--
 		dAtA[i] = 0xc
 		i--
@@ -4624,7 +4635,10 @@ func (m *OfferedListener) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AvoidedRank))
 	}
 	if m.ReturnElapsedMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReturnElapsedMs))
+		n += 2 + protohelpers.SizeOfZigzag(uint64(m.ReturnElapsedMs))
+	}
+	if m.HedgeGroup != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HedgeGroup))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7991,7 +8005,7 @@ func (m *OfferedListener) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReturnElapsedMs", wireType)
 			}
-			m.ReturnElapsedMs = 0
+			var v int32
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -8001,7 +8015,28 @@ func (m *OfferedListener) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ReturnElapsedMs |= uint32(b&0x7F) << shift
+				v |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = int32((uint32(v) >> 1) ^ uint32(((v&1)<<31)>>31))
+			m.ReturnElapsedMs = v
+		case 202:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HedgeGroup", wireType)
+			}
+			m.HedgeGroup = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HedgeGroup |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
