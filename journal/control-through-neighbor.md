@@ -25,6 +25,7 @@ A neighbor now holds the query until it has something to offer, and a link that 
 In the simulation a router has a controller again 7 s after a cut. The three cases of the minority and the forbidden router pass, and 500 seeds of all faults with these connections break no invariant.
 
 The simulation's other tests cut a router from the controllers in order to keep it uninformed. There a cut also covers the paths through neighbors, unless a test enables them.
+With the paths enabled in every file that cuts routers from controllers, four tests fail. None reports a broken invariant: each expects a router to stay uninformed.
 
 ## Cost
 

@@ -35,6 +35,18 @@ Removing the feed's judgment, the rule for a gap, or the refill of a partial tic
 So small services gain nothing, and a fire's statuses cost more. The benchmark asks for the same tickets whatever it is told, so it shows none of the saved requests.
 The first version derived the old form for each connection, which made those statuses cost 5.5 times as much as before. The connections that are at the same position now share one.
 
+**A cold start fetched tickets twice.** A controller answers a new subscription with its last 10 s of changes, and that status can pass the prefetch's reply. The ingress saw listeners that its empty ticket lacked, and asked again. It now waits for the reply, and ranks again only if a record has changed.
+With 80 real routers, 200 services and 10,400 tickets to fetch, two runs each on shared cores:
+
+| | v0.4.1 | Before | Now |
+|---|---|---|---|
+| Tickets sent | Not counted | 12,391, 13,785 | 10,599, 10,998 |
+| Control bytes | 11.6, 10.2 MB | 12.0, 12.7 MB | 10.9, 11.3 MB |
+| Routers' CPU | 3.3, 3.3 s | 3.7, 3.8 s | 4.1, 3.7 s |
+
+That was first taken for the cause of runs with 220 routers that sent 69 to 155 MB, where v0.4.1 had sent 34. Those runs lacked CPU, and v0.4.1 sent 127 MB in another.
+Late egresses are found lost or slow, every controller sends each of their records to every subscriber, and routers ask for tickets and routes, which makes them later still. Nothing bounds that loop yet. Slow verdicts are a new input to it.
+
 ## Options
 
 Only the chosen ones were built.
