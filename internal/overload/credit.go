@@ -16,6 +16,8 @@ const (
 	standingGrowth = 0.25
 	// maxRemoteDelay is the wait in a queue beyond this node at which the credit shrinks.
 	maxRemoteDelay = 200 * time.Millisecond
+	// maxAnswerTime is the answer time that no distance explains. A queue that never drains would otherwise become the base delay.
+	maxAnswerTime = 2 * time.Second
 	// maxReportedDelay is that wait as a node on the way reports it. One stall does not reach it.
 	maxReportedDelay = maxRoundGap + targetDelay
 	// maxAnswerGap is the pause between two answers that shows a stall or a lost packet. A full queue delivers evenly.
@@ -50,6 +52,11 @@ type Credit struct {
 // Request is one unanswered request of a Credit.
 type Request struct {
 	sentAt, sentAtProgress clock.Instant
+}
+
+// ExcludeDelay returns the request as if it had been sent delay later, so that requests to servers at different distances are comparable.
+func (r Request) ExcludeDelay(delay time.Duration) Request {
+	return Request{r.sentAt.Add(delay), r.sentAtProgress.Add(delay)}
 }
 
 // NewCredit returns an idle Credit. path names the way to the server in refusals and in its Load.
@@ -106,8 +113,12 @@ func (c *Credit) Release(key uint64) {
 // RecordAnswer is Release for a request that was answered. It reports whether that has waited in a standing queue.
 func (c *Credit) RecordAnswer(now clock.Instant, key uint64, answered Request) (hasQueued bool) {
 	c.progress.advance(now)
-	c.baseDelay.recordSample(now, now.Sub(answered.sentAt))
-	hasQueued = isRecent(now, c.queueReportedAt, 2*updateInterval) || c.progress.now.Sub(answered.sentAtProgress) > c.baseDelay.getMinimum()+maxRemoteDelay
+	c.baseDelay.recordSample(now, max(now.Sub(answered.sentAt), 1))
+	baseDelay := c.baseDelay.getMinimum()
+	if now.Sub(answered.sentAt) > maxAnswerTime {
+		baseDelay = 0
+	}
+	hasQueued = c.progress.now.Sub(answered.sentAtProgress) > baseDelay+maxRemoteDelay || isRecent(now, c.queueReportedAt, 2*updateInterval)
 	growth := 1.0
 	if c.level.isFull || isRecent(now, c.queueReportedAt, standingDuration) {
 		growth = standingGrowth
@@ -129,11 +140,16 @@ func (c *Credit) Deadline(now clock.Instant) clock.Instant {
 	case float64(c.unansweredCount) < c.limit:
 		return now
 	}
-	return max(now, c.startedAt.Add(creditProbeInterval))
+	// An answer that has queued shows that the others are not lost. More requests would keep their queue from draining.
+	probeAt := c.startedAt.Add(creditProbeInterval)
+	if c.HasStandingQueue(now) {
+		probeAt = max(probeAt, min(c.queuedAnswerAt, c.startedAt).Add(standingDuration))
+	}
+	return max(now, probeAt)
 }
 
 // Advance starts the tasks that have credit. The unanswered requests may all be lost, so it starts one in each
-// creditProbeInterval in any case.
+// creditProbeInterval in any case, or in each standingDuration behind a standing queue.
 func (c *Credit) Advance(now clock.Instant) {
 	c.TakeLoad(now)
 	for c.Deadline(now) == now && c.startTask(now) {

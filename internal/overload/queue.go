@@ -78,6 +78,9 @@ func newQueue(node string, maxGap time.Duration) queue {
 
 func (q *queue) countTasks() int { return q.recent.Len() + q.late.Len() }
 
+// HasBacklog reports whether a task waits.
+func (q *queue) HasBacklog() bool { return q.countTasks() > 0 }
+
 // Enqueue follows a TryStart that has failed.
 func (q *queue) Enqueue(now clock.Instant, task Task) {
 	task.queuedAt = q.progress.now

@@ -160,9 +160,6 @@ func (s *Scheduler) MeasureRound(now clock.Instant) time.Duration {
 	return now.Sub(s.turnEndedAt)
 }
 
-// HasBacklog reports whether a task waits.
-func (s *Scheduler) HasBacklog() bool { return s.countTasks() > 0 }
-
 // TakeMaxDelay returns the longest wait of a task since the last call.
 func (s *Scheduler) TakeMaxDelay(now clock.Instant) time.Duration {
 	delay := max(s.maxDelay, s.recent.Delay(s.progress.now.Add(s.MeasureRound(now))))

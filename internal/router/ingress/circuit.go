@@ -38,6 +38,8 @@ type circuit struct {
 	isAwaited bool
 	// openRequest holds credit of the listener until isRouted.
 	openRequest overload.Request
+	// transitRequest holds the ingress's transitCredit until isRouted. It is zero if the open took no transit router.
+	transitRequest overload.Request
 	// nextSteerAt is when the stream may be told to leave a slow route, or 0 if it has used none.
 	nextSteerAt clock.Instant
 	// movedAt is when the stream was last told to leave a draining router or a slow route, or 0.
@@ -173,7 +175,9 @@ func (c *circuit) selectOpenRoutes(now clock.Instant, isRepeat bool, size int) (
 		return 1, false
 	case !isRepeat && (entry.drawAvoided(now, 1) || c.listener.avoidsRoute(now, 1)):
 		return 0, false
-	case isSmall && c.listener.hasStandingQueue(now), !isRepeat && c.listener.canSpareCopy(now):
+	case isSmall && !isRepeat && t.transitCredit.limits(now, c.listener):
+		return entry.selectRoute(now, t.transitCredit.selectRouteIndex(c.listener)), false
+	case isSmall && t.hasStandingQueue(now, c.listener), !isRepeat && c.listener.canSpareCopy(now):
 		return entry.selectRoute(now, c.listener.credit.nextRouteIndex), false
 	default:
 		return entry.selectRoute(now, 0), isSmall

@@ -55,7 +55,7 @@ type Client struct {
 
 	session  session
 	circuits ordered.Map[uint64, *circuit]
-	// waitingOpens holds, by channel, the opens that wait for a controller or a probe, and waiters what waits for each request.
+	// waitingOpens holds, by channel, the opens that wait for a controller, a probe or credit, and waiters what waits for each request.
 	waitingOpens ordered.Map[uint64, *open]
 	waiters      ordered.Map[dialKey, []controllers.ReplyHandler]
 	// waitingSize is the bytes of both.

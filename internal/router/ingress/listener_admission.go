@@ -9,48 +9,62 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
 
-// maxRouteProofAge is how long an answer shows that its route works.
-const maxRouteProofAge = 250 * time.Millisecond
+const (
+	// maxRouteProofAge is how long an answer shows that its route works.
+	maxRouteProofAge = 250 * time.Millisecond
+	// closedCreditDelay lets the closes of dials that were canceled together arrive. Otherwise each would start the open of the next.
+	closedCreditDelay = 20 * time.Millisecond
+)
 
 // listenerAdmission is what limits the new opens to a listener.
 type listenerAdmission struct {
 	// load is nil unless the host or a node on the way is overloaded.
 	load *listenerLoad
 	// credit is nil unless the listener has had an open lately.
-	credit *openCredit
+	credit *listenerCredit
 }
 
-// openCredit bounds the unanswered opens and resumptions to one listener.
+// openCredit bounds unanswered opens and resumptions, and starts the waiting ones.
 type openCredit struct {
 	*overload.Credit
-	timer clock.Timer
+	timers *clock.Queue
+	timer  clock.Timer
+}
+
+// listenerCredit is the credit of one listener.
+type listenerCredit struct {
+	*openCredit
 	// nextRouteIndex is the route of the last answer, or the other one if that answer had queued.
 	nextRouteIndex int
 	answeredAt     clock.Instant
 }
 
-func (l *listener) getOrCreateCredit() *openCredit {
+func newOpenCredit(timers *clock.Queue, path string) *openCredit {
+	created := &openCredit{Credit: overload.NewCredit(path), timers: timers}
+	created.timer.Fire = func(now clock.Instant) {
+		created.Advance(now)
+		timers.Schedule(&created.timer, created.Deadline(now))
+	}
+	return created
+}
+
+func (l *listener) getOrCreateCredit() *listenerCredit {
 	if l.credit == nil {
-		created := &openCredit{Credit: overload.NewCredit(fmt.Sprintf("the path from router %q to service %q", l.pool.Config().GetName(), l.service.name))}
-		created.timer.Fire = func(now clock.Instant) {
-			created.Advance(now)
-			l.Timers.Schedule(&created.timer, created.Deadline(now))
-		}
-		l.credit = created
+		l.credit = &listenerCredit{openCredit: newOpenCredit(&l.Timers, fmt.Sprintf("the path from router %q to service %q", l.pool.Config().GetName(), l.service.name))}
 	}
 	return l.credit
 }
 
-// scheduleWaitingOpens follows each change of the listener's credit.
-func (l *listener) scheduleWaitingOpens(now clock.Instant) {
-	if deadline := l.credit.Deadline(now); deadline != clock.Never {
-		l.Timers.ScheduleBy(&l.credit.timer, deadline)
+// scheduleWaitingOpens follows each change of the credit.
+func (c *openCredit) scheduleWaitingOpens(now clock.Instant) {
+	if deadline := c.Deadline(now); deadline != clock.Never {
+		c.timers.ScheduleBy(&c.timer, deadline)
 	}
 }
 
-// hasStandingQueue reports whether the opens to the listener wait in a queue on the way.
-func (l *listener) hasStandingQueue(now clock.Instant) bool {
-	return l.credit != nil && l.credit.HasStandingQueue(now)
+// hasStandingQueue reports whether the opens to target wait in a queue on the way.
+func (t *Ingress) hasStandingQueue(now clock.Instant, target *listener) bool {
+	return target.credit != nil && target.credit.HasStandingQueue(now) || t.transitCredit.limits(now, target) && t.transitCredit.HasStandingQueue(now)
 }
 
 // canSpareCopy reports whether resumptions wait for this router's processor, while credit.nextRouteIndex is known to work.
@@ -61,22 +75,31 @@ func (l *listener) canSpareCopy(now clock.Instant) bool {
 // takeCredit counts the open of a new circuit as unanswered, until its first segment or its close.
 func (c *circuit) takeCredit(now clock.Instant) {
 	c.openRequest = c.listener.getOrCreateCredit().Take(now, uint64(c.client.identity))
+	c.takeTransitCredit(now)
 }
 
 // recordOpenAnswer runs at the first segment of a circuit, which has arrived on the reverse of path.
 func (c *circuit) recordOpenAnswer(now clock.Instant, path protocol.Path) {
 	credit := c.listener.credit
 	credit.nextRouteIndex, credit.answeredAt = max(c.listener.routes.findPath(path), 0), now
+	c.recordTransitAnswer(now, path)
 	if credit.RecordAnswer(now, uint64(c.client.identity), c.openRequest) {
 		credit.nextRouteIndex = 1 - credit.nextRouteIndex
 	}
-	c.listener.scheduleWaitingOpens(now)
+	credit.scheduleWaitingOpens(now)
 }
 
 // releaseCredit runs at the close of a circuit.
 func (c *circuit) releaseCredit(now clock.Instant) {
 	if !c.isRouted {
-		c.listener.credit.Release(uint64(c.client.identity))
-		c.listener.scheduleWaitingOpens(now)
+		c.releaseFrom(now, c.listener.credit.openCredit)
+		if c.transitRequest != (overload.Request{}) {
+			c.releaseFrom(now, c.client.ingress.transitCredit.openCredit)
+		}
 	}
+}
+
+func (c *circuit) releaseFrom(now clock.Instant, credit *openCredit) {
+	credit.Release(uint64(c.client.identity))
+	credit.scheduleWaitingOpens(now.Add(closedCreditDelay))
 }

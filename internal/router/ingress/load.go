@@ -2,6 +2,7 @@ package ingress
 
 import (
 	"maps"
+	"math"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
@@ -69,6 +70,10 @@ func (t *Ingress) combineRouteLoads(now clock.Instant, entry *routeEntry) (combi
 	if combined = first; firstRouter != secondRouter {
 		combined = first.Scale(max(firstShare, 0))
 	}
+	if firstShare >= 0 && first.Delay(now)+second.Delay(now) == 0 {
+		// These levels are ending. A router that gets no open sends no news, so its last level would keep all opens on the other.
+		firstShare = 0.5
+	}
 	// The listeners behind the same routers share a level at a device, as do those of one host's process.
 	combined.Process = uint64(min(firstRouter, secondRouter))<<32 | uint64(max(firstRouter, secondRouter))
 	return combined, firstShare
@@ -97,7 +102,7 @@ func (t *Ingress) mayBeQueued(now clock.Instant, source *circuit) bool {
 	}
 	level, _ := t.findRouteLoad(now, source.path)
 	index := source.listener.routes.findPath(source.path)
-	isQueued := level.IsActive(now) || source.listener.hasStandingQueue(now)
+	isQueued := level.IsActive(now) || t.hasStandingQueue(now, source.listener)
 	return isQueued && index >= 0 && source.listener.routes.routes[index].isUsable(now)
 }
 
@@ -111,6 +116,13 @@ func (t *Ingress) findLevel(now clock.Instant, target *listener) (level overload
 	}
 	if target.credit != nil {
 		level = level.Tighten(now, target.credit.TakeLoad(now))
+	}
+	if t.transitCredit.limits(now, target) {
+		if shared := overload.NewReport(now, t.transitCredit.TakeLoad(now)); shared.Interval(now) > level.Interval(now) {
+			// No pair of routers has this value, and all of these listeners share one level at a device.
+			shared.Process = math.MaxUint64
+			return shared, 0
+		}
 	}
 	return level, hostID
 }
@@ -140,7 +152,7 @@ func (t *Ingress) outdateUninformedOffers(now clock.Instant, target *listener) {
 // sendLoad tells client of a change in the level of target. A frame with flow and
 // flags follows, so it costs no write. It returns the level, and the interval that client obeyed before.
 func (t *Ingress) sendLoad(now clock.Instant, client *Client, target *listener, flow protocol.Flow, flags protocol.Flags) (level overload.Report, previous time.Duration) {
-	hasCreditLevel := target.credit != nil && target.credit.HasLevel()
+	hasCreditLevel := target.credit != nil && target.credit.HasLevel() || t.transitCredit.limits(now, target)
 	if target.load == nil && len(t.routerLoads) == 0 && !hasCreditLevel {
 		return level, 0
 	}

@@ -15,7 +15,10 @@ func (c *Client) admitOpen(now clock.Instant, target *listener, request *open) (
 	}
 	channel := request.header.Channel
 	refusal = c.ingress.refuseUninformedOpen(now, c, target, channel)
-	credit := target.getOrCreateCredit()
+	credit := target.getOrCreateCredit().openCredit
+	if shared := &c.ingress.transitCredit; shared.limits(now, target) {
+		credit = shared.openCredit
+	}
 	if refusal != nil || credit.TryStart(now, uint64(c.identity)) {
 		return refusal, false
 	}
@@ -31,7 +34,7 @@ func (c *Client) admitOpen(now clock.Instant, target *listener, request *open) (
 			}
 		},
 	})
-	target.scheduleWaitingOpens(now)
+	credit.scheduleWaitingOpens(now)
 	c.ingress.outdateUninformedOffers(now, target)
 	return nil, true
 }

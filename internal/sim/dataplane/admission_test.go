@@ -1,10 +1,12 @@
 package dataplane
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/overload"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
@@ -98,4 +100,44 @@ func TestBackloggedIngressSendsResumptionsOnOneRoute(t *testing.T) {
 	if openCount > len(streams)*3/2 {
 		t.Errorf("open_count=%d for stream_count=%d, expected under 1.5 for each", openCount, len(streams))
 	}
+}
+
+// holdOpensForCredit starts more dials than the credit allows, behind a line that delays every answer by a second.
+func (s *script) holdOpensForCredit() (burst []*transfer) {
+	s.disableLoadCheck()
+	s.dialAndWait(s.client, smallRequest)
+	for _, egress := range s.listRouters(3, 4) {
+		s.findCondition(s.host.process, egress).queueDelay = time.Second
+	}
+	for range 300 {
+		burst = append(burst, s.client.dial("alpha", smallRequest))
+	}
+	s.runFor(2 * s.regionLatency)
+	return burst
+}
+
+// expectNoFurtherDelivery requires that of the dials of burst, only those with the first credit reach the host.
+func (s *script) expectNoFurtherDelivery(burst []*transfer) {
+	s.t.Helper()
+	s.runFor(dialTimeout)
+	if count := countDialsAt(s.host, burst); count == 0 || count > 70 {
+		s.t.Errorf("delivered_count=%d of %d, expected about 64", count, len(burst))
+	}
+}
+
+func TestOpensThatWaitForCreditEndWithTheirPermission(t *testing.T) {
+	s := newScript(t)
+	burst := s.holdOpensForCredit()
+	s.revoke(s.getDialPermission())
+	s.expectNoFurtherDelivery(burst)
+}
+
+func TestOpensThatWaitForCreditEndWithTheirDials(t *testing.T) {
+	s := newScript(t)
+	burst := s.holdOpensForCredit()
+	for _, each := range burst {
+		each.isAborted = true
+		s.client.runStep(func(now clock.Instant) { each.cancel(now, context.Canceled) })
+	}
+	s.expectNoFurtherDelivery(burst)
 }

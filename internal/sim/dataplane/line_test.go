@@ -29,8 +29,13 @@ func (l *line) reserve(now clock.Instant, flags protocol.Flags) time.Duration {
 }
 
 func TestFullLinesOfTransitRoutersCauseNoCollapse(t *testing.T) {
+	newLoadScript(t).overloadTransitLines(0.4, 5*time.Second)
+}
+
+// overloadTransitLines offers twice what the lines of the transit routers carry, and checks the goodput and the recovery.
+func (s *script) overloadTransitLines(minShare float64, recoveryBound time.Duration) {
 	const capacity, overloadDuration = 100, 20 * time.Second
-	s := newLoadScript(t)
+	t := s.t
 	established := s.openStream(pattern{isKeptOpen: true, clientPeriod: time.Second})
 	s.offerLoad(s.clients, capacity, time.Second)
 	transits := s.listRouters(5, 6, 7)
@@ -43,14 +48,23 @@ func TestFullLinesOfTransitRoutersCauseNoCollapse(t *testing.T) {
 		p.line.frameTime = 2 * time.Second / time.Duration(frameCount)
 	}
 	offered := s.offerLoad(s.clients, 2*capacity, overloadDuration)
-	s.offerLoad(s.clients, capacity/2, 5*time.Second)
-	s.expectAllDials("from 5s after the overload", s.offerLoad(s.clients, capacity/2, 2*time.Second), time.Second)
+	s.offerLoad(s.clients, capacity/2, recoveryBound)
+	s.expectAllDials("after the recovery", s.offerLoad(s.clients, capacity/2, 2*time.Second), time.Second)
 	unknownCount := countUnknownOutcomes(offered)
 	share := float64(countDials(offered, 2*time.Second)) / overloadDuration.Seconds() / capacity
 	t.Logf("goodput_share=%.2f unknown_count=%d of %d", share, unknownCount, len(offered))
-	if share < 0.4 || unknownCount > len(offered)/20 || !established.client.isOpen() {
+	if share < minShare || unknownCount > len(offered)/20 || !established.client.isOpen() {
 		t.Errorf("goodput_share=%.2f unknown_count=%d stream_error=%v, expected no collapse", share, unknownCount, established.client.err)
 	}
+}
+
+// Each listener has too few unanswered opens for its own credit to throttle them. Their probes share the lines.
+func TestFullLinesOfTransitRoutersWithManyListenersCauseNoCollapse(t *testing.T) {
+	newScript(t, func(s *script) {
+		for range 21 {
+			s.addDevice("", 1)
+		}
+	}, addHosts(59)).overloadTransitLines(0.15, 8*time.Second)
 }
 
 func TestHostBehindASlowLineIsNotCongested(t *testing.T) {

@@ -304,15 +304,30 @@ func TestRouterOverloadWithManyListenersEndsWithItsCause(t *testing.T) {
 	const capacity, hostCount = 400, 12
 	for role, routerIDs := range map[string][]int{"transit": {5, 6, 7}, "egress": {3, 4}} {
 		t.Run(role, func(t *testing.T) {
-			s := newLoadScript(t, func(s *script) {
-				for range hostCount - 1 {
-					s.addDevice("alpha", 3, 4)
-				}
-			})
+			s := newLoadScript(t, addHosts(hostCount-1))
 			limited := s.listRouters(routerIDs...)
 			s.limitCapacity(capacity, limited...)
 			s.runOverload(capacity, 10, limited...)
 		})
+	}
+}
+
+// With this seed one router's level ends first. Half of the capacity of both would fill that router.
+func TestEndingLevelsKeepBothRoutesInUse(t *testing.T) {
+	t.Setenv("HOLDFAST_SEED", "7")
+	const capacity = 400
+	s := newLoadScript(t, addHosts(11))
+	transits := s.listRouters(5, 6, 7)
+	s.limitCapacity(capacity, transits...)
+	s.runOverload(capacity, 10, transits...)
+}
+
+// addHosts adds count hosts of alpha behind both egresses.
+func addHosts(count int) func(*script) {
+	return func(s *script) {
+		for range count {
+			s.addDevice("alpha", 3, 4)
+		}
 	}
 }
 
