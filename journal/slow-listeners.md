@@ -127,6 +127,18 @@ The ingress now answers with the queued reason: 0 of 87. The server still sees a
 
 `TestRouterOverloadWithManyListenersEndsWithItsCause/transit` fails for 1 of 12 seeds with and without those probes. When the level ends, all opens take one route, and the test's remaining load is 85% to 100% of one transit router's capacity.
 
+**Not fixed: a healthy host near its capacity is avoided.** Two equal hosts in the deterministic simulation, Poisson arrivals for 20 s, four seeds. The table has the share of dials within 150 ms.
+
+| Load, of their joint capacity | With the verdict | With it switched off |
+|---|---|---|
+| 75% | over 99%, and none is avoided | the same |
+| 85% | 56%, 63%, 98%, 99% | 91%, 94%, 98%, 99% |
+| 92% | 35% to 60% | 62% to 91% |
+
+No dial failed, and load did not oscillate. A busy host answers 15 to 50 ms late before it has a level. Once it is avoided the other is full, and takes all that its level admits, with the queue that goes with that. The rest keeps the first from recovering.
+Two rules that excused a late probe while the host got opens and kept sending changed nothing, and were not kept: it works in batches, with silences of 30 to 40 ms, which look like stalls.
+The next thing to try is at the ingress: let slowness lower no rank while every other listener of that precedence has a level.
+
 ## Limits
 
 - A verdict needs one controller that the egress and the ingress both reach. Without any, only the hedge and the ingress's probe act.

@@ -382,3 +382,34 @@ func TestRepeatedStallsSendNoDialToStandby(t *testing.T) {
 	s.dialFor(2*time.Second, 20*time.Millisecond, pattern{requestSize: 64, replySize: 64})
 	s.expectRequest(100 * time.Millisecond)
 }
+
+// The egresses' reports have no version and no round trip, as those of v0.4.1.
+func TestHostsOnLongLinesBehindPreviousReleaseAreSilentOnlyOnce(t *testing.T) {
+	s := newScript(t, func(s *script) {
+		s.addDevice("alpha", 4, 3)
+		for _, host := range s.hosts {
+			host.lineLatency = 100 * time.Millisecond
+		}
+		for _, egress := range s.listRouters(3, 4) {
+			egress.filter = func(conn *connection, sent frame) {
+				isToController := slices.ContainsFunc(s.controllers, func(c *controller) bool { return c.process == conn.peer.owner })
+				if message := new(wirev1.RouterMessage); isToController && message.UnmarshalVT(sent.payload) == nil && message.GetPresence() != nil {
+					message.GetPresence().Version = 0
+					for _, presence := range message.GetPresence().Terminators {
+						presence.Version, presence.HostRoundTripMs = 0, 0
+					}
+					sent.payload = encode(message)
+				}
+				conn.queue(sent)
+			}
+		}
+	})
+	shape := pattern{requestSize: 64, replySize: 64}
+	s.runFor(3 * time.Second)
+	s.dialFor(4*time.Second, time.Second, shape)
+	dials := s.dialFor(12*time.Second, time.Second, shape)
+	const limit = 300 * time.Millisecond
+	if longest := slices.Max(s.expectSuccess(dials)); longest > limit {
+		t.Errorf("a dial took %s, expected at most %s", longest, limit)
+	}
+}
