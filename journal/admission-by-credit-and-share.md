@@ -102,3 +102,32 @@ I took the repeated opens of a slow herd for retransmissions after a suspicion. 
 - At 400 dials a second over a line with 5% loss, about one seed in six still fails dials.
 - Resumptions do not travel in batches, so a router that needs over 50 s for them still loses streams.
 - Nothing changed for small messages that fill a host's line, for the streams of a busy host after a stall, or for a client without CPU. In the last case the first round trip's dials are already a second of work.
+
+## An independent test
+
+**A host at its capacity has not regressed.** With 200 devices and equal cost for each frame, the simulated host failed 237 dials at 1.1 times its capacity and 1,261 at 1.3, against 521 and 1,340 before. On a quiet machine three real runs showed no regression either.
+
+**Full transit lines with many listeners collapsed.** Three times the lines' capacity, for 20 s:
+
+| Hosts | Before credit: goodput; backlog of a line | Credit of each listener | With the shared credit |
+|---|---|---|---|
+| 1 | 13%; 3 s | 89%; 0.1 s | 85 to 93%; 0.1 s |
+| 3 | Not run | 17 to 19%; 3 to 13 s | 16 and 24%; 1 and 8 s |
+| 12 | 14%; 9 s | 11%; 70 s, and 72% of the outcomes unknown | 24 and 60%; 2 and 0.2 s |
+| 60 | 13%; 10 s | 15%; 77 s, and 88% unknown | 54 to 58%; 0.3 s at most |
+
+Each listener's answers were too far apart for the progress clock, its probes alone filled the lines, and the queue became its base delay.
+`ingress/transit_admission.go` keeps one more credit for all opens over transit routers. It is enforced only after 0.25 s in which every answer had queued, from four hosts, so dead hosts and a few slow ones delay no other.
+That gave most of the gain. One probe a second behind a standing queue took 60 hosts from 44 to 65% to 54 to 58%, and their longest stall from 2.4 to 1.8 s.
+No base delay beyond 2 s took the worst backlog with 12 hosts from 10.5 to 3.4 s. One choice of route for all listeners left the goodput as it was, and 8 of 8 seeds recovered within 8 s, against 6.
+Where the onset leaves seconds of backlog, the pings, repairs and probes of late streams take most of the line, and the goodput stays near 20%. Holding back repeated opens on a suspect route changed nothing.
+
+**An ending level kept all opens on one route.** One router's last report was a few microseconds and the other's was 0, so the first got no open, and sent no news for 1.5 s. The other ran at 90%. Routes now share evenly once neither reports a queue. One seed in 12 recovered late, and now none of 16.
+
+**Busy identities made an ingress full at once.** At the onset of a tenfold load its input left it few starts, so 200 identities seemed more than it serves in a second. The level jumped to a share, and the router then idled.
+The jump now needs under four waiting tasks for each source. Goodput over the first 6 s, four seeds: 68, 73, 73 and 32% before; 75, 73, 78 and 78% after.
+
+**Canceled dials delivered the waiting opens.** Each close freed credit for an open whose own close was 64 frames behind: 300 of 300 reached the host. Credit from a close is now used 20 ms later.
+
+**Not found:** why a real overloaded ingress delays its streams two to three times as long as before. At equal cost for each frame the simulation shows little difference: the longest delay at the onset is 193 ms, and was 215.
+Counting eight refusals as one task of a turn, so that a late queue is not shed at once, gained nothing there and cost 3% of the goodput.

@@ -23,6 +23,9 @@ const (
 	idleDuration = time.Second
 	// fullDuration is how long a backlog stands before the server counts as full.
 	fullDuration = 1500 * time.Millisecond
+	// maxQuietTaskCount is the mean of waiting tasks from which sources count as busy. An interval slows those, and
+	// while their input takes the processor, the rate of starts is far below the capacity.
+	maxQuietTaskCount = 4
 	// maxInterval admits a sixtieth of the quiet sources' work.
 	maxInterval = 60 * QuietInterval
 )
@@ -103,9 +106,10 @@ func (l *Level) Update(now clock.Instant, backlog Backlog) {
 		l.capacity, l.interval, l.obeyedInterval = max(l.capacity, startRate), estimate, estimate
 		l.spareAt, l.isFull = now, false
 	case l.interval > 0:
+		hasQuietSources := backlog.Length < maxQuietTaskCount*backlog.KeyCount
 		backlog.Length = min(backlog.Length, int(float64(backlog.KeyCount)*l.computeAllowance(feedbackDelay)))
 		backlog.Delay = min(backlog.Delay, max(targetDelay, time.Duration(float64(2*backlog.Length)*float64(time.Second)/l.capacity)))
-		l.adjustInterval(now, elapsed, startRate, backlog)
+		l.adjustInterval(now, elapsed, startRate, backlog, hasQuietSources)
 	}
 	l.updatedAt, l.arrivalCount, l.startCount = now, 0, 0
 	if l.sourceCounts = nil; l.interval > 0 {
@@ -120,7 +124,7 @@ func (l *Level) Update(now clock.Instant, backlog Backlog) {
 	}
 }
 
-func (l *Level) adjustInterval(now clock.Instant, elapsed time.Duration, startRate float64, backlog Backlog) {
+func (l *Level) adjustInterval(now clock.Instant, elapsed time.Duration, startRate float64, backlog Backlog, hasQuietSources bool) {
 	idle, arrivalRate := now.Sub(l.queuedAt), float64(l.arrivalCount)/elapsed.Seconds()
 	if idle < elapsed || startRate > l.capacity {
 		l.capacity = smooth(l.capacity, startRate, min(elapsed, 2*updateInterval), feedbackDelay)
@@ -129,7 +133,8 @@ func (l *Level) adjustInterval(now clock.Instant, elapsed time.Duration, startRa
 		l.spareAt = now
 	}
 	// One operation of each waiting source is more than the server can do in that time, and they are still arriving.
-	isSwamped := float64(backlog.KeyCount) > l.capacity*QuietInterval.Seconds() && arrivalRate > 1.5*l.capacity && now.Sub(l.spareAt) > feedbackDelay
+	hasExcessSources := hasQuietSources && float64(backlog.KeyCount) > l.capacity*QuietInterval.Seconds()
+	isSwamped := hasExcessSources && arrivalRate > 1.5*l.capacity && now.Sub(l.spareAt) > feedbackDelay
 	if isSwamped && !l.isFull {
 		l.obeyedInterval = max(l.obeyedInterval, time.Duration(float64(QuietInterval)*arrivalRate/l.capacity))
 	}

@@ -65,3 +65,22 @@ func TestOnlyStandingQueueShedsTasks(t *testing.T) {
 		})
 	}
 }
+
+// At the onset of a gross overload the input leaves the server few starts, so its capacity seems lower than the number of sources.
+func TestBusySourcesDoNotMakeServerFullAtOnce(t *testing.T) {
+	const sourceCount = 200
+	for tasksPerSource, isFullExpected := range map[int]bool{1: true, 10: false} {
+		level, now := Level{}, clock.Instant(time.Hour)
+		for range 10 {
+			now = now.Add(updateInterval)
+			for source := range uint64(sourceCount) {
+				level.RecordArrival(source)
+			}
+			level.RecordStarts(5)
+			level.Update(now, Backlog{Delay: RefusalTimeout, Length: tasksPerSource * sourceCount, KeyCount: sourceCount})
+		}
+		if level.isFull != isFullExpected {
+			t.Errorf("is_full=%t with tasks_per_source=%d, expected %t", level.isFull, tasksPerSource, isFullExpected)
+		}
+	}
+}
