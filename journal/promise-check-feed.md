@@ -1,0 +1,92 @@
+# Checking the promises after the feed
+
+**Problem.** In one day routers began to decide from a replicated feed, listeners became versioned records, hosts and routers learned to restart
+with no controller, slow nodes were scored and dials hedged, lists came in pages, and `per_region` arrived. Each change had its author's tests,
+mostly in the simulation. This check was written from the manual by someone who wrote none of that code, and runs real processes.
+
+## Method
+
+Five controllers, three transit and six edge routers run in a network namespace, with round trips of 4 to 64 ms between regions. 26 processes of load use only the executable,
+the SDK and the API, and record every request and result. The record is checked afterwards against the faults' own record. A seed fixes the choices, not the timing.
+The harness is an extension of an earlier one, and is not in this repository.
+
+| Faults | |
+|---|---|
+| As before | Kills, pauses, empty disks, cuts of four kinds, drains, rotations of keys |
+| Slow nodes | Stopped for 75 to 86% of each period of 0.1 to 0.7 s |
+| Lossy lines | 2 to 20% of a node's packets |
+| Restarts of routers and hosts | With no controller, or beside only controllers that missed the last edits |
+| Old disks | Up to two controllers, and one with `per_region` |
+| `per_region` (every third seed) | A region fails while the placement changes, or while a voter is being replaced |
+
+Every fourth seed has limits of 10 s. Five clients and two hosts lose and regain their rights all the time, by a policy, an attribute, `blocked` or `block`.
+Every write also changes what two watchers may list, and in odd seeds that list has two pages.
+
+| New check | Requires | Planted errors found, in one run |
+|---|---|---|
+| List state, index, age | A list equals the committed state at its index. The index never falls. A healthy cluster's list is under 6 s old | 209, 1, 27 |
+| Idempotent | A second host gets only the early data, and never an EOF. All other data reaches one host once | 1,933 |
+| No false denial, lasting grant | A right that every router has had is never denied, under any fault | 1,401, 12 |
+| Known denial | An ingress that has had a revocation for 3 s opens nothing, also after its restart | 964 |
+| Limits | No dial reaches a host after its session's expiry, or after both limits since its revocation | 3,602, 427 |
+| Other host, host regained | A host's revocation fails no dial beside a permitted host. A host serves 4 s after its right returns | 11, 5 |
+| Restart | With no controller, dials succeed 9 s after a restart of routers or hosts | 388 |
+| Slow only | While nodes are only slow or lossy, no stream is reset, and a dial at worst times out | 1,770 |
+| F4 | With `per_region`, writes and linearizable reads work 4 s after the loss of one region | 255 |
+
+The errors were planted in the record, not in the product. The 14 earlier plants were still found.
+
+## Runs
+
+60 runs of 150 to 260 s injected about 865 faults. **No run lost an acknowledged write, gave a wrong read or list, altered or repeated data, or let a revoked identity past a bound.**
+The first run of seed 1008 ended without quorum, so its record was not checked.
+
+| Commit | Seeds |
+|---|---|
+| 6e4d4c1c | 1002, 1004, 1005, 1007, 1008, 1010, 1012, 1019, 1022 |
+| 66c09bc9 | 1013, 1014, 1016, 1017, 1020, 1024, 1028, 1030, 1034 |
+| 44757e51, 56f25df5 | 1036, 1040, 1044, 1050, 1052 |
+| cfef2437 | 1044, 1050, 1053 to 1059, 1061 to 1065 |
+| 47bd3f8e | 1066, 1068, 1071, 1074 |
+| d7032aa2 | 1044, 1075, 1077, 1080, 1082 |
+| e1a17183 | 1056, 1058, 1062, 1083, 1084, 1085 |
+| 0e6f6f58 | 1008, 1059, 1087 to 1090, 1092, 1093 |
+
+They checked about 159,000 acknowledged writes, 111,000 reads, 50,000 lists, 758,000 accepted streams, 912 further copies of idempotent requests, 42,000 dials after a known denial,
+11,000 after both limits, 8,500 after a restart with no controller, and 9,700 operations after the loss of a region. Not covered: reboots, old disks of routers, staff, `tunnel`, overload and nodes of v0.4.1.
+
+## Finds
+
+- **Two voters and a lost disk end quorum although four controllers are intact** (seeds 1008 and 1056). One region's voter is away for 5 s and is demoted. Another voter
+  then starts on an old disk. The first one's return does not help. That is the stated cost of [demoting first](voter-placement.md). In 1056 a forced recovery lost no write.
+  In 1008 the logs advised that recovery, but `cluster status` advised to start controllers that were running, or `trust-disk`. That is fixed: in the repeat of 1056 it named the recovery.
+- **A dial in flight when its only host is revoked can end with `PERMISSION_DENIED`** (1013, 1050 twice, 1087), although the client has its right. A close does not say
+  whose right has ended, and a dial's second denial is final. Beside a second host it never happened, because the first denial excludes the listener.
+- **Streams were reset for 3 s after an `unblock`** (1034), at an ingress that reached only the minority which held the pending block. That is the known limit of a restored permission
+  in a minority. It ended when the router reached a current controller, 9 s after the cut and before its repair.
+
+## False reports
+
+| Seed | Report | Why it was wrong |
+|---|---|---|
+| 1004 | A stream stalled with its path intact | It counted from the local connect to `proxy`, whose dial had not succeeded |
+| 1019 | Access 19 s after a block | The open had waited in a paused transit router, and arrived after the next grant |
+| 1028 | Streams reset with their path intact | Their ingress had been killed after the session's expiry, so they could not resume |
+| 1002 | Two routes shared a transit router | 3 s after the start |
+| 1036 | A circuit had no end event | Its starved owner was killed 9 s later, and recorded `dropped` |
+| 1050 | A stall although the site had a direct link | Every transit router was slow, and none was gone |
+| 1054 | Early data had an unknown outcome | Its host's site had been cut off 0.6 s before |
+| 1064 | A host kept a stream for 55 s | Its router was paused before it had accepted the stream |
+| 1017, 1024, 1034 | No other host | A newer checker read a record that had no second host |
+
+## Time limits
+
+The machine's load average was 100 to 390 on 32 cores, and one run needs 2. Many of the first 41 runs missed a time limit: a healthy cluster refused writes, a stream stalled for over a second,
+or a controller took over 4 s to start. A timer's lag in one process explained only some, so later runs also sampled each process's wait for a processor, summed over its threads.
+It was 2.5 to 10 s a sample during those misses, and three separate clusters missed in the same ten seconds. Five of the worst seeds (1044, 1056, 1058, 1059, 1062) passed with the same settings on a quieter machine and a later commit.
+So did 18 of the last 19 runs. The other misses were not repeated one by one.
+
+The exception is seed 1092, in which the only running controller's API answered the writer nothing for 3.5 s. The writer's own timeouts of 3 s fired late, one of them by 24 s,
+and that controller answered the routers' logins within a second throughout. That points to the starved writer, and does not prove it.
+
+In 1007, 1019 and others, the streams of a device that was free to choose among sites stalled for up to 3.5 s when a site was cut off. The check fails at 4 s.
