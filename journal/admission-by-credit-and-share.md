@@ -17,7 +17,7 @@ Three things refused dials that a host had the capacity for.
 | Waits are measured on a clock that a stall advances by only 0.1 s | `overload/queue.go` |
 | An ingress bounds the unanswered opens and resumptions to each listener. The others wait, and their queue has a level like any other. | `overload/credit.go` |
 | Only a standing queue shrinks that credit. A full line delivers evenly, and a stall or a lost packet in bursts, so a pause between two answers counts as 20 ms. | The same |
-| A level only delays until its node is full: after 1.5 s of backlog, or once more identities wait than it serves in a second | `Load.is_transient` |
+| A level only delays until its node is full: after 1.5 s of backlog, or once more quiet identities wait than it serves in a second | `Load.is_transient` |
 | Up to 1 s a level leaves quiet identities alone. Only a full node goes beyond, and the level is then a share of all dials. It jumps there from the measured arrivals. | `overload/level.go`, `limit.go` |
 
 The share needs no field of its own. A device of v0.4.1 that obeys the same number as an interval is admitted about as often.

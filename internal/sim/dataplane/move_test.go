@@ -130,8 +130,8 @@ func TestIdleStreamsYieldAtSaturatedRouter(t *testing.T) {
 		t.Error("a host's data is unread after the move")
 	}
 	work, frameCount := s.countWork(), fallback.cpu.frameCount-frameCount
-	if work.circuits-before.circuits != len(streams)+2 || work.deviceRequests-before.deviceRequests > 3*len(s.clients) || frameCount > 11*len(streams) {
-		t.Errorf("frame_count=%d, and the work went from %+v to %+v, expected one circuit and 11 frames for each stream, and 3 requests for each client", frameCount, before, work)
+	if work.circuits-before.circuits != len(streams)+2 || work.deviceRequests-before.deviceRequests > 3*len(s.clients) || frameCount > 8*len(streams) {
+		t.Errorf("frame_count=%d, and the work went from %+v to %+v, expected one circuit and 8 frames for each stream, and 3 requests for each client", frameCount, before, work)
 	}
 }
 
