@@ -83,6 +83,30 @@ The violations of P5 that the report lists are waits of 1.1 to 1.7 s just after 
 At that scale 4 cores saturate: two runs failed no connect and passed F2, but were void and failed P5. One before any scoring failed 385 connects and F2.
 Its first takeover took 8.7 s, and those of the later runs 1.3 to 3.2 s.
 
+## A transfer's own queue
+
+One bulk stream made its router slow in all four site cases of `bench link`, at 20 Mbit/s with a queue of 50 ms. That benchmark has one router, so nothing moved, and goodput was 94% or more of direct TCP's.
+With two routers every device of the site left, the transfer took its queue along, and they left again.
+Now a probe that is under 180 ms late counts as on time if the link carried 8 KiB meanwhile. A retransmission timeout is longer, so 20% loss still moves all 20 clients within 10 s.
+
+Six devices with two routers, one stream that fills both directions of 20 Mbit/s, and a queue of 100 ms. Each cell is one run of 60 s on real processes, all four at once on 4 busy cores.
+
+| Line | Moves of each device before | After | Mbit/s before | After |
+|---|---|---|---|---|
+| One for both routers | 3 to 5 | 0 | 12.9 | 15.5 |
+| One for each router | 3 | 0 | 14.5 | 14.1 |
+
+Four more runs with the rule had no move. A transit router forwards segments without counting them, so its end of the link can still score that queue.
+If the queue is on the devices' own line, the transferring device moved once in 60 s. Bursts of other traffic there, which delayed echoes by up to 80 ms, moved none.
+With 1% loss on its own line, a busy device changes its ingress 8 to 14 times in 2 minutes of simulated time, against 4 to 10 before scoring. With 5% it is 6 to 10, against 8 to 12.
+
+## Routers that stall together
+
+`TestRoutersThatStallTogetherMoveNoClient` fails for 12 of 150 seeds. An idle standby has few timers, so it can stall for 0.9 s before one is late enough for `is_late`.
+On the LAN a device takes one answer without that flag as proof, moves with its streams, and returns about 20 s later.
+A burst of pings after a test ping that is 15 ms late left 6 of 150, because a ping can arrive between two stalls. It would add 1.2 s to a needed move on a busy machine, and was not kept.
+Sampling the router's timer faster after a lateness of 20 ms changed no seed.
+
 ## Controllers
 
 A router adds 200 ms to the distance of a slow controller, for calls and for the next owner. Its smoothed latency alone did not suffice: that has a sample every 10 s, and halves after one quick answer.

@@ -18,6 +18,10 @@ const (
 	// framesPerSample keeps the probes of a busy link, and their answers, under 3% of its frames.
 	framesPerSample    = 64
 	slowNoticeInterval = time.Second
+	// A probe that is under maxQueueDelay late, while the link carried minTransferSize bytes, has waited behind the link's own traffic.
+	// That queue would follow the streams to any other link. A retransmission timeout takes longer.
+	maxQueueDelay   = 180 * time.Millisecond
+	minTransferSize = 8 << 10
 )
 
 // slowNotice tells ingress of the link to peer, or of this router if that is 0.
@@ -39,6 +43,9 @@ func (l *Link) scoreAnswer(now, sentAt clock.Instant) {
 	roundTrip := l.detector.Latency.Minimum()
 	delay := now.Sub(sentAt) - roundTrip
 	isExplained := t.Timers.Lateness.Explains(now, delay) || l.peerLateness.Explains(now, delay)
+	if delay < maxQueueDelay && l.transferredSize >= minTransferSize {
+		roundTrip += delay
+	}
 	hasChanged := !isExplained && l.monitor.RecordProbe(now, sentAt, roundTrip)
 	l.sampleAt = l.monitor.DrawProbeTime(now, t.Random)
 	if !hasChanged {

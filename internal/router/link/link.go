@@ -67,6 +67,8 @@ type Link struct {
 	sampleAt clock.Instant
 	// unsampledCount counts the frames that have arrived since the last probe.
 	unsampledCount int
+	// transferredSize counts the bytes that Send and Receive have passed since the last probe.
+	transferredSize int
 	// markedSilentAt is when MarkSilentLinks last marked the link.
 	markedSilentAt clock.Instant
 	// sentAddresses is the last Table.controllerAddresses that a heartbeat on conn has carried.
@@ -110,7 +112,7 @@ func (l *Link) sendHeartbeat(now, probe, answer clock.Instant) {
 }
 
 func (l *Link) sendProbe(now clock.Instant) {
-	l.probedAt, l.sampleAt, l.unsampledCount = now, clock.Never, 0
+	l.probedAt, l.sampleAt, l.unsampledCount, l.transferredSize = now, clock.Never, 0, 0
 	if l.answerDueAt == 0 {
 		l.answerDueAt = now.Add(3 * l.detector.Latency.Timeout(edgeTimers.MinMargin))
 		l.table.Timers.ScheduleBy(&l.timer, l.answerDueAt)

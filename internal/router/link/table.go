@@ -187,6 +187,7 @@ func (t *Table) Receive(now clock.Instant, link *Link, frameType protocol.FrameT
 	if isHeartbeat {
 		link.handleHeartbeat(now, payload)
 	} else {
+		link.transferredSize += len(payload)
 		link.sampleTraffic(now, flags)
 	}
 	link.updateState(now)
@@ -206,6 +207,7 @@ func (t *Table) Send(now clock.Instant, flags protocol.Flags, header *protocol.H
 	if next == nil {
 		return false
 	}
+	next.transferredSize += len(body)
 	next.conn.Send(header.Flow(), protocol.FrameRouted, flags, header.Append(t.scratch[:0]), body)
 	return next.isUp
 }

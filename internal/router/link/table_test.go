@@ -24,6 +24,8 @@ type neighbor struct {
 	incarnation byte
 	isSilent    bool
 	isClosed    bool
+	// queueDelay adds to the round trip of a probe.
+	queueDelay time.Duration
 }
 
 func (n *neighbor) LastReceived() clock.Instant { return n.receivedAt }
@@ -40,7 +42,7 @@ func (n *neighbor) Send(_ protocol.Flow, frameType protocol.FrameType, _ protoco
 		n.owner.Timers.Schedule(&clock.Timer{Fire: func(now clock.Instant) {
 			n.receivedAt = now
 			n.owner.Receive(now, n.link, protocol.FrameHeartbeat, 0, answer)
-		}}, n.owner.now.Add(time.Millisecond))
+		}}, n.owner.now.Add(time.Millisecond+n.queueDelay))
 	}
 }
 
