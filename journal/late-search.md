@@ -31,6 +31,9 @@ In two runs of `gray-fire.yaml --scale 0.02` on a saturated machine, 3% and 8% o
 
 **Cost.** About 6 bytes in each `Welcome`. A listener that is found offline more than 3 s after it fell silent causes a second notice.
 A stream is reset, where it would have moved, if its standby reaches the host only through routers that none of its own controllers hears.
+That needs a partition in which the controllers cannot infer that the egress lives. If the standby has a link to a neighbor of the egress, they do so after about 12 s, and the stream moved for all 16 seeds.
+With two transit routers on the way, an idle stream was reset for 16 of 16 seeds, against 5 without this rule, and after a restart of the controllers for 16 against 4. The rule changed no count for a stream with unacknowledged data.
+`TestKnownIssueIdleStreamMissesStandbyWithSameControllers` shows it. A `Welcome` that names its router's links would let a device ask a standby that has a link which the ingress has lost. That is not built.
 
 **Still open.** A device that knows routers to which it has no connection opens up to two in that same second. With no controller, or with a router of v0.4.1, it asks its standby as before.
 
