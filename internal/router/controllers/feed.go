@@ -190,9 +190,9 @@ func (f *Feed) Decide(access Access) feed.Decision {
 	return f.Evaluate(new(access.newQuestion(0)), nil)
 }
 
-// Allows reports whether the replica allows access, within its lease.
-func (f *Feed) Allows(access Access) bool {
-	decision, nowMs := f.Decide(access), f.pool.ClusterTimeMs()
+// Allows reports whether the replica allows access, within its lease. nowMs is Pool.ClusterTimeMs, which costs a system call.
+func (f *Feed) Allows(nowMs int64, access Access) bool {
+	decision := f.Decide(access)
 	return decision.Verdict == feed.Allowed && nowMs != 0 && nowMs < decision.ExpiryMs
 }
 

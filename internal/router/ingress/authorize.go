@@ -12,11 +12,12 @@ func (c *Client) findUsableTicket(cached *service) *service {
 	if cached == nil || c.pool.IsBlocked(c.identity) || c.pool.IsRemoved() {
 		return nil
 	}
-	if cached.cache.readTimeMs() >= cached.expiryMs || !c.hasValidToken() {
+	nowMs := cached.cache.readTimeMs()
+	if nowMs >= cached.expiryMs || !c.hasValidToken(nowMs) {
 		return nil
 	}
 	canFetchStatement := c.lacksAttributeStatement() && c.pool.HasIndex(c.shared.attributeLossIndex)
-	if canFetchStatement || !c.pool.Feed.Allows(c.describeAccess(cached)) {
+	if canFetchStatement || !c.pool.Feed.Allows(nowMs, c.describeAccess(cached)) {
 		return nil
 	}
 	return cached
@@ -63,7 +64,7 @@ func (c *Client) authorizeOpen() *apiv1.Error {
 
 // selectAllowedIndex returns the greater index of a controller's allow and of the replica's, if that has one.
 func (c *Client) selectAllowedIndex(granted *service, answer *wirev1.ControllerMessage) uint64 {
-	if c.pool.Feed.Allows(c.describeAccess(granted)) {
+	if c.pool.Feed.Allows(c.pool.ClusterTimeMs(), c.describeAccess(granted)) {
 		return max(answer.GetDial().GetIndex(), c.pool.Feed.Index())
 	}
 	return answer.GetDial().GetIndex()

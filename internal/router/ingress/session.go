@@ -65,11 +65,12 @@ func (c *Client) SessionExpiryMs() int64 { return c.session.expiryMs }
 func (c *Client) HasSession() bool { return c.session.hasTickets && c.mayUseRouter() }
 
 func (c *Client) mayUseRouter() bool {
-	return c.hasValidToken() && c.pool.Feed.Allows(controllers.Access{Party: c.getParty(), Router: c.Self})
+	nowMs := c.pool.ClusterTimeMs()
+	return c.hasValidToken(nowMs) && c.pool.Feed.Allows(nowMs, controllers.Access{Party: c.getParty(), Router: c.Self})
 }
 
-func (c *Client) hasValidToken() bool {
-	return c.pool.ClusterTimeMs() < c.session.usableUntilMs && !c.isSigningKeyRemoved()
+func (c *Client) hasValidToken(nowMs int64) bool {
+	return nowMs < c.session.usableUntilMs && !c.isSigningKeyRemoved()
 }
 
 func (c *Client) isSigningKeyRemoved() bool {
@@ -105,9 +106,13 @@ func (c *Client) trustToken(now clock.Instant, encoded string, index uint64) {
 
 // verifyToken tries each token once for each version of the feed, which may bring its key.
 func (c *Client) verifyToken(now clock.Instant) {
-	s, replica, nowMs := &c.session, c.pool.Feed, c.pool.ClusterTimeMs()
+	s, replica := &c.session, c.pool.Feed
 	isDue := s.isUnverified && s.attemptedVersion != replica.Version()
-	if !isDue || nowMs == 0 || now < s.nextVerificationAt {
+	if !isDue || now < s.nextVerificationAt {
+		return
+	}
+	nowMs := c.pool.ClusterTimeMs()
+	if nowMs == 0 {
 		return
 	}
 	s.attemptedVersion = replica.Version()

@@ -42,10 +42,11 @@ func (c *Client) reviewSession(now clock.Instant) {
 		return
 	}
 	// The circuits that need a session last only as long as a new login may take.
-	if deadlineMs := c.pool.ClusterTimeMs() + protocol.DeviceKeepalive.Milliseconds(); c.isSigningKeyRemoved() && deadlineMs < s.expiryMs {
+	nowMs := c.pool.ClusterTimeMs()
+	if deadlineMs := nowMs + protocol.DeviceKeepalive.Milliseconds(); c.isSigningKeyRemoved() && deadlineMs < s.expiryMs {
 		s.expiryMs, s.hasLostKey = deadlineMs, true
 	}
-	if nowMs := c.pool.ClusterTimeMs(); nowMs != 0 && replica.Index() >= s.tokenIndex {
+	if nowMs != 0 && replica.Index() >= s.tokenIndex {
 		s.usableUntilMs = min(s.usableUntilMs, s.expiryMs, nowMs+token.ComputeMaxLifetime(replica.SessionTTL()).Milliseconds())
 	}
 	record, isValid := replica.FindRecord(c.identity)
