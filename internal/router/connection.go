@@ -25,10 +25,20 @@ var (
 
 // serveUntilEnd is ReadFrames for a connection that closes with ctx, and with the root of its handshake.
 func (r *Router) serveUntilEnd(ctx context.Context, secured *tls.Conn, conn *driver.Conn, handleFrame func(transport.Frame) error) error {
-	defer r.peers.Watch(secured.ConnectionState(), conn.Close)()
+	defer r.watchPeer(secured, conn)()
 	defer context.AfterFunc(ctx, conn.Close)()
 	return conn.ReadFrames(handleFrame)
 }
+
+// watchPeer and readProtocol keep tls.ConnectionState out of the frames of a reader, whose stack must stay within 8 KiB.
+//
+//go:noinline
+func (r *Router) watchPeer(secured *tls.Conn, conn *driver.Conn) (stop func()) {
+	return r.peers.Watch(secured.ConnectionState(), conn.Close)
+}
+
+//go:noinline
+func readProtocol(secured *tls.Conn) string { return secured.ConnectionState().NegotiatedProtocol }
 
 // runReaderStep is runStep for the goroutine that reads conn.
 func (r *Router) runReaderStep(conn *driver.Conn, step func(now clock.Instant)) {
@@ -41,7 +51,7 @@ func (r *Router) runReaderStep(conn *driver.Conn, step func(now clock.Instant)) 
 
 func (r *Router) serveConnection(secured *tls.Conn) {
 	var err error
-	switch secured.ConnectionState().NegotiatedProtocol {
+	switch readProtocol(secured) {
 	case protocol.Link:
 		_, _, err = r.startLink(secured)
 	case protocol.ControlProxy:
