@@ -12,6 +12,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
 	"github.com/wirrin-logistics/holdfast/internal/router/egress"
 	"github.com/wirrin-logistics/holdfast/internal/router/ingress"
+	"github.com/wirrin-logistics/holdfast/internal/system/stack"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -122,7 +123,8 @@ func (d *Device) handleMessage(now clock.Instant, message *wirev1.DeviceMessage,
 		d.SetRootID(now, pki.RootID(body.Ping.GetSavedRootId()))
 		d.handlePing(requestID, body.Ping)
 	case *wirev1.DeviceMessage_Present:
-		d.client.Present(now, body.Present.GetToken())
+		// Verification needs 9 KiB of stack, which would double that of each device's reader.
+		stack.RunOnTemporary(func() { d.client.Present(now, body.Present.GetToken()) })
 	case *wirev1.DeviceMessage_Resolve:
 		d.sendLoad(now)
 		d.handleResolve(now, message, nil)
