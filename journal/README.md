@@ -20,6 +20,8 @@ The [docs](../docs) describe the present. [bugs/](bugs) has a file for each sing
 - [Unknown elapsed time revokes the signing keys](unknown-elapsed-time.md)
 - [Old data is converted once, offline, at one controller](offline-conversion.md)
 - [The log makes every check that depends on the state](checks-in-the-log.md)
+- [A candidate has its votes confirmed](confirmed-votes.md)
+- [One voter in each region](voter-placement.md)
 
 ## Access and revocation
 
@@ -41,6 +43,9 @@ The [docs](../docs) describe the present. [bugs/](bugs) has a file for each sing
 - [A direct link needs a committed key](direct-link-keys.md)
 - [An attribute statement says when it was current](dated-attribute-statements.md)
 - [Staff names, and the order of ID tokens](staff-names-and-token-order.md)
+- [Routers decide from the replica](routers-decide.md)
+- [Listeners follow the feed's rule](listener-records.md)
+- [Lists of services travel in signed pages and deltas](service-lists.md)
 
 ## Circuits and their owners
 
@@ -71,6 +76,11 @@ The [docs](../docs) describe the present. [bugs/](bugs) has a file for each sing
 - [A site without its line](direct-links.md)
 - [What earlier faults leave in an ingress's caches](readiness.md)
 - [A controller's report pauses no path that delivers](false-loss-reports.md)
+- [A restarted listener serves with no controller](restart-without-controller.md)
+- [A router reaches a controller through a neighbor](control-through-neighbor.md)
+- [The burst 12 s after a fire](late-search.md)
+- [The slowest dials at a silent death](dial-tail.md)
+- [Two leads: the fire's doubled tail, and route requests during a fleet's restart](fire-tail-and-fleet-restarts.md)
 
 ## Devices and streams
 
@@ -85,10 +95,11 @@ The [docs](../docs) describe the present. [bugs/](bugs) has a file for each sing
 - [A stream's end needs proof, or its outcome is unknown](stream-outcomes.md)
 - [The ingress dates each close](dated-closes.md)
 - [What a host knows about UDP servers and ports](udp-evidence.md)
+- [One C library for other languages](other-languages.md)
 
 ## Overload
 
-- [Admission at the bottleneck](admission-at-the-bottleneck.md)
+- [Admission at the bottleneck](admission-at-the-bottleneck.md). **Superseded in part** by [admission-by-credit-and-share](admission-by-credit-and-share.md).
 - [Overload control](overload-control.md). **Superseded in part** by [admission-at-the-bottleneck](admission-at-the-bottleneck.md).
 - [A shortage of CPU must end by itself](overload.md). **Superseded** by [admission-at-the-bottleneck](admission-at-the-bottleneck.md).
 - [A neighbor's latency during a flood](isolation.md). **Superseded in part** by [admission-at-the-bottleneck](admission-at-the-bottleneck.md).
@@ -99,6 +110,9 @@ The [docs](../docs) describe the present. [bugs/](bugs) has a file for each sing
 - [A host enforces its own level](host-admission.md)
 - [A host's backlog stands at its egress](host-backlog.md)
 - [Refusing input cheaply, and ignoring none](input-limits.md)
+- [Admission by credit and share](admission-by-credit-and-share.md)
+- [Choosing a listener by measured delay](slow-listeners.md)
+- [Leaving slow routers, links and controllers](slow-paths.md)
 
 ## Transport
 
@@ -139,8 +153,8 @@ The [docs](../docs) describe the present. [bugs/](bugs) has a file for each sing
 - [Verdicts, loss predictions and complete lists](operator-verdicts.md)
 - [Presence, and an explanation that uses it](presence.md)
 - [The access log](access-log.md)
-- [A resolver process serves DNS when the tunnel does not](tunnel-resolver.md)
-- [The tunnel infers no exemption](tunnel-exemptions.md)
+- [A resolver process serves DNS when the tunnel does not](tunnel-resolver.md). **Superseded in part** by [queries-behind-the-firewall](queries-behind-the-firewall.md).
+- [The tunnel infers no exemption](tunnel-exemptions.md). **Superseded in part** by [stopped-tunnel](stopped-tunnel.md).
 - [One allocator for each address of a name](gateway-names.md)
 - [A covered server has other addresses](tunnel-other-addresses.md)
 - [Tied destinations, oversized lists, and usage that looked like a denial](tied-destinations.md)
@@ -148,6 +162,8 @@ The [docs](../docs) describe the present. [bugs/](bugs) has a file for each sing
 - [Answers that cannot be proved complete](incomplete-answers.md)
 - [Every controller audits each write that it applies](audit-at-apply.md)
 - [Circuits that span a period, and the map's round trips](circuits-that-span-a-period.md)
+- [A forwarded query is taken behind the firewall](queries-behind-the-firewall.md)
+- [The resolver process keeps a stopped tunnel's filters](stopped-tunnel.md)
 
 ## Simulation and testing
 
@@ -181,3 +197,4 @@ The [docs](../docs) describe the present. [bugs/](bugs) has a file for each sing
 - [The release check of v0.3.0](release-check.md)
 - [Releases](releases.md)
 - [What fixing the known bugs by rule costs in the fire](cost-of-rules.md)
+- [Where the time goes at full size](where-the-time-goes.md)

@@ -4,5 +4,57 @@
 
 At a tenth of the size, no connect fails beside slow machines any more. Only many machines can say whether that holds for the busiest service's 2,400 connects a second and for 4,000 replicas of the feed, and where a connect's time goes there.
 
-Fixed before the run: `scenarios/data-center-fire.yaml` at scale 1, seed 111, once, with 120 shards on 126 virtual machines and 565 cores, real delays of 30, 40 and 70 ms between the regions, and `--profile`.
-No machine is replaced for its steal time, because that is among the things to measure. The run is reported whatever it shows.
+Fixed before the run: `scenarios/data-center-fire.yaml` at scale 1, seed 111, once, with `--profile` and real delays of 30, 40 and 70 ms between the regions. No machine is replaced for its steal time, because that is among the things to measure.
+The run was of e1a17183, with 120 shards on 120 virtual machines and 561 cores. Their processors differ by up to a factor of 2, and their traffic passes a tunnel that uses their own cores. The figures are those of its `time.txt` and profiles.
+
+**The run is void,** because the generator's p99 lag was 10.6 ms against a limit of 10, **and it failed P5, F2 and F3.** None of 2.2 million connects in the windows before the region's return failed. After the return, 3,744 did.
+
+## The table
+
+The *limit* of a warm connect is one round trip from its site to the nearest running host. A cold one adds one to the nearest running controller. It counts no computing, which at the roofline is under 1 ms.
+A recovery's limit is the silence that tells a death from a delay, about 100 ms, plus two round trips. A takeover's is the 0.4 s until the first router gave up the owner, plus 1.2 million circuits at the 250,000 a second that each of two controllers can set up.
+
+| Phase | Limit | Half | 90% | Slowest 1%; 0.1% | Last | Why the last were last |
+|---|---|---|---|---|---|---|
+| Set-up of 300,000 devices and 2 million circuits, by machine | not counted | 81 s | 83 s | | 84 s | No tail. Not broken down. |
+| Warm connect before the fire | 3 ms; 70 at 0.1% | 9 ms | 16 ms | 64; 95 ms | 1.1 s | Distance at 1%. Of the slowest 0.1%, 86% made a second attempt, although no fault was injected. |
+| **Warm connect in the minute after the fire** | 30 ms; 70 at 0.1% | 38 ms | 94 ms | **462; 1,384 ms** | 7.1 s | 97% of their time is queues and timeouts. They fall in the 7 s after the fire, at each router's death, and at 66 s. |
+| Cold connect in that minute | 60 ms; 100 at 0.1% | 115 ms | 237 ms | 841; 2,278 ms | 6.8 s | Two thirds of it is the login. One survivor was 90% busy, and the other's machine lost 24% of its time to the hypervisor. |
+| Warm connect with one controller | 30 ms; 70 at 0.1% | 36 ms | 60 ms | 185; 497 ms | 1.6 s | Queues: only 4% of the slowest 0.1% made a second attempt |
+| Warm connect after the return | 3 ms; 70 at 0.1% | 38 ms | 483 ms | 5.7 s; failed | failed | A feedback loop: see below |
+| The fire's last slow connect, by machine of devices | 0.25 s | 3.9 s | 4.2 s | | 7.2 s | A dial to a dead host. Its machine was 65% busy, with 6% steal. |
+| The same at the two transit routers' deaths | 0.25 s | 2.7; 3.1 s | 3.2; 3.2 s | | 3.9; 3.2 s | The measure ends with dials that start 3 s after the fault, so these are lower bounds: every machine still had slow ones then. |
+| Takeover of 1.2 million circuits | 2.9 s | 4.5 s | 5.7 s | | 8.1 s | Both survivors were short of processors, as above |
+
+Of the 34 ms of the fastest 90% of warm connects after the fire, 18.5 are the distance to the nearest host, 0.8 a farther host, 0.5 the generator, and 14 the hops inside regions, computing and queues. Before the fire those 14 are 5.5.
+
+| In the minute after the fire | Computing | Kernel | Disk | Steal | Idle |
+|---|---|---|---|---|---|
+| Median machine | 25% | 26% | 0% | 1% | 47% |
+| Machine at 90% | 31% | 25% | 0% | 12% | 32% |
+| Busiest machine, a controller's | 31% | 25% | 0% | 24% | 19% |
+
+| Role | Cores computing | Cores in the kernel | Threads waiting for a core | Share of its CPU in socket writes | In Go's scheduler |
+|---|---|---|---|---|---|
+| Access routers | 29.6 | 15.8 | 36.8 | 18% | 16% |
+| Devices | 30.8 | 11.9 | 38.8 | 11% | 17% |
+| Hosts | 14.0 | 4.7 | 15.6 | 9% | 11% |
+| Hosting routers | 5.9 | 5.3 | 13.3 | 25% | 19% |
+| Transit routers | 7.5 | 6.8 | 27.6 | 30% | 25% |
+| Controllers | 5.1 | 1.3 | 4.8 | 11% (one survivor) | not counted |
+
+The last two columns are of the whole run. Idle time is waiting for the next arrival or for the network: the load is open-loop, and no machine waits for a disk.
+
+## What it says
+
+- **The typical connect is within twice the limit after the fire, and the slowest 0.1% are 20 times above it.** So the tail is the work, and not the mean.
+- **Machines are half idle, and yet as many threads wait for a core as run.** Load arrives in bursts: one status or one death wakes a hundred routers of a process at once. A connect costs 56 socket writes after the fire, and each wakes a thread at the other end.
+  Fewer writes and wake-ups shorten these queues, and spreading out the work that follows a fault shortens them where the tail is.
+- **The busiest service is no longer special.** It has 15% of the slow connects, which is its share of all. At 81af9fb9 it had most of 5,597 failures.
+- **The return of a region is now the hardest case.** Controllers served 102,000 requests for a path, 116,000 for tickets and 71,000 lookups in 40 s, against 0, 154 and 3,000 in the 30 s before the fire. Access routers went from 32 to 58 cores, and refused dials.
+  It eased at 176 s, and began again at 189 s, when one transit router's machine lost half of its time.
+- **Routers tried 565,000 connections to dead peers in the minute after the fire,** and asked for routes 207,000 times. Neither was traced.
+
+## What stands in the way
+
+The wake-ups and the bursts above, and steal time: 15 cores on average, and up to 60% of one machine. One run cannot separate the product's tail from the machines'. No part of this was optimized yet.
