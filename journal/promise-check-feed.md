@@ -87,6 +87,6 @@ It was 2.5 to 10 s a sample during those misses, and three separate clusters mis
 So did 18 of the last 19 runs. The other misses were not repeated one by one.
 
 The exception is seed 1092, in which the only running controller's API answered the writer nothing for 3.5 s. The writer's own timeouts of 3 s fired late, one of them by 24 s,
-and that controller answered the routers' logins within a second throughout. That points to the starved writer, and does not prove it.
+and that controller answered the routers' logins within a second throughout. That points to the starved writer, and does not prove it. A 61st run repeated that seed and commit on a quiet machine, and passed.
 
 In 1007, 1019 and others, the streams of a device that was free to choose among sites stalled for up to 3.5 s when a site was cut off. The check fails at 4 s.
