@@ -77,6 +77,10 @@ above, 214 and 216 against 193 and 220 µs at 600. At 900, `handleResolve` is ba
 is below 100 ms, and a refused connect counts as infinitely late. Waiting or refusing earlier would lower the result at
 the same CPU. That is a hypothesis: on this machine both versions refused connects at both rates.
 
+One search of both versions at the same time, after the changes above, did not reproduce the gap. Neither finished within
+110 s. v0.4.1 refused connects in 5 of 6 steps between 724 and 843 connects/s, and the new version in 0 of 7,
+at 182 to 217 against 140 to 172 µs for each connect. They ran on different cores, whose other load may explain that.
+
 For a herd of 3,000, as shares of the 14,027 samples of d7032aa2:
 
 | Work | Share | In v0.4.1 |
