@@ -17,6 +17,17 @@ func expectDenied(t *testing.T, pool *Pool, access Access, allowedIndex uint64, 
 	}
 }
 
+// restartPool saves the pool's state, and returns a second pool that has loaded it from directory.
+func (w *world) restartPool(t *testing.T, directory string) *Pool {
+	t.Helper()
+	saveState(w.pool.StateStore)
+	state, err := LoadStateStore(directory, &pki.Credentials{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return NewPool(w.now, &w.Environment, state, w)
+}
+
 func TestRevocationWithoutFeedIsSuspectedAcrossRestart(t *testing.T) {
 	w, directory := newWorld(t), t.TempDir()
 	w.pool.path, w.pool.feedFile.path = filepath.Join(directory, stateFileName), filepath.Join(directory, feedFileName)
@@ -25,15 +36,28 @@ func TestRevocationWithoutFeedIsSuspectedAcrossRestart(t *testing.T) {
 	if len(w.pool.feedFile.saveSoon) == 0 {
 		t.Error("no save was requested for a new loss")
 	}
-	saveState(w.pool.StateStore)
-	state, err := LoadStateStore(directory, &pki.Credentials{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, pool := range []*Pool{w.pool, NewPool(w.now, &w.Environment, state, w)} {
+	for _, pool := range []*Pool{w.pool, w.restartPool(t, directory)} {
 		expectDenied(t, pool, Access{Party: Party{Identity: 7}}, 10, true)
 		expectDenied(t, pool, Access{Party: Party{Identity: 7}}, 11, false)
 		expectDenied(t, pool, Access{Party: Party{Identity: 8}}, 10, false)
+	}
+}
+
+// The first controller to announce index 11 names no identity, and the others then repeat that index.
+func TestRevocationOfEverythingWithoutFeedIsSuspectedAcrossRestart(t *testing.T) {
+	w, directory := newWorld(t), t.TempDir()
+	w.pool.path, w.pool.feedFile.path = filepath.Join(directory, stateFileName), filepath.Join(directory, feedFileName)
+	for index, changes := range []*wirev1.Changes{
+		{RevocationIndex: 11, Everything: true},
+		{RevocationIndex: 11, Identities: []uint32{7}, Denials: []*wirev1.Denial{{IdentityId: 7}}},
+		{RevocationIndex: 11, Identities: []uint32{7}, Denials: []*wirev1.Denial{{IdentityId: 7}}},
+	} {
+		w.controllers[index].status.Index, w.controllers[index].status.Changes = 11, changes
+		w.runFor(time.Second)
+	}
+	for _, pool := range []*Pool{w.pool, w.restartPool(t, directory)} {
+		expectDenied(t, pool, Access{Party: Party{Identity: 7}}, 10, true)
+		expectDenied(t, pool, Access{Party: Party{Identity: 7}}, 11, false)
 	}
 }
 

@@ -131,10 +131,12 @@ func TestLateReplyLeavesNoOutdatedTicket(t *testing.T) {
 			if online := s.listOnline(); slices.Contains(online, 1) {
 				t.Errorf("online=%v after an outdated ticket, expected that binding 1 stays withdrawn", online)
 			}
-			for range 2 {
-				if len(s.requests) > 0 {
-					s.answerRequest(0, successor)
+			// One more request is needed unless a reply has listed the successor.
+			if !slices.Contains(s.listOnline(), 2) {
+				if len(s.requests) != 1 {
+					t.Fatalf("request_count=%d after an outdated ticket, expected 1", len(s.requests))
 				}
+				s.answerRequest(0, successor)
 			}
 			if online := s.listOnline(); !slices.Equal(online, []ids.Binding{2}) || len(s.requests) != 0 {
 				t.Errorf("online=%v request_count=%d, expected binding 2 and no request", online, len(s.requests))

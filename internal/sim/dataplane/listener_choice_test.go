@@ -175,6 +175,22 @@ func TestWeightDividesDialsWithinOneRank(t *testing.T) {
 	}
 }
 
+func TestHealthyHostWithHigherCostReplacesSlowHost(t *testing.T) {
+	const interval = 20 * time.Millisecond
+	s := newTwoHostScript(t, 4, 3)
+	s.commit(store.Put(&apiv1.HostSettings{Service: "alpha", Host: s.hosts[1].name, Cost: 1000}))
+	s.runFor(2 * time.Second)
+	undo := s.host.slowDown(graySlowness)
+	s.dialFor(avoidanceTimeout, interval, requestPattern)
+	during := s.dialFor(5*time.Second, interval, requestPattern)
+	undo()
+	s.runFor(25 * time.Second)
+	after := s.dialFor(time.Second, interval, requestPattern)
+	if s.expectSuccess(slices.Concat(during, after)); countOffered(during, s.host) > 0 || countOffered(after, s.hosts[1]) > 0 {
+		t.Errorf("the slow host got %d dials, and the other %d after its recovery, expected none", countOffered(during, s.host), countOffered(after, s.hosts[1]))
+	}
+}
+
 // The stalls are long enough for an avoidance and a hedge, and too short for the ingress to find the host silent.
 func TestSlownessOutweighsCostAndNoPrecedence(t *testing.T) {
 	const interval = 20 * time.Millisecond

@@ -82,12 +82,12 @@ func (s *script) overloadEgresses() []*transfer {
 
 func TestSuddenOverloadOfEgressesCausesFewUnknownOutcomes(t *testing.T) {
 	offered := newLoadScript(t).overloadEgresses()
-	if count := countUnknownOutcomes(offered); count > len(offered)/50 {
-		t.Errorf("unknown_count=%d of %d, expected at most 2%%", count, len(offered))
+	if count := countUnknownOutcomes(offered); count > len(offered)/100 {
+		t.Errorf("unknown_count=%d of %d, expected at most 1%%", count, len(offered))
 	}
 }
 
-// About two seeds in five show it.
+// About one seed in four shows it.
 func TestKnownIssueSuddenOverloadOfEgressesRefusesSlowly(t *testing.T) {
 	var s *script
 	seed, count := 0, 0
