@@ -58,6 +58,7 @@ func TestRevocationOfEverythingWithoutFeedIsSuspectedAcrossRestart(t *testing.T)
 	for _, pool := range []*Pool{w.pool, w.restartPool(t, directory)} {
 		expectDenied(t, pool, Access{Party: Party{Identity: 7}}, 10, true)
 		expectDenied(t, pool, Access{Party: Party{Identity: 7}}, 11, false)
+		expectDenied(t, pool, Access{Party: Party{Identity: 8}}, 10, true)
 	}
 }
 

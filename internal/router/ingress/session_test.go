@@ -143,11 +143,14 @@ func (f *fixture) presentToken(t *testing.T, lifetime time.Duration) {
 }
 
 // openFlaggedCircuit opens a circuit of a service with close_on_session_expiry.
-func (f *fixture) openFlaggedCircuit() {
+func (f *fixture) openFlaggedCircuit() { f.openFlaggedCircuitAt(1) }
+
+// openFlaggedCircuitAt takes the setting from a ticket that was issued at index.
+func (f *fixture) openFlaggedCircuitAt(index uint64) {
 	listed := &wirev1.TicketListener{Binding: 1, Weight: 1, Egresses: []*wirev1.TicketEgress{{RouterId: 2}}}
 	ticket := &wirev1.Ticket{ServiceId: 1, CloseOnSessionExpiry: true, Listeners: []*wirev1.TicketListener{listed}}
-	f.ingress.tickets.getOrCreate(f.now, 1).store(f.now, &ticketAnswer{Ticket: ticket, index: 1})
-	f.client.addCircuit(f.now, f.ingress.tickets.listeners[1], 1, 1)
+	f.ingress.tickets.getOrCreate(f.now, 1).store(f.now, &ticketAnswer{Ticket: ticket, index: index})
+	f.client.addCircuit(f.now, f.ingress.tickets.listeners[1], 1, index)
 }
 
 func TestSessionExpiryClosesEveryFlaggedCircuit(t *testing.T) {
@@ -157,6 +160,12 @@ func TestSessionExpiryClosesEveryFlaggedCircuit(t *testing.T) {
 			f.presentToken(t, time.Second)
 			f.runFor(1100 * time.Millisecond)
 			f.openFlaggedCircuit()
+		},
+		"only a ticket from ahead of the replica has the setting": func(t *testing.T, f *fixture) {
+			f.announceCluster(t)
+			f.announceEdit(t, &wirev1.FeedRecord{Kind: wirev1.FeedKind_FEED_KIND_SERVICE, Id: 1})
+			f.presentToken(t, time.Second)
+			f.openFlaggedCircuitAt(f.index + 1)
 		},
 		"the dial is answered before the first beacon": func(t *testing.T, f *fixture) {
 			f.client.HandleLogin(f.now, &wirev1.LoginReply{Index: 1, Token: issueToken(t, signingKey, newClaims(time.Second))})
