@@ -89,6 +89,8 @@ type Pool struct {
 	// changesIndex is the index up to which every change has been heard, and
 	// revocationIndex the last index that is known to have taken a permission away.
 	changesIndex, revocationIndex uint64
+	// hasAppliedSlowLinks says that a status has caused a HandleAvailability since the last heartbeat.
+	hasAppliedSlowLinks bool
 	// blockWaiters wait for the next request of JudgeBlocks, which follows the answer if isJudgingBlocks.
 	blockWaiters    []func(now clock.Instant)
 	isJudgingBlocks bool
@@ -199,6 +201,7 @@ func (p *Pool) sendHeartbeats(now clock.Instant) {
 	p.offerBlocks(now)
 	p.prefetchProofs(now)
 	p.superviseSavedCache()
+	p.hasAppliedSlowLinks = false
 	p.handler.HandleAvailability(now)
 	heartbeat := p.newHeartbeat(now)
 	for _, session := range p.sessions {

@@ -97,11 +97,13 @@ type world struct {
 	controllers []*fakeController
 	changeCount int
 	blocked     []ids.Identity
+	// availabilityCount counts the calls of HandleAvailability, and slowLinks is from the last.
+	availabilityCount int
+	slowLinks         []*wirev1.SlowLink
 }
 
 func (w *world) ReportPresence(clock.Instant, *Session)                     {}
 func (w *world) HandleConfig(clock.Instant, *wirev1.RouterConfig, bool)     {}
-func (w *world) HandleAvailability(clock.Instant)                           {}
 func (w *world) HandleRevoke(clock.Instant, ids.Controller, *wirev1.Revoke) {}
 func (w *world) HandleBlockEnd(clock.Instant, ids.Identity)                 {}
 func (w *world) ExportCache(*wirev1.SavedCache)                             {}
@@ -110,6 +112,10 @@ func (w *world) HandleRemoval(clock.Instant)                                {}
 func (w *world) NewHeartbeat(clock.Instant) *wirev1.Heartbeat               { return &wirev1.Heartbeat{} }
 func (w *world) HandleBlock(_ clock.Instant, identity ids.Identity) {
 	w.blocked = append(w.blocked, identity)
+}
+func (w *world) HandleAvailability(clock.Instant) {
+	w.availabilityCount++
+	w.slowLinks = w.pool.ListSlowLinks()
 }
 func (w *world) HandleChanges(_ clock.Instant, changes *wirev1.Changes) {
 	w.changeCount += len(changes.Identities)

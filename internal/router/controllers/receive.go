@@ -94,7 +94,9 @@ func (p *Pool) handleStatus(now clock.Instant, session *Session, status *wirev1.
 	}
 	hasOtherSlowLinks := !slices.EqualFunc(session.status.GetSlowLinks(), status.SlowLinks, (*wirev1.SlowLink).EqualVT)
 	session.scoreStatus(now)
-	if session.status = status; hasOtherSlowLinks {
+	// Under load every status has another list, and each call scans all routes. The next heartbeat applies the further lists.
+	if session.status = status; hasOtherSlowLinks && !p.hasAppliedSlowLinks {
+		p.hasAppliedSlowLinks = true
 		p.handler.HandleAvailability(now)
 	}
 	if status.Index >= p.settledIndex {
