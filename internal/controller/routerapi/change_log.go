@@ -8,6 +8,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/routing"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -25,11 +26,18 @@ const (
 type changeLog struct {
 	// mutex also guards every changeCursor. Lock order: mutex, that of the routing.Network.
 	mutex   sync.Mutex
-	entries []logged[*wirev1.Changes]
+	entries []logged[addressedChanges]
 	// presence holds the changes of each service in entries.
 	presence map[uint32]*serviceLog
 	// sequence is that of the last entry.
 	sequence int
+}
+
+// addressedChanges is the result of one collection. Changes is for every router.
+type addressedChanges struct {
+	*wirev1.Changes
+	// ownLostLinks holds the lost links that concern only their two ends, under each end.
+	ownLostLinks map[ids.Router][]*wirev1.Link
 }
 
 // summarizer converts a change for a router of v0.4.1.
@@ -79,8 +87,8 @@ func (l *changeLog) subscribe(cursor *changeCursor, subscription *wirev1.Subscri
 	}
 }
 
-// update drops the expired entries, and adds changes unless it is nil.
-func (l *changeLog) update(changes *wirev1.Changes, now clock.Instant) {
+// update drops the expired entries, and adds changes unless its Changes is nil.
+func (l *changeLog) update(changes addressedChanges, now clock.Instant) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for len(l.entries) > 0 && now.Sub(l.entries[0].addedAt) > changeRetention {
@@ -92,11 +100,11 @@ func (l *changeLog) update(changes *wirev1.Changes, now clock.Instant) {
 		}
 		l.entries = l.entries[1:]
 	}
-	if changes == nil {
+	if changes.Changes == nil {
 		return
 	}
 	l.sequence++
-	l.entries = append(l.entries, logged[*wirev1.Changes]{changes, l.sequence, now})
+	l.entries = append(l.entries, logged[addressedChanges]{changes, l.sequence, now})
 	for _, change := range changes.Presence {
 		service := cmp.Or(l.presence[change.ServiceId], new(serviceLog))
 		*service = serviceLog{changes: append(service.changes, logged[*wirev1.ServiceChange]{change, l.sequence, now}), lastSequence: l.sequence}
@@ -104,9 +112,9 @@ func (l *changeLog) update(changes *wirev1.Changes, now clock.Instant) {
 	}
 }
 
-// advance merges the entries after cursor, and moves it past them. isComplete is false if one has expired.
+// advance merges what the entries after cursor hold for router, and moves it past them. isComplete is false if one has expired.
 // summarize is nil unless the router is of v0.4.1.
-func (l *changeLog) advance(cursor *changeCursor, summarize summarizer) (merged *wirev1.Changes, isComplete bool) {
+func (l *changeLog) advance(router ids.Router, cursor *changeCursor, summarize summarizer) (merged *wirev1.Changes, isComplete bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	merged = &wirev1.Changes{}
@@ -114,7 +122,9 @@ func (l *changeLog) advance(cursor *changeCursor, summarize summarizer) (merged 
 	for _, entry := range l.entries[max(0, len(l.entries)-newCount):] {
 		merged.LostRouters = append(merged.LostRouters, entry.change.LostRouters...)
 		merged.AvoidedRouters = append(merged.AvoidedRouters, entry.change.AvoidedRouters...)
-		merged.LostLinks = append(merged.LostLinks, entry.change.LostLinks[:min(len(entry.change.LostLinks), maxLostLinks-len(merged.LostLinks))]...)
+		for _, links := range [][]*wirev1.Link{entry.change.ownLostLinks[router], entry.change.LostLinks} {
+			merged.LostLinks = append(merged.LostLinks, links[:min(len(links), maxLostLinks-len(merged.LostLinks))]...)
+		}
 		merged.HasNewLinks = merged.HasNewLinks || entry.change.HasNewLinks
 	}
 	services := cursor.services

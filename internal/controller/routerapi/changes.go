@@ -19,7 +19,7 @@ const (
 func (g *Gateway) CollectChanges() (outdatesRoutes, outdatesTickets bool) {
 	state := g.ReadState()
 	changes := g.network.CollectChanges(&state)
-	g.changes.update(changes, g.options.ReadClock())
+	g.changes.update(addressedChanges{changes, g.network.TakeOwnLostLinks(changes)}, g.options.ReadClock())
 	outdatesTickets = len(changes.GetPresence()) > 0 || state.Snapshot.AccessVersion() != g.collectedAccessVersion
 	g.collectedAccessVersion = state.Snapshot.AccessVersion()
 	return len(changes.GetAvoidedRouters()) > 0, outdatesTickets
@@ -46,7 +46,7 @@ func (c *Connection) buildChanges(state *decision.State) *wirev1.Changes {
 			return c.gateway.network.SummarizeChange(state, change)
 		}
 	}
-	changes, isComplete := c.gateway.changes.advance(&c.cursor, summarize)
+	changes, isComplete := c.gateway.changes.advance(c.id, &c.cursor, summarize)
 	if !isComplete || len(changes.Presence) > maxPresenceChanges {
 		// A router ignores a revocation index that it has heard, so the revocations wait for the next status.
 		changes.Everything = true

@@ -202,3 +202,34 @@ func (n *Network) listUplinks(router *routerState) (uplinks []uplink) {
 	slices.SortStableFunc(uplinks, func(a, b uplink) int { return cmp.Compare(a.roundTripUs, b.roundTripUs) })
 	return uplinks[:maxUplinkCount]
 }
+
+// endsNoRoute reports whether the router is known to be on no route but its own: it is no transit router, and its process has had no terminator.
+func (r *routerState) endsNoRoute() bool {
+	isReportCurrent := r.reporter != nil && r.hasReported
+	hasHadTerminator := r.reportedVersion != 0 || len(r.terminators) > 0
+	return !r.isTransit && isReportCurrent && !hasHadTerminator
+}
+
+// TakeOwnLostLinks removes from changes, which may be nil, the lost links of the routers that end no route, and returns each under both of its ends.
+// An ingress that is late loses links, and each announcement makes the ingresses that receive it scan all their routes.
+func (n *Network) TakeOwnLostLinks(changes *wirev1.Changes) map[ids.Router][]*wirev1.Link {
+	if len(changes.GetLostLinks()) == 0 {
+		return nil
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	endsNoRoute := func(id ids.Router) bool {
+		router := n.findRouter(id)
+		return router != nil && router.endsNoRoute()
+	}
+	ownLinks := map[ids.Router][]*wirev1.Link{}
+	changes.LostLinks = slices.DeleteFunc(changes.LostLinks, func(link *wirev1.Link) bool {
+		from, to := ids.Router(link.From), ids.Router(link.To)
+		isOwn := endsNoRoute(from) || endsNoRoute(to)
+		if isOwn {
+			ownLinks[from], ownLinks[to] = append(ownLinks[from], link), append(ownLinks[to], link)
+		}
+		return isOwn
+	})
+	return ownLinks
+}

@@ -130,3 +130,28 @@ func TestSplitControlPlaneHidesNoHost(t *testing.T) {
 		s.expectWork(before, workCounts{circuits: count, deviceRequests: count / 2, controllerRequests: 4 * count, connections: 3})
 	})
 }
+
+// A router that lacks CPU loses links. If every ingress scanned its routes for each, more of them would lack CPU.
+func TestLostLinkIsAnnouncedOnlyWhereRoutesMayCrossIt(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		edgeIndex, transitIndex int
+		isBroadcast             bool
+	}{"ingress": {0, 1, false}, "egress": {-1, -2, true}} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			opened := s.openStream(pattern{isKeptOpen: true, clientPeriod: 100 * time.Millisecond})
+			s.runFor(5 * time.Second)
+			edge, transit := s.findHop(opened, testCase.edgeIndex), s.findHop(opened, testCase.transitIndex)
+			s.cut([]*process{edge.process}, []*process{transit.process}, false)
+			s.runFor(15 * time.Second)
+			s.expectRequest(time.Second)
+			for _, each := range s.routers {
+				count := s.counts[lostLinkCountPrefix+each.name]
+				t.Logf("router=%s status_count=%d", each.name, count)
+				if isExpected := testCase.isBroadcast || each == edge || each == transit; count > 0 != isExpected {
+					t.Errorf("router=%s got %d statuses with lost links, expected any: %t", each.name, count, isExpected)
+				}
+			}
+		})
+	}
+}

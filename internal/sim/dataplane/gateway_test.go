@@ -22,6 +22,8 @@ const (
 	beaconInterval = 30 * time.Second
 	// collectInterval is a started gateway's time between early statuses.
 	collectInterval = 100 * time.Millisecond
+	// lostLinkCountPrefix and a router's name are the key in world.counts of the statuses with lost links that it was sent.
+	lostLinkCountPrefix = "statuses with lost links to "
 )
 
 // startGateway runs the steps of a gateway on the process's timers, as Gateway.Start does on goroutines.
@@ -119,7 +121,11 @@ func (w *controlWire) checkReportReply(reply *wirev1.ControllerMessage) {
 
 func (w *controlWire) SendMessage(_ *transport.Batch, flow protocol.Flow, flags protocol.Flags, message protocol.Message) error {
 	if !w.isClosed {
-		w.checkReportReply(message.(*wirev1.ControllerMessage))
+		sent := message.(*wirev1.ControllerMessage)
+		w.checkReportReply(sent)
+		if len(sent.GetStatus().GetChanges().GetLostLinks()) > 0 {
+			w.owner.counts[lostLinkCountPrefix+w.peer.owner.name]++
+		}
 		w.connection.SendMessage(flow, flags, message)
 	}
 	return nil
