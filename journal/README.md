@@ -44,6 +44,7 @@ The [docs](../docs) describe the present. [bugs/](bugs) has a file for each sing
 - [An attribute statement says when it was current](dated-attribute-statements.md)
 - [Staff names, and the order of ID tokens](staff-names-and-token-order.md)
 - [Routers decide from the replica](routers-decide.md)
+- [What deciding at routers costs an ingress](cost-of-deciding-at-routers.md)
 - [Listeners follow the feed's rule](listener-records.md)
 - [Lists of services travel in signed pages and deltas](service-lists.md)
 
@@ -198,3 +199,5 @@ The [docs](../docs) describe the present. [bugs/](bugs) has a file for each sing
 - [Releases](releases.md)
 - [What fixing the known bugs by rule costs in the fire](cost-of-rules.md)
 - [Where the time goes at full size](where-the-time-goes.md)
+- [The return of a region at full size](return-of-a-region.md)
+- [Checking the promises after the feed](promise-check-feed.md)

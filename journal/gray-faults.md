@@ -50,3 +50,19 @@ not even a stream whose own host was slow, so its count of violations overstates
 
 The first 2,100 seeds had 15 failures, all "has left its circuits with the unreachable controller". I suspected the ingress's lateness allowance. The checker was wrong: it samples every 250 ms,
 and had missed each short run of a slow owner that never stalled for over 700 ms. With that corrected, 2,400 seeds broke no invariant of safety, and none of liveness after the faults.
+
+## After scoring and the new admission
+
+Scale 0.1 on a quiet 32-core machine, alternating with the same scenario less its gray faults, which was cut after `after_fire`. No connect failed in any run.
+
+| Commit, seed | Warm p99.9, gray; without | Cold | Warm repeats | Verdict |
+|---|---|---|---|---|
+| 6e4d4c1c, 101 | 2,157; 268 | 3,589; 561 | 322; 188 | Void by lag, and P5 fails. Both were cut at 90 s. |
+| 102 | 792; 493 | 1,250; 639 | 262; 211 | Pass |
+| 103 | 395; 235 | 435; 387 | 257; 194 | Pass |
+| d6438f4d, 121 | 621; 249 | 854; 301 | 323; 211 | Pass, for the whole 200 s |
+| 122 | 507; 280 | 635; 363 | 351; 217 | Pass |
+| 123 | 575; 245 | 617; 272 | 292; 205 | Pass |
+
+The first three showed [a burst 12 s after the fire](late-search.md). The last three miss the aim of 1.5 times: the median ratio is 2.3 for the warm p99.9, and 1.53 for the repeats. Their runs without gray faults were of the parent commit.
+What is left lies at the routers' deaths, where a dial's only remaining route or host can be the slow one. `dial: plain` has not run at this scale.

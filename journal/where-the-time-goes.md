@@ -48,13 +48,13 @@ The last two columns are of the whole run. Idle time is waiting for the next arr
 ## What it says
 
 - **The typical connect is within twice the limit after the fire, and the slowest 0.1% are 20 times above it.** So the tail is the work, and not the mean.
-- **Machines are half idle, and yet as many threads wait for a core as run.** Load arrives in bursts: one status or one death wakes a hundred routers of a process at once. A connect costs 56 socket writes after the fire, and each wakes a thread at the other end.
+- **Machines are half idle, and yet as many threads wait for a core as run.** Load arrives in bursts, probably because one status or one death wakes a hundred routers of a process at once. A connect costs 56 socket writes after the fire, and each wakes a thread at the other end.
   Fewer writes and wake-ups shorten these queues, and spreading out the work that follows a fault shortens them where the tail is.
-- **The busiest service is no longer special.** It has 15% of the slow connects, which is its share of all. At 81af9fb9 it had most of 5,597 failures.
+- **The busiest service is no longer special.** It has 15% of the slow connects after the return, which is its share of all, and about half only at the transit routers' deaths. At 81af9fb9 it had most of 5,597 failures.
 - **The return of a region is now the hardest case.** Controllers served 102,000 requests for a path, 116,000 for tickets and 71,000 lookups in 40 s, against 0, 154 and 3,000 in the 30 s before the fire. Access routers went from 32 to 58 cores, and refused dials.
-  It eased at 176 s, and began again at 189 s, when one transit router's machine lost half of its time.
+  It eased at 176 s, and began again at 189 s, when one transit router's machine lost half of its time. [Its own entry](return-of-a-region.md) has the diagnosis: those requests were not the routers' load, and the first episode was one starved machine.
 - **Routers tried 565,000 connections to dead peers in the minute after the fire,** and asked for routes 207,000 times. Neither was traced.
 
 ## What stands in the way
 
-The wake-ups and the bursts above, and steal time: 15 cores on average, and up to 60% of one machine. One run cannot separate the product's tail from the machines'. No part of this was optimized yet.
+The wake-ups and the bursts above, and steal time: 15 cores on average, and up to 60% of one machine. One run cannot separate the product's tail from the machines'. Only the return has had changes since, and those have not run at this size.
