@@ -39,3 +39,18 @@ So the route had delivered something after its probe, never counted as silent, a
 **Still open.** A frame of the same listener that arrives between the open and the first probe still ends the wait. The dial is then tested again with its repeated open.
 
 **Tests.** `TestDialRecoversReplyThatDeadTransitRouterLost` and `TestBackgroundFrameOfDeadHostDelaysNoDial`.
+
+## On a quiet machine
+
+The first 91 s of `data-center-fire.yaml` at scale 0.1, seeds 131 to 133, alternately. Every run passed and failed no connect. This measures all changes since v0.4.1 together.
+
+| After the fire | v0.4.1 | 07a41886 |
+|---|---|---|
+| Warm p99.9, ms | 239, 239, 237 | 242, 236, 246 |
+| The same from 3 s on | 238, 237, 236 | 121, 121, 123 |
+| Cold p99.9 | 297, 286, 222 | 298, 293, 264 |
+| Pause at a killed egress, p99 | 356, 391, 320 | 360, 416, 403 |
+| Socket writes for a connect | 43.1, 43.5, 43.3 | 45.8, 45.8, 45.9 |
+| CPU seconds of the run | 1,955, 1,784, 1,791 | 1,933, 1,901, 1,947 |
+
+The whole minute's figure is that of the dials which went to a dead host in its first second: about 200 of 86,000.
