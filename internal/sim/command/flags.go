@@ -34,7 +34,7 @@ func addRunFlags(command *cobra.Command, spec *process.Spec) {
 	flags := command.Flags()
 	flags.StringVar(&spec.OutputDirectory, "output", "", "write the history and the logs to `DIR` (required)")
 	flags.StringVar(&spec.DataDirectory, "data-dir", "", "keep the nodes' data under `DIR` during the run (default: the temporary directory)")
-	flags.BoolVar(&spec.Profile, "profile", false, "write a CPU and a heap profile of every process")
+	flags.BoolVar(&spec.Profile, "profile", false, "write a CPU profile of every process for each window, and a heap profile")
 	flags.BoolVar(&spec.Verbose, "verbose", false, "log at debug level, with no rate limit")
 	flags.StringToIntVar(&spec.PinnedCounts, "pin", nil, "give a role processors of its own in each region, or in one: `ROLE[/REGION]=COUNT`,...")
 	flags.Var((*ticketCacheValue)(&spec.IsTicketCacheOff), "ticket-cache", "with off, routers ask a controller for every circuit")

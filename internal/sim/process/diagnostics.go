@@ -9,21 +9,34 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/pprof"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/wirrin-logistics/holdfast/internal/sim/scenario"
 )
 
-// Thousands of nodes share one log, and a fault makes all of them report it.
+// Thousands of nodes share one log, and a fault makes all of them report it. The limits apply to each message, so a frequent one displaces no other.
 const (
-	logBurst         = 300
-	logRatePerSecond = 5
+	logBurst         = 30
+	logRatePerSecond = 1
+	// profileLead starts each profile before its window, so that the encoding of the previous one does not coincide with a fault.
+	profileLead = time.Second
 )
 
-// sampledHandler drops the records that exceed a rate, and stamps the others with the run's offset.
+// sampledHandler drops the records that exceed the rate of their message. The next record of that message has their count.
 type sampledHandler struct {
 	slog.Handler
-	limiter *rate.Limiter
+	// samplers maps each message to its *messageSampler.
+	samplers *sync.Map
+}
+
+type messageSampler struct {
+	limiter      *rate.Limiter
+	droppedCount atomic.Int64
 }
 
 func newLogger(output io.Writer, clock *RunClock, verbose bool) *slog.Logger {
@@ -37,42 +50,69 @@ func newLogger(output io.Writer, clock *RunClock, verbose bool) *slog.Logger {
 		options.Level = slog.LevelDebug
 		return slog.New(slog.NewTextHandler(output, options))
 	}
-	return slog.New(sampledHandler{slog.NewTextHandler(output, options), rate.NewLimiter(logRatePerSecond, logBurst)})
+	return slog.New(sampledHandler{slog.NewTextHandler(output, options), new(sync.Map)})
 }
 
-// Handle reserves half of the burst for warnings and errors, and a quarter for errors.
 func (h sampledHandler) Handle(ctx context.Context, record slog.Record) error {
-	tokenCount := h.limiter.Tokens()
-	isReserved := record.Level < slog.LevelWarn && tokenCount < logBurst/2 || record.Level < slog.LevelError && tokenCount < logBurst/4
-	if isReserved || !h.limiter.Allow() {
+	stored, exists := h.samplers.Load(record.Message)
+	if !exists {
+		stored, _ = h.samplers.LoadOrStore(record.Message, &messageSampler{limiter: rate.NewLimiter(logRatePerSecond, logBurst)})
+	}
+	sampler := stored.(*messageSampler)
+	if !sampler.limiter.AllowN(record.Time, 1) {
+		sampler.droppedCount.Add(1)
 		return nil
+	}
+	if droppedCount := sampler.droppedCount.Swap(0); droppedCount > 0 {
+		record.AddAttrs(slog.Int64("dropped_count", droppedCount))
 	}
 	return h.Handler.Handle(ctx, record)
 }
 
 func (h sampledHandler) WithAttrs(attributes []slog.Attr) slog.Handler {
-	return sampledHandler{h.Handler.WithAttrs(attributes), h.limiter}
+	return sampledHandler{h.Handler.WithAttrs(attributes), h.samplers}
 }
 
 func (h sampledHandler) WithGroup(name string) slog.Handler {
-	return sampledHandler{h.Handler.WithGroup(name), h.limiter}
+	return sampledHandler{h.Handler.WithGroup(name), h.samplers}
 }
 
-// profileUntilDone writes a CPU profile from offset 0 to the end of the run and
-// then a heap profile, if the Spec asks for them. A process that is killed leaves none.
-func (c *Child) profileUntilDone(ctx context.Context) error {
+// listProfileBoundaries returns the start and end of the run and of each window, ascending.
+func listProfileBoundaries(source *scenario.Scenario) []time.Duration {
+	boundaries := []time.Duration{0, source.Duration}
+	for _, window := range source.Windows {
+		boundaries = append(boundaries, window.From, window.Until)
+	}
+	slices.Sort(boundaries)
+	return slices.Compact(boundaries)
+}
+
+// profileUntilDone writes a CPU profile between each two boundaries and then a heap
+// profile, if the Spec asks for them. A process that is killed loses the one in progress.
+func (c *Child) profileUntilDone(ctx context.Context) (err error) {
 	if !c.Spec.Profile || !c.SleepUntil(ctx, -100*time.Millisecond) {
 		return nil
 	}
 	prefix := filepath.Join(c.Spec.ProfileDirectory(), c.Process.Name)
-	err := writeProfile(prefix+".cpu.pprof", func(output io.Writer) error {
-		if err := pprof.StartCPUProfile(output); err != nil {
-			return err
+	boundaries := listProfileBoundaries(c.Plan.Scenario)
+	for index, until := range boundaries[1:] {
+		stopAt := until
+		if until < c.Plan.Scenario.Duration {
+			stopAt -= profileLead
 		}
-		c.SleepUntil(ctx, c.Plan.Scenario.Duration)
-		pprof.StopCPUProfile()
-		return nil
-	})
+		if c.Now() >= stopAt || ctx.Err() != nil {
+			continue
+		}
+		path := fmt.Sprintf("%s.%gs-%gs.cpu.pprof", prefix, boundaries[index].Seconds(), until.Seconds())
+		err = errors.Join(err, writeProfile(path, func(output io.Writer) error {
+			if err := pprof.StartCPUProfile(output); err != nil {
+				return err
+			}
+			c.SleepUntil(ctx, stopAt)
+			pprof.StopCPUProfile()
+			return nil
+		}))
+	}
 	return errors.Join(err, writeProfile(prefix+".heap.pprof", pprof.WriteHeapProfile))
 }
 
