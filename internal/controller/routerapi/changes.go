@@ -32,8 +32,8 @@ func (g *Gateway) announceChanges() {
 	isLeader := g.isLeader(new(g.ReadState()))
 	isElected := isLeader && !g.wasLeader
 	g.wasLeader = isLeader
-	if len(g.statusTrigger) == 0 && (isElected || outdatesRoutes || outdatesTickets && g.options.Store.Current().Count(apiv1.Kind_KIND_ROUTER) <= maxEagerConnections) {
-		g.statusTrigger <- struct{}{}
+	if isElected || outdatesRoutes || outdatesTickets && g.options.Store.Current().Count(apiv1.Kind_KIND_ROUTER) <= maxEagerConnections {
+		g.requestEarlyStatuses()
 	}
 }
 

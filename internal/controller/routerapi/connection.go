@@ -73,7 +73,7 @@ type Connection struct {
 
 	source
 
-	// silentTickCount belongs to the status loop, and so does changesIndex after the Hello.
+	// silentTickCount belongs to RunTick, and changesIndex to the connection's statusShard after the Hello.
 	silentTickCount int
 	// changesIndex is the log index up to which the router has been told of revocations.
 	changesIndex uint64
@@ -150,7 +150,7 @@ func (g *Gateway) register(conn *Connection, verified bool) error {
 	if err := g.ctx.Err(); err != nil {
 		return err
 	}
-	g.connections.Set(conn, conn)
+	g.findShard(conn.id).connections.Set(conn, conn)
 	g.tasks.Add(1)
 	if !verified {
 		return nil
@@ -185,7 +185,7 @@ func (c *Connection) Release() {
 	close(c.released)
 	defer g.tasks.Done()
 	g.mutex.Lock()
-	g.connections.Delete(c)
+	g.findShard(c.id).connections.Delete(c)
 	g.mutex.Unlock()
 	if router := c.ingress; router != nil {
 		c.reporter.Disconnect()

@@ -11,7 +11,7 @@ func TestElectionStartsAnEarlyRoundOfStatuses(t *testing.T) {
 		f.status.Store(&status)
 		g.announceChanges()
 		select {
-		case <-g.statusTrigger:
+		case <-g.findShard(ingressID).trigger:
 			return true
 		default:
 			return false

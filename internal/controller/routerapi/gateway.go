@@ -120,17 +120,15 @@ type Gateway struct {
 	isConfigStale atomic.Bool
 	// wasLeader belongs to announceChanges.
 	wasLeader bool
-	// statusTrigger holds a request for an early round of statuses.
-	statusTrigger chan struct{}
 
 	ctx    context.Context
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
 
 	// Lock order: mutex, then ingress.mutex, then the locks of routing.Network.
-	mutex       sync.Mutex
-	connections ordered.Map[*Connection, *Connection]
-	ingresses   ordered.Map[ids.Router, *ingress]
+	mutex     sync.Mutex
+	shards    [statusShardCount]statusShard
+	ingresses ordered.Map[ids.Router, *ingress]
 }
 
 // New returns a Gateway with no connections.
@@ -143,8 +141,10 @@ func New(options Options) *Gateway {
 		network:         routing.NewNetwork(options.Credentials, options.ReadClock),
 		changes:         changeLog{presence: map[uint32]*serviceLog{}},
 		waitingRequests: semaphore.NewWeighted(maxWaitingRequests),
-		statusTrigger:   make(chan struct{}, 1),
 		stats:           newStats(),
+	}
+	for index := range g.shards {
+		g.shards[index].trigger = make(chan struct{}, 1)
 	}
 	g.ctx, g.cancel = context.WithCancel(context.Background())
 	g.sweptState = g.ReadState()
@@ -158,7 +158,10 @@ func (g *Gateway) Start() {
 	// One processor stays free to poll the network and to run consensus.
 	g.tasks.Go(func() { g.scheduler.Run(g.ctx, max(2, runtime.GOMAXPROCS(0)-1)) })
 	g.extraSweeperCount = max(0, runtime.GOMAXPROCS(0)/2-1)
-	g.tasks.Go(g.runStatusLoop)
+	g.tasks.Go(g.runTickLoop)
+	for index := range g.shards {
+		g.tasks.Go(func() { g.runStatusLoop(&g.shards[index]) })
+	}
 	g.tasks.Go(func() { g.repeatStep(maxStepPause, g.PushBlocks) })
 	g.tasks.Go(func() { g.repeatStep(maxStepPause, g.PushConfigs) })
 	g.tasks.Go(func() { g.repeatStep(maxStepPause, g.SweepCircuits) })
@@ -180,10 +183,13 @@ func (g *Gateway) Close() {
 	g.tasks.Wait()
 }
 
-func (g *Gateway) listConnections() []*Connection {
+func (g *Gateway) listConnections() (connections []*Connection) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return g.connections.CloneValues()
+	for index := range g.shards {
+		connections = append(connections, g.shards[index].connections.Values()...)
+	}
+	return connections
 }
 
 func (g *Gateway) listIngresses() []*ingress {

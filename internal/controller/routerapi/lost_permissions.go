@@ -12,8 +12,9 @@ import (
 // lostPermissions lists what edits have removed for the routers of v0.4.1, which have no feed, and would
 // otherwise obey a controller that has missed an edit. It searches only while there are such routers.
 type lostPermissions struct {
-	// base is the last state that advance has covered, or nil. nextSearchAt bounds
-	// the time that searches take from statuses. Both belong to the status loop.
+	// searchMutex precedes mutex, and guards base and nextSearchAt. base is the last state that advance
+	// has covered, or nil. nextSearchAt bounds the time that searches take from statuses.
+	searchMutex  sync.Mutex
 	base         *store.Snapshot
 	nextSearchAt clock.Instant
 
@@ -33,8 +34,16 @@ type permissionBatch struct {
 
 func (c *Connection) lacksFeed() bool { return c.hello.GetFeed() == nil }
 
-// advance adds what snapshot has lost since the last call, unless a search is not due yet.
+// advance adds what snapshot has lost since the last call, unless a search is not due yet or is in progress.
 func (l *lostPermissions) advance(now clock.Instant, snapshot *store.Snapshot) {
+	if !l.searchMutex.TryLock() {
+		return
+	}
+	defer l.searchMutex.Unlock()
+	// Another shard may have passed a later snapshot.
+	if l.base != nil && snapshot.Index() < l.base.Index() {
+		return
+	}
 	if l.dropIfUnneeded(now) || l.base == nil || snapshot.RevocationIndex() <= l.base.Index() {
 		l.base = snapshot
 	} else if now >= l.nextSearchAt {
