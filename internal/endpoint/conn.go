@@ -30,6 +30,8 @@ type Conn struct {
 	isQueued     bool
 	// presented is nil until PeerAttributes has returned an attribute.
 	presented *presentation
+	// watcher is nil until Watch is called.
+	watcher func(isReset bool)
 }
 
 // NewConn returns the Conn of source, and becomes its observer. The caller holds the lock.
@@ -51,6 +53,7 @@ func (c *Conn) HandleChange() {
 	if c.stream.IsWritable() {
 		c.wake(writing)
 	}
+	c.notifyWatcher()
 	c.updateDone()
 }
 
