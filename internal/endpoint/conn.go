@@ -24,14 +24,11 @@ type Conn struct {
 	stream *Stream
 	// writeMutex keeps concurrent writes from interleaving. Lock order: writeMutex, then driver.
 	writeMutex sync.Mutex
-	// done is nil until Done is called.
-	done         chan struct{}
-	isDoneClosed bool
-	isQueued     bool
+	// watchers is nil until Done or Watch is called.
+	watchers *watchers
+	isQueued bool
 	// presented is nil until PeerAttributes has returned an attribute.
 	presented *presentation
-	// watcher is nil until Watch is called.
-	watcher func(isReset bool)
 }
 
 // NewConn returns the Conn of source, and becomes its observer. The caller holds the lock.
@@ -53,19 +50,11 @@ func (c *Conn) HandleChange() {
 	if c.stream.IsWritable() {
 		c.wake(writing)
 	}
-	c.notifyWatcher()
-	c.updateDone()
+	c.notifyWatchers()
 }
 
 // IsHeld reports whether the Conn waits in an AcceptQueue or is suspended. The caller holds the lock.
 func (c *Conn) IsHeld() bool { return c.isQueued || c.isSuspended() }
-
-func (c *Conn) updateDone() {
-	if c.done != nil && !c.isDoneClosed && c.stream.Err() != nil {
-		c.isDoneClosed = true
-		close(c.done)
-	}
-}
 
 // isReadable confirms a stream that has nothing to read yet, since its client may wait for that.
 func (c *Conn) isReadable() bool {
@@ -170,17 +159,6 @@ func (c *Conn) Err() error {
 	c.driver.Lock()
 	defer c.driver.Unlock()
 	return c.stream.Err()
-}
-
-// Done returns a channel that is closed when the stream is reset.
-func (c *Conn) Done() <-chan struct{} {
-	c.driver.Lock()
-	defer c.driver.Unlock()
-	if c.done == nil {
-		c.done = make(chan struct{})
-		c.updateDone()
-	}
-	return c.done
 }
 
 // Network returns NetworkTCP or NetworkUDP.
