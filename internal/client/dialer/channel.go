@@ -367,7 +367,7 @@ func (c *Channel) seekOtherRouter(now clock.Instant, err error) {
 	t := c.remote.target
 	c.attachment.RequireController(now, err)
 	// A dial's first denial is followed by a resolve, which a denial that the ingress's controller knows would have failed.
-	contradictsOffer := errors.Is(err, apierror.PermissionDenied) && c.dial != nil && c.dial.denialCount > 0
+	contradictsOffer := errors.Is(err, apierror.PermissionDenied) && c.dial != nil && (c.dial.denialCount > 0 || isHostDenial(c.dial.err))
 	if c.attachment == t.dialer.selector.Ingress() && (contradictsOffer || errors.Is(err, apierror.CircuitLost)) {
 		t.startSearch(now, &t.search, c.remote.Binding, searchDelay, true)
 	}

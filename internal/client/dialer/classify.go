@@ -5,6 +5,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/client/failure"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
 // unknownKeyLoginPeriod is the number of refusals for an unknown key after which the device logs in.
@@ -110,4 +111,9 @@ func classifyDenial(open failedOpen) (decision retryDecision, isDenied bool) {
 	}
 	decision.needsLogin = isRefused && open.denialCount == 0
 	return decision, open.denialCount > 0
+}
+
+// isHostDenial reports whether err ends a circuit because its host has lost its permission. For a dial that is only a listener's failure.
+func isHostDenial(err error) bool {
+	return apierror.HasReason(err, apiv1.ErrorReason_ERROR_REASON_HOST_FORBIDDEN)
 }

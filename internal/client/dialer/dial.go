@@ -386,6 +386,9 @@ func (d *dial) leaveListener(now clock.Instant) {
 // handleFailure runs when the stream of d.channel ends before a host has accepted it.
 func (d *dial) handleFailure(now clock.Instant, err error) {
 	t, channel := d.target, d.channel
+	if isHostDenial(err) {
+		err = &apierror.Error{Code: apierror.Unavailable, Message: "the host has lost its permission", Reason: apiv1.ErrorReason_ERROR_REASON_HOST_FORBIDDEN}
+	}
 	open := d.recordFailure(now, err)
 	decision := classifyFailure(open)
 	if decision.isCachedDenial {

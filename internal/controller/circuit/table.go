@@ -89,11 +89,11 @@ type Outcome struct {
 	OpenedCount, DelegatedCount, ReroutedCount int
 }
 
-// Denied lists circuits by sequence, according to their verdict.
-type Denied struct{ Revoked, Detached []uint64 }
+// Denied lists circuits by sequence, according to their verdict. RevokedHosts takes the place of Revoked if the client keeps its permission.
+type Denied struct{ Revoked, RevokedHosts, Detached []uint64 }
 
 // Len returns the number of circuits.
-func (d *Denied) Len() int { return len(d.Revoked) + len(d.Detached) }
+func (d *Denied) Len() int { return len(d.Revoked) + len(d.RevokedHosts) + len(d.Detached) }
 
 // judgeRecord renews the verdict of entry, and adds it to denied if it must close.
 func (t *Table) judgeRecord(entry *record, judge Judge, denied *Denied) {
@@ -103,7 +103,12 @@ func (t *Table) judgeRecord(entry *record, judge Judge, denied *Denied) {
 	t.hasPending = t.hasPending || entry.verdict != decision.Allowed
 	switch entry.verdict {
 	case decision.Revoked:
-		denied.Revoked = append(denied.Revoked, entry.sequence)
+		t.access.Host, t.access.Egress, t.access.Terminator = decision.Party{}, 0, 0
+		if judge.Recheck(&t.access) == decision.Revoked {
+			denied.Revoked = append(denied.Revoked, entry.sequence)
+		} else {
+			denied.RevokedHosts = append(denied.RevokedHosts, entry.sequence)
+		}
 	case decision.Detached:
 		denied.Detached = append(denied.Detached, entry.sequence)
 	}
@@ -151,7 +156,9 @@ func (t *Table) Apply(report *wirev1.CircuitReport, judge Judge) (Outcome, error
 		}
 	}
 	hasEnded := func(sequence uint64) bool { return t.records.find(sequence) == nil }
-	outcome.Denied = Denied{slices.DeleteFunc(outcome.Denied.Revoked, hasEnded), slices.DeleteFunc(outcome.Denied.Detached, hasEnded)}
+	for _, sequences := range []*[]uint64{&outcome.Denied.Revoked, &outcome.Denied.RevokedHosts, &outcome.Denied.Detached} {
+		*sequences = slices.DeleteFunc(*sequences, hasEnded)
+	}
 	outcome.IsDigestWrong = t.digest != report.Digest
 	return outcome, nil
 }

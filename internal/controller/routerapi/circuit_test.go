@@ -147,6 +147,9 @@ func TestEveryEvaluationAgreesOnARevocation(t *testing.T) {
 			if testCase.isResumable {
 				expected.Sequences, expected.ResumableSequences = nil, expected.Sequences
 			}
+			if slices.Contains([]string{"deleted host", "replaced terminator", "bind policy", "new host key", "blocked host"}, name) {
+				expected.HostSequences = expected.Sequences
+			}
 			if revoke := ingress.receiveRevoke(); !revoke.EqualVT(expected) {
 				t.Errorf("revoke = %v, expected %v", revoke, expected)
 			}

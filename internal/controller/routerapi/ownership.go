@@ -2,6 +2,7 @@ package routerapi
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -70,7 +71,7 @@ func (c *Connection) applyCircuitReport(_ *decision.State, message *wirev1.Route
 	reply := &wirev1.CircuitReply{IsDigestWrong: outcome.IsDigestWrong}
 	if denied := outcome.Denied; denied.Len() > 0 {
 		g.countRevocations(c.peer.Name, denied.Len(), state.Snapshot.Index())
-		reply.Revoke = &wirev1.Revoke{Index: state.Snapshot.Index(), Epoch: report.Epoch, Sequences: denied.Revoked, ResumableSequences: denied.Detached}
+		reply.Revoke = takeRevokeBatch(&denied, state.Snapshot.Index(), ids.Epoch(report.Epoch))
 	}
 	return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Circuits{Circuits: reply}}, nil
 }
@@ -121,11 +122,19 @@ func (g *Gateway) sweepIngress(router *ingress, scope *decision.Scope) {
 	}
 	// What does not fit now is sent by the next sweep.
 	for conn := router.conn.Load(); denied.Len() > 0 && conn != nil && conn.wire.QueueSize() < 4*maxReplyBacklog; {
-		revoke := &wirev1.Revoke{Index: index, Epoch: uint64(router.table.Epoch())}
-		revoke.Sequences, denied.Revoked = splitBatch(denied.Revoked)
-		revoke.ResumableSequences, denied.Detached = splitBatch(denied.Detached)
+		revoke := takeRevokeBatch(&denied, index, router.table.Epoch())
 		conn.send(&wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Revoke{Revoke: revoke}})
 	}
+}
+
+// takeRevokeBatch moves up to maxCircuitCount sequences of each list of denied into a command.
+func takeRevokeBatch(denied *circuit.Denied, index uint64, epoch ids.Epoch) *wirev1.Revoke {
+	revoke := &wirev1.Revoke{Index: index, Epoch: uint64(epoch)}
+	revoke.Sequences, denied.Revoked = splitBatch(denied.Revoked)
+	revoke.HostSequences, denied.RevokedHosts = splitBatch(denied.RevokedHosts)
+	revoke.ResumableSequences, denied.Detached = splitBatch(denied.Detached)
+	revoke.Sequences = slices.Concat(revoke.Sequences, revoke.HostSequences)
+	return revoke
 }
 
 func splitBatch(sequences []uint64) (batch, remaining []uint64) {

@@ -47,6 +47,8 @@ type Denial struct {
 	Index uint64
 	// IsRouterDenial says that only the use of Access.Router is denied.
 	IsRouterDenial bool
+	// IsHostDenial says that a circuit's host is denied, and not its client.
+	IsHostDenial bool
 	// IsSuspected says that the denial is not definite, because the feed lacks a change. It refuses only what is new.
 	IsSuspected bool
 }
@@ -65,7 +67,17 @@ func (d Denial) NewCloseReason() *apiv1.Error {
 	if d.IsRouterDenial {
 		return apierror.ToProto(apierror.New(apierror.CircuitLost, "the use of a router of the circuit was revoked").WithIndex(d.Index))
 	}
+	if d.IsHostDenial {
+		return AttributeToHost(d.NewError())
+	}
 	return d.NewError()
+}
+
+// AttributeToHost returns the denial of a host as the error that ends its circuits.
+func AttributeToHost(denial *apiv1.Error) *apiv1.Error {
+	attributed := denial.CloneVT()
+	attributed.Message, attributed.Reason = "the host lost its permission: "+denial.Message, apiv1.ErrorReason_ERROR_REASON_HOST_FORBIDDEN
+	return attributed
 }
 
 // FindDenial returns the replica's denial of access, if that is later than an allow from allowedIndex.

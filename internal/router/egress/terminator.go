@@ -186,7 +186,7 @@ func (e *Egress) removeTerminator(now clock.Instant, bound *terminator) {
 func (e *Egress) withdrawTerminator(now clock.Instant, bound *terminator, reason *apiv1.Error) {
 	if reason.Reason != apiv1.ErrorReason_ERROR_REASON_ROUTER_FORBIDDEN {
 		for _, entry := range e.accesses.Select(func(entry *access) bool { return entry.terminator == bound }) {
-			entry.denial = entry.newDenial(reason, 0)
+			entry.denial = entry.newDenial(controllers.AttributeToHost(reason), 0)
 			e.dropHeldFrames(entry)
 			e.sendDenial(now, entry)
 		}

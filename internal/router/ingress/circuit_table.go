@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/container/ordered"
@@ -253,15 +252,19 @@ func (t *CircuitTable) handleReportReply(now clock.Instant, circuits []*circuit,
 
 // HandleRevoke closes the listed circuits if sender is the owner at the listed epoch. command may be nil.
 func (t *CircuitTable) HandleRevoke(now clock.Instant, sender ids.Controller, command *wirev1.Revoke) {
+	isHostRevoked := map[uint64]bool{}
+	for _, sequence := range command.GetHostSequences() {
+		isHostRevoked[sequence] = true
+	}
 	for _, sequence := range command.GetSequences() {
-		t.revokeCircuit(now, sender, command, sequence, apierror.New(apierror.PermissionDenied, "access was revoked"))
+		t.revokeCircuit(now, sender, command, sequence, controllers.Denial{Index: command.Index, IsHostDenial: isHostRevoked[sequence]})
 	}
 	for _, sequence := range command.GetResumableSequences() {
-		t.revokeCircuit(now, sender, command, sequence, apierror.New(apierror.CircuitLost, "the use of a router of the circuit was revoked"))
+		t.revokeCircuit(now, sender, command, sequence, controllers.Denial{Index: command.Index, IsRouterDenial: true})
 	}
 }
 
-func (t *CircuitTable) revokeCircuit(now clock.Instant, sender ids.Controller, command *wirev1.Revoke, sequence uint64, reason *apierror.Error) {
+func (t *CircuitTable) revokeCircuit(now clock.Instant, sender ids.Controller, command *wirev1.Revoke, sequence uint64, denial controllers.Denial) {
 	switch revoked := t.bySequence.Get(sequence); {
 	case revoked == nil:
 	case sender != t.owner || ids.Epoch(command.Epoch) != t.epoch:
@@ -273,8 +276,8 @@ func (t *CircuitTable) revokeCircuit(now clock.Instant, sender ids.Controller, c
 		// An owner that is behind the circuit revokes only for a pending block. The router enforces those that have not ended.
 	default:
 		t.observer(t.newEvent(EventCommandObeyed, revoked))
-		revoked.recordRefusal(now, controllers.Denial{Index: command.Index, IsRouterDenial: reason.Code == apierror.CircuitLost})
+		revoked.recordRefusal(now, denial)
 		revoked.listener.service.requestAlternatives(now)
-		revoked.abort(now, apierror.ToProto(reason.WithIndex(command.Index)))
+		revoked.abort(now, denial.NewCloseReason())
 	}
 }

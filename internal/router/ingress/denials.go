@@ -36,6 +36,7 @@ func (t *Ingress) enforceLosses(now clock.Instant) {
 		denial, isDenied := t.findNewDenial(each.client.describeAccess(each.listener.service), each.index)
 		if !isDenied && each.path.Len() > 0 {
 			denial, isDenied = t.findNewDenial(each.listener.describeHost(each.path.Destination()), each.listener.index)
+			denial.IsHostDenial = true
 		}
 		if isDenied {
 			each.abort(now, denial.NewCloseReason())
@@ -61,7 +62,11 @@ func (t *Ingress) removeDeniedListeners(now clock.Instant) {
 // HandleBlock closes the circuits that identity has dialed or hosts.
 func (t *Ingress) HandleBlock(now clock.Instant, identity ids.Identity) {
 	for _, blocked := range t.Circuits.bySequence.Select(func(c *circuit) bool { return c.client.identity == identity || c.listener.host == identity }) {
-		blocked.abort(now, newBlockedError(identity))
+		reason := newBlockedError(identity)
+		if blocked.client.identity != identity {
+			reason = controllers.AttributeToHost(reason)
+		}
+		blocked.abort(now, reason)
 	}
 }
 

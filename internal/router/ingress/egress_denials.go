@@ -7,6 +7,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -60,7 +61,10 @@ func (c *Client) closeDeniedCircuits(now clock.Instant, source *listener, header
 			lastSequence = max(lastSequence, refused.sequence)
 			continue
 		}
-		denial := controllers.Denial{Index: max(reason.Index, refused.index+1), IsRouterDenial: apierror.Code(reason.Code) == apierror.CircuitLost}
+		denial := controllers.Denial{
+			Index: max(reason.Index, refused.index+1), IsRouterDenial: apierror.Code(reason.Code) == apierror.CircuitLost,
+			IsHostDenial: reason.Reason == apiv1.ErrorReason_ERROR_REASON_HOST_FORBIDDEN,
+		}
 		if reason.Index == math.MaxUint64 {
 			// A pending block has no index, so any later answer follows it.
 			denial.Index = max(refused.index, c.pool.Feed.Index()) + 1

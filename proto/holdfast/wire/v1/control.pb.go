@@ -6100,8 +6100,10 @@ type Revoke struct {
 	Sequences []uint64               `protobuf:"varint,4,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
 	// Circuits that only lost the use of a router, so their streams may resume through another.
 	ResumableSequences []uint64 `protobuf:"varint,5,rep,packed,name=resumable_sequences,json=resumableSequences,proto3" json:"resumable_sequences,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Those of sequences whose client keeps its permission.
+	HostSequences []uint64 `protobuf:"varint,145,rep,packed,name=host_sequences,json=hostSequences,proto3" json:"host_sequences,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Revoke) Reset() {
@@ -6158,6 +6160,13 @@ func (x *Revoke) GetSequences() []uint64 {
 func (x *Revoke) GetResumableSequences() []uint64 {
 	if x != nil {
 		return x.ResumableSequences
+	}
+	return nil
+}
+
+func (x *Revoke) GetHostSequences() []uint64 {
+	if x != nil {
+		return x.HostSequences
 	}
 	return nil
 }
@@ -6949,12 +6958,13 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"hasCrashed\"h\n" +
 	"\fCircuitReply\x12&\n" +
 	"\x0fis_digest_wrong\x18\x01 \x01(\bR\risDigestWrong\x120\n" +
-	"\x06revoke\x18\x02 \x01(\v2\x18.holdfast.wire.v1.RevokeR\x06revoke\"\x89\x01\n" +
+	"\x06revoke\x18\x02 \x01(\v2\x18.holdfast.wire.v1.RevokeR\x06revoke\"\xb1\x01\n" +
 	"\x06Revoke\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tsequences\x18\x04 \x03(\x04R\tsequences\x12/\n" +
-	"\x13resumable_sequences\x18\x05 \x03(\x04R\x12resumableSequencesJ\x04\b\x02\x10\x03\"h\n" +
+	"\x13resumable_sequences\x18\x05 \x03(\x04R\x12resumableSequences\x12&\n" +
+	"\x0ehost_sequences\x18\x91\x01 \x03(\x04R\rhostSequencesJ\x04\b\x02\x10\x03\"h\n" +
 	"\x11RevalidateRequest\x124\n" +
 	"\baccesses\x18\x01 \x03(\v2\x18.holdfast.wire.v1.AccessR\baccesses\x12\x1d\n" +
 	"\n" +
