@@ -44,6 +44,19 @@ The first version refused all UDP for 2 minutes after any reboot. On Windows and
 **Two hosts with one unusable file** shared the reserved ports. Those now belong to the one process that holds a lock named after the file's path, from 2 minutes after it took the lock.
 The lock is a bound socket, because the disk is what has failed. The second host refuses new flows while its disk fails, also to another server. That cost first ruled the lock out, but a refusal is better than a reply to the wrong caller.
 A lock for each lease would hold a descriptor for 2 minutes, and end with its process. Dividing the reserved ports would leave a lone host a fraction of its 3,500.
-Hosts with different files have no common record at all, and need different source addresses if they serve one server.
+
+**Hosts with different files** had no common record, so one could take a port that the other had just left. Now a port belongs to one file at a time, and within that file to one caller.
+The first half is a table that all users of the machine share, in `/dev/shm` for each network namespace. It has the records of a host's own file, and covers the reserved ports too. It outlasts each process and needs no disk.
+
+| Option | Verdict |
+|---|---|
+| One file for the machine, in place of each host's | A container loses it at a restart, and a host that is not root has no durable directory in common with others |
+| A bound abstract socket for each block of ports | It has exactly the scope of the ports, but ends with its process. A new holder would have to wait 2 minutes, also after every start |
+| An IPv6 flow label with a linger time as the lease | Scoped by the namespace and outlasts its process, but needs Linux with IPv6, and the kernel has 4,096 of them |
+| A shared table beside each host's file | Chosen |
+
+It costs six system calls for each new flow, and for each 10 s of a busy one. Any local user can fill or clear it; one can also bind every port.
+Still open: containers that share a network namespace and not `/dev/shm`; Windows hosts under different unprivileged accounts, which warn; and two hosts with different files across a reboot that takes under 2 minutes.
+`TestLateReplyReachesNoCallerOfHostWithAnotherFile` fails without the table.
 
 **Tests.** `internal/relay/flow_linux_test.go` and `port_file_test.go`. The power loss is modeled by dropping the file's unsynced content, and the late replies are real datagrams.

@@ -51,13 +51,21 @@ func newFlowTable(limit int) *flowTable {
 }
 
 // getProcessFlows is shared by all backends, as are the file descriptors, of which it takes at most half.
-var getProcessFlows = sync.OnceValue(func() *flowTable { return newFlowTable(resources.GetDescriptorLimit(2*maxPorts) / 2) })
+var getProcessFlows = sync.OnceValue(func() *flowTable {
+	table := newFlowTable(resources.GetDescriptorLimit(2*maxPorts) / 2)
+	table.shareMachinePorts(locateMachinePorts())
+	return table
+})
+
+func (t *flowTable) shareMachinePorts(machine machinePorts) {
+	t.ports.machine, t.reservedPorts.machine = machine, machine
+}
 
 // leasePort returns a socket from open on a port that caller may use. releasePort must follow its Close.
 func (t *flowTable) leasePort(caller string, file *PortFile, open func() (net.Conn, error)) (net.Conn, error) {
 	socket, err := t.ports.dial(caller, file, open)
 	if errors.Is(err, errUnrecorded) {
-		return t.reservedPorts.dial(caller, nil, open)
+		return t.reservedPorts.dial(caller, file, open)
 	}
 	return socket, err
 }

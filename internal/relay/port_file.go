@@ -62,6 +62,26 @@ func (r *portRecord) isLive(now time.Time) bool {
 	return remaining > 0 && remaining <= 2*portRecordLifetime
 }
 
+func newPortRecord(callerHash uint64, writerID uint32, now time.Time) portRecord {
+	return portRecord{CallerHash: callerHash, WriterID: writerID, ExpiresAt: uint32(now.Add(portRecordLifetime).Unix())}
+}
+
+func locatePortRecord(port uint16, server netip.AddrPort) (offset int64) {
+	return selectServerGroup(server)*portGroupSize + int64(port)*portRecordSize
+}
+
+// readPortRecord returns the zero value beyond the end of file.
+func readPortRecord(file *os.File, offset int64) (record portRecord, err error) {
+	if err = binary.Read(io.NewSectionReader(file, offset, portRecordSize), binary.BigEndian, &record); errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return record, err
+}
+
+func writePortRecord(file *os.File, offset int64, record portRecord) error {
+	return binary.Write(io.NewOffsetWriter(file, offset), binary.BigEndian, &record)
+}
+
 // A port is either reserved, or has a record that outlasts each reply to it. Records are not synced, so they count only within one boot: see bootRecord.
 
 // PortFile shows the UDP port leases of a process to the next one, and to others that run beside it. Only the process that has
@@ -70,14 +90,16 @@ type PortFile struct {
 	path, identityFile string
 	logger             *slog.Logger
 	writerID           uint32
-	clock              bootClock
+	// pathHash names the file among those of the machine.
+	pathHash uint64
+	clock    bootClock
 	// requiredUntil is when the leases of all earlier processes have ended. Before then only the file shows which ports are free.
 	requiredUntil time.Time
 	reservedPorts *reservedPortLock
 	// calls holds one element for each access in progress.
-	calls    chan struct{}
-	warnings rate.Sometimes
-	earlier  [serverGroupCount]earlierLeases
+	calls                     chan struct{}
+	warnings, machineWarnings rate.Sometimes
+	earlier                   [serverGroupCount]earlierLeases
 	// mutex guards file, which is nil until the first flow. The file is closed when the PortFile is collected.
 	mutex sync.Mutex
 	file  *os.File
@@ -87,7 +109,9 @@ type PortFile struct {
 
 // NewPortFile returns a PortFile that creates path at the first flow, with the owner of identityFile if that exists.
 func NewPortFile(path, identityFile string, logger *slog.Logger) *PortFile {
+	absolutePath, _ := filepath.Abs(path)
 	return &PortFile{
+		pathHash: hashText(absolutePath), machineWarnings: rate.Sometimes{Interval: time.Hour},
 		path: path, identityFile: identityFile, logger: logger, writerID: rand.Uint32(), clock: systemBootClock{}, reservedPorts: newReservedPortLock(path),
 		requiredUntil: time.Now().Add(replyTimeout), calls: make(chan struct{}, maxPortFileCalls), warnings: rate.Sometimes{Interval: time.Hour},
 	}
@@ -115,6 +139,20 @@ func (f *PortFile) claimPort(caller string, port uint16, server netip.AddrPort) 
 		return false, errReservedPortsTaken
 	}
 	return false, errUnrecorded
+}
+
+// claimMachinePort reports false if a host with another file has leased port. Without a usable table it knows of none.
+func (f *PortFile) claimMachinePort(machine machinePorts, port uint16, server netip.AddrPort) bool {
+	if f == nil {
+		return true
+	}
+	isClaimed, err := machine.claimPort(f.pathHash, port, server)
+	if err != nil {
+		f.machineWarnings.Do(func() {
+			f.logger.Warn("cannot share UDP ports with other hosts of this machine, so none of them may serve the same UDP server", "path", string(machine), "error", err)
+		})
+	}
+	return isClaimed || err != nil
 }
 
 func (f *PortFile) updateRecordWithin(duration time.Duration, caller string, port uint16, server netip.AddrPort) (isClaimed bool, err error) {
@@ -169,13 +207,12 @@ func (f *PortFile) updateRecord(caller string, port uint16, server netip.AddrPor
 		earlier.removePort(port)
 		return false, err
 	}
-	offset := group*portGroupSize + int64(port)*portRecordSize
-	var held portRecord
-	if err := binary.Read(io.NewSectionReader(file, offset, portRecordSize), binary.BigEndian, &held); err != nil && !errors.Is(err, io.EOF) {
+	offset, now := locatePortRecord(port, server), time.Now()
+	held, err := readPortRecord(file, offset)
+	if err != nil {
 		return false, err
 	}
-	now := time.Now()
-	updated := portRecord{CallerHash: hashText(caller), WriterID: f.writerID, ExpiresAt: uint32(now.Add(portRecordLifetime).Unix())}
+	updated := newPortRecord(hashText(caller), f.writerID, now)
 	switch {
 	case !held.isLive(now):
 	case held.CallerHash == updated.CallerHash:
@@ -187,7 +224,7 @@ func (f *PortFile) updateRecord(caller string, port uint16, server netip.AddrPor
 		return false, nil
 	}
 	earlier.removePort(port)
-	return true, binary.Write(io.NewOffsetWriter(file, offset), binary.BigEndian, &updated)
+	return true, writePortRecord(file, offset, updated)
 }
 
 func (f *PortFile) openFile() (*os.File, error) {

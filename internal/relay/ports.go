@@ -30,8 +30,9 @@ var errNoFreePort = errors.New("every local UDP port may still receive another i
 type portLeases struct {
 	// limit is the number of local ports for one server. A caller may lease twice as many as remain free.
 	limit int
-	// isReserved selects the reserved ports in place of all others.
+	// isReserved selects the reserved ports in place of all others. No PortFile records those.
 	isReserved bool
+	machine    machinePorts
 
 	// mutex guards the fields below and those of each lease, and is a leaf.
 	mutex    sync.Mutex
@@ -71,7 +72,7 @@ func (p *portLeases) dial(caller string, file *PortFile, open func() (net.Conn, 
 		return conn, err
 	}
 	for attempt := 1; err == nil; attempt++ {
-		if leased := p.acquire(caller, socket, file, attempt == maxPortAttempts); leased != nil {
+		if leased := p.acquire(caller, socket, p.selectFile(file), attempt == maxPortAttempts); leased != nil {
 			if isClaimed, err := p.recordLease(leased, file); err != nil {
 				return nil, err
 			} else if isClaimed {
@@ -131,7 +132,7 @@ func (p *portLeases) recordLease(socket *net.UDPConn, file *PortFile) (isClaimed
 	}
 	lease.file, lease.recordedAt = file, time.Now()
 	p.mutex.Unlock()
-	if isClaimed, err = lease.claimPort(); isClaimed {
+	if isClaimed, err = p.claimPort(lease); isClaimed {
 		return true, nil
 	}
 	p.mutex.Lock()
@@ -141,8 +142,19 @@ func (p *portLeases) recordLease(socket *net.UDPConn, file *PortFile) (isClaimed
 	return false, err
 }
 
-func (l *portLease) claimPort() (isClaimed bool, err error) {
-	return l.file.claimPort(l.caller, l.local.Port(), l.server)
+func (p *portLeases) claimPort(lease *portLease) (isClaimed bool, err error) {
+	if !lease.file.claimMachinePort(p.machine, lease.local.Port(), lease.server) {
+		return false, nil
+	}
+	return p.selectFile(lease.file).claimPort(lease.caller, lease.local.Port(), lease.server)
+}
+
+// selectFile returns the PortFile that records these leases, or nil.
+func (p *portLeases) selectFile(file *PortFile) *PortFile {
+	if p.isReserved {
+		return nil
+	}
+	return file
 }
 
 // reopenSocket ends the flow of lease, and returns a new socket with its addresses, or nil.
@@ -202,7 +214,7 @@ func (p *portLeases) touch(socket net.Conn) (isRecorded bool) {
 	if !isDue {
 		return true
 	}
-	if isRecorded, _ = lease.claimPort(); isRecorded {
+	if isRecorded, _ = p.claimPort(lease); isRecorded {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		lease.recordedAt = now
