@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"maps"
 	"net"
 	"os"
 	"strings"
@@ -10,12 +11,8 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 )
 
-const (
-	// maxPorts is just below the 28,232 ephemeral ports that Linux has for one target.
-	maxPorts = 28000
-	// timeWaitDuration is how long Linux keeps the port of a connection that it closed first.
-	timeWaitDuration = 60 * time.Second
-)
+// maxPorts is just below the 28,232 ephemeral ports that Linux has for one target.
+const maxPorts = 28000
 
 // shares counts each caller's use of one resource.
 type shares struct {
@@ -42,15 +39,9 @@ type admission struct {
 	mutex sync.Mutex
 	// open includes connections that are still connecting.
 	open shares
-	// closed counts the entries of closedPorts for each target address.
-	closed map[string]*shares
-	// closedPorts is in order of expiry.
-	closedPorts []closedPort
-}
-
-type closedPort struct {
-	caller, target string
-	expiresAt      time.Time
+	// closed is keyed by the target's address. Targets with no port left were last removed at sweptAt.
+	closed  map[string]*closedPorts
+	sweptAt time.Time
 }
 
 // admit lets a caller hold twice as many connections as remain free, and as many closed ports as remain free.
@@ -58,42 +49,65 @@ type closedPort struct {
 func (a *admission) admit(caller, target string) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.expireClosedPorts()
+	a.expireClosedPorts(target)
 	if a.open.byCaller[caller] >= 2*(a.maxOpen-a.open.total) {
 		return apierror.New(apierror.Overloaded, "identity=%q has its share of the host's limit=%d connections", caller, a.maxOpen)
 	}
 	if closed := a.closed[target]; closed != nil && closed.byCaller[caller] >= a.maxClosed-closed.total {
-		return apierror.New(apierror.Overloaded, "identity=%q has closed %d connections in %s, its share of the host's ports; net.ipv4.tcp_tw_reuse=1 on the host lifts this limit",
+		return apierror.New(apierror.Overloaded, "identity=%q has closed %d connections in %s, its share of the host's ports; a host on Linux reuses them if the server enables TCP timestamps",
 			caller, closed.byCaller[caller], timeWaitDuration)
 	}
 	a.open.add(caller, 1)
 	return nil
 }
 
-func (a *admission) release(caller, target string, holdsPort bool) {
+// release takes the local port that the connection has left in TIME_WAIT, or 0.
+func (a *admission) release(caller, target string, heldPort uint16) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.open.add(caller, -1)
-	if !holdsPort {
-		return
+	if a.open.add(caller, -1); heldPort != 0 {
+		closed := a.getOrCreateClosed(target)
+		closed.addPort(&closed.reusable, closedPort{caller, heldPort, time.Now()})
 	}
-	if a.closed == nil {
-		a.closed = map[string]*shares{}
-	}
-	if a.closed[target] == nil {
-		a.closed[target] = &shares{}
-	}
-	a.closed[target].add(caller, 1)
-	a.closedPorts = append(a.closedPorts, closedPort{caller, target, time.Now().Add(timeWaitDuration)})
 }
 
-func (a *admission) expireClosedPorts() {
-	for now := time.Now(); len(a.closedPorts) > 0 && a.closedPorts[0].expiresAt.Before(now); {
-		expired := a.closedPorts[0]
-		a.closedPorts = a.closedPorts[1:]
-		if a.closed[expired.target].add(expired.caller, -1); a.closed[expired.target].total == 0 {
-			delete(a.closed, expired.target)
-		}
+// takeClosedPort returns the port that a new connection to target should reuse, or the zero value. returnClosedPort must follow a failure.
+func (a *admission) takeClosedPort(target string) closedPort {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if closed := a.closed[target]; closed != nil {
+		return closed.takeReusable()
+	}
+	return closedPort{}
+}
+
+func (a *admission) returnClosedPort(target string, port closedPort) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	closed := a.getOrCreateClosed(target)
+	closed.addPort(&closed.refused, port)
+}
+
+func (a *admission) getOrCreateClosed(target string) *closedPorts {
+	if a.closed == nil {
+		a.closed = map[string]*closedPorts{}
+	}
+	if a.closed[target] == nil {
+		a.closed[target] = new(closedPorts)
+	}
+	return a.closed[target]
+}
+
+func (a *admission) expireClosedPorts(target string) {
+	if closed := a.closed[target]; closed != nil {
+		closed.removeExpired()
+	}
+	if len(a.closed) > 0 && time.Since(a.sweptAt) > timeWaitDuration {
+		a.sweptAt = time.Now()
+		maps.DeleteFunc(a.closed, func(_ string, closed *closedPorts) bool {
+			closed.removeExpired()
+			return closed.total == 0
+		})
 	}
 }
 
@@ -103,12 +117,20 @@ var reusesClosedPorts = sync.OnceValue(func() bool {
 	return strings.TrimSpace(string(setting)) == "1"
 })
 
-// hasTimeWait reports whether closing server first leaves its port unusable. By default Linux reuses those on loopback.
-func hasTimeWait(server net.Conn) bool {
-	socket, isSocket := server.(*net.TCPConn)
-	if !isSocket {
-		return false
+// getHeldPort returns the local port that closing server first leaves unusable, or 0. By default Linux reuses those on loopback.
+func getHeldPort(server net.Conn) uint16 {
+	remote, isSocket := server.RemoteAddr().(*net.TCPAddr)
+	if !isSocket || remote.IP.IsLoopback() || reusesClosedPorts() {
+		return 0
 	}
-	remote, isKnown := socket.RemoteAddr().(*net.TCPAddr)
-	return isKnown && !remote.IP.IsLoopback() && !reusesClosedPorts()
+	return getLocalPort(server)
+}
+
+// getLocalPort returns 0 unless conn is a TCP socket.
+func getLocalPort(conn net.Conn) uint16 {
+	if socket, isSocket := conn.(*net.TCPConn); isSocket {
+		local, _ := socket.LocalAddr().(*net.TCPAddr)
+		return local.AddrPort().Port()
+	}
+	return 0
 }

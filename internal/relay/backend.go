@@ -121,11 +121,11 @@ func (b *Backend) Serve(ctx context.Context, client Conn) error {
 	}
 	server, err := b.connect(ctx, client, target)
 	if err != nil {
-		b.admission.release(client.PeerName(), target.Address, false)
+		b.admission.release(client.PeerName(), target.Address, 0)
 		return reject(client, err)
 	}
-	holdsPort, err := b.relay(ctx, client, server, target)
-	b.admission.release(client.PeerName(), target.Address, holdsPort)
+	heldPort, err := b.relay(ctx, client, server, target)
+	b.admission.release(client.PeerName(), target.Address, heldPort)
 	return err
 }
 
@@ -133,7 +133,7 @@ func (b *Backend) Serve(ctx context.Context, client Conn) error {
 func (b *Backend) serveFlow(ctx context.Context, client Conn, target address.Target) error {
 	flow, err := b.openFlow(ctx, client, target)
 	// The table of flows bounds the established ones.
-	b.admission.release(client.PeerName(), target.Address, false)
+	b.admission.release(client.PeerName(), target.Address, 0)
 	if err != nil {
 		return reject(client, err)
 	}
@@ -159,8 +159,8 @@ func (b *Backend) trackForwarding(client Conn, target address.Target, server net
 	return b.forwarding.track(target, abort)
 }
 
-// relay serves a TCP client that is connected to server. holdsPort says that server's port is left in TIME_WAIT.
-func (b *Backend) relay(ctx context.Context, client Conn, server net.Conn, target address.Target) (holdsPort bool, err error) {
+// relay serves a TCP client that is connected to server. heldPort is the port that it leaves in TIME_WAIT, or 0.
+func (b *Backend) relay(ctx context.Context, client Conn, server net.Conn, target address.Target) (heldPort uint16, err error) {
 	b.establishedCount.Add(1)
 	stopCounting := sync.OnceFunc(func() { b.establishedCount.Add(-1) })
 	defer stopCounting()
@@ -184,18 +184,21 @@ func (b *Backend) relay(ctx context.Context, client Conn, server net.Conn, targe
 	}
 	if err != nil {
 		Abort(server)
-		return false, reject(client, apierror.New(apierror.Rejected, "send the PROXY header: %v", err))
+		return 0, reject(client, apierror.New(apierror.Rejected, "send the PROXY header: %v", err))
 	}
 	if err := client.Confirm(); err != nil {
 		Abort(server)
 		Abort(client)
-		return false, err
+		return 0, err
 	}
 	clientEndedFirst, err := runPipe(clientEnd, serverEnd)
 	if isUndelivered.Load() {
 		err = ErrUndelivered
 	}
-	return clientEndedFirst && hasTimeWait(server), err
+	if clientEndedFirst {
+		heldPort = getHeldPort(server)
+	}
+	return heldPort, err
 }
 
 // ErrUndelivered is the result of Serve if ctx ends after the client has left, and before the server has all of its data.
@@ -254,7 +257,7 @@ func (b *Backend) connect(ctx context.Context, client Conn, target address.Targe
 		}
 	})
 	startedAt := time.Now()
-	server, err := b.openEvicting(func() (net.Conn, error) { return b.dial(ctx, target, connectTimeout) })
+	server, err := b.openEvicting(func() (net.Conn, error) { return b.dialReusing(ctx, target) })
 	stopWatching()
 	if isTracked {
 		b.forwarding.reachability.recordConnect(target.Address, time.Since(startedAt), err)
@@ -287,12 +290,34 @@ func (b *Backend) openEvicting(open func() (net.Conn, error)) (net.Conn, error) 
 	return socket, err
 }
 
+// dialReusing takes a port in TIME_WAIT if target has many. The kernel refuses one whose connection had no TCP timestamps.
+func (b *Backend) dialReusing(ctx context.Context, target address.Target) (net.Conn, error) {
+	if port := b.admission.takeClosedPort(target.Address); port.number != 0 {
+		server, err := b.dialFrom(ctx, port.number, target, connectTimeout)
+		if getLocalPort(server) != port.number {
+			b.admission.returnClosedPort(target.Address, port)
+		}
+		if !errors.Is(err, syscall.EADDRNOTAVAIL) {
+			return server, err
+		}
+	}
+	return b.dial(ctx, target, connectTimeout)
+}
+
 func (b *Backend) dial(ctx context.Context, target address.Target, timeout time.Duration) (net.Conn, error) {
+	return b.dialFrom(ctx, 0, target, timeout)
+}
+
+// dialFrom takes any port if localPort is 0 or cannot be bound.
+func (b *Backend) dialFrom(ctx context.Context, localPort uint16, target address.Target, timeout time.Duration) (net.Conn, error) {
+	prepare := func(family, resolved string, socket syscall.RawConn) error {
+		return errors.Join(prepareServerSocket(family, resolved, socket), bindReusablePort(family, socket, localPort))
+	}
 	dial := b.options.Dial
 	if dial == nil && b.forwarding != nil {
-		dial = b.forwarding.dial
+		dial = b.forwarding.newDialFunc(prepare)
 	} else if dial == nil {
-		dial = newSocketDialFunc(&net.Dialer{KeepAliveConfig: KeepAlive, Control: prepareServerSocket})
+		dial = newSocketDialFunc(&net.Dialer{KeepAliveConfig: KeepAlive, Control: prepare})
 	}
 	return dialTimed(ctx, dial, target, timeout)
 }

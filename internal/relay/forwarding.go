@@ -14,6 +14,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/address"
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/wire/netdial"
 )
 
 // rangeCheckInterval separates the checks of open connections against the service's ranges.
@@ -85,20 +86,22 @@ func (f *forwarding) qualifyDestination(hostPort string) (qualified string, chec
 	}, nil
 }
 
-// dial connects to a result of selectTarget, and to no machine that the ranges do not cover.
-func (f *forwarding) dial(ctx context.Context, network, hostPort string) (net.Conn, error) {
-	qualified, checkServer, err := f.qualifyDestination(hostPort)
-	if err != nil {
-		return nil, err
-	}
-	checkSocket := func(family, resolved string, socket syscall.RawConn) error {
-		server, _ := netip.ParseAddrPort(resolved)
-		if err := checkServer(server.Addr()); err != nil {
-			return err
+// newDialFunc returns a DialFunc that connects to a result of selectTarget, and to no machine that the ranges do not cover.
+func (f *forwarding) newDialFunc(prepare netdial.ControlFunc) DialFunc {
+	return func(ctx context.Context, network, hostPort string) (net.Conn, error) {
+		qualified, checkServer, err := f.qualifyDestination(hostPort)
+		if err != nil {
+			return nil, err
 		}
-		return prepareServerSocket(family, resolved, socket)
+		checkSocket := func(family, resolved string, socket syscall.RawConn) error {
+			server, _ := netip.ParseAddrPort(resolved)
+			if err := checkServer(server.Addr()); err != nil {
+				return err
+			}
+			return prepare(family, resolved, socket)
+		}
+		return newSocketDialFunc(&net.Dialer{KeepAliveConfig: KeepAlive, Control: checkSocket})(ctx, network, qualified)
 	}
-	return newSocketDialFunc(&net.Dialer{KeepAliveConfig: KeepAlive, Control: checkSocket})(ctx, network, qualified)
 }
 
 // track calls abort if the ranges stop covering target before untrack is called.

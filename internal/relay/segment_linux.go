@@ -27,3 +27,21 @@ func prepareOutgoingSocket(rawConn syscall.RawConn) error {
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_LOCAL_PORT_RANGE, 1)
 	})
 }
+
+const canReuseClosedPorts = true
+
+// bindReusablePort lets a later socket bind this one's port in TIME_WAIT, and binds port unless that is 0. Linux lets the connect of a bound
+// socket replace such a connection if it had TCP timestamps, by which the peer tells old segments from new ones (RFC 6191).
+func bindReusablePort(family string, rawConn syscall.RawConn, port uint16) error {
+	return rawConn.Control(func(descriptor uintptr) {
+		if unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_REUSEADDR, 1) != nil || port == 0 {
+			return
+		}
+		var local unix.Sockaddr = &unix.SockaddrInet4{Port: int(port)}
+		if family == "tcp6" {
+			local = &unix.SockaddrInet6{Port: int(port)}
+		}
+		// If another program has the port, the connect selects a free one.
+		_ = unix.Bind(int(descriptor), local)
+	})
+}

@@ -8,3 +8,7 @@ import "syscall"
 func LimitSegmentSize(_, _ string, _ syscall.RawConn) error { return nil }
 
 func prepareOutgoingSocket(syscall.RawConn) error { return nil }
+
+const canReuseClosedPorts = false
+
+func bindReusablePort(string, syscall.RawConn, uint16) error { return nil }

@@ -1,0 +1,59 @@
+package relay
+
+import "time"
+
+const (
+	// timeWaitDuration is how long Linux keeps the port of a connection that it closed first.
+	timeWaitDuration = 60 * time.Second
+	// minReuseAge is the age from which Linux itself reuses such a port, where net.ipv4.tcp_tw_reuse allows it.
+	minReuseAge = time.Second
+	// reuseThreshold is how many ports of one target stay in TIME_WAIT before any is reused. That leaves
+	// most ports to other programs, and a firewall on the path as much time as possible to forget a connection.
+	reuseThreshold = 4096
+)
+
+// closedPort is the local port of a connection in TIME_WAIT. The zero value is none.
+type closedPort struct {
+	caller   string
+	number   uint16
+	closedAt time.Time
+}
+
+// closedPorts holds the ports in TIME_WAIT for one target. See journal/time-wait.md.
+type closedPorts struct {
+	shares
+	// reusable and refused are in order of age. refused holds the ports that a connect has failed to reuse.
+	reusable, refused []closedPort
+}
+
+func (c *closedPorts) addPort(queue *[]closedPort, port closedPort) {
+	*queue = append(*queue, port)
+	c.add(port.caller, 1)
+}
+
+func (c *closedPorts) takeOldest(queue *[]closedPort) closedPort {
+	oldest := (*queue)[0]
+	*queue = (*queue)[1:]
+	c.add(oldest.caller, -1)
+	return oldest
+}
+
+// takeReusable returns the zero value if a new connection should take a free port.
+func (c *closedPorts) takeReusable() closedPort {
+	if canReuseClosedPorts && c.total >= reuseThreshold && hasPortOlderThan(c.reusable, minReuseAge) {
+		return c.takeOldest(&c.reusable)
+	}
+	return closedPort{}
+}
+
+func (c *closedPorts) removeExpired() {
+	for _, queue := range []*[]closedPort{&c.reusable, &c.refused} {
+		for hasPortOlderThan(*queue, timeWaitDuration) {
+			c.takeOldest(queue)
+		}
+	}
+}
+
+func hasPortOlderThan(queue []closedPort, age time.Duration) bool {
+	return len(queue) > 0 && time.Since(queue[0].closedAt) > age
+}

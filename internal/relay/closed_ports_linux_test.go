@@ -1,0 +1,67 @@
+package relay
+
+import (
+	"io"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/address"
+)
+
+// fillClosedPorts makes port the oldest of reuseThreshold ports in TIME_WAIT for target.
+func fillClosedPorts(backend *Backend, target string, port uint16) *closedPorts {
+	closed := backend.admission.getOrCreateClosed(target)
+	closed.addPort(&closed.reusable, closedPort{"first", port, time.Now().Add(-2 * minReuseAge)})
+	for closed.total < reuseThreshold {
+		closed.addPort(&closed.reusable, closedPort{"second", 1, time.Now().Add(time.Hour)})
+	}
+	return closed
+}
+
+func TestConnectReusesPortInTimeWait(t *testing.T) {
+	if setting, _ := os.ReadFile("/proc/sys/net/ipv4/tcp_timestamps"); strings.TrimSpace(string(setting)) == "0" {
+		t.Skip("the machine has no TCP timestamps")
+	}
+	listener, backend := listenLoopback(t), new(Backend)
+	target := address.Target{Network: address.TCP, Address: listener.Addr().String()}
+	// exchange closes its end first, and returns its port.
+	exchange := func() uint16 {
+		socket := mustSucceed(backend.dialReusing(t.Context(), target))
+		defer socket.Close()
+		server := mustSucceed(listener.Accept())
+		mustSucceed(socket.Write([]byte("job")))
+		mustSucceed(0, closeWrite(socket))
+		if data, err := io.ReadAll(server); err != nil || string(data) != "job" {
+			t.Fatalf("data=%q error=%v, expected job and EOF", data, err)
+		}
+		server.Close()
+		mustSucceed(io.ReadAll(socket))
+		return getLocalPort(socket)
+	}
+	// Another test's socket may share a port that the kernel has selected, and so prevent its bind.
+	for range 10 {
+		backend.admission.closed = nil
+		port := exchange()
+		closed := fillClosedPorts(backend, target.Address, port)
+		if exchange() == port && closed.byCaller["first"] == 0 {
+			return
+		}
+	}
+	t.Error("no connect took the port in TIME_WAIT")
+}
+
+func TestPortThatCannotBeReusedStaysCounted(t *testing.T) {
+	listener, backend := listenLoopback(t), new(Backend)
+	target := address.Target{Network: address.TCP, Address: listener.Addr().String()}
+	// The kernel refuses the addresses of an open connection as it does those of a closed one without timestamps.
+	open := mustSucceed(backend.dialReusing(t.Context(), target))
+	defer open.Close()
+	closed := fillClosedPorts(backend, target.Address, getLocalPort(open))
+	socket := mustSucceed(backend.dialReusing(t.Context(), target))
+	defer socket.Close()
+	if closed.byCaller["first"] != 1 || len(closed.refused) != 1 {
+		t.Errorf("port_count=%d refused_count=%d, expected 1 and 1", closed.byCaller["first"], len(closed.refused))
+	}
+}
