@@ -47,6 +47,9 @@ func (c *Connection) buildChanges(state *decision.State) *wirev1.Changes {
 		}
 	}
 	changes, isComplete := c.gateway.changes.advance(c.id, &c.cursor, summarize)
+	if c.reporter != nil && c.reporter.TakeOwnNewLinks() {
+		changes.HasNewLinks = true
+	}
 	if !isComplete || len(changes.Presence) > maxPresenceChanges {
 		// A router ignores a revocation index that it has heard, so the revocations wait for the next status.
 		changes.Everything = true

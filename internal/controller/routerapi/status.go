@@ -70,6 +70,7 @@ func (g *Gateway) buildStatus(state *decision.State) *wirev1.Status {
 		KeySet:          g.DescribeKeySet(state.Snapshot),
 		DirectoryDigest: g.computeDirectoryDigest(state.Snapshot),
 		HeardDigest:     g.digests.Load().Heard,
+		RouteDigest:     g.digests.Load().Routes,
 		IsWarmingUp:     g.network.IsWarmingUp(),
 		TicketExpiryMs:  state.ServeDeadlineMs(),
 		SlowLinks:       g.network.ListSlowLinks(),

@@ -20,17 +20,20 @@ func (r *routerState) isLost() bool { return r.failure.isSuspect || r.failure.is
 
 // Digests summarizes what a controller knows about the routers. Each field is equal at controllers that know the same.
 type Digests struct {
-	// Heard is Status.heard_digest, and Addresses covers the addresses of the edge routers.
-	Heard, Addresses uint64
+	// Heard is Status.heard_digest, Routes is Status.route_digest, and Addresses covers the addresses of the edge routers.
+	Heard, Routes, Addresses uint64
 }
 
 // ComputeDigests takes time proportional to the number of routers.
 func (n *Network) ComputeDigests() *Digests {
-	now, digests := n.readClock(), &Digests{Heard: 1}
+	now, digests := n.readClock(), &Digests{Heard: 1, Routes: 1}
 	for id, router := range *n.routers.Load() {
 		view := router.view.Load()
 		if view.isHeard(now) {
 			digests.Heard += protocol.HashCircuit(uint64(id))
+			if view.isTransit || router.isEgress.Load() {
+				digests.Routes += protocol.HashCircuit(uint64(id))
+			}
 		}
 		if !view.isTransit && view.address != "" {
 			hash := fnv.New64a()

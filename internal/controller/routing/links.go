@@ -145,7 +145,7 @@ func (n *Network) refreshRouter(router *routerState) {
 	}
 	hasOtherUplinks := previous.usesLastUplinks || !slices.Equal(previous.uplinks, next.uplinks)
 	if hasOtherUplinks && slices.ContainsFunc(next.uplinks, previous.lacksUplink) {
-		n.notices.HasNewLinks = true
+		n.noteNewLink(router)
 	}
 	if len(next.uplinks) > 0 {
 		router.lastUplinks = next.uplinks
@@ -206,12 +206,31 @@ func (n *Network) listUplinks(router *routerState) (uplinks []uplink) {
 // endsNoRoute reports whether the router is known to be on no route but its own: it is no transit router, and its process has had no terminator.
 func (r *routerState) endsNoRoute() bool {
 	isReportCurrent := r.reporter != nil && r.hasReported
-	hasHadTerminator := r.reportedVersion != 0 || len(r.terminators) > 0
-	return !r.isTransit && isReportCurrent && !hasHadTerminator
+	return !r.isTransit && isReportCurrent && !r.isEgress.Load()
 }
 
+// noteNewLink tells only router of its new uplink, if that is on no other router's routes.
+func (n *Network) noteNewLink(router *routerState) {
+	if router.endsNoRoute() {
+		router.hasOwnNewLinks.Store(true)
+	} else {
+		n.notices.HasNewLinks = true
+	}
+}
+
+// updateEgressRole follows each PresenceReport. A restarted egress has links before it has terminators, so those are news only now.
+func (n *Network) updateEgressRole(router *routerState) {
+	isEgress := router.reportedVersion != 0 || len(router.terminators) > 0
+	if wasEgress := router.isEgress.Swap(isEgress); isEgress && !wasEgress {
+		n.notices.HasNewLinks = true
+	}
+}
+
+// TakeOwnNewLinks reports whether the router has got an uplink since the last call, of which no other router is told.
+func (r *Reporter) TakeOwnNewLinks() bool { return r.router.hasOwnNewLinks.Swap(false) }
+
 // TakeOwnLostLinks removes from changes, which may be nil, the lost links of the routers that end no route, and returns each under both of its ends.
-// An ingress that is late loses links, and each announcement makes the ingresses that receive it scan all their routes.
+// An ingress that is late loses links, and each announcement is work for every ingress that receives it.
 func (n *Network) TakeOwnLostLinks(changes *wirev1.Changes) map[ids.Router][]*wirev1.Link {
 	if len(changes.GetLostLinks()) == 0 {
 		return nil

@@ -67,6 +67,10 @@ type routerState struct {
 	presenceReporter atomic.Pointer[Reporter]
 	// load is the last heartbeat, or nil.
 	load atomic.Pointer[wirev1.Heartbeat]
+	// isEgress says that the router has, or that its process has had, a terminator.
+	isEgress atomic.Bool
+	// hasOwnNewLinks is Changes.has_new_links for this router alone, until TakeOwnNewLinks.
+	hasOwnNewLinks atomic.Bool
 
 	address     string
 	version     string
@@ -106,7 +110,7 @@ type Network struct {
 	graph atomic.Pointer[graph]
 	// slowRouters holds the routers that are slow, or have a slow uplink. slowLinks is Status.slow_links as of the last CollectChanges.
 	slowRouters map[ids.Router]*routerState
-	slowLinks   atomic.Pointer[[]*wirev1.SlowLink]
+	slowLinks   atomic.Pointer[[]uint64]
 	// services maps an ids.Service to its *serviceState.
 	services sync.Map
 	// presenceVersion counts the changes to any router's address or liveness.

@@ -148,6 +148,7 @@ func (b *TicketBatch) LeavesHeldListener(offer *Offer, held []*wirev1.HeldTermin
 // announcer holds the records that the next changes announce. It is guarded by Network.mutex.
 type announcer struct {
 	changed map[recordKey]struct{}
+	scores  scoreQueue
 	// denied holds the terminators that policy denies in the state with checkedIndex and checkedBlocks. Each is news once a state allows it.
 	denied        map[recordKey]struct{}
 	checkedIndex  uint64
@@ -157,7 +158,7 @@ type announcer struct {
 }
 
 func newAnnouncer() announcer {
-	return announcer{changed: map[recordKey]struct{}{}, denied: map[recordKey]struct{}{}, earlyServices: map[ids.Service]struct{}{}}
+	return announcer{changed: map[recordKey]struct{}{}, scores: scoreQueue{isQueued: map[recordKey]bool{}}, denied: map[recordKey]struct{}{}, earlyServices: map[ids.Service]struct{}{}}
 }
 
 // markChanged skips what a router reports at first contact during the warm-up, which is news only to this controller.
@@ -221,6 +222,7 @@ func (n *Network) collectRecords(now clock.Instant, state *decision.State) (chan
 	clear(n.changedEgresses)
 	n.markEarlyServices()
 	n.recheckDenied(state)
+	a.releaseScores(now)
 	for _, key := range slices.SortedFunc(maps.Keys(a.changed), compareRecordKeys) {
 		record := n.readRecord(now, key)
 		if !discovery.IsOffline(record) && !n.findTerminator(key).isAllowed(state) {

@@ -1,10 +1,9 @@
 package routing
 
 import (
-	"cmp"
 	"slices"
 
-	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
 
 // maxSlowLinkCount bounds Status.slow_links, which keeps routers before links.
@@ -20,14 +19,14 @@ func (n *Network) trackSlowness(router *routerState, view *routerView) {
 }
 
 // listSlowLinksOf returns the router if it is slow, or else its slow uplinks whose transit routers are not. Of two transit routers, the lesser ID lists their link.
-func (n *Network) listSlowLinksOf(router *routerView) (links []*wirev1.SlowLink) {
+func (n *Network) listSlowLinksOf(router *routerView) (links []uint64) {
 	if router.isSlow {
-		return []*wirev1.SlowLink{{To: uint32(router.id)}}
+		return []uint64{protocol.Hop{To: router.id}.Pack()}
 	}
 	for _, link := range router.uplinks {
 		peer, isMirror := n.readRouter(link.transit), router.isTransit && link.transit < router.id
 		if key := newLinkKey(router.id, link.transit); link.isSlow && !isMirror && peer.isLive() && !peer.isSlow {
-			links = append(links, &wirev1.SlowLink{From: uint32(key.first), To: uint32(key.second)})
+			links = append(links, protocol.Hop{From: key.first, To: key.second}.Pack())
 		}
 	}
 	return links
@@ -48,7 +47,7 @@ func (n *Network) areMostTransitRoutersSlow() bool {
 
 // publishSlowLinks leaves out the edge routers that end no route. Each of those knows its own links.
 func (n *Network) publishSlowLinks() {
-	var links []*wirev1.SlowLink
+	var links []uint64
 	for id, router := range n.slowRouters {
 		if n.findRouter(id) != router {
 			delete(n.slowRouters, id)
@@ -59,12 +58,12 @@ func (n *Network) publishSlowLinks() {
 	if n.areMostTransitRoutersSlow() {
 		links = nil
 	}
-	slices.SortFunc(links, func(a, b *wirev1.SlowLink) int { return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To)) })
+	slices.Sort(links)
 	n.slowLinks.Store(new(links[:min(len(links), maxSlowLinkCount)]))
 }
 
 // ListSlowLinks returns Status.slow_links. The result is immutable.
-func (n *Network) ListSlowLinks() []*wirev1.SlowLink {
+func (n *Network) ListSlowLinks() []uint64 {
 	if links := n.slowLinks.Load(); links != nil {
 		return *links
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -18,9 +19,10 @@ func newSlownessNetwork(t *testing.T) *testNetwork {
 	return n
 }
 
-func (n *testNetwork) expectSlowLinks(expected ...*wirev1.SlowLink) {
+func (n *testNetwork) expectSlowLinks(expected ...protocol.Hop) {
 	n.t.Helper()
-	if n.collectAfter(0); !slices.EqualFunc(n.ListSlowLinks(), expected, (*wirev1.SlowLink).EqualVT) {
+	isEqual := func(packed uint64, link protocol.Hop) bool { return protocol.UnpackHop(packed) == link }
+	if n.collectAfter(0); !slices.EqualFunc(n.ListSlowLinks(), expected, isEqual) {
 		n.t.Errorf("slow links = %v, expected %v", n.ListSlowLinks(), expected)
 	}
 }
@@ -37,7 +39,7 @@ func TestRoutesGoAroundSlowRouterUntilItRecovers(t *testing.T) {
 	n.reporters[1].ReportLoad(&wirev1.Heartbeat{DelayMs: 40})
 	// An ingress ends no route, so no other router needs to know of it.
 	n.reporters[4].ReportLoad(&wirev1.Heartbeat{DelayMs: 40})
-	n.expectSlowLinks(&wirev1.SlowLink{To: 1})
+	n.expectSlowLinks(protocol.Hop{To: 1})
 	n.expectUseOfNearestRouter(false)
 	n.reporters[1].ReportLoad(&wirev1.Heartbeat{})
 	n.expectSlowLinks()
@@ -47,7 +49,7 @@ func TestRoutesGoAroundSlowRouterUntilItRecovers(t *testing.T) {
 func TestRoutesGoAroundLinkThatOneEndFindsSlow(t *testing.T) {
 	n := newSlownessNetwork(t)
 	n.reportLink(1, &wirev1.LinkState{PeerId: 5, Up: true, RoundTripUs: 1000, PeerIncarnation: testIncarnation, DelayMs: 40})
-	n.expectSlowLinks(&wirev1.SlowLink{From: 1, To: 5})
+	n.expectSlowLinks(protocol.Hop{From: 1, To: 5})
 	n.expectUseOfNearestRouter(false)
 }
 

@@ -134,6 +134,7 @@ func (r *Reporter) ReportPresence(report *wirev1.PresenceReport) (err error) {
 			network.removeTerminators(router, func(announced *terminator) bool { return !listed[announced.key] && !announced.isOrphaned })
 		}
 		router.reportedVersion = max(router.reportedVersion, report.Version)
+		network.updateEgressRole(router)
 	})
 	return err
 }
@@ -170,7 +171,8 @@ func (n *Network) putTerminator(router *routerState, key terminatorKey, presence
 		targetProtocol: presence.TargetProtocol, location: HostLocation{presence.HostRegion, presence.DistanceTier},
 	}
 	added.announcedState = added.readEgressState()
-	switch existing := router.terminators[key]; {
+	existing := router.terminators[key]
+	switch {
 	case existing == nil:
 	case *existing == *added:
 		return
@@ -185,7 +187,11 @@ func (n *Network) putTerminator(router *routerState, key terminatorKey, presence
 	}
 	router.terminators[key] = added
 	added.listener.terminators[router.id] = added
-	n.markChanged(added)
+	if existing != nil && existing.differsOnlyInScore(added) {
+		n.announcer.markScored(added.getRecordKey())
+	} else {
+		n.markChanged(added)
+	}
 	n.invalidateService(service)
 }
 

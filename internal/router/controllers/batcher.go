@@ -51,9 +51,10 @@ type BatchOptions[Item comparable] struct {
 type Batcher[Item comparable] struct {
 	BatchOptions[Item]
 	pool *Pool
-	// queued waits for timer or for room in the window, deferred for a better informed controller, and optional for its turn.
-	queued, deferred, optional ordered.Map[Item, Item]
-	timer                      clock.Timer
+	// queued waits for timer or for room in the window, deferred for a better informed controller, and optional to be drawn.
+	// demanded is the part of optional that has been used since it was added.
+	queued, deferred, optional, demanded ordered.Map[Item, Item]
+	timer                                clock.Timer
 	// pendingCount is the number of requests in the window. confirmingCount is as in maxConfirmingBatches.
 	pendingCount, confirmingCount int
 	backoff                       liveness.Backoff
@@ -88,13 +89,25 @@ func (b *Batcher[Item]) Defer(item Item) { b.deferred.Set(item, item) }
 // a single change takes effect at once, and traffic moves gradually to a region that has returned.
 func (b *Batcher[Item]) AddOptional(item Item) { b.optional.Set(item, item) }
 
+// AddDemanded is AddOptional for an item that has just been used. Such items are drawn first, so the busiest move soonest.
+func (b *Batcher[Item]) AddDemanded(item Item) {
+	b.optional.Set(item, item)
+	b.demanded.Set(item, item)
+}
+
 // AddIfIdle asks at once for up to minOptionalCount items between two heartbeats, unless more than that are optional.
 func (b *Batcher[Item]) AddIfIdle(item Item, now clock.Instant) {
 	if b.earlyCount < minOptionalCount && b.optional.Len() <= minOptionalCount && !b.queued.Has(item) {
 		b.earlyCount++
-		b.optional.Delete(item)
-		b.Add(item, now)
+		b.promoteItem(item, now)
 	}
+}
+
+// promoteItem asks at once for an item that may be optional.
+func (b *Batcher[Item]) promoteItem(item Item, now clock.Instant) {
+	b.optional.Delete(item)
+	b.demanded.Delete(item)
+	b.Add(item, now)
 }
 
 func (b *Batcher[Item]) queueWaitingItems(now clock.Instant) {
@@ -106,9 +119,11 @@ func (b *Batcher[Item]) queueWaitingItems(now clock.Instant) {
 		b.deferred = ordered.Map[Item, Item]{}
 	}
 	for count := minOptionalCount + b.optional.Len()/optionalDivisor; count > 0 && b.optional.Len() > 0 && b.pendingCount == 0; count-- {
-		item := b.optional.Values()[b.pool.Random.IntN(b.optional.Len())]
-		b.optional.Delete(item)
-		b.Add(item, now)
+		candidates := b.demanded.Values()
+		if len(candidates) == 0 {
+			candidates = b.optional.Values()
+		}
+		b.promoteItem(candidates[b.pool.Random.IntN(len(candidates))], now)
 	}
 }
 
@@ -117,6 +132,7 @@ func (b *Batcher[Item]) Remove(item Item) {
 	b.queued.Delete(item)
 	b.deferred.Delete(item)
 	b.optional.Delete(item)
+	b.demanded.Delete(item)
 }
 
 // sendBatches takes the newest items first, since a device is most likely to wait for those.
@@ -172,7 +188,7 @@ func (b *Batcher[Item]) sendBatch(requestedAt clock.Instant, items []Item, asked
 			if index != 0 || isFirst {
 				b.requeueItems(now, requestedAt, items, asked.FindPermissionIndex(index))
 			}
-			if index != 0 && b.IsIncomplete != nil && b.pool.HasOtherOpinion(asked) {
+			if index != 0 && b.IsIncomplete != nil && b.pool.hasOtherRouteOpinion(asked) {
 				if items = slices.DeleteFunc(items, func(item Item) bool { return !b.IsLive(item) || !b.IsIncomplete(item) }); len(items) > 0 {
 					b.sendBatch(now, items, asked)
 				}

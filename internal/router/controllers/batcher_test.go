@@ -1,6 +1,7 @@
 package controllers
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -79,5 +80,45 @@ func TestOptionalItemsAreAskedForGradually(t *testing.T) {
 	}
 	if w.runFor(time.Minute); askedCount != itemCount {
 		t.Errorf("asked_count = %d after a minute, expected %d", askedCount, itemCount)
+	}
+}
+
+// newRecordingBatcher returns a Batcher whose every answer is incomplete, and the items of its requests.
+func newRecordingBatcher(w *world) (*Batcher[int], *[]int) {
+	asked := new([]int)
+	return NewBatcher(w.pool, BatchOptions[int]{
+		MaxSize: 1000, IsLive: func(int) bool { return true }, IsIncomplete: func(int) bool { return true },
+		NewRequest: func(items []int) *wirev1.RouterMessage {
+			*asked = append(*asked, items...)
+			return &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Routes{Routes: &wirev1.RouteRequest{}}}
+		},
+		HandleReply: func(clock.Instant, []int, *wirev1.RouterMessage, *wirev1.ControllerMessage) uint64 { return 10 },
+	}), asked
+}
+
+func TestDemandedItemIsAskedForBeforeOtherOptionalOnes(t *testing.T) {
+	w := newWorld(t)
+	batcher, asked := newRecordingBatcher(w)
+	for item := range 1000 {
+		batcher.AddOptional(item)
+	}
+	batcher.AddDemanded(7)
+	if w.runFor(1500 * time.Millisecond); !slices.Contains(*asked, 7) {
+		t.Errorf("asked = %v after one heartbeat, expected item 7", *asked)
+	}
+}
+
+func TestBatchAsksOtherControllerOnlyIfItHearsOtherRoutersOfRoutes(t *testing.T) {
+	for routeDigests, expectedCount := range map[[3]uint64]int{{1, 1, 1}: 1, {1, 2, 3}: 3, {0, 0, 0}: 3} {
+		w := newWorld(t)
+		for index, controller := range w.controllers {
+			controller.status.HeardDigest, controller.status.RouteDigest = uint64(index+1), routeDigests[index]
+		}
+		w.runFor(time.Second)
+		batcher, asked := newRecordingBatcher(w)
+		batcher.Add(1, w.now)
+		if w.runFor(time.Second); len(*asked) != expectedCount {
+			t.Errorf("route_digests=%v: request_count=%d, expected %d", routeDigests, len(*asked), expectedCount)
+		}
 	}
 }

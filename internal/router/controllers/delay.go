@@ -1,6 +1,7 @@
 package controllers
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
@@ -40,14 +41,15 @@ func (p *Pool) ListAvoidances(now clock.Instant) (avoidances []*wirev1.Avoidance
 	return avoidances
 }
 
-// ListSlowLinks returns the Status.slow_links of every responsive controller, so it may repeat one.
-func (p *Pool) ListSlowLinks() (links []*wirev1.SlowLink) {
+// ListSlowLinks returns the Status.slow_links of every responsive controller, in ascending order.
+func (p *Pool) ListSlowLinks() (links []uint64) {
 	for _, session := range p.sessions {
 		if session.IsResponsive() {
 			links = append(links, session.status.SlowLinks...)
 		}
 	}
-	return links
+	slices.Sort(links)
+	return slices.Compact(links)
 }
 
 // BroadcastHeartbeat sends one ahead of its time.

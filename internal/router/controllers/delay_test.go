@@ -11,12 +11,12 @@ import (
 
 // announceSlowRouter makes router the only slow one in the controller's statuses, and delivers one.
 func (c *fakeController) announceSlowRouter(router uint32) {
-	c.status.SlowLinks = []*wirev1.SlowLink{{To: router}}
+	c.status.SlowLinks = []uint64{uint64(router)}
 	c.deliver(&wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Status{Status: c.status.CloneVT()}})
 }
 
 func (w *world) hasAppliedSlowRouter(router uint32) bool {
-	return slices.ContainsFunc(w.slowLinks, func(link *wirev1.SlowLink) bool { return link.To == router })
+	return slices.Contains(w.slowLinks, uint64(router))
 }
 
 func TestChangingSlowLinksAreAppliedTwiceInEachHeartbeatInterval(t *testing.T) {

@@ -7,14 +7,18 @@ import "slices"
 type Opinions []opinionSource
 
 type opinionSource struct {
-	session     *Session
-	heardDigest uint64
+	session                  *Session
+	heardDigest, routeDigest uint64
 	// informedIndex is the last revocation that an earlier answer to the question knew of, or 0.
 	informedIndex uint64
 }
 
 func (o *Opinions) add(session *Session) {
-	*o = append(*o, opinionSource{session: session, heardDigest: session.status.GetHeardDigest()})
+	*o = append(*o, newOpinionSource(session, 0))
+}
+
+func newOpinionSource(session *Session, informedIndex uint64) opinionSource {
+	return opinionSource{session, session.status.GetHeardDigest(), session.status.GetRouteDigest(), informedIndex}
 }
 
 // FindPermissionIndex returns the index up to which the answers cover every revocation. The last is from answerIndex.
@@ -32,7 +36,22 @@ func (o *Opinions) covers(candidate *Session) bool {
 	})
 }
 
+// hasOtherRouteOpinion is HasOtherOpinion for this router's own tickets and routes, which no other ingress affects.
+// A controller of v0.4.1 has no route digest.
+func (p *Pool) hasOtherRouteOpinion(asked *Opinions) bool {
+	return p.hasResponsive(func(other *Session) bool {
+		hasSameRoutes := func(source opinionSource) bool {
+			return source.routeDigest != 0 && source.routeDigest == other.status.RouteDigest
+		}
+		return asked.mayExtend(other) && !slices.ContainsFunc(*asked, hasSameRoutes)
+	})
+}
+
+func (o *Opinions) mayExtend(candidate *Session) bool {
+	return candidate.status.CanDial && !candidate.isOverdue() && !o.covers(candidate)
+}
+
 // HasOtherOpinion reports whether a controller that answers promptly may know of listeners that those of asked do not.
 func (p *Pool) HasOtherOpinion(asked *Opinions) bool {
-	return p.hasResponsive(func(other *Session) bool { return other.status.CanDial && !other.isOverdue() && !asked.covers(other) })
+	return p.hasResponsive(asked.mayExtend)
 }

@@ -99,7 +99,7 @@ type world struct {
 	blocked     []ids.Identity
 	// availabilityCount counts the calls of HandleAvailability, and slowLinks is from the last.
 	availabilityCount int
-	slowLinks         []*wirev1.SlowLink
+	slowLinks         []uint64
 }
 
 func (w *world) ReportPresence(clock.Instant, *Session)                     {}

@@ -24,7 +24,7 @@ func (c *call) handlePresenceReply(now clock.Instant, source *Session, reply *wi
 		return
 	}
 	if c.Opinions != nil {
-		*c.Opinions = append(*c.Opinions, opinionSource{source, source.status.GetHeardDigest(), c.pool.revocationIndex})
+		*c.Opinions = append(*c.Opinions, newOpinionSource(source, c.pool.revocationIndex))
 	}
 	c.finish(now, reply)
 }

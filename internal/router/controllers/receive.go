@@ -92,9 +92,9 @@ func (p *Pool) handleStatus(now clock.Instant, session *Session, status *wirev1.
 		p.Logger.Info("connected to controller", "controller_id", session.id, "log_index", status.Index)
 		p.handler.ReportPresence(now, session)
 	}
-	hasOtherSlowLinks := !slices.EqualFunc(session.status.GetSlowLinks(), status.SlowLinks, (*wirev1.SlowLink).EqualVT)
+	hasOtherSlowLinks := !slices.Equal(session.status.GetSlowLinks(), status.SlowLinks)
 	session.scoreStatus(now)
-	// Under load every status has another list, and each call scans all routes. The next heartbeat applies the further lists.
+	// Under load every status has another list, and each call joins those of all controllers. The next heartbeat applies the further lists.
 	if session.status = status; hasOtherSlowLinks && !p.hasAppliedSlowLinks {
 		p.hasAppliedSlowLinks = true
 		p.handler.HandleAvailability(now)

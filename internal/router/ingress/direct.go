@@ -1,6 +1,8 @@
 package ingress
 
 import (
+	"slices"
+
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire/liveness"
@@ -34,6 +36,7 @@ func (e *routeEntry) storeDirectRoutes(now clock.Instant, routes []*wirev1.Route
 		path, err := protocol.NewPath(received.Routers...)
 		if index := e.findPath(protocol.Path{}); err == nil && path.Source() == e.table.Self && index >= 0 && e.findPath(path) < 0 && e.table.links.IsCutOff() {
 			e.routes[index] = route{path: path, displaced: &route{}}
+			e.updateIndex()
 			e.useDirectLinks(now)
 		}
 	}
@@ -72,7 +75,7 @@ func (e *routeEntry) useDirectLinks(now clock.Instant) {
 
 // restoreDisplacedRoutes follows the loss of the link to peer.
 func (t *routeTable) restoreDisplacedRoutes(now clock.Instant, peer ids.Router) {
-	for _, entry := range t.entries.Values() {
+	for _, entry := range slices.Clone(t.byRouter[peer]) {
 		for index, current := range entry.routes {
 			if current.displaced != nil && current.path.Destination() == peer {
 				entry.setDirectRoute(now, index, *current.displaced)

@@ -22,6 +22,7 @@ func (c *Client) Resolve(now clock.Instant, request *wirev1.Resolve, reply func(
 	t := c.ingress
 	binding := ids.Binding(request.Binding)
 	if cached := c.findUsableTicket(t.tickets.byName[request.Service]); cached != nil {
+		cached.rankIfOutdated(now)
 		cached.probeRetainedListeners(now)
 		if canOffer := cached.canOffer(binding); !request.SkipCache && !t.DisableTicketCache && (canOffer || cached.missingAt.isRecent(now, binding)) {
 			// The controller that answered last may not have noticed by then that it lacks some routers' reports.

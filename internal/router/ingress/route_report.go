@@ -36,9 +36,9 @@ func crossesRouter(path protocol.Path, routers []uint32) bool {
 	return false
 }
 
-// handleLossReport takes a controller's report of lostLinks, and of the transit routers lostRouters.
-func (t *routeTable) handleLossReport(now clock.Instant, lostLinks linkSet, lostRouters []uint32) {
-	t.visitRoutes(now, func(entry *routeEntry, index int) {
+// handleLossReport takes a controller's report of lostLinks, and of the transit routers lostRouters. crossing holds the entries that may have one.
+func (t *routeTable) handleLossReport(now clock.Instant, crossing *entrySet, lostLinks linkSet, lostRouters []uint32) {
+	t.visitRoutes(now, crossing, func(entry *routeEntry, index int) {
 		reported := &entry.routes[index]
 		isAvoided := crossesRouter(reported.path, lostRouters)
 		if isAvoided {

@@ -25,11 +25,15 @@ const (
 type routeTable struct {
 	*environment
 	entries   ordered.Map[routeKey, *routeEntry]
+	byRouter  routeIndex
 	refreshes *controllers.Batcher[*routeEntry]
 	// avoidedRouters holds the hints for the next RouteRequest, oldest first.
 	avoidedRouters []uint32
 	// newLinksAt is when a controller last announced a new link, and linkUpAt when one of this router's came up or changed its length.
 	newLinksAt, linkUpAt clock.Instant
+	// replacementTimer runs requestReplacements, no sooner than nextReplacementAt.
+	replacementTimer  clock.Timer
+	nextReplacementAt clock.Instant
 	// directPeers holds the egresses that may share the site. Only an attempt at a link shows which of them do.
 	directPeers map[ids.Router]*directPeer
 	// drainingRouters is RouterConfig.draining_transit_ids.
@@ -40,15 +44,18 @@ type routeTable struct {
 	lostAt map[protocol.Hop]clock.Instant
 	// slowLinks holds when each wirev1.SlowLink recovered, or clock.Never, until it has its full share again.
 	slowLinks map[protocol.Hop]clock.Instant
+	// detours holds the entries that cross a slow link, or wait for the return of one.
+	detours entrySet
 	// noticedAt holds when a router last reported each of its own, for downTime.
 	noticedAt map[protocol.Hop]clock.Instant
 }
 
 func newRouteTable(shared *environment) *routeTable {
 	t := &routeTable{
-		environment: shared, directPeers: map[ids.Router]*directPeer{}, egressUplinks: map[ids.Router][]uint32{},
+		environment: shared, byRouter: routeIndex{}, directPeers: map[ids.Router]*directPeer{}, egressUplinks: map[ids.Router][]uint32{},
 		lostAt: map[protocol.Hop]clock.Instant{}, slowLinks: map[protocol.Hop]clock.Instant{}, noticedAt: map[protocol.Hop]clock.Instant{},
 	}
+	t.replacementTimer.Fire = t.requestReplacements
 	t.refreshes = controllers.NewBatcher(t.pool, controllers.BatchOptions[*routeEntry]{
 		MaxSize: maxRouteBatchSize, Interval: protocol.HeartbeatInterval, IsLive: (*routeEntry).isNeeded,
 		IsIncomplete: func(entry *routeEntry) bool { return entry.isPartlyKnown },
@@ -85,6 +92,8 @@ func (t *routeTable) acquire(key routeKey, user *listener) *routeEntry {
 func (e *routeEntry) release(user *listener) {
 	if e.users.Delete(user); e.users.Len() == 0 {
 		e.table.entries.Delete(e.key)
+		e.table.byRouter.setPaths(e)
+		e.table.detours.Delete(e)
 		e.table.refreshes.Remove(e)
 	}
 }
@@ -172,11 +181,18 @@ func (t *routeTable) recordLostLinks(now clock.Instant, lostLinks linkSet, path 
 	return len(links) > 0
 }
 
-// visitRoutes calls visit, which may fail the route, for every route.
-func (t *routeTable) visitRoutes(now clock.Instant, visit func(entry *routeEntry, index int)) {
+// visitRoutes calls visit, which may fail the route, for each route of entries.
+func (t *routeTable) visitRoutes(now clock.Instant, entries *entrySet, visit func(entry *routeEntry, index int)) {
+	var unused, used []*routeEntry
+	for _, entry := range entries.Values() {
+		if entry.isInUse() {
+			used = append(used, entry)
+		} else {
+			unused = append(unused, entry)
+		}
+	}
 	// Entries in use come last, and so are asked for first.
-	unused := t.entries.Select(func(entry *routeEntry) bool { return !entry.isInUse() })
-	for _, entry := range append(unused, t.entries.Select((*routeEntry).isInUse)...) {
+	for _, entry := range append(unused, used...) {
 		for index := range entry.routes {
 			visit(entry, index)
 		}
@@ -188,7 +204,9 @@ func (t *routeTable) visitRoutes(now clock.Instant, visit func(entry *routeEntry
 // Both ends of a link report its failure to the controllers themselves.
 func (t *routeTable) failLink(now clock.Instant, link protocol.Hop) {
 	lostLinks := linkSet{link: true}
-	t.visitRoutes(now, func(entry *routeEntry, index int) {
+	var crossing entrySet
+	t.collectEntries(&crossing, link)
+	t.visitRoutes(now, &crossing, func(entry *routeEntry, index int) {
 		if t.recordLostLinks(now, lostLinks, entry.routes[index].path) {
 			entry.failRoute(now, index)
 		}
@@ -213,20 +231,30 @@ func (t *routeTable) handleLinkUp(now clock.Instant) {
 
 func (t *routeTable) recheck(now clock.Instant, changes *wirev1.Changes) {
 	lostLinks := linkSet{}
+	var crossing entrySet
 	for _, lost := range changes.LostLinks {
-		if ids.Router(lost.From) == t.Self || ids.Router(lost.To) == t.Self {
+		link := protocol.Hop{From: ids.Router(lost.From), To: ids.Router(lost.To)}
+		if link.From == t.Self || link.To == t.Self {
 			t.links.ProbeLinks(now)
 		}
-		lostLinks[protocol.Hop{From: ids.Router(lost.From), To: ids.Router(lost.To)}] = true
+		lostLinks[link] = true
+		t.collectEntries(&crossing, link)
 	}
-	if len(lostLinks)+len(changes.AvoidedRouters) > 0 {
-		t.handleLossReport(now, lostLinks, changes.AvoidedRouters)
+	for _, router := range changes.AvoidedRouters {
+		t.collectEntries(&crossing, protocol.Hop{To: ids.Router(router)})
 	}
+	t.handleLossReport(now, &crossing, lostLinks, changes.AvoidedRouters)
 	if changes.HasNewLinks {
 		t.newLinksAt = now
-		for _, entry := range t.entries.Select((*routeEntry).needsReplacement) {
-			t.refreshes.Add(entry, now)
-		}
+		t.Timers.ScheduleBy(&t.replacementTimer, max(now, t.nextReplacementAt))
+	}
+}
+
+// requestReplacements follows the news of a link. While a region returns, each status of each controller has that.
+func (t *routeTable) requestReplacements(now clock.Instant) {
+	t.nextReplacementAt = now.Add(protocol.StatusInterval)
+	for _, entry := range t.entries.Select((*routeEntry).needsReplacement) {
+		t.refreshes.Add(entry, now)
 	}
 }
 

@@ -75,6 +75,8 @@ type routeEntry struct {
 	key    routeKey
 	routes [2]route
 	users  ordered.Map[*listener, *listener]
+	// indexedRouters holds the keys under which routeTable.byRouter has the entry.
+	indexedRouters []ids.Router
 	// isPartlyKnown says that the last answer lacked a route or redundancy, or had an unheard link. A controller that hears other routers may know more.
 	isPartlyKnown bool
 	detour        detour
@@ -228,11 +230,22 @@ func (e *routeEntry) replaceRoutes(now clock.Instant, received []*wirev1.Route) 
 
 // handleChange also announces a route that is only faster, since the ingress no longer notices a failure of the one that it replaced.
 func (e *routeEntry) handleChange(now clock.Instant) {
+	e.updateIndex()
 	e.table.Timers.ScheduleBy(&e.announcement, max(now, e.nextAnnounceAt))
 	for _, user := range e.users.Values() {
 		user.reprobe(now)
 		if user.isListed {
 			user.service.announceIfOffered(user.binding)
+		}
+	}
+}
+
+// updateIndex follows each change of the entry's paths.
+func (e *routeEntry) updateIndex() {
+	if t := e.table; e.users.Len() > 0 {
+		t.byRouter.setPaths(e, e.routes[0].path, e.routes[1].path, e.detour.formerPath)
+		if len(t.slowLinks) > 0 {
+			t.detours.Set(e, e)
 		}
 	}
 }

@@ -1,6 +1,8 @@
 package ingress
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
@@ -44,7 +46,7 @@ func (t *Ingress) UpdateSlowLinks(now clock.Instant) {
 		current[newSlowLink(t.Self, peer)] = true
 	}
 	for _, link := range t.pool.ListSlowLinks() {
-		current[newSlowLink(ids.Router(link.From), ids.Router(link.To))] = true
+		current[protocol.UnpackHop(link)] = true
 	}
 	for link, noticedAt := range t.routes.noticedAt {
 		if now.Sub(noticedAt) < downTime {
@@ -56,22 +58,31 @@ func (t *Ingress) UpdateSlowLinks(now clock.Instant) {
 	t.routes.setSlowLinks(now, current)
 }
 
+// setSlowLinks costs the entries that cross a slow link or one that has just changed.
 func (t *routeTable) setSlowLinks(now clock.Instant, current linkSet) {
-	if len(current)+len(t.slowLinks) == 0 {
-		return
-	}
+	var changed []protocol.Hop
 	for link := range current {
-		t.slowLinks[link] = clock.Never
+		if t.slowLinks[link] != clock.Never {
+			t.slowLinks[link] = clock.Never
+			changed = append(changed, link)
+		}
 	}
 	for link, recoveredAt := range t.slowLinks {
 		if recoveredAt == clock.Never && !current[link] {
 			t.slowLinks[link] = now
+			changed = append(changed, link)
 		} else if now.Sub(recoveredAt) >= score.ReturnDuration {
 			delete(t.slowLinks, link)
 		}
 	}
-	for _, entry := range t.entries.Values() {
-		entry.superviseDetour(now)
+	slices.SortFunc(changed, func(a, b protocol.Hop) int { return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To)) })
+	for _, link := range changed {
+		t.collectEntries(&t.detours, link)
+	}
+	for _, entry := range t.detours.CloneValues() {
+		if !entry.superviseDetour(now) {
+			t.detours.Delete(entry)
+		}
 	}
 }
 
@@ -87,7 +98,8 @@ type detour struct {
 
 // superviseDetour asks for routes around a slow link at most once in rerouteInterval, and for the former ones after its recovery.
 // A router that is late itself asks for none: the cause is likely common, and the requests would add to it.
-func (e *routeEntry) superviseDetour(now clock.Instant) {
+// It reports whether the entry needs a further call although its paths and their verdicts stay the same.
+func (e *routeEntry) superviseDetour(now clock.Instant) (isPending bool) {
 	t, d := e.table, &e.detour
 	if recoveredAt := t.findRecoveryTime(d.formerPath); recoveredAt == clock.Never {
 		d.awaitsReturn = true
@@ -95,22 +107,23 @@ func (e *routeEntry) superviseDetour(now clock.Instant) {
 		d.awaitsReturn = false
 		t.refreshes.AddOptional(e)
 	}
-	wasNeeded := d.isNeeded
-	if d.isNeeded = e.hasAvoidableDelay() && !t.IsLate && t.DelayMs == 0; !d.isNeeded {
-		return
+	wasNeeded, hasDelay := d.isNeeded, e.hasAvoidableDelay()
+	if d.isNeeded = hasDelay && !t.IsLate && t.DelayMs == 0; !d.isNeeded {
+		return hasDelay || d.awaitsReturn
 	}
 	hasFastRoute := e.isAvoided(now, 0) || e.isAvoided(now, 1)
 	if !wasNeeded && hasFastRoute {
 		d.dueAt = max(d.dueAt, now.Add(detourDelay))
 	}
 	if now < d.dueAt {
-		return
+		return true
 	}
 	if d.dueAt = now.Add(rerouteInterval); hasFastRoute {
 		t.refreshes.AddOptional(e)
 	} else {
 		e.requestRoutes(now)
 	}
+	return true
 }
 
 // findRecoveryTime returns the latest value of slowLinks on path, or 0.

@@ -61,6 +61,7 @@ func mayBeGone(listed *wirev1.TicketListener) bool {
 // it, it has expired, or a controller that knows of it has preferred others.
 func (s *service) mergeListeners(now clock.Instant, answer *ticketAnswer) {
 	s.isIncomplete = false
+	s.forgetCopies()
 	byBinding := make(map[ids.Binding]*wirev1.TicketListener, len(answer.Listeners))
 	for _, listed := range answer.Listeners {
 		byBinding[ids.Binding(listed.Binding)] = listed
@@ -97,7 +98,7 @@ func (l *listener) mergeUnlisted(now clock.Instant, answer *ticketAnswer) (isKep
 		}
 		switch {
 		case held.record.IsWithdrawn:
-			cached.recordNews(now, held.record)
+			cached.recordNews(now, held.record, nil)
 		case answer.mayLack(l, held):
 			isKept, cached.isIncomplete = true, true
 		case relayed.Liveness == discovery.Lost:
@@ -178,6 +179,7 @@ func (s *service) storeListener(now clock.Instant, listed *wirev1.TicketListener
 		stored.settings, stored.settingsIndex = listed.Settings, answer.index
 	}
 	if !isHeld {
+		s.forgetCopies()
 		s.listeners = append(s.listeners, stored)
 	}
 	stored.setListing(now, true, stored.hasOnlyOfflineRecords())

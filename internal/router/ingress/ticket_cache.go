@@ -36,6 +36,8 @@ type service struct {
 	index uint64
 	// rankedDigest is the feed's SettingsDigest at the last rankListeners.
 	rankedDigest uint64
+	// isRankOutdated says that a record has changed since then, which only holds unless isRankObserved.
+	isRankOutdated bool
 	// expiryMs is the latest of any answer, or 0 for a ticket that must not be used. Each listener has its own.
 	expiryMs int64
 	// The ticket is refreshed after refreshMs, once a new one would expire after minNextExpiryMs.
@@ -89,7 +91,10 @@ func (s *service) isInUse(now clock.Instant) bool {
 func (s *service) recordDial(now clock.Instant) {
 	s.dialedAt = now
 	s.usedAt = now
-	s.setOutdated(now, s.isOutdated)
+	s.rankIfOutdated(now)
+	if s.isOutdated {
+		s.cache.refreshes.AddDemanded(s)
+	}
 }
 
 func (s *service) setOutdated(now clock.Instant, isOutdated bool) {

@@ -33,6 +33,10 @@ type serviceNews struct {
 type receivedRecord struct {
 	*discovery.Record
 	receivedAt clock.Instant
+	// key is hashRecord of Record.
+	key uint64
+	// announced is the last announcement that was merged into Record, or nil if a ticket has changed the service since.
+	announced *discovery.Record
 }
 
 // rankedRecords is the input of discovery.Ranker.
@@ -42,16 +46,35 @@ type rankedRecords struct {
 }
 
 func (n *serviceNews) findNews(record *discovery.Record) int {
+	key := hashRecord(record)
 	return slices.IndexFunc(n.news, func(other receivedRecord) bool {
-		return other.Binding == record.Binding && other.EgressId == record.EgressId
+		return other.key == key && other.Binding == record.Binding && other.EgressId == record.EgressId
 	})
 }
 
-func (n *serviceNews) recordNews(now clock.Instant, record *discovery.Record) {
+// skipCopy reports whether record repeats the last announcement of its terminator, as every further controller's does. It then only records its time.
+func (n *serviceNews) skipCopy(now clock.Instant, record *discovery.Record) bool {
+	index := n.findNews(record)
+	if index < 0 || !record.EqualVT(n.news[index].announced) {
+		return false
+	}
+	n.news[index].receivedAt = now
+	return true
+}
+
+// forgetCopies follows each change of the service's records that no announcement has caused.
+func (n *serviceNews) forgetCopies() {
+	for index := range n.news {
+		n.news[index].announced = nil
+	}
+}
+
+// recordNews takes nil for announced if record is from a ticket.
+func (n *serviceNews) recordNews(now clock.Instant, record, announced *discovery.Record) {
 	if index := n.findNews(record); index >= 0 {
 		n.news = slices.Delete(n.news, index, index+1)
 	}
-	n.news = append(n.news[max(0, len(n.news)+1-maxNewsCount):], receivedRecord{record, now})
+	n.news = append(n.news[max(0, len(n.news)+1-maxNewsCount):], receivedRecord{record, now, hashRecord(record), announced})
 }
 
 // findHeld returns the listed listener that has the terminator of record, and the index of that. Otherwise it returns nil.
@@ -92,9 +115,9 @@ func (s *service) storeCutoff(ticket *wirev1.Ticket) {
 	})
 }
 
-// precedesCutoff reports whether a new ticket would list a listener with priority.
-func (s *service) precedesCutoff(priority discovery.Priority) bool {
-	return s.cutoff == nil || priority.Compare(s.cache.computePriority(s.cutoff.settings, s.cutoff.records...)) <= 0
+// precedesCutoff reports whether a new ticket would list a listener. Only a partial one needs its priority.
+func (s *service) precedesCutoff(computePriority func() discovery.Priority) bool {
+	return s.cutoff == nil || computePriority().Compare(s.cache.computePriority(s.cutoff.settings, s.cutoff.records...)) <= 0
 }
 
 // lacksTerminator reports whether a new ticket would list the terminator of record, and the present one does not.
@@ -105,8 +128,9 @@ func (s *service) lacksTerminator(record *discovery.Record) bool {
 	if _, isKnown := s.cache.distancesUs[record.RegionHash]; !isKnown {
 		return true
 	}
-	settings := s.cache.pool.Feed.FindSettings(s.id, ids.Identity(record.HostId), record.TerminatorId)
-	return s.precedesCutoff(s.cache.computePriority(settings, record))
+	return s.precedesCutoff(func() discovery.Priority {
+		return s.cache.computePriority(s.cache.pool.Feed.FindSettings(s.id, ids.Identity(record.HostId), record.TerminatorId), record)
+	})
 }
 
 // lacksNews reports whether the ticket lacks a terminator that was announced after since.
@@ -128,7 +152,7 @@ func (s *service) isOvertaken(requestedAt clock.Instant) bool {
 // countCompetitive returns the number of listeners that take dials, and that no omitted one is known to outrank.
 func (s *service) countCompetitive() (count int) {
 	for _, held := range s.listeners {
-		if held.weight > 0 && held.isOffered() && !held.hasOnlyOfflineRecords() && s.precedesCutoff(held.computePriority()) {
+		if held.weight > 0 && held.isOffered() && !held.hasOnlyOfflineRecords() && s.precedesCutoff(held.computePriority) {
 			count++
 		}
 	}
@@ -137,12 +161,14 @@ func (s *service) countCompetitive() (count int) {
 
 // applyRecords reports whether a new ticket would offer a listener that this one does not, and whether an egress has withdrawn one that it offers.
 func (s *service) applyRecords(now clock.Instant, records []*discovery.Record) (hasNews, hasWithdrawal bool) {
-	hasChanged := false
 	for _, record := range records {
+		if s.skipCopy(now, record) {
+			continue
+		}
 		merged := discovery.Merge(s.findRecord(record), record)
-		s.recordNews(now, merged)
+		s.recordNews(now, merged, record)
 		if held, index := s.findHeld(record); held != nil {
-			hasChanged = hasChanged || !merged.EqualVT(held.terminators[index].record)
+			s.isRankOutdated = s.isRankOutdated || !merged.EqualVT(held.terminators[index].record)
 			held.setRecord(now, index, merged)
 			// A listener that was listed while its egresses were lost may have no route.
 			hasNews = hasNews || !discovery.IsOffline(merged) && !held.isOffered()
@@ -151,8 +177,8 @@ func (s *service) applyRecords(now clock.Instant, records []*discovery.Record) (
 			hasNews = hasNews || s.lacksTerminator(merged)
 		}
 	}
-	if hasChanged {
-		s.rankListeners(now)
+	if s.isRankObserved() {
+		s.rankIfOutdated(now)
 	}
 	return hasNews, hasWithdrawal
 }
@@ -170,11 +196,16 @@ func (c *ticketCache) applyPresence(now clock.Instant, changes []*wirev1.Service
 		}
 		if cached.announcedAt = now; len(change.Records) == 0 {
 			cached.overflowedAt = now
+			cached.forgetCopies()
 			cached.applyLostTerminators(now, change.LostTerminators)
 			unusable = append(unusable, cached)
 			continue
 		}
 		hasNews, hasWithdrawal := cached.applyRecords(now, change.Records)
+		if !hasNews && !hasWithdrawal && cached.cutoff == nil {
+			continue
+		}
+		cached.rankIfOutdated(now)
 		competitiveCount := cached.countCompetitive()
 		hasNews = hasNews || cached.cutoff != nil && competitiveCount < minCompetitiveCount
 		cached.setOutdated(now, cached.isOutdated || hasNews)

@@ -41,9 +41,20 @@ func (l *listener) computeHedgeGroup(class discovery.Class) uint32 {
 	return uint32(class) + 1
 }
 
+// isRankObserved reports whether a device depends on the ranks now. Otherwise a changed record is ranked at the next dial.
+func (s *service) isRankObserved() bool {
+	return s.circuitCount > 0 || s.offerHolders.Len() > 0 || s.watchers.Len() > 0
+}
+
+func (s *service) rankIfOutdated(now clock.Instant) {
+	if s.isRankOutdated {
+		s.rankListeners(now)
+	}
+}
+
 // rankListeners follows each change of the records or the settings of the ticket's listeners.
 func (s *service) rankListeners(now clock.Instant) {
-	s.rankedDigest = s.cache.pool.Feed.SettingsDigest()
+	s.rankedDigest, s.isRankOutdated = s.cache.pool.Feed.SettingsDigest(), false
 	priorities := make([]discovery.Priority, len(s.listeners))
 	var returning []discovery.Priority
 	for index, listed := range s.listeners {

@@ -24,6 +24,12 @@ type Path struct {
 // Hop is one link of a path, in its direction.
 type Hop struct{ From, To ids.Router }
 
+// Pack returns the hop as Status.slow_links lists it.
+func (h Hop) Pack() uint64 { return uint64(h.From)<<32 | uint64(h.To) }
+
+// UnpackHop is the inverse of Hop.Pack.
+func UnpackHop(packed uint64) Hop { return Hop{ids.Router(packed >> 32), ids.Router(packed)} }
+
 // NewPath returns the path through routers.
 func NewPath[ID ~uint32](routers ...ID) (Path, error) {
 	var path Path

@@ -1528,7 +1528,10 @@ type Status struct {
 	// For a router that has subscribed: in the first ready Status, and whenever index has changed.
 	Feed *FeedNotice `protobuf:"bytes,160,opt,name=feed,proto3" json:"feed,omitempty"`
 	// The slow routers and links that a route may cross beyond its first link, in ascending order.
-	SlowLinks     []*SlowLink `protobuf:"bytes,210,rep,name=slow_links,json=slowLinks,proto3" json:"slow_links,omitempty"`
+	// Each is a SlowLink, with from in the upper 32 bits, so that a long list costs one allocation.
+	SlowLinks []uint64 `protobuf:"fixed64,101,rep,packed,name=slow_links,json=slowLinks,proto3" json:"slow_links,omitempty"`
+	// As heard_digest, but only of the routers that can be on another router's routes. A late ingress does not change it.
+	RouteDigest   uint64 `protobuf:"fixed64,100,opt,name=route_digest,json=routeDigest,proto3" json:"route_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1703,11 +1706,18 @@ func (x *Status) GetFeed() *FeedNotice {
 	return nil
 }
 
-func (x *Status) GetSlowLinks() []*SlowLink {
+func (x *Status) GetSlowLinks() []uint64 {
 	if x != nil {
 		return x.SlowLinks
 	}
 	return nil
+}
+
+func (x *Status) GetRouteDigest() uint64 {
+	if x != nil {
+		return x.RouteDigest
+	}
+	return 0
 }
 
 // ReadIndexRequest asks which index includes every write that has been acknowledged. v0.4.1 answers INVALID_ARGUMENT.
@@ -6544,7 +6554,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\fSubscription\x12\x12\n" +
 	"\x04full\x18\x01 \x01(\bR\x04full\x12\x1f\n" +
 	"\vservice_ids\x18\x02 \x03(\rR\n" +
-	"serviceIds\"\xd6\x06\n" +
+	"serviceIds\"\xdc\x06\n" +
 	"\x06Status\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x14\n" +
@@ -6566,9 +6576,10 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\ris_warming_up\x18# \x01(\bR\visWarmingUp\x12!\n" +
 	"\fheard_digest\x18< \x01(\x06R\vheardDigest\x128\n" +
 	"\akey_set\x18P \x01(\v2\x1f.holdfast.wire.v1.KeySetVersionR\x06keySet\x121\n" +
-	"\x04feed\x18\xa0\x01 \x01(\v2\x1c.holdfast.wire.v1.FeedNoticeR\x04feed\x12:\n" +
+	"\x04feed\x18\xa0\x01 \x01(\v2\x1c.holdfast.wire.v1.FeedNoticeR\x04feed\x12\x1d\n" +
 	"\n" +
-	"slow_links\x18\xd2\x01 \x03(\v2\x1a.holdfast.wire.v1.SlowLinkR\tslowLinksJ\x04\b\n" +
+	"slow_links\x18e \x03(\x06R\tslowLinks\x12!\n" +
+	"\froute_digest\x18d \x01(\x06R\vrouteDigestJ\x04\b\n" +
 	"\x10\v\"\x12\n" +
 	"\x10ReadIndexRequest\"I\n" +
 	"\x0eReadIndexReply\x12\x14\n" +
@@ -7106,15 +7117,14 @@ var file_holdfast_wire_v1_control_proto_goTypes = []any{
 	(*DiskCounter)(nil),       // 82: holdfast.wire.v1.DiskCounter
 	(*ClusterEpoch)(nil),      // 83: holdfast.wire.v1.ClusterEpoch
 	(*KeySetVersion)(nil),     // 84: holdfast.wire.v1.KeySetVersion
-	(*SlowLink)(nil),          // 85: holdfast.wire.v1.SlowLink
-	(*ListenerRecord)(nil),    // 86: holdfast.wire.v1.ListenerRecord
-	(*CertifiedKeySet)(nil),   // 87: holdfast.wire.v1.CertifiedKeySet
-	(*Signed)(nil),            // 88: holdfast.wire.v1.Signed
-	(*Ticket)(nil),            // 89: holdfast.wire.v1.Ticket
-	(*RouteEntry)(nil),        // 90: holdfast.wire.v1.RouteEntry
-	(*RouteKey)(nil),          // 91: holdfast.wire.v1.RouteKey
-	(*Route)(nil),             // 92: holdfast.wire.v1.Route
-	(v1.ErrorCode)(0),         // 93: holdfast.v1.ErrorCode
+	(*ListenerRecord)(nil),    // 85: holdfast.wire.v1.ListenerRecord
+	(*CertifiedKeySet)(nil),   // 86: holdfast.wire.v1.CertifiedKeySet
+	(*Signed)(nil),            // 87: holdfast.wire.v1.Signed
+	(*Ticket)(nil),            // 88: holdfast.wire.v1.Ticket
+	(*RouteEntry)(nil),        // 89: holdfast.wire.v1.RouteEntry
+	(*RouteKey)(nil),          // 90: holdfast.wire.v1.RouteKey
+	(*Route)(nil),             // 91: holdfast.wire.v1.Route
+	(v1.ErrorCode)(0),         // 92: holdfast.v1.ErrorCode
 }
 var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	5,   // 0: holdfast.wire.v1.RouterMessage.hello:type_name -> holdfast.wire.v1.Hello
@@ -7175,71 +7185,70 @@ var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	13,  // 55: holdfast.wire.v1.Status.changes:type_name -> holdfast.wire.v1.Changes
 	84,  // 56: holdfast.wire.v1.Status.key_set:type_name -> holdfast.wire.v1.KeySetVersion
 	75,  // 57: holdfast.wire.v1.Status.feed:type_name -> holdfast.wire.v1.FeedNotice
-	85,  // 58: holdfast.wire.v1.Status.slow_links:type_name -> holdfast.wire.v1.SlowLink
-	16,  // 59: holdfast.wire.v1.Changes.presence:type_name -> holdfast.wire.v1.ServiceChange
-	17,  // 60: holdfast.wire.v1.Changes.lost_routers:type_name -> holdfast.wire.v1.RouterIncarnation
-	57,  // 61: holdfast.wire.v1.Changes.lost_links:type_name -> holdfast.wire.v1.Link
-	15,  // 62: holdfast.wire.v1.Changes.lost:type_name -> holdfast.wire.v1.IndexRange
-	14,  // 63: holdfast.wire.v1.Changes.denials:type_name -> holdfast.wire.v1.Denial
-	86,  // 64: holdfast.wire.v1.ServiceChange.records:type_name -> holdfast.wire.v1.ListenerRecord
-	20,  // 65: holdfast.wire.v1.BlockList.blocks:type_name -> holdfast.wire.v1.RelayedBlock
-	14,  // 66: holdfast.wire.v1.BlockList.denials:type_name -> holdfast.wire.v1.Denial
-	22,  // 67: holdfast.wire.v1.RouterConfig.controllers:type_name -> holdfast.wire.v1.ControllerInfo
-	23,  // 68: holdfast.wire.v1.RouterConfig.peers:type_name -> holdfast.wire.v1.LinkPeer
-	24,  // 69: holdfast.wire.v1.RouterConfig.hosted:type_name -> holdfast.wire.v1.HostedTerminator
-	26,  // 70: holdfast.wire.v1.LinkReport.links:type_name -> holdfast.wire.v1.LinkState
-	28,  // 71: holdfast.wire.v1.PresenceReport.terminators:type_name -> holdfast.wire.v1.Presence
-	30,  // 72: holdfast.wire.v1.DeviceReport.devices:type_name -> holdfast.wire.v1.DeviceState
-	31,  // 73: holdfast.wire.v1.LoginRequest.device:type_name -> holdfast.wire.v1.Device
-	81,  // 74: holdfast.wire.v1.LoginRequest.beacon:type_name -> holdfast.wire.v1.Beacon
-	42,  // 75: holdfast.wire.v1.LoginReply.view:type_name -> holdfast.wire.v1.LookupReply
-	87,  // 76: holdfast.wire.v1.LoginReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
-	34,  // 77: holdfast.wire.v1.LoginReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	36,  // 78: holdfast.wire.v1.ConfirmRequest.sessions:type_name -> holdfast.wire.v1.SessionCheck
-	31,  // 79: holdfast.wire.v1.SessionCheck.device:type_name -> holdfast.wire.v1.Device
-	38,  // 80: holdfast.wire.v1.ConfirmReply.sessions:type_name -> holdfast.wire.v1.SessionVerdict
-	34,  // 81: holdfast.wire.v1.SessionVerdict.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	76,  // 82: holdfast.wire.v1.SessionVerdict.error:type_name -> holdfast.v1.Error
-	88,  // 83: holdfast.wire.v1.KeysReply.time:type_name -> holdfast.wire.v1.Signed
-	87,  // 84: holdfast.wire.v1.KeysReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
-	31,  // 85: holdfast.wire.v1.LookupRequest.device:type_name -> holdfast.wire.v1.Device
-	44,  // 86: holdfast.wire.v1.LookupRequest.position:type_name -> holdfast.wire.v1.ViewPosition
-	44,  // 87: holdfast.wire.v1.ViewPage.base:type_name -> holdfast.wire.v1.ViewPosition
-	44,  // 88: holdfast.wire.v1.ViewPage.position:type_name -> holdfast.wire.v1.ViewPosition
-	47,  // 89: holdfast.wire.v1.ViewPage.services:type_name -> holdfast.wire.v1.ServiceEntry
-	47,  // 90: holdfast.wire.v1.ServiceView.services:type_name -> holdfast.wire.v1.ServiceEntry
-	31,  // 91: holdfast.wire.v1.DialRequest.device:type_name -> holdfast.wire.v1.Device
-	51,  // 92: holdfast.wire.v1.DialRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
-	34,  // 93: holdfast.wire.v1.DialReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	89,  // 94: holdfast.wire.v1.DialReply.ticket:type_name -> holdfast.wire.v1.Ticket
-	90,  // 95: holdfast.wire.v1.DialReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	86,  // 96: holdfast.wire.v1.DialReply.held_records:type_name -> holdfast.wire.v1.ListenerRecord
-	2,   // 97: holdfast.wire.v1.DialReply.verdicts:type_name -> holdfast.wire.v1.Verdict
-	51,  // 98: holdfast.wire.v1.TicketRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
-	60,  // 99: holdfast.wire.v1.HeldTerminator.access:type_name -> holdfast.wire.v1.Access
-	89,  // 100: holdfast.wire.v1.TicketReply.tickets:type_name -> holdfast.wire.v1.Ticket
-	90,  // 101: holdfast.wire.v1.TicketReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	86,  // 102: holdfast.wire.v1.TicketReply.held_records:type_name -> holdfast.wire.v1.ListenerRecord
-	2,   // 103: holdfast.wire.v1.TicketReply.verdicts:type_name -> holdfast.wire.v1.Verdict
-	91,  // 104: holdfast.wire.v1.RouteRequest.keys:type_name -> holdfast.wire.v1.RouteKey
-	90,  // 105: holdfast.wire.v1.RouteReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	31,  // 106: holdfast.wire.v1.PathRequest.device:type_name -> holdfast.wire.v1.Device
-	92,  // 107: holdfast.wire.v1.PathReply.route:type_name -> holdfast.wire.v1.Route
-	31,  // 108: holdfast.wire.v1.BindRequest.device:type_name -> holdfast.wire.v1.Device
-	60,  // 109: holdfast.wire.v1.CircuitRecord.access:type_name -> holdfast.wire.v1.Access
-	61,  // 110: holdfast.wire.v1.EndedCircuit.circuit:type_name -> holdfast.wire.v1.CircuitRecord
-	93,  // 111: holdfast.wire.v1.EndedCircuit.reason:type_name -> holdfast.v1.ErrorCode
-	61,  // 112: holdfast.wire.v1.CircuitReport.circuits:type_name -> holdfast.wire.v1.CircuitRecord
-	62,  // 113: holdfast.wire.v1.CircuitReport.ended:type_name -> holdfast.wire.v1.EndedCircuit
-	65,  // 114: holdfast.wire.v1.CircuitReply.revoke:type_name -> holdfast.wire.v1.Revoke
-	60,  // 115: holdfast.wire.v1.RevalidateRequest.accesses:type_name -> holdfast.wire.v1.Access
-	70,  // 116: holdfast.wire.v1.RevalidateReply.attribute_statements:type_name -> holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
-	31,  // 117: holdfast.wire.v1.RenewRequest.device:type_name -> holdfast.wire.v1.Device
-	118, // [118:118] is the sub-list for method output_type
-	118, // [118:118] is the sub-list for method input_type
-	118, // [118:118] is the sub-list for extension type_name
-	118, // [118:118] is the sub-list for extension extendee
-	0,   // [0:118] is the sub-list for field type_name
+	16,  // 58: holdfast.wire.v1.Changes.presence:type_name -> holdfast.wire.v1.ServiceChange
+	17,  // 59: holdfast.wire.v1.Changes.lost_routers:type_name -> holdfast.wire.v1.RouterIncarnation
+	57,  // 60: holdfast.wire.v1.Changes.lost_links:type_name -> holdfast.wire.v1.Link
+	15,  // 61: holdfast.wire.v1.Changes.lost:type_name -> holdfast.wire.v1.IndexRange
+	14,  // 62: holdfast.wire.v1.Changes.denials:type_name -> holdfast.wire.v1.Denial
+	85,  // 63: holdfast.wire.v1.ServiceChange.records:type_name -> holdfast.wire.v1.ListenerRecord
+	20,  // 64: holdfast.wire.v1.BlockList.blocks:type_name -> holdfast.wire.v1.RelayedBlock
+	14,  // 65: holdfast.wire.v1.BlockList.denials:type_name -> holdfast.wire.v1.Denial
+	22,  // 66: holdfast.wire.v1.RouterConfig.controllers:type_name -> holdfast.wire.v1.ControllerInfo
+	23,  // 67: holdfast.wire.v1.RouterConfig.peers:type_name -> holdfast.wire.v1.LinkPeer
+	24,  // 68: holdfast.wire.v1.RouterConfig.hosted:type_name -> holdfast.wire.v1.HostedTerminator
+	26,  // 69: holdfast.wire.v1.LinkReport.links:type_name -> holdfast.wire.v1.LinkState
+	28,  // 70: holdfast.wire.v1.PresenceReport.terminators:type_name -> holdfast.wire.v1.Presence
+	30,  // 71: holdfast.wire.v1.DeviceReport.devices:type_name -> holdfast.wire.v1.DeviceState
+	31,  // 72: holdfast.wire.v1.LoginRequest.device:type_name -> holdfast.wire.v1.Device
+	81,  // 73: holdfast.wire.v1.LoginRequest.beacon:type_name -> holdfast.wire.v1.Beacon
+	42,  // 74: holdfast.wire.v1.LoginReply.view:type_name -> holdfast.wire.v1.LookupReply
+	86,  // 75: holdfast.wire.v1.LoginReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
+	34,  // 76: holdfast.wire.v1.LoginReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	36,  // 77: holdfast.wire.v1.ConfirmRequest.sessions:type_name -> holdfast.wire.v1.SessionCheck
+	31,  // 78: holdfast.wire.v1.SessionCheck.device:type_name -> holdfast.wire.v1.Device
+	38,  // 79: holdfast.wire.v1.ConfirmReply.sessions:type_name -> holdfast.wire.v1.SessionVerdict
+	34,  // 80: holdfast.wire.v1.SessionVerdict.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	76,  // 81: holdfast.wire.v1.SessionVerdict.error:type_name -> holdfast.v1.Error
+	87,  // 82: holdfast.wire.v1.KeysReply.time:type_name -> holdfast.wire.v1.Signed
+	86,  // 83: holdfast.wire.v1.KeysReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
+	31,  // 84: holdfast.wire.v1.LookupRequest.device:type_name -> holdfast.wire.v1.Device
+	44,  // 85: holdfast.wire.v1.LookupRequest.position:type_name -> holdfast.wire.v1.ViewPosition
+	44,  // 86: holdfast.wire.v1.ViewPage.base:type_name -> holdfast.wire.v1.ViewPosition
+	44,  // 87: holdfast.wire.v1.ViewPage.position:type_name -> holdfast.wire.v1.ViewPosition
+	47,  // 88: holdfast.wire.v1.ViewPage.services:type_name -> holdfast.wire.v1.ServiceEntry
+	47,  // 89: holdfast.wire.v1.ServiceView.services:type_name -> holdfast.wire.v1.ServiceEntry
+	31,  // 90: holdfast.wire.v1.DialRequest.device:type_name -> holdfast.wire.v1.Device
+	51,  // 91: holdfast.wire.v1.DialRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
+	34,  // 92: holdfast.wire.v1.DialReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	88,  // 93: holdfast.wire.v1.DialReply.ticket:type_name -> holdfast.wire.v1.Ticket
+	89,  // 94: holdfast.wire.v1.DialReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	85,  // 95: holdfast.wire.v1.DialReply.held_records:type_name -> holdfast.wire.v1.ListenerRecord
+	2,   // 96: holdfast.wire.v1.DialReply.verdicts:type_name -> holdfast.wire.v1.Verdict
+	51,  // 97: holdfast.wire.v1.TicketRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
+	60,  // 98: holdfast.wire.v1.HeldTerminator.access:type_name -> holdfast.wire.v1.Access
+	88,  // 99: holdfast.wire.v1.TicketReply.tickets:type_name -> holdfast.wire.v1.Ticket
+	89,  // 100: holdfast.wire.v1.TicketReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	85,  // 101: holdfast.wire.v1.TicketReply.held_records:type_name -> holdfast.wire.v1.ListenerRecord
+	2,   // 102: holdfast.wire.v1.TicketReply.verdicts:type_name -> holdfast.wire.v1.Verdict
+	90,  // 103: holdfast.wire.v1.RouteRequest.keys:type_name -> holdfast.wire.v1.RouteKey
+	89,  // 104: holdfast.wire.v1.RouteReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	31,  // 105: holdfast.wire.v1.PathRequest.device:type_name -> holdfast.wire.v1.Device
+	91,  // 106: holdfast.wire.v1.PathReply.route:type_name -> holdfast.wire.v1.Route
+	31,  // 107: holdfast.wire.v1.BindRequest.device:type_name -> holdfast.wire.v1.Device
+	60,  // 108: holdfast.wire.v1.CircuitRecord.access:type_name -> holdfast.wire.v1.Access
+	61,  // 109: holdfast.wire.v1.EndedCircuit.circuit:type_name -> holdfast.wire.v1.CircuitRecord
+	92,  // 110: holdfast.wire.v1.EndedCircuit.reason:type_name -> holdfast.v1.ErrorCode
+	61,  // 111: holdfast.wire.v1.CircuitReport.circuits:type_name -> holdfast.wire.v1.CircuitRecord
+	62,  // 112: holdfast.wire.v1.CircuitReport.ended:type_name -> holdfast.wire.v1.EndedCircuit
+	65,  // 113: holdfast.wire.v1.CircuitReply.revoke:type_name -> holdfast.wire.v1.Revoke
+	60,  // 114: holdfast.wire.v1.RevalidateRequest.accesses:type_name -> holdfast.wire.v1.Access
+	70,  // 115: holdfast.wire.v1.RevalidateReply.attribute_statements:type_name -> holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
+	31,  // 116: holdfast.wire.v1.RenewRequest.device:type_name -> holdfast.wire.v1.Device
+	117, // [117:117] is the sub-list for method output_type
+	117, // [117:117] is the sub-list for method input_type
+	117, // [117:117] is the sub-list for extension type_name
+	117, // [117:117] is the sub-list for extension extendee
+	0,   // [0:117] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_control_proto_init() }

@@ -610,11 +610,10 @@ func (m *Status) CloneVT() *Status {
 	r.HeardDigest = m.HeardDigest
 	r.KeySet = m.KeySet.CloneVT()
 	r.Feed = m.Feed.CloneVT()
+	r.RouteDigest = m.RouteDigest
 	if rhs := m.SlowLinks; rhs != nil {
-		tmpContainer := make([]*SlowLink, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
 		r.SlowLinks = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
@@ -3774,7 +3773,7 @@ func (this *Status) EqualVT(that *Status) bool {
 	if !this.KeySet.EqualVT(that.KeySet) {
 		return false
 	}
-	if !this.Feed.EqualVT(that.Feed) {
+	if this.RouteDigest != that.RouteDigest {
 		return false
 	}
 	if len(this.SlowLinks) != len(that.SlowLinks) {
@@ -3782,17 +3781,12 @@ func (this *Status) EqualVT(that *Status) bool {
 	}
 	for i, vx := range this.SlowLinks {
 		vy := that.SlowLinks[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &SlowLink{}
-			}
-			if q == nil {
-				q = &SlowLink{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
+		if vx != vy {
+			return false
 		}
+	}
+	if !this.Feed.EqualVT(that.Feed) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -7960,20 +7954,6 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.SlowLinks) > 0 {
-		for iNdEx := len(m.SlowLinks) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.SlowLinks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0xd
-			i--
-			dAtA[i] = 0x92
-		}
-	}
 	if m.Feed != nil {
 		size, err := m.Feed.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -7985,6 +7965,25 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xa
 		i--
 		dAtA[i] = 0x82
+	}
+	if len(m.SlowLinks) > 0 {
+		for iNdEx := len(m.SlowLinks) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SlowLinks[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SlowLinks)*8))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xaa
+	}
+	if m.RouteDigest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RouteDigest))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa1
 	}
 	if m.KeySet != nil {
 		size, err := m.KeySet.MarshalToSizedBufferVT(dAtA[:i])
@@ -13635,15 +13634,15 @@ func (m *Status) SizeVT() (n int) {
 		l = m.KeySet.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.RouteDigest != 0 {
+		n += 10
+	}
+	if len(m.SlowLinks) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.SlowLinks)*8)) + len(m.SlowLinks)*8
+	}
 	if m.Feed != nil {
 		l = m.Feed.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if len(m.SlowLinks) > 0 {
-		for _, e := range m.SlowLinks {
-			l = e.SizeVT()
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -18961,6 +18960,68 @@ func (m *Status) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 100:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RouteDigest", wireType)
+			}
+			m.RouteDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RouteDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 101:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.SlowLinks = append(m.SlowLinks, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.SlowLinks) == 0 {
+					m.SlowLinks = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.SlowLinks = append(m.SlowLinks, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowLinks", wireType)
+			}
 		case 160:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Feed", wireType)
@@ -18994,40 +19055,6 @@ func (m *Status) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.Feed = &FeedNotice{}
 			}
 			if err := m.Feed.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 210:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SlowLinks", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.SlowLinks = append(m.SlowLinks, &SlowLink{})
-			if err := m.SlowLinks[len(m.SlowLinks)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

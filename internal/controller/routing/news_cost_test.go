@@ -1,0 +1,97 @@
+package routing
+
+import (
+	"testing"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+func TestScoresHaveBudgetAndWithdrawalsHaveNone(t *testing.T) {
+	const listenerCount, roundCount = 2000, 21
+	n := newSlownessNetwork(t)
+	var version uint64
+	isSlow, recordCount := map[uint64]bool{}, 0
+	reportAll := func(isOnline, isSlow bool) {
+		report := new(wirev1.PresenceReport)
+		for binding := range uint64(listenerCount) {
+			version++
+			report.Terminators = append(report.Terminators, &wirev1.Presence{
+				ServiceId: testService, HostId: 1, HostKey: newKey(1), Binding: 10 + binding, Online: isOnline, IsSlow: isSlow, Version: version,
+			})
+		}
+		n.check(n.reporters[5].ReportPresence(report))
+	}
+	collectRecords := func() {
+		for _, change := range n.collectAfter(protocol.StatusInterval).Presence {
+			for _, record := range change.Records {
+				recordCount++
+				if delete(isSlow, record.Binding); record.IsSlow {
+					isSlow[record.Binding] = true
+				}
+			}
+		}
+	}
+	reportAll(true, false)
+	collectRecords()
+	recordCount = 0
+	for round := range roundCount {
+		reportAll(true, round%2 == 0)
+		if collectRecords(); round == 0 && len(isSlow) != listenerCount {
+			t.Errorf("slow_count=%d after the first change, expected %d", len(isSlow), listenerCount)
+		}
+	}
+	if limit := scoreBurst + int(scoreRate*(roundCount*protocol.StatusInterval).Seconds()); recordCount > limit {
+		t.Errorf("record_count=%d for %d changes, expected at most %d", recordCount, listenerCount*roundCount, limit)
+	}
+	for range listenerCount * time.Second / scoreRate / protocol.StatusInterval * 11 / 10 {
+		collectRecords()
+	}
+	if len(isSlow) != listenerCount {
+		t.Errorf("slow_count=%d after the backlog, expected the last score of all %d", len(isSlow), listenerCount)
+	}
+	reportAll(false, false)
+	if collectRecords(); len(isSlow) != 0 {
+		t.Errorf("%d withdrawals waited for the budget", len(isSlow))
+	}
+}
+
+// newReportedNetwork is newSlownessNetwork after each router's full report of its terminators.
+func newReportedNetwork(t *testing.T) *testNetwork {
+	n := newSlownessNetwork(t)
+	for _, reporter := range n.reporters {
+		n.check(reporter.ReportPresence(&wirev1.PresenceReport{Full: true}))
+	}
+	n.bindHost(1, 5)
+	n.collectAfter(0)
+	return n
+}
+
+func TestNewLinkIsAnnouncedOnlyWhereRoutesMayCrossIt(t *testing.T) {
+	for edge, isBroadcast := range map[uint32]bool{4: false, 5: true} {
+		n := newReportedNetwork(t)
+		n.reportLink(edge, &wirev1.LinkState{PeerId: 1})
+		n.addLinks(edge, 1000, 1)
+		hasNewLinks, hasOwn := n.collectAfter(0).HasNewLinks, n.reporters[edge].TakeOwnNewLinks()
+		if hasNewLinks != isBroadcast || hasOwn == isBroadcast || n.reporters[edge].TakeOwnNewLinks() {
+			t.Errorf("router=%d: has_new_links=%t for all and %t for itself, expected %t and %t once", edge, hasNewLinks, hasOwn, isBroadcast, !isBroadcast)
+		}
+		if n.bindHost(2, edge); n.collectAfter(0).HasNewLinks == isBroadcast {
+			t.Errorf("router=%d: expected has_new_links only with a router's first terminator", edge)
+		}
+	}
+}
+
+func TestRouteDigestIgnoresLateIngress(t *testing.T) {
+	for router, isOnRoutes := range map[uint32]bool{1: true, 4: false, 5: true} {
+		n := newReportedNetwork(t)
+		n.collectAfter(time.Second)
+		before := *n.ComputeDigests()
+		n.lastHeard[router] = n.now
+		n.collectAfter(2 * OverdueSilence)
+		if after := n.ComputeDigests(); after.Heard == before.Heard || after.Routes != before.Routes != isOnRoutes {
+			t.Errorf("router=%d: digests went from %+v to %+v, expected a new route digest: %t", router, before, *after, isOnRoutes)
+		}
+	}
+}
